@@ -1,0 +1,90 @@
+//! Fixed-size values, kept as bytes: most replicas store an update without ever parsing a curve point.
+
+use std::{fmt, num::ParseIntError, str::FromStr};
+
+use bitcoin::hashes::{Hash, sha256};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// Names a channel. All of the holder's keys derive from the seed and this id.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct ChannelId(pub u64);
+
+impl fmt::Display for ChannelId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl fmt::Debug for ChannelId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+impl FromStr for ChannelId {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        u64::from_str_radix(text, 16).map(Self)
+    }
+}
+
+macro_rules! byte_array {
+    ($(#[$doc:meta])* $name:ident, $len:literal, $show:expr) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+        pub struct $name(pub [u8; $len]);
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.write_str(&$show(&self.0))
+            }
+        }
+    };
+}
+
+fn redacted(_: &[u8; 32]) -> String {
+    "<secret>".to_owned()
+}
+
+byte_array!(
+    /// A BLAKE3 hash of a value's encoding.
+    Digest, 32, hex::encode
+);
+byte_array!(
+    /// A compressed secp256k1 point.
+    Point, 33, hex::encode
+);
+byte_array!(
+    /// A compact ECDSA signature.
+    Signature, 64, hex::encode
+);
+byte_array!(
+    /// The SHA-256 hash that locks an HTLC.
+    PaymentHash, 32, hex::encode
+);
+byte_array!(
+    /// What unlocks an HTLC.
+    Preimage, 32, redacted
+);
+byte_array!(
+    /// A per-commitment secret. Handing it over revokes the commitment.
+    Secret, 32, redacted
+);
+
+impl Digest {
+    /// What the first update of a channel follows.
+    pub const NONE: Self = Self([0; 32]);
+
+    pub fn of(value: &impl BorshSerialize) -> Self {
+        // One call over the whole encoding is several times faster than one for each field.
+        let encoded = borsh::to_vec(value).expect("encoding to memory cannot fail");
+        Self(blake3::hash(&encoded).into())
+    }
+}
+
+impl Preimage {
+    pub fn hash(&self) -> PaymentHash {
+        PaymentHash(sha256::Hash::hash(&self.0).to_byte_array())
+    }
+}

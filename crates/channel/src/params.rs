@@ -1,0 +1,41 @@
+//! What is fixed when a channel opens.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::Point;
+
+/// One side's public keys (BOLT 2, `open_channel`).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Basepoints {
+    pub funding: Point,
+    pub revocation: Point,
+    pub payment: Point,
+    pub delayed_payment: Point,
+    pub htlc: Point,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Party {
+    pub keys: Basepoints,
+    /// The blocks that this side waits for its own money after publishing its own commitment.
+    pub to_self_delay: u16,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Funding {
+    /// In wire order, the reverse of how explorers show it.
+    pub txid: [u8; 32],
+    pub vout: u16,
+    pub value_sat: u64,
+    /// The chain's height before the funding transaction could have confirmed. A replica that learns of
+    /// the channel late looks for its close from here on.
+    pub height_hint: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct ChannelParams {
+    pub funding: Funding,
+    pub holder_is_funder: bool,
+    pub holder: Party,
+    pub counterparty: Party,
+}

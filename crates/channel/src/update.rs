@@ -1,0 +1,37 @@
+//! The numbered, hash-linked changes that make up a channel's life.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{ChannelId, ChannelParams, CounterpartyCommitment, Digest, HolderCommitment, Revocation};
+
+/// What a node asks to save: a commitment for either side, or both.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Step {
+    /// Present in a channel's first step, and in no other.
+    pub open: Option<Arc<ChannelParams>>,
+    /// The holder's next commitment. Saving number n revokes n - 1.
+    pub holder: Option<Arc<HolderCommitment>>,
+    /// The counterparty's next commitment, for the cluster to sign.
+    pub counterparty: Option<Arc<CounterpartyCommitment>>,
+    /// The counterparty's newest revocation. Its commitment n is signed only once n - 2 is revoked here.
+    pub revocation: Option<Revocation>,
+}
+
+/// A step, placed in its channel's sequence.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Update {
+    pub channel: ChannelId,
+    /// 0 for the update that opens the channel.
+    pub seq: u64,
+    /// The digest of the update before, or [`Digest::NONE`].
+    pub previous: Digest,
+    pub step: Step,
+}
+
+impl Update {
+    pub fn digest(&self) -> Digest {
+        Digest::of(self)
+    }
+}
