@@ -1,0 +1,22 @@
+//! A file for each subcommand, holding its `Args` and its `run`.
+
+mod completions;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Print a completion script for a shell
+    Completions(completions::Args),
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Completions(args) => block_on(async { completions::run(args) }),
+        }
+    }
+}
+
+/// Runs an async subcommand. One that needs its own threads builds its own runtime instead.
+fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    tokio::runtime::Runtime::new()?.block_on(command)
+}

@@ -1,0 +1,55 @@
+//! Logs go to standard error, so that standard output holds only a command's result.
+
+use std::io::{IsTerminal, stderr};
+
+use anyhow::Context;
+use tracing_subscriber::EnvFilter;
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Format {
+    /// One line of text for each event
+    Text,
+    /// One JSON object for each event
+    Json,
+}
+
+#[derive(clap::Args)]
+#[group(id = "logging")]
+#[command(next_help_heading = "Logging")]
+pub struct Args {
+    /// Which events to log: a level, or a list such as "warn,quorumwatch_replica=debug"
+    #[arg(long, global = true, env = "QUORUMWATCH_LOG", default_value = "info", value_name = "FILTER")]
+    log: String,
+    /// How to write them
+    #[arg(
+        long,
+        global = true,
+        env = "QUORUMWATCH_LOG_FORMAT",
+        default_value = "text",
+        value_name = "FORMAT"
+    )]
+    log_format: Format,
+}
+
+pub fn start(args: &Args) -> anyhow::Result<()> {
+    let filter = EnvFilter::try_new(&args.log).with_context(|| format!("bad log filter {:?}", args.log));
+    let (filter, result) = match filter {
+        Ok(filter) => (filter, Ok(())),
+        // The complaint about the filter has to be logged too.
+        Err(error) => (EnvFilter::new("error"), Err(error)),
+    };
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
+    match args.log_format {
+        Format::Text => logs.with_ansi(stderr().is_terminal()).with_target(false).init(),
+        Format::Json => logs.json().flatten_event(true).init(),
+    }
+    result
+}
+
+/// Prints the error that ends the process, with its causes, on one line.
+pub fn report_fatal(args: &Args, error: &anyhow::Error) {
+    match args.log_format {
+        Format::Text => eprintln!("error: {error:#}"),
+        Format::Json => tracing::error!("{error:#}"),
+    }
+}

@@ -1,0 +1,29 @@
+//! The `quorumwatch` command line.
+
+mod commands;
+mod logging;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// A five-replica monitor and signer for Lightning channels.
+#[derive(Parser)]
+#[command(name = "quorumwatch", version)]
+struct Cli {
+    #[command(flatten)]
+    logging: logging::Args,
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+fn main() -> ExitCode {
+    let cli = Cli::parse();
+    match logging::start(&cli.logging).and_then(|()| cli.command.run()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            logging::report_fatal(&cli.logging, &error);
+            ExitCode::FAILURE
+        }
+    }
+}
