@@ -1,0 +1,200 @@
+//! The lines of a trace.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+pub const REPLICAS: usize = 5;
+/// BOLT 2 allows 483 in each direction.
+pub const MAX_HTLCS: u16 = 966;
+pub(crate) const VERSION: u32 = 1;
+pub(crate) const DEFAULT_EXPIRY: u32 = 1000;
+pub(crate) const DEFAULT_WITHIN: u32 = 6;
+
+/// The first line of a trace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    /// The format's version.
+    pub trace: u32,
+    /// Channels below this number are open before the clock starts.
+    pub channels: u32,
+    pub seed: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Event {
+    /// Milliseconds since the run began.
+    pub t: f64,
+    #[serde(flatten)]
+    pub op: Op,
+}
+
+/// What happens. Optional fields have their defaults filled in.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "op", rename_all = "snake_case")]
+pub enum Op {
+    Update {
+        ch: u32,
+        htlcs: u16,
+        #[serde(default = "number::<DEFAULT_EXPIRY>", skip_serializing_if = "is::<DEFAULT_EXPIRY>")]
+        expiry: u32,
+    },
+    Open {
+        ch: u32,
+    },
+    Close {
+        chs: Vec<u32>,
+        #[serde(default = "number::<DEFAULT_WITHIN>")]
+        within: u32,
+    },
+    MutualClose {
+        ch: u32,
+    },
+    Cheat {
+        ch: u32,
+        back: u64,
+        #[serde(default)]
+        second_stage: bool,
+    },
+    RemoteClose {
+        ch: u32,
+    },
+
+    Mine {
+        #[serde(default = "number::<1>")]
+        blocks: u32,
+    },
+    Feerate {
+        sat_vb: f64,
+        #[serde(default = "default_floor")]
+        floor: f64,
+    },
+    Reorg {
+        depth: u32,
+    },
+
+    Kill {
+        replica: u8,
+    },
+    Start {
+        replica: u8,
+    },
+    PowerOff {
+        replica: u8,
+    },
+    Pause {
+        replica: u8,
+    },
+    Resume {
+        replica: u8,
+    },
+    Snapshot {
+        replica: u8,
+    },
+    Restore {
+        replica: u8,
+    },
+    Wipe {
+        replica: u8,
+    },
+    Partition {
+        sides: Vec<Vec<Party>>,
+        #[serde(default)]
+        one_way: bool,
+    },
+    ChainOff {
+        replica: u8,
+    },
+    ChainOn {
+        replica: u8,
+    },
+    Heal,
+    RestartClient,
+}
+
+fn number<const N: u32>() -> u32 {
+    N
+}
+
+fn is<const N: u32>(value: &u32) -> bool {
+    *value == N
+}
+
+fn default_floor() -> f64 {
+    1.0
+}
+
+impl Op {
+    /// Whether this belongs in `faults.jsonl`.
+    pub fn is_fault(&self) -> bool {
+        self.replica().is_some() || matches!(self, Op::Partition { .. } | Op::Heal | Op::RestartClient)
+    }
+
+    /// The replica that a fault hits, if it hits just one.
+    pub fn replica(&self) -> Option<u8> {
+        match *self {
+            Op::Kill { replica }
+            | Op::Start { replica }
+            | Op::PowerOff { replica }
+            | Op::Pause { replica }
+            | Op::Resume { replica }
+            | Op::Snapshot { replica }
+            | Op::Restore { replica }
+            | Op::Wipe { replica }
+            | Op::ChainOff { replica }
+            | Op::ChainOn { replica } => Some(replica),
+            _ => None,
+        }
+    }
+
+    /// The channels that a traffic event names.
+    pub fn channels(&self) -> &[u32] {
+        match self {
+            Op::Update { ch, .. }
+            | Op::Open { ch }
+            | Op::MutualClose { ch }
+            | Op::Cheat { ch, .. }
+            | Op::RemoteClose { ch } => std::slice::from_ref(ch),
+            Op::Close { chs, .. } => chs,
+            _ => &[],
+        }
+    }
+}
+
+/// A member of one side of a partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(try_from = "serde_json::Value", into = "serde_json::Value")]
+pub enum Party {
+    Replica(u8),
+    Client,
+}
+
+impl TryFrom<serde_json::Value> for Party {
+    type Error = String;
+
+    fn try_from(value: serde_json::Value) -> Result<Self, String> {
+        match value.as_u64() {
+            Some(replica) if replica < REPLICAS as u64 => Ok(Party::Replica(replica as u8)),
+            _ if value == "client" => Ok(Party::Client),
+            _ => Err(format!("a side holds replica numbers 0 to 4 and \"client\", not {value}")),
+        }
+    }
+}
+
+impl From<Party> for serde_json::Value {
+    fn from(party: Party) -> Self {
+        match party {
+            Party::Replica(replica) => replica.into(),
+            Party::Client => "client".into(),
+        }
+    }
+}
+
+impl fmt::Display for Party {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Party::Replica(replica) => write!(f, "{replica}"),
+            Party::Client => f.write_str("client"),
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! Reads a trace one event at a time, refusing what could not be played.
+
+use std::path::Path;
+
+use crate::event::VERSION;
+use crate::lines::LineReader;
+use crate::{Error, Event, Header, MAX_HTLCS, Op, REPLICAS};
+
+/// Ten times the largest size that the cluster is built for.
+pub(crate) const MAX_CHANNELS: u32 = 10_000_000;
+/// Twenty years of blocks, and far from where a lock time turns into a date.
+const MAX_BLOCKS: u32 = 1_000_000;
+/// A year. Any later time is a mistake in the unit.
+const MAX_T: f64 = 365.0 * 86_400_000.0;
+
+/// The events of a trace, in order. Stop at the first error.
+pub struct Reader {
+    lines: LineReader,
+    header: Header,
+    rules: Rules,
+}
+
+impl Reader {
+    pub fn open(path: &Path) -> Result<Self, Error> {
+        let mut lines = LineReader::open(path)?;
+        let example = r#"a trace starts with a header such as {"trace": 1, "channels": 100, "seed": 7}"#;
+        let header: Header = match lines.next() {
+            Ok(Some(header)) => header,
+            Ok(None) => return Err(Error::file(path, format!("the file is empty; {example}"))),
+            Err(Error::Line { cause, .. }) => return Err(lines.error(format!("{cause}; {example}"))),
+            Err(error) => return Err(error),
+        };
+        let rules = Rules::new(&header).map_err(|cause| lines.error(cause))?;
+        Ok(Self { lines, header, rules })
+    }
+
+    pub fn header(&self) -> Header {
+        self.header
+    }
+
+    fn read(&mut self) -> Result<Option<Event>, Error> {
+        let Some(event) = self.lines.next()? else { return Ok(None) };
+        self.rules.admit(&event).map_err(|cause| self.lines.error(cause))?;
+        Ok(Some(event))
+    }
+}
+
+impl Iterator for Reader {
+    type Item = Result<Event, Error>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.read().transpose()
+    }
+}
+
+/// What a whole trace holds.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Summary {
+    pub header: Header,
+    /// Including those that `open` events add.
+    pub channels: u32,
+    pub events: u64,
+    pub updates: u64,
+    pub faults: u64,
+    /// The time of the last event.
+    pub duration_ms: f64,
+}
+
+/// Reads a whole trace, so that a bad line is found before anything is started.
+pub fn validate(path: &Path) -> Result<Summary, Error> {
+    let mut reader = Reader::open(path)?;
+    let (mut events, mut updates, mut faults) = (0, 0, 0);
+    while let Some(event) = reader.read()? {
+        events += 1;
+        updates += u64::from(matches!(event.op, Op::Update { .. }));
+        faults += u64::from(event.op.is_fault());
+    }
+    let Rules { channels, t, .. } = reader.rules;
+    Ok(Summary { header: reader.header, channels, events, updates, faults, duration_ms: t })
+}
+
+/// What earlier events allow the next one to be.
+pub(crate) struct Rules {
+    channels: u32,
+    t: f64,
+    stopped: [bool; REPLICAS],
+    has_snapshot: [bool; REPLICAS],
+}
+
+impl Rules {
+    pub fn new(header: &Header) -> Result<Self, String> {
+        if header.trace != VERSION {
+            return Err(format!("this is trace format {}, and only {VERSION} is known", header.trace));
+        }
+        within("channels", header.channels, 0, MAX_CHANNELS)?;
+        Ok(Self {
+            channels: header.channels,
+            t: 0.0,
+            stopped: [false; REPLICAS],
+            has_snapshot: [false; REPLICAS],
+        })
+    }
+
+    pub fn admit(&mut self, event: &Event) -> Result<(), String> {
+        within("t", event.t, 0.0, MAX_T)?;
+        if event.t < self.t {
+            return Err(format!("events must be sorted by time, but t is {} after {}", event.t, self.t));
+        }
+        self.t = event.t;
+        if let Op::Open { ch } = event.op {
+            if ch != self.channels {
+                return Err(format!("the next unused channel number is {}, not {ch}", self.channels));
+            }
+            self.channels += 1;
+        }
+        if let Some(ch) = event.op.channels().iter().find(|ch| **ch >= self.channels) {
+            return Err(format!("there is no channel {ch}: {} are open, numbered from 0", self.channels));
+        }
+        if let Some(replica) = event.op.replica() {
+            within("replica", replica.into(), 0, REPLICAS - 1)?;
+            return self.admit_fault(&event.op, replica.into());
+        }
+        fields_in_range(&event.op)
+    }
+
+    fn admit_fault(&mut self, op: &Op, replica: usize) -> Result<(), String> {
+        match op {
+            Op::Kill { .. } | Op::PowerOff { .. } => self.stopped[replica] = true,
+            Op::Start { .. } => self.stopped[replica] = false,
+            Op::Snapshot { .. } => self.has_snapshot[replica] = true,
+            Op::Restore { .. } | Op::Wipe { .. } if !self.stopped[replica] => {
+                return Err(format!("replica {replica} is running: kill it before changing its disk"));
+            }
+            Op::Restore { .. } if !self.has_snapshot[replica] => {
+                return Err(format!("replica {replica} has no snapshot to restore"));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+fn fields_in_range(op: &Op) -> Result<(), String> {
+    match *op {
+        Op::Update { htlcs, expiry, .. } => {
+            within("htlcs", htlcs, 0, MAX_HTLCS).and(within("expiry", expiry, 0, MAX_BLOCKS))
+        }
+        Op::Close { within: blocks, .. } => within("within", blocks, 1, MAX_BLOCKS),
+        Op::Cheat { back: 0, .. } => Err("back is 0, but the newest revoked state is 1".into()),
+        Op::Mine { blocks } => within("blocks", blocks, 0, MAX_BLOCKS),
+        Op::Reorg { depth } => within("depth", depth, 0, MAX_BLOCKS),
+        Op::Feerate { sat_vb, floor } => {
+            within("sat_vb", sat_vb, 0.0, 1e6).and(within("floor", floor, 0.0, 1e6))
+        }
+        Op::Partition { ref sides, .. } => {
+            let parties = sides.concat();
+            match parties.iter().enumerate().find(|(at, party)| parties[..*at].contains(party)) {
+                Some((_, party)) => Err(format!("{party} is listed twice in sides")),
+                None => Ok(()),
+            }
+        }
+        _ => Ok(()),
+    }
+}
+
+fn within<T: PartialOrd + std::fmt::Display>(name: &str, value: T, low: T, high: T) -> Result<(), String> {
+    match low <= value && value <= high {
+        true => Ok(()),
+        false => Err(format!("{name} is {value}, but must be from {low} to {high}")),
+    }
+}
