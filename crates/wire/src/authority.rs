@@ -1,0 +1,148 @@
+//! The cluster's certificate authority: issuing, renewal and rotation.
+//!
+//! Its keys stay in the `authority` folder beside the bundles, and go to no host.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer,
+    KeyPair, KeyUsagePurpose,
+};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
+use time::{Duration, OffsetDateTime};
+
+use crate::{
+    ClusterId, IDENTITY_FILE, Member, TRUSTED_FILE,
+    files::{ConfigError, InFile, create_private_folder, write_private},
+    identity::read_subject,
+};
+
+/// An expired certificate stops a replica from guarding funds, so expiry is a backstop and not a routine.
+/// Rotating the authority is what takes a certificate out of use.
+const MEMBER_LIFETIME: Duration = Duration::days(5 * 365);
+const AUTHORITY_LIFETIME: Duration = Duration::days(20 * 365);
+/// Lets hosts whose clocks run behind use a certificate at once.
+const BACKDATE: Duration = Duration::days(1);
+
+/// The three steps of a rotation. After each, copy every member's two `.pem` files to its host.
+/// Members one step apart still accept each other, so no step interrupts the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RotationStep {
+    /// Everyone trusts a new authority as well as the old.
+    Introduced,
+    /// Everyone has a certificate from the new authority.
+    Reissued,
+    /// Nobody trusts the old authority, and its key is deleted.
+    Retired,
+}
+
+/// Gives every member under `dir` a new key and certificate. The old ones stay valid.
+pub fn renew_certificates(dir: &Path) -> Result<(), ConfigError> {
+    Authority::under(dir).issue_all()
+}
+
+/// Takes the next step in replacing the authority under `dir`, and says which it was.
+pub fn rotate_authority(dir: &Path) -> Result<RotationStep, ConfigError> {
+    let authority = Authority::under(dir);
+    let Authority { previous, current, next, .. } = &authority;
+    let step = if next.exists() {
+        fs::copy(current, previous).in_file(previous)?;
+        fs::rename(next, current).in_file(next)?;
+        RotationStep::Reissued
+    } else if previous.exists() {
+        fs::remove_file(previous).in_file(previous)?;
+        RotationStep::Retired
+    } else {
+        write_new_authority(next, Signing::load(current)?.cluster)?;
+        RotationStep::Introduced
+    };
+    authority.issue_all()?;
+    Ok(step)
+}
+
+pub(crate) fn create(dir: &Path, cluster: ClusterId) -> Result<(), ConfigError> {
+    let authority = Authority::under(dir);
+    create_private_folder(&dir.join("authority"))?;
+    write_new_authority(&authority.current, cluster)?;
+    authority.issue_all()
+}
+
+/// Each file holds one authority's certificate and key. Which of them exist tells how far a rotation is.
+struct Authority<'a> {
+    dir: &'a Path,
+    previous: PathBuf,
+    current: PathBuf,
+    next: PathBuf,
+}
+
+impl<'a> Authority<'a> {
+    fn under(dir: &'a Path) -> Self {
+        let file = |name| dir.join("authority").join(name);
+        Self { dir, previous: file("previous.pem"), current: file("current.pem"), next: file("next.pem") }
+    }
+
+    fn issue_all(&self) -> Result<(), ConfigError> {
+        let signing = Signing::load(&self.current)?;
+        let mut trusted = String::new();
+        for path in [&self.previous, &self.current, &self.next].into_iter().filter(|path| path.exists()) {
+            let certificate = CertificateDer::from_pem_file(path).in_file(path)?;
+            trusted += &pem::encode(&pem::Pem::new("CERTIFICATE", certificate.to_vec()));
+        }
+        for member in Member::all() {
+            let bundle = self.dir.join(member.to_string());
+            create_private_folder(&bundle)?;
+            write_private(&bundle.join(TRUSTED_FILE), &trusted)?;
+            write_private(&bundle.join(IDENTITY_FILE), &signing.issue(member).in_file(&self.current)?)?;
+        }
+        Ok(())
+    }
+}
+
+struct Signing {
+    cluster: ClusterId,
+    issuer: Issuer<'static, KeyPair>,
+}
+
+impl Signing {
+    fn load(path: &Path) -> Result<Self, ConfigError> {
+        let certificate = CertificateDer::from_pem_file(path).in_file(path)?;
+        let key = KeyPair::try_from(&PrivateKeyDer::from_pem_file(path).in_file(path)?).in_file(path)?;
+        let (_, cluster, _) = read_subject(&certificate).in_file(path)?;
+        Ok(Self { cluster, issuer: Issuer::from_ca_cert_der(&certificate, key).in_file(path)? })
+    }
+
+    fn issue(&self, member: Member) -> Result<String, rcgen::Error> {
+        let mut params = parameters(self.cluster.dns_name(member), member.to_string(), MEMBER_LIFETIME)?;
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages =
+            vec![ExtendedKeyUsagePurpose::ClientAuth, ExtendedKeyUsagePurpose::ServerAuth];
+        params.use_authority_key_identifier_extension = true;
+        let key = KeyPair::generate()?;
+        Ok(params.signed_by(&key, &self.issuer)?.pem() + &key.serialize_pem())
+    }
+}
+
+fn write_new_authority(path: &Path, cluster: ClusterId) -> Result<(), ConfigError> {
+    let generate = || -> Result<String, rcgen::Error> {
+        // Two authorities are trusted during a rotation, and verifiers tell them apart by name.
+        let name = format!("quorumwatch authority {:08x}", rand::random::<u32>());
+        let mut params = parameters(cluster.dns_name("authority"), name, AUTHORITY_LIFETIME)?;
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        let key = KeyPair::generate()?;
+        Ok(params.self_signed(&key)?.pem() + &key.serialize_pem())
+    };
+    write_private(path, &generate().in_file(path)?)
+}
+
+fn parameters(dns_name: String, name: String, lifetime: Duration) -> Result<CertificateParams, rcgen::Error> {
+    let mut params = CertificateParams::new([dns_name])?;
+    params.distinguished_name = DistinguishedName::new();
+    params.distinguished_name.push(DnType::CommonName, name);
+    let now = OffsetDateTime::now_utc();
+    (params.not_before, params.not_after) = (now - BACKDATE, now + lifetime);
+    Ok(params)
+}

@@ -1,0 +1,161 @@
+//! Bundles: the folder that each member runs from, holding only what that member needs.
+
+use std::{
+    fmt, fs,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+};
+
+use crate::{
+    ClusterFile, ClusterId, IDENTITY_FILE, Identity, Member, ReplicaEntry, authority,
+    files::{ConfigError, InFile, create_private_folder, read_text, write_private},
+};
+
+pub const CLUSTER_FILE: &str = "cluster.toml";
+const SEED_FILE: &str = "seed";
+
+/// Creates a cluster with a new seed: under `dir`, a bundle named after each [`Member`], and `authority`.
+///
+/// Refuses a `dir` that already holds any of those, since replacing a seed loses every channel.
+pub fn provision(layout: &ClusterFile, dir: &Path) -> Result<ClusterId, ConfigError> {
+    let text = layout.to_toml().in_file(&dir.join(CLUSTER_FILE))?;
+    let names = Member::all().map(|member| member.to_string()).chain(["authority".to_owned()]);
+    if let Some(taken) = names.map(|name| dir.join(name)).find(|path| path.exists()) {
+        return Err(ConfigError::new(&taken, "already exists; a new cluster needs a new folder"));
+    }
+    let seed: [u8; 32] = rand::random();
+    let cluster = ClusterId::of_seed(&seed);
+    create_private_folder(dir)?;
+    authority::create(dir, cluster)?;
+    for member in Member::all() {
+        let bundle = dir.join(member.to_string());
+        write_private(&bundle.join(CLUSTER_FILE), &text)?;
+        if matches!(member, Member::Replica(_)) {
+            write_private(&bundle.join(SEED_FILE), &(hex::encode(seed) + "\n"))?;
+        }
+    }
+    Ok(cluster)
+}
+
+/// The bundle of a node or an operator.
+#[derive(Clone, Debug)]
+pub struct ClientConfig {
+    pub bundle: PathBuf,
+    pub identity: Identity,
+    pub cluster: ClusterFile,
+}
+
+impl ClientConfig {
+    pub fn load(bundle: &Path) -> Result<Self, ConfigError> {
+        let cluster = ClusterFile::load(&bundle.join(CLUSTER_FILE))?;
+        let identity = Identity::load(bundle)?;
+        if let Member::Replica(_) = identity.member {
+            let cause = format!("this is {}'s bundle; use the node's or the operator's", identity.member);
+            return Err(ConfigError::new(bundle, cause));
+        }
+        require_private(&bundle.join(IDENTITY_FILE))?;
+        Ok(Self { bundle: bundle.to_owned(), identity, cluster })
+    }
+}
+
+/// The secret from which every channel key derives.
+#[derive(Clone)]
+pub struct SeedBytes(pub [u8; 32]);
+
+impl fmt::Debug for SeedBytes {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("<secret>")
+    }
+}
+
+/// How one replica reaches the chain.
+#[derive(Clone)]
+pub struct ChainAccess {
+    pub url: String,
+    pub user: String,
+    pub password: String,
+}
+
+impl fmt::Debug for ChainAccess {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("ChainAccess")
+            .field("url", &self.url)
+            .field("user", &self.user)
+            .finish_non_exhaustive()
+    }
+}
+
+/// A replica's bundle, with every default filled in.
+#[derive(Clone, Debug)]
+pub struct ReplicaConfig {
+    pub bundle: PathBuf,
+    pub index: u8,
+    pub identity: Identity,
+    pub cluster: ClusterFile,
+    pub seed: SeedBytes,
+    pub data: PathBuf,
+    pub witness: PathBuf,
+    pub chain: ChainAccess,
+}
+
+impl ReplicaConfig {
+    pub fn load(bundle: &Path) -> Result<Self, ConfigError> {
+        let cluster = ClusterFile::load(&bundle.join(CLUSTER_FILE))?;
+        let identity = Identity::load(bundle)?;
+        let Member::Replica(index) = identity.member else {
+            return Err(ConfigError::new(
+                bundle,
+                format!("this is the {}'s bundle, not a replica's", identity.member),
+            ));
+        };
+        require_private(&bundle.join(IDENTITY_FILE))?;
+        let seed = load_seed(&bundle.join(SEED_FILE), identity.cluster)?;
+
+        let entry = &cluster.replicas[usize::from(index)];
+        let data = bundle.join(entry.data.as_deref().unwrap_or(Path::new("data")));
+        let default_witness = format!("/dev/shm/quorumwatch-{}-{}", identity.cluster, identity.member);
+        let witness = bundle.join(entry.witness.as_deref().unwrap_or(Path::new(&default_witness)));
+        let chain = entry.chain.as_ref().unwrap_or(&cluster.chain);
+        let password = chain.password_file.as_ref().map(|file| read_text(&bundle.join(file))).transpose()?;
+        let chain = ChainAccess {
+            url: chain.url.clone(),
+            user: chain.user.clone().unwrap_or_else(|| identity.member.to_string()),
+            password: password.unwrap_or_default().trim_end_matches(['\r', '\n']).to_owned(),
+        };
+        Ok(Self { bundle: bundle.to_owned(), index, identity, cluster, seed, data, witness, chain })
+    }
+
+    /// This replica's table in the cluster file.
+    pub fn entry(&self) -> &ReplicaEntry {
+        &self.cluster.replicas[usize::from(self.index)]
+    }
+
+    /// The host and port to bind.
+    pub fn listen(&self) -> String {
+        self.entry().listen.map_or_else(|| self.entry().address.to_string(), |address| address.to_string())
+    }
+}
+
+fn load_seed(path: &Path, cluster: ClusterId) -> Result<SeedBytes, ConfigError> {
+    require_private(path)?;
+    let seed = hex::FromHex::from_hex(read_text(path)?.trim());
+    let seed = seed.map_err(|_| ConfigError::new(path, "a seed is 64 hexadecimal digits"))?;
+    if ClusterId::of_seed(&seed) != cluster {
+        return Err(ConfigError::new(
+            path,
+            format!("not the seed of cluster {cluster}, which the certificate names"),
+        ));
+    }
+    Ok(SeedBytes(seed))
+}
+
+fn require_private(path: &Path) -> Result<(), ConfigError> {
+    let mode = fs::metadata(path).in_file(path)?.permissions().mode() & 0o777;
+    if mode & 0o007 != 0 {
+        return Err(ConfigError::new(
+            path,
+            format!("mode {mode:03o} opens this secret to every user; chmod 600 it"),
+        ));
+    }
+    Ok(())
+}

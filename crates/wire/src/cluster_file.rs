@@ -1,0 +1,228 @@
+//! The cluster file: where the replicas and the chain are. It holds no secret.
+
+use std::{
+    fmt,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    str::FromStr,
+};
+
+use bitcoin::{Address, Network, ScriptBuf, address::NetworkUnchecked};
+use serde::{Deserialize, Serialize};
+use toml::Spanned;
+
+use crate::files::{ConfigError, InFile, read_text, write_private};
+
+pub const REPLICAS: usize = 5;
+const MAJORITY: usize = REPLICAS / 2 + 1;
+const VERSION: u32 = 1;
+
+/// A cluster's layout. Every bundle has its own copy, and copies may differ in how they reach a replica.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ClusterFile {
+    pub network: Network,
+    /// Where the holder's money goes when a channel closes.
+    pub sweep_address: Address,
+    pub chain: ChainEntry,
+    pub replicas: [ReplicaEntry; REPLICAS],
+}
+
+/// Bitcoin Core's JSON-RPC endpoint.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ChainEntry {
+    #[serde(deserialize_with = "http_url")]
+    pub url: String,
+    /// Defaults to the replica's name, such as `replica3`.
+    pub user: Option<String>,
+    /// A file on the replica's host, relative to its bundle. Without one, the password is empty.
+    pub password_file: Option<PathBuf>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReplicaEntry {
+    /// What the others dial.
+    pub address: HostPort,
+    pub zone: String,
+    /// What the replica binds. Defaults to `address`.
+    pub listen: Option<SocketAddr>,
+    /// Where it serves metrics and health, if anywhere.
+    pub metrics: Option<SocketAddr>,
+    /// Relative to the bundle. Defaults to `data`.
+    pub data: Option<PathBuf>,
+    /// Must be memory-backed. Defaults to a folder in `/dev/shm`.
+    pub witness: Option<PathBuf>,
+    /// This replica's own chain endpoint, in place of the cluster's.
+    pub chain: Option<ChainEntry>,
+}
+
+impl ChainEntry {
+    pub fn new(url: impl Into<String>) -> Self {
+        Self { url: url.into(), user: None, password_file: None }
+    }
+}
+
+impl ReplicaEntry {
+    pub fn new(address: impl Into<HostPort>, zone: impl Into<String>) -> Self {
+        let (address, zone) = (address.into(), zone.into());
+        Self { address, zone, listen: None, metrics: None, data: None, witness: None, chain: None }
+    }
+}
+
+/// The file as written, with the places of the values that are checked against each other.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Written {
+    version: Spanned<u32>,
+    network: Network,
+    sweep_address: Spanned<String>,
+    chain: ChainEntry,
+    replica: Vec<Spanned<ReplicaEntry>>,
+}
+
+impl ClusterFile {
+    /// A regtest cluster in zones a, a, b, b and c, with every option at its default.
+    pub fn regtest(addresses: [SocketAddr; REPLICAS], chain_url: &str, sweep_address: Address) -> Self {
+        let replicas = std::array::from_fn(|i| ReplicaEntry::new(addresses[i], ["a", "a", "b", "b", "c"][i]));
+        Self { network: Network::Regtest, sweep_address, chain: ChainEntry::new(chain_url), replicas }
+    }
+
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        read_text(path)?.parse::<Self>().in_file(path)
+    }
+
+    /// Writes the file, unless [`load`](Self::load) would refuse it.
+    pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
+        write_private(path, &self.to_toml().in_file(path)?)
+    }
+
+    /// The file's text, or the reason why [`load`](Self::load) would refuse it.
+    pub fn to_toml(&self) -> Result<String, String> {
+        let written = Written {
+            version: Spanned::new(0..0, VERSION),
+            network: self.network,
+            sweep_address: Spanned::new(0..0, self.sweep_address.to_string()),
+            chain: self.chain.clone(),
+            replica: self.replicas.iter().map(|entry| Spanned::new(0..0, entry.clone())).collect(),
+        };
+        let text = toml::to_string(&written).map_err(|error| error.to_string())?;
+        text.parse::<Self>().map(|_| text)
+    }
+
+    pub fn sweep_script(&self) -> ScriptBuf {
+        self.sweep_address.script_pubkey()
+    }
+}
+
+impl FromStr for ClusterFile {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let at = |offset: usize, cause: &str| {
+            let line = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
+            format!("line {line}: {cause}")
+        };
+        // The parser's own rendering quotes the line, which could hold a password typed in by mistake.
+        let written: Written = toml::from_str(text)
+            .map_err(|error| at(error.span().map_or(0, |span| span.start), error.message()))?;
+
+        if *written.version.get_ref() != VERSION {
+            let cause = format!("this build reads version {VERSION}, not {}", written.version.get_ref());
+            return Err(at(written.version.span().start, &cause));
+        }
+        let sweep_address = parse_sweep_address(written.sweep_address.get_ref(), written.network)
+            .map_err(|cause| at(written.sweep_address.span().start, &cause))?;
+
+        let mut replicas = Vec::new();
+        for entry in &written.replica {
+            let zone = entry.get_ref().zone.trim().to_owned();
+            let replica = ReplicaEntry { zone, ..entry.get_ref().clone() };
+            check_replica(&replica, &replicas).map_err(|cause| at(entry.span().start, &cause))?;
+            replicas.push(replica);
+        }
+        let replicas = replicas.try_into().map_err(|found: Vec<_>| {
+            let offset = written.replica.last().map_or(0, |entry| entry.span().start);
+            at(offset, &format!("a cluster has {REPLICAS} [[replica]] tables, not {}", found.len()))
+        })?;
+        Ok(Self { network: written.network, sweep_address, chain: written.chain, replicas })
+    }
+}
+
+fn parse_sweep_address(text: &str, network: Network) -> Result<Address, String> {
+    let address: Address<NetworkUnchecked> =
+        text.trim().parse().map_err(|error| format!("sweep_address is not a Bitcoin address ({error})"))?;
+    address.require_network(network).map_err(|_| format!("sweep_address is not an address on {network}"))
+}
+
+fn check_replica(replica: &ReplicaEntry, earlier: &[ReplicaEntry]) -> Result<(), String> {
+    let (number, zone) = (earlier.len(), replica.zone.to_lowercase());
+    if zone.is_empty() {
+        return Err(format!("replica {number} has an empty zone"));
+    }
+    if let Some(other) = earlier.iter().position(|other| other.address == replica.address) {
+        return Err(format!("replicas {other} and {number} have the same address, {}", replica.address));
+    }
+    if 1 + earlier.iter().filter(|other| other.zone.to_lowercase() == zone).count() >= MAJORITY {
+        return Err(format!(
+            "replica {number} gives zone {zone:?} a majority, so losing that zone would stop the cluster; \
+             put at most two replicas in a zone"
+        ));
+    }
+    Ok(())
+}
+
+fn http_url<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
+    let text = String::deserialize(deserializer)?;
+    let refuse = |cause| Err(serde::de::Error::custom(cause));
+    match url::Url::parse(&text) {
+        Ok(url) if !url.username().is_empty() || url.password().is_some() => refuse(
+            "every host gets this file, so keep credentials out of the URL; set user and password_file",
+        ),
+        Ok(url) if matches!(url.scheme(), "http" | "https") => Ok(text.trim().to_owned()),
+        _ => refuse("expected a URL such as http://127.0.0.1:8332"),
+    }
+}
+
+/// A host name or IP address with a port. Names are resolved again at each dial.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct HostPort(String);
+
+impl HostPort {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl FromStr for HostPort {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let parse = || {
+            let (host, port) = text.trim().rsplit_once(':')?;
+            Some(format!("{}:{}", url::Host::parse(host).ok()?, port.parse::<std::num::NonZeroU16>().ok()?))
+        };
+        parse().map(Self).ok_or_else(|| format!("{text:?} is not a host and port, such as 10.0.0.5:9750"))
+    }
+}
+
+impl TryFrom<String> for HostPort {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+impl From<SocketAddr> for HostPort {
+    fn from(address: SocketAddr) -> Self {
+        Self(address.to_string())
+    }
+}
+
+impl fmt::Display for HostPort {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}

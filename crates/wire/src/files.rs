@@ -1,0 +1,63 @@
+//! Reading and writing configuration files, with errors that name the file.
+
+use std::{
+    fmt::Display,
+    fs::{self, DirBuilder, File},
+    io::Write,
+    os::unix::fs::DirBuilderExt,
+    path::{Path, PathBuf},
+};
+
+/// A configuration file that cannot be used, and why.
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {cause}", path.display())]
+pub struct ConfigError {
+    pub path: PathBuf,
+    pub cause: String,
+}
+
+impl ConfigError {
+    pub(crate) fn new(path: &Path, cause: impl Display) -> Self {
+        Self { path: path.to_owned(), cause: cause.to_string() }
+    }
+}
+
+pub(crate) trait InFile<T> {
+    fn in_file(self, path: &Path) -> Result<T, ConfigError>;
+}
+
+impl<T, E: Display> InFile<T> for Result<T, E> {
+    fn in_file(self, path: &Path) -> Result<T, ConfigError> {
+        self.map_err(|cause| ConfigError::new(path, cause))
+    }
+}
+
+/// Reads a file that a person wrote: UTF-8, or UTF-16 where a byte order mark says so.
+pub fn read_text(path: &Path) -> Result<String, ConfigError> {
+    let bytes = fs::read(path).in_file(path)?;
+    let (text, encoding, damaged) = encoding_rs::UTF_8.decode(&bytes);
+    if damaged {
+        let line = 1 + text.lines().take_while(|line| !line.contains(char::REPLACEMENT_CHARACTER)).count();
+        let cause = format!("line {line}: not valid {}; save the file as UTF-8", encoding.name());
+        return Err(ConfigError::new(path, cause));
+    }
+    Ok(text.into_owned())
+}
+
+pub(crate) fn create_private_folder(path: &Path) -> Result<(), ConfigError> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path).in_file(path)
+}
+
+/// Writes a file with mode 0600, durably and in one step, so that a running process never reads half of it.
+pub(crate) fn write_private(path: &Path, contents: &str) -> Result<(), ConfigError> {
+    let write = || {
+        let absolute = std::path::absolute(path)?;
+        let folder = absolute.parent().unwrap_or(&absolute);
+        let mut file = tempfile::NamedTempFile::new_in(folder)?;
+        file.write_all(contents.as_bytes())?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        File::open(folder)?.sync_all()
+    };
+    write().in_file(path)
+}
