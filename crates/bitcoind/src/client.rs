@@ -1,0 +1,198 @@
+use std::time::Duration;
+
+use bitcoin::consensus::{Decodable, deserialize, serialize};
+use bitcoin::{Block, BlockHash, FeeRate, OutPoint, ScriptBuf, Transaction, Txid};
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+
+use crate::reply::{Estimate, PackageResult, Spending};
+use crate::rpc::parse;
+use crate::{
+    ChainInfo, Error, Header, MempoolEntry, MempoolInfo, Rejection, Rpc, RpcError, Scan, Tip, Unspent,
+};
+
+/// Reading every unspent output of the real chain takes minutes.
+const SCAN_TIMEOUT: Duration = Duration::from_secs(900);
+/// Turns off the node's cap of 10,000 sat/vB for each transaction. A small child that pays for a
+/// commitment with hundreds of HTLCs goes over it at ordinary rates.
+const NO_FEE_CAP: u8 = 0;
+
+/// A connection to one Bitcoin node. Cheap to clone; needs a tokio runtime.
+#[derive(Clone, Debug)]
+pub struct Client {
+    rpc: Rpc,
+}
+
+impl Client {
+    /// Connects on first use.
+    pub fn new(url: &str, user: &str, password: &str) -> Result<Self, Error> {
+        Ok(Self { rpc: Rpc::new(url, user, password)? })
+    }
+
+    /// The same connection, with another limit on each HTTP request (10 s by default).
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { rpc: self.rpc.with_timeout(timeout) }
+    }
+
+    pub fn rpc(&self) -> &Rpc {
+        &self.rpc
+    }
+
+    pub async fn chain_info(&self) -> Result<ChainInfo, Error> {
+        self.rpc.call("getblockchaininfo", json!([])).await
+    }
+
+    pub async fn tip(&self) -> Result<Tip, Error> {
+        let info = self.chain_info().await?;
+        Ok(Tip { height: info.height, hash: info.hash })
+    }
+
+    /// Returns the tip as soon as it is not `known`, or after `patience` whatever it is.
+    pub async fn wait_for_new_block(&self, known: BlockHash, patience: Duration) -> Result<Tip, Error> {
+        // To the node, 0 means for ever.
+        let millis = patience.as_millis().clamp(1, i32::MAX as u128) as u64;
+        let rpc = self.rpc.with_timeout(self.rpc.timeout + Duration::from_millis(millis));
+        rpc.call("waitfornewblock", json!([millis, known])).await
+    }
+
+    /// The best chain's block at this height, or `None` above the tip.
+    pub async fn block_hash(&self, height: u32) -> Result<Option<BlockHash>, Error> {
+        none_on(RpcError::INVALID_PARAMETER, self.rpc.call("getblockhash", json!([height])).await)
+    }
+
+    /// Also knows blocks that a reorg has left behind. `None` if the node never saw the block.
+    pub async fn header(&self, hash: BlockHash) -> Result<Option<Header>, Error> {
+        none_on(RpcError::INVALID_ADDRESS_OR_KEY, self.rpc.call("getblockheader", json!([hash, true])).await)
+    }
+
+    pub async fn block(&self, hash: BlockHash) -> Result<Block, Error> {
+        decode(self.rpc.call("getblock", json!([hash, 0])).await?)
+    }
+
+    /// Sends each package in order: one transaction, or a parent followed by its child.
+    ///
+    /// A package that is already in the mempool succeeds. Of a rejected one, the parent may be in.
+    ///
+    /// # Panics
+    /// If a package is empty.
+    pub async fn broadcast<P: AsRef<[Transaction]>>(
+        &self,
+        packages: &[P],
+    ) -> Result<Vec<Result<(), Rejection>>, Error> {
+        let hex = |transaction: &Transaction| hex::encode(serialize(transaction));
+        let mut calls = Vec::with_capacity(packages.len());
+        for package in packages {
+            calls.push(match package.as_ref() {
+                [] => panic!("a package needs a transaction"),
+                [only] => ("sendrawtransaction", json!([hex(only), NO_FEE_CAP])),
+                many => ("submitpackage", json!([many.iter().map(hex).collect::<Vec<_>>(), NO_FEE_CAP])),
+            });
+        }
+        let outcomes = self.rpc.batch(calls).await?;
+        packages.iter().zip(outcomes).map(|(package, outcome)| verdict(package.as_ref(), outcome)).collect()
+    }
+
+    /// The rate likely to confirm within `blocks`, or `None` while the node has too little history.
+    pub async fn estimate_fee(&self, blocks: u32) -> Result<Option<FeeRate>, Error> {
+        // The node refuses targets outside this range.
+        let estimate: Estimate = self.rpc.call("estimatesmartfee", json!([blocks.clamp(1, 1008)])).await?;
+        Ok(estimate.feerate.map(|rate| rate.0))
+    }
+
+    pub async fn mempool_info(&self) -> Result<MempoolInfo, Error> {
+        self.rpc.call("getmempoolinfo", json!([])).await
+    }
+
+    /// `None` for a transaction that is not in the mempool.
+    pub async fn mempool_entries(&self, txids: &[Txid]) -> Result<Vec<Option<MempoolEntry>>, Error> {
+        self.look_up(txids.iter().map(|txid| ("getmempoolentry", json!([txid]))).collect()).await
+    }
+
+    /// `None` for a transaction that is not in the mempool. A node with a transaction index also
+    /// finds confirmed ones.
+    pub async fn mempool_transactions(&self, txids: &[Txid]) -> Result<Vec<Option<Transaction>>, Error> {
+        let found =
+            self.look_up(txids.iter().map(|txid| ("getrawtransaction", json!([txid]))).collect()).await?;
+        found.into_iter().map(|hex| hex.map(decode).transpose()).collect()
+    }
+
+    /// The mempool transaction that spends each output, if any.
+    pub async fn mempool_spenders(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<Txid>>, Error> {
+        // The node holds its mempool lock for a whole call.
+        const OUTPOINTS_PER_CALL: usize = 1000;
+        let mut spenders = Vec::with_capacity(outpoints.len());
+        for chunk in outpoints.chunks(OUTPOINTS_PER_CALL) {
+            let asked: Vec<_> = chunk.iter().map(|out| json!({"txid": out.txid, "vout": out.vout})).collect();
+            let found: Vec<Spending> = self.rpc.call("gettxspendingprevout", json!([asked])).await?;
+            let found: std::collections::HashMap<_, _> =
+                found.into_iter().map(|item| (OutPoint::new(item.txid, item.vout), item.spender)).collect();
+            spenders.extend(chunk.iter().map(|outpoint| found.get(outpoint).copied().flatten()));
+        }
+        Ok(spenders)
+    }
+
+    /// `None` for an output that is spent or unknown. With `count_mempool`, unconfirmed outputs
+    /// exist and unconfirmed spends count.
+    pub async fn unspent(
+        &self,
+        outpoints: &[OutPoint],
+        count_mempool: bool,
+    ) -> Result<Vec<Option<Unspent>>, Error> {
+        let call = |out: &OutPoint| ("gettxout", json!([out.txid, out.vout, count_mempool]));
+        let outcomes = self.rpc.batch(outpoints.iter().map(call).collect::<Vec<_>>()).await?;
+        outcomes.into_iter().map(|outcome| parse(outcome?)).collect()
+    }
+
+    /// Finds the confirmed, unspent outputs that pay any of `scripts`. On the real chain this takes
+    /// minutes, and a node runs one scan at a time: scan once, then follow the blocks.
+    pub async fn scan(&self, scripts: &[ScriptBuf]) -> Result<Scan, Error> {
+        let descriptors: Vec<_> = scripts.iter().map(|script| format!("raw({script:x})")).collect();
+        let rpc = self.rpc.with_timeout(SCAN_TIMEOUT);
+        let scan: Scan = rpc.call("scantxoutset", json!(["start", descriptors])).await?;
+        if !scan.success {
+            return Err(RpcError::new(RpcError::MISC_ERROR, "the scan was aborted").into());
+        }
+        Ok(scan)
+    }
+
+    async fn look_up<T: DeserializeOwned>(
+        &self,
+        calls: Vec<(&'static str, Value)>,
+    ) -> Result<Vec<Option<T>>, Error> {
+        let read = |outcome: Result<Value, RpcError>| parse(outcome?);
+        let outcomes = self.rpc.batch(calls).await?;
+        outcomes.into_iter().map(|outcome| none_on(RpcError::INVALID_ADDRESS_OR_KEY, read(outcome))).collect()
+    }
+}
+
+fn verdict(
+    package: &[Transaction],
+    outcome: Result<Value, RpcError>,
+) -> Result<Result<(), Rejection>, Error> {
+    let txids = || package.iter().map(Transaction::compute_txid).collect::<Vec<_>>();
+    match outcome {
+        Ok(_) if package.len() == 1 => Ok(Ok(())),
+        Ok(result) => Ok(parse::<PackageResult>(result)?.verdict(&txids())),
+        Err(RpcError {
+            code:
+                RpcError::VERIFY_ERROR
+                | RpcError::VERIFY_REJECTED
+                | RpcError::VERIFY_ALREADY_IN_UTXO_SET
+                | RpcError::DESERIALIZATION_ERROR
+                | RpcError::INVALID_PARAMETER,
+            message,
+        }) => Ok(Err(Rejection::new(txids()[package.len() - 1], message))),
+        Err(other) => Err(other.into()),
+    }
+}
+
+fn none_on<T>(code: i32, result: Result<T, Error>) -> Result<Option<T>, Error> {
+    match result {
+        Err(Error::Rpc(error)) if error.code == code => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+fn decode<T: Decodable>(hex: String) -> Result<T, Error> {
+    deserialize(&hex::decode(hex).map_err(Error::malformed)?).map_err(Error::malformed)
+}

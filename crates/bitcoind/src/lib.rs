@@ -1,0 +1,16 @@
+//! A typed, async client for the part of Bitcoin Core's JSON-RPC that a channel monitor needs.
+//!
+//! Every call has a timeout. Calls that take a slice go out as JSON-RPC batches and answer in the
+//! slice's order. No wallet and no transaction index is needed on the node.
+
+mod client;
+mod error;
+mod rejection;
+pub mod reply;
+mod rpc;
+
+pub use client::Client;
+pub use error::{Error, RpcError};
+pub use rejection::{Rejection, RejectionKind};
+pub use reply::{ChainInfo, Coin, Header, MempoolEntry, MempoolInfo, Scan, Tip, Unspent};
+pub use rpc::Rpc;

@@ -1,0 +1,211 @@
+//! The node's answers, cut down to the fields in use, in the node's own JSON layout.
+
+use std::collections::BTreeMap;
+
+use bitcoin::amount::serde::as_btc;
+use bitcoin::{Amount, BlockHash, FeeRate, Network, OutPoint, ScriptBuf, TxOut, Txid, Wtxid};
+use serde::{Deserialize, Serialize};
+
+use crate::Rejection;
+
+/// The newest block of the best chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tip {
+    pub height: u32,
+    pub hash: BlockHash,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChainInfo {
+    #[serde(rename = "chain", with = "bitcoin::network::as_core_arg")]
+    pub network: Network,
+    #[serde(rename = "blocks")]
+    pub height: u32,
+    #[serde(rename = "bestblockhash")]
+    pub hash: BlockHash,
+    /// The node is still catching up, so its tip says little about the present.
+    #[serde(rename = "initialblockdownload")]
+    pub syncing: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    pub hash: BlockHash,
+    pub height: u32,
+    /// -1 for a block that is not on the best chain.
+    pub confirmations: i64,
+    #[serde(rename = "previousblockhash", default, skip_serializing_if = "Option::is_none")]
+    pub previous: Option<BlockHash>,
+}
+
+impl Header {
+    pub fn is_on_best_chain(&self) -> bool {
+        self.confirmations > 0
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MempoolInfo {
+    #[serde(rename = "size")]
+    pub transactions: u64,
+    /// The lowest rate that a transaction or package must pay to get in.
+    #[serde(rename = "mempoolminfee", with = "btc_per_kvb")]
+    pub floor: FeeRate,
+    /// What a replacement must pay on its own size, on top of the fees it replaces.
+    #[serde(rename = "incrementalrelayfee", with = "btc_per_kvb")]
+    pub replacement_increment: FeeRate,
+}
+
+/// The ancestor and descendant figures include the transaction itself. Sizes are in virtual bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MempoolEntry {
+    pub vsize: u64,
+    pub weight: u64,
+    #[serde(rename = "ancestorsize")]
+    pub ancestor_vsize: u64,
+    #[serde(rename = "descendantsize")]
+    pub descendant_vsize: u64,
+    pub fees: EntryFees,
+    #[serde(rename = "depends")]
+    pub parents: Vec<Txid>,
+    #[serde(rename = "spentby")]
+    pub children: Vec<Txid>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EntryFees {
+    #[serde(with = "as_btc")]
+    pub base: Amount,
+    #[serde(with = "as_btc")]
+    pub ancestor: Amount,
+    #[serde(with = "as_btc")]
+    pub descendant: Amount,
+}
+
+/// An unspent output that was asked for by its outpoint.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unspent {
+    /// The tip when the node looked.
+    #[serde(rename = "bestblock")]
+    pub tip: BlockHash,
+    /// 0 in the mempool.
+    pub confirmations: u32,
+    #[serde(with = "as_btc")]
+    pub value: Amount,
+    #[serde(rename = "scriptPubKey")]
+    pub script: ScriptField,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScriptField {
+    pub hex: ScriptBuf,
+}
+
+/// The confirmed, unspent outputs that pay some scripts, as of one block.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scan {
+    /// False if the scan was aborted, which the client turns into an error.
+    pub success: bool,
+    pub height: u32,
+    #[serde(rename = "bestblock")]
+    pub hash: BlockHash,
+    #[serde(rename = "unspents")]
+    pub coins: Vec<Coin>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Coin {
+    pub txid: Txid,
+    pub vout: u32,
+    #[serde(rename = "scriptPubKey")]
+    pub script: ScriptBuf,
+    #[serde(rename = "amount", with = "as_btc")]
+    pub value: Amount,
+    pub height: u32,
+}
+
+impl Coin {
+    pub fn outpoint(&self) -> OutPoint {
+        OutPoint::new(self.txid, self.vout)
+    }
+
+    pub fn output(&self) -> TxOut {
+        TxOut { value: self.value, script_pubkey: self.script.clone() }
+    }
+}
+
+/// A fee rate written as BTC for 1,000 virtual bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rate(#[serde(with = "btc_per_kvb")] pub FeeRate);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Estimate {
+    /// Absent while the node has seen too few blocks.
+    pub feerate: Option<Rate>,
+    pub blocks: u16,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Spending {
+    pub txid: Txid,
+    pub vout: u32,
+    #[serde(rename = "spendingtxid", default, skip_serializing_if = "Option::is_none")]
+    pub spender: Option<Txid>,
+}
+
+/// The answer to `submitpackage`. Some of a failed package's transactions may have got in.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PackageResult {
+    #[serde(rename = "package_msg")]
+    pub message: String,
+    #[serde(rename = "tx-results")]
+    pub members: BTreeMap<Wtxid, MemberResult>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberResult {
+    pub txid: Txid,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub error: Option<String>,
+}
+
+impl PackageResult {
+    pub const SUCCESS: &str = "success";
+    /// The cause is in the members' results.
+    pub const MEMBER_FAILED: &str = "transaction failed";
+
+    /// Reduces the answer to its cause, given the package's txids in order (at least one).
+    pub fn verdict(&self, txids: &[Txid]) -> Result<(), Rejection> {
+        if self.message == Self::SUCCESS {
+            return Ok(());
+        }
+        let whole = Rejection::new(txids[txids.len() - 1], &self.message);
+        if self.message != Self::MEMBER_FAILED {
+            return Err(whole);
+        }
+        let rejection_of = |txid: &Txid| {
+            let member = self.members.values().find(|member| member.txid == *txid)?;
+            Some(Rejection::new(*txid, member.error.as_ref()?))
+        };
+        // A parent that pays too little alone is expected, and hides nothing wrong with its child.
+        let rejections: Vec<_> = txids.iter().filter_map(rejection_of).collect();
+        let cause = rejections.iter().find(|rejection| !rejection.is_about_fees()).or(rejections.last());
+        Err(cause.cloned().unwrap_or(whole))
+    }
+}
+
+mod btc_per_kvb {
+    use bitcoin::amount::serde::as_btc;
+    use bitcoin::{Amount, FeeRate};
+    use serde::{Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(rate: &FeeRate, serializer: S) -> Result<S::Ok, S::Error> {
+        as_btc::serialize(&Amount::from_sat(rate.to_sat_per_kwu().saturating_mul(4)), serializer)
+    }
+
+    /// Rounds up, so that paying the result always meets the node's rate.
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<FeeRate, D::Error> {
+        let per_kvb: Amount = as_btc::deserialize(deserializer)?;
+        Ok(FeeRate::from_sat_per_kwu(per_kvb.to_sat().div_ceil(4)))
+    }
+}
