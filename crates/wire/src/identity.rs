@@ -88,7 +88,7 @@ impl Identity {
     }
 
     /// Reads a certificate without verifying it.
-    pub(crate) fn of(certificate: &[u8]) -> Result<Self, &'static str> {
+    pub fn of(certificate: &[u8]) -> Result<Self, &'static str> {
         let (label, cluster, expires) = read_subject(certificate)?;
         let member = Member::all().find(|member| member.to_string() == label);
         Ok(Self { cluster, member: member.ok_or("the certificate names no known role")?, expires })

@@ -2,15 +2,29 @@
 //!
 //! [`provision`] turns a [`ClusterFile`] into one bundle for each [`Member`]. A replica loads its bundle as a
 //! [`ReplicaConfig`], and a node or an operator as a [`ClientConfig`].
+//!
+//! A [`Dialer`] and [`accept`] make [`Connection`]s. A connection's task reads frames, and any thread can
+//! send on its [`Link`].
 
 mod authority;
 mod bundle;
 mod cluster_file;
+mod connection;
 mod files;
+mod frame;
+mod handshake;
 mod identity;
+mod link;
+mod outbox;
+mod tls;
 
 pub use authority::{RotationStep, renew_certificates, rotate_authority};
 pub use bundle::{CLUSTER_FILE, ChainAccess, ClientConfig, ReplicaConfig, SeedBytes, provision};
 pub use cluster_file::{ChainEntry, ClusterFile, HostPort, REPLICAS, ReplicaEntry};
+pub use connection::{Connection, LinkError, SILENCE_LIMIT};
 pub use files::{ConfigError, read_text};
+pub use frame::{Deframer, FrameError, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, encode_frame};
+pub use handshake::{Dialer, accept};
 pub use identity::{ClusterId, IDENTITY_FILE, Identity, Member, TRUSTED_FILE};
+pub use link::{Dropped, Link};
+pub use tls::{ALPN, Credentials};

@@ -1,0 +1,178 @@
+//! An authenticated connection, and the task that reads it.
+
+use std::{
+    io::{self, BufRead},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
+
+use rustls::pki_types::CertificateDer;
+use tokio::{
+    io::AsyncReadExt,
+    net::{TcpStream, tcp::OwnedReadHalf},
+    time::sleep,
+};
+
+use crate::{Credentials, Deframer, Identity, Link, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, Member};
+
+/// Both ends ping several times a second, so this much silence means that packets vanish.
+pub const SILENCE_LIMIT: Duration = Duration::from_secs(2);
+/// Silence is counted in steps, so that waking from a pause of our own is not mistaken for it.
+const SILENCE_STEPS: u32 = 8;
+/// How long a connection outlives the retirement or expiry of the peer's certificate.
+const REVERIFY_EVERY: Duration = Duration::from_secs(5);
+/// The most that one connection feeds its reader before the others get a turn: about 100 updates.
+const READ_BYTES: usize = 64 << 10;
+/// Keeps a backlog in our queues, where small frames overtake bulk ones, and out of the kernel's.
+#[cfg(target_os = "linux")]
+const KERNEL_UNSENT_BYTES: u32 = 256 << 10;
+
+/// Why a connection could not be made, or ended.
+#[derive(Debug, thiserror::Error)]
+pub enum LinkError {
+    #[error("cannot connect: {0}")]
+    Unreachable(io::Error),
+    /// One side did not accept the other's certificate or wire version.
+    #[error("TLS: {0}")]
+    Tls(#[from] rustls::Error),
+    #[error(transparent)]
+    Config(#[from] crate::ConfigError),
+    #[error("nothing heard for {SILENCE_LIMIT:?}")]
+    Silent,
+    #[error("the connection was closed")]
+    Closed,
+    #[error(transparent)]
+    Io(io::Error),
+}
+
+impl From<io::Error> for LinkError {
+    fn from(error: io::Error) -> Self {
+        error.downcast().map_or_else(Self::Io, Self::Tls)
+    }
+}
+
+impl LinkError {
+    /// Whether someone must change a file for this to go away, as opposed to waiting.
+    pub fn is_refusal(&self) -> bool {
+        matches!(self, Self::Tls(_) | Self::Config(_))
+    }
+}
+
+/// Dropping it closes its [`Link`].
+pub struct Connection {
+    peer: Identity,
+    certificate: CertificateDer<'static>,
+    credentials: Credentials,
+    socket: OwnedReadHalf,
+    link: Link,
+}
+
+impl Connection {
+    pub(crate) fn new(
+        socket: TcpStream,
+        tls: rustls::Connection,
+        credentials: Credentials,
+    ) -> Result<Self, LinkError> {
+        if tls.alpn_protocol().is_none() {
+            return Err(rustls::Error::NoApplicationProtocol.into());
+        }
+        let certificate = tls.peer_certificates().and_then(<[_]>::first).cloned();
+        let certificate = certificate.ok_or(rustls::Error::NoCertificatesPresented)?;
+        let peer = Identity::of(&certificate).ok().filter(|peer| peer.cluster == credentials.cluster());
+        let peer =
+            peer.ok_or_else(|| rustls::Error::General("the peer is not of this cluster".to_owned()))?;
+        #[cfg(target_os = "linux")]
+        if let Err(error) = socket2::SockRef::from(&socket).set_tcp_notsent_lowat(KERNEL_UNSENT_BYTES) {
+            tracing::debug!(%error, "small messages may wait behind more bulk data than usual");
+        }
+        let (socket, writer) = socket.into_split();
+        Ok(Self { peer, certificate, credentials, socket, link: Link::new(writer, tls) })
+    }
+
+    pub fn peer(&self) -> Member {
+        self.peer.member
+    }
+
+    pub fn link(&self) -> Link {
+        self.link.clone()
+    }
+
+    /// Reads until the connection ends. After each read, `on_frames` must take every whole frame.
+    pub async fn run(mut self, on_frames: impl FnMut(&mut Deframer)) -> LinkError {
+        let limit = if let Member::Replica(_) = self.peer() { MAX_FRAME_BYTES } else { MAX_REQUEST_BYTES };
+        let heard = AtomicBool::new(false);
+        tokio::select! {
+            biased;
+            Err(error) = read(&mut self.socket, &self.link, limit, &heard, on_frames) => error,
+            error = self.link.write_what_senders_leave() => error.into(),
+            () = silence(&heard) => LinkError::Silent,
+            error = distrust(&self.credentials, &self.certificate) => error.into(),
+        }
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.link.close();
+    }
+}
+
+async fn read(
+    socket: &mut OwnedReadHalf,
+    link: &Link,
+    limit: usize,
+    heard: &AtomicBool,
+    mut on_frames: impl FnMut(&mut Deframer),
+) -> Result<std::convert::Infallible, LinkError> {
+    let (mut cipher, mut frames) = (Vec::with_capacity(READ_BYTES), Deframer::new(limit));
+    loop {
+        // The first pass takes what arrived along with the handshake.
+        decrypt(&mut link.tls().lock(), &cipher, &mut frames)?;
+        on_frames(&mut frames);
+        if cipher.len() == cipher.capacity() {
+            tokio::task::yield_now().await;
+        }
+        cipher.clear();
+        if socket.read_buf(&mut cipher).await? == 0 {
+            return Err(LinkError::Closed);
+        }
+        heard.store(true, Relaxed);
+    }
+}
+
+fn decrypt(tls: &mut rustls::Connection, mut cipher: &[u8], frames: &mut Deframer) -> Result<(), LinkError> {
+    loop {
+        let state = tls.process_new_packets()?;
+        let (mut reader, mut unread) = (tls.reader(), state.plaintext_bytes_to_read());
+        while unread > 0 {
+            let plain = reader.fill_buf()?;
+            let length = plain.len();
+            frames.extend(plain);
+            reader.consume(length);
+            unread -= length;
+        }
+        if cipher.is_empty() {
+            return Ok(());
+        }
+        if tls.read_tls(&mut cipher)? == 0 {
+            return Err(LinkError::Closed);
+        }
+    }
+}
+
+async fn silence(heard: &AtomicBool) {
+    let mut silent_steps = 0;
+    while silent_steps < SILENCE_STEPS {
+        sleep(SILENCE_LIMIT / SILENCE_STEPS).await;
+        silent_steps = if heard.swap(false, Relaxed) { 0 } else { silent_steps + 1 };
+    }
+}
+
+async fn distrust(credentials: &Credentials, certificate: &CertificateDer<'static>) -> rustls::Error {
+    loop {
+        sleep(REVERIFY_EVERY).await;
+        if let Some(refusal) = credentials.objection_to(certificate.clone()).await {
+            return refusal;
+        }
+    }
+}

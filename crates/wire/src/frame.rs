@@ -1,0 +1,118 @@
+//! Frames: the body's length (u32), a request id (u64), both little-endian, then the borsh body.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+const HEADER_BYTES: usize = 12;
+/// The most that a replica takes from a node or an operator. An update with 966 HTLCs needs 150 KiB.
+pub const MAX_REQUEST_BYTES: usize = 1 << 20;
+/// The most that anyone takes from a replica, whose answers carry pages of channels.
+pub const MAX_FRAME_BYTES: usize = 16 << 20;
+
+/// What is wrong with one frame. The stream goes on with the next.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FrameError {
+    #[error("the message has {bytes} bytes, and the limit is {limit}")]
+    Oversized { bytes: usize, limit: usize },
+    #[error("the message is malformed: {0}")]
+    Malformed(String),
+}
+
+/// Appends one frame to `out`, or nothing if its body would be longer than `limit`.
+pub fn encode_frame(
+    out: &mut Vec<u8>,
+    id: u64,
+    body: &impl BorshSerialize,
+    limit: usize,
+) -> Result<(), FrameError> {
+    let start = out.len();
+    out.extend_from_slice(&[0; 4]);
+    out.extend_from_slice(&id.to_le_bytes());
+    body.serialize(out).expect("encoding to memory cannot fail");
+    let bytes = out.len() - start - HEADER_BYTES;
+    match u32::try_from(bytes) {
+        Ok(length) if bytes <= limit => {
+            out[start..start + 4].copy_from_slice(&length.to_le_bytes());
+            Ok(())
+        }
+        _ => {
+            out.truncate(start);
+            Err(FrameError::Oversized { bytes, limit })
+        }
+    }
+}
+
+/// Cuts a byte stream into frames. It skips an oversized body without storing it.
+pub struct Deframer {
+    buffer: Vec<u8>,
+    consumed: usize,
+    to_skip: usize,
+    limit: usize,
+}
+
+impl Deframer {
+    pub fn new(limit: usize) -> Self {
+        Self { buffer: Vec::new(), consumed: 0, to_skip: 0, limit }
+    }
+
+    pub fn extend(&mut self, bytes: &[u8]) {
+        self.buffer.drain(..std::mem::take(&mut self.consumed));
+        let skipped = self.to_skip.min(bytes.len());
+        self.to_skip -= skipped;
+        self.buffer.extend_from_slice(&bytes[skipped..]);
+    }
+
+    /// The next whole frame's id and body, if one has arrived.
+    pub fn next_frame<T: BorshDeserialize>(&mut self) -> Option<(u64, Result<T, FrameError>)> {
+        let (length, rest) = self.buffer[self.consumed..].split_first_chunk()?;
+        let (id, rest) = rest.split_first_chunk()?;
+        let (bytes, id) = (u32::from_le_bytes(*length) as usize, u64::from_le_bytes(*id));
+        if bytes > self.limit {
+            let arrived = bytes.min(rest.len());
+            self.consumed += HEADER_BYTES + arrived;
+            self.to_skip = bytes - arrived;
+            return Some((id, Err(FrameError::Oversized { bytes, limit: self.limit })));
+        }
+        let body = borsh::from_slice(rest.get(..bytes)?);
+        self.consumed += HEADER_BYTES + bytes;
+        Some((id, body.map_err(|error| FrameError::Malformed(error.to_string()))))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bad_frame_fails_alone_however_the_stream_is_cut() {
+        let mut stream = Vec::new();
+        encode_frame(&mut stream, 1, &"first", 99).unwrap();
+        encode_frame(&mut stream, 2, &"x".repeat(60), 99).unwrap();
+        encode_frame(&mut stream, 3, &[0xff_u8; 6], 99).unwrap();
+        encode_frame(&mut stream, 4, &(), 99).unwrap();
+        encode_frame(&mut stream, 5, &"last", 99).unwrap();
+
+        for piece in 1..=stream.len() {
+            let (mut deframer, mut frames) = (Deframer::new(20), Vec::new());
+            for bytes in stream.chunks(piece) {
+                deframer.extend(bytes);
+                frames.extend(std::iter::from_fn(|| deframer.next_frame::<String>()));
+            }
+            assert_eq!(frames.len(), 5);
+            assert_eq!(frames[0], (1, Ok("first".to_owned())));
+            assert_eq!(frames[1], (2, Err(FrameError::Oversized { bytes: 64, limit: 20 })));
+            assert!(matches!(frames[2], (3, Err(FrameError::Malformed(_)))));
+            assert!(matches!(frames[3], (4, Err(FrameError::Malformed(_)))));
+            assert_eq!(frames[4], (5, Ok("last".to_owned())));
+        }
+    }
+
+    #[test]
+    fn an_oversized_body_is_not_encoded() {
+        let mut stream = vec![7];
+        assert_eq!(
+            encode_frame(&mut stream, 1, &[0_u8; 9], 8),
+            Err(FrameError::Oversized { bytes: 9, limit: 8 })
+        );
+        assert_eq!(stream, [7]);
+    }
+}

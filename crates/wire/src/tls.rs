@@ -1,0 +1,120 @@
+//! Mutual TLS 1.3 from a bundle's files.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use rustls::{
+    ClientConfig, RootCertStore, ServerConfig,
+    client::Resumption,
+    crypto::{CryptoProvider, aws_lc_rs},
+    pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem::PemObject},
+    server::{WebPkiClientVerifier, danger::ClientCertVerifier},
+    sign::{CertifiedKey, SingleCertAndKey},
+    version::TLS13,
+};
+
+use crate::{
+    ClusterId, IDENTITY_FILE, Identity, TRUSTED_FILE,
+    files::{ConfigError, InFile},
+};
+
+/// The wire version. Peers that share none fail the handshake and never misread each other.
+pub const ALPN: &[u8] = b"quorumwatch/1";
+
+/// A member's key and trusted authorities. Each handshake reads the files afresh, so renewed certificates
+/// need no restart.
+#[derive(Clone, Debug)]
+pub struct Credentials {
+    bundle: PathBuf,
+    cluster: ClusterId,
+}
+
+impl Credentials {
+    pub fn load(bundle: &Path) -> Result<Self, ConfigError> {
+        client_config(bundle)?;
+        Ok(Self { bundle: bundle.to_owned(), cluster: Identity::load(bundle)?.cluster })
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        self.cluster
+    }
+
+    pub async fn client_config(&self) -> Result<ClientConfig, ConfigError> {
+        self.read(client_config).await
+    }
+
+    /// Admits only holders of a certificate from a trusted authority.
+    pub async fn server_config(&self) -> Result<ServerConfig, ConfigError> {
+        self.read(server_config).await
+    }
+
+    /// Why a certificate that once passed would be refused now. A file that cannot be read is no reason.
+    pub(crate) async fn objection_to(&self, certificate: CertificateDer<'static>) -> Option<rustls::Error> {
+        let verify =
+            move |bundle: &Path| Ok(verifier(bundle)?.verify_client_cert(&certificate, &[], UnixTime::now()));
+        self.read(verify).await.ok()?.err()
+    }
+
+    /// Keeps a slow disk from holding up the thread that serves the other connections.
+    async fn read<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Path) -> Result<T, ConfigError> + Send + 'static,
+    ) -> Result<T, ConfigError> {
+        let bundle = self.bundle.clone();
+        tokio::task::spawn_blocking(move || read(&bundle)).await.in_file(&self.bundle)?
+    }
+}
+
+fn provider() -> Arc<CryptoProvider> {
+    Arc::new(aws_lc_rs::default_provider())
+}
+
+fn client_config(bundle: &Path) -> Result<ClientConfig, ConfigError> {
+    let mut config = ClientConfig::builder_with_provider(provider())
+        .with_protocol_versions(&[&TLS13])
+        .in_file(bundle)?
+        .with_root_certificates(roots(bundle)?)
+        .with_client_cert_resolver(own_key(bundle)?);
+    config.alpn_protocols = vec![ALPN.to_vec()];
+    config.resumption = Resumption::disabled();
+    Ok(config)
+}
+
+fn server_config(bundle: &Path) -> Result<ServerConfig, ConfigError> {
+    let mut config = ServerConfig::builder_with_provider(provider())
+        .with_protocol_versions(&[&TLS13])
+        .in_file(bundle)?
+        .with_client_cert_verifier(verifier(bundle)?)
+        .with_cert_resolver(own_key(bundle)?);
+    config.alpn_protocols = vec![ALPN.to_vec()];
+    config.send_tls13_tickets = 0;
+    Ok(config)
+}
+
+fn verifier(bundle: &Path) -> Result<Arc<dyn ClientCertVerifier>, ConfigError> {
+    WebPkiClientVerifier::builder_with_provider(roots(bundle)?, provider()).build().in_file(bundle)
+}
+
+fn roots(bundle: &Path) -> Result<Arc<RootCertStore>, ConfigError> {
+    let (path, mut roots) = (bundle.join(TRUSTED_FILE), RootCertStore::empty());
+    for certificate in CertificateDer::pem_file_iter(&path).in_file(&path)? {
+        roots.add(certificate.in_file(&path)?).in_file(&path)?;
+    }
+    if roots.is_empty() {
+        return Err(ConfigError::new(&path, "holds no certificate"));
+    }
+    Ok(Arc::new(roots))
+}
+
+fn own_key(bundle: &Path) -> Result<Arc<SingleCertAndKey>, ConfigError> {
+    let path = bundle.join(IDENTITY_FILE);
+    // One read, so that a renewal cannot fall between the certificate and its key.
+    let pem = std::fs::read(&path).in_file(&path)?;
+    let certificate = CertificateDer::from_pem_slice(&pem).in_file(&path)?;
+    // The parser's message could quote the key.
+    let key =
+        PrivateKeyDer::from_pem_slice(&pem).map_err(|_| ConfigError::new(&path, "holds no readable key"))?;
+    Ok(Arc::new(CertifiedKey::from_der(vec![certificate], key, &provider()).in_file(&path)?.into()))
+}

@@ -1,0 +1,190 @@
+use std::{fs, path::Path, sync::Arc, time::Duration};
+
+use quorumwatch_wire::*;
+use rustls::{
+    AlertDescription, CertificateError, Error,
+    pki_types::{CertificateDer, pem::PemObject},
+};
+use tempfile::TempDir;
+use tokio::{io::AsyncReadExt, net::TcpListener, sync::mpsc, task::JoinHandle};
+
+fn provisioned() -> TempDir {
+    let dir = tempfile::tempdir().unwrap();
+    provision(&include_str!("cluster.toml").parse().unwrap(), dir.path()).unwrap();
+    dir
+}
+
+/// Answers each frame with its own body, or with what is wrong with it.
+async fn echo_server(bundle: &Path) -> HostPort {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().into();
+    tokio::spawn(accept(listener, Credentials::load(bundle).unwrap(), async |connection: Connection| {
+        let link = connection.link();
+        let echo = |frames: &mut Deframer| {
+            while let Some((id, body)) = frames.next_frame::<String>() {
+                link.queue(id, &body.unwrap_or_else(|error| error.to_string())).unwrap();
+            }
+            link.flush();
+        };
+        connection.run(echo).await;
+    }));
+    address
+}
+
+async fn dial(bundle: &Path, replica: u8, address: &HostPort) -> Result<Connection, LinkError> {
+    Dialer::new(Credentials::load(bundle).unwrap(), replica, address.clone()).dial().await
+}
+
+fn start(connection: Connection) -> (Link, mpsc::UnboundedReceiver<(u64, String)>, JoinHandle<LinkError>) {
+    let (link, (sender, answers)) = (connection.link(), mpsc::unbounded_channel());
+    let task = tokio::spawn(connection.run(move |frames| {
+        while let Some((id, body)) = frames.next_frame() {
+            sender.send((id, body.unwrap())).unwrap();
+        }
+    }));
+    (link, answers, task)
+}
+
+fn copy_pems(from: &Path, to: &Path) {
+    for file in [IDENTITY_FILE, TRUSTED_FILE] {
+        fs::copy(from.join(file), to.join(file)).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn frames_from_many_threads_all_arrive_whole() {
+    let dir = provisioned();
+    let address = echo_server(&dir.path().join("replica0")).await;
+    let (link, mut answers, _task) = start(dial(&dir.path().join("node"), 0, &address).await.unwrap());
+    let body = |id: u64| id.to_string().repeat(if id.is_multiple_of(200) { 100_000 } else { 20 });
+    // Joining here keeps this thread from reading, so the socket fills and its task must finish the writes.
+    std::thread::scope(|scope| {
+        for first in 0..4 {
+            let link = &link;
+            scope.spawn(move || {
+                for id in (first..8000).step_by(4) {
+                    link.queue(id, &body(id)).unwrap();
+                    link.flush();
+                }
+            });
+        }
+    });
+    let mut seen = std::collections::HashSet::new();
+    while seen.len() < 8000 {
+        let (id, echoed) = answers.recv().await.unwrap();
+        assert!(echoed == body(id) && seen.insert(id));
+    }
+}
+
+#[tokio::test]
+async fn a_peer_that_does_not_read_costs_drops_and_no_wait() {
+    let dir = provisioned();
+    let address = echo_server(&dir.path().join("replica0")).await;
+    let connection = dial(&dir.path().join("node"), 0, &address).await.unwrap();
+    let (link, body) = (connection.link(), "x".repeat(1000));
+    let dropped = (0..100_000).find_map(|id| {
+        link.flush();
+        link.queue(id, &body).err()
+    });
+    assert_eq!(dropped, Some(Dropped::Full));
+    drop(connection);
+    assert_eq!(link.queue(0, &body), Err(Dropped::Closed));
+}
+
+#[tokio::test]
+async fn a_silent_connection_is_dropped() {
+    let dir = provisioned();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().into();
+    let credentials = Credentials::load(&dir.path().join("replica0")).unwrap();
+    tokio::spawn(accept(listener, credentials, async |_held: Connection| std::future::pending().await));
+    let connection = dial(&dir.path().join("node"), 0, &address).await.unwrap();
+    assert!(matches!(connection.run(|_| {}).await, LinkError::Silent));
+}
+
+#[tokio::test]
+async fn a_dialer_accepts_only_the_replica_it_meant() {
+    let dir = provisioned();
+    for impostor in ["replica1", "node"] {
+        let address = echo_server(&dir.path().join(impostor)).await;
+        let refusal = dial(&dir.path().join("operator"), 0, &address).await.err().unwrap();
+        let LinkError::Tls(Error::InvalidCertificate(cause)) = refusal else { panic!("{refusal}") };
+        assert!(matches!(cause, CertificateError::NotValidForNameContext { .. }));
+    }
+}
+
+#[tokio::test]
+async fn no_certificate_another_clusters_and_another_wire_version_are_refused() {
+    let (dir, other) = (provisioned(), provisioned());
+    let address = echo_server(&dir.path().join("replica0")).await;
+    let name = Identity::load(&dir.path().join("replica0")).unwrap().dns_name();
+    let alert_for = async |config: rustls::ClientConfig| {
+        let socket = tokio::net::TcpStream::connect(address.as_str()).await.unwrap();
+        let connector = tokio_rustls::TlsConnector::from(Arc::new(config));
+        let greeting =
+            async { connector.connect(name.clone().try_into().unwrap(), socket).await?.read_u8().await };
+        match LinkError::from(greeting.await.unwrap_err()) {
+            LinkError::Tls(Error::AlertReceived(alert)) => alert,
+            other => panic!("{other}"),
+        }
+    };
+    let config_of = async |dir: &TempDir| {
+        Credentials::load(&dir.path().join("node")).unwrap().client_config().await.unwrap()
+    };
+
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_file(dir.path().join("node").join(TRUSTED_FILE)).unwrap()).unwrap();
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let builder = rustls::ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+    let mut anonymous = builder.unwrap().with_root_certificates(roots).with_no_client_auth();
+    anonymous.alpn_protocols = vec![ALPN.to_vec()];
+    assert_eq!(alert_for(anonymous).await, AlertDescription::CertificateRequired);
+
+    let mut foreign = config_of(&dir).await;
+    foreign.client_auth_cert_resolver = config_of(&other).await.client_auth_cert_resolver;
+    assert_eq!(alert_for(foreign).await, AlertDescription::UnknownCA);
+
+    let mut newer = config_of(&dir).await;
+    newer.alpn_protocols = vec![b"quorumwatch/2".to_vec()];
+    assert_eq!(alert_for(newer).await, AlertDescription::NoApplicationProtocol);
+}
+
+#[tokio::test]
+async fn the_authority_rotates_one_host_at_a_time_with_no_restart() {
+    let dir = provisioned();
+    let [replica, node, leaked] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let hosts = [("replica0", replica.path()), ("node", node.path())];
+    for (member, host) in hosts.into_iter().chain([("node", leaked.path())]) {
+        copy_pems(&dir.path().join(member), host);
+    }
+    let address = echo_server(replica.path()).await;
+    let (old_link, _answers, old_connection) = start(dial(leaked.path(), 0, &address).await.unwrap());
+    let pinging = tokio::spawn(async move {
+        while old_link.queue(0, &"ping").is_ok() {
+            old_link.flush();
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    });
+
+    for step in
+        [None, Some(RotationStep::Introduced), Some(RotationStep::Reissued), Some(RotationStep::Retired)]
+    {
+        match step {
+            None => renew_certificates(dir.path()).unwrap(),
+            Some(step) => assert_eq!(rotate_authority(dir.path()).unwrap(), step),
+        }
+        for (member, host) in hosts {
+            let before = fs::read(host.join(IDENTITY_FILE)).unwrap();
+            copy_pems(&dir.path().join(member), host);
+            assert_ne!(fs::read(host.join(IDENTITY_FILE)).unwrap(), before);
+            dial(node.path(), 0, &address).await.unwrap();
+        }
+    }
+
+    // Even a thief who knows the new authority is out, and loses the connection already open.
+    let both = [leaked.path(), node.path()].map(|host| fs::read(host.join(TRUSTED_FILE)).unwrap()).concat();
+    fs::write(leaked.path().join(TRUSTED_FILE), both).unwrap();
+    assert!(dial(leaked.path(), 0, &address).await.err().unwrap().is_refusal());
+    assert!(!matches!(old_connection.await.unwrap(), LinkError::Silent));
+    pinging.await.unwrap();
+}
