@@ -2,8 +2,13 @@
 
 use std::{fmt, num::ParseIntError, str::FromStr};
 
-use bitcoin::hashes::{Hash, sha256};
+use bitcoin::{
+    hashes::{Hash, sha256},
+    secp256k1::{PublicKey, SecretKey, ecdsa},
+};
 use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Invalid, curve};
 
 /// Names a channel. All of the holder's keys derive from the seed and this id.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -80,6 +85,31 @@ impl Digest {
         // One call over the whole encoding is several times faster than one for each field.
         let encoded = borsh::to_vec(value).expect("encoding to memory cannot fail");
         Self(blake3::hash(&encoded).into())
+    }
+}
+
+impl Secret {
+    /// The per-commitment point, or `None` for bytes that are no secret key.
+    pub fn point(&self) -> Option<Point> {
+        SecretKey::from_slice(&self.0).ok().map(|key| curve::public_key(&key).into())
+    }
+}
+
+impl Point {
+    pub fn parse(&self) -> Result<PublicKey, Invalid> {
+        curve::parse(self).ok_or(Invalid::BadPoint)
+    }
+}
+
+impl From<PublicKey> for Point {
+    fn from(key: PublicKey) -> Self {
+        Self(key.serialize())
+    }
+}
+
+impl Signature {
+    pub fn parse(&self) -> Option<ecdsa::Signature> {
+        ecdsa::Signature::from_compact(&self.0).ok()
     }
 }
 

@@ -2,10 +2,16 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{PaymentHash, Point, Signature};
+use crate::{Invalid, PastHtlc, PaymentHash, Point, Side, Signature};
 
 /// BOLT 2 allows 483 each way, so that a penalty for all of them stays a standard transaction.
 pub const MAX_HTLCS: usize = 966;
+
+/// The value of an anchor output (BOLT 3).
+pub const ANCHOR_SAT: u64 = 330;
+
+/// Bitcoin Core relays no transaction with a smaller P2WSH output.
+pub const DUST_SAT: u64 = 330;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Direction {
@@ -57,4 +63,69 @@ pub struct CounterpartyCommitment {
     pub commitment: Commitment,
     /// The counterparty's per-commitment point.
     pub point: Point,
+}
+
+/// The outputs of a cooperative close. An amount of 0 means no output, and the rest of the funding is fee.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Closing {
+    pub to_holder_sat: u64,
+    pub to_counterparty_sat: u64,
+    pub holder_script: Vec<u8>,
+    pub counterparty_script: Vec<u8>,
+}
+
+impl Direction {
+    pub fn payer(self) -> Side {
+        match self {
+            Self::Offered => Side::Holder,
+            Self::Received => Side::Counterparty,
+        }
+    }
+}
+
+impl Htlc {
+    /// The value of its output.
+    pub fn amount_sat(&self) -> u64 {
+        self.amount_msat / 1000
+    }
+
+    pub fn past(&self) -> PastHtlc {
+        PastHtlc { direction: self.direction, payment_hash: self.payment_hash, cltv_expiry: self.cltv_expiry }
+    }
+}
+
+impl Commitment {
+    pub fn balance_sat(&self, side: Side) -> u64 {
+        match side {
+            Side::Holder => self.to_holder_sat,
+            Side::Counterparty => self.to_counterparty_sat,
+        }
+    }
+
+    /// A side has an anchor when it has something to lose.
+    pub fn has_anchor(&self, side: Side) -> bool {
+        self.balance_sat(side) > 0 || !self.htlcs.is_empty()
+    }
+
+    /// Checks that these outputs make a transaction that spends `funding_sat` and would relay.
+    pub(crate) fn validate(&self, funding_sat: u64) -> Result<(), Invalid> {
+        let offered = self.htlcs.iter().filter(|htlc| htlc.direction == Direction::Offered).count();
+        if offered.max(self.htlcs.len() - offered) > MAX_HTLCS / 2 {
+            return Err(Invalid::TooManyHtlcs);
+        }
+        if self.htlcs.iter().any(|htlc| htlc.cltv_expiry >= bitcoin::absolute::LOCK_TIME_THRESHOLD) {
+            return Err(Invalid::ExpiryNotAHeight);
+        }
+        let sides = [Side::Holder, Side::Counterparty].into_iter();
+        let balances = sides.clone().map(|side| self.balance_sat(side)).filter(|&sat| sat > 0);
+        let anchors = sides.filter(|&side| self.has_anchor(side)).map(|_| ANCHOR_SAT);
+        let outputs = balances.chain(anchors).chain(self.htlcs.iter().map(Htlc::amount_sat));
+        if outputs.clone().min().is_none_or(|smallest| smallest < DUST_SAT) {
+            return Err(Invalid::Dust);
+        }
+        if outputs.chain([self.fee_sat]).map(u128::from).sum::<u128>() != u128::from(funding_sat) {
+            return Err(Invalid::ValueNotConserved);
+        }
+        Ok(())
+    }
 }

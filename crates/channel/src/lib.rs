@@ -1,22 +1,29 @@
-//! Channel parameters, updates, commitments and their validation. Nothing here holds a key of ours.
+//! Channel parameters, updates, commitments and their validation. Nothing here sees the seed.
 //!
 //! The *holder* is the node that the cluster guards, and the *counterparty* is its peer.
 //! Commitment numbers count up from 0.
 
 mod bytes;
 mod commitment;
+pub mod curve;
 mod invalid;
 mod params;
 mod revocations;
+mod rules;
+mod secrets;
 mod state;
+pub mod tx;
 mod update;
 
 pub use bytes::{ChannelId, Digest, PaymentHash, Point, Preimage, Secret, Signature};
 pub use commitment::{
-    Commitment, CommitmentSignatures, CounterpartyCommitment, Direction, HolderCommitment, Htlc, MAX_HTLCS,
+    ANCHOR_SAT, Closing, Commitment, CommitmentSignatures, CounterpartyCommitment, DUST_SAT, Direction,
+    HolderCommitment, Htlc, MAX_HTLCS,
 };
 pub use invalid::Invalid;
-pub use params::{Basepoints, ChannelParams, Funding, Party};
+pub use params::{Basepoints, ChannelParams, Funding, Party, Side};
 pub use revocations::{Revocation, Revocations};
+pub use rules::MAX_VERSIONS;
+pub use secrets::SideSecrets;
 pub use state::{ChannelState, HistoryRow, PastHtlc};
 pub use update::{Step, Update};

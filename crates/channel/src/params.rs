@@ -4,6 +4,21 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::Point;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Side {
+    Holder,
+    Counterparty,
+}
+
+impl Side {
+    pub fn other(self) -> Self {
+        match self {
+            Self::Holder => Self::Counterparty,
+            Self::Counterparty => Self::Holder,
+        }
+    }
+}
+
 /// One side's public keys (BOLT 2, `open_channel`).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Basepoints {
@@ -38,4 +53,23 @@ pub struct ChannelParams {
     pub holder_is_funder: bool,
     pub holder: Party,
     pub counterparty: Party,
+}
+
+impl Basepoints {
+    pub fn all(&self) -> [Point; 5] {
+        [self.funding, self.revocation, self.payment, self.delayed_payment, self.htlc]
+    }
+}
+
+impl ChannelParams {
+    pub fn party(&self, side: Side) -> &Party {
+        match side {
+            Side::Holder => &self.holder,
+            Side::Counterparty => &self.counterparty,
+        }
+    }
+
+    pub fn funder(&self) -> Side {
+        if self.holder_is_funder { Side::Holder } else { Side::Counterparty }
+    }
 }

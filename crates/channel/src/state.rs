@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rustc_hash::FxHashSet;
 
 use crate::{
-    ChannelId, ChannelParams, CounterpartyCommitment, Digest, Direction, HolderCommitment, PaymentHash,
+    ChannelId, ChannelParams, CounterpartyCommitment, Digest, Direction, HolderCommitment, Htlc, PaymentHash,
     Revocations,
 };
 
@@ -19,7 +20,7 @@ pub struct ChannelState {
     /// The digest of the update before it.
     pub previous: Digest,
     pub params: Arc<ChannelParams>,
-    /// Absent only while a channel that the holder funds waits for the counterparty's first signature.
+    /// Absent only while a new channel waits for the counterparty's first signature.
     pub holder: Option<Arc<HolderCommitment>>,
     /// Every version of every commitment of theirs that no update has revoked, oldest first.
     pub counterparty: Vec<Arc<CounterpartyCommitment>>,
@@ -40,4 +41,34 @@ pub struct HistoryRow {
     pub number: u64,
     pub seq: u64,
     pub htlcs: Vec<PastHtlc>,
+}
+
+impl ChannelState {
+    pub fn holder_number(&self) -> Option<u64> {
+        self.holder.as_ref().map(|holder| holder.commitment.number)
+    }
+
+    pub fn counterparty_number(&self) -> Option<u64> {
+        self.counterparty.last().map(|newest| newest.commitment.number)
+    }
+
+    /// The HTLCs of every commitment that may still be published. One that is in several comes repeatedly.
+    pub fn live_htlcs(&self) -> impl Iterator<Item = &Htlc> {
+        let ours = self.holder.iter().map(|holder| &holder.commitment);
+        let theirs = self.counterparty.iter().map(|version| &version.commitment);
+        ours.chain(theirs).flat_map(|commitment| &commitment.htlcs)
+    }
+
+    /// What the update from `previous` to this state adds to the history, if anything.
+    pub fn history_row(&self, previous: Option<&ChannelState>) -> Option<HistoryRow> {
+        let newest = &self.counterparty.last()?.commitment;
+        let before = previous.and_then(|state| state.counterparty.last());
+        let before = before.map_or(&[][..], |version| &version.commitment.htlcs);
+        if newest.htlcs.is_empty() || newest.htlcs == before {
+            return None;
+        }
+        let mut seen: FxHashSet<PastHtlc> = before.iter().map(Htlc::past).collect();
+        let htlcs: Vec<_> = newest.htlcs.iter().map(Htlc::past).filter(|htlc| seen.insert(*htlc)).collect();
+        (!htlcs.is_empty()).then_some(HistoryRow { number: newest.number, seq: self.seq, htlcs })
+    }
 }

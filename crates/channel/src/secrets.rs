@@ -1,0 +1,124 @@
+//! One side's secret keys for one channel, and what BOLT 3 derives from them.
+
+use bitcoin::secp256k1::SecretKey;
+use lightning::ln::chan_utils::build_commitment_secret;
+
+use crate::{
+    Basepoints, ChannelParams, Commitment, CommitmentSignatures, Invalid, Point, Secret, Side, curve,
+    tx::{
+        CommitmentTx,
+        keys::{Derivation, Known, derived_secret, revocation_share},
+    },
+};
+
+/// BOLT 3 indexes per-commitment secrets downwards from here.
+const FIRST_INDEX: u64 = (1 << 48) - 1;
+
+/// Not `Debug`, so that it cannot reach a log.
+#[derive(Clone)]
+pub struct SideSecrets {
+    pub side: Side,
+    pub funding: SecretKey,
+    pub revocation: SecretKey,
+    pub payment: SecretKey,
+    pub delayed_payment: SecretKey,
+    pub htlc: SecretKey,
+    pub commitment_seed: [u8; 32],
+}
+
+impl SideSecrets {
+    /// Takes the keys, in the order of the fields, from the output of a keyed hash.
+    pub fn from_hash(side: Side, mut output: blake3::OutputReader) -> Self {
+        let mut words = [[0; 32]; 6];
+        output.fill(words.as_flattened_mut());
+        let key = |index: usize| hash_as_key(&words[index]);
+        Self {
+            side,
+            funding: key(0),
+            revocation: key(1),
+            payment: key(2),
+            delayed_payment: key(3),
+            htlc: key(4),
+            commitment_seed: words[5],
+        }
+    }
+
+    pub fn basepoints(&self) -> Basepoints {
+        let point = |key| curve::public_key(key).into();
+        Basepoints {
+            funding: point(&self.funding),
+            revocation: point(&self.revocation),
+            payment: point(&self.payment),
+            delayed_payment: point(&self.delayed_payment),
+            htlc: point(&self.htlc),
+        }
+    }
+
+    /// The secret that revokes this side's commitment `number`. Only the low 48 bits of the number count.
+    pub fn commitment_secret(&self, number: u64) -> Secret {
+        Secret(build_commitment_secret(&self.commitment_seed, !number & FIRST_INDEX))
+    }
+
+    pub fn commitment_point(&self, number: u64) -> Point {
+        curve::public_key(&hash_as_key(&self.commitment_secret(number).0)).into()
+    }
+
+    /// This side's key for the HTLCs of the commitment, of either side, that has `point`.
+    pub fn htlc_key(&self, params: &ChannelParams, point: &Point) -> SecretKey {
+        derived_secret(&self.htlc, &params.party(self.side).keys.htlc, point)
+    }
+
+    /// The key for the delayed outputs of this side's own commitment that has `point`.
+    pub fn delayed_key(&self, params: &ChannelParams, point: &Point) -> SecretKey {
+        derived_secret(&self.delayed_payment, &params.party(self.side).keys.delayed_payment, point)
+    }
+
+    /// The key that punishes the other side's commitment that `secret` revoked.
+    pub fn revocation_key(&self, params: &ChannelParams, secret: &Secret) -> Option<SecretKey> {
+        let (base, point) = (&params.party(self.side).keys.revocation, &secret.point()?);
+        let theirs = revocation_share(&SecretKey::from_slice(&secret.0).ok()?, point, base);
+        revocation_share(&self.revocation, base, point).add_tweak(&theirs.into()).ok()
+    }
+
+    /// Builds this side's own commitment transaction.
+    pub fn own_commitment(
+        &self,
+        params: &ChannelParams,
+        commitment: &Commitment,
+    ) -> Result<CommitmentTx, Invalid> {
+        let secret = hash_as_key(&self.commitment_secret(commitment.number).0);
+        let point = curve::public_key(&secret).into();
+        let keys = Derivation { params, owner: self.side, point, known: Known::Owner(self, secret) };
+        CommitmentTx::with_keys(&keys, commitment)
+    }
+
+    /// Builds the other side's commitment transaction.
+    pub fn other_commitment(
+        &self,
+        params: &ChannelParams,
+        point: Point,
+        commitment: &Commitment,
+    ) -> Result<CommitmentTx, Invalid> {
+        let keys = Derivation { params, owner: self.side.other(), point, known: Known::Other(self) };
+        CommitmentTx::with_keys(&keys, commitment)
+    }
+
+    /// Signs the other side's commitment and its HTLC transactions.
+    pub fn sign_other_commitment(
+        &self,
+        params: &ChannelParams,
+        point: Point,
+        commitment: &Commitment,
+    ) -> Result<CommitmentSignatures, Invalid> {
+        let built = self.other_commitment(params, point, commitment)?;
+        let htlc_key = self.htlc_key(params, &point);
+        Ok(CommitmentSignatures {
+            commitment: curve::sign(&built.sighash(params), &self.funding),
+            htlcs: built.htlc_sighashes().map(|sighash| curve::sign(&sighash, &htlc_key)).collect(),
+        })
+    }
+}
+
+pub(crate) fn hash_as_key(hash: &[u8; 32]) -> SecretKey {
+    SecretKey::from_slice(hash).expect("finding a hash outside the group order takes 2^127 tries")
+}

@@ -1,0 +1,178 @@
+//! Commitment transactions, and the HTLC transactions that spend them.
+
+use bitcoin::{
+    Amount, EcdsaSighashType, OutPoint, ScriptBuf, Sequence, Transaction, TxIn, TxOut, Txid,
+    absolute::LockTime,
+    hashes::{Hash, sha256},
+    secp256k1::{Message, PublicKey},
+    sighash::SighashCache,
+    transaction::Version,
+};
+
+use super::{
+    Scripts, anchor_script, funding_outpoint, funding_sighash,
+    keys::{Derivation, Known},
+    scripts::ToLocal,
+    to_remote_script,
+};
+use crate::{ANCHOR_SAT, ChannelParams, Commitment, CommitmentSignatures, Htlc, Invalid, Point, Side, curve};
+
+// The obscured commitment number is split over the low 24 bits of the sequence and of the lock time.
+const SEQUENCE_TAG: u32 = 0x80 << 24;
+const LOCK_TIME_TAG: u32 = 0x20 << 24;
+const LOW_24_BITS: u32 = (1 << 24) - 1;
+
+/// An unsigned commitment transaction, and where its outputs are.
+#[derive(Clone, Debug)]
+pub struct CommitmentTx {
+    pub owner: Side,
+    pub point: Point,
+    pub tx: Transaction,
+    pub txid: Txid,
+    /// Guards the owner's balance, and the output of each of its HTLC transactions.
+    pub to_local_script: ScriptBuf,
+    /// In output order, which is also the order of the HTLC signatures.
+    pub htlcs: Vec<HtlcOutput>,
+    /// The key behind the other side's HTLC signatures. It is derived only if there are HTLCs.
+    others_htlc_key: Option<PublicKey>,
+}
+
+#[derive(Clone, Debug)]
+pub struct HtlcOutput {
+    pub htlc: Htlc,
+    pub vout: u32,
+    /// The witness script.
+    pub script: ScriptBuf,
+}
+
+impl CommitmentTx {
+    pub fn build(
+        params: &ChannelParams,
+        owner: Side,
+        point: Point,
+        commitment: &Commitment,
+    ) -> Result<Self, Invalid> {
+        Self::with_keys(&Derivation { params, owner, point, known: Known::Nothing }, commitment)
+    }
+
+    pub(crate) fn with_keys(keys: &Derivation, commitment: &Commitment) -> Result<Self, Invalid> {
+        let &Derivation { params, owner, point, .. } = keys;
+        let to_local = ToLocal::derive(keys)?;
+        let to_local_script = to_local.script.clone();
+
+        let mut outputs = Vec::with_capacity(commitment.htlcs.len() + 4);
+        let balances = [(owner, &to_local_script), (owner.other(), &to_remote_script(params, owner.other()))];
+        for (side, script) in balances {
+            if commitment.balance_sat(side) > 0 {
+                outputs.push((pay(commitment.balance_sat(side), script), None));
+            }
+            if commitment.has_anchor(side) {
+                outputs.push((pay(ANCHOR_SAT, &anchor_script(params, side)), None));
+            }
+        }
+        let mut others_htlc_key = None;
+        if !commitment.htlcs.is_empty() {
+            let scripts = Scripts::with_htlc_keys(keys, to_local)?;
+            others_htlc_key = Some(scripts.htlc_key(owner.other()));
+            outputs.extend(commitment.htlcs.iter().map(|htlc| {
+                let script = scripts.htlc(&htlc.past());
+                (pay(htlc.amount_sat(), &script), Some((htlc, script)))
+            }));
+        }
+        // Outputs order by value and then by script. The expiry settles ties between offered HTLCs.
+        outputs.sort_by(|(a, a_htlc), (b, b_htlc)| {
+            let expiry = |htlc: &Option<(&Htlc, _)>| htlc.as_ref().map(|(htlc, _)| htlc.cltv_expiry);
+            (a.value, &a.script_pubkey, expiry(a_htlc)).cmp(&(b.value, &b.script_pubkey, expiry(b_htlc)))
+        });
+
+        let mut tx = without_outputs(params, commitment.number);
+        let mut htlcs = Vec::with_capacity(commitment.htlcs.len());
+        for (vout, (output, htlc)) in (0..).zip(outputs) {
+            tx.output.push(output);
+            htlcs.extend(htlc.map(|(&htlc, script)| HtlcOutput { htlc, vout, script }));
+        }
+        Ok(Self { owner, point, txid: tx.compute_txid(), tx, to_local_script, htlcs, others_htlc_key })
+    }
+
+    /// The index of the output that `witness_script` guards.
+    pub fn find(&self, witness_script: &ScriptBuf) -> Option<u32> {
+        let wanted = witness_script.to_p2wsh();
+        (0..).zip(&self.tx.output).find(|(_, output)| output.script_pubkey == wanted).map(|(vout, _)| vout)
+    }
+
+    pub fn sighash(&self, params: &ChannelParams) -> Message {
+        funding_sighash(params, &self.tx)
+    }
+
+    /// The unsigned HTLC-timeout transaction for an HTLC that the owner pays, or else the HTLC-success one.
+    /// It pays no fee. Inputs and outputs may be added, as long as its own two keep a common index.
+    pub fn htlc_tx(&self, output: &HtlcOutput) -> Transaction {
+        let times_out = output.htlc.direction.payer() == self.owner;
+        let previous_output = OutPoint { txid: self.txid, vout: output.vout };
+        Transaction {
+            version: Version::TWO,
+            lock_time: LockTime::from_consensus(if times_out { output.htlc.cltv_expiry } else { 0 }),
+            input: vec![TxIn { previous_output, sequence: Sequence(1), ..TxIn::default() }],
+            output: vec![pay(output.htlc.amount_sat(), &self.to_local_script)],
+        }
+    }
+
+    /// What the other side signs for each HTLC transaction.
+    pub fn htlc_sighashes(&self) -> impl Iterator<Item = Message> {
+        self.htlcs.iter().map(|output| {
+            let value = Amount::from_sat(output.htlc.amount_sat());
+            SighashCache::new(self.htlc_tx(output))
+                .p2wsh_signature_hash(0, &output.script, value, EcdsaSighashType::SinglePlusAnyoneCanPay)
+                .expect("an HTLC transaction has an input")
+                .into()
+        })
+    }
+
+    /// Checks the other side's signatures.
+    pub fn verify(&self, params: &ChannelParams, signatures: &CommitmentSignatures) -> Result<(), Invalid> {
+        if signatures.htlcs.len() != self.htlcs.len() {
+            return Err(Invalid::SignatureCount);
+        }
+        let funding_key = params.party(self.owner.other()).keys.funding.parse()?;
+        if !curve::verify(&self.sighash(params), &signatures.commitment, &funding_key) {
+            return Err(Invalid::BadCommitmentSignature);
+        }
+        let Some(htlc_key) = &self.others_htlc_key else { return Ok(()) };
+        for (index, (sighash, signature)) in (0..).zip(self.htlc_sighashes().zip(&signatures.htlcs)) {
+            if !curve::verify(&sighash, signature, htlc_key) {
+                return Err(Invalid::BadHtlcSignature { index });
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The 48 bits that hide a channel's commitment numbers from everyone else.
+pub fn obscuring_factor(params: &ChannelParams) -> u64 {
+    let points = [params.funder(), params.funder().other()].map(|side| params.party(side).keys.payment.0);
+    let hash = sha256::Hash::hash(points.as_flattened());
+    hash[26..].iter().fold(0, |factor, &byte| factor << 8 | u64::from(byte))
+}
+
+/// The number of a commitment of either side, or `None` for any other spend of the funding output.
+pub fn commitment_number(params: &ChannelParams, tx: &Transaction) -> Option<u64> {
+    let [input] = &tx.input[..] else { return None };
+    let (high, low) = (input.sequence.0 ^ SEQUENCE_TAG, tx.lock_time.to_consensus_u32() ^ LOCK_TIME_TAG);
+    (high <= LOW_24_BITS && low <= LOW_24_BITS)
+        .then(|| (u64::from(high) << 24 | u64::from(low)) ^ obscuring_factor(params))
+}
+
+fn without_outputs(params: &ChannelParams, number: u64) -> Transaction {
+    let obscured = number ^ obscuring_factor(params);
+    let sequence = Sequence(SEQUENCE_TAG | (obscured >> 24) as u32 & LOW_24_BITS);
+    Transaction {
+        version: Version::TWO,
+        lock_time: LockTime::from_consensus(LOCK_TIME_TAG | obscured as u32 & LOW_24_BITS),
+        input: vec![TxIn { previous_output: funding_outpoint(params), sequence, ..TxIn::default() }],
+        output: Vec::new(),
+    }
+}
+
+fn pay(sat: u64, witness_script: &ScriptBuf) -> TxOut {
+    TxOut { value: Amount::from_sat(sat), script_pubkey: witness_script.to_p2wsh() }
+}

@@ -1,0 +1,84 @@
+//! The public keys of one commitment (BOLT 3, "Key Derivation").
+//!
+//! Each key is a sum of multiples of points. Where we know a point's secret, its multiple is one
+//! multiplication of the generator, which is twice as fast and needs no point parsed.
+
+use bitcoin::{
+    hashes::{Hash, HashEngine, sha256},
+    secp256k1::{PublicKey, SecretKey},
+};
+
+use crate::{ChannelParams, Invalid, Point, Side, SideSecrets, curve, secrets::hash_as_key};
+
+pub(crate) enum Known<'a> {
+    Nothing,
+    /// The owner's secrets, and the commitment's own.
+    Owner(&'a SideSecrets, SecretKey),
+    /// The secrets of the side that does not own the commitment.
+    Other(&'a SideSecrets),
+}
+
+pub(crate) struct Derivation<'a> {
+    pub params: &'a ChannelParams,
+    pub owner: Side,
+    pub point: Point,
+    pub known: Known<'a>,
+}
+
+impl Derivation<'_> {
+    pub fn delayed(&self) -> Result<PublicKey, Invalid> {
+        let secret = self.secrets(self.owner).map(|secrets| &secrets.delayed_payment);
+        self.derive(&self.params.party(self.owner).keys.delayed_payment, secret)
+    }
+
+    pub fn htlc(&self, side: Side) -> Result<PublicKey, Invalid> {
+        self.derive(&self.params.party(side).keys.htlc, self.secrets(side).map(|secrets| &secrets.htlc))
+    }
+
+    pub fn revocation(&self) -> Result<PublicKey, Invalid> {
+        let base = &self.params.party(self.owner.other()).keys.revocation;
+        let (base_secret, point_secret) = match &self.known {
+            Known::Nothing => (None, None),
+            Known::Owner(_, secret) => (None, Some(secret)),
+            Known::Other(secrets) => (Some(&secrets.revocation), None),
+        };
+        let term = |secret: Option<&SecretKey>, point, other| match secret {
+            Some(secret) => Ok(curve::public_key(&revocation_share(secret, point, other))),
+            None => curve::multiply(point, &hash_pair(point, other).into()).ok_or(Invalid::BadPoint),
+        };
+        curve::add(&term(base_secret, base, &self.point)?, &term(point_secret, &self.point, base)?)
+            .ok_or(Invalid::BadPoint)
+    }
+
+    fn secrets(&self, side: Side) -> Option<&SideSecrets> {
+        match self.known {
+            Known::Owner(secrets, _) | Known::Other(secrets) if secrets.side == side => Some(secrets),
+            _ => None,
+        }
+    }
+
+    fn derive(&self, base: &Point, base_secret: Option<&SecretKey>) -> Result<PublicKey, Invalid> {
+        match base_secret {
+            Some(secret) => Ok(curve::public_key(&derived_secret(secret, base, &self.point))),
+            None => curve::add(&base.parse()?, &curve::public_key(&hash_pair(&self.point, base)))
+                .ok_or(Invalid::BadPoint),
+        }
+    }
+}
+
+/// `base_secret + SHA256(point || base)`
+pub(crate) fn derived_secret(base_secret: &SecretKey, base: &Point, point: &Point) -> SecretKey {
+    base_secret.add_tweak(&hash_pair(point, base).into()).expect("a hash cannot be made to cancel a secret")
+}
+
+/// `secret * SHA256(point || other)`, where `point` is the secret's. A revocation key is the sum of two.
+pub(crate) fn revocation_share(secret: &SecretKey, point: &Point, other: &Point) -> SecretKey {
+    secret.mul_tweak(&hash_pair(point, other).into()).expect("neither factor is zero")
+}
+
+fn hash_pair(first: &Point, second: &Point) -> SecretKey {
+    let mut engine = sha256::Hash::engine();
+    engine.input(&first.0);
+    engine.input(&second.0);
+    hash_as_key(sha256::Hash::from_engine(engine).as_byte_array())
+}

@@ -1,0 +1,51 @@
+//! Proof that a majority froze a channel at one state.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use channel::{ChannelState, Digest};
+
+use crate::{SignError, Signer, Vote, is_majority};
+
+/// A proposal to freeze a channel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Motion {
+    /// The digest of the whole [`ChannelState`], which includes the channel's id.
+    pub state: Digest,
+    /// The digest of the ballot and the incarnation vector.
+    pub context: Digest,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Certificate {
+    pub motion: Motion,
+    pub votes: [(u8, Vote); 3],
+}
+
+impl Signer {
+    /// Funds are lost if this leaves the replica before its seal and its acceptance are flushed.
+    pub fn vote(&self, motion: &Motion) -> Vote {
+        self.vote_of(self.replica, motion)
+    }
+
+    pub fn verify_certificate(
+        &self,
+        certificate: &Certificate,
+        state: &ChannelState,
+    ) -> Result<(), SignError> {
+        let Certificate { motion, votes } = certificate;
+        if !is_majority(votes) {
+            return Err(SignError::NoMajority);
+        }
+        if votes.iter().any(|(replica, vote)| *vote != self.vote_of(*replica, motion)) {
+            return Err(SignError::ForgedVote);
+        }
+        if motion.state != Digest::of(state) {
+            return Err(SignError::OtherState);
+        }
+        Ok(())
+    }
+
+    fn vote_of(&self, replica: u8, motion: &Motion) -> Vote {
+        let mut hasher = blake3::Hasher::new_keyed(&self.vote_key);
+        Vote(hasher.update(&[replica]).update(&motion.state.0).update(&motion.context.0).finalize().into())
+    }
+}

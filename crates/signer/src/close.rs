@@ -1,0 +1,104 @@
+//! The two spends of the funding output that end a channel from the holder's side.
+
+use bitcoin::Transaction;
+use channel::{ANCHOR_SAT, ChannelState, Closing, Commitment, Invalid, Signature, curve, tx};
+
+use crate::{Certificate, Signer};
+
+/// The most that the holder pays for a cooperative close, about 500 sat/vB, unless its commitment pays more.
+pub const MAX_CLOSING_FEE_SAT: u64 = 100_000;
+
+/// The highest dust limit in common use. A smaller balance may have an output in one transaction and
+/// none in another.
+const TRIMMABLE_SAT: u64 = 546;
+
+#[derive(
+    Clone, Debug, PartialEq, Eq, Hash, thiserror::Error, borsh::BorshSerialize, borsh::BorshDeserialize,
+)]
+pub enum SignError {
+    #[error("the certificate's votes are not from three different replicas")]
+    NoMajority,
+    #[error("a vote in the certificate is not authentic")]
+    ForgedVote,
+    #[error("the certificate is for another state")]
+    OtherState,
+    #[error("the counterparty never signed a commitment for the holder")]
+    NoHolderCommitment,
+    #[error("the channel still has HTLCs")]
+    PendingHtlcs,
+    #[error("the close does not pay the holder at the cluster's sweep address")]
+    WrongDestination,
+    #[error("the close spends more than the funding")]
+    Overspends,
+    #[error("the close takes from the holder's balance")]
+    Underpays,
+    #[error("the close's fee of {fee_sat} sat is over the limit of {limit_sat} sat")]
+    FeeTooHigh { fee_sat: u64, limit_sat: u64 },
+    #[error(transparent)]
+    Invalid(#[from] Invalid),
+}
+
+impl Signer {
+    /// The holder's commitment, ready to publish.
+    pub fn sign_holder_commitment(
+        &self,
+        state: &ChannelState,
+        certificate: &Certificate,
+    ) -> Result<Transaction, SignError> {
+        self.verify_certificate(certificate, state)?;
+        let holder = state.holder.as_ref().ok_or(SignError::NoHolderCommitment)?;
+        let secrets = self.secrets(state.id);
+        let mut built = secrets.own_commitment(&state.params, &holder.commitment)?;
+        let ours = curve::sign(&built.sighash(&state.params), &secrets.funding);
+        built.tx.input[0].witness =
+            tx::funding_witness(&state.params, &ours, &holder.counterparty_signatures.commitment)
+                .ok_or(Invalid::BadCommitmentSignature)?;
+        Ok(built.tx)
+    }
+
+    /// Signs a cooperative close that pays the sweep address the holder's balance, less a bounded fee.
+    pub fn sign_closing(
+        &self,
+        state: &ChannelState,
+        certificate: &Certificate,
+        closing: &Closing,
+    ) -> Result<Signature, SignError> {
+        self.verify_certificate(certificate, state)?;
+        self.check_closing(state, closing)?;
+        let sighash = tx::funding_sighash(&state.params, &tx::closing_tx(&state.params, closing));
+        Ok(curve::sign(&sighash, &self.secrets(state.id).funding))
+    }
+
+    /// Whether [`Signer::sign_closing`] would take these terms, so that bad ones need not freeze a channel.
+    pub fn check_closing(&self, state: &ChannelState, closing: &Closing) -> Result<(), SignError> {
+        let ours = &state.holder.as_ref().ok_or(SignError::NoHolderCommitment)?.commitment;
+        // An older commitment of theirs may still be listed, with its revocation saved only as a fact.
+        let theirs_has_htlcs =
+            state.counterparty.last().is_some_and(|newest| !newest.commitment.htlcs.is_empty());
+        if !ours.htlcs.is_empty() || theirs_has_htlcs {
+            return Err(SignError::PendingHtlcs);
+        }
+        if closing.to_holder_sat > 0 && closing.holder_script != self.sweep_script.as_bytes() {
+            return Err(SignError::WrongDestination);
+        }
+        let fee_sat = (state.params.funding.value_sat.checked_sub(closing.to_holder_sat))
+            .and_then(|rest| rest.checked_sub(closing.to_counterparty_sat))
+            .ok_or(SignError::Overspends)?;
+        if state.params.holder_is_funder {
+            check_funders_terms(ours, closing, fee_sat)
+        } else if closing.to_holder_sat < ours.to_holder_sat && ours.to_holder_sat > TRIMMABLE_SAT {
+            Err(SignError::Underpays)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// The funder gets whatever the other side and the miner do not, so those two are what is bounded.
+fn check_funders_terms(ours: &Commitment, closing: &Closing, fee_sat: u64) -> Result<(), SignError> {
+    if closing.to_counterparty_sat > ours.to_counterparty_sat.max(TRIMMABLE_SAT) {
+        return Err(SignError::Underpays);
+    }
+    let limit_sat = MAX_CLOSING_FEE_SAT.max(ours.fee_sat.saturating_add(2 * ANCHOR_SAT));
+    if fee_sat > limit_sat { Err(SignError::FeeTooHigh { fee_sat, limit_sat }) } else { Ok(()) }
+}

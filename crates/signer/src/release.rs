@@ -1,0 +1,90 @@
+//! What a signer gives out for an update, and how the writer opens it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use channel::{ChannelId, ChannelState, CommitmentSignatures, Digest, Invalid, Point, Secret};
+
+use crate::{
+    Receipt, Share, Signer, lock,
+    shamir::{self, Polynomial},
+};
+
+/// One try at saving an update. Shares combine only within one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Attempt {
+    pub channel: ChannelId,
+    pub update: Digest,
+    /// The digest of the writer's epoch and the incarnation vector.
+    pub context: Digest,
+}
+
+/// What the writer gets once an update is saved.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Release {
+    pub receipt: Receipt,
+    /// The number of the holder's newest revoked commitment, and its secret.
+    pub secret: Option<(u64, Secret)>,
+    /// The point of the holder's next commitment.
+    pub next_point: Point,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct LockedRelease(Vec<u8>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct LockedSignatures(Vec<u8>);
+
+impl Signer {
+    /// Funds are lost if this leaves the replica before the update is flushed, or once the channel is sealed.
+    pub fn share(&self, attempt: &Attempt) -> Share {
+        self.polynomial(attempt).share(self.replica)
+    }
+
+    /// For comparing with a receipt that a writer shows. It must never be sent to one who has not shown it.
+    pub fn receipt(&self, update: &Digest) -> Receipt {
+        Receipt(blake3::keyed_hash(&self.receipt_key, &update.0).into())
+    }
+
+    /// Funds are lost if `state` has not passed [`Signer::check`].
+    pub fn lock_release(&self, attempt: &Attempt, state: &ChannelState) -> LockedRelease {
+        let secrets = self.secrets(state.id);
+        let newest = state.holder_number();
+        let revoked = newest.and_then(|number| number.checked_sub(1));
+        let release = Release {
+            receipt: self.receipt(&state.digest),
+            secret: revoked.map(|number| (number, secrets.commitment_secret(number))),
+            next_point: secrets.commitment_point(newest.map_or(0, |number| number.saturating_add(1))),
+        };
+        // The state names the key, so a caller's mix-up cannot put its secret under another update's shares.
+        let attempt = Attempt { channel: state.id, update: state.digest, context: attempt.context };
+        LockedRelease(lock::lock(&self.polynomial(&attempt).key(), &release))
+    }
+
+    /// Signs the counterparty's newest commitment. The state may be unchecked, since the receipt that opens
+    /// the answer comes only out of a check.
+    pub fn lock_signatures(&self, state: &ChannelState) -> Result<LockedSignatures, Invalid> {
+        let newest = state.counterparty.last().ok_or(Invalid::NothingToSign)?;
+        let signatures =
+            self.secrets(state.id).sign_other_commitment(&state.params, newest.point, &newest.commitment)?;
+        Ok(LockedSignatures(lock::lock(&self.receipt(&state.digest).0, &signatures)))
+    }
+
+    fn polynomial(&self, attempt: &Attempt) -> Polynomial {
+        let mut hasher = blake3::Hasher::new_keyed(&self.share_key);
+        hasher.update(&attempt.channel.0.to_le_bytes()).update(&attempt.update.0).update(&attempt.context.0);
+        Polynomial::from_hash(hasher.finalize_xof())
+    }
+}
+
+impl LockedRelease {
+    /// `None` unless the shares are three different replicas' for the attempt that this was locked for.
+    pub fn open(&self, shares: [(u8, Share); 3]) -> Option<Release> {
+        lock::open(&shamir::combine(&shares)?, &self.0)
+    }
+}
+
+impl LockedSignatures {
+    /// `None` unless the receipt is for the update that this was locked for.
+    pub fn open(&self, receipt: &Receipt) -> Option<CommitmentSignatures> {
+        lock::open(&receipt.0, &self.0)
+    }
+}

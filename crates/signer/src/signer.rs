@@ -1,0 +1,53 @@
+//! The keys that derive from the seed.
+
+use bitcoin::{Script, ScriptBuf};
+use channel::{Basepoints, ChannelId, Point, Side, SideSecrets};
+
+use crate::{REPLICAS, Seed};
+
+/// One replica's signer. Each use of the seed has its own key, so that no output can stand in for another.
+pub struct Signer {
+    pub(crate) replica: u8,
+    pub(crate) sweep_script: ScriptBuf,
+    channel_key: [u8; 32],
+    pub(crate) share_key: [u8; 32],
+    pub(crate) receipt_key: [u8; 32],
+    pub(crate) vote_key: [u8; 32],
+}
+
+impl Signer {
+    /// `sweep_script` is where the holder's funds go when a channel closes.
+    ///
+    /// # Panics
+    /// If `replica` is not 0 to 4.
+    pub fn new(seed: &Seed, replica: u8, sweep_script: ScriptBuf) -> Self {
+        assert!(replica < REPLICAS, "there is no replica {replica}");
+        Self {
+            replica,
+            sweep_script,
+            // Changing the first of these labels loses the funds of every open channel.
+            channel_key: blake3::derive_key("quorumwatch v1 channel keys", &seed.0),
+            share_key: blake3::derive_key("quorumwatch v1 release shares", &seed.0),
+            receipt_key: blake3::derive_key("quorumwatch v1 receipts", &seed.0),
+            vote_key: blake3::derive_key("quorumwatch v1 freeze votes", &seed.0),
+        }
+    }
+
+    pub fn sweep_script(&self) -> &Script {
+        &self.sweep_script
+    }
+
+    pub fn basepoints(&self, channel: ChannelId) -> Basepoints {
+        self.secrets(channel).basepoints()
+    }
+
+    pub fn commitment_point(&self, channel: ChannelId, number: u64) -> Point {
+        self.secrets(channel).commitment_point(number)
+    }
+
+    pub(crate) fn secrets(&self, channel: ChannelId) -> SideSecrets {
+        let output =
+            blake3::Hasher::new_keyed(&self.channel_key).update(&channel.0.to_le_bytes()).finalize_xof();
+        SideSecrets::from_hash(Side::Holder, output)
+    }
+}
