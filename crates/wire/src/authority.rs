@@ -9,7 +9,7 @@ use std::{
 
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer,
-    KeyPair, KeyUsagePurpose,
+    KeyPair, KeyUsagePurpose, SanType,
 };
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use time::{Duration, OffsetDateTime};
@@ -116,6 +116,8 @@ impl Signing {
 
     fn issue(&self, member: Member) -> Result<String, rcgen::Error> {
         let mut params = parameters(self.cluster.dns_name(member), member.to_string(), MEMBER_LIFETIME)?;
+        // For gRPC clients, which must name the gateway before they have seen its certificate.
+        params.subject_alt_names.push(SanType::DnsName(format!("{member}.quorumwatch").try_into()?));
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ClientAuth, ExtendedKeyUsagePurpose::ServerAuth];
