@@ -1,3 +1,4 @@
+use std::collections::HashMap;
 use std::time::Duration;
 
 use bitcoin::consensus::{Decodable, deserialize, serialize};
@@ -8,7 +9,8 @@ use serde_json::{Value, json};
 use crate::reply::{Estimate, PackageResult, Spending};
 use crate::rpc::parse;
 use crate::{
-    ChainInfo, Error, Header, MempoolEntry, MempoolInfo, Rejection, Rpc, RpcError, Scan, Tip, Unspent,
+    ChainInfo, Error, Header, MempoolEntry, MempoolInfo, Rejection, Rpc, RpcError, Scan, Spender, Tip,
+    Unspent,
 };
 
 /// Reading every unspent output of the real chain takes minutes.
@@ -16,6 +18,9 @@ const SCAN_TIMEOUT: Duration = Duration::from_secs(900);
 /// Turns off the node's cap of 10,000 sat/vB for each transaction. A small child that pays for a
 /// commitment with hundreds of HTLCs goes over it at ordinary rates.
 const NO_FEE_CAP: u8 = 0;
+
+/// The answer repeats a spending transaction, of up to 400 kB, for each output that it spends.
+const OUTPOINTS_PER_CALL: usize = 250;
 
 /// A connection to one Bitcoin node. Cheap to clone; needs a tokio runtime.
 #[derive(Clone, Debug)]
@@ -118,17 +123,21 @@ impl Client {
 
     /// The mempool transaction that spends each output, if any.
     pub async fn mempool_spenders(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<Txid>>, Error> {
-        // The node holds its mempool lock for a whole call.
-        const OUTPOINTS_PER_CALL: usize = 1000;
-        let mut spenders = Vec::with_capacity(outpoints.len());
-        for chunk in outpoints.chunks(OUTPOINTS_PER_CALL) {
-            let asked: Vec<_> = chunk.iter().map(|out| json!({"txid": out.txid, "vout": out.vout})).collect();
-            let found: Vec<Spending> = self.rpc.call("gettxspendingprevout", json!([asked])).await?;
-            let found: std::collections::HashMap<_, _> =
-                found.into_iter().map(|item| (OutPoint::new(item.txid, item.vout), item.spender)).collect();
-            spenders.extend(chunk.iter().map(|outpoint| found.get(outpoint).copied().flatten()));
-        }
-        Ok(spenders)
+        let found = self.spendings(outpoints, json!({"mempool_only": true})).await?;
+        Ok(found.into_iter().map(|spending| spending.spender).collect())
+    }
+
+    /// The transaction that spends each output, in the mempool or in a block. The node must run with
+    /// `-txospenderindex`, and answers with an error while that index is catching up.
+    pub async fn spenders(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<Spender>>, Error> {
+        let found =
+            self.spendings(outpoints, json!({"mempool_only": false, "return_spending_tx": true})).await?;
+        let read = |Spending { spender, hex, block, .. }| match (spender, hex) {
+            (None, _) => Ok(None),
+            (Some(_), None) => Err(Error::malformed("a spending transaction was left out")),
+            (Some(_), Some(hex)) => Ok(Some(Spender { transaction: decode(hex)?, block })),
+        };
+        found.into_iter().map(read).collect()
     }
 
     /// `None` for an output that is spent or unknown. With `count_mempool`, unconfirmed outputs
@@ -153,6 +162,23 @@ impl Client {
             return Err(RpcError::new(RpcError::MISC_ERROR, "the scan was aborted").into());
         }
         Ok(scan)
+    }
+
+    async fn spendings(&self, outpoints: &[OutPoint], options: Value) -> Result<Vec<Spending>, Error> {
+        let mut spendings = Vec::with_capacity(outpoints.len());
+        for chunk in outpoints.chunks(OUTPOINTS_PER_CALL) {
+            let asked: Vec<_> = chunk.iter().map(|out| json!({"txid": out.txid, "vout": out.vout})).collect();
+            let found: Vec<Spending> = self.rpc.call("gettxspendingprevout", json!([asked, options])).await?;
+            // The node lists what it found in its mempool before the rest.
+            let found: HashMap<_, _> =
+                found.iter().map(|item| (OutPoint::new(item.txid, item.vout), item)).collect();
+            for outpoint in chunk {
+                let spending =
+                    found.get(outpoint).ok_or_else(|| Error::malformed("an output was left out"))?;
+                spendings.push(Spending::clone(spending));
+            }
+        }
+        Ok(spendings)
     }
 
     async fn look_up<T: DeserializeOwned>(

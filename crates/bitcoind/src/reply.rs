@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bitcoin::amount::serde::as_btc;
-use bitcoin::{Amount, BlockHash, FeeRate, Network, OutPoint, ScriptBuf, TxOut, Txid, Wtxid};
+use bitcoin::{Amount, BlockHash, FeeRate, Network, OutPoint, ScriptBuf, Transaction, TxOut, Txid, Wtxid};
 use serde::{Deserialize, Serialize};
 
 use crate::Rejection;
@@ -151,6 +151,18 @@ pub struct Spending {
     pub vout: u32,
     #[serde(rename = "spendingtxid", default, skip_serializing_if = "Option::is_none")]
     pub spender: Option<Txid>,
+    #[serde(rename = "spendingtx", default, skip_serializing_if = "Option::is_none")]
+    pub hex: Option<String>,
+    #[serde(rename = "blockhash", default, skip_serializing_if = "Option::is_none")]
+    pub block: Option<BlockHash>,
+}
+
+/// The transaction that spends an output.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Spender {
+    pub transaction: Transaction,
+    /// `None` in the mempool.
+    pub block: Option<BlockHash>,
 }
 
 /// The answer to `submitpackage`. Some of a failed package's transactions may have got in.

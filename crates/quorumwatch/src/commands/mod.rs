@@ -1,9 +1,12 @@
 //! A file for each subcommand, holding its `Args` and its `run`.
 
+mod chain;
 mod completions;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Serve a simulated chain over Bitcoin Core's JSON-RPC
+    Chain(chain::Args),
     /// Print a completion script for a shell
     Completions(completions::Args),
 }
@@ -11,6 +14,7 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Chain(args) => block_on(chain::run(args)),
             Self::Completions(args) => block_on(async { completions::run(args) }),
         }
     }

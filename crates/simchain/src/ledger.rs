@@ -1,0 +1,153 @@
+//! Blocks and the coins they leave.
+
+use std::sync::Arc;
+
+use bitcoin::constants::genesis_block;
+use bitcoin::{Block, BlockHash, Network, OutPoint, Transaction, TxOut, absolute, relative};
+use bitcoind::{Header, Tip};
+use rustc_hash::FxHashMap;
+
+use crate::candidate::Candidate;
+use crate::mining::{SECONDS_PER_BLOCK, assemble};
+
+#[derive(Clone, Debug)]
+pub(crate) struct Coin {
+    pub output: TxOut,
+    pub height: u32,
+}
+
+/// A transaction in a block, with how it came there, so that a reorg can send it back the same way.
+#[derive(Clone, Debug)]
+pub(crate) struct Mined {
+    pub candidate: Arc<Candidate>,
+    pub route: Route,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Route {
+    /// Through the mempool, under every relay rule.
+    Relay,
+    /// Straight to the miner: consensus rules only, and ahead of any fee.
+    Miner,
+    /// New money: no rule, no input spent and no block space.
+    Deposit,
+}
+
+#[derive(Clone, Debug)]
+struct Connected {
+    hash: BlockHash,
+    transactions: Vec<Mined>,
+    spent: Vec<(OutPoint, Coin)>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Ledger {
+    pub coins: FxHashMap<OutPoint, Coin>,
+    /// The transaction that spent each output, and the height of its block.
+    pub spenders: FxHashMap<OutPoint, (Arc<Candidate>, u32)>,
+    /// Every block ever made, with its height. A node keeps those that a reorg leaves behind too.
+    blocks: FxHashMap<BlockHash, (u32, Arc<Block>)>,
+    best: Vec<Connected>,
+}
+
+impl Ledger {
+    pub fn new() -> Self {
+        let genesis = genesis_block(Network::Regtest);
+        let hash = genesis.block_hash();
+        Self {
+            coins: FxHashMap::default(),
+            spenders: FxHashMap::default(),
+            blocks: FxHashMap::from_iter([(hash, (0, Arc::new(genesis)))]),
+            best: vec![Connected { hash, transactions: Vec::new(), spent: Vec::new() }],
+        }
+    }
+
+    pub fn tip(&self) -> Tip {
+        let height = self.best.len() - 1;
+        Tip { height: height as u32, hash: self.best[height].hash }
+    }
+
+    pub fn hash_at(&self, height: u32) -> Option<BlockHash> {
+        self.best.get(height as usize).map(|block| block.hash)
+    }
+
+    pub fn block(&self, hash: BlockHash) -> Option<&Arc<Block>> {
+        self.blocks.get(&hash).map(|(_, block)| block)
+    }
+
+    pub fn header(&self, hash: BlockHash) -> Option<Header> {
+        let (height, block) = self.blocks.get(&hash)?;
+        let on_best = self.hash_at(*height) == Some(hash);
+        let confirmations = if on_best { i64::from(self.tip().height - height + 1) } else { -1 };
+        let previous = (*height > 0).then_some(block.header.prev_blockhash);
+        Some(Header { hash, height: *height, confirmations, previous })
+    }
+
+    /// Adds a block of transactions that are known to be valid in this order.
+    pub fn connect(&mut self, transactions: Vec<Mined>) -> Arc<Block> {
+        let previous = self.tip();
+        let height = previous.height + 1;
+        let mut spent = Vec::new();
+        for Mined { candidate, route } in &transactions {
+            for input in candidate.inputs().filter(|_| *route != Route::Deposit) {
+                spent.push((input, self.coins.remove(&input).expect("a mined input is unspent")));
+                self.spenders.insert(input, (candidate.clone(), height));
+            }
+            for (outpoint, output) in candidate.outputs() {
+                if !output.script_pubkey.is_op_return() {
+                    self.coins.insert(outpoint, Coin { output: output.clone(), height });
+                }
+            }
+        }
+        let parent = &self.blocks[&previous.hash].1.header;
+        let block = Arc::new(assemble(parent, height, self.blocks.len(), &transactions));
+        let hash = block.block_hash();
+        self.blocks.insert(hash, (height, block.clone()));
+        self.best.push(Connected { hash, transactions, spent });
+        block
+    }
+
+    /// Takes the tip off, and returns it with its transactions.
+    pub fn disconnect(&mut self) -> (Arc<Block>, Vec<Mined>) {
+        let Connected { hash, transactions, spent } = self.best.pop().expect("the genesis block stays");
+        for (outpoint, coin) in spent {
+            self.spenders.remove(&outpoint);
+            self.coins.insert(outpoint, coin);
+        }
+        // Second, so that an output both made and spent in this block goes too.
+        for (outpoint, _) in transactions.iter().flat_map(|mined| mined.candidate.outputs()) {
+            self.coins.remove(&outpoint);
+        }
+        (self.blocks[&hash].1.clone(), transactions)
+    }
+
+    /// Whether the locktime allows `tx` in the next block.
+    pub fn is_final(&self, tx: &Transaction) -> bool {
+        let tip = self.tip().height;
+        !tx.is_lock_time_enabled()
+            || match tx.lock_time {
+                absolute::LockTime::Blocks(height) => height.to_consensus_u32() <= tip,
+                absolute::LockTime::Seconds(time) => time.to_consensus_u32() < self.median_time(tip),
+            }
+    }
+
+    /// Whether BIP 68 allows `tx` in the next block, given the height of each input's coin.
+    pub fn relative_locks_passed(&self, tx: &Transaction, coin_heights: &[u32]) -> bool {
+        let tip = self.tip().height;
+        let passed = |lock, height: u32| match lock {
+            relative::LockTime::Blocks(blocks) => height + u32::from(blocks.value()) <= tip + 1,
+            relative::LockTime::Time(time) => {
+                let age = self.median_time(tip) - self.median_time(height.saturating_sub(1));
+                u32::from(time.value()) * 512 <= age
+            }
+        };
+        let mut inputs = tx.input.iter().zip(coin_heights);
+        tx.version.0.cast_unsigned() < 2
+            || inputs.all(|(input, at)| input.sequence.to_relative_lock_time().is_none_or(|l| passed(l, *at)))
+    }
+
+    /// Blocks are evenly spaced, so the median of the last eleven is the time five blocks back.
+    fn median_time(&self, height: u32) -> u32 {
+        self.blocks[&self.best[0].hash].1.header.time + height.saturating_sub(5) * SECONDS_PER_BLOCK
+    }
+}

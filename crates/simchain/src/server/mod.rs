@@ -1,0 +1,139 @@
+//! The chain behind JSON-RPC over HTTP.
+
+mod call;
+mod queries;
+mod simulation;
+mod submission;
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Bytes;
+use axum::extract::{DefaultBodyLimit, State};
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::serve::ListenerExt;
+use axum_extra::TypedHeader;
+use axum_extra::headers::Authorization;
+use axum_extra::headers::authorization::Basic;
+use bitcoin::BlockHash;
+use bitcoind::{RpcError, Tip};
+use parking_lot::{Mutex, RwLock};
+use rayon::prelude::*;
+use serde_json::{Value, json};
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+
+use self::call::{Call, Outcome};
+use self::submission::Submission;
+use crate::Chain;
+use crate::record::Record;
+
+/// The same as Core's.
+pub(crate) const MAX_BODY_BYTES: usize = 32 << 20;
+
+/// Serves a new chain until the future is dropped, writing its record to `record` if given.
+///
+/// Any user and password are taken, and the user names the sender in the record. Whoever reaches
+/// the listener can mine and make money.
+pub async fn serve(listener: TcpListener, record: Option<&Path>) -> io::Result<()> {
+    let node = Arc::new(Node::new(Record::create(record)?)?);
+    let routes = axum::Router::new().route("/", axum::routing::post(answer));
+    let routes = routes.layer(DefaultBodyLimit::max(MAX_BODY_BYTES)).with_state(node);
+    // A socket that cannot take the option is already dead, and its first read says so.
+    axum::serve(listener.tap_io(|stream| drop(stream.set_nodelay(true))), routes).await
+}
+
+struct Node {
+    chain: RwLock<Chain>,
+    /// Written while the chain's lock is held, so that its order is the order of events.
+    record: Mutex<Record>,
+    tip: watch::Sender<Tip>,
+}
+
+impl Node {
+    fn new(mut record: Record) -> io::Result<Self> {
+        let chain = Chain::new();
+        let tip = chain.tip();
+        record.connect(tip.height, &chain.block(tip.hash).expect("the tip is a block"))?;
+        record.flush()?;
+        Ok(Self { chain: RwLock::new(chain), record: Mutex::new(record), tip: watch::Sender::new(tip) })
+    }
+
+    /// Answers calls in order. Their scripts are checked first, on every core and with no lock held.
+    fn run(&self, sender: &str, calls: &[Call]) -> Vec<Outcome> {
+        let submissions: Vec<_> = match calls.iter().any(Submission::is_named_by) {
+            true => calls.par_iter().map(|call| Submission::prepare(self, call)).collect(),
+            false => calls.iter().map(|_| None).collect(),
+        };
+        let answer = |(call, submission): (&Call, Option<Result<Submission, RpcError>>)| match submission {
+            Some(submission) => submission?.submit(self, sender),
+            None if call.method.starts_with("sim_") => simulation::answer(self, call),
+            None => queries::answer(&self.chain.read(), call),
+        };
+        let outcomes: Vec<_> = calls.iter().zip(submissions).map(answer).collect();
+        match self.record.lock().flush() {
+            Ok(()) => outcomes,
+            Err(cause) => vec![Err(record_failed(cause)); calls.len()],
+        }
+    }
+
+    /// The waiting part of `waitfornewblock`, which holds no thread.
+    async fn wait_for_new_block(&self, call: &Call) -> Result<(), RpcError> {
+        let mut tips = self.tip.subscribe();
+        let known = call.optional::<BlockHash>(1)?.unwrap_or(tips.borrow().hash);
+        let patience = match call.optional::<u64>(0)? {
+            None | Some(0) => Duration::MAX,
+            Some(millis) => Duration::from_millis(millis),
+        };
+        // Running out of patience is an answer too.
+        drop(tokio::time::timeout(patience, tips.wait_for(|tip| tip.hash != known)).await);
+        Ok(())
+    }
+}
+
+fn record_failed(cause: io::Error) -> RpcError {
+    RpcError::new(RpcError::INTERNAL_ERROR, format!("cannot use the record: {cause}"))
+}
+
+async fn answer(
+    State(node): State<Arc<Node>>,
+    credentials: Option<TypedHeader<Authorization<Basic>>>,
+    body: Bytes,
+) -> Response {
+    let Some(credentials) = credentials else {
+        return (StatusCode::UNAUTHORIZED, [(header::WWW_AUTHENTICATE, "Basic realm=\"jsonrpc\"")])
+            .into_response();
+    };
+    let (calls, is_batch) = match Call::parse_body(&body) {
+        Ok(parsed) => parsed,
+        Err(error) => return json_response(StatusCode::BAD_REQUEST, &reply(Value::Null, Err(error))),
+    };
+    for call in calls.iter().filter(|call| call.method == "waitfornewblock") {
+        if let Err(error) = node.wait_for_new_block(call).await {
+            return json_response(StatusCode::OK, &reply(call.id.clone(), Err(error)));
+        }
+    }
+    // On its own thread, a submission is finished and recorded even if its sender dies meanwhile.
+    let work = tokio::task::spawn_blocking(move || {
+        let outcomes = node.run(credentials.username(), &calls);
+        let mut replies: Vec<_> = calls.into_iter().zip(outcomes).map(|(c, out)| reply(c.id, out)).collect();
+        json_response(StatusCode::OK, &if is_batch { Value::Array(replies) } else { replies.remove(0) })
+    });
+    work.await.unwrap_or_else(|_| StatusCode::INTERNAL_SERVER_ERROR.into_response())
+}
+
+fn reply(id: Value, outcome: Outcome) -> Value {
+    let mut reply = json!({"jsonrpc": "2.0", "id": id});
+    match outcome {
+        Ok(result) => reply["result"] = result,
+        Err(error) => reply["error"] = json!(error),
+    }
+    reply
+}
+
+fn json_response(status: StatusCode, body: &Value) -> Response {
+    (status, [(header::CONTENT_TYPE, "application/json")], body.to_string()).into_response()
+}

@@ -1,0 +1,114 @@
+//! The calls that submit transactions, every one of which is recorded.
+
+use std::sync::Arc;
+
+use bitcoind::{Rejection, RejectionKind, RpcError};
+use serde_json::json;
+
+use super::call::{Call, Outcome, decode_transaction, invalid_parameter};
+use super::{Node, record_failed};
+use crate::Chain;
+use crate::admission::{BAD_TOPOLOGY, MAX_PACKAGE_COUNT, is_child_with_parents};
+use crate::candidate::Candidate;
+use crate::ledger::Route;
+
+#[derive(Clone, Copy)]
+enum Kind {
+    Single(Route),
+    Package,
+}
+
+impl Kind {
+    fn of(call: &Call) -> Option<Self> {
+        match call.method.as_str() {
+            "sendrawtransaction" => Some(Self::Single(Route::Relay)),
+            "sim_submit" => Some(Self::Single(Route::Miner)),
+            "submitpackage" => Some(Self::Package),
+            _ => None,
+        }
+    }
+}
+
+pub(super) struct Submission {
+    kind: Kind,
+    hexes: Vec<String>,
+    members: Vec<Arc<Candidate>>,
+}
+
+impl Submission {
+    pub fn is_named_by(call: &Call) -> bool {
+        Kind::of(call).is_some()
+    }
+
+    /// Decodes a submitting call and runs its scripts ahead of time. `None` for any other call.
+    pub fn prepare(node: &Node, call: &Call) -> Option<Result<Self, RpcError>> {
+        let submission = Self::decode(Kind::of(call)?, call);
+        if let Ok(Self { members, .. }) = &submission {
+            for member in members {
+                let chain = node.chain.read();
+                let is_new = chain.mempool.get(member.txid).is_none();
+                let spent = is_new.then(|| chain.spent_by(member, members)).flatten();
+                drop(chain);
+                if let Some(spent) = spent {
+                    // The verdict is kept in the candidate, and reported when its turn comes.
+                    drop(member.check_scripts(&spent, true));
+                }
+            }
+        }
+        Some(submission)
+    }
+
+    fn decode(kind: Kind, call: &Call) -> Result<Self, RpcError> {
+        let hexes: Vec<String> = match kind {
+            Kind::Single(_) => vec![call.required(0)?],
+            Kind::Package => call.required(0)?,
+        };
+        let members = hexes.iter().map(|hex| Ok(Arc::new(Candidate::new(decode_transaction(hex)?))));
+        Ok(Self { kind, members: members.collect::<Result<_, RpcError>>()?, hexes })
+    }
+
+    pub fn submit(self, node: &Node, sender: &str) -> Outcome {
+        let mut chain = node.chain.write();
+        let (outcome, reason) = match self.judge(&mut chain) {
+            Ok((result, rejection)) => (Ok(result), rejection.map(|rejection| rejection.reason)),
+            Err(error) => (Err(error.clone()), Some(error.message)),
+        };
+        let mut record = node.record.lock();
+        for (member, hex) in self.members.iter().zip(self.hexes) {
+            let is_in = chain.mempool.get(member.txid).is_some();
+            record.submit(sender, hex, reason.clone().filter(|_| !is_in)).map_err(record_failed)?;
+        }
+        outcome
+    }
+
+    /// The call's result, and the rejection that the result of a package may hold.
+    fn judge(&self, chain: &mut Chain) -> Result<(serde_json::Value, Option<Rejection>), RpcError> {
+        let members = self.members.as_slice();
+        match self.kind {
+            Kind::Single(route) => {
+                chain.send(&members[0], route).map_err(error_of)?;
+                Ok((json!(members[0].txid), None))
+            }
+            Kind::Package if !(1..=MAX_PACKAGE_COUNT).contains(&members.len()) => Err(invalid_parameter(
+                format!("Array must contain between 1 and {MAX_PACKAGE_COUNT} transactions."),
+            )),
+            Kind::Package if !is_child_with_parents(members) => {
+                Err(RpcError::new(RpcError::VERIFY_ERROR, BAD_TOPOLOGY))
+            }
+            Kind::Package => {
+                let result = chain.admit_package(members);
+                let txids: Vec<_> = members.iter().map(|member| member.txid).collect();
+                Ok((json!(result), result.verdict(&txids).err()))
+            }
+        }
+    }
+}
+
+fn error_of(rejection: Rejection) -> RpcError {
+    let code = match rejection.kind() {
+        RejectionKind::AlreadyConfirmed => RpcError::VERIFY_ALREADY_IN_UTXO_SET,
+        RejectionKind::MissingInputs => RpcError::VERIFY_ERROR,
+        _ => RpcError::VERIFY_REJECTED,
+    };
+    RpcError::new(code, rejection.reason)
+}
