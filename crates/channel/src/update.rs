@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{ChannelId, ChannelParams, CounterpartyCommitment, Digest, HolderCommitment, Revocation};
+use crate::{
+    ChannelId, ChannelParams, ChannelState, CounterpartyCommitment, Digest, HolderCommitment, Revocation,
+};
 
 /// What a node asks to save: a commitment for either side, or both.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -31,6 +33,12 @@ pub struct Update {
 }
 
 impl Update {
+    /// Places `step` after `previous`, or first in a new channel.
+    pub fn after(channel: ChannelId, previous: Option<&ChannelState>, step: Step) -> Self {
+        let (seq, previous) = previous.map_or((0, Digest::NONE), |state| (state.seq + 1, state.digest));
+        Self { channel, seq, previous, step }
+    }
+
     pub fn digest(&self) -> Digest {
         Digest::of(self)
     }

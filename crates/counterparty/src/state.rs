@@ -1,0 +1,94 @@
+//! One planned state, and the messages that the peer sends for it.
+
+use std::sync::Arc;
+
+use channel::{
+    ChannelId, ChannelParams, Commitment, CommitmentSignatures, CounterpartyCommitment, HolderCommitment,
+    Invalid, PaymentHash, Point, Preimage, Revocation, Step,
+};
+
+use crate::{identity::Identity, ledger::Ledger};
+
+/// Both sides' commitments for a state have the same number and the same outputs.
+#[derive(Clone, Debug)]
+pub struct State {
+    pub(crate) identity: Identity,
+    pub(crate) params: Arc<ChannelParams>,
+    pub(crate) ledger: Ledger,
+}
+
+impl State {
+    pub fn id(&self) -> ChannelId {
+        self.identity.id
+    }
+
+    pub fn params(&self) -> &Arc<ChannelParams> {
+        &self.params
+    }
+
+    pub fn number(&self) -> u64 {
+        self.ledger.number
+    }
+
+    pub fn htlc_count(&self) -> usize {
+        self.ledger.pending.len()
+    }
+
+    pub fn commitment(&self) -> Commitment {
+        self.ledger.commitment(&self.identity, self.params.funder())
+    }
+
+    /// The whole step to this state: both commitments, with the opening for state 0 and the revocation of
+    /// the state two before. `holder_point` is the holder's per-commitment point for this number.
+    ///
+    /// # Panics
+    /// If one of the holder's points is not on the curve.
+    pub fn step(&self, holder_point: Point) -> Step {
+        let (commitment, number) = (self.commitment(), self.number());
+        let point = self.identity.secrets().commitment_point(number);
+        Step {
+            open: (number == 0).then(|| Arc::clone(&self.params)),
+            holder: Some(self.sign(holder_point, commitment.clone())),
+            counterparty: Some(Arc::new(CounterpartyCommitment { commitment, point })),
+            revocation: number.checked_sub(2).map(|revoked| self.revocation_of(revoked)),
+        }
+    }
+
+    /// Signs any contents as a commitment of the holder's, planned or not.
+    ///
+    /// # Panics
+    /// If one of the holder's points is not on the curve.
+    pub fn sign(&self, holder_point: Point, commitment: Commitment) -> Arc<HolderCommitment> {
+        let counterparty_signatures = (self.identity.secrets())
+            .sign_other_commitment(&self.params, holder_point, &commitment)
+            .expect("the holder's points are on the curve");
+        Arc::new(HolderCommitment { commitment, counterparty_signatures })
+    }
+
+    /// What the peer hands over to revoke this state, once it holds the holder's signatures for the next.
+    pub fn revocation(&self) -> Revocation {
+        self.revocation_of(self.number())
+    }
+
+    /// The same for any state of the channel.
+    pub fn revocation_of(&self, number: u64) -> Revocation {
+        Revocation { number, secret: self.identity.secrets().commitment_secret(number) }
+    }
+
+    /// The preimages of the pending HTLCs, in the order of [`Commitment::htlcs`].
+    pub fn preimages(&self) -> impl Iterator<Item = Preimage> {
+        self.ledger.pending.iter().map(|payment| self.identity.preimage(payment.serial))
+    }
+
+    pub fn preimage(&self, hash: &PaymentHash) -> Option<Preimage> {
+        self.preimages().find(|preimage| preimage.hash() == *hash)
+    }
+
+    /// Checks the holder's signatures for the peer's commitment.
+    pub fn verify(&self, holders: &CommitmentSignatures) -> Result<(), Invalid> {
+        self.identity
+            .secrets()
+            .own_commitment(&self.params, &self.commitment())?
+            .verify(&self.params, holders)
+    }
+}
