@@ -51,7 +51,7 @@ impl Credentials {
     }
 
     /// Why a certificate that once passed would be refused now. A file that cannot be read is no reason.
-    pub(crate) async fn objection_to(&self, certificate: CertificateDer<'static>) -> Option<rustls::Error> {
+    pub async fn objection_to(&self, certificate: CertificateDer<'static>) -> Option<rustls::Error> {
         let verify =
             move |bundle: &Path| Ok(verifier(bundle)?.verify_client_cert(&certificate, &[], UnixTime::now()));
         self.read(verify).await.ok()?.err()

@@ -1,0 +1,3 @@
+fn main() {
+    tonic_prost_build::compile_fds(protox::compile(["bench.proto"], ["."]).unwrap()).unwrap();
+}
