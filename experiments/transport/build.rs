@@ -1,3 +1,0 @@
-fn main() {
-    tonic_prost_build::compile_fds(protox::compile(["bench.proto"], ["."]).unwrap()).unwrap();
-}
