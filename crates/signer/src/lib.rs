@@ -12,6 +12,7 @@ mod certificate;
 mod check;
 mod close;
 mod lock;
+pub mod onchain;
 mod release;
 mod secret_bytes;
 mod shamir;

@@ -3,7 +3,7 @@
 use bitcoin::{Script, ScriptBuf};
 use channel::{Basepoints, ChannelId, Point, Side, SideSecrets};
 
-use crate::{REPLICAS, Seed};
+use crate::{REPLICAS, Seed, onchain::FeeKey};
 
 /// One replica's signer. Each use of the seed has its own key, so that no output can stand in for another.
 pub struct Signer {
@@ -13,6 +13,7 @@ pub struct Signer {
     pub(crate) share_key: [u8; 32],
     pub(crate) receipt_key: [u8; 32],
     pub(crate) vote_key: [u8; 32],
+    pub(crate) fee_key: FeeKey,
 }
 
 impl Signer {
@@ -30,6 +31,7 @@ impl Signer {
             share_key: blake3::derive_key("quorumwatch v1 release shares", &seed.0),
             receipt_key: blake3::derive_key("quorumwatch v1 receipts", &seed.0),
             vote_key: blake3::derive_key("quorumwatch v1 freeze votes", &seed.0),
+            fee_key: FeeKey::derive(seed),
         }
     }
 

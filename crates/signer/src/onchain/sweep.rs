@@ -1,0 +1,146 @@
+//! Spends that the holder can sign alone: penalties, claims on the counterparty's HTLC outputs, and balances.
+
+use bitcoin::{
+    Amount, OutPoint, Sequence, Transaction, Weight, Witness, absolute::LockTime, sighash::SighashCache,
+};
+use channel::{
+    ChannelId, ChannelParams, Invalid, PastHtlc, Point, Preimage, Secret, Side,
+    tx::{self, Scripts},
+};
+
+use super::{
+    ClaimError, INPUT_WEIGHT, SIGNATURE_WEIGHT, empty_transaction, for_witness, input, remainder, sign_input,
+};
+use crate::Signer;
+
+/// The commitment that some outputs come from, directly or through its HTLC transactions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Basis {
+    Holder {
+        number: u64,
+    },
+    Counterparty {
+        point: Point,
+    },
+    Revoked {
+        secret: Secret,
+    },
+    /// Only [`Lock::ToRemote`] can be claimed.
+    Unknown,
+}
+
+/// What guards an output.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lock {
+    /// The holder's balance in a commitment of the counterparty.
+    ToRemote,
+    /// The owner's balance, or the output of one of its HTLC transactions.
+    ToLocal,
+    /// Claimed by revocation if the basis allows, else by this preimage, else by timeout.
+    Htlc(PastHtlc, Option<Preimage>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Swept {
+    pub outpoint: OutPoint,
+    pub value: Amount,
+    pub lock: Lock,
+}
+
+impl Lock {
+    /// An upper bound for the input that opens it.
+    pub fn input_weight(&self) -> Weight {
+        // What follows the signature in the witness: the choice of path, then the script.
+        let rest = match self {
+            Self::ToRemote => 38,
+            Self::ToLocal => 2 + 79,
+            Self::Htlc(..) => 34 + 144,
+        };
+        Weight::from_wu(INPUT_WEIGHT + 1 + SIGNATURE_WEIGHT + rest)
+    }
+}
+
+impl Signer {
+    /// Moves outputs of one closed channel to the sweep address.
+    pub fn sign_sweep(
+        &self,
+        (channel, params): (ChannelId, &ChannelParams),
+        basis: Basis,
+        inputs: &[Swept],
+        fee: Amount,
+    ) -> Result<Transaction, ClaimError> {
+        let secrets = self.secrets(channel);
+        // The scripts and the key that depend on the commitment's point.
+        let derived = match basis {
+            _ if inputs.iter().all(|swept| swept.lock == Lock::ToRemote) => None,
+            Basis::Holder { number } => {
+                let point = secrets.commitment_point(number);
+                Some((Scripts::derive(params, Side::Holder, point)?, secrets.delayed_key(params, &point)))
+            }
+            Basis::Counterparty { point } => {
+                Some((Scripts::derive(params, Side::Counterparty, point)?, secrets.htlc_key(params, &point)))
+            }
+            Basis::Revoked { secret } => {
+                let found = secret.point().zip(secrets.revocation_key(params, &secret));
+                let (point, key) = found.ok_or(Invalid::BadPoint)?;
+                Some((Scripts::derive(params, Side::Counterparty, point)?, key))
+            }
+            Basis::Unknown => None,
+        };
+
+        let mut sweep = empty_transaction();
+        let mut openings = Vec::with_capacity(inputs.len());
+        for swept in inputs {
+            // With anchors, every output but the owner's balance waits for one confirmation.
+            let mut sequence = Sequence::from_height(1);
+            let (script, key, path) = match (swept.lock, basis, &derived) {
+                (Lock::ToRemote, ..) => (tx::to_remote_script(params, Side::Holder), secrets.payment, None),
+                (Lock::ToLocal, Basis::Holder { .. }, Some((scripts, key))) => {
+                    sequence = Sequence::from_height(params.holder.to_self_delay);
+                    (scripts.to_local.clone(), *key, Some(Vec::new()))
+                }
+                (Lock::ToLocal, Basis::Revoked { .. }, Some((scripts, key))) => {
+                    sequence = Sequence::ENABLE_RBF_NO_LOCKTIME;
+                    (scripts.to_local.clone(), *key, Some(vec![1]))
+                }
+                (Lock::Htlc(htlc, _), Basis::Revoked { .. }, Some((scripts, key))) => {
+                    (scripts.htlc(&htlc), *key, Some(scripts.revocation_key().serialize().to_vec()))
+                }
+                (Lock::Htlc(htlc, preimage), Basis::Counterparty { .. }, Some((scripts, key))) => {
+                    (scripts.htlc(&htlc), *key, Some(htlc_path(&htlc, preimage, &mut sweep.lock_time)?))
+                }
+                _ => return Err(ClaimError::NoPath),
+            };
+            sweep.input.push(input(swept.outpoint, sequence));
+            openings.push((script, key, path));
+        }
+        sweep.output.push(remainder(inputs.iter().map(|swept| swept.value).sum(), fee, &self.sweep_script)?);
+
+        let mut cache = SighashCache::new(&mut sweep);
+        for (index, (swept, (script, key, path))) in inputs.iter().zip(openings).enumerate() {
+            let signature = for_witness(&sign_input(&mut cache, index, &script, swept.value, &key)).to_vec();
+            let items: Vec<_> =
+                [Some(signature), path, Some(script.into_bytes())].into_iter().flatten().collect();
+            *cache.witness_mut(index).expect("the input was just added") = Witness::from_slice(&items);
+        }
+        Ok(sweep)
+    }
+}
+
+/// The witness item that claims an HTLC of an unrevoked commitment. A timeout also raises the lock time.
+fn htlc_path(
+    htlc: &PastHtlc,
+    preimage: Option<Preimage>,
+    lock_time: &mut LockTime,
+) -> Result<Vec<u8>, ClaimError> {
+    match (htlc.direction.payer(), preimage) {
+        (Side::Counterparty, Some(preimage)) if preimage.hash() == htlc.payment_hash => {
+            Ok(preimage.0.to_vec())
+        }
+        (Side::Holder, None) => {
+            *lock_time = LockTime::from_consensus(lock_time.to_consensus_u32().max(htlc.cltv_expiry));
+            Ok(Vec::new())
+        }
+        _ => Err(ClaimError::NoPath),
+    }
+}
