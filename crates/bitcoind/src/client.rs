@@ -169,7 +169,7 @@ impl Client {
         for chunk in outpoints.chunks(OUTPOINTS_PER_CALL) {
             let asked: Vec<_> = chunk.iter().map(|out| json!({"txid": out.txid, "vout": out.vout})).collect();
             let found: Vec<Spending> = self.rpc.call("gettxspendingprevout", json!([asked, options])).await?;
-            // The node lists what it found in its mempool before the rest.
+            // The node does not promise to keep the order.
             let found: HashMap<_, _> =
                 found.iter().map(|item| (OutPoint::new(item.txid, item.vout), item)).collect();
             for outpoint in chunk {

@@ -46,6 +46,8 @@ pub(crate) fn check_standard(tx: &Transaction, weight: u64) -> Result<(), &'stat
     for output in &tx.output {
         require(is_standard_output(&output.script_pubkey), "scriptpubkey")?;
         require(output.value >= output.script_pubkey.minimal_non_dust(), "dust")?;
+        let burns = output.script_pubkey.is_op_return() && output.value > Amount::ZERO;
+        require(!burns, "Unspendable output exceeds maximum configured by user (maxburnamount)")?;
     }
     require(tx.base_size() >= MIN_BASE_SIZE, "tx-size-small")
 }
