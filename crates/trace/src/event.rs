@@ -161,6 +161,23 @@ impl Op {
     }
 }
 
+/// The operation as a trace spells it, and for a fault, whom it hits.
+impl fmt::Display for Op {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let fields = serde_json::to_value(self).map_err(|_| fmt::Error)?;
+        f.write_str(fields["op"].as_str().unwrap_or_default())?;
+        match self {
+            Op::Partition { sides, one_way } => {
+                let names =
+                    |side: &Vec<Party>| side.iter().map(Party::to_string).collect::<Vec<_>>().join(",");
+                let sides: Vec<_> = sides.iter().map(names).collect();
+                write!(f, " {}{}", sides.join(" | "), if *one_way { " (one way)" } else { "" })
+            }
+            _ => self.replica().map_or(Ok(()), |replica| write!(f, " {replica}")),
+        }
+    }
+}
+
 /// A member of one side of a partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(try_from = "serde_json::Value", into = "serde_json::Value")]

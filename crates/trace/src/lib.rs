@@ -2,20 +2,36 @@
 //!
 //! The checker shares no code with the replicas: it decodes transactions and follows secrets itself.
 
+mod check;
 mod error;
 mod event;
+mod html;
 mod lines;
 mod reader;
 pub mod record;
 pub mod report;
+mod scenario;
+mod traffic;
 
+use std::path::Path;
+
+pub use check::check;
 pub use error::Error;
 pub use event::{Event, Header, MAX_HTLCS, Op, Party, REPLICAS};
 pub use lines::LineWriter;
 pub use reader::{Reader, Summary, validate};
 pub use report::Report;
+pub use scenario::{Prepared, Scenario, Size};
+pub use traffic::Load;
 
 /// Judges the record in `dir`, and writes `report.json` and `report.html` there.
-pub fn judge(dir: &std::path::Path) -> Result<Report, Error> {
-    Err(Error::File { path: dir.into(), cause: "the checker is not written yet".into() })
+pub fn judge(dir: &Path) -> Result<Report, Error> {
+    let report = check(dir)?;
+    let write = |name, text: String| {
+        let path = dir.join(name);
+        std::fs::write(&path, text).map_err(|cause| Error::file(&path, cause))
+    };
+    write("report.json", serde_json::to_string_pretty(&report).map_err(|cause| Error::file(dir, cause))?)?;
+    write("report.html", html::page(&report))?;
+    Ok(report)
 }

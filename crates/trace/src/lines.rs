@@ -63,10 +63,38 @@ impl LineReader {
         if self.advance()? { self.parse().map(Some) } else { Ok(None) }
     }
 
+    pub fn number(&self) -> u64 {
+        self.number
+    }
+
     /// An error that names the current line.
     pub fn error(&self, cause: impl Display) -> Error {
         Error::Line { path: self.path.clone(), line: self.number, cause: cause.to_string() }
     }
+}
+
+/// Hands every line of a file to `visit`.
+pub(crate) fn for_each<T: DeserializeOwned>(
+    path: &Path,
+    mut visit: impl FnMut(T) -> Result<(), String>,
+) -> Result<(), Error> {
+    let mut lines = LineReader::open(path)?;
+    while let Some(line) = lines.next()? {
+        visit(line).map_err(|cause| lines.error(cause))?;
+    }
+    Ok(())
+}
+
+/// Every line of a file that a run may leave out.
+pub(crate) fn read_optional<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>, Error> {
+    let mut all = Vec::new();
+    if path.exists() {
+        for_each(path, |line| {
+            all.push(line);
+            Ok(())
+        })?;
+    }
+    Ok(all)
 }
 
 /// Writes values of one type to a file, a line each.

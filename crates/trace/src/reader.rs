@@ -27,6 +27,11 @@ impl Reader {
         let header: Header = match lines.next() {
             Ok(Some(header)) => header,
             Ok(None) => return Err(Error::file(path, format!("the file is empty; {example}"))),
+            Err(_) if lines.parse::<serde_json::Value>().is_ok_and(|line| line.get("scenario").is_some()) => {
+                return Err(
+                    lines.error("this is a scenario: `quorumwatch trace generate` makes a trace of it")
+                );
+            }
             Err(Error::Line { cause, .. }) => return Err(lines.error(format!("{cause}; {example}"))),
             Err(error) => return Err(error),
         };
@@ -163,7 +168,12 @@ fn fields_in_range(op: &Op) -> Result<(), String> {
     }
 }
 
-fn within<T: PartialOrd + std::fmt::Display>(name: &str, value: T, low: T, high: T) -> Result<(), String> {
+pub(crate) fn within<T: PartialOrd + std::fmt::Display>(
+    name: &str,
+    value: T,
+    low: T,
+    high: T,
+) -> Result<(), String> {
     match low <= value && value <= high {
         true => Ok(()),
         false => Err(format!("{name} is {value}, but must be from {low} to {high}")),

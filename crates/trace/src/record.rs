@@ -26,7 +26,7 @@ pub struct ChannelLine {
     pub obscure: u64,
 }
 
-/// A finished request. A channel's updates are written in the order in which they finished.
+/// A finished request. Lines may be written somewhat out of order.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClientLine {
     pub op: Request,
@@ -173,7 +173,7 @@ pub struct Run {
     pub feerates: Vec<Feerate>,
     /// The operator's address.
     pub sweep_script: Option<ScriptBuf>,
-    /// After the trace, faults were ended and blocks mined until every delay and HTLC had run out.
+    /// After the trace, faults were ended and blocks mined until the closed channels' delays had run out.
     /// Those steps are in the record like any others.
     pub settled: bool,
     pub catch_up_ms_max: Option<f64>,

@@ -1,21 +1,37 @@
 //! What the checker found: the contents of `report.json`.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 
-use crate::record::Usage;
+use crate::Event;
+use crate::record::{LagLine, Usage};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
+    pub name: String,
     pub updates: Updates,
+    /// Of saved updates, from the event's time to the answer.
     pub wait_ms: Waits,
+    /// The same, leaving out channels that were closed or held 100 HTLCs or more.
+    pub other_channels_wait_ms: Waits,
     pub closes: Closes,
     pub cheats: Cheats,
+    /// Absent unless the run was settled.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub coins: Option<Coins>,
     pub catch_up_ms_max: f64,
     pub replicas: Vec<Usage>,
     /// Empty exactly when nothing was broken.
     pub violations: Vec<String>,
     pub verdicts: Vec<Verdict>,
     pub notes: Vec<String>,
+    pub waits_over_time: Vec<Period>,
+    /// For the page only. The record has them in files of their own.
+    #[serde(skip)]
+    pub(crate) faults: Vec<Event>,
+    #[serde(skip)]
+    pub(crate) lag: Vec<LagLine>,
 }
 
 impl Report {
@@ -40,31 +56,90 @@ pub struct Waits {
     pub max: f64,
 }
 
+/// The saved updates that were offered in one second, or in a few if the run took over an hour.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Period {
+    pub second: u64,
+    pub seconds: u64,
+    pub saved: u64,
+    pub wait_ms: Waits,
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Closes {
     pub asked: u64,
     pub frozen: u64,
     pub confirmed: u64,
+    /// Channels whose commitment we broadcast with no request.
     pub unasked: u64,
+    /// Those of them that had no HTLC near its deadline.
+    pub needless: u64,
+    /// Closes that missed their deadline because the blocks could not hold all that was due.
+    pub did_not_fit: u64,
     pub freeze_ms_max: f64,
     pub blocks_max: u32,
+    /// Paid by our confirmed commitments and their children.
     pub fees_sat: u64,
+    /// What they would have cost in the cheapest blocks with room before their deadlines.
+    pub least_fees_sat: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cheats {
     pub confirmed: u64,
+    /// On every output.
     pub punished: u64,
     pub blocks_max: u32,
     pub unclaimed_sat: u64,
 }
 
+/// Where our share of the closed channels went.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Coins {
+    /// Taken from commitments, or paid to us by cooperative closes.
+    pub collected_sat: u64,
+    /// Paid to the operator's address.
+    pub swept_sat: u64,
+    /// Paid by the replicas' transactions, out of the channels or the fee wallet.
+    pub fees_sat: u64,
+    /// In HTLCs that had not yet expired.
+    pub locked_sat: u64,
+    pub missing_sat: u64,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Verdict {
+    pub id: Promise,
     pub promise: String,
     pub status: Status,
     /// What was looked at.
     pub evidence: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Promise {
+    Durable,
+    NeverRevoked,
+    InOrder,
+    MinorityRefuses,
+    Punished,
+    ClosesInTime,
+    CoinsAddUp,
+}
+
+impl Promise {
+    pub fn text(self) -> &'static str {
+        match self {
+            Promise::Durable => "A secret is released only once a majority has stored the next state",
+            Promise::NeverRevoked => "No replica broadcasts a revoked state",
+            Promise::InOrder => "States are saved in order, and nothing is signed from a stale copy",
+            Promise::MinorityRefuses => "A minority saves and broadcasts nothing, and no work is lost",
+            Promise::Punished => "Every cheat is punished on every output within 3 blocks",
+            Promise::ClosesInTime => "Closes confirm in time",
+            Promise::CoinsAddUp => "The coins add up",
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,9 +151,72 @@ pub enum Status {
     Untested,
 }
 
+impl Status {
+    pub fn word(self) -> &'static str {
+        match self {
+            Status::Kept => "kept",
+            Status::Broken => "BROKEN",
+            Status::Untested => "untested",
+        }
+    }
+}
+
+impl fmt::Display for Waits {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { p50, p99, p999, max } = self;
+        write!(f, "p50 {p50:.2} ms, p99 {p99:.2} ms, p99.9 {p999:.2} ms, longest {max:.1} ms")
+    }
+}
+
+impl Report {
+    /// The figures worth showing for this run, each with a label.
+    pub(crate) fn figures(&self) -> Vec<(&'static str, String)> {
+        let Updates { offered, saved, refused_closing, unfinished } = self.updates;
+        let updates = format!(
+            "{saved} of {offered} saved, {refused_closing} refused as closing, {unfinished} unfinished"
+        );
+        let mut figures = vec![("updates", updates)];
+        if saved > 0 {
+            figures.push(("wait", self.wait_ms.to_string()));
+        }
+        if ![self.wait_ms, Waits::default()].contains(&self.other_channels_wait_ms) {
+            figures.push(("others", format!("{} (neither closed nor huge)", self.other_channels_wait_ms)));
+        }
+        let Closes { asked, frozen, confirmed, unasked, freeze_ms_max, blocks_max, .. } = self.closes;
+        if asked + unasked > 0 {
+            let frozen = format!("{frozen} frozen within {freeze_ms_max:.0} ms");
+            let confirmed = format!("{confirmed} confirmed within {blocks_max} blocks");
+            figures.push(("closes", format!("{asked} asked, {frozen}, {confirmed}, {unasked} unasked")));
+            let Closes { fees_sat, least_fees_sat, .. } = self.closes;
+            figures
+                .push(("fees", format!("{fees_sat} sat paid for closes; {least_fees_sat} would have done")));
+        }
+        let Cheats { confirmed, punished, blocks_max, unclaimed_sat } = self.cheats;
+        if confirmed > 0 {
+            let punished = format!("{punished} punished within {blocks_max} blocks");
+            figures.push((
+                "cheats",
+                format!("{confirmed} confirmed, {punished}, {unclaimed_sat} sat unclaimed"),
+            ));
+        }
+        if self.catch_up_ms_max > 0.0 {
+            figures.push(("catch-up", format!("{:.0} ms at the longest", self.catch_up_ms_max)));
+        }
+        figures
+    }
+}
+
 /// The summary for a terminal.
-impl std::fmt::Display for Report {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        self.verdicts.iter().try_for_each(|verdict| writeln!(f, "{:?} {}", verdict.status, verdict.promise))
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (label, figure) in self.figures() {
+            writeln!(f, "{label:<9} {figure}")?;
+        }
+        writeln!(f)?;
+        for verdict in &self.verdicts {
+            writeln!(f, "{:<9} {} ({})", verdict.status.word(), verdict.promise, verdict.evidence)?;
+        }
+        self.notes.iter().try_for_each(|note| writeln!(f, "note      {note}"))?;
+        self.violations.iter().try_for_each(|violation| writeln!(f, "violation {violation}"))
     }
 }

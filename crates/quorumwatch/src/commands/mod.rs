@@ -2,11 +2,14 @@
 
 mod chain;
 mod completions;
+mod trace;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Serve a simulated chain over Bitcoin Core's JSON-RPC
     Chain(chain::Args),
+    /// Generate a trace, or judge the record of a replay
+    Trace(trace::Args),
     /// Print a completion script for a shell
     Completions(completions::Args),
 }
@@ -15,6 +18,7 @@ impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Chain(args) => block_on(chain::run(args)),
+            Self::Trace(args) => trace::run(args),
             Self::Completions(args) => block_on(async { completions::run(args) }),
         }
     }

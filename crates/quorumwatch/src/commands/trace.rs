@@ -1,0 +1,96 @@
+//! `quorumwatch trace`: makes traces, and judges the records that playing them leaves.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, anyhow, ensure};
+use trace::{Load, Scenario, Size};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Make a trace of skewed traffic, with a scenario's events merged in
+    Generate(Generate),
+    /// Read a trace and say what it holds, or which line is wrong
+    Validate { trace: PathBuf },
+    /// Judge a replay's folder again, and rewrite its report.json and report.html
+    Check { dir: PathBuf },
+}
+
+#[derive(clap::Args)]
+struct Generate {
+    /// A scenario file, such as those in traces/ [default: traffic alone]
+    scenario: Option<PathBuf>,
+    /// Where to write the trace [default: standard output]
+    #[arg(long, short)]
+    out: Option<PathBuf>,
+    /// Use the size that suits two cores, not 3,000 updates a second over 40,000 channels
+    #[arg(long)]
+    ci: bool,
+    /// Channels that share the traffic
+    #[arg(long)]
+    channels: Option<u32>,
+    /// Updates a second
+    #[arg(long)]
+    rate: Option<f64>,
+    /// Length of the traffic; a scenario's times stretch with it
+    #[arg(long)]
+    seconds: Option<f64>,
+    /// Further channels that each get an update with 966 HTLCs every second
+    #[arg(long)]
+    huge: Option<u32>,
+    /// The same seed gives the same trace
+    #[arg(long)]
+    seed: Option<u64>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    match args.action {
+        Action::Generate(args) => generate(args),
+        Action::Validate { trace } => validate(&trace),
+        Action::Check { dir } => check(&dir),
+    }
+}
+
+fn generate(args: Generate) -> anyhow::Result<()> {
+    let size = if args.ci { Size::Ci } else { Size::Full };
+    let mut scenario = match &args.scenario {
+        Some(path) => Scenario::read(path, size)?,
+        None => Scenario::steady(size),
+    };
+    scenario.seed = args.seed.unwrap_or(scenario.seed);
+    scenario.load = Load {
+        channels: args.channels.unwrap_or(scenario.load.channels),
+        rate: args.rate.unwrap_or(scenario.load.rate),
+        seconds: args.seconds.unwrap_or(scenario.load.seconds),
+        huge: args.huge.unwrap_or(scenario.load.huge),
+    };
+    let prepared = scenario.prepare().map_err(|cause| anyhow!("cannot make this trace: {cause}"))?;
+    let notes = match &args.out {
+        Some(path) => File::create(path)
+            .and_then(|file| prepared.write(file))
+            .with_context(|| format!("cannot write {}", path.display()))?,
+        None => prepared.write(std::io::stdout().lock()).context("cannot write the trace")?,
+    };
+    notes.iter().for_each(|note| eprintln!("note: {note}"));
+    Ok(())
+}
+
+fn validate(path: &Path) -> anyhow::Result<()> {
+    let trace::Summary { channels, events, updates, faults, duration_ms, .. } = trace::validate(path)?;
+    let seconds = duration_ms / 1000.0;
+    println!("{channels} channels, {events} events over {seconds:.1} s: {updates} updates, {faults} faults");
+    Ok(())
+}
+
+fn check(dir: &Path) -> anyhow::Result<()> {
+    let report = trace::judge(dir)?;
+    print!("{report}");
+    ensure!(report.passed(), "the run broke a promise");
+    Ok(())
+}

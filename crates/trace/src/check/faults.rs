@@ -1,0 +1,209 @@
+//! Who could reach whom at each moment.
+//!
+//! Two kinds of question are asked. "Could a majority have done this?" is answered generously, with
+//! relays and answers gathered over time. "Did a majority have to do this?" needs three replicas that
+//! are all directly connected at once. So neither can blame a correct cluster.
+
+use crate::{Event, Op, Party, REPLICAS};
+
+/// A fault's time and its effect are measured by different threads.
+pub const SLACK_MS: f64 = 20.0;
+/// How long a process that runs may take to act on a decision already made, as when it has ten
+/// thousand commitments to sign and send.
+pub const IN_FLIGHT_MS: f64 = 5000.0;
+
+/// A bit for each replica, and one for the client.
+type Set = u8;
+const CLIENT: usize = REPLICAS;
+const ALL_REPLICAS: Set = (1 << REPLICAS) - 1;
+const EVERYONE: Set = (1 << (REPLICAS + 1)) - 1;
+const MAJORITY: u32 = 3;
+
+fn members(set: Set) -> impl Iterator<Item = usize> {
+    (0..=CLIENT).filter(move |party| set & (1 << party) != 0)
+}
+
+fn index(party: Party) -> usize {
+    match party {
+        Party::Replica(replica) => replica.into(),
+        Party::Client => CLIENT,
+    }
+}
+
+/// The conditions from one fault until the next.
+#[derive(Clone, Copy)]
+pub struct Conditions {
+    pub since: f64,
+    stopped: Set,
+    paused: Set,
+    off_chain: Set,
+    /// Replicas that lost the proof that their disk is current, and have not been able to rejoin.
+    doubted: Set,
+    sends_to: [Set; REPLICAS + 1],
+}
+
+impl Conditions {
+    const CALM: Self = Self {
+        since: f64::NEG_INFINITY,
+        stopped: 0,
+        paused: 0,
+        off_chain: 0,
+        doubted: 0,
+        sends_to: [EVERYONE; REPLICAS + 1],
+    };
+
+    fn after(mut self, fault: &Event) -> Self {
+        self.since = fault.t;
+        let hit: Set = fault.op.replica().map_or(0, |replica| 1 << replica);
+        match &fault.op {
+            Op::Kill { .. } | Op::PowerOff { .. } => {
+                self.stopped |= hit;
+                self.paused &= !hit;
+            }
+            Op::Start { .. } => self.stopped &= !hit,
+            Op::Pause { .. } => self.paused |= hit & !self.stopped,
+            Op::Resume { .. } => self.paused &= !hit,
+            Op::ChainOff { .. } => self.off_chain |= hit,
+            Op::ChainOn { .. } => self.off_chain &= !hit,
+            Op::Heal => self.sends_to = Self::CALM.sends_to,
+            Op::Partition { sides, one_way } => self.partition(sides, *one_way),
+            _ => {}
+        }
+        if matches!(fault.op, Op::PowerOff { .. } | Op::Restore { .. } | Op::Wipe { .. }) {
+            self.doubted |= hit;
+        }
+        for replica in members(self.doubted & self.running()) {
+            let peers = self.direct_peers(replica) & ALL_REPLICAS;
+            if peers == ALL_REPLICAS || (peers & !self.doubted).count_ones() >= MAJORITY {
+                self.doubted &= !(1 << replica);
+            }
+        }
+        self
+    }
+
+    fn partition(&mut self, sides: &[Vec<Party>], one_way: bool) {
+        self.sends_to = Self::CALM.sends_to;
+        for (at, side) in sides.iter().enumerate() {
+            for earlier in side.iter().copied().map(index) {
+                for later in sides[at + 1..].iter().flatten().copied().map(index) {
+                    self.sends_to[earlier] &= !(1 << later);
+                    if !one_way {
+                        self.sends_to[later] &= !(1 << earlier);
+                    }
+                }
+            }
+        }
+    }
+
+    fn running(&self) -> Set {
+        EVERYONE & !self.stopped & !self.paused
+    }
+
+    /// Those running that `party` can talk with both ways, itself included.
+    fn direct_peers(&self, party: usize) -> Set {
+        members(self.sends_to[party] & self.running())
+            .filter(|peer| self.sends_to[*peer] & (1 << party) != 0)
+            .fold(0, |set, peer| set | (1 << peer))
+    }
+
+    /// Those to whom a message from `party` can get, even through others.
+    fn reach(&self, party: usize) -> Set {
+        let relays = self.running() & ALL_REPLICAS;
+        let spread = |set: Set, _| members(set & relays).fold(set, |set, relay| set | self.sends_to[relay]);
+        (0..REPLICAS).fold(self.sends_to[party], spread)
+    }
+
+    /// Whether three of `among` are all connected to each other, and one of them to the chain.
+    fn has_majority_among(&self, among: Set) -> bool {
+        (0..=ALL_REPLICAS)
+            .filter(|three| three.count_ones() == MAJORITY && three & !among == 0)
+            .filter(|three| three & !self.off_chain != 0)
+            .any(|three| members(three).all(|replica| three & !self.direct_peers(replica) == 0))
+    }
+
+    pub fn must_punish(&self) -> bool {
+        self.has_majority_among(ALL_REPLICAS)
+    }
+
+    /// Unlike a penalty, a freeze waits for replicas that can prove their disks current.
+    pub fn must_close(&self) -> bool {
+        self.has_majority_among(!self.doubted)
+    }
+
+    pub fn must_take_requests(&self) -> bool {
+        self.has_majority_among(!self.doubted & self.direct_peers(CLIENT))
+    }
+
+    /// Whether some running replica, or the client, is left without a majority.
+    fn has_minority(&self) -> bool {
+        members(self.running()).any(|party| (self.direct_peers(party) & ALL_REPLICAS).count_ones() < MAJORITY)
+    }
+}
+
+pub struct Timeline {
+    /// In order of time, and never empty.
+    phases: Vec<Conditions>,
+}
+
+impl Timeline {
+    pub fn new(faults: &[Event]) -> Result<Self, String> {
+        let mut faults: Vec<&Event> = faults.iter().collect();
+        faults.sort_by(|a, b| a.t.total_cmp(&b.t));
+        let mut phases = vec![Conditions::CALM];
+        for fault in faults {
+            if let Some(replica) = fault.op.replica().filter(|replica| usize::from(*replica) >= REPLICAS) {
+                return Err(format!("the fault at {} ms names replica {replica}", fault.t));
+            }
+            phases.push(phases[phases.len() - 1].after(fault));
+        }
+        Ok(Self { phases })
+    }
+
+    fn until(&self, t: f64) -> &[Conditions] {
+        &self.phases[..self.phases.partition_point(|phase| phase.since <= t)]
+    }
+
+    pub fn at(&self, t: f64) -> &Conditions {
+        &self.phases[self.until(t).len() - 1]
+    }
+
+    /// How many times someone came to be left in a minority.
+    pub fn minority_spells(&self) -> u64 {
+        self.phases.windows(2).filter(|pair| !pair[0].has_minority() && pair[1].has_minority()).count() as u64
+    }
+
+    /// Whether the client could have asked three replicas after `from` and heard from them by `to`.
+    pub fn could_save(&self, from: f64, to: f64) -> bool {
+        self.could_gather(CLIENT, from, to, f64::INFINITY)
+    }
+
+    /// Whether a replica could have made a majority round after `cause` and still be acting on it at `t`.
+    pub fn could_broadcast(&self, replica: u8, cause: f64, t: f64) -> bool {
+        self.could_gather(replica.into(), cause, t, IN_FLIGHT_MS)
+    }
+
+    /// Looks back from `to` as far as `from`, but over no more than `patience` of time in which `party`
+    /// was able to act.
+    fn could_gather(&self, party: usize, from: f64, to: f64, mut patience: f64) -> bool {
+        let (mut asked, mut answered): (Set, Set) = (0, 0);
+        let mut end = to + SLACK_MS;
+        for phase in self.until(end).iter().rev() {
+            let running = phase.running();
+            asked |= phase.reach(party);
+            for replica in members(running & ALL_REPLICAS & !answered) {
+                answered |= Set::from(phase.reach(replica) & (1 << party) != 0) << replica;
+            }
+            if (asked & answered).count_ones() >= MAJORITY {
+                return true;
+            }
+            if running & !phase.off_chain & (1 << party) != 0 {
+                patience -= end - phase.since;
+            }
+            if phase.since <= from - SLACK_MS || patience <= 0.0 {
+                break;
+            }
+            end = phase.since;
+        }
+        false
+    }
+}

@@ -1,0 +1,79 @@
+//! Collects violations and evidence, and turns them into verdicts.
+
+use std::collections::BTreeMap;
+
+use crate::Report;
+use crate::report::{Promise, Status, Verdict};
+
+/// One bug can break a promise millions of times. The first few show what it is.
+const LISTED: u64 = 20;
+
+const PROMISES: [Promise; 7] = [
+    Promise::Durable,
+    Promise::NeverRevoked,
+    Promise::InOrder,
+    Promise::MinorityRefuses,
+    Promise::Punished,
+    Promise::ClosesInTime,
+    Promise::CoinsAddUp,
+];
+
+#[derive(Default)]
+pub struct Findings {
+    cases: BTreeMap<Promise, Case>,
+    notes: Vec<String>,
+}
+
+#[derive(Default)]
+struct Case {
+    breaches: u64,
+    listed: Vec<String>,
+    evidence: Vec<String>,
+}
+
+impl Findings {
+    pub fn broken(&mut self, promise: Promise, how: String) {
+        let case = self.cases.entry(promise).or_default();
+        case.breaches += 1;
+        if case.breaches <= LISTED {
+            case.listed.push(how);
+        }
+    }
+
+    /// Says that `count` of `what` put the promise to the test.
+    pub fn examined(&mut self, promise: Promise, what: &str, count: u64) {
+        if count > 0 {
+            self.cases.entry(promise).or_default().evidence.push(format!("{what}: {count}"));
+        }
+    }
+
+    pub fn note(&mut self, note: String) {
+        self.notes.push(note);
+    }
+
+    pub fn conclude(mut self, report: &mut Report) {
+        report.notes.append(&mut self.notes);
+        for id in PROMISES {
+            let Case { breaches, mut listed, mut evidence } = self.cases.remove(&id).unwrap_or_default();
+            report.violations.append(&mut listed);
+            if breaches > LISTED {
+                report.violations.push(format!("and {} more against \"{}\"", breaches - LISTED, id.text()));
+            }
+            let status = if breaches > 0 {
+                evidence.insert(0, format!("violations: {breaches}"));
+                Status::Broken
+            } else if evidence.is_empty() {
+                evidence.push("nothing in this run tested it".into());
+                Status::Untested
+            } else {
+                Status::Kept
+            };
+            report.verdicts.push(Verdict {
+                id,
+                promise: id.text().into(),
+                status,
+                evidence: evidence.join(", "),
+            });
+        }
+    }
+}

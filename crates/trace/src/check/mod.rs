@@ -1,0 +1,69 @@
+//! Judges a run from the records of the clients, the chain and the faults, and nothing that a replica says.
+
+mod broadcasts;
+mod cheats;
+mod closes;
+mod coins;
+mod faults;
+mod fees;
+mod findings;
+mod ledger;
+mod requests;
+mod secrets;
+mod waits;
+
+use std::path::Path;
+
+use crate::lines::read_optional;
+use crate::record::{self, CoinLine, Run};
+use crate::{Error, Report};
+use faults::Timeline;
+use findings::Findings;
+use ledger::Ledger;
+use requests::Requests;
+
+/// Everything read from a record.
+struct Evidence {
+    run: Run,
+    timeline: Timeline,
+    ledger: Ledger,
+    requests: Requests,
+}
+
+/// Judges the record in `dir`. Memory grows with channels and transactions, not with updates.
+pub fn check(dir: &Path) -> Result<Report, Error> {
+    let mut findings = Findings::default();
+    let run: Run = read_optional(&dir.join(record::RUN))?.pop().unwrap_or_default();
+    let wallet: Vec<CoinLine> = read_optional(&dir.join(record::COINS))?;
+    let faults = read_optional(&dir.join(record::FAULTS))?;
+    let timeline = Timeline::new(&faults).map_err(|cause| Error::file(&dir.join(record::FAULTS), cause))?;
+    let ledger = Ledger::read(dir, &wallet)?;
+    let requests = Requests::read(&dir.join(record::CLIENT), &ledger, &timeline, &mut findings)?;
+    let evidence = Evidence { run, timeline, ledger, requests };
+
+    let mut closes = closes::judge(&evidence, &mut findings);
+    (closes.unasked, closes.needless) = broadcasts::judge(&evidence, &mut findings);
+    let cheats = cheats::judge(&evidence, &mut findings);
+    let coins = evidence.run.settled.then(|| coins::judge(&evidence, &wallet, &mut findings));
+
+    let Evidence { run, requests, .. } = evidence;
+    let mut report = Report {
+        name: run.name,
+        updates: requests.updates,
+        wait_ms: requests.waits.all(),
+        other_channels_wait_ms: requests.waits.ordinary(),
+        waits_over_time: requests.waits.periods(),
+        closes,
+        cheats,
+        coins,
+        catch_up_ms_max: run.catch_up_ms_max.unwrap_or_default(),
+        replicas: run.replicas,
+        violations: run.violations,
+        verdicts: Vec::new(),
+        notes: run.notes,
+        faults,
+        lag: read_optional(&dir.join(record::LAG))?,
+    };
+    findings.conclude(&mut report);
+    Ok(report)
+}
