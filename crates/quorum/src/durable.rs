@@ -1,0 +1,191 @@
+//! What a replica keeps on disk: an image, and the changes that make up its log.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use channel::{ChannelId, ChannelState, Digest, HistoryRow, Update};
+use signer::Certificate;
+
+use crate::{Channel, Epoch, Fact, Seal, Stamp, Tail, Vector};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Meta {
+    pub vector: Vector,
+    pub promised: Epoch,
+    pub announced: Epoch,
+    /// Trusted for every channel. The store keeps a witness only while this holds.
+    pub trusted: bool,
+    /// The store was found empty or damaged, and has not been rebuilt yet.
+    pub blank: bool,
+}
+
+/// What the store could prove about itself when it opened.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Condition {
+    /// It holds everything that the replica ever answered for.
+    Witnessed,
+    /// It is whole, but may be an old copy.
+    Unproven,
+    /// It was empty or damaged.
+    Blank,
+}
+
+/// One record of the log.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Change {
+    Meta(Meta),
+    /// Makes an update, which must follow the saved state, the tail.
+    Accept {
+        update: Arc<Update>,
+        stamp: Stamp,
+    },
+    /// The tail is known saved.
+    Settle(ChannelId),
+    /// A signer has checked the tail.
+    Judge {
+        channel: ChannelId,
+        valid: bool,
+    },
+    Facts {
+        channel: ChannelId,
+        facts: Vec<Fact>,
+    },
+    Seal {
+        channel: ChannelId,
+        seal: Seal,
+    },
+    /// The accepted choice has its certificate.
+    Certify {
+        channel: ChannelId,
+        certificate: Certificate,
+    },
+    /// A peer's record, with the history rows that lead up to its saved state.
+    Merge {
+        record: Arc<Channel>,
+        history: Vec<HistoryRow>,
+    },
+    /// Sets or removes one of the chain watcher's notes.
+    Note {
+        key: Vec<u8>,
+        value: Option<Vec<u8>>,
+    },
+}
+
+/// A change, with what it did to the image.
+#[derive(Clone, Debug)]
+pub struct Write {
+    pub change: Change,
+    /// The record after the change. Once it is pruned, the channel's history may go.
+    pub channel: Option<Arc<Channel>>,
+    /// New rows of that channel's history. A row may be written more than once, always with the same contents.
+    pub history: Vec<HistoryRow>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Image {
+    pub meta: Meta,
+    pub channels: BTreeMap<ChannelId, Arc<Channel>>,
+    pub notes: BTreeMap<Vec<u8>, Vec<u8>>,
+}
+
+/// The HTLCs of the counterparty's past commitments, ordered by `(number, seq)`.
+///
+/// A reader must see every row whose write was flushed, and must stop the process rather than return
+/// too few: a missing row is an HTLC output that no penalty takes. Both calls return whole rows, and stop
+/// after the row that reaches `max_htlcs`.
+pub trait History {
+    /// The rows at or after `from`, oldest first.
+    fn rows_from(&self, channel: ChannelId, from: (u64, u64), max_htlcs: usize) -> Vec<HistoryRow>;
+    /// The rows at or before `through`, newest first.
+    fn rows_back(&self, channel: ChannelId, through: (u64, u64), max_htlcs: usize) -> Vec<HistoryRow>;
+}
+
+impl Change {
+    /// False for what can be learned again, and so may wait for a flush that something else needs.
+    pub fn needs_flush(&self) -> bool {
+        !matches!(self, Self::Settle(_) | Self::Judge { .. })
+    }
+
+    pub fn channel(&self) -> Option<ChannelId> {
+        match self {
+            Self::Meta(_) | Self::Note { .. } => None,
+            Self::Accept { update, .. } => Some(update.channel),
+            Self::Merge { record, .. } => Some(record.id),
+            Self::Settle(channel)
+            | Self::Judge { channel, .. }
+            | Self::Facts { channel, .. }
+            | Self::Seal { channel, .. }
+            | Self::Certify { channel, .. } => Some(*channel),
+        }
+    }
+
+    /// The record after this change, and its new history. `state` spares an `Accept` working it out again.
+    fn applied_to(
+        &self,
+        mut record: Channel,
+        state: Option<Arc<ChannelState>>,
+    ) -> (Channel, Vec<HistoryRow>) {
+        let mut rows = Vec::new();
+        match self {
+            Self::Meta(_) | Self::Note { .. } => {}
+            _ if record.pruned => {}
+            Self::Accept { update, stamp } => {
+                let state = state.or_else(|| next_state(&record, update, update.digest()).ok());
+                record.tail = state.map(|state| {
+                    Arc::new(Tail { update: update.clone(), state, stamp: *stamp, checked: false })
+                });
+            }
+            Self::Settle(_) => {
+                if let Some(tail) = record.tail.take() {
+                    rows.extend(tail.state.history_row(record.saved.as_deref()));
+                    record.saved = Some(tail.state.clone());
+                    record.drop_spent_facts();
+                }
+            }
+            Self::Judge { valid, .. } => record.judge_tail(*valid),
+            Self::Facts { facts, .. } => record.add_facts(facts),
+            Self::Seal { seal, .. } => record.merge_seal(seal),
+            Self::Certify { certificate, .. } => {
+                if let Some(choice) =
+                    record.seal.as_mut().and_then(|seal| Arc::make_mut(seal).choice.as_mut())
+                {
+                    choice.certificate = Some(certificate.clone());
+                }
+            }
+            Self::Merge { record: theirs, history } => {
+                record.merge(theirs);
+                rows.clone_from(history);
+            }
+        }
+        (record, rows)
+    }
+}
+
+pub(crate) fn next_state(
+    record: &Channel,
+    update: &Update,
+    digest: Digest,
+) -> Result<Arc<ChannelState>, channel::Invalid> {
+    ChannelState::apply(record.saved.as_deref(), update, digest).map(Arc::new)
+}
+
+impl Image {
+    /// Applies a change. Changes must be applied exactly once and in order.
+    pub fn apply(&mut self, change: Change) -> Write {
+        self.apply_with(change, None)
+    }
+
+    pub(crate) fn apply_with(&mut self, change: Change, state: Option<Arc<ChannelState>>) -> Write {
+        match &change {
+            Change::Meta(meta) => self.meta = *meta,
+            Change::Note { key, value: Some(value) } => drop(self.notes.insert(key.clone(), value.clone())),
+            Change::Note { key, value: None } => drop(self.notes.remove(key)),
+            _ => {}
+        }
+        let Some(id) = change.channel() else { return Write { change, channel: None, history: Vec::new() } };
+        let slot = self.channels.entry(id).or_insert_with(|| Arc::new(Channel::empty(id)));
+        let (record, history) = change.applied_to(Channel::clone(slot), state);
+        *slot = Arc::new(record);
+        Write { change, channel: Some(slot.clone()), history }
+    }
+}

@@ -1,0 +1,42 @@
+//! What a replica asks of the shell around it.
+
+use std::sync::Arc;
+
+use channel::ChannelId;
+
+use crate::{Address, Channel, Job, Message, Write};
+
+#[derive(Default)]
+pub struct Effects {
+    /// To be appended to the log, in order.
+    pub writes: Vec<Write>,
+    /// To be done at once.
+    pub now: Vec<Action>,
+    /// To be done only when every write so far, those of earlier effects too, is flushed.
+    /// Doing one early loses funds.
+    pub after_flush: Vec<Action>,
+}
+
+pub enum Action {
+    /// May be dropped. A message to the replica's own number must be fed back to it like any other.
+    Send(Address, Message),
+    /// To be run off the replica's thread, in any order. May be dropped.
+    Run(Job),
+    Notify(Notice),
+}
+
+/// For the chain watcher.
+#[derive(Clone, Debug)]
+pub enum Notice {
+    /// A look has ended. `view` merges a majority's records, and its tail is checked.
+    /// `None` means that no majority answered.
+    Looked {
+        token: u64,
+        id: ChannelId,
+        view: Option<Arc<Channel>>,
+    },
+    Gossip {
+        from: u8,
+        bytes: Vec<u8>,
+    },
+}

@@ -1,0 +1,234 @@
+//! Work that needs curve arithmetic or the disk, and so runs off the replica's thread.
+//!
+//! A job holds a snapshot of what it needs. Nothing that happens to the replica meanwhile can make its
+//! answer wrong.
+
+use std::sync::Arc;
+
+use channel::{ChannelId, ChannelState, Closing, Digest, Invalid, Update};
+use signer::{Attempt, Signer};
+
+use crate::{Address, Answer, Body, Channel, Fact, History, Message, Position, RecordCopy, Refusal, Vector};
+
+/// Above this many signatures or points, a job would hold up its neighbours by a millisecond or more.
+pub(crate) const HEAVY_SIGNATURES: usize = 30;
+/// Keeps an answer to a fetch near a megabyte, so that it does not block its stream for long.
+const HTLCS_PER_ANSWER: usize = 16_384;
+
+/// Where an answer goes, and the vector that the replica held when it took the request.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ReplyTo {
+    pub to: Address,
+    pub id: u64,
+    pub vector: Vector,
+}
+
+impl ReplyTo {
+    pub fn with(self, answer: Answer) -> (Address, Message) {
+        (self.to, Message { id: self.id, vector: self.vector, body: Body::Answer(answer) })
+    }
+}
+
+pub struct Job {
+    pub(crate) reply: ReplyTo,
+    pub(crate) work: Work,
+}
+
+pub(crate) enum Work {
+    /// Checks `state` against the state before it and its update, unless it is known valid.
+    Check {
+        attempt: Attempt,
+        state: Arc<ChannelState>,
+        unchecked: Option<Unchecked>,
+    },
+    Sign(Arc<ChannelState>),
+    CheckFacts {
+        state: Arc<ChannelState>,
+        facts: Vec<Fact>,
+    },
+    /// Checks a record's tail, and answers nobody.
+    Judge(Arc<Channel>),
+    Tip(Arc<Channel>),
+    Record(Export),
+    Copies {
+        exports: Vec<(u32, Export)>,
+        asked: u32,
+    },
+    Keys {
+        channel: ChannelId,
+        first: u64,
+        count: u32,
+    },
+    /// The record must be frozen.
+    SignClosing {
+        record: Arc<Channel>,
+        closing: Arc<Closing>,
+    },
+}
+
+pub(crate) struct Unchecked {
+    pub previous: Option<Arc<ChannelState>>,
+    pub update: Arc<Update>,
+}
+
+pub(crate) struct Export {
+    pub record: Arc<Channel>,
+    pub history_from: Option<(u64, u64)>,
+}
+
+/// What a job has to tell the replica.
+pub struct Outcome(pub(crate) Finding);
+
+pub(crate) enum Finding {
+    Verdicts(Vec<Verdict>),
+    Facts { reply: ReplyTo, channel: ChannelId, facts: Result<Vec<Fact>, Invalid> },
+}
+
+pub(crate) struct Verdict {
+    pub channel: ChannelId,
+    pub tail: Digest,
+    pub valid: bool,
+}
+
+impl Job {
+    /// Heavy jobs belong in a lane of their own.
+    pub fn is_heavy(&self) -> bool {
+        let large = |state: &ChannelState| state.live_htlcs().count() > 3 * HEAVY_SIGNATURES;
+        match &self.work {
+            Work::Check { state, .. } | Work::Sign(state) => large(state),
+            Work::Judge(record) | Work::Tip(record) | Work::Record(Export { record, .. }) => {
+                record.unchecked_tail().is_some_and(|tail| large(&tail.state))
+            }
+            Work::Keys { count, .. } => *count as usize > HEAVY_SIGNATURES,
+            Work::Copies { .. } => true,
+            Work::CheckFacts { .. } | Work::SignClosing { .. } => false,
+        }
+    }
+
+    /// Whether this is an update's work, which an overloaded replica may drop in favour of closes.
+    pub fn is_for_update(&self) -> bool {
+        matches!(self.work, Work::Check { .. } | Work::Sign(_) | Work::CheckFacts { .. } | Work::Keys { .. })
+    }
+
+    /// Drops the job, and gives the answer that sends its asker elsewhere at once.
+    pub fn shed(self) -> (Address, Message) {
+        self.reply.with(Answer::Refused(Refusal::Overloaded))
+    }
+
+    /// The answer is sent at once, and the outcome goes to [`Replica::finished`](crate::Replica::finished).
+    pub fn run(
+        self,
+        signer: &Signer,
+        history: &dyn History,
+    ) -> (Option<(Address, Message)>, Option<Outcome>) {
+        let mut runner = Runner { signer, history, verdicts: Vec::new(), htlcs_left: HTLCS_PER_ANSWER };
+        let answer = match self.work {
+            Work::Check { attempt, state, unchecked } => {
+                let checked =
+                    unchecked.map_or(Ok(()), |u| signer.check(u.previous.as_deref(), &u.update, &state));
+                answer_or_refusal(checked.map(|()| Answer::Checked(signer.lock_release(&attempt, &state))))
+            }
+            Work::Sign(state) => answer_or_refusal(signer.lock_signatures(&state).map(Answer::Signed)),
+            Work::CheckFacts { state, facts } => {
+                let facts = check_revocations(&state, facts);
+                return (None, Some(Outcome(Finding::Facts { reply: self.reply, channel: state.id, facts })));
+            }
+            Work::Judge(record) => {
+                runner.checked(record);
+                return (None, runner.outcome());
+            }
+            Work::Tip(record) => tip(signer, &runner.checked(record)),
+            Work::Record(export) => Answer::Record(Some(runner.copy(export))),
+            Work::Copies { exports, asked } => runner.copies(exports, asked),
+            Work::Keys { channel, first, count } => Answer::Keys {
+                basepoints: Box::new(signer.basepoints(channel)),
+                points: (first..).take(count as usize).map(|n| signer.commitment_point(channel, n)).collect(),
+            },
+            Work::SignClosing { record, closing } => sign_closing(signer, &record, &closing),
+        };
+        (Some(self.reply.with(answer)), runner.outcome())
+    }
+}
+
+fn answer_or_refusal(result: Result<Answer, Invalid>) -> Answer {
+    result.unwrap_or_else(|invalid| Answer::Refused(invalid.into()))
+}
+
+fn check_revocations(state: &ChannelState, facts: Vec<Fact>) -> Result<Vec<Fact>, Invalid> {
+    for fact in &facts {
+        if let Fact::Revocation(revocation) = fact {
+            state.check_revocation(revocation)?;
+        }
+    }
+    Ok(facts)
+}
+
+/// The record's tail must be checked.
+pub(crate) fn tip(signer: &Signer, record: &Channel) -> Answer {
+    let saved = record.saved.as_ref().map(|state| Position {
+        seq: state.seq,
+        digest: state.digest,
+        previous: state.previous,
+        receipt: signer.receipt(&state.digest),
+    });
+    Answer::Tip { saved, tail: record.tail.as_ref().map(|tail| (tail.stamp, tail.update.clone())) }
+}
+
+fn sign_closing(signer: &Signer, record: &Channel, closing: &Closing) -> Answer {
+    let Some((state, certificate)) = record.frozen() else { return Answer::Sealed };
+    match signer.sign_closing(state, certificate, closing) {
+        Ok(signature) => Answer::Frozen { holder_number: state.holder_number(), signature: Some(signature) },
+        // An update slipped in before the seal. The channel is frozen all the same, so this is no refusal.
+        Err(_) => Answer::Sealed,
+    }
+}
+
+struct Runner<'a> {
+    signer: &'a Signer,
+    history: &'a dyn History,
+    verdicts: Vec<Verdict>,
+    htlcs_left: usize,
+}
+
+impl Runner<'_> {
+    fn outcome(self) -> Option<Outcome> {
+        (!self.verdicts.is_empty()).then_some(Outcome(Finding::Verdicts(self.verdicts)))
+    }
+
+    /// The record with its tail checked, or dropped as invalid.
+    fn checked(&mut self, mut record: Arc<Channel>) -> Arc<Channel> {
+        if let Some(tail) = record.unchecked_tail() {
+            let valid = self.signer.check(record.saved.as_deref(), &tail.update, &tail.state).is_ok();
+            self.verdicts.push(Verdict { channel: record.id, tail: tail.state.digest, valid });
+            Arc::make_mut(&mut record).judge_tail(valid);
+        }
+        record
+    }
+
+    fn copy(&mut self, export: Export) -> RecordCopy {
+        let record = self.checked(export.record);
+        let saved_count = record.saved_count();
+        let mut history = match export.history_from {
+            Some(from) if from.1 < saved_count => self.history.rows_from(record.id, from, self.htlcs_left),
+            _ => Vec::new(),
+        };
+        let htlcs: usize = history.iter().map(|row| row.htlcs.len()).sum();
+        let cut_short = history.last().filter(|last| htlcs >= self.htlcs_left && last.seq + 1 < saved_count);
+        let more_from = cut_short.map(|last| (last.number, last.seq + 1));
+        history.retain(|row| row.seq < saved_count);
+        let live: usize = record.states().map(|state| state.live_htlcs().count()).sum();
+        self.htlcs_left = self.htlcs_left.saturating_sub(htlcs + live);
+        RecordCopy { record, history, more_from }
+    }
+
+    fn copies(&mut self, exports: Vec<(u32, Export)>, asked: u32) -> Answer {
+        let mut copies = Vec::with_capacity(exports.len());
+        for (place, export) in exports {
+            if self.htlcs_left == 0 {
+                return Answer::Copies { copies, covered: place };
+            }
+            copies.push(self.copy(export));
+        }
+        Answer::Copies { copies, covered: asked }
+    }
+}

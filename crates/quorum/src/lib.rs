@@ -1,0 +1,45 @@
+//! The quorumwatch protocol. Nothing here does I/O or reads a clock: events go in and effects come out,
+//! so the same code runs in the server and in the seeded simulator.
+//!
+//! A [`Replica`] accepts updates, freezes channels, catches up and rejoins. A [`Writer`] is the client's
+//! side. Time only paces retries; no decision that keeps funds safe depends on it.
+
+mod durable;
+mod effects;
+mod job;
+mod liveness;
+mod message;
+mod order;
+mod poll;
+mod record;
+mod replica;
+mod replica_set;
+mod report;
+mod summary;
+mod writer;
+
+pub use durable::{Change, Condition, History, Image, Meta, Write};
+pub use effects::{Action, Effects, Notice};
+pub use job::{Job, Outcome};
+pub use message::{
+    Address, Answer, Body, Cursor, Duties, Have, Listing, MAX_FACTS, MAX_POINTS, Message, Page, Position,
+    Proposal, RecordCopy, Refusal, Request, Role, Scope,
+};
+pub use order::{Ballot, Epoch, Incarnation, Stamp, Vector, turn};
+pub use record::{Channel, Choice, Fact, Intent, Seal, Tail};
+pub use replica::Replica;
+pub use replica_set::ReplicaSet;
+pub use report::{ChainStatus, ChannelBrief, Event, Spender, Status, Trust};
+pub use summary::Summary;
+pub use writer::{Error, Operation, Reply, Saved, Ticket, Writer};
+
+/// The time since any fixed start. It must never go back.
+pub type Time = std::time::Duration;
+
+pub const REPLICAS: usize = 5;
+pub const MAJORITY: usize = 3;
+
+/// The replicas' numbers.
+pub fn replicas() -> std::ops::Range<u8> {
+    0..REPLICAS as u8
+}

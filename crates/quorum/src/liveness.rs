@@ -1,0 +1,65 @@
+//! Which replicas are answering. This steers work and speeds refusals, and is never relied on for safety.
+
+use std::time::Duration;
+
+use crate::{MAJORITY, REPLICAS, Time, replicas};
+
+const PING_EVERY: Duration = Duration::from_millis(50);
+const SILENT_AFTER: Duration = Duration::from_millis(500);
+
+pub(crate) struct Liveness {
+    /// Only answers count: hearing a replica's requests does not show that it hears ours.
+    answered: [Time; REPLICAS],
+    serving: [bool; REPLICAS],
+    pinged: Option<Time>,
+}
+
+impl Liveness {
+    /// Everyone has the benefit of the doubt at first.
+    pub fn new(now: Time) -> Self {
+        Self { answered: [now; REPLICAS], serving: [true; REPLICAS], pinged: None }
+    }
+
+    /// Whether to ping everyone now. A yes is taken as done.
+    pub fn take_ping(&mut self, now: Time) -> bool {
+        let since = self.pinged.map(|pinged| now.saturating_sub(pinged));
+        if let Some(since) = since.filter(|since| *since > SILENT_AFTER) {
+            // It was this process that slept, so that time says nothing about the others.
+            self.answered = self.answered.map(|answered| (answered + since).min(now));
+        }
+        let due = since.is_none_or(|since| since >= PING_EVERY);
+        if due {
+            self.pinged = Some(now);
+        }
+        due
+    }
+
+    pub fn heard(&mut self, replica: u8, now: Time) {
+        self.answered[usize::from(replica)] = now;
+    }
+
+    pub fn set_serving(&mut self, replica: u8, serving: bool) {
+        self.serving[usize::from(replica)] = serving;
+    }
+
+    pub fn silence(&self, replica: u8, now: Time) -> Duration {
+        now.saturating_sub(self.answered[usize::from(replica)])
+    }
+
+    pub fn is_live(&self, replica: u8, now: Time) -> bool {
+        self.silence(replica, now) < SILENT_AFTER
+    }
+
+    /// Live, and trusted for at least some channels.
+    pub fn is_serving(&self, replica: u8, now: Time) -> bool {
+        self.serving[usize::from(replica)] && self.is_live(replica, now)
+    }
+
+    pub fn majority_live(&self, now: Time) -> bool {
+        replicas().filter(|replica| self.is_live(*replica, now)).count() >= MAJORITY
+    }
+
+    pub fn majority_serving(&self, now: Time) -> bool {
+        replicas().filter(|replica| self.is_serving(*replica, now)).count() >= MAJORITY
+    }
+}

@@ -1,0 +1,308 @@
+//! Everything that crosses the wire. Changing a type here changes the wire format.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use channel::{
+    Basepoints, ChannelId, ChannelState, Closing, Digest, HistoryRow, Invalid, Point, Signature, Update,
+};
+use signer::{Certificate, LockedRelease, LockedSignatures, Receipt, Share, Vote};
+
+use crate::{Ballot, Channel, ChannelBrief, Epoch, Event, Fact, Intent, Stamp, Status, Summary, Vector};
+
+/// A preimage for each HTLC, and the revocations, with room to spare.
+pub const MAX_FACTS: usize = 1024;
+/// Keeps one request for points to about 10 ms of a worker's time.
+pub const MAX_POINTS: u32 = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Address {
+    Replica(u8),
+    /// A node's or an operator's connection, numbered by the shell.
+    Client(u64),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Role {
+    Node,
+    Operator,
+    Replica,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Message {
+    /// Chosen by the asker, and repeated in each answer. A request may get several answers, or none.
+    pub id: u64,
+    pub vector: Vector,
+    pub body: Body,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Body {
+    Request(Request),
+    Answer(Answer),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    Ping,
+    Status,
+    /// A channel's record, if it adds to what the asker has.
+    Look {
+        have: Have,
+        trusted_only: bool,
+    },
+
+    List {
+        from: ChannelId,
+        limit: u32,
+    },
+    Events {
+        after: Cursor,
+    },
+    /// Freezes the channel. With `closing`, also signs that cooperative close.
+    Close {
+        channel: ChannelId,
+        within_blocks: u32,
+        closing: Option<Arc<Closing>>,
+    },
+
+    Keys {
+        channel: ChannelId,
+        first: u64,
+        count: u32,
+    },
+    Promise(Epoch),
+    Announce(Epoch),
+    /// Where a channel stands, for a writer that has not touched it under this epoch.
+    Read {
+        channel: ChannelId,
+        epoch: Epoch,
+    },
+    Update(Proposal, Duties),
+    Facts {
+        channel: ChannelId,
+        receipt: Option<Receipt>,
+        facts: Vec<Fact>,
+    },
+    /// These tails are saved. Not answered.
+    Settle(Vec<(ChannelId, Receipt)>),
+    /// This channel's tail failed its check elsewhere. Not answered.
+    Withdraw(ChannelId),
+
+    Seal {
+        have: Have,
+        ballot: Ballot,
+        intent: Intent,
+    },
+    Choose {
+        state: Arc<ChannelState>,
+        ballot: Ballot,
+        intent: Intent,
+    },
+    /// Not answered.
+    Certify {
+        channel: ChannelId,
+        certificate: Certificate,
+    },
+    Changes(Cursor),
+    Fetch(Vec<Have>),
+    Rejoin(Scope),
+    /// Between chain watchers. Not answered.
+    Gossip(Vec<u8>),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Answer {
+    Refused(Refusal),
+    /// The replica cannot vouch for its disk yet.
+    Doubted,
+    /// The replica lacks the update before, and is fetching it.
+    Behind,
+    Sealed,
+    /// Another writer has been here.
+    Superseded {
+        promised: Epoch,
+        announced: Epoch,
+    },
+    /// Another freeze has been here.
+    Outbid(Ballot),
+
+    Pong {
+        serving: bool,
+        height: u32,
+        events: Cursor,
+    },
+    Status(Box<Status>),
+    /// Answers a look or a seal. `None`: the asker has it all.
+    Record(Option<RecordCopy>),
+    List(Vec<ChannelBrief>),
+    Events {
+        events: Vec<Event>,
+        next: Cursor,
+    },
+    Frozen {
+        holder_number: Option<u64>,
+        signature: Option<Signature>,
+    },
+
+    Keys {
+        basepoints: Box<Basepoints>,
+        points: Vec<Point>,
+    },
+    Epochs {
+        promised: Epoch,
+        announced: Epoch,
+    },
+    Tip {
+        saved: Option<Position>,
+        tail: Option<(Stamp, Arc<Update>)>,
+    },
+    /// The update is flushed here.
+    Accepted(Share),
+    Checked(LockedRelease),
+    Signed(LockedSignatures),
+    FactsSaved,
+
+    Vote(Vote),
+    Changes(Listing),
+    /// Answers the first `covered` channels of a fetch, leaving out those with nothing to add.
+    Copies {
+        copies: Vec<RecordCopy>,
+        covered: u32,
+    },
+    Page(Page),
+}
+
+/// Why a request changed nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+pub enum Refusal {
+    #[error(transparent)]
+    Invalid(#[from] Invalid),
+    #[error("fewer than three trusted replicas can be reached")]
+    NoMajority,
+    #[error("too many requests are waiting")]
+    Overloaded,
+    #[error("this certificate's role may not make that request")]
+    Forbidden,
+    #[error("bad request: {0}")]
+    BadRequest(String),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Proposal {
+    pub update: Arc<Update>,
+    pub stamp: Stamp,
+    /// Proves that the update before is saved.
+    pub receipt: Option<Receipt>,
+}
+
+/// The costly work that a writer gives to this replica, beside flushing the update.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Duties {
+    pub check: bool,
+    pub sign: bool,
+}
+
+/// A saved update.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Position {
+    pub seq: u64,
+    pub digest: Digest,
+    pub previous: Digest,
+    pub receipt: Receipt,
+}
+
+/// What an asker holds of a channel.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Have {
+    pub summary: Summary,
+    /// The first history row wanted, as `(number, seq)`. `None` asks for no history.
+    pub history_from: Option<(u64, u64)>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct RecordCopy {
+    /// Its tail is checked.
+    pub record: Arc<Channel>,
+    pub history: Vec<HistoryRow>,
+    /// Where the history goes on, if it did not fit.
+    pub more_from: Option<(u64, u64)>,
+}
+
+/// A place in a replica's recent changes or events. It means nothing to another run of that replica.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Cursor {
+    pub run: u64,
+    pub index: u64,
+    /// For an asker too far behind: the channels from this one on must be listed first.
+    pub scan_from: Option<ChannelId>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Listing {
+    pub summaries: Vec<Summary>,
+    pub next: Cursor,
+    pub complete: bool,
+}
+
+/// The channels that a page of a rejoin covers.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Scope {
+    From(ChannelId),
+    Only(Vec<ChannelId>),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Page {
+    pub summaries: Vec<Summary>,
+    /// The first channel that did not fit.
+    pub end: Option<ChannelId>,
+    pub promised: Epoch,
+    pub announced: Epoch,
+    /// The sender is not trusted for all of the page.
+    pub doubted: bool,
+    pub blank: bool,
+    pub holds_channels: bool,
+}
+
+impl Message {
+    /// For a shell that turns a request away before the replica sees it.
+    pub fn refusal(id: u64, refusal: Refusal) -> Self {
+        Self { id, vector: Vector::default(), body: Body::Answer(Answer::Refused(refusal)) }
+    }
+}
+
+impl Have {
+    pub(crate) fn of(record: &Channel) -> Self {
+        Self { summary: Summary::of(record), history_from: Some(record.history_end()) }
+    }
+}
+
+impl Request {
+    pub fn allowed_for(&self, role: Role) -> bool {
+        match self {
+            Self::Ping | Self::Status | Self::Look { trusted_only: true, .. } => true,
+            Self::Close { closing: None, .. } | Self::List { .. } | Self::Events { .. } => {
+                role != Role::Replica
+            }
+            Self::Close { .. }
+            | Self::Keys { .. }
+            | Self::Promise(_)
+            | Self::Announce(_)
+            | Self::Read { .. }
+            | Self::Update(..)
+            | Self::Facts { .. }
+            | Self::Settle(_)
+            | Self::Withdraw(_) => role == Role::Node,
+            Self::Look { .. }
+            | Self::Seal { .. }
+            | Self::Choose { .. }
+            | Self::Certify { .. }
+            | Self::Changes(_)
+            | Self::Fetch(_)
+            | Self::Rejoin(_)
+            | Self::Gossip(_) => role == Role::Replica,
+        }
+    }
+}

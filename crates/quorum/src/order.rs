@@ -1,0 +1,78 @@
+//! The numbers that order writers, freezes and a replica's lives.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use channel::ChannelId;
+
+use crate::REPLICAS;
+
+macro_rules! unique_number {
+    ($(#[$doc:meta])* $name:ident) => {
+        $(#[$doc])*
+        ///
+        /// The random half keeps it unique even if its owner's disk is put back to an old copy.
+        #[derive(
+            Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+        )]
+        pub struct $name {
+            pub counter: u32,
+            pub random: u64,
+        }
+
+        impl $name {
+            pub fn next(self, random: u64) -> Self {
+                Self { counter: self.counter.saturating_add(1), random }
+            }
+        }
+    };
+}
+
+unique_number!(
+    /// One writer's turn at all channels.
+    Epoch
+);
+unique_number!(
+    /// One attempt to freeze a channel.
+    Ballot
+);
+unique_number!(
+    /// One unbroken life of a replica's disk.
+    Incarnation
+);
+
+/// Ranks rival tails. A writer sends one update under each stamp.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct Stamp {
+    pub epoch: Epoch,
+    /// Lets a writer follow an update that was proved invalid with another for the same place.
+    pub attempt: u64,
+}
+
+/// The highest incarnation seen for each replica. A quorum counts only answers with identical vectors,
+/// which cancels a vote that a replica gave just before it lost its disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Vector(pub [Incarnation; REPLICAS]);
+
+impl Vector {
+    pub fn of(&self, replica: u8) -> Incarnation {
+        self.0[usize::from(replica)]
+    }
+
+    pub fn merged(mut self, other: &Self) -> Self {
+        for (mine, theirs) in self.0.iter_mut().zip(other.0) {
+            *mine = theirs.max(*mine);
+        }
+        self
+    }
+}
+
+/// A replica's place, 0 to 4, in the order in which replicas take turns at a channel.
+pub fn turn(channel: ChannelId, replica: u8) -> u8 {
+    // Fibonacci hashing, so that consecutive ids spread too.
+    let hash = channel.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+    let count = REPLICAS as u64;
+    // Varying the stride shares a dead replica's turns among all the others.
+    let (first, stride) = (hash % count, hash / count % (count - 1) + 1);
+    ((first + stride * u64::from(replica)) % count) as u8
+}

@@ -1,0 +1,224 @@
+//! What one replica holds for one channel, and how two such records merge.
+
+use std::{cmp::Ordering, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use channel::{ChannelId, ChannelState, PaymentHash, Preimage, Revocation, Secret, Update};
+use rustc_hash::FxHashSet;
+use signer::Certificate;
+
+use crate::{Ballot, Stamp};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Channel {
+    pub id: ChannelId,
+    /// The newest state known to be on a majority.
+    pub saved: Option<Arc<ChannelState>>,
+    pub tail: Option<Arc<Tail>>,
+    /// Sorted. A fact is dropped only once a saved state makes it useless.
+    pub facts: Vec<Fact>,
+    pub seal: Option<Arc<Seal>>,
+    /// The channel is closed and buried, and this record is its tombstone.
+    pub pruned: bool,
+}
+
+/// The update after the saved state, whose fate this replica may not know.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Tail {
+    pub update: Arc<Update>,
+    pub state: Arc<ChannelState>,
+    pub stamp: Stamp,
+    /// Until a signer has checked it, the tail may be junk and must be shown to nobody.
+    pub checked: bool,
+}
+
+/// Something that can be checked alone and needs no order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Fact {
+    Revocation(Revocation),
+    Preimage(Preimage),
+}
+
+/// A sealed channel takes no update, ever again.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Seal {
+    /// The highest ballot promised.
+    pub ballot: Ballot,
+    pub intent: Intent,
+    pub choice: Option<Choice>,
+}
+
+/// How and by when a channel is to close.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Intent {
+    /// Our commitment goes out only if the cooperative close has not confirmed by the deadline.
+    pub cooperative: bool,
+    /// The height by which the close should confirm.
+    pub deadline: u32,
+}
+
+/// The state that a ballot proposed to freeze at.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Choice {
+    pub ballot: Ballot,
+    pub state: Arc<ChannelState>,
+    pub certificate: Option<Certificate>,
+}
+
+impl Intent {
+    /// Forced beats cooperative, and the earlier deadline wins.
+    pub fn merged(self, other: Self) -> Self {
+        Self {
+            cooperative: self.cooperative && other.cooperative,
+            deadline: self.deadline.min(other.deadline),
+        }
+    }
+
+    pub fn covers(self, other: Self) -> bool {
+        self.merged(other) == self
+    }
+}
+
+impl Choice {
+    pub(crate) fn rank(&self) -> (bool, Ballot) {
+        (self.certificate.is_some(), self.ballot)
+    }
+}
+
+impl Seal {
+    fn merged(&self, other: &Self) -> Self {
+        Self {
+            ballot: self.ballot.max(other.ballot),
+            intent: self.intent.merged(other.intent),
+            choice: other.choice.iter().chain(&self.choice).max_by_key(|choice| choice.rank()).cloned(),
+        }
+    }
+}
+
+impl Channel {
+    pub fn empty(id: ChannelId) -> Self {
+        Self { id, saved: None, tail: None, facts: Vec::new(), seal: None, pruned: false }
+    }
+
+    pub fn tombstone(id: ChannelId) -> Self {
+        Self { pruned: true, ..Self::empty(id) }
+    }
+
+    /// How many updates are known saved, which is also the `seq` of the tail.
+    pub fn saved_count(&self) -> u64 {
+        self.saved.as_ref().map_or(0, |state| state.seq.saturating_add(1))
+    }
+
+    /// The newest state known to be valid.
+    pub fn newest(&self) -> Option<&Arc<ChannelState>> {
+        self.tail.as_ref().filter(|tail| tail.checked).map(|tail| &tail.state).or(self.saved.as_ref())
+    }
+
+    /// Every state held: the saved one, the tail's (which may be unchecked) and a freeze's choice.
+    pub fn states(&self) -> impl Iterator<Item = &Arc<ChannelState>> {
+        let tail = self.tail.as_ref().map(|tail| &tail.state);
+        self.saved.iter().chain(tail).chain(self.choice().map(|choice| &choice.state))
+    }
+
+    pub fn choice(&self) -> Option<&Choice> {
+        self.seal.as_ref()?.choice.as_ref()
+    }
+
+    /// The only state that may ever be broadcast, with the proof.
+    pub fn frozen(&self) -> Option<(&Arc<ChannelState>, &Certificate)> {
+        let choice = self.choice()?;
+        Some((&choice.state, choice.certificate.as_ref()?))
+    }
+
+    pub fn is_closing(&self) -> bool {
+        self.seal.is_some() || self.pruned
+    }
+
+    pub fn preimages(&self) -> impl Iterator<Item = Preimage> {
+        self.facts.iter().filter_map(|fact| match fact {
+            Fact::Preimage(preimage) => Some(*preimage),
+            Fact::Revocation(_) => None,
+        })
+    }
+
+    /// The secret that revokes the counterparty's commitment `number`.
+    pub fn revocation(&self, number: u64) -> Option<Secret> {
+        let from_fact = self.facts.iter().find_map(|fact| match fact {
+            Fact::Revocation(revocation) if revocation.number == number => Some(revocation.secret),
+            _ => None,
+        });
+        let mut valid = self.newest().into_iter().chain(self.choice().map(|choice| &choice.state));
+        from_fact.or_else(|| valid.find_map(|state| state.revocations.get(number)))
+    }
+
+    pub(crate) fn live_hashes(&self) -> FxHashSet<PaymentHash> {
+        self.states().flat_map(|state| state.live_htlcs()).map(|htlc| htlc.payment_hash).collect()
+    }
+
+    /// Where the history rows of updates not yet saved here begin.
+    pub(crate) fn history_end(&self) -> (u64, u64) {
+        let number = self.saved.as_ref().and_then(|state| state.counterparty_number());
+        (number.unwrap_or(0), self.saved_count())
+    }
+
+    pub(crate) fn unchecked_tail(&self) -> Option<&Tail> {
+        self.tail.as_deref().filter(|tail| !tail.checked)
+    }
+
+    pub(crate) fn without_unchecked_tail(&self) -> Self {
+        Self { tail: self.tail.clone().filter(|tail| tail.checked), ..self.clone() }
+    }
+
+    /// Validity depends on the update and the state before it alone, so an invalid tail equals no tail.
+    pub(crate) fn judge_tail(&mut self, valid: bool) {
+        self.tail = self.tail.take().filter(|_| valid);
+        if let Some(tail) = &mut self.tail {
+            Arc::make_mut(tail).checked = true;
+        }
+    }
+
+    pub(crate) fn add_facts(&mut self, facts: &[Fact]) {
+        self.facts.reserve_exact(facts.len());
+        self.facts.extend(facts);
+        self.facts.sort_unstable();
+        self.facts.dedup();
+    }
+
+    pub(crate) fn drop_spent_facts(&mut self) {
+        let revoked = self.saved.as_ref().map_or(0, |state| state.revocations.count());
+        let live = if self.preimages().next().is_some() { self.live_hashes() } else { FxHashSet::default() };
+        self.facts.retain(|fact| match fact {
+            Fact::Revocation(revocation) => revocation.number >= revoked,
+            Fact::Preimage(preimage) => live.contains(&preimage.hash()),
+        });
+    }
+
+    /// Keeps the highest of everything and the union of facts. It never lifts a seal.
+    pub fn merge(&mut self, other: &Self) {
+        if self.pruned || other.pruned {
+            *self = Self::tombstone(self.id);
+            return;
+        }
+        let order = other.saved_count().cmp(&self.saved_count());
+        match order {
+            Ordering::Greater => (self.saved, self.tail) = (other.saved.clone(), other.tail.clone()),
+            Ordering::Equal => {
+                let tails = other.tail.iter().chain(&self.tail);
+                self.tail = tails.max_by_key(|tail| (tail.stamp, tail.checked)).cloned();
+            }
+            Ordering::Less => {}
+        }
+        if let Some(theirs) = &other.seal {
+            self.merge_seal(theirs);
+        }
+        self.add_facts(&other.facts);
+        if order != Ordering::Equal {
+            self.drop_spent_facts();
+        }
+    }
+
+    pub(crate) fn merge_seal(&mut self, theirs: &Seal) {
+        self.seal =
+            Some(Arc::new(self.seal.as_ref().map_or_else(|| theirs.clone(), |mine| mine.merged(theirs))));
+    }
+}

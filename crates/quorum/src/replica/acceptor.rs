@@ -1,0 +1,142 @@
+//! Answering a writer: epochs, reads and updates.
+
+use std::{cmp::Ordering, sync::Arc};
+
+use channel::{ChannelId, ChannelState, Digest};
+use signer::{Attempt, Receipt};
+
+use super::{core::Core, fetcher::Want};
+use crate::{
+    Answer, Change, Channel, Duties, Epoch, Meta, Proposal, Refusal,
+    durable::next_state,
+    job::{self, ReplyTo, Unchecked, Verdict, Work},
+};
+
+pub(super) fn promise(core: &mut Core, reply: ReplyTo, epoch: Epoch, announce: bool) {
+    if !core.trusted.anything() {
+        return core.answer_now(reply, Answer::Doubted);
+    }
+    if raise_promise(core, epoch) && announce && core.image.meta.announced != epoch {
+        core.commit(Change::Meta(Meta { announced: epoch, ..core.image.meta }));
+    }
+    let Meta { promised, announced, .. } = core.image.meta;
+    core.answer(reply, Answer::Epochs { promised, announced });
+}
+
+pub(super) fn read(core: &mut Core, reply: ReplyTo, id: ChannelId, epoch: Epoch) {
+    match admit(core, reply, id, epoch) {
+        Some(record) if record.unchecked_tail().is_some() => core.work(reply, Work::Tip(record)),
+        Some(record) => core.answer(reply, job::tip(&core.signer, &record)),
+        None => {}
+    }
+}
+
+pub(super) fn accept(core: &mut Core, reply: ReplyTo, proposal: Proposal, duties: Duties) {
+    let id = proposal.update.channel;
+    if let Some(receipt) = &proposal.receipt {
+        settle(core, id, receipt);
+    }
+    let Some(record) = admit(core, reply, id, proposal.stamp.epoch) else { return };
+    let digest = proposal.update.digest();
+    let (state, checked) = match hold(core, &record, &proposal, digest) {
+        Ok(held) => held,
+        Err(answer) => return core.answer_now(reply, *answer),
+    };
+    let attempt =
+        Attempt { channel: id, update: digest, context: Digest::of(&(proposal.stamp, reply.vector)) };
+    // Both answers are locked until a majority has flushed, so they need not wait for this flush.
+    if duties.check {
+        let unchecked =
+            (!checked).then(|| Unchecked { previous: record.saved.clone(), update: proposal.update });
+        core.work_now(reply, Work::Check { attempt, state: state.clone(), unchecked });
+    }
+    if duties.sign {
+        core.work_now(reply, Work::Sign(state));
+    }
+    core.answer(reply, Answer::Accepted(core.signer.share(&attempt)));
+}
+
+/// A receipt exists only for an update that three replicas flushed and one checked.
+pub(super) fn settle(core: &mut Core, id: ChannelId, receipt: &Receipt) {
+    let tail = core.image.channels.get(&id).and_then(|record| record.tail.as_ref());
+    if tail.is_some_and(|tail| core.signer.receipt(&tail.state.digest) == *receipt) {
+        core.commit(Change::Settle(id));
+    }
+}
+
+/// The writer's word is only a hint: the tail is dropped if it fails its check here too.
+pub(super) fn withdraw(core: &mut Core, reply: ReplyTo, id: ChannelId) {
+    let record = core.record(id);
+    if record.unchecked_tail().is_some() {
+        core.work_now(reply, Work::Judge(record));
+    }
+}
+
+pub(super) fn judge(core: &mut Core, verdict: &Verdict) {
+    if core.record(verdict.channel).unchecked_tail().is_some_and(|tail| tail.state.digest == verdict.tail) {
+        core.commit(Change::Judge { channel: verdict.channel, valid: verdict.valid });
+    }
+}
+
+/// Whether the epoch is now the one promised.
+fn raise_promise(core: &mut Core, epoch: Epoch) -> bool {
+    if epoch > core.image.meta.promised {
+        core.commit(Change::Meta(Meta { promised: epoch, ..core.image.meta }));
+    }
+    epoch == core.image.meta.promised
+}
+
+fn superseded(core: &Core) -> Answer {
+    Answer::Superseded { promised: core.image.meta.promised, announced: core.image.meta.announced }
+}
+
+/// The channel's record, if this writer may touch it. Otherwise the writer is told why not.
+fn admit(core: &mut Core, reply: ReplyTo, id: ChannelId, epoch: Epoch) -> Option<Arc<Channel>> {
+    if !core.vouches_for(reply, id) {
+        return None;
+    }
+    if !raise_promise(core, epoch) {
+        core.answer(reply, superseded(core));
+        return None;
+    }
+    let record = core.record(id);
+    if record.is_closing() {
+        core.answer(reply, Answer::Sealed);
+        return None;
+    }
+    Some(record)
+}
+
+/// Makes sure that the replica holds the update. Returns its state, and whether that is known valid.
+fn hold(
+    core: &mut Core,
+    record: &Channel,
+    Proposal { update, stamp, .. }: &Proposal,
+    digest: Digest,
+) -> Result<(Arc<ChannelState>, bool), Box<Answer>> {
+    match update.seq.cmp(&record.saved_count()) {
+        Ordering::Greater => {
+            core.lacking.push((None, Want::reaching(record.id, update.seq)));
+            Err(Answer::Behind.into())
+        }
+        Ordering::Less => match &record.saved {
+            Some(saved) if saved.digest == digest => Ok((saved.clone(), true)),
+            _ => Err(superseded(core).into()),
+        },
+        Ordering::Equal => match &record.tail {
+            Some(tail) if tail.stamp == *stamp && tail.state.digest == digest => {
+                Ok((tail.state.clone(), tail.checked))
+            }
+            Some(tail) if tail.stamp >= *stamp => Err(superseded(core).into()),
+            _ => {
+                let state =
+                    next_state(record, update, digest).map_err(|why| Answer::Refused(Refusal::from(why)))?;
+                core.commit_with(
+                    Change::Accept { update: update.clone(), stamp: *stamp },
+                    Some(state.clone()),
+                );
+                Ok((state, false))
+            }
+        },
+    }
+}

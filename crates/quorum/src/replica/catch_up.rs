@@ -1,0 +1,104 @@
+//! Finding and copying what this replica has missed.
+
+use std::{mem, time::Duration};
+
+use super::{change_log::HELD_BACK, core::Core, fetcher::Fetcher};
+use crate::{Cursor, Listing, MAJORITY, REPLICAS, RecordCopy, Request, Time, poll::doubled};
+
+/// With this replica they are a majority, so between them they hold everything saved.
+const FOLLOWED: usize = MAJORITY - 1;
+const LIST_EVERY: Duration = Duration::from_millis(50);
+const FIRST_TIMEOUT: Duration = Duration::from_millis(250);
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(4);
+/// Past this, a channel waits for the ordinary catch-up, or for the writer to ask again.
+const MAX_URGENT: usize = 1024;
+
+#[derive(Default)]
+struct Peer {
+    cursor: Cursor,
+    /// The listing asked for, and when.
+    asked: Option<(u64, Time)>,
+    timeouts: u8,
+    list_at: Time,
+    /// What `current_as_of` becomes when the queue is empty.
+    listed_as_of: Option<Time>,
+    /// This replica holds everything that the peer held at this time.
+    current_as_of: Option<Time>,
+}
+
+#[derive(Default)]
+pub(super) struct CatchUp {
+    peers: [Peer; REPLICAS],
+    listed: Fetcher,
+    /// Channels that a request is waiting for, which must not queue behind the rest.
+    urgent: Fetcher,
+    urgent_turn: usize,
+}
+
+impl CatchUp {
+    pub fn current_as_of(&self) -> Option<Time> {
+        let mut times = self.peers.each_ref().map(|peer| peer.current_as_of);
+        times.sort_unstable();
+        times[REPLICAS - FOLLOWED]
+    }
+
+    pub fn tick(&mut self, core: &mut Core, follow_peers: bool) {
+        self.urgent.pump(core);
+        self.listed.pump(core);
+        if follow_peers {
+            self.list(core);
+        }
+    }
+
+    pub fn listed(&mut self, core: &mut Core, from: u8, id: u64, listing: Listing) {
+        let peer = &mut self.peers[usize::from(from)];
+        let Some((_, asked_at)) = peer.asked.take_if(|(asked, _)| *asked == id) else { return };
+        (peer.cursor, peer.timeouts) = (listing.next, 0);
+        peer.list_at = if listing.complete { asked_at + LIST_EVERY } else { core.now };
+        peer.listed_as_of = listing.complete.then(|| asked_at.saturating_sub(HELD_BACK));
+        self.listed.add(from, listing.summaries.into_iter().map(Into::into));
+        self.listed.pump(core);
+        self.list(core);
+    }
+
+    pub fn copied(&mut self, core: &mut Core, from: u8, id: u64, copies: Vec<RecordCopy>, covered: u32) {
+        if self.urgent.awaits(from, id) {
+            return self.urgent.copied(core, from, id, copies, covered);
+        }
+        self.listed.copied(core, from, id, copies, covered);
+        self.list(core);
+    }
+
+    pub fn fetch_urgent(&mut self, core: &mut Core) {
+        if core.lacking.is_empty() {
+            return;
+        }
+        let live: Vec<_> = core.peers().filter(|peer| core.liveness.is_live(*peer, core.now)).collect();
+        for (peer, want) in mem::take(&mut core.lacking) {
+            // Any one peer may be behind too, so each try goes to the next.
+            self.urgent_turn += 1;
+            let peer = peer.or_else(|| live.get(self.urgent_turn.checked_rem(live.len())?).copied());
+            if let Some(peer) = peer.filter(|peer| self.urgent.queued(*peer) < MAX_URGENT) {
+                self.urgent.add(peer, [want]);
+            }
+        }
+        self.urgent.pump(core);
+    }
+
+    fn list(&mut self, core: &mut Core) {
+        let (now, liveness) = (core.now, &core.liveness);
+        let mut followed: Vec<_> = core.peers().filter(|peer| liveness.is_live(*peer, now)).collect();
+        followed.sort_by_key(|peer| !liveness.is_serving(*peer, now));
+        for replica in followed.into_iter().take(FOLLOWED).filter(|peer| self.listed.is_done(*peer)) {
+            let peer = &mut self.peers[usize::from(replica)];
+            peer.current_as_of = peer.listed_as_of.take().or(peer.current_as_of);
+            if peer.list_at <= now {
+                peer.timeouts = peer.timeouts.saturating_add(peer.asked.is_some().into());
+                let id = core.next_id();
+                peer.asked = Some((id, now));
+                peer.list_at = now + doubled(FIRST_TIMEOUT, peer.timeouts, LONGEST_TIMEOUT);
+                core.ask(replica, id, Request::Changes(peer.cursor));
+            }
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! Running counts of a replica's channels, so that a status costs the same at any size.
+
+use crate::Channel;
+
+#[derive(Default)]
+pub(super) struct Census {
+    pub open: u64,
+    pub sealed: u64,
+    pub frozen: u64,
+    pub pruned: u64,
+    pub updates_saved: u64,
+}
+
+impl Census {
+    pub fn replace(&mut self, before: &Channel, after: &Channel) {
+        self.count(before, u64::wrapping_sub);
+        self.count(after, u64::wrapping_add);
+    }
+
+    pub fn channels(&self) -> u64 {
+        self.open + self.sealed + self.frozen + self.pruned
+    }
+
+    fn count(&mut self, record: &Channel, change: fn(u64, u64) -> u64) {
+        self.updates_saved = change(self.updates_saved, record.saved_count());
+        let kind = match record {
+            Channel { pruned: true, .. } => &mut self.pruned,
+            _ if record.frozen().is_some() => &mut self.frozen,
+            Channel { seal: Some(_), .. } => &mut self.sealed,
+            Channel { saved: None, tail: None, .. } => return,
+            _ => &mut self.open,
+        };
+        *kind = change(*kind, 1);
+    }
+}
+
+impl<'a> FromIterator<&'a Channel> for Census {
+    fn from_iter<I: IntoIterator<Item = &'a Channel>>(records: I) -> Self {
+        let mut census = Self::default();
+        records.into_iter().for_each(|record| census.count(record, u64::wrapping_add));
+        census
+    }
+}

@@ -1,0 +1,46 @@
+//! This run's recent changes, so that a peer can find what it missed without scanning every channel.
+
+use std::{collections::VecDeque, time::Duration};
+
+use rustc_hash::FxHashSet;
+
+use crate::{Summary, Time};
+
+/// About 40 s of a busy node's changes. A peer further behind lists every channel once.
+const KEPT: usize = 1 << 18;
+const EXAMINED_PER_LISTING: usize = 2048;
+/// A newer change is most likely still on its way to the peer from the writer.
+pub(super) const HELD_BACK: Duration = Duration::from_millis(25);
+
+#[derive(Default)]
+pub(super) struct ChangeLog {
+    entries: VecDeque<(Time, Summary)>,
+    dropped: u64,
+}
+
+impl ChangeLog {
+    pub fn push(&mut self, now: Time, summary: Summary) {
+        if self.entries.len() == KEPT {
+            self.entries.pop_front();
+            self.dropped += 1;
+        }
+        self.entries.push_back((now, summary));
+    }
+
+    pub fn end(&self) -> u64 {
+        self.dropped + self.entries.len() as u64
+    }
+
+    /// The newest summary of each channel changed from `index` on, where to go on, and whether that was
+    /// all. `None` if the log no longer reaches back that far.
+    pub fn since(&self, index: u64, now: Time) -> Option<(Vec<Summary>, u64, bool)> {
+        let start =
+            usize::try_from(index.checked_sub(self.dropped)?).ok().filter(|at| *at <= self.entries.len())?;
+        let ripe = self.entries.partition_point(|(at, _)| *at + HELD_BACK <= now).max(start);
+        let end = ripe.min(start + EXAMINED_PER_LISTING);
+        let mut seen = FxHashSet::default();
+        let newest_first = self.entries.range(start..end).rev().map(|(_, summary)| summary);
+        let summaries = newest_first.filter(|summary| seen.insert(summary.id)).cloned().collect();
+        Some((summaries, self.dropped + end as u64, end == ripe))
+    }
+}

@@ -1,0 +1,175 @@
+//! What a replica's roles share: the image, the way out for effects, and trust.
+
+use std::sync::Arc;
+
+use channel::{ChannelId, ChannelState};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use signer::Signer;
+
+use super::{census::Census, change_log::ChangeLog, fetcher::Want, trusted::Trusted};
+use crate::{
+    Action, Address, Answer, Body, Change, Channel, Effects, Image, Job, Message, RecordCopy, Request,
+    Summary, Time, Vector,
+    job::{ReplyTo, Work},
+    liveness::Liveness,
+    replicas,
+};
+
+pub(super) struct Core {
+    pub index: u8,
+    /// Tells this run of the process from every other.
+    pub run: u64,
+    pub now: Time,
+    /// The highest block that this replica or a peer has seen.
+    pub height: u32,
+    pub signer: Arc<Signer>,
+    pub image: Image,
+    pub effects: Effects,
+    pub trusted: Trusted,
+    pub liveness: Liveness,
+    pub census: Census,
+    pub changes: ChangeLog,
+    /// Channels whose seal has changed, and whether each was frozen before.
+    pub seal_changes: Vec<(ChannelId, bool)>,
+    /// Channels to fetch at once, with the peer to ask if it matters.
+    pub lacking: Vec<(Option<u8>, Want)>,
+    random: ChaCha8Rng,
+    last_id: u64,
+}
+
+impl Core {
+    pub fn new(index: u8, signer: Arc<Signer>, image: Image, random_seed: u64, now: Time) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(random_seed);
+        let run = random.random();
+        Self {
+            index,
+            run,
+            now,
+            height: 0,
+            signer,
+            census: image.channels.values().map(Arc::as_ref).collect(),
+            image,
+            effects: Effects::default(),
+            trusted: Trusted::all(),
+            liveness: Liveness::new(now),
+            changes: ChangeLog::default(),
+            seal_changes: Vec::new(),
+            lacking: Vec::new(),
+            // A late answer to an earlier run must match no request of this one.
+            last_id: random.random(),
+            random,
+        }
+    }
+
+    pub fn random(&mut self) -> u64 {
+        self.random.random()
+    }
+
+    pub fn next_id(&mut self) -> u64 {
+        self.last_id = self.last_id.wrapping_add(1);
+        self.last_id
+    }
+
+    pub fn vector(&self) -> Vector {
+        self.image.meta.vector
+    }
+
+    pub fn peers(&self) -> impl Iterator<Item = u8> + Clone + use<> {
+        let me = self.index;
+        replicas().filter(move |replica| *replica > me).chain(replicas().filter(move |replica| *replica < me))
+    }
+
+    pub fn record(&self, id: ChannelId) -> Arc<Channel> {
+        self.image.channels.get(&id).cloned().unwrap_or_else(|| Arc::new(Channel::empty(id)))
+    }
+
+    pub fn lacks(&self, theirs: &Summary) -> bool {
+        theirs.adds_to(&self.image.channels.get(&theirs.id).map(|mine| Summary::of(mine)).unwrap_or_default())
+    }
+
+    pub fn commit(&mut self, change: Change) {
+        self.commit_with(change, None);
+    }
+
+    pub fn commit_with(&mut self, change: Change, state: Option<Arc<ChannelState>>) {
+        let before = change.channel().map(|id| self.record(id));
+        let write = self.image.apply_with(change, state);
+        if let (Some(before), Some(after)) = (before, &write.channel) {
+            self.census.replace(&before, after);
+            if before.seal.as_ref().map(Arc::as_ptr) != after.seal.as_ref().map(Arc::as_ptr) || after.pruned {
+                self.seal_changes.push((after.id, before.frozen().is_some()));
+            }
+            if write.change.needs_flush() {
+                self.changes.push(self.now, Summary::of(after));
+            }
+        }
+        self.effects.writes.push(write);
+    }
+
+    /// Merges a peer's record, which must answer a [`Have`](crate::Have) made from this replica's own
+    /// history. Returns what is left to fetch.
+    pub fn take_copy(&mut self, copy: RecordCopy) -> Option<Want> {
+        let RecordCopy { mut record, history, more_from } = copy;
+        let summary = Summary::of(&record);
+        if !self.lacks(&summary) {
+            return None;
+        }
+        if more_from.is_some() {
+            // A replica holds a state only with all the history up to it.
+            let record = Arc::make_mut(&mut record);
+            (record.saved, record.tail) = (None, None);
+        }
+        self.commit(Change::Merge { record, history });
+        more_from.map(|from| Want { summary, history_from: from })
+    }
+
+    /// Answers `Doubted` unless this replica may vote on the channel.
+    pub fn vouches_for(&mut self, reply: ReplyTo, id: ChannelId) -> bool {
+        let trusted = self.trusted.channel(id);
+        if !trusted {
+            self.trusted.want_soon(id);
+            self.answer_now(reply, Answer::Doubted);
+        }
+        trusted
+    }
+
+    /// Answers once everything written so far is flushed.
+    pub fn answer(&mut self, reply: ReplyTo, answer: Answer) {
+        let (to, message) = reply.with(answer);
+        self.effects.after_flush.push(Action::Send(to, message));
+    }
+
+    /// For an answer that promises nothing.
+    pub fn answer_now(&mut self, reply: ReplyTo, answer: Answer) {
+        let (to, message) = reply.with(answer);
+        self.effects.now.push(Action::Send(to, message));
+    }
+
+    /// Runs work whose answer may go out only once everything written so far is flushed.
+    pub fn work(&mut self, reply: ReplyTo, work: Work) {
+        self.effects.after_flush.push(Action::Run(Job { reply, work }));
+    }
+
+    pub fn work_now(&mut self, reply: ReplyTo, work: Work) {
+        self.effects.now.push(Action::Run(Job { reply, work }));
+    }
+
+    pub fn ask(&mut self, replica: u8, id: u64, request: Request) {
+        let action = self.request(replica, id, request);
+        self.effects.now.push(action);
+    }
+
+    /// Asks once everything written so far is flushed, so that copying goes no faster than the disk.
+    pub fn ask_after_flush(&mut self, replica: u8, id: u64, request: Request) {
+        let action = self.request(replica, id, request);
+        self.effects.after_flush.push(action);
+    }
+
+    fn request(&self, replica: u8, id: u64, request: Request) -> Action {
+        Action::Send(
+            Address::Replica(replica),
+            Message { id, vector: self.vector(), body: Body::Request(request) },
+        )
+    }
+}

@@ -1,0 +1,45 @@
+//! Recent events, kept for clients to collect.
+
+use std::collections::VecDeque;
+
+use crate::{Answer, Cursor, Event};
+
+/// Several for each channel of a node whose channels all close at once.
+const KEPT: usize = 1 << 18;
+const PER_ANSWER: usize = 1024;
+
+pub(super) struct EventLog {
+    run: u64,
+    events: VecDeque<Event>,
+    dropped: u64,
+}
+
+impl EventLog {
+    pub fn new(run: u64) -> Self {
+        Self { run, events: VecDeque::new(), dropped: 0 }
+    }
+
+    pub fn push(&mut self, event: Event) {
+        if self.events.len() == KEPT {
+            self.events.pop_front();
+            self.dropped += 1;
+        }
+        self.events.push_back(event);
+    }
+
+    pub fn end(&self) -> Cursor {
+        self.cursor(self.events.len())
+    }
+
+    /// Another run's cursor gets everything kept.
+    pub fn after(&self, cursor: Cursor) -> Answer {
+        let skipped = if cursor.run == self.run { cursor.index.saturating_sub(self.dropped) } else { 0 };
+        let start = skipped.min(self.events.len() as u64) as usize;
+        let events: Vec<_> = self.events.range(start..).take(PER_ANSWER).cloned().collect();
+        Answer::Events { next: self.cursor(start + events.len()), events }
+    }
+
+    fn cursor(&self, place: usize) -> Cursor {
+        Cursor { run: self.run, index: self.dropped + place as u64, scan_from: None }
+    }
+}

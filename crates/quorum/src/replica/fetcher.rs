@@ -1,0 +1,134 @@
+//! Copying the records that peers have listed, in batches, each from one peer at a time.
+
+use std::{collections::VecDeque, time::Duration};
+
+use channel::ChannelId;
+use rustc_hash::FxHashSet;
+
+use super::core::Core;
+use crate::{Have, REPLICAS, RecordCopy, Request, Summary, Time, poll::doubled};
+
+const BATCH: usize = 256;
+const FIRST_TIMEOUT: Duration = Duration::from_millis(250);
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// A record to copy, unless this replica has caught up with it by then.
+pub(super) struct Want {
+    pub summary: Summary,
+    /// The history before this row has been copied already.
+    pub history_from: (u64, u64),
+}
+
+impl Want {
+    pub fn reaching(id: ChannelId, saved_count: u64) -> Self {
+        Summary::reaching(id, saved_count).into()
+    }
+}
+
+impl From<Summary> for Want {
+    fn from(summary: Summary) -> Self {
+        Self { summary, history_from: (0, 0) }
+    }
+}
+
+struct Flight {
+    id: u64,
+    wants: Vec<Want>,
+    expires: Time,
+}
+
+#[derive(Default)]
+struct Source {
+    queue: VecDeque<Want>,
+    flight: Option<Flight>,
+    timeouts: u8,
+}
+
+#[derive(Default)]
+pub(super) struct Fetcher {
+    sources: [Source; REPLICAS],
+    in_flight: FxHashSet<ChannelId>,
+}
+
+impl Fetcher {
+    pub fn add(&mut self, peer: u8, wants: impl IntoIterator<Item = Want>) {
+        self.sources[usize::from(peer)].queue.extend(wants);
+    }
+
+    pub fn queued(&self, peer: u8) -> usize {
+        self.sources[usize::from(peer)].queue.len()
+    }
+
+    /// Whether everything wanted from this peer has been merged.
+    pub fn is_done(&self, peer: u8) -> bool {
+        let source = &self.sources[usize::from(peer)];
+        source.queue.is_empty() && source.flight.is_none()
+    }
+
+    pub fn awaits(&self, peer: u8, id: u64) -> bool {
+        self.sources[usize::from(peer)].flight.as_ref().is_some_and(|flight| flight.id == id)
+    }
+
+    /// Gives up on late batches, and sends a batch to each live peer that has none.
+    pub fn pump(&mut self, core: &mut Core) {
+        for peer in core.peers() {
+            let source = &mut self.sources[usize::from(peer)];
+            if let Some(flight) = source.flight.take_if(|flight| flight.expires <= core.now) {
+                source.timeouts = source.timeouts.saturating_add(1);
+                self.land(peer, flight, 0);
+            }
+        }
+        for peer in core.peers() {
+            if self.sources[usize::from(peer)].flight.is_none() && core.liveness.is_live(peer, core.now) {
+                self.send(core, peer);
+            }
+        }
+    }
+
+    pub fn copied(&mut self, core: &mut Core, peer: u8, id: u64, copies: Vec<RecordCopy>, covered: u32) {
+        let source = &mut self.sources[usize::from(peer)];
+        let Some(flight) = source.flight.take_if(|flight| flight.id == id) else { return };
+        source.timeouts = 0;
+        source.queue.extend(copies.into_iter().filter_map(|copy| core.take_copy(copy)));
+        self.land(peer, flight, covered as usize);
+        self.pump(core);
+    }
+
+    /// Ends a flight, and queues again what it did not cover.
+    fn land(&mut self, peer: u8, flight: Flight, covered: usize) {
+        for want in &flight.wants {
+            self.in_flight.remove(&want.summary.id);
+        }
+        self.add(peer, flight.wants.into_iter().skip(covered));
+    }
+
+    fn send(&mut self, core: &mut Core, peer: u8) {
+        let source = &mut self.sources[usize::from(peer)];
+        let mut wants = Vec::new();
+        for _ in 0..source.queue.len() {
+            let Some(want) = source.queue.pop_front().filter(|want| core.lacks(&want.summary)) else {
+                continue;
+            };
+            if !self.in_flight.insert(want.summary.id) {
+                // Another peer's copy will most likely make this one needless.
+                source.queue.push_back(want);
+                continue;
+            }
+            wants.push(want);
+            if wants.len() == BATCH {
+                break;
+            }
+        }
+        if wants.is_empty() {
+            return;
+        }
+        let haves = wants.iter().map(|want| {
+            let have = Have::of(&core.record(want.summary.id));
+            Have { history_from: have.history_from.max(Some(want.history_from)), ..have }
+        });
+        let (request, id) = (Request::Fetch(haves.collect()), core.next_id());
+        core.ask_after_flush(peer, id, request);
+        let expires = core.now + doubled(FIRST_TIMEOUT, source.timeouts, LONGEST_TIMEOUT);
+        source.flight = Some(Flight { id, wants, expires });
+    }
+}

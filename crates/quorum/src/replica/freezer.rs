@@ -1,0 +1,236 @@
+//! Freezing a channel: look, seal, choose, certify. Any trusted replica may do it, and they take turns.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use channel::{ChannelId, Closing, Invalid};
+use signer::Certificate;
+
+use super::{
+    core::Core,
+    rounds::{Agreed, Ended, Failure, Phase, Purpose, Rounds},
+    voter,
+};
+use crate::{
+    Answer, Ballot, Change, Channel, Choice, Intent, Refusal, Request, Seal, Time,
+    job::{ReplyTo, Work},
+    poll::doubled,
+    replicas, turn,
+};
+
+/// Many times what a freeze takes, so that the next replica seldom steps in on a live one.
+const TURN: Duration = Duration::from_millis(150);
+const LONGEST_TURN: Duration = Duration::from_secs(2);
+/// A client's retries replace its older orders.
+const MAX_WAITERS: usize = 8;
+/// Channels that clients may have ordered closed at one time.
+const MAX_ORDERS: usize = 1 << 17;
+
+/// A client's order to close.
+pub(super) struct Waiter {
+    pub reply: ReplyTo,
+    pub intent: Intent,
+    pub closing: Option<Arc<Closing>>,
+}
+
+#[derive(Default)]
+struct Task {
+    waiters: Vec<Waiter>,
+    /// What the chain watcher has asked for.
+    wanted: Option<Intent>,
+    /// When to start. `None` while a round is under way.
+    due: Option<Time>,
+    tries: u8,
+    /// Any other ballot shows that somebody else is at work.
+    last_ballot: Ballot,
+}
+
+#[derive(Default)]
+pub(super) struct Freezer {
+    tasks: BTreeMap<ChannelId, Task>,
+}
+
+impl Freezer {
+    pub fn order(&mut self, core: &mut Core, rounds: &mut Rounds, id: ChannelId, waiter: Waiter) {
+        if !core.vouches_for(waiter.reply, id) {
+            return;
+        }
+        if self.tasks.len() >= MAX_ORDERS {
+            return core.answer_now(waiter.reply, Answer::Refused(Refusal::Overloaded));
+        }
+        let task = self.task(id, core.now);
+        if task.waiters.len() == MAX_WAITERS {
+            task.waiters.remove(0);
+        }
+        task.waiters.push(waiter);
+        self.start_if_due(core, rounds, id);
+    }
+
+    pub fn want(&mut self, core: &mut Core, rounds: &mut Rounds, id: ChannelId, intent: Intent) {
+        let task = self.task(id, core.now + TURN * place(core, id));
+        task.wanted = Some(task.wanted.map_or(intent, |wanted| wanted.merged(intent)));
+        self.start_if_due(core, rounds, id);
+    }
+
+    /// A seal with no certificate is a freeze that somebody must finish.
+    pub fn seal_changed(&mut self, core: &mut Core, id: ChannelId) {
+        let record = core.record(id);
+        if let Some(seal) = record.seal.as_ref().filter(|_| record.frozen().is_none()) {
+            let task = self.task(id, core.now);
+            if task.due.is_some() && task.last_ballot != seal.ballot {
+                task.last_ballot = seal.ballot;
+                task.wait_turn(core, id);
+            }
+        }
+        self.conclude(core, id);
+    }
+
+    pub fn tick(&mut self, core: &mut Core, rounds: &mut Rounds) {
+        let due = self.tasks.iter().filter(|(_, task)| task.due.is_some_and(|due| due <= core.now));
+        for id in due.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.start_if_due(core, rounds, id);
+        }
+    }
+
+    pub fn advance(&mut self, core: &mut Core, rounds: &mut Rounds, ended: Ended) {
+        let Ended { id, phase, result, .. } = ended;
+        let Some(task) = self.tasks.get_mut(&id) else { return };
+        let next = match (phase, result) {
+            (Phase::Look { .. }, Ok(agreed)) => task.looked(core, agreed.view),
+            (Phase::Look { .. }, Err(_)) => {
+                task.give_up(core, &core.record(id), Refusal::NoMajority);
+                None
+            }
+            (Phase::Seal { ballot, intent }, Ok(Agreed { view, .. })) => {
+                // A choice that may have a certificate must stand. Otherwise the newest state is the only
+                // safe one: three replicas held it before the secret of any older state could exist.
+                let state = view.choice().map(|choice| &choice.state).or(view.newest()).cloned();
+                state.map(|state| (view, Phase::Choose { ballot, intent, state }))
+            }
+            (Phase::Choose { ballot, intent, state }, Ok(Agreed { vector, votes, .. })) => {
+                if let [(a, Some(first)), (b, Some(second)), (c, Some(third))] = votes {
+                    let motion = voter::motion(&state, ballot, &vector);
+                    let certificate = Certificate { motion, votes: [(a, first), (b, second), (c, third)] };
+                    spread(core, intent, Choice { ballot, state, certificate: Some(certificate) });
+                }
+                None
+            }
+            (_, Err(Failure::Outbid | Failure::NoMajority)) => None,
+        };
+        match next {
+            Some((view, phase)) => rounds.start(core, view, Purpose::Freeze, phase),
+            None => {
+                task.tries = task.tries.saturating_add(1);
+                task.wait_turn(core, id);
+                self.conclude(core, id);
+            }
+        }
+    }
+
+    fn task(&mut self, id: ChannelId, due: Time) -> &mut Task {
+        self.tasks.entry(id).or_insert_with(|| Task { due: Some(due), ..Task::default() })
+    }
+
+    fn start_if_due(&mut self, core: &mut Core, rounds: &mut Rounds, id: ChannelId) {
+        self.conclude(core, id);
+        let Some(task) = self.tasks.get_mut(&id) else { return };
+        if task.due.take_if(|due| *due <= core.now).is_none() {
+            return;
+        }
+        if core.trusted.channel(id) {
+            rounds.queue(id, Purpose::Freeze, Phase::Look { trusted_only: true });
+        } else {
+            // The watcher's reason may be stale by the time this replica is trusted.
+            task.wanted = None;
+            task.wait_turn(core, id);
+        }
+    }
+
+    /// Answers the orders that the record now meets, and drops a task with nothing left to do.
+    fn conclude(&mut self, core: &mut Core, id: ChannelId) {
+        let Some(task) = self.tasks.get_mut(&id) else { return };
+        let record = core.record(id);
+        let frozen = record.frozen().map(|(state, _)| state);
+        let sealed_for = |intent| record.seal.as_ref().is_some_and(|seal| seal.intent.covers(intent));
+        let met = |intent: Intent| record.pruned || (frozen.is_some() && sealed_for(intent));
+        task.wanted.take_if(|wanted| met(*wanted));
+        for Waiter { reply, closing, .. } in task.waiters.extract_if(.., |waiter| met(waiter.intent)) {
+            let holder_number = frozen.and_then(|state| state.holder_number());
+            match closing {
+                Some(closing) => core.work(reply, Work::SignClosing { record: record.clone(), closing }),
+                None => core.answer(reply, Answer::Frozen { holder_number, signature: None }),
+            }
+        }
+        let unfinished = record.seal.is_some() && frozen.is_none();
+        if task.due.is_some() && task.waiters.is_empty() && task.wanted.is_none() && !unfinished {
+            self.tasks.remove(&id);
+        }
+    }
+}
+
+impl Task {
+    fn wait_turn(&mut self, core: &Core, id: ChannelId) {
+        self.due = Some(core.now + doubled(TURN, self.tries, LONGEST_TURN) * (1 + place(core, id)));
+    }
+
+    fn give_up(&mut self, core: &mut Core, record: &Channel, refusal: Refusal) {
+        self.wanted = None;
+        for waiter in self.waiters.drain(..) {
+            // Once there is a seal, "nothing changed" would be untrue.
+            let answer = if record.is_closing() { Answer::Behind } else { Answer::Refused(refusal.clone()) };
+            core.answer_now(waiter.reply, answer);
+        }
+    }
+
+    /// Decides, from a trusted majority's view, whether to seal.
+    fn looked(&mut self, core: &mut Core, mut view: Channel) -> Option<(Channel, Phase)> {
+        if view.pruned {
+            return None;
+        }
+        let Some(state) = view.choice().map(|choice| &choice.state).or(view.newest()) else {
+            self.give_up(core, &view, Invalid::UnknownChannel.into());
+            return None;
+        };
+        self.waiters.retain(|waiter| {
+            let refusal =
+                waiter.closing.as_ref().and_then(|closing| core.signer.check_closing(state, closing).err());
+            if let Some(why) = &refusal {
+                core.answer_now(waiter.reply, Answer::Refused(Refusal::BadRequest(why.to_string())));
+            }
+            refusal.is_none()
+        });
+        let seal = view.seal.as_deref();
+        let asked = self.waiters.iter().map(|waiter| waiter.intent).chain(self.wanted);
+        let intent = asked.chain(seal.map(|seal| seal.intent)).reduce(Intent::merged)?;
+        let promised = seal.map(|seal| seal.ballot).unwrap_or_default();
+        if view.frozen().is_some() {
+            if seal.is_some_and(|seal| seal.intent == intent) {
+                return None;
+            }
+        } else if promised != self.last_ballot {
+            self.last_ballot = promised;
+            return None;
+        }
+        let ballot = promised.next(core.random());
+        self.last_ballot = ballot;
+        // With the seal in the view, a replica sends its record only if it holds more than that.
+        view.merge_seal(&Seal { ballot, intent, choice: None });
+        Some((view, Phase::Seal { ballot, intent }))
+    }
+}
+
+/// How many of the replicas that could freeze the channel come before this one.
+fn place(core: &Core, id: ChannelId) -> u32 {
+    let before =
+        |other: &u8| turn(id, *other) < turn(id, core.index) && core.liveness.is_serving(*other, core.now);
+    replicas().filter(before).count() as u32
+}
+
+fn spread(core: &mut Core, intent: Intent, choice: Choice) {
+    let channel = choice.state.id;
+    if let Some(certificate) = &choice.certificate {
+        for peer in core.peers() {
+            core.ask(peer, 0, Request::Certify { channel, certificate: certificate.clone() });
+        }
+    }
+    core.commit(Change::Seal { channel, seal: Seal { ballot: choice.ballot, intent, choice: Some(choice) } });
+}

@@ -1,0 +1,316 @@
+//! One replica, with a file for each of its roles.
+
+mod acceptor;
+mod catch_up;
+mod census;
+mod change_log;
+mod core;
+mod event_log;
+mod facts;
+mod fetcher;
+mod freezer;
+mod rejoin;
+mod rounds;
+mod source;
+mod trusted;
+mod voter;
+
+use std::{mem, sync::Arc};
+
+use channel::{ChannelId, Preimage};
+use signer::Signer;
+
+use self::{
+    catch_up::CatchUp,
+    core::Core,
+    event_log::EventLog,
+    freezer::{Freezer, Waiter},
+    rejoin::Rejoin,
+    rounds::{Phase, Purpose, Rounds},
+};
+use crate::{
+    Action, Address, Answer, Body, ChainStatus, Change, Channel, Condition, Effects, Event, Fact, Image,
+    Intent, Message, Meta, Notice, Outcome, Request, Status, Time, Trust, Vector,
+    job::{Finding, ReplyTo},
+    replicas,
+};
+
+/// Feed it events, then carry out [`Replica::take_effects`].
+pub struct Replica {
+    core: Core,
+    rounds: Rounds,
+    freezer: Freezer,
+    catch_up: CatchUp,
+    rejoin: Option<Rejoin>,
+    events: EventLog,
+    chain: ChainStatus,
+}
+
+impl Replica {
+    /// `random_seed` must be new at every start: it keeps incarnations and ballots unique.
+    pub fn new(
+        index: u8,
+        signer: Arc<Signer>,
+        image: Image,
+        condition: Condition,
+        random_seed: u64,
+        now: Time,
+    ) -> Self {
+        let proven = condition == Condition::Witnessed && image.meta.trusted;
+        let closing: Vec<_> =
+            image.channels.values().filter(|record| record.seal.is_some()).cloned().collect();
+        let core = Core::new(index, signer, image, random_seed, now);
+        let mut replica = Self {
+            rounds: Rounds::default(),
+            freezer: Freezer::default(),
+            catch_up: CatchUp::default(),
+            rejoin: None,
+            events: EventLog::new(core.run),
+            chain: ChainStatus::default(),
+            core,
+        };
+        if !proven {
+            replica.doubt(condition == Condition::Blank);
+        }
+        replica.core.seal_changes.extend(closing.into_iter().map(|record| (record.id, false)));
+        replica.tick(now);
+        replica
+    }
+
+    /// The shell must have checked [`Request::allowed_for`] the sender's role.
+    pub fn receive(&mut self, now: Time, from: Address, message: Message) {
+        self.core.now = now;
+        self.merge_vector(&message.vector);
+        match (message.body, from) {
+            (Body::Request(request), _) => {
+                self.serve(ReplyTo { to: from, id: message.id, vector: self.core.vector() }, request);
+            }
+            (Body::Answer(answer), Address::Replica(peer)) => {
+                self.hear(peer, message.id, &message.vector, answer)
+            }
+            (Body::Answer(_), Address::Client(_)) => {}
+        }
+        self.follow_up();
+    }
+
+    /// To be called every few milliseconds.
+    pub fn tick(&mut self, now: Time) {
+        let core = &mut self.core;
+        core.now = now;
+        if core.liveness.take_ping(now) {
+            replicas().for_each(|peer| core.ask(peer, 0, Request::Ping));
+        }
+        self.rounds.tick(core);
+        self.freezer.tick(core, &mut self.rounds);
+        if let Some(rejoin) = &mut self.rejoin {
+            rejoin.tick(core);
+        }
+        // A rejoin that is getting on copies everything anyway.
+        let follow_peers = self.rejoin.as_ref().is_none_or(|rejoin| rejoin.is_stuck(now));
+        self.catch_up.tick(core, follow_peers);
+        self.follow_up();
+    }
+
+    pub fn finished(&mut self, now: Time, outcome: Outcome) {
+        self.core.now = now;
+        match outcome.0 {
+            Finding::Verdicts(verdicts) => verdicts.iter().for_each(|v| acceptor::judge(&mut self.core, v)),
+            Finding::Facts { reply, channel, facts } => facts::checked(&mut self.core, reply, channel, facts),
+        }
+        self.follow_up();
+    }
+
+    pub fn take_effects(&mut self) -> Effects {
+        mem::take(&mut self.core.effects)
+    }
+
+    /// Starts a majority round that ends in [`Notice::Looked`]. Without `trusted_only`, doubted replicas
+    /// count too, which is enough to claim the outputs of a confirmed commitment and for nothing else.
+    pub fn look(&mut self, now: Time, id: ChannelId, trusted_only: bool, token: u64) {
+        self.core.now = now;
+        self.rounds.queue(id, Purpose::Watch { token }, Phase::Look { trusted_only });
+        self.follow_up();
+    }
+
+    /// Freezes the channel, when it is this replica's turn. The caller must have found its reason in a
+    /// trusted look. With no majority nothing happens, and the caller must try again.
+    pub fn freeze(&mut self, now: Time, id: ChannelId, intent: Intent) {
+        self.core.now = now;
+        self.freezer.want(&mut self.core, &mut self.rounds, id, intent);
+        self.follow_up();
+    }
+
+    /// Keeps a preimage, if the channel has an HTLC for it.
+    pub fn learn_preimage(&mut self, id: ChannelId, preimage: Preimage) {
+        if self.core.record(id).live_hashes().contains(&preimage.hash()) {
+            facts::keep(&mut self.core, id, vec![Fact::Preimage(preimage)]);
+        }
+    }
+
+    /// Leaves only a tombstone, here and in time on every replica.
+    pub fn prune(&mut self, id: ChannelId) {
+        if !self.core.record(id).pruned {
+            self.core.commit(Change::Merge { record: Arc::new(Channel::tombstone(id)), history: Vec::new() });
+        }
+    }
+
+    pub fn save_note(&mut self, key: Vec<u8>, value: Option<Vec<u8>>) {
+        self.core.commit(Change::Note { key, value });
+    }
+
+    pub fn gossip(&mut self, peer: u8, bytes: Vec<u8>) {
+        self.core.ask(peer, 0, Request::Gossip(bytes));
+    }
+
+    pub fn publish(&mut self, event: Event) {
+        self.events.push(event);
+    }
+
+    pub fn set_chain(&mut self, chain: ChainStatus) {
+        self.core.height = self.core.height.max(chain.height.unwrap_or(0));
+        self.chain = chain;
+    }
+
+    /// What this replica holds now, some of which may not be flushed yet.
+    pub fn image(&self) -> &Image {
+        &self.core.image
+    }
+
+    pub fn live_peers(&self, now: Time) -> Vec<u8> {
+        self.core.peers().filter(|peer| self.core.liveness.is_live(*peer, now)).collect()
+    }
+
+    pub fn status(&self, now: Time) -> Status {
+        let (core, census) = (&self.core, &self.core.census);
+        Status {
+            replica: core.index,
+            trust: self.rejoin.as_ref().map_or(Trust::Trusted, |rejoin| rejoin.report(core)),
+            incarnation: core.vector().of(core.index).counter,
+            epoch: core.image.meta.announced.counter,
+            open: census.open,
+            sealed: census.sealed,
+            frozen: census.frozen,
+            pruned: census.pruned,
+            updates_saved: census.updates_saved,
+            lag_ms: self.catch_up.current_as_of().map(|at| now.saturating_sub(at).as_millis() as u64),
+            live_peers: self.live_peers(now),
+            chain: self.chain.clone(),
+        }
+    }
+
+    /// Every answer waits for the flush, so none is given under a vector that a crash could take back.
+    fn merge_vector(&mut self, theirs: &Vector) {
+        let (mine, me) = (self.core.vector(), self.core.index);
+        let vector = mine.merged(theirs);
+        if vector != mine {
+            self.core.commit(Change::Meta(Meta { vector, ..self.core.image.meta }));
+            if vector.of(me) != mine.of(me) {
+                self.doubt(false);
+            }
+        }
+    }
+
+    fn doubt(&mut self, blank: bool) {
+        self.rejoin = Some(Rejoin::begin(&mut self.core, blank));
+    }
+
+    fn serve(&mut self, reply: ReplyTo, request: Request) {
+        let core = &mut self.core;
+        match request {
+            Request::Ping => self.pong(reply),
+            Request::Status => {
+                let status = Box::new(self.status(self.core.now));
+                self.core.answer_now(reply, Answer::Status(status));
+            }
+            Request::Events { after } => core.answer(reply, self.events.after(after)),
+            Request::Close { channel, within_blocks, closing } => {
+                let deadline = core.height.saturating_add(within_blocks);
+                let intent = Intent { cooperative: closing.is_some(), deadline };
+                self.freezer.order(core, &mut self.rounds, channel, Waiter { reply, intent, closing });
+            }
+            Request::Keys { channel, first, count } => source::keys(core, reply, channel, first, count),
+            Request::Look { have, trusted_only } => source::look(core, reply, have, trusted_only),
+            Request::List { from, limit } => source::list(core, reply, from, limit),
+            Request::Changes(cursor) => source::changes(core, reply, cursor),
+            Request::Fetch(haves) => source::copies(core, reply, haves),
+            Request::Rejoin(scope) => source::page(core, reply, scope),
+            Request::Promise(epoch) => acceptor::promise(core, reply, epoch, false),
+            Request::Announce(epoch) => acceptor::promise(core, reply, epoch, true),
+            Request::Read { channel, epoch } => acceptor::read(core, reply, channel, epoch),
+            Request::Update(proposal, duties) => acceptor::accept(core, reply, proposal, duties),
+            Request::Settle(saved) => {
+                saved.iter().for_each(|(id, receipt)| acceptor::settle(core, *id, receipt))
+            }
+            Request::Withdraw(channel) => acceptor::withdraw(core, reply, channel),
+            Request::Facts { channel, receipt, facts } => facts::take(core, reply, channel, receipt, facts),
+            Request::Seal { have, ballot, intent } => voter::seal(core, reply, have, ballot, intent),
+            Request::Choose { state, ballot, intent } => voter::choose(core, reply, state, ballot, intent),
+            Request::Certify { channel, certificate } => voter::certify(core, channel, certificate),
+            Request::Gossip(bytes) => {
+                if let Address::Replica(from) = reply.to {
+                    core.effects.now.push(Action::Notify(Notice::Gossip { from, bytes }));
+                }
+            }
+        }
+    }
+
+    fn hear(&mut self, peer: u8, id: u64, vector: &Vector, answer: Answer) {
+        let core = &mut self.core;
+        core.liveness.heard(peer, core.now);
+        match answer {
+            Answer::Pong { serving, height, .. } => {
+                core.liveness.set_serving(peer, serving);
+                core.height = core.height.max(height);
+            }
+            Answer::Changes(listing) => self.catch_up.listed(core, peer, id, listing),
+            Answer::Copies { copies, covered } => match &mut self.rejoin {
+                Some(rejoin) if rejoin.awaits_copies(peer, id) => {
+                    rejoin.copied(core, peer, id, vector, copies, covered);
+                }
+                _ => self.catch_up.copied(core, peer, id, copies, covered),
+            },
+            Answer::Page(page) => {
+                if let Some(rejoin) = &mut self.rejoin {
+                    rejoin.listed(core, peer, id, vector, page);
+                }
+            }
+            answer => self.rounds.hear(core, peer, id, vector, answer),
+        }
+    }
+
+    /// Passes on what one role has left for another.
+    fn follow_up(&mut self) {
+        let core = &mut self.core;
+        while let Some(ended) = self.rounds.next_ended(core) {
+            match ended.purpose {
+                Purpose::Watch { token } => {
+                    let view = ended.result.ok().map(|agreed| Arc::new(agreed.view));
+                    core.effects.after_flush.push(Action::Notify(Notice::Looked {
+                        token,
+                        id: ended.id,
+                        view,
+                    }));
+                }
+                Purpose::Freeze => self.freezer.advance(core, &mut self.rounds, ended),
+            }
+        }
+        for (id, was_frozen) in mem::take(&mut core.seal_changes) {
+            if let Some((state, _)) = core.record(id).frozen().filter(|_| !was_frozen) {
+                self.events.push(Event::Frozen { channel: id, holder_number: state.holder_number() });
+            }
+            self.freezer.seal_changed(core, id);
+        }
+        self.catch_up.fetch_urgent(core);
+        if core.trusted.everything() && self.rejoin.take().is_some() {
+            // Until its next ping, a peer would go on refusing closes for want of a majority.
+            for peer in replicas() {
+                self.pong(ReplyTo { to: Address::Replica(peer), id: 0, vector: self.core.vector() });
+            }
+        }
+    }
+
+    fn pong(&mut self, reply: ReplyTo) {
+        let (serving, height) = (self.core.trusted.anything(), self.core.height);
+        self.core.answer_now(reply, Answer::Pong { serving, height, events: self.events.end() });
+    }
+}

@@ -1,0 +1,100 @@
+//! Showing what this replica holds. An unchecked tail goes through a job, which checks it first.
+
+use channel::ChannelId;
+
+use super::core::Core;
+use crate::{
+    Answer, ChannelBrief, Cursor, Have, Listing, MAX_POINTS, Meta, Page, Refusal, Scope, Summary,
+    job::{Export, ReplyTo, Work},
+};
+
+/// A page takes about half a millisecond of the replica's thread.
+pub(super) const PAGE_CHANNELS: usize = 1024;
+/// BOLT 3 numbers commitments with 48 bits.
+const COMMITMENT_NUMBERS: u64 = 1 << 48;
+
+pub(super) fn keys(core: &mut Core, reply: ReplyTo, channel: ChannelId, first: u64, count: u32) {
+    if count > MAX_POINTS || first.saturating_add(count.into()) > COMMITMENT_NUMBERS {
+        let why = format!("at most {MAX_POINTS} points at a time, numbered below 2^48");
+        return core.answer_now(reply, Answer::Refused(Refusal::BadRequest(why)));
+    }
+    core.work_now(reply, Work::Keys { channel, first, count });
+}
+
+pub(super) fn look(core: &mut Core, reply: ReplyTo, have: Have, trusted_only: bool) {
+    if !trusted_only || core.vouches_for(reply, have.summary.id) {
+        record(core, reply, have);
+    }
+}
+
+pub(super) fn record(core: &mut Core, reply: ReplyTo, have: Have) {
+    match export(core, &have) {
+        Some(export) => core.work(reply, Work::Record(export)),
+        None => core.answer(reply, Answer::Record(None)),
+    }
+}
+
+pub(super) fn copies(core: &mut Core, reply: ReplyTo, haves: Vec<Have>) {
+    let haves = &haves[..haves.len().min(PAGE_CHANNELS)];
+    let exports = (0..).zip(haves).filter_map(|(place, have)| Some((place, export(core, have)?))).collect();
+    core.work(reply, Work::Copies { exports, asked: haves.len() as u32 });
+}
+
+pub(super) fn list(core: &mut Core, reply: ReplyTo, from: ChannelId, limit: u32) {
+    if !core.trusted.everything() {
+        return core.answer_now(reply, Answer::Doubted);
+    }
+    let records = core.image.channels.range(from..).map(|(_, record)| record);
+    let known = records.filter(|record| record.newest().is_some() || record.is_closing());
+    let briefs =
+        known.take(PAGE_CHANNELS.min(limit as usize)).map(|record| ChannelBrief::of(record)).collect();
+    core.answer(reply, Answer::List(briefs));
+}
+
+pub(super) fn changes(core: &mut Core, reply: ReplyTo, cursor: Cursor) {
+    let restart = Cursor { run: core.run, index: core.changes.end(), scan_from: Some(ChannelId::default()) };
+    let cursor = if cursor.run == core.run { cursor } else { restart };
+    let listing = match cursor.scan_from {
+        Some(from) => {
+            let (summaries, scan_from) = scan(core, from);
+            Listing { summaries, next: Cursor { scan_from, ..cursor }, complete: false }
+        }
+        None => match core.changes.since(cursor.index, core.now) {
+            Some((summaries, index, complete)) => {
+                Listing { summaries, next: Cursor { index, ..cursor }, complete }
+            }
+            None => Listing { summaries: Vec::new(), next: restart, complete: false },
+        },
+    };
+    core.answer_now(reply, Answer::Changes(listing));
+}
+
+pub(super) fn page(core: &mut Core, reply: ReplyTo, scope: Scope) {
+    let (summaries, end, trusted) = match scope {
+        Scope::From(from) => {
+            let (summaries, end) = scan(core, from);
+            (summaries, end, core.trusted.all_before(end))
+        }
+        Scope::Only(ids) => {
+            let summaries = ids.iter().map(|id| Summary::of(&core.record(*id))).collect();
+            (summaries, None, ids.iter().all(|id| core.trusted.channel(*id)))
+        }
+    };
+    let Meta { promised, announced, blank, .. } = core.image.meta;
+    let holds_channels = core.census.channels() > 0;
+    let page = Page { summaries, end, promised, announced, doubted: !trusted, blank, holds_channels };
+    core.answer(reply, Answer::Page(page));
+}
+
+fn export(core: &Core, have: &Have) -> Option<Export> {
+    let record = core.image.channels.get(&have.summary.id)?;
+    let adds = Summary::of(record).adds_to(&have.summary);
+    adds.then(|| Export { record: record.clone(), history_from: have.history_from })
+}
+
+/// One page of summaries, and the first channel that did not fit.
+fn scan(core: &Core, from: ChannelId) -> (Vec<Summary>, Option<ChannelId>) {
+    let mut records = core.image.channels.range(from..);
+    let summaries = records.by_ref().take(PAGE_CHANNELS).map(|(_, record)| Summary::of(record)).collect();
+    (summaries, records.next().map(|(id, _)| *id))
+}

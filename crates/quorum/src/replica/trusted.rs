@@ -1,0 +1,67 @@
+//! The channels that this replica may vote on.
+
+use std::{collections::BTreeSet, mem};
+
+use channel::ChannelId;
+
+/// As many as one page lists.
+const MAX_WANTED: usize = super::source::PAGE_CHANNELS;
+
+#[derive(Default)]
+pub(super) struct Trusted {
+    everything: bool,
+    below: ChannelId,
+    others: BTreeSet<ChannelId>,
+    /// Doubted channels that somebody has asked for.
+    wanted: BTreeSet<ChannelId>,
+}
+
+impl Trusted {
+    pub fn all() -> Self {
+        Self { everything: true, ..Self::default() }
+    }
+
+    pub fn everything(&self) -> bool {
+        self.everything
+    }
+
+    /// Any finished page has merged the epochs, so this also says whether the promise is trusted.
+    pub fn anything(&self) -> bool {
+        self.everything || self.below > ChannelId::default() || !self.others.is_empty()
+    }
+
+    pub fn channel(&self, id: ChannelId) -> bool {
+        self.everything || id < self.below || self.others.contains(&id)
+    }
+
+    /// Whether every channel before `end` is trusted. `None` is past the last.
+    pub fn all_before(&self, end: Option<ChannelId>) -> bool {
+        self.everything || end.is_some_and(|end| end <= self.below)
+    }
+
+    /// The first channel that the rejoin's pages have not reached.
+    pub fn frontier(&self) -> ChannelId {
+        self.below
+    }
+
+    pub fn extend_to(&mut self, end: Option<ChannelId>) {
+        match end {
+            Some(end) => self.below = end,
+            None => *self = Self::all(),
+        }
+    }
+
+    pub fn add(&mut self, ids: &[ChannelId]) {
+        self.others.extend(ids);
+    }
+
+    pub fn want_soon(&mut self, id: ChannelId) {
+        if self.wanted.len() < MAX_WANTED {
+            self.wanted.insert(id);
+        }
+    }
+
+    pub fn take_wanted(&mut self) -> Vec<ChannelId> {
+        mem::take(&mut self.wanted).into_iter().filter(|id| !self.channel(*id)).collect()
+    }
+}

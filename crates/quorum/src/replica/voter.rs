@@ -1,0 +1,59 @@
+//! A replica's side of another's freeze: seal, accept a choice, keep the certificate.
+
+use std::sync::Arc;
+
+use channel::{ChannelId, ChannelState, Digest};
+use signer::{Certificate, Motion};
+
+use super::{core::Core, source};
+use crate::{Answer, Ballot, Change, Choice, Have, Intent, Seal, Vector, job::ReplyTo};
+
+pub(super) fn seal(core: &mut Core, reply: ReplyTo, have: Have, ballot: Ballot, intent: Intent) {
+    if promise(core, reply, have.summary.id, Seal { ballot, intent, choice: None }) {
+        source::record(core, reply, have);
+    }
+}
+
+pub(super) fn choose(
+    core: &mut Core,
+    reply: ReplyTo,
+    state: Arc<ChannelState>,
+    ballot: Ballot,
+    intent: Intent,
+) {
+    let (id, motion) = (state.id, motion(&state, ballot, &reply.vector));
+    let choice = Some(Choice { ballot, state, certificate: None });
+    if promise(core, reply, id, Seal { ballot, intent, choice }) {
+        core.answer(reply, Answer::Vote(core.signer.vote(&motion)));
+    }
+}
+
+/// A replica that lacks the certified state gets both by catching up.
+pub(super) fn certify(core: &mut Core, channel: ChannelId, certificate: Certificate) {
+    let record = core.record(channel);
+    let uncertified = record.choice().filter(|choice| choice.certificate.is_none());
+    if uncertified.is_some_and(|choice| core.signer.verify_certificate(&certificate, &choice.state).is_ok()) {
+        core.commit(Change::Certify { channel, certificate });
+    }
+}
+
+/// Votes under different ballots or vectors never add up to a certificate.
+pub(super) fn motion(state: &ChannelState, ballot: Ballot, vector: &Vector) -> Motion {
+    Motion { state: Digest::of(state), context: Digest::of(&(ballot, vector)) }
+}
+
+/// Takes the seal unless a higher ballot is promised, and otherwise tells the asker why not.
+fn promise(core: &mut Core, reply: ReplyTo, channel: ChannelId, seal: Seal) -> bool {
+    if !core.vouches_for(reply, channel) {
+        return false;
+    }
+    let record = core.record(channel);
+    let promised = record.seal.as_ref().map(|seal| seal.ballot).unwrap_or_default();
+    // A tombstone has forgotten what it accepted, so it must never vote again.
+    if record.pruned || promised > seal.ballot {
+        core.answer(reply, Answer::Outbid(promised));
+        return false;
+    }
+    core.commit(Change::Seal { channel, seal });
+    true
+}

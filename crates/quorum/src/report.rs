@@ -1,0 +1,126 @@
+//! What the cluster tells nodes and operators.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use channel::{ChannelId, Funding, Preimage};
+use serde::{Deserialize, Serialize};
+
+use crate::Channel;
+
+/// Something that a node should know. It may be told more than once.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Event {
+    /// The channel is frozen for good, at this commitment of ours.
+    Frozen {
+        channel: ChannelId,
+        holder_number: Option<u64>,
+    },
+    /// A spend of the funding output has confirmed. The txid is in wire order.
+    FundingSpent {
+        channel: ChannelId,
+        txid: [u8; 32],
+        by: Spender,
+    },
+    /// The counterparty showed a preimage on the chain.
+    Preimage {
+        channel: ChannelId,
+        preimage: Preimage,
+    },
+    /// Everything of ours is claimed and buried.
+    Resolved {
+        channel: ChannelId,
+    },
+    Alarm {
+        channel: Option<ChannelId>,
+        text: String,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Spender {
+    Holder,
+    Counterparty,
+    Revoked,
+    Cooperative,
+    Unknown,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub enum Trust {
+    Trusted,
+    Doubted {
+        /// The store was empty or damaged, not merely unproven.
+        blank: bool,
+        /// The replicas whose answers the rejoin still lacks.
+        awaiting: Vec<u8>,
+        /// The channels that are trusted again so far.
+        channels_trusted: u64,
+        /// Three stores are empty or damaged while another holds channels, so no rejoin is safe.
+        too_many_lost: bool,
+    },
+}
+
+/// One replica's account of itself.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct Status {
+    pub replica: u8,
+    pub trust: Trust,
+    pub incarnation: u32,
+    pub epoch: u32,
+    /// Channels that take updates.
+    pub open: u64,
+    /// Channels with a seal and no certificate yet.
+    pub sealed: u64,
+    pub frozen: u64,
+    pub pruned: u64,
+    /// The saved updates of all unpruned channels, added up.
+    pub updates_saved: u64,
+    /// The replica holds everything that was saved until this long ago. `None` until it first knows.
+    pub lag_ms: Option<u64>,
+    /// The other replicas that have answered it lately.
+    pub live_peers: Vec<u8>,
+    pub chain: ChainStatus,
+}
+
+/// The chain watcher's part of [`Status`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct ChainStatus {
+    /// The last block processed. `None` until the chain first answers.
+    pub height: Option<u32>,
+    pub reachable: bool,
+    pub feerate_sat_vb: u64,
+    pub fee_coins: u64,
+    pub fee_reserve_sat: u64,
+    pub claims_pending: u64,
+    pub claims_near_deadline: u64,
+    pub alarms: Vec<String>,
+}
+
+/// One line of a list of channels.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChannelBrief {
+    pub id: ChannelId,
+    pub holder_number: Option<u64>,
+    pub funding: Option<Funding>,
+    pub to_holder_sat: u64,
+    pub htlcs: u32,
+    pub sealed: bool,
+    pub frozen: bool,
+    pub pruned: bool,
+}
+
+impl ChannelBrief {
+    pub(crate) fn of(record: &Channel) -> Self {
+        let state = record.frozen().map(|(state, _)| state).or(record.newest());
+        let holder = state.and_then(|state| state.holder.as_ref()).map(|holder| &holder.commitment);
+        Self {
+            id: record.id,
+            holder_number: holder.map(|commitment| commitment.number),
+            funding: state.map(|state| state.params.funding),
+            to_holder_sat: holder.map_or(0, |commitment| commitment.to_holder_sat),
+            htlcs: holder.map_or(0, |commitment| commitment.htlcs.len() as u32),
+            sealed: record.seal.is_some(),
+            frozen: record.frozen().is_some(),
+            pruned: record.pruned,
+        }
+    }
+}

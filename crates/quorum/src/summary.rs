@@ -1,0 +1,75 @@
+//! A few bytes that tell whether a peer's record is worth copying.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use channel::{ChannelId, Digest};
+
+use crate::{Ballot, Channel, Fact, Intent, Stamp};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Summary {
+    pub id: ChannelId,
+    saved_count: u64,
+    tail: Option<Stamp>,
+    /// The counterparty's commitments below this number are revoked, by updates or by facts.
+    revoked: u64,
+    /// A hash of the facts that `revoked` does not cover, or 0 for none.
+    other_facts: u64,
+    seal: Option<Box<SealSummary>>,
+    pruned: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct SealSummary {
+    ballot: Ballot,
+    intent: Intent,
+    choice: Option<(bool, Ballot)>,
+}
+
+impl Summary {
+    pub fn of(record: &Channel) -> Self {
+        let mut revoked = record.saved.as_ref().map_or(0, |state| state.revocations.count());
+        let mut others = record.facts.as_slice();
+        while let [Fact::Revocation(revocation), rest @ ..] = others
+            && revocation.number <= revoked
+        {
+            revoked = revoked.max(revocation.number.saturating_add(1));
+            others = rest;
+        }
+        let hash = || Digest::of(&others).0.iter().take(8).fold(0, |hash, byte| hash << 8 | u64::from(*byte));
+        Self {
+            id: record.id,
+            saved_count: record.saved_count(),
+            tail: record.tail.as_ref().map(|tail| tail.stamp),
+            revoked,
+            other_facts: if others.is_empty() { 0 } else { hash() },
+            seal: record.seal.as_ref().map(|seal| {
+                let choice = seal.choice.as_ref().map(|choice| choice.rank());
+                Box::new(SealSummary { ballot: seal.ballot, intent: seal.intent, choice })
+            }),
+            pruned: record.pruned,
+        }
+    }
+
+    /// Stands for any record with this many saved updates.
+    pub(crate) fn reaching(id: ChannelId, saved_count: u64) -> Self {
+        Self { id, saved_count, ..Self::default() }
+    }
+
+    /// Whether the record summarised may hold something that `mine` lacks. It errs only towards yes.
+    pub fn adds_to(&self, mine: &Self) -> bool {
+        let seal_adds = match (&self.seal, &mine.seal) {
+            (Some(theirs), Some(mine)) => {
+                theirs.ballot > mine.ballot
+                    || theirs.choice > mine.choice
+                    || !mine.intent.covers(theirs.intent)
+            }
+            (theirs, _) => theirs.is_some(),
+        };
+        !mine.pruned
+            && (self.pruned
+                || (self.saved_count, self.tail) > (mine.saved_count, mine.tail)
+                || self.revoked > mine.revoked
+                || (self.other_facts != 0 && self.other_facts != mine.other_facts)
+                || seal_adds)
+    }
+}

@@ -1,0 +1,87 @@
+//! What a caller asks of the writer, and what it gets back.
+
+use std::sync::Arc;
+
+use channel::{Basepoints, ChannelId, Closing, CommitmentSignatures, Point, Secret, Signature, Step};
+
+use crate::{Channel, ChannelBrief, Fact, Refusal, Status};
+
+/// Ties a result to its operation. Every ticket gets exactly one result.
+pub type Ticket = u64;
+
+#[derive(Clone, Debug)]
+pub enum Operation {
+    /// Ends when a majority answers and, for a node, has heard its epoch announced.
+    Connect,
+    /// A channel's basepoints, and `count` of our per-commitment points from number `first` on.
+    Keys {
+        channel: ChannelId,
+        first: u64,
+        count: u32,
+    },
+    /// Saves a step, after the channel's earlier ones. The newest step sent again gets the same answer.
+    Update {
+        channel: ChannelId,
+        step: Step,
+    },
+    Facts {
+        channel: ChannelId,
+        facts: Vec<Fact>,
+    },
+    /// The channel as a majority holds it.
+    Read {
+        channel: ChannelId,
+    },
+    /// Freezes the channel. With `closing`, also signs that cooperative close.
+    Close {
+        channel: ChannelId,
+        within_blocks: u32,
+        closing: Option<Arc<Closing>>,
+    },
+    /// The channels from `from` on, as one trusted replica holds them. An empty list is the end.
+    List {
+        from: ChannelId,
+        limit: u32,
+    },
+    Status {
+        replica: u8,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub enum Reply {
+    Connected,
+    Keys { basepoints: Box<Basepoints>, points: Vec<Point> },
+    Saved(Saved),
+    FactsSaved,
+    Channel(Arc<Channel>),
+    Frozen { holder_number: Option<u64>, signature: Option<Signature> },
+    List(Vec<ChannelBrief>),
+    Status(Box<Status>),
+}
+
+/// An update that a majority has flushed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Saved {
+    pub seq: u64,
+    /// The number and secret of our newest revoked commitment.
+    pub secret: Option<(u64, Secret)>,
+    /// That commitment's point, where this writer has handed it out before.
+    pub secret_point: Option<Point>,
+    /// Our signatures on the counterparty's commitment, if the step had one.
+    pub signatures: Option<CommitmentSignatures>,
+    /// The point of our next commitment.
+    pub next_point: Point,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error("refused, and nothing changed: {0}")]
+    Refused(#[from] Refusal),
+    #[error("the outcome is unknown because no majority answered: send the same request again")]
+    Unknown,
+    #[error("the channel is closing, and takes no more updates")]
+    Closing,
+    #[error("another writer has taken over: this one must stop")]
+    Fenced,
+}

@@ -1,0 +1,97 @@
+//! One request to all five replicas, until a majority agrees or it is clear that none will.
+
+use super::{GIVE_UP, link::Link};
+use crate::{Answer, MAJORITY, Refusal, ReplicaSet, Request, Time, Vector, poll::Poll, replicas};
+
+pub(super) struct Call {
+    pub request: Request,
+    pub poll: Poll<Answer>,
+    refused_by: ReplicaSet,
+    refusal: Option<Refusal>,
+    sealed_at: ReplicaSet,
+    started: Time,
+}
+
+pub(super) enum Ending {
+    Agreed,
+    Refused(Refusal),
+    Sealed,
+}
+
+impl Call {
+    pub fn new(link: &Link, request: Request) -> Self {
+        let (refused_by, sealed_at) = Default::default();
+        Self {
+            request,
+            poll: Poll::new(link.vector),
+            refused_by,
+            refusal: None,
+            sealed_at,
+            started: link.now,
+        }
+    }
+
+    /// Returns whether the answer was a yes.
+    pub fn hear(&mut self, link: &Link, from: u8, vector: &Vector, answer: Answer) -> bool {
+        self.poll.follow(&link.vector);
+        self.refused_by.remove(from);
+        match answer {
+            Answer::Sealed => self.sealed_at.insert(from),
+            Answer::Refused(Refusal::Overloaded)
+            | Answer::Behind
+            | Answer::Doubted
+            | Answer::Superseded { .. } => {}
+            Answer::Refused(refusal) => {
+                self.refused_by.insert(from);
+                self.refusal = Some(refusal);
+            }
+            answer => {
+                self.poll.count(from, vector, answer);
+                return true;
+            }
+        }
+        self.poll.ask_later(from, link.now);
+        false
+    }
+
+    pub fn ending(&mut self, link: &Link) -> Option<Ending> {
+        self.poll.follow(&link.vector);
+        if self.poll.has_majority() {
+            return Some(Ending::Agreed);
+        }
+        if self.refused_by.len() >= MAJORITY {
+            return self.refusal.clone().map(Ending::Refused);
+        }
+        self.is_sealed(link).then_some(Ending::Sealed)
+    }
+
+    /// Whether seals leave too few replicas to make a majority.
+    pub fn is_sealed(&self, link: &Link) -> bool {
+        let willing =
+            |replica: &u8| !self.sealed_at.contains(*replica) && link.liveness.is_serving(*replica, link.now);
+        !self.sealed_at.is_empty() && replicas().filter(willing).count() < MAJORITY
+    }
+
+    pub fn is_hopeless(&self, link: &Link) -> bool {
+        !link.has_majority() || link.now >= self.started + GIVE_UP
+    }
+
+    /// The replicas to send the request to now. A silent one gets nothing, so it wakes to little backlog.
+    pub fn take_due(&mut self, link: &Link) -> ReplicaSet {
+        let now = link.now;
+        replicas()
+            .filter(|replica| link.liveness.is_live(*replica, now) && self.poll.take_due(*replica, now))
+            .collect()
+    }
+
+    pub fn ask(&mut self, link: &mut Link, id: u64) {
+        let due = self.take_due(link);
+        if !due.is_empty() {
+            link.send(due, id, self.request.clone());
+        }
+    }
+
+    pub fn ask_again(&mut self, replica: u8) {
+        self.poll.ask_again(replica);
+    }
+}

@@ -1,0 +1,112 @@
+//! Choosing which replica checks an update and which signs it, and asking another when that one is late.
+
+use std::time::Duration;
+
+use super::link::Link;
+use crate::{REPLICAS, ReplicaSet, Time, job::HEAVY_SIGNATURES, poll::doubled, replicas};
+
+/// How many replicas get each duty before any is late.
+const ASKED_AT_FIRST: usize = REPLICAS;
+const LEAST_PATIENCE: Duration = Duration::from_millis(2);
+const MOST_PATIENCE: Duration = Duration::from_secs(1);
+/// A duty is late when it has taken this many times the usual. Overload raises the usual for everyone,
+/// so it causes no storm of second requests.
+const LATE_FACTOR: u32 = 3;
+/// Twice what a signature costs.
+const PATIENCE_PER_SIGNATURE: Duration = Duration::from_micros(100);
+/// How long a replica that was late or unwilling is passed over.
+const BENCH: Duration = Duration::from_millis(100);
+
+/// One update's need for a check, or for signatures.
+pub(super) struct Duty {
+    /// Those asked who have not declined.
+    pub holders: ReplicaSet,
+    tried: ReplicaSet,
+    since: Time,
+    signatures: usize,
+    /// How often every replica has been tried.
+    laps: u8,
+}
+
+impl Duty {
+    pub fn new(signatures: usize) -> Self {
+        Self {
+            holders: ReplicaSet::default(),
+            tried: ReplicaSet::default(),
+            since: Time::ZERO,
+            signatures,
+            laps: 0,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Roster {
+    load: [u32; REPLICAS],
+    benched_until: [Time; REPLICAS],
+    /// A moving average of the time that a small duty takes.
+    usual: Duration,
+    rotation: u8,
+}
+
+impl Roster {
+    /// The replicas that get the duty now: some at first, and one more whenever it is late.
+    pub fn assign(&mut self, link: &Link, duty: &mut Duty) -> ReplicaSet {
+        let patience =
+            (self.usual * LATE_FACTOR).max(LEAST_PATIENCE) + PATIENCE_PER_SIGNATURE * duty.signatures as u32;
+        let late = link.now >= duty.since + doubled(patience, duty.laps, MOST_PATIENCE.max(patience));
+        let untried = |tried: ReplicaSet| {
+            replicas().filter(move |replica| {
+                !tried.contains(*replica) && link.liveness.is_serving(*replica, link.now)
+            })
+        };
+        let exhausted = untried(duty.tried).next().is_none();
+        if !late && (exhausted || !duty.holders.is_empty()) {
+            return ReplicaSet::default();
+        }
+        for holder in duty.holders.iter() {
+            self.benched_until[usize::from(holder)] = link.now + BENCH;
+        }
+        let wanted = if duty.tried.is_empty() { ASKED_AT_FIRST } else { 1 };
+        if exhausted {
+            self.release(duty);
+            (duty.tried, duty.laps) = (ReplicaSet::default(), duty.laps.saturating_add(1));
+        }
+        let mut chosen = ReplicaSet::default();
+        for _ in 0..wanted {
+            self.rotation = (self.rotation + 1) % REPLICAS as u8;
+            let Some(replica) = untried(duty.tried).min_by_key(|replica| self.rank(*replica, link.now))
+            else {
+                break;
+            };
+            self.load[usize::from(replica)] += 1;
+            [&mut chosen, &mut duty.holders, &mut duty.tried].into_iter().for_each(|set| set.insert(replica));
+        }
+        duty.since = link.now;
+        chosen
+    }
+
+    pub fn declined(&mut self, duty: &mut Duty, replica: u8, now: Time) {
+        if duty.holders.contains(replica) {
+            duty.holders.remove(replica);
+            self.load[usize::from(replica)] -= 1;
+            self.benched_until[usize::from(replica)] = now + BENCH;
+        }
+    }
+
+    pub fn done(&mut self, mut duty: Duty, now: Time) {
+        if duty.signatures <= HEAVY_SIGNATURES {
+            self.usual = (self.usual * 15 + now.saturating_sub(duty.since).min(MOST_PATIENCE)) / 16;
+        }
+        self.release(&mut duty);
+    }
+
+    pub fn release(&mut self, duty: &mut Duty) {
+        std::mem::take(&mut duty.holders).iter().for_each(|holder| self.load[usize::from(holder)] -= 1);
+    }
+
+    fn rank(&self, replica: u8, now: Time) -> (bool, u32, u8) {
+        let index = usize::from(replica);
+        (now < self.benched_until[index], self.load[index], (replica + self.rotation) % REPLICAS as u8)
+    }
+}

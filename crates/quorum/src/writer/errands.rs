@@ -1,0 +1,160 @@
+//! Requests that any one replica can serve, moved to the next when it cannot.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use super::{Error, GIVE_UP, Reply, Ticket, link::Link};
+use crate::{Answer, REPLICAS, Refusal, ReplicaSet, Request, Time, poll::doubled, turn};
+
+/// Enough to order every channel of a large node closed at once.
+const MAX_ERRANDS: usize = 1 << 16;
+/// A replica that has missed two pings is not waited for.
+const QUIET: Duration = Duration::from_millis(120);
+const FIRST_WAIT: Duration = Duration::from_secs(1);
+const PAUSE_BETWEEN_LAPS: Duration = Duration::from_millis(50);
+/// Ticks come every millisecond, which is too often to go through a mass close.
+const CHECK_EVERY: Duration = Duration::from_millis(10);
+
+struct Errand {
+    request: Request,
+    candidates: ReplicaSet,
+    tried: ReplicaSet,
+    /// Those who were asked and have not refused. A close may be under way at any of them.
+    may_have_acted: ReplicaSet,
+    waiting_for: Option<u8>,
+    sends: u8,
+    next_at: Time,
+    give_up: Time,
+}
+
+#[derive(Default)]
+pub(super) struct Errands {
+    errands: BTreeMap<Ticket, Errand>,
+    check_at: Time,
+}
+
+impl Errands {
+    pub fn submit(&mut self, link: &mut Link, ticket: Ticket, request: Request) -> Result<(), Error> {
+        self.begin(link, ticket, request, ReplicaSet::ALL, GIVE_UP)
+    }
+
+    pub fn submit_to(
+        &mut self,
+        link: &mut Link,
+        ticket: Ticket,
+        replica: u8,
+        request: Request,
+    ) -> Result<(), Error> {
+        if usize::from(replica) >= REPLICAS {
+            return Err(Refusal::BadRequest(format!("there is no replica {replica}")).into());
+        }
+        self.begin(link, ticket, request, ReplicaSet::of(replica), FIRST_WAIT)
+    }
+
+    pub fn hear(&mut self, link: &mut Link, from: u8, ticket: Ticket, answer: Answer) {
+        let Some(errand) = self.errands.get_mut(&ticket) else { return };
+        let result = match answer {
+            Answer::Keys { basepoints, points } => Ok(Reply::Keys { basepoints, points }),
+            Answer::Frozen { holder_number, signature } => Ok(Reply::Frozen { holder_number, signature }),
+            Answer::List(briefs) => Ok(Reply::List(briefs)),
+            Answer::Status(status) => Ok(Reply::Status(status)),
+            Answer::Sealed => Err(Error::Closing),
+            Answer::Refused(refusal) if !matches!(refusal, Refusal::NoMajority | Refusal::Overloaded) => {
+                Err(refusal.into())
+            }
+            answer => {
+                if !matches!(answer, Answer::Behind) {
+                    errand.may_have_acted.remove(from);
+                }
+                if errand.waiting_for.take_if(|replica| *replica == from).is_some() {
+                    errand.next_at = link.now;
+                }
+                return self.drive(link, ticket);
+            }
+        };
+        self.errands.remove(&ticket);
+        link.finish(ticket, result);
+    }
+
+    pub fn tick(&mut self, link: &mut Link) {
+        if link.now >= self.check_at {
+            self.check_at = link.now + CHECK_EVERY;
+            self.errands.retain(|ticket, errand| errand.drive(link, *ticket));
+        }
+    }
+
+    fn begin(
+        &mut self,
+        link: &mut Link,
+        ticket: Ticket,
+        request: Request,
+        candidates: ReplicaSet,
+        patience: Duration,
+    ) -> Result<(), Error> {
+        if self.errands.len() >= MAX_ERRANDS {
+            return Err(Refusal::Overloaded.into());
+        }
+        let (tried, may_have_acted) = Default::default();
+        let (next_at, give_up) = (link.now, link.now + patience);
+        let errand = Errand {
+            request,
+            candidates,
+            tried,
+            may_have_acted,
+            waiting_for: None,
+            sends: 0,
+            next_at,
+            give_up,
+        };
+        self.errands.insert(ticket, errand);
+        self.drive(link, ticket);
+        Ok(())
+    }
+
+    fn drive(&mut self, link: &mut Link, ticket: Ticket) {
+        if self.errands.get_mut(&ticket).is_some_and(|errand| !errand.drive(link, ticket)) {
+            self.errands.remove(&ticket);
+        }
+    }
+}
+
+impl Errand {
+    /// Returns whether the errand goes on.
+    fn drive(&mut self, link: &mut Link, ticket: Ticket) -> bool {
+        let (now, is_close) = (link.now, matches!(self.request, Request::Close { .. }));
+        let live = || self.candidates.iter().filter(|replica| link.liveness.is_live(*replica, now));
+        let quiet = |replica: u8| link.liveness.silence(replica, now) > QUIET;
+        let next = live().filter(|replica| !self.tried.contains(*replica)).min_by_key(|replica| {
+            (quiet(*replica), !link.liveness.is_serving(*replica, now), self.place(ticket, *replica))
+        });
+        // Each replica that the client reaches has found no majority, as in a three-way split.
+        let all_refused = is_close && next.is_none() && self.may_have_acted.is_empty();
+        if now >= self.give_up || live().next().is_none() || all_refused {
+            let unknown = is_close && !self.may_have_acted.is_empty();
+            link.finish(ticket, Err(if unknown { Error::Unknown } else { Refusal::NoMajority.into() }));
+            return false;
+        }
+        match next {
+            Some(replica) if now >= self.next_at || self.waiting_for.is_some_and(quiet) => {
+                self.tried.insert(replica);
+                self.may_have_acted.insert(replica);
+                self.waiting_for = Some(replica);
+                self.next_at = now + doubled(FIRST_WAIT, self.sends / REPLICAS as u8, GIVE_UP);
+                self.sends = self.sends.saturating_add(1);
+                link.send(ReplicaSet::of(replica), ticket, self.request.clone());
+            }
+            None if now >= self.next_at => {
+                (self.tried, self.next_at) = (ReplicaSet::default(), now + PAUSE_BETWEEN_LAPS)
+            }
+            _ => {}
+        }
+        true
+    }
+
+    /// A close goes first to the replica that would freeze the channel anyway. The rest are spread.
+    fn place(&self, ticket: Ticket, replica: u8) -> u8 {
+        match self.request {
+            Request::Close { channel, .. } => turn(channel, replica),
+            _ => turn(channel::ChannelId(ticket), replica),
+        }
+    }
+}

@@ -1,0 +1,272 @@
+//! Each channel's updates, one at a time and in order.
+//!
+//! Callers hand in steps and never choose a `seq` or a stamp. An update stays in its lane until it is
+//! saved or proved invalid, even when its caller has given up, so no other can take its place.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    sync::Arc,
+};
+
+use channel::{ChannelId, Step, Update};
+use rustc_hash::FxHashMap;
+use signer::Receipt;
+
+use super::{
+    Error, GIVE_UP, Reply, Saved, Ticket,
+    call::{Call, Ending},
+    duties::Roster,
+    link::Link,
+    save::{Save, SaveEnding},
+    tips::Tips,
+};
+use crate::{Answer, Epoch, Proposal, Refusal, ReplicaSet, Request, Stamp, Time, Vector};
+
+/// About a quarter of a second of the cluster's capacity. A longer queue would only add to every wait.
+const MAX_PENDING: usize = 8192;
+
+struct Queued {
+    ticket: Ticket,
+    step: Step,
+    since: Time,
+    /// It has gone out, so it may be saved whatever happens next.
+    sent: bool,
+}
+
+enum Task {
+    Read(Call),
+    /// `for_caller` is false for an earlier writer's tail, and once the caller has been told `Unknown`.
+    Save {
+        save: Box<Save>,
+        for_caller: bool,
+    },
+}
+
+#[derive(Default)]
+struct Lane {
+    queue: VecDeque<Queued>,
+    /// The request id and the work in flight, which is for the first of the queue or must come before it.
+    task: Option<(u64, Task)>,
+}
+
+#[derive(Default)]
+pub(super) struct Lanes {
+    epoch: Option<Epoch>,
+    attempts: u64,
+    lanes: FxHashMap<ChannelId, Lane>,
+    /// Ordered, so that the oldest update is the first to be sent again.
+    by_request: BTreeMap<u64, ChannelId>,
+    pending: usize,
+    tips: Tips,
+    roster: Roster,
+}
+
+impl Lanes {
+    pub fn has_epoch(&self) -> bool {
+        self.epoch.is_some()
+    }
+
+    pub fn awaits(&self, id: u64) -> bool {
+        self.by_request.contains_key(&id)
+    }
+
+    pub fn take_receipt(&mut self, channel: ChannelId) -> Option<Receipt> {
+        self.tips.take_receipt(channel)
+    }
+
+    pub fn submit(
+        &mut self,
+        link: &mut Link,
+        ticket: Ticket,
+        channel: ChannelId,
+        step: Step,
+    ) -> Result<(), Error> {
+        link.admit(self.pending.max(self.lanes.len()), MAX_PENDING)?;
+        self.pending += 1;
+        self.lanes.entry(channel).or_default().queue.push_back(Queued {
+            ticket,
+            step,
+            since: link.now,
+            sent: false,
+        });
+        self.drive(link, channel);
+        Ok(())
+    }
+
+    pub fn hear(&mut self, link: &mut Link, from: u8, id: u64, vector: &Vector, answer: Answer) {
+        let Some(&channel) = self.by_request.get(&id) else { return };
+        match self.lanes.get_mut(&channel).and_then(|lane| lane.task.as_mut()) {
+            Some((_, Task::Read(call))) => drop(call.hear(link, from, vector, answer)),
+            Some((_, Task::Save { save, .. })) => save.hear(link, &mut self.roster, from, vector, answer),
+            None => {}
+        }
+        self.drive(link, channel);
+    }
+
+    pub fn tick(&mut self, link: &mut Link) {
+        let channels: Vec<_> = match self.epoch {
+            Some(_) => self.by_request.values().copied().collect(),
+            None => self.lanes.keys().copied().collect(),
+        };
+        let cut_off = !link.has_majority();
+        for channel in channels {
+            let oldest = self.lanes.get(&channel).and_then(|lane| lane.queue.front());
+            if oldest.is_some_and(|oldest| cut_off || link.now >= oldest.since + GIVE_UP) {
+                self.fail(
+                    link,
+                    channel,
+                    |sent| if sent { Error::Unknown } else { Refusal::NoMajority.into() },
+                );
+            }
+            self.drive(link, channel);
+        }
+        self.tips.settle(link);
+    }
+
+    pub fn ask_again(&mut self, replica: u8) {
+        for (_, task) in self.lanes.values_mut().filter_map(|lane| lane.task.as_mut()) {
+            match task {
+                Task::Read(call) => call.ask_again(replica),
+                Task::Save { save, .. } => save.call.ask_again(replica),
+            }
+        }
+    }
+
+    /// Nothing learned under one epoch holds under the next, so every channel is read again.
+    pub fn change_epoch(&mut self, link: &mut Link, epoch: Option<Epoch>) {
+        (self.epoch, self.tips) = (epoch, Tips::default());
+        for channel in self.lanes.keys().copied().collect::<Vec<_>>() {
+            self.end_task(channel);
+            self.drive(link, channel);
+        }
+    }
+
+    pub fn fence(&mut self, link: &mut Link) {
+        for channel in self.lanes.keys().copied().collect::<Vec<_>>() {
+            self.fail(link, channel, |_| Error::Fenced);
+        }
+        self.change_epoch(link, None);
+    }
+
+    /// Ends every step queued for the channel. An update in flight goes on without its caller.
+    fn fail(&mut self, link: &mut Link, channel: ChannelId, error: impl Fn(bool) -> Error) {
+        let Some(lane) = self.lanes.get_mut(&channel) else { return };
+        if let Some((_, Task::Save { for_caller, .. })) = &mut lane.task {
+            *for_caller = false;
+        }
+        self.pending -= lane.queue.len();
+        mem::take(&mut lane.queue)
+            .into_iter()
+            .for_each(|queued| link.finish(queued.ticket, Err(error(queued.sent))));
+    }
+
+    fn finish_first(&mut self, link: &mut Link, channel: ChannelId, result: Result<Reply, Error>) {
+        if let Some(queued) = self.lanes.get_mut(&channel).and_then(|lane| lane.queue.pop_front()) {
+            self.pending -= 1;
+            link.finish(queued.ticket, result);
+        }
+    }
+
+    fn end_task(&mut self, channel: ChannelId) -> Option<Task> {
+        let (id, mut task) = self.lanes.get_mut(&channel)?.task.take()?;
+        self.by_request.remove(&id);
+        if let Task::Save { save, .. } = &mut task {
+            save.abandon(&mut self.roster);
+        }
+        Some(task)
+    }
+
+    fn begin_task(&mut self, link: &mut Link, channel: ChannelId, task: Task) {
+        let id = link.next_id();
+        self.by_request.insert(id, channel);
+        self.lanes.entry(channel).or_default().task = Some((id, task));
+    }
+
+    fn begin_save(
+        &mut self,
+        link: &mut Link,
+        epoch: Epoch,
+        update: Arc<Update>,
+        receipt: Option<Receipt>,
+        for_caller: bool,
+    ) {
+        self.attempts += 1;
+        let (channel, stamp) = (update.channel, Stamp { epoch, attempt: self.attempts });
+        let save = Box::new(Save::new(link, Proposal { update, stamp, receipt }, for_caller));
+        self.begin_task(link, channel, Task::Save { save, for_caller });
+    }
+
+    /// Takes the lane as far as it can go now.
+    fn drive(&mut self, link: &mut Link, channel: ChannelId) {
+        while let Some(lane) = self.lanes.get_mut(&channel) {
+            match (&mut lane.task, lane.queue.front_mut(), self.epoch) {
+                (None, None, _) => drop(self.lanes.remove(&channel)),
+                (_, _, None) => return,
+                (None, Some(first), Some(epoch)) if self.tips.knows(channel) => {
+                    first.sent = true;
+                    let (update, receipt) = self.tips.place(channel, first.step.clone());
+                    self.begin_save(link, epoch, update, receipt, true);
+                }
+                (None, Some(_), Some(epoch)) => {
+                    let read = Call::new(link, Request::Read { channel, epoch });
+                    self.begin_task(link, channel, Task::Read(read));
+                }
+                (Some((id, Task::Read(call))), _, Some(epoch)) => match call.ending(link) {
+                    None => return call.ask(link, *id),
+                    Some(ending) => self.read(link, channel, epoch, ending),
+                },
+                (Some((id, Task::Save { save, .. })), ..) => match save.drive(link, &mut self.roster, *id) {
+                    None => return,
+                    Some(ending) => self.saved(link, channel, ending),
+                },
+            }
+        }
+    }
+
+    /// Adopts the highest that a majority holds. A tail may have been saved, so it is saved again.
+    fn read(&mut self, link: &mut Link, channel: ChannelId, epoch: Epoch, ending: Ending) {
+        let Some(Task::Read(call)) = self.end_task(channel) else { return };
+        match ending {
+            Ending::Sealed => return self.fail(link, channel, |_| Error::Closing),
+            Ending::Refused(refusal) => return self.fail(link, channel, |_| refusal.clone().into()),
+            Ending::Agreed => {}
+        }
+        let tips = call.poll.answers().filter_map(|(_, answer)| match answer {
+            Answer::Tip { saved, tail } => Some((saved, tail)),
+            _ => None,
+        });
+        let highest =
+            tips.max_by_key(|(saved, tail)| (saved.as_ref().map(|at| at.seq), tail.as_ref().map(|t| t.0)));
+        match highest {
+            Some((saved, Some((_, update)))) => {
+                self.begin_save(link, epoch, update.clone(), saved.as_ref().map(|at| at.receipt), false);
+            }
+            Some((saved, None)) => self.tips.set(channel, saved.clone()),
+            None => {}
+        }
+    }
+
+    fn saved(&mut self, link: &mut Link, channel: ChannelId, ending: SaveEnding) {
+        let Some(Task::Save { save, for_caller }) = self.end_task(channel) else { return };
+        let result = match ending {
+            SaveEnding::Saved(release, signatures) => {
+                let secret_point = self.tips.advance(save.update(), &release);
+                let (seq, secret, next_point) = (save.update().seq, release.secret, release.next_point);
+                Ok(Reply::Saved(Saved { seq, secret, secret_point, signatures, next_point }))
+            }
+            SaveEnding::Refused(refusal) => {
+                link.send(ReplicaSet::ALL, 0, Request::Withdraw(channel));
+                self.tips.forget(channel, true);
+                Err(refusal.into())
+            }
+            SaveEnding::Sealed => {
+                self.tips.forget(channel, false);
+                return self.fail(link, channel, |_| Error::Closing);
+            }
+        };
+        if for_caller {
+            self.finish_first(link, channel, result);
+        }
+    }
+}

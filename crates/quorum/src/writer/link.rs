@@ -1,0 +1,53 @@
+//! What the writer's parts share: the time, the vector, and the way out for messages and results.
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::{Error, Reply, Ticket};
+use crate::{Body, Message, Refusal, ReplicaSet, Request, Time, Vector, liveness::Liveness};
+
+pub(super) struct Link {
+    pub now: Time,
+    pub vector: Vector,
+    pub liveness: Liveness,
+    pub random: ChaCha8Rng,
+    pub sends: Vec<(ReplicaSet, Message)>,
+    pub results: Vec<(Ticket, Result<Reply, Error>)>,
+    last_id: u64,
+}
+
+impl Link {
+    pub fn new(random_seed: u64, now: Time) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(random_seed);
+        // A late answer to an earlier writer must match no request of this one.
+        let last_id = random.random::<u64>() / 2;
+        let (sends, results) = Default::default();
+        Self { now, vector: Vector::default(), liveness: Liveness::new(now), random, sends, results, last_id }
+    }
+
+    pub fn next_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    pub fn send(&mut self, to: ReplicaSet, id: u64, request: Request) {
+        self.sends.push((to, Message { id, vector: self.vector, body: Body::Request(request) }));
+    }
+
+    pub fn finish(&mut self, ticket: Ticket, result: Result<Reply, Error>) {
+        self.results.push((ticket, result));
+    }
+
+    pub fn has_majority(&self) -> bool {
+        self.liveness.majority_serving(self.now)
+    }
+
+    /// Refuses at once what could only wait.
+    pub fn admit(&self, pending: usize, limit: usize) -> Result<(), Refusal> {
+        match self.has_majority() {
+            false => Err(Refusal::NoMajority),
+            true if pending >= limit => Err(Refusal::Overloaded),
+            true => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,246 @@
+//! The client's side of the protocol: a node's writer, or an operator's read-and-close subset of it.
+
+mod api;
+mod call;
+mod duties;
+mod errands;
+mod lanes;
+mod link;
+mod save;
+mod subscription;
+mod takeover;
+mod tips;
+
+use std::{collections::BTreeMap, mem, time::Duration};
+
+pub use api::{Error, Operation, Reply, Saved, Ticket};
+use channel::{ChannelId, Invalid};
+
+use self::{
+    call::{Call, Ending},
+    errands::Errands,
+    lanes::Lanes,
+    link::Link,
+    subscription::Subscription,
+    takeover::{Takeover, Turn},
+};
+use crate::{
+    Answer, Body, Channel, Event, Have, MAJORITY, Message, Refusal, ReplicaSet, Request, Role, Summary, Time,
+};
+
+/// After this long an operation ends with an error, even if the replicas still answer pings.
+const GIVE_UP: Duration = Duration::from_secs(10);
+/// Facts and reads in flight. Updates have a limit of their own.
+const MAX_QUERIES: usize = 16_384;
+
+/// Feed it events, then send [`Writer::take_sends`] and hand out [`Writer::take_results`].
+pub struct Writer {
+    link: Link,
+    role: Role,
+    takeover: Takeover,
+    lanes: Lanes,
+    /// Facts and reads: majority calls that need no epoch and no order.
+    queries: BTreeMap<Ticket, Call>,
+    errands: Errands,
+    subscription: Subscription,
+    connecting: Vec<(Ticket, Time)>,
+    /// The replicas that have said they are serving.
+    greeted: ReplicaSet,
+}
+
+impl Writer {
+    /// A node starts taking over at once, which fences any earlier writer. `random_seed` must be new.
+    pub fn new(role: Role, random_seed: u64, now: Time) -> Self {
+        let mut link = Link::new(random_seed, now);
+        let mut writer = Self {
+            takeover: Takeover::new(&mut link, role == Role::Node),
+            link,
+            role,
+            lanes: Lanes::default(),
+            queries: BTreeMap::new(),
+            errands: Errands::default(),
+            subscription: Subscription::default(),
+            connecting: Vec::new(),
+            greeted: ReplicaSet::default(),
+        };
+        writer.tick(now);
+        writer
+    }
+
+    pub fn submit(&mut self, now: Time, operation: Operation) -> Ticket {
+        self.link.now = now;
+        let ticket = self.link.next_id();
+        if let Err(error) = self.begin(ticket, operation) {
+            self.link.finish(ticket, Err(error));
+        }
+        ticket
+    }
+
+    pub fn receive(&mut self, now: Time, from: u8, message: Message) {
+        let Message { id, vector, body: Body::Answer(answer) } = message else { return };
+        let link = &mut self.link;
+        link.now = now;
+        link.liveness.heard(from, now);
+        let merged = link.vector.merged(&vector);
+        let vector_moved = mem::replace(&mut link.vector, merged) != merged;
+        if let Answer::Superseded { promised, announced } = answer {
+            self.takeover.superseded(link, promised, announced);
+        }
+        match answer {
+            Answer::Pong { serving, events, .. } => {
+                link.liveness.set_serving(from, serving);
+                if serving {
+                    self.greeted.insert(from);
+                }
+                self.subscription.ends_at(link, from, events);
+            }
+            Answer::Events { events, next } => self.subscription.collect(link, from, id, events, next),
+            answer if self.lanes.awaits(id) => self.lanes.hear(link, from, id, &vector, answer),
+            answer if self.takeover.awaits(id) => self.takeover.hear(link, from, &vector, answer),
+            answer => match self.queries.get_mut(&id) {
+                Some(call) => {
+                    call.hear(link, from, &vector, answer);
+                    self.drive_query(id);
+                }
+                None => self.errands.hear(link, from, id, answer),
+            },
+        }
+        if vector_moved {
+            // Every answer so far is void, and waiting for the tick would add to each wait.
+            self.tick(now);
+        } else {
+            self.follow_takeover();
+        }
+    }
+
+    /// To be called every millisecond while operations are pending, and every few otherwise.
+    pub fn tick(&mut self, now: Time) {
+        let link = &mut self.link;
+        link.now = now;
+        if link.liveness.take_ping(now) {
+            link.send(ReplicaSet::ALL, 0, Request::Ping);
+        }
+        self.takeover.tick(link);
+        self.lanes.tick(link);
+        self.errands.tick(link);
+        for id in self.queries.keys().copied().collect::<Vec<_>>() {
+            self.drive_query(id);
+        }
+        self.follow_takeover();
+    }
+
+    /// A new stream to this replica is up, so whatever went on the old one may be lost.
+    pub fn connected(&mut self, replica: u8) {
+        self.link.send(ReplicaSet::of(replica), 0, Request::Ping);
+        self.takeover.ask_again(replica);
+        self.lanes.ask_again(replica);
+        self.queries.values_mut().for_each(|call| call.ask_again(replica));
+    }
+
+    /// Starts collecting events, from the oldest that the replicas still keep.
+    pub fn subscribe(&mut self) {
+        self.subscription.start();
+    }
+
+    /// Each message goes to every replica of its set, and may be dropped.
+    pub fn take_sends(&mut self) -> Vec<(ReplicaSet, Message)> {
+        mem::take(&mut self.link.sends)
+    }
+
+    pub fn take_results(&mut self) -> Vec<(Ticket, Result<Reply, Error>)> {
+        mem::take(&mut self.link.results)
+    }
+
+    pub fn take_events(&mut self) -> Vec<Event> {
+        self.subscription.take()
+    }
+
+    fn begin(&mut self, ticket: Ticket, operation: Operation) -> Result<(), Error> {
+        let link = &mut self.link;
+        // A fenced node may be running on old data, so it may not even order a close.
+        if self.takeover.is_fenced() {
+            return Err(Error::Fenced);
+        }
+        let request = match operation {
+            Operation::Connect => {
+                self.connecting.push((ticket, link.now + GIVE_UP));
+                return Ok(());
+            }
+            Operation::Update { .. } if self.role != Role::Node => return Err(Refusal::Forbidden.into()),
+            Operation::Update { channel, step } => return self.lanes.submit(link, ticket, channel, step),
+            Operation::Facts { channel, facts } => {
+                Request::Facts { channel, receipt: self.lanes.take_receipt(channel), facts }
+            }
+            Operation::Read { channel } => {
+                let have = Have { summary: Summary::reaching(channel, 0), history_from: None };
+                Request::Look { have, trusted_only: true }
+            }
+            Operation::Keys { channel, first, count } => Request::Keys { channel, first, count },
+            Operation::Close { channel, within_blocks, closing } => {
+                Request::Close { channel, within_blocks, closing }
+            }
+            Operation::List { from, limit } => Request::List { from, limit },
+            Operation::Status { replica } => {
+                return self.errands.submit_to(link, ticket, replica, Request::Status);
+            }
+        };
+        if !request.allowed_for(self.role) {
+            return Err(Refusal::Forbidden.into());
+        }
+        if !matches!(request, Request::Facts { .. } | Request::Look { .. }) {
+            return self.errands.submit(link, ticket, request);
+        }
+        link.admit(self.queries.len(), MAX_QUERIES)?;
+        self.queries.insert(ticket, Call::new(link, request));
+        self.drive_query(ticket);
+        Ok(())
+    }
+
+    fn drive_query(&mut self, id: u64) {
+        let link = &mut self.link;
+        let Some(call) = self.queries.get_mut(&id) else { return };
+        let result = match (call.ending(link), &call.request) {
+            (Some(Ending::Agreed), Request::Look { have, .. }) => merge_records(have.summary.id, call),
+            (Some(Ending::Agreed), _) => Ok(Reply::FactsSaved),
+            (Some(Ending::Refused(refusal)), _) => Err(refusal.into()),
+            (Some(Ending::Sealed), _) => Err(Error::Closing),
+            (None, _) if !call.is_hopeless(link) => return call.ask(link, id),
+            (None, Request::Look { .. }) => Err(Refusal::NoMajority.into()),
+            (None, _) => Err(Error::Unknown),
+        };
+        link.finish(id, result);
+        self.queries.remove(&id);
+    }
+
+    fn follow_takeover(&mut self) {
+        let link = &mut self.link;
+        match self.takeover.take_turn() {
+            Some(Turn::Began(epoch)) => self.lanes.change_epoch(link, Some(epoch)),
+            Some(Turn::Lapsed) => self.lanes.change_epoch(link, None),
+            Some(Turn::Fenced) => self.lanes.fence(link),
+            None => {}
+        }
+        if self.connecting.is_empty() {
+            return;
+        }
+        let ready =
+            if self.role == Role::Node { self.lanes.has_epoch() } else { self.greeted.len() >= MAJORITY };
+        let now = link.now;
+        for (ticket, _) in self.connecting.extract_if(.., |(_, give_up)| ready || *give_up <= now) {
+            link.finish(ticket, if ready { Ok(Reply::Connected) } else { Err(Refusal::NoMajority.into()) });
+        }
+    }
+}
+
+fn merge_records(id: ChannelId, call: &Call) -> Result<Reply, Error> {
+    let mut view = Channel::empty(id);
+    for (_, answer) in call.poll.answers() {
+        if let Answer::Record(Some(copy)) = answer {
+            view.merge(&copy.record);
+        }
+    }
+    if view.newest().is_none() && !view.is_closing() {
+        return Err(Error::Refused(Invalid::UnknownChannel.into()));
+    }
+    Ok(Reply::Channel(view.into()))
+}

@@ -1,0 +1,138 @@
+//! Getting one update saved: three shares, one check, and signatures if it has their commitment.
+
+use std::sync::Arc;
+
+use channel::{CommitmentSignatures, Update};
+use signer::{LockedRelease, LockedSignatures, Release};
+
+use super::{
+    call::{Call, Ending},
+    duties::{Duty, Roster},
+    link::Link,
+};
+use crate::{Answer, Duties, Proposal, Refusal, ReplicaSet, Request, Vector};
+
+pub(super) struct Save {
+    pub call: Call,
+    proposal: Proposal,
+    check: Option<Duty>,
+    sign: Option<Duty>,
+    /// It opens only with shares of the same vector.
+    release: Option<(Vector, LockedRelease)>,
+    signatures: Option<LockedSignatures>,
+    invalid: Option<Refusal>,
+}
+
+pub(super) enum SaveEnding {
+    Saved(Release, Option<CommitmentSignatures>),
+    Refused(Refusal),
+    Sealed,
+}
+
+impl Save {
+    pub fn new(link: &Link, proposal: Proposal, sign: bool) -> Self {
+        let theirs = proposal.update.step.counterparty.as_ref().filter(|_| sign);
+        Self {
+            call: Call::new(link, Request::Update(proposal.clone(), Duties::default())),
+            check: Some(check_duty(&proposal.update)),
+            sign: theirs.map(|theirs| Duty::new(1 + theirs.commitment.htlcs.len())),
+            proposal,
+            release: None,
+            signatures: None,
+            invalid: None,
+        }
+    }
+
+    pub fn update(&self) -> &Arc<Update> {
+        &self.proposal.update
+    }
+
+    pub fn hear(&mut self, link: &Link, roster: &mut Roster, from: u8, vector: &Vector, answer: Answer) {
+        match answer {
+            Answer::Checked(release) if *vector == link.vector => {
+                self.check.take().into_iter().for_each(|duty| roster.done(duty, link.now));
+                self.release = Some((*vector, release));
+            }
+            Answer::Checked(_) => {}
+            Answer::Signed(signatures) => {
+                if let Some(duty) = self.sign.take() {
+                    roster.done(duty, link.now);
+                    self.signatures = Some(signatures);
+                }
+            }
+            // Validity is the same everywhere, so one replica's word is enough.
+            Answer::Refused(refusal @ Refusal::Invalid(_)) => self.invalid = Some(refusal),
+            answer => {
+                if !self.call.hear(link, from, vector, answer) {
+                    self.duties().for_each(|duty| roster.declined(duty, from, link.now));
+                }
+            }
+        }
+    }
+
+    /// Ends the save, or sends whatever is due.
+    pub fn drive(&mut self, link: &mut Link, roster: &mut Roster, id: u64) -> Option<SaveEnding> {
+        if self.release.take_if(|(vector, _)| *vector != link.vector).is_some() {
+            self.check = Some(check_duty(self.update()));
+        }
+        let ending = match (self.invalid.take(), self.call.ending(link)) {
+            (Some(refusal), _) | (_, Some(Ending::Refused(refusal))) => Some(SaveEnding::Refused(refusal)),
+            (_, Some(Ending::Agreed)) if self.check.is_none() && self.sign.is_none() => self.open(),
+            _ => self.call.is_sealed(link).then_some(SaveEnding::Sealed),
+        };
+        match ending {
+            Some(_) => self.abandon(roster),
+            None => self.ask(link, roster, id),
+        }
+        ending
+    }
+
+    pub fn abandon(&mut self, roster: &mut Roster) {
+        self.duties().for_each(|duty| roster.release(duty));
+    }
+
+    fn duties(&mut self) -> impl Iterator<Item = &mut Duty> {
+        self.check.iter_mut().chain(&mut self.sign)
+    }
+
+    fn open(&self) -> Option<SaveEnding> {
+        let mut shares = self.call.poll.answers().filter_map(|(replica, answer)| match answer {
+            Answer::Accepted(share) => Some((replica, *share)),
+            _ => None,
+        });
+        let release = self.release.as_ref()?.1.open([shares.next()?, shares.next()?, shares.next()?])?;
+        let signatures = match &self.signatures {
+            Some(locked) => Some(locked.open(&release.receipt)?),
+            None => None,
+        };
+        Some(SaveEnding::Saved(release, signatures))
+    }
+
+    fn ask(&mut self, link: &mut Link, roster: &mut Roster, id: u64) {
+        let due = self.call.take_due(link);
+        // A replica that is sent the update again is reminded of its duty too.
+        let mut asked = |duty: &mut Option<Duty>| -> ReplicaSet {
+            let Some(duty) = duty else { return ReplicaSet::default() };
+            let new = roster.assign(link, duty);
+            duty.holders.iter().filter(|holder| new.contains(*holder) || due.contains(*holder)).collect()
+        };
+        let (checkers, signers) = (asked(&mut self.check), asked(&mut self.sign));
+        if due.is_empty() && checkers.is_empty() && signers.is_empty() {
+            return;
+        }
+        for (check, sign) in [(true, true), (true, false), (false, true), (false, false)] {
+            let candidates = if check || sign { ReplicaSet::ALL } else { due };
+            let to: ReplicaSet = candidates
+                .iter()
+                .filter(|to| checkers.contains(*to) == check && signers.contains(*to) == sign)
+                .collect();
+            if !to.is_empty() {
+                link.send(to, id, Request::Update(self.proposal.clone(), Duties { check, sign }));
+            }
+        }
+    }
+}
+
+fn check_duty(update: &Update) -> Duty {
+    Duty::new(update.step.holder.as_ref().map_or(0, |holder| 1 + holder.commitment.htlcs.len()))
+}

@@ -1,0 +1,144 @@
+//! Becoming the one writer, and noticing that another has.
+
+use std::time::Duration;
+
+use rand::Rng;
+
+use super::{
+    call::{Call, Ending},
+    link::Link,
+};
+use crate::{Answer, Epoch, Request, Time, Vector};
+
+/// Time for a rival that holds promises to announce itself before it is taken for dead.
+const GRACE: Duration = Duration::from_millis(100);
+
+/// A change that the writer must act on.
+pub(super) enum Turn {
+    Began(Epoch),
+    /// The epoch was outbid by a writer that never announced itself, and a new one is being taken.
+    Lapsed,
+    Fenced,
+}
+
+enum Stage {
+    Idle,
+    /// The next round starts at this time.
+    Pausing(Time),
+    Asking(u64, Box<Call>),
+    Fenced,
+}
+
+pub(super) struct Takeover {
+    stage: Stage,
+    /// The epoch held or being taken. Its random half is the same in all of this writer's epochs.
+    epoch: Epoch,
+    /// The newest epoch of this writer that a majority has heard announced.
+    established: Option<Epoch>,
+    highest_seen: Epoch,
+    turn: Option<Turn>,
+}
+
+impl Takeover {
+    pub fn new(link: &mut Link, wanted: bool) -> Self {
+        let epoch = Epoch { counter: 0, random: link.random.random() };
+        let stage = if wanted { Stage::Pausing(link.now) } else { Stage::Idle };
+        Self { stage, epoch, established: None, highest_seen: epoch, turn: None }
+    }
+
+    pub fn is_fenced(&self) -> bool {
+        matches!(self.stage, Stage::Fenced)
+    }
+
+    pub fn awaits(&self, id: u64) -> bool {
+        matches!(self.stage, Stage::Asking(asked, _) if asked == id)
+    }
+
+    pub fn take_turn(&mut self) -> Option<Turn> {
+        self.turn.take()
+    }
+
+    pub fn ask_again(&mut self, replica: u8) {
+        if let Stage::Asking(_, call) = &mut self.stage {
+            call.ask_again(replica);
+        }
+    }
+
+    pub fn superseded(&mut self, link: &mut Link, promised: Epoch, announced: Epoch) {
+        self.observe(promised, announced);
+        if matches!(self.stage, Stage::Idle) && self.established.is_some() {
+            self.pause(link);
+        }
+    }
+
+    pub fn hear(&mut self, link: &mut Link, from: u8, vector: &Vector, answer: Answer) {
+        if let Answer::Epochs { promised, announced } = answer {
+            link.liveness.set_serving(from, true);
+            self.observe(promised, announced);
+        }
+        if let Stage::Asking(_, call) = &mut self.stage {
+            call.hear(link, from, vector, answer);
+        }
+        self.tick(link);
+    }
+
+    pub fn tick(&mut self, link: &mut Link) {
+        match &mut self.stage {
+            // Asking again for the epoch held changes nothing, and shows what a majority has heard.
+            Stage::Pausing(until) if *until <= link.now && self.established == Some(self.epoch) => {
+                self.ask(link, Request::Promise(self.epoch));
+            }
+            Stage::Pausing(until) if *until <= link.now => self.outbid(link),
+            Stage::Asking(id, call) => match call.ending(link) {
+                Some(Ending::Agreed) => {
+                    let announcing = matches!(call.request, Request::Announce(_));
+                    self.agreed(link, announcing);
+                }
+                _ => call.ask(link, *id),
+            },
+            _ => {}
+        }
+    }
+
+    fn observe(&mut self, promised: Epoch, announced: Epoch) {
+        self.highest_seen = self.highest_seen.max(promised);
+        if announced.random != self.epoch.random && self.established.is_some_and(|mine| announced > mine) {
+            (self.stage, self.turn) = (Stage::Fenced, Some(Turn::Fenced));
+        }
+    }
+
+    fn agreed(&mut self, link: &mut Link, announcing: bool) {
+        let held = self.established == Some(self.epoch);
+        // With no higher promise seen, each of the majority has promised exactly this epoch.
+        match (self.highest_seen > self.epoch, held) {
+            (true, true) => {
+                self.turn = Some(Turn::Lapsed);
+                self.outbid(link);
+            }
+            // The first bid is made blind, so losing it shows no rival.
+            (true, false) if self.epoch.counter == 1 => self.outbid(link),
+            (true, false) => self.pause(link),
+            (false, true) => self.stage = Stage::Idle,
+            (false, false) if announcing => {
+                (self.stage, self.established, self.turn) =
+                    (Stage::Idle, Some(self.epoch), Some(Turn::Began(self.epoch)));
+            }
+            (false, false) => self.ask(link, Request::Announce(self.epoch)),
+        }
+    }
+
+    fn outbid(&mut self, link: &mut Link) {
+        self.epoch = self.highest_seen.max(self.epoch).next(self.epoch.random);
+        self.ask(link, Request::Promise(self.epoch));
+    }
+
+    fn pause(&mut self, link: &mut Link) {
+        self.stage = Stage::Pausing(link.now + link.random.random_range(GRACE..2 * GRACE));
+    }
+
+    fn ask(&mut self, link: &mut Link, request: Request) {
+        let (id, mut call) = (link.next_id(), Call::new(link, request));
+        call.ask(link, id);
+        self.stage = Stage::Asking(id, Box::new(call));
+    }
+}

@@ -1,0 +1,101 @@
+//! What the writer remembers of each channel it has touched under its epoch.
+
+use std::{mem, sync::Arc, time::Duration};
+
+use channel::{ChannelId, Digest, Point, Step, Update};
+use rustc_hash::FxHashMap;
+use signer::{Receipt, Release};
+
+use super::link::Link;
+use crate::{Position, ReplicaSet, Request, Time};
+
+/// A receipt mostly travels with the channel's next fact or update. This is how long it waits for one.
+const SETTLE_AFTER: Duration = Duration::from_millis(5);
+
+#[derive(Default)]
+struct Tip {
+    /// The newest saved update. `None` for a channel that is not open.
+    position: Option<Position>,
+    /// The replicas have not been sent its receipt yet.
+    untold: bool,
+    /// Our last three points, each in the slot of its number modulo 3.
+    points: [Option<(u64, Point)>; 3],
+}
+
+#[derive(Default)]
+pub(super) struct Tips {
+    tips: FxHashMap<ChannelId, Box<Tip>>,
+    untold: Vec<ChannelId>,
+    settle_at: Time,
+}
+
+impl Tips {
+    pub fn knows(&self, channel: ChannelId) -> bool {
+        self.tips.contains_key(&channel)
+    }
+
+    pub fn set(&mut self, channel: ChannelId, position: Option<Position>) {
+        self.tips.entry(channel).or_default().position = position;
+    }
+
+    /// Forgets a channel that is closing, or that turned out not to be open.
+    pub fn forget(&mut self, channel: ChannelId, only_unopened: bool) {
+        if !only_unopened || self.tips.get(&channel).is_some_and(|tip| tip.position.is_none()) {
+            self.tips.remove(&channel);
+        }
+    }
+
+    /// Numbers a step. The newest step sent again becomes the same update, and so gets the same answer.
+    pub fn place(&mut self, channel: ChannelId, step: Step) -> (Arc<Update>, Option<Receipt>) {
+        let Some(tip) = self.tips.get(&channel).and_then(|tip| tip.position.clone()) else {
+            return (Arc::new(Update { channel, seq: 0, previous: Digest::NONE, step }), None);
+        };
+        let again = Update { channel, seq: tip.seq, previous: tip.previous, step };
+        let update = if again.digest() == tip.digest {
+            again
+        } else {
+            Update { seq: tip.seq + 1, previous: tip.digest, ..again }
+        };
+        (Arc::new(update), self.take_receipt(channel))
+    }
+
+    pub fn take_receipt(&mut self, channel: ChannelId) -> Option<Receipt> {
+        let tip = self.tips.get_mut(&channel)?;
+        tip.untold = false;
+        Some(tip.position.as_ref()?.receipt)
+    }
+
+    /// Records a saved update. Returns the point of the commitment that it revoked, if that was seen.
+    pub fn advance(&mut self, update: &Update, release: &Release) -> Option<Point> {
+        let tip = self.tips.entry(update.channel).or_default();
+        let (seq, previous, receipt) = (update.seq, update.previous, release.receipt);
+        tip.position = Some(Position { seq, digest: update.digest(), previous, receipt });
+        tip.untold = true;
+        self.untold.push(update.channel);
+        if let Some(holder) = &update.step.holder {
+            let next = holder.commitment.number + 1;
+            tip.points[(next % 3) as usize] = Some((next, release.next_point));
+        }
+        let (revoked, _) = release.secret?;
+        tip.points[(revoked % 3) as usize].filter(|(number, _)| *number == revoked).map(|(_, point)| point)
+    }
+
+    /// Tells the replicas which tails are saved, so that they need never check those.
+    pub fn settle(&mut self, link: &mut Link) {
+        if link.now < self.settle_at {
+            return;
+        }
+        self.settle_at = link.now + SETTLE_AFTER;
+        let mut receipts = Vec::new();
+        for channel in mem::take(&mut self.untold) {
+            if self.tips.get(&channel).is_some_and(|tip| tip.untold) {
+                receipts.extend(self.take_receipt(channel).map(|receipt| (channel, receipt)));
+            }
+        }
+        if !receipts.is_empty() {
+            let live =
+                ReplicaSet::ALL.iter().filter(|replica| link.liveness.is_live(*replica, link.now)).collect();
+            link.send(live, 0, Request::Settle(receipts));
+        }
+    }
+}
