@@ -1,1 +1,51 @@
-//! A replica's disk.
+//! A replica's disk: a log of changes, checkpoints of the image they make, the history of HTLCs, and the
+//! witness that tells a current disk from an old copy.
+//!
+//! [`open`] gives a [`Store`], which starts no threads and reads no clock. A server hands it to a
+//! [`Flusher`], which does. With the `sim` feature, `sim::Machine` runs the same store on a fake disk.
+
+mod checkpoint;
+mod error;
+mod flusher;
+mod frame;
+mod history;
+mod identity;
+mod log;
+mod machine;
+mod medium;
+mod recovery;
+mod rows;
+mod sealed;
+mod segments;
+#[cfg(feature = "sim")]
+pub mod sim;
+mod store;
+mod upkeep;
+mod witness;
+
+use std::{path::PathBuf, sync::Arc};
+
+pub use error::{Error, Result};
+pub use flusher::{FlushReport, Flusher};
+pub use history::HistoryReader;
+pub use identity::{FORMAT_VERSION, Owner};
+pub use recovery::Opened;
+pub use store::{Sizes, Store};
+pub use upkeep::{Chore, Upkeep};
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Created if it is missing.
+    pub data: PathBuf,
+    /// This replica's own folder on a tmpfs. Created if it is missing.
+    pub witness: PathBuf,
+    pub owner: Owner,
+    pub sizes: Sizes,
+}
+
+/// Locks the folders, verifies and loads the data, and flushes anything that may not have been.
+pub fn open(config: &Config) -> Result<Opened> {
+    let disk = Arc::new(machine::Folder::open(&config.data)?);
+    let memory = Box::new(machine::Tmpfs::open(&config.witness)?);
+    recovery::open(disk, memory, config.owner, config.sizes, rand::random())
+}

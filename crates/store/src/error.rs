@@ -1,0 +1,52 @@
+//! Why a store does not open, or stops.
+
+use std::{io, path::PathBuf};
+
+/// After an error from an open store the process must end: what the disk holds is no longer known.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the folder {} is in use by another replica process", .0.display())]
+    InUse(PathBuf),
+    #[error("the data folder belongs to another cluster")]
+    OtherCluster,
+    #[error("the data folder belongs to replica {found}, and this is replica {expected}")]
+    OtherReplica { found: u8, expected: u8 },
+    #[error("the data folder has format version {0}, which needs a newer quorumwatch")]
+    NewerFormat(u32),
+    #[error(
+        "the witness folder {} is on a disk, where a restore could bring back an old witness; \
+         use a tmpfs folder, such as one under /run or /dev/shm",
+        .0.display()
+    )]
+    WitnessOnDisk(PathBuf),
+    /// Opening never returns this for old data: it sets the files aside and starts empty.
+    #[error("the store is damaged: {0}")]
+    Damaged(String),
+    #[error("cannot {action}: {cause}")]
+    Io { action: String, cause: io::Error },
+    #[error("the store has stopped after an earlier failure")]
+    Stopped,
+}
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+pub(crate) fn damaged<T>(what: impl Into<String>) -> Result<T> {
+    Err(Error::Damaged(what.into()))
+}
+
+/// Says what was being done when the operating system refused.
+pub(crate) trait Doing<T> {
+    fn doing(self, verb: &str, path: &std::path::Path) -> Result<T>;
+}
+
+impl<T, E: Into<io::Error>> Doing<T> for std::result::Result<T, E> {
+    fn doing(self, verb: &str, path: &std::path::Path) -> Result<T> {
+        self.map_err(|cause| Error::Io { action: format!("{verb} {}", path.display()), cause: cause.into() })
+    }
+}
+
+/// For failures that have no caller to tell. Unwinding one thread would leave the others answering.
+pub(crate) fn end_process(error: &Error) -> ! {
+    tracing::error!(%error, "the store failed, so the replica stops");
+    std::process::exit(1)
+}

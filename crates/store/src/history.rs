@@ -1,0 +1,137 @@
+//! Reads history: the table, under the rows that no checkpoint has reached yet.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use channel::{ChannelId, HistoryRow, PastHtlc};
+use parking_lot::RwLock;
+use quorum::History;
+
+use crate::{
+    Result,
+    error::end_process,
+    medium::{Order, Table},
+    rows::{self, FIRST, LAST, Place},
+};
+
+/// What has happened to history since a checkpoint.
+#[derive(Default)]
+pub(crate) struct RecentRows {
+    pub rows: BTreeMap<(ChannelId, Place), Box<[PastHtlc]>>,
+    pub pruned: BTreeSet<ChannelId>,
+}
+
+impl RecentRows {
+    fn of(&self, channel: ChannelId, first: Place, last: Place) -> impl DoubleEndedIterator<Item = HistoryRow> {
+        let rows = self.rows.range((channel, first)..=(channel, last));
+        rows.map(|(&(_, (number, seq)), htlcs)| HistoryRow { number, seq, htlcs: htlcs.to_vec() })
+    }
+}
+
+#[derive(Default)]
+struct Recent {
+    growing: RecentRows,
+    /// On its way into the table.
+    frozen: Option<Arc<RecentRows>>,
+}
+
+/// Reads history from any thread. An error ends the process, since a short answer would lose funds.
+#[derive(Clone)]
+pub struct HistoryReader {
+    recent: Arc<RwLock<Recent>>,
+    table: Arc<dyn Table>,
+}
+
+/// Collects rows through the one that reaches a limit.
+struct Page {
+    rows: Vec<HistoryRow>,
+    room: usize,
+}
+
+impl Page {
+    fn new(max_htlcs: usize) -> Self {
+        Self { rows: Vec::new(), room: max_htlcs }
+    }
+
+    /// Says whether there is room for more.
+    fn push(&mut self, row: HistoryRow) -> bool {
+        self.room = self.room.saturating_sub(row.htlcs.len());
+        self.rows.push(row);
+        self.room > 0
+    }
+
+    fn fill(mut self, mut rows: impl Iterator<Item = HistoryRow>) -> Vec<HistoryRow> {
+        rows.all(|row| self.push(row));
+        self.rows
+    }
+}
+
+impl HistoryReader {
+    pub(crate) fn new(table: Arc<dyn Table>) -> Self {
+        Self { recent: Arc::default(), table }
+    }
+
+    pub(crate) fn add(&self, channel: ChannelId, rows: Vec<HistoryRow>) {
+        if !rows.is_empty() {
+            let entries = rows.into_iter().map(|row| ((channel, (row.number, row.seq)), row.htlcs.into()));
+            self.recent.write().growing.rows.extend(entries);
+        }
+    }
+
+    pub(crate) fn prune(&self, channel: ChannelId) {
+        let growing = &mut self.recent.write().growing;
+        growing.rows.extract_if((channel, FIRST)..=(channel, LAST), |_, _| true).for_each(drop);
+        growing.pruned.insert(channel);
+    }
+
+    /// The rows for a checkpoint. They stay readable here until `forget_frozen`.
+    pub(crate) fn freeze(&self) -> Arc<RecentRows> {
+        let mut recent = self.recent.write();
+        let frozen = Arc::new(std::mem::take(&mut recent.growing));
+        recent.frozen = Some(frozen.clone());
+        frozen
+    }
+
+    pub(crate) fn forget_frozen(&self) {
+        self.recent.write().frozen = None;
+    }
+
+    fn read(&self, channel: ChannelId, first: Place, last: Place, order: Order, max: usize) -> Result<Vec<HistoryRow>> {
+        // Memory first: a row leaves it only after reaching the table, so none can slip between the two.
+        let mut found = Vec::new();
+        let recent = self.recent.read();
+        for layer in recent.frozen.as_deref().into_iter().chain([&recent.growing]) {
+            if layer.pruned.contains(&channel) {
+                return Ok(Vec::new());
+            }
+            let mut rows = layer.of(channel, first, last);
+            found.extend(Page::new(max).fill(std::iter::from_fn(|| order.next(&mut rows))));
+        }
+        drop(recent);
+
+        let mut stored = Page::new(max);
+        let (first, last) = (rows::key(channel, first), rows::key(channel, last));
+        self.table.scan(&first, &last, order, &mut |key, value| Ok(stored.push(rows::decode(key, value)?)))?;
+        found.append(&mut stored.rows);
+
+        // Each source gave a full page or all it had, so their union has no gap before a page is full.
+        found.sort_by_key(|row| (row.number, row.seq));
+        found.dedup_by_key(|row| (row.number, row.seq));
+        if order == Order::Descending {
+            found.reverse();
+        }
+        Ok(Page::new(max).fill(found.into_iter()))
+    }
+}
+
+impl History for HistoryReader {
+    fn rows_from(&self, channel: ChannelId, from: Place, max_htlcs: usize) -> Vec<HistoryRow> {
+        self.read(channel, from, LAST, Order::Ascending, max_htlcs).unwrap_or_else(|error| end_process(&error))
+    }
+
+    fn rows_back(&self, channel: ChannelId, through: Place, max_htlcs: usize) -> Vec<HistoryRow> {
+        self.read(channel, FIRST, through, Order::Descending, max_htlcs).unwrap_or_else(|error| end_process(&error))
+    }
+}

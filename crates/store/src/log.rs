@@ -1,0 +1,131 @@
+//! A chain of frames that runs through recycled segments.
+//!
+//! A frame is written only after the one before it is durable. So at most the last is torn, and a header
+//! from beyond the first bad frame proves damage.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    Result,
+    error::damaged,
+    frame::{self, HEADER_LEN, Link},
+    identity::Salt,
+    medium::Disk,
+    segments::Segments,
+};
+
+/// The buffer gives back what a rare huge flush made it take beyond this.
+const KEPT_BUFFER: usize = 4 << 20;
+
+/// The end of a frame.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Position {
+    pub link: Link,
+    pub segment: u32,
+    pub offset: u64,
+}
+
+pub(crate) struct Log {
+    disk: Arc<dyn Disk>,
+    pub segments: Arc<Segments>,
+    salt: Salt,
+    end: Position,
+    /// The next frame: room for its header, then the records so far.
+    buffer: Vec<u8>,
+}
+
+impl Log {
+    /// Shows `visit` every frame after `start`, and returns a log that goes on from the last.
+    pub fn recover(
+        disk: Arc<dyn Disk>,
+        salt: Salt,
+        segment_len: u64,
+        start: Position,
+        mut visit: impl FnMut(Link, &[u8]) -> Result<()>,
+    ) -> Result<Self> {
+        let count = disk.segment_count()?;
+        if start.segment >= count {
+            return damaged("the log segment that the checkpoint names is missing");
+        }
+        let first_numbers = (0..count)
+            .map(|segment| Ok(frame::number(&disk.read_segment(segment, HEADER_LEN)?, &salt)))
+            .collect::<Result<Vec<_>>>()?;
+
+        let mut end = start;
+        let mut live = vec![start.segment];
+        let mut bytes = disk.read_segment(start.segment, usize::MAX)?;
+        let mut newest = start.offset as usize..start.offset as usize;
+        if newest.end > bytes.len() {
+            return damaged("the log ends before the checkpoint");
+        }
+        'segments: loop {
+            while let Some(frame) = frame::parse(&bytes[newest.end..], &salt, &end.link) {
+                visit(frame.link, frame.payload)?;
+                newest = newest.end..newest.end + frame.bytes.len();
+                end = Position { link: frame.link, segment: live[live.len() - 1], offset: newest.end as u64 };
+            }
+            // Torn writes can leave several segments that claim the next number. At most one is whole.
+            for segment in (0..count).filter(|n| first_numbers[*n as usize] == Some(end.link.number + 1)) {
+                let next = disk.read_segment(segment, usize::MAX)?;
+                if frame::parse(&next, &salt, &end.link).is_some() {
+                    (bytes, newest) = (next, 0..0);
+                    live.push(segment);
+                    continue 'segments;
+                }
+            }
+            break;
+        }
+
+        let torn = end.link.number + 1;
+        let check_nothing_follows = |bytes: &[u8]| match frame::find_beyond(bytes, &salt, torn) {
+            Some(later) => damaged(format!("log frame {torn} is unreadable, yet frame {later} was written")),
+            None => Ok(()),
+        };
+        check_nothing_follows(&bytes[newest.end..])?;
+        for segment in (0..count).filter(|segment| !live.contains(segment)) {
+            check_nothing_follows(&disk.read_segment(segment, usize::MAX)?)?;
+        }
+
+        // The newest frame may be in the page cache only. After a failed flush the kernel even counts it as
+        // clean, so flushing it takes writing it again.
+        if !newest.is_empty() {
+            disk.write_segment(end.segment, newest.start as u64, &bytes[newest])?;
+        }
+        let segments = Arc::new(Segments::new(segment_len, count, live));
+        Ok(Self { disk, segments, salt, end, buffer: vec![0; HEADER_LEN] })
+    }
+
+    pub fn push(&mut self, record: &impl BorshSerialize) {
+        record.serialize(&mut self.buffer).expect("encoding to memory cannot fail");
+    }
+
+    pub fn unflushed_bytes(&self) -> usize {
+        self.buffer.len() - HEADER_LEN
+    }
+
+    /// The end of what is durable.
+    pub fn end(&self) -> Position {
+        self.end
+    }
+
+    /// Writes what was pushed as one frame, and returns its length.
+    pub fn flush(&mut self) -> Result<u64> {
+        let link = frame::finish(&mut self.buffer, &self.salt, &self.end.link);
+        let len = self.buffer.len() as u64;
+        let Position { mut segment, mut offset, .. } = self.end;
+        // With no spare ready the segment grows instead, which is slower but far quicker than waiting.
+        if offset > 0
+            && offset + len > self.segments.len
+            && let Some(spare) = self.segments.advance()
+        {
+            (segment, offset) = (spare, 0);
+        }
+        self.disk.write_segment(segment, offset, &self.buffer)?;
+        self.end = Position { link, segment, offset: offset + len };
+        self.buffer.truncate(HEADER_LEN);
+        self.buffer.shrink_to(KEPT_BUFFER);
+        Ok(len)
+    }
+}

@@ -1,0 +1,44 @@
+//! The real medium: a folder on a disk, and a folder in memory.
+
+mod folder;
+mod lsm;
+mod pace;
+mod tmpfs;
+mod writeback;
+
+use std::{
+    fs::{DirBuilder, File, TryLockError},
+    os::unix::fs::DirBuilderExt,
+    path::Path,
+};
+
+pub(crate) use folder::Folder;
+pub(crate) use tmpfs::Tmpfs;
+
+use crate::{Error, Result, error::Doing};
+
+/// Only for its owner: the store holds preimages and the counterparty's secrets.
+fn create_folder(path: &Path) -> Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path).doing("create", path)
+}
+
+/// The lock is on the folder itself, so wiping the folder's contents cannot break it.
+fn lock_folder(path: &Path) -> Result<File> {
+    let folder = File::open(path).doing("open", path)?;
+    match folder.try_lock() {
+        Ok(()) => Ok(folder),
+        Err(TryLockError::WouldBlock) => Err(Error::InUse(path.to_owned())),
+        Err(TryLockError::Error(cause)) => Err(cause).doing("lock", path),
+    }
+}
+
+fn sync_folder(path: &Path) -> Result<()> {
+    File::open(path).and_then(|folder| folder.sync_all()).doing("flush", path)
+}
+
+fn read_if_present(path: &Path) -> Result<Option<Vec<u8>>> {
+    match std::fs::read(path) {
+        Err(cause) if cause.kind() == std::io::ErrorKind::NotFound => Ok(None),
+        read => read.map(Some).doing("read", path),
+    }
+}

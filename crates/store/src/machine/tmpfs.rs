@@ -1,0 +1,70 @@
+//! The witness's home: one file on a memory-backed file system.
+
+use std::{
+    fs::{File, OpenOptions},
+    io::{self, ErrorKind},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use super::{create_folder, lock_folder, read_if_present};
+use crate::{Error, Result, error::Doing, medium::WitnessMemory};
+
+/// `TMPFS_MAGIC` and `RAMFS_MAGIC` of statfs(2).
+const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
+
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+
+pub(crate) struct Tmpfs {
+    _lock: File,
+    path: PathBuf,
+    file: Option<File>,
+    boot_id: [u8; 16],
+}
+
+impl Tmpfs {
+    pub fn open(folder: &Path) -> Result<Self> {
+        create_folder(folder)?;
+        let file_system = rustix::fs::statfs(folder).doing("inspect", folder)?;
+        if !MEMORY_FILE_SYSTEMS.contains(&(file_system.f_type as u32)) {
+            return Err(Error::WitnessOnDisk(folder.to_owned()));
+        }
+        let boot_id = read_boot_id().doing("read", Path::new(BOOT_ID))?;
+        Ok(Self { _lock: lock_folder(folder)?, path: folder.join("witness"), file: None, boot_id })
+    }
+}
+
+fn read_boot_id() -> io::Result<[u8; 16]> {
+    let digits = std::fs::read_to_string(BOOT_ID)?.trim().replace('-', "");
+    u128::from_str_radix(&digits, 16).map(u128::to_be_bytes).map_err(io::Error::other)
+}
+
+impl WitnessMemory for Tmpfs {
+    fn boot_id(&self) -> [u8; 16] {
+        self.boot_id
+    }
+
+    fn read(&mut self) -> Result<Option<Vec<u8>>> {
+        read_if_present(&self.path)
+    }
+
+    fn write(&mut self, bytes: &[u8]) -> Result<()> {
+        let file = match &mut self.file {
+            Some(file) => file,
+            // Not truncated: a crash before the write must find the old witness.
+            empty => {
+                let opened = OpenOptions::new().write(true).create(true).truncate(false).open(&self.path);
+                empty.insert(opened.doing("create", &self.path)?)
+            }
+        };
+        file.write_all_at(bytes, 0).doing("write", &self.path)
+    }
+
+    fn remove(&mut self) -> Result<()> {
+        self.file = None;
+        match std::fs::remove_file(&self.path) {
+            Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(()),
+            removed => removed.doing("remove", &self.path),
+        }
+    }
+}

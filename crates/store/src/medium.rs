@@ -1,0 +1,87 @@
+//! What the store needs from a machine. The real ones are in `machine`, and the simulator's in `sim`.
+
+use std::sync::Arc;
+
+use crate::Result;
+
+/// A replica's data folder.
+pub trait Disk: Send + Sync {
+    fn read_identity(&self) -> Result<Option<Vec<u8>>>;
+
+    /// Atomic, and durable on return.
+    fn write_identity(&self, bytes: &[u8]) -> Result<()>;
+
+    /// Moves whatever the store has written out of the way, the identity first.
+    fn set_aside(&self) -> Result<()>;
+
+    /// Segments are numbered from 0 and never removed.
+    fn segment_count(&self) -> Result<u32>;
+
+    /// Reads up to `limit` bytes from the start of a segment.
+    fn read_segment(&self, segment: u32, limit: usize) -> Result<Vec<u8>>;
+
+    /// Adds a segment of `len` zeros, durably. It must not hold up `write_segment`.
+    fn create_segment(&self, segment: u32, len: u64) -> Result<()>;
+
+    /// Durable on return: an answer follows, and a secret may be released on the strength of it. The segment
+    /// grows if it must.
+    fn write_segment(&self, segment: u32, offset: u64, bytes: &[u8]) -> Result<()>;
+
+    /// Verifies every checksum of a table, or makes an empty one.
+    fn open_table(&self, kind: TableKind) -> Result<Arc<dyn Table>>;
+
+    /// Whether background writes should give up their pauses, because the log is outrunning them.
+    fn hurry(&self, _hurry: bool) {}
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TableKind {
+    /// Overwritten often, and read only at open.
+    Records,
+    /// Written once, and read by range.
+    History,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Order {
+    Ascending,
+    Descending,
+}
+
+impl Order {
+    pub fn next<I: DoubleEndedIterator>(self, items: &mut I) -> Option<I::Item> {
+        match self {
+            Self::Ascending => items.next(),
+            Self::Descending => items.next_back(),
+        }
+    }
+}
+
+/// A key with its new value, or with none to delete it.
+pub type Edit = (Vec<u8>, Option<Vec<u8>>);
+
+/// Sees a key and its value, and says whether to go on.
+pub type Visitor<'a> = dyn FnMut(&[u8], &[u8]) -> Result<bool> + 'a;
+
+/// A sorted map on disk.
+pub trait Table: Send + Sync {
+    /// Applies all the edits or none, durably. Their keys strictly ascend.
+    fn commit(&self, edits: &mut dyn Iterator<Item = Result<Edit>>) -> Result<()>;
+
+    /// Visits the keys from `first` through `last` as of one instant.
+    fn scan(&self, first: &[u8], last: &[u8], order: Order, visit: &mut Visitor<'_>) -> Result<()>;
+
+    /// Reclaims space, if that is due.
+    fn compact(&self) -> Result<()> {
+        Ok(())
+    }
+}
+
+/// Memory that outlives the process but not the boot, and that no disk restore can bring back.
+pub trait WitnessMemory: Send {
+    fn boot_id(&self) -> [u8; 16];
+    fn read(&mut self) -> Result<Option<Vec<u8>>>;
+    /// Every write has the same length.
+    fn write(&mut self, bytes: &[u8]) -> Result<()>;
+    fn remove(&mut self) -> Result<()>;
+}

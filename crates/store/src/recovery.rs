@@ -1,0 +1,118 @@
+//! Opening: load the checkpoint, replay the log, and see what the witness proves.
+
+use std::sync::Arc;
+
+use borsh::BorshDeserialize;
+use quorum::{Change, Condition, Image};
+
+use crate::{
+    Error, HistoryReader, Owner, Result, Sizes, Store, Upkeep,
+    checkpoint::{Checkpoint, Dirty, Loaded, Tables},
+    error::damaged,
+    frame::HEADER_LEN,
+    identity::{self, Salt},
+    log::Log,
+    medium::{Disk, WitnessMemory},
+    store::{Backlog, CHANGE, OPENED},
+    witness::{Testimony, Witness},
+};
+
+pub struct Opened {
+    pub store: Store,
+    pub image: Image,
+    pub condition: Condition,
+    /// What was wrong with the data, if it had to be set aside.
+    pub damage: Option<String>,
+}
+
+struct Recovered {
+    image: Image,
+    log: Log,
+    backlog: Backlog,
+    tables: Tables,
+    passes_witness: bool,
+}
+
+pub(crate) fn open(
+    disk: Arc<dyn Disk>,
+    memory: Box<dyn WitnessMemory>,
+    owner: Owner,
+    sizes: Sizes,
+    random: [u8; 32],
+) -> Result<Opened> {
+    disk.hurry(true);
+    let mut witness = Witness::new(memory);
+    let testimony = witness.read()?;
+    let existing = disk.read_identity()?.map(|bytes| {
+        let salt = identity::check(&bytes, owner)?;
+        recover(&disk, salt, sizes, testimony)
+    });
+    let (recovered, damage) = match existing {
+        Some(Ok(recovered)) => (recovered, None),
+        Some(Err(Error::Damaged(what))) => {
+            tracing::error!("the store is damaged, and will be rebuilt from the other replicas: {what}");
+            (create(&disk, owner, sizes, random)?, Some(what))
+        }
+        Some(Err(refusal)) => return Err(refusal),
+        None => (create(&disk, owner, sizes, random)?, None),
+    };
+    let Recovered { image, log, backlog, tables, passes_witness } = recovered;
+
+    let incarnation = image.meta.vector.of(owner.replica);
+    let proven = passes_witness && image.meta.trusted && testimony.is_some_and(|t| t.incarnation == incarnation);
+    let condition = match proven {
+        true => Condition::Witnessed,
+        false if image == Image::default() => Condition::Blank,
+        false => Condition::Unproven,
+    };
+    if !proven {
+        witness.remove()?;
+    }
+    let upkeep = Upkeep::new(disk, log.segments.clone(), tables, backlog.history.clone());
+    let trust = (owner.replica, proven.then_some(incarnation));
+    let store = Store::start(log, witness, backlog, upkeep, trust, sizes, random)?;
+    Ok(Opened { store, image, condition, damage })
+}
+
+/// The identity comes last, so a folder that has one has everything else.
+fn create(disk: &Arc<dyn Disk>, owner: Owner, sizes: Sizes, random: [u8; 32]) -> Result<Recovered> {
+    let salt = blake3::derive_key("quorumwatch store salt", &random);
+    disk.set_aside()?;
+    disk.create_segment(0, sizes.segment_bytes)?;
+    Tables::open(&**disk)?.commit(&Checkpoint::default())?;
+    disk.write_identity(&identity::encode(owner, salt))?;
+    recover(disk, salt, sizes, None)
+}
+
+fn recover(disk: &Arc<dyn Disk>, salt: Salt, sizes: Sizes, testimony: Option<Testimony>) -> Result<Recovered> {
+    let tables = Tables::open(&**disk)?;
+    let Loaded { mut image, position, history_link } = tables.load()?;
+    let history = HistoryReader::new(tables.history.clone());
+    let mut backlog = Backlog { meta: image.meta, dirty: Dirty::default(), log_bytes: 0, history };
+
+    let witnessed = testimony.map(|testimony| testimony.link);
+    let mut passes_witness = witnessed == Some(position.link);
+    let mut passes_history = history_link == position.link;
+    let log = Log::recover(disk.clone(), salt, sizes.segment_bytes, position, |link, payload| {
+        passes_witness |= witnessed == Some(link);
+        passes_history |= history_link == link;
+        backlog.log_bytes += (HEADER_LEN + payload.len()) as u64;
+        for_each_change(payload, |change| backlog.add(image.apply(change)))
+            .or_else(|cause| damaged(format!("log frame {} is malformed: {cause}", link.number)))
+    })?;
+    if !passes_history {
+        return damaged("the history table does not belong with the log");
+    }
+    Ok(Recovered { image, log, backlog, tables, passes_witness })
+}
+
+fn for_each_change(mut payload: &[u8], mut visit: impl FnMut(Change)) -> std::io::Result<()> {
+    while let Some(&kind) = payload.split_off_first() {
+        match kind {
+            OPENED => _ = <[u8; 32]>::deserialize(&mut payload)?,
+            CHANGE => visit(Change::deserialize(&mut payload)?),
+            other => return Err(std::io::Error::other(format!("unknown kind of record {other}"))),
+        }
+    }
+    Ok(())
+}

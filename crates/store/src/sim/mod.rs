@@ -1,0 +1,110 @@
+//! A machine in memory, on which the real log, recovery, checkpoints and witness run with no threads, no
+//! clock and only seeded chance.
+//!
+//! Drive the [`Store`](crate::Store) by hand: `append`, `flush` when it `needs_flush`, and
+//! `upkeep().run(chore)` whenever you like. Dropping the store is a process crash. To crash in the middle of
+//! something, call [`Machine::fail_after`] first, and drop the store when a call returns an error.
+
+mod parts;
+mod state;
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rand::Rng;
+
+use self::{
+    parts::FakeParts,
+    state::{Files, State},
+};
+use crate::{Opened, Owner, Result, Sizes, recovery};
+
+/// How a write goes wrong. Any part of it may have happened, and what did may not be durable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Failure {
+    /// The process dies.
+    Crash,
+    /// The disk reports an error.
+    FlushError,
+}
+
+/// Every file of a data folder, as of one instant.
+#[derive(Clone)]
+pub struct Snapshot(Files);
+
+pub struct Machine {
+    state: Arc<Mutex<State>>,
+    owner: Owner,
+    sizes: Sizes,
+}
+
+impl Machine {
+    /// An empty machine, with segments and checkpoints so small that a few updates turn them over.
+    pub fn new(seed: u64, replica: u8) -> Self {
+        let mut state = State::new(seed);
+        let sizes = Sizes {
+            segment_bytes: 256 << state.rng.random_range(0..5),
+            checkpoint_bytes: 1024 << state.rng.random_range(0..5),
+        };
+        Self { state: Arc::new(Mutex::new(state)), owner: Owner { cluster: [0; 32], replica }, sizes }
+    }
+
+    /// Starts a process. Drop the last one's store first. An armed failure or a full disk can make it fail.
+    pub fn open(&self) -> Result<Opened> {
+        let random = {
+            let mut state = self.state.lock();
+            state.dead = false;
+            state.rng.random()
+        };
+        let parts = FakeParts(self.state.clone());
+        recovery::open(Arc::new(parts.clone()), Box::new(parts), self.owner, self.sizes, random)
+    }
+
+    /// Lets `writes` more writes to the disk or the witness succeed, and fails the next. A flush makes two.
+    pub fn fail_after(&self, writes: u32, failure: Failure) {
+        self.state.lock().armed = Some((writes, failure));
+    }
+
+    /// Calls off a failure that has not struck yet.
+    pub fn disarm(&self) {
+        self.state.lock().armed = None;
+    }
+
+    /// While the disk is full, every write that needs new space fails.
+    pub fn set_full(&self, full: bool) {
+        self.state.lock().full = full;
+    }
+
+    /// Reboots: the witness is gone, and so is a random part of whatever was written and not flushed.
+    pub fn power_loss(&self) {
+        self.state.lock().power_loss();
+    }
+
+    /// Flips a bit of some file, cuts a segment short or removes one. The next `open` meets it.
+    pub fn corrupt(&self) {
+        self.state.lock().corrupt();
+    }
+
+    pub fn snapshot(&self) -> Snapshot {
+        Snapshot(self.state.lock().files.clone())
+    }
+
+    /// For a stopped replica. The witness stays as it is.
+    pub fn restore(&self, snapshot: &Snapshot) {
+        self.state.lock().replace_files(snapshot.0.clone());
+    }
+
+    /// For a stopped replica. The witness stays as it is.
+    pub fn wipe(&self) {
+        self.state.lock().replace_files(Files::default());
+    }
+
+    pub fn has_witness(&self) -> bool {
+        self.state.lock().witness.is_some()
+    }
+
+    /// The log's files, for a test that damages them in its own way.
+    pub fn edit_segments<R>(&self, edit: impl FnOnce(&mut Vec<Vec<u8>>) -> R) -> R {
+        edit(&mut self.state.lock().files.segments)
+    }
+}

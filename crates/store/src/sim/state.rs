@@ -1,0 +1,118 @@
+//! What a fake machine holds, and what goes wrong with it.
+
+use std::{collections::BTreeMap, io, sync::Arc};
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::Failure;
+use crate::{Error, Result};
+
+/// What survives or is lost as a whole. Far smaller than a real sector, so that small frames tear too.
+const SECTOR: usize = 16;
+
+#[derive(Clone, Default)]
+pub(super) struct FakeTable {
+    /// Shared, so that a snapshot is cheap.
+    pub entries: Arc<BTreeMap<Vec<u8>, Vec<u8>>>,
+    /// Stands for a checksum that the engine would find wrong.
+    pub damaged: bool,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Files {
+    pub identity: Option<Vec<u8>>,
+    pub segments: Vec<Vec<u8>>,
+    pub tables: [FakeTable; 2],
+}
+
+pub(super) struct State {
+    pub rng: ChaCha8Rng,
+    /// As reads see them.
+    pub files: Files,
+    /// What the platter holds at each (segment, offset) where it differs. Only writing there again mends it.
+    pub unflushed: BTreeMap<(usize, usize), u8>,
+    pub witness: Option<Vec<u8>>,
+    pub boot_id: [u8; 16],
+    pub armed: Option<(u32, Failure)>,
+    pub full: bool,
+    /// The process has crashed, so nothing more that it tries takes effect.
+    pub dead: bool,
+}
+
+pub(super) fn failed(cause: io::ErrorKind) -> Error {
+    Error::Io { action: "write to the simulated disk".to_owned(), cause: cause.into() }
+}
+
+impl State {
+    pub fn new(seed: u64) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let boot_id = rng.random();
+        let (files, unflushed) = Default::default();
+        Self { rng, files, unflushed, witness: None, boot_id, armed: None, full: false, dead: false }
+    }
+
+    /// Counts a write. An error means that it does not start, and `Some` that it fails midway.
+    pub fn begin_write(&mut self, needs_space: bool) -> Result<Option<Error>> {
+        if self.dead {
+            return Err(failed(io::ErrorKind::Interrupted));
+        }
+        if self.full && needs_space {
+            return Err(failed(io::ErrorKind::StorageFull));
+        }
+        match self.armed.take() {
+            Some((0, failure)) => {
+                self.dead = failure == Failure::Crash;
+                return Ok(Some(failed(if self.dead { io::ErrorKind::Interrupted } else { io::ErrorKind::Other })));
+            }
+            armed => self.armed = armed.map(|(writes, failure)| (writes - 1, failure)),
+        }
+        Ok(None)
+    }
+
+    /// A write that happens whole or not at all, even when it fails.
+    pub fn atomically(&mut self, needs_space: bool, write: impl FnOnce(&mut Self)) -> Result<()> {
+        let failure = self.begin_write(needs_space)?;
+        if failure.is_none() || self.rng.random() {
+            write(self);
+        }
+        failure.map_or(Ok(()), Err)
+    }
+
+    pub fn power_loss(&mut self) {
+        let survival = [0.0, 0.5, 0.95, 1.0][self.rng.random_range(0..4)];
+        let mut sector = None;
+        for ((segment, offset), old) in std::mem::take(&mut self.unflushed) {
+            let here = (segment, offset / SECTOR);
+            let survives = match sector {
+                Some((at, survives)) if at == here => survives,
+                _ => sector.insert((here, self.rng.random_bool(survival))).1,
+            };
+            if !survives && let Some(byte) = self.files.segments.get_mut(segment).and_then(|s| s.get_mut(offset)) {
+                *byte = old;
+            }
+        }
+        (self.witness, self.boot_id, self.dead) = (None, self.rng.random(), true);
+    }
+
+    pub fn replace_files(&mut self, files: Files) {
+        self.files = files;
+        self.unflushed.clear();
+    }
+
+    pub fn corrupt(&mut self) {
+        let Self { rng, files, .. } = self;
+        let segment = rng.random_range(0..files.segments.len().max(1));
+        let kind = rng.random_range(0..10);
+        let bytes = match kind {
+            0 => return files.tables[rng.random_range(0..2)].damaged = true,
+            1 => return _ = files.segments.pop(),
+            2 => files.identity.as_mut(),
+            _ => files.segments.get_mut(segment),
+        };
+        if let Some(bytes) = bytes.filter(|bytes| !bytes.is_empty()) {
+            let at = rng.random_range(0..bytes.len());
+            if kind == 3 { bytes.truncate(at) } else { bytes[at] ^= 1 << rng.random_range(0..8) }
+        }
+    }
+}

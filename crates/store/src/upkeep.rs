@@ -1,0 +1,109 @@
+//! The store's background work, as calls that any thread, or a simulator, can make at any time.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
+
+use parking_lot::Mutex;
+
+use crate::{
+    Error, HistoryReader, Result,
+    checkpoint::{Checkpoint, Tables},
+    medium::Disk,
+    segments::Segments,
+};
+
+/// Different chores may run at the same time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Chore {
+    /// Pre-writes spare log segments.
+    Segments,
+    /// Commits the checkpoint that a flush has begun, and frees the log before it.
+    Checkpoint,
+    /// Merges the tables' files.
+    Compaction,
+}
+
+impl Chore {
+    pub const ALL: [Self; 3] = [Self::Segments, Self::Checkpoint, Self::Compaction];
+}
+
+/// Left undone, upkeep makes the store slower but never wrong.
+pub struct Upkeep {
+    pub(crate) disk: Arc<dyn Disk>,
+    history: HistoryReader,
+    segments: Arc<Segments>,
+    tables: Tables,
+    /// Held while the checkpoint is committed.
+    waiting: Mutex<Option<Checkpoint>>,
+    checkpoint_due: AtomicBool,
+    compaction_due: AtomicBool,
+    failed: AtomicBool,
+}
+
+impl Upkeep {
+    pub(crate) fn new(disk: Arc<dyn Disk>, segments: Arc<Segments>, tables: Tables, history: HistoryReader) -> Self {
+        Self {
+            disk,
+            history,
+            segments,
+            tables,
+            waiting: Mutex::new(None),
+            checkpoint_due: AtomicBool::new(false),
+            compaction_due: AtomicBool::new(true),
+            failed: AtomicBool::new(false),
+        }
+    }
+
+    pub fn is_due(&self, chore: Chore) -> bool {
+        match chore {
+            Chore::Segments => self.segments.wants_spares(),
+            Chore::Checkpoint => self.checkpoint_due.load(Ordering::Acquire),
+            Chore::Compaction => self.compaction_due.load(Ordering::Acquire),
+        }
+    }
+
+    /// Does whatever is due of a chore. After an error the whole store refuses to go on.
+    pub fn run(&self, chore: Chore) -> Result<()> {
+        match chore {
+            Chore::Segments => self.guarded(|| self.segments.make_spares(&*self.disk)),
+            Chore::Checkpoint => {
+                let mut waiting = self.waiting.lock();
+                self.guarded(|| waiting.take().map_or(Ok(()), |checkpoint| self.commit(&checkpoint)))
+            }
+            Chore::Compaction => self.guarded(|| {
+                self.compaction_due.store(false, Ordering::Release);
+                self.tables.history.compact()?;
+                self.tables.records.compact()
+            }),
+        }
+    }
+
+    fn commit(&self, checkpoint: &Checkpoint) -> Result<()> {
+        self.tables.commit(checkpoint)?;
+        self.history.forget_frozen();
+        self.segments.release_before(checkpoint.position.segment);
+        self.compaction_due.store(true, Ordering::Release);
+        self.checkpoint_due.store(false, Ordering::Release);
+        Ok(())
+    }
+
+    /// Takes a checkpoint to commit, unless the last is still in hand. Never waits.
+    pub(crate) fn offer(&self, checkpoint: impl FnOnce() -> Checkpoint) {
+        if let Some(mut waiting) = self.waiting.try_lock()
+            && !self.is_due(Chore::Checkpoint)
+        {
+            *waiting = Some(checkpoint());
+            self.checkpoint_due.store(true, Ordering::Release);
+        }
+    }
+
+    /// Runs `work` unless something has failed. A retry could succeed while the first write stays lost.
+    pub(crate) fn guarded(&self, work: impl FnOnce() -> Result<()>) -> Result<()> {
+        if self.failed.load(Ordering::Acquire) {
+            return Err(Error::Stopped);
+        }
+        work().inspect_err(|_| self.failed.store(true, Ordering::Release))
+    }
+}

@@ -1,0 +1,53 @@
+//! How far the log had come when the replica last answered, kept where no disk restore can reach.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use quorum::Incarnation;
+
+use crate::{
+    Result,
+    frame::Link,
+    identity::FORMAT_VERSION,
+    medium::WitnessMemory,
+    sealed::{seal, unseal},
+};
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Testimony {
+    version: u32,
+    boot_id: [u8; 16],
+    pub incarnation: Incarnation,
+    pub link: Link,
+}
+
+pub(crate) struct Witness {
+    memory: Box<dyn WitnessMemory>,
+    /// False once it is known to be absent, which saves removing it at every flush.
+    may_exist: bool,
+}
+
+impl Witness {
+    pub fn new(memory: Box<dyn WitnessMemory>) -> Self {
+        Self { memory, may_exist: true }
+    }
+
+    /// What was recorded during this boot, if anything.
+    pub fn read(&mut self) -> Result<Option<Testimony>> {
+        let bytes = self.memory.read()?;
+        let testimony = bytes.and_then(|bytes| Testimony::try_from_slice(unseal(&bytes)?).ok());
+        Ok(testimony.filter(|found| found.version == FORMAT_VERSION && found.boot_id == self.memory.boot_id()))
+    }
+
+    pub fn record(&mut self, incarnation: Incarnation, link: Link) -> Result<()> {
+        self.may_exist = true;
+        let boot_id = self.memory.boot_id();
+        self.memory.write(&seal(&Testimony { version: FORMAT_VERSION, boot_id, incarnation, link }))
+    }
+
+    pub fn remove(&mut self) -> Result<()> {
+        if self.may_exist {
+            self.memory.remove()?;
+            self.may_exist = false;
+        }
+        Ok(())
+    }
+}
