@@ -77,7 +77,10 @@ fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T> {
 
 impl Tables {
     pub fn open(disk: &dyn Disk) -> Result<Self> {
-        Ok(Self { records: disk.open_table(TableKind::Records)?, history: disk.open_table(TableKind::History)? })
+        Ok(Self {
+            records: disk.open_table(TableKind::Records)?,
+            history: disk.open_table(TableKind::History)?,
+        })
     }
 
     pub fn load(&self) -> Result<Loaded> {
@@ -99,7 +102,11 @@ impl Tables {
         let (Some((position, meta)), Some(history_link)) = (head, history_link) else {
             return damaged("a table has no checkpoint");
         };
-        Ok(Loaded { image: Image { meta, channels: channels.into_iter().collect(), notes }, position, history_link })
+        Ok(Loaded {
+            image: Image { meta, channels: channels.into_iter().collect(), notes },
+            position,
+            history_link,
+        })
     }
 
     pub fn commit(&self, checkpoint: &Checkpoint) -> Result<()> {
@@ -108,20 +115,23 @@ impl Tables {
 
         let head = (vec![HEAD], Some(encode(&(position, meta))));
         let channels = dirty.channels.iter();
-        let channels = channels.map(|(id, record)| (tagged(CHANNEL, &id.0.to_be_bytes()), Some(encode(record))));
+        let channels =
+            channels.map(|(id, record)| (tagged(CHANNEL, &id.0.to_be_bytes()), Some(encode(record))));
         let notes = dirty.notes.iter().map(|(hash, note)| (tagged(NOTE, hash), note.clone()));
         self.records.commit(&mut iter::once(head).chain(channels).chain(notes).map(Ok))
     }
 
     fn history_edits(&self, link: Link, recent: &RecentRows) -> impl Iterator<Item = Result<Edit>> {
         let added = recent.rows.iter();
-        let added = added.map(|(&(channel, place), htlcs)| Ok((rows::key(channel, place), Some(rows::value(htlcs)))));
+        let added =
+            added.map(|(&(channel, place), htlcs)| Ok((rows::key(channel, place), Some(rows::value(htlcs)))));
         let deleted = recent.pruned.iter().flat_map(|channel| self.deletions(*channel));
         // Only a deletion can be an error, and it goes first.
-        let edits = itertools::merge_join_by(added, deleted, |a: &Result<Edit>, b: &Result<Edit>| match (a, b) {
-            (Ok(a), Ok(b)) => a.0 < b.0,
-            _ => false,
-        });
+        let edits =
+            itertools::merge_join_by(added, deleted, |a: &Result<Edit>, b: &Result<Edit>| match (a, b) {
+                (Ok(a), Ok(b)) => a.0 < b.0,
+                _ => false,
+            });
         iter::once(Ok((vec![HEAD], Some(encode(&link))))).chain(edits.map(|edit| edit.into_inner()))
     }
 

@@ -24,7 +24,12 @@ pub(crate) struct RecentRows {
 }
 
 impl RecentRows {
-    fn of(&self, channel: ChannelId, first: Place, last: Place) -> impl DoubleEndedIterator<Item = HistoryRow> {
+    fn of(
+        &self,
+        channel: ChannelId,
+        first: Place,
+        last: Place,
+    ) -> impl DoubleEndedIterator<Item = HistoryRow> {
         let rows = self.rows.range((channel, first)..=(channel, last));
         rows.map(|(&(_, (number, seq)), htlcs)| HistoryRow { number, seq, htlcs: htlcs.to_vec() })
     }
@@ -98,7 +103,14 @@ impl HistoryReader {
         self.recent.write().frozen = None;
     }
 
-    fn read(&self, channel: ChannelId, first: Place, last: Place, order: Order, max: usize) -> Result<Vec<HistoryRow>> {
+    fn read(
+        &self,
+        channel: ChannelId,
+        first: Place,
+        last: Place,
+        order: Order,
+        max: usize,
+    ) -> Result<Vec<HistoryRow>> {
         // Memory first: a row leaves it only after reaching the table, so none can slip between the two.
         let mut found = Vec::new();
         let recent = self.recent.read();
@@ -113,7 +125,12 @@ impl HistoryReader {
 
         let mut stored = Page::new(max);
         let (first, last) = (rows::key(channel, first), rows::key(channel, last));
-        self.table.scan(&first, &last, order, &mut |key, value| Ok(stored.push(rows::decode(key, value)?)))?;
+        self.table.scan(
+            &first,
+            &last,
+            order,
+            &mut |key, value| Ok(stored.push(rows::decode(key, value)?)),
+        )?;
         found.append(&mut stored.rows);
 
         // Each source gave a full page or all it had, so their union has no gap before a page is full.
@@ -128,10 +145,12 @@ impl HistoryReader {
 
 impl History for HistoryReader {
     fn rows_from(&self, channel: ChannelId, from: Place, max_htlcs: usize) -> Vec<HistoryRow> {
-        self.read(channel, from, LAST, Order::Ascending, max_htlcs).unwrap_or_else(|error| end_process(&error))
+        self.read(channel, from, LAST, Order::Ascending, max_htlcs)
+            .unwrap_or_else(|error| end_process(&error))
     }
 
     fn rows_back(&self, channel: ChannelId, through: Place, max_htlcs: usize) -> Vec<HistoryRow> {
-        self.read(channel, FIRST, through, Order::Descending, max_htlcs).unwrap_or_else(|error| end_process(&error))
+        self.read(channel, FIRST, through, Order::Descending, max_htlcs)
+            .unwrap_or_else(|error| end_process(&error))
     }
 }

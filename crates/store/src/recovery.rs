@@ -59,7 +59,8 @@ pub(crate) fn open(
     let Recovered { image, log, backlog, tables, passes_witness } = recovered;
 
     let incarnation = image.meta.vector.of(owner.replica);
-    let proven = passes_witness && image.meta.trusted && testimony.is_some_and(|t| t.incarnation == incarnation);
+    let proven =
+        passes_witness && image.meta.trusted && testimony.is_some_and(|t| t.incarnation == incarnation);
     let condition = match proven {
         true => Condition::Witnessed,
         false if image == Image::default() => Condition::Blank,
@@ -84,7 +85,12 @@ fn create(disk: &Arc<dyn Disk>, owner: Owner, sizes: Sizes, random: [u8; 32]) ->
     recover(disk, salt, sizes, None)
 }
 
-fn recover(disk: &Arc<dyn Disk>, salt: Salt, sizes: Sizes, testimony: Option<Testimony>) -> Result<Recovered> {
+fn recover(
+    disk: &Arc<dyn Disk>,
+    salt: Salt,
+    sizes: Sizes,
+    testimony: Option<Testimony>,
+) -> Result<Recovered> {
     let tables = Tables::open(&**disk)?;
     let Loaded { mut image, position, history_link } = tables.load()?;
     let history = HistoryReader::new(tables.history.clone());

@@ -39,7 +39,8 @@ impl Segments {
     /// Call only once a checkpoint that lies in `segment` is durable.
     pub fn release_before(&self, segment: u32) {
         let lists = &mut *self.lists.lock();
-        let kept = lists.live.iter().position(|live| *live == segment).expect("checkpoints lie in live segments");
+        let kept =
+            lists.live.iter().position(|live| *live == segment).expect("checkpoints lie in live segments");
         lists.spare.extend(lists.live.drain(..kept));
     }
 

@@ -89,7 +89,8 @@ impl Store {
         // Replicas log the same changes, and should not all checkpoint at the same moment.
         let checkpoint_bytes = sizes.checkpoint_bytes - sizes.checkpoint_bytes / 16 * u64::from(replica % 8);
         let upkeep = Arc::new(upkeep);
-        let mut store = Self { log, witness, backlog, upkeep, replica, witnessing, checkpoint_bytes, urgent: true };
+        let mut store =
+            Self { log, witness, backlog, upkeep, replica, witnessing, checkpoint_bytes, urgent: true };
         store.log.push(&(OPENED, random));
         store.flush()?;
         Ok(store)

@@ -43,7 +43,12 @@ pub struct Upkeep {
 }
 
 impl Upkeep {
-    pub(crate) fn new(disk: Arc<dyn Disk>, segments: Arc<Segments>, tables: Tables, history: HistoryReader) -> Self {
+    pub(crate) fn new(
+        disk: Arc<dyn Disk>,
+        segments: Arc<Segments>,
+        tables: Tables,
+        history: HistoryReader,
+    ) -> Self {
         Self {
             disk,
             history,

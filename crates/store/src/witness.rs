@@ -34,7 +34,8 @@ impl Witness {
     pub fn read(&mut self) -> Result<Option<Testimony>> {
         let bytes = self.memory.read()?;
         let testimony = bytes.and_then(|bytes| Testimony::try_from_slice(unseal(&bytes)?).ok());
-        Ok(testimony.filter(|found| found.version == FORMAT_VERSION && found.boot_id == self.memory.boot_id()))
+        Ok(testimony
+            .filter(|found| found.version == FORMAT_VERSION && found.boot_id == self.memory.boot_id()))
     }
 
     pub fn record(&mut self, incarnation: Incarnation, link: Link) -> Result<()> {

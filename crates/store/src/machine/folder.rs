@@ -38,7 +38,12 @@ pub(crate) struct Folder {
 impl Folder {
     pub fn open(path: &Path) -> Result<Self> {
         create_folder(path)?;
-        Ok(Self { _lock: lock_folder(path)?, path: path.to_owned(), writing: Mutex::new(None), pace: Pace::default() })
+        Ok(Self {
+            _lock: lock_folder(path)?,
+            path: path.to_owned(),
+            writing: Mutex::new(None),
+            pace: Pace::default(),
+        })
     }
 
     fn segment_path(&self, segment: u32) -> PathBuf {

@@ -85,7 +85,8 @@ impl LsmTable {
     /// The engine checks a block only when it reads it, and a penalty is too late to learn of damage.
     fn verify_files(&self) -> Result<()> {
         let version = self.tree.current_version();
-        let files: Vec<_> = version.iter_tables().map(|table| (table.id(), table.checksum().into_u128())).collect();
+        let files: Vec<_> =
+            version.iter_tables().map(|table| (table.id(), table.checksum().into_u128())).collect();
         let verify = |&(id, expected): &(u64, u128)| {
             let path = self.writeback.folder.join(id.to_string());
             if checksum_file(&path).doing("read", &path)? == expected {
@@ -97,7 +98,8 @@ impl LsmTable {
         // A few readers at once keep a disk busy.
         std::thread::scope(|scope| {
             let shares = files.chunks(files.len().div_ceil(4).max(1));
-            let readers: Vec<_> = shares.map(|share| scope.spawn(|| share.iter().try_for_each(verify))).collect();
+            let readers: Vec<_> =
+                shares.map(|share| scope.spawn(|| share.iter().try_for_each(verify))).collect();
             readers.into_iter().try_for_each(|reader| reader.join().expect("a reader panicked"))
         })
     }
@@ -115,7 +117,8 @@ impl LsmTable {
                 }
             }
             TableKind::History => {
-                let strategy = Leveled::default().with_l0_threshold(HISTORY_RUNS).with_table_target_size(FILE_BYTES);
+                let strategy =
+                    Leveled::default().with_l0_threshold(HISTORY_RUNS).with_table_target_size(FILE_BYTES);
                 let strategy = Arc::new(strategy);
                 loop {
                     let before = self.tree.current_version().id();
@@ -172,7 +175,9 @@ impl Table for LsmTable {
 fn engine_error(error: lsm_tree::Error, path: &Path) -> Error {
     use ErrorKind::{InvalidData, InvalidInput, NotFound, UnexpectedEof};
     match error {
-        lsm_tree::Error::Io(cause) if !matches!(cause.kind(), InvalidData | InvalidInput | NotFound | UnexpectedEof) => {
+        lsm_tree::Error::Io(cause)
+            if !matches!(cause.kind(), InvalidData | InvalidInput | NotFound | UnexpectedEof) =>
+        {
             Error::Io { action: format!("use {}", path.display()), cause }
         }
         other => Error::Damaged(format!("{}: {other}", path.display())),
@@ -187,7 +192,8 @@ fn verify_manifest(path: &Path) -> Result<()> {
         return if path.exists() { damaged(format!("{} has no manifest", path.display())) } else { Ok(()) };
     };
     if let Ok((number, checksum, 0)) = borsh::from_slice::<(u64, u128, u8)>(&current)
-        && read_if_present(&path.join(format!("v{number}")))?.is_some_and(|bytes| xxh3_128(&bytes) == checksum)
+        && read_if_present(&path.join(format!("v{number}")))?
+            .is_some_and(|bytes| xxh3_128(&bytes) == checksum)
     {
         return Ok(());
     }

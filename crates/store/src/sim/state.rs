@@ -63,7 +63,11 @@ impl State {
         match self.armed.take() {
             Some((0, failure)) => {
                 self.dead = failure == Failure::Crash;
-                return Ok(Some(failed(if self.dead { io::ErrorKind::Interrupted } else { io::ErrorKind::Other })));
+                return Ok(Some(failed(if self.dead {
+                    io::ErrorKind::Interrupted
+                } else {
+                    io::ErrorKind::Other
+                })));
             }
             armed => self.armed = armed.map(|(writes, failure)| (writes - 1, failure)),
         }
@@ -88,7 +92,9 @@ impl State {
                 Some((at, survives)) if at == here => survives,
                 _ => sector.insert((here, self.rng.random_bool(survival))).1,
             };
-            if !survives && let Some(byte) = self.files.segments.get_mut(segment).and_then(|s| s.get_mut(offset)) {
+            if !survives
+                && let Some(byte) = self.files.segments.get_mut(segment).and_then(|s| s.get_mut(offset))
+            {
                 *byte = old;
             }
         }
@@ -106,7 +112,7 @@ impl State {
         let kind = rng.random_range(0..10);
         let bytes = match kind {
             0 => return files.tables[rng.random_range(0..2)].damaged = true,
-            1 => return _ = files.segments.pop(),
+            1 => return drop(files.segments.pop()),
             2 => files.identity.as_mut(),
             _ => files.segments.get_mut(segment),
         };

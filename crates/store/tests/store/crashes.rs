@@ -1,0 +1,180 @@
+//! Seeded lives of a store on a fake machine, each ended by a fault.
+
+use std::collections::BTreeMap;
+
+use quorum::Condition;
+use quorumwatch_store::{
+    Chore, Opened, Result, Store,
+    sim::{Failure, Machine, Snapshot},
+};
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{model::Model, traffic};
+
+struct World {
+    rng: ChaCha8Rng,
+    machine: Machine,
+    /// What the store held after each flush, including failed ones. All that any disk may come back with.
+    past: Vec<Model>,
+    /// What the replica has answered for.
+    answered: Model,
+    /// What a flush that failed was writing.
+    in_doubt: Option<Model>,
+    snapshot: Option<Snapshot>,
+    /// The witness is in place and the disk has not been tampered with.
+    provable: bool,
+    tampered: bool,
+    rebooted: bool,
+    lives: u32,
+}
+
+impl World {
+    fn arm_failure(&mut self, within: u32) {
+        let failure = *[Failure::Crash, Failure::FlushError].choose(&mut self.rng).unwrap();
+        self.machine.fail_after(self.rng.random_range(0..within), failure);
+    }
+
+    fn reopen(&mut self) -> Opened {
+        self.machine.disarm();
+        self.machine.set_full(false);
+        // Recovery itself is interrupted too.
+        while self.rng.random_bool(0.3) {
+            self.arm_failure(8);
+            let outcome = self.machine.open();
+            self.machine.disarm();
+            match outcome {
+                Ok(opened) => return opened,
+                Err(_) if self.rng.random_bool(0.3) => self.power_loss(),
+                Err(_) => {}
+            }
+        }
+        self.machine.open().unwrap()
+    }
+
+    fn power_loss(&mut self) {
+        self.machine.power_loss();
+        (self.provable, self.rebooted) = (false, true);
+    }
+
+    /// Returns the model that the store turned out to hold.
+    fn judge(&mut self, opened: &Opened) -> Model {
+        let current = self.in_doubt.iter().chain([&self.answered]).find(|model| model.image == opened.image);
+        let witnessed = opened.condition == Condition::Witnessed;
+        assert!(current.is_some() || !witnessed, "an old disk passed for a current one");
+        assert!(current.is_some() || self.tampered, "flushed writes were lost");
+        assert!(opened.damage.is_none() || self.tampered, "a crash passed for damage: {:?}", opened.damage);
+        assert!(witnessed || !self.provable, "a mere crash lost the proof");
+        assert!(!(witnessed && self.rebooted));
+        assert_eq!(self.machine.has_witness(), witnessed);
+        let model = current.or_else(|| self.past.iter().find(|model| model.image == opened.image));
+        let model = model.expect("the store holds an image that it never had").clone();
+        model.assert_history(&opened.store.history());
+        (self.answered, self.in_doubt) = (model.clone(), None);
+        (self.provable, self.tampered, self.rebooted) = (witnessed, false, false);
+        model
+    }
+
+    fn flush(&mut self, store: &mut Store, model: &Model, trusted: bool) -> Result<()> {
+        self.past.push(model.clone());
+        self.in_doubt = Some(model.clone());
+        self.provable &= trusted;
+        store.flush()?;
+        (self.answered, self.in_doubt, self.provable) = (model.clone(), None, trusted);
+        assert_eq!(self.machine.has_witness(), trusted);
+        Ok(())
+    }
+
+    fn work(&mut self, store: &mut Store, model: &mut Model, mut trusted: bool) -> Result<()> {
+        if !trusted {
+            self.lives += 1;
+            store.append([model.apply(traffic::meta(self.lives, false))])?;
+        }
+        let diligence = self.rng.random_range(0.0..0.6);
+        for _ in 0..self.rng.random_range(0..25) {
+            if self.rng.random_bool(if trusted { 0.02 } else { 0.3 }) {
+                trusted = !trusted;
+                store.append([model.apply(traffic::meta(self.lives, trusted))])?;
+            }
+            store.append(model.random_writes(&mut self.rng))?;
+            if self.rng.random_bool(0.7) {
+                self.flush(store, model, trusted)?;
+            }
+            for chore in Chore::ALL {
+                if self.rng.random_bool(diligence) {
+                    store.upkeep().run(chore)?;
+                }
+            }
+            if self.rng.random_bool(0.05) {
+                self.snapshot = Some(self.machine.snapshot());
+                model.assert_history(&store.history());
+            }
+        }
+        Ok(())
+    }
+
+    fn live_once(&mut self) -> (Condition, bool) {
+        let mut opened = self.reopen();
+        let mut model = self.judge(&opened);
+        match self.rng.random_range(0..10) {
+            0 => self.machine.set_full(true),
+            1..7 => self.arm_failure(30),
+            _ => {}
+        }
+        if self.work(&mut opened.store, &mut model, opened.condition == Condition::Witnessed).is_err() {
+            self.machine.disarm();
+            self.machine.set_full(false);
+            assert!(opened.store.flush().is_err(), "a store that failed went on");
+        }
+        drop(opened.store);
+
+        let fault = self.rng.random_range(0..20);
+        match (fault, &self.snapshot) {
+            (0, _) => self.machine.wipe(),
+            (1..3, _) => self.machine.corrupt(),
+            (3..5, Some(snapshot)) => self.machine.restore(snapshot),
+            (5..11, _) => self.power_loss(),
+            _ => {}
+        }
+        self.tampered = fault < 5;
+        self.provable &= !self.tampered;
+        (opened.condition, opened.damage.is_some())
+    }
+}
+
+/// `STORE_SEEDS` asks for a longer run.
+#[test]
+fn no_fault_loses_an_answered_write_or_passes_an_old_disk() {
+    let seeds = std::env::var("STORE_SEEDS").map_or(1500, |seeds| seeds.parse().unwrap());
+    let mut outcomes = BTreeMap::new();
+    for seed in 0..seeds {
+        let mut world = World {
+            rng: ChaCha8Rng::seed_from_u64(!seed),
+            machine: Machine::new(seed, (seed % 5) as u8),
+            past: vec![Model::default()],
+            answered: Model::default(),
+            in_doubt: None,
+            snapshot: None,
+            provable: false,
+            tampered: false,
+            rebooted: false,
+            lives: 0,
+        };
+        let _named = NameOnPanic(seed);
+        for _ in 0..10 {
+            *outcomes.entry(format!("{:?}", world.live_once())).or_insert(0) += 1;
+        }
+    }
+    println!("{outcomes:?}");
+    assert_eq!(outcomes.len(), 4, "witnessed, unproven, empty and damaged should all occur");
+}
+
+struct NameOnPanic(u64);
+
+impl Drop for NameOnPanic {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("seed {}", self.0);
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! The store on real files.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use quorum::Condition;
+use quorumwatch_store::{Chore, Config, Error, Owner, Sizes, Store, open};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tempfile::TempDir;
+
+use crate::{model::Model, traffic};
+
+pub struct Folders {
+    pub config: Config,
+    _keep: [TempDir; 2],
+}
+
+impl Folders {
+    pub fn new() -> Self {
+        let data = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let witness = TempDir::new_in("/dev/shm").unwrap();
+        let config = Config {
+            data: data.path().join("data"),
+            witness: witness.path().join("witness"),
+            owner: Owner { cluster: [9; 32], replica: 2 },
+            sizes: Sizes { segment_bytes: 8 << 10, checkpoint_bytes: 16 << 10 },
+        };
+        Self { config, _keep: [data, witness] }
+    }
+
+    /// A trusted store that has been through checkpoints.
+    fn filled(flushes: usize) -> (Self, Store, Model) {
+        let (folders, mut model) = (Self::new(), Model::default());
+        let mut store = open(&folders.config).unwrap().store;
+        store.append([model.apply(traffic::meta(1, true))]).unwrap();
+        work(&mut store, &mut model, flushes);
+        (folders, store, model)
+    }
+}
+
+fn work(store: &mut Store, model: &mut Model, flushes: usize) {
+    let mut rng = ChaCha8Rng::seed_from_u64(flushes as u64);
+    for _ in 0..flushes {
+        store.append(model.random_writes(&mut rng)).unwrap();
+        store.append(model.update(rng.random_range(100..110))).unwrap();
+        store.flush().unwrap();
+        Chore::ALL.into_iter().for_each(|chore| store.upkeep().run(chore).unwrap());
+    }
+}
+
+fn files_in(folder: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
+}
+
+pub fn copy_folder(from: &Path, to: &Path) {
+    _ = fs::remove_dir_all(to);
+    for file in files_in(from) {
+        let copy = to.join(file.strip_prefix(from).unwrap());
+        fs::create_dir_all(copy.parent().unwrap()).unwrap();
+        fs::copy(file, copy).unwrap();
+    }
+}
+
+fn refusal(config: &Config) -> Error {
+    open(config).err().expect("it should refuse")
+}
+
+#[test]
+fn everything_survives_checkpoints_merges_and_restarts() {
+    let (folders, mut store, mut model) = Folders::filled(10);
+    for flushes in [300, 1, 400, 50] {
+        work(&mut store, &mut model, flushes);
+        model.assert_history(&store.history());
+        drop(store);
+        let opened = open(&folders.config).unwrap();
+        assert_eq!((opened.condition, &opened.image), (Condition::Witnessed, &model.image));
+        model.assert_history(&opened.store.history());
+        store = opened.store;
+    }
+    let files = files_in(&folders.config.data).len();
+    assert!(files < 60, "{files} files: old ones are not being removed");
+}
+
+#[test]
+fn history_takes_under_64_bytes_an_htlc_and_goes_with_its_channel() {
+    const CHANNELS: u64 = 500;
+    const UPDATES: u64 = 30;
+    let (mut folders, mut model) = (Folders::new(), Model::default());
+    folders.config.sizes = Sizes { segment_bytes: 1 << 20, checkpoint_bytes: 4096 };
+    let mut store = open(&folders.config).unwrap().store;
+    let mut history_bytes_after = |writes: Vec<_>| {
+        store.append(writes).unwrap();
+        store.flush().unwrap();
+        Chore::ALL.into_iter().for_each(|chore| store.upkeep().run(chore).unwrap());
+        files_in(&folders.config.data.join("history"))
+            .iter()
+            .map(|file| file.metadata().unwrap().len())
+            .sum::<u64>()
+    };
+    let spread = |n: u64| n.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    let mut full = 0;
+    for _ in 0..UPDATES {
+        full = history_bytes_after((0..CHANNELS).flat_map(|n| model.update(spread(n))).collect());
+    }
+    assert!(full <= 64 * CHANNELS * (UPDATES + 1), "{full} bytes");
+
+    // Space comes back at the next merge, which later checkpoints bring about.
+    let mut left = history_bytes_after((0..CHANNELS).map(|n| model.prune(spread(n))).collect());
+    for _ in 0..10 {
+        left = history_bytes_after((0..10).flat_map(|_| model.update(1)).collect());
+    }
+    assert!(left < full / 10, "{left} of {full} bytes are left");
+    model.assert_history(&store.history());
+}
+
+#[test]
+fn an_old_copy_opens_unproven() {
+    let (folders, mut store, mut model) = Folders::filled(60);
+    let (backup, old) = (folders.config.data.with_extension("old"), model.clone());
+    copy_folder(&folders.config.data, &backup);
+    work(&mut store, &mut model, 1);
+    drop(store);
+    copy_folder(&backup, &folders.config.data);
+    let opened = open(&folders.config).unwrap();
+    assert_eq!((opened.condition, opened.image), (Condition::Unproven, old.image));
+    assert!(files_in(&folders.config.witness).is_empty());
+}
+
+#[test]
+fn damage_to_any_file_is_noticed_or_harmless() {
+    let (folders, store, model) = Folders::filled(40);
+    drop(store);
+    let Config { data, witness, .. } = &folders.config;
+    let (good_data, good_witness) = (data.with_extension("good"), witness.with_extension("good"));
+    copy_folder(data, &good_data);
+    copy_folder(witness, &good_witness);
+    let (mut files, mut rng) = (files_in(data), ChaCha8Rng::seed_from_u64(1));
+    files.sort();
+    for (file, kind) in files.iter().flat_map(|file| (0..5).map(move |kind| (file, kind))) {
+        copy_folder(&good_data, data);
+        copy_folder(&good_witness, witness);
+        let mut bytes = fs::read(file).unwrap();
+        let len = bytes.len();
+        match kind {
+            0 => bytes.truncate(rng.random_range(0..len)),
+            1 => bytes[len - 1 - rng.random_range(0..len.min(40))] ^= 1 << rng.random_range(0..8),
+            _ => bytes[rng.random_range(0..len)] ^= 1 << rng.random_range(0..8),
+        }
+        if kind == 4 { fs::remove_file(file) } else { fs::write(file, bytes) }.unwrap();
+
+        let opened = open(&folders.config).unwrap();
+        if file.parent().unwrap().ends_with("tables") {
+            assert_eq!(opened.condition, Condition::Blank, "{}", file.display());
+        }
+        match opened.condition {
+            Condition::Witnessed => {
+                assert_eq!(opened.image, model.image);
+                model.assert_history(&opened.store.history());
+            }
+            Condition::Unproven => assert!(file.starts_with(data.join("log"))),
+            Condition::Blank => assert!(data.join("damaged-1/log").exists()),
+        }
+    }
+}
+
+#[test]
+fn refuses_a_folder_in_use() {
+    let (folders, _store, _) = Folders::filled(1);
+    assert!(matches!(refusal(&folders.config), Error::InUse(path) if path == folders.config.data));
+    let other = Folders::new();
+    let shared_witness = Config { witness: folders.config.witness.clone(), ..other.config.clone() };
+    assert!(matches!(refusal(&shared_witness), Error::InUse(path) if path == folders.config.witness));
+}
+
+#[test]
+fn refuses_the_data_of_another_and_leaves_it_alone() {
+    let (folders, store, _) = Folders::filled(1);
+    drop(store);
+    let opened_by =
+        |cluster, replica| refusal(&Config { owner: Owner { cluster, replica }, ..folders.config.clone() });
+    assert!(matches!(opened_by([9; 32], 3), Error::OtherReplica { found: 2, expected: 3 }));
+    assert!(matches!(opened_by([8; 32], 2), Error::OtherCluster));
+    assert_eq!(open(&folders.config).unwrap().condition, Condition::Witnessed);
+}
+
+#[test]
+fn refuses_a_newer_format() {
+    let folders = Folders::new();
+    let body = [&b"qw-store"[..], &2u32.to_le_bytes(), b"whatever version 2 keeps here"].concat();
+    fs::create_dir(&folders.config.data).unwrap();
+    fs::write(folders.config.data.join("identity"), [&body[..], blake3::hash(&body).as_bytes()].concat())
+        .unwrap();
+    assert!(matches!(refusal(&folders.config), Error::NewerFormat(2)));
+}
+
+#[test]
+fn refuses_a_witness_on_a_disk() {
+    let mut folders = Folders::new();
+    folders.config.witness = env!("CARGO_MANIFEST_DIR").into();
+    assert!(matches!(refusal(&folders.config), Error::WitnessOnDisk(_)));
+}

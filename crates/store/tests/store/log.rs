@@ -1,0 +1,104 @@
+//! Damaged logs.
+
+use quorum::{Change, Condition};
+use quorumwatch_store::{Chore, sim::Machine};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::witness::{save, trusted_replica};
+
+fn flip_marker(machine: &Machine, marker: &[u8]) {
+    machine.edit_segments(|segments| {
+        let found = segments.iter_mut().find_map(|bytes| {
+            let at = bytes.windows(marker.len()).position(|window| window == marker)?;
+            Some(&mut bytes[at])
+        });
+        *found.expect("the marker is in the log") ^= 1;
+    });
+}
+
+#[test]
+fn a_bad_last_frame_is_cut_and_a_bad_earlier_one_is_damage() {
+    for seed in 0..50 {
+        let (machine, mut store, mut model) = trusted_replica(seed);
+        store.upkeep().run(Chore::Segments).unwrap();
+        let mut before_last = model.image.clone();
+        for marker in [b"the earlier frame", b"the latest frame."] {
+            before_last = model.image.clone();
+            store
+                .append([model.apply(Change::Note { key: marker.to_vec(), value: Some(vec![1; 200]) })])
+                .unwrap();
+            store.flush().unwrap();
+        }
+        let whole = machine.snapshot();
+
+        flip_marker(&machine, b"the latest frame.");
+        let opened = machine.open().unwrap();
+        assert_eq!((opened.condition, opened.damage), (Condition::Unproven, None));
+        assert_eq!(opened.image, before_last);
+
+        machine.restore(&whole);
+        flip_marker(&machine, b"the earlier frame");
+        let opened = machine.open().unwrap();
+        assert_eq!(opened.condition, Condition::Blank);
+        assert!(opened.damage.unwrap().contains("is unreadable, yet frame"));
+    }
+}
+
+#[test]
+fn segments_are_recycled() {
+    let (machine, mut store, mut model) = trusted_replica(3);
+    let mut log_bytes_after = |updates| {
+        for _ in 0..updates {
+            save(&mut store, &mut model);
+            Chore::ALL.into_iter().for_each(|chore| store.upkeep().run(chore).unwrap());
+        }
+        machine.edit_segments(|segments| segments.iter().map(Vec::len).sum::<usize>())
+    };
+    let (early, late) = (log_bytes_after(200), log_bytes_after(2000));
+    assert!(late < 2 * early, "the log grew from {early} to {late} bytes");
+}
+
+#[test]
+fn neglected_checkpoints_are_done_by_the_writer() {
+    let (machine, mut store, mut model) = trusted_replica(3);
+    for _ in 0..2000 {
+        save(&mut store, &mut model);
+        store.upkeep().run(Chore::Segments).unwrap();
+    }
+    assert!(machine.edit_segments(|segments| segments.iter().map(Vec::len).sum::<usize>()) < 200_000);
+    assert_eq!(machine.open().unwrap().image, model.image);
+}
+
+#[test]
+fn a_mangled_log_gives_a_past_image_and_no_false_proof() {
+    for seed in 0..3000 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let (machine, mut store, mut model) = trusted_replica(seed);
+        let mut past = vec![Default::default(), model.image.clone()];
+        for _ in 0..rng.random_range(0..20) {
+            store.append(model.random_writes(rng)).unwrap();
+            store.flush().unwrap();
+            store.upkeep().run(Chore::ALL[rng.random_range(0..2)]).unwrap();
+            past.push(model.image.clone());
+        }
+        machine.edit_segments(|segments| {
+            let [a, b] = [(); 2].map(|()| rng.random_range(0..segments.len()));
+            let source = segments[b].clone();
+            let (from, to) =
+                (rng.random_range(0..source.len()) & !7, rng.random_range(0..segments[a].len()) & !7);
+            match rng.random_range(0..4) {
+                0 => segments.swap(a, b),
+                1 => segments[a] = source,
+                2 => segments[a][to..].iter_mut().zip(&source[from..]).for_each(|(old, new)| *old = *new),
+                _ => segments[a][to..]
+                    .iter_mut()
+                    .take(rng.random_range(1..99))
+                    .for_each(|old| *old = rng.random()),
+            }
+        });
+        let opened = machine.open().unwrap();
+        assert!(past.contains(&opened.image), "seed {seed}");
+        assert!(opened.condition != Condition::Witnessed || opened.image == model.image, "seed {seed}");
+    }
+}

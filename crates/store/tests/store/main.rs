@@ -1,0 +1,7 @@
+mod crashes;
+mod files;
+mod log;
+mod model;
+mod threads;
+mod traffic;
+mod witness;

@@ -1,0 +1,78 @@
+//! What a store should hold, worked out the plain way.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use channel::{ChannelId, HistoryRow};
+use quorum::{Change, Channel, History, Image, Write};
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::traffic;
+
+const CHANNELS: u64 = 6;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Model {
+    pub image: Image,
+    rows: BTreeMap<ChannelId, Vec<HistoryRow>>,
+}
+
+impl Model {
+    pub fn apply(&mut self, change: Change) -> Write {
+        let write = self.image.apply(change);
+        if let Some(record) = &write.channel {
+            let rows = self.rows.entry(record.id).or_default();
+            rows.extend(write.history.clone());
+            if record.pruned {
+                rows.clear();
+            }
+        }
+        write
+    }
+
+    /// A saved update.
+    pub fn update(&mut self, id: u64) -> Vec<Write> {
+        let accept = self.apply(traffic::accept(&self.image, ChannelId(id)));
+        vec![accept, self.apply(Change::Settle(ChannelId(id)))]
+    }
+
+    pub fn prune(&mut self, id: u64) -> Write {
+        self.apply(Change::Merge { record: Arc::new(Channel::tombstone(ChannelId(id))), history: Vec::new() })
+    }
+
+    pub fn random_writes(&mut self, rng: &mut ChaCha8Rng) -> Vec<Write> {
+        let id = rng.random_range(0..CHANNELS);
+        match rng.random_range(0..100) {
+            0 => vec![self.prune(id)],
+            1..15 => {
+                let value = rng.random_bool(0.7).then(|| vec![rng.random(); rng.random_range(0..600)]);
+                vec![self.apply(Change::Note { key: vec![1; id as usize], value })]
+            }
+            15..30 => vec![self.apply(traffic::fact(&self.image, ChannelId(id)))],
+            _ => self.update(id),
+        }
+    }
+
+    /// Reads every channel's history whole, and a page each way from each of a few places.
+    pub fn assert_history(&self, history: &impl History) {
+        for (&id, rows) in &self.rows {
+            assert_eq!(&history.rows_from(id, (0, 0), usize::MAX), rows, "channel {id}");
+            for (index, row) in rows.iter().enumerate().step_by(rows.len() / 3 + 1) {
+                let place = (row.number, row.seq);
+                assert_eq!(history.rows_from(id, place, 3), page(rows[index..].iter(), 3));
+                assert_eq!(history.rows_back(id, place, 3), page(rows[..=index].iter().rev(), 3));
+            }
+        }
+    }
+}
+
+fn page<'a>(rows: impl Iterator<Item = &'a HistoryRow>, max_htlcs: usize) -> Vec<HistoryRow> {
+    let mut taken = 0;
+    rows.take_while(|row| {
+        let wanted = taken < max_htlcs;
+        taken += row.htlcs.len();
+        wanted
+    })
+    .cloned()
+    .collect()
+}

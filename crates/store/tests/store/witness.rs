@@ -1,0 +1,90 @@
+//! What the witness does and does not prove.
+
+use quorum::Condition;
+use quorumwatch_store::{
+    Store,
+    sim::{Failure, Machine},
+};
+
+use crate::{model::Model, traffic};
+
+pub fn trusted_replica(seed: u64) -> (Machine, Store, Model) {
+    let (machine, mut model) = (Machine::new(seed, 0), Model::default());
+    let mut store = machine.open().unwrap().store;
+    store.append([model.apply(traffic::meta(1, true))]).unwrap();
+    save(&mut store, &mut model);
+    (machine, store, model)
+}
+
+pub fn save(store: &mut Store, model: &mut Model) {
+    store.append(model.update(1)).unwrap();
+    store.flush().unwrap();
+}
+
+fn condition(machine: &Machine) -> Condition {
+    machine.open().unwrap().condition
+}
+
+#[test]
+fn a_crash_keeps_the_proof_and_a_reboot_loses_it() {
+    let (machine, ..) = trusted_replica(1);
+    assert_eq!(condition(&machine), Condition::Witnessed);
+    machine.power_loss();
+    assert_eq!(condition(&machine), Condition::Unproven);
+}
+
+#[test]
+fn an_old_disk_cannot_vouch_for_itself_by_flushing_and_restarting() {
+    let (machine, mut store, mut model) = trusted_replica(1);
+    let (old, mut old_model) = (machine.snapshot(), model.clone());
+    save(&mut store, &mut model);
+    machine.restore(&old);
+    let mut opened = machine.open().unwrap();
+    assert_eq!(opened.condition, Condition::Unproven);
+    assert!(opened.image.meta.trusted);
+    save(&mut opened.store, &mut old_model);
+    assert_eq!(condition(&machine), Condition::Unproven);
+}
+
+#[test]
+fn a_copy_as_long_as_the_log_but_from_another_life_is_unproven() {
+    let (machine, mut store, mut model) = trusted_replica(1);
+    let before = machine.snapshot();
+    store.append(model.update(2)).unwrap();
+    machine.fail_after(0, Failure::Crash);
+    store.flush().unwrap_err();
+    let rival = machine.snapshot();
+    machine.restore(&before);
+    assert_eq!(condition(&machine), Condition::Witnessed);
+    machine.restore(&rival);
+    assert_eq!(condition(&machine), Condition::Unproven);
+}
+
+#[test]
+fn what_recovery_found_unflushed_survives_a_power_loss() {
+    for seed in 0..100 {
+        let (machine, mut store, mut model) = trusted_replica(seed);
+        store.append(model.update(2)).unwrap();
+        machine.fail_after(0, Failure::FlushError);
+        store.flush().unwrap_err();
+        let found = machine.open().unwrap().image;
+        machine.power_loss();
+        assert_eq!(machine.open().unwrap().image, found);
+    }
+}
+
+#[test]
+fn doubt_removes_the_witness() {
+    let (machine, mut store, mut model) = trusted_replica(1);
+    store.append([model.apply(traffic::meta(1, false))]).unwrap();
+    store.flush().unwrap();
+    assert!(!machine.has_witness());
+    assert_eq!(condition(&machine), Condition::Unproven);
+}
+
+#[test]
+fn a_wiped_disk_stays_blank_until_it_is_written() {
+    let (machine, ..) = trusted_replica(1);
+    machine.wipe();
+    assert_eq!([condition(&machine), condition(&machine)], [Condition::Blank; 2]);
+}
