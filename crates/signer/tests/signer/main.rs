@@ -1,0 +1,9 @@
+//! Five signers and a real counterparty, with every rule of a channel tried from both sides.
+
+mod certificates;
+mod closes;
+mod fixture;
+mod hostile;
+mod locks;
+mod refusals;
+mod sequences;
