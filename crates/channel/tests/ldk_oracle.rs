@@ -1,35 +1,16 @@
 //! Our shortcuts must give the very bytes that LDK's builders give.
 
-use bitcoin::secp256k1::{Secp256k1, SecretKey};
-use lightning::{
-    chain::transaction::OutPoint,
-    ln::chan_utils::{
-        self, ChannelPublicKeys, ChannelTransactionParameters, CommitmentTransaction,
-        CounterpartyChannelTransactionParameters, CounterpartyCommitmentSecrets, HTLCOutputInCommitment,
-    },
-    types::{features::ChannelTypeFeatures, payment::PaymentHash as LdkHash},
-};
+mod ldk;
+
+use bitcoin::secp256k1::SecretKey;
+use ldk::{FIRST_INDEX, SECP, ldk_commitment, ldk_params, random_params, secrets};
+use lightning::ln::chan_utils::{self, CounterpartyCommitmentSecrets};
 use quorumwatch_channel::{
-    Basepoints, ChannelParams, Commitment, Direction, Funding, Htlc, Party, PaymentHash, Point, Revocation,
-    Revocations, Side, SideSecrets,
+    Commitment, Direction, Htlc, PaymentHash, Revocation, Revocations, Side,
     tx::{self, CommitmentTx},
 };
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-
-const FIRST_INDEX: u64 = (1 << 48) - 1;
-
-fn secrets(side: Side, rng: &mut impl Rng) -> SideSecrets {
-    SideSecrets::from_hash(side, blake3::Hasher::new_keyed(&rng.random()).finalize_xof())
-}
-
-fn random_params(both: &[SideSecrets; 2], rng: &mut impl Rng) -> ChannelParams {
-    let [holder, counterparty] = both
-        .each_ref()
-        .map(|secrets| Party { keys: secrets.basepoints(), to_self_delay: rng.random_range(1..2016) });
-    let funding = Funding { txid: rng.random(), vout: rng.random(), value_sat: 1 << 30, height_hint: 0 };
-    ChannelParams { funding, holder_is_funder: rng.random(), holder, counterparty }
-}
 
 /// Few amounts and hashes, so that outputs tie.
 fn random_commitment(rng: &mut impl Rng) -> Commitment {
@@ -48,55 +29,6 @@ fn random_commitment(rng: &mut impl Rng) -> Commitment {
     }
 }
 
-fn ldk_commitment(
-    params: &ChannelParams,
-    owner: Side,
-    point: Point,
-    commitment: &Commitment,
-) -> CommitmentTransaction {
-    let keys = |keys: &Basepoints| ChannelPublicKeys {
-        funding_pubkey: keys.funding.parse().unwrap(),
-        revocation_basepoint: keys.revocation.parse().unwrap().into(),
-        payment_point: keys.payment.parse().unwrap(),
-        delayed_payment_basepoint: keys.delayed_payment.parse().unwrap().into(),
-        htlc_basepoint: keys.htlc.parse().unwrap().into(),
-    };
-    let (own, other) = (params.party(owner), params.party(owner.other()));
-    let ldk = ChannelTransactionParameters {
-        holder_pubkeys: keys(&own.keys),
-        holder_selected_contest_delay: other.to_self_delay,
-        is_outbound_from_holder: params.funder() == owner,
-        counterparty_parameters: Some(CounterpartyChannelTransactionParameters {
-            pubkeys: keys(&other.keys),
-            selected_contest_delay: own.to_self_delay,
-        }),
-        funding_outpoint: Some(OutPoint {
-            txid: tx::funding_outpoint(params).txid,
-            index: params.funding.vout,
-        }),
-        splice_parent_funding_txid: None,
-        channel_type_features: ChannelTypeFeatures::anchors_zero_htlc_fee_and_dependencies(),
-        channel_value_satoshis: params.funding.value_sat,
-    };
-    let htlcs = commitment.htlcs.iter().map(|htlc| HTLCOutputInCommitment {
-        offered: htlc.direction.payer() == owner,
-        amount_msat: htlc.amount_msat,
-        cltv_expiry: htlc.cltv_expiry,
-        payment_hash: LdkHash(htlc.payment_hash.0),
-        transaction_output_index: None,
-    });
-    CommitmentTransaction::new(
-        FIRST_INDEX - commitment.number,
-        &point.parse().unwrap(),
-        commitment.balance_sat(owner),
-        commitment.balance_sat(owner.other()),
-        0,
-        htlcs.collect(),
-        &ldk.as_holder_broadcastable(),
-        &Secp256k1::new(),
-    )
-}
-
 #[test]
 fn every_way_to_build_a_commitment_matches_ldk() {
     let rng = &mut ChaCha8Rng::seed_from_u64(1);
@@ -105,7 +37,7 @@ fn every_way_to_build_a_commitment_matches_ldk() {
         let (params, commitment) = (random_params(&both, rng), random_commitment(rng));
         let (own, other) = (&both[round % 2], &both[1 - round % 2]);
         let point = own.commitment_point(commitment.number);
-        let expected = ldk_commitment(&params, own.side, point, &commitment);
+        let expected = ldk_commitment(&ldk_params(&params, own.side), own.side, point, &commitment);
         let (expected, delay) = (expected.trust(), params.party(own.side).to_self_delay);
         let keys = expected.keys();
         let htlc_txs = expected.nondust_htlcs().iter().map(|htlc| {
@@ -141,20 +73,20 @@ fn every_way_to_build_a_commitment_matches_ldk() {
 
 #[test]
 fn secret_keys_match_ldk() {
-    let (rng, secp) = (&mut ChaCha8Rng::seed_from_u64(2), Secp256k1::new());
+    let rng = &mut ChaCha8Rng::seed_from_u64(2);
     let both = [secrets(Side::Holder, rng), secrets(Side::Counterparty, rng)];
     let (params, [holder, counterparty]) = (random_params(&both, rng), &both);
     for number in 0..20 {
         let (secret, point) = (counterparty.commitment_secret(number), counterparty.commitment_point(number));
         let (as_key, parsed) = (SecretKey::from_slice(&secret.0).unwrap(), point.parse().unwrap());
-        assert_eq!(as_key.public_key(&secp), parsed);
+        assert_eq!(as_key.public_key(&SECP), parsed);
         assert_eq!(
             holder.htlc_key(&params, &point),
-            chan_utils::derive_private_key(&secp, &parsed, &holder.htlc)
+            chan_utils::derive_private_key(&SECP, &parsed, &holder.htlc)
         );
         assert_eq!(
             holder.revocation_key(&params, &secret),
-            Some(chan_utils::derive_private_revocation_key(&secp, &as_key, &holder.revocation))
+            Some(chan_utils::derive_private_revocation_key(&SECP, &as_key, &holder.revocation))
         );
     }
 }
