@@ -1,21 +1,30 @@
 //! The curve operations that updates spend their time in, all done by libsecp256k1.
+//!
+//! Work on secrets goes to a newer release of the library than the one under the `bitcoin` crate, because it
+//! multiplies the generator faster. Callers see only the `bitcoin` crate's types.
 
 use std::sync::LazyLock;
 
-use bitcoin::secp256k1::{All, Message, PublicKey, Scalar, Secp256k1, SecretKey};
+use bitcoin::secp256k1::{Message, PublicKey, Scalar, Secp256k1, SecretKey, VerifyOnly};
 
 use crate::{Point, Signature};
 
-static CONTEXT: LazyLock<Secp256k1<All>> = LazyLock::new(Secp256k1::new);
+static CONTEXT: LazyLock<Secp256k1<VerifyOnly>> = LazyLock::new(Secp256k1::verification_only);
+
+/// The `rand` feature blinds it against side channels when it is made.
+static SECRET_CONTEXT: LazyLock<secp256k1::Secp256k1<secp256k1::SignOnly>> =
+    LazyLock::new(secp256k1::Secp256k1::signing_only);
 
 /// `key * G`, in constant time.
 pub fn public_key(key: &SecretKey) -> PublicKey {
-    key.public_key(&CONTEXT)
+    let point = newer(key).public_key(&SECRET_CONTEXT).serialize_uncompressed();
+    PublicKey::from_slice(&point).expect("both releases use the same curve")
 }
 
 /// Plain RFC 6979. Grinding for a low R would double the cost to save half a byte.
 pub fn sign(message: &Message, key: &SecretKey) -> Signature {
-    Signature(CONTEXT.sign_ecdsa(message, key).serialize_compact())
+    let message = secp256k1::Message::from_digest(*message.as_ref());
+    Signature(SECRET_CONTEXT.sign_ecdsa(message, &newer(key)).serialize_compact())
 }
 
 /// A signature with a high S fails, as it would not relay.
@@ -34,4 +43,8 @@ pub(crate) fn multiply(point: &Point, factor: &Scalar) -> Option<PublicKey> {
 
 pub(crate) fn add(a: &PublicKey, b: &PublicKey) -> Option<PublicKey> {
     a.combine(b).ok()
+}
+
+fn newer(key: &SecretKey) -> secp256k1::SecretKey {
+    secp256k1::SecretKey::from_byte_array(key.secret_bytes()).expect("both releases use the same curve")
 }
