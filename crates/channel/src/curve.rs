@@ -45,33 +45,6 @@ pub(crate) fn add(a: &PublicKey, b: &PublicKey) -> Option<PublicKey> {
     a.combine(b).ok()
 }
 
-/// Scalars are cut into digits of this many bits. The table takes 3 MiB.
-const DIGIT_BITS: usize = 11;
-
-/// For each digit's place, the generator's multiples for the digits from 1 up.
-static MULTIPLES: LazyLock<Vec<Vec<PublicKey>>> = LazyLock::new(|| {
-    let sum = |a: &PublicKey, b: &PublicKey| add(a, b).expect("no multiple here is that of the group order");
-    let mut unit = public_key(&SecretKey::from_slice(&Scalar::ONE.to_be_bytes()).expect("1 is a key"));
-    let row = |_| {
-        let multiples = std::iter::successors(Some(unit), |last| Some(sum(last, &unit)));
-        let mut row: Vec<_> = multiples.take(1 << DIGIT_BITS).collect();
-        unit = row.pop().expect("a row is not empty");
-        row
-    };
-    (0..256_usize.div_ceil(DIGIT_BITS)).map(row).collect()
-});
-
-/// `base + tweak * G`. The time depends on the tweak, which must be public.
-pub(crate) fn add_public_multiple(base: &Point, tweak: &Scalar) -> Option<PublicKey> {
-    let (base, bytes) = (parse(base)?, tweak.to_le_bytes());
-    let bit = |index: usize| bytes.get(index / 8).map_or(0, |byte| usize::from(byte >> (index % 8) & 1));
-    let terms = MULTIPLES.iter().enumerate().filter_map(|(place, row)| {
-        let digit: usize = (0..DIGIT_BITS).map(|index| bit(place * DIGIT_BITS + index) << index).sum();
-        digit.checked_sub(1).map(|index| &row[index])
-    });
-    PublicKey::combine_keys(&terms.chain([&base]).collect::<Vec<_>>()).ok()
-}
-
 fn newer(key: &SecretKey) -> secp256k1::SecretKey {
     secp256k1::SecretKey::from_byte_array(key.secret_bytes()).expect("both releases use the same curve")
 }

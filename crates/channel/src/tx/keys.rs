@@ -60,7 +60,7 @@ impl Derivation<'_> {
     fn derive(&self, base: &Point, base_secret: Option<&SecretKey>) -> Result<PublicKey, Invalid> {
         match base_secret {
             Some(secret) => Ok(curve::public_key(&derived_secret(secret, base, &self.point))),
-            None => curve::add_public_multiple(base, &hash_pair(&self.point, base).into())
+            None => curve::add(&base.parse()?, &curve::public_key(&hash_pair(&self.point, base)))
                 .ok_or(Invalid::BadPoint),
         }
     }
