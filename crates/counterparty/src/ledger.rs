@@ -20,8 +20,15 @@ const HTLC_OUTPUT_WEIGHT: u64 = 172;
 /// What one update asks for.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Change {
-    pub htlcs: u16,
-    pub expiry: u32,
+    htlcs: u16,
+    expiry: u32,
+}
+
+impl Change {
+    pub fn new(htlcs: usize, expiry: u32) -> Self {
+        assert!(htlcs <= MAX_HTLCS, "{htlcs} HTLCs do not fit in a commitment");
+        Self { htlcs: htlcs as u16, expiry }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]

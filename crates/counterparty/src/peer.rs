@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bitcoin::{
     Amount, OutPoint, Transaction, TxIn, TxOut, Txid, absolute::LockTime, hashes::Hash, transaction::Version,
 };
-use channel::{Basepoints, ChannelId, ChannelParams, Funding, MAX_HTLCS, Party, tx};
+use channel::{Basepoints, ChannelId, ChannelParams, Funding, Party, tx};
 
 use crate::{
     FUNDING_SAT, State, TO_SELF_DELAY,
@@ -100,8 +100,7 @@ impl Peer {
     /// # Panics
     /// If `htlcs` is over 966.
     pub fn advance(&mut self, htlcs: usize, expiry: u32) -> State {
-        assert!(htlcs <= MAX_HTLCS, "{htlcs} HTLCs do not fit in a commitment");
-        let change = Change { htlcs: htlcs as u16, expiry };
+        let change = Change::new(htlcs, expiry);
         self.changes.push(change);
         self.newest.ledger.apply(&self.newest.identity, change);
         self.state()

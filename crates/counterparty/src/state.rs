@@ -7,7 +7,10 @@ use channel::{
     Invalid, PaymentHash, Point, Preimage, Revocation, Step,
 };
 
-use crate::{identity::Identity, ledger::Ledger};
+use crate::{
+    identity::Identity,
+    ledger::{Change, Ledger},
+};
 
 /// Both sides' commitments for a state have the same number and the same outputs.
 #[derive(Clone, Debug)]
@@ -32,6 +35,14 @@ impl State {
 
     pub fn htlc_count(&self) -> usize {
         self.ledger.pending.len()
+    }
+
+    /// The state that [`Peer::advance`](crate::Peer::advance) would plan after this one, for a caller that
+    /// keeps no [`Peer`](crate::Peer) because it needs no old states.
+    pub fn next(&self, htlcs: usize, expiry: u32) -> Self {
+        let mut next = self.clone();
+        next.ledger.apply(&self.identity, Change::new(htlcs, expiry));
+        next
     }
 
     pub fn commitment(&self) -> Commitment {

@@ -98,6 +98,7 @@ fn old_states_are_planned_again_exactly() {
         assert_eq!(peer.state_at(state.number()).unwrap().commitment(), state.commitment());
     }
     assert!(peer.state_at(31).is_none());
+    assert_eq!(peer.state().next(4, 50).commitment(), peer.advance(4, 50).commitment());
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod certificates;
 mod closes;
+mod compatibility;
 mod fixture;
 mod hostile;
 mod locks;
