@@ -109,7 +109,7 @@ pub struct ChannelBrief {
 }
 
 impl ChannelBrief {
-    pub(crate) fn of(record: &Channel) -> Self {
+    pub fn of(record: &Channel) -> Self {
         let state = record.frozen().map(|(state, _)| state).or(record.newest());
         let holder = state.and_then(|state| state.holder.as_ref()).map(|holder| &holder.commitment);
         Self {

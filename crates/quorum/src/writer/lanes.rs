@@ -35,7 +35,7 @@ struct Queued {
 }
 
 enum Task {
-    Read(Call),
+    Read(Box<Call>),
     /// `for_caller` is false for an earlier writer's tail, and once the caller has been told `Unknown`.
     Save {
         save: Box<Save>,
@@ -210,7 +210,7 @@ impl Lanes {
                 }
                 (None, Some(_), Some(epoch)) => {
                     let read = Call::new(link, Request::Read { channel, epoch });
-                    self.begin_task(link, channel, Task::Read(read));
+                    self.begin_task(link, channel, Task::Read(Box::new(read)));
                 }
                 (Some((id, Task::Read(call))), _, Some(epoch)) => match call.ending(link) {
                     None => return call.ask(link, *id),

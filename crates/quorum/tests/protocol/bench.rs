@@ -1,0 +1,273 @@
+//! Five replicas and some writers, joined by a network that delivers at once unless a test says no.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use bitcoin::{ScriptBuf, WPubkeyHash, hashes::Hash};
+use channel::{ChannelId, HistoryRow, Step};
+use counterparty::Peer;
+use quorumwatch_quorum::*;
+use signer::{Seed, Signer};
+
+pub const A: ChannelId = ChannelId(0xa);
+pub const B: ChannelId = ChannelId(0xb);
+
+#[derive(Clone, Default)]
+pub struct Disk {
+    pub image: Image,
+    pub history: BTreeMap<(ChannelId, u64, u64), HistoryRow>,
+}
+
+impl History for Disk {
+    fn rows_from(&self, id: ChannelId, from: (u64, u64), mut max_htlcs: usize) -> Vec<HistoryRow> {
+        let rows = self.history.range((id, from.0, from.1)..=(id, u64::MAX, u64::MAX)).map(|(_, row)| row);
+        let fits = |row: &&HistoryRow| {
+            let left = max_htlcs;
+            max_htlcs = left.saturating_sub(row.htlcs.len());
+            left > 0
+        };
+        rows.take_while(fits).cloned().collect()
+    }
+
+    fn rows_back(&self, _: ChannelId, _: (u64, u64), _: usize) -> Vec<HistoryRow> {
+        unreachable!("only claims read history backwards")
+    }
+}
+
+type Filter = Box<dyn Fn(Address, Address, &Message) -> bool>;
+
+pub struct Bench {
+    pub now: Time,
+    pub disks: [Disk; 5],
+    pub replicas: [Option<Replica>; 5],
+    pub writers: Vec<Writer>,
+    pub peers: BTreeMap<ChannelId, Peer>,
+    /// What the filter has stopped, which a test may deliver late.
+    pub held: Vec<(Address, Address, Message)>,
+    passes: Filter,
+    signers: [Arc<Signer>; 5],
+    flying: VecDeque<(Address, Address, Message)>,
+    results: BTreeMap<Ticket, Result<Reply, Error>>,
+    starts: u64,
+}
+
+impl Bench {
+    /// A new cluster with writer 0 connected, and channels `A` and `B` open.
+    pub fn new() -> Self {
+        let sweep = ScriptBuf::new_p2wpkh(&WPubkeyHash::all_zeros());
+        let mut bench = Self {
+            now: Time::ZERO,
+            disks: Default::default(),
+            replicas: Default::default(),
+            writers: Vec::new(),
+            peers: BTreeMap::new(),
+            held: Vec::new(),
+            passes: Box::new(|_, _, _| true),
+            signers: [0, 1, 2, 3, 4].map(|index| Arc::new(Signer::new(&Seed([7; 32]), index, sweep.clone()))),
+            flying: VecDeque::new(),
+            results: BTreeMap::new(),
+            starts: 0,
+        };
+        replicas().for_each(|index| bench.start(index, Condition::Blank));
+        bench.new_writer();
+        bench.open(A);
+        bench.open(B);
+        bench.wait(100);
+        bench
+    }
+
+    pub fn signer(&self) -> &Signer {
+        &self.signers[0]
+    }
+
+    pub fn start(&mut self, index: u8, condition: Condition) {
+        self.starts += 1;
+        let at = usize::from(index);
+        let (signer, image) = (self.signers[at].clone(), self.disks[at].image.clone());
+        self.replicas[at] = Some(Replica::new(index, signer, image, condition, self.starts, self.now));
+    }
+
+    pub fn restore(&mut self, index: u8, disk: Disk) {
+        let condition = if disk.image.channels.is_empty() { Condition::Blank } else { Condition::Unproven };
+        self.disks[usize::from(index)] = disk;
+        self.start(index, condition);
+    }
+
+    pub fn kill(&mut self, index: u8) {
+        self.replicas[usize::from(index)] = None;
+    }
+
+    pub fn new_writer(&mut self) -> usize {
+        self.starts += 1;
+        self.writers.push(Writer::new(Role::Node, self.starts, self.now));
+        self.run(self.writers.len() - 1, Operation::Connect).unwrap();
+        self.writers.len() - 1
+    }
+
+    pub fn pass_only(&mut self, passes: impl Fn(Address, Address, &Message) -> bool + 'static) {
+        self.passes = Box::new(passes);
+    }
+
+    /// Only these replicas are reached, by each other and by writers.
+    pub fn connect_only(&mut self, side: &'static [u8]) {
+        let inside = |address| !matches!(address, Address::Replica(index) if !side.contains(&index));
+        self.pass_only(move |from, to, _| from == to || (inside(from) && inside(to)));
+    }
+
+    pub fn heal(&mut self) {
+        self.connect_only(&[0, 1, 2, 3, 4]);
+    }
+
+    pub fn deliver_held(&mut self) {
+        self.flying.extend(self.held.drain(..));
+    }
+
+    pub fn open(&mut self, id: ChannelId) {
+        let peer = Peer::new(id.0, id, self.signer().basepoints(id), true, 0);
+        let step = peer.state().step(self.signer().commitment_point(id, 0));
+        self.peers.insert(id, peer);
+        self.save(0, id, step).unwrap();
+    }
+
+    pub fn next_step(&mut self, id: ChannelId, htlcs: usize) -> Step {
+        let state = self.peers.get_mut(&id).unwrap().advance(htlcs, 1000);
+        state.step(self.signer().commitment_point(id, state.number()))
+    }
+
+    /// Saves the channel's next state, and checks the secret and the signatures.
+    pub fn advance(&mut self, writer: usize, id: ChannelId, htlcs: usize) {
+        let step = self.next_step(id, htlcs);
+        let saved = self.save(writer, id, step).unwrap();
+        self.check(id, &saved);
+    }
+
+    pub fn check(&self, id: ChannelId, saved: &Saved) {
+        let state = self.peers[&id].state();
+        let (revoked, secret) = saved.secret.unwrap();
+        assert_eq!(revoked + 1, state.number());
+        assert_eq!(secret.point(), Some(self.signer().commitment_point(id, revoked)));
+        assert!(saved.secret_point.is_none_or(|point| Some(point) == secret.point()));
+        state.verify(saved.signatures.as_ref().unwrap()).unwrap();
+    }
+
+    pub fn save(&mut self, writer: usize, channel: ChannelId, step: Step) -> Result<Saved, Error> {
+        match self.run(writer, Operation::Update { channel, step })? {
+            Reply::Saved(saved) => Ok(saved),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// The number of our commitment that the channel froze at.
+    pub fn close(&mut self, writer: usize, channel: ChannelId) -> Result<u64, Error> {
+        match self.run(writer, Operation::Close { channel, within_blocks: 6, closing: None })? {
+            Reply::Frozen { holder_number, .. } => Ok(holder_number.unwrap()),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    pub fn submit(&mut self, writer: usize, operation: Operation) -> Ticket {
+        self.writers[writer].submit(self.now, operation)
+    }
+
+    pub fn run(&mut self, writer: usize, operation: Operation) -> Result<Reply, Error> {
+        let ticket = self.submit(writer, operation);
+        self.result(ticket)
+    }
+
+    pub fn result(&mut self, ticket: Ticket) -> Result<Reply, Error> {
+        for _ in 0..20_000 {
+            self.deliver();
+            if let Some(result) = self.results.remove(&ticket) {
+                return result;
+            }
+            self.wait(1);
+        }
+        panic!("the operation never ended");
+    }
+
+    pub fn wait(&mut self, milliseconds: u64) {
+        for _ in 0..milliseconds {
+            self.now += Duration::from_millis(1);
+            self.replicas.iter_mut().flatten().for_each(|replica| replica.tick(self.now));
+            self.writers.iter_mut().for_each(|writer| writer.tick(self.now));
+            self.deliver();
+        }
+    }
+
+    pub fn record(&self, index: u8, id: ChannelId) -> &Channel {
+        &self.disks[usize::from(index)].image.channels[&id]
+    }
+
+    pub fn status(&self, index: u8) -> Status {
+        self.replicas[usize::from(index)].as_ref().unwrap().status(self.now)
+    }
+
+    /// Runs until no message is in flight.
+    pub fn deliver(&mut self) {
+        loop {
+            replicas().for_each(|index| self.carry_out(index));
+            for (number, writer) in (0..).zip(&mut self.writers) {
+                self.results.extend(writer.take_results());
+                for (set, message) in writer.take_sends() {
+                    let from = Address::Client(number);
+                    self.flying.extend(set.iter().map(|to| (from, Address::Replica(to), message.clone())));
+                }
+            }
+            match self.flying.pop_front() {
+                None => return,
+                Some((from, to, message)) if !(self.passes)(from, to, &message) => {
+                    self.held.push((from, to, message))
+                }
+                Some((from, Address::Replica(to), message)) => {
+                    if let Some(replica) = &mut self.replicas[usize::from(to)] {
+                        replica.receive(self.now, from, message);
+                    }
+                }
+                Some((Address::Replica(from), Address::Client(to), message)) => {
+                    self.writers[to as usize].receive(self.now, from, message);
+                }
+                Some(_) => unreachable!("writers do not talk to each other"),
+            }
+        }
+    }
+
+    fn carry_out(&mut self, index: u8) {
+        let at = usize::from(index);
+        let (Some(replica), disk) = (&mut self.replicas[at], &mut self.disks[at]) else { return };
+        loop {
+            let Effects { writes, now, after_flush } = replica.take_effects();
+            if writes.is_empty() && now.is_empty() && after_flush.is_empty() {
+                return;
+            }
+            for write in writes {
+                // Replaying the change, not copying the record, shows that the log alone is enough.
+                let replayed = disk.image.apply(write.change);
+                assert_eq!(replayed.channel, write.channel);
+                for row in replayed.history {
+                    disk.history.insert((replayed.change.channel().unwrap(), row.number, row.seq), row);
+                }
+            }
+            for action in now.into_iter().chain(after_flush) {
+                let (send, outcome) = match action {
+                    Action::Send(to, message) => (Some((to, message)), None),
+                    Action::Run(job) => job.run(&self.signers[at], disk),
+                    Action::Notify(_) => (None, None),
+                };
+                self.flying.extend(send.map(|(to, message)| (Address::Replica(index), to, message)));
+                outcome.into_iter().for_each(|outcome| replica.finished(self.now, outcome));
+            }
+        }
+    }
+}
+
+pub fn is_request(message: &Message, wanted: fn(&Request) -> bool) -> bool {
+    matches!(&message.body, Body::Request(request) if wanted(request))
+}
+
+pub fn with_bad_signature(mut step: Step) -> Step {
+    Arc::make_mut(step.holder.as_mut().unwrap()).counterparty_signatures.commitment.0[40] ^= 1;
+    step
+}

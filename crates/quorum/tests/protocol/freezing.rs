@@ -1,0 +1,98 @@
+use quorumwatch_quorum::*;
+
+use crate::bench::*;
+
+fn is_update(message: &Message) -> bool {
+    is_request(message, |request| matches!(request, Request::Update(..)))
+}
+
+#[test]
+fn an_update_racing_a_close_never_revokes_the_frozen_state() {
+    // The update reaches each subset of the replicas before the seal, and the rest after.
+    for early in 0..32u8 {
+        let mut bench = Bench::new();
+        bench.pass_only(move |_, to, message| {
+            !is_update(message) || matches!(to, Address::Replica(index) if early >> index & 1 == 1)
+        });
+        let step = bench.next_step(A, 1);
+        let update = bench.submit(0, Operation::Update { channel: A, step });
+        bench.wait(50);
+        let frozen = bench.close(0, A).unwrap();
+        bench.heal();
+        bench.deliver_held();
+        match bench.result(update) {
+            Ok(_) => assert!(frozen == 1 && early.count_ones() >= 3, "{early:05b}"),
+            Err(error) => assert!(error == Error::Closing && early.count_ones() < 3, "{early:05b}: {error}"),
+        }
+        let next = bench.next_step(A, 1);
+        assert_eq!(bench.save(0, A, next), Err(Error::Closing));
+    }
+}
+
+#[test]
+fn a_freeze_never_settles_on_a_tail_that_fails_its_check() {
+    let mut bench = Bench::new();
+    bench.pass_only(|_, _, message| !is_request(message, |request| matches!(request, Request::Withdraw(_))));
+    let bad = with_bad_signature(bench.next_step(A, 1));
+    bench.save(0, A, bad).unwrap_err();
+    assert!(replicas().all(|index| bench.record(index, A).tail.is_some()));
+    assert_eq!(bench.close(0, A), Ok(0));
+}
+
+#[test]
+fn another_replica_finishes_a_freeze_whose_proposer_died() {
+    let mut bench = Bench::new();
+    bench.advance(0, A, 1);
+    let proposer = replicas().find(|index| turn(A, *index) == 0).unwrap();
+    bench
+        .pass_only(|_, _, message| !is_request(message, |request| matches!(request, Request::Choose { .. })));
+    let intent = Intent { cooperative: false, deadline: 6 };
+    bench.replicas[usize::from(proposer)].as_mut().unwrap().freeze(bench.now, A, intent);
+    bench.deliver();
+    bench.kill(proposer);
+    assert!(
+        replicas()
+            .all(|index| bench.record(index, A).is_closing() && bench.record(index, A).frozen().is_none())
+    );
+    bench.heal();
+    bench.wait(1000);
+    for index in replicas().filter(|index| *index != proposer) {
+        let (state, certificate) = bench.record(index, A).frozen().unwrap();
+        assert_eq!(state.holder_number(), Some(1));
+        bench.signer().sign_holder_commitment(state, certificate).unwrap();
+    }
+}
+
+#[test]
+fn a_three_way_split_refuses_a_close_and_seals_nothing() {
+    let mut bench = Bench::new();
+    bench.pass_only(
+        |from, to, _| !matches!((from, to), (Address::Replica(a), Address::Replica(b)) if a / 2 != b / 2),
+    );
+    bench.wait(600);
+    assert_eq!(bench.close(0, A), Err(Refusal::NoMajority.into()));
+    bench.heal();
+    bench.wait(3000);
+    assert!(replicas().all(|index| !bench.record(index, A).is_closing()));
+}
+
+#[test]
+fn the_node_hears_of_a_freeze_once() {
+    let mut bench = Bench::new();
+    bench.writers[0].subscribe();
+    bench.close(0, B).unwrap();
+    bench.wait(200);
+    assert_eq!(bench.writers[0].take_events(), [Event::Frozen { channel: B, holder_number: Some(0) }]);
+}
+
+#[test]
+fn a_tombstone_spreads_and_the_id_is_never_used_again() {
+    let mut bench = Bench::new();
+    bench.close(0, A).unwrap();
+    bench.replicas[3].as_mut().unwrap().prune(A);
+    bench.wait(500);
+    assert!(replicas().all(|index| *bench.record(index, A) == Channel::tombstone(A)));
+    let step = bench.peers[&A].state().step(bench.signer().commitment_point(A, 0));
+    let new = bench.new_writer();
+    assert_eq!(bench.save(new, A, step), Err(Error::Closing));
+}

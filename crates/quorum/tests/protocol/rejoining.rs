@@ -1,0 +1,101 @@
+use channel::ChannelId;
+use quorumwatch_quorum::*;
+
+use crate::bench::*;
+
+#[test]
+fn an_old_disk_with_two_stale_peers_freezes_nothing() {
+    let mut bench = Bench::new();
+    let old = bench.disks[2].clone();
+    bench.connect_only(&[0, 1, 2]);
+    bench.advance(0, A, 1);
+    bench.connect_only(&[2, 3, 4]);
+    bench.restore(2, old);
+    bench.wait(1000);
+    assert_eq!(bench.close(0, A), Err(Refusal::NoMajority.into()));
+    assert!(matches!(bench.status(2).trust, Trust::Doubted { awaiting, .. } if awaiting == [0, 1]));
+    bench.heal();
+    bench.wait(200);
+    assert_eq!(bench.close(0, A), Ok(1));
+}
+
+#[test]
+fn a_share_given_just_before_a_disk_was_lost_does_not_count() {
+    let mut bench = Bench::new();
+    // Replica 0 accepts and loses its disk. It rejoins before 1 and 2 hear of the update.
+    let reaches = |side: &'static [u8]| {
+        move |_, to, message: &Message| {
+            !is_request(message, |request| matches!(request, Request::Update(..) | Request::Changes(_)))
+                || (matches!(to, Address::Replica(index) if side.contains(&index))
+                    && is_request(message, |request| matches!(request, Request::Update(..))))
+        }
+    };
+    bench.pass_only(reaches(&[0]));
+    let step = bench.next_step(A, 1);
+    let update = bench.submit(0, Operation::Update { channel: A, step });
+    bench.wait(20);
+    bench.pass_only(reaches(&[]));
+    bench.restore(0, Disk::default());
+    bench.wait(20);
+    assert_eq!((bench.status(0).trust, bench.record(0, A).tail.is_some()), (Trust::Trusted, false));
+    bench.pass_only(reaches(&[1, 2]));
+    bench.deliver_held();
+    assert!(matches!(bench.result(update), Err(Error::Unknown)));
+}
+
+#[test]
+fn a_wiped_and_a_rolled_back_replica_rejoin_with_everything() {
+    let mut bench = Bench::new();
+    let old = bench.disks[1].clone();
+    (100..1300).for_each(|id| bench.open(ChannelId(id)));
+    (1..4).for_each(|htlcs| bench.advance(0, A, htlcs));
+    bench.close(0, B).unwrap();
+    bench.restore(0, Disk::default());
+    bench.restore(1, old);
+    bench.advance(0, A, 2);
+    bench.wait(300);
+    for index in [0, 1] {
+        assert_eq!(bench.status(index).trust, Trust::Trusted);
+        let (mine, theirs) = (&bench.disks[usize::from(index)], &bench.disks[2]);
+        assert_eq!(mine.history, theirs.history);
+        assert_eq!(mine.image.meta, theirs.image.meta);
+        assert_eq!(bench.status(index).open, 1201);
+        assert!(bench.record(index, B).frozen().is_some());
+    }
+    bench.connect_only(&[0, 1, 2]);
+    bench.advance(0, A, 1);
+}
+
+#[test]
+fn after_a_blackout_updates_wait_for_all_five() {
+    let mut bench = Bench::new();
+    bench.advance(0, A, 1);
+    replicas().for_each(|index| bench.kill(index));
+    (0..4).for_each(|index| bench.start(index, Condition::Unproven));
+    bench.wait(3000);
+    let step = bench.next_step(A, 2);
+    assert_eq!(bench.save(0, A, step.clone()), Err(Refusal::NoMajority.into()));
+    bench.start(4, Condition::Unproven);
+    bench.wait(200);
+    let saved = bench.save(0, A, step).unwrap();
+    bench.check(A, &saved);
+}
+
+#[test]
+fn a_witnessed_restart_serves_while_two_others_are_down() {
+    let mut bench = Bench::new();
+    [3, 4].into_iter().for_each(|index| bench.kill(index));
+    bench.advance(0, A, 1);
+    bench.start(0, Condition::Witnessed);
+    bench.advance(0, A, 2);
+}
+
+#[test]
+fn three_lost_stores_raise_an_alarm_and_stay_doubted() {
+    let mut bench = Bench::new();
+    (0..3).for_each(|index| bench.restore(index, Disk::default()));
+    bench.wait(5000);
+    for index in 0..3 {
+        assert!(matches!(bench.status(index).trust, Trust::Doubted { too_many_lost: true, .. }));
+    }
+}

@@ -1,0 +1,112 @@
+use channel::{ChannelId, Invalid, Preimage};
+use quorumwatch_quorum::*;
+
+use crate::bench::*;
+
+#[test]
+fn any_three_replicas_save_an_update() {
+    let mut bench = Bench::new();
+    for side in [&[0, 1, 2], &[2, 3, 4], &[0, 1, 4], &[1, 2, 3]] {
+        bench.connect_only(side);
+        bench.wait(60);
+        (0..4).for_each(|htlcs| bench.advance(0, A, htlcs));
+    }
+}
+
+#[test]
+fn two_replicas_release_nothing_and_the_same_step_goes_through_later() {
+    let mut bench = Bench::new();
+    bench.connect_only(&[0, 1]);
+    let step = bench.next_step(A, 1);
+    assert_eq!(bench.save(0, A, step.clone()), Err(Error::Unknown));
+    assert_eq!(bench.save(0, A, step.clone()), Err(Refusal::NoMajority.into()));
+    bench.heal();
+    bench.wait(100);
+    let saved = bench.save(0, A, step).unwrap();
+    assert_eq!(saved.seq, 1);
+    bench.check(A, &saved);
+}
+
+#[test]
+fn no_secret_comes_without_a_check() {
+    let mut bench = Bench::new();
+    bench.pass_only(|_, _, message| !matches!(message.body, Body::Answer(Answer::Checked(_))));
+    let step = bench.next_step(A, 1);
+    assert_eq!(bench.save(0, A, step), Err(Error::Unknown));
+    assert!(replicas().all(|index| bench.record(index, A).saved_count() == 1));
+}
+
+#[test]
+fn a_wrong_signature_changes_nothing_and_its_neighbour_goes_through() {
+    let mut bench = Bench::new();
+    let before = bench.record(0, A).clone();
+    let (good, neighbour) = (bench.next_step(A, 2), bench.next_step(B, 2));
+    let bad = bench.submit(0, Operation::Update { channel: A, step: with_bad_signature(good.clone()) });
+    bench.save(0, B, neighbour).unwrap();
+    assert!(matches!(bench.result(bad), Err(Error::Refused(Refusal::Invalid(_)))));
+    assert!(replicas().all(|index| *bench.record(index, A) == before));
+    let saved = bench.save(0, A, good).unwrap();
+    bench.check(A, &saved);
+}
+
+#[test]
+fn a_gap_and_an_unknown_channel_are_refused() {
+    let mut bench = Bench::new();
+    let (_, second) = (bench.next_step(A, 1), bench.next_step(A, 1));
+    assert!(matches!(bench.save(0, A, second.clone()), Err(Error::Refused(Refusal::Invalid(_)))));
+    let unknown = Error::Refused(Invalid::UnknownChannel.into());
+    assert_eq!(bench.save(0, ChannelId(99), second), Err(unknown.clone()));
+    assert_eq!(bench.close(0, ChannelId(99)), Err(unknown));
+}
+
+#[test]
+fn steps_queue_in_order_and_the_newest_repeats() {
+    let mut bench = Bench::new();
+    let steps: Vec<_> = (1..=5).map(|htlcs| bench.next_step(A, htlcs)).collect();
+    let tickets: Vec<_> = steps
+        .iter()
+        .map(|step| bench.submit(0, Operation::Update { channel: A, step: step.clone() }))
+        .collect();
+    let mut newest = None;
+    for (seq, ticket) in (1..).zip(tickets) {
+        let Ok(Reply::Saved(saved)) = bench.result(ticket) else { panic!() };
+        assert_eq!(saved.seq, seq);
+        newest = Some(saved);
+    }
+    assert_eq!(bench.save(0, A, steps[4].clone()).ok(), newest);
+}
+
+#[test]
+fn facts_are_checked_and_a_frozen_channel_takes_them() {
+    let mut bench = Bench::new();
+    bench.advance(0, A, 2);
+    bench.close(0, A).unwrap();
+    let state = bench.peers[&A].state();
+    let facts =
+        vec![Fact::Revocation(state.revocation_of(0)), Fact::Preimage(state.preimages().next().unwrap())];
+    let mut wrong_secret = state.revocation_of(0);
+    wrong_secret.secret.0[3] ^= 1;
+    for wrong in [Fact::Revocation(wrong_secret), Fact::Preimage(Preimage([1; 32]))] {
+        let result = bench.run(0, Operation::Facts { channel: A, facts: vec![wrong] });
+        assert!(matches!(result, Err(Error::Refused(Refusal::Invalid(_)))), "{result:?}");
+    }
+    bench.run(0, Operation::Facts { channel: A, facts: facts.clone() }).unwrap();
+    assert!(replicas().all(|index| bench.record(index, A).facts == facts));
+}
+
+#[test]
+fn a_replica_that_was_cut_off_copies_the_state_and_a_history_of_many_pages() {
+    let mut bench = Bench::new();
+    bench.connect_only(&[0, 1, 2, 3]);
+    for _ in 0..20 {
+        bench.advance(0, A, 966);
+        bench.advance(0, A, 0);
+    }
+    bench.wait(1000);
+    bench.heal();
+    bench.wait(3000);
+    assert_eq!(bench.disks[4].image.channels, bench.disks[0].image.channels);
+    assert_eq!(bench.disks[4].history, bench.disks[0].history);
+    assert_eq!(bench.disks[4].history.len(), 20);
+    assert!(bench.status(4).lag_ms.unwrap() < 200);
+}
