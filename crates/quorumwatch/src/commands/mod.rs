@@ -2,10 +2,13 @@
 
 mod chain;
 mod completions;
+mod replica;
 mod trace;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Run one replica until SIGTERM or SIGINT
+    Replica(replica::Args),
     /// Serve a simulated chain over Bitcoin Core's JSON-RPC
     Chain(chain::Args),
     /// Generate a trace, or judge the record of a replay
@@ -17,6 +20,7 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Replica(args) => replica::run(args),
             Self::Chain(args) => block_on(chain::run(args)),
             Self::Trace(args) => trace::run(args),
             Self::Completions(args) => block_on(async { completions::run(args) }),

@@ -1,0 +1,108 @@
+//! Joins the protocol's state machine to the five links and to the callers that wait.
+
+use std::time::Instant;
+
+use futures_channel::oneshot;
+use quorum::{Message, Operation, REPLICAS, Refusal, Role, Ticket};
+use rustc_hash::FxHashMap;
+use tokio::sync::mpsc;
+use wire::{Deframer, Link, MAX_REQUEST_BYTES, encode_frame};
+
+use crate::{Event, pending::Outcome};
+
+pub(crate) enum Command {
+    Submit(Operation, oneshot::Sender<Outcome>),
+    Subscribe(mpsc::Sender<Event>),
+}
+
+pub(crate) struct Driver {
+    machine: quorum::Writer,
+    started: Instant,
+    links: [Option<Link>; REPLICAS],
+    waiting: FxHashMap<Ticket, oneshot::Sender<Outcome>>,
+    subscribers: Vec<mpsc::Sender<Event>>,
+    frame: Vec<u8>,
+}
+
+impl Driver {
+    pub fn new(role: Role) -> Self {
+        Self {
+            machine: quorum::Writer::new(role, rand::random(), quorum::Time::ZERO),
+            started: Instant::now(),
+            links: Default::default(),
+            waiting: FxHashMap::default(),
+            subscribers: Vec::new(),
+            frame: Vec::new(),
+        }
+    }
+
+    pub fn set_link(&mut self, replica: u8, link: Option<Link>) {
+        if link.is_some() {
+            self.machine.connected(replica);
+        }
+        self.links[usize::from(replica)] = link;
+    }
+
+    pub fn tick(&mut self) {
+        self.machine.tick(self.started.elapsed());
+    }
+
+    pub fn receive(&mut self, replica: u8, frames: &mut Deframer) {
+        let now = self.started.elapsed();
+        while let Some((id, frame)) = frames.next_frame() {
+            match frame {
+                Ok((vector, body)) => self.machine.receive(now, replica, Message { id, vector, body }),
+                Err(cause) => tracing::warn!(replica, id, %cause, "dropped an answer"),
+            }
+        }
+    }
+
+    /// Takes in new calls, then sends and delivers all that the machine has produced since the last turn.
+    pub fn take_turn(&mut self, commands: impl Iterator<Item = Command>) {
+        let now = self.started.elapsed();
+        for command in commands {
+            match command {
+                Command::Submit(operation, caller) => {
+                    drop(self.waiting.insert(self.machine.submit(now, operation), caller))
+                }
+                Command::Subscribe(subscriber) => {
+                    self.subscribers.push(subscriber);
+                    self.machine.subscribe();
+                }
+            }
+        }
+        // Results go first, because each write below takes longer than waking a caller.
+        self.deliver();
+        self.send(now);
+    }
+
+    fn deliver(&mut self) {
+        for (ticket, outcome) in self.machine.take_results() {
+            if let Some(caller) = self.waiting.remove(&ticket) {
+                // The caller may have lost interest.
+                let _ = caller.send(outcome.map_err(Into::into));
+            }
+        }
+        for event in self.machine.take_events() {
+            self.subscribers.retain(|subscriber| subscriber.try_send(event.clone()).is_ok());
+        }
+    }
+
+    fn send(&mut self, now: quorum::Time) {
+        for (to, Message { id, vector, body }) in self.machine.take_sends() {
+            self.frame.clear();
+            let encoded = encode_frame(&mut self.frame, id, &(vector, body), MAX_REQUEST_BYTES);
+            for replica in to.iter() {
+                if let Err(cause) = &encoded {
+                    // The replica would say the same, after the bytes had held up everything else.
+                    let refusal = Message::refusal(id, Refusal::BadRequest(cause.to_string()));
+                    self.machine.receive(now, replica, refusal);
+                } else if let Some(link) = &self.links[usize::from(replica)] {
+                    // The machine sends again what a slow replica missed, if it is still needed.
+                    let _ = link.queue_frame(&self.frame);
+                }
+            }
+        }
+        self.links.iter().flatten().for_each(Link::flush);
+    }
+}

@@ -1,0 +1,39 @@
+//! The library through which a Lightning node or an operator uses a quorumwatch cluster.
+//!
+//! A node connects a [`Writer`], and an operator's tool an [`Operator`]. Each runs its I/O on a thread of its
+//! own, and needs no particular async runtime, or any. A call queues its request at once and returns a
+//! [`Pending`] result, to be awaited, [waited for](Pending::wait) or [polled](Pending::try_take).
+//!
+//! ```no_run
+//! use quorumwatch_client::{ChannelId, ClientConfig, Error, Step, Writer};
+//!
+//! # async fn example(channel: ChannelId, step: Step) -> Result<(), Box<dyn std::error::Error>> {
+//! let writer = Writer::connect(&ClientConfig::load("cluster/node".as_ref())?).await?;
+//! let saved = loop {
+//!     match writer.update(channel, step.clone()).await {
+//!         Err(Error::Unknown) => continue,
+//!         outcome => break outcome?,
+//!     }
+//! };
+//! // A majority has flushed the step, so these may go to the peer.
+//! let (secret, signatures) = (saved.secret, saved.signatures);
+//! # Ok(())
+//! # }
+//! ```
+
+mod driver;
+mod error;
+mod events;
+mod operator;
+mod pending;
+mod thread;
+mod writer;
+
+pub use channel::{ChannelId, Closing, Invalid, Step};
+pub use error::{ConnectError, Error};
+pub use events::Events;
+pub use operator::{Frozen, Operator};
+pub use pending::Pending;
+pub use quorum::{Channel, ChannelBrief, Event, Fact, Refusal, Saved, Status};
+pub use wire::ClientConfig;
+pub use writer::{ChannelKeys, Writer};

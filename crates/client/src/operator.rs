@@ -1,0 +1,119 @@
+//! What both operators and nodes can do.
+
+use std::sync::Arc;
+
+use quorum::{Operation, REPLICAS, Reply, Role};
+
+use crate::{
+    Channel, ChannelBrief, ChannelId, ClientConfig, ConnectError, Error, Events, Pending, Refusal, Status,
+    thread::Handle,
+};
+
+/// A replica makes a page under its lock, so this many keep updates waiting for well under a millisecond.
+const LIST_PAGE: u32 = 512;
+
+/// Looks at a cluster and force-closes channels. It takes no epoch, so it never disturbs the node.
+///
+/// Clones share one set of connections, which closes when the last clone is dropped.
+#[derive(Clone)]
+pub struct Operator {
+    pub(crate) thread: Arc<Handle>,
+}
+
+/// A channel that a majority has frozen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Frozen {
+    /// The only commitment of ours that can ever be broadcast. `None` if none was signed.
+    pub holder_number: Option<u64>,
+}
+
+impl Operator {
+    /// Starts connecting, with the operator's bundle or the node's, and returns at once.
+    pub fn start(config: &ClientConfig) -> Result<Self, ConnectError> {
+        Ok(Self { thread: Arc::new(Handle::start(config, Role::Operator)?) })
+    }
+
+    /// Like [`start`](Self::start), but waits until a majority is connected or every replica has been tried.
+    /// It succeeds with no majority too, so that [`status`](Self::status) can show what is wrong.
+    pub async fn connect(config: &ClientConfig) -> Result<Self, ConnectError> {
+        let operator = Self::start(config)?;
+        operator.thread.dialled().await;
+        Ok(operator)
+    }
+
+    /// The channel as a majority holds it.
+    pub fn read(&self, channel: ChannelId) -> Pending<Arc<Channel>> {
+        self.thread.submit(Operation::Read { channel }, |reply| match reply {
+            Reply::Channel(record) => Some(Ok(record)),
+            _ => None,
+        })
+    }
+
+    /// Up to `limit` channels with ids from `from` on, as one replica holds them. An empty page is the end.
+    pub fn list(&self, from: ChannelId, limit: u32) -> Pending<Vec<ChannelBrief>> {
+        self.thread.submit(Operation::List { from, limit }, |reply| match reply {
+            Reply::List(page) => Some(Ok(page)),
+            _ => None,
+        })
+    }
+
+    /// Every channel, in the order of their ids. Pages may come from different replicas.
+    pub async fn list_all(&self) -> Result<Vec<ChannelBrief>, Error> {
+        let (mut channels, mut from) = (Vec::new(), Some(0));
+        while let Some(first) = from {
+            let page = self.list(ChannelId(first), LIST_PAGE).await?;
+            from = page.last().and_then(|last| last.id.0.checked_add(1));
+            channels.extend(page);
+        }
+        Ok(channels)
+    }
+
+    /// Freezes the channel for good. The cluster then broadcasts our commitment, and pays to have it
+    /// confirmed within that many blocks. Repeating this is harmless.
+    pub fn close(&self, channel: ChannelId, within_blocks: u32) -> Pending<Frozen> {
+        self.thread.submit(Operation::Close { channel, within_blocks, closing: None }, |reply| match reply {
+            Reply::Frozen { holder_number, .. } => Some(Ok(Frozen { holder_number })),
+            _ => None,
+        })
+    }
+
+    /// One replica's account of itself.
+    pub fn status_of(&self, replica: u8) -> Pending<Status> {
+        if usize::from(replica) >= REPLICAS {
+            return Pending::refused(Refusal::BadRequest(format!("there is no replica {replica}")));
+        }
+        self.thread.submit(Operation::Status { replica }, |reply| match reply {
+            Reply::Status(status) => Some(Ok(*status)),
+            _ => None,
+        })
+    }
+
+    /// Each replica's account of itself, or `None` where it does not answer promptly.
+    pub async fn status(&self) -> [Option<Status>; REPLICAS] {
+        let asked: [_; REPLICAS] = std::array::from_fn(|replica| self.status_of(replica as u8));
+        let mut statuses = [const { None }; REPLICAS];
+        for (status, asked) in statuses.iter_mut().zip(asked) {
+            *status = asked.await.ok();
+        }
+        statuses
+    }
+
+    /// For each replica that is not connected, why not.
+    pub fn link_errors(&self) -> [Option<String>; REPLICAS] {
+        self.thread.link_errors()
+    }
+
+    /// Subscribes to events.
+    pub fn events(&self) -> Events {
+        self.thread.subscribe()
+    }
+
+    /// Closes the connections of every clone. Whatever is in flight fails with [`Error::Stopped`].
+    pub fn shutdown(&self) {
+        self.thread.stop();
+    }
+
+    pub(crate) fn connect_error(&self, cause: Error) -> ConnectError {
+        ConnectError::Cluster { cause, links: Box::new(self.link_errors()) }
+    }
+}

@@ -1,0 +1,59 @@
+//! A result that is on its way.
+
+use std::{
+    pin::Pin,
+    task::{Context, Poll, Waker},
+};
+
+use futures_channel::oneshot;
+use quorum::{Refusal, Reply};
+
+use crate::Error;
+
+pub(crate) type Outcome = Result<Reply, Error>;
+type Finish<T> = Box<dyn FnOnce(Reply) -> Option<Result<T, Error>> + Send + Sync>;
+
+/// The result of a request that is already queued. Dropping this discards the result, and cancels nothing.
+#[must_use = "the request goes ahead regardless, but it may fail"]
+pub struct Pending<T> {
+    outcome: oneshot::Receiver<Outcome>,
+    /// Runs on the caller's thread, which keeps curve arithmetic off the I/O thread at no extra wake-up.
+    finish: Option<Finish<T>>,
+}
+
+impl<T> Pending<T> {
+    pub(crate) fn new(outcome: oneshot::Receiver<Outcome>, finish: Finish<T>) -> Self {
+        Self { outcome, finish: Some(finish) }
+    }
+
+    pub(crate) fn refused(refusal: Refusal) -> Self {
+        let (sender, outcome) = oneshot::channel();
+        let _ = sender.send(Err(Error::Refused(refusal)));
+        Self::new(outcome, Box::new(|_| None))
+    }
+
+    /// Blocks this thread until the result comes. Safe anywhere, since the client has its own thread.
+    pub fn wait(self) -> Result<T, Error> {
+        pollster::block_on(self)
+    }
+
+    /// The result if it has come. It can be taken only once.
+    pub fn try_take(&mut self) -> Option<Result<T, Error>> {
+        self.finish.as_ref()?;
+        match Pin::new(self).poll(&mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(result) => Some(result),
+            Poll::Pending => None,
+        }
+    }
+}
+
+impl<T> Future for Pending<T> {
+    type Output = Result<T, Error>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        Pin::new(&mut self.outcome).poll(context).map(|outcome| {
+            let finish = self.finish.take().expect("polled after it was ready");
+            finish(outcome.unwrap_or(Err(Error::Stopped))?).expect("each operation has one kind of reply")
+        })
+    }
+}

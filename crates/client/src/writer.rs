@@ -1,0 +1,125 @@
+//! What only the node can do.
+
+use std::{ops::Deref, sync::Arc};
+
+use channel::{Basepoints, Point, Signature};
+use quorum::{Operation, Reply, Role};
+use wire::Member;
+
+use crate::{
+    ChannelId, ClientConfig, Closing, ConnectError, Error, Fact, Operator, Pending, Refusal, Saved, Step,
+    thread::Handle,
+};
+
+/// The routing node's client. It can also do all that an [`Operator`] can.
+///
+/// A cluster has one writer at a time: connecting fences every earlier one. Clones are the same writer.
+#[derive(Clone)]
+pub struct Writer(Operator);
+
+/// The public keys that open a channel. The private ones never leave the replicas.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ChannelKeys {
+    pub id: ChannelId,
+    pub basepoints: Basepoints,
+    /// The points of our commitments 0 and 1. Each later one comes with an update's answer.
+    pub points: [Point; 2],
+}
+
+impl Writer {
+    /// Connects with the node's bundle, and takes over from any earlier writer.
+    pub async fn connect(config: &ClientConfig) -> Result<Self, ConnectError> {
+        if config.identity.member != Member::Node {
+            return Err(ConnectError::NotNode(config.identity.member));
+        }
+        let operator = Operator { thread: Arc::new(Handle::start(config, Role::Node)?) };
+        operator.thread.dialled().await;
+        let connected = operator.thread.submit(Operation::Connect, |_| Some(Ok(()))).await;
+        connected.map_err(|cause| operator.connect_error(cause))?;
+        Ok(Self(operator))
+    }
+
+    /// [`connect`](Self::connect), for code that is not async.
+    pub fn connect_blocking(config: &ClientConfig) -> Result<Self, ConnectError> {
+        pollster::block_on(tokio::task::unconstrained(Self::connect(config)))
+    }
+
+    /// Keys under a random id. The cluster stores nothing until the channel is opened.
+    pub fn new_channel(&self) -> Pending<ChannelKeys> {
+        self.keys(ChannelId(rand::random()))
+    }
+
+    /// A channel's keys, which depend on its id and the cluster's seed alone.
+    pub fn keys(&self, id: ChannelId) -> Pending<ChannelKeys> {
+        self.thread.submit(Operation::Keys { channel: id, first: 0, count: 2 }, move |reply| match reply {
+            Reply::Keys { basepoints, points } => {
+                Some(Ok(ChannelKeys { id, basepoints: *basepoints, points: points.try_into().ok()? }))
+            }
+            _ => None,
+        })
+    }
+
+    /// Our per-commitment points from number `first` on, at most [`quorum::MAX_POINTS`] of them.
+    pub fn points(&self, channel: ChannelId, first: u64, count: u32) -> Pending<Vec<Point>> {
+        self.thread.submit(Operation::Keys { channel, first, count }, |reply| match reply {
+            Reply::Keys { points, .. } => Some(Ok(points)),
+            _ => None,
+        })
+    }
+
+    /// Saves a channel's first step, which must have [`Step::open`].
+    pub fn open(&self, channel: ChannelId, step: Step) -> Pending<Saved> {
+        if step.open.is_none() {
+            return Pending::refused(Refusal::BadRequest(
+                "the step that opens a channel needs its parameters".to_owned(),
+            ));
+        }
+        self.update(channel, step)
+    }
+
+    /// Saves a step on a majority. Only then do our revocation secret and our signatures exist.
+    ///
+    /// A channel's steps are saved in the order of these calls, whenever the results are awaited.
+    /// Sending the newest step again returns the same answer, also from a later writer.
+    pub fn update(&self, channel: ChannelId, step: Step) -> Pending<Saved> {
+        self.thread.submit(Operation::Update { channel, step }, |reply| match reply {
+            Reply::Saved(saved) => Some(check_secret(saved)),
+            _ => None,
+        })
+    }
+
+    /// Saves preimages and the counterparty's revocations on a majority. A closing channel takes them too.
+    pub fn save_facts(&self, channel: ChannelId, facts: Vec<Fact>) -> Pending<()> {
+        self.thread.submit(Operation::Facts { channel, facts }, |_| Some(Ok(())))
+    }
+
+    /// Freezes a channel that has no HTLCs, and returns our signature on its closing transaction.
+    /// If that has not confirmed within that many blocks, the cluster force-closes.
+    pub fn close_cooperatively(
+        &self,
+        channel: ChannelId,
+        closing: Closing,
+        within_blocks: u32,
+    ) -> Pending<Signature> {
+        let close = Operation::Close { channel, within_blocks, closing: Some(Arc::new(closing)) };
+        self.thread.submit(close, |reply| match reply {
+            Reply::Frozen { signature, .. } => Some(signature.ok_or(Error::Closing)),
+            _ => None,
+        })
+    }
+}
+
+impl Deref for Writer {
+    type Target = Operator;
+
+    fn deref(&self) -> &Operator {
+        &self.0
+    }
+}
+
+fn check_secret(saved: Saved) -> Result<Saved, Error> {
+    match (saved.secret, saved.secret_point) {
+        (Some((_, secret)), Some(point)) if secret.point() != Some(point) => Err(Error::WrongSecret),
+        _ => Ok(saved),
+    }
+}

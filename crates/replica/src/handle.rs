@@ -1,0 +1,103 @@
+//! The machine, behind the one lock that orders its writes.
+
+use std::{sync::Arc, time::Instant};
+
+use parking_lot::Mutex;
+use quorum::{Action, Effects, Job, Replica, Status, Time};
+use signer::Signer;
+use store::{Flusher, HistoryReader};
+
+use crate::dispatch::Dispatcher;
+
+/// Writes waiting for the flusher: about 150 ms of them at 30,000 updates a second.
+const BUSY_WRITES: usize = 1 << 14;
+/// Half of what the flusher holds before it blocks, which would block the I/O thread with it.
+const STALLED_WRITES: usize = 1 << 16;
+
+/// How far the disk is behind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Load {
+    Normal,
+    /// Updates are refused, which leaves room for freezes and penalties.
+    Busy,
+    /// Nothing is taken, so that memory stays bounded while a disk hangs.
+    Stalled,
+}
+
+/// A running replica, for any thread that needs to tell it or ask it something.
+#[derive(Clone)]
+pub struct Handle(Arc<Shared>);
+
+struct Shared {
+    /// `None` once stopped.
+    running: Mutex<Option<(Replica, Flusher<Vec<Action>>)>>,
+    dispatcher: Arc<Dispatcher>,
+    signer: Arc<Signer>,
+    history: HistoryReader,
+    started: Instant,
+}
+
+impl Handle {
+    /// The machine's time starts now, at zero.
+    pub(crate) fn new(
+        machine: Replica,
+        flusher: Flusher<Vec<Action>>,
+        dispatcher: Arc<Dispatcher>,
+        signer: Arc<Signer>,
+        history: HistoryReader,
+    ) -> Self {
+        let running = Mutex::new(Some((machine, flusher)));
+        Self(Arc::new(Shared { running, dispatcher, signer, history, started: Instant::now() }))
+    }
+
+    /// Runs `step` on the machine, then carries out its effects. `None` once the replica has stopped.
+    ///
+    /// Every update waits while `step` runs, so keep it to about 100 microseconds.
+    pub fn drive<T>(&self, step: impl FnOnce(&mut Replica, Time) -> T) -> Option<T> {
+        let mut running = self.0.running.lock();
+        let (machine, flusher) = running.as_mut()?;
+        let result = step(machine, self.0.started.elapsed());
+        let Effects { writes, now, after_flush } = machine.take_effects();
+        // Still under the lock, so that the log has the machine's order and no answer overtakes a write.
+        if !writes.is_empty() || !after_flush.is_empty() {
+            flusher.submit(writes, after_flush);
+        }
+        drop(running);
+        self.0.dispatcher.perform(now);
+        Some(result)
+    }
+
+    /// `None` once the replica has stopped.
+    pub fn status(&self) -> Option<Status> {
+        self.drive(|machine, now| machine.status(now))
+    }
+
+    pub(crate) fn run(&self, job: Job) {
+        let (answer, outcome) = job.run(&self.0.signer, &self.0.history);
+        self.0.dispatcher.perform(answer.map(|(to, message)| Action::Send(to, message)));
+        if let Some(outcome) = outcome {
+            self.drive(|machine, now| machine.finished(now, outcome));
+        }
+    }
+
+    pub(crate) fn load(&self) -> Load {
+        let writes = self.0.running.lock().as_ref().map_or(0, |(_, flusher)| flusher.pending());
+        if writes >= STALLED_WRITES {
+            Load::Stalled
+        } else if writes >= BUSY_WRITES {
+            Load::Busy
+        } else {
+            Load::Normal
+        }
+    }
+
+    pub(crate) fn dispatcher(&self) -> &Dispatcher {
+        &self.0.dispatcher
+    }
+
+    /// Flushes what is queued, and closes the store.
+    pub(crate) fn stop(&self) {
+        let running = self.0.running.lock().take();
+        drop(running);
+    }
+}

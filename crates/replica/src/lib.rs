@@ -1,0 +1,15 @@
+//! The quorumwatch server: sockets, threads and a disk around one [`quorum::Replica`].
+//!
+//! An update wakes two threads in a row. The I/O thread reads a batch of frames and feeds them to the machine,
+//! and the store's flusher writes the answer to the socket itself. Signature work runs beside the flush, on
+//! workers that also answer for themselves.
+
+mod dispatch;
+mod handle;
+mod network;
+mod routes;
+mod server;
+mod workers;
+
+pub use handle::Handle;
+pub use server::{Error, Server, run};

@@ -1,0 +1,130 @@
+//! The I/O thread's tasks: connections, the replica's messages to itself, and the clock.
+
+use std::time::Duration;
+
+use quorum::{Action, Address, Body, Message, Refusal, Request, Role, Vector};
+use tokio::{net::TcpListener, sync::mpsc, task::JoinSet, time::MissedTickBehavior};
+use tracing::{debug, info, warn};
+use wire::{Connection, Credentials, Deframer, Dialer, FrameError, Member, ReplicaConfig};
+
+use crate::{Handle, handle::Load, routes::Route};
+
+const TICK: Duration = Duration::from_millis(5);
+/// Own messages fed back at a time, about as many as one read from a socket gives.
+const OWN_BATCH: usize = 128;
+
+/// Serves until it is dropped.
+pub(crate) async fn serve(
+    config: &ReplicaConfig,
+    credentials: Credentials,
+    listener: TcpListener,
+    own_messages: mpsc::Receiver<Message>,
+    replica: &Handle,
+) {
+    let mut tasks = JoinSet::new();
+    for (peer, entry) in (0..).zip(&config.cluster.replicas).filter(|(peer, _)| *peer != config.index) {
+        let (mut dialer, replica) =
+            (Dialer::new(credentials.clone(), peer, entry.address.clone()), replica.clone());
+        tasks.spawn(async move {
+            loop {
+                if let Ok(connection) = dialer.dial().await {
+                    converse(&replica, connection, Route::Asking).await;
+                }
+            }
+        });
+    }
+    let answering = replica.clone();
+    tasks.spawn(wire::accept(listener, credentials, async move |connection| {
+        converse(&answering, connection, Route::Answering).await;
+    }));
+    tasks.spawn(feed_back(replica.clone(), config.index, own_messages));
+    tasks.spawn(tick(replica.clone()));
+    tasks.join_next().await;
+}
+
+async fn converse(replica: &Handle, connection: Connection, route: fn(Address) -> Route) {
+    // Random, so that a late answer cannot reach a later connection.
+    let client = Address::Client(rand::random());
+    let (peer, link) = (connection.peer(), connection.link());
+    let (from, role) = match peer {
+        Member::Replica(index) => (Address::Replica(index), Role::Replica),
+        Member::Node => (client, Role::Node),
+        Member::Operator => (client, Role::Operator),
+    };
+    let routes = &replica.dispatcher().routes;
+    routes.insert(route(from), link.clone());
+    debug!(%peer, "connected");
+    let cause = connection.run(|frames| take_frames(replica, from, role, frames)).await;
+    routes.remove(route(from), &link);
+    if role == Role::Operator {
+        debug!(%peer, %cause, "disconnected")
+    } else {
+        info!(%peer, %cause, "disconnected")
+    }
+}
+
+/// Decodes outside the lock, then feeds the whole batch to the machine at once.
+fn take_frames(replica: &Handle, from: Address, role: Role, frames: &mut Deframer) {
+    let load = replica.load();
+    let (mut admitted, mut refusals) = (Vec::new(), Vec::new());
+    while let Some((id, frame)) = frames.next_frame() {
+        match screen(frame, role, load) {
+            Ok(Some((vector, body))) => admitted.push(Message { id, vector, body }),
+            Ok(None) => {}
+            Err(refusal) => refusals.push(Action::Send(from, Message::refusal(id, refusal))),
+        }
+    }
+    feed(replica, from, admitted.into_iter());
+    replica.dispatcher().perform(refusals);
+}
+
+/// Lets a frame through to the machine, drops it, or refuses it.
+fn screen(
+    frame: Result<(Vector, Body), FrameError>,
+    role: Role,
+    load: Load,
+) -> Result<Option<(Vector, Body)>, Refusal> {
+    let frame = frame.map_err(|cause| Refusal::BadRequest(cause.to_string()))?;
+    match (&frame.1, load) {
+        (Body::Answer(_), _) if role != Role::Replica => Err(Refusal::Forbidden),
+        (Body::Request(request), _) if !request.allowed_for(role) => Err(Refusal::Forbidden),
+        (Body::Answer(_), Load::Stalled) => Ok(None),
+        (Body::Request(_), Load::Stalled) | (Body::Request(Request::Update(..)), Load::Busy) => {
+            Err(Refusal::Overloaded)
+        }
+        _ => Ok(Some(frame)),
+    }
+}
+
+fn feed(replica: &Handle, from: Address, messages: impl ExactSizeIterator<Item = Message>) {
+    if messages.len() > 0 {
+        replica.drive(|machine, now| messages.for_each(|message| machine.receive(now, from, message)));
+    }
+}
+
+async fn feed_back(replica: Handle, index: u8, mut own_messages: mpsc::Receiver<Message>) {
+    let mut batch = Vec::new();
+    while own_messages.recv_many(&mut batch, OWN_BATCH).await > 0 {
+        if replica.load() == Load::Stalled {
+            batch.clear();
+        }
+        feed(&replica, Address::Replica(index), batch.drain(..));
+        tokio::task::yield_now().await;
+    }
+}
+
+async fn tick(replica: Handle) {
+    let mut ticks = tokio::time::interval(TICK);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    let mut stalled = false;
+    loop {
+        ticks.tick().await;
+        let was_stalled = std::mem::replace(&mut stalled, replica.load() == Load::Stalled);
+        match (was_stalled, stalled) {
+            (false, true) => warn!("the disk is far behind, so every request is refused"),
+            (true, false) => info!("the disk has caught up"),
+            (true, true) => {}
+            (false, false) => drop(replica.drive(|machine, now| machine.tick(now))),
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! Which link leads to which address.
+
+use parking_lot::RwLock;
+use quorum::{Address, Body, Message};
+use rustc_hash::FxHashMap;
+use wire::{Dropped, Link};
+
+/// Two replicas have two connections, and each asks on the one that it dialled. So a replica that has just
+/// started gets answers before its peers have redialled it.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Route {
+    Asking(Address),
+    Answering(Address),
+}
+
+#[derive(Default)]
+pub(crate) struct Routes(RwLock<FxHashMap<Route, Link>>);
+
+impl Routes {
+    /// The newest connection wins, since the older one is most likely dead.
+    pub fn insert(&self, route: Route, link: Link) {
+        self.0.write().insert(route, link);
+    }
+
+    pub fn remove(&self, route: Route, link: &Link) {
+        let mut routes = self.0.write();
+        if routes.get(&route).is_some_and(|current| current.is_same(link)) {
+            routes.remove(&route);
+        }
+    }
+
+    pub fn batch(&self) -> Batch<'_> {
+        Batch { routes: self, used: Vec::new() }
+    }
+}
+
+/// Queues messages, and when dropped makes one write for each link that it used.
+pub(crate) struct Batch<'a> {
+    routes: &'a Routes,
+    used: Vec<(Route, Link)>,
+}
+
+impl Batch<'_> {
+    /// Drops the message if there is no link or no room. The asker tries again.
+    pub fn send(&mut self, to: Address, message: &Message) {
+        let route = match message.body {
+            Body::Request(_) => Route::Asking(to),
+            Body::Answer(_) => Route::Answering(to),
+        };
+        let Some(link) = self.link(route) else { return };
+        if let Err(Dropped::Frame(cause)) = link.queue(message.id, &(&message.vector, &message.body)) {
+            tracing::error!(?to, %cause, "cannot send a message");
+        }
+    }
+
+    fn link(&mut self, route: Route) -> Option<&Link> {
+        let position = self.used.iter().position(|(used, _)| *used == route).or_else(|| {
+            self.used.push((route, self.routes.0.read().get(&route)?.clone()));
+            Some(self.used.len() - 1)
+        });
+        Some(&self.used[position?].1)
+    }
+}
+
+impl Drop for Batch<'_> {
+    fn drop(&mut self) {
+        self.used.iter().for_each(|(_, link)| link.flush());
+    }
+}

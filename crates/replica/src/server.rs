@@ -1,0 +1,134 @@
+//! Starting and stopping a replica.
+
+use std::{
+    io,
+    path::PathBuf,
+    sync::Arc,
+    thread::{self, JoinHandle},
+};
+
+use quorum::{Replica, Time};
+use signer::{Seed, Signer};
+use store::{Flusher, Opened, Owner};
+use tokio::{
+    net::TcpListener,
+    signal::unix::{SignalKind, signal},
+    sync::oneshot,
+};
+use tracing::{info, warn};
+use wire::{Credentials, ReplicaConfig};
+
+use crate::{Handle, dispatch::Dispatcher, network, workers::Workers};
+
+/// Why a replica does not start.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Config(#[from] wire::ConfigError),
+    #[error("cannot open {}: {cause}", data.display())]
+    Store { data: PathBuf, cause: store::Error },
+    #[error("cannot listen on {address}: {cause}")]
+    Listen { address: String, cause: io::Error },
+    #[error("cannot start: {0}")]
+    System(#[from] io::Error),
+}
+
+/// Runs a replica until SIGTERM or SIGINT.
+pub fn run(config: ReplicaConfig) -> Result<(), Error> {
+    let server = Server::start(config)?;
+    tokio::runtime::Builder::new_current_thread().enable_io().build()?.block_on(async {
+        let (mut terminate, mut interrupt) =
+            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        io::Result::Ok(())
+    })?;
+    info!("stopping");
+    drop(server);
+    info!("stopped");
+    Ok(())
+}
+
+/// A replica on threads of its own. Dropping it closes its sockets, flushes, and frees its folders.
+pub struct Server {
+    replica: Handle,
+    io_thread: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+    _workers: Workers,
+}
+
+impl Server {
+    /// Returns once the store is loaded and the replica listens.
+    pub fn start(config: ReplicaConfig) -> Result<Self, Error> {
+        let credentials = Credentials::load(&config.bundle)?;
+        // Before listening, so that callers are turned away at once while a large store loads.
+        let Opened { store, image, condition, .. } = open_store(&config)?;
+        let address = config.listen();
+        let listener =
+            std::net::TcpListener::bind(&address).map_err(|cause| Error::Listen { address, cause })?;
+        listener.set_nonblocking(true)?;
+        info!(
+            replica = config.index,
+            cluster = %config.identity.cluster,
+            address = %listener.local_addr()?,
+            channels = image.channels.len(),
+            store = ?condition,
+            "listening",
+        );
+
+        let signer = Arc::new(Signer::new(&Seed(config.seed.0), config.index, config.cluster.sweep_script()));
+        let history = store.history();
+        let (dispatcher, own_messages) = Dispatcher::new(config.index);
+        let dispatcher = Arc::new(dispatcher);
+        let after_flush = dispatcher.clone();
+        let flusher = Flusher::start(store, move |actions| after_flush.perform(actions), |_| {});
+        let machine =
+            Replica::new(config.index, signer.clone(), image, condition, rand::random(), Time::ZERO);
+        let lanes = dispatcher.lanes.clone();
+        let replica = Handle::new(machine, flusher, dispatcher, signer, history);
+        let workers = Workers::start(lanes, &replica)?;
+
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let listener = {
+            let _inside = runtime.enter();
+            TcpListener::from_std(listener)?
+        };
+        let ((stop, stopped), served) = (oneshot::channel(), replica.clone());
+        let thread = thread::Builder::new().name("io".to_owned()).spawn(move || {
+            runtime.block_on(async {
+                tokio::select! {
+                    () = network::serve(&config, credentials, listener, own_messages, &served) => {}
+                    _ = stopped => {}
+                }
+            });
+        })?;
+        Ok(Self { replica, io_thread: Some((stop, thread)), _workers: workers })
+    }
+
+    pub fn handle(&self) -> &Handle {
+        &self.replica
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        if let Some((stop, thread)) = self.io_thread.take() {
+            drop(stop);
+            thread.join().expect("the I/O thread panicked");
+        }
+        self.replica.stop();
+    }
+}
+
+fn open_store(config: &ReplicaConfig) -> Result<Opened, Error> {
+    let mut owner = Owner { cluster: [0; 32], replica: config.index };
+    owner.cluster[..16].copy_from_slice(&config.identity.cluster.0);
+    let (data, witness) = (config.data.clone(), config.witness.clone());
+    let opened = store::open(&store::Config { data, witness, owner, sizes: store::Sizes::default() })
+        .map_err(|cause| Error::Store { data: config.data.clone(), cause })?;
+    if let Some(damage) = &opened.damage {
+        warn!(%damage, "the store was damaged, and will be rebuilt from the other replicas");
+    }
+    Ok(opened)
+}

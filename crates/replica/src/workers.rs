@@ -1,0 +1,140 @@
+//! Threads for the work that must stay out of the replica's lock: signatures, and reading history.
+
+use std::{
+    collections::VecDeque,
+    io,
+    sync::Arc,
+    thread::{self, JoinHandle},
+    time::{Duration, Instant},
+};
+
+use parking_lot::{Condvar, Mutex};
+use quorum::{Address, Job, Message};
+
+use crate::Handle;
+
+/// Room to check the tail of every channel in a mass close.
+const MAX_LIGHT_JOBS: usize = 16_384;
+/// Each may take 60 ms and hold 150 KiB.
+const MAX_HEAVY_JOBS: usize = 512;
+/// By now the asker has asked again or asked elsewhere, so a replica that wakes from a pause skips its backlog.
+const STALE_AFTER: Duration = Duration::from_secs(2);
+/// On a full machine, heavy work gets about a tenth of the time that anything else does.
+#[cfg(target_os = "linux")]
+const HEAVY_NICENESS: i32 = 10;
+
+/// Heavy jobs have their own threads, so that no ordinary update ever waits behind one.
+pub(crate) struct Lanes {
+    light: Lane,
+    heavy: Lane,
+}
+
+impl Lanes {
+    pub fn new() -> Self {
+        Self { light: Lane::new(MAX_LIGHT_JOBS), heavy: Lane::new(MAX_HEAVY_JOBS) }
+    }
+
+    /// With no room, returns the refusal that sends an update's writer elsewhere. Other askers ask again.
+    pub fn push(&self, job: Job) -> Option<(Address, Message)> {
+        let lane = if job.is_heavy() { &self.heavy } else { &self.light };
+        lane.push(job).filter(Job::is_for_update).map(Job::shed)
+    }
+}
+
+struct Lane {
+    /// `None` once closed.
+    queues: Mutex<Option<Queues>>,
+    filled: Condvar,
+    /// For each queue.
+    limit: usize,
+}
+
+/// Freezes, looks and catching up go first, so that a flood of updates cannot delay a close or a penalty.
+#[derive(Default)]
+struct Queues {
+    first: VecDeque<(Instant, Job)>,
+    updates: VecDeque<(Instant, Job)>,
+}
+
+impl Lane {
+    fn new(limit: usize) -> Self {
+        Self { queues: Mutex::new(Some(Queues::default())), filled: Condvar::new(), limit }
+    }
+
+    /// Gives the job back if there is no room.
+    fn push(&self, job: Job) -> Option<Job> {
+        let mut guard = self.queues.lock();
+        let queues = guard.as_mut()?;
+        let queue = if job.is_for_update() { &mut queues.updates } else { &mut queues.first };
+        if queue.len() >= self.limit {
+            return Some(job);
+        }
+        queue.push_back((Instant::now(), job));
+        drop(guard);
+        self.filled.notify_one();
+        None
+    }
+
+    fn pop(&self) -> Option<Job> {
+        let mut guard = self.queues.lock();
+        loop {
+            let queues = guard.as_mut()?;
+            match queues.first.pop_front().or_else(|| queues.updates.pop_front()) {
+                Some((queued, job)) if queued.elapsed() < STALE_AFTER => return Some(job),
+                Some(_) => {}
+                None => self.filled.wait(&mut guard),
+            }
+        }
+    }
+
+    fn close(&self) {
+        *self.queues.lock() = None;
+        self.filled.notify_all();
+    }
+}
+
+/// Dropping this discards the waiting jobs and joins the threads.
+pub(crate) struct Workers {
+    lanes: Arc<Lanes>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl Workers {
+    pub fn start(lanes: Arc<Lanes>, replica: &Handle) -> io::Result<Self> {
+        // The I/O thread and the flusher each want a core. Past 8 workers, the I/O thread is the limit.
+        let cores = thread::available_parallelism()?.get();
+        let (light, heavy) = (cores.saturating_sub(2).clamp(2, 8), (cores / 2).clamp(2, 4));
+        let mut workers = Self { lanes, threads: Vec::new() };
+        for is_heavy in (0..light + heavy).map(|number| number >= light) {
+            let (lanes, replica) = (workers.lanes.clone(), replica.clone());
+            let work = move || {
+                let lane = if is_heavy { &lanes.heavy } else { &lanes.light };
+                if is_heavy {
+                    lower_priority();
+                }
+                while let Some(job) = lane.pop() {
+                    replica.run(job);
+                }
+            };
+            let name = if is_heavy { "heavy-worker" } else { "worker" };
+            workers.threads.push(thread::Builder::new().name(name.to_owned()).spawn(work)?);
+        }
+        Ok(workers)
+    }
+}
+
+impl Drop for Workers {
+    fn drop(&mut self) {
+        self.lanes.light.close();
+        self.lanes.heavy.close();
+        self.threads.drain(..).for_each(|thread| thread.join().expect("a worker panicked"));
+    }
+}
+
+/// Only Linux gives each thread a niceness of its own.
+fn lower_priority() {
+    #[cfg(target_os = "linux")]
+    if let Err(error) = rustix::process::nice(HEAVY_NICENESS) {
+        tracing::warn!(%error, "heavy work runs at normal priority");
+    }
+}

@@ -1,0 +1,7 @@
+//! Five replicas with real sockets, TLS and files, in this process.
+
+mod bad_input;
+mod cluster;
+mod folders;
+mod rights;
+mod updates;
