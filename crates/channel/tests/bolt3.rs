@@ -1,7 +1,7 @@
 //! The test vectors of BOLT 3's appendices D, E and F, as JSON in `shared/vectors/bolt3` beside the
 //! repository. Without that folder these tests are skipped; `ldk_oracle.rs` covers the same code.
 
-use std::{fs, path::Path};
+use std::{fs, io::Write, path::Path};
 
 use bitcoin::{
     Amount, EcdsaSighashType, Txid, consensus::encode::serialize_hex, hashes::Hash, secp256k1::SecretKey,
@@ -19,7 +19,8 @@ const FIRST_INDEX: u64 = (1 << 48) - 1;
 fn load(name: &str) -> Option<Value> {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/vectors/bolt3");
     if !folder.is_dir() {
-        eprintln!("skipped: no BOLT 3 vectors in {}", folder.display());
+        // The test harness would swallow `eprintln!`.
+        writeln!(std::io::stderr(), "skipped: no BOLT 3 vectors in {}", folder.display()).unwrap();
         return None;
     }
     Some(serde_json::from_slice(&fs::read(folder.join(name)).unwrap()).unwrap())
