@@ -16,10 +16,10 @@ use serde_json::Value;
 
 const FIRST_INDEX: u64 = (1 << 48) - 1;
 
+#[expect(clippy::explicit_write, reason = "the test harness would swallow `eprintln!`")]
 fn load(name: &str) -> Option<Value> {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/vectors/bolt3");
     if !folder.is_dir() {
-        // The test harness would swallow `eprintln!`.
         writeln!(std::io::stderr(), "skipped: no BOLT 3 vectors in {}", folder.display()).unwrap();
         return None;
     }
