@@ -1,7 +1,9 @@
 //! The `quorumwatch` command line.
 
 mod commands;
+mod interrupt;
 mod logging;
+mod scratch;
 
 use std::process::ExitCode;
 

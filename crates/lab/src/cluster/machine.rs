@@ -1,0 +1,103 @@
+//! The machine that a replica runs on: its process, its disk and its memory-backed folder.
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use walkdir::WalkDir;
+
+use super::process::Process;
+
+pub struct Machine {
+    pub process: Process,
+    pub data: PathBuf,
+    pub witness: PathBuf,
+    /// Where the last copy of `data` is kept.
+    pub snapshot: PathBuf,
+}
+
+impl Machine {
+    pub fn power_off(&mut self) -> Result<()> {
+        self.process.kill();
+        empty(&self.witness)
+    }
+
+    /// A running replica is paused for the copy, which is what makes it the copy of one instant.
+    pub fn snapshot(&mut self) -> Result<()> {
+        empty(&self.snapshot)?;
+        let was_paused = self.process.is_paused();
+        self.process.pause()?;
+        let copied = copy(&self.data, &self.snapshot);
+        if !was_paused {
+            self.process.resume()?;
+        }
+        copied
+    }
+
+    pub fn restore(&mut self) -> Result<()> {
+        ensure!(self.snapshot.exists(), "the replica has no snapshot to restore");
+        self.wipe()?;
+        copy(&self.snapshot, &self.data)
+    }
+
+    pub fn wipe(&mut self) -> Result<()> {
+        ensure!(!self.process.is_alive(), "the replica must be killed before its disk is changed");
+        empty(&self.data)
+    }
+}
+
+/// The space that a folder's files take on disk. Files may come and go meanwhile.
+pub fn disk_bytes(folder: &Path) -> u64 {
+    use std::os::unix::fs::MetadataExt;
+    let files = WalkDir::new(folder).into_iter().filter_map(|entry| entry.ok()?.metadata().ok());
+    files.map(|file| file.blocks() * 512).sum()
+}
+
+fn empty(folder: &Path) -> Result<()> {
+    match fs::remove_dir_all(folder) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+        _ => fs::create_dir_all(folder),
+    }
+    .with_context(|| format!("emptying {}", folder.display()))
+}
+
+fn copy(from: &Path, to: &Path) -> Result<()> {
+    for entry in WalkDir::new(from) {
+        let entry = entry?;
+        let target = to.join(entry.path().strip_prefix(from)?);
+        if entry.file_type().is_dir() {
+            fs::create_dir_all(&target)
+        } else {
+            fs::copy(entry.path(), &target).map(drop)
+        }
+        .with_context(|| format!("copying {}", entry.path().display()))?;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_restore_brings_back_exactly_the_snapshot_and_only_to_a_stopped_replica() {
+        let root = tempfile::tempdir().unwrap();
+        let at = |name| root.path().join(name);
+        let process = Process::new("sleep".into(), vec!["60".into()], at("log"), 0);
+        let mut machine = Machine { process, data: at("data"), witness: at("witness"), snapshot: at("copy") };
+        fs::create_dir_all(at("data/log")).unwrap();
+        fs::write(at("data/log/1"), "old").unwrap();
+        machine.process.start().unwrap();
+        machine.snapshot().unwrap();
+        assert!(!machine.process.is_paused());
+        fs::write(at("data/log/1"), "new").unwrap();
+        fs::write(at("data/log/2"), "new").unwrap();
+        assert!(machine.restore().is_err());
+        machine.process.kill();
+        machine.restore().unwrap();
+        assert_eq!(fs::read_to_string(at("data/log/1")).unwrap(), "old");
+        assert!(!at("data/log/2").exists());
+    }
+}

@@ -1,0 +1,255 @@
+//! The course of a run: open the channels, get ahead of the clock, play, wait, read back, settle.
+
+use std::{
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, ensure};
+use crossbeam_channel::unbounded;
+use futures_util::{StreamExt, stream};
+use parking_lot::Mutex;
+use serde::Serialize;
+use trace::{
+    Event, LineWriter, Op, Reader,
+    record::{ClientLine, LagLine, Outcome, Request},
+    report::Waits,
+};
+
+use super::{
+    News, ReplayOptions,
+    catch_up::CatchUp,
+    dispatch::Dispatcher,
+    faults::{Faults, Hands},
+    feed,
+    planner::{Order, Planner},
+    sampler::Sampler,
+    script::Script,
+    settle,
+    stage::Stage,
+    traffic::Traffic,
+};
+use crate::{Cluster, poll_until};
+
+/// Requests in flight outside the trace: enough to keep the cluster busy, and too few to be refused.
+const IN_BULK: u64 = 2048;
+
+/// The contents of `player.json`: how the player itself did.
+#[derive(Default, Serialize)]
+struct Account {
+    start_unix_ms: f64,
+    open_s: f64,
+    prepare_s: f64,
+    dispatch_late_ms: Option<Waits>,
+    rss_max_mib: Option<u64>,
+}
+
+impl Account {
+    fn write(&self, out: &Path) -> Result<()> {
+        let mut file = LineWriter::create(&out.join("player.json"))?;
+        file.write(self)?;
+        Ok(file.flush()?)
+    }
+}
+
+pub struct Conductor<'a> {
+    pub options: &'a ReplayOptions,
+    pub cluster: Option<&'a Cluster>,
+    pub stage: &'a Arc<Stage>,
+    pub traffic: &'a Arc<Traffic>,
+}
+
+impl Conductor<'_> {
+    pub fn conduct(
+        &self,
+        script: Script,
+        mut planner: Planner,
+        mut faults_file: LineWriter<Event>,
+        lag_file: LineWriter<LagLine>,
+    ) -> Result<()> {
+        let &Self { options, cluster, stage, .. } = self;
+        if cluster.is_none() && script.has(|op| op.is_fault() && *op != Op::RestartClient) {
+            stage
+                .note("The trace's faults were left out, since the player did not start the cluster.".into());
+        }
+        let trace = (Reader::open(&options.trace)?, stage.chain.tip()?.height);
+        let open_s = self.open(&mut planner, script.header.channels, trace.1)?;
+        let mut account = Account { open_s, ..Account::default() };
+        let touched = script.touched();
+
+        let (catch_up, stop) = (Mutex::<CatchUp>::default(), AtomicBool::new(false));
+        let faults = Faults::new(stage, cluster, &catch_up);
+        let sampler = Sampler { stage, cluster, catch_up: &catch_up, stop: &stop };
+        thread::scope(|scope| {
+            scope.spawn(|| stage.fail_on(sampler.run(&options.out, lag_file)));
+            let hands = faults.hands(scope);
+            self.play(script, trace, &mut planner, &hands, &mut account);
+            self.wait_for_catch_up(&catch_up);
+            stage.workers.timed.store(false, SeqCst);
+            stage.audit_on_hold.store(false, SeqCst);
+            self.read_back(&touched);
+            if options.settle && !stage.has_failed() {
+                stage.fail_on(self.settle(&mut planner));
+            }
+            stop.store(true, SeqCst);
+        });
+        faults.write(&mut faults_file)?;
+        account.rss_max_mib = procfs::process::Process::myself()?.status()?.vmhwm.map(|kib| kib / 1024);
+        account.write(&options.out)
+    }
+
+    /// Opens the channels that the trace starts with, and returns the seconds it took.
+    fn open(&self, planner: &mut Planner, channels: u32, height: u32) -> Result<f64> {
+        self.say(&format!("opening {channels} channels"));
+        let started = Instant::now();
+        let order = |ch| Order { place: 0, t: 0.0, ch, op: Request::Open, htlcs: 0, height };
+        self.in_bulk(planner, (0..channels).map(order));
+        let open = (0..channels).filter(|&ch| self.traffic.saved(ch).is_some()).count();
+        ensure!(open == channels as usize, "the cluster opened only {open} of {channels} channels");
+        let seconds = started.elapsed().as_secs_f64();
+        self.say(&format!("opened them in {seconds:.1} s"));
+        Ok(seconds)
+    }
+
+    /// Carries out orders as fast as the cluster takes them, and checks the answers.
+    fn in_bulk(&self, planner: &mut Planner, orders: impl Iterator<Item = Order> + Send) {
+        let stage = self.stage;
+        thread::scope(|scope| {
+            let feeder = scope.spawn(|| {
+                let mut orders = orders.peekable();
+                while let Some(jobs) = feed::next_batch(stage, planner, &mut orders, || ()) {
+                    poll_until(Duration::MAX, || stage.tally.outstanding() < IN_BULK);
+                    jobs.into_iter().for_each(|job| self.traffic.offer(job));
+                }
+            });
+            if !self.drains(|| feeder.is_finished()) {
+                stage.session.give_up();
+            }
+        });
+        poll_until(Duration::MAX, || stage.window.is_empty());
+    }
+
+    fn play(
+        &self,
+        script: Script,
+        trace: (Reader, u32),
+        planner: &mut Planner,
+        hands: &Hands,
+        account: &mut Account,
+    ) {
+        let &Self { options, stage, traffic, .. } = self;
+        let Script { cues, updates, duration_ms, .. } = script;
+        let (primed, started) = (AtomicBool::new(false), Instant::now());
+        // The window bounds this queue.
+        let (jobs, batches) = unbounded();
+        let lateness = thread::scope(|scope| {
+            scope.spawn(|| feed::run(stage, planner, trace, jobs, &primed));
+            self.wait_while_moving(|| primed.load(SeqCst), || batches.len() as u64);
+            account.prepare_s = started.elapsed().as_secs_f64();
+            self.say(&format!("signed ahead for the counterparties in {:.1} s", account.prepare_s));
+            self.say(&format!("playing {updates} updates over {:.1} s", duration_ms / 1000.0));
+
+            stage.workers.timed.store(true, SeqCst);
+            let dispatcher = scope.spawn(move || Dispatcher { stage, traffic, hands }.run(cues, batches));
+            poll_until(Duration::MAX, || stage.clock.is_started());
+            account.start_unix_ms = stage.clock.start_unix_ms();
+            stage.fail_on(account.write(&options.out));
+            while !dispatcher.is_finished() && stage.clock.now() < duration_ms {
+                thread::sleep(Duration::from_millis(50));
+            }
+            let mut drained = self.drains(|| dispatcher.is_finished());
+            if options.settle {
+                hands.end_all();
+                drained = self.drains(|| dispatcher.is_finished());
+            }
+            if !drained {
+                self.say("giving up on the requests that are still waiting");
+                stage.session.give_up();
+            }
+            dispatcher.join().expect("the dispatcher does not panic").summary()
+        });
+        self.say(&format!(
+            "the player itself ran late by {} ms at p99, {} ms at most",
+            lateness.p99, lateness.max
+        ));
+        account.dispatch_late_ms = Some(lateness);
+    }
+
+    fn wait_for_catch_up(&self, catch_up: &Mutex<CatchUp>) {
+        let stage = self.stage;
+        poll_until(self.options.patience, || stage.session.is_over() || !catch_up.lock().is_pending());
+        let (longest_ms, behind) = catch_up.lock().finish(stage.clock.now());
+        stage.run.lock().catch_up_ms_max = longest_ms;
+        for replica in behind {
+            stage.note(format!("Replica {replica} had not caught up when the run ended."));
+        }
+    }
+
+    /// Records what a majority holds, so that the checker can see whether a saved update is missing.
+    fn read_back(&self, channels: &[u32]) {
+        let stage = self.stage;
+        let read = async |ch: u32| {
+            let t = stage.clock.now();
+            let record = stage.observer.read(self.traffic.saved(ch)?.0).await;
+            Some(record.map(|record| {
+                let state = record.frozen().map(|(state, _)| state).or(record.newest());
+                let state = state.and_then(|state| state.holder_number());
+                (!record.pruned)
+                    .then(|| ClientLine { state, ..stage.line(Request::Read, ch, t, Outcome::Found) })
+            }))
+        };
+        let mut reads =
+            stream::iter(channels.iter().copied()).map(read).buffer_unordered(IN_BULK as usize / 4);
+        stage.runtime.block_on(async {
+            while let Some(read) = reads.next().await {
+                match read {
+                    Some(Ok(Some(line))) => stage.record(line, None, 0),
+                    Some(Err(error)) => {
+                        return stage.note(format!("Not every channel was read back: {error}."));
+                    }
+                    _ => {}
+                }
+            }
+        });
+    }
+
+    fn settle(&self, planner: &mut Planner) -> Result<()> {
+        let stage = self.stage;
+        self.say("settling: resolving the HTLCs of open channels, then mining until every claim is done");
+        // Left pending, they would expire on the way and close those channels too.
+        let t = stage.clock.now();
+        let order = |ch| Order { place: 0, t, ch, op: Request::Resolve, htlcs: 0, height: 0 };
+        self.in_bulk(planner, planner.with_htlcs().into_iter().map(order));
+        if stage.session.is_over() {
+            stage.violation("the cluster did not finish its work after every fault had ended".into());
+            return Ok(());
+        }
+        settle::mine_until_resolved(stage, self.traffic, planner.last_expiry, self.options.patience)
+    }
+
+    /// Waits until nothing more is coming and nothing is outstanding. False if the work is stuck.
+    fn drains(&self, nothing_more_comes: impl Fn() -> bool) -> bool {
+        let tally = &self.stage.tally;
+        self.wait_while_moving(|| nothing_more_comes() && tally.outstanding() == 0, || tally.ended())
+    }
+
+    fn wait_while_moving(&self, is_done: impl Fn() -> bool, progress: impl Fn() -> u64) -> bool {
+        while !is_done() {
+            let before = progress();
+            if !poll_until(self.options.patience, || is_done() || progress() != before) {
+                return false;
+            }
+            thread::sleep(Duration::from_millis(5));
+        }
+        true
+    }
+
+    fn say(&self, text: &str) {
+        (self.stage.news)(News::Step(text));
+    }
+}

@@ -1,0 +1,199 @@
+//! Prepares the counterparty's side of each request ahead of the clock.
+//!
+//! States are planned in order, which is cheap, and then signed in parallel.
+
+use std::collections::VecDeque;
+
+use anyhow::Result;
+use channel::{ANCHOR_SAT, ChannelId, Commitment, Direction, Point, Revocation, Step, tx};
+use client::{ChannelKeys, Error, Pending, Writer};
+use counterparty::{Peer, State};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use rayon::prelude::*;
+use rustc_hash::FxHashMap;
+use trace::{
+    LineWriter,
+    record::{ChannelLine, Request, Stake},
+};
+
+use super::{audit::Expected, stage::Stage, window};
+
+/// Points are fetched this many at a time, where the channel will use them.
+const POINTS_AHEAD: u32 = 16;
+/// Requests for keys in flight: few while waits are timed, so as not to be a load of their own.
+const TIMED_FETCHES: usize = 4;
+const UNTIMED_FETCHES: usize = 256;
+
+/// A request that takes its turn in a channel's queue.
+#[derive(Clone, Copy)]
+pub struct Order {
+    /// The event's place in the trace.
+    pub place: u64,
+    pub t: f64,
+    pub ch: u32,
+    pub op: Request,
+    pub htlcs: u16,
+    /// The chain's height at `t` for an opening, and otherwise the height at which new HTLCs expire.
+    pub height: u32,
+}
+
+impl Order {
+    pub fn window_bytes(&self) -> usize {
+        window::bytes_for(self.htlcs.into())
+    }
+}
+
+pub struct Job {
+    pub order: Order,
+    /// The channel once the job is done.
+    pub state: State,
+    /// Absent for the mutual close of a channel that has no HTLCs to resolve.
+    pub update: Option<SignedUpdate>,
+}
+
+pub struct SignedUpdate {
+    pub step: Step,
+    pub stake: Stake,
+    pub expected: Expected,
+    /// What the counterparty gives up once it has our signatures.
+    pub revocation: Option<Revocation>,
+}
+
+struct Plan {
+    state: State,
+    /// Ours, from the number of `state` on.
+    points: VecDeque<Point>,
+    states_left: u32,
+}
+
+pub struct Planner {
+    seed: u64,
+    states: Vec<u32>,
+    plans: Vec<Plan>,
+    channels_file: LineWriter<ChannelLine>,
+    /// The highest expiry of any HTLC planned.
+    pub last_expiry: u32,
+}
+
+impl Planner {
+    pub fn new(seed: u64, states: Vec<u32>, channels_file: LineWriter<ChannelLine>) -> Self {
+        Self { seed, plans: Vec::with_capacity(states.len()), states, channels_file, last_expiry: 0 }
+    }
+
+    /// The channels whose newest planned state has HTLCs.
+    pub fn with_htlcs(&self) -> Vec<u32> {
+        (0..).zip(&self.plans).filter(|(_, plan)| plan.state.htlc_count() > 0).map(|(ch, _)| ch).collect()
+    }
+
+    /// A job for each order.
+    pub fn prepare(&mut self, stage: &Stage, orders: &[Order]) -> Result<Vec<Job>> {
+        self.fund_new_channels(stage, orders)?;
+        self.fetch_points(stage, orders)?;
+        let planned: Vec<_> = orders.iter().map(|&order| (order, self.plan(order))).collect();
+        let job = |(order, (state, points)): (Order, (State, Option<(Point, Expected)>))| {
+            let update = points.map(|(point, expected)| sign(&state, point, expected));
+            Job { order, state, update }
+        };
+        Ok(stage.workers.run(|| planned.into_par_iter().map(job).collect()))
+    }
+
+    fn fund_new_channels(&mut self, stage: &Stage, orders: &[Order]) -> Result<()> {
+        let openings: Vec<_> = orders.iter().filter(|order| order.op == Request::Open).collect();
+        let keys = fetch(stage, &openings, |writer, _| writer.new_channel())?;
+        let open = |(order, keys): (&&Order, &ChannelKeys)| {
+            let seed = self.seed.wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(order.ch.into());
+            let peer = Peer::new(seed, keys.id, keys.basepoints, order.ch % 2 == 0, order.height);
+            (peer.state(), (tx::funding_outpoint(peer.params()), peer.funding_output()))
+        };
+        let (states, outputs): (Vec<_>, Vec<_>) =
+            stage.workers.run(|| openings.par_iter().zip(&keys).map(open).unzip());
+        stage.chain.fund(&outputs)?;
+        for ((order, keys), state) in openings.iter().zip(keys).zip(states) {
+            let (funding, obscure) =
+                (tx::funding_outpoint(state.params()), tx::obscuring_factor(state.params()));
+            self.channels_file.write(&ChannelLine { ch: order.ch, funding, obscure })?;
+            self.plans.push(Plan {
+                state,
+                points: keys.points.into(),
+                states_left: self.states[order.ch as usize],
+            });
+        }
+        Ok(self.channels_file.flush()?)
+    }
+
+    fn fetch_points(&mut self, stage: &Stage, orders: &[Order]) -> Result<()> {
+        let mut new_states: FxHashMap<u32, u32> = FxHashMap::default();
+        for order in orders.iter().filter(|order| order.op != Request::Open) {
+            *new_states.entry(order.ch).or_default() += 1;
+        }
+        let mut wanted: Vec<(u32, ChannelId, u64, u32)> = Vec::new();
+        for (ch, count) in new_states {
+            let plan = &self.plans[ch as usize];
+            // The state's own point and the next are always held.
+            let spare = plan.points.len() as u32 - 2;
+            if spare < count {
+                let first = plan.state.number() + plan.points.len() as u64;
+                let end = first + u64::from(count.max(plan.states_left.min(POINTS_AHEAD)) - spare);
+                let most = quorum::MAX_POINTS as u64;
+                let firsts = (first..end).step_by(most as usize);
+                wanted.extend(firsts.map(|first| (ch, plan.state.id(), first, most.min(end - first) as u32)));
+            }
+        }
+        let fetched =
+            fetch(stage, &wanted, |writer, &(_, id, first, count)| writer.points(id, first, count))?;
+        for ((ch, ..), points) in wanted.into_iter().zip(fetched) {
+            let held = &mut self.plans[ch as usize].points;
+            held.reserve_exact(points.len());
+            held.extend(points);
+        }
+        Ok(())
+    }
+
+    /// The state that an order leads to, and our points for it if it needs signing.
+    fn plan(&mut self, order: Order) -> (State, Option<(Point, Expected)>) {
+        let plan = &mut self.plans[order.ch as usize];
+        let previous = match order.op {
+            Request::Open => None,
+            Request::MutualClose if plan.state.htlc_count() == 0 => return (plan.state.clone(), None),
+            _ => {
+                self.last_expiry = self.last_expiry.max(order.height);
+                plan.state = plan.state.next(order.htlcs.into(), order.height);
+                plan.states_left = plan.states_left.saturating_sub(1);
+                plan.points.pop_front()
+            }
+        };
+        (plan.state.clone(), Some((plan.points[0], Expected { previous, next: plan.points[1] })))
+    }
+}
+
+fn fetch<I, T>(
+    stage: &Stage,
+    items: &[I],
+    request: impl Fn(&Writer, &I) -> Pending<T>,
+) -> Result<Vec<T>, Error> {
+    let at_once = if stage.workers.is_timed() { TIMED_FETCHES } else { UNTIMED_FETCHES };
+    let calls = stream::iter(items).map(|item| stage.session.call(|writer| request(writer, item)));
+    stage.runtime.block_on(calls.buffered(at_once).try_collect())
+}
+
+fn sign(state: &State, point: Point, expected: Expected) -> SignedUpdate {
+    let step = state.step(point);
+    let ours = &step.holder.as_ref().expect("every step has both commitments").commitment;
+    let stake = stake(ours, state.params().holder_is_funder);
+    let revocation = state.number().checked_sub(1).map(|previous| state.revocation_of(previous));
+    SignedUpdate { step, stake, expected, revocation }
+}
+
+fn stake(commitment: &Commitment, we_fund: bool) -> Stake {
+    let htlcs = |direction| commitment.htlcs.iter().filter(move |htlc| htlc.direction == direction);
+    let first_expiry = |direction| htlcs(direction).map(|htlc| htlc.cltv_expiry).min();
+    let offered_sat: u64 = htlcs(Direction::Offered).map(|htlc| htlc.amount_sat()).sum();
+    let costs_sat = if we_fund { commitment.fee_sat + 2 * ANCHOR_SAT } else { 0 };
+    Stake {
+        number: commitment.number,
+        htlcs: commitment.htlcs.len() as u16,
+        ours_sat: commitment.to_holder_sat + costs_sat + offered_sat,
+        offered_expiry: first_expiry(Direction::Offered),
+        received_expiry: first_expiry(Direction::Received),
+    }
+}

@@ -1,0 +1,104 @@
+//! Sets up the player's threads for one run, and writes what is left of the record when it ends.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    thread,
+    time::Duration,
+};
+
+use anyhow::Result;
+use crossbeam_channel::unbounded;
+use parking_lot::Mutex;
+use trace::{
+    REPLICAS,
+    record::{CoinLine, Recorder, Run},
+};
+
+use super::{
+    News, ReplayOptions, audit,
+    chain_record::ChainRecord,
+    conductor::Conductor,
+    miner::{self, Task},
+    planner::Planner,
+    script::Script,
+    session::Session,
+    stage::{Stage, Workers},
+    traffic::Traffic,
+    venue::Venue,
+    window::Window,
+};
+use crate::{poll_until, wallet};
+
+/// Answers take a few microseconds each, and the client checks each secret on the thread that takes it.
+const ANSWER_THREADS: usize = 4;
+
+pub fn play(
+    options: &ReplayOptions,
+    script: Script,
+    recorder: Recorder,
+    venue: &Venue,
+    news: Box<dyn Fn(News) + Send + Sync>,
+) -> Result<()> {
+    let Recorder { channels, client, faults, mut coins, lag } = recorder;
+    for (outpoint, sat) in wallet::coins(&venue.chain, &venue.fee_script)? {
+        coins.write(&CoinLine { outpoint, sat, script: venue.fee_script.clone() })?;
+    }
+    coins.flush()?;
+    let chain_record = ChainRecord::from_now_on(&venue.chain)?;
+
+    let threads = thread::available_parallelism()?.get().div_ceil(2).min(ANSWER_THREADS);
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+    let sweep_script = venue.node.cluster.sweep_script();
+    let name = options.trace.file_stem().unwrap_or_default().to_string_lossy().into_owned();
+    // The window bounds the first queue, and the trace's cues and mutual closes the second.
+    let ((audit, entries), (miner, tasks)) = (unbounded(), unbounded());
+    let stage = Arc::new(Stage {
+        clock: Default::default(),
+        session: runtime.block_on(Session::connect(venue.node.clone()))?,
+        chain: venue.chain.clone(),
+        observer: venue.observer.clone(),
+        runtime: runtime.handle().clone(),
+        window: Window::new(options.window_bytes),
+        workers: Workers::new()?,
+        tally: Default::default(),
+        run: Mutex::new(Run { name, sweep_script: Some(sweep_script.clone()), ..Run::default() }),
+        news,
+        audit,
+        audit_on_hold: AtomicBool::new(false),
+        failure: Mutex::default(),
+    });
+    let traffic = Arc::new(Traffic::new(Arc::clone(&stage), &script, miner, sweep_script));
+    let planner = Planner::new(script.header.seed, script.states.clone(), channels);
+
+    thread::scope(|scope| {
+        scope.spawn(|| audit::run(&stage, &entries, client));
+        scope.spawn(|| miner::run(&stage, &traffic, tasks));
+        let conductor =
+            Conductor { options, cluster: venue.cluster.as_deref(), stage: &stage, traffic: &traffic };
+        stage.fail_on(conductor.conduct(script, planner, faults, lag));
+        stage.session.give_up();
+        poll_until(Duration::MAX, || stage.tally.outstanding() == 0);
+        traffic.abandon_early();
+        traffic.tell_miner(Task::Stop);
+        stage.audit_on_hold.store(false, SeqCst);
+        let _ = stage.audit.send(None);
+        if stage.clock.is_started() {
+            stage.fail_on(chain_record.write(&stage.chain, &options.out, stage.clock.start_unix_ms()));
+        }
+        if let Some(cluster) = &venue.cluster {
+            stage.run.lock().replicas = (0..REPLICAS as u8).map(|replica| cluster.usage(replica)).collect();
+            stage.run.lock().violations.extend(cluster.crashes());
+            cluster.stop();
+        }
+    });
+    let run = stage.run.lock();
+    run.write(&options.out)?;
+    match stage.failure.lock().take() {
+        Some(error) if run.violations.is_empty() => Err(error),
+        Some(error) => Err(error.context(run.violations.join("; "))),
+        None => Ok(()),
+    }
+}

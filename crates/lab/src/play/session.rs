@@ -1,0 +1,133 @@
+//! The node's connection to the cluster: it retries until there is an answer, and can be restarted.
+
+use std::{
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
+
+use anyhow::Result;
+use client::{ClientConfig, ConnectError, Error, Pending, Refusal, Writer};
+use tokio::{
+    sync::{Mutex, Notify, watch},
+    time::sleep,
+};
+
+/// With no majority, one waiting request is tried this often, and the rest follow its success.
+const PROBE_EVERY: Duration = Duration::from_millis(2);
+/// The longest pause of a request that fails while others succeed.
+const MAX_BACKOFF: Duration = Duration::from_millis(250);
+
+enum Link {
+    Connecting,
+    Connected(Writer),
+    Over,
+}
+
+pub struct Session {
+    config: ClientConfig,
+    link: watch::Sender<Link>,
+    restarting: Mutex<()>,
+    probing: Mutex<()>,
+    anyone_waits: AtomicBool,
+    recovered: Notify,
+}
+
+impl Session {
+    pub async fn connect(config: ClientConfig) -> Result<Self> {
+        let link = watch::Sender::new(Link::Connected(Writer::connect(&config).await?));
+        let (restarting, probing, anyone_waits, recovered) = Default::default();
+        Ok(Self { config, link, restarting, probing, anyone_waits, recovered })
+    }
+
+    /// Repeats a request until the cluster settles it. [`Error::Stopped`] means that the run ended first.
+    pub async fn call<T>(&self, request: impl Fn(&Writer) -> Pending<T>) -> Result<T, Error> {
+        let mut backoff = Duration::ZERO;
+        loop {
+            let is_singled_out = match self.send(&request).await.ok_or(Error::Stopped)?.await {
+                Ok(answer) => {
+                    if self.anyone_waits.load(Relaxed) && self.anyone_waits.swap(false, Relaxed) {
+                        self.recovered.notify_waiters();
+                    }
+                    return Ok(answer);
+                }
+                Err(Error::Stopped) => false,
+                Err(Error::Refused(Refusal::Overloaded)) => true,
+                Err(error) if error.is_transient() => {
+                    if !backoff.is_zero() {
+                        sleep(backoff).await;
+                    }
+                    if self.another_succeeds_first().await {
+                        backoff = longer(backoff);
+                    }
+                    false
+                }
+                Err(error) => return Err(error),
+            };
+            if is_singled_out {
+                backoff = longer(backoff);
+                sleep(backoff.mul_f64(rand::random_range(0.5..=1.0))).await;
+            }
+        }
+    }
+
+    async fn send<T>(&self, request: impl Fn(&Writer) -> Pending<T>) -> Option<Pending<T>> {
+        let mut link = self.link.subscribe();
+        match &*link.wait_for(|link| !matches!(link, Link::Connecting)).await.ok()? {
+            Link::Connected(writer) => Some(request(writer)),
+            _ => None,
+        }
+    }
+
+    /// Waits for some request's success, or for this one's turn to be the probe.
+    async fn another_succeeds_first(&self) -> bool {
+        let recovered = self.recovered.notified();
+        self.anyone_waits.store(true, Relaxed);
+        let turn = async {
+            let _probe = self.probing.lock().await;
+            if !self.is_over() {
+                sleep(PROBE_EVERY).await;
+            }
+        };
+        tokio::select! { () = recovered => true, () = turn => false }
+    }
+
+    /// Drops the connections and all that is in flight, and takes over as a new writer.
+    pub async fn restart(&self) -> Result<()> {
+        let _alone = self.restarting.lock().await;
+        self.replace(Link::Connecting);
+        while !self.is_over() {
+            match Writer::connect(&self.config).await {
+                Ok(writer) => {
+                    self.replace(Link::Connected(writer));
+                    break;
+                }
+                Err(ConnectError::Cluster { .. }) => sleep(PROBE_EVERY).await,
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends every request, now and for good.
+    pub fn give_up(&self) {
+        self.replace(Link::Over);
+    }
+
+    pub fn is_over(&self) -> bool {
+        matches!(*self.link.borrow(), Link::Over)
+    }
+
+    fn replace(&self, new: Link) {
+        self.link.send_modify(|link| {
+            if !matches!(link, Link::Over)
+                && let Link::Connected(old) = std::mem::replace(link, new)
+            {
+                old.shutdown();
+            }
+        });
+    }
+}
+
+fn longer(backoff: Duration) -> Duration {
+    (backoff * 2).clamp(PROBE_EVERY, MAX_BACKOFF)
+}

@@ -1,0 +1,97 @@
+//! The cluster that a trace is played against, ours or somebody else's.
+
+use std::{path::Path, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use bitcoin::{Network, ScriptBuf};
+use client::{ClientConfig, Operator, Status};
+use simchain::Control;
+use trace::{Op, REPLICAS};
+use wire::{ClusterFile, Member};
+
+use super::{ReplayOptions, Target, script::Script};
+use crate::{Cluster, ClusterOptions, poll_until, wallet};
+
+const REACH_PATIENCE: Duration = Duration::from_secs(15);
+
+pub struct Venue {
+    pub cluster: Option<Arc<Cluster>>,
+    pub node: ClientConfig,
+    pub observer: Operator,
+    pub chain: Control,
+    pub fee_script: ScriptBuf,
+}
+
+impl Venue {
+    pub fn reach(options: &ReplayOptions, script: &Script) -> Result<Self> {
+        let channels = script.states.len() as u32;
+        match &options.target {
+            Target::Running(path) => Self::running(path, channels),
+            &Target::Local { ref binary, keep } => {
+                let cluster = Cluster::start(&ClusterOptions {
+                    channels,
+                    partitions: script.has(|op| matches!(op, Op::Partition { .. })),
+                    chain_cuts: script.has(|op| matches!(op, Op::ChainOff { .. })),
+                    keep,
+                    ..ClusterOptions::new(binary, &options.out)
+                })?;
+                Ok(Self {
+                    node: cluster.node()?,
+                    observer: cluster.observer().clone(),
+                    chain: cluster.chain().clone(),
+                    fee_script: cluster.fee_script().clone(),
+                    cluster: Some(Arc::new(cluster)),
+                })
+            }
+        }
+    }
+
+    fn running(path: &Path, channels: u32) -> Result<Self> {
+        let node = node_config(path)?;
+        // Connecting as the writer fences the real node, so first make sure that there cannot be one.
+        let network = node.cluster.network;
+        ensure!(
+            network == Network::Regtest,
+            "traces are played only on the simulated chain, not on {network}"
+        );
+        let url = &node.cluster.chain.url;
+        let chain = Control::new(url)?;
+        chain.mine(0).with_context(|| format!("{url} does not answer as the simulated chain"))?;
+
+        let observer = Operator::start(&node)?;
+        let mut wallet = None;
+        poll_until(REACH_PATIENCE, || {
+            wallet = statuses(&observer).find_map(|status| fee_script(&status));
+            wallet.is_some()
+        });
+        let fee_script = wallet.with_context(|| {
+            let causes: Vec<_> = observer.link_errors().into_iter().flatten().collect();
+            format!("no replica answers: {}", causes.join("; "))
+        })?;
+        wallet::top_up(&chain, &fee_script, channels)?;
+        let height = chain.tip()?.height;
+        // One that is still behind after this is the run's business, like any that falls behind later.
+        poll_until(REACH_PATIENCE, || statuses(&observer).all(|status| status.chain.height >= Some(height)));
+        Ok(Self { cluster: None, node, observer, chain, fee_script })
+    }
+}
+
+/// Of the replicas that answer.
+pub fn statuses(observer: &Operator) -> impl Iterator<Item = Status> {
+    let asked: [_; REPLICAS] = std::array::from_fn(|replica| observer.status_of(replica as u8));
+    asked.into_iter().filter_map(|status| status.wait().ok())
+}
+
+fn fee_script(status: &Status) -> Option<ScriptBuf> {
+    status.chain.height.map(|_| ScriptBuf::new())
+}
+
+fn node_config(path: &Path) -> Result<ClientConfig> {
+    let file = if path.is_dir() { None } else { Some(ClusterFile::load(path)?) };
+    let folder = if file.is_some() { path.parent().unwrap_or(path) } else { path };
+    let beside = folder.join(Member::Node.to_string());
+    let bundle = if beside.is_dir() { &beside } else { folder };
+    let config = ClientConfig::load(bundle)
+        .context("the node's bundle must hold the cluster file or lie beside it")?;
+    Ok(ClientConfig { cluster: file.unwrap_or(config.cluster), ..config })
+}

@@ -1,0 +1,69 @@
+//! `quorumwatch demo`: a minute of updates, faults, a cheat and a close on a local cluster.
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex},
+};
+
+use anyhow::{anyhow, ensure};
+use lab::{Replay, ReplayOptions, Target};
+use trace::{Scenario, Size};
+
+use crate::{interrupt, scratch::Scratch};
+
+const SCENARIO: &str = include_str!("demo.scenario");
+/// With fewer, signing for 40,000 counterparties would take most of the minute.
+const CORES_FOR_FULL_SIZE: usize = 16;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Keep the report, its page, the raw record and the logs in this folder
+    #[arg(long, short, value_name = "DIR")]
+    out: Option<PathBuf>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let scratch = Scratch::or_temporary(args.out.clone())?;
+    let out = scratch.path().to_owned();
+    let trace = write_trace(&out)?;
+    say("starting five replicas and a simulated chain");
+    let target = Target::Local { binary: std::env::current_exe()?, keep: false };
+    let replay = Replay::prepare(ReplayOptions { settle: true, ..ReplayOptions::new(trace, out, target) })?;
+
+    let scratch = Arc::new(Mutex::new(Some(scratch)));
+    let remove_scratch = move || scratch.lock().into_iter().for_each(|mut scratch| *scratch = None);
+    let (cluster, also_remove_scratch) = (replay.cluster(), remove_scratch.clone());
+    interrupt::exit_after(move || {
+        cluster.iter().for_each(|cluster| cluster.stop());
+        also_remove_scratch();
+    })?;
+    let report = replay.play(|news| say(news));
+    remove_scratch();
+
+    let report = report?;
+    say(format_args!("\n{report}"));
+    match args.out {
+        Some(out) => say(format_args!("Everything is stopped. See {}", out.join("report.html").display())),
+        None => {
+            say("Everything is stopped and removed. With --out DIR, the record and a page of charts stay.")
+        }
+    }
+    ensure!(report.passed(), "the run broke a promise");
+    Ok(())
+}
+
+fn write_trace(out: &Path) -> anyhow::Result<PathBuf> {
+    let (scenario, trace) = (out.join("demo.scenario"), out.join("demo.jsonl"));
+    let is_large = std::thread::available_parallelism()?.get() >= CORES_FOR_FULL_SIZE;
+    fs::write(&scenario, SCENARIO)?;
+    let scenario = Scenario::read(&scenario, if is_large { Size::Full } else { Size::Ci })?;
+    scenario.prepare().map_err(|cause| anyhow!(cause))?.write(File::create(&trace)?)?;
+    Ok(trace)
+}
+
+/// Unlike `println!`, this does not panic when the reader has gone.
+fn say(line: impl std::fmt::Display) {
+    let _ = writeln!(std::io::stdout(), "{line}");
+}
