@@ -1,4 +1,5 @@
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::consensus::{Decodable, deserialize, serialize};
@@ -99,9 +100,17 @@ impl Client {
 
     /// The rate likely to confirm within `blocks`, or `None` while the node has too little history.
     pub async fn estimate_fee(&self, blocks: u32) -> Result<Option<FeeRate>, Error> {
+        Ok(self.estimate_fees(&[blocks]).await?.pop().flatten())
+    }
+
+    /// The same for several targets, in one request.
+    pub async fn estimate_fees(&self, targets: &[u32]) -> Result<Vec<Option<FeeRate>>, Error> {
         // The node refuses targets outside this range.
-        let estimate: Estimate = self.rpc.call("estimatesmartfee", json!([blocks.clamp(1, 1008)])).await?;
-        Ok(estimate.feerate.map(|rate| rate.0))
+        let call = |blocks: &u32| ("estimatesmartfee", json!([blocks.clamp(&1, &1008)]));
+        let outcomes = self.rpc.batch(targets.iter().map(call).collect::<Vec<_>>()).await?;
+        let read =
+            |outcome: Result<Value, RpcError>| Ok(parse::<Estimate>(outcome?)?.feerate.map(|rate| rate.0));
+        outcomes.into_iter().map(read).collect()
     }
 
     pub async fn mempool_info(&self) -> Result<MempoolInfo, Error> {
@@ -130,14 +139,22 @@ impl Client {
     /// The transaction that spends each output, in the mempool or in a block. The node must run with
     /// `-txospenderindex`, and answers with an error while that index is catching up.
     pub async fn spenders(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<Spender>>, Error> {
-        let found =
-            self.spendings(outpoints, json!({"mempool_only": false, "return_spending_tx": true})).await?;
-        let read = |Spending { spender, hex, block, .. }| match (spender, hex) {
-            (None, _) => Ok(None),
-            (Some(_), None) => Err(Error::malformed("a spending transaction was left out")),
-            (Some(_), Some(hex)) => Ok(Some(Spender { transaction: decode(hex)?, block })),
-        };
-        found.into_iter().map(read).collect()
+        // Hundreds of outputs may share one large spender, so each is fetched once.
+        let found = self.spendings(outpoints, json!({"mempool_only": false})).await?;
+        let spent =
+            found.iter().zip(outpoints).filter_map(|(item, outpoint)| Some((item.spender?, *outpoint)));
+        let samples: Vec<_> = spent.collect::<HashMap<_, _>>().into_values().collect();
+        let mut spenders = HashMap::new();
+        for item in
+            self.spendings(&samples, json!({"mempool_only": false, "return_spending_tx": true})).await?
+        {
+            if let Some((txid, hex)) = item.spender.zip(item.hex) {
+                spenders.insert(txid, Spender { transaction: Arc::new(decode(hex)?), block: item.block });
+            }
+        }
+        let read =
+            |txid| spenders.get(&txid).cloned().ok_or_else(|| Error::malformed("a spender was replaced"));
+        found.into_iter().map(|item| item.spender.map(read).transpose()).collect()
     }
 
     /// `None` for an output that is spent or unknown. With `count_mempool`, unconfirmed outputs

@@ -1,6 +1,7 @@
 //! The node's answers, cut down to the fields in use, in the node's own JSON layout.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bitcoin::amount::serde::as_btc;
 use bitcoin::{Amount, BlockHash, FeeRate, Network, OutPoint, ScriptBuf, Transaction, TxOut, Txid, Wtxid};
@@ -160,7 +161,7 @@ pub struct Spending {
 /// The transaction that spends an output.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Spender {
-    pub transaction: Transaction,
+    pub transaction: Arc<Transaction>,
     /// `None` in the mempool.
     pub block: Option<BlockHash>,
 }

@@ -90,7 +90,12 @@ pub struct ChainStatus {
     pub feerate_sat_vb: u64,
     pub fee_coins: u64,
     pub fee_reserve_sat: u64,
+    /// The output script of the fee wallet's address.
+    pub fee_script: Vec<u8>,
+    /// Transactions yet to confirm, and closed channels with an output of ours that is still locked.
     pub claims_pending: u64,
+    /// The earliest height by which one of those transactions should confirm.
+    pub nearest_deadline: Option<u32>,
     pub claims_near_deadline: u64,
     pub alarms: Vec<String>,
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use quorum::{Action, Address, Message};
 use tokio::sync::mpsc;
 
-use crate::{routes::Routes, workers::Lanes};
+use crate::{routes::Routes, watcher::Inbox, workers::Lanes};
 
 /// A replica sends itself a few messages for each freeze or look in progress.
 const MAX_OWN_MESSAGES: usize = 1 << 17;
@@ -17,6 +17,7 @@ pub(crate) struct Dispatcher {
     index: u8,
     pub routes: Routes,
     pub lanes: Arc<Lanes>,
+    pub watcher: Arc<Inbox>,
     to_self: mpsc::Sender<Message>,
 }
 
@@ -24,7 +25,8 @@ impl Dispatcher {
     /// Also returns the messages that the replica sends to itself, for the I/O thread to feed back.
     pub fn new(index: u8) -> (Self, mpsc::Receiver<Message>) {
         let (to_self, own_messages) = mpsc::channel(MAX_OWN_MESSAGES);
-        (Self { index, routes: Routes::default(), lanes: Arc::new(Lanes::new()), to_self }, own_messages)
+        let (routes, lanes, watcher) = (Routes::default(), Arc::new(Lanes::new()), Arc::default());
+        (Self { index, routes, lanes, watcher, to_self }, own_messages)
     }
 
     pub fn perform(&self, actions: impl IntoIterator<Item = Action>) {
@@ -40,7 +42,7 @@ impl Dispatcher {
                         batch.send(to, &refusal);
                     }
                 }
-                Action::Notify(notice) => tracing::debug!(?notice, "no watcher is running"),
+                Action::Notify(notice) => self.watcher.notify(notice),
             }
         }
     }

@@ -60,6 +60,7 @@ impl Handle {
         let Effects { writes, now, after_flush } = machine.take_effects();
         // Still under the lock, so that the log has the machine's order and no answer overtakes a write.
         if !writes.is_empty() || !after_flush.is_empty() {
+            self.0.dispatcher.watcher.written(&writes);
             flusher.submit(writes, after_flush);
         }
         drop(running);

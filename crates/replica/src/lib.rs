@@ -9,6 +9,7 @@ mod handle;
 mod network;
 mod routes;
 mod server;
+mod watcher;
 mod workers;
 
 pub use handle::Handle;

@@ -18,7 +18,7 @@ use tokio::{
 use tracing::{info, warn};
 use wire::{Credentials, ReplicaConfig};
 
-use crate::{Handle, dispatch::Dispatcher, network, workers::Workers};
+use crate::{Handle, dispatch::Dispatcher, network, watcher::Watcher, workers::Workers};
 
 /// Why a replica does not start.
 #[derive(Debug, thiserror::Error)]
@@ -29,6 +29,8 @@ pub enum Error {
     Store { data: PathBuf, cause: store::Error },
     #[error("cannot listen on {address}: {cause}")]
     Listen { address: String, cause: io::Error },
+    #[error(transparent)]
+    Chain(#[from] bitcoind::Error),
     #[error("cannot start: {0}")]
     System(#[from] io::Error),
 }
@@ -55,6 +57,7 @@ pub fn run(config: ReplicaConfig) -> Result<(), Error> {
 pub struct Server {
     replica: Handle,
     io_thread: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+    watcher: Option<Watcher>,
     _workers: Workers,
 }
 
@@ -83,11 +86,13 @@ impl Server {
         let dispatcher = Arc::new(dispatcher);
         let after_flush = dispatcher.clone();
         let flusher = Flusher::start(store, move |actions| after_flush.perform(actions), |_| {});
+        let records = image.channels.values().cloned().collect();
         let machine =
             Replica::new(config.index, signer.clone(), image, condition, rand::random(), Time::ZERO);
-        let lanes = dispatcher.lanes.clone();
-        let replica = Handle::new(machine, flusher, dispatcher, signer, history);
+        let (lanes, inbox) = (dispatcher.lanes.clone(), dispatcher.watcher.clone());
+        let replica = Handle::new(machine, flusher, dispatcher, signer.clone(), history.clone());
         let workers = Workers::start(lanes, &replica)?;
+        let watcher = Some(Watcher::start(&config, replica.clone(), inbox, (signer, history), records)?);
 
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let listener = {
@@ -103,7 +108,7 @@ impl Server {
                 }
             });
         })?;
-        Ok(Self { replica, io_thread: Some((stop, thread)), _workers: workers })
+        Ok(Self { replica, io_thread: Some((stop, thread)), watcher, _workers: workers })
     }
 
     pub fn handle(&self) -> &Handle {
@@ -113,6 +118,7 @@ impl Server {
 
 impl Drop for Server {
     fn drop(&mut self) {
+        self.watcher = None;
         if let Some((stop, thread)) = self.io_thread.take() {
             drop(stop);
             thread.join().expect("the I/O thread panicked");

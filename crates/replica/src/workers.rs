@@ -132,7 +132,7 @@ impl Drop for Workers {
 }
 
 /// Only Linux gives each thread a niceness of its own.
-fn lower_priority() {
+pub(crate) fn lower_priority() {
     #[cfg(target_os = "linux")]
     if let Err(error) = rustix::process::nice(HEAVY_NICENESS) {
         tracing::warn!(%error, "heavy work runs at normal priority");

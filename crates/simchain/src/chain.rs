@@ -204,7 +204,7 @@ impl Chain {
 
     pub fn spender(&self, outpoint: OutPoint) -> Option<Spender> {
         let (candidate, block) = self.spending(outpoint)?;
-        Some(Spender { transaction: candidate.tx.clone(), block })
+        Some(Spender { transaction: Arc::new(candidate.tx.clone()), block })
     }
 
     pub(crate) fn spending(&self, outpoint: OutPoint) -> Option<(&Candidate, Option<BlockHash>)> {

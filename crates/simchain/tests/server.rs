@@ -91,7 +91,8 @@ fn look_ups_tell_the_mempool_from_the_chain() {
         assert!(replica.estimate_fee(0).await.unwrap() > Some(sat_vb(50)));
         assert_eq!(replica.mempool_info().await.unwrap().floor, sat_vb(5));
 
-        let spender = |tx: &bitcoin::Transaction, block| Some(Spender { transaction: tx.clone(), block });
+        let spender =
+            |tx: &bitcoin::Transaction, block| Some(Spender { transaction: tx.clone().into(), block });
         let expected = [spender(&confirmed, Some(tip.hash)), spender(&waiting, None), None];
         assert_eq!(replica.spenders(&outpoints).await.unwrap(), expected);
         assert_eq!(replica.mempool_spenders(&outpoints).await.unwrap(), [None, Some(ids[1]), None]);

@@ -1,0 +1,291 @@
+//! A channel whose funding output is spent: what is left to claim, and when.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bitcoin::{Amount, OutPoint, Script};
+use channel::{ChannelParams, Direction, PastHtlc, PaymentHash, Preimage};
+use quorum::{Channel, Spender};
+use signer::onchain::{Basis, Lock, Swept};
+
+use crate::claim::{Claim, Key, Recipe, Slot};
+use crate::deadlines::{BURIED, LEISURELY, PENALTY, PREIMAGE_MARGIN, PROMPT};
+use crate::follow::Spend;
+use crate::identify::{Closure, Kind, Output, Role};
+
+/// A quarter of the largest standard transaction, so that little has to be signed again when the
+/// counterparty takes one of the inputs.
+const SWEEP_GROUP: u32 = 240;
+/// Our own HTLC transactions are paid for by fee coins, and this many take only a few.
+const HTLC_GROUP: u32 = 60;
+
+pub(crate) struct Case {
+    pub spend: Spend,
+    pub closure: Option<Closure>,
+    /// The outputs being watched.
+    pub fates: BTreeMap<OutPoint, Fate>,
+    /// Outputs that the counterparty has been seen spending in the mempool.
+    pub contested: BTreeSet<OutPoint>,
+    /// A majority's view has been merged into the record since the spend was seen.
+    pub vetted: bool,
+    /// The closure rests on an older record than the one now held.
+    pub outdated: bool,
+    pub identifying: bool,
+    pub announced: Option<Spender>,
+    /// The hashes whose preimages this channel brought to light.
+    pub revealed: BTreeSet<PaymentHash>,
+    /// Everything of ours is claimed and buried.
+    pub resolved: bool,
+    /// Something of ours cannot be claimed yet.
+    pub waiting: bool,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Fate {
+    /// Not looked up yet.
+    Unknown,
+    Unspent,
+    Spent(Spend),
+}
+
+/// What a case comes to at one height.
+#[derive(Default)]
+pub(crate) struct Assessment {
+    pub claims: Vec<Claim>,
+    pub watched: BTreeSet<OutPoint>,
+    pub preimages: Vec<Preimage>,
+    /// The next height at which this changes with no transaction's help.
+    pub wake: Option<u32>,
+    pub waiting: bool,
+    pub resolved: bool,
+}
+
+/// What a case is judged against.
+pub(crate) struct Circumstances<'a> {
+    pub record: &'a Channel,
+    pub params: &'a Arc<ChannelParams>,
+    pub height: u32,
+    pub sweep_script: &'a Script,
+    /// Preimages that any channel has shown on the chain.
+    pub preimages: &'a BTreeMap<PaymentHash, Preimage>,
+}
+
+impl Case {
+    pub fn new(spend: Spend) -> Self {
+        Self {
+            spend,
+            closure: None,
+            fates: BTreeMap::new(),
+            contested: BTreeSet::new(),
+            vetted: false,
+            outdated: true,
+            identifying: false,
+            announced: None,
+            revealed: BTreeSet::new(),
+            resolved: false,
+            waiting: true,
+        }
+    }
+
+    pub fn spender(&self, record: &Channel) -> Option<Spender> {
+        Some(match self.closure.as_ref()?.kind {
+            Kind::Holder(_) => Spender::Holder,
+            Kind::Counterparty { number, .. } if record.revocation(number).is_some() => Spender::Revoked,
+            Kind::Counterparty { .. } => Spender::Counterparty,
+            Kind::Cooperative => Spender::Cooperative,
+            Kind::Unknown => Spender::Unknown,
+        })
+    }
+
+    pub fn is_incomplete(&self) -> bool {
+        self.closure.as_ref().is_some_and(|closure| !closure.is_complete())
+    }
+
+    pub fn assess(&self, circumstances: &Circumstances) -> Assessment {
+        let Some(closure) = &self.closure else {
+            return Assessment { waiting: true, ..Assessment::default() };
+        };
+        let basis = match &closure.kind {
+            Kind::Holder(state) => {
+                state.holder_number().map_or(Basis::Unknown, |number| Basis::Holder { number })
+            }
+            &Kind::Counterparty { number, point } => match circumstances.record.revocation(number) {
+                Some(secret) => Basis::Revoked { secret },
+                None => Basis::Counterparty { point },
+            },
+            Kind::Cooperative | Kind::Unknown => Basis::Unknown,
+        };
+        let mut assessor = Assessor {
+            case: self,
+            closure,
+            circumstances,
+            basis,
+            facts: circumstances.record.preimages().map(|preimage| (preimage.hash(), preimage)).collect(),
+            groups: BTreeMap::new(),
+            buried_at: self.spend.height + BURIED,
+            has_unknowns: false,
+            result: Assessment::default(),
+        };
+        // Our balance goes last, because it joins a penalty if there is one.
+        let (balance, rest): (Vec<&Output>, _) =
+            closure.outputs.iter().partition(|output| matches!(output.role, Role::ToRemote));
+        rest.into_iter().chain(balance).for_each(|output| assessor.output(output));
+        assessor.finish()
+    }
+}
+
+struct Assessor<'a> {
+    case: &'a Case,
+    closure: &'a Closure,
+    circumstances: &'a Circumstances<'a>,
+    basis: Basis,
+    facts: BTreeMap<PaymentHash, Preimage>,
+    /// For each claim, its inputs and their earliest deadline.
+    groups: BTreeMap<Slot, (Vec<Swept>, u32)>,
+    buried_at: u32,
+    has_unknowns: bool,
+    result: Assessment,
+}
+
+impl<'a> Assessor<'a> {
+    fn output(&mut self, output: &Output) {
+        let outpoint = OutPoint::new(self.case.spend.txid, output.vout);
+        let confirmed = self.case.spend.height;
+        match output.role {
+            Role::ToRemote => {
+                let Some(Fate::Unspent) = self.watch(outpoint) else { return };
+                // There its value pays for HTLC penalties that cost more than they recover.
+                let penalty = self.groups.keys().find(|slot| matches!(slot, Slot::RevokedHtlcs { .. }));
+                let slot = penalty.copied().unwrap_or(Slot::HolderBalance);
+                let allowed = if matches!(self.basis, Basis::Revoked { .. }) { PENALTY } else { LEISURELY };
+                self.add(
+                    slot,
+                    Swept { outpoint, value: output.value, lock: Lock::ToRemote },
+                    confirmed + allowed,
+                );
+            }
+            Role::ToLocal => {
+                let is_ours = matches!(self.basis, Basis::Holder { .. });
+                let slot = if is_ours { Slot::HolderBalance } else { Slot::CounterpartyBalance };
+                self.delayed_output(slot, outpoint, output.value, confirmed);
+            }
+            Role::Htlc(htlc) => match self.watch(outpoint) {
+                Some(Fate::Unspent) => self.unspent_htlc(outpoint, output.value, htlc),
+                Some(Fate::Spent(spend)) => self.spent_htlc(outpoint, htlc, spend),
+                _ => {}
+            },
+        }
+    }
+
+    fn delayed_output(&mut self, slot: Slot, outpoint: OutPoint, value: Amount, confirmed: u32) {
+        let (from, allowed) = match self.basis {
+            // A transaction is relayed once it is valid in the next block.
+            Basis::Holder { .. } => {
+                (confirmed + u32::from(self.circumstances.params.holder.to_self_delay.max(1)) - 1, LEISURELY)
+            }
+            Basis::Revoked { .. } => (confirmed, PENALTY),
+            Basis::Counterparty { .. } | Basis::Unknown => return,
+        };
+        if matches!(self.watch(outpoint), Some(Fate::Unspent)) && self.has_reached(from) {
+            self.add(slot, Swept { outpoint, value, lock: Lock::ToLocal }, from + allowed);
+        }
+    }
+
+    fn unspent_htlc(&mut self, outpoint: OutPoint, value: Amount, htlc: PastHtlc) {
+        let (confirmed, expiry) = (self.case.spend.height, htlc.cltv_expiry);
+        let is_ours = matches!(self.basis, Basis::Holder { .. });
+        let group = outpoint.vout / if is_ours { HTLC_GROUP } else { SWEEP_GROUP };
+        let swept = |preimage| Swept { outpoint, value, lock: Lock::Htlc(htlc, preimage) };
+        if matches!(self.basis, Basis::Revoked { .. }) {
+            return self.add(Slot::RevokedHtlcs { group }, swept(None), confirmed + PENALTY);
+        }
+        let hash = &htlc.payment_hash;
+        match (htlc.direction, self.facts.get(hash).or(self.circumstances.preimages.get(hash)).copied()) {
+            (Direction::Received, Some(preimage)) => {
+                let deadline = expiry.saturating_sub(PREIMAGE_MARGIN).min(confirmed + LEISURELY);
+                self.add(Slot::ByPreimage { group }, swept(Some(preimage)), deadline);
+            }
+            // Its preimage may yet come, and it is ours until they time it out.
+            (Direction::Received, None) => self.buried_at = self.buried_at.max(expiry.saturating_add(BURIED)),
+            (Direction::Offered, _) if self.has_reached(expiry) => {
+                // Our own HTLC-timeouts are signed for their lock times, so only equal ones merge.
+                let slot = Slot::ByTimeout { expiry: if is_ours { expiry } else { 0 }, group };
+                self.add(slot, swept(None), expiry.max(confirmed) + PROMPT);
+            }
+            (Direction::Offered, _) => {}
+        }
+    }
+
+    fn spent_htlc(&mut self, outpoint: OutPoint, htlc: PastHtlc, spend: &Spend) {
+        let mut inputs = spend.transaction.input.iter().enumerate();
+        let Some((index, input)) = inputs.find(|(_, input)| input.previous_output == outpoint) else {
+            return;
+        };
+        let mut shown = input.witness.iter().filter_map(|item| item.try_into().ok().map(Preimage));
+        self.result.preimages.extend(shown.find(|preimage| preimage.hash() == htlc.payment_hash));
+
+        // The signature that an HTLC transaction needs ties its output to its input's position, however
+        // many of them one transaction merges.
+        let Some(output) = spend.transaction.output.get(index) else { return };
+        if output.script_pubkey == self.closure.delayed_script {
+            let slot = Slot::SecondStage { group: outpoint.vout / SWEEP_GROUP };
+            self.delayed_output(slot, OutPoint::new(spend.txid, index as u32), output.value, spend.height);
+        }
+    }
+
+    fn watch(&mut self, outpoint: OutPoint) -> Option<&'a Fate> {
+        self.result.watched.insert(outpoint);
+        let fate = self.case.fates.get(&outpoint);
+        match fate {
+            Some(Fate::Spent(spend)) => self.buried_at = self.buried_at.max(spend.height + BURIED),
+            Some(Fate::Unspent) => {}
+            Some(Fate::Unknown) | None => self.has_unknowns = true,
+        }
+        fate
+    }
+
+    /// If not, asks to be woken then.
+    fn has_reached(&mut self, height: u32) -> bool {
+        let reached = self.circumstances.height >= height;
+        if !reached {
+            self.result.wake = Some(self.result.wake.map_or(height, |wake| wake.min(height)));
+        }
+        reached
+    }
+
+    fn add(&mut self, slot: Slot, swept: Swept, deadline: u32) {
+        let slot = if self.case.contested.contains(&swept.outpoint) {
+            Slot::Contested(swept.outpoint)
+        } else {
+            slot
+        };
+        let (inputs, earliest) = self.groups.entry(slot).or_insert((Vec::new(), deadline));
+        inputs.push(swept);
+        *earliest = deadline.min(*earliest);
+    }
+
+    fn finish(mut self) -> Assessment {
+        let &Circumstances { record, params, sweep_script, .. } = self.circumstances;
+        for (slot, (inputs, deadline)) in std::mem::take(&mut self.groups) {
+            let key = Key { channel: Some(record.id), slot };
+            self.result.claims.extend(match &self.closure.kind {
+                Kind::Holder(state) if matches!(inputs[0].lock, Lock::Htlc(..)) => {
+                    Claim::htlcs(key, state, &inputs, deadline)
+                }
+                _ => {
+                    let (channel, params, basis) = (record.id, params.clone(), self.basis);
+                    Claim::sweep(
+                        key,
+                        Recipe::Sweep { channel, params, basis, inputs },
+                        sweep_script,
+                        deadline,
+                    )
+                }
+            });
+        }
+        self.result.waiting = self.result.wake.is_some() || self.has_unknowns;
+        let is_idle = self.result.claims.is_empty() && !self.result.waiting;
+        self.result.resolved = is_idle && self.closure.is_complete() && self.has_reached(self.buried_at);
+        self.result
+    }
+}

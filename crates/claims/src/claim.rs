@@ -1,0 +1,211 @@
+//! One transaction that has to confirm, apart from its fee.
+
+use std::sync::Arc;
+
+use bitcoin::{Amount, OutPoint, Script, Transaction, Weight};
+use channel::{ChannelId, ChannelParams, ChannelState, Side, tx};
+use signer::onchain::{
+    ANCHOR_INPUT_WEIGHT, BARE_WEIGHT, Basis, ClaimError, FeeCoin, HtlcClaim, Lock, Payment, Swept,
+};
+use signer::{Certificate, Signer};
+
+use crate::reserve::{COMMITMENT_WEIGHT, Reserve};
+
+/// An output of the fee wallet.
+pub(crate) const CHANGE_WEIGHT: Weight = Weight::from_wu(124);
+const HTLC_OUTPUT_WEIGHT: Weight = Weight::from_wu(172);
+
+/// Names a claim in the same way on every replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Key {
+    /// `None` for the fee wallet's own transaction.
+    pub channel: Option<ChannelId>,
+    pub slot: Slot,
+}
+
+/// The outputs of a channel that share a transaction. Groups go by position in the commitment, so one
+/// output's fate never moves another into a different transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Slot {
+    Commitment,
+    HolderBalance,
+    CounterpartyBalance,
+    RevokedHtlcs {
+        group: u32,
+    },
+    SecondStage {
+        group: u32,
+    },
+    ByPreimage {
+        group: u32,
+    },
+    ByTimeout {
+        expiry: u32,
+        group: u32,
+    },
+    /// An output that the counterparty is spending in the mempool. Apart, it cannot hold up the others.
+    Contested(OutPoint),
+    Split,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Recipe {
+    Commitment { state: Arc<ChannelState>, certificate: Box<Certificate> },
+    Htlcs { state: Arc<ChannelState>, claims: Vec<HtlcClaim> },
+    Sweep { channel: ChannelId, params: Arc<ChannelParams>, basis: Basis, inputs: Vec<Swept> },
+    Split { coin: FeeCoin, pieces: usize },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Claim {
+    pub key: Key,
+    pub recipe: Recipe,
+    /// The confirmed outputs that it spends, not counting fee coins.
+    pub outpoints: Vec<OutPoint>,
+    /// Without fee coins and without a parent.
+    pub weight: Weight,
+    pub parent: Parent,
+    /// The most that it may pay, on top of what a parent does.
+    pub budget: Amount,
+    /// The height by which it should confirm.
+    pub deadline: u32,
+    pub is_penalty: bool,
+}
+
+/// The commitment that a child pays for. Zero for every other claim.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Parent {
+    pub weight: Weight,
+    pub fee: Amount,
+}
+
+impl Parent {
+    pub const NONE: Self = Self { weight: Weight::ZERO, fee: Amount::ZERO };
+}
+
+/// An output that the counterparty can also take is worth nearly all of its value in fees.
+pub(crate) fn contested_budget(value: Amount) -> Amount {
+    value / 10 * 9
+}
+
+/// An output that only we can take is worth 1% in fees, or for a small one, up to half.
+pub(crate) fn balance_budget(value: Amount) -> Amount {
+    const SMALL_BUDGET: Amount = Amount::from_sat(100_000);
+    (value / 100).max((value / 2).min(SMALL_BUDGET))
+}
+
+impl Claim {
+    /// `None` if the counterparty never signed a commitment for us.
+    pub fn commitment(state: &Arc<ChannelState>, certificate: &Certificate, deadline: u32) -> Option<Self> {
+        let commitment = &state.holder.as_ref()?.commitment;
+        let in_htlcs = Amount::from_sat(commitment.htlcs.iter().map(|htlc| htlc.amount_sat()).sum());
+        let at_stake =
+            balance_budget(Amount::from_sat(commitment.to_holder_sat)) + contested_budget(in_htlcs);
+        Some(Self {
+            key: Key { channel: Some(state.id), slot: Slot::Commitment },
+            recipe: Recipe::Commitment { state: state.clone(), certificate: Box::new(certificate.clone()) },
+            outpoints: vec![tx::funding_outpoint(&state.params)],
+            weight: BARE_WEIGHT + ANCHOR_INPUT_WEIGHT + CHANGE_WEIGHT,
+            parent: Parent {
+                weight: COMMITMENT_WEIGHT + HTLC_OUTPUT_WEIGHT * commitment.htlcs.len() as u64,
+                fee: Amount::from_sat(commitment.fee_sat),
+            },
+            budget: if commitment.has_anchor(Side::Holder) { at_stake } else { Amount::ZERO },
+            deadline,
+            is_penalty: false,
+        })
+    }
+
+    /// `None` if the outputs are dust: not worth their transaction at the lowest rate.
+    pub fn sweep(key: Key, recipe: Recipe, destination: &Script, deadline: u32) -> Option<Self> {
+        let Recipe::Sweep { basis, inputs, .. } = &recipe else { return None };
+        let is_contested = |swept: &Swept| match swept.lock {
+            Lock::ToRemote => false,
+            Lock::ToLocal => matches!(basis, Basis::Revoked { .. }),
+            Lock::Htlc(..) => true,
+        };
+        let share =
+            |swept: &Swept| if is_contested(swept) { contested_budget } else { balance_budget }(swept.value);
+        let value: Amount = inputs.iter().map(|swept| swept.value).sum();
+        let budget = value.checked_sub(destination.minimal_non_dust())?.min(inputs.iter().map(share).sum());
+        let weight = BARE_WEIGHT
+            + signer::onchain::output_weight(destination)
+            + inputs.iter().map(|swept| swept.lock.input_weight()).sum();
+        let is_penalty = matches!(basis, Basis::Revoked { .. });
+        let outpoints = inputs.iter().map(|swept| swept.outpoint).collect();
+        Self { key, recipe, outpoints, weight, parent: Parent::NONE, budget, deadline, is_penalty }
+            .unless_dust()
+    }
+
+    /// HTLC transactions of our own commitment, merged. `None` if they are dust.
+    pub fn htlcs(key: Key, state: &Arc<ChannelState>, inputs: &[Swept], deadline: u32) -> Option<Self> {
+        let claim_of = |swept: &Swept| match swept.lock {
+            Lock::Htlc(_, preimage) => Some(HtlcClaim { vout: swept.outpoint.vout, preimage }),
+            _ => None,
+        };
+        let claims: Vec<_> = inputs.iter().map(claim_of).collect::<Option<_>>()?;
+        Self {
+            key,
+            outpoints: inputs.iter().map(|swept| swept.outpoint).collect(),
+            weight: BARE_WEIGHT + CHANGE_WEIGHT + claims.iter().map(HtlcClaim::weight).sum(),
+            recipe: Recipe::Htlcs { state: state.clone(), claims },
+            parent: Parent::NONE,
+            budget: contested_budget(inputs.iter().map(|swept| swept.value).sum()),
+            deadline,
+            is_penalty: false,
+        }
+        .unless_dust()
+    }
+
+    pub fn split(coin: FeeCoin, pieces: usize, budget: Amount, deadline: u32) -> Self {
+        Self {
+            key: Key { channel: None, slot: Slot::Split },
+            recipe: Recipe::Split { coin, pieces },
+            outpoints: vec![coin.outpoint],
+            weight: BARE_WEIGHT + FeeCoin::INPUT_WEIGHT + CHANGE_WEIGHT * (pieces as u64 + 1),
+            parent: Parent::NONE,
+            budget,
+            deadline,
+            is_penalty: false,
+        }
+    }
+
+    fn unless_dust(self) -> Option<Self> {
+        let weight = self.weight_with(self.takes_coins().into());
+        (self.budget.to_sat() >= weight.to_vbytes_ceil()).then_some(self)
+    }
+
+    pub fn is_commitment(&self) -> bool {
+        self.key.slot == Slot::Commitment
+    }
+
+    /// Whether its fee comes from the fee wallet, and not from what it claims.
+    pub fn takes_coins(&self) -> bool {
+        matches!(self.recipe, Recipe::Commitment { .. } | Recipe::Htlcs { .. })
+    }
+
+    /// The parent included.
+    pub fn weight_with(&self, coins: usize) -> Weight {
+        self.parent.weight + self.weight + FeeCoin::INPUT_WEIGHT * coins as u64
+    }
+
+    /// A commitment with no coins to pay from goes out alone.
+    pub fn sign(&self, signer: &Signer, payment: &Payment) -> Result<Vec<Transaction>, ClaimError> {
+        Ok(match &self.recipe {
+            Recipe::Commitment { state, certificate } if payment.coins.is_empty() => {
+                vec![signer.sign_holder_commitment(state, certificate)?]
+            }
+            Recipe::Commitment { state, certificate } => {
+                signer.sign_commitment_with_child(state, certificate, payment)?.into()
+            }
+            Recipe::Htlcs { state, claims } => vec![signer.sign_htlc_claims(state, claims, payment)?],
+            Recipe::Sweep { channel, params, basis, inputs } => {
+                vec![signer.sign_sweep((*channel, params), *basis, inputs, payment.fee)?]
+            }
+            Recipe::Split { coin, pieces } => {
+                let payment = Payment { fee: payment.fee, coins: vec![*coin] };
+                vec![signer.sign_split(&payment, *pieces, Amount::from_sat(Reserve::COIN_SAT))?]
+            }
+        })
+    }
+}

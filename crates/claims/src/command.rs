@@ -1,0 +1,39 @@
+//! What the engine asks of its replica.
+
+use channel::{ChannelId, Preimage};
+use quorum::{ChainStatus, Event, Intent, MAJORITY, Replica, Time, Trust, replicas};
+
+use crate::Heartbeat;
+
+#[derive(Clone, Debug)]
+pub enum Command {
+    Look { id: ChannelId, trusted_only: bool, token: u64 },
+    Freeze(ChannelId, Intent),
+    LearnPreimage(ChannelId, Preimage),
+    Prune(ChannelId),
+    Beat(Heartbeat),
+    Publish(Event),
+    SetStatus(ChainStatus),
+}
+
+impl Command {
+    pub fn apply(self, replica: &mut Replica, now: Time) {
+        match self {
+            Self::Look { id, trusted_only, token } => replica.look(now, id, trusted_only, token),
+            Self::Freeze(id, intent) => replica.freeze(now, id, intent),
+            Self::LearnPreimage(id, preimage) => replica.learn_preimage(id, preimage),
+            Self::Prune(id) => replica.prune(id),
+            Self::Publish(event) => replica.publish(event),
+            Self::SetStatus(status) => replica.set_chain(status),
+            Self::Beat(mut beat) => {
+                // Only the replica knows whether a majority answers it, and whether it has its channels.
+                let status = replica.status(now);
+                let is_blank = matches!(status.trust, Trust::Doubted { blank: true, .. });
+                beat.able &= 1 + status.live_peers.len() >= MAJORITY && !is_blank;
+                for peer in replicas().filter(|peer| *peer != status.replica) {
+                    replica.gossip(peer, beat.encode());
+                }
+            }
+        }
+    }
+}

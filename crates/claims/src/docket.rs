@@ -1,0 +1,118 @@
+//! The claims that have not confirmed, and what this replica knows of each.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bitcoin::{Amount, FeeRate};
+use channel::ChannelId;
+use quorum::Time;
+use signer::onchain::FeeCoin;
+
+use crate::bidding::Bid;
+use crate::claim::{Claim, Key, Slot};
+
+const FIRST_RETRY: Duration = Duration::from_millis(50);
+/// A new block also ends the wait.
+const LONGEST_RETRY: Duration = Duration::from_secs(5);
+const LONGEST_PENALTY_RETRY: Duration = Duration::from_millis(400);
+
+pub(crate) struct Entry {
+    pub claim: Arc<Claim>,
+    /// Set by each plan.
+    pub bid: Option<Bid>,
+    /// Set by each plan: the wallet has coins for this claim once the more urgent ones have theirs.
+    pub funded: bool,
+    /// An attempt is under way.
+    pub busy: bool,
+    /// The bid and height at which the mempool was last known to hold all that could be done.
+    pub checked: Option<(FeeRate, u32)>,
+    /// When, and at what height, that stopped being so.
+    pub unchecked_since: Option<(Time, u32)>,
+    /// What it was last known to pay in the mempool.
+    pub paid: Option<Amount>,
+    /// The fee coins that it holds, there or in an attempt.
+    pub coins: Vec<FeeCoin>,
+    pub missed: u32,
+    /// Replacements that the node found underpaid, in a row.
+    pub refusals: u32,
+    pub trouble: Option<Trouble>,
+    pub retry_at: Time,
+    failures: u32,
+}
+
+/// Why a claim is not in the mempool at its bid.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Trouble {
+    NoCoins,
+    Refused(String),
+}
+
+impl Entry {
+    fn new(claim: Claim) -> Self {
+        Self {
+            claim: Arc::new(claim),
+            bid: None,
+            funded: false,
+            busy: false,
+            checked: None,
+            unchecked_since: None,
+            paid: None,
+            coins: Vec::new(),
+            missed: 0,
+            refusals: 0,
+            trouble: None,
+            retry_at: Time::ZERO,
+            failures: 0,
+        }
+    }
+
+    pub fn settle(&mut self, rate: FeeRate, height: u32) {
+        (self.checked, self.unchecked_since) = (Some((rate, height)), None);
+        (self.busy, self.failures, self.refusals) = (false, 0, 0);
+    }
+
+    /// No failure is final: only a block ends a claim.
+    pub fn retry_later(&mut self, now: Time) {
+        let longest = if self.claim.is_penalty { LONGEST_PENALTY_RETRY } else { LONGEST_RETRY };
+        self.retry_at = now + FIRST_RETRY.saturating_mul(2u32.saturating_pow(self.failures)).min(longest);
+        self.failures = self.failures.saturating_add(1);
+        (self.busy, self.checked) = (false, None);
+    }
+
+    pub fn retry_now(&mut self) {
+        (self.retry_at, self.failures, self.refusals) = (Time::ZERO, 0, 0);
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Docket {
+    pub entries: BTreeMap<Key, Entry>,
+}
+
+impl Docket {
+    /// Makes `claims` the channel's only ones. Returns whether anything changed.
+    pub fn set(&mut self, channel: Option<ChannelId>, claims: Vec<Claim>) -> bool {
+        let all = Key { channel, slot: Slot::Commitment }..=Key { channel, slot: Slot::Split };
+        let mut old: BTreeMap<_, _> = self.entries.extract_if(all, |_, _| true).collect();
+        let mut changed = false;
+        for claim in claims {
+            let entry = match old.remove(&claim.key) {
+                Some(entry) if *entry.claim == claim => entry,
+                earlier => {
+                    changed = true;
+                    let (coins, missed) =
+                        earlier.map_or((Vec::new(), 0), |entry| (entry.coins, entry.missed));
+                    Entry { coins, missed, ..Entry::new(claim) }
+                }
+            };
+            self.entries.insert(entry.claim.key, entry);
+        }
+        changed || !old.is_empty()
+    }
+
+    /// `None` if the claim has ended or changed since an attempt took it.
+    pub fn current(&mut self, claim: &Arc<Claim>) -> Option<&mut Entry> {
+        self.entries.get_mut(&claim.key).filter(|entry| Arc::ptr_eq(&entry.claim, claim))
+    }
+}

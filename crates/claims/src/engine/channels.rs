@@ -1,0 +1,347 @@
+//! Keeping each channel's claims in step with its record and with the chain.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use bitcoin::OutPoint;
+use channel::{ChannelId, PaymentHash, Preimage, tx};
+use quorum::{Channel, Event, Spender};
+use rustc_hash::FxHashMap;
+
+use super::Engine;
+use crate::Command;
+use crate::case::{Case, Circumstances, Fate};
+use crate::claim::Claim;
+use crate::deadlines::{PROMPT, forced_close_due, htlcs_due};
+use crate::follow::Spend;
+use crate::identify::Closure;
+use crate::index::{Index, funding, params};
+use crate::task::{MAX_IDENTIFIES, Work};
+
+/// In outputs, each of which takes a script to be built.
+const IDENTIFY_BATCH: usize = 256;
+/// How many channels one tick searches for a new preimage's hash.
+const SEARCH_BATCH: usize = 10_000;
+
+#[derive(Default)]
+pub(super) struct Channels {
+    pub index: Index,
+    pub cases: BTreeMap<ChannelId, Case>,
+    /// The cases that lack data.
+    pub incomplete: BTreeSet<ChannelId>,
+    /// The outputs that cases watch.
+    watched: FxHashMap<OutPoint, ChannelId>,
+    /// Those whose claims have to be worked out again.
+    stale: BTreeSet<ChannelId>,
+    /// Suspected cheats are at the front.
+    to_identify: VecDeque<ChannelId>,
+    identifying: usize,
+    /// Seen on the chain, and kept as long as the channel that showed them.
+    preimages: BTreeMap<PaymentHash, Preimage>,
+    /// How far the search of all channels for those hashes has come, and whether another must follow.
+    search: Option<ChannelId>,
+    search_again: bool,
+}
+
+impl Channels {
+    pub fn concerned_with(&self, outpoint: OutPoint) -> Vec<ChannelId> {
+        self.index.funded_by(outpoint).chain(self.watched.get(&outpoint).copied()).collect()
+    }
+}
+
+impl Engine {
+    pub(super) fn take_record(&mut self, mut record: Arc<Channel>) {
+        let id = record.id;
+        let case = self.channels.cases.get_mut(&id);
+        if let (Some(case), Some(held), false) = (case, self.channels.index.get(id), record.pruned) {
+            // What a look showed stays, even if the replica has yet to copy it.
+            Arc::make_mut(&mut record).merge(held);
+            case.outdated |=
+                case.closure.as_ref().is_none_or(|closure| !closure.is_complete()) && record != *held;
+        }
+        if !self.channels.index.update(&record) {
+            if record.pruned && self.channels.cases.contains_key(&id) {
+                self.command(Command::Publish(Event::Resolved { channel: id }));
+            }
+            self.forget(id);
+            let Some(outpoint) = funding(&record) else { return };
+            self.channels.index.insert(record.clone(), outpoint);
+            let queue =
+                if record.is_closing() { &mut self.look_ups.urgent } else { &mut self.look_ups.routine };
+            queue.push_back((outpoint, Some(id)));
+        }
+        self.share_preimages(&record);
+        if record.is_closing() || self.channels.cases.contains_key(&id) {
+            self.channels.stale.insert(id);
+        } else {
+            self.watch_deadlines(&record);
+        }
+    }
+
+    /// Catches up to what a majority holds, before anything is decided on it.
+    pub(super) fn take_view(&mut self, view: &Arc<Channel>) {
+        let Some(held) = self.channels.index.get(view.id) else { return };
+        let mut merged = Channel::clone(held);
+        merged.merge(view);
+        if merged != **held {
+            self.take_record(Arc::new(merged));
+        }
+        if let Some(case) = self.channels.cases.get_mut(&view.id).filter(|case| !case.vetted) {
+            case.vetted = true;
+            self.channels.stale.insert(view.id);
+        }
+        if self.channels.stale.remove(&view.id) {
+            self.refresh(view.id);
+        }
+    }
+
+    /// Records what a block or a look-up says of an output. `None` is older news than any spend.
+    pub(super) fn settle_output(&mut self, id: ChannelId, outpoint: OutPoint, spend: Option<Spend>) {
+        let Channels { index, cases, stale, .. } = &mut self.channels;
+        let Some(record) = index.get(id) else { return };
+        let mut matters = record.is_closing() || spend.is_some();
+        if funding(record) == Some(outpoint) {
+            index.set_looked_up(id, true);
+            if let Some(spend) = spend {
+                cases.entry(id).or_insert_with(|| Case::new(spend));
+            }
+        } else if let Some(fate) = cases.get_mut(&id).and_then(|case| case.fates.get_mut(&outpoint)) {
+            matters = true;
+            match (spend, &fate) {
+                (Some(spend), _) => *fate = Fate::Spent(spend),
+                (None, Fate::Unknown) => *fate = Fate::Unspent,
+                (None, _) => {}
+            }
+        }
+        if matters {
+            stale.insert(id);
+        }
+    }
+
+    /// Sets outputs that the counterparty is spending apart from the rest of their claim.
+    pub(super) fn set_apart(&mut self, id: ChannelId, contested: &[OutPoint]) {
+        if let Some(case) = self.channels.cases.get_mut(&id) {
+            case.contested.extend(contested);
+            self.refresh(id);
+        }
+    }
+
+    pub(super) fn undo_cases_above(&mut self, fork: u32) {
+        let mut undone = Vec::new();
+        for (id, case) in &mut self.channels.cases {
+            undone.extend((case.spend.height > fork).then_some(*id));
+            for fate in case.fates.values_mut() {
+                if matches!(fate, Fate::Spent(spend) if spend.height > fork) {
+                    *fate = Fate::Unspent;
+                }
+            }
+            self.channels.stale.insert(*id);
+        }
+        undone.into_iter().for_each(|id| self.drop_case(id));
+    }
+
+    /// For a node that has never seen the chain we followed.
+    pub(super) fn forget_the_chain(&mut self) {
+        self.undo_cases_above(0);
+        let records: Vec<_> = self.channels.index.records_from(ChannelId(0)).cloned().collect();
+        for record in records {
+            self.channels.index.set_looked_up(record.id, false);
+            self.look_ups.routine.extend(funding(&record).map(|outpoint| (outpoint, Some(record.id))));
+        }
+    }
+
+    pub(super) fn tend_channels(&mut self) {
+        while let Some(id) = self.channels.index.take_woken(self.follower.height()) {
+            self.channels.stale.insert(id);
+        }
+        while let Some(id) = self.channels.stale.pop_first() {
+            self.refresh(id);
+        }
+        self.start_identifying();
+        self.search_for_preimages();
+    }
+
+    /// Has a case read again, with whatever history has arrived since.
+    pub(super) fn identify_again(&mut self, id: ChannelId) {
+        if let Some(case) = self.channels.cases.get_mut(&id) {
+            case.outdated = true;
+            self.channels.stale.insert(id);
+        }
+    }
+
+    pub(super) fn identified(&mut self, closures: Vec<(ChannelId, Spend, Closure)>) {
+        self.channels.identifying -= 1;
+        for (id, spend, closure) in closures {
+            if let Some(case) = self.channels.cases.get_mut(&id).filter(|case| case.spend.txid == spend.txid)
+            {
+                case.outdated &= !closure.is_complete();
+                (case.closure, case.identifying) = (Some(closure), false);
+                self.channels.stale.insert(id);
+            }
+        }
+    }
+
+    fn refresh(&mut self, id: ChannelId) {
+        let Some(record) = self.channels.index.get(id).cloned() else { return };
+        let claims = if self.channels.cases.contains_key(&id) {
+            self.assess_case(&record)
+        } else {
+            self.watch_deadlines(&record);
+            self.commitment_claim(&record).into_iter().collect()
+        };
+        if self.docket.set(Some(id), claims) {
+            self.attempts.replan();
+        }
+    }
+
+    fn watch_deadlines(&mut self, record: &Channel) {
+        let due = forced_close_due(record);
+        let is_due = due.is_some_and(|due| due <= self.follower.height());
+        self.channels.index.set_wake(record.id, due.filter(|_| !is_due));
+        if is_due {
+            self.schedule_review(record.id);
+        }
+    }
+
+    fn commitment_claim(&self, record: &Channel) -> Option<Claim> {
+        let (state, certificate) = record.frozen()?;
+        let intent = record.seal.as_ref()?.intent;
+        if intent.cooperative || !self.channels.index.is_looked_up(record.id) {
+            return None;
+        }
+        let for_htlcs = htlcs_due(record, state).map_or(u32::MAX, |due| due.saturating_add(PROMPT));
+        Claim::commitment(state, certificate, intent.deadline.min(for_htlcs))
+    }
+
+    fn assess_case(&mut self, record: &Channel) -> Vec<Claim> {
+        let id = record.id;
+        let Channels { index, cases, incomplete, watched, to_identify, preimages, search_again, .. } =
+            &mut self.channels;
+        let (Some(case), Some(params)) = (cases.get_mut(&id), params(record)) else { return Vec::new() };
+        if case.outdated && !case.identifying {
+            case.identifying = true;
+            let ours = record.frozen().and_then(|(state, _)| state.holder_number());
+            let number = tx::commitment_number(params, &case.spend.transaction);
+            if number == ours { to_identify.push_back(id) } else { to_identify.push_front(id) }
+        }
+        let (height, sweep_script) = (self.follower.height(), &*self.sweep_script);
+        let assessment = case.assess(&Circumstances { record, params, height, sweep_script, preimages });
+        index.set_wake(id, assessment.wake);
+        (case.resolved, case.waiting) = (assessment.resolved, assessment.waiting);
+        if case.is_incomplete() {
+            incomplete.insert(id)
+        } else {
+            incomplete.remove(&id)
+        };
+
+        for (outpoint, _) in case.fates.extract_if(.., |outpoint, _| !assessment.watched.contains(outpoint)) {
+            watched.remove(&outpoint);
+        }
+        for outpoint in assessment.watched {
+            case.fates.entry(outpoint).or_insert_with(|| {
+                watched.insert(outpoint, id);
+                self.look_ups.urgent.push_back((outpoint, Some(id)));
+                Fate::Unknown
+            });
+        }
+
+        let mut events = Vec::new();
+        // A stale record makes an ordinary close look unknown.
+        let is_settled = case.vetted && !case.identifying;
+        let spender = case.spender(record).filter(|spender| is_settled || *spender != Spender::Unknown);
+        if let Some(by) = spender.filter(|_| spender != case.announced) {
+            case.announced = spender;
+            let txid = bitcoin::hashes::Hash::to_byte_array(case.spend.txid);
+            events.push(Event::FundingSpent { channel: id, txid, by });
+        }
+        for preimage in assessment.preimages {
+            let hash = preimage.hash();
+            if case.revealed.insert(hash) {
+                events.push(Event::Preimage { channel: id, preimage });
+                *search_again |= preimages.insert(hash, preimage).is_none();
+            }
+        }
+        self.effects.commands.extend(events.into_iter().map(Command::Publish));
+        self.schedule_review(id);
+        assessment.claims
+    }
+
+    fn start_identifying(&mut self) {
+        while self.channels.identifying < MAX_IDENTIFIES {
+            let Channels { index, cases, to_identify, .. } = &mut self.channels;
+            let (mut batch, mut outputs) = (Vec::new(), 0);
+            while outputs < IDENTIFY_BATCH
+                && let Some(id) = to_identify.pop_front()
+            {
+                let (Some(case), Some(record)) = (cases.get_mut(&id), index.get(id)) else { continue };
+                case.outdated = false;
+                outputs += case.spend.transaction.output.len();
+                batch.extend(
+                    params(record).map(|params| (record.clone(), params.clone(), case.spend.clone())),
+                );
+            }
+            if batch.is_empty() {
+                return;
+            }
+            self.channels.identifying += 1;
+            self.start(Work::Identify(batch));
+        }
+    }
+
+    /// Preimages reach the chain rarely, so they are searched for. An index by hash would cost every update.
+    fn search_for_preimages(&mut self) {
+        if self.channels.search.is_none() && std::mem::take(&mut self.channels.search_again) {
+            self.channels.search = Some(ChannelId(0));
+        }
+        let Some(first) = self.channels.search else { return };
+        let mut records = self.channels.index.records_from(first);
+        let found: Vec<_> = records
+            .by_ref()
+            .take(SEARCH_BATCH)
+            .filter(|record| self.lacked_preimages(record).next().is_some())
+            .cloned()
+            .collect();
+        let next = records.next().map(|record| record.id);
+        drop(records);
+        self.channels.search = next;
+        for record in found {
+            self.share_preimages(&record);
+            self.channels.stale.insert(record.id);
+        }
+    }
+
+    fn lacked_preimages(&self, record: &Channel) -> impl Iterator<Item = Preimage> {
+        let seen = &self.channels.preimages;
+        let states = record.states().take_while(|_| !seen.is_empty());
+        let useful =
+            states.flat_map(|state| state.live_htlcs()).filter_map(|htlc| seen.get(&htlc.payment_hash));
+        useful
+            .copied()
+            .filter(|preimage| record.facts.binary_search(&quorum::Fact::Preimage(*preimage)).is_err())
+    }
+
+    fn share_preimages(&mut self, record: &Channel) {
+        for preimage in self.lacked_preimages(record).collect::<BTreeSet<_>>() {
+            self.command(Command::LearnPreimage(record.id, preimage));
+        }
+    }
+
+    fn drop_case(&mut self, id: ChannelId) {
+        let Some(case) = self.channels.cases.remove(&id) else { return };
+        self.channels.incomplete.remove(&id);
+        for outpoint in case.fates.keys() {
+            self.channels.watched.remove(outpoint);
+        }
+        for hash in &case.revealed {
+            self.channels.preimages.remove(hash);
+        }
+    }
+
+    fn forget(&mut self, id: ChannelId) {
+        self.drop_case(id);
+        self.channels.index.remove(id);
+        if self.docket.set(Some(id), Vec::new()) {
+            self.attempts.replan();
+        }
+    }
+}

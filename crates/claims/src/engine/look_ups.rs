@@ -1,0 +1,88 @@
+//! Asking the node about what happened before this replica was watching.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bitcoind::{Coin, Error};
+use quorum::Time;
+
+use super::Engine;
+use crate::follow::Spend;
+use crate::task::{MAX_LOOK_UPS, Question, Work};
+
+const QUESTIONS_PER_TASK: usize = 500;
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// A node runs one scan at a time, so replicas that share one take turns.
+const SCAN_RETRY_AFTER: Duration = Duration::from_millis(500);
+
+/// Each watched output is asked about once, so the queues are no longer than what is watched.
+#[derive(Default)]
+pub(super) struct LookUps {
+    /// For closing channels and fee coins.
+    pub urgent: VecDeque<Question>,
+    /// The funding outputs of open channels: all of them, after a start.
+    pub routine: VecDeque<Question>,
+    /// Why the last look-up or scan failed.
+    pub failure: Option<String>,
+    running: usize,
+    not_before: Time,
+    scanning: bool,
+    scan_not_before: Time,
+}
+
+impl Engine {
+    pub(super) fn start_look_ups(&mut self) {
+        let Some(tip) = self.follower.tip.filter(|_| self.follower.is_reachable(self.now)) else { return };
+        let era = self.follower.era;
+        if !self.wallet.is_scanned() && !self.look_ups.scanning && self.now >= self.look_ups.scan_not_before {
+            self.look_ups.scanning = true;
+            self.start(Work::ScanWallet { era });
+        }
+        while self.look_ups.running < MAX_LOOK_UPS && self.now >= self.look_ups.not_before {
+            let LookUps { urgent, routine, running, .. } = &mut self.look_ups;
+            // Routine questions leave room for urgent ones.
+            let queue = if urgent.is_empty() && *running == 0 { routine } else { urgent };
+            if queue.is_empty() {
+                return;
+            }
+            let questions = queue.drain(..queue.len().min(QUESTIONS_PER_TASK)).collect();
+            *running += 1;
+            self.start(Work::LookUp { era, tip, questions });
+        }
+    }
+
+    pub(super) fn looked_up(
+        &mut self,
+        era: u64,
+        questions: Vec<Question>,
+        spends: Result<Vec<Option<Spend>>, Error>,
+    ) {
+        self.look_ups.running -= 1;
+        self.look_ups.failure = spends.as_ref().err().map(Error::to_string);
+        let Some(spends) = spends.ok().filter(|_| era == self.follower.era) else {
+            self.look_ups.not_before = self.now + RETRY_AFTER;
+            return self.look_ups.urgent.extend(questions);
+        };
+        for ((outpoint, channel), spend) in questions.into_iter().zip(spends) {
+            match channel {
+                Some(id) => self.settle_output(id, outpoint, spend),
+                None => {
+                    self.wallet.settle(outpoint, spend.map(|spend| spend.height));
+                    self.attempts.wallet_changed();
+                }
+            }
+        }
+    }
+
+    pub(super) fn wallet_scanned(&mut self, era: u64, coins: Result<Vec<Coin>, Error>) {
+        self.look_ups.scanning = false;
+        self.look_ups.failure = coins.as_ref().err().map(Error::to_string);
+        match coins {
+            Ok(coins) if era == self.follower.era => {
+                let unverified = self.wallet.add_scan(&coins, self.follower.height());
+                self.look_ups.urgent.extend(unverified.into_iter().map(|coin| (coin, None)));
+            }
+            _ => self.look_ups.scan_not_before = self.now + SCAN_RETRY_AFTER,
+        }
+    }
+}

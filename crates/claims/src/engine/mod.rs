@@ -1,0 +1,185 @@
+//! The engine, with a file for each of its concerns.
+
+mod attempts;
+mod blocks;
+mod channels;
+mod look_ups;
+mod reviews;
+mod status;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bitcoin::ScriptBuf;
+use channel::ChannelId;
+use quorum::{Channel, Notice, Time};
+use signer::Signer;
+
+use self::attempts::{Attempts, Cleared};
+use self::blocks::Follower;
+use self::channels::Channels;
+use self::look_ups::LookUps;
+use self::reviews::Reviews;
+use self::status::Reporter;
+use crate::docket::Docket;
+use crate::roster::{Heartbeat, Roster};
+use crate::task::{Finding, Work};
+use crate::wallet::Wallet;
+use crate::{Command, Report, Task};
+
+/// A replica answers every look, but a lost answer must not hold a place for ever.
+const LOOK_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Feed it events, call [`Engine::tick`], then carry out [`Engine::take_effects`].
+pub struct Engine {
+    now: Time,
+    sweep_script: ScriptBuf,
+    fee_script: ScriptBuf,
+    follower: Follower,
+    look_ups: LookUps,
+    channels: Channels,
+    reviews: Reviews,
+    wallet: Wallet,
+    docket: Docket,
+    attempts: Attempts,
+    roster: Roster,
+    reporter: Reporter,
+    /// By token, which is also the order in which they began.
+    looks: BTreeMap<u64, Look>,
+    next_token: u64,
+    effects: Effects,
+}
+
+#[derive(Default)]
+pub struct Effects {
+    /// To be applied to the replica, in order.
+    pub commands: Vec<Command>,
+    pub tasks: Vec<Task>,
+}
+
+struct Look {
+    id: ChannelId,
+    began: Time,
+    purpose: Purpose,
+}
+
+enum Purpose {
+    Review { trusted_only: bool },
+    Send(Cleared),
+}
+
+impl Engine {
+    /// Then hand it every record that the replica holds.
+    pub fn new(replica: u8, signer: &Signer, now: Time) -> Self {
+        Self {
+            now,
+            sweep_script: signer.sweep_script().to_owned(),
+            fee_script: signer.fee_script().to_owned(),
+            follower: Follower::default(),
+            look_ups: LookUps::default(),
+            channels: Channels::default(),
+            reviews: Reviews::default(),
+            wallet: Wallet::default(),
+            docket: Docket::default(),
+            attempts: Attempts::default(),
+            roster: Roster::new(replica, now),
+            reporter: Reporter::default(),
+            looks: BTreeMap::new(),
+            next_token: 0,
+            effects: Effects::default(),
+        }
+    }
+
+    /// Takes the replica's newest record of a channel. Earlier ones may be skipped.
+    pub fn changed(&mut self, record: Arc<Channel>) {
+        self.take_record(record);
+    }
+
+    pub fn notice(&mut self, now: Time, notice: Notice) {
+        self.now = now;
+        match notice {
+            Notice::Looked { token, view, .. } => {
+                if let Some(look) = self.looks.remove(&token) {
+                    self.looked(look, view);
+                }
+            }
+            Notice::Gossip { from, bytes } => {
+                if self.roster.hear(now, from, &bytes, self.follower.height()) {
+                    // It may hold what some claim lacks, or complete a majority.
+                    self.review_doubtful_cases();
+                    self.retry_claims();
+                }
+            }
+        }
+    }
+
+    pub fn finished(&mut self, now: Time, report: Report) {
+        self.now = now;
+        match report.0 {
+            Finding::Followed(step) => self.followed(step),
+            Finding::WalletScanned { era, coins } => self.wallet_scanned(era, coins),
+            Finding::CoinsChecked(coins, taken) => self.coins_checked(coins, taken),
+            Finding::LookedUp { era, questions, spends } => self.looked_up(era, questions, spends),
+            Finding::Identified(closures) => self.identified(closures),
+            Finding::Surveyed(claims, standings) => self.surveyed(claims, standings),
+            Finding::Sent(orders, verdicts) => self.sent(orders, verdicts),
+        }
+    }
+
+    /// To be called after each batch of events, and at least every 20 ms.
+    pub fn tick(&mut self, now: Time) {
+        self.now = now;
+        if self.roster.take_beat(now) {
+            let sending = self.attempts.take_sending();
+            self.command(Command::Beat(Heartbeat {
+                height: self.follower.height(),
+                able: self.follower.is_reachable(now),
+                has_wallet: self.wallet.is_ready(),
+                sending,
+            }));
+        }
+        while let Some(late) = self.looks.first_entry().filter(|look| now >= look.get().began + LOOK_TIMEOUT)
+        {
+            let look = late.remove();
+            self.looked(look, None);
+        }
+        self.follow();
+        self.tend_channels();
+        self.start_look_ups();
+        if let Some(market) = self.follower.market(now).filter(|_| self.roster.is_settled(now)) {
+            self.start_reviews();
+            self.advance_attempts(&market);
+        }
+        self.report();
+    }
+
+    pub fn take_effects(&mut self) -> Effects {
+        std::mem::take(&mut self.effects)
+    }
+
+    fn command(&mut self, command: Command) {
+        self.effects.commands.push(command);
+    }
+
+    fn start(&mut self, work: Work) {
+        self.effects.tasks.push(Task(work));
+    }
+
+    fn look(&mut self, id: ChannelId, trusted_only: bool, purpose: Purpose) {
+        let token = self.next_token;
+        self.next_token += 1;
+        self.looks.insert(token, Look { id, began: self.now, purpose });
+        self.command(Command::Look { id, trusted_only, token });
+    }
+
+    fn looked(&mut self, look: Look, view: Option<Arc<Channel>>) {
+        if let Some(view) = &view {
+            self.take_view(view);
+        }
+        match look.purpose {
+            Purpose::Review { trusted_only } => self.reviewed(look.id, view.as_deref(), trusted_only),
+            Purpose::Send(cleared) => self.cleared(cleared, view.is_some()),
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! The steps that need a majority's view of a channel but send nothing: deciding to freeze it, filling in
+//! what a stale record lacks, and pruning it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use channel::ChannelId;
+use quorum::{Channel, Intent, Spender, Time};
+
+use super::{Engine, Purpose};
+use crate::Command;
+use crate::deadlines::{AFTER_REORG, PROMPT, forced_close_due};
+
+/// Bounds the rounds that compete with updates when thousands of channels fall due in one block.
+const MAX_REVIEWS: usize = 128;
+/// How long each replica leaves a freeze or a pruning to the one before it.
+const TURN: Duration = Duration::from_millis(150);
+const FIRST_RETRY: Duration = Duration::from_millis(200);
+const LONGEST_RETRY: Duration = Duration::from_secs(30);
+/// A close must start soon after a majority is back.
+const LONGEST_RETRY_WITHOUT_MAJORITY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Reviews {
+    /// At most one for each channel.
+    planned: BTreeMap<ChannelId, Review>,
+    queue: BTreeSet<(Time, ChannelId)>,
+    running: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Review {
+    /// `None` while its look is out.
+    at: Option<Time>,
+    tries: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Concern {
+    /// An HTLC or an overdue cooperative close seems to call for a forced close.
+    Due,
+    /// This replica may lack data about a confirmed close. Each has to see to that itself.
+    Uninformed,
+    /// The funding output is spent, and the channel still takes updates.
+    Unsealed,
+    Resolved,
+}
+
+impl Reviews {
+    fn plan(&mut self, id: ChannelId, at: Time, tries: u32) {
+        if let Some(earlier) = self.planned.insert(id, Review { at: Some(at), tries }).and_then(|old| old.at)
+        {
+            self.queue.remove(&(earlier, id));
+        }
+        self.queue.insert((at, id));
+    }
+
+    fn hasten(&mut self, id: ChannelId, now: Time) {
+        if self.planned.get(&id).is_none_or(|review| review.at.is_some()) {
+            self.plan(id, now, 0);
+        }
+    }
+}
+
+impl Engine {
+    fn concern(&self, id: ChannelId) -> Option<Concern> {
+        let record = self.channels.index.get(id)?;
+        let Some(case) = self.channels.cases.get(&id) else {
+            return forced_close_due(record)
+                .filter(|due| *due <= self.follower.height())
+                .map(|_| Concern::Due);
+        };
+        // A majority may hold the revocation of what seems to be a current commitment.
+        let may_be_revoked = !case.vetted && case.spender(record) == Some(Spender::Counterparty);
+        if case.is_incomplete() || may_be_revoked {
+            Some(Concern::Uninformed)
+        } else if record.seal.is_none() {
+            Some(Concern::Unsealed)
+        } else {
+            case.resolved.then_some(Concern::Resolved)
+        }
+    }
+
+    pub(super) fn schedule_review(&mut self, id: ChannelId) {
+        let Some(concern) = self.concern(id) else { return };
+        let ahead =
+            self.roster.senders(self.now).in_turn(id).take_while(|next| *next != self.roster.me).count();
+        let at = self.now + if concern == Concern::Uninformed { Duration::ZERO } else { TURN * ahead as u32 };
+        let planned = self.reviews.planned.get(&id);
+        if planned.is_none_or(|review| review.tries == 0 && review.at.is_some_and(|planned| at < planned)) {
+            self.reviews.plan(id, at, 0);
+        }
+    }
+
+    pub(super) fn review_incomplete_cases(&mut self) {
+        self.channels.incomplete.iter().for_each(|id| self.reviews.hasten(*id, self.now));
+    }
+
+    /// For when a peer returns with what it may know.
+    pub(super) fn review_doubtful_cases(&mut self) {
+        for (id, case) in &mut self.channels.cases {
+            if case.announced == Some(Spender::Counterparty) {
+                case.vetted = false;
+                self.reviews.hasten(*id, self.now);
+            }
+        }
+        self.review_incomplete_cases();
+    }
+
+    pub(super) fn start_reviews(&mut self) {
+        while self.reviews.running < MAX_REVIEWS
+            && let Some((at, id)) = self.reviews.queue.first().copied().filter(|(at, _)| *at <= self.now)
+        {
+            self.reviews.queue.remove(&(at, id));
+            let Some(concern) = self.concern(id) else {
+                self.reviews.planned.remove(&id);
+                continue;
+            };
+            self.reviews.planned.entry(id).and_modify(|review| review.at = None);
+            self.reviews.running += 1;
+            let trusted_only = concern == Concern::Due;
+            self.look(id, trusted_only, Purpose::Review { trusted_only });
+        }
+    }
+
+    /// The view has been merged into the record.
+    pub(super) fn reviewed(&mut self, id: ChannelId, view: Option<&Channel>, trusted: bool) {
+        self.reviews.running -= 1;
+        let tries = self.reviews.planned.remove(&id).map_or(0, |review| review.tries);
+        let Some(concern) = self.concern(id) else { return };
+        let longest = if view.is_some() { LONGEST_RETRY } else { LONGEST_RETRY_WITHOUT_MAJORITY };
+        let longest = if concern == Concern::Due { LONGEST_RETRY_WITHOUT_MAJORITY } else { longest };
+        let wait = FIRST_RETRY.saturating_mul(2u32.saturating_pow(tries)).min(longest);
+        self.reviews.plan(id, self.now + wait, tries.saturating_add(1));
+
+        let Some(view) = view else { return };
+        let height = self.follower.height();
+        let forced = |blocks| Command::Freeze(id, Intent { cooperative: false, deadline: height + blocks });
+        match concern {
+            // The view alone decides: our own record may hold a tail that is junk.
+            Concern::Due if trusted && forced_close_due(view).is_some_and(|due| due <= height) => {
+                self.command(forced(PROMPT));
+            }
+            Concern::Due => {}
+            Concern::Uninformed | Concern::Unsealed => {
+                if view.seal.is_none() {
+                    self.command(forced(AFTER_REORG));
+                }
+                if self.channels.incomplete.contains(&id) {
+                    self.identify_again(id);
+                }
+            }
+            Concern::Resolved => self.command(Command::Prune(id)),
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! Working out which transaction closed a channel, and whose each of its outputs is.
+
+use std::sync::Arc;
+
+use bitcoin::{Amount, Script, ScriptBuf, Transaction};
+use channel::tx::{self, CommitmentTx, Scripts};
+use channel::{ChannelId, ChannelParams, ChannelState, PastHtlc, Point, Side};
+use quorum::{Channel, History};
+use rustc_hash::FxHashMap;
+use signer::Signer;
+
+use crate::follow::Spend;
+
+/// How many HTLCs to read from the history at a time.
+const HISTORY_PAGE: usize = 1024;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Closure {
+    pub kind: Kind,
+    /// Every output that is understood, but for anchors.
+    pub outputs: Vec<Output>,
+    /// Guards the owner's balance, and the outputs of its HTLC transactions.
+    pub delayed_script: ScriptBuf,
+    /// The outputs that match nothing this replica holds. A newer record or history may explain them.
+    pub unexplained: usize,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Kind {
+    Holder(Arc<ChannelState>),
+    /// Revoked or not: that can change after it confirms.
+    Counterparty {
+        number: u64,
+        point: Point,
+    },
+    Cooperative,
+    Unknown,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Output {
+    pub vout: u32,
+    pub value: Amount,
+    pub role: Role,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Role {
+    /// The balance of the commitment's owner.
+    ToLocal,
+    /// Our balance in a commitment that is not ours.
+    ToRemote,
+    Htlc(PastHtlc),
+}
+
+impl Closure {
+    pub fn is_complete(&self) -> bool {
+        self.unexplained == 0 && !matches!(self.kind, Kind::Unknown)
+    }
+}
+
+/// Every match is against the transaction itself, so a stale record or a junk tail can leave the result
+/// incomplete, but never wrong.
+pub(crate) fn identify(
+    signer: &Signer,
+    history: &dyn History,
+    (record, params): (&Channel, &ChannelParams),
+    spend: &Spend,
+) -> Closure {
+    let transaction = &*spend.transaction;
+    let Some(number) = tx::commitment_number(params, transaction) else {
+        let pays_us = transaction.output.iter().any(|output| *output.script_pubkey == *signer.sweep_script());
+        let mut closure = Matcher::new(params, transaction).finish(Kind::Unknown, ScriptBuf::new());
+        if pays_us || record.frozen().is_some() {
+            (closure.kind, closure.unexplained) = (Kind::Cooperative, 0);
+        }
+        return closure;
+    };
+    // We sign only a frozen state, so a freeze's choice, which comes last, is the likeliest.
+    let mut candidates: Vec<_> =
+        record.states().filter(|state| state.holder_number() == Some(number)).collect();
+    candidates.dedup_by_key(|state| state.digest);
+    let ours = candidates.into_iter().rev().find_map(|state| {
+        let built = holder_commitment(signer, state).filter(|built| built.txid == spend.txid)?;
+        Some(of_holder(state, &built))
+    });
+    ours.unwrap_or_else(|| {
+        let versions = record.states().flat_map(|state| &state.counterparty);
+        let listed =
+            versions.filter(|version| version.commitment.number == number).map(|version| version.point);
+        let revealed = record.revocation(number).and_then(|secret| secret.point());
+        let mut points: Vec<_> = revealed.map_or_else(|| listed.collect(), |point| vec![point]);
+        points.dedup();
+        let readings = points
+            .into_iter()
+            .filter_map(|point| of_counterparty(history, (record, params), transaction, number, point));
+        let best = readings.min_by_key(|closure| closure.unexplained);
+        best.unwrap_or_else(|| Matcher::new(params, transaction).finish(Kind::Unknown, ScriptBuf::new()))
+    })
+}
+
+pub(crate) fn holder_commitment(signer: &Signer, state: &ChannelState) -> Option<CommitmentTx> {
+    let commitment = &state.holder.as_ref()?.commitment;
+    let point = signer.commitment_point(state.id, commitment.number);
+    CommitmentTx::build(&state.params, Side::Holder, point, commitment).ok()
+}
+
+fn of_holder(state: &Arc<ChannelState>, built: &CommitmentTx) -> Closure {
+    let output = |vout: u32, role| Output { vout, value: built.tx.output[vout as usize].value, role };
+    let balance = built.find(&built.to_local_script).map(|vout| output(vout, Role::ToLocal));
+    let htlcs = built.htlcs.iter().map(|htlc| output(htlc.vout, Role::Htlc(htlc.htlc.past())));
+    Closure {
+        kind: Kind::Holder(state.clone()),
+        outputs: balance.into_iter().chain(htlcs).collect(),
+        delayed_script: built.to_local_script.to_p2wsh(),
+        unexplained: 0,
+    }
+}
+
+/// `None` if the point fits nothing in a transaction that has outputs to explain.
+fn of_counterparty(
+    history: &dyn History,
+    (record, params): (&Channel, &ChannelParams),
+    transaction: &Transaction,
+    number: u64,
+    point: Point,
+) -> Option<Closure> {
+    let scripts = Scripts::derive(params, Side::Counterparty, point).ok()?;
+    let mut matcher = Matcher::new(params, transaction);
+    let to_explain = matcher.open.len();
+    let delayed_script = scripts.to_local.to_p2wsh();
+    matcher.assign(&delayed_script, Role::ToLocal);
+
+    // Twins that they offered share a script whatever their expiries. The earliest then sets the deadline.
+    let versions = record.states().flat_map(|state| &state.counterparty);
+    let same_number = versions.filter(|version| version.commitment.number == number);
+    let mut listed: Vec<_> =
+        same_number.flat_map(|version| &version.commitment.htlcs).map(|h| h.past()).collect();
+    listed.sort_unstable_by_key(|htlc| (htlc.cltv_expiry, *htlc));
+    listed.dedup();
+    matcher.assign_htlcs(&scripts, &listed);
+    matcher.search_history(history, record.id, number, &scripts);
+
+    let fits = to_explain == 0 || matcher.open.len() < to_explain || record.revocation(number).is_some();
+    fits.then(|| matcher.finish(Kind::Counterparty { number, point }, delayed_script))
+}
+
+/// Gives the outputs of a transaction that is not ours their roles, by script.
+struct Matcher<'a> {
+    transaction: &'a Transaction,
+    open: FxHashMap<&'a Script, Vec<u32>>,
+    outputs: Vec<Output>,
+}
+
+impl<'a> Matcher<'a> {
+    fn new(params: &ChannelParams, transaction: &'a Transaction) -> Self {
+        let mut open: FxHashMap<_, Vec<_>> = FxHashMap::default();
+        for (vout, output) in (0..).zip(&transaction.output) {
+            open.entry(output.script_pubkey.as_script()).or_default().push(vout);
+        }
+        for side in [Side::Holder, Side::Counterparty] {
+            open.remove(tx::anchor_script(params, side).to_p2wsh().as_script());
+        }
+        let mut matcher = Self { transaction, open, outputs: Vec::new() };
+        matcher.assign(&tx::to_remote_script(params, Side::Holder).to_p2wsh(), Role::ToRemote);
+        matcher
+    }
+
+    fn assign(&mut self, script: &Script, role: Role) {
+        for vout in self.open.remove(script).unwrap_or_default() {
+            self.outputs.push(Output { vout, value: self.transaction.output[vout as usize].value, role });
+        }
+    }
+
+    fn assign_htlcs(&mut self, scripts: &Scripts, htlcs: &[PastHtlc]) {
+        for htlc in htlcs {
+            self.assign(&scripts.htlc(htlc).to_p2wsh(), Role::Htlc(*htlc));
+        }
+    }
+
+    /// Every HTLC of a commitment was added by it or before it, so walking backwards finds them all.
+    fn search_history(&mut self, history: &dyn History, id: ChannelId, number: u64, scripts: &Scripts) {
+        let mut through = Some((number, u64::MAX));
+        while let Some(end) = through.filter(|_| !self.open.is_empty()) {
+            let rows = history.rows_back(id, end, HISTORY_PAGE);
+            for row in &rows {
+                self.assign_htlcs(scripts, &row.htlcs);
+            }
+            through = rows.last().and_then(|oldest| Some((oldest.number, oldest.seq.checked_sub(1)?)));
+        }
+    }
+
+    fn finish(mut self, kind: Kind, delayed_script: ScriptBuf) -> Closure {
+        self.outputs.sort_unstable_by_key(|output| output.vout);
+        let unexplained = self.open.values().map(Vec::len).sum();
+        Closure { kind, outputs: self.outputs, delayed_script, unexplained }
+    }
+}

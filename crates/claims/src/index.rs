@@ -1,0 +1,94 @@
+//! Every channel, findable by its funding output and by the height at which it next needs attention.
+//! A block costs only what it touches.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bitcoin::OutPoint;
+use channel::{ChannelId, ChannelParams, tx};
+use quorum::Channel;
+
+use crate::roster::fingerprint;
+
+struct Entry {
+    record: Arc<Channel>,
+    wake: Option<u32>,
+    /// The chain has been asked whether the funding output was spent before we knew of it.
+    looked_up: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Index {
+    channels: BTreeMap<ChannelId, Entry>,
+    by_funding: BTreeSet<(u64, ChannelId)>,
+    by_wake: BTreeSet<(u32, ChannelId)>,
+}
+
+pub(crate) fn params(record: &Channel) -> Option<&Arc<ChannelParams>> {
+    record.states().next().map(|state| &state.params)
+}
+
+pub(crate) fn funding(record: &Channel) -> Option<OutPoint> {
+    params(record).map(|params| tx::funding_outpoint(params))
+}
+
+impl Index {
+    pub fn len(&self) -> usize {
+        self.channels.len()
+    }
+
+    pub fn get(&self, id: ChannelId) -> Option<&Arc<Channel>> {
+        self.channels.get(&id).map(|entry| &entry.record)
+    }
+
+    pub fn records_from(&self, first: ChannelId) -> impl Iterator<Item = &Arc<Channel>> {
+        self.channels.range(first..).map(|(_, entry)| &entry.record)
+    }
+
+    /// Replaces the record of a channel, unless the channel or its funding output is new.
+    pub fn update(&mut self, record: &Arc<Channel>) -> bool {
+        let entry =
+            self.channels.get_mut(&record.id).filter(|entry| funding(&entry.record) == funding(record));
+        entry.map(|entry| entry.record = record.clone()).is_some()
+    }
+
+    pub fn insert(&mut self, record: Arc<Channel>, funding: OutPoint) {
+        self.by_funding.insert((fingerprint(funding), record.id));
+        self.channels.insert(record.id, Entry { record, wake: None, looked_up: false });
+    }
+
+    pub fn remove(&mut self, id: ChannelId) {
+        self.set_wake(id, None);
+        if let Some(outpoint) = self.channels.remove(&id).and_then(|entry| funding(&entry.record)) {
+            self.by_funding.remove(&(fingerprint(outpoint), id));
+        }
+    }
+
+    pub fn funded_by(&self, outpoint: OutPoint) -> impl Iterator<Item = ChannelId> {
+        let print = fingerprint(outpoint);
+        let candidates = self.by_funding.range((print, ChannelId(0))..=(print, ChannelId(u64::MAX)));
+        candidates.map(|(_, id)| *id).filter(move |id| funding(&self.channels[id].record) == Some(outpoint))
+    }
+
+    pub fn is_looked_up(&self, id: ChannelId) -> bool {
+        self.channels.get(&id).is_some_and(|entry| entry.looked_up)
+    }
+
+    pub fn set_looked_up(&mut self, id: ChannelId, looked_up: bool) {
+        self.channels.entry(id).and_modify(|entry| entry.looked_up = looked_up);
+    }
+
+    pub fn set_wake(&mut self, id: ChannelId, wake: Option<u32>) {
+        let Some(entry) = self.channels.get_mut(&id).filter(|entry| entry.wake != wake) else { return };
+        if let Some(old) = std::mem::replace(&mut entry.wake, wake) {
+            self.by_wake.remove(&(old, id));
+        }
+        self.by_wake.extend(wake.map(|height| (height, id)));
+    }
+
+    pub fn take_woken(&mut self, height: u32) -> Option<ChannelId> {
+        let (_, id) = *self.by_wake.first().filter(|(wake, _)| *wake <= height)?;
+        self.set_wake(id, None);
+        Some(id)
+    }
+}

@@ -1,0 +1,43 @@
+//! Every on-chain duty of a channel monitor: blocks in, transactions and deadlines out.
+//!
+//! Nothing here opens a socket, reads a clock or writes a disk. The [`Engine`] takes channel records,
+//! notices and the time, and gives [`Command`]s for its replica and [`Task`]s to be run against a [`Node`].
+//! The same inputs always give the same outputs, so a seeded simulator can replay it.
+//!
+//! It keeps no state of its own across a restart. What is owed follows from the channel records and the
+//! chain, and what has been sent follows from the mempool, so a crashed, old or wiped replica takes the
+//! same path as one that has just started.
+//!
+//! A claim goes round one loop until a block ends it: *plan* its rate, sender and coins, *survey* the
+//! mempool, *look* at the channel on a majority, and *send*.
+
+mod bidding;
+mod case;
+mod claim;
+mod command;
+mod deadlines;
+mod docket;
+mod engine;
+mod follow;
+mod identify;
+mod index;
+mod market;
+mod node;
+mod plan;
+mod reserve;
+mod roster;
+mod send;
+#[cfg(feature = "simchain")]
+mod simulated;
+mod survey;
+mod task;
+mod wallet;
+
+pub use command::Command;
+pub use engine::{Effects, Engine};
+pub use node::Node;
+pub use reserve::{Reserve, close_cost, closes_payable};
+pub use roster::Heartbeat;
+#[cfg(feature = "simchain")]
+pub use simulated::SimulatedNode;
+pub use task::{Report, Task};

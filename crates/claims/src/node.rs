@@ -1,0 +1,28 @@
+//! What the engine's tasks ask of a Bitcoin node.
+
+use std::sync::Arc;
+
+use bitcoin::{Block, BlockHash, FeeRate, OutPoint, Script, Transaction, Txid};
+use bitcoind::{Coin, Error, Header, MempoolEntry, MempoolInfo, Rejection, Spender, Tip};
+
+/// A Bitcoin node with an index of spent outputs. Calls may block. Answers keep the order of the questions.
+pub trait Node {
+    fn tip(&self) -> Result<Tip, Error>;
+    /// Also knows blocks that a reorg left behind.
+    fn header(&self, hash: BlockHash) -> Result<Option<Header>, Error>;
+    /// The best chain's block at this height, or `None` above the tip.
+    fn block_at(&self, height: u32) -> Result<Option<Arc<Block>>, Error>;
+    /// For each target, the rate likely to confirm within that many blocks.
+    fn estimates(&self, targets: &[u32]) -> Result<Vec<Option<FeeRate>>, Error>;
+    fn mempool_info(&self) -> Result<MempoolInfo, Error>;
+    /// What spends each output, in the mempool or on the best chain. `None` must mean that nothing does:
+    /// a node that answers from an unfinished index would hide a cheat.
+    fn spenders(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<Spender>>, Error>;
+    fn mempool_spenders(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<Txid>>, Error>;
+    /// `None` for a transaction that has left the mempool.
+    fn mempool_entries(&self, txids: &[Txid]) -> Result<Vec<Option<MempoolEntry>>, Error>;
+    /// The confirmed, unspent outputs that pay `script`. May take minutes.
+    fn scan(&self, script: &Script) -> Result<Vec<Coin>, Error>;
+    /// Sends each package: one transaction, or a parent and its child.
+    fn broadcast(&self, packages: &[Vec<Transaction>]) -> Result<Vec<Result<(), Rejection>>, Error>;
+}

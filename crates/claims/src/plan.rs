@@ -1,0 +1,195 @@
+//! Ranking all claims, and sharing them and the fee coins among the replicas.
+//!
+//! Every replica ranks every claim from confirmed data alone, so they agree without talking. Where they
+//! briefly do not, the mempool settles it: a sender looks there first.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bitcoin::{Amount, FeeRate, OutPoint, Weight};
+use channel::ChannelId;
+use quorum::{REPLICAS, Time};
+use rustc_hash::FxHashSet;
+use signer::onchain::FeeCoin;
+
+use crate::bidding::{Bid, Urgency};
+use crate::claim::Key;
+use crate::docket::{Docket, Entry};
+use crate::market::Market;
+use crate::roster::Roster;
+use crate::wallet::Wallet;
+
+/// How long each replica waits for the one before it, before it looks for the transaction itself.
+const PENALTY_PATIENCE: Duration = Duration::from_millis(200);
+/// For other claims. This wait runs only while the sender is idle.
+const PATIENCE: Duration = Duration::from_millis(1500);
+
+/// What this replica is to do, until the next plan.
+#[derive(Default)]
+pub(crate) struct Plan {
+    /// The claims to attempt, most urgent first.
+    pub queue: VecDeque<Key>,
+    /// Our share of the coins that nothing uses, largest last.
+    pub free_coins: Vec<FeeCoin>,
+    /// Claims that hold coins which more urgent ones need, least urgent last.
+    pub yielding: Vec<Key>,
+    /// Claims that need coins and get none.
+    pub unfunded: usize,
+    /// Claims whose budget is below the going rate.
+    pub priced_out: usize,
+}
+
+pub(crate) struct Planner<'a> {
+    pub wallet: &'a Wallet,
+    pub roster: &'a Roster,
+    pub market: &'a Market,
+    pub height: u32,
+    pub now: Time,
+}
+
+/// A replica's share of the coins, as every replica counts it.
+#[derive(Clone, Copy, Default)]
+struct Share {
+    coins: u64,
+    sat: u64,
+}
+
+impl Share {
+    fn coins_for(&self, fee: Amount) -> u64 {
+        fee.to_sat().div_ceil((self.sat / self.coins.max(1)).max(1)).max(1)
+    }
+
+    fn covers(&self, fee: Amount) -> bool {
+        self.coins >= self.coins_for(fee)
+    }
+
+    fn take(&mut self, fee: Amount) {
+        let taken = self.coins_for(fee).min(self.coins);
+        self.sat -= self.sat / self.coins * taken;
+        self.coins -= taken;
+    }
+}
+
+impl Planner<'_> {
+    pub fn plan(&self, docket: &mut Docket) -> Plan {
+        let mut ranked: Vec<&mut Entry> = docket.entries.values_mut().collect();
+        ranked.sort_by_cached_key(|entry| (!entry.claim.is_penalty, entry.claim.deadline));
+        self.set_bids(&mut ranked);
+
+        let mut plan = Plan::default();
+        let mut shares = [Share::default(); REPLICAS];
+        if ranked.iter().any(|entry| entry.claim.takes_coins()) {
+            plan.free_coins = self.share_coins(&ranked, &mut shares);
+        }
+        let (senders, spenders) = (self.roster.senders(self.now), self.roster.spenders(self.now));
+        for entry in ranked {
+            let (claim, Some(bid)) = (&entry.claim, entry.bid) else { continue };
+            let subject = claim.key.channel.unwrap_or(ChannelId(0));
+            plan.priced_out +=
+                usize::from(claim.budget > Amount::ZERO && bid.capped_rate(claim) < bid.going_rate);
+
+            // The first in turn that still has coins sends, so the most urgent claims get the last ones.
+            let mut payer = None;
+            if bid.needs_coins(claim) {
+                let fee = bid.fee(claim, 1);
+                let first_with = |enough: &dyn Fn(&Share) -> bool| {
+                    spenders.in_turn(subject).find(|replica| enough(&shares[usize::from(*replica)]))
+                };
+                payer =
+                    first_with(&|share| share.covers(fee)).or_else(|| first_with(&|share| share.coins > 0));
+                match payer {
+                    Some(payer) => shares[usize::from(payer)].take(fee),
+                    None => {
+                        plan.unfunded += 1;
+                        plan.yielding.extend((!entry.coins.is_empty()).then_some(claim.key));
+                    }
+                }
+            }
+            if payer.is_some() && !entry.funded {
+                entry.checked = None;
+            }
+            entry.funded = payer.is_some();
+
+            let mut order =
+                payer.into_iter().chain(senders.in_turn(subject).filter(|next| Some(*next) != payer));
+            let first = order.next().unwrap_or(self.roster.me);
+            let place = if first == self.roster.me {
+                0
+            } else {
+                1 + order.take_while(|next| *next != self.roster.me).count() as u32
+            };
+            if self.is_due(entry, bid, first, place) {
+                plan.queue.push_back(entry.claim.key);
+            }
+        }
+        plan
+    }
+
+    fn set_bids(&self, ranked: &mut [&mut Entry]) {
+        let mut backlog = Weight::ZERO;
+        let mut slacks = Vec::with_capacity(ranked.len());
+        for entry in ranked.iter() {
+            backlog += entry.claim.weight_with(entry.claim.takes_coins().into());
+            let blocks_needed = backlog.to_wu().div_ceil(Weight::MAX_BLOCK.to_wu());
+            slacks.push(self.blocks_left(entry) - blocks_needed as i64);
+        }
+        // From the least urgent up, so that no claim is more relaxed than one that has to wait for it.
+        let (mut slack, mut highest) = (i64::MAX, FeeRate::ZERO);
+        for (entry, own_slack) in ranked.iter_mut().zip(slacks).rev() {
+            slack = slack.min(own_slack);
+            let bid = if entry.claim.is_penalty {
+                Bid::penalty(self.market, entry.missed, highest)
+            } else {
+                let slack = (backlog > Weight::MAX_BLOCK).then_some(slack);
+                let urgency = Urgency { blocks_left: self.blocks_left(entry), slack, missed: entry.missed };
+                let bid = Bid::ordinary(self.market, urgency);
+                highest = highest.max(bid.capped_rate(&entry.claim));
+                bid
+            };
+            entry.bid = Some(bid);
+        }
+    }
+
+    fn blocks_left(&self, entry: &Entry) -> i64 {
+        i64::from(entry.claim.deadline) - i64::from(self.height)
+    }
+
+    /// Counts each replica's share, and returns what is free of ours.
+    fn share_coins(&self, ranked: &[&mut Entry], shares: &mut [Share; REPLICAS]) -> Vec<FeeCoin> {
+        let held: FxHashSet<OutPoint> =
+            ranked.iter().flat_map(|entry| &entry.coins).map(|coin| coin.outpoint).collect();
+        let spenders = self.roster.spenders(self.now);
+        let mut free = Vec::new();
+        for coin in self.wallet.usable() {
+            let Some(user) = spenders.user_of(coin.outpoint) else { continue };
+            let share = &mut shares[usize::from(user)];
+            (share.coins, share.sat) = (share.coins + 1, share.sat + coin.value.to_sat());
+            if user == self.roster.me
+                && !held.contains(&coin.outpoint)
+                && !self.wallet.taken.contains(&coin.outpoint)
+            {
+                free.push(coin);
+            }
+        }
+        free.sort_by_key(|coin| coin.value);
+        free
+    }
+
+    /// Whether to look at the mempool for this claim now, being at `place` in line behind `first`.
+    fn is_due(&self, entry: &mut Entry, bid: Bid, first: u8, place: u32) -> bool {
+        if entry.checked.is_some_and(|(rate, height)| rate >= bid.rate && height == self.height) {
+            entry.unchecked_since = None;
+            return false;
+        }
+        let (since, since_height) = *entry.unchecked_since.get_or_insert((self.now, self.height));
+        let blocks_waited = self.height.saturating_sub(since_height);
+        let is_our_turn = if place == 0 {
+            true
+        } else if entry.claim.is_penalty {
+            self.now >= since + PENALTY_PATIENCE * place || blocks_waited > 0
+        } else {
+            self.now >= since.max(self.roster.last_sending(first)) + PATIENCE * place || blocks_waited > place
+        };
+        is_our_turn && !entry.busy && self.now >= entry.retry_at
+    }
+}

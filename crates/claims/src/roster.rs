@@ -1,0 +1,147 @@
+//! Which replicas are able to send, and whose turn comes first. This steers work and is never relied on
+//! for safety.
+
+use std::time::Duration;
+
+use bitcoin::OutPoint;
+use bitcoin::hashes::Hash;
+use borsh::{BorshDeserialize, BorshSerialize};
+use channel::ChannelId;
+use quorum::{REPLICAS, Time, replicas, turn};
+
+const BEAT_EVERY: Duration = Duration::from_millis(100);
+/// Long enough that a busy machine is not taken for dead. Penalties do not wait for it.
+const SILENT_AFTER: Duration = Duration::from_millis(750);
+
+/// What a watcher tells the others about itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Heartbeat {
+    pub(crate) height: u32,
+    /// It reaches its Bitcoin node and a majority.
+    pub(crate) able: bool,
+    pub(crate) has_wallet: bool,
+    /// It is working through a queue of broadcasts.
+    pub(crate) sending: bool,
+}
+
+impl Heartbeat {
+    const VERSION: u8 = 1;
+
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        borsh::to_vec(&(Self::VERSION, self)).expect("encoding to memory cannot fail")
+    }
+
+    /// A peer of another version counts as silent, which costs only some doubled work.
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        borsh::from_slice(bytes.strip_prefix(&[Self::VERSION])?).ok()
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Peer {
+    heard: Option<Time>,
+    /// When it was last able, and level with us on the chain.
+    able: Option<Time>,
+    has_wallet: bool,
+    sending: Option<Time>,
+}
+
+/// A set of replicas.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Crew([bool; REPLICAS]);
+
+impl Crew {
+    /// In the order in which they take turns at `subject`.
+    pub fn in_turn(self, subject: ChannelId) -> impl Iterator<Item = u8> {
+        let mut order = [None; REPLICAS];
+        for replica in replicas().filter(|replica| self.0[usize::from(*replica)]) {
+            order[usize::from(turn(subject, replica))] = Some(replica);
+        }
+        order.into_iter().flatten()
+    }
+
+    /// A coin passes down an order of its own, as a channel does, so no failure strands it.
+    pub fn user_of(self, coin: OutPoint) -> Option<u8> {
+        self.in_turn(ChannelId(fingerprint(coin))).next()
+    }
+}
+
+/// 64 bits that tell outpoints apart, nearly always.
+pub(crate) fn fingerprint(outpoint: OutPoint) -> u64 {
+    let head = outpoint.txid.as_byte_array().first_chunk().expect("a txid has 32 bytes");
+    u64::from_le_bytes(*head) ^ u64::from(outpoint.vout)
+}
+
+pub(crate) struct Roster {
+    pub me: u8,
+    peers: [Peer; REPLICAS],
+    beat: Option<Time>,
+    started: Time,
+}
+
+impl Roster {
+    pub fn new(me: u8, now: Time) -> Self {
+        Self { me, peers: Default::default(), beat: None, started: now }
+    }
+
+    /// Whether to send a heartbeat now. A yes is taken as done.
+    pub fn take_beat(&mut self, now: Time) -> bool {
+        if self.beat.is_some_and(|beat| now > beat + SILENT_AFTER) {
+            // It was this process that slept, so it knows as little as one that has just started.
+            self.started = now;
+        }
+        let due = self.beat.is_none_or(|beat| now >= beat + BEAT_EVERY);
+        if due {
+            self.beat = Some(now);
+        }
+        due
+    }
+
+    /// Until the others have had time to speak, every claim and coin would seem to be ours.
+    pub fn is_settled(&self, now: Time) -> bool {
+        now >= self.started + 2 * BEAT_EVERY
+    }
+
+    /// Returns whether the peer has come back from silence.
+    pub fn hear(&mut self, now: Time, from: u8, bytes: &[u8], our_height: u32) -> bool {
+        let (Some(peer), Some(beat)) = (self.peers.get_mut(usize::from(from)), Heartbeat::decode(bytes))
+        else {
+            return false;
+        };
+        let returned = !is_recent(peer.heard.replace(now), now);
+        if !beat.able {
+            peer.able = None;
+        } else if beat.height >= our_height {
+            peer.able = Some(now);
+        }
+        peer.has_wallet = beat.has_wallet;
+        if beat.sending {
+            peer.sending = Some(now);
+        }
+        returned
+    }
+
+    /// Those who can send. This replica counts itself: when it cannot, it starts nothing.
+    pub fn senders(&self, now: Time) -> Crew {
+        self.crew(|peer| is_recent(peer.able, now))
+    }
+
+    /// Those who can send and have found the fee coins.
+    pub fn spenders(&self, now: Time) -> Crew {
+        self.crew(|peer| is_recent(peer.able, now) && peer.has_wallet)
+    }
+
+    pub fn last_sending(&self, replica: u8) -> Time {
+        self.peers[usize::from(replica)].sending.unwrap_or_default()
+    }
+
+    fn crew(&self, qualifies: impl Fn(&Peer) -> bool) -> Crew {
+        Crew(std::array::from_fn(|replica| {
+            replica == usize::from(self.me) || qualifies(&self.peers[replica])
+        }))
+    }
+}
+
+fn is_recent(then: Option<Time>, now: Time) -> bool {
+    then.is_some_and(|then| now < then + SILENT_AFTER)
+}

@@ -1,0 +1,86 @@
+//! The simulated chain as a [`Node`], for tests and simulators that run in one process.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+
+use bitcoin::{Block, BlockHash, FeeRate, OutPoint, Script, Transaction, Txid};
+use bitcoind::{Coin, Error, Header, MempoolEntry, MempoolInfo, Rejection, Spender, Tip};
+use simchain::Chain;
+
+use crate::Node;
+
+/// A package, and what became of it.
+type Submission = (Vec<Transaction>, Result<(), Rejection>);
+
+/// Lent to one [`Task`](crate::Task) at a time.
+pub struct SimulatedNode<'a> {
+    /// `None` while the replica is cut off from the chain.
+    chain: Option<RefCell<&'a mut Chain>>,
+    submitted: RefCell<Vec<Submission>>,
+}
+
+impl<'a> SimulatedNode<'a> {
+    pub fn new(chain: Option<&'a mut Chain>) -> Self {
+        Self { chain: chain.map(RefCell::new), submitted: RefCell::default() }
+    }
+
+    /// Every package that the task sent.
+    pub fn into_submitted(self) -> Vec<Submission> {
+        self.submitted.into_inner()
+    }
+
+    fn with<T>(&self, call: impl FnOnce(&mut Chain) -> T) -> Result<T, Error> {
+        Ok(call(&mut self.chain.as_ref().ok_or(Error::Timeout)?.borrow_mut()))
+    }
+
+    fn each<Q, A>(&self, questions: &[Q], call: impl Fn(&mut Chain, &Q) -> A) -> Result<Vec<A>, Error> {
+        self.with(|chain| questions.iter().map(|question| call(chain, question)).collect())
+    }
+}
+
+impl Node for SimulatedNode<'_> {
+    fn tip(&self) -> Result<Tip, Error> {
+        self.with(|chain| chain.tip())
+    }
+
+    fn header(&self, hash: BlockHash) -> Result<Option<Header>, Error> {
+        self.with(|chain| chain.header(hash))
+    }
+
+    fn block_at(&self, height: u32) -> Result<Option<Arc<Block>>, Error> {
+        self.with(|chain| chain.block_at(height))
+    }
+
+    fn estimates(&self, targets: &[u32]) -> Result<Vec<Option<FeeRate>>, Error> {
+        self.each(targets, |chain, _| Some(chain.estimate_fee()))
+    }
+
+    fn mempool_info(&self) -> Result<MempoolInfo, Error> {
+        self.with(|chain| chain.mempool_info())
+    }
+
+    fn spenders(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<Spender>>, Error> {
+        self.each(outpoints, |chain, outpoint| chain.spender(*outpoint))
+    }
+
+    fn mempool_spenders(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<Txid>>, Error> {
+        self.each(outpoints, |chain, outpoint| chain.mempool_spender(*outpoint))
+    }
+
+    fn mempool_entries(&self, txids: &[Txid]) -> Result<Vec<Option<MempoolEntry>>, Error> {
+        self.each(txids, |chain, txid| chain.mempool_entry(*txid))
+    }
+
+    fn scan(&self, script: &Script) -> Result<Vec<Coin>, Error> {
+        let mut coins = self.with(|chain| chain.scan(&[script.to_owned()]).coins)?;
+        // The chain lists them in no fixed order, and a seed must replay.
+        coins.sort_by_key(Coin::outpoint);
+        Ok(coins)
+    }
+
+    fn broadcast(&self, packages: &[Vec<Transaction>]) -> Result<Vec<Result<(), Rejection>>, Error> {
+        let outcomes = self.each(packages, |chain, package| chain.broadcast(package))?;
+        self.submitted.borrow_mut().extend(packages.iter().cloned().zip(outcomes.iter().cloned()));
+        Ok(outcomes)
+    }
+}

@@ -1,0 +1,119 @@
+//! Reading a claim's standing from the mempool, which is how replicas learn what the others have sent.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bitcoin::{Amount, OutPoint, Transaction, Txid};
+use bitcoind::{Error, Spender};
+use channel::{ChannelState, Side, tx};
+use signer::Signer;
+
+use crate::claim::{Claim, Recipe};
+use crate::identify::holder_commitment;
+use crate::node::Node;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Standing {
+    /// If the mempool holds all of the claim: what it pays, not counting a parent.
+    pub paid: Option<Amount>,
+    /// The fees of everything that a new transaction would replace.
+    pub conflicts: Amount,
+    /// The further inputs of our transactions in the mempool. The fee coins among them stay with the claim.
+    pub coins: Vec<OutPoint>,
+    /// The claim's outputs that someone else is spending in the mempool.
+    pub contested: Vec<OutPoint>,
+    /// The claim's outputs that a block has spent.
+    pub spent: Vec<OutPoint>,
+}
+
+/// A standing, and the transactions whose fees it still lacks: each with whether it is ours.
+type Partial = (Standing, BTreeMap<Txid, bool>);
+
+pub(crate) fn survey(
+    node: &dyn Node,
+    signer: &Signer,
+    claims: &[Arc<Claim>],
+) -> Result<Vec<Standing>, Error> {
+    let outpoints: Vec<_> = claims.iter().flat_map(|claim| &claim.outpoints).copied().collect();
+    let mut spenders = node.spenders(&outpoints)?.into_iter();
+    let mut partials: Vec<Partial> = Vec::with_capacity(claims.len());
+    let mut anchors = Vec::new();
+    for (index, claim) in claims.iter().enumerate() {
+        let mut partial = (Standing { paid: Some(Amount::ZERO), ..Standing::default() }, BTreeMap::new());
+        let mut last: Option<Arc<Transaction>> = None;
+        for (outpoint, spender) in claim.outpoints.iter().zip(&mut spenders) {
+            let Some(Spender { transaction, block }) = spender else {
+                partial.0.paid = None;
+                continue;
+            };
+            if block.is_some() {
+                partial.0.spent.push(*outpoint);
+                continue;
+            }
+            let is_ours = match &claim.recipe {
+                Recipe::Commitment { state, .. } => is_our_commitment(signer, state, &transaction),
+                _ => pays_us(signer, &transaction),
+            };
+            if !is_ours {
+                partial.0.paid = None;
+                partial.0.contested.push(*outpoint);
+            }
+            match &claim.recipe {
+                Recipe::Commitment { state, .. } if is_ours => {
+                    anchors.extend(our_anchor(state, &transaction).map(|anchor| (index, anchor)));
+                }
+                _ if last.as_ref() == Some(&transaction) => {}
+                _ => note(&mut partial, &transaction, is_ours),
+            }
+            last = Some(transaction);
+        }
+        partials.push(partial);
+    }
+
+    let outpoints: Vec<_> = anchors.iter().map(|(_, anchor)| *anchor).collect();
+    for ((index, _), child) in anchors.iter().zip(node.spenders(&outpoints)?) {
+        if let Some(child) = child {
+            note(&mut partials[*index], &child.transaction, true);
+        }
+    }
+    add_fees(node, partials)
+}
+
+fn note((standing, unpriced): &mut Partial, transaction: &Transaction, is_ours: bool) {
+    if unpriced.insert(transaction.compute_txid(), is_ours).is_none() && is_ours {
+        standing.coins.extend(transaction.input.iter().map(|input| input.previous_output));
+    }
+}
+
+fn add_fees(node: &dyn Node, partials: Vec<Partial>) -> Result<Vec<Standing>, Error> {
+    let txids: Vec<_> = partials.iter().flat_map(|(_, unpriced)| unpriced.keys()).copied().collect();
+    let mut fees = node.mempool_entries(&txids)?.into_iter().map(|entry| entry.map(|entry| entry.fees));
+    let finish = |(mut standing, unpriced): Partial| {
+        for (is_ours, fee) in unpriced.into_values().zip(&mut fees) {
+            standing.paid =
+                standing.paid.zip(fee.as_ref()).filter(|_| is_ours).map(|(paid, fee)| paid + fee.base);
+            standing.conflicts += fee.map_or(Amount::ZERO, |fee| fee.descendant);
+        }
+        standing
+    };
+    Ok(partials.into_iter().map(finish).collect())
+}
+
+fn pays_us(signer: &Signer, transaction: &Transaction) -> bool {
+    let ours = [signer.sweep_script(), signer.fee_script()];
+    transaction.output.iter().any(|output| ours.contains(&output.script_pubkey.as_script()))
+}
+
+fn is_our_commitment(signer: &Signer, state: &ChannelState, transaction: &Transaction) -> bool {
+    // Only our commitments pay this script, and looking for it is far cheaper than building one.
+    let theirs = tx::to_remote_script(&state.params, Side::Counterparty).to_p2wsh();
+    tx::commitment_number(&state.params, transaction) == state.holder_number()
+        && (transaction.output.iter().any(|output| output.script_pubkey == theirs)
+            || holder_commitment(signer, state).is_some_and(|built| built.txid == transaction.compute_txid()))
+}
+
+fn our_anchor(state: &ChannelState, commitment: &Transaction) -> Option<OutPoint> {
+    let anchor = tx::anchor_script(&state.params, Side::Holder).to_p2wsh();
+    let (vout, _) = (0..).zip(&commitment.output).find(|(_, output)| output.script_pubkey == anchor)?;
+    Some(OutPoint::new(commitment.compute_txid(), vout))
+}

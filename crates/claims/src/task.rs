@@ -1,0 +1,87 @@
+//! The engine's slow work: talking to the Bitcoin node, reading history, and signing.
+
+use std::sync::Arc;
+
+use bitcoin::{OutPoint, Txid};
+use bitcoind::{Coin, Error, Tip};
+use channel::{ChannelId, ChannelParams};
+use quorum::{Channel, History};
+use signer::Signer;
+
+use crate::claim::Claim;
+use crate::follow::{self, Spend, Step};
+use crate::identify::{Closure, identify};
+use crate::node::Node;
+use crate::send::{Order, Verdict, send};
+use crate::survey::{Standing, survey};
+
+/// To be run off the engine's thread, in any order. Its [`Report`] must always go back to the engine.
+///
+/// No more than [`Task::MAX_AT_ONCE`] are ever out. With that many threads, none waits behind another.
+pub struct Task(pub(crate) Work);
+
+/// What a [`Task`] found.
+pub struct Report(pub(crate) Finding);
+
+/// An output whose past has to be looked up, and whom it concerns: a channel, or else the fee wallet.
+pub(crate) type Question = (OutPoint, Option<ChannelId>);
+
+pub(crate) enum Work {
+    Follow { from: Option<Tip> },
+    ScanWallet { era: u64 },
+    CheckCoins(Vec<OutPoint>),
+    LookUp { era: u64, tip: Tip, questions: Vec<Question> },
+    Identify(Vec<(Arc<Channel>, Arc<ChannelParams>, Spend)>),
+    Survey(Vec<Arc<Claim>>),
+    Send(Vec<Order>),
+}
+
+pub(crate) enum Finding {
+    Followed(Result<Step, Error>),
+    WalletScanned { era: u64, coins: Result<Vec<Coin>, Error> },
+    CoinsChecked(Vec<OutPoint>, Result<Vec<Option<Txid>>, Error>),
+    LookedUp { era: u64, questions: Vec<Question>, spends: Result<Vec<Option<Spend>>, Error> },
+    Identified(Vec<(ChannelId, Spend, Closure)>),
+    Surveyed(Vec<Arc<Claim>>, Result<Vec<Standing>, Error>),
+    Sent(Vec<Order>, Result<Vec<Verdict>, Error>),
+}
+
+// How many tasks of each kind may be out. Following, scanning and checking coins have one each.
+pub(crate) const MAX_LOOK_UPS: usize = 2;
+pub(crate) const MAX_IDENTIFIES: usize = 2;
+pub(crate) const MAX_SURVEYS: usize = 2;
+pub(crate) const MAX_SENDS: usize = 3;
+
+impl Task {
+    pub const MAX_AT_ONCE: usize = 3 + MAX_LOOK_UPS + MAX_IDENTIFIES + MAX_SURVEYS + MAX_SENDS;
+
+    pub fn run(self, signer: &Signer, history: &dyn History, node: &dyn Node) -> Report {
+        Report(match self.0 {
+            Work::Follow { from } => Finding::Followed(follow::step(node, from)),
+            Work::ScanWallet { era } => Finding::WalletScanned { era, coins: node.scan(signer.fee_script()) },
+            Work::CheckCoins(coins) => {
+                let taken = node.mempool_spenders(&coins);
+                Finding::CoinsChecked(coins, taken)
+            }
+            Work::LookUp { era, tip, questions } => {
+                let outpoints: Vec<_> = questions.iter().map(|(outpoint, _)| *outpoint).collect();
+                Finding::LookedUp { era, questions, spends: follow::spends(node, tip, &outpoints) }
+            }
+            Work::Identify(closes) => {
+                let identified = closes.into_iter().map(|(record, params, spend)| {
+                    let closure = identify(signer, history, (&record, &params), &spend);
+                    (record.id, spend, closure)
+                });
+                Finding::Identified(identified.collect())
+            }
+            Work::Survey(claims) => {
+                let standings = survey(node, signer, &claims);
+                Finding::Surveyed(claims, standings)
+            }
+            Work::Send(orders) => {
+                let verdicts = send(node, signer, &orders);
+                Finding::Sent(orders, verdicts)
+            }
+        })
+    }
+}

@@ -1,0 +1,139 @@
+//! The fee coins, as the chain shows them. Only confirmed coins are used, so no claim depends on another.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bitcoin::{Amount, OutPoint};
+use signer::onchain::FeeCoin;
+
+use crate::claim::Claim;
+use crate::deadlines::{BURIED, PROMPT};
+use crate::reserve::Reserve;
+
+/// A smaller coin costs about as much to spend as it brings.
+const MIN_COIN: Amount = Amount::from_sat(1_000);
+/// Keeps a split under two thirds of the largest standard transaction.
+const MAX_PIECES: u64 = 2_000;
+/// A split may spend a tenth of what it splits off on its fee.
+const SPLIT_BUDGET_PER_PIECE: u64 = Reserve::COIN_SAT / 10;
+/// Enough for two coins and their share of the fee.
+const SPLITTABLE: Amount = Amount::from_sat(3 * Reserve::COIN_SAT);
+
+#[derive(Clone, Copy)]
+struct Coin {
+    value: Amount,
+    height: u32,
+    state: State,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    /// A scan found it, and a block may have spent it while the scan ran.
+    Unverified,
+    Unspent,
+    Spent {
+        height: u32,
+    },
+}
+
+#[derive(Default)]
+pub(crate) struct Wallet {
+    coins: BTreeMap<OutPoint, Coin>,
+    /// The height of the last scan. Spends before it are not known, so a reorg past it needs another.
+    scanned: Option<u32>,
+    unverified: usize,
+    /// Coins that some mempool transaction was last seen spending.
+    pub taken: BTreeSet<OutPoint>,
+    /// The coin being split, which nothing else may use.
+    splitting: Option<OutPoint>,
+}
+
+impl Wallet {
+    pub fn is_scanned(&self) -> bool {
+        self.scanned.is_some()
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.is_scanned() && self.unverified == 0
+    }
+
+    /// Returns the coins that have to be looked up.
+    pub fn add_scan(&mut self, found: &[bitcoind::Coin], height: u32) -> Vec<OutPoint> {
+        self.scanned = Some(height);
+        let new =
+            found.iter().filter(|coin| self.add(coin.outpoint(), coin.value, coin.height, State::Unverified));
+        let new: Vec<_> = new.map(bitcoind::Coin::outpoint).collect();
+        self.unverified += new.len();
+        new
+    }
+
+    pub fn add_confirmed(&mut self, outpoint: OutPoint, value: Amount, height: u32) {
+        self.add(outpoint, value, height, State::Unspent);
+    }
+
+    fn add(&mut self, outpoint: OutPoint, value: Amount, height: u32, state: State) -> bool {
+        let is_new = value >= MIN_COIN && !self.coins.contains_key(&outpoint);
+        if is_new {
+            self.coins.insert(outpoint, Coin { value, height, state });
+        }
+        is_new
+    }
+
+    /// Records a confirmed spend or, for `None`, that a look-up found none. Returns whether the coin is ours.
+    pub fn settle(&mut self, outpoint: OutPoint, spent_at: Option<u32>) -> bool {
+        let Some(coin) = self.coins.get_mut(&outpoint) else { return false };
+        if coin.state == State::Unverified {
+            self.unverified -= 1;
+            coin.state = State::Unspent;
+        }
+        if let Some(height) = spent_at {
+            coin.state = State::Spent { height };
+            self.taken.remove(&outpoint);
+        }
+        true
+    }
+
+    pub fn undo_above(&mut self, fork: u32) {
+        self.coins.retain(|_, coin| coin.height <= fork);
+        for coin in self.coins.values_mut() {
+            if matches!(coin.state, State::Spent { height } if height > fork) {
+                coin.state = State::Unspent;
+            }
+        }
+        self.unverified = self.coins.values().filter(|coin| coin.state == State::Unverified).count();
+        // The node may have been a block ahead of us when it scanned.
+        self.scanned = self.scanned.filter(|scanned| fork > *scanned);
+    }
+
+    pub fn forget_buried(&mut self, tip: u32) {
+        self.coins.retain(|_, coin| !matches!(coin.state, State::Spent { height } if height + BURIED < tip));
+    }
+
+    pub fn coin(&self, outpoint: OutPoint) -> Option<FeeCoin> {
+        let coin = self.coins.get(&outpoint).filter(|coin| !matches!(coin.state, State::Spent { .. }))?;
+        Some(FeeCoin { value: coin.value, outpoint })
+    }
+
+    /// The confirmed, unspent coins, whether or not the mempool spends them.
+    pub fn unspent(&self) -> impl Iterator<Item = FeeCoin> {
+        let unspent = self.coins.iter().filter(|(_, coin)| coin.state == State::Unspent);
+        unspent.map(|(outpoint, coin)| FeeCoin { value: coin.value, outpoint: *outpoint })
+    }
+
+    pub fn usable(&self) -> impl Iterator<Item = FeeCoin> {
+        self.unspent().filter(|coin| Some(coin.outpoint) != self.splitting)
+    }
+
+    /// Splits the largest coin while the wallet has fewer than `wanted`.
+    pub fn plan_split(&mut self, wanted: usize) -> Option<Claim> {
+        self.splitting = None;
+        let missing = wanted.checked_sub(self.unspent().count()).filter(|missing| *missing > 0)?;
+        let largest = self.unspent().max().filter(|coin| coin.value >= SPLITTABLE && self.is_ready())?;
+        // The change is a coin too, and pays the fee.
+        let affordable =
+            (largest.value.to_sat() - Reserve::COIN_SAT) / (Reserve::COIN_SAT + SPLIT_BUDGET_PER_PIECE);
+        let pieces = affordable.min(MAX_PIECES).min(missing.next_power_of_two() as u64);
+        self.splitting = Some(largest.outpoint);
+        let budget = Amount::from_sat(pieces * SPLIT_BUDGET_PER_PIECE);
+        Some(Claim::split(largest, pieces as usize, budget, self.coins[&largest.outpoint].height + PROMPT))
+    }
+}

@@ -1,0 +1,120 @@
+//! The chain watcher: the threads that run a [`claims::Engine`] beside the replica.
+//!
+//! The engine's thread takes the replica's lock, so it keeps its priority and does little. Signing, parsing
+//! and every call to the Bitcoin node happen on threads that give way to updates.
+
+mod inbox;
+mod node;
+
+use std::{
+    sync::Arc,
+    thread::{self, JoinHandle},
+    time::{Duration, Instant},
+};
+
+use claims::{Command, Effects, Engine, Task};
+use quorum::{Channel, Event};
+use signer::Signer;
+use store::HistoryReader;
+use tokio::{runtime::Runtime, sync::watch};
+use tracing::{debug, warn};
+use wire::ReplicaConfig;
+
+pub(crate) use self::inbox::Inbox;
+use self::node::RpcNode;
+use crate::{Error, Handle, workers::lower_priority};
+
+const TICK: Duration = Duration::from_millis(10);
+/// Updates wait while these are applied.
+const COMMANDS_PER_LOCK: usize = 16;
+
+/// Dropping it ends its threads.
+pub(crate) struct Watcher {
+    inbox: Arc<Inbox>,
+    thread: Option<JoinHandle<()>>,
+}
+
+/// What tasks run against.
+struct Tools {
+    signer: Arc<Signer>,
+    history: HistoryReader,
+    node: RpcNode,
+    inbox: Arc<Inbox>,
+}
+
+impl Watcher {
+    /// `records` are those that the replica started with. Every later one must go to the inbox.
+    pub fn start(
+        config: &ReplicaConfig,
+        replica: Handle,
+        inbox: Arc<Inbox>,
+        (signer, history): (Arc<Signer>, HistoryReader),
+        records: Vec<Arc<Channel>>,
+    ) -> Result<Self, Error> {
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(1)
+            .max_blocking_threads(Task::MAX_AT_ONCE)
+            .thread_name("chain")
+            .on_thread_start(lower_priority)
+            .enable_all()
+            .build()?;
+        let (running, stopped) = watch::channel(());
+        let node = RpcNode::new(&config.chain, runtime.handle().clone(), stopped)?;
+        let mut engine = Engine::new(config.index, &signer, Duration::ZERO);
+        let tools = Arc::new(Tools { signer, history, node, inbox: inbox.clone() });
+        let thread = thread::Builder::new().name("watcher".to_owned()).spawn(move || {
+            records.into_iter().for_each(|record| engine.changed(record));
+            watch(engine, &replica, &runtime, &tools);
+            drop(running);
+        })?;
+        Ok(Self { inbox, thread: Some(thread) })
+    }
+}
+
+impl Drop for Watcher {
+    fn drop(&mut self) {
+        self.inbox.post(|mail| mail.is_stopping = true);
+        if let Some(thread) = self.thread.take() {
+            thread.join().expect("the watcher panicked");
+        }
+    }
+}
+
+fn watch(mut engine: Engine, replica: &Handle, runtime: &Runtime, tools: &Arc<Tools>) {
+    let started = Instant::now();
+    loop {
+        let mail = tools.inbox.take(TICK);
+        if mail.is_stopping {
+            return;
+        }
+        let now = started.elapsed();
+        mail.records.into_values().for_each(|record| engine.changed(record));
+        mail.notices.into_iter().for_each(|notice| engine.notice(now, notice));
+        mail.reports.into_iter().for_each(|report| engine.finished(now, report));
+        engine.tick(now);
+
+        let Effects { commands, tasks } = engine.take_effects();
+        for task in tasks {
+            let tools = tools.clone();
+            runtime.spawn_blocking(move || {
+                let report = task.run(&tools.signer, &tools.history, &tools.node);
+                tools.inbox.post(|mail| mail.reports.push(report));
+            });
+        }
+        commands.iter().for_each(log);
+        let mut commands = commands.into_iter();
+        while commands.len() > 0 {
+            let some: Vec<_> = commands.by_ref().take(COMMANDS_PER_LOCK).collect();
+            replica.drive(|machine, now| some.into_iter().for_each(|command| command.apply(machine, now)));
+        }
+    }
+}
+
+fn log(command: &Command) {
+    match command {
+        Command::Publish(Event::Alarm { text, .. }) => warn!("{text}"),
+        Command::Publish(Event::FundingSpent { channel, by, .. }) => debug!(%channel, ?by, "closed on chain"),
+        Command::Freeze(channel, intent) => debug!(%channel, intent.deadline, "freezing unasked"),
+        _ => {}
+    }
+}
