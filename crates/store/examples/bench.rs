@@ -164,3 +164,5 @@ fn main() {
     });
     report_open(&args, &config(0));
 }
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
