@@ -3,6 +3,7 @@
 mod folder;
 mod lsm;
 mod pace;
+mod segment_file;
 mod tmpfs;
 mod writeback;
 
