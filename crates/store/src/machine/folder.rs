@@ -1,8 +1,9 @@
 //! The data folder's files.
 
 use std::{
-    fs::{self, File},
+    fs::{self, File, OpenOptions},
     io::{Read, Write},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -13,9 +14,7 @@ use super::{
     create_folder, lock_folder,
     lsm::LsmTable,
     pace::{CHUNK, Pace},
-    read_if_present,
-    segment_file::SegmentFile,
-    sync_folder,
+    read_if_present, sync_folder,
 };
 use crate::{
     Result,
@@ -32,7 +31,7 @@ pub(crate) struct Folder {
     _lock: File,
     path: PathBuf,
     /// The segment last written, kept open.
-    writing: Mutex<Option<(u32, SegmentFile)>>,
+    writing: Mutex<Option<(u32, File)>>,
     pace: Pace,
 }
 
@@ -131,13 +130,13 @@ impl Disk for Folder {
     fn write_segment(&self, segment: u32, offset: u64, bytes: &[u8]) -> Result<()> {
         let mut writing = self.writing.lock();
         let file = match &mut *writing {
-            Some((open, file)) if (*open, file.end) == (segment, offset) => file,
+            Some((open, file)) if *open == segment => file,
             other => {
                 let path = self.segment_path(segment);
-                &mut other.insert((segment, SegmentFile::open(&path, offset).doing("open", &path)?)).1
+                &other.insert((segment, OpenOptions::new().write(true).open(&path).doing("open", &path)?)).1
             }
         };
-        file.append(bytes).doing("flush the log in", &self.path)
+        file.write_all_at(bytes, offset).and_then(|()| file.sync_data()).doing("flush the log in", &self.path)
     }
 
     fn open_table(&self, kind: TableKind) -> Result<Arc<dyn Table>> {

@@ -3,7 +3,6 @@
 mod folder;
 mod lsm;
 mod pace;
-mod segment_file;
 mod tmpfs;
 mod writeback;
 
