@@ -9,6 +9,10 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
+/// Records are made on one thread and freed on another, where glibc's allocator stalled flushes for 100 ms.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// A five-replica monitor and signer for Lightning channels.
 #[derive(Parser)]
 #[command(name = "quorumwatch", version)]

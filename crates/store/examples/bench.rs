@@ -17,6 +17,10 @@ use quorum::{Change, History, Image};
 use quorumwatch_store::{Config, Flusher, Opened, Owner, Sizes, open};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
+/// The server's allocator.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 struct Args {
     #[arg(long, default_value_t = 5)]
@@ -164,5 +168,3 @@ fn main() {
     });
     report_open(&args, &config(0));
 }
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

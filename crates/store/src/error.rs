@@ -24,8 +24,8 @@ pub enum Error {
     Damaged(String),
     #[error("cannot {action}: {cause}")]
     Io { action: String, cause: io::Error },
-    #[error("the store has stopped after an earlier failure")]
-    Stopped,
+    #[error("the store has stopped after an earlier failure: {0}")]
+    Stopped(String),
 }
 
 pub type Result<T> = std::result::Result<T, Error>;

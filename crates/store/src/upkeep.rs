@@ -1,7 +1,7 @@
 //! The store's background work, as calls that any thread, or a simulator, can make at any time.
 
 use std::sync::{
-    Arc,
+    Arc, OnceLock,
     atomic::{AtomicBool, Ordering},
 };
 
@@ -39,7 +39,7 @@ pub struct Upkeep {
     waiting: Mutex<Option<Checkpoint>>,
     checkpoint_due: AtomicBool,
     compaction_due: AtomicBool,
-    failed: AtomicBool,
+    failure: OnceLock<String>,
 }
 
 impl Upkeep {
@@ -57,7 +57,7 @@ impl Upkeep {
             waiting: Mutex::new(None),
             checkpoint_due: AtomicBool::new(false),
             compaction_due: AtomicBool::new(true),
-            failed: AtomicBool::new(false),
+            failure: OnceLock::new(),
         }
     }
 
@@ -106,9 +106,9 @@ impl Upkeep {
 
     /// Runs `work` unless something has failed. A retry could succeed while the first write stays lost.
     pub(crate) fn guarded(&self, work: impl FnOnce() -> Result<()>) -> Result<()> {
-        if self.failed.load(Ordering::Acquire) {
-            return Err(Error::Stopped);
+        if let Some(failure) = self.failure.get() {
+            return Err(Error::Stopped(failure.clone()));
         }
-        work().inspect_err(|_| self.failed.store(true, Ordering::Release))
+        work().inspect_err(|error| _ = self.failure.set(error.to_string()))
     }
 }

@@ -13,6 +13,12 @@ use tempfile::TempDir;
 
 use crate::{model::Model, traffic};
 
+/// With sizes that a few updates turn over.
+pub fn config(data: PathBuf, witness: PathBuf) -> Config {
+    let sizes = Sizes { segment_bytes: 8 << 10, checkpoint_bytes: 16 << 10 };
+    Config { data, witness, owner: Owner { cluster: [9; 32], replica: 2 }, sizes }
+}
+
 pub struct Folders {
     pub config: Config,
     _keep: [TempDir; 2],
@@ -22,12 +28,7 @@ impl Folders {
     pub fn new() -> Self {
         let data = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let witness = TempDir::new_in("/dev/shm").unwrap();
-        let config = Config {
-            data: data.path().join("data"),
-            witness: witness.path().join("witness"),
-            owner: Owner { cluster: [9; 32], replica: 2 },
-            sizes: Sizes { segment_bytes: 8 << 10, checkpoint_bytes: 16 << 10 },
-        };
+        let config = config(data.path().join("data"), witness.path().join("witness"));
         Self { config, _keep: [data, witness] }
     }
 
@@ -51,7 +52,7 @@ fn work(store: &mut Store, model: &mut Model, flushes: usize) {
     }
 }
 
-fn files_in(folder: &Path) -> Vec<PathBuf> {
+pub fn files_in(folder: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     paths.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
 }

@@ -1,7 +1,9 @@
 mod crashes;
 mod files;
+mod golden;
 mod log;
 mod model;
+mod processes;
 mod threads;
 mod traffic;
 mod witness;

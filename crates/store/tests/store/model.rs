@@ -14,7 +14,7 @@ const CHANNELS: u64 = 6;
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Model {
     pub image: Image,
-    rows: BTreeMap<ChannelId, Vec<HistoryRow>>,
+    pub rows: BTreeMap<ChannelId, Vec<HistoryRow>>,
 }
 
 impl Model {

@@ -1,0 +1,70 @@
+//! A data folder written by format version 1, which every later build must read.
+//!
+//! If this fails, an encoding has changed. Once a version is released, that takes a new `FORMAT_VERSION` and
+//! code that reads the old. Until then: `STORE_REWRITE_GOLDEN=1 cargo test -p quorumwatch-store golden`.
+
+use std::{path::Path, sync::Arc};
+
+use borsh::BorshDeserialize;
+use channel::{ChannelId, Preimage};
+use quorum::{Ballot, Change, Choice, Condition, Fact, Intent, Seal, Write};
+use quorumwatch_store::{Chore, open};
+
+use crate::{
+    files::{Folders, copy_folder},
+    model::Model,
+    traffic,
+};
+
+/// Every kind of change, on channels from `first` on.
+fn changes(model: &mut Model, first: u64) -> Vec<Write> {
+    let [open, frozen, pruned] = [first, first + 1, first + 2].map(ChannelId);
+    let mut writes = vec![model.apply(traffic::meta(first as u32, true))];
+    writes.extend((0..27).flat_map(|n| model.update(first + n % 3)));
+    let ballot = Ballot { counter: 3, random: 4 };
+    let state = model.image.channels[&frozen].saved.clone().unwrap();
+    let choice = Some(Choice { ballot, state, certificate: None });
+    let certificate = BorshDeserialize::deserialize(&mut &(0..=255).collect::<Vec<u8>>()[..]).unwrap();
+    let record = Arc::clone(&model.image.channels[&frozen]);
+    let changes = [
+        traffic::accept(&model.image, open),
+        Change::Judge { channel: open, valid: true },
+        traffic::fact(&model.image, open),
+        Change::Facts { channel: open, facts: vec![Fact::Preimage(Preimage([5; 32]))] },
+        Change::Seal {
+            channel: frozen,
+            seal: Seal { ballot, intent: Intent { cooperative: true, deadline: 6 }, choice },
+        },
+        Change::Certify { channel: frozen, certificate },
+        Change::Merge { record, history: Vec::new() },
+        Change::Note { key: vec![first as u8], value: Some(b"note".to_vec()) },
+    ];
+    writes.extend(changes.map(|change| model.apply(change)));
+    writes.push(model.prune(pruned.0));
+    writes
+}
+
+#[test]
+fn version_1_still_reads() {
+    let golden = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/golden/v1");
+    let mut model = Model::default();
+    let (checkpointed, logged) = (changes(&mut model, 10), changes(&mut model, 20));
+    if std::env::var_os("STORE_REWRITE_GOLDEN").is_some() {
+        let folders = Folders::new();
+        let mut store = open(&folders.config).unwrap().store;
+        for writes in [checkpointed, logged] {
+            store.upkeep().run(Chore::Checkpoint).unwrap();
+            store.append(writes).unwrap();
+            store.flush().unwrap();
+            assert!(store.upkeep().is_due(Chore::Checkpoint));
+        }
+        copy_folder(&folders.config.data, &golden);
+    }
+
+    let folders = Folders::new();
+    copy_folder(&golden, &folders.config.data);
+    let opened = open(&folders.config).unwrap();
+    assert_eq!((opened.condition, opened.damage), (Condition::Unproven, None));
+    assert!(opened.image == model.image, "the golden files decode to another image");
+    model.assert_history(&opened.store.history());
+}
