@@ -5,22 +5,8 @@ use bitcoin::{
     Amount, OutPoint, Script, Transaction, TxIn, TxOut, Txid, absolute::LockTime, hashes::Hash,
     transaction::Version,
 };
+use claims::Reserve;
 use simchain::Control;
-
-struct Reserve {
-    coins: usize,
-    coin_sat: u64,
-}
-
-impl Reserve {
-    fn recommended(channels: usize) -> Self {
-        Self { coins: (channels + 100).min(15_000), coin_sat: 250_000 }
-    }
-
-    fn total_sat(&self) -> u64 {
-        self.coins as u64 * self.coin_sat
-    }
-}
 
 /// Gives a cluster that has not started yet the reserve recommended for so many channels.
 pub fn endow(chain: &Control, wallet: &Script, channels: u32) -> Result<()> {

@@ -137,7 +137,7 @@ impl Cluster {
         self.wait_for("all five replicas to be trusted and to see their fee coins", || {
             (0..REPLICAS as u8).all(|replica| {
                 let status = self.observer.status_of(replica).wait();
-                status.is_ok_and(|status| status.trust == Trust::Trusted)
+                status.is_ok_and(|status| status.trust == Trust::Trusted && status.chain.fee_coins > 0)
             })
         })
     }

@@ -58,6 +58,9 @@ pub fn run(stage: &Stage, entries: &Receiver<Option<Entry>>, mut file: LineWrite
             continue;
         }
         let batch: Vec<_> = entries.try_iter().take(BATCH).collect();
+        if batch.is_empty() {
+            continue;
+        }
         let is_last = batch.iter().any(Option::is_none);
         let window_bytes = batch.iter().flatten().map(|entry| entry.window_bytes).sum();
         let lines: Vec<_> =

@@ -83,7 +83,7 @@ pub fn statuses(observer: &Operator) -> impl Iterator<Item = Status> {
 }
 
 fn fee_script(status: &Status) -> Option<ScriptBuf> {
-    status.chain.height.map(|_| ScriptBuf::new())
+    Some(ScriptBuf::from_bytes(status.chain.fee_script.clone())).filter(|script| !script.is_empty())
 }
 
 fn node_config(path: &Path) -> Result<ClientConfig> {
