@@ -1,6 +1,6 @@
 //! The client's thread, and the callers' handle to it.
 
-use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
+use std::{cell::RefCell, rc::Rc, sync::Arc, time::{Duration, Instant}};
 
 use futures_channel::oneshot;
 use quorum::{MAJORITY, Operation, REPLICAS, Refusal, Reply, Role};
@@ -17,6 +17,11 @@ use crate::{
 
 /// How late a hedge or a retry may be.
 const TICK: Duration = Duration::from_millis(1);
+/// A tick visits all that is pending. Held to this fraction of the thread, it cannot turn a backlog into a
+/// collapse.
+const TICK_SHARE: u32 = 10;
+/// A tick that was slow because the process was paused must not hold back the next.
+const LONGEST_TICK: Duration = Duration::from_millis(20);
 /// Calls that the thread has not looked at yet. Enough to open every channel of a large node at once.
 const MAX_QUEUED: usize = 1 << 17;
 /// Calls taken before answers get a turn.
@@ -123,7 +128,14 @@ async fn serve(driver: &RefCell<Driver>, mut inbox: mpsc::Receiver<Command>, hea
     loop {
         tokio::select! {
             biased;
-            _ = ticks.tick() => driver.borrow_mut().tick(),
+            _ = ticks.tick() => {
+                let began = Instant::now();
+                driver.borrow_mut().tick();
+                let rest = began.elapsed() * TICK_SHARE;
+                if rest > TICK {
+                    ticks.reset_after(rest.min(LONGEST_TICK));
+                }
+            }
             taken = inbox.recv_many(&mut commands, BATCH) => if taken == 0 { return },
             () = heard.notified() => {}
         }
