@@ -18,8 +18,9 @@ enum Format {
 #[command(next_help_heading = "Logging")]
 pub struct Args {
     /// Which events to log: a level, or a list such as "warn,quorumwatch_replica=debug"
-    #[arg(long, global = true, env = "QUORUMWATCH_LOG", default_value = "info", value_name = "FILTER")]
-    log: String,
+    /// [default: info, or warn for demo, up and replay]
+    #[arg(long, global = true, env = "QUORUMWATCH_LOG", value_name = "FILTER")]
+    log: Option<String>,
     /// How to write them
     #[arg(
         long,
@@ -31,8 +32,9 @@ pub struct Args {
     log_format: Format,
 }
 
-pub fn start(args: &Args) -> anyhow::Result<()> {
-    let filter = EnvFilter::try_new(&args.log).with_context(|| format!("bad log filter {:?}", args.log));
+pub fn start(args: &Args, default: &str) -> anyhow::Result<()> {
+    let filter = args.log.as_deref().unwrap_or(default);
+    let filter = EnvFilter::try_new(filter).with_context(|| format!("bad log filter {filter:?}"));
     let (filter, result) = match filter {
         Ok(filter) => (filter, Ok(())),
         // The complaint about the filter has to be logged too.

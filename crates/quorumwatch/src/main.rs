@@ -25,7 +25,7 @@ struct Cli {
 
 fn main() -> ExitCode {
     let cli = Cli::parse();
-    match logging::start(&cli.logging).and_then(|()| cli.command.run()) {
+    match logging::start(&cli.logging, cli.command.default_log()).and_then(|()| cli.command.run()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             logging::report_fatal(&cli.logging, &error);

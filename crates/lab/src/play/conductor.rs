@@ -92,9 +92,17 @@ impl Conductor<'_> {
             self.wait_for_catch_up(&catch_up);
             stage.workers.timed.store(false, SeqCst);
             stage.audit_on_hold.store(false, SeqCst);
+            let settles = options.settle && !stage.has_failed() && self.resolve_htlcs(&mut planner);
             self.read_back(&touched);
-            if options.settle && !stage.has_failed() {
-                stage.fail_on(self.settle(&mut planner));
+            if settles {
+                self.say("mining until every claim is resolved");
+                let last_expiry = planner.last_expiry;
+                stage.fail_on(settle::mine_until_resolved(
+                    stage,
+                    self.traffic,
+                    last_expiry,
+                    options.patience,
+                ));
             }
             stop.store(true, SeqCst);
         });
@@ -218,18 +226,17 @@ impl Conductor<'_> {
         });
     }
 
-    fn settle(&self, planner: &mut Planner) -> Result<()> {
+    /// Left pending, they would expire during the settling and close their channels too. False if stuck.
+    fn resolve_htlcs(&self, planner: &mut Planner) -> bool {
         let stage = self.stage;
-        self.say("settling: resolving the HTLCs of open channels, then mining until every claim is done");
-        // Left pending, they would expire on the way and close those channels too.
+        self.say("resolving the HTLCs of the channels that are still open");
         let t = stage.clock.now();
         let order = |ch| Order { place: 0, t, ch, op: Request::Resolve, htlcs: 0, height: 0 };
         self.in_bulk(planner, planner.with_htlcs().into_iter().map(order));
         if stage.session.is_over() {
             stage.violation("the cluster did not finish its work after every fault had ended".into());
-            return Ok(());
         }
-        settle::mine_until_resolved(stage, self.traffic, planner.last_expiry, self.options.patience)
+        !stage.session.is_over()
     }
 
     /// Waits until nothing more is coming and nothing is outstanding. False if the work is stuck.

@@ -27,6 +27,11 @@ pub enum Command {
 }
 
 impl Command {
+    /// The commands that tell their own progress would drown in the client's news of each connection.
+    pub fn default_log(&self) -> &'static str {
+        if matches!(self, Self::Demo(_) | Self::Up(_) | Self::Replay(_)) { "warn" } else { "info" }
+    }
+
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Replica(args) => replica::run(args),
