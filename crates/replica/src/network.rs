@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
-use quorum::{Action, Address, Body, Message, Refusal, Request, Role, Vector};
+use quorum::{Action, Address, Body, Message, Refusal, Request, Role, Trust, Vector};
 use tokio::{net::TcpListener, sync::mpsc, task::JoinSet, time::MissedTickBehavior};
-use tracing::{debug, info, warn};
+use tracing::{debug, error, info, warn};
 use wire::{Connection, Credentials, Deframer, Dialer, FrameError, Member, ReplicaConfig};
 
 use crate::{Handle, handle::Load, routes::Route};
 
 const TICK: Duration = Duration::from_millis(5);
+const LOG_TRUST_EVERY: Duration = Duration::from_millis(250);
 /// Own messages fed back at a time, about as many as one read from a socket gives.
 const OWN_BATCH: usize = 128;
 
@@ -39,6 +40,7 @@ pub(crate) async fn serve(
     }));
     tasks.spawn(feed_back(replica.clone(), config.index, own_messages));
     tasks.spawn(tick(replica.clone()));
+    tasks.spawn(log_trust(replica.clone()));
     tasks.join_next().await;
 }
 
@@ -125,6 +127,55 @@ async fn tick(replica: Handle) {
             (true, false) => info!("the disk has caught up"),
             (true, true) => {}
             (false, false) => drop(replica.drive(|machine, now| machine.tick(now))),
+        }
+    }
+}
+
+/// Logs when the replica becomes trusted or doubted, and whom a rejoin waits for.
+async fn log_trust(replica: Handle) {
+    let mut logged = None;
+    while let Some(mut status) = replica.status() {
+        if let Trust::Doubted { channels_trusted, .. } = &mut status.trust {
+            // Progress alone is not worth a line.
+            *channels_trusted = 0;
+        }
+        match &status.trust {
+            trust if Some(trust) == logged.as_ref() => {}
+            Trust::Trusted => info!(incarnation = status.incarnation, "trusted"),
+            Trust::Doubted { too_many_lost: true, .. } => {
+                error!("three stores are empty or damaged, so no rejoin is safe")
+            }
+            Trust::Doubted { blank, awaiting, .. } => info!(blank, ?awaiting, "doubted, and rejoining"),
+        }
+        logged = Some(status.trust);
+        tokio::time::sleep(LOG_TRUST_EVERY).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use channel::{ChannelId, Digest, Update};
+    use quorum::{Answer, Duties, Proposal, Stamp};
+
+    use super::*;
+
+    #[test]
+    fn a_busy_disk_costs_updates_and_a_stalled_one_everything() {
+        let channel = ChannelId(1);
+        let update = Update { channel, seq: 0, previous: Digest::NONE, step: Default::default() }.into();
+        let update =
+            Request::Update(Proposal { update, stamp: Stamp::default(), receipt: None }, Duties::default());
+        let close = Request::Close { channel, within_blocks: 6, closing: None };
+        let (passed, dropped, refused) = (Ok(true), Ok(false), Err(Refusal::Overloaded));
+        for (body, role, expected) in [
+            (Body::Request(update), Role::Node, [&passed, &refused, &refused]),
+            (Body::Request(close), Role::Operator, [&passed, &passed, &refused]),
+            (Body::Answer(Answer::Behind), Role::Replica, [&passed, &passed, &dropped]),
+        ] {
+            let outcomes = [Load::Normal, Load::Busy, Load::Stalled].map(|load| {
+                screen(Ok((Vector::default(), body.clone())), role, load).map(|frame| frame.is_some())
+            });
+            assert_eq!(outcomes.each_ref(), expected);
         }
     }
 }

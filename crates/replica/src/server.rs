@@ -37,16 +37,19 @@ pub enum Error {
 
 /// Runs a replica until SIGTERM or SIGINT.
 pub fn run(config: ReplicaConfig) -> Result<(), Error> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+    // From before the start, so that a replica that has said it listens always stops cleanly.
+    let (mut terminate, mut interrupt) = {
+        let _inside = runtime.enter();
+        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?)
+    };
     let server = Server::start(config)?;
-    tokio::runtime::Builder::new_current_thread().enable_io().build()?.block_on(async {
-        let (mut terminate, mut interrupt) =
-            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    runtime.block_on(async {
         tokio::select! {
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
         }
-        io::Result::Ok(())
-    })?;
+    });
     info!("stopping");
     drop(server);
     info!("stopped");

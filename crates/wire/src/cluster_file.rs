@@ -151,7 +151,7 @@ impl FromStr for ClusterFile {
 
 fn parse_sweep_address(text: &str, network: Network) -> Result<Address, String> {
     let address: Address<NetworkUnchecked> =
-        text.trim().parse().map_err(|error| format!("sweep_address is not a Bitcoin address ({error})"))?;
+        text.trim().parse().map_err(|_| "sweep_address is not a Bitcoin address; check it for a typo")?;
     address.require_network(network).map_err(|_| format!("sweep_address is not an address on {network}"))
 }
 
