@@ -1,6 +1,25 @@
+# Each test checks which alerts fire, through Prometheus's own ALERTS series, so an extra one fails it too.
 rule_files: [alerts.yml]
-evaluation_interval: 15s
+evaluation_interval: 30s
 tests:
+  - name: a healthy cluster with one quick restart raises nothing
+    interval: 1m
+    input_series:
+      - {series: 'up{job="quorumwatch",instance="r0"}', values: 1x150 0 0 1x30}
+      - {series: 'quorumwatch_trusted{instance="r0"}', values: 1x150 stale 0 1x30}
+      - {series: 'quorumwatch_trusted{instance="r1"}', values: 1x180}
+      - {series: 'quorumwatch_trusted{instance="r2"}', values: 1x180}
+      - {series: 'quorumwatch_trusted{instance="r3"}', values: 1x180}
+      - {series: 'quorumwatch_trusted{instance="r4"}', values: 1x180}
+      - {series: 'quorumwatch_lag_seconds{instance="r0"}', values: 0.2x152 90 0.2x30}
+      - {series: 'quorumwatch_chain_reachable{instance="r0"}', values: 1x180}
+      - {series: 'quorumwatch_chain_height{instance="r0"}', values: 100+1x180}
+      - {series: 'quorumwatch_chain_height{instance="r1"}', values: 99+1x180}
+      - {series: 'quorumwatch_writer_epoch{instance="r0"}', values: 1x150 2x30}
+      - {series: 'quorumwatch_certificate_expiry_timestamp_seconds{instance="r0"}', values: 9000000x180}
+    promql_expr_test:
+      - {expr: 'max_over_time(ALERTS{alertstate="firing"}[3h])', eval_time: 3h, exp_samples: []}
+
   - name: a cluster that cannot be scraped at all has no majority
     interval: 1m
     input_series: []
@@ -12,3 +31,101 @@ tests:
             exp_annotations:
               summary: Only 0 of 5 replicas are up and trusted, so updates and closes are waiting.
               action: Run `quorumwatch status`. It names the replicas to bring back.
+
+  - name: one replica down and one doubted leave no spare
+    interval: 1m
+    input_series:
+      - {series: 'up{job="quorumwatch",instance="r0"}', values: 0x20}
+      - {series: 'quorumwatch_trusted{instance="r1"}', values: 0x20}
+      - &r2 {series: 'quorumwatch_trusted{instance="r2"}', values: 1x150}
+      - &r3 {series: 'quorumwatch_trusted{instance="r3"}', values: 1x150}
+      - &r4 {series: 'quorumwatch_trusted{instance="r4"}', values: 1x150}
+    promql_expr_test:
+      - expr: &firing 'count by (alertname, instance) (ALERTS{alertstate="firing"})'
+        eval_time: 20m
+        exp_samples:
+          - &no_spare {labels: '{alertname="QuorumwatchNoSpareReplica"}', value: 1}
+          - {labels: '{alertname="QuorumwatchReplicaDown",instance="r0"}', value: 1}
+          - {labels: '{alertname="QuorumwatchReplicaDoubted",instance="r1"}', value: 1}
+
+  - name: a sick replica is named, and a well one is not
+    interval: 1m
+    input_series:
+      - *r2
+      - *r3
+      - *r4
+      - {series: 'quorumwatch_lag_seconds{instance="r2"}', values: 0+60x20}
+      - {series: 'quorumwatch_lag_seconds{instance="r3"}', values: 0.3x20}
+      - {series: 'quorumwatch_flush_seconds_bucket{instance="r2",le="0.032"}', values: 0+90x20}
+      - {series: 'quorumwatch_flush_seconds_bucket{instance="r2",le="0.128"}', values: 0+100x20}
+      - {series: 'quorumwatch_flush_seconds_bucket{instance="r2",le="+Inf"}', values: 0+100x20}
+      - {series: 'quorumwatch_flush_seconds_bucket{instance="r3",le="0.032"}', values: 0+100x20}
+      - {series: 'quorumwatch_flush_seconds_bucket{instance="r3",le="+Inf"}', values: 0+100x20}
+      - {series: 'quorumwatch_chain_reachable{instance="r2"}', values: 0x20}
+      - {series: 'quorumwatch_alarms{instance="r2"}', values: 1x20}
+      - {series: 'quorumwatch_chain_reachable{instance="r3"}', values: 1x20}
+      - {series: 'quorumwatch_chain_height{instance="r2"}', values: 100x20}
+      - {series: 'quorumwatch_chain_height{instance="r3"}', values: 100+1x20}
+      - {series: 'quorumwatch_certificate_expiry_timestamp_seconds{instance="r2"}', values: 86400x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - *no_spare
+          - {labels: '{alertname="QuorumwatchReplicaBehind",instance="r2"}', value: 1}
+          - {labels: '{alertname="QuorumwatchSlowDisk",instance="r2"}', value: 1}
+          - {labels: '{alertname="QuorumwatchChainUnreachable",instance="r2"}', value: 1}
+          - {labels: '{alertname="QuorumwatchChainBehind",instance="r2"}', value: 1}
+          - {labels: '{alertname="QuorumwatchCertificateExpiring",instance="r2"}', value: 1}
+
+  - name: a chain that answers but stands still is noticed
+    interval: 1m
+    input_series:
+      - *r2
+      - *r3
+      - *r4
+      - {series: 'quorumwatch_chain_reachable{instance="r2"}', values: 1x150}
+      - {series: 'quorumwatch_chain_height{instance="r2"}', values: 100x150}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 110m, exp_samples: [*no_spare]}
+      - expr: *firing
+        eval_time: 125m
+        exp_samples: [*no_spare, {labels: '{alertname="QuorumwatchChainUnwatched"}', value: 1}]
+
+  - name: a fee spike outruns the reserve
+    interval: 1m
+    input_series:
+      - *r2
+      - *r3
+      - *r4
+      - {series: 'quorumwatch_closes_payable{instance="r2"}', values: 200x20 40x20}
+      - {series: 'quorumwatch_closes_payable{instance="r3"}', values: 200x20 40x20}
+      - {series: 'quorumwatch_closes_payable{instance="r4"}', values: 200x20 40x20}
+      - {series: 'quorumwatch_channels_open{instance="r2"}', values: 100x40}
+      - {series: 'quorumwatch_channels_open{instance="r3"}', values: 100x40}
+      - {series: 'quorumwatch_channels_open{instance="r4"}', values: 100x40}
+      - {series: 'quorumwatch_claims_near_deadline{instance="r2"}', values: 0x25 7x15}
+      - {series: 'quorumwatch_alarms{instance="r2"}', values: 0x25 1x15}
+      - {series: 'quorumwatch_chain_reachable{instance="r2"}', values: 1x40}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 20m, exp_samples: [*no_spare]}
+      - expr: *firing
+        eval_time: 35m
+        exp_samples:
+          - *no_spare
+          - {labels: '{alertname="QuorumwatchFeeReserveLow"}', value: 1}
+          - {labels: '{alertname="QuorumwatchClaimNearDeadline"}', value: 1}
+          - {labels: '{alertname="QuorumwatchAlarm"}', value: 1}
+
+  - name: two writers, and three lost stores
+    interval: 1m
+    input_series:
+      - {series: 'quorumwatch_writer_epoch{instance="r2"}', values: 1+1x10}
+      - {series: 'quorumwatch_too_many_stores_lost{instance="r2"}', values: 1x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="QuorumwatchNoMajority"}', value: 1}
+          - {labels: '{alertname="QuorumwatchWritersDuel"}', value: 1}
+          - {labels: '{alertname="QuorumwatchStoresLost"}', value: 1}

@@ -38,3 +38,93 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not finished rejoining."
           action: Run `quorumwatch status` to see whom it waits for.
+
+      - alert: QuorumwatchStoresLost
+        expr: max(quorumwatch_too_many_stores_lost) == 1
+        labels: {severity: page}
+        annotations:
+          summary: Three stores are empty or damaged, so the cluster cannot rejoin.
+          action: Find the original disks. Restore no backup, and keep the remaining stores as they are.
+
+      - alert: QuorumwatchReplicaBehind
+        expr: quorumwatch_lag_seconds > 30 and quorumwatch_trusted == 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is not keeping up."
+          action: Check its disk, its processors and its network.
+
+      - alert: QuorumwatchSlowDisk
+        expr: histogram_quantile(0.99, rate(quorumwatch_flush_seconds_bucket[5m])) > 0.05
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} takes over 50 ms for one flush in a hundred."
+          action: Updates will wait for this disk if two others fail. Replace it.
+
+      - alert: QuorumwatchChainUnreachable
+        expr: quorumwatch_chain_reachable == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach Bitcoin Core."
+          action: Check that node, and the RPC password in the bundle.
+
+      - alert: QuorumwatchChainBehind
+        expr: scalar(max(quorumwatch_chain_height)) - quorumwatch_chain_height > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $value }} blocks behind the other replicas."
+          action: Check its Bitcoin Core's peers.
+
+      # Mainnet goes two hours without a block about once in three years.
+      - alert: QuorumwatchChainUnwatched
+        expr: >
+          max(quorumwatch_chain_reachable) == 0
+          or (max(quorumwatch_chain_height) == max(quorumwatch_chain_height offset 2h))
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: No replica is seeing new blocks, so a cheat would go unpunished.
+          action: Check the Bitcoin Core nodes.
+
+      - alert: QuorumwatchClaimNearDeadline
+        expr: max(quorumwatch_claims_near_deadline) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} claims are about to miss their deadline."
+          action: Run `quorumwatch status`, and top up the fee wallet if it is short.
+
+      # Six blocks take no more than 15,000 closes, so the recommended reserve stops growing there.
+      - alert: QuorumwatchFeeReserveLow
+        expr: count(quorumwatch_closes_payable < clamp_max(quorumwatch_channels_open, 15000) / 2) >= 3
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: At today's fee rate, the fee reserve pays for under half of a mass close.
+          action: Send coins to the fee address that `quorumwatch status` shows.
+
+      # Losing the chain is an alarm too, but on one replica it need not wake anyone.
+      - alert: QuorumwatchAlarm
+        expr: max(quorumwatch_alarms and quorumwatch_chain_reachable == 1) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: A replica has raised an alarm.
+          action: Run `quorumwatch status` to read it.
+
+      - alert: QuorumwatchWritersDuel
+        expr: max(changes(quorumwatch_writer_epoch[10m])) > 3
+        labels: {severity: page}
+        annotations:
+          summary: Writers keep taking over from each other.
+          action: Check whether the node or its gateway is crashing, or is running twice.
+
+      - alert: QuorumwatchCertificateExpiring
+        expr: quorumwatch_certificate_expiry_timestamp_seconds - time() < 60 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 60 days."
+          action: Run `quorumwatch certificates renew`, and copy the files to every host.

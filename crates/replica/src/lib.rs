@@ -6,6 +6,7 @@
 
 mod dispatch;
 mod handle;
+pub mod metrics;
 mod network;
 mod routes;
 mod server;

@@ -18,7 +18,7 @@ use tokio::{
 use tracing::{info, warn};
 use wire::{Credentials, ReplicaConfig};
 
-use crate::{Handle, dispatch::Dispatcher, network, watcher::Watcher, workers::Workers};
+use crate::{Handle, dispatch::Dispatcher, metrics, network, watcher::Watcher, workers::Workers};
 
 /// Why a replica does not start.
 #[derive(Debug, thiserror::Error)]
@@ -62,6 +62,7 @@ pub struct Server {
     io_thread: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
     watcher: Option<Watcher>,
     _workers: Workers,
+    _metrics: Option<metrics::Endpoint>,
 }
 
 impl Server {
@@ -70,9 +71,11 @@ impl Server {
         let credentials = Credentials::load(&config.bundle)?;
         // Before listening, so that callers are turned away at once while a large store loads.
         let Opened { store, image, condition, .. } = open_store(&config)?;
-        let address = config.listen();
-        let listener =
-            std::net::TcpListener::bind(&address).map_err(|cause| Error::Listen { address, cause })?;
+        let bind = |address: String| {
+            std::net::TcpListener::bind(&address).map_err(|cause| Error::Listen { address, cause })
+        };
+        let listener = bind(config.listen())?;
+        let metrics_listener = config.entry().metrics.map(|address| bind(address.to_string())).transpose()?;
         listener.set_nonblocking(true)?;
         info!(
             replica = config.index,
@@ -88,14 +91,18 @@ impl Server {
         let (dispatcher, own_messages) = Dispatcher::new(config.index);
         let dispatcher = Arc::new(dispatcher);
         let after_flush = dispatcher.clone();
-        let flusher = Flusher::start(store, move |actions| after_flush.perform(actions), |_| {});
         let records = image.channels.values().cloned().collect();
+        let flushes = metrics::Flushes::default();
+        let flusher = Flusher::start(store, move |actions| after_flush.perform(actions), flushes.observer());
         let machine =
             Replica::new(config.index, signer.clone(), image, condition, rand::random(), Time::ZERO);
         let (lanes, inbox) = (dispatcher.lanes.clone(), dispatcher.watcher.clone());
         let replica = Handle::new(machine, flusher, dispatcher, signer.clone(), history.clone());
         let workers = Workers::start(lanes, &replica)?;
         let watcher = Some(Watcher::start(&config, replica.clone(), inbox, (signer, history), records)?);
+        let sources = metrics::Sources { replica: replica.clone(), flushes, bundle: config.bundle.clone() };
+        let metrics =
+            metrics_listener.map(|listener| metrics::Endpoint::start(listener, sources)).transpose()?;
 
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let listener = {
@@ -111,7 +118,7 @@ impl Server {
                 }
             });
         })?;
-        Ok(Self { replica, io_thread: Some((stop, thread)), watcher, _workers: workers })
+        Ok(Self { replica, io_thread: Some((stop, thread)), watcher, _workers: workers, _metrics: metrics })
     }
 
     pub fn handle(&self) -> &Handle {

@@ -1,0 +1,149 @@
+//! What a replica tells its monitoring: `/metrics`, `/healthz` and `/readyz`, over plain HTTP.
+
+mod exposition;
+mod readiness;
+
+use std::{
+    convert::Infallible,
+    io,
+    path::PathBuf,
+    sync::Arc,
+    thread::{self, JoinHandle},
+    time::Duration,
+};
+
+use hyper::{Response, StatusCode, header::CONTENT_TYPE, server::conn::http1, service::service_fn};
+use hyper_util::rt::TokioIo;
+use prometheus_client::metrics::{
+    counter::Counter,
+    histogram::{Histogram, exponential_buckets},
+};
+use store::FlushReport;
+use tokio::{
+    net::TcpListener,
+    sync::oneshot,
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+use tracing::warn;
+
+use crate::Handle;
+pub use readiness::{Unready, unready};
+
+/// A few scrapers and probes. More wait in the kernel's backlog.
+const MAX_CONNECTIONS: usize = 32;
+/// Each connection carries one request, so an idle caller cannot keep its place.
+const CONNECTION_LIMIT: Duration = Duration::from_secs(5);
+/// Accepting fails when files run out, which takes a moment to mend.
+const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(100);
+
+const TEXT: &str = "text/plain; charset=utf-8";
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// What the disk has done. Clones share their counts.
+#[derive(Clone)]
+pub(crate) struct Flushes {
+    seconds: Histogram,
+    bytes: Counter,
+}
+
+impl Default for Flushes {
+    fn default() -> Self {
+        // From 125 microseconds to 4 seconds.
+        Self { seconds: Histogram::new(exponential_buckets(125e-6, 2.0, 16)), bytes: Counter::default() }
+    }
+}
+
+impl Flushes {
+    pub(crate) fn observer(&self) -> impl FnMut(FlushReport) + use<> {
+        let Self { seconds, bytes } = self.clone();
+        move |flush| {
+            seconds.observe(flush.took.as_secs_f64());
+            bytes.inc_by(flush.bytes as u64);
+        }
+    }
+}
+
+/// Where the answers come from.
+pub(crate) struct Sources {
+    pub replica: Handle,
+    pub flushes: Flushes,
+    /// Holds the certificate, which may be replaced at any time.
+    pub bundle: PathBuf,
+}
+
+/// Serves until dropped, on a thread of its own so that a scrape never delays an update.
+pub(crate) struct Endpoint(Option<(oneshot::Sender<()>, JoinHandle<()>)>);
+
+impl Endpoint {
+    pub(crate) fn start(listener: std::net::TcpListener, sources: Sources) -> io::Result<Self> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        listener.set_nonblocking(true)?;
+        let listener = {
+            let _inside = runtime.enter();
+            TcpListener::from_std(listener)?
+        };
+        runtime.spawn(serve(listener, Arc::new(sources)));
+        let (stop, stopped) = oneshot::channel();
+        let thread =
+            thread::Builder::new().name("metrics".to_owned()).spawn(move || _ = runtime.block_on(stopped))?;
+        Ok(Self(Some((stop, thread))))
+    }
+}
+
+impl Drop for Endpoint {
+    fn drop(&mut self) {
+        if let Some((stop, thread)) = self.0.take() {
+            drop(stop);
+            thread.join().expect("the metrics thread panicked");
+        }
+    }
+}
+
+async fn serve(listener: TcpListener, sources: Arc<Sources>) {
+    let mut connections = JoinSet::new();
+    loop {
+        if connections.len() >= MAX_CONNECTIONS {
+            connections.join_next().await;
+        }
+        match listener.accept().await {
+            Ok((socket, _)) => {
+                let sources = sources.clone();
+                let answer = service_fn(move |request| {
+                    std::future::ready(Ok::<_, Infallible>(sources.answer(request.uri().path())))
+                });
+                let exchange =
+                    http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(socket), answer);
+                connections.spawn(timeout(CONNECTION_LIMIT, exchange));
+            }
+            Err(error) => {
+                warn!(%error, "cannot accept a connection for metrics");
+                sleep(ACCEPT_AGAIN_AFTER).await;
+            }
+        }
+    }
+}
+
+impl Sources {
+    /// Even `/healthz` asks the protocol machine, so a replica that is stuck fails it by not answering.
+    fn answer(&self, path: &str) -> Response<String> {
+        let (code, content_type, body) = match (path, self.replica.status()) {
+            (_, None) => (StatusCode::SERVICE_UNAVAILABLE, TEXT, "stopping\n".to_owned()),
+            ("/healthz", _) => (StatusCode::OK, TEXT, "alive\n".to_owned()),
+            ("/readyz", Some(status)) => match unready(&status).as_slice() {
+                [] => (StatusCode::OK, TEXT, "ready\n".to_owned()),
+                reasons => {
+                    let lines = reasons.iter().map(|reason| format!("this replica {reason}\n")).collect();
+                    (StatusCode::SERVICE_UNAVAILABLE, TEXT, lines)
+                }
+            },
+            ("/metrics", Some(status)) => {
+                let expires = wire::Identity::load(&self.bundle).ok().map(|identity| identity.expires);
+                (StatusCode::OK, OPEN_METRICS, exposition::render(&status, &self.flushes, expires))
+            }
+            _ => (StatusCode::NOT_FOUND, TEXT, "try /metrics, /healthz or /readyz\n".to_owned()),
+        };
+        let response = Response::builder().status(code).header(CONTENT_TYPE, content_type).body(body);
+        response.expect("the header is a constant")
+    }
+}

@@ -1,0 +1,70 @@
+//! A replica's status as Prometheus metrics. deploy/alerts.yml depends on these names.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use bitcoin::FeeRate;
+use prometheus_client::{
+    encoding::text::encode,
+    metrics::{gauge::ConstGauge, info::Info},
+    registry::Registry,
+};
+use quorum::{Status, Trust};
+
+use super::{Flushes, unready};
+
+pub(super) fn render(status: &Status, flushes: &Flushes, certificate_expires: Option<SystemTime>) -> String {
+    let mut registry = Registry::with_prefix("quorumwatch");
+    let build = [("version", env!("CARGO_PKG_VERSION").to_owned()), ("replica", status.replica.to_string())];
+    registry.register("build", "The running version", Info::new(build));
+    registry.register("flush_seconds", "Time to flush one batch of the log", flushes.seconds.clone());
+    registry.register("flushed_bytes", "Bytes flushed to the log", flushes.bytes.clone());
+
+    let chain = &status.chain;
+    let flag = |holds| f64::from(u8::from(holds));
+    let lost = matches!(status.trust, Trust::Doubted { too_many_lost: true, .. });
+    let rate = FeeRate::from_sat_per_vb(chain.feerate_sat_vb).unwrap_or(FeeRate::MAX);
+    let payable = claims::closes_payable(chain.fee_coins, chain.fee_reserve_sat, rate);
+    let known = [
+        ("trusted", "1 if the replica may vote on every channel", flag(status.trust == Trust::Trusted)),
+        ("ready", "1 if /readyz succeeds", flag(unready(status).is_empty())),
+        ("too_many_stores_lost", "1 if three stores are empty or damaged, so no rejoin is safe", flag(lost)),
+        ("live_peers", "Other replicas that have answered lately", status.live_peers.len() as f64),
+        ("incarnation", "Goes up with each rejoin", status.incarnation.into()),
+        ("writer_epoch", "Goes up each time a writer takes over", status.epoch.into()),
+        ("channels_open", "Channels that take updates", status.open as f64),
+        ("channels_sealed", "Channels whose freeze has begun and not finished", status.sealed as f64),
+        ("channels_frozen", "Channels that are frozen and not yet buried", status.frozen as f64),
+        ("channels_pruned", "Channels that are closed and buried", status.pruned as f64),
+        ("updates_saved", "Saved updates of all unpruned channels", status.updates_saved as f64),
+        ("chain_reachable", "1 if Bitcoin Core answers", flag(chain.reachable)),
+        ("feerate_sat_per_vbyte", "The fee rate that a close would pay now", chain.feerate_sat_vb as f64),
+        ("fee_coins", "Coins in the fee wallet", chain.fee_coins as f64),
+        ("fee_reserve_sat", "Value of the fee wallet", chain.fee_reserve_sat as f64),
+        ("closes_payable", "Forced closes that it can pay for at once, at that rate", payable as f64),
+        ("claims_pending", "Outputs that the cluster has yet to claim", chain.claims_pending as f64),
+        ("claims_near_deadline", "Claims that are about to be late", chain.claims_near_deadline as f64),
+        ("alarms", "Alarms that `quorumwatch status` shows", chain.alarms.len() as f64),
+    ];
+    let expiry = certificate_expires.and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    let unknown_at_first = [
+        (
+            "lag_seconds",
+            "It holds all that was saved until this long ago",
+            status.lag_ms.map(|ms| ms as f64 / 1e3),
+        ),
+        ("chain_height", "The last block processed", chain.height.map(f64::from)),
+        (
+            "certificate_expiry_timestamp_seconds",
+            "When its certificate expires",
+            expiry.map(|at| at.as_secs_f64()),
+        ),
+    ];
+    let others = unknown_at_first.into_iter().filter_map(|(name, help, value)| Some((name, help, value?)));
+    for (name, help, value) in known.into_iter().chain(others) {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+
+    let mut text = String::new();
+    encode(&mut text, &registry).expect("writing to a string cannot fail");
+    text
+}

@@ -1,0 +1,36 @@
+//! Whether a replica can do its whole job, so that another may be taken down.
+
+use std::time::Duration;
+
+use quorum::{MAJORITY, Status, Trust};
+
+/// Replicas compare notes several times a second, so a healthy one stays well inside this.
+const MAX_LAG: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unready {
+    #[error("is doubted until it has rejoined")]
+    Doubted,
+    #[error("cannot reach a majority")]
+    CutOff,
+    #[error("is catching up")]
+    Behind,
+    #[error("cannot reach the chain")]
+    NoChain,
+}
+
+/// Every reason why the replica is not ready.
+pub fn unready(status: &Status) -> Vec<Unready> {
+    let doubted = status.trust != Trust::Trusted;
+    let cut_off = status.live_peers.len() + 1 < MAJORITY;
+    let behind = status.lag_ms.is_none_or(|lag| Duration::from_millis(lag) > MAX_LAG);
+    [
+        (doubted, Unready::Doubted),
+        (cut_off, Unready::CutOff),
+        (behind && !doubted && !cut_off, Unready::Behind),
+        (!status.chain.reachable, Unready::NoChain),
+    ]
+    .into_iter()
+    .filter_map(|(holds, reason)| holds.then_some(reason))
+    .collect()
+}

@@ -1,0 +1,11 @@
+# Scrapes the cluster that `quorumwatch init` lays out on one machine. For real hosts, change the targets.
+global:
+  scrape_interval: 15s
+  evaluation_interval: 15s
+
+rule_files: [alerts.yml]
+
+scrape_configs:
+  - job_name: quorumwatch
+    static_configs:
+      - targets: ["127.0.0.1:9760", "127.0.0.1:9761", "127.0.0.1:9762", "127.0.0.1:9763", "127.0.0.1:9764"]
