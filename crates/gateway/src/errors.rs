@@ -1,0 +1,37 @@
+//! The writer's four kinds of error, as gRPC statuses.
+
+use client::{Error, Refusal};
+use tonic::{Code, Status, metadata::MetadataValue};
+
+use crate::BadField;
+
+/// The trailer that says what became of a failed call. Codes alone cannot, because gRPC libraries make up
+/// the same codes for a lost connection, after which the outcome is unknown.
+pub const ERROR_TRAILER: &str = "quorumwatch-error";
+
+pub(crate) fn status(error: Error) -> Status {
+    let (kind, code) = match &error {
+        Error::Refused(Refusal::Invalid(_) | Refusal::BadRequest(_)) => ("refused", Code::InvalidArgument),
+        Error::Refused(Refusal::NoMajority) => ("refused", Code::Unavailable),
+        Error::Refused(Refusal::Overloaded) => ("refused", Code::ResourceExhausted),
+        Error::Refused(Refusal::Forbidden) => ("refused", Code::PermissionDenied),
+        Error::Unknown => ("unknown", Code::DeadlineExceeded),
+        Error::Stopped => ("unknown", Code::Unavailable),
+        Error::WrongSecret => ("unknown", Code::Internal),
+        Error::Closing => ("closing", Code::FailedPrecondition),
+        Error::Fenced => ("fenced", Code::Aborted),
+    };
+    let mut status = Status::new(code, error.to_string());
+    status.metadata_mut().insert(ERROR_TRAILER, MetadataValue::from_static(kind));
+    status
+}
+
+impl From<BadField> for Status {
+    fn from(bad: BadField) -> Self {
+        refused(Refusal::BadRequest(bad.to_string()))
+    }
+}
+
+pub(crate) fn refused(refusal: Refusal) -> Status {
+    status(Error::Refused(refusal))
+}

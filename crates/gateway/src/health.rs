@@ -1,0 +1,38 @@
+//! The standard gRPC health service says SERVING while an update could be saved.
+
+use std::time::Duration;
+
+use client::{ChannelId, Error, Writer};
+use quorum::{MAJORITY, Trust};
+use tonic_health::{ServingStatus, server::HealthReporter};
+use tracing::error;
+
+use crate::pb::gateway_server::SERVICE_NAME;
+
+const CHECK_EVERY: Duration = Duration::from_millis(500);
+
+pub(crate) async fn report(reporter: &HealthReporter, serving: bool) {
+    let status = if serving { ServingStatus::Serving } else { ServingStatus::NotServing };
+    // The empty name stands for the whole server.
+    for service in ["", SERVICE_NAME] {
+        reporter.set_service_status(service, status).await;
+    }
+}
+
+/// Keeps the report current, and returns once the writer is fenced.
+pub(crate) async fn follow(reporter: &HealthReporter, writer: &Writer) {
+    let mut reported = false;
+    // A fenced writer refuses even this, the cheapest of calls.
+    while writer.points(ChannelId(0), 0, 1).await != Err(Error::Fenced) {
+        let statuses = writer.status().await;
+        let serving =
+            statuses.iter().flatten().filter(|status| status.trust == Trust::Trusted).count() >= MAJORITY;
+        if serving != reported {
+            report(reporter, serving).await;
+            reported = serving;
+        }
+        tokio::time::sleep(CHECK_EVERY).await;
+    }
+    error!("another writer has taken over, so this gateway refuses every update until it is restarted");
+    report(reporter, false).await;
+}

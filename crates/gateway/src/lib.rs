@@ -1,0 +1,95 @@
+//! The writer's API over gRPC, with health checks and reflection. `proto/` documents the calls.
+
+mod convert;
+mod errors;
+mod health;
+mod listener;
+mod replies;
+mod service;
+
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use client::{ClientConfig, ConnectError, Writer};
+use tokio::net::TcpListener;
+use tonic::service::Routes;
+use tracing::{info, warn};
+use wire::Credentials;
+
+pub use convert::{BadField, Proto};
+pub use errors::ERROR_TRAILER;
+
+/// The generated messages, client and server.
+pub mod pb {
+    tonic::include_proto!("quorumwatch.v1");
+
+    macro_rules! debug_without_contents {
+        ($($holds_secrets:ident),*) => {$(
+            impl std::fmt::Debug for $holds_secrets {
+                fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                    f.debug_struct(stringify!($holds_secrets)).finish_non_exhaustive()
+                }
+            }
+        )*};
+    }
+    debug_without_contents!(Revocation, SaveFactsRequest, PreimageSeen);
+}
+
+const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");
+/// Three times the largest update, which has 966 HTLCs on each side.
+const MAX_REQUEST_BYTES: usize = 512 << 10;
+const CONNECT_AGAIN_AFTER: Duration = Duration::from_millis(200);
+
+/// Becomes the cluster's writer, fencing any earlier one, and serves callers that hold the node's
+/// certificate. Until a majority answers, calls are refused. Runs until dropped.
+pub async fn serve(listener: TcpListener, config: &ClientConfig) -> anyhow::Result<()> {
+    let credentials = Credentials::load(&config.bundle)?;
+    let writer = Arc::new(OnceLock::new());
+    let (reporter, health) = tonic_health::server::health_reporter();
+    health::report(&reporter, false).await;
+    let reflection = || {
+        tonic_reflection::server::Builder::configure()
+            .register_encoded_file_descriptor_set(DESCRIPTORS)
+            .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
+    };
+    let gateway = pb::gateway_server::GatewayServer::new(service::Service(writer.clone()));
+    let routes = Routes::new(gateway.max_decoding_message_size(MAX_REQUEST_BYTES))
+        .add_service(health)
+        .add_service(reflection().build_v1()?)
+        // Python's reflection client, among others, knows only this version.
+        .add_service(reflection().build_v1alpha()?)
+        .prepare();
+
+    let write = async {
+        let connected = take_over(config).await?;
+        health::follow(&reporter, writer.get_or_init(|| connected)).await;
+        // A fenced gateway stays up. If it exited, a supervisor would restart it to fence its successor.
+        std::future::pending().await
+    };
+    tokio::select! {
+        () = listener::serve(listener, credentials, routes) => Ok(()),
+        failure = write => failure,
+    }
+}
+
+async fn take_over(config: &ClientConfig) -> Result<Writer, ConnectError> {
+    let mut reported = String::new();
+    loop {
+        match Writer::connect(config).await {
+            Err(error) if is_transient(&error) => {
+                if reported != error.to_string() {
+                    reported = error.to_string();
+                    warn!(%error, "waiting for the cluster");
+                }
+                tokio::time::sleep(CONNECT_AGAIN_AFTER).await;
+            }
+            result => return result.inspect(|_| info!("this gateway is now the cluster's writer")),
+        }
+    }
+}
+
+fn is_transient(error: &ConnectError) -> bool {
+    matches!(error, ConnectError::Cluster { cause, .. } if cause.is_transient())
+}

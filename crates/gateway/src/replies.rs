@@ -1,0 +1,98 @@
+//! The messages that only the gateway sends.
+
+use channel::{Basepoints, ChannelId, Point, Revocation};
+use quorum::{Channel, ChannelBrief, Event, Saved, Spender, Status, Trust};
+
+use crate::{
+    Proto,
+    pb::{self, event::Kind, funding_spent},
+};
+
+pub(crate) fn keys(id: ChannelId, basepoints: &Basepoints, points: &[Point]) -> pb::Keys {
+    pb::Keys {
+        channel: id.0,
+        basepoints: basepoints.to_proto(),
+        points: points.iter().map(Point::to_proto).collect(),
+    }
+}
+
+pub(crate) fn saved(saved: &Saved) -> pb::Saved {
+    pb::Saved {
+        seq: saved.seq,
+        revocation: saved.secret.map(|(number, secret)| Revocation { number, secret }.to_proto()),
+        signatures: saved.signatures.to_proto(),
+        next_point: saved.next_point.to_proto(),
+    }
+}
+
+pub(crate) fn channel(record: &Channel) -> pb::Channel {
+    let state = record.frozen().map(|(state, _)| state).or(record.newest());
+    pb::Channel {
+        channel: record.id.0,
+        phase: phase(&ChannelBrief::of(record)).into(),
+        seq: state.map_or(0, |state| state.seq),
+        params: state.map(|state| state.params.to_proto()),
+        holder: state.and_then(|state| state.holder.to_proto()),
+        counterparty: state.map(|state| state.counterparty.to_proto()).unwrap_or_default(),
+    }
+}
+
+pub(crate) fn brief(brief: &ChannelBrief) -> pb::ChannelBrief {
+    pb::ChannelBrief {
+        channel: brief.id.0,
+        phase: phase(brief).into(),
+        funding: brief.funding.to_proto(),
+        holder_number: brief.holder_number,
+        to_holder_sat: brief.to_holder_sat,
+        htlcs: brief.htlcs,
+    }
+}
+
+fn phase(brief: &ChannelBrief) -> pb::Phase {
+    match brief {
+        ChannelBrief { pruned: true, .. } => pb::Phase::Closed,
+        ChannelBrief { frozen: true, .. } => pb::Phase::Frozen,
+        ChannelBrief { sealed: true, .. } => pb::Phase::Sealed,
+        _ => pb::Phase::Open,
+    }
+}
+
+pub(crate) fn replica(status: &Status) -> pb::ReplicaStatus {
+    pb::ReplicaStatus {
+        replica: status.replica.into(),
+        trusted: status.trust == Trust::Trusted,
+        lag_ms: status.lag_ms,
+        chain_height: status.chain.height,
+        open_channels: status.open,
+        fee_reserve_sat: status.chain.fee_reserve_sat,
+        alarms: status.chain.alarms.clone(),
+    }
+}
+
+pub(crate) fn event(event: Event) -> pb::Event {
+    let (channel, kind) = match event {
+        Event::Frozen { channel, holder_number } => {
+            (Some(channel), Kind::Frozen(pb::Frozen { holder_number }))
+        }
+        Event::FundingSpent { channel, txid, by, .. } => (
+            Some(channel),
+            Kind::FundingSpent(pb::FundingSpent { txid: txid.to_vec(), by: spender(by).into() }),
+        ),
+        Event::Preimage { channel, preimage } => {
+            (Some(channel), Kind::PreimageSeen(pb::PreimageSeen { preimage: preimage.to_proto() }))
+        }
+        Event::Resolved { channel } => (Some(channel), Kind::Resolved(pb::Resolved {})),
+        Event::Alarm { channel, text } => (channel, Kind::Alarm(pb::Alarm { text })),
+    };
+    pb::Event { channel: channel.map(|id| id.0), kind: Some(kind) }
+}
+
+fn spender(by: Spender) -> funding_spent::Spender {
+    match by {
+        Spender::Holder => funding_spent::Spender::Holder,
+        Spender::Counterparty => funding_spent::Spender::Counterparty,
+        Spender::Revoked => funding_spent::Spender::Revoked,
+        Spender::Cooperative => funding_spent::Spender::Cooperative,
+        Spender::Unknown => funding_spent::Spender::Unknown,
+    }
+}
