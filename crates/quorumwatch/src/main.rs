@@ -1,9 +1,12 @@
 //! The `quorumwatch` command line.
 
+mod channel_names;
 mod commands;
 mod interrupt;
 mod logging;
+mod operator;
 mod scratch;
+mod text;
 
 use std::process::ExitCode;
 

@@ -62,6 +62,13 @@ impl ClientConfig {
 #[derive(Clone)]
 pub struct SeedBytes(pub [u8; 32]);
 
+impl SeedBytes {
+    /// Reads the seed alone from a replica's bundle.
+    pub fn load(bundle: &Path, cluster: ClusterId) -> Result<Self, ConfigError> {
+        load_seed(&bundle.join(SEED_FILE), cluster)
+    }
+}
+
 impl fmt::Debug for SeedBytes {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("<secret>")
@@ -109,7 +116,7 @@ impl ReplicaConfig {
             ));
         };
         require_private(&bundle.join(IDENTITY_FILE))?;
-        let seed = load_seed(&bundle.join(SEED_FILE), identity.cluster)?;
+        let seed = SeedBytes::load(bundle, identity.cluster)?;
 
         let entry = &cluster.replicas[usize::from(index)];
         let data = bundle.join(entry.data.as_deref().unwrap_or(Path::new("data")));

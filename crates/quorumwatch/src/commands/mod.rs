@@ -1,12 +1,21 @@
 //! A file for each subcommand, holding its `Args` and its `run`.
 
+mod certificates;
 mod chain;
+mod channel;
+mod close;
 mod completions;
 mod demo;
+mod gateway;
+mod init;
 mod replay;
 mod replica;
+mod status;
 mod trace;
 mod up;
+
+/// Where `init` puts the bundles unless told otherwise.
+const DEFAULT_CLUSTER: &str = "cluster";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -14,8 +23,20 @@ pub enum Command {
     Demo(demo::Args),
     /// Run five replicas and a simulated chain on this machine until Ctrl-C
     Up(up::Args),
+    /// Create a cluster's seed, certificates and a bundle for each host
+    Init(init::Args),
     /// Run one replica until SIGTERM or SIGINT
     Replica(replica::Args),
+    /// Serve the writer's API over gRPC, for a node in another language
+    Gateway(gateway::Args),
+    /// Show each replica, the fee reserve, and what the cluster is waiting for
+    Status(status::Args),
+    /// List channels, or show one
+    Channel(channel::Args),
+    /// Force-close channels
+    Close(close::Args),
+    /// Renew certificates, or replace their authority
+    Certificates(certificates::Args),
     /// Serve a simulated chain over Bitcoin Core's JSON-RPC
     Chain(chain::Args),
     /// Play a trace against a cluster, and check every promise
@@ -35,12 +56,18 @@ impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Replica(args) => replica::run(args),
+            Self::Init(args) => init::run(args),
+            Self::Gateway(args) => block_on(gateway::run(args)),
+            Self::Status(args) => block_on(status::run(args)),
+            Self::Channel(args) => block_on(channel::run(args)),
+            Self::Close(args) => block_on(close::run(args)),
+            Self::Certificates(args) => certificates::run(args),
             Self::Chain(args) => block_on(chain::run(args)),
             Self::Demo(args) => demo::run(args),
             Self::Up(args) => up::run(args),
             Self::Replay(args) => replay::run(args),
             Self::Trace(args) => trace::run(args),
-            Self::Completions(args) => block_on(async { completions::run(args) }),
+            Self::Completions(args) => completions::run(args),
         }
     }
 }

@@ -1,0 +1,241 @@
+//! Lists channels, and shows one.
+
+use anyhow::Context;
+use channel::{Commitment, Direction};
+use quorum::{Channel, ChannelBrief};
+use serde::Serialize;
+
+use crate::{
+    channel_names::ChannelName,
+    operator::{Bundle, all_channels, by_name, outpoint},
+    text::{self, count, grouped, table},
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+    #[command(flatten)]
+    bundle: Bundle,
+    /// Print JSON, one line for each channel
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// List the channels, as one trusted replica holds them
+    List {
+        /// Only those in this phase
+        #[arg(long)]
+        phase: Option<Phase>,
+        /// Only their ids, in the form that `close --file` reads
+        #[arg(long, conflicts_with = "json")]
+        ids: bool,
+    },
+    /// Show a channel as a majority holds it
+    Show {
+        /// Its id, or its funding txid:vout
+        channel: ChannelName,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+enum Phase {
+    /// Takes updates
+    Open,
+    /// A close has begun
+    Sealed,
+    /// The state to publish is agreed
+    Frozen,
+    /// Everything is claimed and buried
+    Closed,
+}
+
+impl Phase {
+    fn of(brief: &ChannelBrief) -> Self {
+        match brief {
+            ChannelBrief { pruned: true, .. } => Self::Closed,
+            ChannelBrief { frozen: true, .. } => Self::Frozen,
+            ChannelBrief { sealed: true, .. } => Self::Sealed,
+            _ => Self::Open,
+        }
+    }
+
+    fn name(self) -> &'static str {
+        ["open", "sealed", "frozen", "closed"][self as usize]
+    }
+}
+
+#[derive(Serialize)]
+struct Line {
+    id: String,
+    phase: Phase,
+    funding: Option<String>,
+    capacity_sat: u64,
+    holder_number: Option<u64>,
+    to_holder_sat: u64,
+    htlc_count: u32,
+}
+
+/// A record holds secrets, so only these fields of it are ever printed.
+#[derive(Serialize)]
+struct Details {
+    #[serde(flatten)]
+    line: Line,
+    holder_is_funder: Option<bool>,
+    close: Option<Close>,
+    commitments: Vec<CommitmentView>,
+}
+
+#[derive(Serialize)]
+struct Close {
+    cooperative: bool,
+    deadline_height: u32,
+}
+
+#[derive(Serialize)]
+struct CommitmentView {
+    owner: &'static str,
+    number: u64,
+    revoked: bool,
+    to_holder_sat: u64,
+    to_counterparty_sat: u64,
+    fee_sat: u64,
+    htlcs: Vec<HtlcView>,
+}
+
+#[derive(Serialize)]
+struct HtlcView {
+    direction: &'static str,
+    amount_msat: u64,
+    cltv_expiry: u32,
+    payment_hash: String,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let (_, operator) = args.bundle.connect().await?;
+    let output = match args.action {
+        Action::List { phase, ids } => {
+            let channels = all_channels(&operator).await?;
+            let lines =
+                channels.iter().map(Line::new).filter(|line| phase.is_none_or(|only| line.phase == only));
+            match (ids, args.json) {
+                (true, _) => lines.map(|line| line.id).collect(),
+                (_, true) => lines.map(|line| serde_json::to_string(&line)).collect::<Result<_, _>>()?,
+                _ => vec![list_table(lines)],
+            }
+        }
+        Action::Show { channel: name } => {
+            let id = match name {
+                ChannelName::Id(id) => id,
+                ChannelName::Funding(_) => {
+                    let channels = all_channels(&operator).await?;
+                    by_name(&channels)
+                        .get(&name)
+                        .with_context(|| format!("no channel is funded by {name}"))?
+                        .id
+                }
+            };
+            let record = operator.read(id).await.with_context(|| format!("cannot read channel {id}"))?;
+            let details = Details::new(&record);
+            vec![if args.json { serde_json::to_string(&details)? } else { details.render() }]
+        }
+    };
+    if !output.is_empty() {
+        text::print(output.join("\n"))?;
+    }
+    Ok(())
+}
+
+fn list_table(lines: impl Iterator<Item = Line>) -> String {
+    let rows = lines.map(|line| {
+        [
+            line.id,
+            line.phase.name().to_owned(),
+            line.holder_number.map_or("-".to_owned(), |number| number.to_string()),
+            grouped(line.capacity_sat),
+            grouped(line.to_holder_sat),
+            line.htlc_count.to_string(),
+        ]
+    });
+    table(["CHANNEL", "PHASE", "COMMITMENT", "CAPACITY_SAT", "OURS_SAT", "HTLCS"], &[2, 3, 4, 5], rows)
+}
+
+impl Line {
+    fn new(brief: &ChannelBrief) -> Self {
+        Self {
+            id: brief.id.to_string(),
+            phase: Phase::of(brief),
+            funding: brief.funding.as_ref().map(|funding| outpoint(funding).to_string()),
+            capacity_sat: brief.funding.map_or(0, |funding| funding.value_sat),
+            holder_number: brief.holder_number,
+            to_holder_sat: brief.to_holder_sat,
+            htlc_count: brief.htlcs,
+        }
+    }
+}
+
+impl CommitmentView {
+    fn new(owner: &'static str, commitment: &Commitment, revoked: bool) -> Self {
+        let htlcs = commitment.htlcs.iter().map(|htlc| HtlcView {
+            direction: if htlc.direction == Direction::Offered { "offered" } else { "received" },
+            amount_msat: htlc.amount_msat,
+            cltv_expiry: htlc.cltv_expiry,
+            payment_hash: hex::encode(htlc.payment_hash.0),
+        });
+        let Commitment { number, to_holder_sat, to_counterparty_sat, fee_sat, .. } = *commitment;
+        Self { owner, number, revoked, to_holder_sat, to_counterparty_sat, fee_sat, htlcs: htlcs.collect() }
+    }
+}
+
+impl Details {
+    fn new(record: &Channel) -> Self {
+        let state = record.frozen().map(|(state, _)| state).or(record.newest());
+        let ours = state.and_then(|state| state.holder.as_ref());
+        let ours = ours.map(|holder| CommitmentView::new("holder", &holder.commitment, false));
+        let theirs = state.iter().flat_map(|state| &state.counterparty).map(|theirs| {
+            let revoked = record.revocation(theirs.commitment.number).is_some();
+            CommitmentView::new("counterparty", &theirs.commitment, revoked)
+        });
+        let intent = record.seal.as_ref().map(|seal| seal.intent);
+        Self {
+            line: Line::new(&ChannelBrief::of(record)),
+            holder_is_funder: state.map(|state| state.params.holder_is_funder),
+            close: intent
+                .map(|intent| Close { cooperative: intent.cooperative, deadline_height: intent.deadline }),
+            commitments: ours.into_iter().chain(theirs).collect(),
+        }
+    }
+
+    fn render(&self) -> String {
+        let line = &self.line;
+        let mut lines = vec![format!("Channel   {}", line.id), format!("Phase     {}", line.phase.name())];
+        if let Some(Close { cooperative, deadline_height }) = self.close {
+            let how = if cooperative { "cooperative" } else { "forced" };
+            lines.push(format!("Close     {how}, to confirm by height {deadline_height}"));
+        }
+        if let Some((funding, ours)) = line.funding.as_ref().zip(self.holder_is_funder) {
+            let funder = if ours { "us" } else { "them" };
+            lines.push(format!("Funding   {funding}"));
+            lines.push(format!("Capacity  {} sat, funded by {funder}", grouped(line.capacity_sat)));
+        }
+        for view in &self.commitments {
+            let [ours, theirs, fee] =
+                [view.to_holder_sat, view.to_counterparty_sat, view.fee_sat].map(grouped);
+            let whose = if view.owner == "holder" { "Our" } else { "Their" };
+            let revoked = if view.revoked { " (revoked)" } else { "" };
+            let htlcs = count(view.htlcs.len() as u64, "HTLC");
+            lines.push(format!("\n{whose} commitment {}{revoked}", view.number));
+            lines.push(format!("  {ours} sat to us, {theirs} to them, {fee} fee, {htlcs}"));
+            lines.extend(view.htlcs.iter().map(
+                |HtlcView { direction, amount_msat, cltv_expiry, payment_hash }| {
+                    let (amount, hash) = (grouped(*amount_msat), &payment_hash[..16]);
+                    format!("  {direction:<8} {amount:>14} msat  expires at {cltv_expiry}  hash {hash}…")
+                },
+            ));
+        }
+        lines.join("\n")
+    }
+}

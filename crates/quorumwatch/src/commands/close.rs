@@ -1,0 +1,139 @@
+//! Force-closes channels.
+
+use std::{collections::BTreeSet, path::PathBuf, time::Duration};
+
+use anyhow::{bail, ensure};
+use channel::ChannelId;
+use client::Operator;
+use futures_util::{FutureExt, StreamExt, stream};
+use indicatif::{ProgressBar, ProgressStyle};
+use quorum::ChannelBrief;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::{
+    channel_names::{ChannelName, read_list},
+    operator::{Bundle, all_channels, by_name},
+    text::{self, count, grouped},
+};
+
+/// Enough to fill the replicas' batches, and well under what they refuse as overload.
+const IN_FLIGHT: usize = 1024;
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+/// How many bad lines or failed channels are listed, before the rest are only counted.
+const LISTED: usize = 10;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Channel ids, or funding outpoints as txid:vout
+    #[arg(required_unless_present = "file", conflicts_with = "file")]
+    channels: Vec<ChannelName>,
+    /// A file that names one channel a line. # starts a comment
+    #[arg(long)]
+    file: Option<PathBuf>,
+    /// Raise fees so that the closes confirm within this many blocks
+    #[arg(long, default_value_t = 6, value_name = "BLOCKS", value_parser = clap::value_parser!(u32).range(1..=2016))]
+    within: u32,
+    /// Print the ids of the channels that would be closed, and close nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// Stop retrying after this long
+    #[arg(long, default_value_t = 120, value_name = "SECONDS")]
+    timeout: u32,
+    #[command(flatten)]
+    bundle: Bundle,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let names: Vec<_> = match &args.file {
+        Some(path) => {
+            let place = |line| format!("{}: line {line}: ", path.display());
+            read_list(path)?.into_iter().map(|(line, name)| (place(line), name)).collect()
+        }
+        None => args.channels.iter().map(|&name| (String::new(), name)).collect(),
+    };
+    let (_, operator) = args.bundle.connect().await?;
+    let ids = resolve(&operator, &names).await?;
+    if args.dry_run {
+        text::print(ids.iter().map(ChannelId::to_string).collect::<Vec<_>>().join("\n"))?;
+        return Ok(());
+    }
+
+    let started = Instant::now();
+    let failures = close_all(&operator, &ids, args.within, Duration::from_secs(args.timeout.into())).await?;
+    ensure!(
+        failures.is_empty(),
+        "froze {} of {}. Running this again is safe. Not known to be frozen:\n{}",
+        grouped((ids.len() - failures.len()) as u64),
+        count(ids.len() as u64, "channel"),
+        first_few(&failures)
+    );
+    text::print(format_args!(
+        "Froze {} in {:.2} s. The cluster now works to confirm each close within {}.",
+        count(ids.len() as u64, "channel"),
+        started.elapsed().as_secs_f64(),
+        count(args.within.into(), "block")
+    ))?;
+    Ok(())
+}
+
+/// A close cannot be undone, so every name must be a channel before any is closed.
+async fn resolve(
+    operator: &Operator,
+    names: &[(String, ChannelName)],
+) -> anyhow::Result<BTreeSet<ChannelId>> {
+    let channels = all_channels(operator).await?;
+    let known = by_name(&channels);
+    let (mut ids, mut unknown) = (BTreeSet::new(), Vec::new());
+    for (place, name) in names {
+        match known.get(name) {
+            Some(ChannelBrief { id, .. }) => _ = ids.insert(*id),
+            None => unknown.push(format!("{place}the cluster has no channel {name}")),
+        }
+    }
+    if !unknown.is_empty() {
+        bail!("nothing was closed:\n{}", first_few(&unknown));
+    }
+    Ok(ids)
+}
+
+/// Returns a line for each channel that failed.
+async fn close_all(
+    operator: &Operator,
+    ids: &BTreeSet<ChannelId>,
+    within: u32,
+    patience: Duration,
+) -> anyhow::Result<Vec<String>> {
+    let style = ProgressStyle::with_template("Freezing {wide_bar} {human_pos}/{human_len} {elapsed} {msg}")?;
+    let bar = ProgressBar::new(ids.len() as u64).with_style(style);
+    let deadline = Instant::now() + patience;
+    let close = async |id| loop {
+        match operator.close(id, within).await {
+            Err(error) if error.is_transient() => bar.set_message("waiting for the cluster"),
+            result => return result,
+        }
+        sleep(RETRY_AFTER).await;
+    };
+    let closes = stream::iter(ids).map(|&id| timeout_at(deadline, close(id)).map(move |result| (id, result)));
+    let mut closes = std::pin::pin!(closes.buffer_unordered(IN_FLIGHT));
+    let mut failures = Vec::new();
+    while let Some((id, result)) = closes.next().await {
+        match result {
+            Ok(Ok(_)) => {
+                bar.set_message("");
+                bar.inc(1);
+            }
+            Ok(Err(error)) => failures.push(format!("{id}: {error}")),
+            Err(_) => failures.push(format!("{id}: no majority answered in time")),
+        }
+    }
+    bar.finish_and_clear();
+    Ok(failures)
+}
+
+fn first_few(lines: &[String]) -> String {
+    let mut shown: Vec<_> = lines.iter().take(LISTED).map(|line| format!("  {line}")).collect();
+    if lines.len() > LISTED {
+        shown.push(format!("  and {} more", grouped((lines.len() - LISTED) as u64)));
+    }
+    shown.join("\n")
+}

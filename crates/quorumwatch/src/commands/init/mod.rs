@@ -1,0 +1,135 @@
+//! Creates a cluster's seed, certificates and bundles.
+
+mod systemd;
+
+use std::{
+    fs::OpenOptions,
+    io::Write,
+    net::{Ipv4Addr, SocketAddr},
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+};
+
+use anyhow::Context;
+use bitcoin::{Address, Network, Script, opcodes::OP_TRUE};
+use claims::Reserve;
+use signer::{Seed, Signer};
+use wire::{ClusterFile, ClusterId, Member, SeedBytes};
+
+use crate::text::{count, grouped, quoted};
+
+const SAMPLE_LAYOUT: &str = include_str!("layout.toml");
+const LOCAL_FIRST_PORT: u16 = 9750;
+const LOCAL_FIRST_METRICS_PORT: u16 = 9760;
+const LOCAL_CHAIN: &str = "http://127.0.0.1:18443";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where to put the bundles
+    #[arg(default_value = super::DEFAULT_CLUSTER)]
+    dir: PathBuf,
+    /// A cluster file naming five real hosts. Without one, the cluster runs on this machine, on regtest
+    #[arg(long, value_name = "FILE")]
+    layout: Option<PathBuf>,
+    /// Print a cluster file to edit, and create nothing
+    #[arg(long, conflicts_with = "layout")]
+    sample_layout: bool,
+    /// How many channels the recommended fee reserve should cover
+    #[arg(long, default_value_t = 1_000)]
+    channels: u32,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    if args.sample_layout {
+        print!("{SAMPLE_LAYOUT}");
+        return Ok(());
+    }
+    // Everything that can be refused is refused before the first file is written.
+    let (layout, units) = match &args.layout {
+        Some(path) => real_layout(path)?,
+        None => (local_layout(), Vec::new()),
+    };
+    let cluster = wire::provision(&layout, &args.dir)?;
+    for Unit { path, text } in &units {
+        let path = args.dir.join(path);
+        let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&path);
+        file.and_then(|mut file| file.write_all(text.as_bytes()))
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+
+    println!("Created cluster {cluster} on {} in {}\n", layout.network, args.dir.display());
+    print_bundles(&layout);
+    print_fee_wallet(&args, &layout, cluster)?;
+    println!("\nBack up {} now: it holds every channel's keys.", args.dir.join("replica0/seed").display());
+    if units.is_empty() {
+        print_local_commands(&args.dir);
+    } else {
+        if let Some(file) = &layout.chain.password_file {
+            println!("Put Bitcoin Core's RPC password in {file:?} in each replica's bundle.");
+        }
+        println!("Copy each bundle to {}/ on its host, and enable the unit in it.", systemd::BUNDLES);
+    }
+    Ok(())
+}
+
+struct Unit {
+    /// Relative to the cluster's folder.
+    path: String,
+    text: String,
+}
+
+fn real_layout(path: &Path) -> anyhow::Result<(ClusterFile, Vec<Unit>)> {
+    let mut layout = ClusterFile::load(path)?;
+    let path = format!("{}/quorumwatch-gateway.service", Member::Node);
+    let mut units = vec![Unit { path, text: systemd::gateway_unit() }];
+    for (entry, member) in layout.replicas.iter_mut().zip(Member::all()) {
+        systemd::place_folders(entry, member);
+        let path = format!("{member}/quorumwatch-{member}.service");
+        units.push(Unit { path, text: systemd::replica_unit(entry, member)? });
+    }
+    Ok((layout, units))
+}
+
+fn local_layout() -> ClusterFile {
+    let loopback = |first: u16, index: usize| SocketAddr::from((Ipv4Addr::LOCALHOST, first + index as u16));
+    // Regtest coins are worthless, so they go to an address that needs no key.
+    let sweep = Address::p2wsh(Script::from_bytes(&[OP_TRUE.to_u8()]), Network::Regtest);
+    let addresses = std::array::from_fn(|index| loopback(LOCAL_FIRST_PORT, index));
+    let mut layout = ClusterFile::regtest(addresses, LOCAL_CHAIN, sweep);
+    for (index, entry) in layout.replicas.iter_mut().enumerate() {
+        entry.metrics = Some(loopback(LOCAL_FIRST_METRICS_PORT, index));
+    }
+    layout
+}
+
+fn print_bundles(layout: &ClusterFile) {
+    for (entry, member) in layout.replicas.iter().zip(Member::all()) {
+        println!("  {member}/   for {} in zone {}; holds the seed", entry.address, entry.zone.escape_debug());
+    }
+    println!("  node/       for the routing node, or its gateway");
+    println!("  operator/   for status, channel and close");
+    println!("  authority/  for no host; keep it offline, to rotate certificates");
+}
+
+fn print_fee_wallet(args: &Args, layout: &ClusterFile, cluster: ClusterId) -> anyhow::Result<()> {
+    let seed = SeedBytes::load(&args.dir.join("replica0"), cluster)?;
+    let signer = Signer::new(&Seed(seed.0), 0, layout.sweep_script());
+    let address = Address::from_script(signer.fee_script(), layout.network)?;
+    let reserve = Reserve::recommended(args.channels as usize);
+    println!("\nFee wallet  {address}");
+    println!(
+        "Send it {} sat for {}. The cluster splits that into {}.",
+        grouped(reserve.total_sat()),
+        count(args.channels.into(), "channel"),
+        count(reserve.coins as u64, "coin")
+    );
+    Ok(())
+}
+
+fn print_local_commands(dir: &Path) {
+    let bundle = |name| quoted(&dir.join(name));
+    println!("Then start the chain and each replica:\n");
+    println!("  quorumwatch chain --listen {}", LOCAL_CHAIN.trim_start_matches("http://"));
+    println!("  quorumwatch replica --dir {}   # and replica1 to replica4", bundle("replica0"));
+    println!("  quorumwatch status --dir {}", bundle("operator"));
+}

@@ -1,0 +1,257 @@
+//! What five replicas' accounts add up to. Its fields are the output of `status --json`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bitcoin::{Address, FeeRate, Script};
+use claims::{Reserve, closes_payable};
+use quorum::{MAJORITY, REPLICAS, Status, Trust};
+use replica::metrics::unready;
+use serde::Serialize;
+use wire::ClusterFile;
+
+use crate::text::{count, grouped, named};
+
+/// Replicas see a new block at slightly different times, so one block apart is normal.
+const MAX_BLOCKS_BEHIND: u32 = 1;
+
+#[derive(Debug, Serialize)]
+pub struct Assessment {
+    /// Three or more replicas answer and are trusted.
+    pub serving: bool,
+    /// All five are trusted, caught up and connected, so maintenance may go on.
+    pub all_ready: bool,
+    /// How many more replicas may fail with the cluster still serving.
+    pub failures_tolerated: usize,
+    /// The zones whose loss would stop it.
+    pub critical_zones: Vec<String>,
+    pub waiting: Option<Waiting>,
+    pub replicas: Vec<ReplicaView>,
+    /// Absent while no replica is trusted.
+    pub channels: Option<Channels>,
+    /// Absent while no replica has seen the chain.
+    pub chain: Option<Chain>,
+    /// Each alarm, with the replicas that raise it.
+    pub alarms: BTreeMap<String, Vec<u8>>,
+    pub warnings: Vec<String>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Waiting {
+    pub replicas: Vec<u8>,
+    pub advice: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    Trusted,
+    Doubted,
+    Unreachable,
+}
+
+#[derive(Debug, Serialize)]
+pub struct ReplicaView {
+    pub replica: u8,
+    pub zone: String,
+    pub address: String,
+    pub state: State,
+    pub lag_ms: Option<u64>,
+    pub chain_height: Option<u32>,
+    /// Why it is not ready, each a phrase that follows its name.
+    pub problems: Vec<String>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Channels {
+    pub open: u64,
+    pub closing: u64,
+    pub closed: u64,
+    pub updates_saved: u64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Chain {
+    pub height: u32,
+    pub fee_address: String,
+    pub fee_coins: u64,
+    pub fee_reserve_sat: u64,
+    pub recommended_reserve_sat: u64,
+    /// The rate behind `closes_payable`.
+    pub feerate_sat_vb: u64,
+    /// How many forced closes the wallet can pay for at the same time.
+    pub closes_payable: u64,
+    pub claims_pending: u64,
+    /// The earliest height by which a pending claim should confirm.
+    pub nearest_deadline: Option<u32>,
+    pub claims_near_deadline: u64,
+}
+
+impl Assessment {
+    pub fn new(cluster: &ClusterFile, statuses: [Option<Status>; REPLICAS], feerate: Option<u32>) -> Self {
+        let answered: Vec<&Status> = statuses.iter().flatten().collect();
+        let replicas: Vec<_> = (0..)
+            .zip(&statuses)
+            .map(|(index, status)| ReplicaView::new(cluster, index, status.as_ref(), &answered))
+            .collect();
+        let trusted: Vec<_> = replicas.iter().filter(|view| view.state == State::Trusted).collect();
+        let serving = trusted.len() >= MAJORITY;
+        let zones: BTreeSet<_> = trusted.iter().map(|view| view.zone.to_lowercase()).collect();
+        let outside = |zone: &str| trusted.iter().filter(|view| view.zone.to_lowercase() != zone).count();
+
+        let channels = Channels::new(&answered);
+        let open = channels.as_ref().map_or(0, |channels| channels.open);
+        let chain = Chain::new(cluster, &answered, open, feerate);
+        let mut alarms = BTreeMap::<_, Vec<_>>::new();
+        for status in &answered {
+            for alarm in &status.chain.alarms {
+                alarms.entry(alarm.clone()).or_default().push(status.replica);
+            }
+        }
+        Self {
+            serving,
+            all_ready: replicas.iter().all(|view| view.problems.is_empty()),
+            failures_tolerated: trusted.len().saturating_sub(MAJORITY),
+            critical_zones: zones.into_iter().filter(|zone| serving && outside(zone) < MAJORITY).collect(),
+            waiting: (!serving).then(|| Waiting::new(&replicas, &answered)),
+            alarms,
+            warnings: chain.iter().flat_map(|chain| chain.warnings(open)).collect(),
+            replicas,
+            channels,
+            chain,
+        }
+    }
+}
+
+impl ReplicaView {
+    fn new(cluster: &ClusterFile, replica: u8, status: Option<&Status>, answered: &[&Status]) -> Self {
+        let entry = &cluster.replicas[usize::from(replica)];
+        let (state, problems) = match status {
+            Some(status) if status.trust == Trust::Trusted => (State::Trusted, problems(status, answered)),
+            Some(status) => (State::Doubted, problems(status, answered)),
+            None if answered.iter().any(|other| other.live_peers.contains(&replica)) => {
+                (State::Unreachable, vec!["answers other replicas, but not this machine".to_owned()])
+            }
+            None => (State::Unreachable, vec!["does not answer".to_owned()]),
+        };
+        Self {
+            replica,
+            zone: entry.zone.clone(),
+            address: entry.address.to_string(),
+            state,
+            lag_ms: status.and_then(|status| status.lag_ms),
+            chain_height: status.and_then(|status| status.chain.height),
+            problems,
+        }
+    }
+}
+
+fn problems(status: &Status, answered: &[&Status]) -> Vec<String> {
+    let mut problems: Vec<_> = unready(status).iter().map(ToString::to_string).collect();
+    if let Trust::Doubted { channels_trusted: done @ 1.., .. } = status.trust {
+        problems.push(format!("has {} back", count(done, "channel")));
+    }
+    let others = answered.iter().map(|other| other.replica).filter(|&other| other != status.replica);
+    let unheard: Vec<_> = others.filter(|other| !status.live_peers.contains(other)).collect();
+    if !unheard.is_empty() {
+        problems.push(format!("cannot reach {}", named("replica", &unheard)));
+    }
+    let tip = answered.iter().filter_map(|other| other.chain.height).max();
+    if let Some(behind) = tip.zip(status.chain.height).map(|(tip, height)| tip - height)
+        && behind > MAX_BLOCKS_BEHIND
+    {
+        problems.push(format!("is {} behind", count(behind.into(), "block")));
+    }
+    problems
+}
+
+impl Waiting {
+    fn new(views: &[ReplicaView], answered: &[&Status]) -> Self {
+        let in_state = |state| -> Vec<u8> {
+            views.iter().filter(|view| view.state == state).map(|view| view.replica).collect()
+        };
+        let (absent, doubted) = (in_state(State::Unreachable), in_state(State::Doubted));
+        let lost = |status: &&Status| matches!(status.trust, Trust::Doubted { too_many_lost: true, .. });
+        let blank = |status: &&&Status| matches!(status.trust, Trust::Doubted { blank: true, .. });
+
+        let (replicas, advice): (_, &[&str]) = if answered.iter().any(lost) {
+            let advice = &[
+                "Three stores are empty or damaged, so a saved update may be missing from all the others.",
+                "If one of them is only unmounted or misplaced, start that replica on its own disk again.",
+                "Do not restore a backup, and keep the remaining stores as they are.",
+            ];
+            (answered.iter().filter(blank).map(|status| status.replica).collect(), advice)
+        } else if absent.is_empty() {
+            (
+                doubted,
+                &["All five are up, so the rejoin ends by itself as long as they can reach each other."],
+            )
+        } else if answered.is_empty() {
+            (absent, &["Start them, or check this machine's network and this bundle's certificate."])
+        } else if doubted.is_empty() {
+            (absent, &["Start them, or mend the network. Any three trusted replicas are enough."])
+        } else {
+            let advice = &[
+                "A rebooted or new replica is trusted only once it hears from three trusted ones, or from all.",
+                "Start the missing replicas. If a machine is gone, start its bundle on an empty one.",
+            ];
+            (absent, advice)
+        };
+        Self { replicas, advice: advice.iter().map(|&line| line.to_owned()).collect() }
+    }
+}
+
+impl Channels {
+    fn new(answered: &[&Status]) -> Option<Self> {
+        let trusted = answered.iter().filter(|status| status.trust == Trust::Trusted);
+        let newest = trusted.max_by_key(|status| (status.pruned, status.updates_saved, status.frozen))?;
+        Some(Self {
+            open: newest.open,
+            closing: newest.sealed + newest.frozen,
+            closed: newest.pruned,
+            updates_saved: newest.updates_saved,
+        })
+    }
+}
+
+impl Chain {
+    fn new(cluster: &ClusterFile, answered: &[&Status], open: u64, feerate: Option<u32>) -> Option<Self> {
+        let chain = answered
+            .iter()
+            .map(|status| &status.chain)
+            .max_by_key(|chain| (chain.height, chain.reachable))?;
+        let feerate_sat_vb = feerate.map_or(chain.feerate_sat_vb, u64::from).max(1);
+        let rate = FeeRate::from_sat_per_vb(feerate_sat_vb)?;
+        let address = Address::from_script(Script::from_bytes(&chain.fee_script), cluster.network).ok()?;
+        Some(Self {
+            height: chain.height?,
+            fee_address: address.to_string(),
+            fee_coins: chain.fee_coins,
+            fee_reserve_sat: chain.fee_reserve_sat,
+            recommended_reserve_sat: Reserve::recommended(open as usize).total_sat(),
+            feerate_sat_vb,
+            closes_payable: closes_payable(chain.fee_coins, chain.fee_reserve_sat, rate),
+            claims_pending: chain.claims_pending,
+            nearest_deadline: chain.nearest_deadline,
+            claims_near_deadline: chain.claims_near_deadline,
+        })
+    }
+
+    fn warnings(&self, open: u64) -> impl Iterator<Item = String> {
+        // Blocks take only so many closes, so more coins than are recommended would not close more.
+        let at_once = open.min(Reserve::recommended(open as usize).coins as u64);
+        let short = (self.closes_payable < at_once / 2).then(|| {
+            format!(
+                "At {} sat/vB the fee reserve closes only {} of {} at once. Send coins to {}.",
+                grouped(self.feerate_sat_vb),
+                grouped(self.closes_payable),
+                count(open, "channel"),
+                self.fee_address
+            )
+        });
+        let late = (self.claims_near_deadline > 0).then(|| {
+            let claims = count(self.claims_near_deadline, "claim");
+            format!("{claims} near the deadline. Check the fee reserve and each replica's Bitcoin Core.")
+        });
+        short.into_iter().chain(late)
+    }
+}

@@ -1,0 +1,72 @@
+//! Shows how the cluster is, and what to do about it.
+
+mod assessment;
+mod screen;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use anyhow::{bail, ensure};
+use console::Term;
+use tokio::time::{Instant, sleep};
+
+use crate::{operator::Bundle, text};
+use assessment::Assessment;
+
+const WATCH_EVERY: Duration = Duration::from_secs(1);
+const WAIT_EVERY: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    bundle: Bundle,
+    /// Print one line of JSON
+    #[arg(long)]
+    json: bool,
+    /// Refresh every second until interrupted
+    #[arg(long)]
+    watch: bool,
+    /// First wait until all five replicas are ready, and fail if that takes longer than this
+    #[arg(long, value_name = "SECONDS", conflicts_with = "watch")]
+    wait: Option<u32>,
+    /// Count the closes that the fee reserve pays for at this rate, instead of today's
+    #[arg(long, value_name = "SAT/VB", value_parser = clap::value_parser!(u32).range(1..))]
+    feerate: Option<u32>,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let (config, operator) = args.bundle.connect().await?;
+    let assess = async || Assessment::new(&config.cluster, operator.status().await, args.feerate);
+    let render = |assessment: &Assessment| match args.json {
+        true => serde_json::to_string(assessment),
+        false => Ok(screen::render(assessment)),
+    };
+
+    if args.watch {
+        let terminal = Term::stdout();
+        loop {
+            let screen = render(&assess().await)?;
+            if terminal.is_term() && !args.json {
+                terminal.clear_screen()?;
+            }
+            if !text::print(screen)? {
+                return Ok(());
+            }
+            sleep(WATCH_EVERY).await;
+        }
+    }
+
+    let deadline = Instant::now() + Duration::from_secs(args.wait.unwrap_or(0).into());
+    let mut assessment = assess().await;
+    while !assessment.all_ready && Instant::now() < deadline {
+        sleep(WAIT_EVERY).await;
+        assessment = assess().await;
+    }
+    text::print(render(&assessment)?)?;
+    ensure!(assessment.serving, "the cluster is not serving");
+    match args.wait {
+        Some(seconds) if !assessment.all_ready => bail!("not every replica was ready within {seconds} s"),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,84 @@
+//! An assessment as a screen of text.
+
+use console::style;
+
+use super::assessment::{Assessment, ReplicaView, State};
+use crate::text::{count, grouped, inert, named, table};
+
+pub fn render(assessment: &Assessment) -> String {
+    let header = ["REPLICA", "ZONE", "ADDRESS", "STATE", "LAG", "HEIGHT"];
+    let replicas = table(header, &[4, 5], assessment.replicas.iter().map(row));
+    let sections = [headline(assessment), vec![replicas], totals(assessment), notices(assessment)];
+    let shown = sections.iter().filter(|lines| !lines.is_empty());
+    shown.map(|lines| lines.join("\n")).collect::<Vec<_>>().join("\n\n")
+}
+
+fn headline(assessment: &Assessment) -> Vec<String> {
+    if let Some(waiting) = &assessment.waiting {
+        let whom = named("replica", &waiting.replicas);
+        let first = format!("{} for {whom}. Updates and closes are on hold.", style("WAITING").red().bold());
+        return [first].into_iter().chain(waiting.advice.iter().cloned()).collect();
+    }
+    let word = style("SERVING").bold();
+    let word = if assessment.all_ready { word.green() } else { word.yellow() };
+    let margin = match (assessment.failures_tolerated as u64, assessment.critical_zones.as_slice()) {
+        (0, _) => "One more failure will stop it.".to_owned(),
+        (spare, []) => format!("It can take {}, or the loss of any zone.", count(spare, "more failure")),
+        (spare, zones) => {
+            let zones = inert(&zones.join(" or "));
+            format!("It can take {}, but not the loss of zone {zones}.", count(spare, "more failure"))
+        }
+    };
+    vec![format!("{word}. {margin}")]
+}
+
+fn row(view: &ReplicaView) -> [String; 6] {
+    let state = match view.state {
+        State::Trusted => "trusted",
+        State::Doubted => "doubted",
+        State::Unreachable => "unreachable",
+    };
+    let lag = view.lag_ms.map(|ms| if ms < 10_000 { format!("{ms} ms") } else { format!("{} s", ms / 1000) });
+    let or_dash = |value: Option<String>| value.unwrap_or_else(|| "-".to_owned());
+    [
+        view.replica.to_string(),
+        inert(&view.zone),
+        view.address.clone(),
+        state.to_owned(),
+        or_dash(lag),
+        or_dash(view.chain_height.map(|height| height.to_string())),
+    ]
+}
+
+fn totals(assessment: &Assessment) -> Vec<String> {
+    let mut lines = Vec::new();
+    if let Some(channels) = &assessment.channels {
+        let [open, closing, closed] = [channels.open, channels.closing, channels.closed].map(grouped);
+        let updates = count(channels.updates_saved, "update");
+        lines.push(format!("Channels     {open} open, {closing} closing, {closed} closed; {updates} saved"));
+    }
+    if let Some(chain) = &assessment.chain {
+        let [reserve, recommended, rate] =
+            [chain.fee_reserve_sat, chain.recommended_reserve_sat, chain.feerate_sat_vb].map(grouped);
+        let [pending, near] = [chain.claims_pending, chain.claims_near_deadline].map(grouped);
+        let (coins, closes) = (count(chain.fee_coins, "coin"), count(chain.closes_payable, "close"));
+        let next = chain.nearest_deadline.map(|height| format!("; the first is due at height {height}"));
+        lines.extend([
+            format!("Claims       {pending} pending, {near} near the deadline{}", next.unwrap_or_default()),
+            format!("Fee reserve  {reserve} sat in {coins} ({recommended} sat recommended)"),
+            format!("             pays for {closes} at once, at {rate} sat/vB"),
+            format!("Fee address  {}", chain.fee_address),
+        ]);
+    }
+    lines
+}
+
+fn notices(assessment: &Assessment) -> Vec<String> {
+    let alarms = assessment.alarms.iter().map(|(text, replicas)| {
+        format!("{} {} ({})", style("alarm:").red().bold(), inert(text), named("replica", replicas))
+    });
+    let troubled = assessment.replicas.iter().filter(|view| !view.problems.is_empty());
+    let problems = troubled.map(|view| format!("Replica {} {}.", view.replica, view.problems.join("; ")));
+    let warnings = problems.chain(assessment.warnings.iter().cloned());
+    alarms.chain(warnings.map(|text| format!("{} {text}", style("warning:").yellow()))).collect()
+}

@@ -1,0 +1,108 @@
+use std::net::SocketAddr;
+
+use bitcoin::{Address, Network, Script};
+use quorum::{ChainStatus, Status, Trust};
+use wire::ClusterFile;
+
+use super::{assessment::Assessment, screen};
+
+/// One letter for each replica: `t`rusted, `d`oubted, `b`lank with too many lost, or `-` for down.
+fn statuses(states: &str) -> [Option<Status>; 5] {
+    let up = |replica: &u8| states.as_bytes()[usize::from(*replica)] != b'-';
+    [0, 1, 2, 3, 4].map(|replica| {
+        let doubted =
+            |lost| Trust::Doubted { blank: lost, awaiting: vec![], channels_trusted: 0, too_many_lost: lost };
+        let trust = match states.as_bytes()[usize::from(replica)] {
+            b't' => Trust::Trusted,
+            b'-' => return None,
+            letter => doubted(letter == b'b'),
+        };
+        let chain = ChainStatus {
+            height: Some(800),
+            reachable: true,
+            feerate_sat_vb: 10,
+            fee_coins: 12_000,
+            fee_script: Script::new().to_p2wsh().into_bytes(),
+            fee_reserve_sat: 46_100_000,
+            ..ChainStatus::default()
+        };
+        Some(Status {
+            replica,
+            trust,
+            incarnation: 1,
+            epoch: 1,
+            open: 2_000,
+            sealed: 0,
+            frozen: 0,
+            pruned: 0,
+            updates_saved: 5_000,
+            lag_ms: Some(20),
+            live_peers: (0..5).filter(up).filter(|&peer| peer != replica).collect(),
+            chain,
+        })
+    })
+}
+
+fn assess(statuses: [Option<Status>; 5], feerate: Option<u32>) -> Assessment {
+    let addresses = [1, 2, 3, 4, 5].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+    let sweep = Address::p2wsh(Script::new(), Network::Regtest);
+    Assessment::new(&ClusterFile::regtest(addresses, "http://127.0.0.1:6", sweep), statuses, feerate)
+}
+
+fn shown(assessment: &Assessment) -> String {
+    console::strip_ansi_codes(&screen::render(assessment)).into_owned()
+}
+
+#[test]
+fn the_headline_gives_the_margin_or_whom_the_cluster_waits_for() {
+    for (states, headline) in [
+        ("ttttt", "SERVING. It can take 2 more failures, or the loss of any zone."),
+        ("tttt-", "SERVING. It can take 1 more failure, but not the loss of zone a or b."),
+        ("dtttt", "SERVING. It can take 1 more failure, but not the loss of zone b."),
+        ("-dttt", "SERVING. One more failure will stop it."),
+        ("t---t", "WAITING for replicas 1, 2 and 3."),
+        ("ttd--", "WAITING for replicas 3 and 4."),
+        ("dddd-", "WAITING for replica 4."),
+        ("tdddt", "WAITING for replicas 1, 2 and 3."),
+        ("-----", "WAITING for replicas 0, 1, 2, 3 and 4."),
+    ] {
+        let assessment = assess(statuses(states), None);
+        assert!(shown(&assessment).starts_with(headline), "{states}: {}", shown(&assessment));
+        assert_eq!(assessment.all_ready, states == "ttttt");
+    }
+}
+
+#[test]
+fn the_advice_fits_the_reason_for_waiting() {
+    assert!(shown(&assess(statuses("dddd-"), None)).contains("start its bundle on an empty one"));
+    assert!(shown(&assess(statuses("ddddd"), None)).contains("ends by itself"));
+    assert!(shown(&assess(statuses("bbbdd"), None)).contains("Do not restore a backup"));
+}
+
+#[test]
+fn the_reserve_is_counted_in_closes_at_the_rate_asked_for() {
+    let today = assess(statuses("ttttt"), None);
+    assert_eq!((today.chain.unwrap().closes_payable, today.warnings.len()), (10_000, 0));
+    let spike = shown(&assess(statuses("ttttt"), Some(200)));
+    assert!(spike.contains("At 200 sat/vB the fee reserve closes only 500 of 2,000 channels"), "{spike}");
+}
+
+#[test]
+fn a_trusted_replica_with_a_problem_is_not_ready() {
+    let mut statuses = statuses("ttttt");
+    let [Some(behind), Some(no_chain), Some(cut_off), ..] = &mut statuses else { unreachable!() };
+    behind.lag_ms = Some(60_000);
+    no_chain.chain =
+        ChainStatus { height: Some(797), alarms: vec!["\x1b[2Jodd".into()], ..ChainStatus::default() };
+    cut_off.live_peers = vec![0, 1, 3];
+    let assessment = assess(statuses, None);
+    assert!(assessment.serving && !assessment.all_ready);
+    for line in [
+        "Replica 0 is catching up.",
+        "Replica 1 cannot reach the chain; is 3 blocks behind.",
+        "Replica 2 cannot reach replica 4.",
+        "alarm: \u{fffd}[2Jodd (replica 1)",
+    ] {
+        assert!(shown(&assessment).contains(line), "{}", shown(&assessment));
+    }
+}

@@ -1,0 +1,6 @@
+//! The program as an operator uses it, against real processes.
+
+mod commands;
+mod gateway;
+mod init;
+mod support;
