@@ -1,0 +1,15 @@
+"""An alert on a metric that no replica serves would stay silent for ever."""
+
+import re
+from pathlib import Path
+from urllib.request import Request
+
+from conftest import Cluster, fetch
+
+RULES = Path(__file__).parents[3] / "deploy" / "alerts.yml"
+
+
+def test_a_replica_serves_every_metric_that_the_alert_rules_use(cluster: Cluster) -> None:
+    used = set(re.findall(r"quorumwatch_\w+", RULES.read_text()))
+    served = re.findall(r"^\w+", fetch(Request(f"http://{cluster.metrics[0]}/metrics")), re.MULTILINE)
+    assert used and used <= set(served)

@@ -1,0 +1,134 @@
+"""The Python client against a real gateway, five replicas and the simulated chain."""
+
+import struct
+import time
+from dataclasses import dataclass
+
+import grpc
+import pytest
+import quorumwatch
+from conftest import PATIENCE, SWEEP_SCRIPT, Cluster, wait_for_health
+from grpc_health.v1 import health_pb2
+from grpc_reflection.v1alpha.proto_reflection_descriptor_database import ProtoReflectionDescriptorDatabase
+from peer import FUNDING_SAT, Peer, p2wsh, point_of, push, sha256
+from quorumwatch import Writer, pb
+
+
+@dataclass
+class Opened:
+    id: int
+    peer: Peer
+    points: list[bytes]
+
+
+def open_channel(cluster: Cluster, writer: Writer) -> Opened:
+    keys = writer.new_channel()
+    peer = Peer(keys.basepoints, funding_txid=sha256(keys.basepoints.funding))
+    output = {"value": FUNDING_SAT, "script_pubkey": p2wsh(peer.funding_script).hex()}
+    cluster.chain("sim_fund", [[peer.funding_outpoint, output]])
+    step = peer.step(0, keys.points[0])
+    step.open.CopyFrom(peer.params())
+    saved = writer.update(keys.channel, step)
+    assert not saved.HasField("revocation")
+    assert peer.accepts_commitment(0, saved.signatures.commitment)
+    return Opened(keys.channel, peer, [keys.points[0], saved.next_point])
+
+
+def test_a_channel_is_opened_updated_and_force_closed(cluster: Cluster) -> None:
+    writer = Writer(cluster.start_gateway())
+    events = writer.events(PATIENCE)
+    channel = open_channel(cluster, writer)
+    peer, points = channel.peer, channel.points
+
+    for number in range(1, 21):
+        step = peer.step(number, points[number])
+        saved = writer.update(channel.id, step)
+        assert (saved.seq, saved.revocation.number) == (number, number - 1)
+        assert point_of(saved.revocation.secret) == points[number - 1]
+        assert peer.accepts_commitment(number, saved.signatures.commitment)
+        assert writer.update(channel.id, step) == saved
+        writer.save_facts(channel.id, revocations=[peer.revocation(number - 1)])
+        points.append(saved.next_point)
+
+    assert list(writer.keys(channel.id, 0, len(points)).points) == points
+    assert writer.read(channel.id).holder == step.holder
+    assert [brief.holder_number for brief in writer.channels() if brief.channel == channel.id] == [20]
+
+    assert writer.close(channel.id).holder_number == 20
+    with pytest.raises(quorumwatch.Closing):
+        writer.update(channel.id, peer.step(21, points[21]))
+    assert writer.read(channel.id).phase == pb.PHASE_FROZEN
+    ours = (event for event in events if event.channel == channel.id)
+    assert next(ours).frozen.holder_number == 20
+
+    give_up = time.monotonic() + PATIENCE
+    while cluster.chain("sim_spenders", [peer.funding_outpoint]) == [None]:
+        assert time.monotonic() < give_up
+        time.sleep(0.2)
+        cluster.chain("sim_mine", 1)
+    spent = next(event.funding_spent for event in ours if event.HasField("funding_spent"))
+    assert spent.by == pb.FundingSpent.SPENDER_HOLDER
+    assert cluster.chain("sim_spenders", [peer.funding_outpoint]) == [spent.txid[::-1].hex()]
+
+
+def test_a_cooperative_close_is_signed_only_if_it_pays_the_sweep_address(cluster: Cluster) -> None:
+    writer = Writer(cluster.start_gateway())
+    channel = open_channel(cluster, writer)
+    theirs = p2wsh(b"the peer's wallet")
+    closing = pb.CloseCooperativelyRequest(
+        channel=channel.id,
+        to_holder_sat=100_000,
+        to_counterparty_sat=899_000,
+        holder_script=theirs,
+        counterparty_script=theirs,
+        within_blocks=144,
+    )
+    with pytest.raises(quorumwatch.Refused):
+        writer.close_cooperatively(closing)
+    assert writer.read(channel.id).phase == pb.PHASE_OPEN
+
+    closing.holder_script = SWEEP_SCRIPT
+    paid = struct.pack("<Q", 100_000) + push(SWEEP_SCRIPT) + struct.pack("<Q", 899_000) + push(theirs)
+    sighash = channel.peer.sighash(paid, sequence=0xFFFFFFFF, locktime=0)
+    assert channel.peer.node_signed(sighash, writer.close_cooperatively(closing))
+
+
+def test_a_bad_step_is_refused_with_its_cause_and_changes_nothing(cluster: Cluster) -> None:
+    writer = Writer(cluster.start_gateway())
+    channel = open_channel(cluster, writer)
+    short = channel.peer.step(1, channel.points[1])
+    short.counterparty.point = b"short"
+    signed_for_another_point = channel.peer.step(1, channel.points[0])
+    for step, cause in [
+        (short, "step.counterparty.point: must be 33"),
+        (signed_for_another_point, "signature"),
+    ]:
+        with pytest.raises(quorumwatch.Refused, match=cause) as refusal:
+            writer.update(channel.id, step)
+        assert refusal.value.code == grpc.StatusCode.INVALID_ARGUMENT
+    assert writer.update(channel.id, channel.peer.step(1, channel.points[1])).seq == 1
+
+
+def test_a_second_gateway_fences_the_first_and_repeats_its_last_answer(cluster: Cluster) -> None:
+    first_channel = cluster.start_gateway()
+    first = Writer(first_channel)
+    channel = open_channel(cluster, first)
+    step = channel.peer.step(1, channel.points[1])
+    saved = first.update(channel.id, step)
+
+    assert Writer(cluster.start_gateway()).update(channel.id, step) == saved
+    with pytest.raises(quorumwatch.Fenced):
+        first.update(channel.id, channel.peer.step(2, saved.next_point))
+    wait_for_health(first_channel, health_pb2.HealthCheckResponse.NOT_SERVING)
+
+
+def test_a_failure_that_the_gateway_did_not_report_is_unknown(cluster: Cluster) -> None:
+    with pytest.raises(quorumwatch.Unknown):
+        Writer(cluster.start_gateway(), timeout=0).new_channel()
+
+
+def test_reflection_and_status(cluster: Cluster) -> None:
+    channel = cluster.start_gateway()
+    services = ProtoReflectionDescriptorDatabase(channel).get_services()
+    assert {"quorumwatch.v1.Gateway", "grpc.health.v1.Health"} <= set(services)
+    assert sum(replica.trusted for replica in Writer(channel).status().replicas) >= 3
