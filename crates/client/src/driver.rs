@@ -3,12 +3,11 @@
 use std::time::Instant;
 
 use futures_channel::oneshot;
-use quorum::{Message, Operation, REPLICAS, Refusal, Role, Ticket};
-use rustc_hash::FxHashMap;
+use quorum::{Message, Operation, REPLICAS, Refusal, Role};
 use tokio::sync::mpsc;
 use wire::{Deframer, Link, MAX_REQUEST_BYTES, encode_frame};
 
-use crate::{Event, pending::Outcome};
+use crate::{Event, callers::Callers, pending::Outcome};
 
 pub(crate) enum Command {
     Submit(Operation, oneshot::Sender<Outcome>),
@@ -19,7 +18,7 @@ pub(crate) struct Driver {
     machine: quorum::Writer,
     started: Instant,
     links: [Option<Link>; REPLICAS],
-    waiting: FxHashMap<Ticket, oneshot::Sender<Outcome>>,
+    callers: Callers,
     subscribers: Vec<mpsc::Sender<Event>>,
     frame: Vec<u8>,
 }
@@ -30,7 +29,7 @@ impl Driver {
             machine: quorum::Writer::new(role, rand::random(), quorum::Time::ZERO),
             started: Instant::now(),
             links: Default::default(),
-            waiting: FxHashMap::default(),
+            callers: Callers::default(),
             subscribers: Vec::new(),
             frame: Vec::new(),
         }
@@ -63,7 +62,7 @@ impl Driver {
         for command in commands {
             match command {
                 Command::Submit(operation, caller) => {
-                    drop(self.waiting.insert(self.machine.submit(now, operation), caller))
+                    self.callers.submit(&mut self.machine, now, operation, caller)
                 }
                 Command::Subscribe(subscriber) => {
                     self.subscribers.push(subscriber);
@@ -72,17 +71,12 @@ impl Driver {
             }
         }
         // Results go first, because each write below takes longer than waking a caller.
-        self.deliver();
+        self.deliver(now);
         self.send(now);
     }
 
-    fn deliver(&mut self) {
-        for (ticket, outcome) in self.machine.take_results() {
-            if let Some(caller) = self.waiting.remove(&ticket) {
-                // The caller may have lost interest.
-                let _ = caller.send(outcome.map_err(Into::into));
-            }
-        }
+    fn deliver(&mut self, now: quorum::Time) {
+        self.callers.deliver(&mut self.machine, now);
         for event in self.machine.take_events() {
             self.subscribers.retain(|subscriber| subscriber.try_send(event.clone()).is_ok());
         }

@@ -21,6 +21,7 @@
 //! # }
 //! ```
 
+mod callers;
 mod driver;
 mod error;
 mod events;

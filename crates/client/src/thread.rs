@@ -1,6 +1,11 @@
 //! The client's thread, and the callers' handle to it.
 
-use std::{cell::RefCell, rc::Rc, sync::Arc, time::{Duration, Instant}};
+use std::{
+    cell::RefCell,
+    rc::Rc,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use futures_channel::oneshot;
 use quorum::{MAJORITY, Operation, REPLICAS, Refusal, Reply, Role};

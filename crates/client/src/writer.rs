@@ -2,7 +2,7 @@
 
 use std::{ops::Deref, sync::Arc};
 
-use channel::{Basepoints, Point, Signature};
+use channel::{Basepoints, Point, Secret, Signature};
 use quorum::{Operation, Reply, Role};
 use wire::Member;
 
@@ -118,8 +118,28 @@ impl Deref for Writer {
 }
 
 fn check_secret(saved: Saved) -> Result<Saved, Error> {
-    match (saved.secret, saved.secret_point) {
-        (Some((_, secret)), Some(point)) if secret.point() != Some(point) => Err(Error::WrongSecret),
-        _ => Ok(saved),
+    let fits =
+        |(_, secret): (u64, Secret)| secret.point().is_some_and(|point| Some(point) == saved.secret_point);
+    if saved.secret.is_none_or(fits) { Ok(saved) } else { Err(Error::WrongSecret) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_secret_is_handed_over_only_with_its_own_point() {
+        let [secret, other] = [Secret([1; 32]), Secret([2; 32])];
+        let next_point = other.point().unwrap();
+        let saved = |secret_point| Saved {
+            seq: 1,
+            secret: Some((0, secret)),
+            secret_point,
+            signatures: None,
+            next_point,
+        };
+        assert_eq!(check_secret(saved(secret.point())), Ok(saved(secret.point())));
+        assert_eq!(check_secret(saved(other.point())), Err(Error::WrongSecret));
+        assert_eq!(check_secret(saved(None)), Err(Error::WrongSecret));
     }
 }
