@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use trace::{Event, Op, REPLICAS, report::Waits};
+use trace::{Event, Op, Party, REPLICAS, report::Waits};
 
 #[derive(Clone, Copy)]
 pub enum News<'a> {
@@ -54,6 +54,11 @@ fn describe(op: &Op) -> String {
         Op::Start { replica } => format!("replica {replica} starts again"),
         Op::Pause { replica } => format!("replica {replica} is paused"),
         Op::Resume { replica } => format!("replica {replica} wakes up"),
+        Op::Partition { sides, .. } => {
+            let names = |side: &Vec<Party>| side.iter().map(Party::to_string).collect::<Vec<_>>().join(", ");
+            format!("the network splits: {}", sides.iter().map(names).collect::<Vec<_>>().join(" | "))
+        }
+        Op::Heal => "the network heals".to_owned(),
         other => serde_json::to_string(other).unwrap_or_default(),
     }
 }

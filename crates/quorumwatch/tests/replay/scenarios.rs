@@ -1,0 +1,93 @@
+//! Every scenario in `traces/`, at the size that suits two cores, played to the last coin.
+
+use std::{fs, path::PathBuf};
+
+use trace::{
+    Op, Reader, Report, Scenario, Size,
+    record::{CLIENT, ClientLine, Outcome},
+    report::{Promise, Promise::*, Status},
+};
+
+use crate::Bench;
+
+fn traces() -> PathBuf {
+    [env!("CARGO_MANIFEST_DIR"), "..", "..", "traces"].iter().collect()
+}
+
+/// Checks the counts against the trace, and that the run really put `tested` to the test.
+fn play(test: &str, tested: &[Promise]) -> Report {
+    let bench = Bench::new();
+    let scenario = traces().join(test.replace('_', "-")).with_extension("scenario");
+    let file = fs::File::create(bench.path("trace.jsonl")).unwrap();
+    Scenario::read(&scenario, Size::Ci).unwrap().prepare().unwrap().write(file).unwrap();
+    let ops: Vec<_> =
+        Reader::open(&bench.path("trace.jsonl")).unwrap().map(|event| event.unwrap().op).collect();
+    let count =
+        |is: fn(&Op) -> bool| ops.iter().filter(|op| is(op)).map(|op| op.channels().len() as u64).sum();
+
+    let report = bench.replay(&["--settle"]);
+    let Report { updates, closes, cheats, .. } = report;
+    assert_eq!(updates.offered, count(|op| matches!(op, Op::Update { .. })));
+    assert_eq!((updates.saved + updates.refused_closing, updates.unfinished), (updates.offered, 0));
+    assert!(updates.saved > updates.offered / 2, "{updates:?}");
+    let asked = count(|op| matches!(op, Op::Close { .. }));
+    assert_eq!([closes.asked, closes.frozen, closes.confirmed, closes.needless], [asked, asked, asked, 0]);
+    // A remote close is a cheat too, once a later update revokes it.
+    let cheated =
+        bench.lines::<ClientLine>(CLIENT).iter().filter(|line| line.result == Outcome::Revoked).count()
+            as u64;
+    assert!(cheated >= count(|op| matches!(op, Op::Cheat { .. })));
+    assert_eq!([cheats.confirmed, cheats.punished, cheats.unclaimed_sat], [cheated, cheated, 0]);
+    let coins = report.coins.expect("the run was settled");
+    assert_eq!([coins.missing_sat, coins.locked_sat], [0, 0]);
+    for promise in [Durable, InOrder].iter().chain(tested) {
+        let verdict = report.verdicts.iter().find(|verdict| verdict.id == *promise).unwrap();
+        assert_eq!(verdict.status, Status::Kept, "{verdict:?}");
+    }
+    assert!(!report.notes.iter().any(|note| note.contains("had not caught up")), "{:?}", report.notes);
+    report
+}
+
+macro_rules! scenarios {
+    ($($name:ident: [$($promise:ident),*] $(, $also:expr)?;)*) => {
+        $(#[test]
+        fn $name() {
+            let _report = play(stringify!($name), &[$($promise),*]);
+            $(let also: fn(&Report) -> bool = $also;
+            assert!(also(&_report), "{_report}");)?
+        })*
+
+        #[test]
+        fn no_scenario_is_left_out() {
+            let tests = [$(stringify!($name)),*].map(|test| test.replace('_', "-") + ".scenario");
+            for file in fs::read_dir(traces()).unwrap() {
+                let file = file.unwrap().file_name().into_string().unwrap();
+                assert!(tests.contains(&file), "traces/{file} has no test");
+            }
+        }
+    };
+}
+
+scenarios! {
+    blackout: [NeverRevoked, MinorityRefuses, Punished, ClosesInTime, CoinsAddUp];
+    cheats_in_mass_close: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];
+    close_races: [NeverRevoked, ClosesInTime, CoinsAddUp], |report| report.updates.refused_closing > 0;
+    closes_overflow: [NeverRevoked, ClosesInTime, CoinsAddUp], |report| report.closes.did_not_fit > 0;
+    htlc_deadlines: [NeverRevoked, ClosesInTime, CoinsAddUp], |report| report.closes.unasked > 0;
+    lost_disks: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];
+    mass_cheat: [Punished, CoinsAddUp];
+    mass_cheat_two_down: [Punished, CoinsAddUp];
+    mass_close: [NeverRevoked, ClosesInTime, CoinsAddUp], |report| report.closes.did_not_fit == 0;
+    mass_close_zone_down: [NeverRevoked, ClosesInTime, CoinsAddUp], |report| report.closes.did_not_fit == 0;
+    neighbours: [], |report| report.updates.refused_closing == 0;
+    old_disk: [NeverRevoked, ClosesInTime, CoinsAddUp];
+    oldest_state: [Punished, CoinsAddUp];
+    overload: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];
+    reorgs: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];
+    replica_faults: [], |report| report.updates.refused_closing == 0 && report.catch_up_ms_max > 0.0;
+    sleeper: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp], |report| report.closes.unasked == 0;
+    split: [NeverRevoked, MinorityRefuses, Punished, ClosesInTime, CoinsAddUp];
+    steady: [], |report| report.updates.refused_closing == 0;
+    third_crash: [MinorityRefuses], |report| report.updates.refused_closing == 0;
+    zone_faults: [], |report| report.updates.refused_closing == 0 && report.catch_up_ms_max > 0.0;
+}
