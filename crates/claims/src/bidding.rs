@@ -115,6 +115,19 @@ impl Bid {
         whole.checked_sub(claim.parent.fee).unwrap_or(Amount::ZERO).min(claim.budget)
     }
 
+    /// Whether anything would be sent, given so many coins of any size.
+    pub fn would_pay(
+        &self,
+        claim: &Claim,
+        standing: &Standing,
+        market: &Market,
+        coins: usize,
+        refusals: u32,
+    ) -> bool {
+        let limit = if coins == 0 && claim.takes_coins() { Amount::ZERO } else { Amount::MAX_MONEY };
+        matches!(self.offer(claim, standing, market, (coins, limit), refusals), Offer::Pay(_))
+    }
+
     /// `limit` is what the coins at hand can pay. Each earlier `refusal` adds a quarter to what a
     /// replacement pays, since a node may ask for more than the fees it loses.
     pub fn offer(

@@ -27,8 +27,10 @@ pub(crate) struct Entry {
     pub busy: bool,
     /// The bid and height at which the mempool was last known to hold all that could be done.
     pub checked: Option<(FeeRate, u32)>,
-    /// When, and at what height, that stopped being so.
-    pub unchecked_since: Option<(Time, u32)>,
+    /// When that stopped being so, with the height and the bid of that moment.
+    pub unchecked_since: Option<(Time, u32, Bid)>,
+    /// Set by each plan: another replica sends this claim, and this one only checks that it has.
+    pub is_deputy: bool,
     /// What it was last known to pay in the mempool.
     pub paid: Option<Amount>,
     /// The fee coins that it holds, there or in an attempt.
@@ -57,6 +59,7 @@ impl Entry {
             busy: false,
             checked: None,
             unchecked_since: None,
+            is_deputy: false,
             paid: None,
             coins: Vec::new(),
             missed: 0,

@@ -118,6 +118,7 @@ impl Planner<'_> {
             } else {
                 1 + order.take_while(|next| *next != self.roster.me).count() as u32
             };
+            entry.is_deputy = place > 0;
             if self.is_due(entry, bid, first, place) {
                 plan.queue.push_back(entry.claim.key);
             }
@@ -181,7 +182,7 @@ impl Planner<'_> {
             entry.unchecked_since = None;
             return false;
         }
-        let (since, since_height) = *entry.unchecked_since.get_or_insert((self.now, self.height));
+        let (since, since_height, _) = *entry.unchecked_since.get_or_insert((self.now, self.height, bid));
         let blocks_waited = self.height.saturating_sub(since_height);
         let is_our_turn = if place == 0 {
             true

@@ -11,6 +11,7 @@ use signer::Signer;
 use crate::claim::Claim;
 use crate::follow::{self, Spend, Step};
 use crate::identify::{Closure, identify};
+use crate::market::Market;
 use crate::node::Node;
 use crate::send::{Order, Verdict, send};
 use crate::survey::{Standing, survey};
@@ -42,7 +43,7 @@ pub(crate) enum Finding {
     CoinsChecked(Vec<OutPoint>, Result<Vec<Option<Txid>>, Error>),
     LookedUp { era: u64, questions: Vec<Question>, spends: Result<Vec<Option<Spend>>, Error> },
     Identified(Vec<(ChannelId, Spend, Closure)>),
-    Surveyed(Vec<Arc<Claim>>, Result<Vec<Standing>, Error>),
+    Surveyed(Vec<Arc<Claim>>, Result<(Market, Vec<Standing>), Error>),
     Sent(Vec<Order>, Result<Vec<Verdict>, Error>),
 }
 
@@ -75,7 +76,8 @@ impl Task {
                 Finding::Identified(identified.collect())
             }
             Work::Survey(claims) => {
-                let standings = survey(node, signer, &claims);
+                let standings =
+                    Market::read(node).and_then(|market| Ok((market, survey(node, signer, &claims)?)));
                 Finding::Surveyed(claims, standings)
             }
             Work::Send(orders) => {

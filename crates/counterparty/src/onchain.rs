@@ -82,7 +82,8 @@ impl State {
         self.identity.payout_script()
     }
 
-    fn spend_funding(&self, mut tx: Transaction, holders: &Signature) -> Result<Transaction, Invalid> {
+    /// Adds both signatures to any spend of the funding output, after checking the holder's.
+    pub fn spend_funding(&self, mut tx: Transaction, holders: &Signature) -> Result<Transaction, Invalid> {
         let sighash = tx::funding_sighash(&self.params, &tx);
         if !curve::verify(&sighash, holders, &self.params.holder.keys.funding.parse()?) {
             return Err(Invalid::BadCommitmentSignature);

@@ -1,40 +1,32 @@
-//! Taking claims through survey, look and send, most urgent first.
+//! Taking claims, most urgent first, through the survey of the mempool and the majority round.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use bitcoin::{Amount, OutPoint, Txid, Weight};
-use bitcoind::{Error, RejectionKind};
+use bitcoin::Weight;
+use bitcoind::Error;
 use quorum::Time;
-use signer::onchain::{FeeCoin, Payment};
 
 use super::{Engine, Purpose};
-use crate::bidding::{Bid, Offer};
+use crate::bidding::Bid;
 use crate::claim::Claim;
 use crate::docket::Trouble;
 use crate::market::Market;
 use crate::plan::{Plan, Planner};
 use crate::reserve::Reserve;
-use crate::send::{Order, Verdict};
 use crate::survey::Standing;
 use crate::task::{MAX_SENDS, MAX_SURVEYS, Work};
 
 /// Enough to keep the node busy, and few enough that a penalty or a higher bid waits only briefly.
 const MAX_ATTEMPTS: usize = 192;
-const BATCH_CLAIMS: usize = 32;
-const BATCH_WEIGHT: Weight = Weight::from_wu(100_000);
+pub(super) const BATCH_CLAIMS: usize = 32;
+pub(super) const BATCH_WEIGHT: Weight = Weight::from_wu(100_000);
 /// A plan walks every claim and coin, so changes are gathered for this long.
 const MIN_PLAN_GAP: Duration = Duration::from_millis(20);
 /// Turns and retries fall due with no event to announce them.
 const MAX_PLAN_GAP: Duration = Duration::from_millis(100);
 /// After a round finds no majority, only penalties try again sooner than this.
 const PAUSE_WITHOUT_MAJORITY: Duration = Duration::from_millis(100);
-/// A claim that has waited this long since its majority round needs a new one.
-const CLEARANCE: Duration = Duration::from_secs(1);
-/// A commitment with 966 HTLCs then reaches 590 sat/vB.
-const MAX_COINS: usize = 100;
-/// Change stays large enough to relay.
-const MIN_CHANGE: Amount = Amount::from_sat(330);
 /// Another close in the mempool is left to confirm until our own deadline is this near.
 const RIVAL_PATIENCE: u32 = 1;
 
@@ -44,23 +36,23 @@ pub(super) struct Attempts {
     planned: Option<Time>,
     is_outdated: bool,
     wallet_changed: bool,
-    running: usize,
+    pub running: usize,
     surveys: usize,
-    sends: usize,
+    pub sends: usize,
     /// Those that a majority round has cleared, and when.
-    cleared: Vec<(Cleared, Time)>,
+    pub cleared: Vec<(Cleared, Time)>,
     paused_until: Time,
-    has_sent: bool,
-    checking_coins: bool,
-    wants_coin_check: bool,
+    pub has_sent: bool,
+    pub checking_coins: bool,
+    pub wants_coin_check: bool,
 }
 
 /// A claim that the mempool lacks at its bid.
 pub(super) struct Cleared {
-    claim: Arc<Claim>,
-    standing: Standing,
+    pub claim: Arc<Claim>,
+    pub standing: Standing,
     /// Fixed before the round, so that the round follows whatever called for it.
-    bid: Bid,
+    pub bid: Bid,
 }
 
 impl Attempts {
@@ -146,11 +138,19 @@ impl Engine {
         true
     }
 
-    pub(super) fn surveyed(&mut self, claims: Vec<Arc<Claim>>, standings: Result<Vec<Standing>, Error>) {
+    pub(super) fn surveyed(
+        &mut self,
+        claims: Vec<Arc<Claim>>,
+        found: Result<(Market, Vec<Standing>), Error>,
+    ) {
         self.attempts.surveys -= 1;
-        let mut standings = standings.into_iter().flatten();
+        // If fees have risen since the bids were set, what went out now would only have to be replaced.
+        let market = self.follower.market(self.now);
+        let found = found
+            .ok()
+            .filter(|(fresh, _)| market.is_some_and(|known| fresh.estimate(1) <= known.estimate(1)));
+        let mut standings = found.into_iter().flat_map(|(_, standings)| standings);
         for claim in claims {
-            let market = self.follower.market(self.now);
             let goes_on = match standings.next().zip(market) {
                 Some((standing, market)) => self.judge(&claim, standing, &market),
                 None => self.fail(&claim, None),
@@ -161,55 +161,46 @@ impl Engine {
 
     /// Starts the majority round if the mempool lacks the claim. Returns whether it did.
     fn judge(&mut self, claim: &Arc<Claim>, standing: Standing, market: &Market) -> bool {
-        let height = self.follower.height();
+        let (height, channel) = (self.follower.height(), claim.key.channel);
         let Some(entry) = self.docket.current(claim) else { return false };
         let Some(bid) = entry.bid else { return false };
-        entry.paid = standing.paid;
-        entry.coins = standing
-            .coins
-            .iter()
-            .filter(|_| claim.takes_coins())
-            .filter_map(|coin| self.wallet.coin(*coin))
-            .collect();
-        if !standing.spent.is_empty() {
+        let inputs = standing.coins.iter().filter(|_| claim.takes_coins());
+        entry.coins = inputs.filter_map(|input| self.wallet.coin(*input)).collect();
+        (entry.paid, entry.trouble) = (standing.paid, None);
+
+        if let Some(spent) = standing.spent.first() {
             // Usually a block that we are about to read. Asking also mends a spend that was ever missed.
-            self.look_ups
-                .urgent
-                .extend(standing.spent.first().map(|outpoint| (*outpoint, claim.key.channel)));
+            self.look_ups.urgent.push_back((*spent, channel));
             return self.fail(claim, None);
         }
-        if let (Some(id), true) =
-            (claim.key.channel, !standing.contested.is_empty() && claim.outpoints.len() > 1)
-        {
+        let is_contested = !standing.contested.is_empty();
+        if let Some(id) = channel.filter(|_| is_contested && claim.outpoints.len() > 1) {
             entry.retry_later(self.now);
             self.set_apart(id, &standing.contested);
             return false;
         }
 
-        let yields = claim.is_commitment()
-            && !standing.contested.is_empty()
-            && height + RIVAL_PATIENCE < claim.deadline;
-        let coins = if bid.needs_coins(claim) { entry.coins.len().max(1) } else { 0 };
-        let limit = if coins == 0 && claim.takes_coins() { Amount::ZERO } else { Amount::MAX_MONEY };
-        let offer = bid.offer(claim, &standing, market, (coins, limit), entry.refusals);
-        if yields || !matches!(offer, Offer::Pay(_)) {
-            entry.settle(bid.rate, height);
-            entry.trouble = None;
+        let coins_under = |bid: Bid| if bid.needs_coins(claim) { entry.coins.len().max(1) } else { 0 };
+        let would_pay = |bid: Bid, coins| bid.would_pay(claim, &standing, market, coins, entry.refusals);
+        // A sender that met its bid as of when the wait began is alive, and is not raced for a newer one.
+        let overdue = entry.unchecked_since.filter(|_| entry.is_deputy);
+        if let Some((_, then, old)) = overdue.filter(|(_, _, old)| !would_pay(*old, coins_under(*old))) {
+            entry.settle(old.rate, then);
             return false;
         }
+        let yields = is_contested && claim.is_commitment() && height + RIVAL_PATIENCE < claim.deadline;
+        let wants_to_pay = !yields && would_pay(bid, coins_under(bid));
         // With no coins, all that can be done is to send a commitment alone.
-        if coins > 0
-            && !entry.funded
-            && entry.coins.is_empty()
-            && !matches!(bid.offer(claim, &standing, market, (0, Amount::ZERO), 0), Offer::Pay(_))
-        {
+        let lacks_coins =
+            coins_under(bid) > 0 && !entry.funded && entry.coins.is_empty() && !would_pay(bid, 0);
+        if !wants_to_pay || lacks_coins {
             entry.settle(bid.rate, height);
-            entry.trouble = Some(Trouble::NoCoins);
+            entry.trouble = wants_to_pay.then_some(Trouble::NoCoins);
             return false;
         }
         // The fee wallet belongs to no channel, and a round for any id shows that a majority is there.
         let cleared = Cleared { claim: claim.clone(), standing, bid };
-        self.look(claim.key.channel.unwrap_or_default(), claim.is_commitment(), Purpose::Send(cleared));
+        self.look(channel.unwrap_or_default(), claim.is_commitment(), Purpose::Send(cleared));
         true
     }
 
@@ -226,161 +217,12 @@ impl Engine {
         }
     }
 
-    fn start_send(&mut self, market: &Market) -> bool {
-        let urgency = |(cleared, _): &(Cleared, Time)| (!cleared.claim.is_penalty, cleared.claim.deadline);
-        self.attempts.cleared.sort_by_key(urgency);
-        let mut waiting = std::mem::take(&mut self.attempts.cleared).into_iter();
-        let (mut orders, mut weight) = (Vec::new(), Weight::ZERO);
-        while orders.len() < BATCH_CLAIMS
-            && weight < BATCH_WEIGHT
-            && let Some((Cleared { claim, standing, bid }, at)) = waiting.next()
-        {
-            let order = if self.now < at + CLEARANCE {
-                self.make_order(&claim, standing, bid, market)
-            } else {
-                self.fail(&claim, None);
-                None
-            };
-            weight += order.as_ref().map_or(Weight::ZERO, |_| claim.weight_with(0));
-            self.attempts.running -= usize::from(order.is_none());
-            orders.extend(order);
-        }
-        self.attempts.cleared = waiting.collect();
-        if orders.is_empty() {
-            return false;
-        }
-        self.attempts.sends += 1;
-        self.start(Work::Send(orders));
-        true
-    }
-
-    /// Settles the fee and takes the coins for it. With `None` the attempt has ended.
-    fn make_order(
-        &mut self,
-        claim: &Arc<Claim>,
-        mut standing: Standing,
-        bid: Bid,
-        market: &Market,
-    ) -> Option<Order> {
-        let entry = self.docket.current(claim)?;
-        let (funded, refusals) = (entry.funded, entry.refusals);
-        let mut coins = entry.coins.clone();
-        let mut new_coins = Vec::new();
-        let means = |coins: &[FeeCoin]| {
-            let total: Amount = coins.iter().map(|coin| coin.value).sum();
-            if claim.takes_coins() {
-                total.checked_sub(MIN_CHANGE).unwrap_or(Amount::ZERO)
-            } else {
-                Amount::MAX_MONEY
-            }
-        };
-        let mut is_short = false;
-        while bid.needs_coins(claim)
-            && let Offer::Pay(fee) =
-                bid.offer(claim, &standing, market, (coins.len().max(1), Amount::MAX_MONEY), refusals)
-            && (coins.is_empty() || fee > means(&coins))
-        {
-            is_short = true;
-            if !funded || coins.len() >= MAX_COINS {
-                break;
-            } else if let Some(coin) = self.attempts.plan.free_coins.pop() {
-                new_coins.push(coin.outpoint);
-                coins.push(coin);
-            } else if let Some(key) = self.attempts.plan.yielding.pop() {
-                // Taking a less urgent claim's coins replaces its transaction.
-                let Some(other) = self.docket.entries.get_mut(&key).filter(|other| !other.busy) else {
-                    continue;
-                };
-                coins.append(&mut other.coins);
-                standing.conflicts += other.paid.take().unwrap_or(Amount::ZERO);
-            } else {
-                break;
-            }
-            is_short = false;
-        }
-
-        let offer = bid.offer(claim, &standing, market, (coins.len(), means(&coins)), refusals);
-        let entry = self.docket.current(claim)?;
-        entry.trouble = is_short.then_some(Trouble::NoCoins);
-        match offer {
-            Offer::Pay(fee) => {
-                entry.coins.clone_from(&coins);
-                return Some(Order {
-                    claim: claim.clone(),
-                    payment: Payment { fee, coins },
-                    new_coins,
-                    rate: bid.rate,
-                });
-            }
-            _ if is_short && funded => entry.retry_later(self.now),
-            _ => entry.settle(bid.rate, self.follower.height()),
-        }
-        None
-    }
-
-    pub(super) fn sent(&mut self, orders: Vec<Order>, verdicts: Result<Vec<Verdict>, Error>) {
-        self.attempts.sends -= 1;
-        self.attempts.running -= orders.len();
-        let mut verdicts = verdicts.into_iter().flatten();
-        for Order { claim, payment, rate, .. } in orders {
-            let verdict = verdicts.next();
-            if let Some(Verdict::CoinsTaken(coins)) = &verdict {
-                self.wallet.taken.extend(coins);
-                self.attempts.wants_coin_check = true;
-            }
-            let Some(entry) = self.docket.current(&claim) else { continue };
-            let trouble = match verdict {
-                Some(Verdict::Accepted) => {
-                    self.attempts.has_sent = true;
-                    entry.paid = Some(payment.fee);
-                    if entry.trouble == Some(Trouble::NoCoins) && entry.funded {
-                        entry.retry_later(self.now);
-                    } else {
-                        entry.settle(rate, self.follower.height());
-                        entry.trouble.take_if(|trouble| *trouble != Trouble::NoCoins);
-                    }
-                    continue;
-                }
-                Some(Verdict::Rejected(rejection)) => {
-                    entry.refusals += u32::from(rejection.kind() == RejectionKind::ReplacementUnderpaid);
-                    (rejection.kind() == RejectionKind::Invalid).then(|| rejection.to_string())
-                }
-                Some(Verdict::Unsignable(error)) => Some(error.to_string()),
-                Some(Verdict::CoinsTaken(_)) | None => None,
-            };
-            self.fail(&claim, trouble.map(Trouble::Refused));
-        }
-    }
-
     /// Ends an attempt, to be made again. Returns false, for "it does not go on".
-    fn fail(&mut self, claim: &Arc<Claim>, trouble: Option<Trouble>) -> bool {
+    pub(super) fn fail(&mut self, claim: &Arc<Claim>, trouble: Option<Trouble>) -> bool {
         if let Some(entry) = self.docket.current(claim) {
             entry.retry_later(self.now);
             entry.trouble = trouble;
         }
         false
-    }
-
-    /// After taking over another replica's coins, finds in one call which of them it left in the mempool.
-    fn start_coin_check(&mut self) {
-        if self.attempts.checking_coins || !std::mem::take(&mut self.attempts.wants_coin_check) {
-            return;
-        }
-        self.attempts.checking_coins = true;
-        let free = self.attempts.plan.free_coins.iter().map(|coin| coin.outpoint);
-        self.start(Work::CheckCoins(free.chain(self.wallet.taken.iter().copied()).collect()));
-    }
-
-    pub(super) fn coins_checked(&mut self, coins: Vec<OutPoint>, taken: Result<Vec<Option<Txid>>, Error>) {
-        self.attempts.checking_coins = false;
-        for (coin, spender) in coins.into_iter().zip(taken.into_iter().flatten()) {
-            let is_taken = spender.is_some() && self.wallet.coin(coin).is_some();
-            if is_taken {
-                self.wallet.taken.insert(coin)
-            } else {
-                self.wallet.taken.remove(&coin)
-            };
-        }
-        self.attempts.replan();
     }
 }

@@ -4,6 +4,7 @@ mod attempts;
 mod blocks;
 mod channels;
 mod look_ups;
+mod orders;
 mod reviews;
 mod status;
 

@@ -1,0 +1,177 @@
+//! Giving cleared claims their fee and their coins, and sending them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bitcoin::{Amount, OutPoint, Txid, Weight};
+use bitcoind::{Error, RejectionKind};
+use quorum::Time;
+use signer::onchain::{FeeCoin, Payment};
+
+use super::Engine;
+use super::attempts::{BATCH_CLAIMS, BATCH_WEIGHT, Cleared};
+use crate::bidding::{Bid, Offer};
+use crate::claim::Claim;
+use crate::docket::Trouble;
+use crate::market::Market;
+use crate::send::{Order, Verdict};
+use crate::survey::Standing;
+use crate::task::Work;
+
+/// A claim that has waited this long since its majority round needs a new one.
+const CLEARANCE: Duration = Duration::from_secs(1);
+/// A commitment with 966 HTLCs then reaches 590 sat/vB.
+const MAX_COINS: usize = 100;
+/// Change stays large enough to relay.
+const MIN_CHANGE: Amount = Amount::from_sat(330);
+
+impl Engine {
+    pub(super) fn start_send(&mut self, market: &Market) -> bool {
+        let urgency = |(cleared, _): &(Cleared, Time)| (!cleared.claim.is_penalty, cleared.claim.deadline);
+        self.attempts.cleared.sort_by_key(urgency);
+        let mut waiting = std::mem::take(&mut self.attempts.cleared).into_iter();
+        let (mut orders, mut weight) = (Vec::new(), Weight::ZERO);
+        while orders.len() < BATCH_CLAIMS
+            && weight < BATCH_WEIGHT
+            && let Some((Cleared { claim, standing, bid }, at)) = waiting.next()
+        {
+            let order = if self.now < at + CLEARANCE {
+                self.make_order(&claim, standing, bid, market)
+            } else {
+                self.fail(&claim, None);
+                None
+            };
+            weight += order.as_ref().map_or(Weight::ZERO, |_| claim.weight_with(0));
+            self.attempts.running -= usize::from(order.is_none());
+            orders.extend(order);
+        }
+        self.attempts.cleared = waiting.collect();
+        if orders.is_empty() {
+            return false;
+        }
+        self.attempts.sends += 1;
+        self.start(Work::Send(orders));
+        true
+    }
+
+    /// Settles the fee and takes the coins for it. With `None` the attempt has ended.
+    fn make_order(
+        &mut self,
+        claim: &Arc<Claim>,
+        mut standing: Standing,
+        bid: Bid,
+        market: &Market,
+    ) -> Option<Order> {
+        let entry = self.docket.current(claim)?;
+        let (funded, refusals) = (entry.funded, entry.refusals);
+        let mut coins = entry.coins.clone();
+        let mut new_coins = Vec::new();
+        let means = |coins: &[FeeCoin]| {
+            let total: Amount = coins.iter().map(|coin| coin.value).sum();
+            if claim.takes_coins() {
+                total.checked_sub(MIN_CHANGE).unwrap_or(Amount::ZERO)
+            } else {
+                Amount::MAX_MONEY
+            }
+        };
+        let mut is_short = false;
+        while bid.needs_coins(claim)
+            && let Offer::Pay(fee) =
+                bid.offer(claim, &standing, market, (coins.len().max(1), Amount::MAX_MONEY), refusals)
+            && (coins.is_empty() || fee > means(&coins))
+        {
+            is_short = true;
+            if !funded || coins.len() >= MAX_COINS {
+                break;
+            } else if let Some(coin) = self.attempts.plan.free_coins.pop() {
+                new_coins.push(coin.outpoint);
+                coins.push(coin);
+            } else if let Some(key) = self.attempts.plan.yielding.pop() {
+                // Taking a less urgent claim's coins replaces its transaction.
+                let Some(other) = self.docket.entries.get_mut(&key).filter(|other| !other.busy) else {
+                    continue;
+                };
+                coins.append(&mut other.coins);
+                standing.conflicts += other.paid.take().unwrap_or(Amount::ZERO);
+            } else {
+                break;
+            }
+            is_short = false;
+        }
+
+        let offer = bid.offer(claim, &standing, market, (coins.len(), means(&coins)), refusals);
+        let entry = self.docket.current(claim)?;
+        entry.trouble = is_short.then_some(Trouble::NoCoins);
+        match offer {
+            Offer::Pay(fee) => {
+                entry.coins.clone_from(&coins);
+                return Some(Order {
+                    claim: claim.clone(),
+                    payment: Payment { fee, coins },
+                    new_coins,
+                    rate: bid.rate,
+                });
+            }
+            _ if is_short && funded => entry.retry_later(self.now),
+            _ => entry.settle(bid.rate, self.follower.height()),
+        }
+        None
+    }
+
+    pub(super) fn sent(&mut self, orders: Vec<Order>, verdicts: Result<Vec<Verdict>, Error>) {
+        self.attempts.sends -= 1;
+        self.attempts.running -= orders.len();
+        let mut verdicts = verdicts.into_iter().flatten();
+        for Order { claim, payment, rate, .. } in orders {
+            let verdict = verdicts.next();
+            if let Some(Verdict::CoinsTaken(coins)) = &verdict {
+                self.wallet.taken.extend(coins);
+                self.attempts.wants_coin_check = true;
+            }
+            let Some(entry) = self.docket.current(&claim) else { continue };
+            let trouble = match verdict {
+                Some(Verdict::Accepted) => {
+                    self.attempts.has_sent = true;
+                    entry.paid = Some(payment.fee);
+                    if entry.trouble == Some(Trouble::NoCoins) && entry.funded {
+                        entry.retry_later(self.now);
+                    } else {
+                        entry.settle(rate, self.follower.height());
+                        entry.trouble.take_if(|trouble| *trouble != Trouble::NoCoins);
+                    }
+                    continue;
+                }
+                Some(Verdict::Rejected(rejection)) => {
+                    entry.refusals += u32::from(rejection.kind() == RejectionKind::ReplacementUnderpaid);
+                    (rejection.kind() == RejectionKind::Invalid).then(|| rejection.to_string())
+                }
+                Some(Verdict::Unsignable(error)) => Some(error.to_string()),
+                Some(Verdict::CoinsTaken(_)) | None => None,
+            };
+            self.fail(&claim, trouble.map(Trouble::Refused));
+        }
+    }
+
+    /// After taking over another replica's coins, finds in one call which of them it left in the mempool.
+    pub(super) fn start_coin_check(&mut self) {
+        if self.attempts.checking_coins || !std::mem::take(&mut self.attempts.wants_coin_check) {
+            return;
+        }
+        self.attempts.checking_coins = true;
+        let free = self.attempts.plan.free_coins.iter().map(|coin| coin.outpoint);
+        self.start(Work::CheckCoins(free.chain(self.wallet.taken.iter().copied()).collect()));
+    }
+
+    pub(super) fn coins_checked(&mut self, coins: Vec<OutPoint>, taken: Result<Vec<Option<Txid>>, Error>) {
+        self.attempts.checking_coins = false;
+        for (coin, spender) in coins.into_iter().zip(taken.into_iter().flatten()) {
+            let is_taken = spender.is_some() && self.wallet.coin(coin).is_some();
+            if is_taken {
+                self.wallet.taken.insert(coin)
+            } else {
+                self.wallet.taken.remove(&coin)
+            };
+        }
+        self.attempts.replan();
+    }
+}

@@ -1,0 +1,274 @@
+//! The counterparty publishes a commitment that it has revoked.
+
+use bitcoin::hashes::Hash;
+use bitcoin::opcodes::all::{OP_DROP, OP_PUSHNUM_1};
+use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Txid, Witness, absolute, transaction};
+use channel::{ANCHOR_SAT, ChannelId, Commitment};
+use quorum::{Condition, Event, Spender, replicas, turn};
+
+use crate::world::{World, without_anchors};
+
+/// A channel whose revoked commitment 1 has so many HTLCs.
+pub fn revoked(world: &mut World, htlcs: usize) -> ChannelId {
+    let id = world.open();
+    for htlcs in [htlcs, 0, 0] {
+        world.update(id, htlcs, 50);
+    }
+    id
+}
+
+pub fn in_turn(id: ChannelId) -> Vec<u8> {
+    let mut order: Vec<_> = replicas().collect();
+    order.sort_by_key(|replica| turn(id, *replica));
+    order
+}
+
+/// The cheat is in the tip.
+fn assert_punished_within(world: &mut World, blocks: u32, cheat: &Transaction) {
+    world.mine(blocks);
+    assert!(world.is_punished(cheat));
+    world.assert_coins_add_up(without_anchors(cheat));
+}
+
+#[test]
+fn every_output_is_taken_in_the_next_block_and_the_channel_is_frozen_then_pruned() {
+    let mut world = World::new();
+    let id = revoked(&mut world, 6);
+    let cheat = world.publish(id, 1).tx;
+    world.mine(1);
+    assert!(world.machines.iter().all(|machine| machine.disk.image.channels[&id].frozen().is_some()));
+    assert_punished_within(&mut world, 1, &cheat);
+    assert_eq!(world.sent.len(), 2, "their balance alone, and all the rest");
+    let txid = cheat.compute_txid().to_byte_array();
+    assert!(world.events.contains(&Event::FundingSpent { channel: id, txid, by: Spender::Revoked }));
+
+    world.leap(98);
+    assert!(!world.events.contains(&Event::Resolved { channel: id }));
+    world.mine(2);
+    assert!(world.events.contains(&Event::Resolved { channel: id }));
+    assert!(world.machines.iter().all(|machine| machine.disk.image.channels[&id].pruned));
+}
+
+#[test]
+fn a_cheat_with_966_htlcs_is_punished_in_full() {
+    let mut world = World::new();
+    let id = revoked(&mut world, 966);
+    let cheat = world.publish(id, 1).tx;
+    world.mine(1);
+    assert_punished_within(&mut world, 1, &cheat);
+}
+
+#[test]
+fn htlcs_that_lived_through_many_states_are_found_in_the_history() {
+    let mut world = World::new();
+    let id = world.open();
+    for htlcs in (1..=20).chain([20; 5]).chain([0; 3]) {
+        world.update(id, htlcs, 500);
+    }
+    let cheat = world.publish(id, 24).tx;
+    world.mine(1);
+    assert_punished_within(&mut world, 1, &cheat);
+}
+
+/// lnd 256.
+#[test]
+fn the_penalty_assumes_neither_balance_output() {
+    type Edit = fn(&mut Commitment);
+    let mut world = World::new();
+    let no_balance_of_ours = |commitment: &mut Commitment| {
+        commitment.to_counterparty_sat += std::mem::take(&mut commitment.to_holder_sat) + ANCHOR_SAT;
+    };
+    let no_balance_of_theirs = |commitment: &mut Commitment| {
+        commitment.to_holder_sat += std::mem::take(&mut commitment.to_counterparty_sat) + ANCHOR_SAT;
+    };
+    let htlcs_only = |commitment: &mut Commitment| {
+        commitment.htlcs[0].amount_msat += 1000 * std::mem::take(&mut commitment.to_holder_sat);
+        commitment.htlcs[1].amount_msat += 1000 * std::mem::take(&mut commitment.to_counterparty_sat);
+    };
+    let first = revoked(&mut world, 0);
+    let mut cheats = vec![world.publish(first, 0).tx];
+    let shapes: [(usize, Edit); 3] = [(0, no_balance_of_ours), (0, no_balance_of_theirs), (2, htlcs_only)];
+    for (htlcs, edit) in shapes {
+        let id = world.open();
+        let commitment = world.update_with(id, htlcs, 500, edit);
+        world.update(id, 0, 500);
+        cheats.push(world.publish_edited(id, &commitment));
+    }
+    assert_eq!(cheats.iter().map(|cheat| cheat.output.len()).collect::<Vec<_>>(), [4, 2, 2, 4]);
+    world.mine(2);
+    assert!(cheats.iter().all(|cheat| world.is_punished(cheat)));
+    world.assert_coins_add_up(cheats.iter().map(without_anchors).sum());
+}
+
+/// lnd 9426.
+#[test]
+fn a_penalty_is_raised_when_fees_rise_tenfold() {
+    let mut world = World::new();
+    world.set_fees(50, 1);
+    let id = revoked(&mut world, 2);
+    let cheat = world.publish(id, 1).tx;
+    world.mine(1);
+    assert_eq!(world.sent.len(), 2);
+    // The next block comes before any replica can know.
+    world.set_fees(500, 200);
+    world.mine(1);
+    assert!(!world.is_punished(&cheat));
+    assert_punished_within(&mut world, 1, &cheat);
+}
+
+/// lnd PR 5036.
+#[test]
+fn htlc_transactions_that_void_the_penalty_are_punished_in_turn() {
+    for (merged, ahead_of_us) in [(true, false), (false, false), (true, true), (false, true)] {
+        let mut world = World::new();
+        let id = revoked(&mut world, 12);
+        let cheat = world.publish(id, 1);
+        world.chain.mine();
+        if !ahead_of_us {
+            world.wait(500);
+        }
+        let second_stage = cheat.second_stage(world.height(), merged);
+        assert!(!second_stage.is_empty());
+        world.give_to_miner(second_stage);
+        world.wait(500);
+        assert_punished_within(&mut world, 2, &cheat.tx);
+    }
+}
+
+/// lnd PR 1104.
+#[test]
+fn a_cheat_is_punished_whichever_step_the_replicas_die_at() {
+    for steps in 0..20 {
+        for everyone in [false, true] {
+            let mut world = World::new();
+            let id = revoked(&mut world, 2);
+            let cheat = world.publish(id, 1).tx;
+            world.chain.mine();
+            (0..steps).for_each(|_| world.step());
+            if everyone {
+                world.restart_all();
+            } else {
+                in_turn(id)[..2].iter().for_each(|replica| world.kill(*replica));
+            }
+            world.wait(700);
+            world.chain.mine();
+            assert!(world.is_punished(&cheat), "after {steps} steps, everyone: {everyone}");
+        }
+    }
+}
+
+#[test]
+fn a_paused_or_chainless_sender_costs_no_more_than_three_fast_blocks() {
+    for pause in [false, true] {
+        let mut world = World::new();
+        let id = revoked(&mut world, 2);
+        for replica in &in_turn(id)[..2] {
+            let machine = world.machine(*replica);
+            (machine.is_paused, machine.reaches_chain) = (pause, pause);
+        }
+        let cheat = world.publish(id, 1).tx;
+        for _ in 0..4 {
+            world.chain.mine();
+            world.wait(150);
+        }
+        assert!(world.is_punished(&cheat));
+    }
+}
+
+#[test]
+fn three_rebooted_replicas_punish_and_two_do_not() {
+    let mut world = World::new();
+    let id = revoked(&mut world, 4);
+    replicas().for_each(|replica| world.kill(replica));
+    let cheat = world.publish(id, 1).tx;
+    world.mine(20);
+    [0, 3].into_iter().for_each(|replica| world.start(replica, Condition::Unproven));
+    world.mine(5);
+    assert!(world.sent.is_empty());
+    world.start(4, Condition::Unproven);
+    world.wait(1000);
+    assert_punished_within(&mut world, 1, &cheat);
+    assert!(world.fees_and_anchors().0 < 5_000, "blocks that we never bid for raised the fee");
+}
+
+#[test]
+fn one_informed_replica_among_three_is_enough() {
+    let mut world = World::new();
+    let old = world.open();
+    world.connected = vec![0, 1, 2];
+    let new = revoked(&mut world, 4);
+    for htlcs in [4, 0] {
+        world.update(old, htlcs, 500);
+    }
+    replicas().for_each(|replica| world.kill(replica));
+    world.heal();
+    let cheats = [old, new].map(|id| world.publish(id, 1).tx);
+    world.mine(1);
+    [2, 3, 4].into_iter().for_each(|replica| world.start(replica, Condition::Unproven));
+    world.mine(3);
+    assert!(cheats.iter().all(|cheat| world.is_punished(cheat)));
+    world.assert_coins_add_up(cheats.iter().map(without_anchors).sum());
+}
+
+#[test]
+fn a_close_becomes_a_cheat_when_its_revocation_arrives() {
+    let mut world = World::new();
+    let id = world.open();
+    world.update(id, 4, 500);
+    let step = world.next_step(id, 0, 500);
+    world.save(id, step).unwrap();
+    let close = world.publish(id, 1).tx;
+    world.mine(3);
+    assert!(!world.is_punished(&close));
+    world.revoke_previous(id);
+    world.wait(500);
+    assert_punished_within(&mut world, 1, &close);
+}
+
+/// lnd 7002 and 7096.
+#[test]
+fn odd_but_valid_transactions_beside_a_cheat_change_nothing() {
+    let mut world = World::new();
+    let id = revoked(&mut world, 2);
+    let script = ScriptBuf::builder().push_opcode(OP_DROP).push_opcode(OP_PUSHNUM_1).into_script();
+    let odd = |witness: Witness, output: Vec<TxOut>, tag: u8| Transaction {
+        version: transaction::Version(i32::MAX),
+        lock_time: absolute::LockTime::ZERO,
+        input: vec![TxIn {
+            previous_output: OutPoint::new(Txid::hash(&[tag]), 0),
+            witness,
+            ..TxIn::default()
+        }],
+        output,
+    };
+    let pay = |sat, script_pubkey| TxOut { value: Amount::from_sat(sat), script_pubkey };
+    let truncated_push = ScriptBuf::from_bytes(vec![0x4e, 0xff]);
+    let wallet_dust = vec![pay(1, world.signer().fee_script().to_owned()); 500];
+    for transaction in [
+        odd(Witness::from_slice(&[vec![0; 1_500_000], script.to_bytes()]), vec![pay(0, truncated_push)], 0),
+        odd(Witness::from_slice(&[[0u8; 0]; 500_001]), vec![pay(0, ScriptBuf::new())], 1),
+        odd(Witness::new(), wallet_dust, 2),
+    ] {
+        // As the replicas' RPC client would read it.
+        let encoded = bitcoin::consensus::serialize(&transaction);
+        world.chain.deposit(bitcoin::consensus::deserialize(&encoded).unwrap());
+    }
+    let cheat = world.publish(id, 1).tx;
+    world.mine(2);
+    assert!(world.is_punished(&cheat));
+    assert_eq!(world.status(0).fee_coins, 60);
+}
+
+#[test]
+fn a_reorg_of_the_cheat_and_its_penalties_is_redone() {
+    let mut world = World::new();
+    let id = revoked(&mut world, 4);
+    let cheat = world.publish(id, 1).tx;
+    world.mine(3);
+    assert!(world.is_punished(&cheat));
+    world.chain.reorg(3).unwrap();
+    world.wait(3000);
+    assert!(!world.is_closed(id));
+    world.mine(1);
+    assert_punished_within(&mut world, 1, &cheat);
+}

@@ -1,0 +1,250 @@
+//! Closes of every kind, and the faults that have made other implementations publish a revoked state.
+
+use std::sync::Arc;
+
+use bitcoin::hashes::Hash;
+use channel::{ChannelId, Direction, Side, tx};
+use quorum::{Condition, Error, Event, Operation, Reply, Spender};
+
+use crate::cheats::{in_turn, revoked};
+use crate::world::{World, without_anchors};
+
+fn told(world: &World, id: ChannelId, spender: Spender) -> bool {
+    let is_it = |event: &Event| matches!(event, Event::FundingSpent { channel, by, .. } if (*channel, *by) == (id, spender));
+    world.events.iter().any(is_it)
+}
+
+/// Freezes the channel and returns the transaction that the counterparty could publish.
+fn agree_to_close(world: &mut World, channel: ChannelId, within_blocks: u32) -> (bitcoin::Transaction, u64) {
+    let state = world.state(channel);
+    let terms = Arc::new(state.closing(world.signer().sweep_script()));
+    let reply = world.run(Operation::Close { channel, within_blocks, closing: Some(terms.clone()) });
+    let Ok(Reply::Frozen { signature: Some(signature), .. }) = reply else { panic!("{reply:?}") };
+    (state.closing_tx(&terms, &signature).unwrap(), terms.to_holder_sat)
+}
+
+#[test]
+fn our_commitment_is_paid_for_by_its_anchor_and_swept_after_the_delay() {
+    let mut world = World::new();
+    let id = world.open();
+    world.set_fees(50, 10);
+    world.close(&[id], 6);
+    world.wait(500);
+    world.mine(1);
+    assert!(world.is_closed(id) && told(&world, id, Spender::Holder));
+    world.leap(142);
+    assert_eq!(world.sent.len(), 1);
+    world.mine(1);
+    assert_eq!(world.sent.len(), 2, "the sweep goes out as soon as the next block can take it");
+    world.assert_coins_add_up(world.ours(id, &[]));
+}
+
+#[test]
+fn either_unrevoked_commitment_of_theirs_is_collected() {
+    let mut world = World::new();
+    let ids = world.open_many(2);
+    let mut ours = 0;
+    for (id, number) in ids.iter().zip([1, 2]) {
+        world.update(*id, 0, 0);
+        let step = world.next_step(*id, 0, 0);
+        world.save(*id, step).unwrap();
+        world.publish(*id, number);
+        ours += world.remotes[id].peer.state_at(number).unwrap().commitment().to_holder_sat;
+    }
+    world.mine(1);
+    assert!(ids.iter().all(|id| told(&world, *id, Spender::Counterparty)));
+    let step = world.next_step(ids[0], 0, 0);
+    assert_eq!(world.save(ids[0], step).unwrap_err(), Error::Closing);
+    world.assert_coins_add_up(ours);
+}
+
+#[test]
+fn a_cooperative_close_is_followed_to_depth_and_nothing_is_sent() {
+    let mut world = World::new();
+    let id = world.open();
+    let (close, ours) = agree_to_close(&mut world, id, 6);
+    world.mine(2);
+    world.give_to_miner([close]);
+    world.mine(1);
+    world.leap(100);
+    world.mine(1);
+    assert!(
+        told(&world, id, Spender::Cooperative) && world.events.contains(&Event::Resolved { channel: id })
+    );
+    assert!(world.sent.is_empty());
+    world.assert_coins_add_up(ours);
+}
+
+#[test]
+fn a_cooperative_close_that_never_comes_is_forced_at_its_deadline() {
+    let mut world = World::new();
+    let id = world.open();
+    agree_to_close(&mut world, id, 3);
+    world.mine(2);
+    assert!(world.sent.is_empty());
+    world.mine(2);
+    assert!(world.is_closed(id));
+    world.assert_coins_add_up(world.ours(id, &[]));
+}
+
+#[test]
+fn an_unknown_spend_raises_an_alarm_and_our_balance_is_still_collected() {
+    let mut world = World::new();
+    let id = world.open();
+    // Only someone who had our seed could sign a commitment that the cluster never saw.
+    let mut forged = world.theirs(id, 0).tx;
+    forged.lock_time =
+        bitcoin::absolute::LockTime::from_consensus(forged.lock_time.to_consensus_u32() ^ 0x80);
+    let txid = forged.compute_txid().to_byte_array();
+    let coins: Vec<_> = world.chain.coins().map(|(outpoint, coin)| (outpoint, coin.clone())).collect();
+    // A node that has never seen the old chain, too.
+    world.chain = simchain::Chain::without_script_checks();
+    world.chain.fund(coins);
+    world.give_to_miner([forged]);
+    world.mine(2);
+    assert!(world.events.contains(&Event::FundingSpent { channel: id, txid, by: Spender::Unknown }));
+    assert!(world.has_alarm("matches no known state"));
+    world.assert_coins_add_up(world.ours(id, &[]));
+    world.leap(200);
+    assert!(!world.events.contains(&Event::Resolved { channel: id }));
+}
+
+/// electrum 8684.
+#[test]
+fn no_secret_is_released_for_the_state_that_a_racing_close_publishes() {
+    let mut outcomes = std::collections::BTreeSet::new();
+    let mut world = World::new();
+    let mut ours = 0;
+    for (head_start, close_first) in
+        (0..60).step_by(2).flat_map(|messages| [(messages, false), (messages, true)])
+    {
+        let channel = world.open();
+        let step = world.next_step(channel, 0, 0);
+        let mut race = [
+            Operation::Update { channel, step },
+            Operation::Close { channel, within_blocks: 6, closing: None },
+        ];
+        race.rotate_left(close_first.into());
+        let mut tickets = race.map(|operation| {
+            let ticket = world.submit(operation);
+            world.deliver(head_start);
+            ticket
+        });
+        tickets.rotate_left(close_first.into());
+        let [update, close] = tickets.map(|ticket| world.result(ticket));
+        close.unwrap();
+        world.wait(200);
+        let params = world.state(channel).params().clone();
+        let published = world.chain.spender(world.funding(channel)).unwrap().transaction;
+        let number = tx::commitment_number(&params, &published).unwrap();
+        assert!(update.is_err() || number == 1, "{head_start} {close_first}");
+        outcomes.insert(number);
+        ours += world.remotes[&channel].peer.state_at(number).unwrap().commitment().balance_sat(Side::Holder);
+    }
+    assert_eq!(outcomes.len(), 2, "each side wins some races");
+    world.assert_coins_add_up(ours);
+}
+
+/// chantools 237 and lnd 2578.
+#[test]
+fn an_old_disk_closes_nothing_alone_or_with_two_stale_peers() {
+    let mut world = World::new();
+    let id = world.open();
+    world.update(id, 0, 0);
+    let old = world.machines[2].disk.clone();
+    world.connected = vec![0, 1, 2];
+    (0..3).for_each(|_| world.update(id, 0, 0));
+    world.machines[2].disk = old;
+    world.start(2, Condition::Unproven);
+    for side in [vec![2], vec![2, 3, 4]] {
+        world.connected = side;
+        assert!(world.try_close(id, 6).is_err());
+        world.mine(2);
+        assert!(world.sent.is_empty());
+    }
+    world.heal();
+    world.wait(1000);
+    world.close(&[id], 6);
+    world.assert_coins_add_up(world.ours(id, &[]));
+}
+
+/// lnd 8913.
+#[test]
+fn a_writer_that_wakes_after_its_successor_closed_gets_no_secret() {
+    let mut world = World::new();
+    let channel = world.open();
+    world.update(channel, 0, 0);
+    let ours = world.ours(channel, &[]);
+    let step = world.next_step(channel, 0, 0);
+    let asleep =
+        std::mem::replace(&mut world.writers[0], quorum::Writer::new(quorum::Role::Node, 0, world.now));
+    world.new_writer();
+    world.close(&[channel], 6);
+    world.writers[0] = asleep;
+    let ticket = world.writers[0].submit(world.now, Operation::Update { channel, step });
+    assert!(matches!(world.result((0, ticket)), Err(Error::Fenced | Error::Closing)));
+    world.assert_coins_add_up(ours);
+}
+
+/// lnd 53 and LDK PR 1486.
+#[test]
+fn a_reorg_to_another_commitment_is_followed() {
+    #[derive(Clone, Copy, Debug, PartialEq)]
+    enum Whose {
+        Ours,
+        Theirs,
+        Revoked,
+    }
+    let kinds = [Whose::Ours, Whose::Theirs, Whose::Revoked];
+    let orders = kinds.into_iter().flat_map(|first| kinds.map(|second| [first, second]));
+    for order in orders.filter(|[first, second]| first != second) {
+        let mut world = World::new();
+        let id = revoked(&mut world, 2);
+        world.update(id, 4, 30);
+        world.close(&[id], 6);
+        world.wait(500);
+        let ours = world.sent[0].package[0].clone();
+        let mut last = ours.clone();
+        for (round, whose) in order.into_iter().enumerate() {
+            if round > 0 {
+                world.chain.reorg(2).unwrap();
+            }
+            last = match whose {
+                Whose::Ours => ours.clone(),
+                Whose::Theirs => world.theirs(id, 4).tx,
+                Whose::Revoked => world.theirs(id, 1).tx,
+            };
+            world.give_to_miner([last.clone()]);
+            world.mine(2);
+            assert_eq!(
+                world.chain.confirmed_spender(world.funding(id)),
+                Some(last.compute_txid()),
+                "{order:?}"
+            );
+        }
+        let is_cheat = order[1] == Whose::Revoked;
+        world.assert_coins_add_up(if is_cheat {
+            without_anchors(&last)
+        } else {
+            world.ours(id, &[Direction::Offered])
+        });
+    }
+}
+
+#[test]
+fn a_minority_sends_nothing_and_the_majority_takes_over() {
+    let mut world = World::new();
+    let id = world.open();
+    world.close(&[id], 6);
+    world.wait(500);
+    world.connected.clear();
+    world.set_fees(50, 1);
+    world.mine(3);
+    assert_eq!(world.sent.len(), 1);
+    world.connected = in_turn(id)[2..].to_vec();
+    world.mine(2);
+    assert!(world.is_closed(id));
+    assert!(world.sent[1..].iter().all(|sent| world.connected.contains(&sent.by)));
+    world.heal();
+    world.assert_coins_add_up(world.ours(id, &[]));
+}

@@ -1,0 +1,198 @@
+//! Fee coins and bids.
+
+use std::collections::BTreeSet;
+
+use bitcoin::{Amount, FeeRate};
+use quorumwatch_claims::{Reserve, close_cost, closes_payable};
+
+use crate::cheats::{in_turn, revoked};
+use crate::world::{World, without_anchors};
+
+fn closed(world: &World, ids: &[channel::ChannelId]) -> usize {
+    ids.iter().filter(|id| world.is_closed(**id)).count()
+}
+
+/// lnd 9191.
+#[test]
+fn a_commitment_that_pays_enough_gets_no_child() {
+    let mut world = World::new();
+    let ids = world.open_many(10);
+    world.close(&ids, 2);
+    world.wait(10_000);
+    assert_eq!(world.sent.iter().map(|sent| sent.package.len()).collect::<Vec<_>>(), [1; 10]);
+    world.mine(1);
+    assert_eq!(closed(&world, &ids), 10);
+    world.assert_coins_add_up(world.balances(&ids));
+}
+
+/// lnd 9191.
+#[test]
+fn replicas_never_outbid_each_other() {
+    let mut world = World::new();
+    let ids = world.open_many(30);
+    world.set_fees(50, 10);
+    world.close(&ids, 6);
+    world.wait(10_000);
+    assert_eq!(world.sent.len(), 30);
+    assert_eq!(world.sent.iter().map(|sent| sent.by).collect::<BTreeSet<_>>().len(), 5);
+    // Not when they take over from each other, and not when they forget what they sent.
+    [0, 1].into_iter().for_each(|replica| world.kill(replica));
+    world.wait(10_000);
+    world.restart_all();
+    world.wait(10_000);
+    assert_eq!(world.sent.len(), 30);
+
+    world.mine(1);
+    let least = close_cost(FeeRate::from_sat_per_vb_u32(50)).to_sat() * 30;
+    assert!(world.fees_and_anchors().0 < least * 112 / 100);
+    world.assert_coins_add_up(world.balances(&ids));
+}
+
+/// lnd 7683.
+#[test]
+fn with_a_high_floor_and_too_few_coins_the_most_urgent_go_first() {
+    let mut world = World::with_wallet(&[Reserve::COIN_SAT; 3]);
+    let ids = world.open_many(9);
+    world.set_fees(50, 20);
+    // The least urgent come first, and take every coin.
+    for (group, within) in ids.chunks(3).zip([30, 20, 10]) {
+        world.close(group, within);
+        world.wait(8_000);
+    }
+    assert!(world.has_alarm("waiting for fee coins"));
+    for (blocks, group) in (1..).zip(ids.chunks(3).rev()) {
+        world.mine(1);
+        assert_eq!((closed(&world, group), closed(&world, &ids)), (3, 3 * blocks));
+    }
+    assert!(world.status(0).alarms.is_empty());
+    world.assert_coins_add_up(world.balances(&ids));
+}
+
+#[test]
+fn with_no_coins_a_commitment_goes_alone_and_a_penalty_pays_for_itself() {
+    let mut world = World::with_wallet(&[]);
+    let (closing, cheated) = (world.open(), revoked(&mut world, 2));
+    world.set_fees(50, 1);
+    world.close(&[closing], 6);
+    let cheat = world.publish(cheated, 1).tx;
+    world.mine(2);
+    assert!(world.is_punished(&cheat) && world.has_alarm("waiting for fee coins"));
+    assert!(!world.is_closed(closing) && world.chain.mempool_spender(world.funding(closing)).is_some());
+    world.assert_coins_add_up(without_anchors(&cheat) + world.ours(closing, &[]));
+}
+
+#[test]
+fn losing_a_zone_strands_no_coin() {
+    for in_flight in [0, 20] {
+        let mut world = World::with_wallet(&[Reserve::COIN_SAT; 40]);
+        let ids = world.open_many(40);
+        world.set_fees(50, 10);
+        world.close(&ids[..in_flight], 6);
+        world.wait(500);
+        [0, 1].into_iter().for_each(|replica| world.kill(replica));
+        world.close(&ids[in_flight..], 6);
+        world.set_fees(80, 10);
+        world.wait(5_000);
+        world.mine(1);
+        assert_eq!(closed(&world, &ids), 40, "with {in_flight} in flight");
+        world.assert_coins_add_up(world.balances(&ids));
+    }
+}
+
+#[test]
+fn a_lump_sum_is_split_ahead_of_need() {
+    let mut world = World::with_wallet(&[100_000_000]);
+    let ids = world.open_many(50);
+    world.mine(2);
+    let status = world.status(0);
+    let rate = FeeRate::from_sat_per_vb_u32(500);
+    assert!(closes_payable(status.fee_coins, status.fee_reserve_sat, rate) >= 100, "{status:?}");
+    world.set_fees(50, 10);
+    world.close(&ids, 6);
+    world.mine(2);
+    assert_eq!(closed(&world, &ids), 50);
+    world.assert_coins_add_up(world.balances(&ids));
+}
+
+#[test]
+fn a_large_commitment_draws_on_many_coins() {
+    let mut world = World::with_wallet(&[Reserve::COIN_SAT; 110]);
+    let id = world.open();
+    world.update(id, 966, 40);
+    world.fulfil(id);
+    world.set_fees(50, 10);
+    world.close(&[id], 6);
+    world.wait(500);
+    assert!(world.sent[0].package[1].input.len() > 9);
+    world.mine(1);
+    assert!(world.is_closed(id));
+    world.assert_coins_add_up(world.ours(id, &[channel::Direction::Offered, channel::Direction::Received]));
+}
+
+#[test]
+fn a_bid_rises_with_each_block_and_stops_at_its_share_of_the_stake() {
+    let mut world = World::new();
+    let id = world.open();
+    world.set_fees(200, 10);
+    world.close(&[id], 4);
+    let mut fees = Vec::new();
+    for _ in 0..14 {
+        world.wait(500);
+        let child = world.sent.last().unwrap().package[1].compute_txid();
+        fees.push(world.chain.mempool_entry(child).unwrap().fees.base);
+        // Each block is dearer than any estimate let on.
+        world.set_fees(5_000, 10);
+        world.chain.mine();
+        world.set_fees(200, 10);
+    }
+    let cap = Amount::from_sat(world.ours(id, &[]) / 100);
+    assert!(fees.windows(2).all(|pair| pair[0] < pair[1] || pair == [cap, cap]), "{fees:?}");
+    assert_eq!(fees.last(), Some(&cap));
+    assert!(world.has_alarm("missed their deadline"));
+    world.assert_coins_add_up(world.ours(id, &[]));
+}
+
+#[test]
+fn penalties_outbid_closes_and_closes_go_by_deadline() {
+    let mut world = World::new();
+    let cheated = revoked(&mut world, 2);
+    let ids = world.open_many(4);
+    world.set_fees(50, 10);
+    let cheat = world.publish(cheated, 1).tx;
+    world.mine(1);
+    ids.iter().zip([0, 2, 6, 40]).for_each(|(id, within)| world.close(&[*id], within));
+    world.wait(500);
+    let rate = |sent: &crate::world::Sent| {
+        let entry = world.chain.mempool_entry(sent.package.last().unwrap().compute_txid()).unwrap();
+        entry.fees.ancestor.to_sat() * 1000 / entry.ancestor_vsize
+    };
+    let rate_of = |id| {
+        rate(
+            world
+                .sent
+                .iter()
+                .rfind(|sent| sent.package[0].input[0].previous_output == world.funding(id))
+                .unwrap(),
+        )
+    };
+    let rates: Vec<_> = [rate(&world.sent[0]).min(rate(&world.sent[1]))]
+        .into_iter()
+        .chain(ids.iter().copied().map(rate_of))
+        .collect();
+    assert!(rates.is_sorted_by(|a, b| a > b), "{rates:?}");
+    world.assert_coins_add_up(without_anchors(&cheat) + world.balances(&ids));
+}
+
+#[test]
+fn a_sender_that_lost_the_chain_is_replaced_within_a_block() {
+    let mut world = World::new();
+    let id = world.open();
+    world.set_fees(50, 10);
+    in_turn(id)[..4].iter().for_each(|replica| world.machine(*replica).reaches_chain = false);
+    world.close(&[id], 6);
+    world.wait(1000);
+    world.mine(1);
+    assert!(world.is_closed(id));
+    world.assert_coins_add_up(world.ours(id, &[]));
+    assert!(world.has_alarm("not watching the chain"));
+}

@@ -1,0 +1,171 @@
+//! HTLC deadlines, claims and preimages.
+
+use channel::Direction::{Offered, Received};
+use channel::{ChannelId, Commitment, Direction, Htlc};
+use quorum::{Event, Fact};
+
+use crate::world::{World, without_anchors};
+
+/// Makes `htlcs` the commitment's only ones, paid for out of both balances.
+fn only(htlcs: &[Htlc]) -> impl Fn(&mut Commitment) {
+    move |commitment| {
+        for htlc in htlcs {
+            match htlc.direction {
+                Offered => commitment.to_holder_sat -= htlc.amount_sat(),
+                Received => commitment.to_counterparty_sat -= htlc.amount_sat(),
+            }
+        }
+        commitment.htlcs = htlcs.to_vec();
+    }
+}
+
+fn htlc(direction: Direction, preimage: channel::Preimage, cltv_expiry: u32) -> Htlc {
+    Htlc { direction, amount_msat: 30_000_000, payment_hash: preimage.hash(), cltv_expiry }
+}
+
+const PREIMAGE: channel::Preimage = channel::Preimage([9; 32]);
+
+fn with_one(world: &mut World, direction: Direction, expiry: u32) -> (ChannelId, Commitment) {
+    let (id, htlcs) = (world.open(), [htlc(direction, PREIMAGE, world.height() + expiry)]);
+    (id, world.update_with(id, 0, 0, only(&htlcs)))
+}
+
+#[test]
+fn an_offered_htlc_closes_the_channel_two_blocks_after_it_expires() {
+    let mut world = World::new();
+    let (id, commitment) = with_one(&mut world, Offered, 10);
+    world.leap(11);
+    assert!(!world.is_sealed_anywhere(id));
+    world.mine(2);
+    assert!(world.is_closed(id));
+    world.assert_coins_add_up(commitment.to_holder_sat + 30_000);
+}
+
+#[test]
+fn a_received_htlc_closes_the_channel_18_blocks_early_only_if_we_hold_its_preimage() {
+    let mut world = World::new();
+    let [(known, commitment), (unknown, _)] = [(); 2].map(|()| with_one(&mut world, Received, 30));
+    world.save_facts(known, vec![Fact::Preimage(PREIMAGE)]);
+    world.leap(11);
+    assert!(!world.is_sealed_anywhere(known));
+    world.mine(2);
+    assert!(world.is_closed(known));
+    // Our own claim shows the preimage, which is too late to be of use to the other channel.
+    assert!(!world.is_sealed_anywhere(unknown));
+    world.update(unknown, 0, 0);
+    world.assert_coins_add_up(commitment.to_holder_sat + 30_000);
+}
+
+#[test]
+fn htlcs_are_claimed_on_either_sides_commitment() {
+    for ours in [true, false] {
+        let mut world = World::new();
+        let id = world.open();
+        for (htlcs, expiry) in [(6, 40), (12, 45)] {
+            world.update(id, htlcs, expiry);
+        }
+        world.fulfil(id);
+        world.set_fees(20, 5);
+        if ours {
+            world.close(&[id], 6)
+        } else {
+            drop(world.publish(id, 2))
+        }
+        world.mine(3);
+        world.assert_coins_add_up(world.ours(id, &[Offered, Received]));
+    }
+}
+
+/// electrum 7906 and lnd 8531.
+#[test]
+fn a_replica_that_wakes_to_long_settled_htlcs_closes_nothing() {
+    let mut world = World::new();
+    let ids: Vec<_> = (0..10).map(|_| with_one(&mut world, Offered, 10).0).collect();
+    world.wait(500);
+    world.kill(3);
+    world.machine(4).is_paused = true;
+    ids.iter().for_each(|id| world.update(*id, 0, 0));
+    world.leap(50);
+    // They wake with only each other to ask, and then with a majority.
+    world.start(3, quorum::Condition::Witnessed);
+    world.machine(4).is_paused = false;
+    for side in [vec![3, 4], vec![2, 3, 4]] {
+        world.connected = side;
+        world.mine(3);
+    }
+    assert!(world.sent.is_empty() && !ids.iter().any(|id| world.is_sealed_anywhere(*id)));
+    world.heal();
+    world.assert_coins_add_up(0);
+}
+
+/// electrum 6122.
+#[test]
+fn a_preimage_on_any_kind_of_commitment_is_used_on_every_channel() {
+    for kind in ["ours", "theirs", "revoked"] {
+        let mut world = World::new();
+        let outgoing = world.open();
+        world.update(outgoing, 8, 60);
+        let state = world.state(outgoing);
+        let forwarded = state.commitment().htlcs.into_iter().find(|htlc| htlc.direction == Offered).unwrap();
+        let preimage = state.preimage(&forwarded.payment_hash).unwrap();
+        let (incoming, htlcs) = (world.open(), [htlc(Received, preimage, forwarded.cltv_expiry + 40)]);
+        let commitment = world.update_with(incoming, 0, 0, only(&htlcs));
+
+        let mut ours = commitment.to_holder_sat + 30_000 + world.ours(outgoing, &[]);
+        let claims = if kind == "ours" {
+            world.close(&[outgoing], 6);
+            world.mine(2);
+            state.claim_from_holder(world.signer().commitment_point(outgoing, 1), world.height()).unwrap()
+        } else {
+            if kind == "revoked" {
+                ours += without_anchors(&world.theirs(outgoing, 1).tx) - world.ours(outgoing, &[]);
+                world.update(outgoing, 0, 0);
+            }
+            let published = world.publish(outgoing, 1);
+            world.mine(1);
+            published.second_stage(world.height(), true)
+        };
+        // No replica is up to see the block.
+        quorum::replicas().for_each(|replica| world.kill(replica));
+        world.give_to_miner(claims);
+        world.mine(1);
+        world.restart_all();
+        world.mine(2);
+        assert!(world.events.contains(&Event::Preimage { channel: outgoing, preimage }), "{kind}");
+        let knows = |machine: &crate::world::Machine| {
+            machine.disk.image.channels[&incoming].preimages().eq([preimage])
+        };
+        assert!(world.machines.iter().all(knows), "{kind}");
+
+        world.restart_all();
+        world.leap(htlcs[0].cltv_expiry - 18 - world.height());
+        world.mine(2);
+        assert!(world.is_closed(incoming), "{kind}");
+        world.assert_coins_add_up(ours);
+    }
+}
+
+/// LDK PR 4854 and 4154.
+#[test]
+fn twin_htlcs_are_each_claimed_also_when_the_preimage_comes_after_the_freeze() {
+    for ours in [true, false] {
+        let mut world = World::new();
+        let (id, height, other) = (world.open(), world.height(), channel::Preimage([8; 32]));
+        let twins = [(Offered, other), (Received, PREIMAGE)].map(|(direction, preimage)| {
+            [60, 30, 45, 30].map(|expiry| htlc(direction, preimage, height + expiry))
+        });
+        let commitment = world.update_with(id, 0, 0, only(twins.as_flattened()));
+        if ours {
+            world.close(&[id], 6)
+        } else {
+            drop(world.publish_edited(id, &commitment))
+        }
+        world.mine(3);
+        world.save_facts(id, vec![Fact::Preimage(PREIMAGE)]);
+        while world.height() < height + 62 {
+            world.leap(5);
+        }
+        world.assert_coins_add_up(commitment.to_holder_sat + 8 * 30_000);
+        assert!(world.sent.iter().all(|sent| sent.outcome.is_ok()), "a claim went out before its own expiry");
+    }
+}

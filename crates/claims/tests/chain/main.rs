@@ -1,0 +1,9 @@
+//! Five real replicas and their engines against the simulated chain, which checks every script.
+//! Time is simulated, so a test's outcome does not depend on the machine.
+
+mod cheats;
+mod closes;
+mod fees;
+mod htlcs;
+mod restarts;
+mod world;

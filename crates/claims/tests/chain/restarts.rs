@@ -1,0 +1,94 @@
+//! The engine keeps nothing on disk, so these show that the chain and the records are enough.
+
+use quorum::{Condition, replicas};
+
+use crate::cheats::{in_turn, revoked};
+use crate::world::{Disk, World, without_anchors};
+
+/// LDK 2647 and CLN 8014.
+#[test]
+fn a_block_writes_nothing_and_a_restart_resends_nothing() {
+    let mut world = World::with_wallet(&[quorumwatch_claims::Reserve::COIN_SAT; 300]);
+    let ids = world.open_many(300);
+    world.set_fees(50, 10);
+    world.close(&ids[..200], 500);
+    world.wait(2000);
+    let writes = |world: &World| world.machines.iter().map(|machine| machine.writes).sum::<usize>();
+    let before = writes(&world);
+    world.chain.reorg(0).unwrap();
+    world.wait(2000);
+    assert_eq!(writes(&world), before);
+
+    world.restart_all();
+    world.wait(500);
+    assert!(replicas().all(|replica| world.status(replica).claims_pending == 200));
+    world.wait(2000);
+    assert_eq!(world.sent.len(), 200);
+    world.assert_coins_add_up(world.balances(&ids[..200]));
+}
+
+/// teos PR 235.
+#[test]
+fn a_rejection_while_the_replica_lags_the_chain_is_not_final() {
+    // A reorg lands at each stage of sending the penalty, so that the node refuses what looks valid.
+    let mut rejections = 0;
+    for steps in 0..24 {
+        let mut world = World::new();
+        let id = revoked(&mut world, 2);
+        let cheat = world.publish(id, 1).tx;
+        world.chain.mine();
+        (0..steps).for_each(|_| world.step());
+        world.chain.reorg(1).unwrap();
+        world.wait(500);
+        rejections += world.sent.iter().filter(|sent| sent.outcome.is_err()).count();
+        world.mine(2);
+        assert!(world.is_punished(&cheat), "after {steps} steps");
+        world.assert_coins_add_up(without_anchors(&cheat));
+    }
+    assert!(rejections > 0);
+}
+
+#[test]
+fn a_wiped_replica_finds_closes_from_before_it_knew_their_channels() {
+    let mut world = World::new();
+    let id = world.open();
+    world.update(id, 6, 80);
+    world.close(&[id], 6);
+    world.mine(3);
+    let order = in_turn(id);
+    world.machine(order[0]).disk = Disk::default();
+    world.start(order[0], Condition::Blank);
+    world.mine(2);
+    // From here on it is the only one that can send.
+    order[1..].iter().for_each(|replica| world.machine(*replica).reaches_chain = false);
+    world.assert_coins_add_up(world.ours(id, &[channel::Direction::Offered]));
+}
+
+#[test]
+fn a_transaction_that_the_mempool_lost_is_sent_again() {
+    let mut world = World::new();
+    let id = world.open();
+    world.set_fees(50, 10);
+    let without_it = world.chain.clone();
+    world.close(&[id], 500);
+    world.wait(10_000);
+    world.chain = without_it;
+    world.mine(2);
+    assert!(world.is_closed(id));
+    world.assert_coins_add_up(world.ours(id, &[]));
+}
+
+#[test]
+fn the_same_inputs_give_the_same_transactions() {
+    let play = || {
+        let mut world = World::new();
+        let (ids, cheated) = (world.open_many(10), revoked(&mut world, 4));
+        world.set_fees(50, 10);
+        world.close(&ids, 6);
+        world.publish(cheated, 1);
+        world.kill(1);
+        world.mine(3);
+        world.sent.into_iter().map(|sent| (sent.by, sent.package)).collect::<Vec<_>>()
+    };
+    assert_eq!(play(), play());
+}

@@ -1,0 +1,131 @@
+//! One replica with its engine and its disk.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use channel::{ChannelId, HistoryRow};
+use quorum::{Action, Address, Condition, History, Image, Message, Replica, Time};
+use quorumwatch_claims::{Engine, SimulatedNode, Task};
+use signer::Signer;
+use simchain::Chain;
+
+use super::Sent;
+
+type Flying = VecDeque<(Address, Address, Message)>;
+
+#[derive(Clone, Default)]
+pub struct Disk {
+    pub image: Image,
+    history: BTreeMap<(ChannelId, u64, u64), HistoryRow>,
+}
+
+pub struct Machine {
+    pub index: u8,
+    pub signer: Arc<Signer>,
+    pub disk: Disk,
+    pub running: Option<(Replica, Engine, Vec<Task>)>,
+    /// It does nothing, and what is sent to it is lost.
+    pub is_paused: bool,
+    pub reaches_chain: bool,
+    pub writes: usize,
+}
+
+fn page<'a>(rows: impl Iterator<Item = &'a HistoryRow>, mut max_htlcs: usize) -> Vec<HistoryRow> {
+    let fits = |row: &&HistoryRow| {
+        let left = max_htlcs;
+        max_htlcs = left.saturating_sub(row.htlcs.len());
+        left > 0
+    };
+    rows.take_while(fits).cloned().collect()
+}
+
+impl History for Disk {
+    fn rows_from(&self, id: ChannelId, from: (u64, u64), max_htlcs: usize) -> Vec<HistoryRow> {
+        page(
+            self.history.range((id, from.0, from.1)..=(id, u64::MAX, u64::MAX)).map(|(_, row)| row),
+            max_htlcs,
+        )
+    }
+
+    fn rows_back(&self, id: ChannelId, through: (u64, u64), max_htlcs: usize) -> Vec<HistoryRow> {
+        page(self.history.range((id, 0, 0)..=(id, through.0, through.1)).map(|(_, row)| row).rev(), max_htlcs)
+    }
+}
+
+impl Machine {
+    pub fn new(index: u8, signer: Arc<Signer>) -> Self {
+        Self {
+            index,
+            signer,
+            disk: Disk::default(),
+            running: None,
+            is_paused: false,
+            reaches_chain: true,
+            writes: 0,
+        }
+    }
+
+    pub(super) fn start(&mut self, condition: Condition, random_seed: u64, now: Time) {
+        let mut engine = Engine::new(self.index, &self.signer, now);
+        self.disk.image.channels.values().for_each(|record| engine.changed(record.clone()));
+        let (signer, image) = (self.signer.clone(), self.disk.image.clone());
+        self.running =
+            Some((Replica::new(self.index, signer, image, condition, random_seed, now), engine, Vec::new()));
+    }
+
+    pub(super) fn step(&mut self, now: Time, chain: &mut Chain) -> Vec<Sent> {
+        let Some((replica, engine, tasks)) = self.running.as_mut().filter(|_| !self.is_paused) else {
+            return Vec::new();
+        };
+        replica.tick(now);
+        assert!(tasks.len() <= Task::MAX_AT_ONCE);
+        let node = SimulatedNode::new(self.reaches_chain.then_some(chain));
+        tasks.drain(..).for_each(|task| engine.finished(now, task.run(&self.signer, &self.disk, &node)));
+        engine.tick(now);
+        let effects = engine.take_effects();
+        effects.commands.into_iter().for_each(|command| command.apply(replica, now));
+        *tasks = effects.tasks;
+        node.into_submitted()
+            .into_iter()
+            .map(|(package, outcome)| Sent { by: self.index, package, outcome })
+            .collect()
+    }
+
+    pub(super) fn receive(&mut self, now: Time, from: Address, message: Message, flying: &mut Flying) {
+        if let Some((replica, ..)) = self.running.as_mut().filter(|_| !self.is_paused) {
+            replica.receive(now, from, message);
+            self.carry_out(now, flying);
+        }
+    }
+
+    pub(super) fn carry_out(&mut self, now: Time, flying: &mut Flying) {
+        let Some((replica, engine, _)) = &mut self.running else { return };
+        loop {
+            let effects = replica.take_effects();
+            if effects.writes.is_empty() && effects.now.is_empty() && effects.after_flush.is_empty() {
+                return;
+            }
+            for write in effects.writes {
+                self.writes += 1;
+                let write = self.disk.image.apply(write.change);
+                let Some(record) = write.channel else { continue };
+                self.disk
+                    .history
+                    .extend(write.history.into_iter().map(|row| ((record.id, row.number, row.seq), row)));
+                engine.changed(record);
+            }
+            for action in effects.now.into_iter().chain(effects.after_flush) {
+                let (send, outcome) = match action {
+                    Action::Send(to, message) => (Some((to, message)), None),
+                    Action::Run(job) => job.run(&self.signer, &self.disk),
+                    Action::Notify(notice) => {
+                        engine.notice(now, notice);
+                        continue;
+                    }
+                };
+                flying.extend(send.map(|(to, message)| (Address::Replica(self.index), to, message)));
+                outcome.into_iter().for_each(|outcome| replica.finished(now, outcome));
+            }
+        }
+    }
+}

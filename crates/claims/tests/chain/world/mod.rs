@@ -1,0 +1,225 @@
+//! A cluster, its node, the counterparties and a chain, all in one thread.
+
+mod audit;
+mod channels;
+mod machine;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bitcoin::hashes::Hash;
+use bitcoin::{Amount, FeeRate, OutPoint, ScriptBuf, Transaction, TxOut, Txid, WPubkeyHash};
+use bitcoind::Rejection;
+use channel::ChannelId;
+use quorum::{
+    Address, ChainStatus, Condition, Error, Event, Message, Operation, Reply, Role, Ticket, Time, Writer,
+    replicas,
+};
+use quorumwatch_claims::Reserve;
+use signer::{Seed, Signer};
+use simchain::Chain;
+
+pub use self::channels::{Remote, without_anchors};
+pub use self::machine::{Disk, Machine};
+
+const STEP: Duration = Duration::from_millis(5);
+/// The time between blocks.
+pub const BLOCK_MS: u64 = 1000;
+
+pub struct World {
+    pub now: Time,
+    pub chain: Chain,
+    pub machines: [Machine; 5],
+    pub writers: Vec<Writer>,
+    pub remotes: BTreeMap<ChannelId, Remote>,
+    /// Every package that a replica sent.
+    pub sent: Vec<Sent>,
+    /// What the newest writer was told.
+    pub events: Vec<Event>,
+    /// Replicas reach each other, and writers reach them, only within this set.
+    pub connected: Vec<u8>,
+    /// The outputs that exist in no block.
+    minted: BTreeMap<OutPoint, TxOut>,
+    flying: VecDeque<(Address, Address, Message)>,
+    results: BTreeMap<(usize, Ticket), Result<Reply, Error>>,
+    starts: u64,
+}
+
+pub struct Sent {
+    pub by: u8,
+    pub package: Vec<Transaction>,
+    pub outcome: Result<(), Rejection>,
+}
+
+impl World {
+    pub fn new() -> Self {
+        Self::with_wallet(&[Reserve::COIN_SAT; 60])
+    }
+
+    pub fn with_wallet(coins_sat: &[u64]) -> Self {
+        let sweep = ScriptBuf::new_p2wpkh(&WPubkeyHash::all_zeros());
+        let machine =
+            |index| Machine::new(index, Arc::new(Signer::new(&Seed([7; 32]), index, sweep.clone())));
+        let mut world = Self {
+            now: Time::ZERO,
+            chain: Chain::new(),
+            machines: [0, 1, 2, 3, 4].map(machine),
+            writers: Vec::new(),
+            remotes: BTreeMap::new(),
+            sent: Vec::new(),
+            events: Vec::new(),
+            connected: replicas().collect(),
+            minted: BTreeMap::new(),
+            flying: VecDeque::new(),
+            results: BTreeMap::new(),
+            starts: 0,
+        };
+        for (vout, sat) in (0..).zip(coins_sat) {
+            let coin =
+                TxOut { value: Amount::from_sat(*sat), script_pubkey: world.signer().fee_script().into() };
+            world.mint(OutPoint { txid: Txid::hash(b"reserve"), vout }, coin);
+        }
+        replicas().for_each(|index| world.start(index, Condition::Blank));
+        world.new_writer();
+        world.wait(500);
+        world
+    }
+
+    pub fn signer(&self) -> &Signer {
+        &self.machines[0].signer
+    }
+
+    pub fn machine(&mut self, index: u8) -> &mut Machine {
+        &mut self.machines[usize::from(index)]
+    }
+
+    pub fn start(&mut self, index: u8, condition: Condition) {
+        self.starts += 1;
+        self.machines[usize::from(index)].start(condition, self.starts, self.now);
+    }
+
+    pub fn restart_all(&mut self) {
+        replicas().for_each(|index| self.start(index, Condition::Witnessed));
+    }
+
+    pub fn kill(&mut self, index: u8) {
+        self.machine(index).running = None;
+    }
+
+    pub fn heal(&mut self) {
+        self.connected = replicas().collect();
+    }
+
+    pub fn new_writer(&mut self) -> usize {
+        self.starts += 1;
+        let mut writer = Writer::new(Role::Node, self.starts, self.now);
+        writer.subscribe();
+        self.writers.push(writer);
+        self.run(Operation::Connect).unwrap();
+        self.writers.len() - 1
+    }
+
+    /// By the newest writer.
+    pub fn submit(&mut self, operation: Operation) -> (usize, Ticket) {
+        let writer = self.writers.len() - 1;
+        (writer, self.writers[writer].submit(self.now, operation))
+    }
+
+    pub fn run(&mut self, operation: Operation) -> Result<Reply, Error> {
+        let ticket = self.submit(operation);
+        self.result(ticket)
+    }
+
+    pub fn result(&mut self, ticket: (usize, Ticket)) -> Result<Reply, Error> {
+        for _ in 0..10_000 {
+            self.deliver(usize::MAX);
+            if let Some(result) = self.results.remove(&ticket) {
+                return result;
+            }
+            self.step();
+        }
+        panic!("the operation never ended");
+    }
+
+    pub fn height(&self) -> u32 {
+        self.chain.tip().height
+    }
+
+    pub fn set_fees(&mut self, sat_vb: u32, floor: u32) {
+        self.chain.set_feerate(FeeRate::from_sat_per_vb_u32(sat_vb), FeeRate::from_sat_per_vb_u32(floor));
+    }
+
+    /// Each block is followed by the time until the next.
+    pub fn mine(&mut self, blocks: u32) {
+        (0..blocks).for_each(|_| self.leap(1));
+    }
+
+    /// Mines them all at one instant.
+    pub fn leap(&mut self, blocks: u32) {
+        (0..blocks).for_each(|_| drop(self.chain.mine()));
+        self.wait(BLOCK_MS);
+    }
+
+    pub fn status(&self, index: u8) -> ChainStatus {
+        self.machines[usize::from(index)].running.as_ref().unwrap().0.status(self.now).chain
+    }
+
+    pub fn has_alarm(&self, words: &str) -> bool {
+        self.events.iter().any(|event| matches!(event, Event::Alarm { text, .. } if text.contains(words)))
+    }
+
+    pub fn wait(&mut self, milliseconds: u64) {
+        let end = self.now + Duration::from_millis(milliseconds);
+        while self.now < end {
+            self.step();
+        }
+    }
+
+    /// A task ends one step after it begins, so blocks and faults can fall between a claim's stages.
+    pub fn step(&mut self) {
+        self.now += STEP;
+        self.writers.iter_mut().for_each(|writer| writer.tick(self.now));
+        for machine in &mut self.machines {
+            let sent = machine.step(self.now, &mut self.chain);
+            self.sent.extend(sent);
+        }
+        self.deliver(usize::MAX);
+    }
+
+    /// Delivers at most this many messages.
+    pub fn deliver(&mut self, limit: usize) {
+        for machine in &mut self.machines {
+            machine.carry_out(self.now, &mut self.flying);
+        }
+        for _ in 0..limit {
+            for (number, writer) in self.writers.iter_mut().enumerate() {
+                let results = writer.take_results().into_iter();
+                self.results.extend(results.map(|(ticket, result)| ((number, ticket), result)));
+                self.events.extend(writer.take_events());
+                for (set, message) in writer.take_sends() {
+                    let from = Address::Client(number as u64);
+                    self.flying.extend(set.iter().map(|to| (from, Address::Replica(to), message.clone())));
+                }
+            }
+            let Some((from, to, message)) = self.flying.pop_front() else { return };
+            let is_cut =
+                |address| matches!(address, Address::Replica(index) if !self.connected.contains(&index));
+            match (from, to) {
+                _ if from != to && (is_cut(from) || is_cut(to)) => {}
+                (_, Address::Replica(to)) => {
+                    self.machines[usize::from(to)].receive(self.now, from, message, &mut self.flying);
+                }
+                (Address::Replica(from), Address::Client(to)) => {
+                    self.writers[to as usize].receive(self.now, from, message);
+                }
+                _ => unreachable!("writers do not talk to each other"),
+            }
+        }
+    }
+
+    pub fn mint(&mut self, outpoint: OutPoint, output: TxOut) {
+        self.minted.insert(outpoint, output.clone());
+        self.chain.fund([(outpoint, output)]);
+    }
+}
