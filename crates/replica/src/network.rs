@@ -94,6 +94,8 @@ fn screen(
         (Body::Request(_), Load::Stalled) | (Body::Request(Request::Update(..)), Load::Busy) => {
             Err(Refusal::Overloaded)
         }
+        // A higher vector makes replicas doubt themselves, which is beyond an operator's rights.
+        _ if role == Role::Operator => Ok(Some((Vector::default(), frame.1))),
         _ => Ok(Some(frame)),
     }
 }

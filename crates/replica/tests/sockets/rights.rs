@@ -1,6 +1,6 @@
 use channel::ChannelId;
 use client::{ConnectError, Refusal, Writer};
-use quorum::{Answer, Body, Cursor, Epoch, Request};
+use quorum::{Answer, Body, Cursor, Epoch, Request, Trust, Vector};
 
 use crate::cluster::Cluster;
 
@@ -40,4 +40,15 @@ async fn another_clusters_node_is_told_why_it_cannot_connect() {
     stranger.cluster = cluster.client_config("node").cluster;
     let refusal = Writer::connect(&stranger).await.err().unwrap().to_string();
     assert_eq!(refusal.matches("invalid peer certificate").count(), 5, "{refusal}");
+}
+
+#[tokio::test]
+async fn an_operator_cannot_make_a_replica_doubt_itself() {
+    let cluster = Cluster::running().await;
+    let mut operator = cluster.raw("operator").await;
+    let highest = vec![0xff; borsh::object_length(&Vector::default()).unwrap()];
+    let highest: Vector = borsh::from_slice(&highest).unwrap();
+    operator.link.queue(1, &(highest, Body::Request(Request::Status))).unwrap();
+    let [Answer::Status(status)] = operator.answers().await else { panic!("no status") };
+    assert_eq!(status.trust, Trust::Trusted);
 }
