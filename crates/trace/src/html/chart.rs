@@ -27,6 +27,8 @@ pub struct Chart<'a> {
     pub unit: &'static str,
     pub height: f64,
     pub series: Vec<Series>,
+    /// The scale reaches at least this high, so that charts can share one.
+    pub least_top: f64,
     pub faults: &'a [Event],
 }
 
@@ -75,7 +77,7 @@ impl Chart<'_> {
     fn top_power(&self) -> i32 {
         let values =
             self.series.iter().flat_map(|series| self.visible(series)).filter_map(|(_, value)| *value);
-        values.fold(10.0, f64::max).log10().ceil() as i32
+        values.fold(self.least_top.max(10.0), f64::max).log10().ceil() as i32
     }
 
     fn level(&self, power: i32) -> String {

@@ -12,8 +12,10 @@ pub fn page(report: &Report) -> String {
     let name = if report.name.is_empty() { "a trace" } else { &report.name };
     let seconds = report.waits_over_time.iter().map(|period| (period.second + period.seconds) as f64);
     let seconds = seconds.chain(report.faults.iter().map(|fault| fault.t / 1000.0)).fold(1.0, f64::max);
-    let chart =
-        |unit, height, series| Chart { seconds, unit, height, series, faults: &report.faults }.render();
+    let most_lag = report.lag.iter().flat_map(|sample| sample.behind).flatten().max().unwrap_or(0) as f64;
+    let chart = |unit, height, least_top, series| {
+        Chart { seconds, unit, height, series, least_top, faults: &report.faults }.render()
+    };
     html! {
         (DOCTYPE)
         html lang="en" {
@@ -39,13 +41,13 @@ pub fn page(report: &Report) -> String {
                 }
                 h2 { "Wait of an update" }
                 p.aside { "By the second in which it was offered. Dashed lines are faults, listed below." }
-                (chart("ms", 280.0, wait_series(report)))
+                (chart("ms", 280.0, 0.0, wait_series(report)))
                 h2 { "Lag of each replica" }
                 @if report.lag.is_empty() {
                     p.aside { "The record has no samples of lag." }
                 } @else {
                     p.aside { "Updates behind the others. A grey band is where the replica did not answer." }
-                    @for replica in 0..REPLICAS { (chart("", 110.0, vec![lag_series(report, replica)])) }
+                    @for replica in 0..REPLICAS { (chart("", 110.0, most_lag, vec![lag_series(report, replica)])) }
                 }
                 (faults(report))
                 (usage(report))
