@@ -1,0 +1,111 @@
+//! How far a search goes. No one search can hold everything at once, so each has a focus.
+
+use crate::record::{MAX_ATTEMPTS, MAX_EPOCHS, MAX_SEQ};
+use crate::state::{MAX_BALLOTS, MAX_RESTARTS};
+
+/// Each counts over a whole run.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Bounds {
+    /// Updates saved after the one that opens the channel.
+    pub updates: u8,
+    /// Writers, all running at once.
+    pub epochs: u8,
+    /// Proposals by each writer.
+    pub attempts: u8,
+    /// Proposals whose signatures are wrong.
+    pub invalid: u8,
+    /// Freezes, all running at once.
+    pub ballots: u8,
+    /// Copies, lone receipts, certificates and verdicts that reach a replica, beyond what an update needs.
+    pub copies: u8,
+    /// Starts without a witness: with a good disk, an old one or an empty one.
+    pub restarts: u8,
+    /// Times that a writer drops an update in flight and reads again, or sends a saved one again.
+    pub retries: u8,
+    /// Records that a rejoin fetches some time after a peer listed them.
+    pub late_fetches: u8,
+}
+
+impl Bounds {
+    /// Sets one bound from text such as `copies=2`.
+    pub fn set(&mut self, setting: &str) -> Result<(), String> {
+        let (name, value) = setting.split_once('=').ok_or(format!("{setting} is not NAME=NUMBER"))?;
+        let (bound, limit) = match name {
+            "updates" => (&mut self.updates, MAX_SEQ),
+            "epochs" => (&mut self.epochs, MAX_EPOCHS),
+            "attempts" => (&mut self.attempts, MAX_ATTEMPTS),
+            "invalid" => (&mut self.invalid, u8::MAX),
+            "ballots" => (&mut self.ballots, MAX_BALLOTS),
+            "copies" => (&mut self.copies, u8::MAX),
+            "restarts" => (&mut self.restarts, MAX_RESTARTS),
+            "retries" => (&mut self.retries, u8::MAX),
+            "late_fetches" => (&mut self.late_fetches, u8::MAX),
+            _ => return Err(format!("there is no bound named {name}")),
+        };
+        *bound = value
+            .parse()
+            .ok()
+            .filter(|value| *value <= limit)
+            .ok_or(format!("{name} goes from 0 to {limit}"))?;
+        Ok(())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Focus {
+    /// Three rival writers
+    Writers,
+    /// Invalid tails from rival writers, against a freeze
+    OneChecker,
+    /// One writer's invalid tails, receipts and retries, against a freeze
+    Retries,
+    /// Rival freezes against an update
+    Freezes,
+    /// Reboots and lost disks
+    Rejoins,
+    /// Rejoins that fetch late, among invalid tails
+    LateFetches,
+    /// Lost disks among rival writers
+    RejoinAndWriters,
+    /// Lost disks during a freeze
+    RejoinAndFreezes,
+    /// A lost disk among rival freezes
+    RejoinAndRivalFreezes,
+    /// A little of everything
+    Mixed,
+}
+
+const LEAST: Bounds = Bounds {
+    updates: 1,
+    epochs: 1,
+    attempts: 1,
+    invalid: 0,
+    ballots: 0,
+    copies: 0,
+    restarts: 0,
+    retries: 0,
+    late_fetches: 0,
+};
+
+impl Focus {
+    /// Bounds that take a second or two.
+    pub fn small(self) -> Bounds {
+        match self {
+            Focus::Writers => Bounds { epochs: 3, copies: 1, ..LEAST },
+            Focus::OneChecker => Bounds { epochs: 2, invalid: 1, ballots: 1, copies: 1, ..LEAST },
+            Focus::Retries => Bounds { updates: 2, attempts: 3, invalid: 1, ballots: 1, copies: 1, ..LEAST },
+            Focus::Freezes => Bounds { ballots: 2, copies: 1, ..LEAST },
+            Focus::Rejoins => Bounds { restarts: 2, ..LEAST },
+            Focus::LateFetches => Bounds { attempts: 2, invalid: 1, restarts: 1, late_fetches: 1, ..LEAST },
+            Focus::RejoinAndWriters => Bounds { epochs: 2, restarts: 1, ..LEAST },
+            Focus::RejoinAndFreezes => Bounds { ballots: 1, restarts: 1, ..LEAST },
+            Focus::RejoinAndRivalFreezes => Bounds { updates: 0, ballots: 2, restarts: 1, ..LEAST },
+            Focus::Mixed => Bounds { epochs: 2, attempts: 2, ballots: 1, retries: 1, ..LEAST },
+        }
+    }
+
+    /// Bounds that take a minute or two on eight cores.
+    pub fn large(self) -> Bounds {
+        self.small()
+    }
+}

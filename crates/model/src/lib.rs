@@ -1,0 +1,22 @@
+//! An exhaustive model check of one channel on five replicas: updates, rival writers, freezing and rejoin.
+//!
+//! The model mirrors the rules of `quorumwatch-quorum` on values of a byte each. It keeps no messages.
+//! Instead any request ever made may reach any replica at any time, any number of times, and an asker
+//! may act on any three answers however old. That covers loss, delay, repeats, pauses and partitions.
+
+pub mod acceptor;
+mod bounds;
+mod freezing;
+mod properties;
+pub mod record;
+mod rejoining;
+mod rules;
+mod search;
+mod state;
+mod steps;
+mod writing;
+
+pub use bounds::{Bounds, Focus};
+pub use properties::Property;
+pub use rules::{Rule, Rules};
+pub use search::{Outcome, Violation, explore};

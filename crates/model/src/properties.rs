@@ -1,0 +1,80 @@
+//! What must hold in every state.
+
+use crate::record::{Record, Update};
+use crate::state::{REPLICAS, State};
+use crate::{Bounds, Rules};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Property {
+    /// No certificate names a state whose secret is out, or ever comes out.
+    NeverRevoked,
+    OneFrozenState,
+    /// No secret comes out for a state whose successor no signer passed.
+    NoUncheckedSecret,
+    NoInvalidFreeze,
+    /// Writers, replicas and certificates all agree on the update saved at each `seq`.
+    OneUpdatePerSeq,
+    /// Some disk holds the newest saved update, and any three trusted replicas would show it.
+    SavedNeverLost,
+}
+
+impl State {
+    /// A writer has opened the secret, the signatures and the receipt.
+    pub fn note_saved(&mut self, update: Update) {
+        let seq = usize::from(update.seq());
+        if !update.is_valid() {
+            self.broken = Some(Property::NoUncheckedSecret);
+        } else if update.seq() <= self.newest_saved && self.saved[seq] != update {
+            self.broken = Some(Property::OneUpdatePerSeq);
+        }
+        self.saved[seq] = update;
+        self.newest_saved = self.newest_saved.max(update.seq());
+    }
+
+    /// Three votes exist, whether or not anyone puts them together.
+    pub fn note_certified(&mut self, update: Update) {
+        if self.frozen.replace(update).is_some_and(|other| other != update) {
+            self.broken = Some(Property::OneFrozenState);
+        }
+    }
+
+    pub fn broken_property(&self) -> Option<Property> {
+        let newest = self.saved[usize::from(self.newest_saved)];
+        let is_rival =
+            |update: Update| update.seq() <= newest.seq() && update != self.saved[usize::from(update.seq())];
+        let held = self.replicas.iter().map(|replica| replica.acceptor.record.saved);
+        if self.broken.is_some() {
+            self.broken
+        } else if self.frozen.is_some_and(|frozen| frozen.seq() < newest.seq()) {
+            Some(Property::NeverRevoked)
+        } else if self.frozen.is_some_and(|frozen| !frozen.is_valid()) {
+            Some(Property::NoInvalidFreeze)
+        } else if held.chain(self.frozen).any(is_rival) {
+            Some(Property::OneUpdatePerSeq)
+        } else {
+            self.is_lost(newest).then_some(Property::SavedNeverLost)
+        }
+    }
+
+    fn is_lost(&self, saved: Update) -> bool {
+        let records = self.replicas.map(|replica| replica.acceptor.record.shown(Rules::default()));
+        let shows = |view: &Record| view.saved == saved || view.newest() == saved;
+        let trusted = |from| (from..REPLICAS).filter(|replica| self.replicas[*replica].rejoining.is_none());
+        let hides = |a: usize, b: usize, c: usize| {
+            let mut view = records[a];
+            view.merge(&records[b]);
+            view.merge(&records[c]);
+            !shows(&view)
+        };
+        !records.iter().any(shows)
+            || trusted(0).any(|a| trusted(a + 1).any(|b| trusted(b + 1).any(|c| hides(a, b, c))))
+    }
+
+    /// Whether this run got everything done. A search that never gets here has proved little.
+    pub fn is_complete(&self, bounds: &Bounds) -> bool {
+        self.newest_saved == bounds.updates
+            && self.frozen.is_some() == (bounds.ballots > 0)
+            && self.used.restarts == bounds.restarts
+            && self.replicas.iter().all(|replica| replica.rejoining.is_none())
+    }
+}

@@ -1,0 +1,102 @@
+//! The safety rules, each of which the model can do without to show that it is needed.
+
+use crate::{Bounds, Focus};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Rule {
+    /// A replica answers only after the flush and the witness
+    FlushBeforeAnswer,
+    /// A secret takes three shares
+    ThreeShares,
+    /// A new writer reads three replicas
+    ThreeReads,
+    /// A replica refuses an epoch below its promise
+    RefuseLowerEpoch,
+    /// A read raises the promise
+    ReadRaisesPromise,
+    /// A new writer saves again the highest tail that it reads
+    AdoptTail,
+    /// An update that comes again under a higher stamp takes that stamp
+    Restamp,
+    /// Within an epoch, a later attempt outranks an earlier one
+    OrderAttempts,
+    /// The secret is locked in a checker's answer
+    CheckBeforeRelease,
+    /// A tail is checked before a read or a seal shows it
+    CheckBeforeShowing,
+    /// A tail is checked before it is copied
+    CheckBeforeCopying,
+    /// A receipt settles only the tail with its digest
+    SettleByDigest,
+    /// A copy replaces only a lower tail
+    CopyOnlyHigher,
+    /// A sealed replica takes no update
+    SealStopsUpdates,
+    /// A copy never lifts a seal
+    CopyKeepsSeal,
+    /// A freeze hears from three sealed replicas, and does not go by its own state
+    ThreeSeals,
+    /// A freeze chooses a tail over the saved state
+    ChooseTail,
+    /// A freeze chooses an accepted choice over any tail
+    ChooseAccepted,
+    /// A replica refuses a ballot below its promise
+    RefuseLowerBallot,
+    /// A certificate takes three votes
+    ThreeVotes,
+    /// A disk that the witness does not prove is doubted
+    DoubtUnprovenDisk,
+    /// A quorum counts only answers with identical vectors
+    IdenticalVectors,
+    /// An incarnation has a random half, so that an old disk cannot repeat one
+    UniqueIncarnation,
+    /// A rejoin needs one more answer for each doubted one, up to all five
+    LargerRejoinQuorum,
+    /// A rejoin keeps the highest promised epoch
+    RejoinKeepsPromise,
+    /// A rejoin keeps the highest seal
+    RejoinKeepsSeal,
+    /// A rejoin copies a record only from the life of the peer that listed it
+    FetchFromSameLife,
+    /// The assumption that at most two disks are bad at a time
+    TwoBadDisks,
+}
+
+impl Rule {
+    /// Small bounds within which something goes wrong without this rule.
+    pub fn needed_within(self) -> Bounds {
+        use Rule::*;
+        match self {
+            ThreeShares | ThreeReads | RefuseLowerEpoch | ReadRaisesPromise | AdoptTail | Restamp
+            | CopyOnlyHigher => Focus::Writers.small(),
+            FlushBeforeAnswer | OrderAttempts | CheckBeforeRelease | CheckBeforeShowing
+            | CheckBeforeCopying | SettleByDigest => Focus::Retries.small(),
+            SealStopsUpdates | CopyKeepsSeal | ThreeSeals | ChooseTail | ChooseAccepted
+            | RefuseLowerBallot | ThreeVotes => Focus::Freezes.small(),
+            DoubtUnprovenDisk | IdenticalVectors | UniqueIncarnation | LargerRejoinQuorum => {
+                Focus::Rejoins.small()
+            }
+            FetchFromSameLife => Bounds { late_fetches: 1, ..Focus::Rejoins.small() },
+            TwoBadDisks => Bounds { restarts: 3, ..Focus::Rejoins.small() },
+            RejoinKeepsPromise => Focus::RejoinAndWriters.small(),
+            RejoinKeepsSeal => Focus::RejoinAndFreezes.small(),
+        }
+    }
+}
+
+/// Every rule, or every rule but one.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Rules {
+    pub without: Option<Rule>,
+}
+
+impl Rules {
+    pub(crate) fn hold(self, rule: Rule) -> bool {
+        self.without != Some(rule)
+    }
+
+    /// How many answers the quorum that `rule` sets must have.
+    pub(crate) fn quorum(self, rule: Rule) -> usize {
+        if self.hold(rule) { 3 } else { 2 }
+    }
+}

@@ -1,0 +1,308 @@
+//! Holds the model's acceptor to the real replica: from every state that it can reach, both get every
+//! request, and must give the same answer and keep the same record.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use bitcoin::hashes::Hash;
+use bitcoin::{ScriptBuf, WPubkeyHash};
+use channel::{ChannelId, ChannelState, Digest, HistoryRow};
+use counterparty::Peer;
+use quorum::{Action, Address, Answer, Body, Channel, Condition, Image, Message, Replica, Request, Time};
+use quorumwatch_model::Rules;
+use quorumwatch_model::acceptor::Acceptor;
+use quorumwatch_model::record::{Choice, Record, Stamp, Tail, Update};
+use signer::{Seed, Signer};
+
+const ID: ChannelId = ChannelId(1);
+const INTENT: quorum::Intent = quorum::Intent { cooperative: false, deadline: 6 };
+
+#[derive(Clone, Copy, Debug)]
+enum Input {
+    Read { epoch: u8 },
+    Accept(Tail),
+    Settle(Update),
+    Judge,
+    Seal { ballot: u8 },
+    Choose { ballot: u8, update: Update },
+    Copy(Record),
+}
+
+#[derive(Debug, PartialEq)]
+enum Output {
+    Nothing,
+    Shown { saved: Update, tail: Option<Tail> },
+    Share { passes_check: bool },
+    Vote,
+}
+
+fn shown(record: Record) -> Output {
+    Output::Shown { saved: record.saved, tail: record.tail }
+}
+
+fn model(acceptor: &mut Acceptor, input: Input) -> Output {
+    let rules = Rules::default();
+    let mut output = None;
+    match input {
+        Input::Read { epoch } => output = acceptor.read(epoch, rules).map(shown),
+        Input::Accept(Tail { stamp, update, .. }) => {
+            output = acceptor.accept(stamp, update, rules).map(|passes_check| Output::Share { passes_check });
+        }
+        Input::Settle(update) => acceptor.settle(update, rules),
+        Input::Judge => acceptor.judge(),
+        Input::Seal { ballot } => output = acceptor.seal(ballot, rules).map(shown),
+        Input::Choose { ballot, update } => {
+            output = acceptor.choose(ballot, update, rules).then_some(Output::Vote)
+        }
+        Input::Copy(copy) => acceptor.copy(&copy, rules),
+    }
+    output.unwrap_or(Output::Nothing)
+}
+
+struct NoHistory;
+
+impl quorum::History for NoHistory {
+    fn rows_from(&self, _: ChannelId, _: (u64, u64), _: usize) -> Vec<HistoryRow> {
+        Vec::new()
+    }
+
+    fn rows_back(&self, _: ChannelId, _: (u64, u64), _: usize) -> Vec<HistoryRow> {
+        Vec::new()
+    }
+}
+
+/// A real signer, and a really signed update for each of the model's.
+struct Real {
+    signer: Arc<Signer>,
+    updates: HashMap<Update, (Arc<channel::Update>, Arc<ChannelState>)>,
+}
+
+impl Real {
+    /// Every update with `seq` 2 follows `saved`.
+    fn new(updates: impl Iterator<Item = Update>, saved: Update) -> Self {
+        let sweep = ScriptBuf::new_p2wpkh(&WPubkeyHash::all_zeros());
+        let mut real =
+            Self { signer: Arc::new(Signer::new(&Seed([7; 32]), 0, sweep)), updates: HashMap::new() };
+        let mut peers = HashMap::from([(
+            Update::default(),
+            Peer::new(1, ID, real.signer.basepoints(ID), true, 0).state(),
+        )]);
+        for (variant, name) in (1000..).zip([Update::default()].into_iter().chain(updates)) {
+            let previous = [None, Some(Update::default()), Some(saved)][usize::from(name.seq())];
+            let peer = previous
+                .map_or(peers[&Update::default()].clone(), |previous| peers[&previous].next(1, variant));
+            // Signing for the wrong point leaves an update well formed, and wrong.
+            let point = real.signer.commitment_point(ID, peer.number() + u64::from(!name.is_valid()));
+            let previous = previous.map(|previous| real.updates[&previous].1.clone());
+            let update = channel::Update::after(ID, previous.as_deref(), peer.step(point));
+            let state = ChannelState::apply(previous.as_deref(), &update, update.digest()).unwrap();
+            real.updates.entry(name).or_insert((Arc::new(update), Arc::new(state)));
+            peers.entry(name).or_insert(peer);
+        }
+        real
+    }
+
+    fn name(&self, digest: Digest) -> Update {
+        *self.updates.iter().find(|(_, (_, state))| state.digest == digest).unwrap().0
+    }
+
+    fn channel(&self, record: &Record, checked: bool) -> Channel {
+        let state = |update| self.updates[&update].1.clone();
+        let tail = record.tail.map(|Tail { stamp, update, .. }| quorum::Tail {
+            update: self.updates[&update].0.clone(),
+            state: state(update),
+            stamp: real_stamp(stamp),
+            checked,
+        });
+        let choice = record.choice.map(|choice| quorum::Choice {
+            ballot: ballot(choice.ballot),
+            state: state(choice.update),
+            certificate: None,
+        });
+        let seal = (record.ballot > 0).then(|| quorum::Seal {
+            ballot: ballot(record.ballot),
+            intent: INTENT,
+            choice,
+        });
+        Channel {
+            saved: Some(state(record.saved)),
+            tail: tail.map(Arc::new),
+            seal: seal.map(Arc::new),
+            ..Channel::empty(ID)
+        }
+    }
+
+    fn record(&self, channel: &Channel) -> Record {
+        Record {
+            saved: self.name(channel.saved.as_ref().unwrap().digest),
+            tail: channel
+                .tail
+                .as_ref()
+                .map(|tail| Tail::new(model_stamp(tail.stamp), self.name(tail.state.digest))),
+            ballot: channel.seal.as_ref().map_or(0, |seal| seal.ballot.counter as u8),
+            choice: channel.choice().map(|choice| Choice {
+                certified: choice.certificate.is_some(),
+                ballot: choice.ballot.counter as u8,
+                update: self.name(choice.state.digest),
+            }),
+        }
+    }
+
+    fn take(&self, acceptor: &mut Acceptor, input: Input) -> Output {
+        let mut image = Image::default();
+        (image.meta.trusted, image.meta.promised) = (true, epoch(acceptor.promised));
+        let mut channel = self.channel(&acceptor.record, false);
+        let request = match input {
+            Input::Read { epoch: number } => Request::Read { channel: ID, epoch: epoch(number) },
+            Input::Accept(Tail { stamp, update, .. }) => {
+                let (update, stamp) = (self.updates[&update].0.clone(), real_stamp(stamp));
+                Request::Update(
+                    quorum::Proposal { update, stamp, receipt: None },
+                    quorum::Duties { check: true, sign: false },
+                )
+            }
+            Input::Settle(update) => {
+                Request::Settle(vec![(ID, self.signer.receipt(&self.updates[&update].1.digest))])
+            }
+            Input::Judge => Request::Withdraw(ID),
+            Input::Seal { ballot: number } => {
+                let have =
+                    quorum::Have { summary: quorum::Summary::of(&Channel::empty(ID)), history_from: None };
+                Request::Seal { have, ballot: ballot(number), intent: INTENT }
+            }
+            Input::Choose { ballot: number, update } => Request::Choose {
+                state: self.updates[&update].1.clone(),
+                ballot: ballot(number),
+                intent: INTENT,
+            },
+            Input::Copy(copy) => {
+                channel.merge(&self.channel(&copy, true));
+                Request::Ping
+            }
+        };
+        image.channels.insert(ID, Arc::new(channel));
+        let mut replica = Replica::new(0, self.signer.clone(), image, Condition::Witnessed, 1, Time::ZERO);
+        let answers = self.answers(&mut replica, request, matches!(input, Input::Judge));
+        let image = replica.image();
+        *acceptor = Acceptor {
+            record: self.record(&image.channels[&ID]),
+            promised: image.meta.promised.counter as u8,
+        };
+
+        let passes_check = answers.iter().any(|answer| matches!(answer, Answer::Checked(_)));
+        let output = answers.iter().find_map(|answer| match answer {
+            Answer::Accepted(_) => Some(Output::Share { passes_check }),
+            Answer::Vote(_) => Some(Output::Vote),
+            Answer::Record(copy) => Some(shown(self.record(&copy.as_ref()?.record))),
+            Answer::Tip { saved, tail } => Some(Output::Shown {
+                saved: self.name(saved.as_ref()?.digest),
+                tail: tail
+                    .as_ref()
+                    .map(|(stamp, update)| Tail::new(model_stamp(*stamp), self.name(update.digest()))),
+            }),
+            _ => None,
+        });
+        output.unwrap_or(Output::Nothing)
+    }
+
+    /// The model takes a job's verdict as a step of its own, so only that step hands verdicts back.
+    fn answers(&self, replica: &mut Replica, request: Request, take_verdicts: bool) -> Vec<Answer> {
+        let asker = Address::Client(1);
+        replica.receive(
+            Time::ZERO,
+            asker,
+            Message { id: 1, vector: Default::default(), body: Body::Request(request) },
+        );
+        let effects = replica.take_effects();
+        let sent = effects.now.into_iter().chain(effects.after_flush).filter_map(|action| match action {
+            Action::Send(to, message) => Some((to, message)),
+            Action::Run(job) => {
+                let (answer, outcome) = job.run(&self.signer, &NoHistory);
+                outcome
+                    .filter(|_| take_verdicts)
+                    .into_iter()
+                    .for_each(|outcome| replica.finished(Time::ZERO, outcome));
+                answer
+            }
+            Action::Notify(_) => None,
+        });
+        let answer = |(to, message): (Address, Message)| match message.body {
+            Body::Answer(answer) if to == asker => Some(answer),
+            _ => None,
+        };
+        sent.filter_map(answer).collect()
+    }
+}
+
+fn epoch(number: u8) -> quorum::Epoch {
+    quorum::Epoch { counter: number.into(), random: 0 }
+}
+
+fn ballot(number: u8) -> quorum::Ballot {
+    quorum::Ballot { counter: number.into(), random: 0 }
+}
+
+fn real_stamp(stamp: Stamp) -> quorum::Stamp {
+    quorum::Stamp { epoch: epoch(stamp.epoch()), attempt: stamp.attempt().into() }
+}
+
+fn model_stamp(stamp: quorum::Stamp) -> Stamp {
+    Stamp::new(stamp.epoch.counter as u8, stamp.attempt as u8)
+}
+
+#[test]
+fn the_models_acceptor_is_the_real_one() {
+    let new = |epoch, attempt, seq, valid| {
+        let stamp = Stamp::new(epoch, attempt);
+        Tail::new(stamp, Update::new(seq, stamp, valid))
+    };
+    let (first, rival) = (new(1, 1, 1, true), new(2, 0, 1, true));
+    let adopted = Tail { stamp: Stamp::new(3, 0), ..first };
+    let proposals = [
+        new(1, 0, 1, false),
+        first,
+        rival,
+        new(2, 1, 1, false),
+        adopted,
+        new(3, 1, 2, false),
+        new(3, 2, 2, true),
+    ];
+    let real = Real::new(proposals.iter().map(|tail| tail.update), first.update);
+
+    let mut inputs = vec![
+        Input::Judge,
+        Input::Settle(first.update),
+        Input::Copy(Record { saved: first.update, ..Record::default() }),
+    ];
+    inputs.extend((1..=3).map(|epoch| Input::Read { epoch }));
+    for tail in proposals {
+        let saved = if tail.update.seq() == 1 { Update::default() } else { first.update };
+        inputs.push(Input::Accept(tail));
+        inputs.extend(tail.update.is_valid().then_some(Input::Copy(Record {
+            saved,
+            tail: Some(tail),
+            ..Record::default()
+        })));
+    }
+    for (ballot, update) in [(1, rival.update), (2, first.update)] {
+        let choice = Some(Choice { certified: false, ballot, update });
+        inputs.extend([
+            Input::Seal { ballot },
+            Input::Choose { ballot, update },
+            Input::Copy(Record { ballot, choice, ..Record::default() }),
+        ]);
+    }
+
+    let mut seen = HashSet::from([Acceptor::default()]);
+    let mut waiting = vec![Acceptor::default()];
+    while let Some(before) = waiting.pop() {
+        for input in &inputs {
+            let (mut modelled, mut actual) = (before, before);
+            let expected = (model(&mut modelled, *input), modelled);
+            assert_eq!((real.take(&mut actual, *input), actual), expected, "{input:?} to {before:?}");
+            waiting.extend(seen.insert(modelled).then_some(modelled));
+        }
+    }
+    assert!(seen.len() > 100, "only {} states", seen.len());
+    println!("{} states, {} requests each", seen.len(), inputs.len());
+}
