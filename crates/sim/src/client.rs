@@ -1,0 +1,99 @@
+//! The shell around a writer: a node's, or the operator's.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use quorum::{Address, Error, Operation, Reply, Role, Ticket, Time, Writer};
+
+use crate::{
+    dice::ms,
+    oracle::Asked,
+    work::Books,
+    world::{Clock, Event, World},
+};
+
+pub const OPERATOR: u64 = 0;
+
+pub struct Client {
+    pub role: Role,
+    pub books: Books,
+    pub fenced: bool,
+    pub waiting: BTreeMap<Ticket, Asked>,
+    writer: Writer,
+    clock: Clock,
+}
+
+impl World {
+    pub fn start_client(&mut self, role: Role, mut books: Books) {
+        let number = self.clients_started;
+        self.clients_started += 1;
+        books.forget_requests();
+        let (writer, clock) = (Writer::new(role, self.dice.bits(), Time::ZERO), self.new_clock());
+        self.clients
+            .insert(number, Client { role, books, fenced: false, waiting: BTreeMap::new(), writer, clock });
+        self.after(Duration::ZERO, Event::ClientTick(number));
+        if role == Role::Node {
+            self.oracle.node_started(number);
+            self.submit(number, Operation::Connect);
+        }
+    }
+
+    pub fn tick_client(&mut self, number: u64) {
+        let Some(client) = self.clients.get(&number) else { return };
+        let gap = if client.waiting.is_empty() { ms(25) } else { self.plan.tick / 2 };
+        self.after(gap, Event::ClientTick(number));
+        self.drive_client(number, Writer::tick);
+    }
+
+    pub fn submit(&mut self, number: u64, operation: Operation) {
+        let Some(client) = self.clients.get_mut(&number) else { return };
+        let asked = self.oracle.asked(number, operation.clone());
+        let ticket = client.writer.submit(client.clock.read(self.now), operation);
+        note!(self.record, "c{number} asks #{:04x} {asked}", ticket as u16);
+        client.waiting.insert(ticket, asked);
+        // Its results wait for the next event, so that a caller's steps go in together.
+        for (to, message) in client.writer.take_sends() {
+            to.iter()
+                .for_each(|to| self.send(Address::Client(number), Address::Replica(to), message.clone()));
+        }
+    }
+
+    pub fn drive_client(&mut self, number: u64, step: impl FnOnce(&mut Writer, Time)) {
+        let Some(client) = self.clients.get_mut(&number) else { return };
+        step(&mut client.writer, client.clock.read(self.now));
+        let (sends, results) = (client.writer.take_sends(), client.writer.take_results());
+        for (to, message) in sends {
+            to.iter()
+                .for_each(|to| self.send(Address::Client(number), Address::Replica(to), message.clone()));
+        }
+        results.into_iter().for_each(|(ticket, result)| self.conclude(number, ticket, result));
+    }
+
+    fn conclude(&mut self, number: u64, ticket: Ticket, result: Result<Reply, Error>) {
+        let Some(client) = self.clients.get_mut(&number) else { return };
+        let Some(asked) = client.waiting.remove(&ticket) else {
+            return self.record.fail("one result for each request", format!("client {number}: {result:?}"));
+        };
+        note!(self.record, "c{number} gets #{:04x} {asked}: {:.100}", ticket as u16, format!("{result:?}"));
+        self.record.hit("result", name_of(&result));
+        client.fenced |= matches!(result, Err(Error::Fenced));
+        self.oracle.answered(&asked, &result);
+        self.react(number, asked.operation, result);
+    }
+}
+
+fn name_of(result: &Result<Reply, Error>) -> &'static str {
+    match result {
+        Ok(Reply::Saved(_)) => "update saved",
+        Ok(Reply::FactsSaved) => "facts saved",
+        Ok(Reply::Channel(_)) => "channel read",
+        Ok(Reply::Frozen { signature: None, .. }) => "frozen",
+        Ok(Reply::Frozen { .. }) => "cooperative close signed",
+        Ok(_) => "connected",
+        Err(Error::Refused(quorum::Refusal::Invalid(_))) => "refused as invalid",
+        Err(Error::Refused(quorum::Refusal::NoMajority)) => "refused for want of a majority",
+        Err(Error::Refused(_)) => "refused otherwise",
+        Err(Error::Unknown) => "unknown",
+        Err(Error::Closing) => "closing",
+        Err(Error::Fenced) => "fenced",
+    }
+}

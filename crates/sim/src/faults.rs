@@ -1,0 +1,313 @@
+//! What goes wrong, and the moments at which it is aimed.
+
+use std::time::Duration;
+
+use channel::ChannelId;
+use quorum::{Address, Answer, Body, Message, ReplicaSet, Request, Role, Time, replicas};
+use store::sim::Failure;
+
+use crate::{
+    dice::{ms, us},
+    network::{ALL_KINDS, CLIENTS, Cut, EVERYONE, Parties, parties, party},
+    traffic::Kind,
+    work::Deed,
+    world::{Event, World},
+};
+
+/// Declares an enum whose variants have a usual weight and a name for the coverage report.
+macro_rules! weighted {
+    ($(#[$doc:meta])* $name:ident { $($(#[$about:meta])* $variant:ident = $weight:literal,)* }) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum $name { $($(#[$about])* $variant,)* }
+
+        impl $name {
+            pub const WEIGHTS: &[(Self, u32)] = &[$((Self::$variant, $weight),)*];
+
+            pub fn name(self) -> &'static str {
+                match self { $(Self::$variant => stringify!($variant),)* }
+            }
+        }
+    };
+}
+pub(crate) use weighted;
+
+weighted!(Fault {
+    Isolate = 2,
+    Split = 2,
+    SplitInThree = 1,
+    OneWayCut = 2,
+    /// Some kinds of message stop, while pings say that all is well.
+    Filter = 4,
+    /// Updates reach only some replicas, which cannot pass them on.
+    Starve = 4,
+    Pause = 2,
+    PauseNode = 1,
+    SlowDisk = 2,
+    SlowJobs = 1,
+    Crash = 2,
+    CrashInWrite = 2,
+    PowerLoss = 2,
+    PowerLossInWrite = 2,
+    FlushError = 1,
+    FullDisk = 1,
+    Corruption = 2,
+    OldDisk = 4,
+    EmptyDisk = 3,
+    Blackout = 1,
+    NodeRestart = 2,
+    /// The node restarts, and has forgotten the steps in flight.
+    NodeAmnesia = 3,
+    SecondNode = 3,
+    NodeOnOldBackup = 1,
+});
+
+/// The narrow windows, which faults at random times would seldom hit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Moment {
+    /// Appended, and not yet flushed.
+    Write,
+    Update,
+    Share,
+    Promise,
+    Tip,
+    Fact,
+    Seal,
+    Choose,
+    Vote,
+    Page,
+    Copies,
+    Trusted,
+}
+
+impl Moment {
+    pub const ALL: &[Self] = {
+        use Moment::*;
+        &[Write, Update, Share, Promise, Tip, Fact, Seal, Choose, Vote, Page, Copies, Trusted]
+    };
+
+    pub fn of(message: &Message) -> Option<Self> {
+        Some(match &message.body {
+            Body::Request(Request::Update(..)) => Self::Update,
+            Body::Request(Request::Seal { .. }) => Self::Seal,
+            Body::Request(Request::Choose { .. }) => Self::Choose,
+            Body::Answer(Answer::Accepted(_)) => Self::Share,
+            Body::Answer(Answer::Epochs { .. }) => Self::Promise,
+            Body::Answer(Answer::Tip { .. }) => Self::Tip,
+            Body::Answer(Answer::FactsSaved) => Self::Fact,
+            Body::Answer(Answer::Vote(_)) => Self::Vote,
+            Body::Answer(Answer::Page(page)) if page.holds_channels => Self::Page,
+            Body::Answer(Answer::Copies { .. }) => Self::Copies,
+            _ => return None,
+        })
+    }
+
+    /// The requests whose round this moment is part of.
+    fn round(self) -> u32 {
+        match self {
+            Self::Write | Self::Trusted => 0,
+            Self::Update | Self::Share => Kind::Update.bit(),
+            Self::Promise => Kind::Epoch.bit(),
+            Self::Tip => Kind::Read.bit(),
+            Self::Fact => Kind::Facts.bit(),
+            Self::Seal => Kind::Seal.bit(),
+            Self::Choose | Self::Vote => Kind::Choose.bit() | Kind::Certify.bit(),
+            Self::Page => Kind::Page.bit(),
+            Self::Copies => Kind::Copies.bit(),
+        }
+    }
+}
+
+impl World {
+    pub fn begin_storm(&mut self) {
+        // Most runs let the cluster form first, so that the storm is spent on channels.
+        if self.plan.ballast > 0 || self.dice.percent(85) {
+            self.form_cluster();
+        }
+        for _ in 0..self.plan.ballast {
+            let id = ChannelId(self.dice.bits());
+            replicas().for_each(|index| self.drive(index, |replica, _| replica.prune(id)));
+        }
+        // Catching up and receipts repair so much, so soon, that they hide the other rules.
+        for kind in [Kind::Changes, Kind::Settle, Kind::Certify] {
+            if self.dice.percent(35) {
+                let until = self.plan.storm;
+                self.network.cuts.push(Cut {
+                    from: EVERYONE,
+                    to: EVERYONE,
+                    kinds: kind.bit(),
+                    holds: false,
+                    until,
+                });
+            }
+        }
+        self.after(Duration::ZERO, Event::NextDeed);
+        self.after(self.plan.fault_gap / 2, Event::NextFault);
+    }
+
+    pub fn next_fault(&mut self) {
+        let gap = self.dice.up_to(self.plan.fault_gap);
+        self.after(gap, Event::NextFault);
+        if let Some(fault) = self.plan.faults.draw(&mut self.dice) {
+            let index = self.dice.replica();
+            self.strike(fault, index);
+        }
+    }
+
+    /// May set off faults and deeds, just after `from` has sent something to `to`.
+    pub fn moment(&mut self, moment: Moment, from: Address, to: Address) {
+        let (_, percent) = self.plan.aims[moment as usize];
+        if self.plan.aimed_faults == 0
+            || self.channels.is_empty()
+            || !self.is_stormy()
+            || !self.dice.percent(percent)
+        {
+            return;
+        }
+        self.plan.aimed_faults -= 1;
+        self.record.hit("fault", "aimed at a moment");
+        note!(self.record, "aiming at {moment:?}");
+        let ((Address::Replica(index), _) | (_, Address::Replica(index))) = (from, to) else { return };
+        if self.dice.percent(50) {
+            // The round stays half done while the fault plays out.
+            let others = parties(self.dice.replicas(2..5));
+            self.cut(EVERYONE, others, moment.round());
+        }
+        for _ in 0..self.dice.within(1..3) {
+            let delay = if self.dice.percent(50) { Duration::ZERO } else { self.dice.span(us(100), ms(50)) };
+            let index = if self.dice.percent(75) { index } else { self.dice.replica() };
+            let event = match self.dice.percent(70) {
+                true => self.plan.faults.draw(&mut self.dice).map(|fault| Event::Fault(fault, index)),
+                false => self.plan.deeds.draw(&mut self.dice).map(|deed| Event::Deed(deed, None)),
+            };
+            event.into_iter().for_each(|event| self.after(delay, event));
+        }
+    }
+
+    /// Every fault ends with the storm, if not before.
+    pub fn fault_end(&mut self) -> Time {
+        let shortest = self.dice.pick(&[ms(1), self.plan.longest_fault / 8]);
+        (self.now + self.dice.span(shortest, self.plan.longest_fault)).min(self.plan.storm).max(self.now)
+    }
+
+    pub fn strike(&mut self, fault: Fault, index: u8) {
+        let until = self.fault_end();
+        let needs_spare_disk = matches!(fault, Fault::Corruption | Fault::OldDisk | Fault::EmptyDisk);
+        if needs_spare_disk && !self.oracle.may_lose_disk(index) {
+            return;
+        }
+        note!(self.record, "FAULT {fault:?} r{index} until {:.6}", until.as_secs_f64());
+        self.record.hit("fault", fault.name());
+        let victim = party(Address::Replica(index));
+        match fault {
+            Fault::Isolate => self.separate(victim, until),
+            Fault::Split => {
+                let side = parties(self.dice.replicas(2..3)) | (self.dice.bits() as Parties & CLIENTS);
+                self.separate(side, until);
+            }
+            Fault::SplitInThree => {
+                let pair = |first: u8| parties(ReplicaSet::from_iter([first % 5, (first + 1) % 5]));
+                self.separate(pair(index + 1), until);
+                self.separate(pair(index + 3), until);
+            }
+            Fault::OneWayCut => {
+                let others = (self.dice.bits() | self.dice.bits()) as Parties;
+                let (from, to) = self.dice.pick(&[(victim, others), (others, victim)]);
+                self.cut(from, to, ALL_KINDS);
+            }
+            Fault::Filter => {
+                let kinds = (self.dice.bits() & self.dice.bits()) as u32 & !Kind::Ping.bit();
+                let some = self.dice.bits() as Parties;
+                let (from, to) = self.dice.pick(&[(some, EVERYONE), (EVERYONE, some)]);
+                self.cut(from, to, kinds);
+            }
+            Fault::Starve => {
+                let starved = parties(self.dice.replicas(2..5));
+                self.cut(EVERYONE, starved, Kind::Update.bit() | Kind::Facts.bit() | Kind::Changes.bit());
+                self.after(Duration::ZERO, Event::Deed(Deed::Update, None));
+            }
+            Fault::Pause => drop(self.paused_until.insert(Address::Replica(index), until)),
+            Fault::PauseNode => {
+                drop(self.paused_until.insert(Address::Client(self.clients_started - 1), until))
+            }
+            Fault::SlowDisk => self.host(index).slow_disk_until = until,
+            Fault::SlowJobs => self.host(index).slow_jobs_until = until,
+            Fault::Crash => self.stop(index, until),
+            Fault::CrashInWrite | Fault::PowerLossInWrite | Fault::FlushError => {
+                let failure = if fault == Fault::FlushError { Failure::FlushError } else { Failure::Crash };
+                let writes = self.dice.pick(&[0, 0, 0, 1, 1, 2, 3, 6]);
+                self.host(index).machine.fail_after(writes, failure);
+                self.host(index).power_failing |= fault == Fault::PowerLossInWrite;
+            }
+            Fault::PowerLoss => self.cut_power(index, until),
+            Fault::FullDisk => self.host(index).full_until = until,
+            Fault::Corruption | Fault::OldDisk | Fault::EmptyDisk => self.spoil_disk(fault, index, until),
+            Fault::Blackout => {
+                for index in replicas() {
+                    let until = self.fault_end();
+                    self.cut_power(index, until);
+                }
+            }
+            Fault::NodeRestart | Fault::NodeAmnesia | Fault::SecondNode | Fault::NodeOnOldBackup => {
+                self.replace_node(fault);
+            }
+        }
+    }
+
+    fn cut(&mut self, from: Parties, to: Parties, kinds: u32) {
+        let cut = Cut { from, to, kinds, holds: self.dice.percent(60), until: self.fault_end() };
+        note!(self.record, "{cut:x?}");
+        self.network.cuts.push(cut);
+    }
+
+    pub fn separate(&mut self, side: Parties, until: Time) {
+        let holds = self.is_stormy() && self.dice.percent(50);
+        for (from, to) in [(side, !side), (!side, side)] {
+            self.network.cuts.push(Cut { from, to, kinds: ALL_KINDS, holds, until });
+        }
+    }
+
+    /// A flush that is under way may reach the disk in any part.
+    fn cut_power(&mut self, index: u8, until: Time) {
+        let host = self.host(index);
+        host.power_failing = true;
+        if let Some(process) = &mut host.process {
+            host.machine.fail_after(0, Failure::Crash);
+            drop(process.store.flush());
+            host.machine.disarm();
+        }
+        self.stop(index, until);
+    }
+
+    fn spoil_disk(&mut self, fault: Fault, index: u8, until: Time) {
+        self.hosts[usize::from(index)].power_failing |= self.dice.percent(30);
+        // A quick return is the dangerous one: the rounds that it voted in are still open.
+        let until = self.dice.pick(&[self.now, until]);
+        self.stop(index, until);
+        self.oracle.spoiled(index);
+        let host = &self.hosts[usize::from(index)];
+        match fault {
+            Fault::OldDisk if !host.old_disks.is_empty() => {
+                host.machine.restore(&host.old_disks[self.dice.below(host.old_disks.len())]);
+            }
+            Fault::Corruption => (0..self.dice.within(1..4)).for_each(|_| host.machine.corrupt()),
+            _ => host.machine.wipe(),
+        }
+    }
+
+    fn replace_node(&mut self, fault: Fault) {
+        let newest = self.clients_started - 1;
+        let mut books = self.clients[&newest].books.clone();
+        if fault == Fault::NodeOnOldBackup && !self.backups.is_empty() {
+            books = self.dice.pick(&self.backups);
+        }
+        if fault == Fault::NodeAmnesia || (fault != Fault::NodeRestart && self.dice.percent(50)) {
+            books.forget_plans();
+        }
+        let survivor = matches!(fault, Fault::SecondNode | Fault::NodeOnOldBackup).then_some(newest);
+        self.clients.retain(|number, client| client.role == Role::Operator || Some(*number) == survivor);
+        self.start_client(Role::Node, books);
+        let delay = self.dice.span(ms(1), ms(100));
+        self.after(delay, Event::Deed(Deed::Update, None));
+    }
+}

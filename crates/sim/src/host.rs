@@ -1,0 +1,278 @@
+//! One replica's machine, and the shell around its state machine: group commit, workers and restarts.
+
+use std::{mem, sync::Arc, time::Duration};
+
+use quorum::{
+    Action, Address, Change, Condition, Effects, Job, Message, Notice, Outcome, Replica, Time, Trust, Write,
+};
+use signer::Signer;
+use store::{
+    Chore, Opened, Store,
+    sim::{Machine, Snapshot},
+};
+
+use crate::{
+    dice::{ms, us},
+    faults::Moment,
+    traffic::describe_record,
+    world::{Clock, Event, World},
+};
+
+const OLD_DISKS_KEPT: usize = 4;
+
+pub struct Host {
+    pub machine: Machine,
+    pub signer: Arc<Signer>,
+    pub process: Option<Process>,
+    /// The last is the newest.
+    pub old_disks: Vec<Snapshot>,
+    pub down_until: Time,
+    pub full_until: Time,
+    pub slow_disk_until: Time,
+    pub slow_jobs_until: Time,
+    /// The power goes when the process next dies.
+    pub power_failing: bool,
+    runs: u64,
+}
+
+pub struct Process {
+    pub replica: Replica,
+    pub store: Store,
+    pub clock: Clock,
+    /// Submitted while a flush is under way.
+    queued: Vec<(Vec<Write>, Vec<Action>)>,
+    unflushed: Vec<Write>,
+    /// Set while a flush is under way.
+    awaiting_flush: Option<Vec<Action>>,
+}
+
+pub enum Local {
+    Tick,
+    Own(Message),
+    Flush,
+    Chore(Chore),
+    Run(Job),
+    Finished(Outcome),
+}
+
+impl Host {
+    pub fn new(seed: u64, index: u8, signer: Arc<Signer>) -> Self {
+        Self {
+            machine: Machine::new(seed, index),
+            signer,
+            process: None,
+            old_disks: Vec::new(),
+            down_until: Time::ZERO,
+            full_until: Time::ZERO,
+            slow_disk_until: Time::ZERO,
+            slow_jobs_until: Time::ZERO,
+            power_failing: false,
+            runs: 0,
+        }
+    }
+
+    pub fn is_trusted(&self, now: Time) -> bool {
+        let trust =
+            self.process.as_ref().map(|process| process.replica.status(process.clock.read(now)).trust);
+        trust == Some(Trust::Trusted)
+    }
+}
+
+impl World {
+    pub fn host(&mut self, index: u8) -> &mut Host {
+        &mut self.hosts[usize::from(index)]
+    }
+
+    pub fn start(&mut self, index: u8) {
+        let (now, clock, random) = (self.now, self.new_clock(), self.dice.bits());
+        let host = &mut self.hosts[usize::from(index)];
+        if host.process.is_some() || now < host.down_until {
+            return;
+        }
+        host.machine.set_full(now < host.full_until);
+        let Opened { store, image, condition, damage } = match host.machine.open() {
+            Ok(opened) => opened,
+            Err(error) => return self.die_of(index, &error),
+        };
+        note!(self.record, "r{index} starts {condition:?} {damage:?}");
+        self.record.path(damage.is_some(), "damage found at start");
+        self.record.hit(
+            "start",
+            match condition {
+                Condition::Witnessed => "witnessed",
+                Condition::Unproven => "unproven",
+                Condition::Blank => "blank",
+            },
+        );
+        self.oracle.opened(index, &image, &store.history());
+        let replica = Replica::new(index, host.signer.clone(), image, condition, random, Time::ZERO);
+        let (queued, unflushed, awaiting_flush) = Default::default();
+        host.process = Some(Process { replica, store, clock, queued, unflushed, awaiting_flush });
+        host.runs += 1;
+        if host.is_trusted(now) {
+            self.oracle.trusted(index);
+        }
+        self.locally(index, Duration::ZERO, Local::Tick);
+        for number in Vec::from_iter(self.clients.keys().copied()) {
+            if self.wakes_at(Address::Client(number)).is_none() {
+                self.drive_client(number, |writer, _| writer.connected(index));
+            }
+        }
+    }
+
+    /// Kills the process, if there is one, and starts the next no sooner than `until`.
+    pub fn stop(&mut self, index: u8, until: Time) {
+        let host = &mut self.hosts[usize::from(index)];
+        let unflushed = host.process.take().is_some_and(|process| process.awaiting_flush.is_some());
+        self.record.path(unflushed, "death between a write and its flush");
+        if mem::take(&mut host.power_failing) {
+            host.machine.power_loss();
+        }
+        host.down_until = host.down_until.max(until);
+        self.paused_until.remove(&Address::Replica(index));
+        self.agenda.at(host.down_until, Event::Start(index));
+    }
+
+    fn die_of(&mut self, index: u8, error: &store::Error) {
+        note!(self.record, "r{index} dies: {error}");
+        self.record.path(true, "death by a failed write");
+        require!(self.record, self.now <= self.plan.storm, "a sound disk works", "replica {index}: {error}");
+        let until = self.fault_end();
+        self.stop(index, until);
+    }
+
+    pub fn locally(&mut self, index: u8, delay: Duration, what: Local) {
+        let run = self.host(index).runs;
+        self.after(delay, Event::Local { index, run, what });
+    }
+
+    pub fn handle_local(&mut self, index: u8, run: u64, what: Local) {
+        let host = &mut self.hosts[usize::from(index)];
+        let Some(process) = host.process.as_mut().filter(|_| host.runs == run) else { return };
+        let me = Address::Replica(index);
+        match what {
+            Local::Tick => {
+                host.machine.set_full(self.now < host.full_until);
+                self.locally(index, self.plan.tick, Local::Tick);
+                self.drive(index, Replica::tick);
+            }
+            Local::Own(message) => self.deliver(me, me, message),
+            Local::Flush => self.flush(index),
+            Local::Chore(chore) => {
+                if let Err(error) = process.store.upkeep().run(chore) {
+                    self.die_of(index, &error);
+                }
+            }
+            Local::Run(job) => {
+                let (answer, outcome) = job.run(&host.signer, &process.store.history());
+                answer.into_iter().for_each(|(to, message)| self.send(me, to, message));
+                if let Some(outcome) = outcome {
+                    let delay = self.dice.up_to(self.plan.job);
+                    self.locally(index, delay, Local::Finished(outcome));
+                }
+            }
+            Local::Finished(outcome) => self.drive(index, |replica, now| replica.finished(now, outcome)),
+        }
+    }
+
+    /// Runs `step` on the replica, if it is up, and carries out the effects.
+    pub fn drive(&mut self, index: u8, step: impl FnOnce(&mut Replica, Time)) {
+        let Some(process) = &mut self.hosts[usize::from(index)].process else { return };
+        step(&mut process.replica, process.clock.read(self.now));
+        let Effects { writes, now, after_flush } = process.replica.take_effects();
+        for record in writes.iter().filter_map(|write| write.channel.as_ref()).filter(|_| writes.len() < 100)
+        {
+            note!(self.record, "r{index} writes {}", describe_record(record));
+        }
+        writes.iter().for_each(|write| self.oracle.written(index, write));
+        if !writes.is_empty() || !after_flush.is_empty() {
+            process.queued.push((writes, after_flush));
+        }
+        self.act(index, now);
+        self.append(index);
+    }
+
+    /// Does what the store's flusher does between two flushes.
+    fn append(&mut self, index: u8) {
+        let host = &mut self.hosts[usize::from(index)];
+        let is_idle = |process: &&mut Process| process.awaiting_flush.is_none() && !process.queued.is_empty();
+        let Some(process) = host.process.as_mut().filter(is_idle) else { return };
+        let (mut ready, mut waiting) = (Vec::new(), Vec::new());
+        for (writes, actions) in mem::take(&mut process.queued) {
+            if let Err(error) = process.store.append(writes.iter().cloned()) {
+                return self.die_of(index, &error);
+            }
+            for record in
+                writes.iter().filter(|w| matches!(w.change, Change::Merge { .. })).flat_map(|w| &w.channel)
+            {
+                self.oracle.check_history(index, record, &process.store.history());
+            }
+            process.unflushed.extend(writes);
+            if process.store.needs_flush() { &mut waiting } else { &mut ready }.extend(actions);
+        }
+        if process.store.needs_flush() {
+            process.awaiting_flush = Some(waiting);
+            let stall = host.slow_disk_until.saturating_sub(self.now);
+            let delay = us(10) + self.dice.up_to(self.plan.flush) + self.dice.up_to(stall);
+            self.locally(index, delay, Local::Flush);
+            self.moment(Moment::Write, Address::Replica(index), Address::Replica(index));
+        }
+        self.act(index, ready);
+    }
+
+    pub fn flush(&mut self, index: u8) {
+        let host = &mut self.hosts[usize::from(index)];
+        let Some(process) = &mut host.process else { return };
+        if self.now < self.plan.storm && self.dice.percent(20) {
+            if host.old_disks.len() == OLD_DISKS_KEPT {
+                host.old_disks.remove(self.dice.below(OLD_DISKS_KEPT));
+            }
+            host.old_disks.push(host.machine.snapshot());
+        }
+        if let Err(error) = process.store.flush() {
+            return self.die_of(index, &error);
+        }
+        let (writes, actions) = (mem::take(&mut process.unflushed), process.awaiting_flush.take());
+        let chores = Chore::ALL.map(|chore| process.store.upkeep().is_due(chore).then_some(chore));
+        if self.oracle.flushed(index, &writes) {
+            note!(self.record, "r{index} is trusted");
+            self.moment(Moment::Trusted, Address::Replica(index), Address::Replica(index));
+        }
+        for chore in chores.into_iter().flatten() {
+            let delay = self.dice.span(ms(1), ms(500));
+            self.locally(index, delay, Local::Chore(chore));
+        }
+        self.act(index, actions.unwrap_or_default());
+        self.append(index);
+    }
+
+    fn act(&mut self, index: u8, actions: Vec<Action>) {
+        for action in actions {
+            match action {
+                Action::Send(to, message) => self.send(Address::Replica(index), to, message),
+                Action::Run(job) => self.queue_job(index, job),
+                Action::Notify(notice) => self.notify(index, notice),
+            }
+        }
+    }
+
+    fn queue_job(&mut self, index: u8, job: Job) {
+        if self.is_stormy() && self.dice.percent(self.plan.jobs_lost_percent) {
+            self.record.hit("fault", "job dropped");
+            if self.dice.percent(50) {
+                let (to, refusal) = job.shed();
+                self.send(Address::Replica(index), to, refusal);
+            }
+            return;
+        }
+        let stall = self.hosts[usize::from(index)].slow_jobs_until.saturating_sub(self.now);
+        let delay = self.dice.up_to(self.plan.job) + self.dice.up_to(stall);
+        self.locally(index, delay, Local::Run(job));
+    }
+
+    fn notify(&mut self, index: u8, notice: Notice) {
+        if let Notice::Looked { token, view, .. } = &notice {
+            self.oracle.looked(index, *token, view.as_deref());
+        }
+    }
+}

@@ -1,0 +1,45 @@
+//! Runs five real replicas and their clients in one thread, over a fake network, disk and clock.
+//!
+//! A seed draws a [plan](plan): which faults and which work this run has, and how much of each. While the
+//! storm lasts an oracle checks every message and write. Then the faults stop, and all work must finish.
+//! The same seed gives the same run.
+
+#[macro_use]
+mod record;
+
+mod agenda;
+mod client;
+mod dice;
+mod faults;
+mod host;
+mod network;
+mod oracle;
+mod plan;
+mod settle;
+mod traffic;
+mod work;
+mod world;
+
+use std::panic::{self, AssertUnwindSafe};
+
+pub use record::{Coverage, Violation};
+
+/// What one seed did.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outcome {
+    /// The first rule broken. The run stops there.
+    pub violation: Option<Violation>,
+    pub coverage: Coverage,
+    /// A hash of every event and its time.
+    pub fingerprint: u64,
+}
+
+/// Runs one seed. With `verbose`, prints every event but pings.
+pub fn run(seed: u64, verbose: bool) -> Outcome {
+    let mut world = world::World::new(seed, verbose);
+    if let Err(panic) = panic::catch_unwind(AssertUnwindSafe(|| world.run())) {
+        let text = panic.downcast_ref::<String>().map(String::as_str);
+        world.record.fail("no panic", text.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default());
+    }
+    world.record.outcome()
+}

@@ -1,0 +1,98 @@
+//! Runs a range of seeds on all cores, or replays one.
+
+use std::{
+    collections::BTreeMap,
+    process::ExitCode,
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+
+use clap::Parser;
+use quorumwatch_sim::{Outcome, run};
+use rustix::time::{ClockId, clock_gettime};
+
+/// Runs the real replicas under seeded faults, and checks every promise. Exits with 1 if a seed fails.
+#[derive(Parser)]
+struct Args {
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    from: u64,
+    /// How many seeds to run.
+    #[arg(long, default_value_t = 1000)]
+    seeds: u64,
+    /// One for each core unless given.
+    #[arg(long)]
+    threads: Option<std::num::NonZeroUsize>,
+    /// Stop once this many seeds have failed.
+    #[arg(long, default_value_t = 20)]
+    max_failures: u64,
+    /// Print how often each fault and rare path was met.
+    #[arg(long)]
+    coverage: bool,
+    /// Run only this seed, and print its events.
+    #[arg(long, value_name = "SEED", conflicts_with_all = ["from", "seeds"])]
+    replay: Option<u64>,
+}
+
+#[derive(Default)]
+struct Totals {
+    seeds: u64,
+    failed: u64,
+    /// How often in all, and in how many seeds.
+    coverage: BTreeMap<(&'static str, &'static str), (u64, u64)>,
+}
+
+impl Totals {
+    fn add(&mut self, seed: u64, outcome: Outcome) {
+        self.seeds += 1;
+        if let Some(violation) = outcome.violation {
+            self.failed += 1;
+            println!("seed {seed} FAILED {violation}");
+        }
+        for (name, count) in outcome.coverage {
+            let (times, seeds) = self.coverage.entry(name).or_default();
+            (*times, *seeds) = (*times + count, *seeds + 1);
+        }
+    }
+}
+
+fn main() -> ExitCode {
+    let args = Args::parse();
+    let (started, totals) = (Instant::now(), Mutex::new(Totals::default()));
+    let (from, seeds) = args.replay.map_or((args.from, args.seeds), |seed| (seed, 1));
+    let taken = AtomicU64::new(0);
+    let work = || {
+        while let Some(seed) = Some(taken.fetch_add(1, Ordering::Relaxed)).filter(|taken| *taken < seeds) {
+            let seed = from.wrapping_add(seed);
+            let outcome = run(seed, args.replay.is_some());
+            let mut totals = totals.lock().expect("no thread panics with the lock");
+            totals.add(seed, outcome);
+            if totals.failed >= args.max_failures {
+                taken.store(seeds, Ordering::Relaxed);
+            }
+        }
+    };
+    let threads = args.threads.or_else(|| thread::available_parallelism().ok()).map_or(1, usize::from);
+    thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+
+    let totals = totals.into_inner().expect("no thread panics with the lock");
+    if args.coverage {
+        println!("{:<56}{:>12}{:>10}", "coverage", "times", "seeds");
+        for ((group, name), (times, seeds)) in &totals.coverage {
+            println!("{group:<8}{name:<48}{times:>12}{seeds:>10}");
+        }
+    }
+    let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+    println!(
+        "{} seeds from {from}, {} failed, in {:.0} s, {:.0} ms of CPU a seed",
+        totals.seeds,
+        totals.failed,
+        started.elapsed().as_secs_f64(),
+        cpu.as_secs_f64() * 1000.0 / totals.seeds.max(1) as f64,
+    );
+    if totals.failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

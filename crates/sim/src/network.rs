@@ -1,0 +1,118 @@
+//! Decides whether and when each message arrives.
+
+use std::time::Duration;
+
+use quorum::{Address, ReplicaSet, Time};
+
+use crate::{
+    dice::{Dice, ms, us},
+    traffic::Kind,
+};
+
+/// A set of processes: a bit for each replica, and three that the clients share.
+pub type Parties = u8;
+
+pub const EVERYONE: Parties = 0xff;
+pub const CLIENTS: Parties = 0xe0;
+pub const ALL_KINDS: u32 = u32::MAX;
+
+fn place(address: Address) -> usize {
+    match address {
+        Address::Replica(index) => index.into(),
+        Address::Client(number) => 5 + (number % 3) as usize,
+    }
+}
+
+pub fn party(address: Address) -> Parties {
+    1 << place(address)
+}
+
+pub fn parties(replicas: ReplicaSet) -> Parties {
+    replicas.iter().map(|index| party(Address::Replica(index))).sum()
+}
+
+/// What happens to all traffic while the storm lasts.
+#[derive(Clone, Copy, Debug)]
+pub struct Weather {
+    latency: Duration,
+    /// As on a stream. Otherwise messages overtake each other.
+    in_order: bool,
+    lost_percent: u32,
+    doubled_percent: u32,
+    straggler_percent: u32,
+}
+
+impl Weather {
+    pub const CALM: Self =
+        Self { latency: ms(1), in_order: true, lost_percent: 0, doubled_percent: 0, straggler_percent: 0 };
+
+    pub fn draw(dice: &mut Dice) -> Self {
+        Self {
+            latency: dice.span(us(100), ms(16)),
+            in_order: dice.percent(30),
+            lost_percent: dice.pick(&[0, 0, 0, 1, 5, 20]),
+            doubled_percent: dice.pick(&[0, 0, 2, 10]),
+            straggler_percent: dice.pick(&[0, 0, 1, 5, 20]),
+        }
+    }
+}
+
+/// Stops some kinds of message from some processes to others.
+#[derive(Clone, Copy, Debug)]
+pub struct Cut {
+    pub from: Parties,
+    pub to: Parties,
+    pub kinds: u32,
+    /// They arrive when the cut ends. Otherwise they are lost.
+    pub holds: bool,
+    pub until: Time,
+}
+
+pub struct Network {
+    pub weather: Weather,
+    pub cuts: Vec<Cut>,
+    last_arrival: [[Time; 8]; 8],
+}
+
+impl Network {
+    pub fn new(weather: Weather) -> Self {
+        Self { weather, cuts: Vec::new(), last_arrival: Default::default() }
+    }
+
+    /// When the message arrives, and when a copy of it does.
+    pub fn carry(
+        &mut self,
+        dice: &mut Dice,
+        now: Time,
+        from: Address,
+        to: Address,
+        kind: Kind,
+    ) -> [Option<Time>; 2] {
+        self.cuts.retain(|cut| cut.until > now);
+        let mut leaves = now;
+        for cut in &self.cuts {
+            if cut.from & party(from) != 0 && cut.to & party(to) != 0 && cut.kinds & kind.bit() != 0 {
+                // Holding every ping of a long cut would only cost time.
+                if !cut.holds || (kind == Kind::Ping && dice.percent(90)) {
+                    return [None; 2];
+                }
+                leaves = leaves.max(cut.until);
+            }
+        }
+        let weather = self.weather;
+        if dice.percent(weather.lost_percent) {
+            return [None; 2];
+        }
+        let mut arrives = leaves + us(20) + dice.up_to(weather.latency);
+        if dice.percent(weather.straggler_percent) {
+            arrives += dice.span(ms(5), ms(2_000));
+        } else if weather.in_order && leaves == now {
+            let last = &mut self.last_arrival[place(from)][place(to)];
+            arrives = arrives.max(*last);
+            *last = arrives;
+        }
+        // An order to close carries no proof that it is new, so it relies on TLS never to repeat it.
+        let doubled = kind != Kind::Close && dice.percent(weather.doubled_percent);
+        [Some(arrives), doubled.then(|| arrives + dice.span(ms(1), ms(2_000)))]
+    }
+}

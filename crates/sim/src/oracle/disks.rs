@@ -1,0 +1,164 @@
+//! What each disk really holds. Whatever was promised must be on three of them at every instant, less
+//! only those that a fault has spoiled and that are not trusted again yet.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use channel::ChannelId;
+use quorum::{Change, Channel, History, Image, MAJORITY, Meta, REPLICAS, Write};
+
+use super::{Oracle, holds_fact, holds_state};
+use crate::settle::Pending;
+
+#[derive(Default)]
+pub(super) struct Disk {
+    meta: Meta,
+    channels: BTreeMap<ChannelId, Arc<Channel>>,
+    /// False for a new disk, and from a fault that may have lost data until the replica is trusted again.
+    sound: bool,
+}
+
+impl Oracle {
+    /// The promises hold while at most two disks at a time are old, empty or damaged.
+    pub fn may_lose_disk(&self, index: u8) -> bool {
+        let others =
+            self.disks.iter().enumerate().filter(|(at, disk)| *at != usize::from(index) && !disk.sound);
+        others.count() < REPLICAS - MAJORITY
+    }
+
+    pub fn spoiled(&mut self, index: u8) {
+        self.disks[usize::from(index)].sound = false;
+        self.record.path(self.disks.iter().filter(|disk| !disk.sound).count() == 2, "two bad disks at once");
+    }
+
+    pub fn trusted(&mut self, index: u8) {
+        self.disks[usize::from(index)].sound = true;
+        self.check_all_held();
+    }
+
+    pub fn opened(&mut self, index: u8, image: &Image, history: &dyn History) {
+        let disk = &mut self.disks[usize::from(index)];
+        (disk.meta, disk.channels) = (image.meta, image.channels.clone());
+        self.looks.retain(|(looker, _), _| *looker != index);
+        self.check_flushed_history(index, history);
+        self.check_all_held();
+    }
+
+    /// Checks a record as soon as the replica makes it.
+    pub fn written(&mut self, index: u8, write: &Write) {
+        let Some(record) = write.channel.as_ref().filter(|record| !record.pruned) else { return };
+        let (id, truth) = (record.id, self.channels.entry(record.id).or_default());
+        if let Some(saved) = &record.saved {
+            let is_saved = truth.saved.get(saved.seq as usize) == Some(saved);
+            require!(
+                self.record,
+                is_saved,
+                "only saved updates settle",
+                "replica {index}, {id}, {}",
+                saved.seq
+            );
+        }
+        if record.seal.is_some() {
+            truth.sealed = true;
+            require!(
+                self.record,
+                truth.reasons_to_close > 0,
+                "no needless close",
+                "replica {index} seals {id}"
+            );
+        }
+        let is_true = !record.facts.iter().any(|fact| self.false_facts.contains(fact));
+        require!(self.record, is_true, "no false fact is kept", "replica {index}, channel {id}");
+        let is_valid = record.newest().is_none_or(|state| self.is_valid(state));
+        require!(self.record, is_valid, "no invalid tail is shown", "replica {index} passed one of {id}");
+        self.record
+            .path(matches!(write.change, Change::Judge { valid: false, .. }), "an invalid tail is dropped");
+        if let Some((state, _)) = record.frozen() {
+            self.certified(state);
+        }
+    }
+
+    /// Returns whether the flush ended a rejoin.
+    pub fn flushed(&mut self, index: u8, writes: &[Write]) -> bool {
+        let disk = &mut self.disks[usize::from(index)];
+        let mut rejoined = false;
+        for write in writes {
+            if let Change::Meta(meta) = write.change {
+                rejoined |= meta.trusted && !disk.meta.trusted;
+                disk.meta = meta;
+            }
+            disk.channels.extend(write.channel.clone().map(|record| (record.id, record)));
+        }
+        if rejoined {
+            self.trusted(index);
+        }
+        writes.iter().filter_map(|write| write.change.channel()).for_each(|id| self.check_held(id));
+        rejoined
+    }
+
+    pub fn check_flushed_history(&self, index: u8, history: &dyn History) {
+        let records = &self.disks[usize::from(index)].channels;
+        let known = self.channels.keys().filter_map(|id| records.get(id));
+        known.for_each(|record| self.check_history(index, record, history));
+    }
+
+    pub fn check_history(&self, index: u8, record: &Channel, history: &dyn History) {
+        let Some(truth) = self.channels.get(&record.id).filter(|_| !record.pruned) else { return };
+        let rows = history.rows_from(record.id, (0, 0), usize::MAX);
+        let needed = truth.history.partition_point(|row| row.seq < record.saved_count());
+        let is_whole = rows.len() >= needed && truth.history.starts_with(&rows);
+        let (id, held) = (record.id, rows.len());
+        require!(
+            self.record,
+            is_whole,
+            "history is whole",
+            "replica {index} has {held} of {needed} rows of {id}"
+        );
+    }
+
+    /// Whether the image holds all that is true.
+    pub fn is_current(&self, index: u8, image: &Image) -> Pending {
+        for (id, truth) in &self.channels {
+            let record = image.channels.get(id).cloned().unwrap_or_else(|| Arc::new(Channel::empty(*id)));
+            let is_current = truth.saved.last().is_none_or(|state| holds_state(&record, state))
+                && truth.facts.iter().all(|fact| holds_fact(&record, fact))
+                && (truth.frozen.is_none() || record.pruned || record.frozen().is_some());
+            if !is_current {
+                return Err(format!("replica {index} holds {}", crate::traffic::describe_record(&record)));
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_held(&self, id: ChannelId) {
+        let Some(truth) = self.channels.get(&id) else { return };
+        let held = |holds: &dyn Fn(&Channel) -> bool| {
+            self.on_a_majority(|disk| disk.channels.get(&id).is_some_and(|record| holds(record)))
+        };
+        if let Some(state) = truth.saved.last() {
+            let is_held = held(&|record| holds_state(record, state));
+            require!(self.record, is_held, "three disks hold a saved update", "update {} of {id}", state.seq);
+        }
+        for fact in &truth.facts {
+            let is_held = held(&|record| holds_fact(record, fact));
+            require!(self.record, is_held, "three disks hold a saved fact", "{fact:?} of {id}");
+        }
+        if let Some(state) = &truth.frozen {
+            let is_held = held(&|record| record.pruned || record.choice().is_some_and(|c| c.state == *state));
+            require!(self.record, is_held, "three disks hold a freeze", "channel {id}");
+        }
+    }
+
+    pub(super) fn check_epoch_held(&self) {
+        let is_held = self.on_a_majority(|disk| disk.meta.promised.min(disk.meta.announced) >= self.epoch);
+        require!(self.record, is_held, "three disks hold the epoch", "{:?}", self.epoch);
+    }
+
+    fn check_all_held(&self) {
+        self.channels.keys().for_each(|id| self.check_held(*id));
+        self.check_epoch_held();
+    }
+
+    fn on_a_majority(&self, holds: impl Fn(&Disk) -> bool) -> bool {
+        self.disks.iter().filter(|disk| !disk.sound || holds(disk)).count() >= MAJORITY
+    }
+}

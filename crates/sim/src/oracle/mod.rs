@@ -1,0 +1,234 @@
+//! Sees every message, write and result, and works out for itself what is true.
+//!
+//! It judges by what *could* be put together from the messages sent, lost ones too, and not by what a
+//! client happened to receive.
+
+mod disks;
+mod results;
+mod wire;
+
+use std::{collections::BTreeMap, rc::Rc, sync::Arc};
+
+use channel::{ChannelId, ChannelState, Digest, HistoryRow, Step, Update};
+use counterparty::State;
+use quorum::{Address, Channel, Epoch, Fact, REPLICAS};
+use rustc_hash::{FxHashMap, FxHashSet};
+use signer::{Release, Signer};
+
+pub use self::results::Asked;
+use self::{
+    disks::Disk,
+    results::{Look, Node},
+    wire::{Attempt, Election},
+};
+use crate::record::Record;
+
+pub struct Oracle {
+    record: Rc<Record>,
+    signer: Arc<Signer>,
+    channels: BTreeMap<ChannelId, Truth>,
+    steps: FxHashMap<Digest, KnownStep>,
+    /// The step of each update that has been sent.
+    step_of: FxHashMap<Digest, Digest>,
+    false_facts: FxHashSet<Fact>,
+    /// The highest that a writer has used.
+    epoch: Epoch,
+    disks: [Disk; REPLICAS],
+    /// By asker and request id.
+    attempts: FxHashMap<(Address, u64), Attempt>,
+    elections: FxHashMap<(Address, u64), Election>,
+    nodes: BTreeMap<u64, Node>,
+    looks: FxHashMap<(u8, u64), Look>,
+}
+
+/// What is true of one channel.
+#[derive(Default)]
+struct Truth {
+    /// By `seq`. An update is saved from the moment that its secret can be had.
+    saved: Vec<Arc<ChannelState>>,
+    history: Vec<HistoryRow>,
+    /// The secrets of our commitments below this number can be had.
+    revoked: u64,
+    /// The state for which three votes exist.
+    frozen: Option<Arc<ChannelState>>,
+    /// Acknowledged, and still of use.
+    facts: Vec<Fact>,
+    /// Orders and reasons to close, less the orders that were refused.
+    reasons_to_close: u32,
+    sealed: bool,
+}
+
+struct KnownStep {
+    state: State,
+    valid: bool,
+    /// How often it was asked for and not refused.
+    wanted: u32,
+    /// It is part of a saved or a frozen state.
+    taken: bool,
+}
+
+impl Oracle {
+    pub fn new(record: Rc<Record>, signer: Arc<Signer>) -> Self {
+        Self {
+            record,
+            signer,
+            channels: BTreeMap::new(),
+            steps: FxHashMap::default(),
+            step_of: FxHashMap::default(),
+            false_facts: FxHashSet::default(),
+            epoch: Epoch::default(),
+            disks: Default::default(),
+            attempts: FxHashMap::default(),
+            elections: FxHashMap::default(),
+            nodes: BTreeMap::new(),
+            looks: FxHashMap::default(),
+        }
+    }
+
+    /// Every step must be introduced before it is submitted.
+    pub fn introduce(&mut self, step: &Step, state: &State, valid: bool) {
+        let known = || KnownStep { state: state.clone(), valid, wanted: 0, taken: false };
+        self.steps.entry(Digest::of(step)).or_insert_with(known);
+    }
+
+    pub fn mark_false(&mut self, fact: Fact) {
+        self.false_facts.insert(fact);
+    }
+
+    pub fn close_ordered(&mut self, id: ChannelId) {
+        self.truth(id).reasons_to_close += 1;
+    }
+
+    pub fn frozen(&self, id: ChannelId) -> Option<&Arc<ChannelState>> {
+        self.channels.get(&id)?.frozen.as_ref()
+    }
+
+    /// The counterparty's side of the newest saved update.
+    pub fn newest_planned(&self, id: ChannelId) -> Option<&State> {
+        Some(&self.step(self.channels.get(&id)?.saved.last()?)?.state)
+    }
+
+    fn truth(&mut self, id: ChannelId) -> &mut Truth {
+        self.channels.entry(id).or_default()
+    }
+
+    fn step(&self, state: &ChannelState) -> Option<&KnownStep> {
+        self.steps.get(self.step_of.get(&state.digest)?)
+    }
+
+    fn is_valid(&self, state: &ChannelState) -> bool {
+        self.step(state).is_some_and(|step| step.valid)
+    }
+
+    /// Somebody who had collected every answer could now open this update's release.
+    fn released(&mut self, update: &Update, digest: Digest, release: &Release) {
+        let (id, seq) = (update.channel, update.seq);
+        let truth = self.channels.entry(id).or_default();
+        if let Some(earlier) = truth.saved.get(seq as usize) {
+            require!(
+                self.record,
+                earlier.digest == digest,
+                "strict order",
+                "two updates {seq} of {id} are saved"
+            );
+            return self.record.path(true, "a saved update is saved again");
+        }
+        let previous = truth.saved.last().map(Arc::as_ref);
+        let state = match ChannelState::apply(previous, update, digest) {
+            Ok(state) => Arc::new(state),
+            Err(why) => {
+                return self.record.fail("strict order", format!("update {seq} of {id} is saved: {why}"));
+            }
+        };
+        note!(self.record, "SAVED {id} seq {seq}");
+        truth.history.extend(state.history_row(previous));
+        truth.revoked = truth.revoked.max(release.secret.map_or(0, |(number, _)| number + 1));
+        truth.facts.retain(|fact| is_of_use(fact, &state));
+        truth.saved.push(state.clone());
+        let (revoked, ours) = (truth.revoked, state.holder_number().unwrap_or(0));
+        self.record.path(truth.sealed, "an update is saved beside a seal");
+        require!(self.record, revoked <= ours, "no revoked state is frozen", "{id} revokes its newest state");
+        require!(
+            self.record,
+            self.is_valid(&state),
+            "no secret for an invalid update",
+            "update {seq} of {id}"
+        );
+        self.took(&state);
+        self.check_frozen(id);
+        self.check_held(id);
+    }
+
+    /// Three votes for this state exist.
+    fn certified(&mut self, state: &Arc<ChannelState>) {
+        let (id, seq) = (state.id, state.seq);
+        let truth = self.channels.entry(id).or_default();
+        if let Some(earlier) = &truth.frozen {
+            return require!(
+                self.record,
+                earlier == state,
+                "one frozen state",
+                "{id}: {} and {seq}",
+                earlier.seq
+            );
+        }
+        note!(self.record, "FROZEN {id} seq {seq}");
+        self.record.path(seq as usize == truth.saved.len(), "frozen at an update that is not saved");
+        truth.frozen = Some(state.clone());
+        require!(self.record, self.is_valid(state), "no freeze at an invalid update", "update {seq} of {id}");
+        self.took(state);
+        self.check_frozen(id);
+        self.check_held(id);
+    }
+
+    fn took(&mut self, state: &ChannelState) {
+        let Some(step) = self.step_of.get(&state.digest).and_then(|step| self.steps.get_mut(step)) else {
+            return;
+        };
+        step.taken = true;
+        let (id, seq) = (state.id, state.seq);
+        require!(self.record, step.wanted > 0, "refused changes nothing", "update {seq} of {id} was refused");
+    }
+
+    fn check_frozen(&self, id: ChannelId) {
+        let truth = &self.channels[&id];
+        let Some(frozen) = &truth.frozen else { return };
+        let number = frozen.holder_number().unwrap_or(0);
+        require!(
+            self.record,
+            number >= truth.revoked,
+            "no revoked state is frozen",
+            "{id} at commitment {number}"
+        );
+        let newest = truth.saved.last().map_or(Digest::NONE, |state| state.digest);
+        let (is_current, seq) = (frozen.digest == newest || frozen.previous == newest, frozen.seq);
+        require!(self.record, is_current, "a freeze keeps every saved update", "{id} is frozen at {seq}");
+    }
+
+    /// For any record that leaves a replica.
+    fn check_shown(&self, record: &Channel) {
+        let is_sound = record.tail.as_ref().is_none_or(|tail| self.is_valid(&tail.state));
+        require!(self.record, is_sound, "no invalid tail is shown", "channel {}", record.id);
+    }
+}
+
+/// Whether a fact says more than this state does, of something that the state still needs.
+fn is_of_use(fact: &Fact, state: &ChannelState) -> bool {
+    match fact {
+        Fact::Revocation(revocation) => revocation.number >= state.revocations.count(),
+        Fact::Preimage(preimage) => {
+            let hash = preimage.hash();
+            state.live_htlcs().any(|htlc| htlc.payment_hash == hash)
+        }
+    }
+}
+
+/// Whether the record holds this saved state, or one that came after it.
+fn holds_state(record: &Channel, state: &ChannelState) -> bool {
+    let in_tail = record.tail.as_ref().is_some_and(|tail| tail.state.digest == state.digest);
+    record.pruned || record.saved_count() > state.seq || in_tail
+}
+
+fn holds_fact(record: &Channel, fact: &Fact) -> bool {
+    record.pruned || record.facts.contains(fact)
+}

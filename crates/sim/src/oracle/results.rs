@@ -1,0 +1,201 @@
+//! Checks what clients and the chain watcher are told against what is true.
+
+use std::{fmt, sync::Arc};
+
+use channel::{ChannelId, ChannelState, Closing, Digest, Signature, Step};
+use quorum::{Channel, Error, Fact, Operation, Refusal, Reply, Saved};
+
+use super::{Oracle, holds_fact, holds_state, is_of_use};
+
+pub struct Asked {
+    pub operation: Operation,
+    client: u64,
+    /// A later node had already taken over.
+    superseded: bool,
+    before: Known,
+}
+
+/// What was true of a channel when a request began, and so must show in its answer.
+#[derive(Default)]
+struct Known {
+    state: Option<Arc<ChannelState>>,
+    facts: Vec<Fact>,
+    frozen: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Node {
+    connected: bool,
+    superseded: bool,
+    /// The nodes that had connected before this one started.
+    elders: Vec<u64>,
+}
+
+pub(super) struct Look {
+    channel: ChannelId,
+    /// `None` for a look that doubted replicas may answer.
+    before: Option<Known>,
+}
+
+impl fmt::Display for Asked {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.operation {
+            Operation::Update { channel, step } => {
+                let ours = step.holder.as_ref().map(|holder| holder.commitment.number);
+                let theirs = step.counterparty.as_ref().map(|theirs| theirs.commitment.number);
+                write!(f, "update of {channel} to {ours:?} and {theirs:?}")
+            }
+            other => write!(f, "{:.200}", format!("{other:?}")),
+        }
+    }
+}
+
+impl Oracle {
+    pub fn node_started(&mut self, number: u64) {
+        let elders =
+            self.nodes.iter().filter(|(_, node)| node.connected).map(|(number, _)| *number).collect();
+        self.nodes.insert(number, Node { elders, ..Node::default() });
+    }
+
+    pub fn asked(&mut self, client: u64, operation: Operation) -> Asked {
+        let mut before = Known::default();
+        match &operation {
+            Operation::Update { step, .. } => {
+                self.steps.get_mut(&Digest::of(step)).expect("every step is introduced").wanted += 1;
+            }
+            Operation::Close { channel, .. } => self.close_ordered(*channel),
+            Operation::Read { channel } | Operation::Facts { channel, .. } => before = self.known(*channel),
+            _ => {}
+        }
+        let superseded = self.nodes.get(&client).is_some_and(|node| node.superseded);
+        self.record.path(superseded, "a superseded node asks");
+        Asked { operation, client, superseded, before }
+    }
+
+    pub fn answered(&mut self, asked: &Asked, result: &Result<Reply, Error>) {
+        match (&asked.operation, result) {
+            (Operation::Connect, Ok(_)) => self.connected(asked.client),
+            (Operation::Update { channel, step }, Ok(Reply::Saved(saved))) => {
+                require!(self.record, !asked.superseded, "one writer at a time", "{asked} was saved");
+                self.check_saved(*channel, step, saved);
+            }
+            (Operation::Update { step, .. }, Err(Error::Refused(_))) => {
+                let step = self.steps.get_mut(&Digest::of(step)).expect("every step is introduced");
+                step.wanted -= 1;
+                require!(self.record, step.wanted > 0 || !step.taken, "refused changes nothing", "{asked}");
+            }
+            (Operation::Update { channel, .. } | Operation::Close { channel, .. }, Err(Error::Closing)) => {
+                require!(self.record, self.truth(*channel).sealed, "closing means sealed", "{asked}");
+            }
+            (Operation::Facts { channel, facts }, Ok(_)) => self.facts_saved(*channel, facts, &asked.before),
+            (Operation::Facts { channel, facts }, Err(Error::Refused(Refusal::Invalid(why)))) => {
+                let needed = self.needed(*channel, facts, &asked.before).len();
+                require!(
+                    self.record,
+                    needed == 0 || needed < facts.len(),
+                    "true facts are taken",
+                    "{asked}: {why}"
+                );
+            }
+            (Operation::Read { channel }, Ok(Reply::Channel(view))) => {
+                self.check_view(*channel, view, &asked.before)
+            }
+            (Operation::Read { .. }, Err(Error::Refused(Refusal::Invalid(_)))) => {
+                require!(
+                    self.record,
+                    asked.before.state.is_none(),
+                    "a read is current",
+                    "{asked}: not found"
+                );
+            }
+            (Operation::Close { channel, closing, .. }, Ok(Reply::Frozen { holder_number, signature })) => {
+                self.check_closed(*channel, *holder_number, closing.as_deref().zip(signature.as_ref()));
+            }
+            (Operation::Close { channel, .. }, Err(Error::Refused(_))) => {
+                let truth = self.channels.entry(*channel).or_default();
+                truth.reasons_to_close -= 1;
+                let is_harmless = truth.reasons_to_close > 0 || !truth.sealed;
+                require!(self.record, is_harmless, "refused changes nothing", "{asked}");
+            }
+            _ => {}
+        }
+    }
+
+    pub fn look_begins(&mut self, index: u8, token: u64, channel: ChannelId, trusted_only: bool) {
+        self.looks
+            .insert((index, token), Look { channel, before: trusted_only.then(|| self.known(channel)) });
+    }
+
+    pub fn looked(&mut self, index: u8, token: u64, view: Option<&Channel>) {
+        if let (Some(look), Some(view)) = (self.looks.remove(&(index, token)), view) {
+            self.check_view(look.channel, view, &look.before.unwrap_or_default());
+        }
+    }
+
+    fn known(&self, id: ChannelId) -> Known {
+        self.channels.get(&id).map_or_else(Known::default, |truth| Known {
+            state: truth.saved.last().cloned(),
+            facts: truth.facts.clone(),
+            frozen: truth.frozen.is_some(),
+        })
+    }
+
+    fn connected(&mut self, number: u64) {
+        let node = self.nodes.entry(number).or_default();
+        node.connected = true;
+        for elder in node.elders.clone() {
+            self.nodes.entry(elder).or_default().superseded = true;
+        }
+    }
+
+    fn check_saved(&mut self, id: ChannelId, step: &Step, saved: &Saved) {
+        let state = self.channels.get(&id).and_then(|truth| truth.saved.get(saved.seq as usize));
+        let Some(state) = state.filter(|state| self.step_of.get(&state.digest) == Some(&Digest::of(step)))
+        else {
+            return self.record.fail("saved means saved", format!("update {} of {id}", saved.seq));
+        };
+        let revoked = state.holder_number().and_then(|number| number.checked_sub(1));
+        let point = |number| self.signer.commitment_point(id, number);
+        let is_right = saved.secret.map(|(number, secret)| (number, secret.point()))
+            == revoked.map(|n| (n, Some(point(n))))
+            && saved.signatures.is_some() == step.counterparty.is_some();
+        require!(self.record, is_right, "an answer is right", "update {} of {id}", saved.seq);
+    }
+
+    /// The true facts among these that were of use when they were sent, and still are.
+    fn needed(&self, id: ChannelId, facts: &[Fact], before: &Known) -> Vec<Fact> {
+        let (Some(first), Some(truth)) = (&before.state, self.channels.get(&id)) else { return Vec::new() };
+        let since = &truth.saved[first.seq as usize..];
+        let is_needed = |fact: &&Fact| since.iter().all(|state| is_of_use(fact, state));
+        facts.iter().filter(|fact| !self.false_facts.contains(fact)).filter(is_needed).copied().collect()
+    }
+
+    fn facts_saved(&mut self, id: ChannelId, facts: &[Fact], before: &Known) {
+        let needed = self.needed(id, facts, before);
+        self.truth(id).facts.extend(needed);
+        self.check_held(id);
+    }
+
+    fn check_view(&self, id: ChannelId, view: &Channel, before: &Known) {
+        self.check_shown(view);
+        let still_needed = |fact: &&Fact| self.channels[&id].facts.contains(fact);
+        let is_current = before.state.as_ref().is_none_or(|state| holds_state(view, state))
+            && before.facts.iter().filter(still_needed).all(|fact| holds_fact(view, fact))
+            && (!before.frozen || view.is_closing());
+        require!(self.record, is_current, "a read is current", "{}", crate::traffic::describe_record(view));
+    }
+
+    fn check_closed(&self, id: ChannelId, number: Option<u64>, signed: Option<(&Closing, &Signature)>) {
+        let Some(frozen) = self.frozen(id).filter(|frozen| frozen.holder_number() == number) else {
+            return self.record.fail("frozen means frozen", format!("{id} at {number:?}"));
+        };
+        if let (Some((closing, signature)), Some(step)) = (signed, self.step(frozen)) {
+            let is_fair = frozen.holder.as_ref().is_some_and(|ours| {
+                ours.commitment.htlcs.is_empty()
+                    && closing.to_holder_sat + signer::MAX_CLOSING_FEE_SAT >= ours.commitment.to_holder_sat
+            });
+            let is_right = is_fair && step.state.closing_tx(closing, signature).is_ok();
+            require!(self.record, is_right, "an answer is right", "the cooperative close of {id}");
+        }
+    }
+}

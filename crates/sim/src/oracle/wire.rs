@@ -1,0 +1,118 @@
+//! Collects shares and votes as they are sent, to learn the moment at which a secret or a certificate exists.
+
+use std::sync::Arc;
+
+use channel::{ChannelState, Digest, Update};
+use quorum::{Address, Answer, Body, Epoch, MAJORITY, Message, ReplicaSet, Request, Vector};
+use rustc_hash::FxHashMap;
+use signer::{LockedRelease, Release, Share};
+
+use super::Oracle;
+
+/// The answers to one request to save an update.
+pub(super) struct Attempt {
+    update: Arc<Update>,
+    digest: Digest,
+    shares: Vec<(u8, Share)>,
+    locks: Vec<LockedRelease>,
+    opened: bool,
+}
+
+/// The votes for one ballot's choice.
+pub(super) struct Election {
+    state: Arc<ChannelState>,
+    voters: FxHashMap<Vector, ReplicaSet>,
+}
+
+impl Attempt {
+    /// Tries every three shares that include the last. It pays no heed to vectors: the locks must do that.
+    fn open_with_last(shares: &[(u8, Share)], lock: &LockedRelease) -> Option<Release> {
+        let (last, earlier) = shares.split_last()?;
+        let mut pairs = (0..earlier.len()).flat_map(|b| (0..b).map(move |a| (earlier[a], earlier[b])));
+        pairs.find_map(|(a, b)| lock.open([a, b, *last]))
+    }
+
+    fn hear(&mut self, from: u8, answer: &Answer) -> Option<Release> {
+        let release = match answer {
+            _ if self.opened => None,
+            Answer::Accepted(share) if !self.shares.contains(&(from, *share)) => {
+                self.shares.push((from, *share));
+                self.locks.iter().find_map(|lock| Self::open_with_last(&self.shares, lock))
+            }
+            Answer::Checked(lock) if !self.locks.contains(lock) => {
+                self.locks.push(lock.clone());
+                (1..=self.shares.len()).find_map(|count| Self::open_with_last(&self.shares[..count], lock))
+            }
+            _ => None,
+        };
+        self.opened |= release.is_some();
+        release
+    }
+}
+
+impl Oracle {
+    pub fn sent(&mut self, from: Address, to: Address, message: &Message) {
+        match (&message.body, from) {
+            (Body::Request(request), _) => self.requested((from, message.id), request),
+            (Body::Answer(answer), Address::Replica(from)) => {
+                self.replied(from, (to, message.id), message.vector, answer);
+            }
+            (Body::Answer(_), Address::Client(_)) => {}
+        }
+    }
+
+    fn requested(&mut self, key: (Address, u64), request: &Request) {
+        match request {
+            Request::Read { epoch, .. } => self.epoch_used(*epoch),
+            Request::Update(proposal, _) if !self.attempts.contains_key(&key) => {
+                self.epoch_used(proposal.stamp.epoch);
+                let (update, digest) = (proposal.update.clone(), proposal.update.digest());
+                self.step_of.insert(digest, Digest::of(&update.step));
+                let (shares, locks) = Default::default();
+                self.attempts.insert(key, Attempt { update, digest, shares, locks, opened: false });
+            }
+            Request::Choose { state, .. } => {
+                let election = || Election { state: state.clone(), voters: FxHashMap::default() };
+                self.elections.entry(key).or_insert_with(election);
+            }
+            _ => {}
+        }
+    }
+
+    fn replied(&mut self, from: u8, key: (Address, u64), vector: Vector, answer: &Answer) {
+        match answer {
+            Answer::Accepted(_) | Answer::Checked(_) => {
+                let Some(attempt) = self.attempts.get_mut(&key) else { return };
+                if let Some(release) = attempt.hear(from, answer) {
+                    let (update, digest) = (attempt.update.clone(), attempt.digest);
+                    self.record.path(attempt.locks.len() > 1, "an update spans two vectors");
+                    self.released(&update, digest, &release);
+                }
+            }
+            Answer::Vote(_) => {
+                let Some(election) = self.elections.get_mut(&key) else { return };
+                let voters = election.voters.entry(vector).or_default();
+                voters.insert(from);
+                if voters.len() == MAJORITY {
+                    let state = election.state.clone();
+                    self.record.path(election.voters.len() > 1, "a freeze spans two vectors");
+                    self.certified(&state);
+                }
+            }
+            Answer::Tip { tail: Some((_, update)), .. } => {
+                let is_valid = self.steps.get(&Digest::of(&update.step)).is_some_and(|step| step.valid);
+                require!(self.record, is_valid, "no invalid tail is shown", "channel {}", update.channel);
+            }
+            Answer::Record(Some(copy)) => self.check_shown(&copy.record),
+            Answer::Copies { copies, .. } => copies.iter().for_each(|copy| self.check_shown(&copy.record)),
+            _ => {}
+        }
+    }
+
+    fn epoch_used(&mut self, epoch: Epoch) {
+        if epoch > self.epoch {
+            self.epoch = epoch;
+            self.check_epoch_held();
+        }
+    }
+}

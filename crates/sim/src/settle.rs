@@ -1,0 +1,134 @@
+//! After the storm: a connected majority must finish all work, and then all five must agree.
+
+use std::{mem, time::Duration};
+
+use quorum::{MAJORITY, ReplicaSet, Role, Time, replicas};
+
+use crate::{
+    dice::ms,
+    network::{Weather, parties},
+    work::Deed,
+    world::World,
+};
+
+/// Several times the longest timeout, on the slowest clock.
+const PATIENCE: Duration = Duration::from_secs(90);
+const CHECK_EVERY: Duration = ms(20);
+
+/// What has yet to happen.
+pub type Pending = Result<(), String>;
+
+impl World {
+    /// Waits in calm weather for the new cluster's first rejoin. The storm keeps its length.
+    pub fn form_cluster(&mut self) {
+        let storm = mem::take(&mut self.plan.storm);
+        self.network.weather = Weather::CALM;
+        self.wait_for("a new cluster forms", |world| world.all_trusted());
+        self.network.weather = self.plan.weather;
+        self.plan.storm = self.now + storm;
+    }
+
+    pub fn settle(&mut self) {
+        note!(self.record, "the storm is over");
+        self.network.weather = Weather::CALM;
+        for host in &mut self.hosts {
+            host.machine.disarm();
+            host.machine.set_full(false);
+        }
+        let mut away = self.dice.replicas(0..3);
+        self.separate(parties(away), Time::MAX);
+        self.wait_for("every request ends", |world| {
+            world.keep_a_majority(&mut away);
+            world.all_answered()
+        });
+        for place in 0..self.channels.len() {
+            let mut saves = None;
+            self.wait_for("a majority finishes all work", |world| {
+                world.keep_a_majority(&mut away);
+                world.moves_on(place, &mut saves)
+            });
+        }
+        self.wait_for("a majority finishes every freeze", |world| {
+            world.keep_a_majority(&mut away);
+            world.no_freeze_unfinished(away)
+        });
+        self.record.path(away.len() == 2, "settled by three replicas");
+        self.network.cuts.clear();
+        self.wait_for("every replica rejoins", |world| world.all_trusted());
+        self.wait_for("every replica catches up", |world| {
+            world.no_freeze_unfinished(ReplicaSet::default())?;
+            replicas().try_for_each(|index| world.oracle.is_current(index, world.image(index)?))
+        });
+        for (index, host) in replicas().zip(&self.hosts) {
+            if let Some(process) = &host.process {
+                self.oracle.check_flushed_history(index, &process.store.history());
+            }
+        }
+    }
+
+    pub fn wait_for(&mut self, rule: &'static str, mut check: impl FnMut(&mut Self) -> Pending) {
+        let give_up = self.now + PATIENCE;
+        while !self.record.has_failed()
+            && let Err(pending) = check(self)
+        {
+            if self.now > give_up {
+                return self.record.fail(rule, pending);
+            }
+            self.run_for(CHECK_EVERY);
+        }
+    }
+
+    /// Doubted replicas may need all five, so those away return unless the rest are a trusted majority.
+    fn keep_a_majority(&mut self, away: &mut ReplicaSet) {
+        let present = replicas().zip(&self.hosts).filter(|(index, _)| !away.contains(*index));
+        if !away.is_empty() && present.filter(|(_, host)| host.is_trusted(self.now)).count() < MAJORITY {
+            *away = ReplicaSet::default();
+            self.network.cuts.clear();
+        }
+    }
+
+    fn image(&self, index: u8) -> Result<&quorum::Image, String> {
+        let process = self.hosts[usize::from(index)].process.as_ref();
+        process.map(|process| process.replica.image()).ok_or_else(|| format!("replica {index} is down"))
+    }
+
+    fn all_trusted(&self) -> Pending {
+        let doubted = self.hosts.iter().position(|host| !host.is_trusted(self.now));
+        doubted.map_or(Ok(()), |index| Err(format!("replica {index} is not trusted")))
+    }
+
+    fn all_answered(&self) -> Pending {
+        let waiting = self.clients.values().find_map(|client| client.waiting.values().next());
+        waiting.map_or(Ok(()), |asked| Err(format!("no result for {asked}")))
+    }
+
+    /// Has the newest node save one more step, or learn that the channel is closing.
+    fn moves_on(&mut self, place: usize, saves_before: &mut Option<u64>) -> Pending {
+        let (node, channel) = (self.clients_started - 1, self.channels[place].id());
+        let client = &self.clients[&node];
+        if client.fenced {
+            // Of two nodes that start together, the older may win.
+            let books = client.books.clone();
+            self.clients.retain(|_, client| client.role == Role::Operator);
+            self.start_client(Role::Node, books);
+            return Err("every new node is fenced".to_owned());
+        }
+        let book = self.book(node, channel);
+        if book.closing || book.saves > *saves_before.get_or_insert(book.saves) {
+            return Ok(());
+        }
+        self.update(node, place, Deed::Update);
+        Err(format!("channel {channel} takes no update"))
+    }
+
+    fn no_freeze_unfinished(&self, away: ReplicaSet) -> Pending {
+        for index in replicas().filter(|index| !away.contains(*index)) {
+            let image = self.image(index)?;
+            let mut records = self.channels.iter().filter_map(|first| image.channels.get(&first.id()));
+            if let Some(record) = records.find(|record| record.seal.is_some() && record.frozen().is_none()) {
+                return Err(format!("channel {} is sealed at replica {index}, and not frozen", record.id));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,209 @@
+//! Everything in one run, and the loop that moves it.
+
+use std::{collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
+
+use bitcoin::{ScriptBuf, WPubkeyHash, hashes::Hash};
+use counterparty::State;
+use quorum::{Address, Message, REPLICAS, Role, Time, replicas};
+use signer::{Seed, Signer};
+
+use crate::{
+    agenda::Agenda,
+    client::Client,
+    dice::Dice,
+    faults::{Fault, Moment},
+    host::{Host, Local},
+    network::Network,
+    oracle::Oracle,
+    plan::Plan,
+    record::Record,
+    traffic::{self, Kind},
+    work::{Books, Deed},
+};
+
+pub enum Event {
+    Deliver {
+        from: Address,
+        to: Address,
+        message: Message,
+    },
+    /// Happens inside one run of a replica's process, and dies with it.
+    Local {
+        index: u8,
+        run: u64,
+        what: Local,
+    },
+    Start(u8),
+    ClientTick(u64),
+    NextFault,
+    NextDeed,
+    Fault(Fault, u8),
+    Deed(Deed, Option<usize>),
+}
+
+pub struct World {
+    pub now: Time,
+    pub dice: Dice,
+    pub plan: Plan,
+    pub record: Rc<Record>,
+    pub agenda: Agenda<Event>,
+    pub network: Network,
+    pub oracle: Oracle,
+    /// For our public keys.
+    pub signer: Arc<Signer>,
+    pub hosts: [Host; REPLICAS],
+    /// The operator, and the nodes that are running.
+    pub clients: BTreeMap<u64, Client>,
+    pub clients_started: u64,
+    /// The first state of every channel.
+    pub channels: Vec<State>,
+    /// What the node knew at earlier times.
+    pub backups: Vec<Books>,
+    pub paused_until: BTreeMap<Address, Time>,
+}
+
+/// A process's own time, which starts at zero.
+#[derive(Clone, Copy)]
+pub struct Clock {
+    started: Time,
+    eighths: u32,
+}
+
+impl Clock {
+    pub fn read(self, now: Time) -> Time {
+        (now - self.started) * self.eighths / 8
+    }
+}
+
+impl World {
+    pub fn new(seed: u64, verbose: bool) -> Self {
+        let (mut dice, record) = (Dice::new(seed), Rc::new(Record::new(verbose)));
+        let plan = Plan::draw(&mut dice);
+        note!(record, "{plan:?}");
+        let sweep = ScriptBuf::new_p2wpkh(&WPubkeyHash::all_zeros());
+        let signers =
+            [0, 1, 2, 3, 4].map(|index| Arc::new(Signer::new(&Seed([7; 32]), index, sweep.clone())));
+        Self {
+            now: Time::ZERO,
+            agenda: Agenda::new(),
+            network: Network::new(plan.weather),
+            oracle: Oracle::new(record.clone(), signers[0].clone()),
+            signer: signers[0].clone(),
+            hosts: [0, 1, 2, 3, 4]
+                .map(|index| Host::new(dice.bits(), index, signers[usize::from(index)].clone())),
+            clients: BTreeMap::new(),
+            clients_started: 0,
+            channels: Vec::new(),
+            backups: Vec::new(),
+            paused_until: BTreeMap::new(),
+            dice,
+            plan,
+            record,
+        }
+    }
+
+    pub fn run(&mut self) {
+        replicas().for_each(|index| self.start(index));
+        self.start_client(Role::Operator, Books::default());
+        self.start_client(Role::Node, Books::default());
+        self.begin_storm();
+        self.run_for(self.plan.storm - self.now.min(self.plan.storm));
+        self.settle();
+        for host in &self.hosts {
+            self.record.mix(host.process.as_ref().map(|process| &process.replica.image().channels));
+        }
+    }
+
+    pub fn is_stormy(&self) -> bool {
+        self.now < self.plan.storm
+    }
+
+    pub fn run_for(&mut self, time: Duration) {
+        let end = self.now + time;
+        while !self.record.has_failed()
+            && let Some((at, event)) = self.agenda.next_until(end)
+        {
+            self.now = at;
+            self.record.now.set(at);
+            self.handle(event);
+        }
+        self.now = end;
+        self.record.now.set(end);
+    }
+
+    pub fn after(&mut self, delay: Duration, event: Event) {
+        self.agenda.at(self.now + delay, event);
+    }
+
+    pub fn new_clock(&mut self) -> Clock {
+        Clock { started: self.now, eighths: if self.plan.clocks_drift { self.dice.within(4..17) } else { 8 } }
+    }
+
+    pub fn send(&mut self, from: Address, to: Address, message: Message) {
+        let kind = Kind::of(&message);
+        self.record.mix((from, to, kind, message.id));
+        self.oracle.sent(from, to, &message);
+        if let Some(rarity) = traffic::rarity(&message) {
+            self.record.hit("message", rarity);
+        }
+        if let Some(moment) = Moment::of(&message) {
+            self.moment(moment, from, to);
+        }
+        if let Address::Replica(index) = from
+            && from == to
+        {
+            return self.locally(index, Duration::ZERO, Local::Own(message));
+        }
+        let [first, second] = self.network.carry(&mut self.dice, self.now, from, to, kind);
+        if let Some(at) = second {
+            self.agenda.at(at, Event::Deliver { from, to, message: message.clone() });
+        }
+        if let Some(at) = first {
+            self.agenda.at(at, Event::Deliver { from, to, message });
+        }
+    }
+
+    /// How long the process stays paused, if it is.
+    pub fn wakes_at(&self, process: Address) -> Option<Time> {
+        self.paused_until.get(&process).copied().filter(|until| *until > self.now)
+    }
+
+    fn handle(&mut self, event: Event) {
+        let process = match &event {
+            Event::Deliver { to, .. } => Some(*to),
+            Event::Local { index, .. } => Some(Address::Replica(*index)),
+            Event::ClientTick(number) => Some(Address::Client(*number)),
+            _ => None,
+        };
+        if let Some(until) = process.and_then(|process| self.wakes_at(process)) {
+            return self.agenda.at(until, event);
+        }
+        match event {
+            Event::Deliver { from, to, message } => self.deliver(from, to, message),
+            Event::Local { index, run, what } => self.handle_local(index, run, what),
+            Event::Start(index) => self.start(index),
+            Event::ClientTick(number) => self.tick_client(number),
+            _ if !self.is_stormy() => {}
+            Event::NextFault => self.next_fault(),
+            Event::NextDeed => self.next_deed(),
+            Event::Fault(fault, index) => self.strike(fault, index),
+            Event::Deed(deed, channel) => self.perform(deed, channel),
+        }
+    }
+
+    pub fn deliver(&mut self, from: Address, to: Address, message: Message) {
+        if self.record.verbose && !matches!(Kind::of(&message), Kind::Ping | Kind::Changes) {
+            let (from, to) = (traffic::name(from), traffic::name(to));
+            note!(self.record, "{from} > {to} {}", traffic::describe(&message));
+        }
+        match (from, to) {
+            (_, Address::Replica(index)) => {
+                self.drive(index, |replica, now| replica.receive(now, from, message))
+            }
+            (Address::Replica(from), Address::Client(number)) => {
+                self.drive_client(number, |writer, now| writer.receive(now, from, message));
+            }
+            _ => unreachable!("clients do not talk to each other"),
+        }
+    }
+}

@@ -1,0 +1,33 @@
+use quorumwatch_sim::{Coverage, run};
+
+#[test]
+fn the_first_seeds_break_no_rule_and_meet_every_kind_of_trouble() {
+    let mut met = Coverage::new();
+    for seed in 0..100 {
+        let outcome = run(seed, false);
+        assert_eq!(outcome.violation, None, "seed {seed}");
+        met.extend(outcome.coverage);
+    }
+    for wanted in [
+        ("fault", "OldDisk"),
+        ("fault", "Blackout"),
+        ("path", "two bad disks at once"),
+        ("path", "death between a write and its flush"),
+        ("path", "an invalid tail is dropped"),
+        ("path", "settled by three replicas"),
+        ("result", "fenced"),
+        ("result", "frozen"),
+        ("result", "unknown"),
+    ] {
+        assert!(met.contains_key(&wanted), "no seed met {wanted:?}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let runs = || Vec::from_iter((1000..1020).map(|seed| run(seed, false)));
+    // Another thread has other hash keys and addresses.
+    let (first, second) = (runs(), std::thread::spawn(runs).join().unwrap());
+    assert_eq!(first, second);
+    assert!(first.windows(2).all(|pair| pair[0].fingerprint != pair[1].fingerprint));
+}
