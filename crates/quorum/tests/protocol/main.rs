@@ -2,6 +2,8 @@
 
 mod bench;
 mod freezing;
+mod mangled;
+mod recording;
 mod rejoining;
 mod updates;
 mod writers;

@@ -1,0 +1,43 @@
+//! Any changes are logged, any bytes are written over the log, and the store is opened again. It must hold
+//! an image that it once had, and may claim to be witnessed only if that is the newest.
+
+#![no_main]
+
+use borsh::BorshDeserialize;
+use quorumwatch_quorum::{Change, Condition, Image, Meta};
+use store::{Chore, sim::Machine};
+
+/// Segment, offset, and what to put there: literal bytes, or with none a piece from elsewhere in the log.
+type Edit = (u8, u16, Option<[u8; 8]>, (u8, u16));
+
+libfuzzer_sys::fuzz_target!(|data: &[u8]| {
+    let mut data = data;
+    let Ok((seed, edits)) = <(u8, Vec<Edit>)>::deserialize(&mut data) else { return };
+    let machine = Machine::new(seed.into(), 0);
+    let mut store = machine.open().unwrap().store;
+    let (mut image, mut past) = (Image::default(), vec![Image::default()]);
+    let trust = (0, Change::Meta(Meta { trusted: true, ..Meta::default() }));
+    let changes = std::iter::from_fn(|| <(u8, Change)>::deserialize(&mut data).ok());
+    for (chore, change) in [trust].into_iter().chain(changes) {
+        store.append([image.apply(change)]).unwrap();
+        store.flush().unwrap();
+        store.upkeep().run(Chore::ALL[usize::from(chore % 3)]).unwrap();
+        past.push(image.clone());
+    }
+
+    machine.edit_segments(|segments| {
+        let place = |segments: &[Vec<u8>], segment: u8, offset: u16| {
+            let segment = usize::from(segment) % segments.len();
+            (segment, usize::from(offset) % segments[segment].len())
+        };
+        for &(segment, offset, literal, source) in &edits {
+            let ((to, at), (from, start)) =
+                (place(segments, segment, offset), place(segments, source.0, source.1));
+            let bytes = literal.map_or_else(|| segments[from][start..].to_vec(), Vec::from);
+            segments[to][at..].iter_mut().zip(bytes).for_each(|(old, new)| *old = new);
+        }
+    });
+    let opened = machine.open().unwrap();
+    assert!(past.contains(&opened.image));
+    assert!(opened.image == image || (opened.condition != Condition::Witnessed && !edits.is_empty()));
+});
