@@ -168,6 +168,26 @@ fn damage_to_any_file_is_noticed_or_harmless() {
     }
 }
 
+/// The engine itself reads parts of this file, such as which of two runs is newer, unchecked.
+#[test]
+fn a_wrong_byte_in_a_table_s_manifest_is_damage() {
+    let (folders, store, _) = Folders::filled(20);
+    drop(store);
+    let (data, good) = (&folders.config.data, folders.config.data.with_extension("good"));
+    copy_folder(data, &good);
+    let manifests = files_in(&data.join("records")).into_iter();
+    let number = |path: &Path| path.file_name()?.to_str()?.strip_prefix('v')?.parse::<u64>().ok();
+    let manifest = manifests.max_by_key(|path| number(path)).unwrap();
+    let whole = fs::read(&manifest).unwrap();
+    for at in (0..whole.len()).step_by(8) {
+        copy_folder(&good, data);
+        let mut bytes = whole.clone();
+        bytes[at] ^= 1;
+        fs::write(&manifest, bytes).unwrap();
+        assert_eq!(open(&folders.config).unwrap().condition, Condition::Blank, "byte {at}");
+    }
+}
+
 #[test]
 fn refuses_a_folder_in_use() {
     let (folders, _store, _) = Folders::filled(1);
