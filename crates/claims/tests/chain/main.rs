@@ -6,4 +6,5 @@ mod closes;
 mod fees;
 mod htlcs;
 mod restarts;
+mod studies;
 mod world;

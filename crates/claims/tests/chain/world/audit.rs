@@ -92,14 +92,14 @@ impl World {
 
     /// No invalid transaction, and no commitment of ours but the newest that was saved.
     pub fn assert_nothing_wrong_was_sent(&self) {
+        let remotes: BTreeMap<_, _> =
+            self.remotes.iter().map(|(id, remote)| (self.funding(*id), remote)).collect();
         for sent in &self.sent {
             let kind = sent.outcome.as_ref().err().map(|rejection| rejection.kind());
             assert_ne!(kind, Some(RejectionKind::Invalid), "{:?}", sent.outcome);
-            for (id, remote) in &self.remotes {
-                if sent.package[0].input[0].previous_output == self.funding(*id) {
-                    let number = tx::commitment_number(remote.peer.params(), &sent.package[0]).unwrap();
-                    assert!(number + 1 >= remote.signatures.len() as u64, "a revoked commitment was sent");
-                }
+            if let Some(remote) = remotes.get(&sent.package[0].input[0].previous_output) {
+                let number = tx::commitment_number(remote.peer.params(), &sent.package[0]).unwrap();
+                assert!(number + 1 >= remote.signatures.len() as u64, "a revoked commitment was sent");
             }
         }
     }

@@ -58,12 +58,16 @@ impl World {
     }
 
     pub fn with_wallet(coins_sat: &[u64]) -> Self {
+        Self::on(Chain::new(), coins_sat)
+    }
+
+    pub fn on(chain: Chain, coins_sat: &[u64]) -> Self {
         let sweep = ScriptBuf::new_p2wpkh(&WPubkeyHash::all_zeros());
         let machine =
             |index| Machine::new(index, Arc::new(Signer::new(&Seed([7; 32]), index, sweep.clone())));
         let mut world = Self {
             now: Time::ZERO,
-            chain: Chain::new(),
+            chain,
             machines: [0, 1, 2, 3, 4].map(machine),
             writers: Vec::new(),
             remotes: BTreeMap::new(),

@@ -1,0 +1,97 @@
+//! The figures behind the fee policy. Time is simulated and signing is free, so they show the policy alone.
+//!
+//! `cargo test --release -p quorumwatch-claims --test chain studies -- --ignored --nocapture`
+
+use bitcoin::FeeRate;
+use channel::ChannelId;
+use quorumwatch_claims::{Reserve, close_cost};
+use simchain::Chain;
+
+use crate::world::World;
+
+const BLOCK_GAP_MS: u64 = 5000;
+const MAX_BLOCKS: usize = 30;
+
+#[derive(Clone, Copy)]
+struct Study {
+    coins: usize,
+    /// How many closes are ordered with how many blocks to confirm in, in this order.
+    closes: &'static [(usize, u32)],
+    /// The going rate at each block. The last one holds from then on.
+    rates: &'static [u32],
+    /// Each rise comes at the instant of its block, and not halfway to it.
+    unannounced: bool,
+    down: &'static [u8],
+}
+
+const MASS_CLOSE: Study = Study {
+    coins: 15_000,
+    closes: &[(10_000, 6)],
+    rates: &[50, 50, 65, 65, 80],
+    unannounced: false,
+    down: &[],
+};
+
+impl Study {
+    fn run(self, name: &str) {
+        let mut world = World::on(Chain::without_script_checks(), &vec![Reserve::COIN_SAT; self.coins]);
+        let groups: Vec<_> = self.closes.iter().map(|(count, _)| world.open_many(*count)).collect();
+        self.down.iter().for_each(|replica| world.kill(*replica));
+        world.set_fees(self.rates[0], 10);
+        world.wait(1000);
+        for (group, (_, within)) in groups.iter().zip(self.closes) {
+            world.close(group, *within);
+            world.wait(1000);
+        }
+
+        let closed = |world: &World, ids: &[ChannelId]| ids.iter().filter(|id| world.is_closed(**id)).count();
+        let (all, mut done, mut least, mut late) = (groups.concat(), 0, 0, 0);
+        let mut blocks = 0;
+        while done < all.len() && blocks < MAX_BLOCKS {
+            let rate = self.rates[blocks.min(self.rates.len() - 1)];
+            let notice = if self.unannounced { 0 } else { BLOCK_GAP_MS / 2 };
+            world.wait(BLOCK_GAP_MS - notice);
+            world.set_fees(rate, 10);
+            world.wait(notice);
+            world.chain.mine();
+            blocks += 1;
+            let before = std::mem::replace(&mut done, closed(&world, &all));
+            least += (done - before) as u64 * close_cost(FeeRate::from_sat_per_vb_u32(rate)).to_sat();
+            let due = groups.iter().zip(self.closes).filter(|(_, (_, within))| *within as usize == blocks);
+            late += due.map(|(group, _)| group.len() - closed(&world, group)).sum::<usize>();
+        }
+        let own_fees: u64 = all
+            .iter()
+            .filter(|id| world.is_closed(**id))
+            .map(|id| world.state(*id).commitment().fee_sat)
+            .sum();
+        let ratio = (world.fees_and_anchors().0 + own_fees) as f64 / least as f64;
+        let sent = world.sent.len();
+        println!(
+            "\n{name}: {done} closed in {blocks} blocks, {late} late, {ratio:.2} times the least fee, {sent} sent"
+        );
+        world.assert_nothing_wrong_was_sent();
+    }
+}
+
+macro_rules! studies {
+    ($($name:ident: $study:expr,)*) => {$(
+        #[test]
+        #[ignore = "a measurement that takes about a minute"]
+        fn $name() {
+            $study.run(stringify!($name));
+        }
+    )*};
+}
+
+studies! {
+    bids_for_a_few: Study { coins: 200, closes: &[(100, 6)], ..MASS_CLOSE },
+    bids_for_a_mass_close: MASS_CLOSE,
+    bids_under_unannounced_rises: Study { rates: &[50, 60, 60, 72, 72, 86], unannounced: true, ..MASS_CLOSE },
+    bids_when_the_urgent_come_last: Study { closes: &[(6000, 6), (4000, 2)], ..MASS_CLOSE },
+    coins_with_a_zone_down: Study { coins: 11_000, down: &[0, 1], ..MASS_CLOSE },
+    coins_for_one_block: Study { coins: 2500, ..MASS_CLOSE },
+    coins_for_one_block_with_a_zone_down: Study { coins: 2500, down: &[0, 1], ..MASS_CLOSE },
+    coins_for_half_a_block: Study { coins: 1000, ..MASS_CLOSE },
+    coins_when_the_urgent_come_last: Study { coins: 100, closes: &[(200, 6), (100, 1)], ..MASS_CLOSE },
+}
