@@ -66,3 +66,30 @@ noise, and would only contend for the replica's lock.
   A restarted replica gets answers at once, without waiting for its peers to redial.
 - **Certificates are read at each handshake**, so a rotation needs no restart. Open connections verify the peer's
   certificate again every 5 s, or a retired key would keep its connection for ever.
+
+## Can one client thread carry the target?
+
+To take the replicas' signature work out of the question, the client ran against five stand-ins that answer with real
+shares and cached signatures, over real TLS. Each update had two HTLCs and was followed by a fact, with one checker and one
+signer. The machine had a load average of about 70 on 32 cores, so the waits are noisy. The stand-ins were not kept.
+
+| offered | updates done, each with its fact | p50 | the client's thread |
+| --- | --- | --- | --- |
+| 3,000/s | 3,000/s | 0.26 ms | 56% |
+| 30,000/s (two runs) | 29,960/s and 29,840/s | 0.9 and 1.1 ms | 93% and 85% |
+| 45,000/s | 44,800/s | 24 ms | 82% |
+| 60,000/s | 49,850/s | 103 ms | 76% |
+
+It can. The surprise was 56% at 3,000/s. Against real replicas at that rate, two thirds of the thread's time was in the
+kernel: nothing batches, and an update with its fact costs ten writes. Holding facts back to share the next update's write would halve those. It is untried.
+
+An overloaded run showed the machine's tick, which visits all that is pending, as the largest entry in the thread's
+own code. The client now gives ticks at most a tenth of its time.
+
+## Back-pressure
+
+Not reading from a socket is the usual way to push back, and is wrong here: pings and freezes share the stream, and a
+replica that stops reading looks dead. So a replica always reads, and refuses. The first draft refused updates when its
+workers were behind. That would have made it miss the update and then fetch the channel, which costs more than it saves.
+Now it flushes the update and turns down only the signature job, which the writer gives to another replica. Updates
+themselves are refused only when the disk is behind.

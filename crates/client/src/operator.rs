@@ -89,7 +89,9 @@ impl Operator {
     }
 
     /// Each replica's account of itself, or `None` where it does not answer promptly.
+    /// Just after the start, this first gives each replica up to 3 s to finish its handshake.
     pub async fn status(&self) -> [Option<Status>; REPLICAS] {
+        self.thread.all_tried().await;
         let asked: [_; REPLICAS] = std::array::from_fn(|replica| self.status_of(replica as u8));
         let mut statuses = [const { None }; REPLICAS];
         for (status, asked) in statuses.iter_mut().zip(asked) {

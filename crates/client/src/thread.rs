@@ -113,6 +113,11 @@ impl Handle {
         let _ = self.links.clone().wait_for(settled).await;
     }
 
+    /// Waits until each link has been tried once.
+    pub async fn all_tried(&self) {
+        let _ = self.links.clone().wait_for(|links| !links.contains(&LinkState::Untried)).await;
+    }
+
     pub fn link_errors(&self) -> [Option<String>; REPLICAS] {
         self.links.borrow().clone().map(|link| match link {
             LinkState::Up => None,
