@@ -4,10 +4,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use simchain::{Control, Event};
-use trace::{
-    LineWriter,
-    record::{CHAIN, ChainLine},
-};
+use trace::{LineWriter, record::CHAIN};
 
 pub struct ChainRecord {
     cursor: u64,
@@ -29,17 +26,10 @@ impl ChainRecord {
 
     pub fn write(self, chain: &Control, out: &Path, start_unix_ms: f64) -> Result<()> {
         let mut file = LineWriter::create(&out.join(CHAIN))?;
-        let on_clock = |unix_ms: f64| ((unix_ms - start_unix_ms) * 1000.0).round() / 1000.0;
-        let mut write = |event| {
-            Ok(file.write(&match event {
-                Event::Submit { t, from, hex, accepted, .. } => {
-                    ChainLine::Submit { t: on_clock(t), from, hex, accepted }
-                }
-                Event::Block { t, height, txids } => ChainLine::Block { t: on_clock(t), height, txids },
-                Event::Disconnect { t, height, txids } => {
-                    ChainLine::Disconnect { t: on_clock(t), height, txids }
-                }
-            })?)
+        let mut write = |mut event: Event| {
+            let (Event::Submit { t, .. } | Event::Block { t, .. } | Event::Disconnect { t, .. }) = &mut event;
+            *t = ((*t - start_unix_ms) * 1000.0).round() / 1000.0;
+            Ok(file.write(&event)?)
         };
         self.last_block.into_iter().try_for_each(&mut write)?;
         read(chain, self.cursor, write)?;

@@ -10,7 +10,7 @@ pub enum News<'a> {
     Step(&'a str),
     /// A fault, a chain event or a close is being set off. Told on the thread that keeps the time.
     Event(&'a Event),
-    /// Comes once a second.
+    /// Comes once a second while the trace plays.
     Pulse(&'a Pulse),
 }
 

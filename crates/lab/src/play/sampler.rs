@@ -68,7 +68,9 @@ impl Sampler<'_> {
             }
             if t >= next_pulse {
                 next_pulse = following(t, PULSE_EVERY_MS);
-                (self.stage.news)(News::Pulse(&self.pulse(t, &statuses)));
+                if self.stage.workers.is_timed() {
+                    (self.stage.news)(News::Pulse(&self.pulse(t, &statuses)));
+                }
                 let replicas = std::array::from_fn(|replica| Sample {
                     usage: self.cluster.map(|cluster| cluster.usage(replica as u8)),
                     status: statuses[replica].clone(),

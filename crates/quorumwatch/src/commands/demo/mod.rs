@@ -14,7 +14,7 @@ use trace::{Scenario, Size};
 use crate::{interrupt, scratch::Scratch};
 
 const SCENARIO: &str = include_str!("demo.scenario");
-/// With fewer, signing for 40,000 counterparties would take most of the minute.
+/// With fewer, five replicas and their counterparties cannot share 3,000 updates a second.
 const CORES_FOR_FULL_SIZE: usize = 16;
 
 #[derive(clap::Args)]
