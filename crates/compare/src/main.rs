@@ -18,6 +18,7 @@ mod workload;
 
 use anyhow::Result;
 use clap::Parser;
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::certificates::Certificates;
 use crate::options::{Command, Peer, Serve};
@@ -52,5 +53,11 @@ async fn serve(options: &Serve) -> Result<()> {
     };
     wait_until("the server to listen", async || members[index].is_listening().await).await?;
     eprintln!("serving on {}", members[index]);
-    Err(server.failure().await)
+    // Returning stops PostgreSQL in a way that frees its shared memory.
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    tokio::select! {
+        failure = server.failure() => Err(failure),
+        _ = interrupt.recv() => Ok(()),
+        _ = terminate.recv() => Ok(()),
+    }
 }

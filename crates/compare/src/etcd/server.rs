@@ -12,6 +12,8 @@ const FLAGS: &[&str] = &[
     // Keeps a returning member from forcing a second election.
     "pre-vote=true",
     "initial-election-tick-advance=false",
+    // Small commits to the database. With the default 100 ms, updates queue behind each one.
+    "backend-batch-interval=10ms",
     "experimental-backend-bbolt-freelist-type=map",
     "quota-backend-bytes=8000000000",
     "client-cert-auth=true",
