@@ -64,11 +64,6 @@ pub enum Change {
         record: Arc<Channel>,
         history: Vec<HistoryRow>,
     },
-    /// Sets or removes one of the chain watcher's notes.
-    Note {
-        key: Vec<u8>,
-        value: Option<Vec<u8>>,
-    },
 }
 
 /// A change, with what it did to the image.
@@ -85,7 +80,6 @@ pub struct Write {
 pub struct Image {
     pub meta: Meta,
     pub channels: BTreeMap<ChannelId, Arc<Channel>>,
-    pub notes: BTreeMap<Vec<u8>, Vec<u8>>,
 }
 
 /// The HTLCs of the counterparty's past commitments, ordered by `(number, seq)`.
@@ -108,7 +102,7 @@ impl Change {
 
     pub fn channel(&self) -> Option<ChannelId> {
         match self {
-            Self::Meta(_) | Self::Note { .. } => None,
+            Self::Meta(_) => None,
             Self::Accept { update, .. } => Some(update.channel),
             Self::Merge { record, .. } => Some(record.id),
             Self::Settle(channel)
@@ -127,7 +121,7 @@ impl Change {
     ) -> (Channel, Vec<HistoryRow>) {
         let mut rows = Vec::new();
         match self {
-            Self::Meta(_) | Self::Note { .. } => {}
+            Self::Meta(_) => {}
             _ if record.pruned => {}
             Self::Accept { update, stamp } => {
                 let state = state.or_else(|| next_state(&record, update, update.digest()).ok());
@@ -176,11 +170,8 @@ impl Image {
     }
 
     pub(crate) fn apply_with(&mut self, change: Change, state: Option<Arc<ChannelState>>) -> Write {
-        match &change {
-            Change::Meta(meta) => self.meta = *meta,
-            Change::Note { key, value: Some(value) } => drop(self.notes.insert(key.clone(), value.clone())),
-            Change::Note { key, value: None } => drop(self.notes.remove(key)),
-            _ => {}
+        if let Change::Meta(meta) = change {
+            self.meta = meta;
         }
         let Some(id) = change.channel() else { return Write { change, channel: None, history: Vec::new() } };
         let slot = self.channels.entry(id).or_insert_with(|| Arc::new(Channel::empty(id)));

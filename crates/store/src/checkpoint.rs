@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, iter, sync::Arc};
 
 use borsh::BorshDeserialize;
 use channel::ChannelId;
-use quorum::{Change, Channel, Image, Meta, Write};
+use quorum::{Channel, Image, Meta};
 
 use crate::{
     Result,
@@ -23,33 +23,12 @@ use crate::{
 /// The first byte of a key in the records table. The head has the same key in both tables.
 const HEAD: u8 = 0;
 const CHANNEL: u8 = 1;
-const NOTE: u8 = 2;
 
 /// How many of a pruned channel's keys are held in memory at once.
 const KEYS_AT_A_TIME: usize = 4096;
 
-/// What has changed in the image since a checkpoint. Records are shared with the replica, not copied.
-#[derive(Default)]
-pub(crate) struct Dirty {
-    channels: BTreeMap<ChannelId, Arc<Channel>>,
-    /// By the hash of the note's key, which bounds the length of the table's.
-    notes: BTreeMap<[u8; 32], Option<Vec<u8>>>,
-}
-
-impl Dirty {
-    pub fn add(&mut self, write: &Write) {
-        if let Some(record) = &write.channel {
-            self.channels.insert(record.id, record.clone());
-        }
-        if let Change::Note { key, value } = &write.change {
-            self.notes.insert(blake3::hash(key).into(), value.as_ref().map(|value| encode(&(key, value))));
-        }
-    }
-
-    pub fn channel_count(&self) -> usize {
-        self.channels.len()
-    }
-}
+/// The records that have changed since a checkpoint. They are shared with the replica, not copied.
+pub(crate) type Dirty = BTreeMap<ChannelId, Arc<Channel>>;
 
 #[derive(Default)]
 pub(crate) struct Checkpoint {
@@ -85,12 +64,11 @@ impl Tables {
 
     pub fn load(&self) -> Result<Loaded> {
         let (mut head, mut history_link) = (None, None);
-        let (mut channels, mut notes) = (Vec::new(), BTreeMap::new());
+        let mut channels = Vec::new();
         self.records.scan(&[HEAD], &[u8::MAX], Order::Ascending, &mut |key, value| {
             match key[0] {
                 HEAD => head = Some(decode::<(Position, Meta)>(value)?),
                 CHANNEL => channels.push(decode::<Arc<Channel>>(value).map(|record| (record.id, record))?),
-                NOTE => notes.extend([decode::<(Vec<u8>, Vec<u8>)>(value)?]),
                 other => return damaged(format!("a checkpoint record has the unknown kind {other}")),
             }
             Ok(true)
@@ -102,11 +80,7 @@ impl Tables {
         let (Some((position, meta)), Some(history_link)) = (head, history_link) else {
             return damaged("a table has no checkpoint");
         };
-        Ok(Loaded {
-            image: Image { meta, channels: channels.into_iter().collect(), notes },
-            position,
-            history_link,
-        })
+        Ok(Loaded { image: Image { meta, channels: channels.into_iter().collect() }, position, history_link })
     }
 
     pub fn commit(&self, checkpoint: &Checkpoint) -> Result<()> {
@@ -114,11 +88,8 @@ impl Tables {
         self.history.commit(&mut self.history_edits(position.link, history))?;
 
         let head = (vec![HEAD], Some(encode(&(position, meta))));
-        let channels = dirty.channels.iter();
-        let channels =
-            channels.map(|(id, record)| (tagged(CHANNEL, &id.0.to_be_bytes()), Some(encode(record))));
-        let notes = dirty.notes.iter().map(|(hash, note)| (tagged(NOTE, hash), note.clone()));
-        self.records.commit(&mut iter::once(head).chain(channels).chain(notes).map(Ok))
+        let channels = dirty.iter().map(|(id, record)| (channel_key(*id), Some(encode(record))));
+        self.records.commit(&mut iter::once(head).chain(channels).map(Ok))
     }
 
     fn history_edits(&self, link: Link, recent: &RecentRows) -> impl Iterator<Item = Result<Edit>> {
@@ -155,6 +126,6 @@ impl Tables {
     }
 }
 
-fn tagged(tag: u8, rest: &[u8]) -> Vec<u8> {
-    [&[tag], rest].concat()
+fn channel_key(id: ChannelId) -> Vec<u8> {
+    [&[CHANNEL][..], &id.0.to_be_bytes()].concat()
 }

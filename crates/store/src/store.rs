@@ -45,19 +45,20 @@ pub(crate) struct Backlog {
 
 impl Backlog {
     pub fn add(&mut self, write: Write) {
-        self.dirty.add(&write);
         if let Change::Meta(meta) = write.change {
             self.meta = meta;
         }
-        match write.channel {
-            Some(record) if record.pruned => self.history.prune(record.id),
-            Some(record) => self.history.add(record.id, write.history),
-            None => {}
+        let Some(record) = write.channel else { return };
+        if record.pruned {
+            self.history.prune(record.id);
+        } else {
+            self.history.add(record.id, write.history);
         }
+        self.dirty.insert(record.id, record);
     }
 
     fn weight(&self) -> u64 {
-        self.log_bytes + self.dirty.channel_count() as u64 * DIRTY_CHANNEL_BYTES
+        self.log_bytes + self.dirty.len() as u64 * DIRTY_CHANNEL_BYTES
     }
 }
 

@@ -154,10 +154,6 @@ impl Replica {
         }
     }
 
-    pub fn save_note(&mut self, key: Vec<u8>, value: Option<Vec<u8>>) {
-        self.core.commit(Change::Note { key, value });
-    }
-
     pub fn gossip(&mut self, peer: u8, bytes: Vec<u8>) {
         self.core.ask(peer, 0, Request::Gossip(bytes));
     }

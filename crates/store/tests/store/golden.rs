@@ -37,7 +37,6 @@ fn changes(model: &mut Model, first: u64) -> Vec<Write> {
         },
         Change::Certify { channel: frozen, certificate },
         Change::Merge { record, history: Vec::new() },
-        Change::Note { key: vec![first as u8], value: Some(b"note".to_vec()) },
     ];
     writes.extend(changes.map(|change| model.apply(change)));
     writes.push(model.prune(pruned.0));

@@ -1,11 +1,15 @@
 //! Damaged logs.
 
-use quorum::{Change, Condition};
+use channel::{ChannelId, Preimage};
+use quorum::{Change, Condition, Fact};
 use quorumwatch_store::{Chore, sim::Machine};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::witness::{save, trusted_replica};
+
+const EARLIER: [u8; 32] = [0xe1; 32];
+const LATEST: [u8; 32] = [0x1a; 32];
 
 fn flip_marker(machine: &Machine, marker: &[u8]) {
     machine.edit_segments(|segments| {
@@ -23,22 +27,21 @@ fn a_bad_last_frame_is_cut_and_a_bad_earlier_one_is_damage() {
         let (machine, mut store, mut model) = trusted_replica(seed);
         store.upkeep().run(Chore::Segments).unwrap();
         let mut before_last = model.image.clone();
-        for marker in [b"the earlier frame", b"the latest frame."] {
+        for marker in [EARLIER, LATEST] {
             before_last = model.image.clone();
-            store
-                .append([model.apply(Change::Note { key: marker.to_vec(), value: Some(vec![1; 200]) })])
-                .unwrap();
+            let facts = vec![Fact::Preimage(Preimage(marker)); 6];
+            store.append([model.apply(Change::Facts { channel: ChannelId(9), facts })]).unwrap();
             store.flush().unwrap();
         }
         let whole = machine.snapshot();
 
-        flip_marker(&machine, b"the latest frame.");
+        flip_marker(&machine, &LATEST);
         let opened = machine.open().unwrap();
         assert_eq!((opened.condition, opened.damage), (Condition::Unproven, None));
         assert_eq!(opened.image, before_last);
 
         machine.restore(&whole);
-        flip_marker(&machine, b"the earlier frame");
+        flip_marker(&machine, &EARLIER);
         let opened = machine.open().unwrap();
         assert_eq!(opened.condition, Condition::Blank);
         assert!(opened.damage.unwrap().contains("is unreadable, yet frame"));

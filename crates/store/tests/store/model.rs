@@ -2,8 +2,8 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use channel::{ChannelId, HistoryRow};
-use quorum::{Change, Channel, History, Image, Write};
+use channel::{ChannelId, HistoryRow, Preimage};
+use quorum::{Change, Channel, Fact, History, Image, Write};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
@@ -45,8 +45,8 @@ impl Model {
         match rng.random_range(0..100) {
             0 => vec![self.prune(id)],
             1..15 => {
-                let value = rng.random_bool(0.7).then(|| vec![rng.random(); rng.random_range(0..600)]);
-                vec![self.apply(Change::Note { key: vec![1; id as usize], value })]
+                let facts = vec![Fact::Preimage(Preimage(rng.random())); rng.random_range(0..18)];
+                vec![self.apply(Change::Facts { channel: ChannelId(id), facts })]
             }
             15..30 => vec![self.apply(traffic::fact(&self.image, ChannelId(id)))],
             _ => self.update(id),
