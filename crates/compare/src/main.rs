@@ -26,7 +26,7 @@ use crate::servers::{Site, five, wait_until};
 
 /// The same as a replica's.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 fn main() -> Result<()> {
     // Signature work runs on the blocking threads, and more of them than cores would only take turns.

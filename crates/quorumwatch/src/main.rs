@@ -14,7 +14,7 @@ use clap::Parser;
 
 /// Records are made on one thread and freed on another, where glibc's allocator stalled flushes for 100 ms.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// A five-replica monitor and signer for Lightning channels.
 #[derive(Parser)]
