@@ -107,6 +107,12 @@ impl Core {
         self.effects.writes.push(write);
     }
 
+    pub fn prune(&mut self, id: ChannelId) {
+        if !self.record(id).pruned {
+            self.commit(Change::Merge { record: Arc::new(Channel::tombstone(id)), history: Vec::new() });
+        }
+    }
+
     /// Merges a peer's record, which must answer a [`Have`](crate::Have) made from this replica's own
     /// history. Returns what is left to fetch.
     pub fn take_copy(&mut self, copy: RecordCopy) -> Option<Want> {

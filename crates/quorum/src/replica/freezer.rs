@@ -20,6 +20,8 @@ use crate::{
 /// Many times what a freeze takes, so that the next replica seldom steps in on a live one.
 const TURN: Duration = Duration::from_millis(150);
 const LONGEST_TURN: Duration = Duration::from_secs(2);
+/// After this the watcher must find its reason again: the HTLC may have been settled while this replica slept.
+const REASON_KEEPS: Duration = Duration::from_secs(3);
 /// A client's retries replace its older orders.
 const MAX_WAITERS: usize = 8;
 /// Channels that clients may have ordered closed at one time.
@@ -30,6 +32,14 @@ pub(super) struct Waiter {
     pub reply: ReplyTo,
     pub intent: Intent,
     pub closing: Option<Arc<Closing>>,
+    /// A seal has gone out on its account, so "nothing changed" would be untrue.
+    pub acted_on: bool,
+}
+
+impl Waiter {
+    fn refuse(&self, core: &mut Core, refusal: Refusal) {
+        core.answer_now(self.reply, if self.acted_on { Answer::Behind } else { Answer::Refused(refusal) });
+    }
 }
 
 #[derive(Default)]
@@ -37,6 +47,7 @@ struct Task {
     waiters: Vec<Waiter>,
     /// What the chain watcher has asked for.
     wanted: Option<Intent>,
+    wanted_at: Time,
     /// When to start. `None` while a round is under way.
     due: Option<Time>,
     tries: u8,
@@ -68,6 +79,7 @@ impl Freezer {
     pub fn want(&mut self, core: &mut Core, rounds: &mut Rounds, id: ChannelId, intent: Intent) {
         let task = self.task(id, core.now + TURN * place(core, id));
         task.wanted = Some(task.wanted.map_or(intent, |wanted| wanted.merged(intent)));
+        task.wanted_at = core.now;
         self.start_if_due(core, rounds, id);
     }
 
@@ -104,6 +116,10 @@ impl Freezer {
                 // A choice that may have a certificate must stand. Otherwise the newest state is the only
                 // safe one: three replicas held it before the secret of any older state could exist.
                 let state = view.choice().map(|choice| &choice.state).or(view.newest()).cloned();
+                if state.is_none() {
+                    // The only copies of the opening were lost before it was saved, and now it never can be.
+                    core.prune(id);
+                }
                 state.map(|state| (view, Phase::Choose { ballot, intent, state }))
             }
             (Phase::Choose { ballot, intent, state }, Ok(Agreed { vector, votes, .. })) => {
@@ -174,10 +190,10 @@ impl Task {
 
     fn give_up(&mut self, core: &mut Core, record: &Channel, refusal: Refusal) {
         self.wanted = None;
-        for waiter in self.waiters.drain(..) {
-            // Once there is a seal, "nothing changed" would be untrue.
-            let answer = if record.is_closing() { Answer::Behind } else { Answer::Refused(refusal.clone()) };
-            core.answer_now(waiter.reply, answer);
+        for mut waiter in self.waiters.drain(..) {
+            // The seal may be the work of this order, before a restart.
+            waiter.acted_on |= record.is_closing();
+            waiter.refuse(core, refusal.clone());
         }
     }
 
@@ -186,15 +202,17 @@ impl Task {
         if view.pruned {
             return None;
         }
-        let Some(state) = view.choice().map(|choice| &choice.state).or(view.newest()) else {
+        let state = view.choice().map(|choice| &choice.state).or(view.newest());
+        if state.is_none() && view.seal.is_none() {
             self.give_up(core, &view, Invalid::UnknownChannel.into());
             return None;
-        };
+        }
+        self.wanted.take_if(|_| core.now > self.wanted_at + REASON_KEEPS);
         self.waiters.retain(|waiter| {
-            let refusal =
-                waiter.closing.as_ref().and_then(|closing| core.signer.check_closing(state, closing).err());
+            let terms = state.zip(waiter.closing.as_ref());
+            let refusal = terms.and_then(|(state, closing)| core.signer.check_closing(state, closing).err());
             if let Some(why) = &refusal {
-                core.answer_now(waiter.reply, Answer::Refused(Refusal::BadRequest(why.to_string())));
+                waiter.refuse(core, Refusal::BadRequest(why.to_string()));
             }
             refusal.is_none()
         });
@@ -212,6 +230,7 @@ impl Task {
         }
         let ballot = promised.next(core.random());
         self.last_ballot = ballot;
+        self.waiters.iter_mut().for_each(|waiter| waiter.acted_on = true);
         // With the seal in the view, a replica sends its record only if it holds more than that.
         view.merge_seal(&Seal { ballot, intent, choice: None });
         Some((view, Phase::Seal { ballot, intent }))

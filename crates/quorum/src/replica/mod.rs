@@ -29,8 +29,8 @@ use self::{
     rounds::{Phase, Purpose, Rounds},
 };
 use crate::{
-    Action, Address, Answer, Body, ChainStatus, Change, Channel, Condition, Effects, Event, Fact, Image,
-    Intent, Message, Meta, Notice, Outcome, Request, Status, Time, Trust, Vector,
+    Action, Address, Answer, Body, ChainStatus, Change, Condition, Effects, Event, Fact, Image, Intent,
+    Message, Meta, Notice, Outcome, Request, Status, Time, Trust, Vector,
     job::{Finding, ReplyTo},
     replicas,
 };
@@ -149,9 +149,7 @@ impl Replica {
 
     /// Leaves only a tombstone, here and in time on every replica.
     pub fn prune(&mut self, id: ChannelId) {
-        if !self.core.record(id).pruned {
-            self.core.commit(Change::Merge { record: Arc::new(Channel::tombstone(id)), history: Vec::new() });
-        }
+        self.core.prune(id);
     }
 
     pub fn gossip(&mut self, peer: u8, bytes: Vec<u8>) {
@@ -222,7 +220,12 @@ impl Replica {
             Request::Close { channel, within_blocks, closing } => {
                 let deadline = core.height.saturating_add(within_blocks);
                 let intent = Intent { cooperative: closing.is_some(), deadline };
-                self.freezer.order(core, &mut self.rounds, channel, Waiter { reply, intent, closing });
+                self.freezer.order(
+                    core,
+                    &mut self.rounds,
+                    channel,
+                    Waiter { reply, intent, closing, acted_on: false },
+                );
             }
             Request::Keys { channel, first, count } => source::keys(core, reply, channel, first, count),
             Request::Look { have, trusted_only } => source::look(core, reply, have, trusted_only),

@@ -202,7 +202,9 @@ impl Merge {
         let pages = || self.poll.answers().map(|(_, page)| page);
         let blank =
             usize::from(core.image.meta.blank) + pages().filter(|page| page.doubted && page.blank).count();
-        blank > BAD_DISKS && (core.census.channels() > 0 || pages().any(|page| page.holds_channels))
+        let in_use = core.census.channels() > 0 || pages().any(|page| page.holds_channels);
+        // A new cluster takes no channel until three are no longer blank, or it would look lost for good.
+        blank > BAD_DISKS && (in_use || matches!(self.scope, Scope::Only(_)))
     }
 }
 

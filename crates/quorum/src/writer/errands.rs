@@ -20,6 +20,8 @@ struct Errand {
     tried: ReplicaSet,
     /// Those who were asked and have not refused. A close may be under way at any of them.
     may_have_acted: ReplicaSet,
+    /// A refusal from one of these may answer only the earlier request.
+    asked_twice: ReplicaSet,
     waiting_for: Option<u8>,
     sends: u8,
     next_at: Time,
@@ -59,11 +61,12 @@ impl Errands {
             Answer::Status(status) => Ok(Reply::Status(status)),
             Answer::Sealed => Err(Error::Closing),
             Answer::Refused(refusal) if !matches!(refusal, Refusal::NoMajority | Refusal::Overloaded) => {
-                Err(refusal.into())
+                errand.declined(from);
+                Err(errand.failure(refusal))
             }
             answer => {
                 if !matches!(answer, Answer::Behind) {
-                    errand.may_have_acted.remove(from);
+                    errand.declined(from);
                 }
                 if errand.waiting_for.take_if(|replica| *replica == from).is_some() {
                     errand.next_at = link.now;
@@ -93,13 +96,14 @@ impl Errands {
         if self.errands.len() >= MAX_ERRANDS {
             return Err(Refusal::Overloaded.into());
         }
-        let (tried, may_have_acted) = Default::default();
+        let (tried, may_have_acted, asked_twice) = Default::default();
         let (next_at, give_up) = (link.now, link.now + patience);
         let errand = Errand {
             request,
             candidates,
             tried,
             may_have_acted,
+            asked_twice,
             waiting_for: None,
             sends: 0,
             next_at,
@@ -129,13 +133,15 @@ impl Errand {
         // Each replica that the client reaches has found no majority, as in a three-way split.
         let all_refused = is_close && next.is_none() && self.may_have_acted.is_empty();
         if now >= self.give_up || live().next().is_none() || all_refused {
-            let unknown = is_close && !self.may_have_acted.is_empty();
-            link.finish(ticket, Err(if unknown { Error::Unknown } else { Refusal::NoMajority.into() }));
+            link.finish(ticket, Err(self.failure(Refusal::NoMajority)));
             return false;
         }
         match next {
             Some(replica) if now >= self.next_at || self.waiting_for.is_some_and(quiet) => {
                 self.tried.insert(replica);
+                if self.may_have_acted.contains(replica) {
+                    self.asked_twice.insert(replica);
+                }
                 self.may_have_acted.insert(replica);
                 self.waiting_for = Some(replica);
                 self.next_at = now + doubled(FIRST_WAIT, self.sends / REPLICAS as u8, GIVE_UP);
@@ -148,6 +154,18 @@ impl Errand {
             _ => {}
         }
         true
+    }
+
+    fn declined(&mut self, replica: u8) {
+        if !self.asked_twice.contains(replica) {
+            self.may_have_acted.remove(replica);
+        }
+    }
+
+    /// A refusal says that nothing changed, which only every replica that was asked can vouch for.
+    fn failure(&self, refusal: Refusal) -> Error {
+        let may_close = matches!(self.request, Request::Close { .. }) && !self.may_have_acted.is_empty();
+        if may_close { Error::Unknown } else { refusal.into() }
     }
 
     /// A close goes first to the replica that would freeze the channel anyway. The rest are spread.

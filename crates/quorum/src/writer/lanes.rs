@@ -82,6 +82,9 @@ impl Lanes {
         channel: ChannelId,
         step: Step,
     ) -> Result<(), Error> {
+        if self.tips.is_abandoned(channel) {
+            return Err(Error::Closing);
+        }
         link.admit(self.pending.max(self.lanes.len()), MAX_PENDING)?;
         self.pending += 1;
         self.lanes.entry(channel).or_default().queue.push_back(Queued {
@@ -257,11 +260,11 @@ impl Lanes {
             }
             SaveEnding::Refused(refusal) => {
                 link.send(ReplicaSet::ALL, 0, Request::Withdraw(channel));
-                self.tips.forget(channel, true);
+                self.tips.forget_if_unopened(channel);
                 Err(refusal.into())
             }
             SaveEnding::Sealed => {
-                self.tips.forget(channel, false);
+                self.tips.abandon(channel);
                 return self.fail(link, channel, |_| Error::Closing);
             }
         };

@@ -3,7 +3,7 @@
 use std::{mem, sync::Arc, time::Duration};
 
 use channel::{ChannelId, Digest, Point, Step, Update};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use signer::{Receipt, Release};
 
 use super::link::Link;
@@ -27,6 +27,8 @@ pub(super) struct Tips {
     tips: FxHashMap<ChannelId, Box<Tip>>,
     untold: Vec<ChannelId>,
     settle_at: Time,
+    /// An update of these was given up at a seal. It may yet be saved, so no other may take its place.
+    abandoned: FxHashSet<ChannelId>,
 }
 
 impl Tips {
@@ -38,11 +40,19 @@ impl Tips {
         self.tips.entry(channel).or_default().position = position;
     }
 
-    /// Forgets a channel that is closing, or that turned out not to be open.
-    pub fn forget(&mut self, channel: ChannelId, only_unopened: bool) {
-        if !only_unopened || self.tips.get(&channel).is_some_and(|tip| tip.position.is_none()) {
+    pub fn forget_if_unopened(&mut self, channel: ChannelId) {
+        if self.tips.get(&channel).is_some_and(|tip| tip.position.is_none()) {
             self.tips.remove(&channel);
         }
+    }
+
+    pub fn abandon(&mut self, channel: ChannelId) {
+        self.tips.remove(&channel);
+        self.abandoned.insert(channel);
+    }
+
+    pub fn is_abandoned(&self, channel: ChannelId) -> bool {
+        self.abandoned.contains(&channel)
     }
 
     /// Numbers a step. The newest step sent again becomes the same update, and so gets the same answer.

@@ -1,6 +1,11 @@
+use std::time::Duration;
+
+use channel::ChannelId;
 use quorumwatch_quorum::*;
 
 use crate::bench::*;
+
+const FORCED: Intent = Intent { cooperative: false, deadline: 6 };
 
 fn is_update(message: &Message) -> bool {
     is_request(message, |request| matches!(request, Request::Update(..)))
@@ -46,8 +51,7 @@ fn another_replica_finishes_a_freeze_whose_proposer_died() {
     let proposer = replicas().find(|index| turn(A, *index) == 0).unwrap();
     bench
         .pass_only(|_, _, message| !is_request(message, |request| matches!(request, Request::Choose { .. })));
-    let intent = Intent { cooperative: false, deadline: 6 };
-    bench.replicas[usize::from(proposer)].as_mut().unwrap().freeze(bench.now, A, intent);
+    bench.replicas[usize::from(proposer)].as_mut().unwrap().freeze(bench.now, A, FORCED);
     bench.deliver();
     bench.kill(proposer);
     assert!(
@@ -95,4 +99,63 @@ fn a_tombstone_spreads_and_the_id_is_never_used_again() {
     let step = bench.peers[&A].state().step(bench.signer().commitment_point(A, 0));
     let new = bench.new_writer();
     assert_eq!(bench.save(new, A, step), Err(Error::Closing));
+}
+
+#[test]
+fn a_close_is_not_called_refused_while_another_replica_may_act_on_it() {
+    let (mut bench, channel) = (Bench::new(), ChannelId(0xc));
+    let first = Address::Replica(replicas().find(|index| turn(channel, *index) == 0).unwrap());
+    bench.pass_only(move |from, to, _| from != Address::Client(0) || to != first);
+    // The second replica finds no such channel, but the order to the first is still on its way.
+    assert_eq!(bench.close(0, channel), Err(Error::Unknown));
+    bench.open(channel);
+    bench.heal();
+    bench.deliver_held();
+    bench.wait(100);
+    assert!(bench.record(0, channel).frozen().is_some());
+}
+
+#[test]
+fn a_sealed_channel_whose_unsaved_opening_is_lost_ends_as_a_tombstone() {
+    let (mut bench, channel) = (Bench::new(), ChannelId(0xc));
+    let seal = Seal { ballot: Ballot::default().next(1), intent: FORCED, choice: None };
+    bench.disks[0].image.apply(Change::Seal { channel, seal });
+    bench.start(0, Condition::Witnessed);
+    bench.wait(5000);
+    assert!(replicas().all(|index| bench.record(index, channel).pruned));
+}
+
+#[test]
+fn a_replica_that_slept_before_its_turn_drops_the_watchers_reason() {
+    let mut bench = Bench::new();
+    let last = replicas().find(|index| turn(A, *index) == 4).unwrap();
+    bench.replicas[usize::from(last)].as_mut().unwrap().freeze(bench.now, A, FORCED);
+    bench.now += Duration::from_secs(30);
+    bench.wait(3000);
+    assert!(replicas().all(|index| !bench.record(index, A).is_closing()));
+}
+
+#[test]
+fn no_update_takes_the_place_of_one_given_up_at_a_seal() {
+    let mut bench = Bench::new();
+    let seal = Seal { ballot: Ballot::default().next(1), intent: FORCED, choice: None };
+    bench.disks[0].image.apply(Change::Seal { channel: A, seal });
+    bench.start(0, Condition::Witnessed);
+    // The seal stays at replica 0, the update reaches only that one, and two others are silent.
+    let among = |side: &'static [u8], updates: &'static [u8]| {
+        move |from, to, message: &Message| match (from, to) {
+            (Address::Replica(_), Address::Replica(_)) => false,
+            (_, Address::Replica(index)) => if is_update(message) { updates } else { side }.contains(&index),
+            _ => true,
+        }
+    };
+    bench.pass_only(among(&[0, 1, 2], &[0]));
+    let before = bench.peers[&A].clone();
+    let first = bench.next_step(A, 1);
+    assert_eq!(bench.save(0, A, first), Err(Error::Closing));
+    bench.pass_only(among(&[1, 2, 3, 4], &[1, 2, 3, 4]));
+    bench.wait(100);
+    bench.peers.insert(A, before);
+    let other = bench.next_step(A, 2);
+    assert_eq!(bench.save(0, A, other), Err(Error::Closing));
 }

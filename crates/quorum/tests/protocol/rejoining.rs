@@ -99,3 +99,23 @@ fn three_lost_stores_raise_an_alarm_and_stay_doubted() {
         assert!(matches!(bench.status(index).trust, Trust::Doubted { too_many_lost: true, .. }));
     }
 }
+
+#[test]
+fn a_new_cluster_takes_no_channel_while_three_stores_are_blank() {
+    let mut bench = Bench::new();
+    replicas().for_each(|index| bench.kill(index));
+    // Only 0 and 1 finish their first rejoin. The others could be trusted for one channel at a time.
+    let is_sweep = |message: &Message| is_request(message, |r| matches!(r, Request::Rejoin(Scope::From(_))));
+    bench.pass_only(move |from, _, message| !is_sweep(message) || matches!(from, Address::Replica(0 | 1)));
+    replicas().for_each(|index| bench.restore(index, Disk::default()));
+    bench.writers[0] = Writer::new(Role::Node, 99, bench.now);
+    let step = bench.peers[&A].state().step(bench.signer().commitment_point(A, 0));
+    let close = bench.submit(0, Operation::Close { channel: A, within_blocks: 6, closing: None });
+    bench.result(close).unwrap_err();
+    bench.wait(1000);
+    assert_eq!(bench.save(0, A, step.clone()), Err(Refusal::NoMajority.into()));
+    bench.heal();
+    bench.wait(3000);
+    assert!(replicas().all(|index| bench.status(index).trust == Trust::Trusted));
+    bench.save(0, A, step).unwrap();
+}
