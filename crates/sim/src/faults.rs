@@ -226,9 +226,9 @@ impl World {
                 self.cut(EVERYONE, starved, Kind::Update.bit() | Kind::Facts.bit() | Kind::Changes.bit());
                 self.after(Duration::ZERO, Event::Deed(Deed::Update, None));
             }
-            Fault::Pause => drop(self.paused_until.insert(Address::Replica(index), until)),
+            Fault::Pause => _ = self.paused_until.insert(Address::Replica(index), until),
             Fault::PauseNode => {
-                drop(self.paused_until.insert(Address::Client(self.clients_started - 1), until))
+                _ = self.paused_until.insert(Address::Client(self.clients_started - 1), until)
             }
             Fault::SlowDisk => self.host(index).slow_disk_until = until,
             Fault::SlowJobs => self.host(index).slow_jobs_until = until,

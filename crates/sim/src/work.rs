@@ -227,7 +227,11 @@ impl World {
                     self.backups.push(self.clients[&node].books.clone());
                 }
             }
-            Err(Error::Closing) => return book.closing = true,
+            Err(Error::Closing) => {
+                book.closing = true;
+                // A careless node goes on with a different step.
+                book.planned.clear();
+            }
             // The node is out of date, and takes up the newest state by some means of its own.
             Err(Error::Refused(Refusal::Invalid(_))) if is_planned => {
                 self.record.path(true, "a node out of date is refused");

@@ -45,7 +45,10 @@ impl Oracle {
 
     /// Checks a record as soon as the replica makes it.
     pub fn written(&mut self, index: u8, write: &Write) {
-        let Some(record) = write.channel.as_ref().filter(|record| !record.pruned) else { return };
+        let Some(record) = &write.channel else { return };
+        if record.pruned {
+            return self.pruned(record.id);
+        }
         let (id, truth) = (record.id, self.channels.entry(record.id).or_default());
         if let Some(saved) = &record.saved {
             let is_saved = truth.saved.get(saved.seq as usize) == Some(saved);
@@ -75,6 +78,13 @@ impl Oracle {
         if let Some((state, _)) = record.frozen() {
             self.certified(state);
         }
+    }
+
+    fn pruned(&mut self, id: ChannelId) {
+        let Some(truth) = self.channels.get_mut(&id).filter(|truth| !truth.pruned) else { return };
+        truth.pruned = true;
+        self.record.path(truth.saved.is_empty(), "a channel is pruned unopened");
+        require!(self.record, truth.saved.is_empty(), "only a finished channel is pruned", "channel {id}");
     }
 
     /// Returns whether the flush ended a rejoin.

@@ -56,6 +56,7 @@ struct Truth {
     /// Orders and reasons to close, less the orders that were refused.
     reasons_to_close: u32,
     sealed: bool,
+    pruned: bool,
 }
 
 struct KnownStep {
@@ -146,6 +147,7 @@ impl Oracle {
         truth.facts.retain(|fact| is_of_use(fact, &state));
         truth.saved.push(state.clone());
         let (revoked, ours) = (truth.revoked, state.holder_number().unwrap_or(0));
+        require!(self.record, !truth.pruned, "only a finished channel is pruned", "{id} saves update {seq}");
         self.record.path(truth.sealed, "an update is saved beside a seal");
         require!(self.record, revoked <= ours, "no revoked state is frozen", "{id} revokes its newest state");
         require!(

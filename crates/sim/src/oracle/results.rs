@@ -186,6 +186,9 @@ impl Oracle {
     }
 
     fn check_closed(&self, id: ChannelId, number: Option<u64>, signed: Option<(&Closing, &Signature)>) {
+        if number.is_none() && self.channels[&id].pruned {
+            return;
+        }
         let Some(frozen) = self.frozen(id).filter(|frozen| frozen.holder_number() == number) else {
             return self.record.fail("frozen means frozen", format!("{id} at {number:?}"));
         };
