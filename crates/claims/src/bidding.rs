@@ -144,7 +144,11 @@ impl Bid {
         let relayed = if claim.is_commitment() && coins == 0 { claim.parent.weight } else { weight };
         let mut least = fee_at(market.floor, relayed).checked_sub(claim.parent.fee).unwrap_or(Amount::ZERO);
         if standing.conflicts > Amount::ZERO {
-            let replacing = standing.conflicts + fee_at(market.increment, weight);
+            let mut replacing = standing.conflicts + fee_at(market.increment, weight);
+            // A large transaction can pay more than a small one in all, and still be worse for a miner.
+            if let Some(rate) = standing.top_rate.filter(|_| standing.paid.is_none()) {
+                replacing = replacing.max(fee_at(rate, weight));
+            }
             least = least.max((0..refusals.min(MAX_MISSES)).fold(replacing, |fee, _| fee + fee / 4));
         }
         if let Some(paid) = standing.paid {

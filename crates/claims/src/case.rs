@@ -24,8 +24,8 @@ pub(crate) struct Case {
     pub closure: Option<Closure>,
     /// The outputs being watched.
     pub fates: BTreeMap<OutPoint, Fate>,
-    /// Outputs that the counterparty has been seen spending in the mempool.
-    pub contested: BTreeSet<OutPoint>,
+    /// Outputs that each get a claim of their own.
+    pub apart: BTreeSet<OutPoint>,
     /// A majority's view has been merged into the record since the spend was seen.
     pub vetted: bool,
     /// The closure rests on an older record than the one now held.
@@ -52,6 +52,8 @@ pub(crate) enum Fate {
 #[derive(Default)]
 pub(crate) struct Assessment {
     pub claims: Vec<Claim>,
+    /// Some outputs have yet to be looked up, so the claims may lack inputs.
+    pub is_partial: bool,
     pub watched: BTreeSet<OutPoint>,
     pub preimages: Vec<Preimage>,
     /// The next height at which this changes with no transaction's help.
@@ -76,7 +78,7 @@ impl Case {
             spend,
             closure: None,
             fates: BTreeMap::new(),
-            contested: BTreeSet::new(),
+            apart: BTreeSet::new(),
             vetted: false,
             outdated: true,
             identifying: false,
@@ -123,7 +125,6 @@ impl Case {
             facts: circumstances.record.preimages().map(|preimage| (preimage.hash(), preimage)).collect(),
             groups: BTreeMap::new(),
             buried_at: self.spend.height + BURIED,
-            has_unknowns: false,
             result: Assessment::default(),
         };
         // Our balance goes last, because it joins a penalty if there is one.
@@ -143,7 +144,6 @@ struct Assessor<'a> {
     /// For each claim, its inputs and their earliest deadline.
     groups: BTreeMap<Slot, (Vec<Swept>, u32)>,
     buried_at: u32,
-    has_unknowns: bool,
     result: Assessment,
 }
 
@@ -239,7 +239,7 @@ impl<'a> Assessor<'a> {
         match fate {
             Some(Fate::Spent(spend)) => self.buried_at = self.buried_at.max(spend.height + BURIED),
             Some(Fate::Unspent) => {}
-            Some(Fate::Unknown) | None => self.has_unknowns = true,
+            Some(Fate::Unknown) | None => self.result.is_partial = true,
         }
         fate
     }
@@ -254,11 +254,7 @@ impl<'a> Assessor<'a> {
     }
 
     fn add(&mut self, slot: Slot, swept: Swept, deadline: u32) {
-        let slot = if self.case.contested.contains(&swept.outpoint) {
-            Slot::Contested(swept.outpoint)
-        } else {
-            slot
-        };
+        let slot = if self.case.apart.contains(&swept.outpoint) { Slot::Apart(swept.outpoint) } else { slot };
         let (inputs, earliest) = self.groups.entry(slot).or_insert((Vec::new(), deadline));
         inputs.push(swept);
         *earliest = deadline.min(*earliest);
@@ -283,7 +279,7 @@ impl<'a> Assessor<'a> {
                 }
             });
         }
-        self.result.waiting = self.result.wake.is_some() || self.has_unknowns;
+        self.result.waiting = self.result.wake.is_some() || self.result.is_partial;
         let is_idle = self.result.claims.is_empty() && !self.result.waiting;
         self.result.resolved = is_idle && self.closure.is_complete() && self.has_reached(self.buried_at);
         self.result

@@ -43,8 +43,8 @@ pub(crate) enum Slot {
         expiry: u32,
         group: u32,
     },
-    /// An output that the counterparty is spending in the mempool. Apart, it cannot hold up the others.
-    Contested(OutPoint),
+    /// An output that a mempool transaction holds. Apart, it cannot hold up the others.
+    Apart(OutPoint),
     Split,
 }
 

@@ -83,6 +83,11 @@ impl Entry {
         (self.busy, self.checked) = (false, None);
     }
 
+    /// Owed, and not failing.
+    pub fn is_under_way(&self) -> bool {
+        self.failures == 0 && (self.checked.is_none() || self.unchecked_since.is_some())
+    }
+
     pub fn retry_now(&mut self) {
         (self.retry_at, self.failures, self.refusals) = (Time::ZERO, 0, 0);
     }

@@ -19,9 +19,9 @@ use crate::market::Market;
 use crate::roster::Roster;
 use crate::wallet::Wallet;
 
-/// How long each replica waits for the one before it, before it looks for the transaction itself.
+/// How long each replica waits for an idle sender, before it looks for the transaction itself.
 const PENALTY_PATIENCE: Duration = Duration::from_millis(200);
-/// For other claims. This wait runs only while the sender is idle.
+/// The same for other claims.
 const PATIENCE: Duration = Duration::from_millis(1500);
 
 /// What this replica is to do, until the next plan.
@@ -37,6 +37,8 @@ pub(crate) struct Plan {
     pub unfunded: usize,
     /// Claims whose budget is below the going rate.
     pub priced_out: usize,
+    /// Some penalty is this replica's to send, and is not known to be out.
+    pub is_punishing: bool,
 }
 
 pub(crate) struct Planner<'a> {
@@ -119,6 +121,7 @@ impl Planner<'_> {
                 1 + order.take_while(|next| *next != self.roster.me).count() as u32
             };
             entry.is_deputy = place > 0;
+            plan.is_punishing |= place == 0 && entry.claim.is_penalty && entry.is_under_way();
             if self.is_due(entry, bid, first, place) {
                 plan.queue.push_back(entry.claim.key);
             }
@@ -187,7 +190,8 @@ impl Planner<'_> {
         let is_our_turn = if place == 0 {
             true
         } else if entry.claim.is_penalty {
-            self.now >= since + PENALTY_PATIENCE * place || blocks_waited > 0
+            self.now >= since.max(self.roster.last_punishing(first)) + PENALTY_PATIENCE * place
+                || blocks_waited > 0
         } else {
             self.now >= since.max(self.roster.last_sending(first)) + PATIENCE * place || blocks_waited > place
         };

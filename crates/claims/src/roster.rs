@@ -22,6 +22,8 @@ pub struct Heartbeat {
     pub(crate) has_wallet: bool,
     /// It is working through a queue of broadcasts.
     pub(crate) sending: bool,
+    /// Penalties are among them.
+    pub(crate) punishing: bool,
 }
 
 impl Heartbeat {
@@ -43,7 +45,8 @@ struct Peer {
     /// When it was last able, and level with us on the chain.
     able: Option<Time>,
     has_wallet: bool,
-    sending: Option<Time>,
+    sending: Time,
+    punishing: Time,
 }
 
 /// A set of replicas.
@@ -116,7 +119,10 @@ impl Roster {
         }
         peer.has_wallet = beat.has_wallet;
         if beat.sending {
-            peer.sending = Some(now);
+            peer.sending = now;
+        }
+        if beat.punishing {
+            peer.punishing = now;
         }
         returned
     }
@@ -132,7 +138,11 @@ impl Roster {
     }
 
     pub fn last_sending(&self, replica: u8) -> Time {
-        self.peers[usize::from(replica)].sending.unwrap_or_default()
+        self.peers[usize::from(replica)].sending
+    }
+
+    pub fn last_punishing(&self, replica: u8) -> Time {
+        self.peers[usize::from(replica)].punishing
     }
 
     fn crew(&self, qualifies: impl Fn(&Peer) -> bool) -> Crew {

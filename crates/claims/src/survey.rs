@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bitcoin::{Amount, OutPoint, Transaction, Txid};
+use bitcoin::{Amount, FeeRate, OutPoint, Transaction, Txid, Weight};
 use bitcoind::{Error, Spender};
 use channel::{ChannelState, Side, tx};
 use signer::Signer;
@@ -18,6 +18,10 @@ pub(crate) struct Standing {
     pub paid: Option<Amount>,
     /// The fees of everything that a new transaction would replace.
     pub conflicts: Amount,
+    /// The highest rate among those.
+    pub top_rate: Option<FeeRate>,
+    /// The claim's outputs that our transactions are spending in the mempool.
+    pub covered: Vec<OutPoint>,
     /// The further inputs of our transactions in the mempool. The fee coins among them stay with the claim.
     pub coins: Vec<OutPoint>,
     /// The claim's outputs that someone else is spending in the mempool.
@@ -54,7 +58,9 @@ pub(crate) fn survey(
                 Recipe::Commitment { state, .. } => is_our_commitment(signer, state, &transaction),
                 _ => pays_us(signer, &transaction),
             };
-            if !is_ours {
+            if is_ours {
+                partial.0.covered.push(*outpoint);
+            } else {
                 partial.0.paid = None;
                 partial.0.contested.push(*outpoint);
             }
@@ -87,12 +93,17 @@ fn note((standing, unpriced): &mut Partial, transaction: &Transaction, is_ours: 
 
 fn add_fees(node: &dyn Node, partials: Vec<Partial>) -> Result<Vec<Standing>, Error> {
     let txids: Vec<_> = partials.iter().flat_map(|(_, unpriced)| unpriced.keys()).copied().collect();
-    let mut fees = node.mempool_entries(&txids)?.into_iter().map(|entry| entry.map(|entry| entry.fees));
+    let mut entries = node.mempool_entries(&txids)?.into_iter();
     let finish = |(mut standing, unpriced): Partial| {
-        for (is_ours, fee) in unpriced.into_values().zip(&mut fees) {
-            standing.paid =
-                standing.paid.zip(fee.as_ref()).filter(|_| is_ours).map(|(paid, fee)| paid + fee.base);
-            standing.conflicts += fee.map_or(Amount::ZERO, |fee| fee.descendant);
+        for (is_ours, entry) in unpriced.into_values().zip(&mut entries) {
+            let Some(entry) = entry else {
+                standing.paid = None;
+                continue;
+            };
+            standing.paid = standing.paid.filter(|_| is_ours).map(|paid| paid + entry.fees.base);
+            standing.conflicts += entry.fees.descendant;
+            standing.top_rate =
+                standing.top_rate.max(Some(entry.fees.base / Weight::from_wu(entry.weight.max(1))));
         }
         standing
     };

@@ -173,15 +173,17 @@ impl Engine {
             self.look_ups.urgent.push_back((*spent, channel));
             return self.fail(claim, None);
         }
-        let is_contested = !standing.contested.is_empty();
-        if let Some(id) = channel.filter(|_| is_contested && claim.outpoints.len() > 1) {
-            entry.retry_later(self.now);
-            self.set_apart(id, &standing.contested);
-            return false;
-        }
-
         let coins_under = |bid: Bid| if bid.needs_coins(claim) { entry.coins.len().max(1) } else { 0 };
         let would_pay = |bid: Bid, coins| bid.would_pay(claim, &standing, market, coins, entry.refusals);
+        // What cannot be replaced must not hold up the rest.
+        let is_contested = !standing.contested.is_empty();
+        let is_blocked =
+            standing.paid.is_none() && !standing.covered.is_empty() && !would_pay(bid, coins_under(bid));
+        if let Some(id) = channel.filter(|_| (is_contested || is_blocked) && claim.outpoints.len() > 1) {
+            entry.retry_later(self.now);
+            self.set_apart(id, if is_contested { &standing.contested } else { &standing.covered });
+            return false;
+        }
         // A sender that met its bid as of when the wait began is alive, and is not raced for a newer one.
         let overdue = entry.unchecked_since.filter(|_| entry.is_deputy);
         if let Some((_, then, old)) = overdue.filter(|(_, _, old)| !would_pay(*old, coins_under(*old))) {

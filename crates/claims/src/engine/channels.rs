@@ -118,10 +118,10 @@ impl Engine {
         }
     }
 
-    /// Sets outputs that the counterparty is spending apart from the rest of their claim.
-    pub(super) fn set_apart(&mut self, id: ChannelId, contested: &[OutPoint]) {
+    /// Takes outputs out of the claim that they share.
+    pub(super) fn set_apart(&mut self, id: ChannelId, outpoints: &[OutPoint]) {
         if let Some(case) = self.channels.cases.get_mut(&id) {
-            case.contested.extend(contested);
+            case.apart.extend(outpoints);
             self.refresh(id);
         }
     }
@@ -184,7 +184,8 @@ impl Engine {
     fn refresh(&mut self, id: ChannelId) {
         let Some(record) = self.channels.index.get(id).cloned() else { return };
         let claims = if self.channels.cases.contains_key(&id) {
-            self.assess_case(&record)
+            let Some(claims) = self.assess_case(&record) else { return };
+            claims
         } else {
             self.watch_deadlines(&record);
             self.commitment_claim(&record).into_iter().collect()
@@ -213,11 +214,12 @@ impl Engine {
         Claim::commitment(state, certificate, intent.deadline.min(for_htlcs))
     }
 
-    fn assess_case(&mut self, record: &Channel) -> Vec<Claim> {
+    /// `None` until every output is looked up: a claim on some of them would only get in the way.
+    fn assess_case(&mut self, record: &Channel) -> Option<Vec<Claim>> {
         let id = record.id;
         let Channels { index, cases, incomplete, watched, to_identify, preimages, search_again, .. } =
             &mut self.channels;
-        let (Some(case), Some(params)) = (cases.get_mut(&id), params(record)) else { return Vec::new() };
+        let (case, params) = (cases.get_mut(&id)?, params(record)?);
         if case.outdated && !case.identifying {
             case.identifying = true;
             let ours = record.frozen().and_then(|(state, _)| state.holder_number());
@@ -263,7 +265,7 @@ impl Engine {
         }
         self.effects.commands.extend(events.into_iter().map(Command::Publish));
         self.schedule_review(id);
-        assessment.claims
+        (!assessment.is_partial).then_some(assessment.claims)
     }
 
     fn start_identifying(&mut self) {

@@ -138,6 +138,7 @@ impl Engine {
                 able: self.follower.is_reachable(now),
                 has_wallet: self.wallet.is_ready(),
                 sending,
+                punishing: self.attempts.plan.is_punishing,
             }));
         }
         while let Some(late) = self.looks.first_entry().filter(|look| now >= look.get().began + LOOK_TIMEOUT)

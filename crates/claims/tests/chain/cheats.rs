@@ -3,8 +3,10 @@
 use bitcoin::hashes::Hash;
 use bitcoin::opcodes::all::{OP_DROP, OP_PUSHNUM_1};
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Txid, Witness, absolute, transaction};
-use channel::{ANCHOR_SAT, ChannelId, Commitment};
+use channel::tx::CommitmentTx;
+use channel::{ANCHOR_SAT, ChannelId, Commitment, Side};
 use quorum::{Condition, Event, Spender, replicas, turn};
+use signer::onchain::{Basis, Lock, Swept};
 
 use crate::world::{World, without_anchors};
 
@@ -132,6 +134,39 @@ fn htlc_transactions_that_void_the_penalty_are_punished_in_turn() {
         world.give_to_miner(second_stage);
         world.wait(500);
         assert_punished_within(&mut world, 2, &cheat.tx);
+    }
+}
+
+#[test]
+fn a_small_dear_penalty_in_the_mempool_does_not_hold_up_the_other_outputs() {
+    // One that can be outbid, and one whose rate no claim on all the outputs could afford.
+    for fee_sat in [5_000, 36_000] {
+        let mut world = World::new();
+        let id = revoked(&mut world, 300);
+        let cheat = world.publish(id, 1).tx;
+        world.chain.mine();
+        let state = world.remotes[&id].peer.state_at(1).unwrap();
+        let secret = state.revocation().secret;
+        let built = CommitmentTx::build(
+            state.params(),
+            Side::Counterparty,
+            secret.point().unwrap(),
+            &state.commitment(),
+        );
+        let output = &built.unwrap().htlcs[280];
+        let swept = Swept {
+            outpoint: OutPoint::new(cheat.compute_txid(), output.vout),
+            value: Amount::from_sat(output.htlc.amount_sat()),
+            lock: Lock::Htlc(output.htlc.past(), None),
+        };
+        let fee = Amount::from_sat(fee_sat);
+        let penalty =
+            world.signer().sign_sweep((id, state.params()), Basis::Revoked { secret }, &[swept], fee);
+        world.chain.broadcast(&[penalty.unwrap()]).unwrap();
+        world.wait(500);
+        world.mine(1);
+        assert!(world.is_punished(&cheat), "{fee_sat}");
+        assert!(world.sent.iter().all(|sent| sent.outcome.is_ok()));
     }
 }
 

@@ -15,6 +15,7 @@ const MAX_BLOCKS: usize = 30;
 #[derive(Clone, Copy)]
 struct Study {
     coins: usize,
+    coin_sat: u64,
     /// How many closes are ordered with how many blocks to confirm in, in this order.
     closes: &'static [(usize, u32)],
     /// The going rate at each block. The last one holds from then on.
@@ -26,6 +27,7 @@ struct Study {
 
 const MASS_CLOSE: Study = Study {
     coins: 15_000,
+    coin_sat: Reserve::COIN_SAT,
     closes: &[(10_000, 6)],
     rates: &[50, 50, 65, 65, 80],
     unannounced: false,
@@ -34,7 +36,7 @@ const MASS_CLOSE: Study = Study {
 
 impl Study {
     fn run(self, name: &str) {
-        let mut world = World::on(Chain::without_script_checks(), &vec![Reserve::COIN_SAT; self.coins]);
+        let mut world = World::on(Chain::without_script_checks(), &vec![self.coin_sat; self.coins]);
         let groups: Vec<_> = self.closes.iter().map(|(count, _)| world.open_many(*count)).collect();
         self.down.iter().for_each(|replica| world.kill(*replica));
         world.set_fees(self.rates[0], 10);
@@ -92,6 +94,6 @@ studies! {
     coins_with_a_zone_down: Study { coins: 11_000, down: &[0, 1], ..MASS_CLOSE },
     coins_for_one_block: Study { coins: 2500, ..MASS_CLOSE },
     coins_for_one_block_with_a_zone_down: Study { coins: 2500, down: &[0, 1], ..MASS_CLOSE },
-    coins_for_half_a_block: Study { coins: 1000, ..MASS_CLOSE },
+    coins_for_half_a_block: Study { coins: 1000, coin_sat: 1_000_000, ..MASS_CLOSE },
     coins_when_the_urgent_come_last: Study { coins: 100, closes: &[(200, 6), (100, 1)], ..MASS_CLOSE },
 }
