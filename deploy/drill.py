@@ -1,0 +1,203 @@
+#!/usr/bin/env python3
+"""Takes a cluster on this machine through each procedure of docs/runbook.md while a trace plays.
+
+Prints how long each took and the updates' waits during it. Fails if a promise was broken or an update was
+not saved.
+"""
+
+import argparse
+import json
+import shutil
+import socket
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+REPLICAS = [f"replica{index}" for index in range(5)]
+MEMBERS = [*REPLICAS, "node", "operator"]
+SWEEP_ADDRESS = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080"
+# Lets one procedure's backlog drain before the next begins.
+REST_SECONDS = 4
+
+
+class Site:
+    """A folder stands for each host, and `backup` is what `init` wrote."""
+
+    def __init__(self, binary: Path, folder: Path, cleanup: ExitStack) -> None:
+        self.binary, self.folder, self.cleanup = binary, folder, cleanup
+        self.backup, self.hosts = folder / "backup", folder / "hosts"
+        self.memory = Path(cleanup.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+
+        chain = self.free_address()
+        layout = f'version = 1\nnetwork = "regtest"\nsweep_address = "{SWEEP_ADDRESS}"\n'
+        layout += f'[chain]\nurl = "http://{chain}"\n'
+        for name, zone in zip(REPLICAS, "aabbc", strict=True):
+            layout += f'[[replica]]\naddress = "{self.free_address()}"\nzone = "{zone}"\n'
+            layout += f'data = "data"\nwitness = "{self.memory / name}"\n'
+        (folder / "layout.toml").write_text(layout)
+        self.run("init", self.backup, "--layout", folder / "layout.toml")
+        self.spawn("chain", "chain", "--listen", chain)
+        for name in MEMBERS:
+            self.install(name)
+        for name in REPLICAS:
+            self.start(name)
+        self.wait_until_ready()
+
+    def free_address(self) -> str:
+        # Stays bound, so that nothing else takes the port while its replica is down.
+        reserved = self.cleanup.enter_context(socket.socket())
+        reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reserved.bind(("127.0.0.1", 0))
+        return f"127.0.0.1:{reserved.getsockname()[1]}"
+
+    def run(self, *arguments: str | Path, check: bool = True) -> str:
+        command = [self.binary, *arguments, "--log", "error"]
+        result = subprocess.run(command, capture_output=True, text=True)
+        if check and result.returncode != 0:
+            raise SystemExit(result.stdout + result.stderr)
+        return result.stdout
+
+    def spawn(self, name: str, *arguments: str | Path) -> None:
+        with (self.folder / f"{name}.log").open("ab") as log:
+            process = subprocess.Popen([self.binary, *arguments], stdout=log, stderr=log)
+        self.cleanup.callback(process.wait)
+        self.cleanup.callback(process.kill)
+        self.processes[name] = process
+
+    def install(self, name: str) -> None:
+        shutil.copytree(self.backup / name, self.hosts / name)
+
+    def start(self, name: str) -> None:
+        self.spawn(name, "replica", "--dir", self.hosts / name)
+
+    def power_off(self, name: str) -> None:
+        self.processes[name].kill()
+        self.processes[name].wait()
+        shutil.rmtree(self.memory / name)
+
+    def status(self) -> dict[str, Any]:
+        return dict(json.loads(self.run("status", "--json", "--dir", self.hosts / "operator", check=False)))
+
+    def wait_until_ready(self) -> None:
+        self.run("status", "--wait", "120", "--dir", self.hosts / "operator")
+
+
+def upgrade(site: Site, new_binary: Path) -> None:
+    site.binary = new_binary
+    for name in REPLICAS:
+        site.processes[name].terminate()
+        site.processes[name].wait()
+        site.start(name)
+        site.wait_until_ready()
+
+
+def rotate_certificates(site: Site) -> None:
+    for _ in range(3):
+        site.run("certificates", "rotate", "--dir", site.backup)
+        for name in MEMBERS:
+            for file in ("trusted.pem", "identity.pem"):
+                Path(shutil.copy(site.backup / name / file, site.hosts / name / "new")).replace(
+                    site.hosts / name / file
+                )
+        site.wait_until_ready()
+    # Open connections are checked against the retired authority within this time.
+    time.sleep(6)
+
+
+def replace_machine(site: Site) -> None:
+    site.power_off("replica1")
+    shutil.rmtree(site.hosts / "replica1")
+    site.install("replica1")
+    site.start("replica1")
+    site.wait_until_ready()
+
+
+def restore_by_mistake(site: Site) -> None:
+    data, copy = site.hosts / "replica2" / "data", site.folder / "old-data"
+    for move_data in (lambda: shutil.copytree(data, copy), lambda: (shutil.rmtree(data), copy.rename(data))):
+        site.processes["replica2"].terminate()
+        site.processes["replica2"].wait()
+        move_data()
+        site.start("replica2")
+        site.wait_until_ready()
+
+
+def recover_from_blackout(site: Site) -> None:
+    for name in REPLICAS:
+        site.power_off(name)
+    shutil.rmtree(site.hosts / "replica4")
+    for name in REPLICAS[:4]:
+        site.start(name)
+    while (site.status()["waiting"] or {}).get("replicas") != [4]:
+        if site.status()["serving"]:
+            raise SystemExit("four rebooted replicas served without the fifth")
+    site.install("replica4")
+    site.start("replica4")
+    site.wait_until_ready()
+
+
+def report(out: Path, spans: dict[str, tuple[float, float]]) -> None:
+    zero = json.loads((out / "player.json").read_text())["started_unix_ms"]
+    lines = map(json.loads, (out / "client.jsonl").read_text().splitlines())
+    updates = [(zero + line["t"], line["done"] - line["t"]) for line in lines if line["op"] == "update"]
+    print(f"{'procedure':<24}{'took s':>8}{'updates':>9}{'p50 ms':>9}{'p99 ms':>9}{'max ms':>9}")
+    for name, (began, ended) in spans.items():
+        if ended * 1000 > max(due for due, _ in updates):
+            raise SystemExit(f"the trace ended before '{name}' did; give it more --seconds")
+        waits = sorted(wait for due, wait in updates if began <= due / 1000 <= ended)
+        figures = "".join(f"{waits[(len(waits) - 1) * percent // 100]:9.1f}" for percent in (50, 99, 100))
+        print(f"{name:<24}{ended - began:8.1f}{len(waits):9}{figures}")
+    totals = json.loads((out / "report.json").read_text())["updates"]
+    print(f"{totals['saved']} of {totals['offered']} updates saved, and no promise broken")
+    if totals["saved"] != totals["offered"]:
+        raise SystemExit(1)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("binary", type=Path, help="the quorumwatch program")
+    parser.add_argument("--upgrade-to", type=Path, help="another build for the rolling upgrade")
+    parser.add_argument("--channels", default="40000")
+    parser.add_argument("--rate", default="3000", help="updates a second")
+    parser.add_argument("--seconds", default="90")
+    args = parser.parse_args()
+    procedures: dict[str, Callable[[Site], None]] = {
+        "nothing": lambda _: time.sleep(REST_SECONDS),
+        "rolling upgrade": lambda site: upgrade(site, (args.upgrade_to or args.binary).resolve()),
+        "rotate certificates": rotate_certificates,
+        "replace a machine": replace_machine,
+        "restore by mistake": restore_by_mistake,
+        "blackout": recover_from_blackout,
+    }
+
+    with ExitStack() as cleanup:
+        folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
+        site = Site(args.binary.resolve(), folder, cleanup)
+        trace, out = folder / "trace.jsonl", folder / "run"
+        size = ["--channels", args.channels, "--rate", args.rate, "--seconds", args.seconds]
+        site.run("trace", "generate", *size, "--out", trace)
+        site.spawn(
+            "replay", "replay", trace, "--out", out, "--patience", "120", "--cluster", site.hosts / "node"
+        )
+        player = site.processes["replay"]
+        while site.status()["channels"]["updates_saved"] <= int(args.channels) and player.poll() is None:
+            time.sleep(0.5)
+
+        spans = {}
+        for name, procedure in procedures.items():
+            time.sleep(REST_SECONDS)
+            began = time.time()
+            procedure(site)
+            spans[name] = (began, time.time())
+        if player.wait() != 0:
+            raise SystemExit((folder / "replay.log").read_text())
+        report(out, spans)
+
+
+if __name__ == "__main__":
+    main()
