@@ -12,8 +12,8 @@ import socket
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable
-from contextlib import ExitStack
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -57,7 +57,7 @@ class Site:
 
     def run(self, *arguments: str | Path, check: bool = True) -> str:
         command = [self.binary, *arguments, "--log", "error"]
-        result = subprocess.run(command, capture_output=True, text=True)
+        result = subprocess.run(command, capture_output=True, text=True, check=False)
         if check and result.returncode != 0:
             raise SystemExit(result.stdout + result.stderr)
         return result.stdout
@@ -75,6 +75,14 @@ class Site:
     def start(self, name: str) -> None:
         self.spawn(name, "replica", "--dir", self.hosts / name)
 
+    @contextmanager
+    def stopped(self, name: str) -> Iterator[None]:
+        self.processes[name].terminate()
+        self.processes[name].wait()
+        yield
+        self.start(name)
+        self.wait_until_ready()
+
     def power_off(self, name: str) -> None:
         self.processes[name].kill()
         self.processes[name].wait()
@@ -88,12 +96,9 @@ class Site:
 
 
 def upgrade(site: Site, new_binary: Path) -> None:
-    site.binary = new_binary
     for name in REPLICAS:
-        site.processes[name].terminate()
-        site.processes[name].wait()
-        site.start(name)
-        site.wait_until_ready()
+        with site.stopped(name):
+            site.binary = new_binary
 
 
 def rotate_certificates(site: Site) -> None:
@@ -119,12 +124,11 @@ def replace_machine(site: Site) -> None:
 
 def restore_by_mistake(site: Site) -> None:
     data, copy = site.hosts / "replica2" / "data", site.folder / "old-data"
-    for move_data in (lambda: shutil.copytree(data, copy), lambda: (shutil.rmtree(data), copy.rename(data))):
-        site.processes["replica2"].terminate()
-        site.processes["replica2"].wait()
-        move_data()
-        site.start("replica2")
-        site.wait_until_ready()
+    with site.stopped("replica2"):
+        shutil.copytree(data, copy)
+    with site.stopped("replica2"):
+        shutil.rmtree(data)
+        copy.rename(data)
 
 
 def recover_from_blackout(site: Site) -> None:
@@ -142,7 +146,7 @@ def recover_from_blackout(site: Site) -> None:
 
 
 def report(out: Path, spans: dict[str, tuple[float, float]]) -> None:
-    zero = json.loads((out / "player.json").read_text())["started_unix_ms"]
+    zero = json.loads((out / "player.json").read_text())["start_unix_ms"]
     lines = map(json.loads, (out / "client.jsonl").read_text().splitlines())
     updates = [(zero + line["t"], line["done"] - line["t"]) for line in lines if line["op"] == "update"]
     print(f"{'procedure':<24}{'took s':>8}{'updates':>9}{'p50 ms':>9}{'p99 ms':>9}{'max ms':>9}")

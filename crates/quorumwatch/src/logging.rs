@@ -18,7 +18,7 @@ enum Format {
 #[command(next_help_heading = "Logging")]
 pub struct Args {
     /// Which events to log: a level, or a list such as "warn,quorumwatch_replica=debug"
-    /// [default: info, or warn for demo, up and replay]
+    /// [default: info for servers, else warn]
     #[arg(long, global = true, env = "QUORUMWATCH_LOG", value_name = "FILTER")]
     log: Option<String>,
     /// How to write them

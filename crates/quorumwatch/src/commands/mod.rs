@@ -50,7 +50,12 @@ pub enum Command {
 impl Command {
     /// The commands that tell their own progress would drown in the client's news of each connection.
     pub fn default_log(&self) -> &'static str {
-        if matches!(self, Self::Demo(_) | Self::Up(_) | Self::Replay(_)) { "warn" } else { "info" }
+        match self {
+            Self::Replica(_) | Self::Gateway(_) | Self::Chain(_) => "info",
+            // It reports each failed connection itself.
+            Self::Status(_) => "error",
+            _ => "warn",
+        }
     }
 
     pub fn run(self) -> anyhow::Result<()> {

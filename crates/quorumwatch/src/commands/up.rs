@@ -58,7 +58,8 @@ fn introduce(cluster: &Cluster, scratch: &Scratch, mine_every: u32) {
         if mine_every == 0 { "no blocks".to_owned() } else { format!("a block every {mine_every} s") };
     println!("  chain      {}  {blocks}", layout.chain.url);
     println!("  logs       {}", scratch.path().join("logs").display());
-    let [node, operator] = [Member::Node, Member::Operator].map(|member| quoted(cluster.bundle(member)));
+    let [node, operator] =
+        [Member::Node, Member::Operator].map(|member| crate::text::quoted(&cluster.bundle(member)));
     println!(
         "\nIn another terminal:\n
   quorumwatch status --dir {operator}
@@ -67,9 +68,4 @@ fn introduce(cluster: &Cluster, scratch: &Scratch, mine_every: u32) {
   quorumwatch replay trace.jsonl --out run --cluster {node}
 \nCtrl-C stops the cluster and removes its data."
     );
-}
-
-fn quoted(path: PathBuf) -> String {
-    let text = path.to_string_lossy();
-    shlex::try_quote(&text).unwrap_or(text.clone()).into_owned()
 }

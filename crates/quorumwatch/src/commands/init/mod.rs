@@ -60,7 +60,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     println!("Created cluster {cluster} on {} in {}\n", layout.network, args.dir.display());
     print_bundles(&layout);
     print_fee_wallet(&args, &layout, cluster)?;
-    println!("\nBack up {} now: it holds every channel's keys.", args.dir.join("replica0/seed").display());
+    println!("\nBack up {} now, once: its seed holds every channel's keys.", args.dir.display());
     if units.is_empty() {
         print_local_commands(&args.dir);
     } else {

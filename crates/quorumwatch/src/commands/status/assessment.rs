@@ -87,11 +87,19 @@ pub struct Chain {
 }
 
 impl Assessment {
-    pub fn new(cluster: &ClusterFile, statuses: [Option<Status>; REPLICAS], feerate: Option<u32>) -> Self {
+    pub fn new(
+        cluster: &ClusterFile,
+        statuses: [Option<Status>; REPLICAS],
+        link_errors: &[Option<String>; REPLICAS],
+        feerate: Option<u32>,
+    ) -> Self {
         let answered: Vec<&Status> = statuses.iter().flatten().collect();
         let replicas: Vec<_> = (0..)
-            .zip(&statuses)
-            .map(|(index, status)| ReplicaView::new(cluster, index, status.as_ref(), &answered))
+            .zip(statuses.iter().zip(link_errors))
+            .map(|(index, (status, link_error))| {
+                let heard = status.as_ref().ok_or(link_error.as_deref().unwrap_or("connected, but silent"));
+                ReplicaView::new(cluster, index, heard, &answered)
+            })
             .collect();
         let trusted: Vec<_> = replicas.iter().filter(|view| view.state == State::Trusted).collect();
         let serving = trusted.len() >= MAJORITY;
@@ -123,16 +131,17 @@ impl Assessment {
 }
 
 impl ReplicaView {
-    fn new(cluster: &ClusterFile, replica: u8, status: Option<&Status>, answered: &[&Status]) -> Self {
+    fn new(cluster: &ClusterFile, replica: u8, heard: Result<&Status, &str>, answered: &[&Status]) -> Self {
         let entry = &cluster.replicas[usize::from(replica)];
-        let (state, problems) = match status {
-            Some(status) if status.trust == Trust::Trusted => (State::Trusted, problems(status, answered)),
-            Some(status) => (State::Doubted, problems(status, answered)),
-            None if answered.iter().any(|other| other.live_peers.contains(&replica)) => {
-                (State::Unreachable, vec!["answers other replicas, but not this machine".to_owned()])
+        let (state, problems) = match heard {
+            Ok(status) if status.trust == Trust::Trusted => (State::Trusted, problems(status, answered)),
+            Ok(status) => (State::Doubted, problems(status, answered)),
+            Err(cause) if answered.iter().any(|other| other.live_peers.contains(&replica)) => {
+                (State::Unreachable, vec![format!("answers other replicas, but not this machine: {cause}")])
             }
-            None => (State::Unreachable, vec!["does not answer".to_owned()]),
+            Err(cause) => (State::Unreachable, vec![format!("does not answer: {cause}")]),
         };
+        let status = heard.ok();
         Self {
             replica,
             zone: entry.zone.clone(),

@@ -37,7 +37,9 @@ pub struct Args {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let (config, operator) = args.bundle.connect().await?;
-    let assess = async || Assessment::new(&config.cluster, operator.status().await, args.feerate);
+    let assess = async || {
+        Assessment::new(&config.cluster, operator.status().await, &operator.link_errors(), args.feerate)
+    };
     let render = |assessment: &Assessment| match args.json {
         true => serde_json::to_string(assessment),
         false => Ok(screen::render(assessment)),

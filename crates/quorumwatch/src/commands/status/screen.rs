@@ -78,7 +78,8 @@ fn notices(assessment: &Assessment) -> Vec<String> {
         format!("{} {} ({})", style("alarm:").red().bold(), inert(text), named("replica", replicas))
     });
     let troubled = assessment.replicas.iter().filter(|view| !view.problems.is_empty());
-    let problems = troubled.map(|view| format!("Replica {} {}.", view.replica, view.problems.join("; ")));
+    let problems =
+        troubled.map(|view| format!("Replica {} {}.", view.replica, inert(&view.problems.join("; "))));
     let warnings = problems.chain(assessment.warnings.iter().cloned());
     alarms.chain(warnings.map(|text| format!("{} {text}", style("warning:").yellow()))).collect()
 }

@@ -46,7 +46,12 @@ fn statuses(states: &str) -> [Option<Status>; 5] {
 fn assess(statuses: [Option<Status>; 5], feerate: Option<u32>) -> Assessment {
     let addresses = [1, 2, 3, 4, 5].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
     let sweep = Address::p2wsh(Script::new(), Network::Regtest);
-    Assessment::new(&ClusterFile::regtest(addresses, "http://127.0.0.1:6", sweep), statuses, feerate)
+    Assessment::new(
+        &ClusterFile::regtest(addresses, "http://127.0.0.1:6", sweep),
+        statuses,
+        &Default::default(),
+        feerate,
+    )
 }
 
 fn shown(assessment: &Assessment) -> String {
