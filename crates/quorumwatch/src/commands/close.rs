@@ -1,13 +1,12 @@
 //! Force-closes channels.
 
-use std::{collections::BTreeSet, path::PathBuf, time::Duration};
+use std::{collections::BTreeSet, path::PathBuf, sync::Once, time::Duration};
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use channel::ChannelId;
-use client::Operator;
+use client::{Error, Invalid, Operator, Refusal};
 use futures_util::{FutureExt, StreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
-use quorum::ChannelBrief;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{
@@ -85,8 +84,17 @@ async fn resolve(
     let known = by_name(&channels);
     let (mut ids, mut unknown) = (BTreeSet::new(), Vec::new());
     for (place, name) in names {
-        match known.get(name) {
-            Some(ChannelBrief { id, .. }) => _ = ids.insert(*id),
+        let found = match (known.get(name), *name) {
+            (Some(brief), _) => Some(brief.id),
+            // The list is one replica's, which may not have heard of a new channel yet.
+            (None, ChannelName::Id(id)) => match operator.read(id).await {
+                Err(Error::Refused(Refusal::Invalid(Invalid::UnknownChannel))) => None,
+                read => Some(read.with_context(|| format!("nothing was closed: cannot look up {id}"))?.id),
+            },
+            (None, ChannelName::Funding(_)) => None,
+        };
+        match found {
+            Some(id) => _ = ids.insert(id),
             None => unknown.push(format!("{place}the cluster has no channel {name}")),
         }
     }
@@ -103,12 +111,17 @@ async fn close_all(
     within: u32,
     patience: Duration,
 ) -> anyhow::Result<Vec<String>> {
-    let style = ProgressStyle::with_template("Freezing {wide_bar} {human_pos}/{human_len} {elapsed} {msg}")?;
+    let style = ProgressStyle::with_template("Freezing {wide_bar} {human_pos}/{human_len} {elapsed}")?;
     let bar = ProgressBar::new(ids.len() as u64).with_style(style);
     let deadline = Instant::now() + patience;
+    let told = Once::new();
     let close = async |id| loop {
         match operator.close(id, within).await {
-            Err(error) if error.is_transient() => bar.set_message("waiting for the cluster"),
+            Err(error) if error.is_transient() => {
+                told.call_once(|| {
+                    bar.suspend(|| eprintln!("Retrying for up to {patience:?}, after: {error}"))
+                });
+            }
             result => return result,
         }
         sleep(RETRY_AFTER).await;
@@ -118,10 +131,7 @@ async fn close_all(
     let mut failures = Vec::new();
     while let Some((id, result)) = closes.next().await {
         match result {
-            Ok(Ok(_)) => {
-                bar.set_message("");
-                bar.inc(1);
-            }
+            Ok(Ok(_)) => bar.inc(1),
             Ok(Err(error)) => failures.push(format!("{id}: {error}")),
             Err(_) => failures.push(format!("{id}: no majority answered in time")),
         }

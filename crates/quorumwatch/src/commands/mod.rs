@@ -51,7 +51,7 @@ impl Command {
     /// The commands that tell their own progress would drown in the client's news of each connection.
     pub fn default_log(&self) -> &'static str {
         match self {
-            Self::Replica(_) | Self::Gateway(_) | Self::Chain(_) => "info",
+            Self::Replica(_) | Self::Gateway(_) | Self::Chain(_) => "warn,quorumwatch=info",
             // It reports each failed connection itself.
             Self::Status(_) => "error",
             _ => "warn",

@@ -3,11 +3,7 @@
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use bitcoin::FeeRate;
-use prometheus_client::{
-    encoding::text::encode,
-    metrics::{gauge::ConstGauge, info::Info},
-    registry::Registry,
-};
+use prometheus_client::{encoding::text::encode, metrics::gauge::ConstGauge, registry::Registry};
 use quorum::{Status, Trust};
 
 use super::{Flushes, unready};
@@ -15,7 +11,10 @@ use super::{Flushes, unready};
 pub(super) fn render(status: &Status, flushes: &Flushes, certificate_expires: Option<SystemTime>) -> String {
     let mut registry = Registry::with_prefix("quorumwatch");
     let build = [("version", env!("CARGO_PKG_VERSION").to_owned()), ("replica", status.replica.to_string())];
-    registry.register("build", "The running version", Info::new(build));
+    // A gauge, because older scrapers do not know the info type.
+    let labelled =
+        registry.sub_registry_with_labels(build.into_iter().map(|(name, value)| (name.into(), value.into())));
+    labelled.register("build_info", "The running version", ConstGauge::new(1));
     registry.register("flush_seconds", "Time to flush one batch of the log", flushes.seconds.clone());
     registry.register("flushed_bytes", "Bytes flushed to the log", flushes.bytes.clone());
 

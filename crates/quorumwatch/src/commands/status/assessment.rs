@@ -107,8 +107,8 @@ impl Assessment {
         let outside = |zone: &str| trusted.iter().filter(|view| view.zone.to_lowercase() != zone).count();
 
         let channels = Channels::new(&answered);
-        let open = channels.as_ref().map_or(0, |channels| channels.open);
-        let chain = Chain::new(cluster, &answered, open, feerate);
+        let (open, closing) = channels.as_ref().map_or((0, 0), |channels| (channels.open, channels.closing));
+        let chain = Chain::new(cluster, &answered, open + closing, feerate);
         let mut alarms = BTreeMap::<_, Vec<_>>::new();
         for status in &answered {
             for alarm in &status.chain.alarms {
@@ -223,7 +223,7 @@ impl Channels {
 }
 
 impl Chain {
-    fn new(cluster: &ClusterFile, answered: &[&Status], open: u64, feerate: Option<u32>) -> Option<Self> {
+    fn new(cluster: &ClusterFile, answered: &[&Status], channels: u64, feerate: Option<u32>) -> Option<Self> {
         let chain = answered
             .iter()
             .map(|status| &status.chain)
@@ -236,7 +236,7 @@ impl Chain {
             fee_address: address.to_string(),
             fee_coins: chain.fee_coins,
             fee_reserve_sat: chain.fee_reserve_sat,
-            recommended_reserve_sat: Reserve::recommended(open as usize).total_sat(),
+            recommended_reserve_sat: Reserve::recommended(channels as usize).total_sat(),
             feerate_sat_vb,
             closes_payable: closes_payable(chain.fee_coins, chain.fee_reserve_sat, rate),
             claims_pending: chain.claims_pending,
