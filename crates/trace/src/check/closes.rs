@@ -188,7 +188,8 @@ fn judge_expired_htlcs(evidence: &Evidence, chain: &Chain, counts: &[Counts], fi
         let due = chain.blocks.partition_point(|block| block.height < expiry.saturating_add(OFFERED_GRACE));
         let Some(due) = chain.blocks.get(due) else { continue };
         if evidence.ledger.closings.contains_key(ch) {
-            expired += u64::from(!evidence.requests.asked_at.contains_key(ch));
+            let we_closed = evidence.ledger.closings_of(*ch).next().is_some_and(Tx::is_our_commitment);
+            expired += u64::from(we_closed && !evidence.requests.asked_at.contains_key(ch));
         } else if last.t - due.t.max(history.saved_at).max(able_since) > IN_FLIGHT_MS {
             let how = format!(
                 "channel {ch}: an HTLC that we offered expired at height {expiry}, and we never closed"
@@ -196,5 +197,5 @@ fn judge_expired_htlcs(evidence: &Evidence, chain: &Chain, counts: &[Counts], fi
             findings.broken(Promise::ClosesInTime, how);
         }
     }
-    findings.examined(Promise::ClosesInTime, "channels with an expired HTLC", expired);
+    findings.examined(Promise::ClosesInTime, "closed for an expired HTLC", expired);
 }
