@@ -20,6 +20,8 @@ pub struct Bounds {
     pub copies: u8,
     /// Starts without a witness: with a good disk, an old one or an empty one.
     pub restarts: u8,
+    /// How many of those may be with a good disk.
+    pub reboots: u8,
     /// Times that a writer drops an update in flight and reads again, or sends a saved one again.
     pub retries: u8,
     /// Records that a rejoin fetches some time after a peer listed them.
@@ -38,6 +40,7 @@ impl Bounds {
             "ballots" => (&mut self.ballots, MAX_BALLOTS),
             "copies" => (&mut self.copies, u8::MAX),
             "restarts" => (&mut self.restarts, MAX_RESTARTS),
+            "reboots" => (&mut self.reboots, MAX_RESTARTS),
             "retries" => (&mut self.retries, u8::MAX),
             "late_fetches" => (&mut self.late_fetches, u8::MAX),
             _ => return Err(format!("there is no bound named {name}")),
@@ -83,6 +86,7 @@ const LEAST: Bounds = Bounds {
     ballots: 0,
     copies: 0,
     restarts: 0,
+    reboots: 0,
     retries: 0,
     late_fetches: 0,
 };
@@ -95,7 +99,7 @@ impl Focus {
             Focus::OneChecker => Bounds { epochs: 2, invalid: 1, ballots: 1, copies: 1, ..LEAST },
             Focus::Retries => Bounds { updates: 2, attempts: 3, invalid: 1, ballots: 1, copies: 1, ..LEAST },
             Focus::Freezes => Bounds { ballots: 2, copies: 1, ..LEAST },
-            Focus::Rejoins => Bounds { restarts: 2, ..LEAST },
+            Focus::Rejoins => Bounds { restarts: 2, reboots: 1, ..LEAST },
             Focus::LateFetches => Bounds { attempts: 2, invalid: 1, restarts: 1, late_fetches: 1, ..LEAST },
             Focus::RejoinAndWriters => Bounds { epochs: 2, restarts: 1, ..LEAST },
             Focus::RejoinAndFreezes => Bounds { ballots: 1, restarts: 1, ..LEAST },
@@ -104,8 +108,20 @@ impl Focus {
         }
     }
 
-    /// Bounds that take a minute or two on eight cores.
+    /// Bounds that take up to a few minutes on eight cores.
     pub fn large(self) -> Bounds {
-        self.small()
+        let small = self.small();
+        match self {
+            Focus::Writers => Bounds { updates: 3, attempts: 3, copies: 3, ..small },
+            Focus::OneChecker => Bounds { updates: 2, attempts: 3, invalid: 2, ..small },
+            Focus::Retries => Bounds { updates: 3, attempts: 4, invalid: 2, copies: 2, retries: 1, ..small },
+            Focus::Freezes => Bounds { updates: 2, attempts: 2, ballots: 3, ..small },
+            Focus::Rejoins => Bounds { restarts: 3, reboots: 3, ..small },
+            Focus::LateFetches => Bounds { copies: 1, restarts: 2, reboots: 1, ..small },
+            Focus::RejoinAndWriters => Bounds { updates: 2, attempts: 2, restarts: 2, reboots: 1, ..small },
+            Focus::RejoinAndFreezes => Bounds { copies: 1, restarts: 2, reboots: 1, ..small },
+            Focus::RejoinAndRivalFreezes => Bounds { updates: 1, copies: 1, reboots: 1, ..small },
+            Focus::Mixed => Bounds { attempts: 1, invalid: 1, restarts: 1, reboots: 1, retries: 0, ..small },
+        }
     }
 }

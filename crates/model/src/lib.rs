@@ -8,6 +8,7 @@ pub mod acceptor;
 mod bounds;
 mod freezing;
 mod properties;
+mod pruning;
 pub mod record;
 mod rejoining;
 mod rules;

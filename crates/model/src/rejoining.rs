@@ -34,7 +34,11 @@ impl Steps<'_> {
     /// An old disk is an empty one plus what copying could give it, and perhaps a tail that was invalid.
     fn restart(&mut self, replica: usize) {
         let state = self.state;
-        self.start(*state, replica, "its own disk");
+        if state.used.reboots < self.bounds.reboots {
+            let mut next = *state;
+            next.used.reboots += 1;
+            self.start(next, replica, "its own disk");
+        }
         let others_bad =
             (0..REPLICAS).filter(|other| *other != replica && state.replicas[*other].is_bad).count();
         if others_bad >= 2 && self.rules.hold(Rule::TwoBadDisks) {

@@ -88,6 +88,7 @@ pub struct Used {
     pub invalid: u8,
     pub copies: u8,
     pub restarts: u8,
+    pub reboots: u8,
     pub retries: u8,
     pub late_fetches: u8,
 }

@@ -26,8 +26,10 @@ impl Steps<'_> {
     }
 
     pub fn emit(&mut self, mut next: State, what: Arguments) {
-        next.replicas.sort_unstable();
-        (self.visit)(next, what);
+        if next.prune(self.bounds, self.rules) {
+            next.replicas.sort_unstable();
+            (self.visit)(next, what);
+        }
     }
 
     /// Lets each trusted replica take a request under each vector that it could answer under. If the
