@@ -12,12 +12,12 @@ use crate::survey::Standing;
 const BASE_PREMIUM: u64 = 20;
 /// Reached at the deadline, and shared out as 1/(blocks left + 1) before it. Since it falls with every
 /// block of time left, miners take our own claims in order of deadline.
-const DEADLINE_PREMIUM: u64 = 0;
+const DEADLINE_PREMIUM: u64 = 600;
 /// Keeps that order among claims that are already late.
 const PREMIUM_PER_BLOCK_LATE: u64 = 10;
 const MAX_BLOCKS_LATE: u64 = 50;
 /// Reached when our own claims need every block that is left: then a rise in fees must not cost a block.
-const BACKLOG_PREMIUM: u64 = 0;
+const BACKLOG_PREMIUM: u64 = 300;
 const PENALTY_PREMIUM: u64 = 1000;
 
 // Growth for each block that passed a claim over, in thousandths. It shows that the estimate is too low.
