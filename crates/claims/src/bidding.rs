@@ -17,7 +17,7 @@ const DEADLINE_PREMIUM: u64 = 600;
 const PREMIUM_PER_BLOCK_LATE: u64 = 10;
 const MAX_BLOCKS_LATE: u64 = 50;
 /// Reached when our own claims need every block that is left: then a rise in fees must not cost a block.
-const BACKLOG_PREMIUM: u64 = 0;
+const BACKLOG_PREMIUM: u64 = 300;
 const PENALTY_PREMIUM: u64 = 1000;
 
 // Growth for each block that passed a claim over, in thousandths. It shows that the estimate is too low.
