@@ -146,11 +146,7 @@ impl Planner<'_> {
             } else {
                 let slack = (backlog > Weight::MAX_BLOCK).then_some(slack);
                 let urgency = Urgency { blocks_left: self.blocks_left(entry), slack, missed: entry.missed };
-                let mut bid = Bid::ordinary(self.market, urgency);
-                let top = Bid { rate: FeeRate::MAX, ..bid }.capped_rate(&entry.claim).to_sat_per_kwu();
-                let start = bid.going_rate.to_sat_per_kwu() * 102 / 100;
-                let steps = (6 - urgency.blocks_left).clamp(0, 5).unsigned_abs();
-                bid.rate = FeeRate::from_sat_per_kwu(start + top.saturating_sub(start) * steps / 5);
+                let bid = Bid::ordinary(self.market, urgency);
                 highest = highest.max(bid.capped_rate(&entry.claim));
                 bid
             };
