@@ -65,7 +65,8 @@ impl Crew {
 
     /// A coin passes down an order of its own, as a channel does, so no failure strands it.
     pub fn user_of(self, coin: OutPoint) -> Option<u8> {
-        self.in_turn(ChannelId(fingerprint(coin))).next()
+        let owner = Self([true; REPLICAS]).in_turn(ChannelId(fingerprint(coin))).next();
+        owner.filter(|owner| self.0[usize::from(*owner)])
     }
 }
 
