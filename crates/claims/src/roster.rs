@@ -65,8 +65,7 @@ impl Crew {
 
     /// A coin passes down an order of its own, as a channel does, so no failure strands it.
     pub fn user_of(self, coin: OutPoint) -> Option<u8> {
-        let owner = Self([true; REPLICAS]).in_turn(ChannelId(fingerprint(coin))).next();
-        owner.filter(|owner| self.0[usize::from(*owner)])
+        self.in_turn(ChannelId(fingerprint(coin))).next()
     }
 }
 
