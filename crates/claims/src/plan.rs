@@ -103,6 +103,7 @@ impl Planner<'_> {
                     Some(payer) => shares[usize::from(payer)].take(fee),
                     None => {
                         plan.unfunded += 1;
+                        plan.yielding.extend((!entry.coins.is_empty()).then_some(claim.key));
                     }
                 }
             }
