@@ -45,6 +45,8 @@ weighted!(Fault {
     PauseNode = 1,
     SlowDisk = 2,
     SlowJobs = 1,
+    /// The replica cannot reach its Bitcoin node.
+    OffChain = 1,
     Crash = 2,
     CrashInWrite = 2,
     PowerLoss = 2,
@@ -78,12 +80,17 @@ pub enum Moment {
     Page,
     Copies,
     Trusted,
+    Block,
+    Broadcast,
 }
 
 impl Moment {
     pub const ALL: &[Self] = {
         use Moment::*;
-        &[Write, Update, Share, Promise, Tip, Fact, Seal, Choose, Vote, Page, Copies, Trusted]
+        &[
+            Write, Update, Share, Promise, Tip, Fact, Seal, Choose, Vote, Page, Copies, Trusted, Block,
+            Broadcast,
+        ]
     };
 
     pub fn of(message: &Message) -> Option<Self> {
@@ -106,6 +113,7 @@ impl Moment {
     fn round(self) -> u32 {
         match self {
             Self::Write | Self::Trusted => 0,
+            Self::Block | Self::Broadcast => Kind::Look.bit(),
             Self::Update | Self::Share => Kind::Update.bit(),
             Self::Promise => Kind::Epoch.bit(),
             Self::Tip => Kind::Read.bit(),
@@ -143,6 +151,9 @@ impl World {
         }
         self.after(Duration::ZERO, Event::NextDeed);
         self.after(self.plan.fault_gap / 2, Event::NextFault);
+        if self.chain.is_some() {
+            self.after(Duration::ZERO, Event::NextBlock);
+        }
     }
 
     pub fn next_fault(&mut self) {
@@ -198,6 +209,9 @@ impl World {
         }
         note!(self.record, "FAULT {fault:?} r{index} until {:.6}", until.as_secs_f64());
         self.record.hit("fault", fault.name());
+        if matches!(fault, Fault::Pause | Fault::SlowDisk | Fault::SlowJobs) {
+            self.host(index).held_up_until = until.max(self.host(index).held_up_until);
+        }
         let victim = party(Address::Replica(index));
         match fault {
             Fault::Isolate => self.separate(victim, until),
@@ -232,6 +246,7 @@ impl World {
             }
             Fault::SlowDisk => self.host(index).slow_disk_until = until,
             Fault::SlowJobs => self.host(index).slow_jobs_until = until,
+            Fault::OffChain => self.host(index).off_chain_until = until,
             Fault::Crash => self.stop(index, until),
             Fault::CrashInWrite | Fault::PowerLossInWrite | Fault::FlushError => {
                 let failure = if fault == Fault::FlushError { Failure::FlushError } else { Failure::Crash };

@@ -2,6 +2,7 @@
 
 use std::{mem, sync::Arc, time::Duration};
 
+use claims::Engine;
 use quorum::{
     Action, Address, Change, Condition, Effects, Job, Message, Notice, Outcome, Replica, Time, Trust, Write,
 };
@@ -12,6 +13,7 @@ use store::{
 };
 
 use crate::{
+    chain::Watch,
     dice::{ms, us},
     faults::Moment,
     traffic::describe_record,
@@ -30,6 +32,9 @@ pub struct Host {
     pub full_until: Time,
     pub slow_disk_until: Time,
     pub slow_jobs_until: Time,
+    pub off_chain_until: Time,
+    /// The end of its last pause or slowness.
+    pub held_up_until: Time,
     /// The power goes when the process next dies.
     pub power_failing: bool,
     runs: u64,
@@ -37,6 +42,7 @@ pub struct Host {
 
 pub struct Process {
     pub replica: Replica,
+    pub engine: Option<Engine>,
     pub store: Store,
     pub clock: Clock,
     /// Submitted while a flush is under way.
@@ -53,6 +59,7 @@ pub enum Local {
     Chore(Chore),
     Run(Job),
     Finished(Outcome),
+    Watch(Watch),
 }
 
 impl Host {
@@ -66,6 +73,8 @@ impl Host {
             full_until: Time::ZERO,
             slow_disk_until: Time::ZERO,
             slow_jobs_until: Time::ZERO,
+            off_chain_until: Time::ZERO,
+            held_up_until: Time::ZERO,
             power_failing: false,
             runs: 0,
         }
@@ -105,14 +114,19 @@ impl World {
             },
         );
         self.oracle.opened(index, &image, &store.history());
+        let mut engine = self.chain.as_ref().map(|_| Engine::new(index, &host.signer, Time::ZERO));
+        if let Some(engine) = &mut engine {
+            image.channels.values().for_each(|record| engine.changed(record.clone()));
+        }
         let replica = Replica::new(index, host.signer.clone(), image, condition, random, Time::ZERO);
         let (queued, unflushed, awaiting_flush) = Default::default();
-        host.process = Some(Process { replica, store, clock, queued, unflushed, awaiting_flush });
+        host.process = Some(Process { replica, engine, store, clock, queued, unflushed, awaiting_flush });
         host.runs += 1;
         if host.is_trusted(now) {
             self.oracle.trusted(index);
         }
         self.locally(index, Duration::ZERO, Local::Tick);
+        self.locally(index, Duration::ZERO, Local::Watch(Watch::Tick));
         for number in Vec::from_iter(self.clients.keys().copied()) {
             if self.wakes_at(Address::Client(number)).is_none() {
                 self.drive_client(number, |writer, _| writer.connected(index));
@@ -157,6 +171,7 @@ impl World {
                 self.drive(index, Replica::tick);
             }
             Local::Own(message) => self.deliver(me, me, message),
+            Local::Watch(what) => self.watch(index, what),
             Local::Flush => self.flush(index),
             Local::Chore(chore) => {
                 if let Err(error) = process.store.upkeep().run(chore) {
@@ -185,6 +200,9 @@ impl World {
             note!(self.record, "r{index} writes {}", describe_record(record));
         }
         writes.iter().for_each(|write| self.oracle.written(index, write));
+        if let Some(engine) = &mut process.engine {
+            writes.iter().filter_map(|write| write.channel.clone()).for_each(|record| engine.changed(record));
+        }
         if !writes.is_empty() || !after_flush.is_empty() {
             process.queued.push((writes, after_flush));
         }
@@ -265,14 +283,19 @@ impl World {
             }
             return;
         }
-        let stall = self.hosts[usize::from(index)].slow_jobs_until.saturating_sub(self.now);
-        let delay = self.dice.up_to(self.plan.job) + self.dice.up_to(stall);
+        let delay = self.job_delay(index);
         self.locally(index, delay, Local::Run(job));
+    }
+
+    pub fn job_delay(&mut self, index: u8) -> Duration {
+        let stall = self.hosts[usize::from(index)].slow_jobs_until.saturating_sub(self.now);
+        self.dice.up_to(self.plan.job) + self.dice.up_to(stall)
     }
 
     fn notify(&mut self, index: u8, notice: Notice) {
         if let Notice::Looked { token, view, .. } = &notice {
             self.oracle.looked(index, *token, view.as_deref());
         }
+        self.locally(index, Duration::ZERO, Local::Watch(Watch::Notice(notice)));
     }
 }

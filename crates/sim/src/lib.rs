@@ -1,4 +1,4 @@
-//! Runs five real replicas and their clients in one thread, over a fake network, disk and clock.
+//! Runs five real replicas and their clients in one thread, over a fake network, disk, clock and chain.
 //!
 //! A seed draws a [plan](plan): which faults and which work this run has, and how much of each. While the
 //! storm lasts an oracle checks every message and write. Then the faults stop, and all work must finish.
@@ -8,6 +8,7 @@
 mod record;
 
 mod agenda;
+mod chain;
 mod client;
 mod dice;
 mod faults;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::{
+    chain::ChainPlan,
     dice::{Dice, Mix, ms, us},
     faults::{Fault, Moment},
     network::Weather,
@@ -35,12 +36,16 @@ pub struct Plan {
     pub most_htlcs: usize,
     /// Tombstones that make a rejoin take several pages.
     pub ballast: usize,
+    /// A chain costs several times as much as the rest, so most runs have none.
+    pub chain: Option<ChainPlan>,
 }
 
 impl Plan {
     pub fn draw(dice: &mut Dice) -> Self {
+        let chain = dice.percent(25).then(|| ChainPlan::draw(dice));
+        let shortest = if chain.is_some() { ms(2_000) } else { ms(400) };
         // The longest outlasts every timeout of the protocol.
-        let storm = if dice.percent(3) { ms(14_000) } else { dice.span(ms(400), ms(5_000)) };
+        let storm = if dice.percent(3) { ms(14_000) } else { dice.span(shortest, ms(5_000)) };
         let mut deeds = dice.swarm(Deed::WEIGHTS);
         deeds.0.push((Deed::Update, 20));
         Self {
@@ -50,7 +55,7 @@ impl Plan {
             job: dice.span(us(100), ms(8)),
             jobs_lost_percent: dice.pick(&[0, 0, 0, 2, 20]),
             tick: ms(dice.pick(&[5, 10, 20])),
-            clocks_drift: dice.percent(25),
+            clocks_drift: chain.is_none() && dice.percent(25),
             faults: dice.swarm(Fault::WEIGHTS),
             fault_gap: storm / dice.pick(&[2, 5, 10, 20]),
             longest_fault: storm / dice.pick(&[1, 2, 4, 16]),
@@ -59,8 +64,9 @@ impl Plan {
             deeds,
             deed_gap: storm / dice.pick(&[15, 40, 100]),
             open_channels: dice.pick(&[1, 1, 2, 3]),
-            most_htlcs: dice.pick(&[0, 1, 2, 4]),
+            most_htlcs: dice.pick(if chain.is_some() { &[1, 3, 4, 6] } else { &[0, 1, 2, 4] }),
             ballast: if dice.percent(3) { dice.pick(&[1100, 2100]) } else { 0 },
+            chain,
         }
     }
 }

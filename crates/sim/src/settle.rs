@@ -37,6 +37,9 @@ impl World {
         }
         let mut away = self.dice.replicas(0..3);
         self.separate(parties(away), Time::MAX);
+        if self.chain.is_some() {
+            self.chain_aftermath(&mut away);
+        }
         self.wait_for("every request ends", |world| {
             world.keep_a_majority(&mut away);
             world.all_answered()
@@ -53,7 +56,7 @@ impl World {
             world.no_freeze_unfinished(away)
         });
         self.record.path(away.len() == 2, "settled by three replicas");
-        self.network.cuts.clear();
+        self.bring_back(&mut away);
         self.wait_for("every replica rejoins", |world| world.all_trusted());
         self.wait_for("every replica catches up", |world| {
             world.no_freeze_unfinished(ReplicaSet::default())?;
@@ -63,6 +66,9 @@ impl World {
             if let Some(process) = &host.process {
                 self.oracle.check_flushed_history(index, &process.store.history());
             }
+        }
+        if self.chain.is_some() {
+            self.bury_everything();
         }
     }
 
@@ -82,9 +88,13 @@ impl World {
     fn keep_a_majority(&mut self, away: &mut ReplicaSet) {
         let present = replicas().zip(&self.hosts).filter(|(index, _)| !away.contains(*index));
         if !away.is_empty() && present.filter(|(_, host)| host.is_trusted(self.now)).count() < MAJORITY {
-            *away = ReplicaSet::default();
-            self.network.cuts.clear();
+            self.bring_back(away);
         }
+    }
+
+    pub fn bring_back(&mut self, away: &mut ReplicaSet) {
+        *away = ReplicaSet::default();
+        self.network.cuts.clear();
     }
 
     fn image(&self, index: u8) -> Result<&quorum::Image, String> {

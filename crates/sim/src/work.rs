@@ -7,9 +7,10 @@ use std::{
 
 use channel::{ChannelId, Point, Preimage, Revocation, Secret, Step};
 use counterparty::{Peer, State};
-use quorum::{Address, Error, Fact, Intent, Operation, Refusal, Reply};
+use quorum::{Address, Error, Fact, Intent, Operation, Refusal, Reply, Saved};
 
 use crate::{
+    chain,
     client::OPERATOR,
     dice::{ms, us},
     faults::weighted,
@@ -120,7 +121,7 @@ impl World {
                 }
             }
             Deed::Look => {
-                let (index, token) = (self.dice.replica(), self.dice.bits());
+                let (index, token) = (self.dice.replica(), self.dice.bits() | 1 << 63);
                 if self.wakes_at(Address::Replica(index)).is_none() {
                     self.oracle.look_begins(index, token, channel, true);
                     self.drive(index, |replica, now| replica.look(now, channel, true, token));
@@ -141,6 +142,9 @@ impl World {
         if open.len() < self.plan.open_channels && self.channels.len() < MOST_CHANNELS {
             let id = ChannelId(self.dice.bits());
             let peer = Peer::new(self.dice.bits(), id, self.signer.basepoints(id), self.dice.percent(50), 0);
+            if let Some(on_chain) = &mut self.chain {
+                on_chain.chain.fund([(chain::funding(&peer.state()), peer.funding_output())]);
+            }
             self.channels.push(peer.state());
             return self.channels.len() - 1;
         }
@@ -154,7 +158,9 @@ impl World {
     /// The state after the last that the node has planned or saved.
     fn plan_state(&mut self, node: u64, place: usize) -> State {
         let first = self.channels[place].clone();
-        let (htlcs, expiry) = (self.dice.below(self.plan.most_htlcs + 1), self.dice.within(1000..1100));
+        let (height, ahead) = self.chain.as_ref().map_or((1000, 100), |on| (on.height(), on.plan.expiries));
+        let (htlcs, expiry) =
+            (self.dice.below(self.plan.most_htlcs + 1), height + self.dice.within(0..ahead));
         let book = self.book(node, first.id());
         let last = book.planned.back().and_then(|(_, state)| state.as_ref()).or(book.saved.as_ref());
         last.map_or(first, |last| last.next(htlcs, expiry))
@@ -213,7 +219,34 @@ impl World {
         self.submit(node, Operation::Facts { channel, facts });
     }
 
+    fn tell_counterparty(&mut self, operation: &Operation, result: &Result<Reply, Error>) {
+        let Some(on_chain) = &mut self.chain else { return };
+        match (operation, result) {
+            (
+                Operation::Update { step, .. },
+                Ok(Reply::Saved(Saved { signatures: Some(signatures), .. })),
+            ) => {
+                on_chain.we_signed(self.oracle.planned(step), signatures.clone());
+            }
+            (
+                Operation::Close { channel, closing: Some(closing), .. },
+                Ok(Reply::Frozen { signature: Some(ours), .. }),
+            ) => {
+                let close = self
+                    .oracle
+                    .frozen_planned(*channel)
+                    .and_then(|state| state.closing_tx(closing, ours).ok());
+                // Otherwise it walks away, and our commitment must go out at the deadline.
+                if let Some(close) = close.filter(|_| self.dice.percent(60)) {
+                    self.hand_to_miner(close, "cooperative close sent");
+                }
+            }
+            _ => {}
+        }
+    }
+
     pub fn react(&mut self, node: u64, operation: Operation, result: Result<Reply, Error>) {
+        self.tell_counterparty(&operation, &result);
         let Operation::Update { channel, step } = operation else { return };
         let place = self.channels.iter().position(|first| first.id() == channel);
         let book = self.book(node, channel);

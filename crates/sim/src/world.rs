@@ -9,6 +9,7 @@ use signer::{Seed, Signer};
 
 use crate::{
     agenda::Agenda,
+    chain::OnChain,
     client::Client,
     dice::Dice,
     faults::{Fault, Moment},
@@ -37,6 +38,8 @@ pub enum Event {
     ClientTick(u64),
     NextFault,
     NextDeed,
+    NextBlock,
+    Twist,
     Fault(Fault, u8),
     Deed(Deed, Option<usize>),
 }
@@ -49,6 +52,7 @@ pub struct World {
     pub agenda: Agenda<Event>,
     pub network: Network,
     pub oracle: Oracle,
+    pub chain: Option<OnChain>,
     /// For our public keys.
     pub signer: Arc<Signer>,
     pub hosts: [Host; REPLICAS],
@@ -78,7 +82,7 @@ impl Clock {
 impl World {
     pub fn new(seed: u64, verbose: bool) -> Self {
         let (mut dice, record) = (Dice::new(seed), Rc::new(Record::new(verbose)));
-        let plan = Plan::draw(&mut dice);
+        let mut plan = Plan::draw(&mut dice);
         note!(record, "{plan:?}");
         let sweep = ScriptBuf::new_p2wpkh(&WPubkeyHash::all_zeros());
         let signers =
@@ -88,6 +92,7 @@ impl World {
             agenda: Agenda::new(),
             network: Network::new(plan.weather),
             oracle: Oracle::new(record.clone(), signers[0].clone()),
+            chain: plan.chain.take().map(|plan| OnChain::new(plan, signers[0].fee_script())),
             signer: signers[0].clone(),
             hosts: [0, 1, 2, 3, 4]
                 .map(|index| Host::new(dice.bits(), index, signers[usize::from(index)].clone())),
@@ -185,6 +190,8 @@ impl World {
             Event::ClientTick(number) => self.tick_client(number),
             _ if !self.is_stormy() => {}
             Event::NextFault => self.next_fault(),
+            Event::NextBlock => self.next_block(),
+            Event::Twist => self.twist(),
             Event::NextDeed => self.next_deed(),
             Event::Fault(fault, index) => self.strike(fault, index),
             Event::Deed(deed, channel) => self.perform(deed, channel),
@@ -196,6 +203,7 @@ impl World {
             let (from, to) = (traffic::name(from), traffic::name(to));
             note!(self.record, "{from} > {to} {}", traffic::describe(&message));
         }
+        self.oracle.delivered(from, to, &message);
         match (from, to) {
             (_, Address::Replica(index)) => {
                 self.drive(index, |replica, now| replica.receive(now, from, message))

@@ -25,6 +25,10 @@ impl Oracle {
         others.count() < REPLICAS - MAJORITY
     }
 
+    pub fn is_sound(&self, index: u8) -> bool {
+        self.disks[usize::from(index)].sound
+    }
+
     pub fn spoiled(&mut self, index: u8) {
         self.disks[usize::from(index)].sound = false;
         self.record.path(self.disks.iter().filter(|disk| !disk.sound).count() == 2, "two bad disks at once");
@@ -84,7 +88,8 @@ impl Oracle {
         let Some(truth) = self.channels.get_mut(&id).filter(|truth| !truth.pruned) else { return };
         truth.pruned = true;
         self.record.path(truth.saved.is_empty(), "a channel is pruned unopened");
-        require!(self.record, truth.saved.is_empty(), "only a finished channel is pruned", "channel {id}");
+        let is_over = truth.saved.is_empty() || truth.finished;
+        require!(self.record, is_over, "only a finished channel is pruned", "channel {id}");
     }
 
     /// Returns whether the flush ended a rejoin.

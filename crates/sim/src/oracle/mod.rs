@@ -4,14 +4,15 @@
 //! client happened to receive.
 
 mod disks;
+mod duties;
 mod results;
 mod wire;
 
 use std::{collections::BTreeMap, rc::Rc, sync::Arc};
 
-use channel::{ChannelId, ChannelState, Digest, HistoryRow, Step, Update};
+use channel::{ChannelId, ChannelState, Digest, HistoryRow, PaymentHash, Step, Update};
 use counterparty::State;
-use quorum::{Address, Channel, Epoch, Fact, REPLICAS};
+use quorum::{Address, Channel, Epoch, Fact, REPLICAS, ReplicaSet, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 use signer::{Release, Signer};
 
@@ -39,6 +40,12 @@ pub struct Oracle {
     elections: FxHashMap<(Address, u64), Election>,
     nodes: BTreeMap<u64, Node>,
     looks: FxHashMap<(u8, u64), Look>,
+    /// The newest `seq` saved when a replica's last trusted look at a channel began.
+    looked_from: FxHashMap<(u8, ChannelId), u64>,
+    /// When each replica's look was first sent, and who has answered it.
+    looks_sent: FxHashMap<(Address, u64), (Time, ReplicaSet)>,
+    last_majority: [Option<(Time, Time)>; REPLICAS],
+    shown_preimages: FxHashSet<PaymentHash>,
 }
 
 /// What is true of one channel.
@@ -56,6 +63,8 @@ struct Truth {
     /// Orders and reasons to close, less the orders that were refused.
     reasons_to_close: u32,
     sealed: bool,
+    /// Closed, with everything of ours swept and buried.
+    finished: bool,
     pruned: bool,
 }
 
@@ -83,6 +92,10 @@ impl Oracle {
             elections: FxHashMap::default(),
             nodes: BTreeMap::new(),
             looks: FxHashMap::default(),
+            looked_from: FxHashMap::default(),
+            looks_sent: FxHashMap::default(),
+            last_majority: Default::default(),
+            shown_preimages: FxHashSet::default(),
         }
     }
 
@@ -90,6 +103,10 @@ impl Oracle {
     pub fn introduce(&mut self, step: &Step, state: &State, valid: bool) {
         let known = || KnownStep { state: state.clone(), valid, wanted: 0, taken: false };
         self.steps.entry(Digest::of(step)).or_insert_with(known);
+    }
+
+    pub fn planned(&self, step: &Step) -> &State {
+        &self.steps[&Digest::of(step)].state
     }
 
     pub fn mark_false(&mut self, fact: Fact) {

@@ -67,6 +67,13 @@ impl Oracle {
             Operation::Read { channel } | Operation::Facts { channel, .. } => before = self.known(*channel),
             _ => {}
         }
+        if let Operation::Facts { facts, .. } = &operation {
+            for fact in facts {
+                if let Fact::Preimage(preimage) = fact {
+                    self.preimage_shown(*preimage);
+                }
+            }
+        }
         let superseded = self.nodes.get(&client).is_some_and(|node| node.superseded);
         self.record.path(superseded, "a superseded node asks");
         Asked { operation, client, superseded, before }
@@ -128,6 +135,10 @@ impl Oracle {
 
     pub fn looked(&mut self, index: u8, token: u64, view: Option<&Channel>) {
         if let (Some(look), Some(view)) = (self.looks.remove(&(index, token)), view) {
+            if let Some(before) = &look.before {
+                self.looked_from
+                    .insert((index, look.channel), before.state.as_ref().map_or(0, |state| state.seq));
+            }
             self.check_view(look.channel, view, &look.before.unwrap_or_default());
         }
     }

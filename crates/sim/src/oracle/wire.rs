@@ -11,8 +11,8 @@ use super::Oracle;
 
 /// The answers to one request to save an update.
 pub(super) struct Attempt {
-    update: Arc<Update>,
-    digest: Digest,
+    pub update: Arc<Update>,
+    pub digest: Digest,
     shares: Vec<(u8, Share)>,
     locks: Vec<LockedRelease>,
     opened: bool,
@@ -61,6 +61,20 @@ impl Oracle {
         }
     }
 
+    pub fn delivered(&mut self, from: Address, to: Address, message: &Message) {
+        if let (Body::Answer(Answer::Record(_)), Address::Replica(from), Address::Replica(index)) =
+            (&message.body, from, to)
+            && let Some((asked, answered)) = self.looks_sent.get_mut(&(to, message.id))
+        {
+            answered.insert(from);
+            if answered.len() >= MAJORITY {
+                let last = &mut self.last_majority[usize::from(index)];
+                *last =
+                    Some((last.map_or(*asked, |(earlier, _)| earlier.max(*asked)), self.record.now.get()));
+            }
+        }
+    }
+
     fn requested(&mut self, key: (Address, u64), request: &Request) {
         match request {
             Request::Read { epoch, .. } => self.epoch_used(*epoch),
@@ -70,6 +84,9 @@ impl Oracle {
                 self.step_of.insert(digest, Digest::of(&update.step));
                 let (shares, locks) = Default::default();
                 self.attempts.insert(key, Attempt { update, digest, shares, locks, opened: false });
+            }
+            Request::Look { .. } => {
+                _ = self.looks_sent.entry(key).or_insert((self.record.now.get(), ReplicaSet::default()))
             }
             Request::Choose { state, .. } => {
                 let election = || Election { state: state.clone(), voters: FxHashMap::default() };

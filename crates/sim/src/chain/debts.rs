@@ -1,0 +1,177 @@
+//! What the replicas owe on the chain, worked out from the chain and the oracle's truth alone.
+
+use std::sync::Arc;
+
+use bitcoin::{OutPoint, Transaction, TxOut};
+use channel::{
+    ANCHOR_SAT, Direction, Side,
+    tx::{CommitmentTx, to_remote_script},
+};
+use counterparty::{State, TO_SELF_DELAY};
+use simchain::Chain;
+
+use super::funding;
+use crate::world::World;
+
+/// How deep everything must be before a channel may be forgotten.
+const BURIED: u32 = 100;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Duty {
+    Penalty,
+    /// An HTLC's deadline calls for a close.
+    Close,
+    Htlc,
+    /// Nobody else can take it.
+    Sweep,
+}
+
+/// An unspent output that is ours.
+#[derive(Clone, Copy, Debug)]
+pub struct Debt {
+    pub outpoint: OutPoint,
+    pub duty: Duty,
+    /// A claim is valid in the block after this one.
+    pub from: u32,
+}
+
+/// Follows one channel's coins from the funding output to where they rest.
+struct Audit<'a> {
+    world: &'a World,
+    chain: &'a Chain,
+    debts: Vec<Debt>,
+    last_spend: u32,
+}
+
+impl World {
+    pub fn debts(&self) -> Vec<Debt> {
+        self.channels.iter().flat_map(|first| self.audit(first).debts).collect()
+    }
+
+    pub fn is_closed(&self, first: &State) -> bool {
+        self.audit(first).last_spend > 0
+    }
+
+    pub fn is_finished(&self, first: &State) -> bool {
+        let Audit { chain, debts, last_spend, .. } = self.audit(first);
+        debts.is_empty() && last_spend > 0 && last_spend + BURIED <= chain.tip().height + 1
+    }
+
+    fn audit(&self, first: &State) -> Audit<'_> {
+        let chain = &self.chain.as_ref().expect("only a run with a chain does this").chain;
+        let mut audit = Audit { world: self, chain, debts: Vec::new(), last_spend: 0 };
+        // A channel that never opened has no funds in it.
+        if self.oracle.newest_planned(first.id()).or(self.oracle.frozen_planned(first.id())).is_some() {
+            audit.channel(first);
+        }
+        audit
+    }
+}
+
+impl Audit<'_> {
+    /// The confirmed transaction that spends the output, and its height.
+    fn spend(&mut self, outpoint: OutPoint) -> Option<(Arc<Transaction>, u32)> {
+        let spender = self.chain.spender(outpoint)?;
+        let height = self.chain.header(spender.block?)?.height;
+        self.last_spend = self.last_spend.max(height);
+        Some((spender.transaction, height))
+    }
+
+    fn channel(&mut self, first: &State) {
+        let (world, id, outpoint) = (self.world, first.id(), funding(first));
+        let Some((close, height)) = self.spend(outpoint) else {
+            let due = world.oracle.close_due(id).map(|from| Debt { outpoint, duty: Duty::Close, from });
+            let frozen = world.oracle.frozen(id).map(|_| Debt { outpoint, duty: Duty::Sweep, from: 0 });
+            return self
+                .debts
+                .extend(due.filter(|due| due.from <= self.chain.tip().height).or(frozen).or(due));
+        };
+        let txid = close.compute_txid();
+        let theirs = world.chain.as_ref().and_then(|on_chain| on_chain.published.get(&txid));
+        let built = match (theirs, world.oracle.frozen(id).and_then(|state| state.holder.as_ref())) {
+            (Some((state, _)), _) => {
+                let point = state.revocation().secret.point().expect("the peer's secrets are good");
+                CommitmentTx::build(first.params(), Side::Counterparty, point, &state.commitment())
+            }
+            (None, Some(ours)) => {
+                let point = world.signer.commitment_point(id, ours.commitment.number);
+                CommitmentTx::build(first.params(), Side::Holder, point, &ours.commitment)
+            }
+            (None, None) => return world.record.fail("only the frozen state is broadcast", txid),
+        };
+        match built.ok().filter(|built| built.txid == txid) {
+            Some(built) => {
+                let is_revoked =
+                    theirs.is_some_and(|(state, _)| world.oracle.holds_revocation(id, state.number()));
+                self.commitment(first, &built, height, is_revoked);
+            }
+            None => {
+                let pays_us = close.output.iter().any(|output| self.is_swept(output));
+                require!(world.record, pays_us, "the coins add up", "the close {txid} pays us nothing");
+            }
+        }
+    }
+
+    fn commitment(&mut self, first: &State, built: &CommitmentTx, height: u32, is_revoked: bool) {
+        let to_remote = to_remote_script(first.params(), built.owner.other()).to_p2wsh();
+        let is_ours = built.owner == Side::Holder;
+        for (vout, output) in (0..).zip(&built.tx.output).filter(|(_, out)| out.value.to_sat() != ANCHOR_SAT)
+        {
+            let outpoint = OutPoint::new(built.txid, vout);
+            let Some(htlc) = built.htlcs.iter().find(|htlc| htlc.vout == vout).map(|output| &output.htlc)
+            else {
+                match (output.script_pubkey == to_remote, is_ours) {
+                    _ if is_revoked => self.ours(outpoint, Duty::Penalty, height),
+                    (true, false) => self.ours(outpoint, Duty::Sweep, height),
+                    (false, true) => self.ours(outpoint, Duty::Sweep, after_delay(height)),
+                    _ => {}
+                }
+                continue;
+            };
+            let Some((spend, height)) = self.spend(outpoint) else {
+                let has_preimage = self.world.oracle.holds_preimage(first.id(), htlc.payment_hash);
+                self.debts.extend(match htlc.direction {
+                    _ if is_revoked => Some(Debt { outpoint, duty: Duty::Penalty, from: height }),
+                    Direction::Offered => Some(Debt { outpoint, duty: Duty::Htlc, from: htlc.cltv_expiry }),
+                    Direction::Received => {
+                        has_preimage.then_some(Debt { outpoint, duty: Duty::Htlc, from: height })
+                    }
+                });
+                continue;
+            };
+            let place = spend.input.iter().position(|input| input.previous_output == outpoint).unwrap_or(0);
+            let second_stage = OutPoint::new(spend.compute_txid(), place as u32);
+            let is_delayed = |output: &TxOut| output.script_pubkey == built.to_local_script.to_p2wsh();
+            match spend.output.get(place).is_some_and(is_delayed) {
+                true if is_revoked => {
+                    self.world.record.path(true, "a second stage is owed a penalty");
+                    self.ours(second_stage, Duty::Penalty, height);
+                }
+                true if is_ours => self.ours(second_stage, Duty::Sweep, after_delay(height)),
+                true => {}
+                false if is_ours && spend.output[0].script_pubkey == first.payout_script() => {}
+                false => self.check_swept(&spend),
+            }
+        }
+    }
+
+    fn ours(&mut self, outpoint: OutPoint, duty: Duty, from: u32) {
+        match self.spend(outpoint) {
+            Some((spend, _)) => self.check_swept(&spend),
+            None => self.debts.push(Debt { outpoint, duty, from }),
+        }
+    }
+
+    fn check_swept(&self, spend: &Transaction) {
+        let is_swept = spend.output.iter().all(|output| self.is_swept(output));
+        require!(self.world.record, is_swept, "the coins add up", "{} pays another", spend.compute_txid());
+    }
+
+    fn is_swept(&self, output: &TxOut) -> bool {
+        output.script_pubkey == *self.world.signer.sweep_script()
+    }
+}
+
+fn after_delay(height: u32) -> u32 {
+    height + u32::from(TO_SELF_DELAY) - 1
+}

@@ -1,0 +1,141 @@
+//! The shell around a replica's claims engine, and the checks on what it does.
+
+use std::time::Duration;
+
+use bitcoin::Transaction;
+use bitcoind::RejectionKind;
+use claims::{Command, Effects, Report, SimulatedNode, Task};
+use quorum::{Address, Notice};
+
+use super::funding;
+use crate::{dice::ms, faults::Moment, host::Local, world::World};
+
+const TICK: Duration = ms(20);
+/// How long after a majority last answered a replica may still broadcast.
+const MINORITY_GRACE: Duration = Duration::from_secs(5);
+
+pub enum Watch {
+    Tick,
+    Notice(Notice),
+    Run(Task),
+    Finished(Report),
+}
+
+impl World {
+    pub fn watch(&mut self, index: u8, what: Watch) {
+        let Some(process) = &mut self.hosts[usize::from(index)].process else { return };
+        let (now, Some(engine)) = (process.clock.read(self.now), &mut process.engine) else { return };
+        let is_tick = matches!(what, Watch::Tick);
+        match what {
+            Watch::Tick => {}
+            Watch::Notice(notice) => engine.notice(now, notice),
+            Watch::Finished(report) => engine.finished(now, report),
+            Watch::Run(task) => return self.run_task(index, task),
+        }
+        engine.tick(now);
+        let Effects { commands, tasks } = engine.take_effects();
+        if is_tick {
+            self.locally(index, TICK, Local::Watch(Watch::Tick));
+        }
+        for task in tasks {
+            let delay = self.job_delay(index);
+            self.locally(index, delay, Local::Watch(Watch::Run(task)));
+        }
+        for command in commands {
+            self.check_command(index, &command);
+            self.drive(index, |replica, now| command.apply(replica, now));
+        }
+    }
+
+    fn run_task(&mut self, index: u8, task: Task) {
+        let host = &self.hosts[usize::from(index)];
+        let (Some(process), Some(on_chain)) = (&host.process, &mut self.chain) else { return };
+        let node = SimulatedNode::new((self.now >= host.off_chain_until).then_some(&mut on_chain.chain));
+        let report = task.run(&host.signer, &process.store.history(), &node);
+        for (package, outcome) in node.into_submitted() {
+            let spent =
+                Vec::from_iter(package.iter().flat_map(|tx| &tx.input).map(|input| input.previous_output));
+            note!(self.record, "r{index} broadcasts {} of {spent:?}: {outcome:?}", package[0].compute_txid());
+            self.record
+                .hit("chain", if outcome.is_ok() { "broadcast accepted" } else { "broadcast rejected" });
+            if let Err(rejection) = outcome {
+                let is_valid = rejection.kind() != RejectionKind::Invalid;
+                require!(self.record, is_valid, "every broadcast is valid", "replica {index}: {rejection}");
+            }
+            package.iter().for_each(|transaction| self.check_broadcast(index, transaction));
+            self.moment(Moment::Broadcast, Address::Replica(index), Address::Replica(index));
+        }
+        let delay = self.job_delay(index);
+        self.locally(index, delay, Local::Watch(Watch::Finished(report)));
+    }
+
+    fn check_broadcast(&self, index: u8, transaction: &Transaction) {
+        let Some(on_chain) = &self.chain else { return };
+        let inputs = || transaction.input.iter().map(|input| input.previous_output);
+        if let Some(first) = self.channels.iter().find(|first| inputs().any(|input| input == funding(first)))
+        {
+            let number = channel::tx::commitment_number(first.params(), transaction);
+            let is_frozen =
+                self.oracle.frozen(first.id()).is_some_and(|state| state.holder_number() == number);
+            require!(
+                self.record,
+                is_frozen,
+                "only the frozen state is broadcast",
+                "{number:?} of {}",
+                first.id()
+            );
+        }
+        // Change from a fee coin is no cause: it may confirm between the look and the broadcast.
+        let is_claimed = |input: &bitcoin::TxIn| {
+            input.witness.len() > 2 || input.witness.last().is_some_and(|w| w.len() > 33)
+        };
+        let claimed = transaction.input.iter().filter(|input| is_claimed(input));
+        let cause = claimed.filter_map(|input| on_chain.confirmed_at.get(&input.previous_output.txid)).max();
+        let held_up = self.hosts[usize::from(index)].held_up_until;
+        let is_cleared = self.oracle.last_majority(index).is_some_and(|(asked, answered)| {
+            cause.is_none_or(|cause| *cause <= asked) && self.now <= answered.max(held_up) + MINORITY_GRACE
+        });
+        require!(self.record, is_cleared, "a minority broadcasts nothing", "replica {index}");
+    }
+
+    fn check_command(&mut self, index: u8, command: &Command) {
+        match *command {
+            Command::Look { id, trusted_only, token } => {
+                self.oracle.look_begins(index, token, id, trusted_only)
+            }
+            Command::Freeze(id, intent) => {
+                note!(self.record, "r{index} wants {id} frozen: {intent:?}");
+                let Some(on_chain) = &self.chain else { return };
+                let first = self.channels.iter().find(|first| first.id() == id);
+                let was_spent = first.is_some_and(|first| self.ever_closed(first));
+                let is_due = self.oracle.was_due(index, id, on_chain.height());
+                self.record.path(is_due && !was_spent, "a close for a deadline");
+                require!(
+                    self.record,
+                    was_spent || is_due,
+                    "no needless close",
+                    "replica {index} freezes {id}"
+                );
+                self.oracle.close_ordered(id);
+            }
+            Command::Prune(id) => {
+                if self.channels.iter().any(|first| first.id() == id && self.is_finished(first)) {
+                    self.oracle.finished(id);
+                }
+            }
+            Command::LearnPreimage(_, preimage) => {
+                self.record.path(true, "a preimage is read from the chain");
+                self.oracle.preimage_shown(preimage);
+            }
+            _ => {}
+        }
+    }
+
+    fn ever_closed(&self, first: &counterparty::State) -> bool {
+        let Some(on_chain) = &self.chain else { return false };
+        let mut theirs = on_chain.published.iter().filter(|(_, (state, _))| state.id() == first.id());
+        // Every other spend of the funding output needs a freeze first.
+        self.oracle.frozen(first.id()).is_some()
+            || theirs.any(|(txid, _)| on_chain.confirmed_at.contains_key(txid))
+    }
+}

@@ -1,0 +1,83 @@
+//! What the truth about a channel calls for on the chain.
+
+use channel::{ChannelId, Direction, Htlc, PaymentHash, Preimage};
+use counterparty::State;
+use quorum::{Fact, Time};
+
+use super::Oracle;
+
+/// BOLT 2: close 2 blocks after an HTLC that we offered expires, and 18 before one that we can claim does.
+fn due(htlc: &Htlc, has_preimage: impl Fn(PaymentHash) -> bool) -> Option<u32> {
+    match htlc.direction {
+        Direction::Offered => Some(htlc.cltv_expiry + 2),
+        Direction::Received => has_preimage(htlc.payment_hash).then(|| htlc.cltv_expiry - 18),
+    }
+}
+
+impl Oracle {
+    pub fn preimage_shown(&mut self, preimage: Preimage) {
+        self.shown_preimages.insert(preimage.hash());
+    }
+
+    /// The channel may now be pruned.
+    pub fn finished(&mut self, id: ChannelId) {
+        self.truth(id).finished = true;
+    }
+
+    pub fn is_pruned(&self, id: ChannelId) -> bool {
+        self.channels.get(&id).is_some_and(|truth| truth.pruned)
+    }
+
+    pub fn frozen_planned(&self, id: ChannelId) -> Option<&State> {
+        Some(&self.step(self.frozen(id)?)?.state)
+    }
+
+    /// When the last look of this replica's that a majority answered began, and when it ended.
+    pub fn last_majority(&self, index: u8) -> Option<(Time, Time)> {
+        self.last_majority[usize::from(index)]
+    }
+
+    pub fn holds_revocation(&self, id: ChannelId, number: u64) -> bool {
+        let truth = &self.channels[&id];
+        truth.saved.iter().chain(&truth.frozen).any(|state| number < state.revocations.count())
+            || truth
+                .facts
+                .iter()
+                .any(|fact| matches!(fact, Fact::Revocation(known) if known.number == number))
+    }
+
+    pub fn holds_preimage(&self, id: ChannelId, hash: PaymentHash) -> bool {
+        self.channels[&id]
+            .facts
+            .iter()
+            .any(|fact| matches!(fact, Fact::Preimage(known) if known.hash() == hash))
+    }
+
+    /// The height from which the channel *must* close. It counts only what is certain to be known.
+    pub fn close_due(&self, id: ChannelId) -> Option<u32> {
+        let truth = self.channels.get(&id)?;
+        let ours = truth.frozen.as_ref().or(truth.saved.last())?.holder.as_ref()?;
+        let has_preimage = |hash| self.holds_preimage(id, hash);
+        ours.commitment.htlcs.iter().filter_map(|htlc| due(htlc, has_preimage)).min()
+    }
+
+    /// Whether this replica *may* close the channel unasked: some state that its last trusted look could
+    /// have shown has an HTLC that is due.
+    pub fn was_due(&self, index: u8, id: ChannelId, height: u32) -> bool {
+        let (Some(truth), Some(&from)) = (self.channels.get(&id), self.looked_from.get(&(index, id))) else {
+            return false;
+        };
+        let updates = self.attempts.values().map(|attempt| (&attempt.update, attempt.digest));
+        let later = updates.filter(|(update, digest)| {
+            update.channel == id && update.seq >= from && self.steps[&self.step_of[digest]].valid
+        });
+        let commitments = later.flat_map(|(update, _)| {
+            let ours = update.step.holder.iter().map(|ours| &ours.commitment);
+            ours.chain(update.step.counterparty.iter().map(|theirs| &theirs.commitment))
+        });
+        let saved = truth.saved.iter().skip(from as usize).flat_map(|state| state.live_htlcs());
+        let mut htlcs = saved.chain(commitments.flat_map(|commitment| &commitment.htlcs));
+        let has_preimage = |hash| self.shown_preimages.contains(&hash);
+        truth.sealed || htlcs.any(|htlc| due(htlc, has_preimage).is_some_and(|due| due <= height))
+    }
+}
