@@ -1,5 +1,5 @@
 //! What the gateway adds to an update's wait: the same open-loop load on one cluster, sent in turn through
-//! the Rust writer and through a gateway process. `cargo bench -p quorumwatch --bench gateway`
+//! the Rust writer and through a gateway process. `cargo bench -p quorumwatch --bench gateway [-- ROUNDS]`
 
 #[allow(dead_code, reason = "shared with the tests")]
 #[path = "../tests/operator/support.rs"]
@@ -21,7 +21,7 @@ use tonic::transport::Channel;
 use wire::Member;
 
 /// The two routes alternate this often, so that a machine's drift hits both alike.
-const ROUNDS: usize = 3;
+const DEFAULT_ROUNDS: usize = 3;
 
 struct Load {
     htlcs: usize,
@@ -98,11 +98,12 @@ fn percentiles_ms(waits: &mut [Duration]) -> [f64; 2] {
 }
 
 fn main() {
+    let rounds = std::env::args().find_map(|argument| argument.parse().ok()).unwrap_or(DEFAULT_ROUNDS);
     let site = Site::start();
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
     for load in &LOADS {
         let (mut direct, mut through) = (Vec::new(), Vec::new());
-        for round in 1..=ROUNDS {
+        for round in 1..=rounds {
             let writer = site.writer();
             let [first, second] = [(); 2].map(|()| prepare(&writer, load));
             let mut direct_now = play(&runtime, &Route::Direct(writer), load, &first);
