@@ -3,28 +3,33 @@
 //! The machine knows a commitment's point only if it came with one of this writer's own updates. That
 //! leaves out a channel's first commitment, and the two that are current when a writer takes over.
 
-use channel::{ChannelId, Point};
+use channel::{ChannelId, Point, Step};
 use futures_channel::oneshot;
 use quorum::{Operation, Reply, Saved, Ticket, Time};
 use rustc_hash::FxHashMap;
 
 use crate::{Error, pending::Outcome};
 
-/// Past this many, a channel's first update costs one more round trip.
-const MAX_FIRST_POINTS: usize = 1 << 20;
+/// Past this many, an update whose point is not among them costs one more round trip.
+const MAX_POINTS: usize = 1 << 21;
 
 enum Awaited {
     Update(ChannelId),
-    FirstPoint(ChannelId),
+    /// Keys, of which this many points are worth keeping.
+    Points {
+        channel: ChannelId,
+        first: u64,
+        keep: usize,
+    },
     PointOf(Box<Saved>),
     Other,
 }
 
 #[derive(Default)]
 pub(crate) struct Callers {
-    waiting: FxHashMap<Ticket, (Awaited, oneshot::Sender<Outcome>)>,
-    /// Handed out, and not revoked yet.
-    first_points: FxHashMap<ChannelId, Point>,
+    waiting: FxHashMap<Ticket, (Awaited, Option<oneshot::Sender<Outcome>>)>,
+    /// Points that the machine does not know, of commitments that are not revoked yet or only just.
+    points: FxHashMap<(ChannelId, u64), Point>,
 }
 
 impl Callers {
@@ -36,11 +41,14 @@ impl Callers {
         caller: oneshot::Sender<Outcome>,
     ) {
         let awaited = match operation {
-            Operation::Update { channel, .. } => Awaited::Update(channel),
-            Operation::Keys { channel, first: 0, .. } => Awaited::FirstPoint(channel),
+            Operation::Update { channel, ref step } => {
+                self.fetch_points_beside_read(machine, now, channel, step);
+                Awaited::Update(channel)
+            }
+            Operation::Keys { channel, first: 0, .. } => Awaited::Points { channel, first: 0, keep: 1 },
             _ => Awaited::Other,
         };
-        self.waiting.insert(machine.submit(now, operation), (awaited, caller));
+        self.waiting.insert(machine.submit(now, operation), (awaited, Some(caller)));
     }
 
     pub fn deliver(&mut self, machine: &mut quorum::Writer, now: Time) {
@@ -60,28 +68,41 @@ impl Callers {
                 }
                 // The update is saved, so a refusal must not be passed on as "nothing changed".
                 (Awaited::PointOf(_), Err(Error::Refused(_))) => Err(Error::Unknown),
-                (Awaited::FirstPoint(channel), Ok(Reply::Keys { basepoints, points })) => {
-                    if self.first_points.len() < MAX_FIRST_POINTS {
-                        self.first_points.extend(points.first().map(|point| (channel, *point)));
+                (Awaited::Points { channel, first, keep }, Ok(Reply::Keys { basepoints, points })) => {
+                    if self.points.len() < MAX_POINTS {
+                        let numbered = points.iter().take(keep).zip(first..);
+                        self.points.extend(numbered.map(|(point, number)| ((channel, number), *point)));
                     }
                     Ok(Reply::Keys { basepoints, points })
                 }
                 (_, outcome) => outcome,
             };
             // The caller may have lost interest.
-            let _ = caller.send(outcome);
+            let _ = caller.map(|caller| caller.send(outcome));
+        }
+    }
+
+    /// A cold channel is read before it is updated, and its points come in the same round trip.
+    fn fetch_points_beside_read(
+        &mut self,
+        machine: &mut quorum::Writer,
+        now: Time,
+        channel: ChannelId,
+        step: &Step,
+    ) {
+        let revoked = step.holder.as_ref().and_then(|holder| holder.commitment.number.checked_sub(1));
+        if let Some(first) = revoked.filter(|_| machine.is_cold(channel)) {
+            let ticket = machine.submit(now, Operation::Keys { channel, first, count: 2 });
+            self.waiting.insert(ticket, (Awaited::Points { channel, first, keep: 2 }, None));
         }
     }
 
     /// The number of the commitment whose point must be fetched before this can be checked.
     fn missing_point(&mut self, channel: ChannelId, saved: &mut Saved) -> Option<u64> {
         let (number, _) = saved.secret?;
-        if number == 0 {
-            // Later steps may repeat this secret until our next commitment, so the point stays till then.
-            saved.secret_point = saved.secret_point.or(self.first_points.get(&channel).copied());
-        } else if number == 1 {
-            self.first_points.remove(&channel);
-        }
+        // Later steps may repeat a secret until our next commitment, so its point stays till then.
+        self.points.remove(&(channel, number.wrapping_sub(1)));
+        saved.secret_point = saved.secret_point.or_else(|| self.points.get(&(channel, number)).copied());
         saved.secret_point.is_none().then_some(number)
     }
 }

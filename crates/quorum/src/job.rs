@@ -42,10 +42,7 @@ pub(crate) enum Work {
         unchecked: Option<Unchecked>,
     },
     Sign(Arc<ChannelState>),
-    CheckFacts {
-        state: Arc<ChannelState>,
-        facts: Vec<Fact>,
-    },
+    CheckFacts(Vec<Offered>),
     /// Checks a record's tail, and answers nobody.
     Judge(Arc<Channel>),
     Tip(Arc<Channel>),
@@ -71,6 +68,14 @@ pub(crate) struct Unchecked {
     pub update: Arc<Update>,
 }
 
+/// One channel's facts on their way in.
+pub(crate) struct Offered {
+    pub channel: ChannelId,
+    /// The state to check revocations against, if there are any.
+    pub against: Option<Arc<ChannelState>>,
+    pub facts: Result<Vec<Fact>, Invalid>,
+}
+
 pub(crate) struct Export {
     pub record: Arc<Channel>,
     pub history_from: Option<(u64, u64)>,
@@ -81,7 +86,7 @@ pub struct Outcome(pub(crate) Finding);
 
 pub(crate) enum Finding {
     Verdicts(Vec<Verdict>),
-    Facts { reply: ReplyTo, channel: ChannelId, facts: Result<Vec<Fact>, Invalid> },
+    Facts(ReplyTo, Vec<Offered>),
 }
 
 pub(crate) struct Verdict {
@@ -101,13 +106,13 @@ impl Job {
             }
             Work::Keys { count, .. } => *count as usize > HEAVY_SIGNATURES,
             Work::Copies { .. } => true,
-            Work::CheckFacts { .. } | Work::SignClosing { .. } => false,
+            Work::CheckFacts(_) | Work::SignClosing { .. } => false,
         }
     }
 
     /// Whether this is an update's work, which an overloaded replica may drop in favour of closes.
     pub fn is_for_update(&self) -> bool {
-        matches!(self.work, Work::Check { .. } | Work::Sign(_) | Work::CheckFacts { .. } | Work::Keys { .. })
+        matches!(self.work, Work::Check { .. } | Work::Sign(_) | Work::CheckFacts(_) | Work::Keys { .. })
     }
 
     /// Drops the job, and gives the answer that sends its asker elsewhere at once.
@@ -129,9 +134,9 @@ impl Job {
                 answer_or_refusal(checked.map(|()| Answer::Checked(signer.lock_release(&attempt, &state))))
             }
             Work::Sign(state) => answer_or_refusal(signer.lock_signatures(&state).map(Answer::Signed)),
-            Work::CheckFacts { state, facts } => {
-                let facts = check_revocations(&state, facts);
-                return (None, Some(Outcome(Finding::Facts { reply: self.reply, channel: state.id, facts })));
+            Work::CheckFacts(offered) => {
+                let checked = offered.into_iter().map(check_revocations).collect();
+                return (None, Some(Outcome(Finding::Facts(self.reply, checked))));
             }
             Work::Judge(record) => {
                 runner.checked(record);
@@ -154,13 +159,16 @@ fn answer_or_refusal(result: Result<Answer, Invalid>) -> Answer {
     result.unwrap_or_else(|invalid| Answer::Refused(invalid.into()))
 }
 
-fn check_revocations(state: &ChannelState, facts: Vec<Fact>) -> Result<Vec<Fact>, Invalid> {
-    for fact in &facts {
-        if let Fact::Revocation(revocation) = fact {
-            state.check_revocation(revocation)?;
+fn check_revocations(Offered { channel, against, facts }: Offered) -> Offered {
+    let facts = facts.and_then(|facts| {
+        for fact in &facts {
+            if let (Fact::Revocation(revocation), Some(state)) = (fact, &against) {
+                state.check_revocation(revocation)?;
+            }
         }
-    }
-    Ok(facts)
+        Ok(facts)
+    });
+    Offered { channel, against: None, facts }
 }
 
 /// The record's tail must be checked.

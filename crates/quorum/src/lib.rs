@@ -22,8 +22,8 @@ pub use durable::{Change, Condition, History, Image, Meta, Write};
 pub use effects::{Action, Effects, Notice};
 pub use job::{Job, Outcome};
 pub use message::{
-    Address, Answer, Body, Cursor, Duties, Have, Listing, MAX_FACTS, MAX_POINTS, Message, Page, Position,
-    Proposal, RecordCopy, Refusal, Request, Role, Scope,
+    Address, Answer, Body, Cursor, Duties, FactSet, Have, Listing, MAX_FACTS, MAX_POINTS, Message, Page,
+    Position, Proposal, RecordCopy, Refusal, Request, Role, Scope,
 };
 pub use order::{Ballot, Epoch, Incarnation, Stamp, Vector, turn};
 pub use record::{Channel, Choice, Fact, Intent, Seal, Tail};

@@ -80,11 +80,7 @@ pub enum Request {
         epoch: Epoch,
     },
     Update(Proposal, Duties),
-    Facts {
-        channel: ChannelId,
-        receipt: Option<Receipt>,
-        facts: Vec<Fact>,
-    },
+    Facts(Vec<FactSet>),
     /// These tails are saved. Not answered.
     Settle(Vec<(ChannelId, Receipt)>),
     /// This channel's tail failed its check elsewhere. Not answered.
@@ -197,6 +193,15 @@ pub struct Proposal {
     pub receipt: Option<Receipt>,
 }
 
+/// One channel's facts.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct FactSet {
+    pub channel: ChannelId,
+    /// Proves that the channel's newest update is saved.
+    pub receipt: Option<Receipt>,
+    pub facts: Vec<Fact>,
+}
+
 /// The costly work that a writer gives to this replica, beside flushing the update.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Duties {
@@ -292,7 +297,7 @@ impl Request {
             | Self::Announce(_)
             | Self::Read { .. }
             | Self::Update(..)
-            | Self::Facts { .. }
+            | Self::Facts(_)
             | Self::Settle(_)
             | Self::Withdraw(_) => role == Role::Node,
             Self::Look { .. }

@@ -41,7 +41,7 @@ impl Kind {
             Answer(A::Accepted(_)) => Self::Share,
             Answer(A::Checked(_) | A::Signed(_)) => Self::Duty,
             Request(R::Settle(_) | R::Withdraw(_)) => Self::Settle,
-            Request(R::Facts { .. }) | Answer(A::FactsSaved) => Self::Facts,
+            Request(R::Facts(_)) | Answer(A::FactsSaved) => Self::Facts,
             Request(R::Close { .. }) | Answer(A::Frozen { .. }) => Self::Close,
             Request(R::Look { .. }) => Self::Look,
             Answer(A::Record(_)) => Self::Record,

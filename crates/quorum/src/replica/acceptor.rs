@@ -2,12 +2,12 @@
 
 use std::{cmp::Ordering, sync::Arc};
 
-use channel::{ChannelId, ChannelState, Digest};
+use channel::{ChannelId, ChannelState, Digest, Update};
 use signer::{Attempt, Receipt};
 
 use super::{core::Core, fetcher::Want};
 use crate::{
-    Answer, Change, Channel, Duties, Epoch, Meta, Proposal, Refusal,
+    Answer, Change, Channel, Duties, Epoch, Fact, Meta, Proposal, Refusal,
     durable::next_state,
     job::{self, ReplyTo, Unchecked, Verdict, Work},
 };
@@ -46,8 +46,7 @@ pub(super) fn accept(core: &mut Core, reply: ReplyTo, proposal: Proposal, duties
         Attempt { channel: id, update: digest, context: Digest::of(&(proposal.stamp, reply.vector)) };
     // Both answers are locked until a majority has flushed, so they need not wait for this flush.
     if duties.check {
-        let unchecked =
-            (!checked).then(|| Unchecked { previous: record.saved.clone(), update: proposal.update });
+        let unchecked = (!checked).then(|| left_to_check(&record, proposal.update));
         core.work_now(reply, Work::Check { attempt, state: state.clone(), unchecked });
     }
     if duties.sign {
@@ -76,6 +75,14 @@ pub(super) fn judge(core: &mut Core, verdict: &Verdict) {
     if core.record(verdict.channel).unchecked_tail().is_some_and(|tail| tail.state.digest == verdict.tail) {
         core.commit(Change::Judge { channel: verdict.channel, valid: verdict.valid });
     }
+}
+
+/// A revocation that is already a fact has been checked against its point.
+fn left_to_check(record: &Channel, mut update: Arc<Update>) -> Unchecked {
+    if update.step.revocation.is_some_and(|revocation| record.facts.contains(&Fact::Revocation(revocation))) {
+        Arc::make_mut(&mut update).step.revocation = None;
+    }
+    Unchecked { previous: record.saved.clone(), update }
 }
 
 /// Whether the epoch is now the one promised.

@@ -1,74 +1,108 @@
 //! Taking preimages and revocations. They need no epoch, and a sealed channel takes them too.
 
+use std::mem;
+
 use channel::{ChannelId, Invalid};
-use signer::Receipt;
 
 use super::{acceptor, core::Core, fetcher::Want};
 use crate::{
-    Answer, Change, Channel, Fact, MAX_FACTS, Refusal,
-    job::{ReplyTo, Work},
+    Answer, Change, Channel, Fact, FactSet, MAX_FACTS, Refusal,
+    job::{Offered, ReplyTo, Work},
 };
 
-pub(super) fn take(
-    core: &mut Core,
-    reply: ReplyTo,
-    id: ChannelId,
-    receipt: Option<Receipt>,
-    mut facts: Vec<Fact>,
-) {
-    if facts.len() > MAX_FACTS {
-        let why = format!("{} facts in one request, and the limit is {MAX_FACTS}", facts.len());
+/// Facts that have passed their checks, and wait for a flush that something else needs.
+#[derive(Default)]
+pub(super) struct Checked(Vec<(ReplyTo, Vec<Offered>)>);
+
+/// The answer is yes only if every set is good. Good sets are kept either way.
+pub(super) fn take(core: &mut Core, reply: ReplyTo, sets: Vec<FactSet>) {
+    let count: usize = sets.iter().map(|set| set.facts.len().max(1)).sum();
+    if count > MAX_FACTS {
+        let why = format!("{count} facts in one request, and the limit is {MAX_FACTS}");
         return core.answer_now(reply, Answer::Refused(Refusal::BadRequest(why)));
     }
-    if let Some(receipt) = &receipt {
-        acceptor::settle(core, id, receipt);
-    }
-    let record = core.record(id);
-    // What the tail holds does not count as known, since a tail may yet be replaced.
-    facts.retain(|fact| !record.pruned && !record.facts.contains(fact) && !is_in_saved_state(&record, fact));
-    let needs_curve = facts.iter().any(|fact| matches!(fact, Fact::Revocation(_)));
-    match (check_preimages(&record, &facts), record.states().next()) {
-        (Ok(()), Some(state)) if needs_curve => {
-            core.work_now(reply, Work::CheckFacts { state: state.clone(), facts });
-        }
-        (Ok(()), None) if !record.pruned => checked(core, reply, id, Err(Invalid::UnknownChannel)),
-        (result, _) => checked(core, reply, id, result.map(|()| facts)),
+    let offered: Vec<_> = sets.into_iter().map(|set| screen(core, set)).collect();
+    if offered.iter().any(|offered| offered.against.is_some()) {
+        core.work_now(reply, Work::CheckFacts(offered));
+    } else {
+        conclude(core, reply, offered);
     }
 }
 
-pub(super) fn checked(core: &mut Core, reply: ReplyTo, id: ChannelId, facts: Result<Vec<Fact>, Invalid>) {
-    // A rejoin may have begun or ended since the request came, and then the check is void.
-    let current = ReplyTo { vector: core.vector(), ..reply };
-    if current.vector != reply.vector {
-        return core.answer_now(current, Answer::Behind);
+impl Checked {
+    pub fn push(&mut self, reply: ReplyTo, offered: Vec<Offered>) {
+        self.0.push((reply, offered));
     }
-    if !core.vouches_for(reply, id) {
-        return;
-    }
-    match facts {
-        Ok(facts) => {
-            keep(core, id, facts);
-            core.answer(reply, Answer::FactsSaved);
-        }
-        Err(invalid) => {
-            // This replica may just be behind, which is why a writer needs three refusals.
-            core.lacking.push((None, Want::reaching(id, core.record(id).saved_count() + 1)));
-            core.answer_now(reply, Answer::Refused(invalid.into()));
+
+    pub fn write(&mut self, core: &mut Core) {
+        for (reply, offered) in mem::take(&mut self.0) {
+            conclude(core, reply, offered);
         }
     }
 }
 
 pub(super) fn keep(core: &mut Core, channel: ChannelId, mut facts: Vec<Fact>) {
     let record = core.record(channel);
-    facts.retain(|fact| !record.facts.contains(fact));
+    facts.retain(|fact| is_new(&record, fact));
     if !facts.is_empty() {
         core.commit(Change::Facts { channel, facts });
     }
 }
 
-fn is_in_saved_state(record: &Channel, fact: &Fact) -> bool {
-    let (Fact::Revocation(revocation), Some(saved)) = (fact, &record.saved) else { return false };
-    saved.revocations.get(revocation.number) == Some(revocation.secret)
+/// Makes every check that needs no curve arithmetic.
+fn screen(core: &mut Core, FactSet { channel, receipt, mut facts }: FactSet) -> Offered {
+    if let Some(receipt) = &receipt {
+        acceptor::settle(core, channel, receipt);
+    }
+    let record = core.record(channel);
+    facts.retain(|fact| is_new(&record, fact));
+    let needs_curve = facts.iter().any(|fact| matches!(fact, Fact::Revocation(_)));
+    // Only a saved commitment can be revoked. A tail may be junk, with any point in it.
+    let against = record.saved.clone().filter(|_| needs_curve);
+    let facts = match record.states().next() {
+        None if !record.pruned => Err(Invalid::UnknownChannel),
+        _ if needs_curve && against.is_none() => Err(Invalid::UnknownCommitment),
+        _ => check_preimages(&record, &facts).map(|()| facts),
+    };
+    Offered { channel, against, facts }
+}
+
+fn conclude(core: &mut Core, reply: ReplyTo, offered: Vec<Offered>) {
+    // A rejoin may have begun or ended since the request came, and then the check is void.
+    let current = ReplyTo { vector: core.vector(), ..reply };
+    if current.vector != reply.vector {
+        return core.answer_now(current, Answer::Behind);
+    }
+    let mut objection = None;
+    for Offered { channel, facts, .. } in offered {
+        match facts {
+            _ if !core.trusted.channel(channel) => {
+                core.trusted.want_soon(channel);
+                objection = Some(Answer::Doubted);
+            }
+            Ok(facts) => keep(core, channel, facts),
+            Err(invalid) => {
+                // This replica may just be behind, which is why a writer needs three refusals.
+                core.lacking.push((None, Want::reaching(channel, core.record(channel).saved_count() + 1)));
+                objection.get_or_insert(Answer::Refused(invalid.into()));
+            }
+        }
+    }
+    match objection {
+        Some(objection) => core.answer_now(reply, objection),
+        None => core.answer(reply, Answer::FactsSaved),
+    }
+}
+
+/// What the tail holds does not count as known, since a tail may yet be replaced.
+fn is_new(record: &Channel, fact: &Fact) -> bool {
+    let in_saved_state = match (fact, &record.saved) {
+        (Fact::Revocation(revocation), Some(saved)) => {
+            saved.revocations.get(revocation.number) == Some(revocation.secret)
+        }
+        _ => false,
+    };
+    !record.pruned && !in_saved_state && !record.facts.contains(fact)
 }
 
 fn check_preimages(record: &Channel, facts: &[Fact]) -> Result<(), Invalid> {
@@ -77,8 +111,7 @@ fn check_preimages(record: &Channel, facts: &[Fact]) -> Result<(), Invalid> {
         if let Fact::Preimage(preimage) = fact
             && !live.get_or_insert_with(|| record.live_hashes()).contains(&preimage.hash())
         {
-            let known = record.states().next().is_some();
-            return Err(if known { Invalid::UnknownPaymentHash } else { Invalid::UnknownChannel });
+            return Err(Invalid::UnknownPaymentHash);
         }
     }
     Ok(())

@@ -42,6 +42,7 @@ pub struct Replica {
     freezer: Freezer,
     catch_up: CatchUp,
     rejoin: Option<Rejoin>,
+    checked_facts: facts::Checked,
     events: EventLog,
     chain: ChainStatus,
 }
@@ -65,6 +66,7 @@ impl Replica {
             freezer: Freezer::default(),
             catch_up: CatchUp::default(),
             rejoin: None,
+            checked_facts: facts::Checked::default(),
             events: EventLog::new(core.run),
             chain: ChainStatus::default(),
             core,
@@ -100,6 +102,7 @@ impl Replica {
         if core.liveness.take_ping(now) {
             replicas().for_each(|peer| core.ask(peer, 0, Request::Ping));
         }
+        self.checked_facts.write(core);
         self.rounds.tick(core);
         self.freezer.tick(core, &mut self.rounds);
         if let Some(rejoin) = &mut self.rejoin {
@@ -115,12 +118,16 @@ impl Replica {
         self.core.now = now;
         match outcome.0 {
             Finding::Verdicts(verdicts) => verdicts.iter().for_each(|v| acceptor::judge(&mut self.core, v)),
-            Finding::Facts { reply, channel, facts } => facts::checked(&mut self.core, reply, channel, facts),
+            Finding::Facts(reply, offered) => self.checked_facts.push(reply, offered),
         }
         self.follow_up();
     }
 
     pub fn take_effects(&mut self) -> Effects {
+        // A flush for facts alone would be in the next update's way, so they wait for one or for the tick.
+        if self.core.effects.writes.iter().any(|write| write.change.needs_flush()) {
+            self.checked_facts.write(&mut self.core);
+        }
         mem::take(&mut self.core.effects)
     }
 
@@ -241,7 +248,7 @@ impl Replica {
                 saved.iter().for_each(|(id, receipt)| acceptor::settle(core, *id, receipt))
             }
             Request::Withdraw(channel) => acceptor::withdraw(core, reply, channel),
-            Request::Facts { channel, receipt, facts } => facts::take(core, reply, channel, receipt, facts),
+            Request::Facts(sets) => facts::take(core, reply, sets),
             Request::Seal { have, ballot, intent } => voter::seal(core, reply, have, ballot, intent),
             Request::Choose { state, ballot, intent } => voter::choose(core, reply, state, ballot, intent),
             Request::Certify { channel, certificate } => voter::certify(core, channel, certificate),

@@ -3,11 +3,7 @@
 //! Callers hand in steps and never choose a `seq` or a stamp. An update stays in its lane until it is
 //! saved or proved invalid, even when its caller has given up, so no other can take its place.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    mem,
-    sync::Arc,
-};
+use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
 use channel::{ChannelId, Step, Update};
 use rustc_hash::FxHashMap;
@@ -25,6 +21,17 @@ use crate::{Answer, Epoch, Proposal, Refusal, ReplicaSet, Request, Stamp, Time, 
 
 /// About a quarter of a second of the cluster's capacity. A longer queue would only add to every wait.
 const MAX_PENDING: usize = 8192;
+
+/// A tick looks again at a request when it has grown a quarter older, and at least this often. Looking at
+/// all of a backlog every millisecond would take the time that clearing it needs.
+const LONGEST_NAP: Duration = Duration::from_millis(20);
+
+/// A request in flight.
+struct Flight {
+    channel: ChannelId,
+    since: Time,
+    wake_at: Time,
+}
 
 struct Queued {
     ticket: Ticket,
@@ -55,8 +62,7 @@ pub(super) struct Lanes {
     epoch: Option<Epoch>,
     attempts: u64,
     lanes: FxHashMap<ChannelId, Lane>,
-    /// Ordered, so that the oldest update is the first to be sent again.
-    by_request: BTreeMap<u64, ChannelId>,
+    by_request: FxHashMap<u64, Flight>,
     pending: usize,
     tips: Tips,
     roster: Roster,
@@ -69,6 +75,10 @@ impl Lanes {
 
     pub fn awaits(&self, id: u64) -> bool {
         self.by_request.contains_key(&id)
+    }
+
+    pub fn is_cold(&self, channel: ChannelId) -> bool {
+        !self.tips.knows(channel) && !self.lanes.contains_key(&channel)
     }
 
     pub fn take_receipt(&mut self, channel: ChannelId) -> Option<Receipt> {
@@ -98,18 +108,41 @@ impl Lanes {
     }
 
     pub fn hear(&mut self, link: &mut Link, from: u8, id: u64, vector: &Vector, answer: Answer) {
-        let Some(&channel) = self.by_request.get(&id) else { return };
+        let Some(Flight { channel, wake_at, .. }) = self.by_request.get_mut(&id) else { return };
+        let channel = *channel;
+        let goes_well = *vector == link.vector
+            && matches!(answer, Answer::Accepted(_) | Answer::Checked(_) | Answer::Signed(_));
+        if !goes_well {
+            *wake_at = link.now;
+        }
         match self.lanes.get_mut(&channel).and_then(|lane| lane.task.as_mut()) {
             Some((_, Task::Read(call))) => drop(call.hear(link, from, vector, answer)),
-            Some((_, Task::Save { save, .. })) => save.hear(link, &mut self.roster, from, vector, answer),
+            Some((_, Task::Save { save, .. })) => {
+                save.hear(link, &mut self.roster, from, vector, answer);
+                if goes_well && !save.has_all_answers() {
+                    return;
+                }
+            }
             None => {}
         }
         self.drive(link, channel);
     }
 
+    /// Makes the next tick look at every request.
+    pub fn wake_all(&mut self) {
+        self.by_request.values_mut().for_each(|flight| flight.wake_at = Time::ZERO);
+    }
+
     pub fn tick(&mut self, link: &mut Link) {
+        let now = link.now;
+        let wake = |flight: &mut Flight| {
+            flight.wake_at = now + (now.saturating_sub(flight.since) / 4).min(LONGEST_NAP);
+            flight.channel
+        };
         let channels: Vec<_> = match self.epoch {
-            Some(_) => self.by_request.values().copied().collect(),
+            Some(_) => {
+                self.by_request.values_mut().filter(|flight| flight.wake_at <= now).map(wake).collect()
+            }
             None => self.lanes.keys().copied().collect(),
         };
         let cut_off = !link.has_majority();
@@ -128,6 +161,7 @@ impl Lanes {
     }
 
     pub fn ask_again(&mut self, replica: u8) {
+        self.wake_all();
         for (_, task) in self.lanes.values_mut().filter_map(|lane| lane.task.as_mut()) {
             match task {
                 Task::Read(call) => call.ask_again(replica),
@@ -182,7 +216,7 @@ impl Lanes {
 
     fn begin_task(&mut self, link: &mut Link, channel: ChannelId, task: Task) {
         let id = link.next_id();
-        self.by_request.insert(id, channel);
+        self.by_request.insert(id, Flight { channel, since: link.now, wake_at: link.now });
         self.lanes.entry(channel).or_default().task = Some((id, task));
     }
 

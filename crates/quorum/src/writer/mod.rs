@@ -6,32 +6,28 @@ mod duties;
 mod errands;
 mod lanes;
 mod link;
+mod queries;
 mod save;
 mod subscription;
 mod takeover;
 mod tips;
 
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{mem, time::Duration};
 
 pub use api::{Error, Operation, Reply, Saved, Ticket};
-use channel::{ChannelId, Invalid};
 
 use self::{
-    call::{Call, Ending},
     errands::Errands,
     lanes::Lanes,
     link::Link,
+    queries::Queries,
     subscription::Subscription,
     takeover::{Takeover, Turn},
 };
-use crate::{
-    Answer, Body, Channel, Event, Have, MAJORITY, Message, Refusal, ReplicaSet, Request, Role, Summary, Time,
-};
+use crate::{Answer, Body, Event, FactSet, MAJORITY, Message, Refusal, ReplicaSet, Request, Role, Time};
 
 /// After this long an operation ends with an error, even if the replicas still answer pings.
 const GIVE_UP: Duration = Duration::from_secs(10);
-/// Facts and reads in flight. Updates have a limit of their own.
-const MAX_QUERIES: usize = 16_384;
 
 /// Feed it events, then send [`Writer::take_sends`] and hand out [`Writer::take_results`].
 pub struct Writer {
@@ -39,8 +35,7 @@ pub struct Writer {
     role: Role,
     takeover: Takeover,
     lanes: Lanes,
-    /// Facts and reads: majority calls that need no epoch and no order.
-    queries: BTreeMap<Ticket, Call>,
+    queries: Queries,
     errands: Errands,
     subscription: Subscription,
     connecting: Vec<(Ticket, Time)>,
@@ -57,7 +52,7 @@ impl Writer {
             link,
             role,
             lanes: Lanes::default(),
-            queries: BTreeMap::new(),
+            queries: Queries::default(),
             errands: Errands::default(),
             subscription: Subscription::default(),
             connecting: Vec::new(),
@@ -97,16 +92,12 @@ impl Writer {
             Answer::Events { events, next } => self.subscription.collect(link, from, id, events, next),
             answer if self.lanes.awaits(id) => self.lanes.hear(link, from, id, &vector, answer),
             answer if self.takeover.awaits(id) => self.takeover.hear(link, from, &vector, answer),
-            answer => match self.queries.get_mut(&id) {
-                Some(call) => {
-                    call.hear(link, from, &vector, answer);
-                    self.drive_query(id);
-                }
-                None => self.errands.hear(link, from, id, answer),
-            },
+            answer if self.queries.awaits(id) => self.queries.hear(link, from, id, &vector, answer),
+            answer => self.errands.hear(link, from, id, answer),
         }
         if vector_moved {
             // Every answer so far is void, and waiting for the tick would add to each wait.
+            self.lanes.wake_all();
             self.tick(now);
         } else {
             self.follow_takeover();
@@ -123,9 +114,7 @@ impl Writer {
         self.takeover.tick(link);
         self.lanes.tick(link);
         self.errands.tick(link);
-        for id in self.queries.keys().copied().collect::<Vec<_>>() {
-            self.drive_query(id);
-        }
+        self.queries.tick(link);
         self.follow_takeover();
     }
 
@@ -134,7 +123,13 @@ impl Writer {
         self.link.send(ReplicaSet::of(replica), 0, Request::Ping);
         self.takeover.ask_again(replica);
         self.lanes.ask_again(replica);
-        self.queries.values_mut().for_each(|call| call.ask_again(replica));
+        self.queries.ask_again(replica);
+    }
+
+    /// Whether the channel has had no step under this epoch, so that the next begins with a read and
+    /// [`Saved::secret_point`] will be missing.
+    pub fn is_cold(&self, channel: channel::ChannelId) -> bool {
+        self.lanes.is_cold(channel)
     }
 
     /// Starts collecting events, from the oldest that the replicas still keep.
@@ -144,6 +139,9 @@ impl Writer {
 
     /// Each message goes to every replica of its set, and may be dropped.
     pub fn take_sends(&mut self) -> Vec<(ReplicaSet, Message)> {
+        if !self.link.sends.is_empty() {
+            self.queries.send_facts(&mut self.link);
+        }
         mem::take(&mut self.link.sends)
     }
 
@@ -166,15 +164,15 @@ impl Writer {
                 self.connecting.push((ticket, link.now + GIVE_UP));
                 return Ok(());
             }
-            Operation::Update { .. } if self.role != Role::Node => return Err(Refusal::Forbidden.into()),
+            Operation::Update { .. } | Operation::Facts { .. } if self.role != Role::Node => {
+                return Err(Refusal::Forbidden.into());
+            }
             Operation::Update { channel, step } => return self.lanes.submit(link, ticket, channel, step),
             Operation::Facts { channel, facts } => {
-                Request::Facts { channel, receipt: self.lanes.take_receipt(channel), facts }
+                let set = FactSet { channel, receipt: self.lanes.take_receipt(channel), facts };
+                return self.queries.save_facts(link, ticket, set);
             }
-            Operation::Read { channel } => {
-                let have = Have { summary: Summary::reaching(channel, 0), history_from: None };
-                Request::Look { have, trusted_only: true }
-            }
+            Operation::Read { channel } => return self.queries.read(link, ticket, channel),
             Operation::Keys { channel, first, count } => Request::Keys { channel, first, count },
             Operation::Close { channel, within_blocks, closing } => {
                 Request::Close { channel, within_blocks, closing }
@@ -187,29 +185,7 @@ impl Writer {
         if !request.allowed_for(self.role) {
             return Err(Refusal::Forbidden.into());
         }
-        if !matches!(request, Request::Facts { .. } | Request::Look { .. }) {
-            return self.errands.submit(link, ticket, request);
-        }
-        link.admit(self.queries.len(), MAX_QUERIES)?;
-        self.queries.insert(ticket, Call::new(link, request));
-        self.drive_query(ticket);
-        Ok(())
-    }
-
-    fn drive_query(&mut self, id: u64) {
-        let link = &mut self.link;
-        let Some(call) = self.queries.get_mut(&id) else { return };
-        let result = match (call.ending(link), &call.request) {
-            (Some(Ending::Agreed), Request::Look { have, .. }) => merge_records(have.summary.id, call),
-            (Some(Ending::Agreed), _) => Ok(Reply::FactsSaved),
-            (Some(Ending::Refused(refusal)), _) => Err(refusal.into()),
-            (Some(Ending::Sealed), _) => Err(Error::Closing),
-            (None, _) if !call.is_hopeless(link) => return call.ask(link, id),
-            (None, Request::Look { .. }) => Err(Refusal::NoMajority.into()),
-            (None, _) => Err(Error::Unknown),
-        };
-        link.finish(id, result);
-        self.queries.remove(&id);
+        self.errands.submit(link, ticket, request)
     }
 
     fn follow_takeover(&mut self) {
@@ -230,17 +206,4 @@ impl Writer {
             link.finish(ticket, if ready { Ok(Reply::Connected) } else { Err(Refusal::NoMajority.into()) });
         }
     }
-}
-
-fn merge_records(id: ChannelId, call: &Call) -> Result<Reply, Error> {
-    let mut view = Channel::empty(id);
-    for (_, answer) in call.poll.answers() {
-        if let Answer::Record(Some(copy)) = answer {
-            view.merge(&copy.record);
-        }
-    }
-    if view.newest().is_none() && !view.is_closing() {
-        return Err(Error::Refused(Invalid::UnknownChannel.into()));
-    }
-    Ok(Reply::Channel(view.into()))
 }

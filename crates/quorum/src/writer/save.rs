@@ -70,6 +70,10 @@ impl Save {
         }
     }
 
+    pub fn has_all_answers(&self) -> bool {
+        self.check.is_none() && self.sign.is_none() && self.call.poll.has_majority()
+    }
+
     /// Ends the save, or sends whatever is due.
     pub fn drive(&mut self, link: &mut Link, roster: &mut Roster, id: u64) -> Option<SaveEnding> {
         if self.release.take_if(|(vector, _)| *vector != link.vector).is_some() {
@@ -77,7 +81,7 @@ impl Save {
         }
         let ending = match (self.invalid.take(), self.call.ending(link)) {
             (Some(refusal), _) | (_, Some(Ending::Refused(refusal))) => Some(SaveEnding::Refused(refusal)),
-            (_, Some(Ending::Agreed)) if self.check.is_none() && self.sign.is_none() => self.open(),
+            _ if self.has_all_answers() => self.open(),
             _ => self.call.is_sealed(link).then_some(SaveEnding::Sealed),
         };
         match ending {

@@ -110,3 +110,18 @@ fn a_replica_that_was_cut_off_copies_the_state_and_a_history_of_many_pages() {
     assert_eq!(bench.disks[4].history.len(), 20);
     assert!(bench.status(4).lag_ms.unwrap() < 200);
 }
+
+#[test]
+fn a_wrong_fact_fails_alone_in_its_batch() {
+    let mut bench = Bench::new();
+    [A, B].into_iter().for_each(|id| bench.advance(0, id, 1));
+    let fact = Fact::Revocation(bench.peers[&B].state().revocation_of(0));
+    let [wrong, right] =
+        [A, B].map(|channel| bench.submit(0, Operation::Facts { channel, facts: vec![fact] }));
+    assert!(matches!(bench.result(right), Ok(Reply::FactsSaved)));
+    assert!(matches!(bench.result(wrong), Err(Error::Refused(Refusal::Invalid(_)))));
+    assert!(
+        replicas()
+            .all(|index| bench.record(index, A).facts.is_empty() && bench.record(index, B).facts == [fact])
+    );
+}

@@ -1,0 +1,145 @@
+//! Majority calls that need no epoch and no order: facts and reads.
+//!
+//! A revocation follows every update, so facts would be half of all messages. They go in batches instead,
+//! together with the next update, and share its packet and its flush.
+
+use std::{collections::BTreeMap, mem, time::Duration};
+
+use channel::{ChannelId, Invalid};
+
+use super::{
+    Error, Reply, Ticket,
+    call::{Call, Ending},
+    link::Link,
+};
+use crate::{Answer, Channel, FactSet, Have, MAX_FACTS, Refusal, Request, Summary, Time, Vector};
+
+const MAX_PENDING: usize = 16_384;
+/// Checking this many takes one worker about half a millisecond.
+const SETS_PER_BATCH: usize = 32;
+/// A batch that met an objection is broken up after this long, so that one channel cannot hold up the rest.
+const SPLIT_AFTER: Duration = Duration::from_millis(20);
+
+struct Query {
+    /// One for a read, and one for each set of facts.
+    tickets: Vec<Ticket>,
+    call: Call,
+    split_at: Option<Time>,
+}
+
+#[derive(Default)]
+pub(super) struct Queries {
+    queries: BTreeMap<u64, Query>,
+    unsent: (Vec<Ticket>, Vec<FactSet>),
+    pending: usize,
+}
+
+impl Queries {
+    pub fn read(&mut self, link: &mut Link, ticket: Ticket, channel: ChannelId) -> Result<(), Error> {
+        self.admit(link)?;
+        let have = Have { summary: Summary::reaching(channel, 0), history_from: None };
+        self.begin(link, vec![ticket], Request::Look { have, trusted_only: true });
+        Ok(())
+    }
+
+    /// The facts wait for [`Queries::send_facts`].
+    pub fn save_facts(&mut self, link: &mut Link, ticket: Ticket, set: FactSet) -> Result<(), Error> {
+        self.admit(link)?;
+        if set.facts.len() > MAX_FACTS / SETS_PER_BATCH {
+            self.begin(link, vec![ticket], Request::Facts(vec![set]));
+            return Ok(());
+        }
+        self.unsent.0.push(ticket);
+        self.unsent.1.push(set);
+        if self.unsent.0.len() == SETS_PER_BATCH {
+            self.send_facts(link);
+        }
+        Ok(())
+    }
+
+    pub fn send_facts(&mut self, link: &mut Link) {
+        let (tickets, sets) = mem::take(&mut self.unsent);
+        if !tickets.is_empty() {
+            self.begin(link, tickets, Request::Facts(sets));
+        }
+    }
+
+    pub fn awaits(&self, id: u64) -> bool {
+        self.queries.contains_key(&id)
+    }
+
+    pub fn hear(&mut self, link: &mut Link, from: u8, id: u64, vector: &Vector, answer: Answer) {
+        let Some(query) = self.queries.get_mut(&id) else { return };
+        let objects = matches!(answer, Answer::Doubted | Answer::Refused(Refusal::Invalid(_)));
+        if objects && query.tickets.len() > 1 {
+            query.split_at.get_or_insert(link.now + SPLIT_AFTER);
+        }
+        query.call.hear(link, from, vector, answer);
+        self.drive(link, id);
+    }
+
+    pub fn tick(&mut self, link: &mut Link) {
+        for id in self.queries.keys().copied().collect::<Vec<_>>() {
+            self.drive(link, id);
+        }
+        self.send_facts(link);
+    }
+
+    pub fn ask_again(&mut self, replica: u8) {
+        self.queries.values_mut().for_each(|query| query.call.ask_again(replica));
+    }
+
+    fn admit(&mut self, link: &Link) -> Result<(), Refusal> {
+        link.admit(self.pending, MAX_PENDING)?;
+        self.pending += 1;
+        Ok(())
+    }
+
+    fn begin(&mut self, link: &mut Link, tickets: Vec<Ticket>, request: Request) {
+        let (id, mut call) = (link.next_id(), Call::new(link, request));
+        call.ask(link, id);
+        self.queries.insert(id, Query { tickets, call, split_at: None });
+    }
+
+    fn drive(&mut self, link: &mut Link, id: u64) {
+        let Some(Query { tickets, call, split_at }) = self.queries.get_mut(&id) else { return };
+        let result = match (call.ending(link), &call.request) {
+            (Some(Ending::Agreed), Request::Look { have, .. }) => merge_records(have.summary.id, call),
+            (Some(Ending::Agreed), _) => Ok(Reply::FactsSaved),
+            (Some(_), _) if tickets.len() > 1 => return self.split(link, id),
+            (Some(Ending::Refused(refusal)), _) => Err(refusal.into()),
+            (Some(Ending::Sealed), _) => Err(Error::Closing),
+            (None, Request::Look { .. }) if call.is_hopeless(link) => Err(Refusal::NoMajority.into()),
+            (None, _) if call.is_hopeless(link) => Err(Error::Unknown),
+            (None, _) if split_at.is_some_and(|at| at <= link.now) => return self.split(link, id),
+            (None, _) => return call.ask(link, id),
+        };
+        self.pending -= tickets.len();
+        tickets.iter().for_each(|ticket| link.finish(*ticket, result.clone()));
+        self.queries.remove(&id);
+    }
+
+    /// Sends each set of a batch alone, so that each gets its own answer.
+    fn split(&mut self, link: &mut Link, id: u64) {
+        if let Some(Query { tickets, call: Call { request: Request::Facts(sets), .. }, .. }) =
+            self.queries.remove(&id)
+        {
+            for (ticket, set) in tickets.into_iter().zip(sets) {
+                self.begin(link, vec![ticket], Request::Facts(vec![set]));
+            }
+        }
+    }
+}
+
+fn merge_records(id: ChannelId, call: &Call) -> Result<Reply, Error> {
+    let mut view = Channel::empty(id);
+    for (_, answer) in call.poll.answers() {
+        if let Answer::Record(Some(copy)) = answer {
+            view.merge(&copy.record);
+        }
+    }
+    if view.newest().is_none() && !view.is_closing() {
+        return Err(Error::Refused(Invalid::UnknownChannel.into()));
+    }
+    Ok(Reply::Channel(view.into()))
+}
