@@ -1,0 +1,59 @@
+# Fee coins: one address, shared out by hash among the replicas that are up
+
+## Problem
+
+A commitment's fee is fixed when it is signed, so in a spike each close needs a child with a confirmed coin.
+About 2,200 fit a block. Two replicas that spend one coin evict each other's closes, and coins that belong to
+a lost zone are missing just when they are needed. Agreeing on each coin through the quorum would add a round
+and a flush to every bump.
+
+## Design
+
+All five hold the key to one address. A coin's user is the first replica that is up, in an order hashed from
+its outpoint. Each replica ranks all claims by deadline and deals them out: a claim goes to the first in its
+channel's order that still has coins. This rests only on confirmed data, so they agree without talking.
+
+Once a transaction is in the mempool its coins belong to the claim, and whoever takes the claim over reads
+them from there. A sender checks that a new coin is unspent in the mempool just before it signs. A
+disagreement therefore costs a retry, never money.
+
+## Options measured
+
+Five real replicas and the simulated chain, in simulated time. 10,000 closes have 6 blocks, at rates from 50
+to 80 sat/vB. Each cell gives the blocks taken and the closes that were late.
+
+```sh
+cargo test --release -p quorumwatch-claims --test chain studies::coins -- --ignored --nocapture
+```
+
+| coins | commit | 11,000 coins, a zone down | 2,500 coins, a zone down | 100 coins: 200 closes, then 100 due in 1 block |
+| --- | --- | --- | --- | --- |
+| **pass on, and yield to urgency (in use)** | | 5, 0 | 5, 0 | 3, 0 |
+| a fixed fifth for each replica | 3aedaca | 5, 0 | **over 30, 6,426** | 3, 0 |
+| stay with the claim that took them | 8e269f6 | 5, 0 | 5, 0 | 4, **100** |
+
+The fixed shares were by hash, so two fifths of each block's change went to the dead zone. An address for each
+replica would not leak like that, but would be left with 1,500 coins, under a block's worth. That was not built.
+
+| coins, all replicas up | blocks | late | packages sent |
+| --- | --- | --- | --- |
+| 1,000 of 1,000,000 sat | 11 | 3,987 | 12,913 |
+| 2,500 of 250,000 sat | 5 | 0 | 15,131 |
+| 15,000 of 250,000 sat | 5 | 0 | 33,800 |
+
+## The reserve
+
+My guess was that each close needs a coin of its own. It does not: change is confirmed with its block, so a
+little over one block's worth keeps every block full, and with fewer replacements. But that holds only if the
+replicas refill the mempool between every two blocks, and real blocks sometimes come seconds apart. It also
+spends the same sum: 1,000 coins of 250,000 sat ran dry after 5,641 closes. So the recommendation stays at a
+coin for each channel, up to 15,000. An operator short of capital loses little by going down to about 2,500
+coins, as long as their sum covers the fees.
+
+## Not built
+
+- **One child for many commitments** would save about a quarter of the weight. It works only while each
+  commitment gets into the mempool alone, since a package is one parent and one child, so it fails in the
+  spike that it is meant for.
+- **Chains of unconfirmed change** would tie unrelated closes together: one replacement evicts all after it.
+- **A wallet on disk** would save the scan at a start, but would be one more thing that an old disk gets wrong.
