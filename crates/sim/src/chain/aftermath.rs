@@ -50,6 +50,10 @@ impl World {
         let debts = self.debts();
         require!(self.record, debts.is_empty(), "the coins add up", "still owed: {debts:?}");
         self.wait_for("a buried channel is pruned", |world| {
+            // A replica may rightly claim more than is owed, with a secret that was never acknowledged.
+            if world.on_chain().chain.mempool_info().transactions > 0 {
+                (0..JUMPS[3]).for_each(|_| world.mine());
+            }
             let mut finished = world.channels.iter().filter(|first| world.is_finished(first));
             let kept = finished.find(|first| !world.oracle.is_pruned(first.id()));
             kept.map_or(Ok(()), |first| Err(format!("channel {}", first.id())))

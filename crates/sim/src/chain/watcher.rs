@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bitcoin::Transaction;
+use bitcoin::{Transaction, TxIn, Txid};
 use bitcoind::RejectionKind;
 use claims::{Command, Effects, Report, SimulatedNode, Task};
 use quorum::{Address, Notice};
@@ -62,14 +62,16 @@ impl World {
                 let is_valid = rejection.kind() != RejectionKind::Invalid;
                 require!(self.record, is_valid, "every broadcast is valid", "replica {index}: {rejection}");
             }
-            package.iter().for_each(|transaction| self.check_broadcast(index, transaction));
+            package
+                .iter()
+                .for_each(|transaction| self.check_broadcast(index, transaction, package[0].compute_txid()));
             self.moment(Moment::Broadcast, Address::Replica(index), Address::Replica(index));
         }
         let delay = self.job_delay(index);
         self.locally(index, delay, Local::Watch(Watch::Finished(report)));
     }
 
-    fn check_broadcast(&self, index: u8, transaction: &Transaction) {
+    fn check_broadcast(&self, index: u8, transaction: &Transaction, first_sent: Txid) {
         let Some(on_chain) = &self.chain else { return };
         let inputs = || transaction.input.iter().map(|input| input.previous_output);
         if let Some(first) = self.channels.iter().find(|first| inputs().any(|input| input == funding(first)))
@@ -85,12 +87,11 @@ impl World {
                 first.id()
             );
         }
-        // Change from a fee coin is no cause: it may confirm between the look and the broadcast.
-        let is_claimed = |input: &bitcoin::TxIn| {
-            input.witness.len() > 2 || input.witness.last().is_some_and(|w| w.len() > 33)
-        };
-        let claimed = transaction.input.iter().filter(|input| is_claimed(input));
-        let cause = claimed.filter_map(|input| on_chain.confirmed_at.get(&input.previous_output.txid)).max();
+        // A fee coin (a signature and a key) is no cause of a broadcast, and nor is a parent sent with it.
+        let is_fee_coin = |input: &TxIn| input.witness.len() == 2 && input.witness[1].len() == 33;
+        let claimed = transaction.input.iter().filter(|input| !is_fee_coin(input));
+        let parents = claimed.map(|input| input.previous_output.txid).filter(|txid| *txid != first_sent);
+        let cause = parents.filter_map(|txid| on_chain.confirmed_at.get(&txid)).max();
         let held_up = self.hosts[usize::from(index)].held_up_until;
         let is_cleared = self.oracle.last_majority(index).is_some_and(|(asked, answered)| {
             cause.is_none_or(|cause| *cause <= asked) && self.now <= answered.max(held_up) + MINORITY_GRACE

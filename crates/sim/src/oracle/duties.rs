@@ -67,7 +67,7 @@ impl Oracle {
         let (Some(truth), Some(&from)) = (self.channels.get(&id), self.looked_from.get(&(index, id))) else {
             return false;
         };
-        let updates = self.attempts.values().map(|attempt| (&attempt.update, attempt.digest));
+        let updates = self.updates.iter().map(|(digest, answers)| (&answers.update, *digest));
         let later = updates.filter(|(update, digest)| {
             update.channel == id && update.seq >= from && self.steps[&self.step_of[digest]].valid
         });

@@ -20,7 +20,7 @@ pub use self::results::Asked;
 use self::{
     disks::Disk,
     results::{Look, Node},
-    wire::{Attempt, Election},
+    wire::{Answers, Election},
 };
 use crate::record::Record;
 
@@ -35,8 +35,9 @@ pub struct Oracle {
     /// The highest that a writer has used.
     epoch: Epoch,
     disks: [Disk; REPLICAS],
-    /// By asker and request id.
-    attempts: FxHashMap<(Address, u64), Attempt>,
+    updates: FxHashMap<Digest, Answers>,
+    /// The update that each request carried, by asker and request id.
+    attempts: FxHashMap<(Address, u64), Digest>,
     elections: FxHashMap<(Address, u64), Election>,
     nodes: BTreeMap<u64, Node>,
     looks: FxHashMap<(u8, u64), Look>,
@@ -88,6 +89,7 @@ impl Oracle {
             false_facts: FxHashSet::default(),
             epoch: Epoch::default(),
             disks: Default::default(),
+            updates: FxHashMap::default(),
             attempts: FxHashMap::default(),
             elections: FxHashMap::default(),
             nodes: BTreeMap::new(),
@@ -149,7 +151,7 @@ impl Oracle {
                 "strict order",
                 "two updates {seq} of {id} are saved"
             );
-            return self.record.path(true, "a saved update is saved again");
+            return;
         }
         let previous = truth.saved.last().map(Arc::as_ref);
         let state = match ChannelState::apply(previous, update, digest) {

@@ -9,10 +9,9 @@ use signer::{LockedRelease, Release, Share};
 
 use super::Oracle;
 
-/// The answers to one request to save an update.
-pub(super) struct Attempt {
+/// The answers to every attempt to save one update.
+pub(super) struct Answers {
     pub update: Arc<Update>,
-    pub digest: Digest,
     shares: Vec<(u8, Share)>,
     locks: Vec<LockedRelease>,
     opened: bool,
@@ -24,8 +23,8 @@ pub(super) struct Election {
     voters: FxHashMap<Vector, ReplicaSet>,
 }
 
-impl Attempt {
-    /// Tries every three shares that include the last. It pays no heed to vectors: the locks must do that.
+impl Answers {
+    /// Tries every three shares that include the last. It pays no heed to stamps or vectors: the locks must do that.
     fn open_with_last(shares: &[(u8, Share)], lock: &LockedRelease) -> Option<Release> {
         let (last, earlier) = shares.split_last()?;
         let mut pairs = (0..earlier.len()).flat_map(|b| (0..b).map(move |a| (earlier[a], earlier[b])));
@@ -83,7 +82,9 @@ impl Oracle {
                 let (update, digest) = (proposal.update.clone(), proposal.update.digest());
                 self.step_of.insert(digest, Digest::of(&update.step));
                 let (shares, locks) = Default::default();
-                self.attempts.insert(key, Attempt { update, digest, shares, locks, opened: false });
+                self.attempts.insert(key, digest);
+                self.record.path(self.updates.contains_key(&digest), "an update is sent under a new stamp");
+                self.updates.entry(digest).or_insert(Answers { update, shares, locks, opened: false });
             }
             Request::Look { .. } => {
                 _ = self.looks_sent.entry(key).or_insert((self.record.now.get(), ReplicaSet::default()))
@@ -99,10 +100,11 @@ impl Oracle {
     fn replied(&mut self, from: u8, key: (Address, u64), vector: Vector, answer: &Answer) {
         match answer {
             Answer::Accepted(_) | Answer::Checked(_) => {
-                let Some(attempt) = self.attempts.get_mut(&key) else { return };
-                if let Some(release) = attempt.hear(from, answer) {
-                    let (update, digest) = (attempt.update.clone(), attempt.digest);
-                    self.record.path(attempt.locks.len() > 1, "an update spans two vectors");
+                let Some(&digest) = self.attempts.get(&key) else { return };
+                let Some(answers) = self.updates.get_mut(&digest) else { return };
+                if let Some(release) = answers.hear(from, answer) {
+                    let update = answers.update.clone();
+                    self.record.path(answers.locks.len() > 1, "an update spans two stamps or vectors");
                     self.released(&update, digest, &release);
                 }
             }
