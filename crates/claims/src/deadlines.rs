@@ -17,6 +17,8 @@ pub(crate) const PREIMAGE_MARGIN: u32 = 3;
 pub(crate) const LEISURELY: u32 = 144;
 /// For our commitment, should a reorg undo another close. That close usually just confirms again.
 pub(crate) const AFTER_REORG: u32 = 12;
+/// A close that a reorg put back in the mempool gets this long, even past our own deadline.
+pub(crate) const RECONFIRM: u32 = 4;
 /// No reorg is expected to reach this deep.
 pub(crate) const BURIED: u32 = 100;
 

@@ -31,8 +31,8 @@ pub(crate) enum Work {
     Follow { from: Option<Tip> },
     ScanWallet { era: u64 },
     CheckCoins(Vec<OutPoint>),
-    LookUp { era: u64, tip: Tip, questions: Vec<Question> },
-    Identify(Vec<(Arc<Channel>, Arc<ChannelParams>, Spend)>),
+    LookUp { era: u64, tip: Tip, questions: Vec<Question>, is_routine: bool },
+    Identify { closes: Vec<(Arc<Channel>, Arc<ChannelParams>, Spend)>, has_suspects: bool },
     Survey(Vec<Arc<Claim>>),
     Send(Vec<Order>),
 }
@@ -56,6 +56,18 @@ pub(crate) const MAX_SENDS: usize = 3;
 impl Task {
     pub const MAX_AT_ONCE: usize = 3 + MAX_LOOK_UPS + MAX_IDENTIFIES + MAX_SURVEYS + MAX_SENDS;
 
+    /// Whether a penalty may be waiting for it. The others can give way to updates.
+    pub fn is_urgent(&self) -> bool {
+        match &self.0 {
+            Work::Follow { .. } => true,
+            Work::ScanWallet { .. } | Work::CheckCoins(_) => false,
+            Work::LookUp { is_routine, .. } => !is_routine,
+            Work::Identify { has_suspects, .. } => *has_suspects,
+            Work::Survey(claims) => claims.iter().any(|claim| claim.is_penalty),
+            Work::Send(orders) => orders.iter().any(|order| order.claim.is_penalty),
+        }
+    }
+
     pub fn run(self, signer: &Signer, history: &dyn History, node: &dyn Node) -> Report {
         Report(match self.0 {
             Work::Follow { from } => Finding::Followed(follow::step(node, from)),
@@ -64,11 +76,11 @@ impl Task {
                 let taken = node.mempool_spenders(&coins);
                 Finding::CoinsChecked(coins, taken)
             }
-            Work::LookUp { era, tip, questions } => {
+            Work::LookUp { era, tip, questions, .. } => {
                 let outpoints: Vec<_> = questions.iter().map(|(outpoint, _)| *outpoint).collect();
                 Finding::LookedUp { era, questions, spends: follow::spends(node, tip, &outpoints) }
             }
-            Work::Identify(closes) => {
+            Work::Identify { closes, .. } => {
                 let identified = closes.into_iter().map(|(record, params, spend)| {
                     let closure = identify(signer, history, (&record, &params), &spend);
                     (record.id, spend, closure)

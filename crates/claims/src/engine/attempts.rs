@@ -190,7 +190,11 @@ impl Engine {
             entry.settle(old.rate, then);
             return false;
         }
-        let yields = is_contested && claim.is_commitment() && height + RIVAL_PATIENCE < claim.deadline;
+        let was_confirmed =
+            channel.and_then(|id| self.channels.undone.get(&id)).is_some_and(|until| height < *until);
+        let yields = is_contested
+            && claim.is_commitment()
+            && (height + RIVAL_PATIENCE < claim.deadline || was_confirmed);
         let wants_to_pay = !yields && would_pay(bid, coins_under(bid));
         // With no coins, all that can be done is to send a commitment alone.
         let lacks_coins =

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bitcoin::OutPoint;
-use channel::{ChannelId, PaymentHash, Preimage, tx};
+use channel::{ChannelId, ChannelState, PaymentHash, Preimage, tx};
 use quorum::{Channel, Event, Spender};
 use rustc_hash::FxHashMap;
 
@@ -12,7 +12,7 @@ use super::Engine;
 use crate::Command;
 use crate::case::{Case, Circumstances, Fate};
 use crate::claim::Claim;
-use crate::deadlines::{PROMPT, forced_close_due, htlcs_due};
+use crate::deadlines::{PROMPT, RECONFIRM, forced_close_due, htlcs_due};
 use crate::follow::Spend;
 use crate::identify::Closure;
 use crate::index::{Index, funding, params};
@@ -29,6 +29,8 @@ pub(super) struct Channels {
     pub cases: BTreeMap<ChannelId, Case>,
     /// The cases that lack data.
     pub incomplete: BTreeSet<ChannelId>,
+    /// For channels whose close a reorg undid: the height up to which it is left to confirm again.
+    pub undone: BTreeMap<ChannelId, u32>,
     /// The outputs that cases watch.
     watched: FxHashMap<OutPoint, ChannelId>,
     /// Those whose claims have to be worked out again.
@@ -41,6 +43,14 @@ pub(super) struct Channels {
     /// How far the search of all channels for those hashes has come, and whether another must follow.
     search: Option<ChannelId>,
     search_again: bool,
+}
+
+/// Whether a close may be a cheat: it does not bear the number of the commitment that we froze at.
+fn is_suspect(record: &Channel, spend: &Spend) -> bool {
+    let is_ours = |state: &ChannelState| {
+        tx::commitment_number(&state.params, &spend.transaction) == state.holder_number()
+    };
+    !record.frozen().is_some_and(|(state, _)| is_ours(state))
 }
 
 impl Channels {
@@ -137,7 +147,10 @@ impl Engine {
             }
             self.channels.stale.insert(*id);
         }
-        undone.into_iter().for_each(|id| self.drop_case(id));
+        for id in undone {
+            self.drop_case(id);
+            self.channels.undone.insert(id, self.follower.height() + RECONFIRM);
+        }
     }
 
     /// For a node that has never seen the chain we followed.
@@ -222,9 +235,11 @@ impl Engine {
         let (case, params) = (cases.get_mut(&id)?, params(record)?);
         if case.outdated && !case.identifying {
             case.identifying = true;
-            let ours = record.frozen().and_then(|(state, _)| state.holder_number());
-            let number = tx::commitment_number(params, &case.spend.transaction);
-            if number == ours { to_identify.push_back(id) } else { to_identify.push_front(id) }
+            if is_suspect(record, &case.spend) {
+                to_identify.push_front(id)
+            } else {
+                to_identify.push_back(id)
+            }
         }
         let (height, sweep_script) = (self.follower.height(), &*self.sweep_script);
         let assessment = case.assess(&Circumstances { record, params, height, sweep_script, preimages });
@@ -286,7 +301,8 @@ impl Engine {
                 return;
             }
             self.channels.identifying += 1;
-            self.start(Work::Identify(batch));
+            let has_suspects = batch.iter().any(|(record, _, spend)| is_suspect(record, spend));
+            self.start(Work::Identify { closes: batch, has_suspects });
         }
     }
 
@@ -341,6 +357,7 @@ impl Engine {
 
     fn forget(&mut self, id: ChannelId) {
         self.drop_case(id);
+        self.channels.undone.remove(&id);
         self.channels.index.remove(id);
         if self.docket.set(Some(id), Vec::new()) {
             self.attempts.replan();

@@ -41,13 +41,14 @@ impl Engine {
         while self.look_ups.running < MAX_LOOK_UPS && self.now >= self.look_ups.not_before {
             let LookUps { urgent, routine, running, .. } = &mut self.look_ups;
             // Routine questions leave room for urgent ones.
-            let queue = if urgent.is_empty() && *running == 0 { routine } else { urgent };
+            let is_routine = urgent.is_empty() && *running == 0;
+            let queue = if is_routine { routine } else { urgent };
             if queue.is_empty() {
                 return;
             }
             let questions = queue.drain(..queue.len().min(QUESTIONS_PER_TASK)).collect();
             *running += 1;
-            self.start(Work::LookUp { era, tip, questions });
+            self.start(Work::LookUp { era, tip, questions, is_routine });
         }
     }
 

@@ -88,6 +88,33 @@ fn a_cooperative_close_that_never_comes_is_forced_at_its_deadline() {
 }
 
 #[test]
+fn a_cooperative_close_that_a_reorg_undoes_past_its_deadline_is_left_to_confirm_again() {
+    let mut world = World::new();
+    let id = world.open();
+    let (close, ours) = agree_to_close(&mut world, id, 2);
+    world.chain.broadcast(&[close]).unwrap();
+    world.mine(3);
+    world.chain.reorg(3).unwrap();
+    world.wait(5000);
+    assert!(world.sent.is_empty());
+    world.assert_coins_add_up(ours);
+}
+
+#[test]
+fn a_close_of_theirs_that_is_stuck_in_the_mempool_is_replaced_before_our_deadline() {
+    let mut world = World::new();
+    let id = world.open();
+    world.set_fees(50, 1);
+    world.chain.broadcast(&[world.theirs(id, 0).tx]).unwrap();
+    world.close(&[id], 4);
+    world.mine(2);
+    assert!(world.sent.is_empty());
+    world.mine(2);
+    assert!(told(&world, id, Spender::Holder));
+    world.assert_coins_add_up(world.ours(id, &[]));
+}
+
+#[test]
 fn an_unknown_spend_raises_an_alarm_and_our_balance_is_still_collected() {
     let mut world = World::new();
     let id = world.open();

@@ -65,6 +65,25 @@ fn a_wiped_replica_finds_closes_from_before_it_knew_their_channels() {
 }
 
 #[test]
+fn a_doubted_replica_does_not_send_our_commitment() {
+    let mut world = World::new();
+    let id = world.open();
+    world.machines.iter_mut().for_each(|machine| machine.reaches_chain = false);
+    world.close(&[id], 6);
+    world.wait(500);
+    // All hold the certificate, but none of the three that return can prove its disk.
+    replicas().for_each(|replica| world.kill(replica));
+    world.machines.iter_mut().for_each(|machine| machine.reaches_chain = true);
+    (0..3).for_each(|replica| world.start(replica, Condition::Unproven));
+    world.mine(3);
+    assert!(world.sent.is_empty());
+    (3..5).for_each(|replica| world.start(replica, Condition::Unproven));
+    world.mine(3);
+    assert!(world.is_closed(id));
+    world.assert_coins_add_up(world.ours(id, &[]));
+}
+
+#[test]
 fn a_transaction_that_the_mempool_lost_is_sent_again() {
     let mut world = World::new();
     let id = world.open();

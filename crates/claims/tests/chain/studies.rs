@@ -2,9 +2,13 @@
 //!
 //! `cargo test --release -p quorumwatch-claims --test chain studies -- --ignored --nocapture`
 
+use std::sync::Arc;
+use std::time::Instant;
+
 use bitcoin::FeeRate;
-use channel::ChannelId;
-use quorumwatch_claims::{Reserve, close_cost};
+use channel::{ChannelId, ChannelState, Digest};
+use quorum::Channel;
+use quorumwatch_claims::{Engine, Reserve, close_cost};
 use simchain::Chain;
 
 use crate::world::World;
@@ -96,4 +100,33 @@ studies! {
     coins_for_one_block_with_a_zone_down: Study { coins: 2500, down: &[0, 1], ..MASS_CLOSE },
     coins_for_half_a_block: Study { coins: 1000, coin_sat: 1_000_000, ..MASS_CLOSE },
     coins_when_the_urgent_come_last: Study { coins: 100, closes: &[(200, 6), (100, 1)], ..MASS_CLOSE },
+}
+
+/// In real time, unlike the others.
+#[test]
+#[ignore = "a measurement"]
+fn index_of_a_million_channels() {
+    const CHANNELS: u64 = 1_000_000;
+    let mut world = World::new();
+    let id = world.open();
+    world.update(id, 2, 1000);
+    let model = world.machines[0].disk.image.channels[&id].newest().unwrap().clone();
+    let record = |number: u64| {
+        let (id, mut state) =
+            (ChannelId(number.wrapping_mul(0x9e37_79b9_7f4a_7c15)), ChannelState::clone(&model));
+        Arc::make_mut(&mut state.params).funding.txid = Digest::of(&number).0;
+        Arc::new(Channel { saved: Some(Arc::new(ChannelState { id, ..state })), ..Channel::empty(id) })
+    };
+    let records: Vec<_> = (0..CHANNELS).map(record).collect();
+    let resident_bytes = || {
+        let pages = std::fs::read_to_string("/proc/self/statm").unwrap();
+        4096 * pages.split(' ').nth(1).unwrap().parse::<u64>().unwrap()
+    };
+    let (mut engine, before) = (Engine::new(0, world.signer(), world.now), resident_bytes());
+    for pass in ["new", "changed"] {
+        let began = Instant::now();
+        records.iter().for_each(|record| engine.changed(record.clone()));
+        println!("\n{pass}: {:?} a record", began.elapsed() / CHANNELS as u32);
+    }
+    println!("{} bytes a channel, with its look-up waiting", (resident_bytes() - before) / CHANNELS);
 }

@@ -1,7 +1,8 @@
 //! The chain watcher: the threads that run a [`claims::Engine`] beside the replica.
 //!
 //! The engine's thread takes the replica's lock, so it keeps its priority and does little. Signing, parsing
-//! and every call to the Bitcoin node happen on threads that give way to updates.
+//! and calls to the Bitcoin node happen on other threads, which give way to updates unless a penalty may be
+//! waiting for them.
 
 mod inbox;
 mod node;
@@ -12,11 +13,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use claims::{Command, Effects, Engine, Task};
+use claims::{Command, Effects, Engine};
 use quorum::{Channel, Event};
 use signer::Signer;
 use store::HistoryReader;
-use tokio::{runtime::Runtime, sync::watch};
+use tokio::{
+    runtime::{self, Runtime},
+    sync::watch,
+};
 use tracing::{debug, warn};
 use wire::ReplicaConfig;
 
@@ -51,20 +55,23 @@ impl Watcher {
         (signer, history): (Arc<Signer>, HistoryReader),
         records: Vec<Arc<Channel>>,
     ) -> Result<Self, Error> {
-        let runtime = tokio::runtime::Builder::new_multi_thread()
+        let urgent = runtime::Builder::new_multi_thread()
             .worker_threads(1)
-            .max_blocking_threads(Task::MAX_AT_ONCE)
             .thread_name("chain")
-            .on_thread_start(lower_priority)
             .enable_all()
             .build()?;
+        // A thread cannot get its priority back, so these are a pool of their own.
+        let routine = runtime::Builder::new_current_thread()
+            .thread_name("chain-routine")
+            .on_thread_start(lower_priority)
+            .build()?;
         let (running, stopped) = watch::channel(());
-        let node = RpcNode::new(&config.chain, runtime.handle().clone(), stopped)?;
+        let node = RpcNode::new(&config.chain, urgent.handle().clone(), stopped)?;
         let mut engine = Engine::new(config.index, &signer, Duration::ZERO);
         let tools = Arc::new(Tools { signer, history, node, inbox: inbox.clone() });
         let thread = thread::Builder::new().name("watcher".to_owned()).spawn(move || {
             records.into_iter().for_each(|record| engine.changed(record));
-            watch(engine, &replica, &runtime, &tools);
+            watch(engine, &replica, [&urgent, &routine], &tools);
             drop(running);
         })?;
         Ok(Self { inbox, thread: Some(thread) })
@@ -80,7 +87,7 @@ impl Drop for Watcher {
     }
 }
 
-fn watch(mut engine: Engine, replica: &Handle, runtime: &Runtime, tools: &Arc<Tools>) {
+fn watch(mut engine: Engine, replica: &Handle, [urgent, routine]: [&Runtime; 2], tools: &Arc<Tools>) {
     let started = Instant::now();
     loop {
         let mail = tools.inbox.take(TICK);
@@ -96,7 +103,8 @@ fn watch(mut engine: Engine, replica: &Handle, runtime: &Runtime, tools: &Arc<To
         let Effects { commands, tasks } = engine.take_effects();
         for task in tasks {
             let tools = tools.clone();
-            runtime.spawn_blocking(move || {
+            let pool = if task.is_urgent() { urgent } else { routine };
+            pool.spawn_blocking(move || {
                 let report = task.run(&tools.signer, &tools.history, &tools.node);
                 tools.inbox.post(|mail| mail.reports.push(report));
             });
