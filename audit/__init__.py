@@ -1,0 +1,1 @@
+"""An independent check of quorumwatch's promises. See docs/audit.md."""

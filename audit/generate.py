@@ -1,0 +1,235 @@
+"""Prints a random trace in which faults, closes, cheats, reorgs and fee spikes overlap.
+
+It stays within the faults that are covered: at most two disks are bad at a time. Every fault ends before the
+trace does, and enough blocks follow for every deadline to be judged.
+"""
+
+import argparse
+import json
+import random
+from dataclasses import dataclass
+from typing import Any
+
+from audit.timeline import REPLICAS, Timeline
+
+CALM_MS = 4000.0
+LAST_BLOCKS = 9
+MAX_BAD_DISKS = 2
+Event = dict[str, Any]
+
+
+@dataclass(frozen=True)
+class Shape:
+    channels: int
+    rate: float
+    storm_ms: float
+    block_ms: float
+    # Closes and cheats, for each one that a small run has.
+    scale: int = 1
+
+    @property
+    def end_ms(self) -> float:
+        return self.storm_ms + CALM_MS + LAST_BLOCKS * self.block_ms
+
+
+def traffic(dice: random.Random, shape: Shape, endings: list[Event]) -> list[Event]:
+    """Half of it goes to a tenth of the channels, and little to those that have ended."""
+    ended = {
+        ch: event["t"]
+        for event in endings
+        if event["op"] != "update"
+        for ch in event.get("chs", [event.get("ch")])
+    }
+    events, t = [], 0.0
+    hot = max(shape.channels // 10, 1)
+    while (t := t + dice.expovariate(shape.rate / 1000)) < shape.storm_ms + CALM_MS:
+        ch = dice.randrange(hot if dice.random() < 0.5 else shape.channels)
+        while ended.get(ch, t) < t - 250 and dice.random() < 0.9:
+            ch = dice.randrange(shape.channels)
+        events.append({"t": t, "op": "update", "ch": ch, "htlcs": dice.choice([0, 0, 1, 2, 2, 3, 6])})
+    return events
+
+
+def endings(dice: random.Random, shape: Shape, faults: list[Event]) -> list[Event]:
+    """Ends channels in every way, amid a burst of their updates, and half of them just as a fault strikes."""
+    events = []
+    victims = dice.sample(range(shape.channels), min(shape.channels // 3, 90 * shape.scale))
+    opened = shape.channels
+    for t in sorted(dice.uniform(0, shape.storm_ms - 1000) for _ in range(5)):
+        events += [{"t": t, "op": "open", "ch": opened}, {"t": t, "op": "update", "ch": opened, "htlcs": 1}]
+        events += _ending(dice, opened, t + dice.choice([0, 0.5, 900]))
+        opened += 1
+    for index, ch in enumerate(victims):
+        near_fault = faults and dice.random() < 0.5
+        t = (
+            dice.choice(faults)["t"] + dice.uniform(-15, 15)
+            if near_fault
+            else dice.uniform(0, shape.storm_ms)
+        )
+        t = min(max(t, 0), shape.storm_ms)
+        htlcs = dice.choice([30, 483, 966]) if index < 2 else dice.choice([0, 1, 2, 5, 12])
+        burst = [dice.uniform(0, t) for _ in range(2)] + [max(t + dice.uniform(-4, 3), 0) for _ in range(3)]
+        updates = [{"t": at, "op": "update", "ch": ch, "htlcs": htlcs} for at in burst]
+        if dice.random() < 0.1:
+            events += [update | {"expiry": dice.choice([1, 3, 20, 25])} for update in updates]
+        else:
+            events += updates + _ending(dice, ch, t)
+        if dice.random() < 0.25:
+            events += _ending(dice, ch, min(t + dice.choice([0, 1, 2 * shape.block_ms]), shape.storm_ms))
+    crowd = dice.sample(range(shape.channels), min(shape.channels // 10, 100 * shape.scale))
+    return [*events, {"t": dice.uniform(0, shape.storm_ms), "op": "close", "chs": crowd}]
+
+
+def _ending(dice: random.Random, ch: int, t: float) -> list[Event]:
+    cheat = {
+        "op": "cheat",
+        "ch": ch,
+        "back": dice.choice([1, 1, 2, 3, 10**6]),
+        "second_stage": dice.random() < 0.5,
+    }
+    close = {"op": "close", "chs": [ch], "within": dice.choice([2, 3, 6])}
+    kinds: list[Event] = [
+        cheat,
+        cheat,
+        close,
+        close,
+        {"op": "remote_close", "ch": ch},
+        {"op": "mutual_close", "ch": ch},
+    ]
+    return [{"t": t} | dice.choice(kinds)]
+
+
+def chain(dice: random.Random, shape: Shape) -> list[Event]:
+    events: list[Event] = []
+    t, mined = 0.0, 0
+    while (t := t + shape.block_ms * dice.uniform(0.8, 1.2)) < shape.end_ms:
+        stormy = t < shape.storm_ms
+        if stormy and mined > 3 and dice.random() < 0.15:
+            events.append({"t": t, "op": "reorg", "depth": dice.randint(1, 3)})
+            continue
+        events.append({"t": t, "op": "mine"})
+        mined += 1
+        if stormy and dice.random() < 0.2:
+            rate = dice.choice([1, 2, 10, 50, 120])
+            spike = {"op": "feerate", "sat_vb": rate, "floor": dice.choice([1, 1, max(rate // 2, 1)])}
+            events.append({"t": t + shape.block_ms * dice.uniform(0, 0.3)} | spike)
+    return events
+
+
+class Storm:
+    """Draws faults one after another. Each has its remedy drawn with it, so they overlap freely."""
+
+    def __init__(self, dice: random.Random, shape: Shape) -> None:
+        self.dice, self.shape = dice, shape
+        self.events: list[Event] = []
+        self.busy_until: dict[object, float] = {}
+        self.snapshots: set[int] = set()
+        self.bad_disks: set[int] = set()
+
+    def draw(self, gap_ms: float) -> list[Event]:
+        kinds = (
+            [self.outage] * 5 + [self.partition] * 2 + [self.chain_cut, self.snapshot, self.restart_client]
+        )
+        t = 0.0
+        while (t := t + self.dice.expovariate(1 / gap_ms)) < self.shape.storm_ms - 500:
+            (self.blackout if self.dice.random() < 0.03 else self.dice.choice(kinds))(t)
+        return self.events
+
+    def _take(self, subject: object, t: float) -> float | None:
+        """When a fault that begins at `t` ends, or None if its subject has one already."""
+        if self.busy_until.get(subject, -1) >= t:
+            return None
+        end = min(
+            t + self.dice.choice([60, 300, 1200, 3000, 7000]) * self.dice.uniform(1, 1.5), self.shape.storm_ms
+        )
+        self.busy_until[subject] = end
+        return end
+
+    def _add(self, t: float, op: str, replica: int) -> None:
+        self.events.append({"t": t, "op": op, "replica": replica})
+
+    def outage(self, t: float) -> None:
+        replica = self.dice.randrange(5)
+        if (end := self._take(replica, t)) is None:
+            return
+        op = self.dice.choice(["pause", "pause", "kill", "kill", "kill", "power_off"])
+        self._add(t, op, replica)
+        self.bad_disks &= self._unproven_from(t)
+        if op != "pause" and self.dice.random() < 0.5 and len(self.bad_disks | {replica}) <= MAX_BAD_DISKS:
+            self._add(t + 1, "restore" if replica in self.snapshots else "wipe", replica)
+            self.bad_disks.add(replica)
+        self._add(end, "resume" if op == "pause" else "start", replica)
+
+    def _unproven_from(self, t: float) -> set[int]:
+        phases = Timeline(self.events, hopeful=False).during(t - 100, t + 100)
+        return {replica for phase in phases for replica in phase.doubted}
+
+    def blackout(self, t: float) -> None:
+        for replica in sorted(REPLICAS):
+            if end := self._take(replica, t):
+                self._add(t, "power_off", replica)
+                self._add(end, "start", replica)
+
+    def partition(self, t: float) -> None:
+        if (end := self._take("network", t)) is None:
+            return
+        members: list[int | str] = [*sorted(REPLICAS), "client"]
+        listed = self.dice.sample(members, self.dice.choice([2, 4, 5, 6, 6, 6]))
+        ends = sorted(
+            self.dice.sample(range(1, len(listed)), min(self.dice.choice([1, 1, 2]), len(listed) - 1))
+        )
+        sides = [listed[start:stop] for start, stop in zip([0, *ends], [*ends, len(listed)], strict=True)]
+        self.events.append({"t": t, "op": "partition", "sides": sides, "one_way": self.dice.random() < 0.3})
+        self.events.append({"t": end, "op": "heal"})
+
+    def chain_cut(self, t: float) -> None:
+        replica = self.dice.randrange(5)
+        if end := self._take(("chain", replica), t):
+            self._add(t, "chain_off", replica)
+            self._add(end, "chain_on", replica)
+
+    def snapshot(self, t: float) -> None:
+        replica = self.dice.randrange(5)
+        self._add(t, "snapshot", replica)
+        self.snapshots.add(replica)
+
+    def restart_client(self, t: float) -> None:
+        self.events.append({"t": t, "op": "restart_client"})
+
+
+def generate(seed: int, shape: Shape, outside_faults: list[Event] | None = None) -> list[Event]:
+    dice = random.Random(seed)
+    faults = Storm(dice, shape).draw(gap_ms=dice.choice([400, 900, 2000]))
+    aims = faults
+    if outside_faults is not None:
+        faults, aims = [fault for fault in faults if fault["op"] == "restart_client"], outside_faults
+    ends = endings(dice, shape, aims)
+    events = faults + traffic(dice, shape, ends) + ends + chain(dice, shape)
+    events.sort(key=lambda event: event["t"])
+    header = {"trace": 1, "channels": shape.channels, "seed": seed}
+    return [header, *(event | {"t": round(event["t"], 3)} for event in events)]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("seed", type=int)
+    parser.add_argument("--channels", type=int, default=400)
+    parser.add_argument("--rate", type=float, default=200, help="updates a second")
+    parser.add_argument("--seconds", type=float, default=30, help="how long faults go on")
+    parser.add_argument("--block-ms", type=float, default=1500, help="the mean time between blocks")
+    parser.add_argument("--scale", type=int, default=1, help="multiplies the closes and cheats")
+    parser.add_argument(
+        "--outside-faults",
+        type=float,
+        nargs="*",
+        metavar="MS",
+        help="leave out the faults of replicas, and aim closes and cheats at these times instead",
+    )
+    args = parser.parse_args()
+    shape = Shape(args.channels, args.rate, args.seconds * 1000, args.block_ms, args.scale)
+    outside = None if args.outside_faults is None else [{"t": t} for t in args.outside_faults]
+    print("\n".join(map(json.dumps, generate(args.seed, shape, outside))))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,98 @@
+"""Loads the raw record of a run."""
+
+import json
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from audit.timeline import Timeline
+from audit.transaction import Outpoint, Transaction, decode
+
+Line = dict[str, Any]
+
+
+def read_lines(path: Path) -> Iterator[Line]:
+    with path.open(encoding="utf-8-sig") as file:
+        yield from (json.loads(line) for line in file if line.strip())
+
+
+@dataclass(frozen=True, slots=True)
+class Submission:
+    t: float
+    # None for the counterparty.
+    replica: int | None
+    tx: Transaction
+    accepted: bool
+
+
+@dataclass(frozen=True, slots=True)
+class Block:
+    t: float
+    height: int
+    txids: list[str]
+    connected: bool
+
+
+@dataclass(frozen=True, slots=True)
+class FundingSpend:
+    ch: int
+    # None for a cooperative close.
+    number: int | None
+
+
+class Record:
+    def __init__(self, folder: Path) -> None:
+        self.funding: dict[Outpoint, tuple[int, int]] = {}
+        for line in read_lines(folder / "channels.jsonl"):
+            txid, vout = line["funding"].split(":")
+            self.funding[txid, int(vout)] = (line["ch"], line["obscure"])
+
+        self.requests: dict[int, list[Line]] = defaultdict(list)
+        for line in read_lines(folder / "client.jsonl"):
+            self.requests[line["ch"]].append(line)
+        for lines in self.requests.values():
+            lines.sort(key=lambda line: (line["done"], line.get("state", 0)))
+
+        self.submissions: list[Submission] = []
+        self.blocks: list[Block] = []
+        self._read_chain(folder / "chain.jsonl")
+        self.transactions = {submission.tx.txid: submission.tx for submission in self.submissions}
+        self.ours = {submission.tx.txid for submission in self.submissions if submission.replica is not None}
+
+        self.faults = list(read_lines(folder / "faults.jsonl"))
+        self.at_best = Timeline(self.faults, hopeful=True)
+        self.at_worst = Timeline(self.faults, hopeful=False)
+
+        # These two files go beyond the trace format, and the checks that need them are skipped without.
+        run, coins = folder / "run.json", folder / "coins.jsonl"
+        self.run: Line = json.loads(run.read_text()) if run.exists() else {}
+        self.fee_scripts = {coin["script"] for coin in read_lines(coins)} if coins.exists() else set()
+
+    def _read_chain(self, path: Path) -> None:
+        decoded: dict[str, Transaction] = {}
+        for line in read_lines(path):
+            if line["event"] != "submit":
+                self.blocks.append(Block(line["t"], line["height"], line["txids"], line["event"] == "block"))
+                continue
+            if line["hex"] not in decoded:
+                decoded[line["hex"]] = decode(bytes.fromhex(line["hex"]))
+            replica = None if line["from"] == "counterparty" else int(line["from"].removeprefix("replica"))
+            self.submissions.append(Submission(line["t"], replica, decoded[line["hex"]], line["accepted"]))
+
+    def funding_spend(self, tx: Transaction) -> FundingSpend | None:
+        for outpoint in tx.inputs:
+            if outpoint in self.funding:
+                ch, obscure = self.funding[outpoint]
+                return FundingSpend(ch, tx.commitment_number(obscure))
+        return None
+
+    def lines(self, ch: int, *ops: str) -> list[Line]:
+        return [line for line in self.requests.get(ch, []) if line["op"] in ops]
+
+    def updates(self, ch: int) -> list[Line]:
+        return self.lines(ch, "update", "resolve")
+
+    def saves(self, ch: int) -> list[Line]:
+        return [line for line in self.updates(ch) if line["result"] == "saved"]

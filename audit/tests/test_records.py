@@ -1,0 +1,200 @@
+"""Each doctored record must break exactly the promises named, and each harmless change none."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from audit.findings import Promise
+from audit.generate import Shape, generate
+from audit.tests.sample import CHEAT, LOCKED, OUR_SWEEP, OURS, PENALTY, Sample, commitment, secret, spend
+
+Change = Callable[[Sample], None]
+CASES: list[tuple[Change, set[Promise]]] = []
+
+
+def breaks(*promises: Promise) -> Callable[[Change], Change]:
+    def register(change: Change) -> Change:
+        CASES.append((change, set(promises)))
+        return change
+
+    return register
+
+
+@breaks()
+def nothing(_: Sample) -> None:
+    pass
+
+
+@breaks(Promise.SECRETS)
+def a_secret_off_the_chain(run: Sample) -> None:
+    run.update(2, 1)["secret"] = "11" * 32
+
+
+@breaks(Promise.SECRETS)
+def the_secrets_of_another_channel(run: Sample) -> None:
+    for state in range(1, 5):
+        run.update(2, state)["secret"] = run.update(1, state)["secret"]
+
+
+@breaks(Promise.ORDER)
+def a_gap(run: Sample) -> None:
+    run.client.remove(run.update(2, 2))
+
+
+@breaks(Promise.ORDER)
+def two_states_swapped(run: Sample) -> None:
+    run.update(2, 2)["done"] = 350
+
+
+@breaks(Promise.MAJORITY_SAVES)
+def a_save_by_two(run: Sample) -> None:
+    run.fault(150, "pause", 0, 1, 2)
+    run.fault(250, "resume", 0, 1, 2)
+
+
+@breaks(Promise.MAJORITY_SAVES)
+def a_save_whose_answers_were_cut_off(run: Sample) -> None:
+    run.faults += [{"t": 150, "op": "partition", "sides": [[0, 1, 2], ["client"]], "one_way": True}]
+    run.faults += [{"t": 250, "op": "heal"}]
+
+
+@breaks(Promise.MAJORITY_SAVES)
+def a_save_that_needed_an_unproven_disk(run: Sample) -> None:
+    run.fault(110, "kill", 0, 1)
+    run.fault(115, "power_off", 2)
+    run.fault(170, "start", 2)
+    run.fault(250, "start", 0, 1)
+
+
+@breaks()
+def a_save_with_two_down_and_a_third_restarted(run: Sample) -> None:
+    run.fault(110, "kill", 0, 1, 2)
+    run.fault(170, "start", 2)
+    run.fault(250, "start", 0, 1)
+
+
+@breaks(Promise.KEPT)
+def a_saved_state_lost(run: Sample) -> None:
+    run.client[-1]["state"] = 3
+
+
+@breaks(Promise.ANSWERED)
+def work_left_standing(run: Sample) -> None:
+    run.client.append({"op": "update", "ch": 2, "t": 500, "done": 20_000, "result": "unfinished"})
+
+
+@breaks()
+def work_left_to_a_minority(run: Sample) -> None:
+    work_left_standing(run)
+    run.fault(18_000, "kill", 0, 1, 2)
+
+
+@breaks(Promise.CLOSING_FINAL, Promise.NOT_REVOKED)
+def a_secret_released_after_the_broadcast(run: Sample) -> None:
+    late = {"t": 1500, "done": 1502, "state": 5, "secret": secret(bytes(32), 4), "stake": {"number": 5}}
+    run.client.append(run.update(0, 4) | late)
+
+
+@breaks(Promise.NOT_REVOKED, Promise.ONE_STATE)
+def a_revoked_state_that_the_chain_refused(run: Sample) -> None:
+    run.submitted.append((2500, "replica3", commitment(0, 3)))
+
+
+@breaks(Promise.ONE_STATE)
+def a_state_that_the_node_never_sent(run: Sample) -> None:
+    run.submitted.append((2500, "replica3", commitment(0, 5)))
+
+
+@breaks(Promise.MAJORITY_SENDS)
+def a_penalty_from_a_minority(run: Sample) -> None:
+    run.faults.append({"t": 1500, "op": "partition", "sides": [[0, 1], [2, 3, 4]]})
+
+
+@breaks(Promise.MAJORITY_SENDS)
+def a_resend_long_after_the_majority_went(run: Sample) -> None:
+    run.fault(3000, "kill", 2, 3, 4)
+    run.submitted.append((9000, "replica0", OURS))
+
+
+@breaks()
+def a_send_after_a_long_pause(run: Sample) -> None:
+    a_resend_long_after_the_majority_went(run)
+    run.fault(3000, "pause", 0)
+    run.fault(8900, "resume", 0)
+
+
+@breaks(Promise.NOT_NEEDLESS)
+def a_close_for_nothing(run: Sample) -> None:
+    run.submitted.append((2500, "replica3", commitment(2, 4)))
+
+
+@breaks()
+def a_close_for_an_expired_htlc(run: Sample) -> None:
+    a_close_for_nothing(run)
+    run.update(2, 4)["stake"]["offered_expiry"] = 199
+
+
+@breaks(Promise.PUNISHED)
+def a_penalty_in_the_fourth_block(run: Sample) -> None:
+    run.blocks |= {3000: [OUR_SWEEP], 6000: [PENALTY]}
+
+
+@breaks()
+def a_late_penalty_after_a_block_with_no_majority(run: Sample) -> None:
+    a_penalty_in_the_fourth_block(run)
+    run.fault(2500, "chain_off", 0, 1, 2)
+    run.fault(3500, "chain_on", 0)
+
+
+@breaks(Promise.PUNISHED)
+def an_htlc_left_to_the_cheater(run: Sample) -> None:
+    run.submitted.append((2010, "replica1", spend(CHEAT, 3, 4)))
+    run.blocks[3000] = [spend(CHEAT, 3, 4), OUR_SWEEP]
+
+
+@breaks(Promise.PUNISHED)
+def a_second_stage_left_to_the_cheater(run: Sample) -> None:
+    an_htlc_left_to_the_cheater(run)
+    run.submitted.append((3010, "counterparty", spend(CHEAT, 2, to=LOCKED)))
+    run.blocks[4000] = [spend(CHEAT, 2, to=LOCKED)]
+
+
+@breaks()
+def a_second_stage_punished(run: Sample) -> None:
+    a_second_stage_left_to_the_cheater(run)
+    penalty = spend(spend(CHEAT, 2, to=LOCKED), 0)
+    run.submitted.append((4010, "replica1", penalty))
+    run.blocks[5000] = [penalty]
+
+
+@breaks(Promise.PUNISHED, Promise.PAID)
+def a_penalty_that_a_reorg_undid_for_good(run: Sample) -> None:
+    run.blocks |= {3500: None, 3501: [], 3502: []}
+
+
+@breaks(Promise.CLOSED)
+def a_late_close(run: Sample) -> None:
+    run.blocks |= {2000: [CHEAT], 3000: [PENALTY], 4000: [OURS], 5000: [OUR_SWEEP]}
+
+
+@breaks(Promise.PAID)
+def a_claim_that_pays_a_stranger(run: Sample) -> None:
+    run.submitted.append((2010, "replica1", spend(CHEAT, 4, to=LOCKED)))
+
+
+@breaks(Promise.PAID)
+def our_balance_left_behind(run: Sample) -> None:
+    run.blocks[3000] = [PENALTY]
+
+
+@pytest.mark.parametrize(("change", "expected"), CASES, ids=[change.__name__ for change, _ in CASES])
+def test_a_changed_record(change: Change, expected: set[Promise], tmp_path: Path) -> None:
+    run = Sample()
+    change(run)
+    assert run.broken(tmp_path) == expected
+
+
+def test_a_seed_gives_one_trace() -> None:
+    shape = Shape(channels=50, rate=20, storm_ms=10_000, block_ms=1000)
+    assert generate(1, shape) == generate(1, shape) != generate(2, shape)
