@@ -8,7 +8,7 @@ set -euo pipefail
 
 etcd="--systems etcd --fault-rate 0 --rates 3000,5000,7500,10000"
 failover="--systems etcd --rates 3000"
-postgres="--systems postgres --rates 3000,15000,20000,30000"
+postgres="--systems postgres --rates 3000,7500,10000,15000"
 variants=(
   "$etcd|"
   "$postgres|"
@@ -26,7 +26,7 @@ variants=(
   "$etcd|--etcd-gogc 1600"
   "$etcd|--etcd-connections 1"
   "$failover|"
-  "$failover|--etcd-flag heartbeat-interval=10 --etcd-flag election-timeout=100"
+  "$failover|--etcd-flag heartbeat-interval=20 --etcd-flag election-timeout=200"
   "$failover|--etcd-flag heartbeat-interval=100 --etcd-flag election-timeout=1000"
 )
 

@@ -13,6 +13,7 @@ mod results;
 mod run;
 mod servers;
 mod signing;
+mod store;
 mod traces;
 mod workload;
 

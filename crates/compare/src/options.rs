@@ -29,6 +29,8 @@ pub enum System {
     Quorumwatch,
     Postgres,
     Etcd,
+    /// The peers' signer with no servers behind it, as a control
+    Memory,
 }
 
 impl System {
@@ -37,6 +39,7 @@ impl System {
             Self::Quorumwatch => "quorumwatch",
             Self::Postgres => "PostgreSQL",
             Self::Etcd => "etcd",
+            Self::Memory => "signer alone",
         }
     }
 }
@@ -83,7 +86,7 @@ pub struct Run {
     /// The folder that `certificates` made for those servers
     #[arg(long, value_name = "DIR")]
     pub certificates: Option<PathBuf>,
-    /// PostgreSQL connections for updates. Revocations get as many again
+    /// PostgreSQL connections for updates
     #[arg(long, default_value_t = 64, value_parser = value_parser!(u16).range(1..=240))]
     pub postgres_connections: u16,
     /// Connections to each etcd server

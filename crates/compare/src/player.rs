@@ -7,34 +7,26 @@ use anyhow::{Result, ensure};
 use channel::{ChannelId, ChannelState, Revocation};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::{JoinSet, block_in_place};
 use trace::Op;
 
 use crate::results::{Measurement, percentiles};
 use crate::signing::{Answer, Applied, ValidatingSigner};
+use crate::store::{MAX_REVOCATIONS, Store};
 use crate::workload::{Action, Request, Workload};
 
 /// How long after a trace's end its updates may still finish.
 const GRACE: Duration = Duration::from_secs(20);
 const OPENINGS_IN_FLIGHT: usize = 256;
+/// Far more than arrive during one write of them.
+const REVOCATIONS_WAITING: usize = 65_536;
 
-/// Five servers. Each write returns once three have flushed it.
-pub trait Store: Send + Sync + 'static {
-    /// Forgets every channel.
-    fn clear(&self) -> impl Future<Output = Result<()>>;
-
-    /// Stores a channel's update `seq`, only if the store holds the one before.
-    fn save(&self, channel: ChannelId, seq: u64, update: Vec<u8>) -> impl Future<Output = Result<()>> + Send;
-
-    fn save_revocation(
-        &self,
-        channel: ChannelId,
-        revocation: Revocation,
-    ) -> impl Future<Output = Result<()>> + Send;
-
-    /// The newest `seq` of every channel, in channel order.
-    fn read_back(&self) -> impl Future<Output = Result<Vec<u64>>>;
+/// What every update of a run uses.
+struct Shared<S> {
+    signer: Arc<ValidatingSigner>,
+    store: Arc<S>,
+    revocations: mpsc::Sender<(ChannelId, Revocation)>,
 }
 
 struct Finished {
@@ -62,6 +54,9 @@ pub async fn play<S: Store>(
         hand_on.send(state).expect("the receiver is right here");
         newest.push(next);
     }
+    let (revocations, waiting) = mpsc::channel(REVOCATIONS_WAITING);
+    let revoking = tokio::spawn(save_revocations(store.clone(), waiting));
+    let shared = Arc::new(Shared { signer: signer.clone(), store: store.clone(), revocations });
     let mut tasks = JoinSet::new();
     let start = Instant::now();
     // A thread's sleep is good to tens of microseconds, and tokio's only to a millisecond.
@@ -74,14 +69,7 @@ pub async fn play<S: Store>(
                 Action::Update(request) => {
                     let (hand_on, next) = oneshot::channel();
                     let previous = std::mem::replace(&mut newest[request.state.id().0 as usize], next);
-                    tasks.spawn(timed(
-                        signer.clone(),
-                        store.clone(),
-                        request.clone(),
-                        due,
-                        previous,
-                        hand_on,
-                    ));
+                    tasks.spawn(timed(shared.clone(), request.clone(), due, previous, hand_on));
                 }
             }
         }
@@ -94,6 +82,8 @@ pub async fn play<S: Store>(
         finished.extend(outcome??);
     }
     tasks.shutdown().await;
+    drop(shared);
+    revoking.await??;
     finished.par_iter().try_for_each(|done: &Finished| done.request.verify(signer, &done.answer))?;
     if finished.len() == offered {
         let expected =
@@ -110,15 +100,14 @@ pub async fn play<S: Store>(
 /// One update, timed from when it was due, and then the untimed revocation that answers it.
 /// `None` if the channel's last update failed, which that one reports.
 async fn timed(
-    signer: Arc<ValidatingSigner>,
-    store: Arc<impl Store>,
+    shared: Arc<Shared<impl Store>>,
     request: Arc<Request>,
     due: Instant,
     previous: oneshot::Receiver<Arc<ChannelState>>,
     hand_on: oneshot::Sender<Arc<ChannelState>>,
 ) -> Result<Option<Finished>> {
     let Ok(previous) = previous.await else { return Ok(None) };
-    let (state, answer) = update(&signer, &*store, Some(previous), &request).await?;
+    let (state, answer) = update(&shared.signer, &*shared.store, Some(previous), &request).await?;
     let wait = due.elapsed();
     drop(hand_on.send(state.clone()));
     // Lets the channel's next update go first.
@@ -126,8 +115,22 @@ async fn timed(
 
     let revocation = request.state.revocation_of(request.state.number() - 1);
     state.check_revocation(&revocation)?;
-    store.save_revocation(state.id, revocation).await?;
+    // If the writer has failed, its own error ends the run.
+    let _ = shared.revocations.send((state.id, revocation)).await;
     Ok(Some(Finished { request, answer, wait }))
+}
+
+/// Writes all that are waiting at once. A write each would double the commits that updates compete with.
+async fn save_revocations(
+    store: Arc<impl Store>,
+    mut waiting: mpsc::Receiver<(ChannelId, Revocation)>,
+) -> Result<()> {
+    let mut batch = Vec::new();
+    while waiting.recv_many(&mut batch, MAX_REVOCATIONS).await > 0 {
+        // A channel's later secret yields its earlier ones.
+        store.save_revocations(batch.drain(..).collect()).await?;
+    }
+    Ok(())
 }
 
 async fn update(
@@ -144,39 +147,39 @@ async fn update(
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
-
-    use parking_lot::Mutex;
-
     use super::*;
+    use crate::store::{Memory, Revocations};
     use crate::traces::{Fault, Traces};
 
+    /// Slow enough for the busy channel's updates to queue.
     #[derive(Default)]
-    struct Memory {
-        seqs: Mutex<BTreeMap<ChannelId, u64>>,
-        revocations: Mutex<u64>,
+    struct Slow {
+        memory: Memory,
         forgets: bool,
     }
 
-    impl Store for Memory {
+    impl Store for Slow {
         async fn clear(&self) -> Result<()> {
-            Ok(())
+            self.memory.clear().await
         }
 
-        async fn save(&self, channel: ChannelId, seq: u64, _: Vec<u8>) -> Result<()> {
-            // Long enough for the busy channel's updates to queue.
+        async fn save(&self, channel: ChannelId, seq: u64, update: Vec<u8>) -> Result<()> {
             tokio::time::sleep(Duration::from_millis(20)).await;
-            ensure!(self.seqs.lock().insert(channel, seq) == seq.checked_sub(1), "out of order");
-            Ok(())
+            self.memory.save(channel, seq, update).await
         }
 
-        async fn save_revocation(&self, _: ChannelId, _: Revocation) -> Result<()> {
-            *self.revocations.lock() += 1;
-            Ok(())
+        async fn save_revocations(&self, revocations: Revocations) -> Result<()> {
+            self.memory.save_revocations(revocations).await
         }
 
         async fn read_back(&self) -> Result<Vec<u64>> {
-            Ok(self.seqs.lock().values().map(|seq| if self.forgets { 0 } else { *seq }).collect())
+            Ok(self
+                .memory
+                .read_back()
+                .await?
+                .into_iter()
+                .map(|seq| if self.forgets { 0 } else { seq })
+                .collect())
         }
     }
 
@@ -188,7 +191,7 @@ mod tests {
 
     #[tokio::test(flavor = "multi_thread")]
     async fn every_update_is_saved_in_order_and_followed_by_its_revocation() {
-        let (signer, store) = (Arc::new(ValidatingSigner::new()), Arc::new(Memory::default()));
+        let (signer, store) = (Arc::new(ValidatingSigner::new()), Arc::new(Slow::default()));
         let (workload, mut faults) = (workload(&signer), Vec::new());
         let inject = |op: &Op| {
             faults.push(op.clone());
@@ -197,14 +200,15 @@ mod tests {
         let measured = play(&workload, &signer, &store, inject).await.unwrap();
         let updates = workload.updates().count() as u64;
         assert!(updates > 50);
-        assert_eq!([measured.offered, measured.saved, *store.revocations.lock()], [updates; 3]);
+        let revoked = store.memory.revocations.lock().values().map(|newest| newest.number + 1).sum();
+        assert_eq!([measured.offered, measured.saved, revoked], [updates; 3]);
         assert_eq!(faults, [Op::Kill { replica: 0 }, Op::Start { replica: 0 }]);
     }
 
     #[tokio::test(flavor = "multi_thread")]
     async fn a_store_that_loses_confirmed_updates_fails_the_run() {
         let signer = Arc::new(ValidatingSigner::new());
-        let store = Arc::new(Memory { forgets: true, ..Memory::default() });
+        let store = Arc::new(Slow { forgets: true, ..Slow::default() });
         let error = play(&workload(&signer), &signer, &store, |_| Ok(())).await.unwrap_err();
         assert!(error.to_string().contains("does not hold"));
     }

@@ -32,6 +32,7 @@ fn colour(system: System) -> RGBColor {
         System::Quorumwatch => RGBColor(0, 114, 178),
         System::Postgres => RGBColor(213, 94, 0),
         System::Etcd => RGBColor(0, 158, 115),
+        System::Memory => RGBColor(204, 121, 167),
     }
 }
 
@@ -83,7 +84,7 @@ fn panel(
     }
     let mut legend = chart.configure_series_labels();
     legend
-        .position(SeriesLabelPosition::UpperLeft)
+        .position(SeriesLabelPosition::UpperRight)
         .label_font((FONT, 14))
         .background_style(WHITE.mix(0.8))
         .draw()?;

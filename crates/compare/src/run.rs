@@ -20,6 +20,7 @@ use crate::replay::Replay;
 use crate::results::{Measurement, Results, Series, Trial};
 use crate::servers::{Address, SERVERS, Server, Site, five, while_running};
 use crate::signing::ValidatingSigner;
+use crate::store::{Memory, Store};
 use crate::traces::{Fault, Traces};
 use crate::workload::Workload;
 
@@ -46,6 +47,7 @@ pub async fn run(options: &Run) -> Result<()> {
             System::Quorumwatch => comparison.quorumwatch(&mut series).await,
             System::Postgres => comparison.postgres(&mut series).await,
             System::Etcd => comparison.etcd(&mut series).await,
+            System::Memory => comparison.without_faults(&mut series, Memory::default()).await,
         };
         if let Err(error) = outcome {
             eprintln!("{} failed: {error:#}", system.name());
@@ -79,12 +81,16 @@ impl Comparison<'_> {
         }
         let connecting =
             Postgres::connect(members, &site.certificates, self.options.postgres_connections.into());
-        let store = Arc::new(while_running(&mut servers, connecting).await?);
+        let store = while_running(&mut servers, connecting).await?;
         series.version = store.version().await?;
+        // It has no failover of its own, so there is none to time.
+        self.without_faults(series, store).await
+    }
 
+    async fn without_faults(&self, series: &mut Series, store: impl Store) -> Result<()> {
+        let store = Arc::new(store);
         let run = async |workload: &Workload| play(workload, &self.signer, &store, |_| Ok(())).await;
         run(&self.lightest_workload()?).await.context("warming up")?;
-        // It has no failover of its own, so there is none to time.
         self.trials(series, false, async |trace| run(&Workload::prepare(trace, &self.signer)?).await).await
     }
 

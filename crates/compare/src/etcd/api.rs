@@ -74,10 +74,10 @@ pub struct Operation {
 
 #[derive(Clone, Message)]
 pub struct Txn {
-    #[prost(message, required, tag = "1")]
-    pub condition: VersionIs,
-    #[prost(message, required, tag = "2")]
-    pub then: Operation,
+    #[prost(message, optional, tag = "1")]
+    pub condition: Option<VersionIs>,
+    #[prost(message, repeated, tag = "2")]
+    pub then: Vec<Operation>,
 }
 
 #[derive(Clone, Message)]

@@ -4,15 +4,15 @@ use anyhow::Result;
 
 use crate::certificates::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE};
 use crate::servers::{Address, SERVERS, Server, Site};
+use crate::store::MAX_REVOCATIONS;
 
 /// journal/comparison.md has what else was tried.
 const FLAGS: &[&str] = &[
-    "heartbeat-interval=20",
-    "election-timeout=200",
+    "heartbeat-interval=10",
+    "election-timeout=100",
     // Keeps a returning member from forcing a second election.
     "pre-vote=true",
     "initial-election-tick-advance=false",
-    // Small commits to the database. With the default 100 ms, updates queue behind each one.
     "backend-batch-interval=10ms",
     "experimental-backend-bbolt-freelist-type=map",
     "quota-backend-bytes=8000000000",
@@ -35,6 +35,7 @@ pub fn start(
         Vec::from_iter(peers.iter().enumerate().map(|(index, peer)| format!("etcd{index}=https://{peer}")));
     let mut own = vec![
         format!("name=etcd{index}"),
+        format!("max-txn-ops={MAX_REVOCATIONS}"),
         format!("data-dir={}", home.join("data").display()),
         format!("listen-client-urls=https://{}", clients[index].resolve()?),
         format!("advertise-client-urls=https://{}", clients[index]),

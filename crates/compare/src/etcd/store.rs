@@ -2,18 +2,21 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use channel::{ChannelId, Revocation};
+use channel::ChannelId;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
 
 use super::api::{AskStatus, Call, Compact, DeleteRange, Operation, Put, Range, Txn, VersionIs, call};
 use crate::certificates::Certificates;
-use crate::player::Store;
 use crate::servers::{Address, SERVERS, wait_until};
+use crate::store::{Revocations, Store};
 
-/// How often each member is asked whether it leads, and how soon a failed request is sent again.
+/// How often each member is asked whether it leads.
 const POLL: Duration = Duration::from_millis(20);
+/// How soon a failed request goes to the same leader again. A new one is tried at once.
+const RETRY: Duration = Duration::from_millis(200);
+const CONNECT_PATIENCE: Duration = Duration::from_secs(1);
 const RETRY_PATIENCE: Duration = Duration::from_secs(60);
 const CHANNELS: u8 = b'c';
 const REVOCATIONS: u8 = b'r';
@@ -49,7 +52,7 @@ impl Etcd {
             let own = Vec::from_iter((0..count).map(|_| endpoint.connect_lazy()));
             for channel in &own {
                 let answers =
-                    async || Ok(tokio::time::timeout(50 * POLL, call(channel, AskStatus {})).await??);
+                    async || Ok(tokio::time::timeout(CONNECT_PATIENCE, call(channel, AskStatus {})).await??);
                 wait_until(&format!("etcd at {address}"), answers).await?;
             }
             watchers.spawn(watch_member(member, endpoint.connect_lazy(), announce.clone()));
@@ -77,7 +80,7 @@ impl Etcd {
                 &connections[self.next_connection.fetch_add(1, Ordering::Relaxed) % connections.len()];
             tokio::select! {
                 reply = call(channel, request.clone()) => match reply {
-                    Err(_) if start.elapsed() < RETRY_PATIENCE => drop(tokio::time::timeout(10 * POLL, leader.changed()).await),
+                    Err(_) if start.elapsed() < RETRY_PATIENCE => drop(tokio::time::timeout(RETRY, leader.changed()).await),
                     reply => return reply.context("etcd keeps failing"),
                 },
                 changed = leader.changed() => changed?,
@@ -127,18 +130,24 @@ impl Store for Etcd {
     async fn save(&self, channel: ChannelId, seq: u64, update: Vec<u8>) -> Result<()> {
         let key = key(CHANNELS, channel);
         let condition = VersionIs { key: key.clone(), version: Some(seq.cast_signed()) };
-        let txn = Txn { condition, then: Operation { put: Put { key: key.clone(), value: update } } };
+        let put = Put { key: key.clone(), value: update };
+        let txn = Txn { condition: Some(condition), then: vec![Operation { put }] };
         if !self.call(&txn).await?.succeeded {
             // An earlier attempt may have been committed without our hearing of it.
             let held = self.call(&Range { key, ..Range::default() }).await?.entries.pop();
-            let is_ours = held.is_some_and(|entry| entry.value == txn.then.put.value);
+            let is_ours = held.is_some_and(|entry| entry.value == txn.then[0].put.value);
             ensure!(is_ours, "etcd does not hold the update before {seq} of channel {}", channel.0);
         }
         Ok(())
     }
 
-    async fn save_revocation(&self, channel: ChannelId, revocation: Revocation) -> Result<()> {
-        self.call(&Put { key: key(REVOCATIONS, channel), value: borsh::to_vec(&revocation)? }).await
+    async fn save_revocations(&self, revocations: Revocations) -> Result<()> {
+        let mut txn = Txn::default();
+        for (channel, revocation) in revocations {
+            let put = Put { key: key(REVOCATIONS, channel), value: borsh::to_vec(&revocation)? };
+            txn.then.push(Operation { put });
+        }
+        self.call(&txn).await.map(drop)
     }
 
     async fn read_back(&self) -> Result<Vec<u64>> {

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use channel::{ChannelId, Revocation};
+use channel::ChannelId;
 use parking_lot::Mutex;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -12,8 +12,8 @@ use tokio_postgres::{Client, Statement};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use crate::certificates::{Certificates, USER};
-use crate::player::Store;
 use crate::servers::{Address, SERVERS, wait_until};
+use crate::store::{Revocations, Store};
 
 /// Half-empty pages let an update stay on its page and leave the index alone.
 const SCHEMA: &str = "
@@ -23,8 +23,8 @@ const SCHEMA: &str = "
         WITH (fillfactor = 50);";
 const OPEN: &str = "INSERT INTO channels VALUES ($1, $2, $3)";
 const ADVANCE: &str = "UPDATE channels SET seq = $2, newest = $3 WHERE id = $1 AND seq = $2::bigint - 1";
-const REVOKE: &str = "INSERT INTO revocations VALUES ($1, $2, $3) ON CONFLICT (id)
-    DO UPDATE SET number = $2, secret = $3 WHERE revocations.number < $2";
+const REVOKE: &str = "INSERT INTO revocations SELECT * FROM unnest($1::bigint[], $2::bigint[], $3::bytea[])
+    ON CONFLICT (id) DO UPDATE SET number = excluded.number, secret = excluded.secret";
 
 pub struct Postgres {
     /// One connection to each server, the primary first.
@@ -57,8 +57,9 @@ impl Postgres {
         };
         wait_until("four standbys", in_quorum).await?;
         admins[0].batch_execute(SCHEMA).await?;
-        let pool = |sql| Pool::connect(&members[0], &tls, sql, connections);
-        let (openings, updates, revocations) = (pool(OPEN).await?, pool(ADVANCE).await?, pool(REVOKE).await?);
+        let pool = |sql, size| Pool::connect(&members[0], &tls, sql, size);
+        let (openings, updates) = (pool(OPEN, connections).await?, pool(ADVANCE, connections).await?);
+        let revocations = pool(REVOKE, 1).await?;
         let store = Self { admins, openings, updates, revocations };
         store.fill_log().await?;
         Ok(store)
@@ -110,12 +111,11 @@ impl Store for Postgres {
         Ok(())
     }
 
-    async fn save_revocation(
-        &self,
-        channel: ChannelId,
-        Revocation { number, secret }: Revocation,
-    ) -> Result<()> {
-        self.revocations.execute(&[&channel.0.cast_signed(), &number.cast_signed(), &&secret.0[..]]).await?;
+    async fn save_revocations(&self, revocations: Revocations) -> Result<()> {
+        let ids = Vec::from_iter(revocations.keys().map(|channel| channel.0.cast_signed()));
+        let numbers = Vec::from_iter(revocations.values().map(|newest| newest.number.cast_signed()));
+        let secrets = Vec::from_iter(revocations.values().map(|newest| &newest.secret.0[..]));
+        self.revocations.execute(&[&ids, &numbers, &secrets]).await?;
         Ok(())
     }
 
