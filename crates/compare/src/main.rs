@@ -30,7 +30,10 @@ use crate::servers::{Site, five, wait_until};
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 fn main() -> Result<()> {
-    let runtime = tokio::runtime::Runtime::new()?;
+    // Signature work runs on the blocking threads, and more of them than cores would only take turns.
+    let cores = std::thread::available_parallelism()?.get().max(2);
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().max_blocking_threads(cores).enable_all().build()?;
     match Command::parse() {
         Command::Run(options) => runtime.block_on(run::run(&options)),
         Command::Certificates { hosts, out } => Certificates::generate(&hosts)?.write(&out),

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use bitcoin::ScriptBuf;
 use channel::{Basepoints, ChannelId, ChannelState, CommitmentSignatures, Digest, Point, Secret, Update};
 use signer::{Attempt, LockedSignatures, Release, Seed, Signer};
-use tokio::sync::oneshot;
+use tokio::task::spawn_blocking;
 
 use crate::workload::Request;
 
@@ -32,65 +32,41 @@ impl Applied {
 
 /// A replica's own signer, doing each piece of curve arithmetic once. It gives out a secret only
 /// under a lock, so two more signers lend their shares, which cost a hash each.
-pub struct ValidatingSigner {
-    signers: [Signer; 3],
-    /// Holds at most two jobs for each channel, which has one update in flight.
-    jobs: crossbeam_channel::Sender<Box<dyn FnOnce() + Send>>,
-}
+pub struct ValidatingSigner([Signer; 3]);
 
 impl ValidatingSigner {
-    /// Starts a thread for each core. They end when this is dropped.
     pub fn new() -> Self {
-        let (jobs, queue) = crossbeam_channel::unbounded::<Box<dyn FnOnce() + Send>>();
-        for _ in 0..std::thread::available_parallelism().map_or(0, usize::from).max(2) {
-            let queue = queue.clone();
-            std::thread::spawn(move || queue.iter().for_each(|job| job()));
-        }
-        Self {
-            signers: [0, 1, 2].map(|replica| Signer::new(&Seed([7; 32]), replica, ScriptBuf::new())),
-            jobs,
-        }
+        Self([0, 1, 2].map(|replica| Signer::new(&Seed([7; 32]), replica, ScriptBuf::new())))
     }
 
     pub fn basepoints(&self, channel: ChannelId) -> Basepoints {
-        self.signers[0].basepoints(channel)
+        self.0[0].basepoints(channel)
     }
 
     pub fn point(&self, channel: ChannelId, number: u64) -> Point {
-        self.signers[0].commitment_point(channel, number)
+        self.0[0].commitment_point(channel, number)
     }
 
     pub fn check(&self, Applied { previous, update, state }: &Applied) -> Result<Release> {
-        self.signers[0].check(previous.as_deref(), update, state)?;
+        self.0[0].check(previous.as_deref(), update, state)?;
         let attempt = Attempt { channel: state.id, update: state.digest, context: Digest::NONE };
-        let shares = [0, 1, 2].map(|replica| (replica, self.signers[usize::from(replica)].share(&attempt)));
-        self.signers[0]
-            .lock_release(&attempt, state)
-            .open(shares)
-            .context("the shares do not open the release")
+        let shares = [0, 1, 2].map(|replica| (replica, self.0[usize::from(replica)].share(&attempt)));
+        self.0[0].lock_release(&attempt, state).open(shares).context("the shares do not open the release")
     }
 
     pub fn sign(&self, applied: &Applied) -> Result<LockedSignatures> {
-        Ok(self.signers[0].lock_signatures(&applied.state)?)
+        Ok(self.0[0].lock_signatures(&applied.state)?)
     }
 
     /// Checks and signs on two threads at once, as two replicas would.
     pub async fn answer(self: &Arc<Self>, applied: &Arc<Applied>) -> Result<Answer> {
-        let (checking, signing) = (self.start(Self::check, applied), self.start(Self::sign, applied));
+        let (signer, update) = (self.clone(), applied.clone());
+        let checking = spawn_blocking(move || signer.check(&update));
+        let (signer, update) = (self.clone(), applied.clone());
+        let signing = spawn_blocking(move || signer.sign(&update));
         let release = checking.await??;
         let signatures =
             signing.await??.open(&release.receipt).context("the receipt does not open the signatures")?;
         Ok(Answer { secret: release.secret, signatures })
-    }
-
-    fn start<T: Send + 'static>(
-        self: &Arc<Self>,
-        work: fn(&Self, &Applied) -> T,
-        applied: &Arc<Applied>,
-    ) -> oneshot::Receiver<T> {
-        let (signer, applied, (done, result)) = (self.clone(), applied.clone(), oneshot::channel());
-        let job = Box::new(move || drop(done.send(work(&signer, &applied))));
-        self.jobs.send(job).expect("the threads outlive the signer");
-        result
     }
 }
