@@ -7,7 +7,7 @@ use quorum::{Message, Operation, REPLICAS, Refusal, Role};
 use tokio::sync::mpsc;
 use wire::{Deframer, Link, MAX_REQUEST_BYTES, encode_frame};
 
-use crate::{Event, callers::Callers, pending::Outcome};
+use crate::{Event, callers::Callers, courier::Courier, pending::Outcome};
 
 pub(crate) enum Command {
     Submit(Operation, oneshot::Sender<Outcome>),
@@ -20,17 +20,19 @@ pub(crate) struct Driver {
     links: [Option<Link>; REPLICAS],
     callers: Callers,
     subscribers: Vec<mpsc::Sender<Event>>,
+    courier: Courier,
     frame: Vec<u8>,
 }
 
 impl Driver {
-    pub fn new(role: Role) -> Self {
+    pub fn new(role: Role, courier: Courier) -> Self {
         Self {
             machine: quorum::Writer::new(role, rand::random(), quorum::Time::ZERO),
             started: Instant::now(),
             links: Default::default(),
             callers: Callers::default(),
             subscribers: Vec::new(),
+            courier,
             frame: Vec::new(),
         }
     }
@@ -83,7 +85,9 @@ impl Driver {
     }
 
     fn send(&mut self, now: quorum::Time) {
-        for (to, Message { id, vector, body }) in self.machine.take_sends() {
+        let sends = self.machine.take_sends();
+        let messages = sends.len();
+        for (to, Message { id, vector, body }) in sends {
             self.frame.clear();
             let encoded = encode_frame(&mut self.frame, id, &(vector, body), MAX_REQUEST_BYTES);
             for replica in to.iter() {
@@ -97,6 +101,6 @@ impl Driver {
                 }
             }
         }
-        self.links.iter().flatten().for_each(Link::flush);
+        self.courier.deliver(&self.links, messages);
     }
 }

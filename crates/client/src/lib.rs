@@ -22,6 +22,7 @@
 //! ```
 
 mod callers;
+mod courier;
 mod driver;
 mod error;
 mod events;

@@ -1,11 +1,6 @@
 //! The client's thread, and the callers' handle to it.
 
-use std::{
-    cell::RefCell,
-    rc::Rc,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
 
 use futures_channel::oneshot;
 use quorum::{MAJORITY, Operation, REPLICAS, Refusal, Reply, Role};
@@ -17,16 +12,12 @@ use wire::{Credentials, Deframer, Dialer};
 
 use crate::{
     ClientConfig, ConnectError, Error, Events, Pending,
+    courier::Courier,
     driver::{Command, Driver},
 };
 
 /// How late a hedge or a retry may be.
 const TICK: Duration = Duration::from_millis(1);
-/// A tick visits all that is pending. Held to this fraction of the thread, it cannot turn a backlog into a
-/// collapse.
-const TICK_SHARE: u32 = 10;
-/// A tick that was slow because the process was paused must not hold back the next.
-const LONGEST_TICK: Duration = Duration::from_millis(20);
 /// Calls that the thread has not looked at yet. Enough to open every channel of a large node at once.
 const MAX_QUEUED: usize = 1 << 17;
 /// Calls taken before answers get a turn.
@@ -59,9 +50,9 @@ impl Handle {
         let stop = Arc::new(Notify::new());
 
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let stopped = stop.clone();
+        let (stopped, courier) = (stop.clone(), Courier::start()?);
         std::thread::Builder::new().name("quorum-client".to_owned()).spawn(move || {
-            let driver = Rc::new(RefCell::new(Driver::new(role)));
+            let driver = Rc::new(RefCell::new(Driver::new(role, courier)));
             let (tasks, heard) = (tokio::task::LocalSet::new(), Rc::new(Notify::new()));
             for (replica, dialer) in (0..).zip(dialers) {
                 tasks.spawn_local(keep_linked(
@@ -138,14 +129,7 @@ async fn serve(driver: &RefCell<Driver>, mut inbox: mpsc::Receiver<Command>, hea
     loop {
         tokio::select! {
             biased;
-            _ = ticks.tick() => {
-                let began = Instant::now();
-                driver.borrow_mut().tick();
-                let rest = began.elapsed() * TICK_SHARE;
-                if rest > TICK {
-                    ticks.reset_after(rest.min(LONGEST_TICK));
-                }
-            }
+            _ = ticks.tick() => driver.borrow_mut().tick(),
             taken = inbox.recv_many(&mut commands, BATCH) => if taken == 0 { return },
             () = heard.notified() => {}
         }

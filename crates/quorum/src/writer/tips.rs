@@ -18,6 +18,8 @@ struct Tip {
     position: Option<Position>,
     /// The replicas have not been sent its receipt yet.
     untold: bool,
+    /// Its commitment of ours, where this writer saved it. A step with another cannot be a repeat.
+    holder_number: Option<u64>,
     /// Our last three points, each in the slot of its number modulo 3.
     points: [Option<(u64, Point)>; 3],
 }
@@ -57,11 +59,13 @@ impl Tips {
 
     /// Numbers a step. The newest step sent again becomes the same update, and so gets the same answer.
     pub fn place(&mut self, channel: ChannelId, step: Step) -> (Arc<Update>, Option<Receipt>) {
-        let Some(tip) = self.tips.get(&channel).and_then(|tip| tip.position.clone()) else {
+        let Some(Tip { position: Some(tip), holder_number, .. }) = self.tips.get(&channel).map(Box::as_ref)
+        else {
             return (Arc::new(Update { channel, seq: 0, previous: Digest::NONE, step }), None);
         };
+        let may_repeat = holder_number.is_none() || *holder_number == holder_number_of(&step);
         let again = Update { channel, seq: tip.seq, previous: tip.previous, step };
-        let update = if again.digest() == tip.digest {
+        let update = if may_repeat && again.digest() == tip.digest {
             again
         } else {
             Update { seq: tip.seq + 1, previous: tip.digest, ..again }
@@ -80,10 +84,9 @@ impl Tips {
         let tip = self.tips.entry(update.channel).or_default();
         let (seq, previous, receipt) = (update.seq, update.previous, release.receipt);
         tip.position = Some(Position { seq, digest: update.digest(), previous, receipt });
-        tip.untold = true;
+        (tip.untold, tip.holder_number) = (true, holder_number_of(&update.step));
         self.untold.push(update.channel);
-        if let Some(holder) = &update.step.holder {
-            let next = holder.commitment.number + 1;
+        if let Some(next) = tip.holder_number.map(|number| number + 1) {
             tip.points[(next % 3) as usize] = Some((next, release.next_point));
         }
         let (revoked, _) = release.secret?;
@@ -108,4 +111,8 @@ impl Tips {
             link.send(live, 0, Request::Settle(receipts));
         }
     }
+}
+
+fn holder_number_of(step: &Step) -> Option<u64> {
+    step.holder.as_ref().map(|holder| holder.commitment.number)
 }
