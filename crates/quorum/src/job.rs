@@ -99,13 +99,18 @@ impl Job {
     /// Heavy jobs belong in a lane of their own.
     pub fn is_heavy(&self) -> bool {
         let large = |state: &ChannelState| state.live_htlcs().count() > 3 * HEAVY_SIGNATURES;
+        let large_tail = |record: &Channel| record.unchecked_tail().is_some_and(|tail| large(&tail.state));
         match &self.work {
             Work::Check { state, .. } | Work::Sign(state) => large(state),
             Work::Judge(record) | Work::Tip(record) | Work::Record(Export { record, .. }) => {
-                record.unchecked_tail().is_some_and(|tail| large(&tail.state))
+                large_tail(record)
             }
             Work::Keys { count, .. } => *count as usize > HEAVY_SIGNATURES,
-            Work::Copies { .. } => true,
+            // A short fetch is one that an update is waiting for.
+            Work::Copies { exports, .. } => {
+                exports.len() > HEAVY_SIGNATURES
+                    || exports.iter().any(|(_, export)| large_tail(&export.record))
+            }
             Work::CheckFacts(_) | Work::SignClosing { .. } => false,
         }
     }
