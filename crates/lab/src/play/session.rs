@@ -6,9 +6,9 @@ use std::{
 };
 
 use anyhow::Result;
-use client::{ClientConfig, ConnectError, Error, Pending, Refusal, Writer};
+use client::{ChannelId, ClientConfig, ConnectError, Error, Pending, Refusal, Saved, Step, Writer};
 use tokio::{
-    sync::{Mutex, Notify, watch},
+    sync::{Mutex, Notify, Semaphore, watch},
     time::sleep,
 };
 
@@ -16,6 +16,9 @@ use tokio::{
 const PROBE_EVERY: Duration = Duration::from_millis(2);
 /// The longest pause of a request that fails while others succeed.
 const MAX_BACKOFF: Duration = Duration::from_millis(250);
+/// As many as the client library admits. The rest wait their turn here, in order: retried blindly, a backlog
+/// would keep the client's thread busy refusing it.
+const UPDATES_IN_FLIGHT: usize = 8192;
 
 enum Link {
     Connecting,
@@ -26,6 +29,7 @@ enum Link {
 pub struct Session {
     config: ClientConfig,
     link: watch::Sender<Link>,
+    update_slots: Semaphore,
     restarting: Mutex<()>,
     probing: Mutex<()>,
     anyone_waits: AtomicBool,
@@ -36,7 +40,13 @@ impl Session {
     pub async fn connect(config: ClientConfig) -> Result<Self> {
         let link = watch::Sender::new(Link::Connected(Writer::connect(&config).await?));
         let (restarting, probing, anyone_waits, recovered) = Default::default();
-        Ok(Self { config, link, restarting, probing, anyone_waits, recovered })
+        let update_slots = Semaphore::new(UPDATES_IN_FLIGHT);
+        Ok(Self { config, link, update_slots, restarting, probing, anyone_waits, recovered })
+    }
+
+    pub async fn update(&self, channel: ChannelId, step: &Step) -> Result<Saved, Error> {
+        let _slot = self.update_slots.acquire().await;
+        self.call(|writer| writer.update(channel, step.clone())).await
     }
 
     /// Repeats a request until the cluster settles it. [`Error::Stopped`] means that the run ended first.

@@ -125,7 +125,7 @@ impl Traffic {
         if let Some(outcome) = self.channel(ch).ended {
             return stage.record(stage.line(op, ch, t, outcome), None, window_bytes);
         }
-        let answer = stage.session.call(|writer| writer.update(state.id(), update.step.clone())).await;
+        let answer = stage.session.update(state.id(), &update.step).await;
         let mut line = ClientLine { stake: Some(update.stake), ..stage.line(op, ch, t, Outcome::Saved) };
         let answer = match answer {
             Ok(answer) => answer,
