@@ -78,7 +78,9 @@ impl Callers {
                 (_, outcome) => outcome,
             };
             // The caller may have lost interest.
-            let _ = caller.map(|caller| caller.send(outcome));
+            if let Some(caller) = caller {
+                let _ = caller.send(outcome);
+            }
         }
     }
 
