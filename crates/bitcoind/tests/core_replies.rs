@@ -52,9 +52,9 @@ async fn amounts_and_rates_are_read_exactly() {
     let info = answering(info).await.mempool_info().await.unwrap();
     assert_eq!((info.floor.to_sat_per_kwu(), info.replacement_increment.to_sat_per_kwu()), (251, 25));
 
-    let estimate = answering(r#"{"feerate":0.00050000,"blocks":2}"#).await.estimate_fee(1).await;
+    let estimate = answering_batch(r#"{"feerate":0.00050000,"blocks":2}"#).await.estimate_fee(1).await;
     assert_eq!(estimate.unwrap(), FeeRate::from_sat_per_vb(50));
-    let young = answering(r#"{"errors":["Insufficient data or no feerate found"],"blocks":0}"#).await;
+    let young = answering_batch(r#"{"errors":["Insufficient data or no feerate found"],"blocks":0}"#).await;
     assert_eq!(young.estimate_fee(6).await.unwrap(), None);
 
     let entry = r#"{"vsize":281,"weight":1124,"time":1,"height":9,"descendantcount":2,"descendantsize":461,
