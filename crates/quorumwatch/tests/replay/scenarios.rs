@@ -84,6 +84,7 @@ scenarios! {
     oldest_state: [Punished, CoinsAddUp];
     overload: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];
     reorgs: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];
+    restart_in_mass_close: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];
     replica_faults: [], |report| report.updates.refused_closing == 0 && report.catch_up_ms_max > 0.0;
     sleeper: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp], |report| report.closes.unasked == 0;
     split: [NeverRevoked, MinorityRefuses, Punished, ClosesInTime, CoinsAddUp];

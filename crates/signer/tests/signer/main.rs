@@ -6,5 +6,6 @@ mod compatibility;
 mod fixture;
 mod hostile;
 mod locks;
+mod onchain;
 mod refusals;
 mod sequences;
