@@ -64,7 +64,9 @@ def _close_ordered(record: Record, ch: int, t: float) -> float:
     """The earliest time at which anything can have called for our commitment."""
     if htlc_due(record, ch, t):
         return -math.inf
-    return min((line["t"] for line in record.lines(ch, "close", "mutual_close")), default=math.inf)
+    # Their close is a reason too, should a reorg undo it.
+    reasons = record.lines(ch, "close", "mutual_close", "cheat", "remote_close")
+    return min((line["t"] for line in reasons), default=math.inf)
 
 
 def _destinations(record: Record, submission: Submission, findings: Findings) -> None:

@@ -6,11 +6,13 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from audit.findings import Findings, Promise
-from audit.record import Block, Record
+from audit.record import Block, Line, Record
 from audit.timeline import Phase
 from audit.transaction import Outpoint, Transaction, is_balance_script
+from audit.updates import OFFERED_GRACE
 
 PENALTY_BLOCKS = 3
+CLOSE_BLOCKS = 6
 # A block counts against a deadline if a majority had this long to act since the block or fee change before.
 REACTION_MS = 250.0
 FULL_WEIGHT = 0.95 * 4_000_000
@@ -40,7 +42,8 @@ class Chain:
         return [self.record.transactions[txid] for txid in block.txids if txid in self.record.transactions]
 
     def disconnect(self) -> None:
-        for tx in self._transactions(self.links.pop().block):
+        # A reorg may reach below the first block of the record.
+        for tx in self._transactions(self.links.pop().block) if self.links else []:
             del self.position[tx.txid]
             for outpoint in tx.inputs:
                 del self.spenders[outpoint]
@@ -74,9 +77,6 @@ class Chain:
         for outpoint in cheat.claimable():
             spender = self.spenders.get(outpoint)
             if spender and spender.txid not in self.record.ours:
-                # Nobody can answer a second stage in its own block.
-                if self.position[spender.txid] == len(self.links) - 1:
-                    continue
                 outpoint = (spender.txid, spender.inputs.index(outpoint))
                 spender = self.spenders.get(outpoint)
             if not spender or spender.txid not in self.record.ours:
@@ -87,9 +87,7 @@ class Chain:
 def check(record: Record, findings: Findings) -> None:
     chain = Chain(record)
     cheats = _cheats(record)
-    orders = [
-        line for ch in record.requests for line in record.lines(ch, "close") if line["result"] == "frozen"
-    ]
+    orders = _orders(record)
     verdicts: dict[str, str | None] = {}
     late: dict[int, str | None] = {}
     took: dict[str, int] = {}
@@ -110,7 +108,8 @@ def check(record: Record, findings: Findings) -> None:
                 if not missing:
                     verdicts[txid] = None
                     took.setdefault(txid, blocks)
-                elif blocks >= PENALTY_BLOCKS:
+                # Nobody can answer a second stage in its own block.
+                elif blocks >= PENALTY_BLOCKS and any(parent not in block.txids for parent, _ in missing):
                     verdicts[txid] = (
                         f"channel {ch}: {len(missing)} outputs like {missing[0]} at block {block.height}"
                     )
@@ -122,8 +121,8 @@ def check(record: Record, findings: Findings) -> None:
                 blocks = sum(
                     link.for_closes and link.block.t > order["done"] + REACTION_MS for link in chain.links
                 )
-                if blocks >= order.get("within", 6):
-                    late[ch] = f"channel {ch}, frozen at {order['done']}, is open at block {block.height}"
+                if blocks >= order.get("within", CLOSE_BLOCKS):
+                    late[ch] = f"channel {ch}, due from {order['done']}, is open at block {block.height}"
 
     for breach in verdicts.values():
         findings.holds(Promise.PUNISHED, breach is None, breach)
@@ -141,6 +140,19 @@ def check(record: Record, findings: Findings) -> None:
     )
     if record.run.get("settled"):
         _balances_swept(chain, findings)
+
+
+def _orders(record: Record) -> list[Line]:
+    """The closes that were taken, and those that an expired HTLC of ours calls for."""
+    orders = []
+    for ch in record.requests:
+        orders += [line for line in record.lines(ch, "close") if line["result"] == "frozen"]
+        for last in record.saves(ch)[-1:]:
+            due = last.get("stake", {}).get("offered_expiry", math.inf) + OFFERED_GRACE
+            if record.blocks and due <= record.blocks[-1].height:
+                first = next(block for block in record.blocks if block.height >= due)
+                orders.append({"ch": ch, "done": max(first.t, last["done"])})
+    return orders
 
 
 def _cheats(record: Record) -> dict[str, tuple[int, float]]:

@@ -132,7 +132,7 @@ class Storm:
         )
         t = 0.0
         while (t := t + self.dice.expovariate(1 / gap_ms)) < self.shape.storm_ms - 500:
-            (self.blackout if self.dice.random() < 0.03 else self.dice.choice(kinds))(t)
+            (self.blackout if self.dice.random() < gap_ms / 100_000 else self.dice.choice(kinds))(t)
         return self.events
 
     def _take(self, subject: object, t: float) -> float | None:
@@ -153,14 +153,18 @@ class Storm:
         if (end := self._take(replica, t)) is None:
             return
         op = self.dice.choice(["pause", "pause", "kill", "kill", "kill", "power_off"])
-        self._add(t, op, replica)
-        self.bad_disks &= self._unproven_from(t)
-        if op != "pause" and self.dice.random() < 0.5 and len(self.bad_disks | {replica}) <= MAX_BAD_DISKS:
+        unproven = self._unproven_at(t)
+        self.bad_disks &= unproven
+        # With three unproven the cluster waits for all five, and a run in which nothing moves tests little.
+        may_stall = len(unproven | {replica}) > MAX_BAD_DISKS and self.dice.random() < 0.9
+        self._add(t, "kill" if op == "power_off" and may_stall else op, replica)
+        may_spoil = op != "pause" and not may_stall and len(self.bad_disks | {replica}) <= MAX_BAD_DISKS
+        if may_spoil and self.dice.random() < 0.5:
             self._add(t + 1, "restore" if replica in self.snapshots else "wipe", replica)
             self.bad_disks.add(replica)
         self._add(end, "resume" if op == "pause" else "start", replica)
 
-    def _unproven_from(self, t: float) -> set[int]:
+    def _unproven_at(self, t: float) -> set[int]:
         phases = Timeline(self.events, hopeful=False).during(t - 100, t + 100)
         return {replica for phase in phases for replica in phase.doubted}
 

@@ -31,6 +31,8 @@ class Phase:
     paused: Members = frozenset()
     off_chain: Members = frozenset()
     doubted: Members = frozenset()
+    # The doubted whose disk is empty or old, and not merely unproven.
+    spoiled: Members = frozenset()
     cuts: Cuts = frozenset()
 
     @property
@@ -48,7 +50,7 @@ class Phase:
         return any(all(self.linked(*pair) for pair in combinations(group, 2)) for group in groups)
 
     def can_claim(self) -> bool:
-        return self.has_majority(REPLICAS - self.off_chain)
+        return self.has_majority(REPLICAS - self.off_chain - self.spoiled)
 
     def can_close(self) -> bool:
         return self.has_majority(REPLICAS - self.off_chain - self.doubted)
@@ -93,6 +95,8 @@ class Timeline:
 
     def _after(self, phase: Phase, fault: dict[str, Any]) -> Phase:
         one = {fault.get("replica", -1)}
+        # Until rejoins are worked out, these hold only those whom this very fault made so.
+        phase = replace(phase, doubted=frozenset(), spoiled=frozenset())
         match fault["op"]:
             case "kill" | "power_off":
                 lost = one if fault["op"] == "power_off" else set()
@@ -101,7 +105,7 @@ class Timeline:
                 )
             # A restored copy is as good as the disk if nothing was written after it was taken.
             case "wipe" | "restore" if fault["op"] == "wipe" or not self._hopeful:
-                return replace(phase, doubted=frozenset(one))
+                return replace(phase, doubted=frozenset(one), spoiled=frozenset(one))
             case "start":
                 phase = replace(phase, stopped=phase.stopped - one)
             case "pause":
@@ -116,8 +120,7 @@ class Timeline:
                 phase = replace(phase, cuts=_cuts(fault) | (phase.cuts if "adds" in fault else frozenset()))
             case "heal":
                 phase = replace(phase, cuts=frozenset())
-        # Until rejoins are worked out, `doubted` holds only those whom this very fault made so.
-        return replace(phase, doubted=frozenset())
+        return phase
 
     def _rejoin_at_once(self) -> list[Phase]:
         """A rejoin takes no time, and may gather its answers over several phases."""
@@ -137,16 +140,19 @@ class Timeline:
     def _rejoin_slowly(self) -> list[Phase]:
         """A rejoin needs REJOIN_MS without a break."""
         able_since: dict[int, float] = {}
+        spoiled: Members = frozenset()
         phases = []
         for phase, following in pairwise([*self.phases, Phase(start=math.inf)]):
             able_since |= dict.fromkeys(phase.doubted, math.inf)
+            spoiled |= phase.spoiled
             now = phase.start
             while True:
                 for replica, since in able_since.items():
                     peers = phase.peers(replica)
                     able = replica in phase.running and _proves(peers - able_since.keys(), peers)
                     able_since[replica] = min(since, now) if able else math.inf
-                phases.append(replace(phase, start=now, doubted=frozenset(able_since)))
+                spoiled = spoiled.intersection(able_since)
+                phases.append(replace(phase, start=now, doubted=frozenset(able_since), spoiled=spoiled))
                 first = min(able_since.values(), default=math.inf)
                 now = first + REJOIN_MS
                 if now >= following.start:

@@ -13,6 +13,8 @@ from audit.transaction import child_secret, parent_secret_number
 PATIENCE_MS = 5000.0
 # Updates may still settle an HTLC for this long after it has led a replica to close the channel.
 RACE_MS = 3000.0
+# An HTLC calls for a close this many blocks after its expiry if we offered it, and before if we received it.
+OFFERED_GRACE, RECEIVED_LEAD = 2, 18
 
 
 def check(record: Record, findings: Findings) -> None:
@@ -128,9 +130,7 @@ def htlc_due(record: Record, ch: int, t: float) -> bool:
             continue
         height = max((block.height for block in record.blocks if block.t <= revoked), default=0)
         stake = line.get("stake", {"offered_expiry": 0})
-        if (
-            min(stake.get("offered_expiry", math.inf) + 2, stake.get("received_expiry", math.inf) - 18)
-            <= height
-        ):
+        offered, received = (stake.get(key, math.inf) for key in ("offered_expiry", "received_expiry"))
+        if min(offered + OFFERED_GRACE, received - RECEIVED_LEAD) <= height:
             return True
     return False

@@ -130,8 +130,13 @@ def a_close_for_nothing(run: Sample) -> None:
 
 
 @breaks()
-def a_close_for_an_expired_htlc(run: Sample) -> None:
+def a_close_for_an_htlc_that_is_due(run: Sample) -> None:
     a_close_for_nothing(run)
+    run.update(2, 4)["stake"]["received_expiry"] = 219
+
+
+@breaks(Promise.CLOSED)
+def an_expired_htlc_that_closed_nothing(run: Sample) -> None:
     run.update(2, 4)["stake"]["offered_expiry"] = 199
 
 
@@ -145,6 +150,19 @@ def a_late_penalty_after_a_block_with_no_majority(run: Sample) -> None:
     a_penalty_in_the_fourth_block(run)
     run.fault(2500, "chain_off", 0, 1, 2)
     run.fault(3500, "chain_on", 0)
+
+
+@breaks(Promise.PUNISHED)
+def a_late_penalty_with_three_back_from_a_blackout(run: Sample) -> None:
+    a_penalty_in_the_fourth_block(run)
+    run.fault(2100, "power_off", 0, 1, 2, 3, 4)
+    run.fault(2200, "start", 0, 1, 2)
+
+
+@breaks()
+def a_late_penalty_when_one_of_the_three_is_empty(run: Sample) -> None:
+    a_late_penalty_with_three_back_from_a_blackout(run)
+    run.fault(2150, "wipe", 2)
 
 
 @breaks(Promise.PUNISHED)
