@@ -19,12 +19,7 @@ pub struct Args {
     listen: SocketAddr,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
-    // A call passes through several tasks, and on one thread none of those steps has to wake another.
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(args))
-}
-
-async fn serve(args: Args) -> anyhow::Result<()> {
+pub async fn run(args: Args) -> anyhow::Result<()> {
     let config = ClientConfig::load(&args.dir).context("cannot read the bundle that --dir names")?;
     // Bound first, so that a second gateway started by mistake fails before it fences the first.
     let listener =

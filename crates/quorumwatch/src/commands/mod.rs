@@ -62,7 +62,7 @@ impl Command {
         match self {
             Self::Replica(args) => replica::run(args),
             Self::Init(args) => init::run(args),
-            Self::Gateway(args) => gateway::run(args),
+            Self::Gateway(args) => block_on(gateway::run(args)),
             Self::Status(args) => block_on(status::run(args)),
             Self::Channel(args) => block_on(channel::run(args)),
             Self::Close(args) => block_on(close::run(args)),

@@ -1,0 +1,58 @@
+# The gateway
+
+Nodes written in Go, C or Python need the writer. The writer is not thin: it holds the epoch, numbers
+updates, combines shares and picks who checks and who signs. A second implementation of it could lose funds,
+so other languages get the same Rust writer behind gRPC, at the price of one more hop.
+
+## What the hop costs
+
+`cargo bench -p quorumwatch --bench gateway -- 1` sends the same open-loop load through the Rust writer and
+through a gateway process, on one cluster. Waits count from when an update was due. The caller is tonic over
+mutual TLS on loopback, so its own encoding is included. An otherwise idle 32-core AMD EPYC, with all five
+replicas on it; median and range of three runs, in ms:
+
+| load | | writer alone | added, a thread for each core (680e9ad) | added, one thread (494c4cd) |
+| --- | --- | --- | --- | --- |
+| 2 HTLCs, 3,000/s, 30,000 updates | p50 | 1.37 | 0.52 (0.50 to 0.55) | 0.50 (0.47 to 0.51) |
+| | p99 | 2.67 | 0.69 (0.22 to 0.99) | 0.76 (0.75 to 0.91) |
+| 966 HTLCs, 10/s, 100 updates | p50 | 44.9 | 0.9 (-0.3 to 2.0) | 3.2 (-0.8 to 4.3) |
+| | p99 | 73.7 | -0.8 (-3.7 to 4.2) | 0.5 (0.3 to 3.6) |
+
+The guess was that one thread would win clearly, since a call passes through several tasks and none would have
+to wake another. It made no difference that these runs can show. The thread for each core stays: it is less
+code, and decoding a large update on it does not hold up other calls. With 966 HTLCs the signatures' own
+spread hides the gateway, and 100 updates are too few for a p99. That load ran at 10 a second because 3,000
+of them would take some 180 cores of signature work.
+
+A first attempt on a machine with a load average over 100 gave a p99 that was 6 ms *better* through the
+gateway. That is why the benchmark prints each round.
+
+## Errors are told apart by a trailer
+
+The obvious mapping is one status code for each kind, with `UNAVAILABLE` for "no majority, nothing changed".
+But a client's gRPC library reports a broken connection as `UNAVAILABLE` too, and then the update may have been
+saved. A node that believed "nothing changed" could go on with another step. So the kind travels in a trailer
+that only the gateway writes, and its absence means "unknown". `google.rpc.ErrorInfo` would say the same, but
+needs an extra package in most languages.
+
+## A fenced gateway stays up
+
+Exiting looks cleaner. Under a supervisor, though, it restarts, takes a new epoch and fences the gateway that
+replaced it, and the two take turns for ever. It stays up, answers `fenced` and reports `NOT_SERVING`. For the
+same reason it binds its port before it connects, so a second copy started by mistake fails without fencing.
+
+## TLS
+
+An answer holds a revocation secret, so there is no plaintext option, on loopback either. tonic's own TLS
+server takes its certificates once, which would make each rotation a restart and so a new epoch. The gateway
+accepts connections itself, with the replicas' code that reads the bundle at each handshake, and hands them to
+hyper. Certificates first named only `node.CLUSTER_ID.quorumwatch`. A Python client would have had to parse a
+certificate to learn what name to ask for, so they now carry `node.quorumwatch` too. The authority already
+pins the cluster.
+
+## The Python test signs for itself
+
+Replaying steps recorded from the Rust test peer would have been shorter. The test instead builds BOLT 3
+commitments in Python from the fields in the .proto, so it shows that those fields are enough for another
+language, and checks the cluster's signatures with code that shares nothing with it. It covers commitments
+without HTLCs; the Rust test sends one with 966.
