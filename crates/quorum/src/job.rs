@@ -71,6 +71,8 @@ pub(crate) struct Unchecked {
 /// One channel's facts on their way in.
 pub(crate) struct Offered {
     pub channel: ChannelId,
+    /// Whether the replica was trusted for the channel when it took them. If not, its verdict is void.
+    pub trusted: bool,
     /// The state to check revocations against, if there are any.
     pub against: Option<Arc<ChannelState>>,
     pub facts: Result<Vec<Fact>, Invalid>,
@@ -164,7 +166,7 @@ fn answer_or_refusal(result: Result<Answer, Invalid>) -> Answer {
     result.unwrap_or_else(|invalid| Answer::Refused(invalid.into()))
 }
 
-fn check_revocations(Offered { channel, against, facts }: Offered) -> Offered {
+fn check_revocations(Offered { channel, trusted, against, facts }: Offered) -> Offered {
     let facts = facts.and_then(|facts| {
         for fact in &facts {
             if let (Fact::Revocation(revocation), Some(state)) = (fact, &against) {
@@ -173,7 +175,7 @@ fn check_revocations(Offered { channel, against, facts }: Offered) -> Offered {
         }
         Ok(facts)
     });
-    Offered { channel, against: None, facts }
+    Offered { channel, trusted, against: None, facts }
 }
 
 /// The record's tail must be checked.

@@ -64,19 +64,19 @@ fn screen(core: &mut Core, FactSet { channel, receipt, mut facts }: FactSet) -> 
         _ if needs_curve && against.is_none() => Err(Invalid::UnknownCommitment),
         _ => check_preimages(&record, &facts).map(|()| facts),
     };
-    Offered { channel, against, facts }
+    Offered { channel, trusted: core.trusted.channel(channel), against, facts }
 }
 
 fn conclude(core: &mut Core, reply: ReplyTo, offered: Vec<Offered>) {
-    // A rejoin may have begun or ended since the request came, and then the check is void.
+    // A rejoin may have begun since the request came, and then the check is void.
     let current = ReplyTo { vector: core.vector(), ..reply };
     if current.vector != reply.vector {
         return core.answer_now(current, Answer::Behind);
     }
     let mut objection = None;
-    for Offered { channel, facts, .. } in offered {
+    for Offered { channel, trusted, facts, .. } in offered {
         match facts {
-            _ if !core.trusted.channel(channel) => {
+            _ if !trusted => {
                 core.trusted.want_soon(channel);
                 objection = Some(Answer::Doubted);
             }

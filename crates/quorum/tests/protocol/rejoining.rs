@@ -119,3 +119,53 @@ fn a_new_cluster_takes_no_channel_while_three_stores_are_blank() {
     assert!(replicas().all(|index| bench.status(index).trust == Trust::Trusted));
     bench.save(0, A, step).unwrap();
 }
+
+#[test]
+fn a_true_fact_is_not_refused_for_what_a_doubted_disk_lacked() {
+    let mut bench = Bench::new();
+    bench.advance(0, A, 0);
+    bench.wait(50);
+    let old = bench.disks[0].clone();
+    bench.advance(0, A, 1);
+    bench.connect_only(&[1, 2, 3, 4]);
+    bench.restore(0, old);
+    bench.deliver();
+    let state = bench.peers[&A].state();
+    let facts =
+        vec![Fact::Revocation(state.revocation_of(1)), Fact::Preimage(state.preimages().next().unwrap())];
+    let body = Body::Request(Request::Facts(vec![FactSet { channel: A, receipt: None, facts }]));
+    let replica = bench.replicas[0].as_mut().unwrap();
+    replica.receive(bench.now, Address::Client(0), Message { id: 7, vector: Vector::default(), body });
+    let Some(Action::Run(check)) = replica.take_effects().now.pop() else { panic!("no check was begun") };
+
+    // The rejoin ends before the check does.
+    bench.pass_only(|_, to, message| to != Address::Client(0) || message.id != 7);
+    bench.wait(500);
+    assert_eq!(bench.status(0).trust, Trust::Trusted);
+    let (_, outcome) = check.run(bench.signer(), &bench.disks[0]);
+    bench.replicas[0].as_mut().unwrap().finished(bench.now, outcome.unwrap());
+    bench.wait(50);
+    let (.., answer) = bench.held.last().unwrap();
+    assert!(matches!(answer.body, Body::Answer(Answer::Doubted)), "{answer:?}");
+}
+
+#[test]
+fn a_state_is_not_held_before_all_of_a_long_history() {
+    let mut bench = Bench::new();
+    bench.connect_only(&[1, 2, 3, 4]);
+    // More HTLCs than one answer carries.
+    (0..36).for_each(|update| bench.advance(0, A, if update % 2 == 0 { 966 } else { 0 }));
+    bench.advance(0, A, 1);
+    bench.wait(50);
+    let is_last_part = |message: &Message| match &message.body {
+        Body::Answer(Answer::Copies { copies, .. }) => copies.iter().any(|copy| copy.more_from.is_none()),
+        _ => false,
+    };
+    bench.pass_only(move |_, _, message| !is_last_part(message));
+    bench.wait(2000);
+    assert!(!bench.disks[0].history.is_empty() && bench.record(0, A).saved_count() == 1);
+    bench.heal();
+    bench.wait(10_000);
+    assert_eq!(bench.disks[0].history, bench.disks[1].history);
+    assert_eq!(bench.record(0, A).saved, bench.record(1, A).saved);
+}
