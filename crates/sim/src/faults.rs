@@ -133,22 +133,16 @@ impl World {
             self.form_cluster();
         }
         for _ in 0..self.plan.ballast {
+            // Unevenly, so that the replicas' pages end at different channels.
             let id = ChannelId(self.dice.bits());
-            replicas().for_each(|index| self.drive(index, |replica, _| replica.prune(id)));
-        }
-        // Catching up and receipts repair so much, so soon, that they hide the other rules.
-        for kind in [Kind::Changes, Kind::Settle, Kind::Certify] {
-            if self.dice.percent(35) {
-                let until = self.plan.storm;
-                self.network.cuts.push(Cut {
-                    from: EVERYONE,
-                    to: EVERYONE,
-                    kinds: kind.bit(),
-                    holds: false,
-                    until,
-                });
+            for index in
+                self.dice.replicas(2..6).iter().filter(|index| index % 2 == 0 || id.0.is_multiple_of(2))
+            {
+                self.drive(index, |replica, _| replica.prune(id));
             }
         }
+        let (kinds, until) = (self.plan.silenced_kinds, self.plan.storm);
+        self.network.cuts.push(Cut { from: EVERYONE, to: EVERYONE, kinds, holds: false, until });
         self.after(Duration::ZERO, Event::NextDeed);
         self.after(self.plan.fault_gap / 2, Event::NextFault);
         if self.chain.is_some() {
@@ -181,7 +175,7 @@ impl World {
         let ((Address::Replica(index), _) | (_, Address::Replica(index))) = (from, to) else { return };
         if self.dice.percent(50) {
             // The round stays half done while the fault plays out.
-            let others = parties(self.dice.replicas(2..5));
+            let others = parties(self.dice.replicas(2..6));
             self.cut(EVERYONE, others, moment.round());
         }
         for _ in 0..self.dice.within(1..3) {

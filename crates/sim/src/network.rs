@@ -16,6 +16,8 @@ pub const EVERYONE: Parties = 0xff;
 pub const CLIENTS: Parties = 0xe0;
 pub const ALL_KINDS: u32 = u32::MAX;
 
+const PATCHY_PERCENT: u32 = 45;
+
 fn place(address: Address) -> usize {
     match address {
         Address::Replica(index) => index.into(),
@@ -34,17 +36,25 @@ pub fn parties(replicas: ReplicaSet) -> Parties {
 /// What happens to all traffic while the storm lasts.
 #[derive(Clone, Copy, Debug)]
 pub struct Weather {
-    latency: Duration,
+    pub latency: Duration,
     /// As on a stream. Otherwise messages overtake each other.
     in_order: bool,
     lost_percent: u32,
     doubled_percent: u32,
     straggler_percent: u32,
+    /// These kinds are lost so often that most rounds stay half done for a while.
+    pub patchy_kinds: u32,
 }
 
 impl Weather {
-    pub const CALM: Self =
-        Self { latency: ms(1), in_order: true, lost_percent: 0, doubled_percent: 0, straggler_percent: 0 };
+    pub const CALM: Self = Self {
+        latency: ms(1),
+        in_order: true,
+        lost_percent: 0,
+        doubled_percent: 0,
+        straggler_percent: 0,
+        patchy_kinds: 0,
+    };
 
     pub fn draw(dice: &mut Dice) -> Self {
         Self {
@@ -53,6 +63,7 @@ impl Weather {
             lost_percent: dice.pick(&[0, 0, 0, 1, 5, 20]),
             doubled_percent: dice.pick(&[0, 0, 2, 10]),
             straggler_percent: dice.pick(&[0, 0, 1, 5, 20]),
+            patchy_kinds: 0,
         }
     }
 }
@@ -79,6 +90,15 @@ impl Network {
         Self { weather, cuts: Vec::new(), last_arrival: Default::default() }
     }
 
+    /// The cut that stops a message as it arrives. Cuts act at that end, so they catch what is in flight.
+    pub fn obstacle(&mut self, now: Time, from: Address, to: Address, kind: Kind) -> Option<Cut> {
+        self.cuts.retain(|cut| cut.until > now);
+        let stops = |cut: &&Cut| {
+            cut.from & party(from) != 0 && cut.to & party(to) != 0 && cut.kinds & kind.bit() != 0
+        };
+        self.cuts.iter().find(stops).copied()
+    }
+
     /// When the message arrives, and when a copy of it does.
     pub fn carry(
         &mut self,
@@ -88,25 +108,15 @@ impl Network {
         to: Address,
         kind: Kind,
     ) -> [Option<Time>; 2] {
-        self.cuts.retain(|cut| cut.until > now);
-        let mut leaves = now;
-        for cut in &self.cuts {
-            if cut.from & party(from) != 0 && cut.to & party(to) != 0 && cut.kinds & kind.bit() != 0 {
-                // Holding every ping of a long cut would only cost time.
-                if !cut.holds || (kind == Kind::Ping && dice.percent(90)) {
-                    return [None; 2];
-                }
-                leaves = leaves.max(cut.until);
-            }
-        }
         let weather = self.weather;
-        if dice.percent(weather.lost_percent) {
+        let is_patchy = weather.patchy_kinds & kind.bit() != 0;
+        if dice.percent(if is_patchy { PATCHY_PERCENT } else { weather.lost_percent }) {
             return [None; 2];
         }
-        let mut arrives = leaves + us(20) + dice.up_to(weather.latency);
+        let mut arrives = now + us(20) + dice.up_to(weather.latency);
         if dice.percent(weather.straggler_percent) {
             arrives += dice.span(ms(5), ms(2_000));
-        } else if weather.in_order && leaves == now {
+        } else if weather.in_order {
             let last = &mut self.last_arrival[place(from)][place(to)];
             arrives = arrives.max(*last);
             *last = arrives;

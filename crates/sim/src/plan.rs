@@ -7,14 +7,19 @@ use crate::{
     dice::{Dice, Mix, ms, us},
     faults::{Fault, Moment},
     network::Weather,
+    traffic::Kind,
     work::Deed,
 };
+
+const REPAIRS: [Kind; 3] = [Kind::Changes, Kind::Settle, Kind::Certify];
 
 #[derive(Debug)]
 pub struct Plan {
     /// Faults and work begin at once, even before the new cluster has formed, and end after this.
     pub storm: Duration,
     pub weather: Weather,
+    /// Catching up and receipts repair so much, so soon, that they hide the other rules.
+    pub silenced_kinds: u32,
     pub flush: Duration,
     pub job: Duration,
     pub jobs_lost_percent: u32,
@@ -42,6 +47,23 @@ pub struct Plan {
 
 impl Plan {
     pub fn draw(dice: &mut Dice) -> Self {
+        let mut plan = Self::broad(dice);
+        if plan.chain.is_none() {
+            match dice.below(20) {
+                0..3 => plan.focus_on_writers(dice),
+                3..6 => plan.focus_on_freezes(dice),
+                6..9 => plan.focus_on_disks(dice),
+                9 => {
+                    plan.focus_on_disks(dice);
+                    plan.ballast = dice.pick(&[1800, 3500]);
+                }
+                _ => {}
+            }
+        }
+        plan
+    }
+
+    fn broad(dice: &mut Dice) -> Self {
         let chain = dice.percent(25).then(|| ChainPlan::draw(dice));
         let shortest = if chain.is_some() { ms(2_000) } else { ms(400) };
         // The longest outlasts every timeout of the protocol.
@@ -51,6 +73,7 @@ impl Plan {
         Self {
             storm,
             weather: Weather::draw(dice),
+            silenced_kinds: Kind::mask(REPAIRS.iter().filter(|_| dice.percent(35))),
             flush: dice.span(us(100), ms(20)),
             job: dice.span(us(100), ms(8)),
             jobs_lost_percent: dice.pick(&[0, 0, 0, 2, 20]),
@@ -65,8 +88,43 @@ impl Plan {
             deed_gap: storm / dice.pick(&[15, 40, 100]),
             open_channels: dice.pick(&[1, 1, 2, 3]),
             most_htlcs: dice.pick(if chain.is_some() { &[1, 3, 4, 6] } else { &[0, 1, 2, 4] }),
-            ballast: if dice.percent(3) { dice.pick(&[1100, 2100]) } else { 0 },
+            ballast: 0,
             chain,
         }
+    }
+
+    /// Writer after writer leaves a different update on a few replicas.
+    fn focus_on_writers(&mut self, dice: &mut Dice) {
+        self.faults.0.extend([(Fault::NodeAmnesia, 60), (Fault::SecondNode, 30)]);
+        self.deeds = Mix(vec![(Deed::Update, 20), (Deed::Junk, dice.pick(&[0, 5])), (Deed::Look, 2)]);
+        (self.open_channels, self.most_htlcs) = (1, 2);
+        self.focus(dice, &[Moment::Share, Moment::Promise], &[Kind::Update, Kind::Read]);
+    }
+
+    /// Rival freezes see different tails.
+    fn focus_on_freezes(&mut self, dice: &mut Dice) {
+        self.faults.0.extend([(Fault::Starve, 20), (Fault::Isolate, 10), (Fault::Crash, 10)]);
+        self.deeds.0.extend([(Deed::RivalFreezes, 15), (Deed::CloseRacingUpdate, 15)]);
+        self.open_channels = 3;
+        self.focus(
+            dice,
+            &[Moment::Choose, Moment::Vote],
+            &[Kind::Update, Kind::Record, Kind::Seal, Kind::Choose],
+        );
+    }
+
+    /// Disks are lost just after they have answered, with updates on barely three of them.
+    fn focus_on_disks(&mut self, dice: &mut Dice) {
+        self.faults.0.extend([(Fault::OldDisk, 40), (Fault::EmptyDisk, 30), (Fault::PowerLoss, 20)]);
+        self.faults.0.push((Fault::Starve, 20));
+        self.longest_fault = self.storm / dice.pick(&[8, 32]);
+        self.focus(dice, &[Moment::Share, Moment::Page, Moment::Vote], &[Kind::Update, Kind::Page]);
+    }
+
+    fn focus(&mut self, dice: &mut Dice, moments: &[Moment], patchy: &[Kind]) {
+        moments.iter().for_each(|moment| self.aims[*moment as usize].1 = dice.pick(&[10, 30]));
+        self.aimed_faults = 60;
+        self.weather.patchy_kinds = Kind::mask(patchy.iter().filter(|_| dice.percent(70)));
+        self.silenced_kinds |= Kind::mask(REPAIRS.iter().filter(|_| dice.percent(70)));
     }
 }

@@ -31,6 +31,10 @@ impl Kind {
         1 << self as u32
     }
 
+    pub fn mask<'a>(kinds: impl Iterator<Item = &'a Self>) -> u32 {
+        kinds.map(|kind| kind.bit()).sum()
+    }
+
     pub fn of(message: &Message) -> Self {
         use quorum::{Answer as A, Body::*, Request as R};
         match &message.body {

@@ -184,7 +184,7 @@ impl World {
             return self.agenda.at(until, event);
         }
         match event {
-            Event::Deliver { from, to, message } => self.deliver(from, to, message),
+            Event::Deliver { from, to, message } => self.arrive(from, to, message),
             Event::Local { index, run, what } => self.handle_local(index, run, what),
             Event::Start(index) => self.start(index),
             Event::ClientTick(number) => self.tick_client(number),
@@ -195,6 +195,19 @@ impl World {
             Event::NextDeed => self.next_deed(),
             Event::Fault(fault, index) => self.strike(fault, index),
             Event::Deed(deed, channel) => self.perform(deed, channel),
+        }
+    }
+
+    fn arrive(&mut self, from: Address, to: Address, message: Message) {
+        let kind = Kind::of(&message);
+        match self.network.obstacle(self.now, from, to, kind) {
+            None => self.deliver(from, to, message),
+            // Holding every ping of a long cut would only cost time.
+            Some(cut) if cut.holds && (kind != Kind::Ping || self.dice.percent(10)) => {
+                let arrives = cut.until + self.dice.up_to(self.network.weather.latency);
+                self.agenda.at(arrives, Event::Deliver { from, to, message });
+            }
+            Some(_) => {}
         }
     }
 

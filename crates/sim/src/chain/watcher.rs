@@ -119,10 +119,10 @@ impl World {
                 );
                 self.oracle.close_ordered(id);
             }
-            Command::Prune(id) => {
-                if self.channels.iter().any(|first| first.id() == id && self.is_finished(first)) {
-                    self.oracle.finished(id);
-                }
+            Command::Prune(id)
+                if self.channels.iter().any(|first| first.id() == id && self.is_finished(first)) =>
+            {
+                self.oracle.finished(id);
             }
             Command::LearnPreimage(_, preimage) => {
                 self.record.path(true, "a preimage is read from the chain");

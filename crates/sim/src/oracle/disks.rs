@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use channel::ChannelId;
 use quorum::{Change, Channel, History, Image, MAJORITY, Meta, REPLICAS, Write};
 
-use super::{Oracle, holds_fact, holds_state};
+use super::{Oracle, holds_fact, holds_state, results::Known};
 use crate::settle::Pending;
 
 #[derive(Default)]
@@ -15,6 +15,8 @@ pub(super) struct Disk {
     channels: BTreeMap<ChannelId, Arc<Channel>>,
     /// False for a new disk, and from a fault that may have lost data until the replica is trusted again.
     sound: bool,
+    /// What was true when the process started, all of which a rejoin must bring it.
+    owed: BTreeMap<ChannelId, Known>,
 }
 
 impl Oracle {
@@ -40,8 +42,9 @@ impl Oracle {
     }
 
     pub fn opened(&mut self, index: u8, image: &Image, history: &dyn History) {
+        let owed = self.channels.keys().map(|id| (*id, self.known(*id))).collect();
         let disk = &mut self.disks[usize::from(index)];
-        (disk.meta, disk.channels) = (image.meta, image.channels.clone());
+        (disk.meta, disk.channels, disk.owed) = (image.meta, image.channels.clone(), owed);
         self.looks.retain(|(looker, _), _| *looker != index);
         self.check_flushed_history(index, history);
         self.check_all_held();
@@ -105,6 +108,16 @@ impl Oracle {
         }
         if rejoined {
             self.trusted(index);
+            let disk = &self.disks[usize::from(index)];
+            for (id, before) in &disk.owed {
+                let record = disk.channels.get(id).cloned().unwrap_or_else(|| Arc::new(Channel::empty(*id)));
+                require!(
+                    self.record,
+                    self.covers(&record, before),
+                    "a rejoin copies everything",
+                    "replica {index}, {id}"
+                );
+            }
         }
         writes.iter().filter_map(|write| write.change.channel()).for_each(|id| self.check_held(id));
         rejoined
@@ -150,7 +163,12 @@ impl Oracle {
             self.on_a_majority(|disk| disk.channels.get(&id).is_some_and(|record| holds(record)))
         };
         if let Some(state) = truth.saved.last() {
-            let is_held = held(&|record| holds_state(record, state));
+            let is_held = held(&|record| {
+                // A tail under an older stamp could still lose to a rival.
+                let is_settled = record.pruned || record.saved_count() > state.seq;
+                holds_state(record, state)
+                    && (is_settled || record.tail.as_ref().is_some_and(|tail| tail.stamp >= truth.stamp))
+            });
             require!(self.record, is_held, "three disks hold a saved update", "update {} of {id}", state.seq);
         }
         for fact in &truth.facts {

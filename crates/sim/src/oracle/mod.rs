@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, rc::Rc, sync::Arc};
 
 use channel::{ChannelId, ChannelState, Digest, HistoryRow, PaymentHash, Step, Update};
 use counterparty::State;
-use quorum::{Address, Channel, Epoch, Fact, REPLICAS, ReplicaSet, Time};
+use quorum::{Address, Channel, Epoch, Fact, REPLICAS, ReplicaSet, Stamp, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 use signer::{Release, Signer};
 
@@ -37,7 +37,7 @@ pub struct Oracle {
     disks: [Disk; REPLICAS],
     updates: FxHashMap<Digest, Answers>,
     /// The update that each request carried, by asker and request id.
-    attempts: FxHashMap<(Address, u64), Digest>,
+    attempts: FxHashMap<(Address, u64), (Digest, Stamp)>,
     elections: FxHashMap<(Address, u64), Election>,
     nodes: BTreeMap<u64, Node>,
     looks: FxHashMap<(u8, u64), Look>,
@@ -54,6 +54,8 @@ pub struct Oracle {
 struct Truth {
     /// By `seq`. An update is saved from the moment that its secret can be had.
     saved: Vec<Arc<ChannelState>>,
+    /// The stamp under which the newest was saved.
+    stamp: Stamp,
     history: Vec<HistoryRow>,
     /// The secrets of our commitments below this number can be had.
     revoked: u64,
@@ -141,7 +143,7 @@ impl Oracle {
     }
 
     /// Somebody who had collected every answer could now open this update's release.
-    fn released(&mut self, update: &Update, digest: Digest, release: &Release) {
+    fn released(&mut self, update: &Update, digest: Digest, stamp: Stamp, release: &Release) {
         let (id, seq) = (update.channel, update.seq);
         let truth = self.channels.entry(id).or_default();
         if let Some(earlier) = truth.saved.get(seq as usize) {
@@ -165,6 +167,7 @@ impl Oracle {
         truth.revoked = truth.revoked.max(release.secret.map_or(0, |(number, _)| number + 1));
         truth.facts.retain(|fact| is_of_use(fact, &state));
         truth.saved.push(state.clone());
+        truth.stamp = stamp;
         let (revoked, ours) = (truth.revoked, state.holder_number().unwrap_or(0));
         require!(self.record, !truth.pruned, "only a finished channel is pruned", "{id} saves update {seq}");
         self.record.path(truth.sealed, "an update is saved beside a seal");

@@ -6,6 +6,7 @@ use channel::{ChannelId, ChannelState, Closing, Digest, Signature, Step};
 use quorum::{Channel, Error, Fact, Operation, Refusal, Reply, Saved};
 
 use super::{Oracle, holds_fact, holds_state, is_of_use};
+use crate::traffic::describe_record;
 
 pub struct Asked {
     pub operation: Operation,
@@ -17,7 +18,7 @@ pub struct Asked {
 
 /// What was true of a channel when a request began, and so must show in its answer.
 #[derive(Default)]
-struct Known {
+pub(super) struct Known {
     state: Option<Arc<ChannelState>>,
     facts: Vec<Fact>,
     frozen: bool,
@@ -104,9 +105,7 @@ impl Oracle {
                     "{asked}: {why}"
                 );
             }
-            (Operation::Read { channel }, Ok(Reply::Channel(view))) => {
-                self.check_view(*channel, view, &asked.before)
-            }
+            (Operation::Read { .. }, Ok(Reply::Channel(view))) => self.check_view(view, &asked.before),
             (Operation::Read { .. }, Err(Error::Refused(Refusal::Invalid(_)))) => {
                 require!(
                     self.record,
@@ -139,11 +138,11 @@ impl Oracle {
                 self.looked_from
                     .insert((index, look.channel), before.state.as_ref().map_or(0, |state| state.seq));
             }
-            self.check_view(look.channel, view, &look.before.unwrap_or_default());
+            self.check_view(view, &look.before.unwrap_or_default());
         }
     }
 
-    fn known(&self, id: ChannelId) -> Known {
+    pub(super) fn known(&self, id: ChannelId) -> Known {
         self.channels.get(&id).map_or_else(Known::default, |truth| Known {
             state: truth.saved.last().cloned(),
             facts: truth.facts.clone(),
@@ -187,13 +186,16 @@ impl Oracle {
         self.check_held(id);
     }
 
-    fn check_view(&self, id: ChannelId, view: &Channel, before: &Known) {
+    fn check_view(&self, view: &Channel, before: &Known) {
         self.check_shown(view);
-        let still_needed = |fact: &&Fact| self.channels[&id].facts.contains(fact);
-        let is_current = before.state.as_ref().is_none_or(|state| holds_state(view, state))
+        require!(self.record, self.covers(view, before), "a read is current", "{}", describe_record(view));
+    }
+
+    pub(super) fn covers(&self, view: &Channel, before: &Known) -> bool {
+        let still_needed = |fact: &&Fact| self.channels[&view.id].facts.contains(fact);
+        before.state.as_ref().is_none_or(|state| holds_state(view, state))
             && before.facts.iter().filter(still_needed).all(|fact| holds_fact(view, fact))
-            && (!before.frozen || view.is_closing());
-        require!(self.record, is_current, "a read is current", "{}", crate::traffic::describe_record(view));
+            && (!before.frozen || view.is_closing())
     }
 
     fn check_closed(&self, id: ChannelId, number: Option<u64>, signed: Option<(&Closing, &Signature)>) {

@@ -82,7 +82,7 @@ impl Oracle {
                 let (update, digest) = (proposal.update.clone(), proposal.update.digest());
                 self.step_of.insert(digest, Digest::of(&update.step));
                 let (shares, locks) = Default::default();
-                self.attempts.insert(key, digest);
+                self.attempts.insert(key, (digest, proposal.stamp));
                 self.record.path(self.updates.contains_key(&digest), "an update is sent under a new stamp");
                 self.updates.entry(digest).or_insert(Answers { update, shares, locks, opened: false });
             }
@@ -100,12 +100,12 @@ impl Oracle {
     fn replied(&mut self, from: u8, key: (Address, u64), vector: Vector, answer: &Answer) {
         match answer {
             Answer::Accepted(_) | Answer::Checked(_) => {
-                let Some(&digest) = self.attempts.get(&key) else { return };
+                let Some(&(digest, stamp)) = self.attempts.get(&key) else { return };
                 let Some(answers) = self.updates.get_mut(&digest) else { return };
                 if let Some(release) = answers.hear(from, answer) {
                     let update = answers.update.clone();
                     self.record.path(answers.locks.len() > 1, "an update spans two stamps or vectors");
-                    self.released(&update, digest, &release);
+                    self.released(&update, digest, stamp, &release);
                 }
             }
             Answer::Vote(_) => {
