@@ -77,6 +77,11 @@ byte_array!(
     Secret, 32, redacted
 );
 
+byte_array!(
+    /// The signed part of a BOLT 7 `channel_announcement` that has no feature bits.
+    Announcement, 174, hex::encode
+);
+
 impl Digest {
     /// What the first update of a channel follows.
     pub const NONE: Self = Self([0; 32]);

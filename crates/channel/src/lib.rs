@@ -15,7 +15,7 @@ mod state;
 pub mod tx;
 mod update;
 
-pub use bytes::{ChannelId, Digest, PaymentHash, Point, Preimage, Secret, Signature};
+pub use bytes::{Announcement, ChannelId, Digest, PaymentHash, Point, Preimage, Secret, Signature};
 pub use commitment::{
     ANCHOR_SAT, Closing, Commitment, CommitmentSignatures, CounterpartyCommitment, DUST_SAT, Direction,
     HolderCommitment, Htlc, MAX_HTLCS,

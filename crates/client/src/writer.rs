@@ -2,7 +2,7 @@
 
 use std::{ops::Deref, sync::Arc};
 
-use channel::{Basepoints, Point, Secret, Signature};
+use channel::{Announcement, Basepoints, Point, Secret, Signature};
 use quorum::{Operation, Reply, Role};
 use wire::Member;
 
@@ -63,6 +63,15 @@ impl Writer {
     pub fn points(&self, channel: ChannelId, first: u64, count: u32) -> Pending<Vec<Point>> {
         self.thread.submit(Operation::Keys { channel, first, count }, |reply| match reply {
             Reply::Keys { points, .. } => Some(Ok(points)),
+            _ => None,
+        })
+    }
+
+    /// Our funding key's signature on a channel's announcement, which makes the channel public.
+    pub fn sign_announcement(&self, channel: ChannelId, announcement: Announcement) -> Pending<Signature> {
+        let sign = Operation::SignAnnouncement { channel, announcement: Box::new(announcement) };
+        self.thread.submit(sign, |reply| match reply {
+            Reply::AnnouncementSigned(signature) => Some(Ok(signature)),
             _ => None,
         })
     }

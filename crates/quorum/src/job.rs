@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use channel::{ChannelId, ChannelState, Closing, Digest, Invalid, Update};
+use channel::{Announcement, ChannelId, ChannelState, Closing, Digest, Invalid, Update};
 use signer::{Attempt, Signer};
 
 use crate::{Address, Answer, Body, Channel, Fact, History, Message, Position, RecordCopy, Refusal, Vector};
@@ -55,6 +55,10 @@ pub(crate) enum Work {
         channel: ChannelId,
         first: u64,
         count: u32,
+    },
+    SignAnnouncement {
+        channel: ChannelId,
+        announcement: Box<Announcement>,
     },
     /// The record must be frozen.
     SignClosing {
@@ -113,7 +117,7 @@ impl Job {
                 exports.len() > HEAVY_SIGNATURES
                     || exports.iter().any(|(_, export)| large_tail(&export.record))
             }
-            Work::CheckFacts(_) | Work::SignClosing { .. } => false,
+            Work::CheckFacts(_) | Work::SignClosing { .. } | Work::SignAnnouncement { .. } => false,
         }
     }
 
@@ -156,6 +160,9 @@ impl Job {
                 basepoints: Box::new(signer.basepoints(channel)),
                 points: (first..).take(count as usize).map(|n| signer.commitment_point(channel, n)).collect(),
             },
+            Work::SignAnnouncement { channel, announcement } => {
+                Answer::AnnouncementSigned(signer.sign_announcement(channel, &announcement))
+            }
             Work::SignClosing { record, closing } => sign_closing(signer, &record, &closing),
         };
         (Some(self.reply.with(answer)), runner.outcome())

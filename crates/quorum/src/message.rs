@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{
-    Basepoints, ChannelId, ChannelState, Closing, Digest, HistoryRow, Invalid, Point, Signature, Update,
+    Announcement, Basepoints, ChannelId, ChannelState, Closing, Digest, HistoryRow, Invalid, Point,
+    Signature, Update,
 };
 use signer::{Certificate, LockedRelease, LockedSignatures, Receipt, Share, Vote};
 
@@ -106,6 +107,10 @@ pub enum Request {
     Rejoin(Scope),
     /// Between chain watchers. Not answered.
     Gossip(Vec<u8>),
+    SignAnnouncement {
+        channel: ChannelId,
+        announcement: Box<Announcement>,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -168,6 +173,7 @@ pub enum Answer {
         covered: u32,
     },
     Page(Page),
+    AnnouncementSigned(Signature),
 }
 
 /// Why a request changed nothing.
@@ -293,6 +299,7 @@ impl Request {
             }
             Self::Close { .. }
             | Self::Keys { .. }
+            | Self::SignAnnouncement { .. }
             | Self::Promise(_)
             | Self::Announce(_)
             | Self::Read { .. }

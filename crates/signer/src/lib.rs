@@ -8,6 +8,7 @@
 //!
 //! It signs the holder's commitment, or a cooperative close, only for a state that has a [`Certificate`].
 
+mod announce;
 mod certificate;
 mod check;
 mod close;

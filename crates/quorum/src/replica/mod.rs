@@ -238,6 +238,9 @@ impl Replica {
                     Waiter { reply, intent, closing, acted_on: false },
                 );
             }
+            Request::SignAnnouncement { channel, announcement } => {
+                core.work_now(reply, crate::job::Work::SignAnnouncement { channel, announcement });
+            }
             Request::Keys { channel, first, count } => source::keys(core, reply, channel, first, count),
             Request::Look { have, trusted_only } => source::look(core, reply, have, trusted_only),
             Request::List { from, limit } => source::list(core, reply, from, limit),

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use channel::{Basepoints, ChannelId, Closing, CommitmentSignatures, Point, Secret, Signature, Step};
+use channel::{
+    Announcement, Basepoints, ChannelId, Closing, CommitmentSignatures, Point, Secret, Signature, Step,
+};
 
 use crate::{Channel, ChannelBrief, Fact, Refusal, Status};
 
@@ -18,6 +20,10 @@ pub enum Operation {
         channel: ChannelId,
         first: u64,
         count: u32,
+    },
+    SignAnnouncement {
+        channel: ChannelId,
+        announcement: Box<Announcement>,
     },
     /// Saves a step, after the channel's earlier ones. The newest step sent again gets the same answer.
     Update {
@@ -52,6 +58,7 @@ pub enum Operation {
 pub enum Reply {
     Connected,
     Keys { basepoints: Box<Basepoints>, points: Vec<Point> },
+    AnnouncementSigned(Signature),
     Saved(Saved),
     FactsSaved,
     Channel(Arc<Channel>),

@@ -57,6 +57,7 @@ impl Errands {
         let result = match answer {
             Answer::Keys { basepoints, points } => Ok(Reply::Keys { basepoints, points }),
             Answer::Frozen { holder_number, signature } => Ok(Reply::Frozen { holder_number, signature }),
+            Answer::AnnouncementSigned(signature) => Ok(Reply::AnnouncementSigned(signature)),
             Answer::List(briefs) => Ok(Reply::List(briefs)),
             Answer::Status(status) => Ok(Reply::Status(status)),
             Answer::Sealed => Err(Error::Closing),

@@ -173,6 +173,9 @@ impl Writer {
                 return self.queries.save_facts(link, ticket, set);
             }
             Operation::Read { channel } => return self.queries.read(link, ticket, channel),
+            Operation::SignAnnouncement { channel, announcement } => {
+                Request::SignAnnouncement { channel, announcement }
+            }
             Operation::Keys { channel, first, count } => Request::Keys { channel, first, count },
             Operation::Close { channel, within_blocks, closing } => {
                 Request::Close { channel, within_blocks, closing }
