@@ -1,0 +1,212 @@
+//! Every way that B's channels end, and where the money goes.
+
+use std::{
+    ops::RangeInclusive,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use bitcoin::Transaction;
+use lightning::{
+    events::{Event, bump_transaction::BumpTransactionEvent},
+    sign::KeysManager,
+};
+use quorumwatch_ldk::{Guard, Notice};
+
+use crate::{
+    chain,
+    disk::Image,
+    node::Node,
+    payments::{self, Hop, Path},
+    signing::Signing,
+    world::{CHANNEL_SAT, World},
+};
+
+/// The most that one close costs a node: the commitment with its anchors, and the sweeps.
+const FEES_SAT: u64 = 12_000;
+/// Far above that, so that no lost payment can hide among the fees.
+const LARGE_SAT: u64 = 200_000;
+/// Enough for an HTLC to expire and its output to wait out LDK's delay of 144 blocks.
+const MOST_BLOCKS: u32 = 400;
+/// The cluster's time to act between blocks.
+const BLOCK_INTERVAL: Duration = Duration::from_millis(20);
+
+/// What A, B and C should each have on chain.
+#[derive(Default)]
+struct Owed {
+    least: [u64; 3],
+    most: [u64; 3],
+}
+
+const A: usize = 0;
+const B: usize = 1;
+const C: usize = 2;
+
+impl Owed {
+    fn exactly(&mut self, node: usize, sat: u64) {
+        self.least[node] += sat;
+        self.most[node] += sat;
+    }
+
+    fn less_fees(&mut self, node: usize, sat: u64) {
+        self.least[node] += sat - FEES_SAT;
+        self.most[node] += sat;
+    }
+
+    fn range(&self, node: usize) -> RangeInclusive<u64> {
+        self.least[node]..=self.most[node]
+    }
+
+    /// Mines until everyone has what they are owed, and no more.
+    fn collect(&self, world: &mut World<Guard>, what: &str) -> Result<()> {
+        let is_paid = |has: [u64; 3]| [A, B, C].iter().all(|&node| self.range(node).contains(&has[node]));
+        let outcome = mine_until(world, what, |world| Ok(is_paid(balances(world)?)));
+        let has @ [a, b, c] = balances(world)?;
+        outcome.with_context(|| {
+            format!("A, B and C have {has:?} sat, not {:?} to {:?}", self.least, self.most)
+        })?;
+        println!("{what:<44} A {a:>10}  B {b:>10}  C {c:>10}");
+        Ok(())
+    }
+}
+
+pub fn all(world: &mut World<Guard>, routed: Path) -> Result<()> {
+    let (mut forced, mut restored, mut owed) = (world.open_path()?, world.open_path()?, Owed::default());
+    world.books.expects_closes = true;
+    println!("Satoshis on chain after each close, all as expected:");
+    cooperate(world, &routed, &mut owed)?;
+    let revoked = force_with_htlcs(world, &mut forced, &mut owed)?;
+    cheat(world, &forced.ab, revoked, &mut owed)?;
+    close_from_backup(world, &mut restored, &mut owed)?;
+
+    let fundings = [routed, forced, restored].map(|path| path.bc.funding.txid);
+    let is_allowed = |tx: &Transaction| {
+        let spent = tx.input[0].previous_output;
+        fundings.contains(&tx.compute_txid()) || spent == routed.ab.funding || spent == routed.bc.funding
+    };
+    let strays = world.books.broadcast_by_b.iter().filter(|tx| !is_allowed(tx)).count();
+    ensure!(strays == 0, "B broadcast {strays} transactions that were the cluster's to make");
+    Ok(())
+}
+
+fn cooperate(world: &mut World<Guard>, path: &Path, owed: &mut Owed) -> Result<()> {
+    let refused = |cause| anyhow!("LDK refused to close: {cause:?}");
+    world.a.manager.close_channel(&path.ab.id, &world.b().id()).map_err(refused)?;
+    world.b().manager.close_channel(&path.bc.id, &world.c.id()).map_err(refused)?;
+    world.run_until("the closes to be agreed", |world| {
+        world.b().channel(path.ab.id).is_err() && world.b().channel(path.bc.id).is_err()
+    })?;
+    ensure!(world.b().notices.is_empty(), "the closes were not cooperative: {:?}", world.b().notices);
+    owed.less_fees(A, CHANNEL_SAT - path.ab.paid_sat);
+    owed.exactly(B, path.ab.paid_sat);
+    owed.less_fees(B, CHANNEL_SAT - path.bc.paid_sat);
+    owed.exactly(C, path.bc.paid_sat);
+    owed.collect(world, "Cooperative closes, by A and by B")
+}
+
+/// B force-closes on C, who claims one HTLC on chain and lets another expire. Returns a commitment of A's
+/// from while both were pending.
+fn force_with_htlcs(world: &mut World<Guard>, path: &mut Path, owed: &mut Owed) -> Result<Transaction> {
+    pay(world, path)?;
+    let (claimed, expired) =
+        (payments::send(world, path, LARGE_SAT)?, payments::send(world, path, 2 * LARGE_SAT)?);
+    world.books.held.extend([(claimed.hash, false), (expired.hash, false)]);
+    world.run_until("the payments to reach C", |world| world.books.held.values().all(|arrived| *arrived))?;
+    let revoked = commitment_of_a(world, world.a.disk.image(), &path.ab)?;
+
+    force_close(world.b(), &path.bc)?;
+    world.run_until("C to see the close", |world| world.c.channel(path.bc.id).is_err())?;
+    mine_until(world, "B's commitment", |world| chain::is_spent(world.cluster.chain(), path.bc.funding))?;
+    world.c.manager.claim_funds(claimed.preimage);
+    mine_until(world, "A to be paid", |world| Ok(world.books.sent.contains(&claimed.hash)))?;
+    world.run_until("the cluster to tell B the preimage", |world| {
+        world.b().notices.contains(&Notice::Preimage { channel: path.bc.id, preimage: claimed.preimage })
+    })?;
+    path.count(&claimed);
+    mine_until(world, "A to be refunded", |world| Ok(world.books.failed.contains(&expired.hash)))?;
+    world.run_until("A's channel to settle", |world| !world.has_htlcs(path.ab.id))?;
+
+    owed.less_fees(B, CHANNEL_SAT - path.bc.paid_sat);
+    owed.less_fees(C, path.bc.paid_sat);
+    owed.collect(world, "B force-closes with two HTLCs pending")?;
+    Ok(revoked)
+}
+
+fn cheat(world: &mut World<Guard>, hop: &Hop, revoked: Transaction, owed: &mut Owed) -> Result<()> {
+    let image = world.crash_b();
+    world.cluster.chain().submit(&[revoked])?.remove(0).context("the chain refused A's old commitment")?;
+    owed.less_fees(B, CHANNEL_SAT);
+    owed.collect(world, "A cheats while B is off, and loses it all")?;
+    // B's own monitor now sees the cheat, and must leave it alone.
+    world.restart_b(image)?;
+    ensure!(world.b().channel(hop.id).is_err(), "B has not seen that A closed the channel");
+    Ok(())
+}
+
+fn close_from_backup(world: &mut World<Guard>, path: &mut Path, owed: &mut Owed) -> Result<()> {
+    pay(world, path)?;
+    let backup = world.b().disk.image();
+    pay(world, path)?;
+    pay(world, path)?;
+    world.crash_b();
+    world.start_b(backup)?;
+    for hop in [&path.ab, &path.bc] {
+        ensure!(
+            world.b().notices.contains(&Notice::Behind { channel: hop.id }),
+            "B was not told it is behind"
+        );
+        force_close(world.b(), hop)?;
+    }
+    owed.less_fees(A, CHANNEL_SAT - path.ab.paid_sat);
+    owed.less_fees(B, path.ab.paid_sat);
+    owed.less_fees(B, CHANNEL_SAT - path.bc.paid_sat);
+    owed.exactly(C, path.bc.paid_sat);
+    owed.collect(world, "B, from an old backup, is told to close")
+}
+
+fn pay(world: &mut World<Guard>, path: &mut Path) -> Result<()> {
+    let payment = payments::send(world, path, LARGE_SAT)?;
+    world.run_until("a payment", |world| world.books.sent.contains(&payment.hash))?;
+    path.count(&payment);
+    payments::check_balances(world, path)
+}
+
+fn force_close(node: &Node<impl Signing>, hop: &Hop) -> Result<()> {
+    let peer = node.channel(hop.id)?.counterparty.node_id;
+    let closed = node.manager.force_close_broadcasting_latest_txn(&hop.id, &peer, "told to close".to_owned());
+    closed.map_err(|cause| anyhow!("LDK refused to close: {cause:?}"))
+}
+
+/// Has a copy of A sign its commitment, out of everyone's sight.
+fn commitment_of_a(world: &World<Guard>, image: Image, hop: &Hop) -> Result<Transaction> {
+    let mut copy = Node::<KeysManager>::start(world.a.identity, image, &world.cluster)?;
+    force_close(&copy, hop)?;
+    let commitment = copy.handle()?.into_iter().find_map(|event| match event {
+        Event::BumpTransaction(BumpTransactionEvent::ChannelClose { commitment_tx, .. }) => {
+            Some(commitment_tx)
+        }
+        _ => None,
+    });
+    commitment.context("the copy of A signed no commitment")
+}
+
+fn balances(world: &World<Guard>) -> Result<[u64; 3]> {
+    let swept = chain::confirmed_sat(world.cluster.chain(), world.cluster.layout().sweep_script())?;
+    Ok([world.coins_sat('A'), swept, world.coins_sat('C')])
+}
+
+fn mine_until(
+    world: &mut World<Guard>,
+    what: &str,
+    is_done: impl Fn(&World<Guard>) -> Result<bool>,
+) -> Result<()> {
+    for _ in 0..MOST_BLOCKS {
+        let started = Instant::now();
+        world.run_until("the next block", |_| started.elapsed() > BLOCK_INTERVAL)?;
+        if is_done(world)? {
+            return Ok(());
+        }
+        world.mine(1)?;
+    }
+    Err(anyhow!("waited {MOST_BLOCKS} blocks for: {what}"))
+}

@@ -1,0 +1,94 @@
+//! B crashes at each message of a payment, once with the cluster ahead of its disk and once behind.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use client::ChannelId;
+use lightning::util::persist::KVStoreSync;
+use quorumwatch_ldk::{Guard, NAMESPACE};
+use trace::{Op, Party};
+
+use crate::{
+    faults,
+    payments::{self, Path},
+    world::{PATIENCE, World},
+};
+
+/// Time for the cluster to save what B has just sent it.
+const HEAD_START: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, Debug)]
+enum Ahead {
+    /// The cluster saves the message, and B loses it.
+    Cluster,
+    /// B persists the message, and the cluster never hears of it.
+    Node,
+}
+
+pub fn at_every_message(world: &mut World<Guard>, path: &mut Path) -> Result<()> {
+    let mut crashes = 0;
+    for ahead in [Ahead::Cluster, Ahead::Node] {
+        for spared in 0.. {
+            let context = || format!("after {spared} deliveries, with the {ahead:?} ahead");
+            if !pay_with_crash(world, path, spared, ahead).with_context(context)? {
+                break;
+            }
+            crashes += 1;
+        }
+    }
+    println!(
+        "B crashed {crashes} times, at each message of a payment. Every payment completed, and the cluster \
+         had every revocation."
+    );
+    Ok(())
+}
+
+/// Returns false if the payment was over before the crash was due.
+fn pay_with_crash(world: &mut World<Guard>, path: &mut Path, mut spared: u32, ahead: Ahead) -> Result<bool> {
+    let (payment, started) = (payments::send(world, path, 5_000)?, Instant::now());
+    let is_due = loop {
+        world.turn_of_a_and_c()?;
+        if world.b().has_mail() {
+            let Some(left) = spared.checked_sub(1) else { break true };
+            spared = left;
+        } else if !world.has_htlcs(path.ab.id) && !world.has_htlcs(path.bc.id) {
+            break false;
+        }
+        ensure!(started.elapsed() < PATIENCE, "the payment is stuck");
+        world.turn_of_b()?;
+        world.nap_if_idle();
+    };
+    if is_due {
+        crash(world, ahead)?;
+    }
+    world.run_until("the payment", |world| world.books.sent.contains(&payment.hash))?;
+    path.count(&payment);
+    payments::check_balances(world, path)?;
+    let keys = world.b().disk.list(NAMESPACE, "")?;
+    for id in keys.iter().map(|key| key.parse()).collect::<Result<Vec<_>, _>>()? {
+        world.run_until("the cluster to have the last revocation", |world| can_punish_all(world, id))?;
+    }
+    Ok(is_due)
+}
+
+fn crash(world: &mut World<Guard>, ahead: Ahead) -> Result<()> {
+    match ahead {
+        Ahead::Cluster => {
+            world.b.as_mut().context("B is off")?.handle()?;
+            std::thread::sleep(HEAD_START);
+        }
+        Ahead::Node => {
+            world.cluster.apply(&faults::partition(&[Party::Client]))?;
+            world.turn_of_b()?;
+        }
+    }
+    let image = world.crash_b();
+    world.cluster.apply(&Op::Heal)?;
+    world.restart_b(image)
+}
+
+fn can_punish_all(world: &World<Guard>, id: ChannelId) -> bool {
+    let Ok(record) = world.cluster.observer().read(id).wait() else { return false };
+    let newest = record.newest().and_then(|state| state.counterparty_number());
+    newest.is_some_and(|newest| record.revocation(newest - 1).is_some())
+}

@@ -1,0 +1,92 @@
+//! Three LDK nodes, A to B to C, with B's channels guarded by a local cluster. See docs/ldk.md.
+
+mod chain;
+mod closes;
+mod crashes;
+mod disk;
+mod faults;
+mod link;
+mod node;
+mod payments;
+mod services;
+mod signing;
+mod world;
+
+use std::{net::SocketAddr, path::PathBuf, sync::Arc};
+
+use anyhow::{Context, Result, ensure};
+use clap::Parser;
+use lab::{Cluster, ClusterOptions};
+use lightning::sign::KeysManager;
+use quorumwatch_ldk::Guard;
+
+use crate::world::World;
+
+#[derive(Parser)]
+#[command(about = "Routes payments through an LDK node that a cluster guards, then closes its channels")]
+struct Cli {
+    /// How many payments to route under faults, and in each timed run
+    #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u32).range(200..=10_000))]
+    payments: u32,
+    /// Print LDK's log
+    #[arg(long)]
+    verbose: bool,
+    #[command(subcommand)]
+    role: Option<Role>,
+}
+
+/// The cluster's processes are copies of this program.
+#[derive(clap::Subcommand)]
+enum Role {
+    #[command(hide = true)]
+    Replica {
+        #[arg(long)]
+        dir: PathBuf,
+    },
+    #[command(hide = true)]
+    Chain {
+        #[arg(long)]
+        listen: SocketAddr,
+    },
+}
+
+fn main() -> Result<()> {
+    let cli = Cli::parse();
+    match cli.role {
+        Some(Role::Replica { dir }) => Ok(replica::run(wire::ReplicaConfig::load(&dir)?)?),
+        Some(Role::Chain { listen }) => tokio::runtime::Runtime::new()?.block_on(async {
+            Ok(simchain::serve(tokio::net::TcpListener::bind(listen).await?, None).await?)
+        }),
+        None => {
+            let folder = tempfile::tempdir()?;
+            let options = ClusterOptions {
+                partitions: true,
+                ..ClusterOptions::new(std::env::current_exe()?, folder.path())
+            };
+            let cluster = Arc::new(Cluster::start(&options)?);
+            run(&cluster, cli.payments, cli.verbose)?;
+            let crashes = cluster.crashes();
+            ensure!(crashes.is_empty(), "{}", crashes.join("; "));
+            println!("Every check passed.");
+            Ok(())
+        }
+    }
+}
+
+fn run(cluster: &Arc<Cluster>, count: u32, verbose: bool) -> Result<()> {
+    let mut stock = World::<KeysManager>::start(cluster, verbose)?;
+    let mut path = stock.open_path()?;
+    let own_speed = payments::time(&mut stock, &mut path, count)?;
+    drop(stock);
+
+    let mut world = World::<Guard>::start(cluster, verbose)?;
+    let mut path = world.open_path()?;
+    let guarded_speed = payments::time(&mut world, &mut path, count)?;
+    println!("Payments per second with no faults, {} at a time (one at a time):", payments::WINDOW);
+    println!("  B with LDK's own signer  {own_speed}");
+    println!("  B guarded                {guarded_speed}");
+
+    faults::route(&mut world, &mut path, count).context("routing under faults")?;
+    crashes::at_every_message(&mut world, &mut path).context("crashing B at every message")?;
+    closes::all(&mut world, path)
+}

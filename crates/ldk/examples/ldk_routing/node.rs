@@ -1,0 +1,231 @@
+//! One LDK node. Each turn it reads and handles what has come, commits its state, and only then sends.
+
+use std::{
+    cell::RefCell,
+    mem,
+    sync::Arc,
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use anyhow::{Context, Result, anyhow};
+use bitcoin::{BlockHash, Network, Transaction, secp256k1::PublicKey};
+use lab::Cluster;
+use lightning::{
+    chain::{Filter, Listen, Watch, chainmonitor::ChainMonitor, channelmonitor::ChannelMonitor},
+    events::{Event, EventsProvider},
+    ln::{
+        channel_state::ChannelDetails,
+        channelmanager::{ChainParameters, ChannelManager, ChannelManagerReadArgs},
+        peer_handler::{IgnoringMessageHandler, MessageHandler, PeerManager},
+        types::ChannelId,
+    },
+    onion_message::messenger::NullMessageRouter,
+    routing::{
+        gossip::{NetworkGraph, P2PGossipSync},
+        utxo::UtxoLookup,
+    },
+    sign::{KeysManager, NodeSigner, SignerProvider},
+    util::{
+        persist::KVStoreSync,
+        ser::{ReadableArgs, Writeable},
+    },
+};
+use quorumwatch_ldk::Notice;
+
+use crate::{
+    chain,
+    disk::{ChangedMonitors, Disk, Image},
+    link::Socket,
+    services::{self, Services},
+    signing::Signing,
+};
+
+type Host = Arc<Services>;
+type Keys = Arc<KeysManager>;
+type Monitors<S> = ChainMonitor<
+    <S as SignerProvider>::EcdsaSigner,
+    Arc<dyn Filter>,
+    Host,
+    Host,
+    Host,
+    Arc<ChangedMonitors>,
+    Keys,
+>;
+type Manager<S> =
+    ChannelManager<Arc<Monitors<S>>, Host, Keys, Keys, Arc<S>, Host, Host, Arc<NullMessageRouter>, Host>;
+type Gossip = P2PGossipSync<Arc<NetworkGraph<Host>>, Arc<dyn UtxoLookup>, Host>;
+type Ignore = IgnoringMessageHandler;
+type Peers<S> = PeerManager<Socket, Arc<Manager<S>>, Arc<Gossip>, Ignore, Host, Ignore, Keys, Ignore>;
+
+#[derive(Clone, Copy)]
+pub struct Identity {
+    pub name: char,
+    pub seed: [u8; 32],
+    pub verbose: bool,
+}
+
+pub struct Node<S: Signing> {
+    pub identity: Identity,
+    pub signing: Arc<S>,
+    pub manager: Arc<Manager<S>>,
+    pub monitors: Arc<Monitors<S>>,
+    pub graph: Arc<NetworkGraph<Host>>,
+    pub disk: Arc<Disk>,
+    pub notices: Vec<Notice>,
+    peers: Peers<S>,
+    sockets: Vec<Socket>,
+    host: Host,
+    changed: Arc<ChangedMonitors>,
+}
+
+impl<S: Signing> Node<S> {
+    /// Starts from what a disk holds, which for a new node is nothing.
+    pub fn start(identity: Identity, image: Image, cluster: &Cluster) -> Result<Self> {
+        let now = SystemTime::now().duration_since(UNIX_EPOCH)?;
+        let seconds = now.as_secs() as u32;
+        let keys = Arc::new(KeysManager::new(&identity.seed, now.as_secs(), now.subsec_nanos(), true));
+        let host =
+            Arc::new(Services { name: identity.name, verbose: identity.verbose, outgoing: <_>::default() });
+        let (disk, changed) = (Arc::new(Disk::holding(image)), Arc::<ChangedMonitors>::default());
+        let signing = S::start(&keys, &disk, cluster)?;
+        let (h, k) = (|| host.clone(), || keys.clone());
+        let monitors = Arc::new(ChainMonitor::new(
+            None,
+            h(),
+            h(),
+            h(),
+            changed.clone(),
+            k(),
+            keys.get_peer_storage_key(),
+        ));
+
+        let (router, config) = (Arc::new(NullMessageRouter {}), services::config());
+        let manager = Arc::new(if let Ok(bytes) = disk.read("manager", "", "") {
+            let read = |key: &String| {
+                let bytes = disk.read("monitors", "", key)?;
+                let monitor = <(BlockHash, ChannelMonitor<_>)>::read(&mut &bytes[..], (&*keys, &*signing));
+                Ok(monitor.map_err(|cause| anyhow!("reading a monitor: {cause}"))?.1)
+            };
+            let saved: Vec<_> = disk.list("monitors", "")?.iter().map(read).collect::<Result<_>>()?;
+            let (signer, watch, all) = (signing.clone(), monitors.clone(), saved.iter().collect());
+            let args =
+                ChannelManagerReadArgs::new(k(), k(), signer, h(), watch, h(), h(), router, h(), config, all);
+            let (_, manager) = <(BlockHash, Manager<S>)>::read(&mut &bytes[..], args)
+                .map_err(|cause| anyhow!("reading the manager: {cause}"))?;
+            for monitor in saved {
+                monitors.watch_channel(monitor.channel_id(), monitor).ok().context("a monitor came twice")?;
+            }
+            manager
+        } else {
+            let chain =
+                ChainParameters { network: Network::Regtest, best_block: chain::tip(cluster.chain())? };
+            let (signer, watch) = (signing.clone(), monitors.clone());
+            ChannelManager::new(h(), watch, h(), h(), router, h(), k(), k(), signer, config, chain, seconds)
+        });
+
+        let graph = Arc::new(NetworkGraph::new(Network::Regtest, h()));
+        let handlers = MessageHandler {
+            chan_handler: manager.clone(),
+            route_handler: Arc::new(P2PGossipSync::new(graph.clone(), None, h())),
+            onion_message_handler: Ignore {},
+            custom_message_handler: Ignore {},
+            send_only_message_handler: Ignore {},
+        };
+        let peers = PeerManager::new(handlers, seconds, &rand::random(), h(), k());
+        let (notices, sockets) = (signing.process(&*manager), Vec::new());
+        Ok(Self { identity, signing, manager, monitors, graph, disk, notices, peers, sockets, host, changed })
+    }
+
+    pub fn id(&self) -> PublicKey {
+        self.manager.get_our_node_id()
+    }
+
+    pub fn channel(&self, id: ChannelId) -> Result<ChannelDetails> {
+        let channel = self.manager.list_channels().into_iter().find(|channel| channel.channel_id == id);
+        channel.with_context(|| format!("{} has no channel {id}", self.identity.name))
+    }
+
+    pub fn connect(&mut self, other: &mut Node<impl Signing>) -> Result<()> {
+        let (mut ours, theirs) = Socket::pair();
+        let greeting = self.peers.new_outbound_connection(other.id(), ours.clone(), None).ok().context("cannot connect")?;
+        other.peers.new_inbound_connection(theirs.clone(), None).ok().context("cannot connect")?;
+        lightning::ln::peer_handler::SocketDescriptor::send_data(&mut ours, &greeting, true);
+        self.sockets.push(ours);
+        other.sockets.push(theirs);
+        Ok(())
+    }
+
+    pub fn disconnect(&mut self) {
+        self.sockets.drain(..).for_each(|socket| self.peers.socket_disconnected(&socket));
+    }
+
+    pub fn has_mail(&self) -> bool {
+        self.sockets.iter().any(Socket::has_data)
+    }
+
+    pub fn is_connected(&self) -> bool {
+        !self.peers.list_peers().is_empty()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        !self.has_mail() && !self.manager.needs_pending_htlc_processing()
+    }
+
+    /// Takes in messages and the signer's answers, and returns the events that they caused.
+    pub fn handle(&mut self) -> Result<Vec<Event>> {
+        for socket in &mut self.sockets {
+            let bytes = socket.receive();
+            self.peers
+                .read_event(socket, &bytes)
+                .ok().with_context(|| format!("{} hung up", self.identity.name))?;
+        }
+        self.notices.extend(self.signing.process(&*self.manager));
+        // LDK would fail a payment whose next peer has not reconnected yet.
+        if self.manager.needs_pending_htlc_processing()
+            && self.manager.list_channels().iter().all(|channel| channel.is_usable)
+        {
+            self.manager.process_pending_htlc_forwards();
+        }
+        let events = RefCell::new(Vec::new());
+        let collect = |event| {
+            events.borrow_mut().push(event);
+            Ok(())
+        };
+        self.manager.process_pending_events(&collect);
+        self.monitors.process_pending_events(&collect);
+        Ok(events.into_inner())
+    }
+
+    /// Writes the manager and the changed monitors at once, since LDK closes a channel on which they differ.
+    fn commit(&self) -> Result<()> {
+        let changed = mem::take(&mut *self.changed.0.lock());
+        if self.manager.get_and_clear_needs_persistence() || !changed.is_empty() {
+            for id in changed {
+                let monitor = self.monitors.get_monitor(id).ok().context("a monitor has gone")?;
+                self.disk.write("monitors", "", &id.to_string(), monitor.encode())?;
+            }
+            self.disk.write("manager", "", "", self.manager.encode())?;
+            self.disk.commit();
+        }
+        Ok(())
+    }
+
+    /// Commits, sends messages, and returns the transactions to broadcast.
+    pub fn send(&self) -> Result<Vec<Transaction>> {
+        self.peers.process_events();
+        // Gathering messages can itself move a channel on. No peer reads them before this returns.
+        self.commit()?;
+        Ok(self.host.outgoing.lock().extract_if(.., |tx| self.signing.may_broadcast(tx)).collect())
+    }
+
+    pub fn follow_chain(&self, cluster: &Cluster) -> Result<()> {
+        for height in self.manager.current_best_block().height + 1..=cluster.chain().tip()?.height {
+            let block = chain::block(cluster.chain(), height)?;
+            self.monitors.block_connected(&block, height);
+            self.manager.block_connected(&block, height);
+        }
+        // LDK persists only some monitors at each block, and a restart here resumes all from one height.
+        self.changed.0.lock().extend(self.monitors.list_monitors());
+        Ok(())
+    }
+}

@@ -1,0 +1,157 @@
+//! Payments from A through B to C, and an account of them that is kept apart from LDK's.
+
+use std::{fmt, time::Instant};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use bitcoin::OutPoint;
+use lightning::{
+    ln::{
+        channel_state::ChannelDetails,
+        channelmanager::{PaymentId, RecipientOnionFields},
+        types::ChannelId,
+    },
+    routing::router::{self, Route, RouteHop},
+    types::payment::{PaymentHash, PaymentPreimage},
+};
+
+use crate::{
+    services::ROUTING_FEE_MSAT,
+    signing::Signing,
+    world::{CHANNEL_SAT, PATIENCE, World},
+};
+
+/// Payments under way at once.
+pub const WINDOW: usize = 16;
+/// LDK's default for what B asks, and what C gets as well.
+pub const EXPIRY_BLOCKS: u32 = 72;
+
+#[derive(Clone, Copy)]
+pub struct Hop {
+    pub id: ChannelId,
+    pub funding: OutPoint,
+    short_id: u64,
+    /// What has been paid over it to the end that did not fund it.
+    pub paid_sat: u64,
+}
+
+#[derive(Clone, Copy)]
+pub struct Path {
+    pub ab: Hop,
+    pub bc: Hop,
+}
+
+impl Path {
+    pub fn new(ab: &ChannelDetails, bc: &ChannelDetails) -> Result<Self> {
+        let hop = |channel: &ChannelDetails| {
+            let funding = channel.funding_txo?.into_bitcoin_outpoint();
+            Some(Hop { id: channel.channel_id, funding, short_id: channel.short_channel_id?, paid_sat: 0 })
+        };
+        hop(ab).zip(hop(bc)).map(|(ab, bc)| Self { ab, bc }).context("a channel is not confirmed")
+    }
+
+    pub fn count(&mut self, payment: &Payment) {
+        self.ab.paid_sat += payment.sat + ROUTING_FEE_MSAT / 1000;
+        self.bc.paid_sat += payment.sat;
+    }
+}
+
+pub struct Payment {
+    pub hash: PaymentHash,
+    pub preimage: PaymentPreimage,
+    pub sat: u64,
+}
+
+pub fn send(world: &World<impl Signing>, path: &Path, sat: u64) -> Result<Payment> {
+    let (a, c) = (&world.a.manager, &world.c.manager);
+    let (hash, secret) =
+        c.create_inbound_payment(Some(sat * 1000), 86_400, None).ok().context("no invoice")?;
+    let preimage = c.get_payment_preimage(hash, secret).map_err(|cause| anyhow!("{cause:?}"))?;
+    let hop = |pubkey, over: &Hop, fee_msat| RouteHop {
+        pubkey,
+        node_features: c.node_features(),
+        short_channel_id: over.short_id,
+        channel_features: c.channel_features(),
+        fee_msat,
+        cltv_expiry_delta: EXPIRY_BLOCKS,
+        maybe_announced_channel: true,
+    };
+    let hops = vec![hop(world.b().id(), &path.ab, ROUTING_FEE_MSAT), hop(world.c.id(), &path.bc, sat * 1000)];
+    let route = Route { paths: vec![router::Path { hops, blinded_tail: None }], route_params: None };
+    a.send_payment_with_route(route, hash, RecipientOnionFields::secret_only(secret), PaymentId(hash.0))
+        .map_err(|cause| anyhow!("A cannot send: {cause:?}"))?;
+    Ok(Payment { hash, preimage, sat })
+}
+
+/// Routes `count` payments, none of which may fail. `between_turns` is told how many are complete.
+pub fn route<S: Signing>(
+    world: &mut World<S>,
+    path: &mut Path,
+    (count, window): (u32, usize),
+    mut between_turns: impl FnMut(&mut World<S>, u32) -> Result<()>,
+) -> Result<()> {
+    let (mut under_way, mut done, mut last_progress) = (Vec::new(), 0, Instant::now());
+    while done < count {
+        while under_way.len() < window && done + (under_way.len() as u32) < count {
+            // One in ten is dust, which has no output.
+            let serial = u64::from(done) + under_way.len() as u64;
+            under_way.push(send(world, path, if serial % 10 == 9 { 100 } else { 400 + serial % 200 })?);
+        }
+        world.turn()?;
+        for payment in under_way.extract_if(.., |payment| world.books.sent.contains(&payment.hash)) {
+            path.count(&payment);
+            (done, last_progress) = (done + 1, Instant::now());
+        }
+        ensure!(
+            !under_way.iter().any(|payment| world.books.failed.contains(&payment.hash)),
+            "a payment failed"
+        );
+        ensure!(last_progress.elapsed() < PATIENCE, "payments are stuck after {done} of {count}");
+        between_turns(world, done)?;
+    }
+    check_balances(world, path)
+}
+
+/// Waits for the channels to fall quiet, and compares both ends of each with our own account.
+pub fn check_balances(world: &mut World<impl Signing>, path: &Path) -> Result<()> {
+    world.run_until("the last HTLCs to settle", |world| {
+        let is_quiet = !world.has_htlcs(path.ab.id) && !world.has_htlcs(path.bc.id);
+        is_quiet && world.a.is_idle() && world.b().is_idle() && world.c.is_idle()
+    })?;
+    let ends = [
+        (path.ab, world.a.channel(path.ab.id)?, world.b().channel(path.ab.id)?),
+        (path.bc, world.b().channel(path.bc.id)?, world.c.channel(path.bc.id)?),
+    ];
+    for (hop, funder, other) in ends {
+        let kept_sat = CHANNEL_SAT - 2 * channel::ANCHOR_SAT - hop.paid_sat;
+        let by_funder =
+            funder.outbound_capacity_msat / 1000 + funder.unspendable_punishment_reserve.unwrap_or(0);
+        let by_other = other.inbound_capacity_msat / 1000 + other.counterparty.unspendable_punishment_reserve;
+        ensure!(
+            [by_funder, by_other] == [kept_sat; 2],
+            "the funder of {} should have {kept_sat} sat, and its ends say {by_funder} and {by_other}",
+            hop.id
+        );
+    }
+    Ok(())
+}
+
+/// Payments per second.
+pub struct Speed {
+    together: f64,
+    singly: f64,
+}
+
+impl fmt::Display for Speed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:5.0} ({:.0})", self.together, self.singly)
+    }
+}
+
+pub fn time(world: &mut World<impl Signing>, path: &mut Path, count: u32) -> Result<Speed> {
+    let mut rate = |count, window| {
+        let started = Instant::now();
+        route(world, path, (count, window), |_, _| Ok(()))?;
+        anyhow::Ok(f64::from(count) / started.elapsed().as_secs_f64())
+    };
+    Ok(Speed { singly: rate(count / 10, 1)?, together: rate(count, WINDOW)? })
+}

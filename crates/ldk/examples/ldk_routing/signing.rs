@@ -1,0 +1,56 @@
+//! All that differs between a stock node and a guarded one.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::Result;
+use bitcoin::Transaction;
+use lab::Cluster;
+use lightning::{
+    ln::channelmanager::AChannelManager,
+    sign::{KeysManager, SignerProvider},
+};
+use quorumwatch_ldk::{Guard, Notice};
+
+use crate::disk::Disk;
+
+pub trait Signing: SignerProvider + Sized {
+    fn start(keys: &Arc<KeysManager>, disk: &Arc<Disk>, cluster: &Cluster) -> Result<Arc<Self>>;
+
+    fn process(&self, _: &impl AChannelManager) -> Vec<Notice> {
+        Vec::new()
+    }
+
+    fn may_broadcast(&self, _: &Transaction) -> bool {
+        true
+    }
+
+    /// Sleeps until there may be something to process.
+    fn wait(&self, at_most: Duration) {
+        std::thread::sleep(at_most);
+    }
+}
+
+impl Signing for KeysManager {
+    fn start(keys: &Arc<KeysManager>, _: &Arc<Disk>, _: &Cluster) -> Result<Arc<Self>> {
+        Ok(keys.clone())
+    }
+}
+
+/// The node keeps its `KeysManager` for its identity and its invoices, and for no channel.
+impl Signing for Guard {
+    fn start(_: &Arc<KeysManager>, disk: &Arc<Disk>, cluster: &Cluster) -> Result<Arc<Self>> {
+        Ok(Arc::new(Guard::connect(&cluster.node()?, disk.clone())?))
+    }
+
+    fn process(&self, manager: &impl AChannelManager) -> Vec<Notice> {
+        Guard::process(self, manager)
+    }
+
+    fn may_broadcast(&self, tx: &Transaction) -> bool {
+        Guard::may_broadcast(self, tx)
+    }
+
+    fn wait(&self, at_most: Duration) {
+        self.get_update_future().wait_timeout(at_most);
+    }
+}

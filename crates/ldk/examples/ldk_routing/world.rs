@@ -1,0 +1,239 @@
+//! The three nodes, taking turns on one thread, and what they have reported.
+
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use bitcoin::{OutPoint, Transaction};
+use lab::Cluster;
+use lightning::{
+    events::Event,
+    ln::types::ChannelId,
+    sign::{KeysManager, SpendableOutputDescriptor},
+    types::payment::PaymentHash,
+};
+
+use crate::{
+    chain,
+    disk::Image,
+    node::{Identity, Node},
+    payments::Path,
+    signing::Signing,
+};
+
+pub const CHANNEL_SAT: u64 = 16_000_000;
+/// Only a stuck run takes this long over one wait.
+pub const PATIENCE: Duration = Duration::from_secs(120);
+const NAP: Duration = Duration::from_millis(1);
+
+#[derive(Default)]
+pub struct Books {
+    pub sent: HashSet<PaymentHash>,
+    pub failed: HashSet<PaymentHash>,
+    /// C claims every payment but these. They are true once they have reached it.
+    pub held: HashMap<PaymentHash, bool>,
+    /// What A and C can spend on chain. B's money goes to the cluster's sweep address.
+    pub coins: HashMap<OutPoint, (char, u64)>,
+    pub broadcast_by_b: Vec<Transaction>,
+    /// While false, a channel that closes is a miss.
+    pub expects_closes: bool,
+}
+
+pub struct World<S: Signing> {
+    pub cluster: Arc<Cluster>,
+    pub a: Node<KeysManager>,
+    /// `None` while it is switched off.
+    pub b: Option<Node<S>>,
+    pub c: Node<KeysManager>,
+    pub books: Books,
+    b_identity: Identity,
+}
+
+impl<S: Signing> World<S> {
+    pub fn start(cluster: &Arc<Cluster>, verbose: bool) -> Result<Self> {
+        let identity = |name| Identity { name, seed: rand::random(), verbose };
+        let mut world = Self {
+            cluster: cluster.clone(),
+            a: Node::start(identity('A'), Image::new(), cluster)?,
+            b: None,
+            c: Node::start(identity('C'), Image::new(), cluster)?,
+            books: Books::default(),
+            b_identity: identity('B'),
+        };
+        world.restart_b(Image::new())?;
+        Ok(world)
+    }
+
+    pub fn b(&self) -> &Node<S> {
+        self.b.as_ref().expect("B is on")
+    }
+
+    /// Stops B with no warning, and returns what its disk holds.
+    pub fn crash_b(&mut self) -> Image {
+        self.a.disconnect();
+        self.c.disconnect();
+        self.b.take().expect("B is on").disk.image()
+    }
+
+    pub fn start_b(&mut self, image: Image) -> Result<()> {
+        self.b.insert(Node::start(self.b_identity, image, &self.cluster)?).follow_chain(&self.cluster)
+    }
+
+    pub fn connect_b(&mut self) -> Result<()> {
+        let b = self.b.as_mut().context("B is off")?;
+        b.connect(&mut self.a)?;
+        b.connect(&mut self.c)?;
+        self.run_until("B to reconnect", |world| {
+            let is_ready = |node: &Node<_>| {
+                node.is_connected() && node.manager.list_channels().iter().all(|channel| channel.is_usable)
+            };
+            is_ready(&world.a) && is_ready(&world.c)
+        })
+    }
+
+    pub fn restart_b(&mut self, image: Image) -> Result<()> {
+        self.start_b(image)?;
+        self.connect_b()
+    }
+
+    pub fn turn_of_a_and_c(&mut self) -> Result<()> {
+        take_turn(&mut self.a, &mut self.books, &self.cluster)?;
+        take_turn(&mut self.c, &mut self.books, &self.cluster)
+    }
+
+    pub fn turn_of_b(&mut self) -> Result<()> {
+        self.b.as_mut().map_or(Ok(()), |b| take_turn(b, &mut self.books, &self.cluster))
+    }
+
+    /// Sleeps briefly if nothing is on its way but the cluster's answers.
+    pub fn nap_if_idle(&self) {
+        let Some(b) = &self.b else { return std::thread::sleep(NAP) };
+        if self.a.is_idle() && b.is_idle() && self.c.is_idle() {
+            b.signing.wait(NAP);
+        }
+    }
+
+    pub fn turn(&mut self) -> Result<()> {
+        self.turn_of_a_and_c()?;
+        self.turn_of_b()?;
+        self.nap_if_idle();
+        Ok(())
+    }
+
+    pub fn run_until(&mut self, what: &str, mut is_done: impl FnMut(&Self) -> bool) -> Result<()> {
+        let started = Instant::now();
+        while !is_done(self) {
+            ensure!(started.elapsed() < PATIENCE, "waited {} s for {what}", PATIENCE.as_secs());
+            self.turn()?;
+        }
+        Ok(())
+    }
+
+    /// Mines, and lets every node and replica that is on see the blocks.
+    pub fn mine(&mut self, blocks: u32) -> Result<()> {
+        let height = Some(self.cluster.chain().mine(blocks)?.height);
+        self.a.follow_chain(&self.cluster)?;
+        self.c.follow_chain(&self.cluster)?;
+        self.b.iter().try_for_each(|b| b.follow_chain(&self.cluster))?;
+        self.turn()?;
+        self.run_until("the replicas to see a block", |world| {
+            let status = |replica| world.cluster.observer().status_of(replica).wait();
+            (0..5).all(|replica| status(replica).is_ok_and(|status| status.chain.height == height))
+        })
+    }
+
+    /// Opens a public channel from A to B, and one from B to C.
+    pub fn open_path(&mut self) -> Result<Path> {
+        let refused = |cause| anyhow!("LDK refused to open a channel: {cause:?}");
+        let (label, b) = (rand::random(), self.b());
+        self.a.manager.create_channel(b.id(), CHANNEL_SAT, 0, label, None, None).map_err(refused)?;
+        b.manager.create_channel(self.c.id(), CHANNEL_SAT, 0, label, None, None).map_err(refused)?;
+        let (a, b) = (self.a.manager.clone(), b.manager.clone());
+        let channels = || {
+            let all = a.list_channels().into_iter().chain(b.list_channels());
+            all.filter(|channel| channel.user_channel_id == label).collect::<Vec<_>>()
+        };
+        self.run_until("the funding to be broadcast", |world| {
+            let txids: Vec<_> =
+                channels().iter().filter_map(|channel| Some(channel.funding_txo?.txid)).collect();
+            let entries = world.cluster.chain().node(async |node| node.mempool_entries(&txids).await);
+            entries.is_ok_and(|entries| entries.iter().flatten().count() == 2)
+        })?;
+        self.mine(6)?;
+        // A checks the signatures of both ends' funding keys before it adds a channel to its graph.
+        self.run_until("the channels to be announced", |world| {
+            let graph = world.a.graph.read_only();
+            let is_known = |id| graph.channel(id).is_some();
+            channels().iter().all(|channel| channel.is_usable)
+                && channels()[0].short_channel_id.is_some_and(is_known)
+        })?;
+        Path::new(&channels()[0], &channels()[1])
+    }
+
+    pub fn coins_sat(&self, owner: char) -> u64 {
+        self.books.coins.values().filter(|(name, _)| *name == owner).map(|(_, sat)| sat).sum()
+    }
+
+    pub fn has_htlcs(&self, id: ChannelId) -> bool {
+        let all = [self.a.channel(id), self.b().channel(id), self.c.channel(id)];
+        all.iter().flatten().any(|end| end.pending_inbound_htlcs.len() + end.pending_outbound_htlcs.len() > 0)
+    }
+}
+
+fn take_turn(node: &mut Node<impl Signing>, books: &mut Books, cluster: &Cluster) -> Result<()> {
+    for event in node.handle()? {
+        react(node, event, books, cluster)?;
+    }
+    for tx in node.send()? {
+        chain::broadcast(cluster.chain(), &tx)?;
+        if node.identity.name == 'B' {
+            books.broadcast_by_b.push(tx);
+        }
+    }
+    Ok(())
+}
+
+fn react(node: &Node<impl Signing>, event: Event, books: &mut Books, cluster: &Cluster) -> Result<()> {
+    let (name, manager) = (node.identity.name, &node.manager);
+    let refused = |cause| anyhow!("{name}'s LDK refused: {cause:?}");
+    match event {
+        Event::OpenChannelRequest { temporary_channel_id: id, counterparty_node_id: peer, .. } => {
+            manager.accept_inbound_channel(&id, &peer, 0, None).map_err(refused)?;
+        }
+        Event::FundingGenerationReady {
+            temporary_channel_id, counterparty_node_id, output_script, ..
+        } => {
+            let tx = chain::funding(cluster.chain(), output_script, CHANNEL_SAT)?;
+            manager
+                .funding_transaction_generated(temporary_channel_id, counterparty_node_id, tx)
+                .map_err(refused)?;
+        }
+        Event::PaymentClaimable { payment_hash, purpose, .. } => match books.held.get_mut(&payment_hash) {
+            Some(has_arrived) => *has_arrived = true,
+            None => manager.claim_funds(purpose.preimage().context("the payment has no preimage")?),
+        },
+        Event::PaymentSent { payment_hash, .. } => drop(books.sent.insert(payment_hash)),
+        Event::PaymentFailed { payment_hash, .. } => books.failed.extend(payment_hash),
+        Event::ChannelClosed { reason, .. } if !books.expects_closes => {
+            bail!("{name} lost a channel: {reason}")
+        }
+        // A guarded node ignores this and `BumpTransaction`: the cluster sweeps, and pays the fees.
+        Event::SpendableOutputs { outputs, .. } if name != 'B' => {
+            for descriptor in outputs {
+                let value = match &descriptor {
+                    SpendableOutputDescriptor::StaticOutput { output, .. } => output.value,
+                    SpendableOutputDescriptor::DelayedPaymentOutput(delayed) => delayed.output.value,
+                    SpendableOutputDescriptor::StaticPaymentOutput(payment) => payment.output.value,
+                };
+                books
+                    .coins
+                    .insert(descriptor.spendable_outpoint().into_bitcoin_outpoint(), (name, value.to_sat()));
+            }
+        }
+        _ => {}
+    }
+    Ok(())
+}

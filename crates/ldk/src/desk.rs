@@ -1,0 +1,156 @@
+//! What the node's signers and the background tasks share.
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, Weak},
+};
+
+use channel::ChannelId;
+use client::{Error, Event};
+use lightning::types::payment::PaymentPreimage;
+use parking_lot::Mutex;
+use tokio::{sync::Notify, task::AbortHandle};
+
+use crate::{
+    Notice,
+    cluster::Cluster,
+    facts::Barrier,
+    inbound::Inbound,
+    ledger::{Ledger, Stage},
+    news::News,
+    outbox::{Outbox, Store},
+    worker,
+};
+
+pub(crate) struct Desk {
+    pub cluster: Cluster,
+    pub store: Store,
+    pub inbound: Mutex<Inbound>,
+    pub barrier: Barrier,
+    pub news: News,
+    channels: Mutex<HashMap<ChannelId, Slot>>,
+}
+
+pub(crate) struct Guarded {
+    pub id: ChannelId,
+    pub ledger: Mutex<Ledger>,
+    /// Wakes the channel's worker.
+    pub changed: Notify,
+}
+
+struct Slot {
+    channel: Arc<Guarded>,
+    worker: AbortHandle,
+    lease: Weak<Lease>,
+}
+
+/// Held by a channel's signers. A channel that LDK drops before it is funded leaves nothing behind.
+pub(crate) struct Lease {
+    pub desk: Arc<Desk>,
+    pub channel: Arc<Guarded>,
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        if self.channel.ledger.lock().outbox.holder.is_none() {
+            self.desk.remove(self.channel.id);
+        }
+    }
+}
+
+impl Desk {
+    pub fn new(cluster: Cluster, store: Store) -> Arc<Self> {
+        let (inbound, barrier, channels) = Default::default();
+        Arc::new(Self { cluster, store, inbound, barrier, news: News::new(), channels })
+    }
+
+    pub fn insert(self: &Arc<Self>, id: ChannelId, ledger: Ledger) {
+        self.channels.lock().insert(id, self.start(id, ledger));
+    }
+
+    fn start(self: &Arc<Self>, id: ChannelId, ledger: Ledger) -> Slot {
+        let channel = Arc::new(Guarded { id, ledger: Mutex::new(ledger), changed: Notify::new() });
+        let worker = self.cluster.runtime.spawn(worker::run(self.clone(), channel.clone())).abort_handle();
+        Slot { channel, worker, lease: Weak::new() }
+    }
+
+    pub fn lease(self: &Arc<Self>, id: ChannelId) -> Arc<Lease> {
+        let mut channels = self.channels.lock();
+        // LDK keeps a monitor long after the cluster has finished with its channel. It can still ask to close.
+        let finished = || self.start(id, Ledger { stage: Stage::Refused, ..Ledger::default() });
+        let slot = channels.entry(id).or_insert_with(finished);
+        slot.lease.upgrade().unwrap_or_else(|| {
+            let lease = Arc::new(Lease { desk: self.clone(), channel: slot.channel.clone() });
+            slot.lease = Arc::downgrade(&lease);
+            lease
+        })
+    }
+
+    pub fn any_channel(&self, test: impl Fn(&Ledger) -> bool) -> bool {
+        self.channels.lock().values().any(|slot| test(&slot.channel.ledger.lock()))
+    }
+
+    fn remove(&self, id: ChannelId) {
+        if let Some(slot) = self.channels.lock().remove(&id) {
+            slot.worker.abort();
+        }
+    }
+
+    /// Tells the node what `change` makes of a channel, if it is one of the node's.
+    fn notify(&self, id: ChannelId, change: impl FnOnce(&mut Ledger) -> Option<Notice>) {
+        let channel = self.channels.lock().get(&id).map(|slot| slot.channel.clone());
+        if let Some(notice) = channel.and_then(|channel| change(&mut channel.ledger.lock())) {
+            self.news.tell(notice);
+        }
+    }
+
+    /// Deals with a failure that sending again will not mend.
+    pub fn report(&self, id: ChannelId, error: Error) {
+        match error {
+            Error::Fenced => self.news.tell(Notice::Fenced),
+            Error::Stopped => {}
+            Error::Closing => self.end(id, Stage::Frozen, |channel| Notice::Frozen { channel }),
+            error => self.refuse(id, error.to_string()),
+        }
+    }
+
+    pub fn refuse(&self, id: ChannelId, cause: String) {
+        self.end(id, Stage::Refused, |channel| Notice::Refused { channel, cause });
+    }
+
+    fn end(&self, id: ChannelId, stage: Stage, notice: impl FnOnce(crate::convert::LdkChannelId) -> Notice) {
+        self.notify(id, |ledger| {
+            let is_news = ledger.stage < stage;
+            ledger.reach(stage);
+            ledger.ldk_id().filter(|_| is_news).map(notice)
+        });
+    }
+
+    pub async fn follow_events(self: Arc<Self>) {
+        let mut events = self.cluster.writer.events();
+        while let Some(event) = events.recv().await {
+            match event {
+                Event::Frozen { channel, .. } => self.notify(channel, |ledger| {
+                    let channel = ledger.ldk_id().filter(|_| ledger.stage == Stage::Open)?;
+                    ledger.reach(Stage::Frozen);
+                    Some(Notice::Frozen { channel })
+                }),
+                Event::Preimage { channel, preimage } => self.notify(channel, |ledger| {
+                    Some(Notice::Preimage {
+                        channel: ledger.ldk_id()?,
+                        preimage: PaymentPreimage(preimage.0),
+                    })
+                }),
+                Event::Resolved { channel } => {
+                    self.remove(channel);
+                    self.inbound.lock().follow(channel, None);
+                    let store = self.store.clone();
+                    tokio::task::spawn_blocking(move || Outbox::remove(&store, channel));
+                }
+                Event::Alarm { text, .. } => self.news.tell(Notice::Alarm { text }),
+                // LDK follows the chain itself.
+                Event::FundingSpent { .. } => {}
+            }
+        }
+    }
+}

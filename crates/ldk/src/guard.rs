@@ -1,0 +1,146 @@
+//! The node's handle: LDK's signer provider, and the way back from the cluster to LDK.
+
+use std::{collections::HashMap, sync::Arc};
+
+use bitcoin::{ScriptBuf, Transaction, hashes::Hash, secp256k1::PublicKey};
+use channel::Preimage;
+use client::{ClientConfig, Writer};
+use lightning::{
+    ln::{channelmanager::AChannelManager, script::ShutdownScript, types::ChannelId},
+    sign::SignerProvider,
+    types::payment::PaymentPreimage,
+    util::{persist::KVStoreSync, wakers::Future},
+};
+use parking_lot::Mutex;
+use tokio::runtime::Runtime;
+
+use crate::{
+    GuardedSigner, Notice, StartError, cluster::Cluster, convert, desk::Desk, keys::KeyPool, ledger::Ledger,
+    resume,
+};
+
+/// The `SignerProvider` of a node whose channels a cluster guards. Dropping it disconnects its signers.
+pub struct Guard {
+    desk: Arc<Desk>,
+    keys: KeyPool,
+    sweep: ShutdownScript,
+    /// Each channel's peer, which LDK wants to be told and never tells its signer.
+    peers: Mutex<HashMap<ChannelId, PublicKey>>,
+    runtime: Option<Runtime>,
+}
+
+impl Guard {
+    /// Connects with the node's bundle, fences any earlier node, and blocks until the node's channels are
+    /// read. Call [`process`](Self::process) once before any peer connects.
+    ///
+    /// `store` is the one that holds the monitors. A write to it must be durable no later than any monitor
+    /// or manager written after it, or a crash can leave a channel that has to be force-closed.
+    pub fn connect(
+        config: &ClientConfig,
+        store: Arc<dyn KVStoreSync + Send + Sync>,
+    ) -> Result<Self, StartError> {
+        let sweep = config.cluster.sweep_script().try_into().map_err(|_| StartError::SweepAddress)?;
+        let writer = Writer::connect_blocking(config)?;
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let runtime = builder.worker_threads(1).thread_name("quorum-ldk").enable_time().build()?;
+        let cluster = Cluster { writer, runtime: runtime.handle().clone() };
+        let guard = Self {
+            keys: KeyPool::start(cluster.clone()),
+            desk: Desk::new(cluster, store),
+            sweep,
+            peers: Mutex::default(),
+            runtime: Some(runtime),
+        };
+        resume::resume(&guard.desk)?;
+        guard.desk.cluster.runtime.spawn(guard.desk.clone().follow_events());
+        Ok(guard)
+    }
+
+    /// Completes when [`process`](Self::process) has something to do. Await it, or wait on it.
+    pub fn get_update_future(&self) -> Future {
+        self.desk.news.notifier.get_future()
+    }
+
+    /// Resumes the channels that the cluster has answered for, and closes in LDK those that it has frozen or
+    /// refused. It never waits for the network. Let the `PeerManager` process its events afterwards.
+    pub fn process(&self, manager: &impl AChannelManager) -> Vec<Notice> {
+        let unread = self.desk.news.take();
+        let to_close = unread.notices.iter().filter_map(|notice| match notice {
+            Notice::Frozen { channel } | Notice::Refused { channel, .. } => Some(channel),
+            _ => None,
+        });
+        let (mut peers, manager) = (self.peers.lock(), manager.get_cm());
+        if !unread.answered.iter().chain(to_close.clone()).all(|channel| peers.contains_key(channel)) {
+            let channels = manager.list_channels().into_iter();
+            *peers = channels.map(|channel| (channel.channel_id, channel.counterparty.node_id)).collect();
+        }
+        for channel in &unread.answered {
+            if let Some(peer) = peers.get(channel) {
+                manager.signer_unblocked(Some((*peer, *channel)));
+            }
+        }
+        for channel in to_close {
+            if let Some(peer) = peers.get(channel) {
+                // It fails only if LDK has closed the channel already.
+                let _ = manager.force_close_broadcasting_latest_txn(channel, peer, "closed by signer".into());
+            }
+        }
+        unread.notices.into()
+    }
+
+    /// Gives the cluster a preimage, so that it can collect the HTLC on chain even if the node is off.
+    /// Call it with `claim_funds`. The preimages of forwarded payments need no call.
+    pub fn save_preimage(&self, preimage: PaymentPreimage) {
+        self.desk.send_preimages([Preimage(preimage.0)]);
+    }
+
+    /// False while `tx` funds a channel whose first commitment the cluster has not saved. LDK does not wait
+    /// for that, so the broadcaster must hold `tx` and ask again after [`process`](Self::process).
+    pub fn may_broadcast(&self, tx: &Transaction) -> bool {
+        let txid = tx.compute_txid().to_byte_array();
+        !self.desk.any_channel(|ledger| {
+            let is_funded_by_it = ledger.params.as_ref().is_some_and(|params| params.funding.txid == txid);
+            let number = ledger.outbox.holder_number();
+            is_funded_by_it && (number.is_none() || number == Some(0) && ledger.holder_is_unsaved)
+        })
+    }
+}
+
+impl Drop for Guard {
+    fn drop(&mut self) {
+        self.desk.cluster.writer.shutdown();
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+impl SignerProvider for Guard {
+    type EcdsaSigner = GuardedSigner;
+
+    /// # Panics
+    /// If the pool is empty and the cluster will never answer, since LDK allows no error here.
+    fn generate_channel_keys_id(&self, _inbound: bool, _user_channel_id: u128) -> [u8; 32] {
+        let keys = self.keys.take(&self.desk.cluster).expect("the cluster gives no keys for a new channel");
+        let mut ledger = Ledger { basepoints: Some(keys.basepoints), ..Ledger::default() };
+        ledger.points.insert(0, keys.points);
+        self.desk.insert(keys.id, ledger);
+        convert::keys_id(keys.id)
+    }
+
+    /// # Panics
+    /// If another signer made the channel.
+    fn derive_channel_signer(&self, channel_keys_id: [u8; 32]) -> GuardedSigner {
+        let id = convert::channel_of(&channel_keys_id)
+            .expect("this channel was opened with another signer: close it with that one first");
+        GuardedSigner::new(self.desk.lease(id))
+    }
+
+    fn get_destination_script(&self, _channel_keys_id: [u8; 32]) -> Result<ScriptBuf, ()> {
+        Ok(self.sweep.clone().into_inner())
+    }
+
+    fn get_shutdown_scriptpubkey(&self) -> Result<ShutdownScript, ()> {
+        Ok(self.sweep.clone())
+    }
+}

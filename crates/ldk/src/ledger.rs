@@ -1,0 +1,227 @@
+//! What LDK has asked of one channel, and what the cluster has answered. It does no I/O.
+
+use std::sync::Arc;
+
+use channel::{
+    Announcement, Basepoints, ChannelParams, Closing, CommitmentSignatures, CounterpartyCommitment,
+    HolderCommitment, Secret, Signature, Step,
+};
+use client::Saved;
+
+use crate::{
+    convert::{self, LdkChannelId},
+    keys::Points,
+    outbox::Outbox,
+};
+
+/// LDK's newest request of one kind. LDK repeats a request until it gets the answer.
+pub(crate) struct Ask<Q, A>(Option<(Q, Option<A>)>);
+
+impl<Q, A> Default for Ask<Q, A> {
+    fn default() -> Self {
+        Self(None)
+    }
+}
+
+impl<Q: PartialEq + Clone, A> Ask<Q, A> {
+    /// The answer to exactly this question, which replaces any other.
+    pub fn ask(&mut self, question: Q) -> Option<&A> {
+        self.0.take_if(|(asked, _)| *asked != question);
+        self.0.get_or_insert((question, None)).1.as_ref()
+    }
+
+    pub fn unanswered(&self) -> Option<Q> {
+        self.0.as_ref().filter(|(_, answer)| answer.is_none()).map(|(question, _)| question.clone())
+    }
+
+    pub fn answer(&mut self, question: &Q, answer: A) {
+        if let Some((_, slot)) = self.0.as_mut().filter(|(asked, _)| asked == question) {
+            *slot = Some(answer);
+        }
+    }
+}
+
+/// A channel only moves down this list.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Stage {
+    /// The cluster does not know the channel yet.
+    #[default]
+    New,
+    Open,
+    /// Frozen, or about to be, for a cooperative close.
+    Cooperating,
+    /// The cluster refused something for good, and LDK will ask for a force close.
+    Refused,
+    /// Frozen for a force close.
+    Frozen,
+}
+
+pub(crate) enum Work {
+    Save(Step),
+    SignClosing(Closing),
+    ForceClose,
+}
+
+#[derive(Default)]
+pub(crate) struct Ledger {
+    pub stage: Stage,
+    /// Known only for a channel that was created since the start, which is when LDK asks for them.
+    pub basepoints: Option<Basepoints>,
+    pub params: Option<Arc<ChannelParams>>,
+    pub points: Points,
+    pub outbox: Outbox,
+    /// The outbox's commitment has yet to be saved, or sent again for its secret.
+    pub holder_is_unsaved: bool,
+    pub secret: Option<(u64, Secret)>,
+    pub signing: Ask<Arc<CounterpartyCommitment>, CommitmentSignatures>,
+    pub closing: Ask<Closing, Signature>,
+    pub announcing: Ask<Announcement, Signature>,
+    pub wants_force_close: bool,
+}
+
+impl Ledger {
+    pub fn ldk_id(&self) -> Option<LdkChannelId> {
+        self.params.as_ref().map(|params| convert::ldk_channel_id(&params.funding))
+    }
+
+    pub fn reach(&mut self, stage: Stage) {
+        self.stage = self.stage.max(stage);
+    }
+
+    pub fn next_work(&self) -> Option<Work> {
+        // A close comes after the steps, so that it freezes the newest state that the node has seen.
+        let step = self.next_step().filter(|_| self.stage <= Stage::Open).map(Work::Save);
+        step.or_else(|| match self.stage {
+            Stage::New | Stage::Frozen => None,
+            _ if self.wants_force_close => Some(Work::ForceClose),
+            Stage::Open | Stage::Cooperating => self.closing.unanswered().map(Work::SignClosing),
+            Stage::Refused => None,
+        })
+    }
+
+    fn next_step(&self) -> Option<Step> {
+        let params = self.params.as_ref()?;
+        let (holder, counterparty) = (self.unsaved_holder(), self.signing.unanswered());
+        (holder.is_some() || counterparty.is_some()).then(|| Step {
+            open: (self.stage == Stage::New).then(|| params.clone()),
+            revocation: self.outbox.revocation.filter(|_| counterparty.is_some()),
+            holder,
+            counterparty,
+        })
+    }
+
+    fn unsaved_holder(&self) -> Option<Arc<HolderCommitment>> {
+        let holder = self.outbox.holder.as_ref().filter(|_| self.holder_is_unsaved)?;
+        Some(Arc::new(HolderCommitment {
+            commitment: convert::with_fee(holder.commitment.clone(), &self.params.as_ref()?.funding),
+            counterparty_signatures: holder.counterparty_signatures.clone(),
+        }))
+    }
+
+    /// The step's commitment of ours needs no more sending, unless LDK has shown another since.
+    pub fn holder_done(&mut self, step: &Step) {
+        let signature = |holder: &Arc<HolderCommitment>| holder.counterparty_signatures.commitment;
+        if step.holder.as_ref().map(signature) == self.outbox.holder.as_ref().map(signature) {
+            self.holder_is_unsaved = false;
+        }
+    }
+
+    pub fn saved(&mut self, step: &Step, saved: Saved) {
+        self.reach(Stage::Open);
+        self.holder_done(step);
+        self.secret = saved.secret;
+        if let (Some(commitment), Some(signatures)) = (&step.counterparty, saved.signatures) {
+            self.signing.answer(commitment, signatures);
+        }
+    }
+
+    /// After a crash the cluster may hold another commitment under the number that LDK has now. The secret
+    /// of the one before must wait until the cluster has the replacement.
+    pub fn released_secret(&self, number: u64) -> Option<Secret> {
+        let (revoked, secret) = self.secret?;
+        let replacement_is_unsaved =
+            self.holder_is_unsaved && self.outbox.holder_number() == Some(number + 1);
+        (revoked == number && !replacement_is_unsaved).then_some(secret)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use channel::{Commitment, Funding, Party, Point};
+
+    use super::*;
+
+    const POINT: Point = Point([2; 33]);
+
+    fn show_holder(ledger: &mut Ledger, number: u64, signature: u8) {
+        ledger.outbox.holder = Some(Arc::new(HolderCommitment {
+            commitment: Commitment {
+                number,
+                to_holder_sat: 0,
+                to_counterparty_sat: 0,
+                fee_sat: 0,
+                htlcs: vec![],
+            },
+            counterparty_signatures: CommitmentSignatures {
+                commitment: Signature([signature; 64]),
+                htlcs: vec![],
+            },
+        }));
+        ledger.holder_is_unsaved = true;
+    }
+
+    fn open() -> Ledger {
+        let keys = Basepoints {
+            funding: POINT,
+            revocation: POINT,
+            payment: POINT,
+            delayed_payment: POINT,
+            htlc: POINT,
+        };
+        let party = Party { keys, to_self_delay: 144 };
+        let funding = Funding { txid: [0; 32], vout: 0, value_sat: 1000, height_hint: 0 };
+        let params = ChannelParams { funding, holder_is_funder: true, holder: party, counterparty: party };
+        Ledger { stage: Stage::Open, params: Some(Arc::new(params)), ..Ledger::default() }
+    }
+
+    fn revoking(number: u64) -> Saved {
+        let secret = Some((number, Secret([1; 32])));
+        Saved { seq: 0, secret, secret_point: None, signatures: None, next_point: POINT }
+    }
+
+    #[test]
+    fn a_secret_waits_for_the_very_commitment_that_ldk_holds() {
+        let mut ledger = open();
+        show_holder(&mut ledger, 5, 1);
+        let from_before_the_crash = ledger.next_step().unwrap();
+        show_holder(&mut ledger, 5, 2);
+        ledger.saved(&from_before_the_crash, revoking(4));
+        assert_eq!(ledger.released_secret(4), None);
+        ledger.saved(&ledger.next_step().unwrap(), revoking(4));
+        assert_eq!(ledger.released_secret(4), Some(Secret([1; 32])));
+        assert_eq!(ledger.released_secret(5), None);
+    }
+
+    #[test]
+    fn a_force_close_follows_the_last_commitment_and_is_not_repeated() {
+        let mut ledger = Ledger { wants_force_close: true, ..open() };
+        show_holder(&mut ledger, 5, 1);
+        let Some(Work::Save(step)) = ledger.next_work() else { panic!("the commitment comes first") };
+        ledger.saved(&step, revoking(4));
+        assert!(matches!(ledger.next_work(), Some(Work::ForceClose)));
+        ledger.reach(Stage::Frozen);
+        assert!(ledger.next_work().is_none());
+    }
+
+    #[test]
+    fn an_answer_goes_only_to_its_own_question() {
+        let mut ask = Ask::default();
+        assert_eq!(ask.ask(1), None);
+        assert_eq!(ask.ask(2), None);
+        ask.answer(&1, "for one");
+        assert_eq!(ask.unanswered(), Some(2));
+        ask.answer(&2, "for two");
+        assert_eq!(ask.ask(2), Some(&"for two"));
+        assert_eq!(ask.ask(1), None);
+    }
+}

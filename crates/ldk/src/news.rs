@@ -1,0 +1,83 @@
+//! What waits for the node's attention.
+
+use std::{
+    collections::{HashSet, VecDeque},
+    fmt, mem,
+};
+
+use lightning::{ln::types::ChannelId, types::payment::PaymentPreimage, util::wakers::Notifier};
+use parking_lot::Mutex;
+
+/// More than a mass close makes. Past it the oldest are dropped, and LDK still learns from the chain.
+const MAX_NOTICES: usize = 1 << 18;
+
+/// Something that the node should know. It may be told again after a restart.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Notice {
+    /// The cluster is force-closing the channel, for an operator or a deadline. LDK has been told.
+    Frozen { channel: ChannelId },
+    /// The cluster refused the channel for good. LDK has been told to close it.
+    Refused { channel: ChannelId, cause: String },
+    /// The node's state is an old backup, and LDK will panic if the channel's peer connects.
+    /// Start from the right state, or force-close the channel first: the cluster closes at the newest.
+    Behind { channel: ChannelId },
+    /// The peer claimed an HTLC on chain. The cluster uses the preimage on every other channel.
+    Preimage { channel: ChannelId, preimage: PaymentPreimage },
+    /// The cluster needs its operator.
+    Alarm { text: String },
+    /// Another node has connected with the same bundle. This one gets nothing more, and must stop.
+    Fenced,
+}
+
+impl fmt::Display for Notice {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Frozen { channel } => write!(f, "the cluster is closing channel {channel}"),
+            Self::Refused { channel, cause } => write!(f, "the cluster refused channel {channel}: {cause}"),
+            Self::Behind { channel } => write!(f, "the node's state of channel {channel} is an old backup"),
+            Self::Preimage { channel, .. } => write!(f, "an HTLC of channel {channel} was claimed on chain"),
+            Self::Alarm { text } => write!(f, "the cluster raised an alarm: {text}"),
+            Self::Fenced => f.write_str("another node has taken over the cluster, so this one must stop"),
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Unread {
+    /// Channels for which LDK should ask its signer again.
+    pub answered: HashSet<ChannelId>,
+    pub notices: VecDeque<Notice>,
+}
+
+pub(crate) struct News {
+    unread: Mutex<Unread>,
+    pub notifier: Notifier,
+}
+
+impl News {
+    pub fn new() -> Self {
+        Self { unread: Mutex::default(), notifier: Notifier::new() }
+    }
+
+    pub fn answered(&self, channel: ChannelId) {
+        self.unread.lock().answered.insert(channel);
+        self.notifier.notify();
+    }
+
+    pub fn tell(&self, notice: Notice) {
+        let mut unread = self.unread.lock();
+        if unread.notices.back() == Some(&notice) {
+            return;
+        }
+        if unread.notices.len() == MAX_NOTICES {
+            unread.notices.pop_front();
+        }
+        unread.notices.push_back(notice);
+        drop(unread);
+        self.notifier.notify();
+    }
+
+    pub fn take(&self) -> Unread {
+        mem::take(&mut self.unread.lock())
+    }
+}

@@ -1,0 +1,85 @@
+//! What LDK tells its signer only once, kept in the node's own store.
+//!
+//! LDK persists a commitment or a revocation right after showing it to the signer, and never shows it again.
+//! If the node crashed before the cluster had it, the channel could never move on. So it is written here
+//! first, and sent again at the next start.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use channel::{ChannelId, HolderCommitment, Preimage, Revocation};
+use lightning::{io, util::persist::KVStoreSync};
+
+/// The primary namespace of the node's store that holds one small record for each channel.
+pub const NAMESPACE: &str = "quorumwatch";
+const VERSION: u8 = 1;
+
+pub(crate) type Store = Arc<dyn KVStoreSync + Send + Sync>;
+
+/// Only the newest of each is needed: the peer cannot send another until the cluster has saved this one.
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Outbox {
+    /// Its fee is not filled in.
+    pub holder: Option<Arc<HolderCommitment>>,
+    /// Those that came with that commitment.
+    pub preimages: Vec<Preimage>,
+    pub revocation: Option<Revocation>,
+}
+
+impl Outbox {
+    pub fn holder_number(&self) -> Option<u64> {
+        self.holder.as_ref().map(|holder| holder.commitment.number)
+    }
+
+    /// # Panics
+    /// If the write fails, as LDK does for a monitor. An error would make LDK close the channel.
+    pub fn write(&self, store: &Store, id: ChannelId) {
+        if let Err(cause) = store.write(NAMESPACE, "", &id.to_string(), self.encode()) {
+            panic!("cannot write channel {id} to the node's store, so the node must stop: {cause}");
+        }
+    }
+
+    pub fn remove(store: &Store, id: ChannelId) {
+        if let Err(cause) = store.remove(NAMESPACE, "", &id.to_string(), true) {
+            tracing::warn!(%id, %cause, "cannot remove a finished channel from the node's store");
+        }
+    }
+
+    pub fn read_all(store: &Store) -> Result<Vec<(ChannelId, Self)>, String> {
+        let read = |key: &str| {
+            let id = key.parse().map_err(|_| "its name is not a channel id")?;
+            let bytes = store.read(NAMESPACE, "", key).map_err(|cause: io::Error| cause.to_string())?;
+            Ok::<_, String>((id, Self::decode(&bytes)?))
+        };
+        let keys = store.list(NAMESPACE, "").map_err(|cause| cause.to_string())?;
+        keys.iter().map(|key| read(key).map_err(|cause| format!("{NAMESPACE}/{key}: {cause}"))).collect()
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        borsh::to_vec(&(VERSION, self)).expect("encoding to memory cannot fail")
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self, String> {
+        match bytes.split_first() {
+            Some((&VERSION, record)) => borsh::from_slice(record).map_err(|cause| cause.to_string()),
+            Some((version, _)) => Err(format!("it has format {version}, and this build reads {VERSION}")),
+            None => Err("it is empty".to_owned()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_reads_back_only_whole_and_in_its_own_format() {
+        let revocation = Some(Revocation { number: 5, secret: channel::Secret([1; 32]) });
+        let outbox = Outbox { holder: None, preimages: vec![Preimage([2; 32])], revocation };
+        let mut bytes = outbox.encode();
+        assert_eq!(Outbox::decode(&bytes), Ok(outbox));
+        assert!((0..bytes.len()).all(|length| Outbox::decode(&bytes[..length]).is_err()));
+        bytes[0] = 2;
+        assert_eq!(Outbox::decode(&bytes), Err("it has format 2, and this build reads 1".to_owned()));
+    }
+}

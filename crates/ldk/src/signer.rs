@@ -1,0 +1,270 @@
+//! LDK's two signer traits. In the deferred calls, `Err` means "ask again later".
+
+use std::sync::Arc;
+
+use bitcoin::{
+    Transaction, Txid,
+    secp256k1::{All, PublicKey, Secp256k1, SecretKey, ecdsa::Signature},
+};
+use channel::{CounterpartyCommitment, Preimage, Revocation, Secret, Side};
+use client::Fact;
+use lightning::{
+    ln::{
+        chan_utils::{
+            ChannelPublicKeys, ChannelTransactionParameters, ClosingTransaction, CommitmentTransaction,
+            HTLCOutputInCommitment, HolderCommitmentTransaction,
+        },
+        msgs::UnsignedChannelAnnouncement,
+    },
+    sign::{ChannelSigner, HTLCDescriptor, ecdsa::EcdsaChannelSigner},
+    types::payment::PaymentPreimage,
+    util::ser::Writeable,
+};
+
+use crate::{
+    convert,
+    desk::Lease,
+    ledger::{Ledger, Stage},
+    outbox::Outbox,
+};
+
+/// One channel's signer. It holds public keys only, and comes from a [`Guard`](crate::Guard).
+#[derive(Clone)]
+pub struct GuardedSigner(Arc<Lease>);
+
+impl GuardedSigner {
+    pub(crate) fn new(lease: Arc<Lease>) -> Self {
+        Self(lease)
+    }
+
+    fn change<T>(&self, change: impl FnOnce(&mut Ledger) -> T) -> T {
+        let outcome = change(&mut self.0.channel.ledger.lock());
+        self.0.channel.changed.notify_one();
+        outcome
+    }
+
+    /// Changes the outbox and writes it. The cluster's round trip runs beside the write.
+    fn record(&self, change: impl FnOnce(&mut Ledger)) {
+        let outbox: Outbox = self.change(|ledger| {
+            change(ledger);
+            ledger.outbox.clone()
+        });
+        outbox.write(&self.0.desk.store, self.0.channel.id);
+    }
+
+    fn refuse<T>(&self, cause: &str) -> Result<T, ()> {
+        self.0.desk.refuse(self.0.channel.id, cause.to_owned());
+        Err(())
+    }
+}
+
+fn preimages(ldk: Vec<PaymentPreimage>) -> impl Iterator<Item = Preimage> {
+    ldk.into_iter().map(|preimage| Preimage(preimage.0))
+}
+
+impl ChannelSigner for GuardedSigner {
+    /// LDK panics on an error when a peer reconnects, and the peer picks the index. So a miss blocks.
+    fn get_per_commitment_point(&self, index: u64, _: &Secp256k1<All>) -> Result<PublicKey, ()> {
+        let (id, number) = (self.0.channel.id, convert::number(index));
+        let cached = self.0.channel.ledger.lock().points.get(number);
+        let fetch = || {
+            tracing::debug!(%id, number, "waiting for a point that was not fetched ahead");
+            let cluster = &self.0.desk.cluster;
+            let points = cluster
+                .block_on(async move |cluster| cluster.insist(|writer| writer.points(id, number, 1)).await);
+            points.ok()?.first().copied()
+        };
+        cached.or_else(fetch).ok_or(())?.parse().map_err(drop)
+    }
+
+    fn release_commitment_secret(&self, index: u64) -> Result<[u8; 32], ()> {
+        self.0.channel.ledger.lock().released_secret(convert::number(index)).map(|secret| secret.0).ok_or(())
+    }
+
+    fn validate_holder_commitment(
+        &self,
+        tx: &HolderCommitmentTransaction,
+        outbound_preimages: Vec<PaymentPreimage>,
+    ) -> Result<(), ()> {
+        if !convert::is_supported(tx.trust().channel_type_features()) {
+            return Err(());
+        }
+        let holder = Arc::new(convert::holder_commitment(tx));
+        let preimages: Vec<_> = preimages(outbound_preimages).collect();
+        self.0.desk.inbound.lock().follow(self.0.channel.id, Some(&holder.commitment));
+        self.0.desk.send_preimages(preimages.iter().copied());
+        self.record(|ledger| {
+            (ledger.outbox.holder, ledger.outbox.preimages) = (Some(holder), preimages);
+            ledger.holder_is_unsaved = true;
+        });
+        Ok(())
+    }
+
+    fn validate_counterparty_revocation(&self, index: u64, secret: &SecretKey) -> Result<(), ()> {
+        let revocation = Revocation { number: convert::number(index), secret: Secret(secret.secret_bytes()) };
+        // No call may ever follow, so it goes at once. The next step to sign carries it again.
+        self.0.desk.send_facts(self.0.channel.id, vec![Fact::Revocation(revocation)]);
+        self.record(|ledger| ledger.outbox.revocation = Some(revocation));
+        Ok(())
+    }
+
+    fn pubkeys(&self, _: &Secp256k1<All>) -> ChannelPublicKeys {
+        let ledger = self.0.channel.ledger.lock();
+        let keys = ledger.basepoints.or(ledger.params.as_ref().map(|params| params.holder.keys));
+        let keys = keys.expect("LDK asks for a channel's keys only as it creates the channel");
+        convert::public_keys(&keys).expect("the cluster's keys are on the curve")
+    }
+
+    fn new_funding_pubkey(&self, _: Txid, secp: &Secp256k1<All>) -> PublicKey {
+        self.pubkeys(secp).funding_pubkey
+    }
+
+    fn channel_keys_id(&self) -> [u8; 32] {
+        convert::keys_id(self.0.channel.id)
+    }
+}
+
+impl EcdsaChannelSigner for GuardedSigner {
+    fn sign_counterparty_commitment(
+        &self,
+        ldk_params: &ChannelTransactionParameters,
+        tx: &CommitmentTransaction,
+        inbound_preimages: Vec<PaymentPreimage>,
+        outbound_preimages: Vec<PaymentPreimage>,
+        _: &Secp256k1<All>,
+    ) -> Result<(Signature, Vec<Signature>), ()> {
+        let params = convert::params(ldk_params).ok_or(())?;
+        let commitment = convert::with_fee(convert::commitment(tx, Side::Counterparty), &params.funding);
+        let commitment =
+            Arc::new(CounterpartyCommitment { commitment, point: tx.per_commitment_point().into() });
+        self.0.desk.send_preimages(preimages(inbound_preimages).chain(preimages(outbound_preimages)));
+        let answer = self.change(|ledger| {
+            ledger.params.get_or_insert_with(|| Arc::new(params));
+            if !convert::is_supported(&ldk_params.channel_type_features) {
+                return Err("the channel has no anchors: set negotiate_anchors_zero_fee_htlc_tx");
+            }
+            if ldk_params.splice_parent_funding_txid.is_some() {
+                return Err("a guarded channel cannot be spliced");
+            }
+            Ok(ledger.signing.ask(commitment).and_then(convert::signatures))
+        });
+        answer.or_else(|cause| self.refuse(cause))?.ok_or(())
+    }
+
+    /// The node's commitment may be stale, so it gets no signature. The cluster closes at its own state.
+    fn sign_holder_commitment(
+        &self,
+        _: &ChannelTransactionParameters,
+        _: &HolderCommitmentTransaction,
+        _: &Secp256k1<All>,
+    ) -> Result<Signature, ()> {
+        self.change(|ledger| ledger.wants_force_close = true);
+        Err(())
+    }
+
+    fn sign_closing_transaction(
+        &self,
+        _: &ChannelTransactionParameters,
+        tx: &ClosingTransaction,
+        _: &Secp256k1<All>,
+    ) -> Result<Signature, ()> {
+        self.change(|ledger| ledger.closing.ask(convert::closing(tx))?.parse()).ok_or(())
+    }
+
+    /// LDK cannot defer this one, so the first call for a channel waits for one round trip.
+    fn sign_channel_announcement_with_funding_key(
+        &self,
+        _: &ChannelTransactionParameters,
+        announcement: &UnsignedChannelAnnouncement,
+        _: &Secp256k1<All>,
+    ) -> Result<Signature, ()> {
+        let message = channel::Announcement(announcement.encode().try_into().map_err(drop)?);
+        let mut ledger = self.0.channel.ledger.lock();
+        let signature = match ledger.announcing.ask(message).copied() {
+            Some(signature) => signature,
+            None if ledger.stage != Stage::Open => return Err(()),
+            None => {
+                let request = self.0.desk.cluster.writer.sign_announcement(self.0.channel.id, message);
+                // On failure LDK asks again at the next block or reconnect.
+                let signature =
+                    parking_lot::MutexGuard::unlocked(&mut ledger, || request.wait()).map_err(drop)?;
+                ledger.announcing.answer(&message, signature);
+                signature
+            }
+        };
+        signature.parse().ok_or(())
+    }
+
+    /// LDK gets here only with the splice's commitment signed, which is refused.
+    fn sign_splice_shared_input(
+        &self,
+        _: &ChannelTransactionParameters,
+        _: &Transaction,
+        _: usize,
+        _: &Secp256k1<All>,
+    ) -> Signature {
+        let _ = self.refuse::<()>("a guarded channel cannot be spliced");
+        Signature::from_compact(&[0; 64]).expect("zeros parse, and verify for no key")
+    }
+
+    // The rest spend a commitment's outputs, which is the cluster's work. LDK's monitor broadcasts nothing
+    // that is unsigned, and still follows the chain to settle payments.
+
+    fn sign_justice_revoked_output(
+        &self,
+        _: &ChannelTransactionParameters,
+        _: &Transaction,
+        _: usize,
+        _: u64,
+        _: &SecretKey,
+        _: &Secp256k1<All>,
+    ) -> Result<Signature, ()> {
+        Err(())
+    }
+
+    fn sign_justice_revoked_htlc(
+        &self,
+        _: &ChannelTransactionParameters,
+        _: &Transaction,
+        _: usize,
+        _: u64,
+        _: &SecretKey,
+        _: &HTLCOutputInCommitment,
+        _: &Secp256k1<All>,
+    ) -> Result<Signature, ()> {
+        Err(())
+    }
+
+    fn sign_holder_htlc_transaction(
+        &self,
+        _: &Transaction,
+        _: usize,
+        _: &HTLCDescriptor,
+        _: &Secp256k1<All>,
+    ) -> Result<Signature, ()> {
+        Err(())
+    }
+
+    fn sign_counterparty_htlc_transaction(
+        &self,
+        _: &ChannelTransactionParameters,
+        _: &Transaction,
+        _: usize,
+        _: u64,
+        _: &PublicKey,
+        _: &HTLCOutputInCommitment,
+        _: &Secp256k1<All>,
+    ) -> Result<Signature, ()> {
+        Err(())
+    }
+
+    fn sign_holder_keyed_anchor_input(
+        &self,
+        _: &ChannelTransactionParameters,
+        _: &Transaction,
+        _: usize,
+        _: &Secp256k1<All>,
+    ) -> Result<Signature, ()> {
+        Err(())
+    }
+}

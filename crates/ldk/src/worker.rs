@@ -1,0 +1,100 @@
+//! The task that takes one channel's requests to the cluster, one at a time.
+
+use std::sync::Arc;
+
+use channel::{Closing, Invalid, Step};
+use client::{Error, Refusal};
+
+use crate::{
+    desk::{Desk, Guarded},
+    keys,
+    ledger::{Stage, Work},
+};
+
+/// LDK force-closes when an HTLC is getting late, and leaves 18 blocks for the commitment to confirm.
+const FORCE_CLOSE_BLOCKS: u32 = 6;
+/// A day for the fee to be agreed and the close to confirm, after which the cluster force-closes.
+const COOPERATIVE_CLOSE_BLOCKS: u32 = 144;
+
+pub(crate) async fn run(desk: Arc<Desk>, channel: Arc<Guarded>) {
+    loop {
+        let work = channel.ledger.lock().next_work();
+        let is_force_close = matches!(work, Some(Work::ForceClose));
+        let is_idle = work.is_none();
+        let (outcome, _) = tokio::join!(carry_out(&desk, &channel, work), top_up_points(&desk, &channel));
+        match outcome {
+            Ok(()) if is_idle => channel.changed.notified().await,
+            Ok(()) => {}
+            Err(error @ (Error::Fenced | Error::Stopped)) => return desk.report(channel.id, error),
+            Err(error) => {
+                // LDK's monitor asks again with every block.
+                channel.ledger.lock().wants_force_close &= !is_force_close;
+                desk.report(channel.id, error);
+            }
+        }
+    }
+}
+
+async fn carry_out(desk: &Desk, channel: &Guarded, work: Option<Work>) -> Result<(), Error> {
+    match work {
+        None => return Ok(()),
+        Some(Work::Save(step)) => save(desk, channel, step).await?,
+        Some(Work::SignClosing(closing)) => sign_closing(desk, channel, closing).await?,
+        Some(Work::ForceClose) => {
+            desk.cluster.insist(|writer| writer.close(channel.id, FORCE_CLOSE_BLOCKS)).await?;
+            channel.ledger.lock().reach(Stage::Frozen);
+        }
+    }
+    let ldk_id = channel.ledger.lock().ldk_id();
+    ldk_id.into_iter().for_each(|ldk_id| desk.news.answered(ldk_id));
+    Ok(())
+}
+
+async fn save(desk: &Desk, channel: &Guarded, mut step: Step) -> Result<(), Error> {
+    let earlier_facts = desk.barrier.earlier_facts();
+    if let Some(params) = &mut step.open {
+        Arc::make_mut(params).funding.height_hint = desk.cluster.height_hint().await;
+    }
+    match desk.cluster.insist(|writer| writer.update(channel.id, step.clone())).await {
+        Ok(saved) => {
+            earlier_facts.await;
+            channel.ledger.lock().saved(&step, saved);
+        }
+        // The cluster saved a later commitment just before the node crashed. The peer will send it again.
+        Err(Error::Refused(Refusal::Invalid(Invalid::HolderNumber { got, next }))) if got < next => {
+            channel.ledger.lock().holder_done(&step);
+        }
+        Err(error) => return Err(error),
+    }
+    Ok(())
+}
+
+async fn sign_closing(desk: &Desk, channel: &Guarded, closing: Closing) -> Result<(), Error> {
+    channel.ledger.lock().reach(Stage::Cooperating);
+    // A revocation still in the node would leave the peer an old commitment to race the close with.
+    desk.barrier.earlier_facts().await;
+    let request = |writer: &client::Writer| {
+        writer.close_cooperatively(channel.id, closing.clone(), COOPERATIVE_CLOSE_BLOCKS)
+    };
+    match desk.cluster.insist(request).await {
+        Ok(signature) => channel.ledger.lock().closing.answer(&closing, signature),
+        // The seal may be our own, for a cooperative close, so the force close still has to be ordered.
+        Err(error @ Error::Closing) => desk.refuse(channel.id, error.to_string()),
+        Err(error) => return Err(error),
+    }
+    Ok(())
+}
+
+/// A failure here costs only a wait, if LDK ever asks for the point.
+async fn top_up_points(desk: &Desk, channel: &Guarded) {
+    let first = {
+        let mut ledger = channel.ledger.lock();
+        let newest = ledger.outbox.holder_number().unwrap_or(0);
+        ledger.points.slide_to(newest).filter(|_| ledger.stage < Stage::Refused)
+    };
+    if let Some(first) = first
+        && let Ok(points) = keys::fetch_points(&desk.cluster, channel.id, first).await
+    {
+        channel.ledger.lock().points.insert(first, points);
+    }
+}
