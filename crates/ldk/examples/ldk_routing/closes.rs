@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use bitcoin::Transaction;
+use bitcoin::{Transaction, hashes::Hash};
 use lightning::{
     events::{Event, bump_transaction::BumpTransactionEvent},
     sign::KeysManager,
@@ -17,7 +17,7 @@ use crate::{
     chain,
     disk::Image,
     node::Node,
-    payments::{self, Hop, Path},
+    payments::{self, Hop, Path, Payment},
     signing::Signing,
     world::{CHANNEL_SAT, World},
 };
@@ -71,15 +71,19 @@ impl Owed {
 }
 
 pub fn all(world: &mut World<Guard>, routed: Path) -> Result<()> {
-    let (mut forced, mut restored, mut owed) = (world.open_path()?, world.open_path()?, Owed::default());
+    let (mut forced, mut unattended, mut restored) =
+        (world.open_path()?, world.open_path()?, world.open_path()?);
+    let mut owed = Owed::default();
     world.books.expects_closes = true;
     println!("Satoshis on chain after each close, all as expected:");
     cooperate(world, &routed, &mut owed)?;
     let revoked = force_with_htlcs(world, &mut forced, &mut owed)?;
     cheat(world, &forced.ab, revoked, &mut owed)?;
+    collect_unattended(world, &mut unattended, &mut owed)?;
+    close_by_operator(world, &unattended.bc, &mut owed)?;
     close_from_backup(world, &mut restored, &mut owed)?;
 
-    let fundings = [routed, forced, restored].map(|path| path.bc.funding.txid);
+    let fundings = [routed, forced, unattended, restored].map(|path| path.bc.funding.txid);
     let is_allowed = |tx: &Transaction| {
         let spent = tx.input[0].previous_output;
         fundings.contains(&tx.compute_txid()) || spent == routed.ab.funding || spent == routed.bc.funding
@@ -108,10 +112,7 @@ fn cooperate(world: &mut World<Guard>, path: &Path, owed: &mut Owed) -> Result<(
 /// from while both were pending.
 fn force_with_htlcs(world: &mut World<Guard>, path: &mut Path, owed: &mut Owed) -> Result<Transaction> {
     pay(world, path)?;
-    let (claimed, expired) =
-        (payments::send(world, path, LARGE_SAT)?, payments::send(world, path, 2 * LARGE_SAT)?);
-    world.books.held.extend([(claimed.hash, false), (expired.hash, false)]);
-    world.run_until("the payments to reach C", |world| world.books.held.values().all(|arrived| *arrived))?;
+    let (claimed, expired) = (send_held(world, path, LARGE_SAT)?, send_held(world, path, 2 * LARGE_SAT)?);
     let revoked = commitment_of_a(world, world.a.disk.image(), &path.ab)?;
 
     force_close(world.b(), &path.bc)?;
@@ -143,6 +144,37 @@ fn cheat(world: &mut World<Guard>, hop: &Hop, revoked: Transaction, owed: &mut O
     Ok(())
 }
 
+/// B pays C while A is away, and is switched off. Only the cluster can still collect from A.
+fn collect_unattended(world: &mut World<Guard>, path: &mut Path, owed: &mut Owed) -> Result<()> {
+    let payment = send_held(world, path, LARGE_SAT)?;
+    let image = world.crash_b();
+    world.start_b(image)?;
+    world.b.as_mut().context("B is off")?.connect(&mut world.c)?;
+    world.c.manager.claim_funds(payment.preimage);
+    world.run_until("B to pay C", |world| !world.has_htlcs(path.bc.id))?;
+    let image = world.crash_b();
+    path.count(&payment);
+    owed.less_fees(A, CHANNEL_SAT - path.ab.paid_sat);
+    owed.less_fees(B, path.ab.paid_sat);
+    owed.collect(world, "The cluster collects an HTLC while B is off")?;
+    world.restart_b(image)
+}
+
+fn close_by_operator(world: &mut World<Guard>, hop: &Hop, owed: &mut Owed) -> Result<()> {
+    let operator = world.cluster.observer();
+    let channels = operator.list(client::ChannelId(0), 100).wait()?;
+    let is_it = |funding: channel::Funding| funding.txid == hop.funding.txid.to_byte_array();
+    let channel =
+        channels.iter().find(|channel| channel.funding.is_some_and(is_it)).context("no such channel")?;
+    operator.close(channel.id, 6).wait()?;
+    world.run_until("B to hear of the close", |world| {
+        world.b().notices.contains(&Notice::Frozen { channel: hop.id }) && world.b().channel(hop.id).is_err()
+    })?;
+    owed.less_fees(B, CHANNEL_SAT - hop.paid_sat);
+    owed.exactly(C, hop.paid_sat);
+    owed.collect(world, "The operator closes a channel")
+}
+
 fn close_from_backup(world: &mut World<Guard>, path: &mut Path, owed: &mut Owed) -> Result<()> {
     pay(world, path)?;
     let backup = world.b().disk.image();
@@ -169,6 +201,14 @@ fn pay(world: &mut World<Guard>, path: &mut Path) -> Result<()> {
     world.run_until("a payment", |world| world.books.sent.contains(&payment.hash))?;
     path.count(&payment);
     payments::check_balances(world, path)
+}
+
+/// Sends a payment that C does not claim until it is told to.
+fn send_held(world: &mut World<Guard>, path: &Path, sat: u64) -> Result<Payment> {
+    let payment = payments::send(world, path, sat)?;
+    world.books.held.insert(payment.hash, false);
+    world.run_until("a payment to reach C", |world| world.books.held[&payment.hash])?;
+    Ok(payment)
 }
 
 fn force_close(node: &Node<impl Signing>, hop: &Hop) -> Result<()> {

@@ -5,12 +5,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use client::ChannelId;
 use lightning::util::persist::KVStoreSync;
-use quorumwatch_ldk::{Guard, NAMESPACE};
+use quorumwatch_ldk::{Guard, NAMESPACE, Notice};
 use trace::{Op, Party};
 
 use crate::{
     faults,
-    payments::{self, Path},
+    payments::{self, Path, Payment},
     world::{PATIENCE, World},
 };
 
@@ -43,6 +43,17 @@ pub fn at_every_message(world: &mut World<Guard>, path: &mut Path) -> Result<()>
     Ok(())
 }
 
+/// Another writer connects, so B must get no further until it restarts.
+pub fn by_fencing(world: &mut World<Guard>, path: &mut Path) -> Result<()> {
+    let _rival = client::Writer::connect_blocking(&world.cluster.node()?)?;
+    let payment = payments::send(world, path, 5_000)?;
+    world.run_until("B to be fenced", |world| world.b().notices.contains(&Notice::Fenced))?;
+    ensure!(!world.has_htlcs(path.bc.id), "B forwarded a payment after it was fenced");
+    let image = world.crash_b();
+    world.restart_b(image)?;
+    complete(world, path, &payment)
+}
+
 /// Returns false if the payment was over before the crash was due.
 fn pay_with_crash(world: &mut World<Guard>, path: &mut Path, mut spared: u32, ahead: Ahead) -> Result<bool> {
     let (payment, started) = (payments::send(world, path, 5_000)?, Instant::now());
@@ -61,14 +72,19 @@ fn pay_with_crash(world: &mut World<Guard>, path: &mut Path, mut spared: u32, ah
     if is_due {
         crash(world, ahead)?;
     }
+    complete(world, path, &payment)?;
+    Ok(is_due)
+}
+
+fn complete(world: &mut World<Guard>, path: &mut Path, payment: &Payment) -> Result<()> {
     world.run_until("the payment", |world| world.books.sent.contains(&payment.hash))?;
-    path.count(&payment);
+    path.count(payment);
     payments::check_balances(world, path)?;
     let keys = world.b().disk.list(NAMESPACE, "")?;
     for id in keys.iter().map(|key| key.parse()).collect::<Result<Vec<_>, _>>()? {
         world.run_until("the cluster to have the last revocation", |world| can_punish_all(world, id))?;
     }
-    Ok(is_due)
+    Ok(())
 }
 
 fn crash(world: &mut World<Guard>, ahead: Ahead) -> Result<()> {

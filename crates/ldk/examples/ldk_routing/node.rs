@@ -147,7 +147,11 @@ impl<S: Signing> Node<S> {
 
     pub fn connect(&mut self, other: &mut Node<impl Signing>) -> Result<()> {
         let (mut ours, theirs) = Socket::pair();
-        let greeting = self.peers.new_outbound_connection(other.id(), ours.clone(), None).ok().context("cannot connect")?;
+        let greeting = self
+            .peers
+            .new_outbound_connection(other.id(), ours.clone(), None)
+            .ok()
+            .context("cannot connect")?;
         other.peers.new_inbound_connection(theirs.clone(), None).ok().context("cannot connect")?;
         lightning::ln::peer_handler::SocketDescriptor::send_data(&mut ours, &greeting, true);
         self.sockets.push(ours);
@@ -177,7 +181,8 @@ impl<S: Signing> Node<S> {
             let bytes = socket.receive();
             self.peers
                 .read_event(socket, &bytes)
-                .ok().with_context(|| format!("{} hung up", self.identity.name))?;
+                .ok()
+                .with_context(|| format!("{} hung up", self.identity.name))?;
         }
         self.notices.extend(self.signing.process(&*self.manager));
         // LDK would fail a payment whose next peer has not reconnected yet.
