@@ -51,8 +51,10 @@ exact, which a real one is not; growth after a missed block is what covers that.
   from 20 blocks of blackout would then open at its budget, 90% of the stake. It was dropped before it was
   built: only blocks that passed over a transaction that was in the mempool count.
 - **HTLC penalties that pay their own way.** A 20,000 sat HTLC is not worth taking above about 170 sat/vB,
-  which a tenfold rise passes. Our own balance now joins the first group and pays for it. The further groups of
-  a cheat with over 240 HTLCs still stop at 90% of their own value.
+  which a tenfold rise passes. Putting our own balance in the first group was not enough: at 300 sat/vB a
+  second-stage output of 39,484 sat stopped at 293 sat/vB, and the cheater kept it. Each such penalty may now
+  also spend a share of the cheater's balance, advanced by fee coins. That loses money on the output, but it
+  comes out of what the cheat brought us, and a cheat must never pay.
 - **Deputies raced the sender.** A replica that was next in turn woke at a block, saw the old fee, and
   replaced the child with coins of its own while the live sender did the same. It now steps in only if the
   mempool lacks the bid as it stood when its wait began.

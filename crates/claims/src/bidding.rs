@@ -96,13 +96,13 @@ impl Bid {
 
     /// The rate once the claim's budget has capped it.
     pub fn capped_rate(&self, claim: &Claim) -> FeeRate {
-        self.rate.min((claim.budget + claim.parent.fee) / claim.weight_with(claim.takes_coins().into()))
+        self.rate.min((claim.budget + claim.parent.fee) / claim.usual_weight())
     }
 
     /// Whether the claim has to draw on the fee wallet.
     pub fn needs_coins(&self, claim: &Claim) -> bool {
         if !claim.is_commitment() {
-            return claim.takes_coins();
+            return self.fee(claim, 0) > claim.own_means;
         }
         let parent_beats = |rate| claim.parent.fee > fee_at(rate, claim.parent.weight);
         let child_helps = self.capped_rate(claim) > claim.parent.fee / claim.parent.weight;
@@ -124,11 +124,11 @@ impl Bid {
         coins: usize,
         refusals: u32,
     ) -> bool {
-        let limit = if coins == 0 && claim.takes_coins() { Amount::ZERO } else { Amount::MAX_MONEY };
+        let limit = if coins == 0 { claim.own_means } else { Amount::MAX_MONEY };
         matches!(self.offer(claim, standing, market, (coins, limit), refusals), Offer::Pay(_))
     }
 
-    /// `limit` is what the coins at hand can pay. Each earlier `refusal` adds a quarter to what a
+    /// `limit` is what the claim and the coins at hand can pay. Each earlier `refusal` adds a quarter to what a
     /// replacement pays, since a node may ask for more than the fees it loses.
     pub fn offer(
         &self,
@@ -157,7 +157,7 @@ impl Bid {
                 return Offer::Leave;
             }
         }
-        let lacks_coins = claim.takes_coins() && coins == 0 && !claim.is_commitment();
+        let lacks_coins = limit == Amount::ZERO && !claim.is_commitment();
         if least > limit || lacks_coins { Offer::Unaffordable } else { Offer::Pay(wanted.max(least)) }
     }
 }

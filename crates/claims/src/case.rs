@@ -18,6 +18,8 @@ use crate::identify::{Closure, Kind, Output, Role};
 const SWEEP_GROUP: u32 = 240;
 /// Our own HTLC transactions are paid for by fee coins, and this many take only a few.
 const HTLC_GROUP: u32 = 60;
+/// Takes one HTLC's penalty past 2,000 sat/vB.
+const MAX_SUBSIDY: Amount = Amount::from_sat(250_000);
 
 pub(crate) struct Case {
     pub spend: Spend,
@@ -260,8 +262,19 @@ impl<'a> Assessor<'a> {
         *earliest = deadline.min(*earliest);
     }
 
+    /// A cheater must not keep an HTLC just because fees are high. So each HTLC's penalty may also spend an
+    /// equal share of the cheater's balance, which we take too. The fee wallet advances it.
+    fn subsidy_per_htlc(&self) -> Amount {
+        let outputs = || self.closure.outputs.iter().filter(|_| matches!(self.basis, Basis::Revoked { .. }));
+        let balance: Amount =
+            outputs().filter(|output| matches!(output.role, Role::ToLocal)).map(|output| output.value).sum();
+        let htlcs = outputs().filter(|output| matches!(output.role, Role::Htlc(_))).count();
+        (balance / htlcs.max(1) as u64).min(MAX_SUBSIDY)
+    }
+
     fn finish(mut self) -> Assessment {
         let &Circumstances { record, params, sweep_script, .. } = self.circumstances;
+        let subsidy = self.subsidy_per_htlc();
         for (slot, (inputs, deadline)) in std::mem::take(&mut self.groups) {
             let key = Key { channel: Some(record.id), slot };
             self.result.claims.extend(match &self.closure.kind {
@@ -269,13 +282,19 @@ impl<'a> Assessor<'a> {
                     Claim::htlcs(key, state, &inputs, deadline)
                 }
                 _ => {
-                    let (channel, params, basis) = (record.id, params.clone(), self.basis);
-                    Claim::sweep(
-                        key,
-                        Recipe::Sweep { channel, params, basis, inputs },
-                        sweep_script,
-                        deadline,
-                    )
+                    let of_htlcs = |swept: &&Swept| {
+                        matches!(swept.lock, Lock::Htlc(..)) || swept.outpoint.txid != self.case.spend.txid
+                    };
+                    // One more share pays for the transaction's own weight, which tells on a small group.
+                    let htlcs = inputs.iter().filter(of_htlcs).count() as u64;
+                    let subsidy = subsidy * (htlcs + htlcs.min(1));
+                    let recipe = Recipe::Sweep {
+                        channel: record.id,
+                        params: params.clone(),
+                        basis: self.basis,
+                        inputs,
+                    };
+                    Claim::sweep(key, recipe, sweep_script, deadline).map(|claim| claim.subsidised(subsidy))
                 }
             });
         }

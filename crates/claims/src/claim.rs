@@ -67,6 +67,8 @@ pub(crate) struct Claim {
     pub parent: Parent,
     /// The most that it may pay, on top of what a parent does.
     pub budget: Amount,
+    /// The part of the budget that comes out of what it claims. The rest has to come from fee coins.
+    pub own_means: Amount,
     /// The height by which it should confirm.
     pub deadline: u32,
     pub is_penalty: bool,
@@ -111,6 +113,7 @@ impl Claim {
                 fee: Amount::from_sat(commitment.fee_sat),
             },
             budget: if commitment.has_anchor(Side::Holder) { at_stake } else { Amount::ZERO },
+            own_means: Amount::ZERO,
             deadline,
             is_penalty: false,
         })
@@ -133,8 +136,18 @@ impl Claim {
             + inputs.iter().map(|swept| swept.lock.input_weight()).sum();
         let is_penalty = matches!(basis, Basis::Revoked { .. });
         let outpoints = inputs.iter().map(|swept| swept.outpoint).collect();
-        Self { key, recipe, outpoints, weight, parent: Parent::NONE, budget, deadline, is_penalty }
-            .unless_dust()
+        Self {
+            key,
+            recipe,
+            outpoints,
+            weight,
+            parent: Parent::NONE,
+            budget,
+            own_means: budget,
+            deadline,
+            is_penalty,
+        }
+        .unless_dust()
     }
 
     /// HTLC transactions of our own commitment, merged. `None` if they are dust.
@@ -151,6 +164,7 @@ impl Claim {
             recipe: Recipe::Htlcs { state: state.clone(), claims },
             parent: Parent::NONE,
             budget: contested_budget(inputs.iter().map(|swept| swept.value).sum()),
+            own_means: Amount::ZERO,
             deadline,
             is_penalty: false,
         }
@@ -165,13 +179,19 @@ impl Claim {
             weight: BARE_WEIGHT + FeeCoin::INPUT_WEIGHT + CHANGE_WEIGHT * (pieces as u64 + 1),
             parent: Parent::NONE,
             budget,
+            own_means: budget,
             deadline,
             is_penalty: false,
         }
     }
 
+    /// Lets the fee wallet pay up to `subsidy` once the claim's own means are used up.
+    pub fn subsidised(self, subsidy: Amount) -> Self {
+        Self { budget: self.budget + subsidy, ..self }
+    }
+
     fn unless_dust(self) -> Option<Self> {
-        let weight = self.weight_with(self.takes_coins().into());
+        let weight = self.usual_weight();
         (self.budget.to_sat() >= weight.to_vbytes_ceil()).then_some(self)
     }
 
@@ -179,14 +199,23 @@ impl Claim {
         self.key.slot == Slot::Commitment
     }
 
-    /// Whether its fee comes from the fee wallet, and not from what it claims.
+    /// Whether the fee wallet may pay any of its fee.
     pub fn takes_coins(&self) -> bool {
-        matches!(self.recipe, Recipe::Commitment { .. } | Recipe::Htlcs { .. })
+        self.budget > self.own_means
     }
 
     /// The parent included.
     pub fn weight_with(&self, coins: usize) -> Weight {
-        self.parent.weight + self.weight + FeeCoin::INPUT_WEIGHT * coins as u64
+        let adds_change = coins > 0 && matches!(self.recipe, Recipe::Sweep { .. });
+        self.parent.weight
+            + self.weight
+            + FeeCoin::INPUT_WEIGHT * coins as u64
+            + CHANGE_WEIGHT * u64::from(adds_change)
+    }
+
+    /// With one coin if it cannot pay for itself.
+    pub fn usual_weight(&self) -> Weight {
+        self.weight_with((self.own_means == Amount::ZERO).into())
     }
 
     /// A commitment with no coins to pay from goes out alone.
@@ -200,7 +229,7 @@ impl Claim {
             }
             Recipe::Htlcs { state, claims } => vec![signer.sign_htlc_claims(state, claims, payment)?],
             Recipe::Sweep { channel, params, basis, inputs } => {
-                vec![signer.sign_sweep((*channel, params), *basis, inputs, payment.fee)?]
+                vec![signer.sign_sweep((*channel, params), *basis, inputs, payment, self.own_means)?]
             }
             Recipe::Split { coin, pieces } => {
                 let payment = Payment { fee: payment.fee, coins: vec![*coin] };

@@ -93,7 +93,7 @@ impl Planner<'_> {
             // The first in turn that still has coins sends, so the most urgent claims get the last ones.
             let mut payer = None;
             if bid.needs_coins(claim) {
-                let fee = bid.fee(claim, 1);
+                let fee = bid.fee(claim, 1) - claim.own_means;
                 let first_with = |enough: &dyn Fn(&Share) -> bool| {
                     spenders.in_turn(subject).find(|replica| enough(&shares[usize::from(*replica)]))
                 };
@@ -133,7 +133,7 @@ impl Planner<'_> {
         let mut backlog = Weight::ZERO;
         let mut slacks = Vec::with_capacity(ranked.len());
         for entry in ranked.iter() {
-            backlog += entry.claim.weight_with(entry.claim.takes_coins().into());
+            backlog += entry.claim.usual_weight();
             let blocks_needed = backlog.to_wu().div_ceil(Weight::MAX_BLOCK.to_wu());
             slacks.push(self.blocks_left(entry) - blocks_needed as i64);
         }

@@ -68,11 +68,7 @@ impl Engine {
         let mut new_coins = Vec::new();
         let means = |coins: &[FeeCoin]| {
             let total: Amount = coins.iter().map(|coin| coin.value).sum();
-            if claim.takes_coins() {
-                total.checked_sub(MIN_CHANGE).unwrap_or(Amount::ZERO)
-            } else {
-                Amount::MAX_MONEY
-            }
+            claim.own_means + total.checked_sub(MIN_CHANGE).unwrap_or(Amount::ZERO)
         };
         let mut is_short = false;
         while bid.needs_coins(claim)

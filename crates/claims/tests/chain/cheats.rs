@@ -6,7 +6,7 @@ use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Txid, Witne
 use channel::tx::CommitmentTx;
 use channel::{ANCHOR_SAT, ChannelId, Commitment, Side};
 use quorum::{Condition, Event, Spender, replicas, turn};
-use signer::onchain::{Basis, Lock, Swept};
+use signer::onchain::{Basis, Lock, Payment, Swept};
 
 use crate::world::{World, without_anchors};
 
@@ -118,6 +118,21 @@ fn a_penalty_is_raised_when_fees_rise_tenfold() {
     assert_punished_within(&mut world, 1, &cheat);
 }
 
+#[test]
+fn htlcs_worth_less_than_their_fee_are_still_taken_from_the_cheater() {
+    for (htlcs, second_stage) in [(6, true), (966, false), (966, true)] {
+        let mut world = World::with_wallet(&[quorumwatch_claims::Reserve::COIN_SAT; 1100]);
+        let id = revoked(&mut world, htlcs);
+        world.set_fees(500, 100);
+        let cheat = world.publish(id, 1);
+        world.mine(1);
+        if second_stage {
+            world.give_to_miner(cheat.second_stage(world.height(), true));
+        }
+        assert_punished_within(&mut world, 2, &cheat.tx);
+    }
+}
+
 /// lnd PR 5036.
 #[test]
 fn htlc_transactions_that_void_the_penalty_are_punished_in_turn() {
@@ -160,8 +175,13 @@ fn a_small_dear_penalty_in_the_mempool_does_not_hold_up_the_other_outputs() {
             lock: Lock::Htlc(output.htlc.past(), None),
         };
         let fee = Amount::from_sat(fee_sat);
-        let penalty =
-            world.signer().sign_sweep((id, state.params()), Basis::Revoked { secret }, &[swept], fee);
+        let penalty = world.signer().sign_sweep(
+            (id, state.params()),
+            Basis::Revoked { secret },
+            &[swept],
+            &Payment { fee, coins: Vec::new() },
+            fee,
+        );
         world.chain.broadcast(&[penalty.unwrap()]).unwrap();
         world.wait(500);
         world.mine(1);

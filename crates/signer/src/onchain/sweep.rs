@@ -9,7 +9,8 @@ use channel::{
 };
 
 use super::{
-    ClaimError, INPUT_WEIGHT, SIGNATURE_WEIGHT, empty_transaction, for_witness, input, remainder, sign_input,
+    ClaimError, INPUT_WEIGHT, Payment, SIGNATURE_WEIGHT, empty_transaction, for_witness, input, remainder,
+    sign_input,
 };
 use crate::Signer;
 
@@ -61,13 +62,15 @@ impl Lock {
 }
 
 impl Signer {
-    /// Moves outputs of one closed channel to the sweep address.
+    /// Moves outputs of one closed channel to the sweep address. They pay the fee up to `own_means`, and
+    /// the payment's coins pay the rest.
     pub fn sign_sweep(
         &self,
         (channel, params): (ChannelId, &ChannelParams),
         basis: Basis,
         inputs: &[Swept],
-        fee: Amount,
+        payment: &Payment,
+        own_means: Amount,
     ) -> Result<Transaction, ClaimError> {
         let secrets = self.secrets(channel);
         // The scripts and the key that depend on the commitment's point.
@@ -114,7 +117,11 @@ impl Signer {
             sweep.input.push(input(swept.outpoint, sequence));
             openings.push((script, key, path));
         }
-        sweep.output.push(remainder(inputs.iter().map(|swept| swept.value).sum(), fee, &self.sweep_script)?);
+        let (value, own_part) = (inputs.iter().map(|swept| swept.value).sum(), payment.fee.min(own_means));
+        sweep.output.push(remainder(value, own_part, &self.sweep_script)?);
+        if own_part < payment.fee || !payment.coins.is_empty() {
+            self.pay(&mut sweep, value, payment)?;
+        }
 
         let mut cache = SighashCache::new(&mut sweep);
         for (index, (swept, (script, key, path))) in inputs.iter().zip(openings).enumerate() {

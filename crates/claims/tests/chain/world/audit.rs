@@ -55,8 +55,10 @@ impl World {
         confirmed: &BTreeMap<Txid, Transaction>,
     ) -> bool {
         let txid = transaction.compute_txid();
+        // Change returns to the fee wallet, and the audit checks that it is no more than change.
+        let ours = [self.signer().sweep_script(), self.signer().fee_script()];
         let left = (0..).zip(&transaction.output).filter(|(_, output)| {
-            output.value.to_sat() != ANCHOR_SAT && *output.script_pubkey != *self.signer().sweep_script()
+            output.value.to_sat() != ANCHOR_SAT && !ours.contains(&output.script_pubkey.as_script())
         });
         let spenders: BTreeSet<_> =
             left.map(|(vout, _)| self.chain.confirmed_spender(OutPoint { txid, vout })).collect();
