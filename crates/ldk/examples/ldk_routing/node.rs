@@ -44,7 +44,7 @@ type Host = Arc<Services>;
 type Keys = Arc<KeysManager>;
 type Monitors<S> = ChainMonitor<
     <S as SignerProvider>::EcdsaSigner,
-    Arc<dyn Filter>,
+    Arc<dyn Filter + Send + Sync>,
     Host,
     Host,
     Host,
@@ -53,7 +53,7 @@ type Monitors<S> = ChainMonitor<
 >;
 type Manager<S> =
     ChannelManager<Arc<Monitors<S>>, Host, Keys, Keys, Arc<S>, Host, Host, Arc<NullMessageRouter>, Host>;
-type Gossip = P2PGossipSync<Arc<NetworkGraph<Host>>, Arc<dyn UtxoLookup>, Host>;
+type Gossip = P2PGossipSync<Arc<NetworkGraph<Host>>, Arc<dyn UtxoLookup + Send + Sync>, Host>;
 type Ignore = IgnoringMessageHandler;
 type Peers<S> = PeerManager<Socket, Arc<Manager<S>>, Arc<Gossip>, Ignore, Host, Ignore, Keys, Ignore>;
 
