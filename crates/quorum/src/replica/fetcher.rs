@@ -34,6 +34,7 @@ impl From<Summary> for Want {
 struct Flight {
     id: u64,
     wants: Vec<Want>,
+    sent: Time,
     expires: Time,
 }
 
@@ -88,7 +89,10 @@ impl Fetcher {
     pub fn copied(&mut self, core: &mut Core, peer: u8, id: u64, copies: Vec<RecordCopy>, covered: u32) {
         let source = &mut self.sources[usize::from(peer)];
         let Some(flight) = source.flight.take_if(|flight| flight.id == id) else { return };
-        source.timeouts = 0;
+        // A peer that is merely slow keeps its longer timeout, or it would do most batches twice.
+        if core.now < flight.sent + FIRST_TIMEOUT {
+            source.timeouts = 0;
+        }
         source.queue.extend(copies.into_iter().filter_map(|copy| core.take_copy(copy)));
         self.land(peer, flight, covered as usize);
         self.pump(core);
@@ -129,6 +133,6 @@ impl Fetcher {
         let (request, id) = (Request::Fetch(haves.collect()), core.next_id());
         core.ask_after_flush(peer, id, request);
         let expires = core.now + doubled(FIRST_TIMEOUT, source.timeouts, LONGEST_TIMEOUT);
-        source.flight = Some(Flight { id, wants, expires });
+        source.flight = Some(Flight { id, wants, sent: core.now, expires });
     }
 }

@@ -10,6 +10,9 @@ use crate::{
 
 /// A page takes about half a millisecond of the replica's thread.
 pub(super) const PAGE_CHANNELS: usize = 1024;
+/// A scan's page takes a few milliseconds. Each one waits its turn behind the updates at both ends, so
+/// with shorter pages a returning replica spends its time in queues.
+const SCAN_CHANNELS: usize = 8192;
 /// BOLT 3 numbers commitments with 48 bits.
 const COMMITMENT_NUMBERS: u64 = 1 << 48;
 
@@ -95,6 +98,6 @@ fn export(core: &Core, have: &Have) -> Option<Export> {
 /// One page of summaries, and the first channel that did not fit.
 fn scan(core: &Core, from: ChannelId) -> (Vec<Summary>, Option<ChannelId>) {
     let mut records = core.image.channels.range(from..);
-    let summaries = records.by_ref().take(PAGE_CHANNELS).map(|(_, record)| Summary::of(record)).collect();
+    let summaries = records.by_ref().take(SCAN_CHANNELS).map(|(_, record)| Summary::of(record)).collect();
     (summaries, records.next().map(|(id, _)| *id))
 }
