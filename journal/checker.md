@@ -18,6 +18,14 @@ The checker must fail every wrong run and no right one, from times stamped by di
 
 **Scenarios, not traces, in the repository.** A full-size trace has 180,000 lines or more. A scenario has a few dozen at most, and gives both sizes.
 
+## Three wrong accusations
+
+Random traces showed the first version blaming a correct cluster in three ways. Each now has a test with both the excused case and the nearest one that still fails.
+
+- It took a rejoin as instant, so five replicas that were up together for 100 ms counted as trusted. A replica now gets 2 s.
+- It judged an unasked close by the last states only. After an outage, queued updates can settle an overdue HTLC between the decision and the seal.
+- It demanded a penalty from a restored disk and two replicas that had missed the revocation. Excusing every majority with a lost disk would have been too kind, so it excuses only those with no member known to be up to date.
+
 ## Measured
 
 A synthetic record of 50 million updates over 1,000,000 channels took 71 s of one core and 652 MiB, in a development build on a busy machine.

@@ -1,7 +1,7 @@
 //! What the replicas sent to the chain, accepted or not: revoked states, needless closes, minorities.
 
 use super::Evidence;
-use super::faults::SLACK_MS;
+use super::faults::{IN_FLIGHT_MS, SLACK_MS};
 use super::findings::Findings;
 use super::ledger::{Broadcast, Tx};
 use crate::record::Stake;
@@ -74,15 +74,21 @@ fn earliest_cause(evidence: &Evidence, tx: &Tx) -> f64 {
 
 /// Whether the chain gave a reason to close by `t`, as far as the record can tell.
 fn has_own_reason(evidence: &Evidence, ch: u32, t: f64) -> bool {
-    let Evidence { ledger, requests, .. } = evidence;
+    let Evidence { ledger, requests, timeline, .. } = evidence;
     let history = &requests.histories[&ch];
-    let is_due = |stake: &Stake, height: u32| {
-        stake.offered_expiry.is_some_and(|expiry| height >= expiry.saturating_add(OFFERED_GRACE))
-            || stake.received_expiry.is_some_and(|expiry| height.saturating_add(RECEIVED_MARGIN) >= expiry)
-    };
+    // Updates that were queued may settle an overdue HTLC between the decision to close and the seal.
+    let was_just_due =
+        history.due_until.is_some_and(|until| timeline.able_to_close_ms(until, t) <= IN_FLIGHT_MS);
     let they_closed = ledger.closings_of(ch).any(|tx| !tx.is_ours && tx.seen <= t);
     let expiries_unknown = history.state > 0 && history.current.is_none();
     they_closed
         || expiries_unknown
+        || was_just_due
         || ledger.height_at(t).is_some_and(|height| history.stakes().any(|stake| is_due(stake, height)))
+}
+
+/// Whether an HTLC of this state may demand a close at this height.
+pub fn is_due(stake: &Stake, height: u32) -> bool {
+    stake.offered_expiry.is_some_and(|expiry| height >= expiry.saturating_add(OFFERED_GRACE))
+        || stake.received_expiry.is_some_and(|expiry| height.saturating_add(RECEIVED_MARGIN) >= expiry)
 }

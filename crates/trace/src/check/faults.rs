@@ -11,6 +11,8 @@ pub const SLACK_MS: f64 = 20.0;
 /// How long a process that runs may take to act on a decision already made, as when it has ten
 /// thousand commitments to sign and send.
 pub const IN_FLIGHT_MS: f64 = 5000.0;
+/// A replica must have rejoined or caught up once it has been able to for this long without a break.
+const RECOVERY_MS: f64 = 2000.0;
 
 /// A bit for each replica, and one for the client.
 type Set = u8;
@@ -30,15 +32,20 @@ fn index(party: Party) -> usize {
     }
 }
 
-/// The conditions from one fault until the next.
+/// The conditions from one fault or recovery until the next.
 #[derive(Clone, Copy)]
 pub struct Conditions {
     pub since: f64,
     stopped: Set,
     paused: Set,
     off_chain: Set,
-    /// Replicas that lost the proof that their disk is current, and have not been able to rejoin.
+    /// Replicas that lost the proof that their disk is current, and may not have rejoined yet.
     doubted: Set,
+    /// Those of them whose disk was wiped or rolled back.
+    lost: Set,
+    /// Replicas that were away from the majority, and may not have caught up yet.
+    behind: Set,
+    recovers_at: [f64; REPLICAS],
     sends_to: [Set; REPLICAS + 1],
 }
 
@@ -49,6 +56,9 @@ impl Conditions {
         paused: 0,
         off_chain: 0,
         doubted: 0,
+        lost: 0,
+        behind: 0,
+        recovers_at: [f64::INFINITY; REPLICAS],
         sends_to: [EVERYONE; REPLICAS + 1],
     };
 
@@ -69,16 +79,42 @@ impl Conditions {
             Op::Partition { sides, one_way } => self.partition(sides, *one_way),
             _ => {}
         }
+        if matches!(fault.op, Op::Restore { .. } | Op::Wipe { .. }) {
+            self.lost |= hit;
+        }
         if matches!(fault.op, Op::PowerOff { .. } | Op::Restore { .. } | Op::Wipe { .. }) {
             self.doubted |= hit;
         }
-        for replica in members(self.doubted & self.running()) {
-            let peers = self.direct_peers(replica) & ALL_REPLICAS;
-            if peers == ALL_REPLICAS || (peers & !self.doubted).count_ones() >= MAJORITY {
-                self.doubted &= !(1 << replica);
-            }
+        // Nobody falls behind while nothing can be saved.
+        let can_save = (self.reach(CLIENT) & self.running() & ALL_REPLICAS).count_ones() >= MAJORITY;
+        for replica in members(if can_save { ALL_REPLICAS } else { 0 }) {
+            let is_out = (self.direct_peers(replica) & ALL_REPLICAS).count_ones() < MAJORITY;
+            self.behind |= Set::from(is_out || self.running() & (1 << replica) == 0) << replica;
+        }
+        self.time_recoveries()
+    }
+
+    /// Starts the clock for each replica that has become able to rejoin or catch up, and stops the others'.
+    fn time_recoveries(mut self) -> Self {
+        for replica in members((self.doubted | self.behind) & ALL_REPLICAS) {
+            let (me, peers) = (1 << replica, self.direct_peers(replica) & ALL_REPLICAS);
+            let sound = if self.doubted & me == 0 { !self.lost } else { !self.doubted };
+            let is_able =
+                peers & me != 0 && (peers == ALL_REPLICAS || (peers & sound).count_ones() >= MAJORITY);
+            let due = &mut self.recovers_at[replica];
+            *due = if is_able { due.min(self.since + RECOVERY_MS) } else { f64::INFINITY };
         }
         self
+    }
+
+    /// The conditions once the next replica has recovered, if one does before `t`.
+    fn recovered_before(mut self, t: f64) -> Option<Self> {
+        let replica = (0..REPLICAS).min_by(|a, b| self.recovers_at[*a].total_cmp(&self.recovers_at[*b]))?;
+        self.since = std::mem::replace(&mut self.recovers_at[replica], f64::INFINITY);
+        for set in [&mut self.doubted, &mut self.lost, &mut self.behind] {
+            *set &= !(1 << replica);
+        }
+        (self.since < t).then(|| self.time_recoveries())
     }
 
     fn partition(&mut self, sides: &[Vec<Party>], one_way: bool) {
@@ -113,16 +149,21 @@ impl Conditions {
         (0..REPLICAS).fold(self.sends_to[party], spread)
     }
 
-    /// Whether three of `among` are all connected to each other, and one of them to the chain.
-    fn has_majority_among(&self, among: Set) -> bool {
+    /// Each three that are all connected to each other, and one of them to the chain.
+    fn majorities(&self) -> impl Iterator<Item = Set> {
         (0..=ALL_REPLICAS)
-            .filter(|three| three.count_ones() == MAJORITY && three & !among == 0)
-            .filter(|three| three & !self.off_chain != 0)
-            .any(|three| members(three).all(|replica| three & !self.direct_peers(replica) == 0))
+            .filter(|three| three.count_ones() == MAJORITY && three & !self.off_chain != 0)
+            .filter(|three| members(*three).all(|replica| three & !self.direct_peers(replica) == 0))
     }
 
+    fn has_majority_among(&self, among: Set) -> bool {
+        self.majorities().any(|three| three & !among == 0)
+    }
+
+    /// Any three will do, unless one has lost its disk and none of the others is sure to be up to date:
+    /// then the revocation may be on none of them.
     pub fn must_punish(&self) -> bool {
-        self.has_majority_among(ALL_REPLICAS)
+        self.majorities().any(|three| three & self.lost == 0 || three & !self.lost & !self.behind != 0)
     }
 
     /// Unlike a penalty, a freeze waits for replicas that can prove their disks current.
@@ -149,14 +190,34 @@ impl Timeline {
     pub fn new(faults: &[Event]) -> Result<Self, String> {
         let mut faults: Vec<&Event> = faults.iter().collect();
         faults.sort_by(|a, b| a.t.total_cmp(&b.t));
-        let mut phases = vec![Conditions::CALM];
+        let mut timeline = Self { phases: vec![Conditions::CALM] };
         for fault in faults {
             if let Some(replica) = fault.op.replica().filter(|replica| usize::from(*replica) >= REPLICAS) {
                 return Err(format!("the fault at {} ms names replica {replica}", fault.t));
             }
-            phases.push(phases[phases.len() - 1].after(fault));
+            let before = timeline.recover_until(fault.t);
+            timeline.phases.push(before.after(fault));
         }
-        Ok(Self { phases })
+        timeline.recover_until(f64::INFINITY);
+        Ok(timeline)
+    }
+
+    /// Adds the recoveries that end before `t`, and returns the conditions then.
+    fn recover_until(&mut self, t: f64) -> Conditions {
+        let mut now = self.phases[self.phases.len() - 1];
+        while let Some(next) = now.recovered_before(t) {
+            self.phases.push(next);
+            now = next;
+        }
+        now
+    }
+
+    /// For how much of the time between `from` and `to` the cluster was able to close channels.
+    pub fn able_to_close_ms(&self, from: f64, to: f64) -> f64 {
+        let phases = self.until(to);
+        let ends = phases.iter().skip(1).map(|phase| phase.since).chain([to]);
+        let able = phases.iter().zip(ends).filter(|(phase, end)| *end > from && phase.must_close());
+        able.map(|(phase, end)| end - phase.since.max(from)).sum()
     }
 
     fn until(&self, t: f64) -> &[Conditions] {

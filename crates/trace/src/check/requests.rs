@@ -5,6 +5,7 @@ use std::path::Path;
 
 use bitcoin::Txid;
 
+use super::broadcasts::is_due;
 use super::faults::{IN_FLIGHT_MS, SLACK_MS, Timeline};
 use super::findings::Findings;
 use super::ledger::Ledger;
@@ -31,6 +32,8 @@ pub struct History {
     pub current: Option<Stake>,
     /// The first update that was sent and never saved.
     pub proposed: Option<Stake>,
+    /// When an update last replaced a state that had an HTLC due.
+    pub due_until: Option<f64>,
     /// The lowest state that the cluster held when the trace was over.
     read: Option<u64>,
     secrets: SecretChain,
@@ -256,6 +259,12 @@ impl Pass<'_> {
                 broken(Promise::Durable, "came with a secret that does not derive the earlier ones");
             }
             Some(_) => {}
+        }
+        let height = self.ledger.height_at(done);
+        if height.is_some_and(|height| {
+            [history.previous, history.current].iter().flatten().any(|stake| is_due(stake, height))
+        }) {
+            history.due_until = Some(done);
         }
         (history.state, history.saved_at) = (state, done);
         history.previous = std::mem::replace(&mut history.current, line.stake);

@@ -70,6 +70,20 @@ fn reorgs_and_blocks_with_no_majority_do_not_count() {
 }
 
 #[test]
+fn a_lost_disk_excuses_a_penalty_only_beside_two_that_were_away() {
+    for (back_at, broken) in [(1500.0, &[Punished][..]), (5000.0, &[])] {
+        let (mut record, _) = cheated();
+        record.each(1200.0, "kill", &[3, 4]);
+        record.each(back_at, "start", &[3, 4]);
+        record.each(4900.0, "kill", &[0, 1, 2]);
+        record.each(4950.0, "wipe", &[2]);
+        record.each(5000.0, "start", &[2]);
+        record.mine(9000.0, 3);
+        record.breaks(broken);
+    }
+}
+
+#[test]
 fn a_later_reorg_does_not_excuse_a_missed_penalty() {
     let (mut record, _) = cheated();
     record.mine(2000.0, 3);
@@ -111,8 +125,13 @@ fn a_close_may_wait_out_a_blackout_until_all_five_are_back() {
     record.each(960.0, "start", &[0, 1, 2]);
     record.mine(1000.0, 9);
     record.breaks(&[]);
+    // Too short a time for anyone to be sure to have rejoined.
     record.each(1500.0, "start", &[3, 4]);
-    record.mine(2000.0, 6);
+    record.each(1600.0, "kill", &[3]);
+    record.mine(5000.0, 9);
+    record.breaks(&[]);
+    record.each(6000.0, "start", &[3]);
+    record.mine(8001.0, 6);
     record.breaks(&[ClosesInTime]);
 }
 

@@ -98,6 +98,18 @@ fn an_unasked_close_needs_an_htlc_that_is_due() {
 }
 
 #[test]
+fn an_overdue_htlc_excuses_a_close_only_just_after_it_was_settled() {
+    for (sent, broken) in [(1500.0, &[][..]), (31_000.0, &[InOrder])] {
+        let mut record = busy();
+        record.mine(900.0, 1002);
+        (9..=12)
+            .for_each(|state| record.save(0, state, 1000.0).stake.as_mut().unwrap().offered_expiry = None);
+        record.send(sent, "replica0", &commitment(0, 12));
+        record.breaks(broken);
+    }
+}
+
+#[test]
 fn a_minority_may_only_finish_a_save_that_was_in_flight() {
     let mut record = busy();
     record.fault(1000.0, SPLIT);
