@@ -26,6 +26,8 @@ class Shape:
     block_ms: float
     # Closes and cheats, for each one that a small run has.
     scale: int = 1
+    # Few faults that each outlast a deadline, in place of many short ones.
+    siege: bool = False
 
     @property
     def end_ms(self) -> float:
@@ -84,7 +86,7 @@ def _ending(dice: random.Random, ch: int, t: float) -> list[Event]:
     cheat = {
         "op": "cheat",
         "ch": ch,
-        "back": dice.choice([1, 1, 2, 3, 10**6]),
+        "back": dice.choice([1, 1, 2, 3, 5, 8, 20, 10**6]),
         "second_stage": dice.random() < 0.5,
     }
     close = {"op": "close", "chs": [ch], "within": dice.choice([2, 3, 6])}
@@ -130,6 +132,7 @@ class Storm:
         kinds = (
             [self.outage] * 5 + [self.partition] * 2 + [self.chain_cut, self.snapshot, self.restart_client]
         )
+        kinds += [self.partition, self.chain_cut] * 4 * self.shape.siege
         t = 0.0
         while (t := t + self.dice.expovariate(1 / gap_ms)) < self.shape.storm_ms - 500:
             (self.blackout if self.dice.random() < gap_ms / 100_000 else self.dice.choice(kinds))(t)
@@ -139,9 +142,10 @@ class Storm:
         """When a fault that begins at `t` ends, or None if its subject has one already."""
         if self.busy_until.get(subject, -1) >= t:
             return None
-        end = min(
-            t + self.dice.choice([60, 300, 1200, 3000, 7000]) * self.dice.uniform(1, 1.5), self.shape.storm_ms
+        length = (
+            6 * self.shape.block_ms if self.shape.siege else self.dice.choice([60, 300, 1200, 3000, 7000])
         )
+        end = min(t + length * self.dice.uniform(1, 1.5), self.shape.storm_ms)
         self.busy_until[subject] = end
         return end
 
@@ -203,7 +207,7 @@ class Storm:
 
 def generate(seed: int, shape: Shape, outside_faults: list[Event] | None = None) -> list[Event]:
     dice = random.Random(seed)
-    faults = Storm(dice, shape).draw(gap_ms=dice.choice([400, 900, 2000]))
+    faults = Storm(dice, shape).draw(gap_ms=2500 if shape.siege else dice.choice([400, 900, 2000]))
     aims = faults
     if outside_faults is not None:
         faults, aims = [fault for fault in faults if fault["op"] == "restart_client"], outside_faults
@@ -222,6 +226,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=30, help="how long faults go on")
     parser.add_argument("--block-ms", type=float, default=1500, help="the mean time between blocks")
     parser.add_argument("--scale", type=int, default=1, help="multiplies the closes and cheats")
+    parser.add_argument("--siege", action="store_true", help="few faults, each of six blocks or more")
     parser.add_argument(
         "--outside-faults",
         type=float,
@@ -230,7 +235,7 @@ def main() -> None:
         help="leave out the faults of replicas, and aim closes and cheats at these times instead",
     )
     args = parser.parse_args()
-    shape = Shape(args.channels, args.rate, args.seconds * 1000, args.block_ms, args.scale)
+    shape = Shape(args.channels, args.rate, args.seconds * 1000, args.block_ms, args.scale, args.siege)
     outside = None if args.outside_faults is None else [{"t": t} for t in args.outside_faults]
     print("\n".join(map(json.dumps, generate(args.seed, shape, outside))))
 
