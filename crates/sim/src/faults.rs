@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use channel::ChannelId;
-use quorum::{Address, Answer, Body, Message, ReplicaSet, Request, Role, Time, replicas};
+use quorum::{Address, Answer, Body, Message, ReplicaSet, Request, Role, Time, Vector, replicas};
 use store::sim::Failure;
 
 use crate::{
@@ -62,6 +62,8 @@ weighted!(Fault {
     NodeAmnesia = 3,
     SecondNode = 3,
     NodeOnOldBackup = 1,
+    /// A second node gets some promises, and dies before it announces itself.
+    StillbornNode = 2,
 });
 
 /// The narrow windows, which faults at random times would seldom hit.
@@ -257,6 +259,13 @@ impl World {
                     self.cut_power(index, until);
                 }
             }
+            Fault::StillbornNode => {
+                let body = Body::Request(Request::Promise(self.oracle.epoch().next(self.dice.bits())));
+                for index in self.dice.replicas(1..6).iter() {
+                    let message = Message { id: 0, vector: Vector::default(), body: body.clone() };
+                    self.send(Address::Client(u64::MAX), Address::Replica(index), message);
+                }
+            }
             Fault::NodeRestart | Fault::NodeAmnesia | Fault::SecondNode | Fault::NodeOnOldBackup => {
                 self.replace_node(fault);
             }
@@ -313,10 +322,16 @@ impl World {
         if fault == Fault::NodeAmnesia || (fault != Fault::NodeRestart && self.dice.percent(50)) {
             books.forget_plans();
         }
+        if fault == Fault::NodeAmnesia && self.dice.percent(70) {
+            // It has kept what was saved, so its next step competes with whatever is half saved.
+            for state in self.channels.iter().filter_map(|first| self.oracle.newest_whole(first.id())) {
+                books.of(state.id()).saved = Some(state.clone());
+            }
+        }
         let survivor = matches!(fault, Fault::SecondNode | Fault::NodeOnOldBackup).then_some(newest);
         self.clients.retain(|number, client| client.role == Role::Operator || Some(*number) == survivor);
         self.start_client(Role::Node, books);
-        let delay = self.dice.span(ms(1), ms(100));
+        let delay = self.dice.span(us(100), ms(20));
         self.after(delay, Event::Deed(Deed::Update, None));
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorum::{Address, ReplicaSet, Time};
+use quorum::{Address, Body, Message, ReplicaSet, Time};
 
 use crate::{
     dice::{Dice, ms, us},
@@ -16,7 +16,7 @@ pub const EVERYONE: Parties = 0xff;
 pub const CLIENTS: Parties = 0xe0;
 pub const ALL_KINDS: u32 = u32::MAX;
 
-const PATCHY_PERCENT: u32 = 45;
+const PATCH_LASTS_MS: u64 = 400;
 
 fn place(address: Address) -> usize {
     match address {
@@ -42,7 +42,7 @@ pub struct Weather {
     lost_percent: u32,
     doubled_percent: u32,
     straggler_percent: u32,
-    /// These kinds are lost so often that most rounds stay half done for a while.
+    /// Each request of these kinds reaches only a bare majority, or fewer, for a while.
     pub patchy_kinds: u32,
 }
 
@@ -106,11 +106,13 @@ impl Network {
         now: Time,
         from: Address,
         to: Address,
-        kind: Kind,
+        message: &Message,
     ) -> [Option<Time>; 2] {
         let weather = self.weather;
-        let is_patchy = weather.patchy_kinds & kind.bit() != 0;
-        if dice.percent(if is_patchy { PATCHY_PERCENT } else { weather.lost_percent }) {
+        let kind = Kind::of(message);
+        let is_patchy = weather.patchy_kinds & kind.bit() != 0 && matches!(message.body, Body::Request(_));
+        if dice.percent(weather.lost_percent) || (is_patchy && patch(message.id, kind, now) & party(to) == 0)
+        {
             return [None; 2];
         }
         let mut arrives = now + us(20) + dice.up_to(weather.latency);
@@ -125,4 +127,13 @@ impl Network {
         let doubled = kind != Kind::Close && dice.percent(weather.doubled_percent);
         [Some(arrives), doubled.then(|| arrives + dice.span(ms(1), ms(2_000)))]
     }
+}
+
+/// The replicas that one round reaches. Rounds that read get just three, and rounds that write may get fewer,
+/// which leaves the half-done work that the next round must cope with.
+fn patch(round: u64, kind: Kind, now: Time) -> Parties {
+    let mut dice = Dice::new(round ^ (now.as_millis() as u64 / PATCH_LASTS_MS) << 48);
+    let sizes = if matches!(kind, Kind::Update | Kind::Choose) { [1, 1, 2, 3, 3] } else { [3; 5] };
+    let size = dice.pick(&sizes);
+    parties(dice.replicas(size..size + 1))
 }

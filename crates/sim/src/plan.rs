@@ -49,7 +49,16 @@ impl Plan {
     pub fn draw(dice: &mut Dice) -> Self {
         let mut plan = Self::broad(dice);
         if plan.chain.is_none() {
-            match dice.below(20) {
+            let focus = dice.below(20);
+            if focus < 10 && dice.percent(60) {
+                // A long chain of rare turns needs a cluster that keeps working.
+                plan.faults.0.clear();
+                plan.deeds.0.retain(|(deed, _)| matches!(deed, Deed::Update | Deed::Facts | Deed::Look));
+                plan.weather = Weather::CALM;
+                (plan.flush, plan.job, plan.storm) =
+                    (plan.flush.min(ms(2)), plan.job.min(ms(2)), plan.storm.max(ms(2_000)));
+            }
+            match focus {
                 0..3 => plan.focus_on_writers(dice),
                 3..6 => plan.focus_on_freezes(dice),
                 6..9 => plan.focus_on_disks(dice),
@@ -95,36 +104,47 @@ impl Plan {
 
     /// Writer after writer leaves a different update on a few replicas.
     fn focus_on_writers(&mut self, dice: &mut Dice) {
-        self.faults.0.extend([(Fault::NodeAmnesia, 60), (Fault::SecondNode, 30)]);
+        self.faults.0.extend([
+            (Fault::NodeAmnesia, 60),
+            (Fault::SecondNode, 30),
+            (Fault::StillbornNode, dice.pick(&[0, 10])),
+        ]);
         self.deeds = Mix(vec![(Deed::Update, 20), (Deed::Junk, dice.pick(&[0, 5])), (Deed::Look, 2)]);
         (self.open_channels, self.most_htlcs) = (1, 2);
-        self.focus(dice, &[Moment::Share, Moment::Promise], &[Kind::Update, Kind::Read]);
+        self.fault_gap = self.fault_gap.min(ms(60));
+        self.focus(dice, &[Moment::Share], &[Kind::Update, Kind::Read, Kind::Look]);
     }
 
     /// Rival freezes see different tails.
     fn focus_on_freezes(&mut self, dice: &mut Dice) {
-        self.faults.0.extend([(Fault::Starve, 20), (Fault::Isolate, 10), (Fault::Crash, 10)]);
+        self.faults.0.extend([(Fault::Starve, 5), (Fault::Isolate, 10), (Fault::Crash, 10)]);
         self.deeds.0.extend([(Deed::RivalFreezes, 15), (Deed::CloseRacingUpdate, 15)]);
         self.open_channels = 3;
         self.focus(
             dice,
             &[Moment::Choose, Moment::Vote],
-            &[Kind::Update, Kind::Record, Kind::Seal, Kind::Choose],
+            &[Kind::Update, Kind::Look, Kind::Seal, Kind::Choose],
         );
     }
 
     /// Disks are lost just after they have answered, with updates on barely three of them.
     fn focus_on_disks(&mut self, dice: &mut Dice) {
         self.faults.0.extend([(Fault::OldDisk, 40), (Fault::EmptyDisk, 30), (Fault::PowerLoss, 20)]);
-        self.faults.0.push((Fault::Starve, 20));
+        self.faults.0.extend([(Fault::Starve, 20), (Fault::NodeAmnesia, dice.pick(&[0, 40]))]);
         self.longest_fault = self.storm / dice.pick(&[8, 32]);
-        self.focus(dice, &[Moment::Share, Moment::Page, Moment::Vote], &[Kind::Update, Kind::Page]);
+        self.focus(
+            dice,
+            &[Moment::Share, Moment::Page, Moment::Vote],
+            &[Kind::Update, Kind::Facts, Kind::Epoch, Kind::Read],
+        );
     }
 
     fn focus(&mut self, dice: &mut Dice, moments: &[Moment], patchy: &[Kind]) {
-        moments.iter().for_each(|moment| self.aims[*moment as usize].1 = dice.pick(&[10, 30]));
+        for (moment, percent) in &mut self.aims {
+            *percent = if moments.contains(moment) { dice.pick(&[10, 30]) } else { *percent / 10 };
+        }
         self.aimed_faults = 60;
-        self.weather.patchy_kinds = Kind::mask(patchy.iter().filter(|_| dice.percent(70)));
+        self.weather.patchy_kinds = Kind::mask(patchy.iter().filter(|_| dice.percent(85)));
         self.silenced_kinds |= Kind::mask(REPAIRS.iter().filter(|_| dice.percent(70)));
     }
 }

@@ -17,7 +17,7 @@ use crate::{
     world::{Event, World},
 };
 
-const MOST_CHANNELS: usize = 8;
+const MOST_CHANNELS: usize = 16;
 const BACKUPS_KEPT: usize = 8;
 
 weighted!(Deed {
@@ -112,6 +112,7 @@ impl World {
                 }
             }
             Deed::RivalFreezes => {
+                self.update(node, place, Deed::Update);
                 for index in self.dice.replicas(1..5).iter() {
                     let intent = Intent { cooperative: false, deadline: self.dice.within(2..12) };
                     if self.wakes_at(Address::Replica(index)).is_none() {
@@ -249,7 +250,7 @@ impl World {
         self.tell_counterparty(&operation, &result);
         let Operation::Update { channel, step } = operation else { return };
         let place = self.channels.iter().position(|first| first.id() == channel);
-        let book = self.book(node, channel);
+        let book = self.clients.get_mut(&node).expect("the node is running").books.of(channel);
         book.in_flight -= 1;
         let is_planned = book.planned.front().is_some_and(|(planned, _)| *planned == step);
         match result {
@@ -274,6 +275,8 @@ impl World {
                 self.oracle.introduce(&step, &state, true);
                 self.book(node, channel).planned = [(step, Some(state))].into();
             }
+            // The payment is given up, and another takes its place.
+            Err(Error::Unknown) if self.dice.percent(30) => self.book(node, channel).planned.clear(),
             _ => {}
         }
         for (deed, percent) in [(Deed::Update, 25), (Deed::Facts, 25)] {

@@ -159,7 +159,7 @@ impl World {
         {
             return self.locally(index, Duration::ZERO, Local::Own(message));
         }
-        let [first, second] = self.network.carry(&mut self.dice, self.now, from, to, kind);
+        let [first, second] = self.network.carry(&mut self.dice, self.now, from, to, &message);
         if let Some(at) = second {
             self.agenda.at(at, Event::Deliver { from, to, message: message.clone() });
         }

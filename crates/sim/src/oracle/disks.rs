@@ -3,8 +3,8 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use channel::ChannelId;
-use quorum::{Change, Channel, History, Image, MAJORITY, Meta, REPLICAS, Write};
+use channel::{ChannelId, ChannelState};
+use quorum::{Change, Channel, History, Image, MAJORITY, Meta, REPLICAS, Vector, Write};
 
 use super::{Oracle, holds_fact, holds_state, results::Known};
 use crate::settle::Pending;
@@ -157,6 +157,13 @@ impl Oracle {
         Ok(())
     }
 
+    pub(super) fn has_rival_tail(&self, state: &ChannelState) -> bool {
+        let tails = self.disks.iter().filter_map(|disk| disk.channels.get(&state.id)?.tail.as_ref());
+        tails
+            .map(|tail| &tail.state)
+            .any(|rival| rival.seq == state.seq && rival.digest != state.digest && self.is_valid(rival))
+    }
+
     pub(super) fn check_held(&self, id: ChannelId) {
         let Some(truth) = self.channels.get(&id) else { return };
         let held = |holds: &dyn Fn(&Channel) -> bool| {
@@ -179,6 +186,17 @@ impl Oracle {
             let is_held = held(&|record| record.pruned || record.choice().is_some_and(|c| c.state == *state));
             require!(self.record, is_held, "three disks hold a freeze", "channel {id}");
         }
+    }
+
+    /// Or a crash would let the replica vote again beside the old votes of the one that is rejoining.
+    pub(super) fn check_vector_flushed(&self, index: u8, vector: Vector) {
+        let flushed = self.disks[usize::from(index)].meta.vector;
+        require!(
+            self.record,
+            flushed.merged(&vector) == flushed,
+            "a page follows its vector's flush",
+            "replica {index}"
+        );
     }
 
     pub(super) fn check_epoch_held(&self) {

@@ -113,6 +113,10 @@ impl Oracle {
         &self.steps[&Digest::of(step)].state
     }
 
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
     pub fn mark_false(&mut self, fact: Fact) {
         self.false_facts.insert(fact);
     }
@@ -128,6 +132,12 @@ impl Oracle {
     /// The counterparty's side of the newest saved update.
     pub fn newest_planned(&self, id: ChannelId) -> Option<&State> {
         Some(&self.step(self.channels.get(&id)?.saved.last()?)?.state)
+    }
+
+    /// The same for the newest update that left both sides at one number.
+    pub fn newest_whole(&self, id: ChannelId) -> Option<&State> {
+        let mut saved = self.channels.get(&id)?.saved.iter();
+        Some(&self.step(saved.rfind(|state| state.holder_number() == state.counterparty_number())?)?.state)
     }
 
     fn truth(&mut self, id: ChannelId) -> &mut Truth {
@@ -178,6 +188,7 @@ impl Oracle {
             "no secret for an invalid update",
             "update {seq} of {id}"
         );
+        self.record.path(self.has_rival_tail(&state), "an update is saved beside a rival tail");
         self.took(&state);
         self.check_frozen(id);
         self.check_held(id);

@@ -3,7 +3,7 @@
 use std::{fmt, sync::Arc};
 
 use channel::{ChannelId, ChannelState, Closing, Digest, Signature, Step};
-use quorum::{Channel, Error, Fact, Operation, Refusal, Reply, Saved};
+use quorum::{Channel, Epoch, Error, Fact, Operation, Refusal, Reply, Saved};
 
 use super::{Oracle, holds_fact, holds_state, is_of_use};
 use crate::traffic::describe_record;
@@ -30,6 +30,9 @@ pub(super) struct Node {
     superseded: bool,
     /// The nodes that had connected before this one started.
     elders: Vec<u64>,
+    /// The highest epoch in use before this one started.
+    pub epoch_before: Epoch,
+    pub epoch: Option<Epoch>,
 }
 
 pub(super) struct Look {
@@ -55,7 +58,7 @@ impl Oracle {
     pub fn node_started(&mut self, number: u64) {
         let elders =
             self.nodes.iter().filter(|(_, node)| node.connected).map(|(number, _)| *number).collect();
-        self.nodes.insert(number, Node { elders, ..Node::default() });
+        self.nodes.insert(number, Node { elders, epoch_before: self.epoch, ..Node::default() });
     }
 
     pub fn asked(&mut self, client: u64, operation: Operation) -> Asked {

@@ -76,9 +76,9 @@ impl Oracle {
 
     fn requested(&mut self, key: (Address, u64), request: &Request) {
         match request {
-            Request::Read { epoch, .. } => self.epoch_used(*epoch),
+            Request::Read { epoch, .. } => self.epoch_used(key.0, *epoch),
             Request::Update(proposal, _) if !self.attempts.contains_key(&key) => {
-                self.epoch_used(proposal.stamp.epoch);
+                self.epoch_used(key.0, proposal.stamp.epoch);
                 let (update, digest) = (proposal.update.clone(), proposal.update.digest());
                 self.step_of.insert(digest, Digest::of(&update.step));
                 let (shares, locks) = Default::default();
@@ -90,6 +90,9 @@ impl Oracle {
                 _ = self.looks_sent.entry(key).or_insert((self.record.now.get(), ReplicaSet::default()))
             }
             Request::Choose { state, .. } => {
+                let differs = |other: &Election| other.state.id == state.id && other.state != *state;
+                self.record
+                    .path(self.elections.values().any(differs), "rival freezes choose different states");
                 let election = || Election { state: state.clone(), voters: FxHashMap::default() };
                 self.elections.entry(key).or_insert_with(election);
             }
@@ -122,13 +125,28 @@ impl Oracle {
                 let is_valid = self.steps.get(&Digest::of(&update.step)).is_some_and(|step| step.valid);
                 require!(self.record, is_valid, "no invalid tail is shown", "channel {}", update.channel);
             }
+            Answer::Page(_) => self.check_vector_flushed(from, vector),
             Answer::Record(Some(copy)) => self.check_shown(&copy.record),
             Answer::Copies { copies, .. } => copies.iter().for_each(|copy| self.check_shown(&copy.record)),
             _ => {}
         }
     }
 
-    fn epoch_used(&mut self, epoch: Epoch) {
+    fn epoch_used(&mut self, by: Address, epoch: Epoch) {
+        if let Address::Client(number) = by
+            && let Some(node) = self.nodes.get_mut(&number)
+        {
+            self.record.path(
+                node.epoch.replace(epoch).is_some_and(|old| old != epoch),
+                "a writer outbids a dead rival",
+            );
+            require!(
+                self.record,
+                epoch > node.epoch_before,
+                "one writer at a time",
+                "node {number} has {epoch:?}"
+            );
+        }
         if epoch > self.epoch {
             self.epoch = epoch;
             self.check_epoch_held();
