@@ -71,16 +71,18 @@ impl Owed {
 }
 
 pub fn all(world: &mut World<Guard>, routed: Path) -> Result<()> {
-    let (mut forced, mut unattended, mut restored) =
-        (world.open_path()?, world.open_path()?, world.open_path()?);
     let mut owed = Owed::default();
     world.books.expects_closes = true;
     println!("Satoshis on chain after each close, all as expected:");
     cooperate(world, &routed, &mut owed)?;
+    // LDK forwards over any channel to the next peer, so each path opens only when the last has closed.
+    let mut forced = world.open_path()?;
     let revoked = force_with_htlcs(world, &mut forced, &mut owed)?;
     cheat(world, &forced.ab, revoked, &mut owed)?;
+    let mut unattended = world.open_path()?;
     collect_unattended(world, &mut unattended, &mut owed)?;
     close_by_operator(world, &unattended.bc, &mut owed)?;
+    let mut restored = world.open_path()?;
     close_from_backup(world, &mut restored, &mut owed)?;
 
     let fundings = [routed, forced, unattended, restored].map(|path| path.bc.funding.txid);

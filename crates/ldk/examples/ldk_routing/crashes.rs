@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use client::ChannelId;
 use lightning::util::persist::KVStoreSync;
-use quorumwatch_ldk::{Guard, NAMESPACE, Notice};
+use quorumwatch_ldk::{Guard, NAMESPACE};
 use trace::{Op, Party};
 
 use crate::{
@@ -37,21 +37,10 @@ pub fn at_every_message(world: &mut World<Guard>, path: &mut Path) -> Result<()>
         }
     }
     println!(
-        "B crashed {crashes} times, at each message of a payment. Every payment completed, and the cluster \
+        "B crashed {crashes} times, at each step of a payment. Every payment completed, and the cluster \
          had every revocation."
     );
     Ok(())
-}
-
-/// Another writer connects, so B must get no further until it restarts.
-pub fn by_fencing(world: &mut World<Guard>, path: &mut Path) -> Result<()> {
-    let _rival = client::Writer::connect_blocking(&world.cluster.node()?)?;
-    let payment = payments::send(world, path, 5_000)?;
-    world.run_until("B to be fenced", |world| world.b().notices.contains(&Notice::Fenced))?;
-    ensure!(!world.has_htlcs(path.bc.id), "B forwarded a payment after it was fenced");
-    let image = world.crash_b();
-    world.restart_b(image)?;
-    complete(world, path, &payment)
 }
 
 /// Returns false if the payment was over before the crash was due.
@@ -76,7 +65,8 @@ fn pay_with_crash(world: &mut World<Guard>, path: &mut Path, mut spared: u32, ah
     Ok(is_due)
 }
 
-fn complete(world: &mut World<Guard>, path: &mut Path, payment: &Payment) -> Result<()> {
+/// Waits for a payment to arrive, and for the cluster to hold every revocation that it led to.
+pub fn complete(world: &mut World<Guard>, path: &mut Path, payment: &Payment) -> Result<()> {
     world.run_until("the payment", |world| world.books.sent.contains(&payment.hash))?;
     path.count(payment);
     payments::check_balances(world, path)?;

@@ -6,6 +6,7 @@ mod crashes;
 mod disk;
 mod faults;
 mod link;
+mod mistakes;
 mod node;
 mod payments;
 mod services;
@@ -88,6 +89,6 @@ fn run(cluster: &Arc<Cluster>, count: u32, verbose: bool) -> Result<()> {
 
     faults::route(&mut world, &mut path, count).context("routing under faults")?;
     crashes::at_every_message(&mut world, &mut path).context("crashing B at every message")?;
-    crashes::by_fencing(&mut world, &mut path).context("fencing B")?;
+    mistakes::all(&mut world, &mut path)?;
     closes::all(&mut world, path)
 }

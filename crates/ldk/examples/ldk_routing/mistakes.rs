@@ -1,0 +1,65 @@
+//! What an operator can get wrong, and what B does about it.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use lightning::util::config::UserConfig;
+use quorumwatch_ldk::{Guard, NAMESPACE, Notice, StartError};
+
+use crate::{
+    crashes,
+    disk::Disk,
+    payments::{self, Path},
+    world::{CHANNEL_SAT, World},
+};
+
+pub fn all(world: &mut World<Guard>, path: &mut Path) -> Result<()> {
+    channel_without_anchors(world).context("opening a channel without anchors")?;
+    second_node(world, path).context("starting a second node")?;
+    store_of_another_cluster(world).context("starting with another cluster's channel")?;
+    println!(
+        "B refused a channel without anchors and another cluster's store, and stopped for a second node."
+    );
+    Ok(())
+}
+
+fn channel_without_anchors(world: &mut World<Guard>) -> Result<()> {
+    let (b, broadcasts) = (world.b(), world.books.broadcast_by_b.len());
+    let channels = b.manager.list_channels().len();
+    let opened = b.manager.create_channel(world.c.id(), CHANNEL_SAT, 0, 0, None, Some(UserConfig::default()));
+    opened.map_err(|cause| anyhow!("{cause:?}"))?;
+    world.books.expects_closes = true;
+    world.run_until("the refusal", |world| {
+        let is_it =
+            |notice: &Notice| matches!(notice, Notice::Refused { cause, .. } if cause.contains("anchors"));
+        world.b().notices.iter().any(is_it)
+    })?;
+    ensure!(world.b().manager.list_channels().len() == channels, "B has kept the channel");
+    // C knows it only by its temporary id, and forgets it when B disconnects.
+    let image = world.crash_b();
+    world.restart_b(image)?;
+    world.books.expects_closes = false;
+    ensure!(world.books.broadcast_by_b.len() == broadcasts, "B funded the channel");
+    Ok(())
+}
+
+/// Another writer connects, so B must get no further until it restarts.
+fn second_node(world: &mut World<Guard>, path: &mut Path) -> Result<()> {
+    let _rival = client::Writer::connect_blocking(&world.cluster.node()?)?;
+    let payment = payments::send(world, path, 5_000)?;
+    world.run_until("B to be fenced", |world| world.b().notices.contains(&Notice::Fenced))?;
+    ensure!(!world.has_htlcs(path.bc.id), "B forwarded a payment after it was fenced");
+    let image = world.crash_b();
+    world.restart_b(image)?;
+    crashes::complete(world, path, &payment)
+}
+
+fn store_of_another_cluster(world: &mut World<Guard>) -> Result<()> {
+    let image = world.crash_b();
+    let (_, record) =
+        image.iter().find(|((namespace, _), _)| namespace == NAMESPACE).context("no channel")?;
+    let foreign = Disk::holding([((NAMESPACE.to_owned(), "1".to_owned()), record.clone())].into());
+    let error = Guard::connect(&world.cluster.node()?, Arc::new(foreign)).err();
+    ensure!(matches!(error, Some(StartError::UnknownChannel(_))), "the start ended with {error:?}");
+    world.restart_b(image)
+}
