@@ -34,6 +34,8 @@ pub(super) struct Waiter {
     pub closing: Option<Arc<Closing>>,
     /// A seal has gone out on its account, so "nothing changed" would be untrue.
     pub acted_on: bool,
+    /// A look has begun since it came. An earlier one may show a state from before the client's last update.
+    pub looked_for: bool,
 }
 
 impl Waiter {
@@ -107,7 +109,12 @@ impl Freezer {
         let Ended { id, phase, result, .. } = ended;
         let Some(task) = self.tasks.get_mut(&id) else { return };
         let next = match (phase, result) {
-            (Phase::Look { .. }, Ok(agreed)) => task.looked(core, agreed.view),
+            (Phase::Look { .. }, Ok(agreed)) => {
+                let late: Vec<_> = task.waiters.extract_if(.., |waiter| !waiter.looked_for).collect();
+                let next = task.looked(core, agreed.view);
+                task.waiters.extend(late);
+                next
+            }
             (Phase::Look { .. }, Err(_)) => {
                 task.give_up(core, &core.record(id), Refusal::NoMajority);
                 None
@@ -153,6 +160,7 @@ impl Freezer {
             return;
         }
         if core.trusted.channel(id) {
+            task.waiters.iter_mut().for_each(|waiter| waiter.looked_for = true);
             rounds.queue(id, Purpose::Freeze, Phase::Look { trusted_only: true });
         } else {
             // The watcher's reason may be stale by the time this replica is trusted.

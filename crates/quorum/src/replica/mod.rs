@@ -235,7 +235,7 @@ impl Replica {
                     core,
                     &mut self.rounds,
                     channel,
-                    Waiter { reply, intent, closing, acted_on: false },
+                    Waiter { reply, intent, closing, acted_on: false, looked_for: false },
                 );
             }
             Request::SignAnnouncement { channel, announcement } => {

@@ -159,3 +159,27 @@ fn no_update_takes_the_place_of_one_given_up_at_a_seal() {
     let other = bench.next_step(A, 2);
     assert_eq!(bench.save(0, A, other), Err(Error::Closing));
 }
+
+#[test]
+fn a_cooperative_close_is_not_judged_by_a_look_that_began_before_it() {
+    let mut bench = Bench::new();
+    bench.advance(0, A, 2);
+    let first = Address::Replica(replicas().find(|index| turn(A, *index) == 0).unwrap());
+    // The others answer the first replica's look while the channel has HTLCs, and their answers are slow.
+    bench.pass_only(move |from, to, message| {
+        let is_record = matches!(message.body, Body::Answer(Answer::Record(_)));
+        !(is_record && to == first && from != first)
+    });
+    let forced = bench.submit(0, Operation::Close { channel: A, within_blocks: 6, closing: None });
+    bench.deliver();
+    bench.advance(0, A, 0);
+    let closing = bench.peers[&A].state().closing(bench.signer().sweep_script());
+    let cooperative =
+        bench.submit(0, Operation::Close { channel: A, within_blocks: 6, closing: Some(closing.into()) });
+    bench.deliver();
+    bench.heal();
+    bench.deliver_held();
+    let signed = bench.result(cooperative);
+    assert!(matches!(signed, Ok(Reply::Frozen { holder_number: Some(2), signature: Some(_) })), "{signed:?}");
+    assert!(matches!(bench.result(forced), Ok(Reply::Frozen { holder_number: Some(2), .. })));
+}
