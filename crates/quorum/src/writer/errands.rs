@@ -23,7 +23,8 @@ struct Errand {
     /// A refusal from one of these may answer only the earlier request.
     asked_twice: ReplicaSet,
     waiting_for: Option<u8>,
-    sends: u8,
+    /// Only these lengthen the wait. Laps of quick refusals say nothing of how long the work takes.
+    unanswered: u8,
     next_at: Time,
     give_up: Time,
 }
@@ -71,6 +72,7 @@ impl Errands {
                 }
                 if errand.waiting_for.take_if(|replica| *replica == from).is_some() {
                     errand.next_at = link.now;
+                    errand.unanswered = errand.unanswered.saturating_sub(1);
                 }
                 return self.drive(link, ticket);
             }
@@ -106,7 +108,7 @@ impl Errands {
             may_have_acted,
             asked_twice,
             waiting_for: None,
-            sends: 0,
+            unanswered: 0,
             next_at,
             give_up,
         };
@@ -128,6 +130,7 @@ impl Errand {
         let (now, is_close) = (link.now, matches!(self.request, Request::Close { .. }));
         let live = || self.candidates.iter().filter(|replica| link.liveness.is_live(*replica, now));
         let quiet = |replica: u8| link.liveness.silence(replica, now) > QUIET;
+        let is_gone = |replica: u8| !link.liveness.is_live(replica, now);
         let next = live().filter(|replica| !self.tried.contains(*replica)).min_by_key(|replica| {
             (quiet(*replica), !link.liveness.is_serving(*replica, now), self.place(ticket, *replica))
         });
@@ -145,11 +148,12 @@ impl Errand {
                 }
                 self.may_have_acted.insert(replica);
                 self.waiting_for = Some(replica);
-                self.next_at = now + doubled(FIRST_WAIT, self.sends / REPLICAS as u8, GIVE_UP);
-                self.sends = self.sends.saturating_add(1);
+                self.next_at = now + doubled(FIRST_WAIT, self.unanswered / REPLICAS as u8, GIVE_UP);
+                self.unanswered = self.unanswered.saturating_add(1);
                 link.send(ReplicaSet::of(replica), ticket, self.request.clone());
             }
-            None if now >= self.next_at => {
+            None if now >= self.next_at || self.waiting_for.is_some_and(is_gone) => {
+                self.waiting_for.take_if(|replica| is_gone(*replica));
                 (self.tried, self.next_at) = (ReplicaSet::default(), now + PAUSE_BETWEEN_LAPS)
             }
             _ => {}

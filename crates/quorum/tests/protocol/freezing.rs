@@ -183,3 +183,40 @@ fn a_cooperative_close_is_not_judged_by_a_look_that_began_before_it() {
     assert!(matches!(signed, Ok(Reply::Frozen { holder_number: Some(2), signature: Some(_) })), "{signed:?}");
     assert!(matches!(bench.result(forced), Ok(Reply::Frozen { holder_number: Some(2), .. })));
 }
+
+#[test]
+fn quick_refusals_do_not_lengthen_the_wait_for_a_close_that_is_then_lost() {
+    let is_close =
+        |message: &Message| is_request(message, |request| matches!(request, Request::Close { .. }));
+    let last = replicas().find(|index| turn(A, *index) == 4).unwrap();
+    for it_dies in [false, true] {
+        let mut bench = Bench::new();
+        // No replica hears another, so each refuses at once. One order is lost, and the laps go on.
+        let split = move |loses_order: bool| {
+            move |from, to, message: &Message| match (from, to) {
+                (Address::Replica(one), Address::Replica(other)) => one == other,
+                _ => !(loses_order && is_close(message) && to == Address::Replica(last)),
+            }
+        };
+        bench.pass_only(split(true));
+        bench.wait(600);
+        let close = bench.submit(0, Operation::Close { channel: A, within_blocks: 6, closing: None });
+        bench.wait(10);
+        bench.pass_only(split(false));
+        bench.wait(2000);
+
+        // The last order of a lap is lost too, just as the majority returns.
+        bench.held.clear();
+        bench.pass_only(split(true));
+        bench.wait(100);
+        assert!(bench.held.iter().any(|(_, _, message)| is_close(message)));
+        if it_dies {
+            bench.kill(last);
+        }
+        bench.heal();
+        let healed = bench.now;
+        assert!(matches!(bench.result(close), Ok(Reply::Frozen { .. })));
+        let limit = Duration::from_millis(if it_dies { 700 } else { 1200 });
+        assert!(bench.now - healed < limit, "waited {:?}", bench.now - healed);
+    }
+}
