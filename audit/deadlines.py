@@ -25,6 +25,12 @@ class Link:
     block: Block
     for_claims: bool
     for_closes: bool
+    # The client could reach a trusted majority too.
+    for_orders: bool
+
+    def counts_for(self, order: Line) -> bool:
+        before = self.block.t - REACTION_MS
+        return self.for_closes and (order["done"] < before or (order["t"] < before and self.for_orders))
 
 
 class Chain:
@@ -60,7 +66,8 @@ class Chain:
                 self.closes[spend.ch] = tx
         has_room = sum(tx.weight for tx in transactions) < FULL_WEIGHT
         for_closes = self._had_time(block, Phase.can_close) and has_room
-        self.links.append(Link(block, self._had_time(block, Phase.can_claim), for_closes))
+        for_orders = self._had_time(block, Phase.can_save)
+        self.links.append(Link(block, self._had_time(block, Phase.can_claim), for_closes, for_orders))
         self._reorg_blocks_left = max(self._reorg_blocks_left - 1, 0)
         self._previous_t = block.t
 
@@ -118,11 +125,9 @@ def check(record: Record, findings: Findings) -> None:
             if ch in chain.closes:
                 late.setdefault(ch, None)
             elif chain.links[-1].for_closes and not late.get(ch):
-                blocks = sum(
-                    link.for_closes and link.block.t > order["done"] + REACTION_MS for link in chain.links
-                )
+                blocks = sum(link.counts_for(order) for link in chain.links)
                 if blocks >= order.get("within", CLOSE_BLOCKS):
-                    late[ch] = f"channel {ch}, due from {order['done']}, is open at block {block.height}"
+                    late[ch] = f"channel {ch}, due from {order['t']}, is open at block {block.height}"
 
     for breach in verdicts.values():
         findings.holds(Promise.PUNISHED, breach is None, breach)
@@ -151,7 +156,8 @@ def _orders(record: Record) -> list[Line]:
             due = last.get("stake", {}).get("offered_expiry", math.inf) + OFFERED_GRACE
             if record.blocks and due <= record.blocks[-1].height:
                 first = next(block for block in record.blocks if block.height >= due)
-                orders.append({"ch": ch, "done": max(first.t, last["done"])})
+                since = max(first.t, last["done"])
+                orders.append({"ch": ch, "t": since, "done": since})
     return orders
 
 

@@ -196,6 +196,12 @@ def a_late_close(run: Sample) -> None:
     run.blocks |= {2000: [CHEAT], 3000: [PENALTY], 4000: [OURS], 5000: [OUR_SWEEP]}
 
 
+@breaks(Promise.CLOSED)
+def a_close_that_was_taken_late(run: Sample) -> None:
+    a_late_close(run)
+    run.client[-2]["done"] = 3500
+
+
 @breaks(Promise.PAID)
 def a_claim_that_pays_a_stranger(run: Sample) -> None:
     run.submitted.append((2010, "replica1", spend(CHEAT, 4, to=LOCKED)))
