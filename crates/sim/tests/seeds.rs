@@ -3,7 +3,7 @@ use quorumwatch_sim::{Coverage, run};
 #[test]
 fn the_first_seeds_break_no_rule_and_meet_every_kind_of_trouble() {
     let mut met = Coverage::new();
-    for seed in 0..100 {
+    for seed in 0..200 {
         let outcome = run(seed, false);
         assert_eq!(outcome.violation, None, "seed {seed}");
         met.extend(outcome.coverage);
@@ -15,6 +15,10 @@ fn the_first_seeds_break_no_rule_and_meet_every_kind_of_trouble() {
         ("path", "death between a write and its flush"),
         ("path", "an invalid tail is dropped"),
         ("path", "settled by three replicas"),
+        ("path", "a close for a deadline"),
+        ("chain", "penalty timed"),
+        ("chain", "their second stage sent"),
+        ("chain", "Reorg"),
         ("result", "fenced"),
         ("result", "frozen"),
         ("result", "unknown"),

@@ -2,15 +2,14 @@
 
 use std::sync::Arc;
 
-use bitcoin::{OutPoint, Transaction, TxOut};
+use bitcoin::{Amount, OutPoint, Transaction, TxOut};
 use channel::{
     ANCHOR_SAT, Direction, Side,
     tx::{CommitmentTx, to_remote_script},
 };
 use counterparty::{State, TO_SELF_DELAY};
-use simchain::Chain;
 
-use super::funding;
+use super::{OnChain, funding};
 use crate::world::World;
 
 /// How deep everything must be before a channel may be forgotten.
@@ -38,7 +37,7 @@ pub struct Debt {
 /// Follows one channel's coins from the funding output to where they rest.
 struct Audit<'a> {
     world: &'a World,
-    chain: &'a Chain,
+    on_chain: &'a OnChain,
     debts: Vec<Debt>,
     last_spend: u32,
 }
@@ -53,13 +52,13 @@ impl World {
     }
 
     pub fn is_finished(&self, first: &State) -> bool {
-        let Audit { chain, debts, last_spend, .. } = self.audit(first);
-        debts.is_empty() && last_spend > 0 && last_spend + BURIED <= chain.tip().height + 1
+        let Audit { on_chain, debts, last_spend, .. } = self.audit(first);
+        debts.is_empty() && last_spend > 0 && last_spend + BURIED <= on_chain.height() + 1
     }
 
     fn audit(&self, first: &State) -> Audit<'_> {
-        let chain = &self.chain.as_ref().expect("only a run with a chain does this").chain;
-        let mut audit = Audit { world: self, chain, debts: Vec::new(), last_spend: 0 };
+        let on_chain = self.chain.as_ref().expect("only a run with a chain does this");
+        let mut audit = Audit { world: self, on_chain, debts: Vec::new(), last_spend: 0 };
         // A channel that never opened has no funds in it.
         if self.oracle.newest_planned(first.id()).or(self.oracle.frozen_planned(first.id())).is_some() {
             audit.channel(first);
@@ -71,8 +70,8 @@ impl World {
 impl Audit<'_> {
     /// The confirmed transaction that spends the output, and its height.
     fn spend(&mut self, outpoint: OutPoint) -> Option<(Arc<Transaction>, u32)> {
-        let spender = self.chain.spender(outpoint)?;
-        let height = self.chain.header(spender.block?)?.height;
+        let spender = self.on_chain.chain.spender(outpoint)?;
+        let height = self.on_chain.chain.header(spender.block?)?.height;
         self.last_spend = self.last_spend.max(height);
         Some((spender.transaction, height))
     }
@@ -84,10 +83,10 @@ impl Audit<'_> {
             let frozen = world.oracle.frozen(id).map(|_| Debt { outpoint, duty: Duty::Sweep, from: 0 });
             return self
                 .debts
-                .extend(due.filter(|due| due.from <= self.chain.tip().height).or(frozen).or(due));
+                .extend(due.filter(|due| due.from <= self.on_chain.height()).or(frozen).or(due));
         };
         let txid = close.compute_txid();
-        let theirs = world.chain.as_ref().and_then(|on_chain| on_chain.published.get(&txid));
+        let theirs = self.on_chain.published.get(&txid);
         let built = match (theirs, world.oracle.frozen(id).and_then(|state| state.holder.as_ref())) {
             (Some((state, _)), _) => {
                 let point = state.revocation().secret.point().expect("the peer's secrets are good");
@@ -163,7 +162,16 @@ impl Audit<'_> {
     }
 
     fn check_swept(&self, spend: &Transaction) {
-        let is_swept = spend.output.iter().all(|output| self.is_swept(output));
+        // The fee wallet may get its change back, and no more.
+        let lent: Amount = spend
+            .input
+            .iter()
+            .filter_map(|input| self.on_chain.fee_coins.get(&input.previous_output))
+            .copied()
+            .sum();
+        let rest = || spend.output.iter().filter(|output| !self.is_swept(output));
+        let is_swept = rest().all(|output| output.script_pubkey == *self.world.signer.fee_script())
+            && rest().map(|output| output.value).sum::<Amount>() <= lent;
         require!(self.world.record, is_swept, "the coins add up", "{} pays another", spend.compute_txid());
     }
 

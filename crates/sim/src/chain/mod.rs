@@ -61,6 +61,8 @@ pub struct OnChain {
     /// The counterparty's commitments that we have signed, oldest first.
     signed: BTreeMap<ChannelId, Vec<(State, CommitmentSignatures)>>,
     published: BTreeMap<Txid, (State, Published)>,
+    /// Every coin that the fee wallet has ever held.
+    fee_coins: BTreeMap<OutPoint, Amount>,
     /// When each transaction first confirmed.
     confirmed_at: BTreeMap<Txid, Time>,
     /// The height from which each debt is timed.
@@ -76,8 +78,10 @@ impl OnChain {
         chain.fund(
             (0..coins).map(|n| (OutPoint::new(Txid::hash(&(n as u64).to_le_bytes()), 0), coin.clone())),
         );
+        let fee_coins =
+            chain.coins().filter(|(_, out)| **out == coin).map(|(at, out)| (at, out.value)).collect();
         let (signed, published, confirmed_at, owed_since) = Default::default();
-        Self { plan, chain, signed, published, confirmed_at, owed_since }
+        Self { plan, chain, signed, published, fee_coins, confirmed_at, owed_since }
     }
 
     pub fn height(&self) -> u32 {
@@ -111,7 +115,12 @@ impl World {
     fn mine(&mut self) {
         let Some(on_chain) = &mut self.chain else { return };
         let block = on_chain.chain.mine();
-        for txid in block.txdata.iter().skip(1).map(Transaction::compute_txid) {
+        for transaction in &block.txdata[1..] {
+            let txid = transaction.compute_txid();
+            let change = (0..)
+                .zip(&transaction.output)
+                .filter(|(_, out)| out.script_pubkey == *self.signer.fee_script());
+            on_chain.fee_coins.extend(change.map(|(vout, out)| (OutPoint::new(txid, vout), out.value)));
             note!(self.record, "block {} confirms {txid}", on_chain.height());
             self.record.mix(txid);
             on_chain.confirmed_at.entry(txid).or_insert(self.now);
