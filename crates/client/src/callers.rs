@@ -51,7 +51,12 @@ impl Callers {
         self.waiting.insert(machine.submit(now, operation), (awaited, Some(caller)));
     }
 
-    pub fn deliver(&mut self, machine: &mut quorum::Writer, now: Time) {
+    pub fn take_results(
+        &mut self,
+        machine: &mut quorum::Writer,
+        now: Time,
+    ) -> Vec<(oneshot::Sender<Outcome>, Outcome)> {
+        let mut results = Vec::new();
         for (ticket, outcome) in machine.take_results() {
             let Some((awaited, caller)) = self.waiting.remove(&ticket) else { continue };
             let outcome = match (awaited, outcome.map_err(Error::from)) {
@@ -77,11 +82,9 @@ impl Callers {
                 }
                 (_, outcome) => outcome,
             };
-            // The caller may have lost interest.
-            if let Some(caller) = caller {
-                let _ = caller.send(outcome);
-            }
+            results.extend(caller.map(|caller| (caller, outcome)));
         }
+        results
     }
 
     /// A cold channel is read before it is updated, and its points come in the same round trip.

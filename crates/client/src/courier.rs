@@ -1,7 +1,7 @@
-//! A second thread that encrypts and writes, for when the client's own is busy.
+//! A second thread that writes to the links and wakes callers, for when the client's own is busy.
 //!
-//! Sending an update five times is a third of the client's work. Waking a thread for it would add to a
-//! lone update's wait, so only large turns are handed over.
+//! Those system calls are about half of the client's work. Waking a thread for them would add to a lone
+//! update's wait, so only large turns are handed over.
 
 use std::{
     io,
@@ -9,39 +9,57 @@ use std::{
     thread,
 };
 
+use futures_channel::oneshot;
 use quorum::REPLICAS;
 use wire::Link;
 
-/// A turn with this many messages shows that they arrive faster than one at a time can be sent.
-const BUSY_MESSAGES: usize = 8;
+use crate::pending::Outcome;
 
-type Links = [Option<Link>; REPLICAS];
+/// A turn with this many messages and results shows that they come faster than one at a time can go.
+const BUSY_ITEMS: usize = 8;
+const MAX_WAITING_ROUNDS: usize = 16;
+
+/// What one turn has produced.
+pub(crate) struct Round {
+    pub links: [Option<Link>; REPLICAS],
+    /// How many messages were queued on the links.
+    pub messages: usize,
+    pub results: Vec<(oneshot::Sender<Outcome>, Outcome)>,
+}
 
 /// Its thread ends when this is dropped.
-pub(crate) struct Courier(SyncSender<Links>);
+pub(crate) struct Courier(SyncSender<Round>);
 
 impl Courier {
     pub fn start() -> io::Result<Self> {
-        let (sender, requests) = mpsc::sync_channel::<Links>(1);
-        let work = move || requests.iter().for_each(|links| flush(&links));
-        thread::Builder::new().name("quorum-courier".to_owned()).spawn(work)?;
+        let (sender, rounds) = mpsc::sync_channel(MAX_WAITING_ROUNDS);
+        thread::Builder::new()
+            .name("quorum-courier".to_owned())
+            .spawn(|| rounds.into_iter().for_each(Round::make))?;
         Ok(Self(sender))
     }
 
-    /// Writes what `messages` has just queued on the links, on this thread or the courier's.
-    pub fn deliver(&self, links: &Links, messages: usize) {
-        if messages == 0 {
-            return;
-        }
-        // A request that is still waiting will carry these messages too.
-        if messages < BUSY_MESSAGES
-            || matches!(self.0.try_send(links.clone()), Err(TrySendError::Disconnected(_)))
+    /// Makes the round on this thread or the courier's.
+    pub fn take(&self, round: Round) {
+        if round.messages + round.results.len() < BUSY_ITEMS {
+            round.make();
+        } else if let Err(TrySendError::Full(round) | TrySendError::Disconnected(round)) =
+            self.0.try_send(round)
         {
-            flush(links);
+            round.make();
         }
     }
 }
 
-fn flush(links: &Links) {
-    links.iter().flatten().for_each(Link::flush);
+impl Round {
+    fn make(self) {
+        // Results go first, because each write takes longer than waking a caller.
+        for (caller, outcome) in self.results {
+            // The caller may have lost interest.
+            let _ = caller.send(outcome);
+        }
+        if self.messages > 0 {
+            self.links.iter().flatten().for_each(Link::flush);
+        }
+    }
 }

@@ -7,7 +7,12 @@ use quorum::{Message, Operation, REPLICAS, Refusal, Role};
 use tokio::sync::mpsc;
 use wire::{Deframer, Link, MAX_REQUEST_BYTES, encode_frame};
 
-use crate::{Event, callers::Callers, courier::Courier, pending::Outcome};
+use crate::{
+    Event,
+    callers::Callers,
+    courier::{Courier, Round},
+    pending::Outcome,
+};
 
 pub(crate) enum Command {
     Submit(Operation, oneshot::Sender<Outcome>),
@@ -72,19 +77,18 @@ impl Driver {
                 }
             }
         }
-        // Results go first, because each write below takes longer than waking a caller.
-        self.deliver(now);
-        self.send(now);
-    }
-
-    fn deliver(&mut self, now: quorum::Time) {
-        self.callers.deliver(&mut self.machine, now);
+        let results = self.callers.take_results(&mut self.machine, now);
+        let messages = self.queue_sends(now);
+        if messages > 0 || !results.is_empty() {
+            self.courier.take(Round { links: self.links.clone(), messages, results });
+        }
         for event in self.machine.take_events() {
             self.subscribers.retain(|subscriber| subscriber.try_send(event.clone()).is_ok());
         }
     }
 
-    fn send(&mut self, now: quorum::Time) {
+    /// Returns how many messages there were.
+    fn queue_sends(&mut self, now: quorum::Time) -> usize {
         let sends = self.machine.take_sends();
         let messages = sends.len();
         for (to, Message { id, vector, body }) in sends {
@@ -101,6 +105,6 @@ impl Driver {
                 }
             }
         }
-        self.courier.deliver(&self.links, messages);
+        messages
     }
 }

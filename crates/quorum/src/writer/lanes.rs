@@ -22,9 +22,9 @@ use crate::{Answer, Epoch, Proposal, Refusal, ReplicaSet, Request, Stamp, Time, 
 /// About a quarter of a second of the cluster's capacity. A longer queue would only add to every wait.
 const MAX_PENDING: usize = 8192;
 
-/// A tick looks again at a request when it has grown a quarter older, and at least this often. Looking at
+/// A tick looks again at a request when it has grown half as old again, and at least this often. Looking at
 /// all of a backlog every millisecond would take the time that clearing it needs.
-const LONGEST_NAP: Duration = Duration::from_millis(20);
+const LONGEST_NAP: Duration = Duration::from_millis(100);
 
 /// A request in flight.
 struct Flight {
@@ -136,7 +136,7 @@ impl Lanes {
     pub fn tick(&mut self, link: &mut Link) {
         let now = link.now;
         let wake = |flight: &mut Flight| {
-            flight.wake_at = now + (now.saturating_sub(flight.since) / 4).min(LONGEST_NAP);
+            flight.wake_at = now + (now.saturating_sub(flight.since) / 2).min(LONGEST_NAP);
             flight.channel
         };
         let channels: Vec<_> = match self.epoch {
