@@ -50,7 +50,9 @@ class Mutant:
             if len(found) != 1:
                 raise StaleMutantError(f"{self.name}: {old!r} occurs {len(found)} times in {self.crate}")
             path, match = found[0]
-            changed[path] = sources[path] = sources[path][: match.start()] + new + sources[path][match.end() :]
+            changed[path] = sources[path] = (
+                sources[path][: match.start()] + new + sources[path][match.end() :]
+            )
         return changed
 
 
@@ -74,7 +76,13 @@ class Scratch:
 
     def run(self, *command: str | Path, timeout: int | None = None) -> subprocess.CompletedProcess[str]:
         return subprocess.run(
-            command, cwd=self.root, env=self.environment, capture_output=True, text=True, timeout=timeout
+            command,
+            check=False,
+            cwd=self.root,
+            env=self.environment,
+            capture_output=True,
+            text=True,
+            timeout=timeout,
         )
 
     def simulate(self, seeds: int) -> str:
@@ -83,7 +91,9 @@ class Scratch:
         if built.returncode != 0:
             raise StaleMutantError(built.stderr)
         ran = self.run(self.simulator, f"--seeds={seeds}", f"--threads={self.threads}", "--max-failures=1")
-        failures = [(int(seed), rule) for seed, rule in re.findall(r"seed (\d+) FAILED \[(.*?)\]", ran.stdout)]
+        failures = [
+            (int(seed), rule) for seed, rule in re.findall(r"seed (\d+) FAILED \[(.*?)\]", ran.stdout)
+        ]
         if failures:
             return "seed {}: {}".format(*min(failures))
         return "" if ran.returncode == 0 else "it ends the process"

@@ -27,7 +27,7 @@ pub use message::{
 };
 pub use order::{Ballot, Epoch, Incarnation, Stamp, Vector, turn};
 pub use record::{Channel, Choice, Fact, Intent, Seal, Tail};
-pub use replica::Replica;
+pub use replica::{Replica, SCAN_CHANNELS};
 pub use replica_set::ReplicaSet;
 pub use report::{ChainStatus, ChannelBrief, Event, Spender, Status, Trust};
 pub use summary::Summary;

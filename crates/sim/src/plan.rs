@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use quorum::SCAN_CHANNELS;
+
 use crate::{
     chain::ChainPlan,
     dice::{Dice, Mix, ms, us},
@@ -64,7 +66,7 @@ impl Plan {
                 6..9 => plan.focus_on_disks(dice),
                 9 => {
                     plan.focus_on_disks(dice);
-                    plan.ballast = dice.pick(&[1800, 3500]);
+                    plan.ballast = if dice.percent(40) { SCAN_CHANNELS * 2 } else { 0 };
                 }
                 _ => {}
             }

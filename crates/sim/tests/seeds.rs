@@ -19,6 +19,7 @@ fn the_first_seeds_break_no_rule_and_meet_every_kind_of_trouble() {
         ("chain", "penalty timed"),
         ("chain", "their second stage sent"),
         ("chain", "Reorg"),
+        ("message", "page of several"),
         ("result", "fenced"),
         ("result", "frozen"),
         ("result", "unknown"),

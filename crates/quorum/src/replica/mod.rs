@@ -20,6 +20,7 @@ use std::{mem, sync::Arc};
 use channel::{ChannelId, Preimage};
 use signer::Signer;
 
+pub use self::source::SCAN_CHANNELS;
 use self::{
     catch_up::CatchUp,
     core::Core,

@@ -12,7 +12,7 @@ use crate::{
 pub(super) const PAGE_CHANNELS: usize = 1024;
 /// A scan's page takes a few milliseconds. Each one waits its turn behind the updates at both ends, so
 /// with shorter pages a returning replica spends its time in queues.
-const SCAN_CHANNELS: usize = 8192;
+pub const SCAN_CHANNELS: usize = 8192;
 /// BOLT 3 numbers commitments with 48 bits.
 const COMMITMENT_NUMBERS: u64 = 1 << 48;
 
