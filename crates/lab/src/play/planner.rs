@@ -21,7 +21,7 @@ use super::{audit::Expected, stage::Stage, window};
 /// Points are fetched this many at a time, where the channel will use them.
 const POINTS_AHEAD: u32 = 16;
 /// Requests for keys in flight: few while waits are timed, so as not to be a load of their own.
-const TIMED_FETCHES: usize = 4;
+const TIMED_FETCHES: usize = 16;
 const UNTIMED_FETCHES: usize = 256;
 
 /// A request that takes its turn in a channel's queue.
