@@ -6,7 +6,7 @@ use super::link::Link;
 use crate::{REPLICAS, ReplicaSet, Time, job::HEAVY_SIGNATURES, poll::doubled, replicas};
 
 /// How many replicas get each duty before any is late.
-const ASKED_AT_FIRST: usize = 2;
+const ASKED_AT_FIRST: usize = 1;
 const LEAST_PATIENCE: Duration = Duration::from_millis(2);
 const MOST_PATIENCE: Duration = Duration::from_secs(1);
 /// A duty is late when it has taken this many times the usual. Overload raises the usual for everyone,
