@@ -47,7 +47,7 @@ fn a_share_given_just_before_a_disk_was_lost_does_not_count() {
 fn a_wiped_and_a_rolled_back_replica_rejoin_with_everything() {
     let mut bench = Bench::new();
     let old = bench.disks[1].clone();
-    (100..1300).for_each(|id| bench.open(ChannelId(id)));
+    (100..8400).for_each(|id| bench.open(ChannelId(id)));
     (1..4).for_each(|htlcs| bench.advance(0, A, htlcs));
     bench.close(0, B).unwrap();
     bench.restore(0, Disk::default());
@@ -59,7 +59,7 @@ fn a_wiped_and_a_rolled_back_replica_rejoin_with_everything() {
         let (mine, theirs) = (&bench.disks[usize::from(index)], &bench.disks[2]);
         assert_eq!(mine.history, theirs.history);
         assert_eq!(mine.image.meta, theirs.image.meta);
-        assert_eq!(bench.status(index).open, 1201);
+        assert_eq!(bench.status(index).open, 8301);
         assert!(bench.record(index, B).frozen().is_some());
     }
     bench.connect_only(&[0, 1, 2]);
