@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use bitcoin::{Transaction, hashes::Hash};
+use bitcoin::Transaction;
 use lightning::{
     events::{Event, bump_transaction::BumpTransactionEvent},
     sign::KeysManager,
@@ -14,7 +14,7 @@ use lightning::{
 use quorumwatch_ldk::{Guard, Notice};
 
 use crate::{
-    chain,
+    chain, crashes,
     disk::Image,
     node::Node,
     payments::{self, Hop, Path, Payment},
@@ -102,7 +102,9 @@ fn cooperate(world: &mut World<Guard>, path: &Path, owed: &mut Owed) -> Result<(
     world.run_until("the closes to be agreed", |world| {
         world.b().channel(path.ab.id).is_err() && world.b().channel(path.bc.id).is_err()
     })?;
-    ensure!(world.b().notices.is_empty(), "the closes were not cooperative: {:?}", world.b().notices);
+    // A replica may raise an alarm after a pause, which says nothing of the closes.
+    let forced = world.b().notices.iter().find(|notice| !matches!(notice, Notice::Alarm { .. }));
+    ensure!(forced.is_none(), "the closes were not cooperative: {forced:?}");
     owed.less_fees(A, CHANNEL_SAT - path.ab.paid_sat);
     owed.exactly(B, path.ab.paid_sat);
     owed.less_fees(B, CHANNEL_SAT - path.bc.paid_sat);
@@ -154,6 +156,8 @@ fn collect_unattended(world: &mut World<Guard>, path: &mut Path, owed: &mut Owed
     world.b.as_mut().context("B is off")?.connect(&mut world.c)?;
     world.c.manager.claim_funds(payment.preimage);
     world.run_until("B to pay C", |world| !world.has_htlcs(path.bc.id))?;
+    // Without C's last revocation, the cluster would rightly close that channel too when the HTLC expires.
+    crashes::await_revocations(world, &path.bc)?;
     let image = world.crash_b();
     path.count(&payment);
     owed.less_fees(A, CHANNEL_SAT - path.ab.paid_sat);
@@ -163,12 +167,7 @@ fn collect_unattended(world: &mut World<Guard>, path: &mut Path, owed: &mut Owed
 }
 
 fn close_by_operator(world: &mut World<Guard>, hop: &Hop, owed: &mut Owed) -> Result<()> {
-    let operator = world.cluster.observer();
-    let channels = operator.list(client::ChannelId(0), 100).wait()?;
-    let is_it = |funding: channel::Funding| funding.txid == hop.funding.txid.to_byte_array();
-    let channel =
-        channels.iter().find(|channel| channel.funding.is_some_and(is_it)).context("no such channel")?;
-    operator.close(channel.id, 6).wait()?;
+    world.cluster.observer().close(world.cluster_id(hop)?, 6).wait()?;
     world.run_until("B to hear of the close", |world| {
         world.b().notices.contains(&Notice::Frozen { channel: hop.id }) && world.b().channel(hop.id).is_err()
     })?;

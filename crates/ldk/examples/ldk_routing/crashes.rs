@@ -3,14 +3,12 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use client::ChannelId;
-use lightning::util::persist::KVStoreSync;
-use quorumwatch_ldk::{Guard, NAMESPACE};
+use quorumwatch_ldk::Guard;
 use trace::{Op, Party};
 
 use crate::{
     faults,
-    payments::{self, Path, Payment},
+    payments::{self, Hop, Path, Payment},
     world::{PATIENCE, World},
 };
 
@@ -70,11 +68,8 @@ pub fn complete(world: &mut World<Guard>, path: &mut Path, payment: &Payment) ->
     world.run_until("the payment", |world| world.books.sent.contains(&payment.hash))?;
     path.count(payment);
     payments::check_balances(world, path)?;
-    let keys = world.b().disk.list(NAMESPACE, "")?;
-    for id in keys.iter().map(|key| key.parse()).collect::<Result<Vec<_>, _>>()? {
-        world.run_until("the cluster to have the last revocation", |world| can_punish_all(world, id))?;
-    }
-    Ok(())
+    await_revocations(world, &path.ab)?;
+    await_revocations(world, &path.bc)
 }
 
 fn crash(world: &mut World<Guard>, ahead: Ahead) -> Result<()> {
@@ -93,8 +88,12 @@ fn crash(world: &mut World<Guard>, ahead: Ahead) -> Result<()> {
     world.restart_b(image)
 }
 
-fn can_punish_all(world: &World<Guard>, id: ChannelId) -> bool {
-    let Ok(record) = world.cluster.observer().read(id).wait() else { return false };
-    let newest = record.newest().and_then(|state| state.counterparty_number());
-    newest.is_some_and(|newest| record.revocation(newest - 1).is_some())
+/// Waits until the cluster can punish every commitment of the peer's but the newest.
+pub fn await_revocations(world: &mut World<Guard>, hop: &Hop) -> Result<()> {
+    let id = world.cluster_id(hop)?;
+    world.run_until("the cluster to have the last revocation", |world| {
+        let Ok(record) = world.cluster.observer().read(id).wait() else { return false };
+        let newest = record.newest().and_then(|state| state.counterparty_number());
+        newest.is_some_and(|newest| record.revocation(newest - 1).is_some())
+    })
 }

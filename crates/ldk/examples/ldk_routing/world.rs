@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use bitcoin::{OutPoint, Transaction};
+use bitcoin::{OutPoint, Transaction, hashes::Hash};
 use lab::Cluster;
 use lightning::{
     events::Event,
@@ -20,7 +20,7 @@ use crate::{
     chain,
     disk::Image,
     node::{Identity, Node},
-    payments::Path,
+    payments::{Hop, Path},
     signing::Signing,
 };
 
@@ -171,6 +171,14 @@ impl<S: Signing> World<S> {
                 && channels()[0].short_channel_id.is_some_and(is_known)
         })?;
         Path::new(&channels()[0], &channels()[1])
+    }
+
+    /// The cluster's name for a channel of B's.
+    pub fn cluster_id(&self, hop: &Hop) -> Result<client::ChannelId> {
+        let channels = self.cluster.observer().list(client::ChannelId(0), 100).wait()?;
+        let is_it = |funding: channel::Funding| funding.txid == hop.funding.txid.to_byte_array();
+        let channel = channels.iter().find(|channel| channel.funding.is_some_and(is_it));
+        Ok(channel.context("the cluster does not have the channel")?.id)
     }
 
     pub fn coins_sat(&self, owner: char) -> u64 {
