@@ -55,6 +55,11 @@ class Cluster:
         process = subprocess.Popen([BINARY, *arguments])
         self._cleanup.callback(process.wait)
         self._cleanup.callback(process.kill)
+        self._newest = process
+
+    def kill_newest_process(self) -> None:
+        self._newest.kill()
+        self._newest.wait()
 
     def start_gateway(self) -> grpc.Channel:
         address = self._free_address()

@@ -123,8 +123,13 @@ def test_a_second_gateway_fences_the_first_and_repeats_its_last_answer(cluster: 
 
 
 def test_a_failure_that_the_gateway_did_not_report_is_unknown(cluster: Cluster) -> None:
-    with pytest.raises(quorumwatch.Unknown):
-        Writer(cluster.start_gateway(), timeout=0).new_channel()
+    writer = Writer(cluster.start_gateway())
+    writer.new_channel()
+    cluster.kill_newest_process()
+    with pytest.raises(quorumwatch.Unknown) as failure:
+        writer.new_channel()
+    # The code that the gateway itself uses for "no majority, nothing changed".
+    assert failure.value.code == grpc.StatusCode.UNAVAILABLE
 
 
 def test_reflection_and_status(cluster: Cluster) -> None:
