@@ -1,3 +1,5 @@
+//! One typed method for each of Core's calls.
+
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;

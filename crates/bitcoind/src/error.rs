@@ -1,3 +1,5 @@
+//! Failures of a call, and Core's error codes.
+
 use serde::{Deserialize, Serialize};
 
 /// Why a call gave no usable answer.

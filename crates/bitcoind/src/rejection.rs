@@ -1,3 +1,5 @@
+//! Sorts the words of a mempool's refusal into kinds that a sender can act on.
+
 use bitcoin::Txid;
 
 /// Why the mempool did not take a transaction or package.

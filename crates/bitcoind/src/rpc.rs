@@ -1,3 +1,5 @@
+//! The transport: requests, batches and timeouts.
+
 use std::fmt;
 use std::time::Duration;
 

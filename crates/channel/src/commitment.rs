@@ -1,5 +1,6 @@
 //! A commitment's contents, always from the holder's point of view.
 
+use bitcoin::Weight;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Invalid, PastHtlc, PaymentHash, Point, Side, Signature};
@@ -12,6 +13,11 @@ pub const ANCHOR_SAT: u64 = 330;
 
 /// Bitcoin Core relays no transaction with a smaller P2WSH output.
 pub const DUST_SAT: u64 = 330;
+
+/// The weight that BOLT 3 expects of a signed commitment with anchors and this many HTLCs.
+pub const fn commitment_weight(htlcs: usize) -> Weight {
+    Weight::from_wu(1124 + 172 * htlcs as u64)
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Direction {

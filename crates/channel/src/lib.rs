@@ -18,7 +18,7 @@ mod update;
 pub use bytes::{Announcement, ChannelId, Digest, PaymentHash, Point, Preimage, Secret, Signature};
 pub use commitment::{
     ANCHOR_SAT, Closing, Commitment, CommitmentSignatures, CounterpartyCommitment, DUST_SAT, Direction,
-    HolderCommitment, Htlc, MAX_HTLCS,
+    HolderCommitment, Htlc, MAX_HTLCS, commitment_weight,
 };
 pub use invalid::Invalid;
 pub use params::{Basepoints, ChannelParams, Funding, Party, Side};

@@ -3,17 +3,16 @@
 use std::sync::Arc;
 
 use bitcoin::{Amount, OutPoint, Script, Transaction, Weight};
-use channel::{ChannelId, ChannelParams, ChannelState, Side, tx};
+use channel::{ChannelId, ChannelParams, ChannelState, Side, commitment_weight, tx};
 use signer::onchain::{
     ANCHOR_INPUT_WEIGHT, BARE_WEIGHT, Basis, ClaimError, FeeCoin, HtlcClaim, Lock, Payment, Swept,
 };
 use signer::{Certificate, Signer};
 
-use crate::reserve::{COMMITMENT_WEIGHT, Reserve};
+use crate::reserve::Reserve;
 
 /// An output of the fee wallet.
 pub(crate) const CHANGE_WEIGHT: Weight = Weight::from_wu(124);
-const HTLC_OUTPUT_WEIGHT: Weight = Weight::from_wu(172);
 
 /// Names a claim in the same way on every replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -109,7 +108,7 @@ impl Claim {
             outpoints: vec![tx::funding_outpoint(&state.params)],
             weight: BARE_WEIGHT + ANCHOR_INPUT_WEIGHT + CHANGE_WEIGHT,
             parent: Parent {
-                weight: COMMITMENT_WEIGHT + HTLC_OUTPUT_WEIGHT * commitment.htlcs.len() as u64,
+                weight: commitment_weight(commitment.htlcs.len()),
                 fee: Amount::from_sat(commitment.fee_sat),
             },
             budget: if commitment.has_anchor(Side::Holder) { at_stake } else { Amount::ZERO },

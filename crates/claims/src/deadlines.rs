@@ -47,6 +47,6 @@ pub(crate) fn forced_close_due(record: &Channel) -> Option<u32> {
     };
     // An unchecked tail may be junk, so it can raise a suspicion but not lift one. A majority's view has none.
     let unchecked = record.tail.iter().filter(|tail| !tail.checked).map(|tail| &tail.state);
-    let states = record.frozen().map(|(state, _)| state).or(record.newest()).into_iter().chain(unchecked);
+    let states = record.current().into_iter().chain(unchecked);
     states.filter_map(|state| htlcs_due(record, state)).chain(fallback).min()
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bitcoin::{Amount, FeeRate};
 use channel::ChannelId;
-use quorum::Time;
+use quorum::{Time, doubled};
 use signer::onchain::FeeCoin;
 
 use crate::bidding::Bid;
@@ -78,7 +78,7 @@ impl Entry {
     /// No failure is final: only a block ends a claim.
     pub fn retry_later(&mut self, now: Time) {
         let longest = if self.claim.is_penalty { LONGEST_PENALTY_RETRY } else { LONGEST_RETRY };
-        self.retry_at = now + FIRST_RETRY.saturating_mul(2u32.saturating_pow(self.failures)).min(longest);
+        self.retry_at = now + doubled(FIRST_RETRY, self.failures, longest);
         self.failures = self.failures.saturating_add(1);
         (self.busy, self.checked) = (false, None);
     }

@@ -1,10 +1,9 @@
 //! How much the fee wallet should hold.
 
 use bitcoin::{Amount, FeeRate, Weight};
+use channel::commitment_weight;
 
-/// A commitment without HTLCs.
-pub(crate) const COMMITMENT_WEIGHT: Weight = Weight::from_wu(1124);
-/// Its child: the anchor, one coin and change.
+/// A commitment's child: the anchor, one coin and change.
 const CHILD_WEIGHT: Weight = Weight::from_wu(720);
 
 /// A fee wallet, split into coins ahead of need. A close takes one coin until it confirms.
@@ -37,7 +36,7 @@ impl Reserve {
 
 /// What one forced close without HTLCs costs at `rate`, the commitment's own fee included.
 pub fn close_cost(rate: FeeRate) -> Amount {
-    crate::bidding::fee_at(rate, COMMITMENT_WEIGHT + CHILD_WEIGHT)
+    crate::bidding::fee_at(rate, commitment_weight(0) + CHILD_WEIGHT)
 }
 
 /// How many such closes a wallet of evenly split coins can have in the mempool at once.

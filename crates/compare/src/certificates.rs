@@ -1,3 +1,5 @@
+//! TLS for the peers.
+
 use std::fs;
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;

@@ -1,3 +1,5 @@
+//! What a comparison measured, and its table.
+
 use std::fmt;
 use std::time::Duration;
 

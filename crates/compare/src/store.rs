@@ -1,3 +1,5 @@
+//! What the signer needs of a database.
+
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use channel::{ANCHOR_SAT, Commitment, Direction, Htlc, MAX_HTLCS, Side};
+use channel::{ANCHOR_SAT, Commitment, Direction, Htlc, MAX_HTLCS, Side, commitment_weight};
 
 use crate::{FUNDING_SAT, identity::Identity};
 
@@ -13,9 +13,6 @@ const LOW_BALANCE_SAT: u64 = FUNDING_SAT / 4;
 
 /// 2.5 sat/vB.
 const FEE_SAT_PER_1000_WEIGHT: u64 = 625;
-// BOLT 3's expected weights.
-const COMMITMENT_WEIGHT: u64 = 1124;
-const HTLC_OUTPUT_WEIGHT: u64 = 172;
 
 /// What one update asks for.
 #[derive(Clone, Copy, Debug)]
@@ -108,7 +105,7 @@ impl Ledger {
     }
 
     pub fn commitment(&self, identity: &Identity, funder: Side) -> Commitment {
-        let weight = COMMITMENT_WEIGHT + HTLC_OUTPUT_WEIGHT * self.pending.len() as u64;
+        let weight = commitment_weight(self.pending.len()).to_wu();
         let fee_sat = weight * FEE_SAT_PER_1000_WEIGHT / 1000;
         let [to_holder_sat, to_counterparty_sat] = self.outputs_sat(funder, fee_sat + 2 * ANCHOR_SAT);
         let htlcs = self.pending.iter().map(|payment| Htlc {

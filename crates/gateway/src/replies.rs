@@ -26,7 +26,7 @@ pub(crate) fn saved(saved: &Saved) -> pb::Saved {
 }
 
 pub(crate) fn channel(record: &Channel) -> pb::Channel {
-    let state = record.frozen().map(|(state, _)| state).or(record.newest());
+    let state = record.current();
     pb::Channel {
         channel: record.id.0,
         phase: phase(&ChannelBrief::of(record)).into(),

@@ -26,6 +26,7 @@ pub use message::{
     Position, Proposal, RecordCopy, Refusal, Request, Role, Scope,
 };
 pub use order::{Ballot, Epoch, Incarnation, Stamp, Vector, turn};
+pub use poll::doubled;
 pub use record::{Channel, Choice, Fact, Intent, Seal, Tail};
 pub use replica::{Replica, SCAN_CHANNELS};
 pub use replica_set::ReplicaSet;

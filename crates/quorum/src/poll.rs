@@ -91,6 +91,7 @@ impl<T> Poll<T> {
     }
 }
 
-pub(crate) fn doubled(first: Duration, times: u8, longest: Duration) -> Duration {
-    (first * (1 << times.min(12))).min(longest)
+/// The wait before a retry: `first`, doubled that many times, up to `longest`.
+pub fn doubled(first: Duration, times: impl Into<u32>, longest: Duration) -> Duration {
+    (first * (1 << times.into().min(12))).min(longest)
 }

@@ -130,6 +130,11 @@ impl Channel {
         Some((&choice.state, choice.certificate.as_ref()?))
     }
 
+    /// The frozen state, or until there is one, the newest.
+    pub fn current(&self) -> Option<&Arc<ChannelState>> {
+        self.frozen().map(|(state, _)| state).or(self.newest())
+    }
+
     pub fn is_closing(&self) -> bool {
         self.seal.is_some() || self.pruned
     }

@@ -115,7 +115,7 @@ pub struct ChannelBrief {
 
 impl ChannelBrief {
     pub fn of(record: &Channel) -> Self {
-        let state = record.frozen().map(|(state, _)| state).or(record.newest());
+        let state = record.current();
         let holder = state.and_then(|state| state.holder.as_ref()).map(|holder| &holder.commitment);
         Self {
             id: record.id,

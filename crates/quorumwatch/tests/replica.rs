@@ -5,25 +5,19 @@ use std::{
     process::{Command, Stdio},
 };
 
-use tokio::net::TcpSocket;
+use lab::Ports;
 use wire::ClusterFile;
 
 #[test]
 fn a_replica_refuses_a_second_copy_and_stops_cleanly_on_a_signal() {
     // Bound and not listening, so that whatever the replica dials is ours and refuses.
-    let ports = [(); 6].map(|()| {
-        let socket = TcpSocket::new_v4().unwrap();
-        socket.set_reuseaddr(true).unwrap();
-        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
-        socket
-    });
-    let address = |index: usize| ports[index].local_addr().unwrap();
+    let mut ports = Ports::default();
+    let [chain, replicas @ ..] = [(); 6].map(|()| ports.reserve().unwrap());
     let sweep = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080"
         .parse::<bitcoin::Address<_>>()
         .unwrap()
         .assume_checked();
-    let mut layout =
-        ClusterFile::regtest(std::array::from_fn(address), &format!("http://{}", address(5)), sweep);
+    let mut layout = ClusterFile::regtest(replicas, &format!("http://{chain}"), sweep);
     let (dir, witness) = (tempfile::tempdir().unwrap(), tempfile::tempdir_in("/dev/shm").unwrap());
     layout.replicas[0].witness = Some(witness.path().to_owned());
     wire::provision(&layout, dir.path()).unwrap();

@@ -1,3 +1,5 @@
+//! A transaction on its way into the mempool, and the check of its scripts.
+
 use std::sync::OnceLock;
 
 use bitcoin::consensus::{serialize, verify_script};

@@ -1,3 +1,5 @@
+//! The whole simulated node, with no I/O.
+
 use std::sync::Arc;
 
 use bitcoin::{Block, BlockHash, FeeRate, OutPoint, ScriptBuf, Transaction, TxOut, Txid};

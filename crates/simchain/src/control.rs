@@ -1,3 +1,5 @@
+//! How a test drives a served chain.
+
 use std::sync::Arc;
 use std::time::Duration;
 

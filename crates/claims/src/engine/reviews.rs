@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use channel::ChannelId;
-use quorum::{Channel, Intent, Spender, Time};
+use quorum::{Channel, Intent, Spender, Time, doubled};
 
 use super::{Engine, Purpose};
 use crate::Command;
@@ -130,7 +130,7 @@ impl Engine {
         let Some(concern) = self.concern(id) else { return };
         let longest = if view.is_some() { LONGEST_RETRY } else { LONGEST_RETRY_WITHOUT_MAJORITY };
         let longest = if concern == Concern::Due { LONGEST_RETRY_WITHOUT_MAJORITY } else { longest };
-        let wait = FIRST_RETRY.saturating_mul(2u32.saturating_pow(tries)).min(longest);
+        let wait = doubled(FIRST_RETRY, tries, longest);
         self.reviews.plan(id, self.now + wait, tries.saturating_add(1));
 
         let Some(view) = view else { return };

@@ -1,3 +1,5 @@
+//! Starts one tuned etcd member.
+
 use std::ffi::OsString;
 
 use anyhow::Result;

@@ -1,3 +1,5 @@
+//! The signer's channels in etcd.
+
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 

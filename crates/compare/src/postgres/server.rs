@@ -1,3 +1,5 @@
+//! Starts one tuned PostgreSQL server.
+
 use std::ffi::OsString;
 use std::os::unix::fs::chown;
 use std::path::Path;

@@ -1,3 +1,5 @@
+//! The signer's channels in PostgreSQL.
+
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};

@@ -1,3 +1,5 @@
+//! Serves the simulated chain.
+
 use std::net::SocketAddr;
 use std::path::PathBuf;
 

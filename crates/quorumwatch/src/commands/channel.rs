@@ -192,7 +192,7 @@ impl CommitmentView {
 
 impl Details {
     fn new(record: &Channel) -> Self {
-        let state = record.frozen().map(|(state, _)| state).or(record.newest());
+        let state = record.current();
         let ours = state.and_then(|state| state.holder.as_ref());
         let ours = ours.map(|holder| CommitmentView::new("holder", &holder.commitment, false));
         let theirs = state.iter().flat_map(|state| &state.counterparty).map(|theirs| {

@@ -1,3 +1,5 @@
+//! Prints a shell's completion script.
+
 use clap::CommandFactory;
 
 #[derive(clap::Args)]

@@ -1,3 +1,5 @@
+//! Parses a request and its parameters.
+
 use bitcoin::Transaction;
 use bitcoin::consensus::deserialize;
 use bitcoind::RpcError;
