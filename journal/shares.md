@@ -15,7 +15,7 @@ The replicas share a key instead, and the answers are locked.
 
 | value | made from | given by |
 | --- | --- | --- |
-| release key and its polynomial | keyed BLAKE3 of channel, update digest and context (epoch, incarnation vector) | nobody |
+| release key and its polynomial | keyed BLAKE3 of channel, update digest and context (stamp, incarnation vector) | nobody |
 | share | the polynomial at the replica's number + 1 | each replica, after its flush |
 | locked release | receipt, revocation secret and next point, under the release key | a replica that checked |
 | receipt | keyed BLAKE3 of the update digest | found only inside a release |

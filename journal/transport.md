@@ -81,10 +81,11 @@ signer. The machine had a load average of about 70 on 32 cores, so the waits are
 | 60,000/s | 49,850/s | 103 ms | 76% |
 
 It can. The surprise was 56% at 3,000/s. Against real replicas at that rate, two thirds of the thread's time was in the
-kernel: nothing batches, and an update with its fact costs ten writes. Holding facts back to share the next update's write would halve those. It is untried.
+kernel: nothing batches, and an update with its fact costs ten writes. Facts have been batched since (fbd9e4d), and a busy client hands its writes to a second thread (218f859).
 
 An overloaded run showed the machine's tick, which visits all that is pending, as the largest entry in the thread's
-own code. The client now gives ticks at most a tenth of its time.
+own code. The first remedy gave ticks at most a tenth of the thread's time (609cdd4). Since fbd9e4d the tick no longer
+visits a whole backlog, so that limit was dropped.
 
 ## Back-pressure
 
