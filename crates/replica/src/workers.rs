@@ -17,6 +17,8 @@ use crate::Handle;
 const MAX_LIGHT_JOBS: usize = 16_384;
 /// Each may take 60 ms and hold 150 KiB.
 const MAX_HEAVY_JOBS: usize = 512;
+/// Enough for the two replicas that may return together, and few enough to leave the updates their cores.
+const COPYING_THREADS: usize = 2;
 /// By now the asker has asked again or asked elsewhere, so a replica that wakes from a pause skips its backlog.
 const STALE_AFTER: Duration = Duration::from_secs(2);
 /// On a full machine, heavy work gets about a tenth of the time that anything else does.
@@ -27,17 +29,42 @@ const HEAVY_NICENESS: i32 = 10;
 pub(crate) struct Lanes {
     light: Lane,
     heavy: Lane,
+    /// Bulk copies, at normal priority: the backlog that fills the cores after an outage is waiting for them.
+    copying: Lane,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    Light,
+    Heavy,
+    Copying,
 }
 
 impl Lanes {
     pub fn new() -> Self {
-        Self { light: Lane::new(MAX_LIGHT_JOBS), heavy: Lane::new(MAX_HEAVY_JOBS) }
+        Self {
+            light: Lane::new(MAX_LIGHT_JOBS),
+            heavy: Lane::new(MAX_HEAVY_JOBS),
+            copying: Lane::new(MAX_HEAVY_JOBS),
+        }
+    }
+
+    fn of(&self, kind: Kind) -> &Lane {
+        match kind {
+            Kind::Light => &self.light,
+            Kind::Heavy => &self.heavy,
+            Kind::Copying => &self.copying,
+        }
     }
 
     /// With no room, returns the refusal that sends an update's writer elsewhere. Other askers ask again.
     pub fn push(&self, job: Job) -> Option<(Address, Message)> {
-        let lane = if job.is_heavy() { &self.heavy } else { &self.light };
-        lane.push(job).filter(Job::is_for_update).map(Job::shed)
+        let kind = match (job.is_heavy(), job.is_copying()) {
+            (false, _) => Kind::Light,
+            (true, false) => Kind::Heavy,
+            (true, true) => Kind::Copying,
+        };
+        self.of(kind).push(job).filter(Job::is_for_update).map(Job::shed)
     }
 }
 
@@ -105,18 +132,21 @@ impl Workers {
         let cores = thread::available_parallelism()?.get();
         let (light, heavy) = (cores.saturating_sub(2).clamp(2, 8), (cores / 2).clamp(2, 4));
         let mut workers = Self { lanes, threads: Vec::new() };
-        for is_heavy in (0..light + heavy).map(|number| number >= light) {
+        let crews = [
+            (Kind::Light, "worker", light),
+            (Kind::Heavy, "heavy-worker", heavy),
+            (Kind::Copying, "copy-worker", COPYING_THREADS),
+        ];
+        for (kind, name) in crews.into_iter().flat_map(|(kind, name, count)| vec![(kind, name); count]) {
             let (lanes, replica) = (workers.lanes.clone(), replica.clone());
             let work = move || {
-                let lane = if is_heavy { &lanes.heavy } else { &lanes.light };
-                if is_heavy {
+                if kind == Kind::Heavy {
                     lower_priority();
                 }
-                while let Some(job) = lane.pop() {
+                while let Some(job) = lanes.of(kind).pop() {
                     replica.run(job);
                 }
             };
-            let name = if is_heavy { "heavy-worker" } else { "worker" };
             workers.threads.push(thread::Builder::new().name(name.to_owned()).spawn(work)?);
         }
         Ok(workers)
@@ -127,6 +157,7 @@ impl Drop for Workers {
     fn drop(&mut self) {
         self.lanes.light.close();
         self.lanes.heavy.close();
+        self.lanes.copying.close();
         self.threads.drain(..).for_each(|thread| thread.join().expect("a worker panicked"));
     }
 }
