@@ -121,11 +121,6 @@ impl Job {
         }
     }
 
-    /// Whether this copies records for a replica that is behind.
-    pub fn is_copying(&self) -> bool {
-        matches!(self.work, Work::Copies { .. })
-    }
-
     /// Whether this is an update's work, which an overloaded replica may drop in favour of closes.
     pub fn is_for_update(&self) -> bool {
         matches!(self.work, Work::Check { .. } | Work::Sign(_) | Work::CheckFacts(_) | Work::Keys { .. })

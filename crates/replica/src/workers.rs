@@ -17,8 +17,6 @@ use crate::Handle;
 const MAX_LIGHT_JOBS: usize = 16_384;
 /// Each may take 60 ms and hold 150 KiB.
 const MAX_HEAVY_JOBS: usize = 512;
-/// Enough for the two replicas that may return together, and few enough to leave the updates their cores.
-const COPYING_THREADS: usize = 2;
 /// By now the asker has asked again or asked elsewhere, so a replica that wakes from a pause skips its backlog.
 const STALE_AFTER: Duration = Duration::from_secs(2);
 /// On a full machine, heavy work gets about a tenth of the time that anything else does.
@@ -29,42 +27,17 @@ const HEAVY_NICENESS: i32 = 10;
 pub(crate) struct Lanes {
     light: Lane,
     heavy: Lane,
-    /// Bulk copies, at normal priority: the backlog that fills the cores after an outage is waiting for them.
-    copying: Lane,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Kind {
-    Light,
-    Heavy,
-    Copying,
 }
 
 impl Lanes {
     pub fn new() -> Self {
-        Self {
-            light: Lane::new(MAX_LIGHT_JOBS),
-            heavy: Lane::new(MAX_HEAVY_JOBS),
-            copying: Lane::new(MAX_HEAVY_JOBS),
-        }
-    }
-
-    fn of(&self, kind: Kind) -> &Lane {
-        match kind {
-            Kind::Light => &self.light,
-            Kind::Heavy => &self.heavy,
-            Kind::Copying => &self.copying,
-        }
+        Self { light: Lane::new(MAX_LIGHT_JOBS), heavy: Lane::new(MAX_HEAVY_JOBS) }
     }
 
     /// With no room, returns the refusal that sends an update's writer elsewhere. Other askers ask again.
     pub fn push(&self, job: Job) -> Option<(Address, Message)> {
-        let kind = match (job.is_heavy(), job.is_copying()) {
-            (false, _) => Kind::Light,
-            (true, false) => Kind::Heavy,
-            (true, true) => Kind::Copying,
-        };
-        self.of(kind).push(job).filter(Job::is_for_update).map(Job::shed)
+        let lane = if job.is_heavy() { &self.heavy } else { &self.light };
+        lane.push(job).filter(Job::is_for_update).map(Job::shed)
     }
 }
 
@@ -132,21 +105,18 @@ impl Workers {
         let cores = thread::available_parallelism()?.get();
         let (light, heavy) = (cores.saturating_sub(2).clamp(2, 8), (cores / 2).clamp(2, 4));
         let mut workers = Self { lanes, threads: Vec::new() };
-        let crews = [
-            (Kind::Light, "worker", light),
-            (Kind::Heavy, "heavy-worker", heavy),
-            (Kind::Copying, "copy-worker", COPYING_THREADS),
-        ];
-        for (kind, name) in crews.into_iter().flat_map(|(kind, name, count)| vec![(kind, name); count]) {
+        for is_heavy in (0..light + heavy).map(|number| number >= light) {
             let (lanes, replica) = (workers.lanes.clone(), replica.clone());
             let work = move || {
-                if kind == Kind::Heavy {
+                let lane = if is_heavy { &lanes.heavy } else { &lanes.light };
+                if is_heavy {
                     lower_priority();
                 }
-                while let Some(job) = lanes.of(kind).pop() {
+                while let Some(job) = lane.pop() {
                     replica.run(job);
                 }
             };
+            let name = if is_heavy { "heavy-worker" } else { "worker" };
             workers.threads.push(thread::Builder::new().name(name.to_owned()).spawn(work)?);
         }
         Ok(workers)
@@ -157,7 +127,6 @@ impl Drop for Workers {
     fn drop(&mut self) {
         self.lanes.light.close();
         self.lanes.heavy.close();
-        self.lanes.copying.close();
         self.threads.drain(..).for_each(|thread| thread.join().expect("a worker panicked"));
     }
 }

@@ -218,9 +218,7 @@ impl Copying {
                 (meta.promised.max(page.promised), meta.announced.max(page.announced));
             let covered = page.summaries.iter().filter(|summary| end.is_none_or(|end| summary.id < end));
             copying.channels = copying.channels.max(covered.clone().count() as u64);
-            // A channel that an earlier page made trusted is busy, and would differ every time.
-            let doubted = covered.filter(|summary| !core.trusted.channel(summary.id));
-            copying.fetcher.add(peer, doubted.cloned().map(Into::into));
+            copying.fetcher.add(peer, covered.cloned().map(Into::into));
         }
         if meta != core.image.meta {
             core.commit(Change::Meta(meta));
