@@ -324,7 +324,8 @@ impl Replica {
     }
 
     fn pong(&mut self, reply: ReplyTo) {
-        let (serving, height) = (self.core.trusted.anything(), self.core.height);
+        let holds_back = self.rejoin.as_ref().is_some_and(|rejoin| rejoin.has_head_start(self.core.now));
+        let (serving, height) = (self.core.trusted.anything() && !holds_back, self.core.height);
         self.core.answer_now(reply, Answer::Pong { serving, height, events: self.events.end() });
     }
 }

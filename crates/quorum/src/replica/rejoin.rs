@@ -13,6 +13,9 @@ use crate::{
 /// The most disks that may be old, empty or damaged at one time.
 const BAD_DISKS: usize = REPLICAS - MAJORITY;
 const STUCK_AFTER: Duration = Duration::from_millis(500);
+/// Once updates flow, every page has to copy what they changed. So a rejoin that is getting on has this long
+/// to finish before it invites a backlog in.
+const HEAD_START: Duration = Duration::from_millis(1500);
 
 pub(super) struct Rejoin {
     /// The next page in the order of ids.
@@ -20,6 +23,7 @@ pub(super) struct Rejoin {
     /// A page of the channels that clients are waiting for.
     busy: Option<Merge>,
     progress_at: Time,
+    first_page_at: Option<Time>,
     too_many_lost: bool,
     channels_trusted: u64,
 }
@@ -58,11 +62,22 @@ impl Rejoin {
         core.commit(Change::Meta(Meta { trusted: false, blank: blank || meta.blank, ..meta }));
         core.trusted = Trusted::default();
         let sweep = Merge::new(core, Scope::From(ChannelId::default()));
-        Self { sweep, busy: None, progress_at: core.now, too_many_lost: false, channels_trusted: 0 }
+        Self {
+            sweep,
+            busy: None,
+            progress_at: core.now,
+            first_page_at: None,
+            too_many_lost: false,
+            channels_trusted: 0,
+        }
     }
 
     pub fn is_stuck(&self, now: Time) -> bool {
         self.sweep.copying.is_none() && now > self.progress_at + STUCK_AFTER
+    }
+
+    pub fn has_head_start(&self, now: Time) -> bool {
+        self.first_page_at.is_some_and(|first| now < first + HEAD_START)
     }
 
     pub fn report(&self, core: &Core) -> Trust {
@@ -94,6 +109,9 @@ impl Rejoin {
             }
         }
         self.tick_busy(core);
+        if core.trusted.anything() {
+            self.first_page_at.get_or_insert(core.now);
+        }
     }
 
     pub fn listed(&mut self, core: &mut Core, peer: u8, id: u64, vector: &Vector, page: Page) {
