@@ -45,7 +45,7 @@ pub(crate) fn resume(desk: &Arc<Desk>) -> Result<(), StartError> {
     let (mut ledgers, mut preimages) = (Vec::new(), Vec::new());
     for (record, mut ledger) in found {
         let id = record.id;
-        let Some(state) = record.frozen().map(|(state, _)| state).or(record.newest()) else {
+        let Some(state) = record.current() else {
             // Unless it is buried, the node crashed while accepting it, and the peer never got our signature.
             if !record.pruned && ledger.outbox.holder_number() > Some(0) {
                 return Err(StartError::UnknownChannel(id));
