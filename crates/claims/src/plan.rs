@@ -193,7 +193,11 @@ impl Planner<'_> {
             self.now >= since.max(self.roster.last_punishing(first)) + PENALTY_PATIENCE * place
                 || blocks_waited > 0
         } else {
-            self.now >= since.max(self.roster.last_sending(first)) + PATIENCE * place || blocks_waited > place
+            // A slow sender is busy for a long time, and must not be left the last block too.
+            let is_last_chance = place == 1 && blocks_waited > 0 && self.blocks_left(entry) <= 1;
+            self.now >= since.max(self.roster.last_sending(first)) + PATIENCE * place
+                || blocks_waited > place
+                || is_last_chance
         };
         is_our_turn && !entry.busy && self.now >= entry.retry_at
     }

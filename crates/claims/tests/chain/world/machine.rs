@@ -27,6 +27,8 @@ pub struct Machine {
     /// It does nothing, and what is sent to it is lost.
     pub is_paused: bool,
     pub reaches_chain: bool,
+    /// Tasks that no penalty waits for never end.
+    pub is_slow: bool,
     pub writes: usize,
 }
 
@@ -61,6 +63,7 @@ impl Machine {
             running: None,
             is_paused: false,
             reaches_chain: true,
+            is_slow: false,
             writes: 0,
         }
     }
@@ -80,6 +83,7 @@ impl Machine {
         replica.tick(now);
         assert!(tasks.len() <= Task::MAX_AT_ONCE);
         let node = SimulatedNode::new(self.reaches_chain.then_some(chain));
+        tasks.retain(|task| task.is_urgent() || !self.is_slow);
         tasks.drain(..).for_each(|task| engine.finished(now, task.run(&self.signer, &self.disk, &node)));
         engine.tick(now);
         let effects = engine.take_effects();
