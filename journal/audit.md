@@ -1,0 +1,66 @@
+# What the independent check found
+
+The project's checker was written alongside the system, and its scenarios each make one kind of trouble. So a
+second checker was written from the promises and the record's format alone, in another language, with random
+traces in which everything overlaps. [docs/audit.md](../docs/audit.md) has the method. Both checkers judged every
+run, and each disagreement was followed to its cause.
+
+## Runs
+
+| what | size | faults | result |
+| --- | --- | --- | --- |
+| 179 random storms on one overloaded machine, at several commits up to `c58a78a` | 1,331,682 updates saved, 8,121 cheats, 16,279 closes | 1,417 kills, 829 pauses, 507 reboots, 520 empty or old disks, 780 partitions, 764 cuts from the chain, 737 client restarts | Faults 1 and 2 |
+| 33 odd traces | a few updates each | | Faults 3 and 4 |
+| 5 runs of rival nodes | 62,048 calls, 140 writers | kills, pauses and reboots | Nothing |
+| Five 8-core machines in three zones 2 ms apart, at `c58a78a` | 3,000 updates/s over 40,000 channels for 219 s: 646,139 saved, 24,099 refused as closing, 1,153 cheats, 6,007 closes | 10 kills, 2 pauses, 8 partitions, 4 wipes, a restore, 6 power cuts that dropped unflushed writes (five at once, amid 1,000 closes a second), a disk at 100 operations a second, 5% packet loss, a machine destroyed and replaced | Fault 5 |
+
+No run broke a safety promise. No revoked state was sent, nothing saved was lost, and no minority saved or
+broadcast. On the separate machines every cheat was punished within 2 blocks. The power cut also destroyed one
+store whose files had been restored by a copy that was never flushed. Its replica saw the damage and rebuilt it.
+
+## Faults in the system
+
+1. **A valid cooperative close was refused as a bad request.** It reached a replica whose look for a forced
+   close was already under way, and was checked against the state from before the update that resolved its
+   HTLCs. An order is now judged only by a look that began after it came. Test:
+   `a_cooperative_close_is_not_judged_by_a_look_that_began_before_it`.
+2. **A close could stand still for 10 s with a majority back.** The client doubled its wait for every five
+   orders sent, and an outage answers each at once with a refusal. The next lost order then cost the whole wait.
+   The clue was three closes that ended 10.01 to 10.02 s after they began. Only unanswered orders now lengthen the
+   wait. Test: `quick_refusals_do_not_lengthen_the_wait_for_a_close_that_is_then_lost`.
+3. **A cheater kept a second-stage output at 300 sat/vB**, because its penalty could pay only 90% of its own
+   value. A penalty now draws on the cheat as a whole. Above that budget it still waits, and the promise says so.
+4. **The promise about cheats was too wide.** One restored disk and the two replicas that missed the last
+   updates are three connected replicas, and none has the revocation. Nothing can fix that, so the promise now
+   counts such a replica as lost until it has rejoined.
+5. **A slow replica kept its turn to send.** With its disk capped it sent a trickle, so the others took it for
+   busy and waited two blocks. A close that was due within 2 confirmed in the third block after its freeze. The
+   next in turn now steps in when one block is left. Test:
+   `a_sender_that_is_busy_and_slow_does_not_cost_a_close_its_deadline`. The run on separate machines came before
+   this fix.
+
+## Faults in the checkers
+
+| checker | mistake | now |
+| --- | --- | --- |
+| both | Called a close needless when an HTLC was overdue, and queued updates settled it just before the seal. | Fixed. |
+| the project's | Took a rejoin as instant, and so counted blocks against closes that nobody could freeze. | Fixed. |
+| the project's | Counts a block that came 88 ms after the majority returned. Seen in 1 of the last 80 storms. | Left strict. |
+| this one | Counted a close's blocks from its freeze, and so missed fault 2. | Counts from the order. |
+| this one | Excuses every full block, and so missed fault 5. The project's checks the order of deadlines. | Not fixed. |
+
+## What fell short
+
+On the separate machines the project's checker calls four closes late. One is fault 5. The other three met the
+same slow sender, but are late only if a block 2.9 s after the last replica's start counts. That replica took
+2.4 s to open its store on the capped disk, and after a blackout nobody is trusted until all five are up. The
+first was trusted after 3.4 s, against a target of 2 s. The longest that any update waited with a trusted majority
+present was 3.0 s, behind the backlog of a 20 s outage.
+
+## Wrong guesses
+
+- The first storms rebooted replicas so often that the cluster spent most of some runs rightly waiting for all
+  five. They tested little, and the generator now seldom leaves three unproven.
+- The first verdict on the separate machines showed 59,955 saves by a minority. The record was wrong: padding
+  the faults' times had put one start before the power cut that it followed, so the replica seemed to stay off.
+  The faults now keep the order in which they were made, and the same record was judged again.
