@@ -20,7 +20,7 @@ Pages of 8,192, and a fetch timeout that stays long while the source is slow. An
 
 The ranges overlap in all but the first row, so the gain is slight. Catching up meets its goal. The longest wait misses 21 ms, and was not profiled. Its peaks fall on the seconds in which a zone is cut off, paused, killed or brought back, with the player's proxies in the path.
 
-The blackout was still bad. The first replica was trusted within 0.7 s, and the third after 4 to 9 s.
+The blackout was still bad. The first replica was trusted within 0.9 s, and the third after 4 to 9 s.
 
 ## A lane for copies (3a93613): removed
 
