@@ -86,6 +86,10 @@ impl Roster {
         chosen
     }
 
+    pub fn usual(&self) -> Duration {
+        self.usual
+    }
+
     pub fn declined(&mut self, duty: &mut Duty, replica: u8, now: Time) {
         if duty.holders.contains(replica) {
             duty.holders.remove(replica);

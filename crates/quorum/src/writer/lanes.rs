@@ -16,6 +16,7 @@ use super::{
     link::Link,
     save::{Save, SaveEnding},
     tips::Tips,
+    window::Window,
 };
 use crate::{Answer, Epoch, Proposal, Refusal, ReplicaSet, Request, Stamp, Time, Vector};
 
@@ -55,6 +56,8 @@ struct Lane {
     queue: VecDeque<Queued>,
     /// The request id and the work in flight, which is for the first of the queue or must come before it.
     task: Option<(u64, Task)>,
+    /// It is in line for a place in the window.
+    in_line: bool,
 }
 
 #[derive(Default)]
@@ -64,6 +67,7 @@ pub(super) struct Lanes {
     lanes: FxHashMap<ChannelId, Lane>,
     by_request: FxHashMap<u64, Flight>,
     pending: usize,
+    window: Window,
     tips: Tips,
     roster: Roster,
 }
@@ -126,6 +130,7 @@ impl Lanes {
             None => {}
         }
         self.drive(link, channel);
+        self.fill_window(link);
     }
 
     /// Makes the next tick look at every request.
@@ -139,13 +144,14 @@ impl Lanes {
             flight.wake_at = now + (now.saturating_sub(flight.since) / 2).min(LONGEST_NAP);
             flight.channel
         };
-        let channels: Vec<_> = match self.epoch {
+        let mut channels: Vec<_> = match self.epoch {
             Some(_) => {
                 self.by_request.values_mut().filter(|flight| flight.wake_at <= now).map(wake).collect()
             }
             None => self.lanes.keys().copied().collect(),
         };
         let cut_off = !link.has_majority();
+        channels.extend(self.window.overdue(now, cut_off));
         for channel in channels {
             let oldest = self.lanes.get(&channel).and_then(|lane| lane.queue.front());
             if oldest.is_some_and(|oldest| cut_off || link.now >= oldest.since + GIVE_UP) {
@@ -157,6 +163,7 @@ impl Lanes {
             }
             self.drive(link, channel);
         }
+        self.fill_window(link);
         self.tips.settle(link);
     }
 
@@ -234,12 +241,30 @@ impl Lanes {
         self.begin_task(link, channel, Task::Save { save, for_caller });
     }
 
-    /// Takes the lane as far as it can go now.
+    fn fill_window(&mut self, link: &mut Link) {
+        while let Some(channel) = self.window.next(self.by_request.len()) {
+            if let Some(lane) = self.lanes.get_mut(&channel) {
+                lane.in_line = false;
+                self.advance(link, channel, true);
+            }
+        }
+    }
+
     fn drive(&mut self, link: &mut Link, channel: ChannelId) {
+        self.advance(link, channel, false);
+    }
+
+    /// Takes the lane as far as it can go now.
+    fn advance(&mut self, link: &mut Link, channel: ChannelId, mut has_place: bool) {
         while let Some(lane) = self.lanes.get_mut(&channel) {
             match (&mut lane.task, lane.queue.front_mut(), self.epoch) {
+                _ if lane.in_line => return,
                 (None, None, _) => drop(self.lanes.remove(&channel)),
                 (_, _, None) => return,
+                (None, Some(first), _) if !has_place && !self.window.has_room(self.by_request.len()) => {
+                    lane.in_line = true;
+                    return self.window.join(channel, first.since);
+                }
                 (None, Some(first), Some(epoch)) if self.tips.knows(channel) => {
                     first.sent = true;
                     let (update, receipt) = self.tips.place(channel, first.step.clone());
@@ -251,11 +276,18 @@ impl Lanes {
                 }
                 (Some((id, Task::Read(call))), _, Some(epoch)) => match call.ending(link) {
                     None => return call.ask(link, *id),
-                    Some(ending) => self.read(link, channel, epoch, ending),
+                    Some(ending) => {
+                        self.read(link, channel, epoch, ending);
+                        has_place = true;
+                    }
                 },
                 (Some((id, Task::Save { save, .. })), ..) => match save.drive(link, &mut self.roster, *id) {
                     None => return,
-                    Some(ending) => self.saved(link, channel, ending),
+                    Some(ending) => {
+                        self.saved(link, channel, ending);
+                        self.window.adapt(self.roster.usual());
+                        has_place = false;
+                    }
                 },
             }
         }

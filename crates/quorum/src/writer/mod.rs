@@ -11,6 +11,7 @@ mod save;
 mod subscription;
 mod takeover;
 mod tips;
+mod window;
 
 use std::{mem, time::Duration};
 

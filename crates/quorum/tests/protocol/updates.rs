@@ -125,3 +125,27 @@ fn a_wrong_fact_fails_alone_in_its_batch() {
             .all(|index| bench.record(index, A).facts.is_empty() && bench.record(index, B).facts == [fact])
     );
 }
+
+#[test]
+fn a_backlog_waits_in_the_writer_and_is_refused_unsent_when_the_majority_goes() {
+    let mut bench = Bench::new();
+    bench.connect_only(&[]);
+    let step = bench.next_step(A, 1);
+    let tickets: Vec<_> = (100..3100)
+        .map(|id| bench.submit(0, Operation::Update { channel: ChannelId(id), step: step.clone() }))
+        .collect();
+    bench.wait(100);
+    let reads = bench
+        .held
+        .iter()
+        .filter(|(_, _, message)| is_request(message, |r| matches!(r, Request::Read { .. })));
+    assert_eq!(reads.count(), 1024 * REPLICAS);
+    bench.wait(700);
+    for ticket in tickets {
+        assert!(matches!(bench.result(ticket), Err(Error::Refused(Refusal::NoMajority))));
+    }
+    bench.heal();
+    bench.wait(100);
+    let saved = bench.save(0, A, step).unwrap();
+    bench.check(A, &saved);
+}
