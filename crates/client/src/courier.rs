@@ -10,7 +10,7 @@ use std::{
 };
 
 use futures_channel::oneshot;
-use quorum::REPLICAS;
+
 use wire::Link;
 
 use crate::pending::Outcome;
@@ -21,8 +21,8 @@ const MAX_WAITING_ROUNDS: usize = 16;
 
 /// What one turn has produced.
 pub(crate) struct Round {
-    pub links: [Option<Link>; REPLICAS],
-    /// How many messages were queued on the links.
+    /// Those with messages queued, in the order in which to write to them.
+    pub links: Vec<Link>,
     pub messages: usize,
     pub results: Vec<(oneshot::Sender<Outcome>, Outcome)>,
 }
@@ -58,8 +58,6 @@ impl Round {
             // The caller may have lost interest.
             let _ = caller.send(outcome);
         }
-        if self.messages > 0 {
-            self.links.iter().flatten().for_each(Link::flush);
-        }
+        self.links.iter().for_each(Link::flush);
     }
 }

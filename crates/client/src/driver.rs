@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use futures_channel::oneshot;
-use quorum::{Message, Operation, REPLICAS, Refusal, Role};
+use quorum::{Message, Operation, REPLICAS, Refusal, ReplicaSet, Role};
 use tokio::sync::mpsc;
 use wire::{Deframer, Link, MAX_REQUEST_BYTES, encode_frame};
 
@@ -78,19 +78,18 @@ impl Driver {
             }
         }
         let results = self.callers.take_results(&mut self.machine, now);
-        let messages = self.queue_sends(now);
-        if messages > 0 || !results.is_empty() {
-            self.courier.take(Round { links: self.links.clone(), messages, results });
-        }
+        let sends = self.machine.take_sends();
+        let messages = sends.len();
+        let links = self.queue(now, sends);
+        self.courier.take(Round { links, messages, results });
         for event in self.machine.take_events() {
             self.subscribers.retain(|subscriber| subscriber.try_send(event.clone()).is_ok());
         }
     }
 
-    /// Returns how many messages there were.
-    fn queue_sends(&mut self, now: quorum::Time) -> usize {
-        let sends = self.machine.take_sends();
-        let messages = sends.len();
+    /// Returns the links used, in the machine's order, which puts the replicas with a duty first.
+    fn queue(&mut self, now: quorum::Time, sends: Vec<(ReplicaSet, Message)>) -> Vec<Link> {
+        let mut used: Vec<Link> = Vec::new();
         for (to, Message { id, vector, body }) in sends {
             self.frame.clear();
             let encoded = encode_frame(&mut self.frame, id, &(vector, body), MAX_REQUEST_BYTES);
@@ -102,9 +101,12 @@ impl Driver {
                 } else if let Some(link) = &self.links[usize::from(replica)] {
                     // The machine sends again what a slow replica missed, if it is still needed.
                     let _ = link.queue_frame(&self.frame);
+                    if !used.iter().any(|used| used.is_same(link)) {
+                        used.push(link.clone());
+                    }
                 }
             }
         }
-        messages
+        used
     }
 }

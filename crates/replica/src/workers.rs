@@ -4,11 +4,11 @@ use std::{
     collections::VecDeque,
     io,
     sync::Arc,
-    thread::{self, JoinHandle},
+    thread::{self, JoinHandle, Thread},
     time::{Duration, Instant},
 };
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Mutex, MutexGuard};
 use quorum::{Address, Job, Message};
 
 use crate::Handle;
@@ -44,7 +44,6 @@ impl Lanes {
 struct Lane {
     /// `None` once closed.
     queues: Mutex<Option<Queues>>,
-    filled: Condvar,
     /// For each queue.
     limit: usize,
 }
@@ -54,11 +53,13 @@ struct Lane {
 struct Queues {
     first: VecDeque<(Instant, Job)>,
     updates: VecDeque<(Instant, Job)>,
+    /// The last to go idle is woken first, because its core still has the curve's tables in cache.
+    idle: Vec<Thread>,
 }
 
 impl Lane {
     fn new(limit: usize) -> Self {
-        Self { queues: Mutex::new(Some(Queues::default())), filled: Condvar::new(), limit }
+        Self { queues: Mutex::new(Some(Queues::default())), limit }
     }
 
     /// Gives the job back if there is no room.
@@ -70,26 +71,32 @@ impl Lane {
             return Some(job);
         }
         queue.push_back((Instant::now(), job));
+        let idle = queues.idle.pop();
         drop(guard);
-        self.filled.notify_one();
+        idle.inspect(Thread::unpark);
         None
     }
 
     fn pop(&self) -> Option<Job> {
-        let mut guard = self.queues.lock();
+        let (mut guard, me) = (self.queues.lock(), thread::current());
         loop {
             let queues = guard.as_mut()?;
+            // A thread can wake unasked, and must then not be counted as idle.
+            queues.idle.retain(|thread| thread.id() != me.id());
             match queues.first.pop_front().or_else(|| queues.updates.pop_front()) {
                 Some((queued, job)) if queued.elapsed() < STALE_AFTER => return Some(job),
                 Some(_) => {}
-                None => self.filled.wait(&mut guard),
+                None => {
+                    queues.idle.push(me.clone());
+                    MutexGuard::unlocked(&mut guard, thread::park);
+                }
             }
         }
     }
 
     fn close(&self) {
-        *self.queues.lock() = None;
-        self.filled.notify_all();
+        let queues = self.queues.lock().take();
+        queues.iter().flat_map(|queues| &queues.idle).for_each(Thread::unpark);
     }
 }
 
