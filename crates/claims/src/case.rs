@@ -208,7 +208,9 @@ impl<'a> Assessor<'a> {
                 self.add(Slot::ByPreimage { group }, swept(Some(preimage)), deadline);
             }
             // Its preimage may yet come, and it is ours until they time it out.
-            (Direction::Received, None) => self.buried_at = self.buried_at.max(expiry.saturating_add(BURIED)),
+            (Direction::Received, None) => {
+                self.buried_at = self.buried_at.max(self.last_expiry(htlc).saturating_add(BURIED));
+            }
             (Direction::Offered, _) if self.has_reached(expiry) => {
                 // Our own HTLC-timeouts are signed for their lock times, so only equal ones merge.
                 let slot = Slot::ByTimeout { expiry: if is_ours { expiry } else { 0 }, group };
@@ -216,6 +218,14 @@ impl<'a> Assessor<'a> {
             }
             (Direction::Offered, _) => {}
         }
+    }
+
+    /// On their commitment, twins that we received share a script, and all bear the earliest expiry.
+    fn last_expiry(&self, htlc: PastHtlc) -> u32 {
+        let listed = self.circumstances.record.states().flat_map(|state| state.live_htlcs());
+        listed
+            .filter(|twin| twin.direction == htlc.direction && twin.payment_hash == htlc.payment_hash)
+            .fold(htlc.cltv_expiry, |last, twin| last.max(twin.cltv_expiry))
     }
 
     fn spent_htlc(&mut self, outpoint: OutPoint, htlc: PastHtlc, spend: &Spend) {

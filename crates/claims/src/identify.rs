@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bitcoin::{Amount, Script, ScriptBuf, Transaction};
 use channel::tx::{self, CommitmentTx, Scripts};
-use channel::{ChannelId, ChannelParams, ChannelState, PastHtlc, Point, Side};
+use channel::{ChannelId, ChannelParams, ChannelState, Closing, PastHtlc, Point, Side};
 use quorum::{Channel, History};
 use rustc_hash::FxHashMap;
 use signer::Signer;
@@ -69,9 +69,8 @@ pub(crate) fn identify(
 ) -> Closure {
     let transaction = &*spend.transaction;
     let Some(number) = tx::commitment_number(params, transaction) else {
-        let pays_us = transaction.output.iter().any(|output| *output.script_pubkey == *signer.sweep_script());
         let mut closure = Matcher::new(params, transaction).finish(Kind::Unknown, ScriptBuf::new());
-        if pays_us || record.frozen().is_some() {
+        if could_be_cooperative(signer, record, transaction) {
             (closure.kind, closure.unexplained) = (Kind::Cooperative, 0);
         }
         return closure;
@@ -97,6 +96,22 @@ pub(crate) fn identify(
         let best = readings.min_by_key(|closure| closure.unexplained);
         best.unwrap_or_else(|| Matcher::new(params, transaction).finish(Kind::Unknown, ScriptBuf::new()))
     })
+}
+
+/// Whether the signer would agree to these outputs. Being frozen proves nothing: any spend freezes a channel.
+fn could_be_cooperative(signer: &Signer, record: &Channel, transaction: &Transaction) -> bool {
+    let paid = |to_us: bool| {
+        let outputs = transaction.output.iter();
+        let chosen = outputs.filter(|output| (*output.script_pubkey == *signer.sweep_script()) == to_us);
+        chosen.map(|output| output.value.to_sat()).sum()
+    };
+    let terms = Closing {
+        to_holder_sat: paid(true),
+        to_counterparty_sat: paid(false),
+        holder_script: signer.sweep_script().to_bytes(),
+        counterparty_script: Vec::new(),
+    };
+    record.states().any(|state| signer.check_closing(state, &terms).is_ok())
 }
 
 pub(crate) fn holder_commitment(signer: &Signer, state: &ChannelState) -> Option<CommitmentTx> {

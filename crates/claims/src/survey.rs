@@ -56,7 +56,8 @@ pub(crate) fn survey(
             }
             let is_ours = match &claim.recipe {
                 Recipe::Commitment { state, .. } => is_our_commitment(signer, state, &transaction),
-                _ => pays_us(signer, &transaction),
+                Recipe::Htlcs { .. } => is_htlc_transaction(&transaction, *outpoint),
+                Recipe::Sweep { .. } | Recipe::Split { .. } => pays_only_us(signer, &transaction),
             };
             if is_ours {
                 partial.0.covered.push(*outpoint);
@@ -110,9 +111,15 @@ fn add_fees(node: &dyn Node, partials: Vec<Partial>) -> Result<Vec<Standing>, Er
     Ok(partials.into_iter().map(finish).collect())
 }
 
-fn pays_us(signer: &Signer, transaction: &Transaction) -> bool {
+/// On our commitment only we can complete the five-item witness of an HTLC transaction. Theirs has three.
+fn is_htlc_transaction(transaction: &Transaction, spent: OutPoint) -> bool {
+    transaction.input.iter().any(|input| input.previous_output == spent && input.witness.len() == 5)
+}
+
+/// One output would prove nothing, as the counterparty can add it to a claim that is meant to stall.
+fn pays_only_us(signer: &Signer, transaction: &Transaction) -> bool {
     let ours = [signer.sweep_script(), signer.fee_script()];
-    transaction.output.iter().any(|output| ours.contains(&output.script_pubkey.as_script()))
+    transaction.output.iter().all(|output| ours.contains(&output.script_pubkey.as_script()))
 }
 
 fn is_our_commitment(signer: &Signer, state: &ChannelState, transaction: &Transaction) -> bool {

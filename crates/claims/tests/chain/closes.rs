@@ -136,6 +136,26 @@ fn an_unknown_spend_raises_an_alarm_and_our_balance_is_still_collected() {
     assert!(!world.events.contains(&Event::Resolved { channel: id }));
 }
 
+#[test]
+fn a_theft_in_the_form_of_a_cooperative_close_stays_unknown_once_the_channel_is_frozen() {
+    for left_to_us in [0, 1_000] {
+        let mut world = World::on(simchain::Chain::without_script_checks(), &[]);
+        for id in world.open_many(2) {
+            let state = world.state(id);
+            let mut terms = state.closing(world.signer().sweep_script());
+            terms.to_counterparty_sat += terms.to_holder_sat - left_to_us;
+            terms.to_holder_sat = left_to_us;
+            world.give_to_miner([tx::closing_tx(state.params(), &terms)]);
+            world.mine(3);
+            world.leap(200);
+            world.mine(1);
+            assert!(world.is_sealed_anywhere(id) && told(&world, id, Spender::Unknown));
+            assert!(!told(&world, id, Spender::Cooperative));
+            assert!(!world.events.contains(&Event::Resolved { channel: id }));
+        }
+    }
+}
+
 /// electrum 8684.
 #[test]
 fn no_secret_is_released_for_the_state_that_a_racing_close_publishes() {

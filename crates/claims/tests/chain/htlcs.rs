@@ -1,5 +1,7 @@
 //! HTLC deadlines, claims and preimages.
 
+use bitcoin::absolute::LockTime;
+use bitcoin::{Amount, OutPoint, Script, Sequence, Transaction, TxIn, TxOut, Witness};
 use channel::Direction::{Offered, Received};
 use channel::{ChannelId, Commitment, Direction, Htlc};
 use quorum::{Event, Fact};
@@ -167,5 +169,58 @@ fn twin_htlcs_are_each_claimed_also_when_the_preimage_comes_after_the_freeze() {
         }
         world.assert_coins_add_up(commitment.to_holder_sat + 8 * 30_000);
         assert!(world.sent.iter().all(|sent| sent.outcome.is_ok()), "a claim went out before its own expiry");
+    }
+}
+
+/// On their commitment such twins share a script, so no output can be told to be the early one.
+#[test]
+fn a_channel_is_kept_until_the_last_of_its_twin_htlcs_has_long_expired() {
+    let mut world = World::new();
+    let (id, height) = (world.open(), world.height());
+    let twins = [30, 300].map(|expiry| htlc(Received, PREIMAGE, height + expiry));
+    let commitment = world.update_with(id, 0, 0, only(&twins));
+    world.publish_edited(id, &commitment);
+    world.mine(3);
+    world.leap(200);
+    world.mine(1);
+    assert!(!world.events.contains(&Event::Resolved { channel: id }));
+    world.save_facts(id, vec![Fact::Preimage(PREIMAGE)]);
+    world.mine(1);
+    world.assert_coins_add_up(commitment.to_holder_sat + 2 * 30_000);
+}
+
+#[test]
+fn a_slow_rival_claim_that_pays_us_dust_is_not_taken_for_ours() {
+    for ours in [true, false] {
+        let mut world = World::on(simchain::Chain::without_script_checks(), &[250_000; 20]);
+        let (id, commitment) = with_one(&mut world, Offered, 10);
+        if ours {
+            world.close(&[id], 6)
+        } else {
+            drop(world.publish_edited(id, &commitment))
+        }
+        world.mine(3);
+        let closed = world.chain.spender(world.funding(id)).unwrap().transaction;
+        let vout = closed.output.iter().position(|output| output.value.to_sat() == 30_000).unwrap();
+        let contested = OutPoint::new(closed.compute_txid(), vout as u32);
+
+        // It pays more than our claim would in all, at half the going rate.
+        world.set_fees(20, 1);
+        let pay = |sat, script: &Script| TxOut { value: Amount::from_sat(sat), script_pubkey: script.into() };
+        let mut output = vec![pay(1_000, &world.state(id).payout_script()); 20];
+        output.push(pay(1_000, world.signer().fee_script()));
+        let input = TxIn {
+            previous_output: contested,
+            sequence: Sequence(1),
+            witness: Witness::from_slice(&[[1]; 3]),
+            ..TxIn::default()
+        };
+        let rival =
+            Transaction { input: vec![input], output, lock_time: LockTime::ZERO, ..(*closed).clone() };
+        world.chain.broadcast(std::slice::from_ref(&rival)).unwrap();
+        world.leap(commitment.htlcs[0].cltv_expiry - world.height());
+        world.mine(1);
+        let winner = world.chain.confirmed_spender(contested);
+        assert!(winner.is_some_and(|txid| txid != rival.compute_txid()), "{ours}");
     }
 }
