@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::consensus::{Decodable, deserialize, serialize};
-use bitcoin::{Block, BlockHash, FeeRate, OutPoint, ScriptBuf, Transaction, Txid};
+use bitcoin::{Block, BlockHash, FeeRate, Network, OutPoint, ScriptBuf, Transaction, Txid};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
@@ -53,6 +53,15 @@ impl Client {
     pub async fn tip(&self) -> Result<Tip, Error> {
         let info = self.chain_info().await?;
         Ok(Tip { height: info.height, hash: info.hash })
+    }
+
+    /// Fails unless the node is level with `network`. Any other node would show no cheat, and seem healthy.
+    pub async fn current_tip(&self, network: Network) -> Result<Tip, Error> {
+        let ChainInfo { network: found, height, hash, syncing } = self.chain_info().await?;
+        if found != network {
+            return Err(Error::WrongNetwork { found, expected: network });
+        }
+        if syncing { Err(Error::Syncing { height }) } else { Ok(Tip { height, hash }) }
     }
 
     /// Returns the tip as soon as it is not `known`, or after `patience` whatever it is.

@@ -1,5 +1,6 @@
 //! Failures of a call, and Core's error codes.
 
+use bitcoin::Network;
 use serde::{Deserialize, Serialize};
 
 /// Why a call gave no usable answer.
@@ -16,6 +17,10 @@ pub enum Error {
     Unauthorized,
     #[error("the Bitcoin node answered with HTTP status {0}")]
     Http(u16),
+    #[error("the Bitcoin node is on {found}, but the cluster is on {expected}")]
+    WrongNetwork { found: Network, expected: Network },
+    #[error("the Bitcoin node is still catching up with the chain, at height {height}")]
+    Syncing { height: u32 },
     #[error("cannot read the Bitcoin node's answer: {0}")]
     Malformed(String),
     #[error("the Bitcoin node answered: {0}")]

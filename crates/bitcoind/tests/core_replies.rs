@@ -81,6 +81,20 @@ async fn the_main_chain_is_recognised() {
 }
 
 #[tokio::test]
+async fn a_node_on_another_network_or_still_catching_up_has_no_current_tip() {
+    let tip = async |chain: &str, syncing: bool| {
+        let info =
+            json!({"chain": chain, "blocks": 9, "bestblockhash": HASH, "initialblockdownload": syncing});
+        answering(&info.to_string()).await.current_tip(Network::Bitcoin).await
+    };
+    assert_eq!(tip("main", false).await.unwrap().height, 9);
+    assert!(matches!(tip("main", true).await, Err(Error::Syncing { height: 9 })));
+    for other in ["test", "testnet4", "signet", "regtest"] {
+        assert!(matches!(tip(other, false).await, Err(Error::WrongNetwork { .. })), "{other}");
+    }
+}
+
+#[tokio::test]
 async fn an_aborted_scan_is_not_an_empty_wallet() {
     let scan = |success| {
         format!(

@@ -66,7 +66,7 @@ impl Watcher {
             .on_thread_start(lower_priority)
             .build()?;
         let (running, stopped) = watch::channel(());
-        let node = RpcNode::new(&config.chain, urgent.handle().clone(), stopped)?;
+        let node = RpcNode::new(&config.chain, config.cluster.network, urgent.handle().clone(), stopped)?;
         let mut engine = Engine::new(config.index, &signer, Duration::ZERO);
         let tools = Arc::new(Tools { signer, history, node, inbox: inbox.clone() });
         let thread = thread::Builder::new().name("watcher".to_owned()).spawn(move || {

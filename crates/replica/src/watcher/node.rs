@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bitcoin::{Block, BlockHash, FeeRate, OutPoint, Script, Transaction, Txid};
+use bitcoin::{Block, BlockHash, FeeRate, Network, OutPoint, Script, Transaction, Txid};
 use bitcoind::{Client, Coin, Error, Header, MempoolEntry, MempoolInfo, Rejection, Spender, Tip};
 use claims::Node;
 use tokio::{runtime, sync::watch};
@@ -16,6 +16,7 @@ const LARGE_CALL_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) struct RpcNode {
     small: Client,
     large: Client,
+    network: Network,
     runtime: runtime::Handle,
     /// Closes when the replica stops, which ends every call at once.
     running: watch::Receiver<()>,
@@ -24,13 +25,14 @@ pub(super) struct RpcNode {
 impl RpcNode {
     pub fn new(
         access: &ChainAccess,
+        network: Network,
         runtime: runtime::Handle,
         running: watch::Receiver<()>,
     ) -> Result<Self, Error> {
         let client = Client::new(&access.url, &access.user, &access.password)?;
         let (small, large) =
             (client.with_timeout(SMALL_CALL_TIMEOUT), client.with_timeout(LARGE_CALL_TIMEOUT));
-        Ok(Self { small, large, runtime, running })
+        Ok(Self { small, large, network, runtime, running })
     }
 
     fn wait<T>(&self, call: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
@@ -47,7 +49,7 @@ impl RpcNode {
 
 impl Node for RpcNode {
     fn tip(&self) -> Result<Tip, Error> {
-        self.wait(self.small.tip())
+        self.wait(self.small.current_tip(self.network))
     }
 
     fn header(&self, hash: BlockHash) -> Result<Option<Header>, Error> {
