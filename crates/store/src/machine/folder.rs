@@ -11,7 +11,7 @@ use std::{
 use parking_lot::Mutex;
 
 use super::{
-    create_folder, lock_folder,
+    FolderLock, create_folder, lock_folder,
     lsm::LsmTable,
     pace::{CHUNK, Pace},
     read_if_present, sync_folder,
@@ -28,7 +28,7 @@ const RECORDS: &str = "records";
 const HISTORY: &str = "history";
 
 pub(crate) struct Folder {
-    _lock: File,
+    _lock: FolderLock,
     path: PathBuf,
     /// The segment last written, kept open.
     writing: Mutex<Option<(u32, File)>>,

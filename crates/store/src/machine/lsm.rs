@@ -60,6 +60,10 @@ pub(super) struct LsmTable {
 impl LsmTable {
     pub fn open(path: &Path, kind: TableKind, pace: Pace) -> Result<Self> {
         verify_manifest(path)?;
+        if path.exists() {
+            // Opening deletes the files of older manifests, so a killed process's last rename must be durable.
+            sync_folder(path)?;
+        }
         let writeback = Writeback { folder: path.join("tables"), pace };
         let counter = SequenceNumberCounter::default();
         let block_bytes = match kind {
@@ -75,7 +79,6 @@ impl LsmTable {
             .with_compaction_filter_factory(Some(Arc::new(writeback.clone())))
             .open()
             .map_err(|error| engine_error(error, path))?;
-        sync_folder(path)?;
         counter.set(tree.get_highest_seqno().map_or(1, |highest| highest + 1));
         let table = Self { tree, kind, path: path.to_owned(), writeback, merging: Mutex::new(()) };
         table.verify_files()?;

@@ -23,10 +23,19 @@ fn create_folder(path: &Path) -> Result<()> {
 }
 
 /// The lock is on the folder itself, so wiping the folder's contents cannot break it.
-fn lock_folder(path: &Path) -> Result<File> {
+struct FolderLock(File);
+
+impl Drop for FolderLock {
+    /// Closing is not enough: a child process that is starting holds a copy of the descriptor.
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
+}
+
+fn lock_folder(path: &Path) -> Result<FolderLock> {
     let folder = File::open(path).doing("open", path)?;
     match folder.try_lock() {
-        Ok(()) => Ok(folder),
+        Ok(()) => Ok(FolderLock(folder)),
         Err(TryLockError::WouldBlock) => Err(Error::InUse(path.to_owned())),
         Err(TryLockError::Error(cause)) => Err(cause).doing("lock", path),
     }
@@ -40,5 +49,20 @@ fn read_if_present(path: &Path) -> Result<Option<Vec<u8>>> {
     match std::fs::read(path) {
         Err(cause) if cause.kind() == std::io::ErrorKind::NotFound => Ok(None),
         read => read.map(Some).doing("read", path),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lock_ends_with_its_holder_though_a_copy_of_the_descriptor_lives_on() {
+        let folder = tempfile::tempdir().unwrap();
+        let lock = lock_folder(folder.path()).unwrap();
+        let _copy = lock.0.try_clone().unwrap();
+        assert!(matches!(lock_folder(folder.path()), Err(Error::InUse(_))));
+        drop(lock);
+        assert!(lock_folder(folder.path()).is_ok());
     }
 }

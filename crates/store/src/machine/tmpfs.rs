@@ -7,7 +7,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use super::{create_folder, lock_folder, read_if_present};
+use super::{FolderLock, create_folder, lock_folder, read_if_present};
 use crate::{Error, Result, error::Doing, medium::WitnessMemory};
 
 /// `TMPFS_MAGIC` and `RAMFS_MAGIC` of statfs(2).
@@ -16,7 +16,7 @@ const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
 pub(crate) struct Tmpfs {
-    _lock: File,
+    _lock: FolderLock,
     path: PathBuf,
     file: Option<File>,
     boot_id: [u8; 16],
