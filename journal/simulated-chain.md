@@ -39,7 +39,8 @@ policy document and `submitpackage` source of earlier versions; the RPC help for
 `scantxoutset`; and, from projects derived from Core, the cluster mempool's replacement and package checks,
 the mapping of errors to codes, and `gettxspendingprevout`. The reply fields of the long-standing calls
 (`getblockchaininfo`, `getblockheader`, `gettxout`, `getmempoolinfo`, `getmempoolentry`, `estimatesmartfee`) and
-the standardness reasons were written from memory.
+the standardness reasons were written from memory. The fields were later compared with the published RPC help
+([conformance.md](conformance.md)).
 
 The reading found one gap: Core refuses to burn value in an unspendable output, and the simulator did not.
 Core's default cap of 10,000 sat/vB is judged for each transaction alone, so a 180 vB child paying 50 sat/vB

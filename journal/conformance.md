@@ -1,0 +1,55 @@
+# Reading the code against what it relies on
+
+The tests share the code's assumptions, so the code was also read against the specifications and sources
+themselves. The question throughout was what a counterparty could legally do to cost us money.
+
+| code | read against |
+| --- | --- |
+| `channel`, `signer`, `claims` | the BOLTs at a377265: BOLT 5, BOLT 2's closing and HTLC deadlines, BOLT 3's closing transactions and dust limits. Commitments and scripts rest on BOLT 3's vectors and the comparison with LDK |
+| `store` | `lsm-tree` 3.1.10: ingestion, table writer, manifest, recovery, and the order of deletion in a merge |
+| `ldk` | `lightning` 0.2.9: the contracts of `ChannelSigner` and `EcdsaChannelSigner` |
+| `bitcoind` | Core's published RPC help, in the versions listed below |
+
+## Mismatches, all fixed
+
+The first three were each shown by a test that failed before the fix.
+
+| what was wrong | the cost | the fix |
+| --- | --- | --- |
+| Received HTLCs with one hash share a script on the counterparty's commitment, and all were given the earliest expiry. The channel was pruned 100 blocks after it | A later twin's preimage found no channel, and that HTLC was lost. Whoever routes both can arrange it | The channel is kept until 100 blocks after the last twin |
+| A spend that was no commitment counted as cooperative if the channel was frozen, or if it paid us anything. But every spend freezes the channel | A theft with a leaked seed became a cooperative close, and the channel was pruned. BOLT 5 requires a warning | Its outputs must be terms that the signer would accept |
+| A mempool transaction counted as ours if one output paid us | The counterparty could add dust for us to a large, slow HTLC claim, and we took its fee for our own bid and waited | A sweep is ours if every output is, and an HTLC transaction if it has the witness that only we can make |
+| `chain` and `initialblockdownload` were parsed and never looked at | A replica whose node was on testnet, or years behind, saw no cheat and reported good health | Either is an error, and raises the alarm for not watching the chain |
+| The engine deletes the files of older manifests as it opens, and the store flushed the folder only afterwards | A kill between the manifest's rename and its flush, and then a power cut during the next open, could leave a damaged table | The folder is flushed first. No test shows this: it needs a file system that reorders a folder's changes |
+| A folder's `flock` was released by closing it, but lasts while any copy of the descriptor does | One store test failed with "in use". The likely cause is a child process that another test was starting | The lock is released explicitly |
+
+## What held
+
+- The funding key signs five things: the counterparty's commitment, locked until the update is saved; our
+  commitment, a cooperative close and our anchor's child, each only with a certificate for that very state; and an
+  announcement, whose 174 bytes cannot be the 228 hashed for a funding output or the 197 for an anchor.
+- The engine flushes each table and its folder, then the manifest and its folder, then renames `current` and
+  flushes again. A commit is one manifest, so it is atomic, and a merge deletes its inputs only after that.
+  Sequence numbers resume above every ingested table. The store itself makes the two checks that the engine
+  leaves out at open, of the manifest and of whole files.
+- The LDK signer defers only calls that LDK allows to be deferred, and repeats its answers.
+- Reply fields match the help for `getblockchaininfo` (29, 32), `getblockheader` (24), `getmempoolinfo` (30, 32),
+  `getmempoolentry` (27), `estimatesmartfee` (22) and `gettxout` (0.20), as do the options of
+  `gettxspendingprevout` (31).
+
+## Known, and left
+
+- `option_simple_close` has another sequence and lock time, and cannot be signed.
+- A peer with a dust limit over 546 sat may trim a balance that the signer will not give up. That channel has to
+  be force-closed. So does one whose agreed close has an output too small to relay, at its deadline.
+- Pinning and replacement cycling are met only by outbidding and by sending again with each block.
+- A counterparty may reuse our basepoints as its own. That puts its money under our keys, and is not refused.
+
+## Not checked
+
+- Nothing has run against Bitcoin Core, and its source for version 31 was not read.
+- The RPC help gives neither the words of a rejection nor the standardness rules. An unknown reason counts as
+  invalid, which raises an alarm and is tried again.
+- The help for 31 was found only for `gettxspendingprevout`. In 32 `estimatesmartfee` by default returns the
+  lower of two estimators, and the effect on bids is not known.
+- LDK's own code was read only around `revoke_and_ack`. The rest of its behaviour rests on the routing example.
