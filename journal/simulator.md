@@ -1,0 +1,62 @@
+# The seeded simulator
+
+The protocol had 24 directed tests, each an order of events that somebody had thought of. The simulator was
+to find the others, at no more than 150 ms of CPU a seed so that a million seeds stay affordable. All times
+here are from a machine that was busy with other work.
+
+## What the oracle trusts
+
+The plain choice is to check what clients are told. That misses a secret which three replicas have given
+away in messages that the client happened not to get. So the oracle collects every share as it is sent, and
+tries the real `open` on every three, paying no heed to stamps or vectors. It also follows what each disk has
+flushed, and requires three holders at every instant. That made it sharp: answering before the flush fails
+at seed 0, with no crash needed. The price is that some rules (stamps on disk, a page after its vector's
+flush) are steps in the safety argument and not promises, and would have to change with the protocol.
+
+Real signatures cost about 1 ms an update. A fake signer was not needed: a seed took 36 ms at first, and
+56 ms with a chain in a quarter of them.
+
+## Bugs found
+
+None lets a revoked state be signed. Each now has a directed test.
+
+| bug | how often | fix |
+| --- | --- | --- |
+| A close was answered "refused, and nothing changed", while a copy sent to a slower replica went on to freeze the channel. | 19 of 5,000 seeds | A refusal needs every replica that was asked to have declined, and none to have sealed for it. Otherwise the outcome is unknown. |
+| A new cluster could wait for ever. A blank replica was trusted for one busy channel and took its opening, and three blank stores beside a channel look like three lost disks. | 10 of 5,000 | No page of busy channels counts while three stores are blank. |
+| A channel was sealed on an opening that was never saved, and the only copy was lost. The freeze was tried for ever. | 2 of 5,000 | Three seals with no state prove that nothing was or can be saved, so it becomes a tombstone. |
+| A true preimage was refused as invalid. A doubted replica judged it on old data and was trusted by the time it answered. Two others were merely behind. | 1 of 30,000 | Trust counts as of when the facts were taken. |
+
+Two more were found by reading the code beside the model, and fixed with these: a replica that slept before
+its turn froze a channel for a reason long gone, and a writer could offer a second update for the place of
+one that it gave up at a seal.
+
+## False alarms
+
+Each was a mistake in the simulator, and was traced to its cause before anything changed.
+
+- A failed write at the very instant the storm ended counted as a sound disk failing.
+- "A minority broadcasts nothing" (10 of 20,000) took a commitment's confirmation for the cause of sending
+  that same commitment with its child.
+- "A buried channel is pruned" (1) stopped mining while a penalty that was not owed sat in the mempool. The
+  replica had a revocation that the node was never told was saved.
+- "A majority finishes all work" (1): the fake node skipped half of a state, and was rightly refused.
+- "The coins add up" (1) allowed a penalty no change, after penalties began to draw on the fee wallet. It now
+  allows back at most what the wallet put in.
+
+## What it missed at first
+
+With those fixed it looked finished. But 16 of 72 mutants survived 2,000 seeds, and
+several more were "caught" only by a false alarm.
+
+| guess or gap | what showed it | change |
+| --- | --- | --- |
+| Cuts acted when a message was sent. | A fault aimed at a share could not hold back the same update's other copies, so shares that ignore the vector survived. | Cuts act on arrival. Caught at seed 188. |
+| "Three disks hold it" was enough for rejoins. | It bites only when exactly three do. A rejoin that stops after one page survived. | A rejoin must end with all that was saved when it began. Seed 0. |
+| Losing 45% of a round's messages would leave rival tails. | Taking any tail, copying a lower stamp and keeping the lowest choice all survived 3,000 seeds. | Each round reaches a random three, or fewer if it writes. With focused seeds and the next row: seeds 114, 131 and 103. |
+| Restarting the node often would give rival updates. | The log showed 40 nodes in a row sending the same opening. | A restarted node mostly keeps what was saved. Saves beside a rival tail rose from 15 to 49 in 3,000 seeds. |
+| The counterparty would race penalties by chance. | A second stage was owed a penalty in 3 of 2,000 seeds. | It sends them right after the cheat confirms, and chain seeds have more HTLCs: 415 of 20,000. |
+| Coverage, once had, stays. | Pages grew from 1,024 to 8,192 channels, and no rejoin had a second page any more. Nothing failed. | The tombstones follow the constant, and the fixed seeds require the path. |
+
+A few windows are still too narrow or too large for it, and only directed tests hold those rules. The table
+in [Testing](../docs/testing.md#mutants) names them.
