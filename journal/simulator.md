@@ -60,3 +60,7 @@ several more were "caught" only by a false alarm.
 
 A few windows are still too narrow or too large for it, and only directed tests hold those rules. The table
 in [Testing](../docs/testing.md#mutants) names them.
+
+The mutants found gaps in the directed tests too. No test minded a vote under a lower ballot, a certificate
+attached to another state, or a writer that does not read again under a new epoch, and the simulator needed
+3,000 to 12,000 seeds for each. All three have tests now.

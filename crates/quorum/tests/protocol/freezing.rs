@@ -220,3 +220,34 @@ fn quick_refusals_do_not_lengthen_the_wait_for_a_close_that_is_then_lost() {
         assert!(bench.now - healed < limit, "waited {:?}", bench.now - healed);
     }
 }
+
+/// Gives replica 0, which is cut off, a request from replica 1, and returns its answer if it has one.
+fn ask_alone(bench: &mut Bench, request: Request) -> Option<Answer> {
+    let message = Message { id: 7, vector: Vector::default(), body: Body::Request(request) };
+    bench.replicas[0].as_mut().unwrap().receive(bench.now, Address::Replica(1), message);
+    bench.deliver();
+    bench.held.drain(..).find_map(|(.., message)| match message.body {
+        Body::Answer(answer) if message.id == 7 => Some(answer),
+        _ => None,
+    })
+}
+
+#[test]
+fn a_replica_takes_no_lower_ballot_and_no_certificate_for_another_state() {
+    let mut bench = Bench::new();
+    let state = bench.record(0, A).saved.clone().unwrap();
+    bench.connect_only(&[1, 2, 3, 4]);
+    bench.advance(0, A, 1);
+    bench.close(0, A).unwrap();
+    let choose = |counter| Request::Choose {
+        state: state.clone(),
+        ballot: Ballot { counter, random: 0 },
+        intent: FORCED,
+    };
+    assert!(matches!(ask_alone(&mut bench, choose(2)), Some(Answer::Vote(_))));
+    assert!(matches!(ask_alone(&mut bench, choose(1)), Some(Answer::Outbid(_))));
+
+    let certificate = bench.record(1, A).frozen().unwrap().1.clone();
+    ask_alone(&mut bench, Request::Certify { channel: A, certificate });
+    assert!(bench.record(0, A).frozen().is_none());
+}

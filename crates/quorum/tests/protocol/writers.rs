@@ -2,6 +2,14 @@ use quorumwatch_quorum::*;
 
 use crate::bench::*;
 
+fn promise_to_a_dead_rival(bench: &mut Bench) {
+    let epoch = Epoch { counter: 50, random: 1 };
+    for replica in bench.replicas.iter_mut().flatten() {
+        let body = Body::Request(Request::Promise(epoch));
+        replica.receive(bench.now, Address::Client(0), Message { id: 1, vector: Vector::default(), body });
+    }
+}
+
 #[test]
 fn an_old_writer_that_wakes_with_work_in_hand_is_fenced() {
     let mut bench = Bench::new();
@@ -54,11 +62,22 @@ fn a_node_on_an_old_backup_gets_no_secret() {
 #[test]
 fn a_rival_that_died_before_announcing_does_not_stop_the_writer() {
     let mut bench = Bench::new();
-    let epoch = Epoch { counter: 50, random: 1 };
-    for replica in bench.replicas.iter_mut().flatten() {
-        let body = Body::Request(Request::Promise(epoch));
-        replica.receive(bench.now, Address::Client(0), Message { id: 1, vector: Vector::default(), body });
-    }
+    promise_to_a_dead_rival(&mut bench);
     bench.advance(0, A, 1);
     assert_eq!(bench.status(0).epoch, 51);
+}
+
+#[test]
+fn a_writer_that_takes_a_new_epoch_keeps_an_update_whose_outcome_was_unknown() {
+    let mut bench = Bench::new();
+    bench.pass_only(|_, _, message| !matches!(message.body, Body::Answer(Answer::Accepted(_))));
+    let before = bench.peers[&A].clone();
+    let unknown = bench.next_step(A, 1);
+    assert_eq!(bench.save(0, A, unknown), Err(Error::Unknown));
+    promise_to_a_dead_rival(&mut bench);
+    bench.heal();
+    bench.wait(3000);
+    bench.peers.insert(A, before);
+    let other = bench.next_step(A, 2);
+    assert_eq!(bench.save(0, A, other).unwrap().seq, 2);
 }
