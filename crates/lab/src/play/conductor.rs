@@ -205,8 +205,7 @@ impl Conductor<'_> {
             let t = stage.clock.now();
             let record = stage.observer.read(self.traffic.saved(ch)?.0).await;
             Some(record.map(|record| {
-                let state = record.frozen().map(|(state, _)| state).or(record.newest());
-                let state = state.and_then(|state| state.holder_number());
+                let state = record.current().and_then(|state| state.holder_number());
                 (!record.pruned)
                     .then(|| ClientLine { state, ..stage.line(Request::Read, ch, t, Outcome::Found) })
             }))
