@@ -73,9 +73,10 @@ impl Handle {
         self.drive(|machine, now| machine.status(now))
     }
 
-    pub(crate) fn run(&self, job: Job) {
+    /// `write` gets the link on which the answer is queued, and must see that it is flushed.
+    pub(crate) fn run(&self, job: Job, write: impl FnOnce(Option<wire::Link>)) {
         let (answer, outcome) = job.run(&self.0.signer, &self.0.history);
-        self.0.dispatcher.perform(answer.map(|(to, message)| Action::Send(to, message)));
+        write(answer.and_then(|(to, message)| self.0.dispatcher.queue(to, message)));
         if let Some(outcome) = outcome {
             self.drive(|machine, now| machine.finished(now, outcome));
         }
