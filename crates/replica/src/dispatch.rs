@@ -8,11 +8,7 @@ use std::sync::Arc;
 use quorum::{Action, Address, Message};
 use tokio::sync::mpsc;
 
-use crate::{
-    routes::{Batch, Routes},
-    watcher::Inbox,
-    workers::Lanes,
-};
+use crate::{routes::Routes, watcher::Inbox, workers::Lanes};
 
 /// A replica sends itself a few messages for each freeze or look in progress.
 const MAX_OWN_MESSAGES: usize = 1 << 17;
@@ -34,17 +30,7 @@ impl Dispatcher {
     }
 
     pub fn perform(&self, actions: impl IntoIterator<Item = Action>) {
-        self.perform_in(&mut self.routes.batch(), actions);
-    }
-
-    /// Queues a message, and leaves flushing its link to the caller.
-    pub fn queue(&self, to: Address, message: Message) -> Option<wire::Link> {
         let mut batch = self.routes.batch();
-        self.perform_in(&mut batch, [Action::Send(to, message)]);
-        batch.take_unflushed()
-    }
-
-    fn perform_in(&self, batch: &mut Batch, actions: impl IntoIterator<Item = Action>) {
         for action in actions {
             match action {
                 Action::Send(to, message) if to == Address::Replica(self.index) => {

@@ -73,10 +73,9 @@ impl Handle {
         self.drive(|machine, now| machine.status(now))
     }
 
-    /// `write` gets the link on which the answer is queued, and must see that it is flushed.
-    pub(crate) fn run(&self, job: Job, write: impl FnOnce(Option<wire::Link>)) {
+    pub(crate) fn run(&self, job: Job) {
         let (answer, outcome) = job.run(&self.0.signer, &self.0.history);
-        write(answer.and_then(|(to, message)| self.0.dispatcher.queue(to, message)));
+        self.0.dispatcher.perform(answer.map(|(to, message)| Action::Send(to, message)));
         if let Some(outcome) = outcome {
             self.drive(|machine, now| machine.finished(now, outcome));
         }

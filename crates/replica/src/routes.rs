@@ -53,11 +53,6 @@ impl Batch<'_> {
         }
     }
 
-    /// Hands over the duty to flush the link last used.
-    pub fn take_unflushed(&mut self) -> Option<Link> {
-        self.used.pop().map(|(_, link)| link)
-    }
-
     fn link(&mut self, route: Route) -> Option<&Link> {
         let position = self.used.iter().position(|(used, _)| *used == route).or_else(|| {
             self.used.push((route, self.routes.0.read().get(&route)?.clone()));

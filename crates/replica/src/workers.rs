@@ -11,8 +11,6 @@ use std::{
 use parking_lot::{Mutex, MutexGuard};
 use quorum::{Address, Job, Message};
 
-use wire::Link;
-
 use crate::Handle;
 
 /// Room to check the tail of every channel in a mass close.
@@ -21,10 +19,6 @@ const MAX_LIGHT_JOBS: usize = 16_384;
 const MAX_HEAVY_JOBS: usize = 512;
 /// By now the asker has asked again or asked elsewhere, so a replica that wakes from a pause skips its backlog.
 const STALE_AFTER: Duration = Duration::from_secs(2);
-/// With this many other workers about to finish, an answer waits to share a packet with theirs. A packet
-/// for each answer took a quarter of the writer's thread at 30,000 updates a second.
-const CROWD: usize = 3;
-const MAX_HELD_ANSWERS: usize = 8;
 /// On a full machine, heavy work gets about a tenth of the time that anything else does.
 #[cfg(target_os = "linux")]
 const HEAVY_NICENESS: i32 = 10;
@@ -61,9 +55,6 @@ struct Queues {
     updates: VecDeque<(Instant, Job)>,
     /// The last to go idle is woken first, because its core still has the curve's tables in cache.
     idle: Vec<Thread>,
-    busy: usize,
-    /// A link for each answer that is queued on it and not yet written.
-    held: Vec<Link>,
 }
 
 impl Lane {
@@ -93,29 +84,13 @@ impl Lane {
             // A thread can wake unasked, and must then not be counted as idle.
             queues.idle.retain(|thread| thread.id() != me.id());
             match queues.first.pop_front().or_else(|| queues.updates.pop_front()) {
-                Some((queued, job)) if queued.elapsed() < STALE_AFTER => {
-                    queues.busy += 1;
-                    return Some(job);
-                }
+                Some((queued, job)) if queued.elapsed() < STALE_AFTER => return Some(job),
                 Some(_) => {}
                 None => {
                     queues.idle.push(me.clone());
                     MutexGuard::unlocked(&mut guard, thread::park);
                 }
             }
-        }
-    }
-
-    /// Ends a job. Its answer is written now, or by one of the `crowd` or more workers still busy.
-    fn finish(&self, answered_on: Option<Link>, crowd: usize) {
-        let mut guard = self.queues.lock();
-        let Some(queues) = guard.as_mut() else { return };
-        queues.busy -= 1;
-        queues.held.extend(answered_on);
-        if queues.busy < crowd || queues.held.len() >= MAX_HELD_ANSWERS {
-            let held = std::mem::take(&mut queues.held);
-            drop(guard);
-            held.iter().for_each(Link::flush);
         }
     }
 
@@ -140,12 +115,12 @@ impl Workers {
         for is_heavy in (0..light + heavy).map(|number| number >= light) {
             let (lanes, replica) = (workers.lanes.clone(), replica.clone());
             let work = move || {
-                let (lane, crowd) = if is_heavy { (&lanes.heavy, usize::MAX) } else { (&lanes.light, CROWD) };
+                let lane = if is_heavy { &lanes.heavy } else { &lanes.light };
                 if is_heavy {
                     lower_priority();
                 }
                 while let Some(job) = lane.pop() {
-                    replica.run(job, |answered_on| lane.finish(answered_on, crowd));
+                    replica.run(job);
                 }
             };
             let name = if is_heavy { "heavy-worker" } else { "worker" };
