@@ -5,7 +5,7 @@ themselves. The question throughout was what a counterparty could legally do to 
 
 | code | read against |
 | --- | --- |
-| `channel`, `signer`, `claims` | the BOLTs at a377265: BOLT 5, BOLT 2's closing and HTLC deadlines, BOLT 3's closing transactions and dust limits. Commitments and scripts rest on BOLT 3's vectors and the comparison with LDK |
+| `channel`, `signer`, `claims` | the BOLTs, at their own repository's commit a377265: BOLT 5, BOLT 2's closing and HTLC deadlines, BOLT 3's closing transactions and dust limits. Commitments and scripts rest on BOLT 3's vectors and the comparison with LDK |
 | `store` | `lsm-tree` 3.1.10: ingestion, table writer, manifest, recovery, and the order of deletion in a merge |
 | `ldk` | `lightning` 0.2.9: the contracts of `ChannelSigner` and `EcdsaChannelSigner` |
 | `bitcoind` | Core's published RPC help, in the versions listed below |
