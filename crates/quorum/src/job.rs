@@ -1,7 +1,7 @@
 //! Work that needs curve arithmetic or the disk, and so runs off the replica's thread.
 //!
-//! A job holds a snapshot of what it needs. Nothing that happens to the replica meanwhile can make its
-//! answer wrong.
+//! A job holds a snapshot of what it needs. Only history is read live, and pruning deletes it, so an answer
+//! that needed history goes back through the replica before it is sent.
 
 use std::sync::Arc;
 
@@ -92,6 +92,8 @@ pub struct Outcome(pub(crate) Finding);
 
 pub(crate) enum Finding {
     Verdicts(Vec<Verdict>),
+    /// An answer with history in it, which the replica must approve.
+    Copied(ReplyTo, Box<Answer>, Vec<Verdict>),
     Facts(ReplyTo, Vec<Offered>),
 }
 
@@ -137,7 +139,13 @@ impl Job {
         signer: &Signer,
         history: &dyn History,
     ) -> (Option<(Address, Message)>, Option<Outcome>) {
-        let mut runner = Runner { signer, history, verdicts: Vec::new(), htlcs_left: HTLCS_PER_ANSWER };
+        let mut runner = Runner {
+            signer,
+            history,
+            verdicts: Vec::new(),
+            htlcs_left: HTLCS_PER_ANSWER,
+            read_history: false,
+        };
         let answer = match self.work {
             Work::Check { attempt, state, unchecked } => {
                 let checked =
@@ -165,6 +173,9 @@ impl Job {
             }
             Work::SignClosing { record, closing } => sign_closing(signer, &record, &closing),
         };
+        if runner.read_history {
+            return (None, Some(Outcome(Finding::Copied(self.reply, Box::new(answer), runner.verdicts))));
+        }
         (Some(self.reply.with(answer)), runner.outcome())
     }
 }
@@ -210,6 +221,7 @@ struct Runner<'a> {
     history: &'a dyn History,
     verdicts: Vec<Verdict>,
     htlcs_left: usize,
+    read_history: bool,
 }
 
 impl Runner<'_> {
@@ -231,7 +243,10 @@ impl Runner<'_> {
         let record = self.checked(export.record);
         let saved_count = record.saved_count();
         let mut history = match export.history_from {
-            Some(from) if from.1 < saved_count => self.history.rows_from(record.id, from, self.htlcs_left),
+            Some(from) if from.1 < saved_count => {
+                self.read_history = true;
+                self.history.rows_from(record.id, from, self.htlcs_left)
+            }
             _ => Vec::new(),
         };
         let htlcs: usize = history.iter().map(|row| row.htlcs.len()).sum();

@@ -119,6 +119,10 @@ impl Replica {
         self.core.now = now;
         match outcome.0 {
             Finding::Verdicts(verdicts) => verdicts.iter().for_each(|v| acceptor::judge(&mut self.core, v)),
+            Finding::Copied(reply, answer, verdicts) => {
+                verdicts.iter().for_each(|verdict| acceptor::judge(&mut self.core, verdict));
+                source::send_copies(&mut self.core, reply, *answer);
+            }
             Finding::Facts(reply, offered) => self.checked_facts.push(reply, offered),
         }
         self.follow_up();

@@ -4,7 +4,7 @@ use channel::ChannelId;
 
 use super::core::Core;
 use crate::{
-    Answer, ChannelBrief, Cursor, Have, Listing, MAX_POINTS, Meta, Page, Refusal, Scope, Summary,
+    Answer, ChannelBrief, Cursor, Have, Listing, MAX_POINTS, Meta, Page, RecordCopy, Refusal, Scope, Summary,
     job::{Export, ReplyTo, Work},
 };
 
@@ -41,6 +41,22 @@ pub(super) fn copies(core: &mut Core, reply: ReplyTo, haves: Vec<Have>) {
     let haves = &haves[..haves.len().min(PAGE_CHANNELS)];
     let exports = (0..).zip(haves).filter_map(|(place, have)| Some((place, export(core, have)?))).collect();
     core.work(reply, Work::Copies { exports, asked: haves.len() as u32 });
+}
+
+/// A channel that was pruned while its copy was being made may have lost rows, so its tombstone goes instead.
+pub(super) fn send_copies(core: &mut Core, reply: ReplyTo, mut answer: Answer) {
+    let copies = match &mut answer {
+        Answer::Record(copy) => copy.as_mut_slice(),
+        Answer::Copies { copies, .. } => copies,
+        _ => &mut [],
+    };
+    for copy in copies {
+        let record = core.record(copy.record.id);
+        if record.pruned {
+            *copy = RecordCopy { record, history: Vec::new(), more_from: None };
+        }
+    }
+    core.answer_now(reply, answer);
 }
 
 pub(super) fn list(core: &mut Core, reply: ReplyTo, from: ChannelId, limit: u32) {

@@ -48,7 +48,7 @@ pub struct Bench {
     /// What the filter has stopped, which a test may deliver late.
     pub held: Vec<(Address, Address, Message)>,
     passes: Filter,
-    signers: [Arc<Signer>; 5],
+    pub signers: [Arc<Signer>; 5],
     flying: VecDeque<(Address, Address, Message)>,
     results: BTreeMap<Ticket, Result<Reply, Error>>,
     starts: u64,

@@ -251,3 +251,23 @@ fn a_replica_takes_no_lower_ballot_and_no_certificate_for_another_state() {
     ask_alone(&mut bench, Request::Certify { channel: A, certificate });
     assert!(bench.record(0, A).frozen().is_none());
 }
+
+#[test]
+fn a_copy_that_pruning_overtakes_becomes_the_tombstone() {
+    let mut bench = Bench::new();
+    bench.advance(0, A, 2);
+    bench.close(0, A).unwrap();
+    let (now, signer) = (bench.now, bench.signers[0].clone());
+    let replica = bench.replicas[0].as_mut().unwrap();
+    let have = Have { summary: Summary::of(&Channel::empty(A)), history_from: Some((0, 0)) };
+    let body = Body::Request(Request::Look { have, trusted_only: false });
+    replica.receive(now, Address::Replica(1), Message { id: 7, vector: Vector::default(), body });
+    let Some(Action::Run(export)) = replica.take_effects().after_flush.pop() else { panic!("no export") };
+
+    replica.prune(A);
+    let (sent, outcome) = export.run(&signer, &Disk::default());
+    assert!(sent.is_none());
+    replica.finished(now, outcome.unwrap());
+    let Some(Action::Send(_, answer)) = replica.take_effects().now.pop() else { panic!("no answer") };
+    assert!(matches!(answer.body, Body::Answer(Answer::Record(Some(copy))) if copy.record.pruned));
+}
