@@ -130,7 +130,11 @@ impl Job {
 
     /// Drops the job, and gives the answer that sends its asker elsewhere at once.
     pub fn shed(self) -> (Address, Message) {
-        self.reply.with(Answer::Refused(Refusal::Overloaded))
+        self.reply.with(match self.work {
+            // The channel is frozen by now, and a refusal would say that nothing changed.
+            Work::SignClosing { .. } => Answer::Behind,
+            _ => Answer::Refused(Refusal::Overloaded),
+        })
     }
 
     /// The answer is sent at once, and the outcome goes to [`Replica::finished`](crate::Replica::finished).
