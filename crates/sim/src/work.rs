@@ -269,7 +269,7 @@ impl World {
             // The node is out of date, and takes up the newest state by some means of its own.
             Err(Error::Refused(Refusal::Invalid(_))) if is_planned => {
                 self.record.path(true, "a node out of date is refused");
-                let Some(state) = self.oracle.newest_planned(channel).cloned() else { return };
+                let Some(state) = self.oracle.furthest_planned(channel).cloned() else { return };
                 let mut step = self.step_to(&state);
                 step.open = None;
                 self.oracle.introduce(&step, &state, true);

@@ -134,6 +134,12 @@ impl Oracle {
         Some(&self.step(self.channels.get(&id)?.saved.last()?)?.state)
     }
 
+    /// The same for the highest number saved. A twin may have signed the number before it again since.
+    pub fn furthest_planned(&self, id: ChannelId) -> Option<&State> {
+        let saved = self.channels.get(&id)?.saved.iter();
+        saved.filter_map(|state| Some(&self.step(state)?.state)).max_by_key(|state| state.number())
+    }
+
     /// The same for the newest update that left both sides at one number.
     pub fn newest_whole(&self, id: ChannelId) -> Option<&State> {
         let mut saved = self.channels.get(&id)?.saved.iter();
