@@ -5,8 +5,6 @@ use std::time::Duration;
 use super::link::Link;
 use crate::{REPLICAS, ReplicaSet, Time, job::HEAVY_SIGNATURES, poll::doubled, replicas};
 
-/// How many replicas get each duty before any is late.
-const ASKED_AT_FIRST: usize = 1;
 const LEAST_PATIENCE: Duration = Duration::from_millis(2);
 const MOST_PATIENCE: Duration = Duration::from_secs(1);
 /// A duty is late when it has taken this many times the usual. Overload raises the usual for everyone,
@@ -50,8 +48,8 @@ pub(super) struct Roster {
 }
 
 impl Roster {
-    /// The replicas that get the duty now: some at first, and one more whenever it is late.
-    pub fn assign(&mut self, link: &Link, duty: &mut Duty) -> ReplicaSet {
+    /// The replica that gets the duty now: one at first, and one more whenever it is late.
+    pub fn assign(&mut self, link: &Link, duty: &mut Duty) -> Option<u8> {
         let patience =
             (self.usual * LATE_FACTOR).max(LEAST_PATIENCE) + PATIENCE_PER_SIGNATURE * duty.signatures as u32;
         let late = link.now >= duty.since + doubled(patience, duty.laps, MOST_PATIENCE.max(patience));
@@ -62,28 +60,22 @@ impl Roster {
         };
         let exhausted = untried(duty.tried).next().is_none();
         if !late && (exhausted || !duty.holders.is_empty()) {
-            return ReplicaSet::default();
+            return None;
         }
         for holder in duty.holders.iter() {
             self.benched_until[usize::from(holder)] = link.now + BENCH;
         }
-        let wanted = if duty.tried.is_empty() { ASKED_AT_FIRST } else { 1 };
         if exhausted {
             self.release(duty);
             (duty.tried, duty.laps) = (ReplicaSet::default(), duty.laps.saturating_add(1));
         }
-        let mut chosen = ReplicaSet::default();
-        for _ in 0..wanted {
-            self.rotation = (self.rotation + 1) % REPLICAS as u8;
-            let Some(replica) = untried(duty.tried).min_by_key(|replica| self.rank(*replica, link.now))
-            else {
-                break;
-            };
-            self.load[usize::from(replica)] += 1;
-            [&mut chosen, &mut duty.holders, &mut duty.tried].into_iter().for_each(|set| set.insert(replica));
-        }
+        self.rotation = (self.rotation + 1) % REPLICAS as u8;
         duty.since = link.now;
-        chosen
+        let chosen = untried(duty.tried).min_by_key(|replica| self.rank(*replica, link.now))?;
+        self.load[usize::from(chosen)] += 1;
+        duty.holders.insert(chosen);
+        duty.tried.insert(chosen);
+        Some(chosen)
     }
 
     pub fn usual(&self) -> Duration {

@@ -118,7 +118,7 @@ impl Save {
         let mut asked = |duty: &mut Option<Duty>| -> ReplicaSet {
             let Some(duty) = duty else { return ReplicaSet::default() };
             let new = roster.assign(link, duty);
-            duty.holders.iter().filter(|holder| new.contains(*holder) || due.contains(*holder)).collect()
+            duty.holders.iter().filter(|holder| new == Some(*holder) || due.contains(*holder)).collect()
         };
         let (checkers, signers) = (asked(&mut self.check), asked(&mut self.sign));
         if due.is_empty() && checkers.is_empty() && signers.is_empty() {
