@@ -42,10 +42,16 @@ impl World {
     pub fn bury_everything(&mut self) {
         self.set_fees(2, 1);
         self.pay_debts(ReplicaSet::default());
-        for blocks in JUMPS {
-            (0..blocks).for_each(|_| self.mine());
-            self.on_chain().owed_since.clear();
-            self.pay_debts(ReplicaSet::default());
+        // A close that is allowed but not owed can begin between any two jumps, once for each channel.
+        for _ in 0..=self.channels.len() {
+            for blocks in JUMPS {
+                (0..blocks).for_each(|_| self.mine());
+                self.on_chain().owed_since.clear();
+                self.pay_debts(ReplicaSet::default());
+            }
+            if self.record.has_failed() || self.debts().is_empty() {
+                break;
+            }
         }
         let debts = self.debts();
         require!(self.record, debts.is_empty(), "the coins add up", "still owed: {debts:?}");
@@ -92,7 +98,9 @@ impl World {
         for debt in
             self.payable(away).into_iter().filter(|debt| debts.iter().any(|d| d.outpoint == debt.outpoint))
         {
-            let waited = before + 1 - *self.on_chain().owed_since.entry(debt.outpoint).or_insert(before);
+            // A frozen channel's funding output is owed before an HTLC's deadline makes that urgent.
+            let since = *self.on_chain().owed_since.entry(debt.outpoint).or_insert(before);
+            let waited = before + 1 - since.max(debt.from);
             let in_time = waited < debt.duty.blocks_allowed();
             match debt.duty {
                 Duty::Penalty => require!(self.record, in_time, "penalties in time", "{debt:?}"),

@@ -63,6 +63,10 @@ impl World {
         if self.oracle.newest_planned(first.id()).or(self.oracle.frozen_planned(first.id())).is_some() {
             audit.channel(first);
         }
+        // Nor has one that was pruned unopened, though a rival freeze may have chosen its unsaved opening.
+        if self.oracle.newest_planned(first.id()).is_none() && self.oracle.is_pruned(first.id()) {
+            audit.debts.clear();
+        }
         audit
     }
 }
@@ -81,9 +85,7 @@ impl Audit<'_> {
         let Some((close, height)) = self.spend(outpoint) else {
             let due = world.oracle.close_due(id).map(|from| Debt { outpoint, duty: Duty::Close, from });
             let frozen = world.oracle.frozen(id).map(|_| Debt { outpoint, duty: Duty::Sweep, from: 0 });
-            return self
-                .debts
-                .extend(due.filter(|due| due.from <= self.on_chain.height()).or(frozen).or(due));
+            return self.debts.extend(due.into_iter().chain(frozen));
         };
         let txid = close.compute_txid();
         let theirs = self.on_chain.published.get(&txid);
