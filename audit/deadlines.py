@@ -170,7 +170,9 @@ def _cheats(record: Record) -> dict[str, tuple[int, float]]:
             continue
         # Their commitment n is signed only in a step that revokes n - 2. A fact may bring the secret sooner.
         times = [save["done"] for save in record.saves(spend.ch) if save["state"] == spend.number + 2]
-        told = (line for line in record.lines(spend.ch, "cheat") if line["result"] == "revoked")
+        told = (
+            line for line in record.lines(spend.ch, "cheat", "remote_close") if line["result"] == "revoked"
+        )
         times += [line["done"] for line in told if line.get("txid", txid) == txid]
         if times:
             cheats[txid] = (spend.ch, min(times))

@@ -13,6 +13,8 @@ run, and each disagreement was followed to its cause.
 | 33 odd traces | a few updates each | | Faults 3 and 4 |
 | 5 runs of rival nodes | 62,048 calls, 140 writers | kills, pauses and reboots | Nothing |
 | Five 8-core machines in three zones 2 ms apart, at `c58a78a` | 3,000 updates/s over 40,000 channels for 219 s: 646,139 saved, 24,099 refused as closing, 1,153 cheats, 6,007 closes | 10 kills, 2 pauses, 8 partitions, 4 wipes, a restore, 6 power cuts that dropped unflushed writes (five at once, amid 1,000 closes a second), a disk at 100 operations a second, 5% packet loss, a machine destroyed and replaced | Fault 5 |
+| 70 storms and the 33 odd traces at `dee2668` and `2acf6a9`, and 2 runs of rival nodes at `2acf6a9` | | as above | Nothing |
+| The same five machines, trace and faults, at `2acf6a9` | 645,912 saved, 24,326 refused as closing, 1,145 cheats, 6,007 closes | as above | Fault 5 again |
 
 No run broke a safety promise. No revoked state was sent, nothing saved was lost, and no minority saved or
 broadcast. On the separate machines every cheat was punished within 2 blocks. The power cut also destroyed one
@@ -36,8 +38,7 @@ store whose files had been restored by a copy that was never flushed. Its replic
 5. **A slow replica kept its turn to send.** With its disk capped it sent a trickle, so the others took it for
    busy and waited two blocks. A close that was due within 2 confirmed in the third block after its freeze. The
    next in turn now steps in when one block is left. Test:
-   `a_sender_that_is_busy_and_slow_does_not_cost_a_close_its_deadline`. The run on separate machines came before
-   this fix.
+   `a_sender_that_is_busy_and_slow_does_not_cost_a_close_its_deadline`. That was not enough: see below.
 
 ## Faults in the checkers
 
@@ -51,11 +52,20 @@ store whose files had been restored by a copy that was never flushed. Its replic
 
 ## What fell short
 
-On the separate machines the project's checker calls four closes late. One is fault 5. The other three met the
-same slow sender, but are late only if a block 2.9 s after the last replica's start counts. That replica took
-2.4 s to open its store on the capped disk, and after a blackout nobody is trusted until all five are up. The
-first was trusted after 3.4 s, against a target of 2 s. The longest that any update waited with a trusted majority
-present was 3.0 s, behind the backlog of a 20 s outage.
+**Closes with a deadline of 2 or 3 blocks can be late after a blackout.** The project's checker failed both runs
+on separate machines for that, and for nothing else. Blocks came about 4 s apart, and were full of the 3,000 closes
+that had waited.
+
+| run | late, of 6,007 | late even when counted from the freeze | first replica trusted, after the last one's start | longest wait of an update with a majority |
+| --- | --- | --- | --- | --- |
+| `c58a78a` | 4 | 1, by one block | 3.4 s | 3.0 s |
+| `2acf6a9` | 10 | 3, by one or two blocks | 3.2 s | 2.3 s |
+
+- Those that are late from the freeze met slow senders. In the second run two were slow, one with the capped disk
+  and one rebuilding its store. The fix for fault 5 lets only the second in turn step in, so it does not help a
+  channel whose first two are both slow.
+- The rest are late only because a block counts that came before anyone was trusted. After a blackout all five
+  must be up, and the one with the capped disk took over 2 s to open its store. The target is 2 s in all.
 
 ## Wrong guesses
 
