@@ -11,9 +11,7 @@ use super::GIVE_UP;
 use crate::Time;
 
 /// Enough for 30,000 updates a second with 30 ms in flight.
-const USUAL: usize = 1024;
-/// A full window moves in lumps, and the writer idles while one is away. A larger one drains a line faster.
-const LARGEST: usize = 4096;
+const LARGEST: usize = 1024;
 const SMALLEST: usize = 64;
 /// Longer than a round trip between any two zones, so a duty that takes this long was in a queue.
 const CONGESTED: Duration = Duration::from_millis(200);
@@ -26,7 +24,7 @@ pub(super) struct Window {
 
 impl Default for Window {
     fn default() -> Self {
-        Self { size: USUAL, line: VecDeque::new() }
+        Self { size: LARGEST, line: VecDeque::new() }
     }
 }
 
@@ -51,7 +49,7 @@ impl Window {
 
     /// To be called for each update that ends, with the time that duties are taking.
     pub fn adapt(&mut self, duty_time: Duration) {
-        let grows = duty_time <= CONGESTED && (self.size < USUAL || !self.line.is_empty());
-        self.size = if grows { self.size + 1 } else { self.size - 1 }.clamp(SMALLEST, LARGEST);
+        self.size =
+            if duty_time > CONGESTED { self.size - 1 } else { self.size + 1 }.clamp(SMALLEST, LARGEST);
     }
 }
