@@ -62,8 +62,9 @@ that had waited.
 | `2acf6a9` | 10 | 3, by one or two blocks | 3.2 s | 2.3 s |
 
 - Those that are late from the freeze met slow senders. In the second run two were slow, one with the capped disk
-  and one rebuilding its store. The fix for fault 5 lets only the second in turn step in, so it does not help a
-  channel whose first two are both slow.
+  and one rebuilding its store. The first fix for fault 5 let only the second in turn step in, which did not help a
+  channel whose first two were both slow. Now every replica does. That is tested, but has not been run on separate
+  machines.
 - The rest are late only because a block counts that came before anyone was trusted. After a blackout all five
   must be up, and the one with the capped disk took over 2 s to open its store. The target is 2 s in all.
 

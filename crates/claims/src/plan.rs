@@ -194,7 +194,7 @@ impl Planner<'_> {
                 || blocks_waited > 0
         } else {
             // A slow sender is busy for a long time, and must not be left the last block too.
-            let is_last_chance = place == 1 && blocks_waited > 0 && self.blocks_left(entry) <= 1;
+            let is_last_chance = blocks_waited > 0 && self.blocks_left(entry) <= 1;
             self.now >= since.max(self.roster.last_sending(first)) + PATIENCE * place
                 || blocks_waited > place
                 || is_last_chance

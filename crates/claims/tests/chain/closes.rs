@@ -299,16 +299,16 @@ fn a_minority_sends_nothing_and_the_majority_takes_over() {
 #[test]
 fn a_sender_that_is_busy_and_slow_does_not_cost_a_close_its_deadline() {
     // The first in turn slows down at each stage of sending, and in some it goes on saying that it sends.
-    for steps in 0..12 {
+    for (slow, steps) in (1..=2).flat_map(|slow| (0..12).map(move |steps| (slow, steps))) {
         let mut world = World::new();
         let id = world.open();
         world.set_fees(50, 1);
         world.wait(500);
         world.close(&[id], 2);
         (0..steps).for_each(|_| world.step());
-        world.machine(in_turn(id)[0]).is_slow = true;
+        in_turn(id)[..slow].iter().for_each(|replica| world.machine(*replica).is_slow = true);
         world.wait(500);
         world.mine(2);
-        assert!(world.is_closed(id), "after {steps} steps");
+        assert!(world.is_closed(id), "{slow} slow after {steps} steps");
     }
 }
