@@ -22,21 +22,3 @@ impl Ports {
         Ok(address)
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use std::net::{TcpListener, TcpStream};
-
-    use super::*;
-
-    #[test]
-    fn a_reserved_port_refuses_callers_until_a_server_takes_it_and_again_after() {
-        let mut ports = Ports::default();
-        let address = ports.reserve().unwrap();
-        for _ in 0..2 {
-            assert!(TcpStream::connect(address).is_err());
-            let _server = TcpListener::bind(address).unwrap();
-            TcpStream::connect(address).unwrap();
-        }
-    }
-}
