@@ -77,7 +77,7 @@ pub(crate) fn identify(
     };
     // We sign only a frozen state, so a freeze's choice, which comes last, is the likeliest.
     let mut candidates: Vec<_> =
-        record.states().filter(|state| state.holder_number() == Some(number)).collect();
+        record.valid_states().filter(|state| state.holder_number() == Some(number)).collect();
     candidates.dedup_by_key(|state| state.digest);
     let ours = candidates.into_iter().rev().find_map(|state| {
         let built = holder_commitment(signer, state).filter(|built| built.txid == spend.txid)?;

@@ -120,6 +120,12 @@ impl Channel {
         self.saved.iter().chain(tail).chain(self.choice().map(|choice| &choice.state))
     }
 
+    /// The same without an unchecked tail, whose signatures may be junk.
+    pub fn valid_states(&self) -> impl Iterator<Item = &Arc<ChannelState>> {
+        let tail = self.tail.as_ref().filter(|tail| tail.checked).map(|tail| &tail.state);
+        self.saved.iter().chain(tail).chain(self.choice().map(|choice| &choice.state))
+    }
+
     pub fn choice(&self) -> Option<&Choice> {
         self.seal.as_ref()?.choice.as_ref()
     }

@@ -41,6 +41,7 @@ fn a_freeze_never_settles_on_a_tail_that_fails_its_check() {
     let bad = with_bad_signature(bench.next_step(A, 1));
     bench.save(0, A, bad).unwrap_err();
     assert!(replicas().all(|index| bench.record(index, A).tail.is_some()));
+    assert!(bench.record(0, A).valid_states().map(|state| state.seq).eq([0]));
     assert_eq!(bench.close(0, A), Ok(0));
 }
 
