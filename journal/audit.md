@@ -52,7 +52,7 @@ store whose files had been restored by a copy that was never flushed. Its replic
 
 ## What fell short
 
-**Closes with a deadline of 2 or 3 blocks can be late after a blackout.** The project's checker failed both runs
+**Closes with a deadline of 2 or 3 blocks can be late after a blackout.** The project's checker failed each run
 on separate machines for that, and for nothing else. Blocks came about 4 s apart, and were full of the 3,000 closes
 that had waited.
 
@@ -60,11 +60,12 @@ that had waited.
 | --- | --- | --- | --- | --- |
 | `c58a78a` | 4 | 1, by one block | 3.4 s | 3.0 s |
 | `2acf6a9` | 10 | 3, by one or two blocks | 3.2 s | 2.3 s |
+| `76fc340` | 4 | none | 2.4 to 2.7 s | not read |
 
 - Those that are late from the freeze met slow senders. In the second run two were slow, one with the capped disk
   and one rebuilding its store. The first fix for fault 5 let only the second in turn step in, which did not help a
-  channel whose first two were both slow. Now every replica does. That is tested, but has not been run on separate
-  machines.
+  channel whose first two were both slow. Now every replica does. That is tested, and none was late from its freeze
+  afterwards.
 - The rest are late only because a block counts that came before anyone was trusted. After a blackout all five
   must be up, and the one with the capped disk took over 2 s to open its store. The target is 2 s in all.
 

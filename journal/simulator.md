@@ -44,6 +44,24 @@ Each was a mistake in the simulator, and was traced to its cause before anything
 - "The coins add up" (1) allowed a penalty no change, after penalties began to draw on the fee wallet. It now
   allows back at most what the wallet put in.
 
+## What a million seeds found in the protocol
+
+20,000 seeds had passed. The first million, on 128 cores in 7 minutes, failed 21. None signed a revoked state.
+
+| seeds | rule | cause | change |
+| --- | --- | --- | --- |
+| 10, such as 339809 | history is whole | A copy takes its snapshot, and reads history later on a worker. The channel was pruned in between, so the peer got a state with rows missing. The race had been seen on paper and waved through, since the channel is finished by then. | An answer that read history goes back through the replica, which sends the tombstone instead. |
+| 83664, 192053 | refused changes nothing | The job that signs a cooperative close was dropped, and that was answered as a refusal, though the channel was frozen. | It is answered as "ask again". |
+| 533830 | a majority finishes all work | The simulated node's fault. After a twin had signed an older number again, it took that for the newest, and the cluster rightly refused it for ever. | The node resumes from the highest number saved. |
+
+The other eight are below. The second million, with these three changes, failed nine, all on the
+two rules of the next section, and those pass with its changes too.
+
+The third million passed. The fourth, after a one-line change to who sends, failed seed 428310 on "every
+broadcast is valid". A stale replica held a refused update with the same commitment as the frozen state and one
+bad signature, and built an HTLC transaction from it. Our own commitment is now matched against checked states
+alone. So a clean million is evidence and no more: any change deals new seeds.
+
 ## What a million seeds found on the chain
 
 Eight seeds broke "the coins add up" or "claims in time". None was a fault of the claims engine, which was

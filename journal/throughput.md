@@ -1,0 +1,68 @@
+# Following the bottleneck to 30,000 updates a second
+
+Five 8-core virtual machines in three zones 2 ms apart, and the player on a sixth. 40,000 channels, skewed
+traffic, 8 to 15 s traces, mostly one run each. The machines are shared, and the same build gave a p99 of 31
+and of 56 ms, so only large differences mean anything.
+
+| step | commit | p50, p99 at 30,000/s, ms | what the profile showed next |
+| --- | --- | --- | --- |
+| one checker and one signer | 627ba03 | 132, 5,243 | The client's one thread at 99%, with replicas half idle |
+| facts in batches; the tick skips requests that are not due | fbd9e4d | 10.7, 56; 8.1, 31 | The client at 94%, a quarter of it in the kernel |
+| yield after every read | not committed | 11.3, 32 | No gain |
+| a second thread writes for a busy client; one hash fewer | 218f859 | 8.3, 19.6 | The client at 90% |
+| a window of 1,024 in flight; the warmest worker is woken | 563716f | 11.3, 26 | |
+| busy workers' answers share packets | d1092af, removed | 8.9, 21; 10.7, 34 | No gain beyond the spread |
+
+I had expected signatures to be the limit again, and then the replica's one thread. It was the client, which
+handles 22 messages for an update and its revocation. Facts were ten of those, and each cost a replica a worker's
+wake-up and a flush of its own. They now leave with the next update, up to 32 in a message, and a replica writes
+them with the next flush that something else needs.
+
+Batching also exposed a bug. A revocation was checked against the first state in the record, which can be an
+unsaved opening with any point in it. It is now checked against the saved state alone.
+
+## Overload
+
+The writer let 8,192 updates out at once. An unoptimised build, with a capacity of about 500 a second on a busy
+machine, stopped saving for 20 to 43 s when offered 3,000. The likely cause: 16 s of work sat in queues that
+drop jobs after 2 s, and was asked for again. The backlog now waits in the writer, behind a window that shrinks
+while duties take over 200 ms. The unoptimised demo then saved everything, though on a less busy machine, with
+a capacity of about 2,000 a second.
+
+Later runs at 30,000 a second were far worse than the table's, and I blamed the window: a full one moves in
+lumps. So three builds were run in turn on three sets of machines.
+
+| build | p99 at 30,000/s, ms |
+| --- | --- |
+| no window, c1f0422 | 95, 733, 4,349 |
+| **a window of 1,024** | 19, 242, 362, 394, 751 |
+| one that grows to 4,096 when full, 8a2b66f | 75, 85, 274, 363, 877, 1,898 |
+
+The guess was wrong. At that rate the client's thread has about a tenth to spare, and a slower minute on a shared
+host takes it. The 19.6 ms above was a good minute, not a capacity to quote.
+
+## A million channels
+
+At 3,000 a second the wait is the same as with 40,000 channels, but the cluster saves only about 25,000 a second
+of 30,000 offered. Both the client's thread and each replica's I/O thread slow down on cache misses: the first
+look at a record is 14% of the I/O thread, and comparing peers' listings another 17%.
+
+| tried | p50, p99 at 30,000/s, s | |
+| --- | --- | --- |
+| as it was | 1.06, 9.0 | |
+| huge pages for the heap | 0.69, 5.0; 0.98, 7.6 | Within the spread. Not adopted |
+| with those, callers woken from the client's second thread | 0.74, 5.6 | Kept: waking was a third of the client's thread. It stayed 94% busy |
+
+Next to try: one writer thread for each share of the channels, and a hash index beside the ordered map.
+
+## On one machine
+
+With all five replicas and the player on 32 virtual cores, the machine itself is the limit, near 20,000 a second.
+The signatures alone are the same work that a signer in front of PostgreSQL does, so there the two are close.
+The gain on separate machines comes from spreading that work over five.
+
+## The player
+
+Long traces are signed and verified while they play, at about 1 ms of CPU an update on these machines. It first
+held only 6,100 a second because it fetched four points at a time across a real network. With 16 it holds about
+8,000 on 8 cores, which is why the long run in [performance.md](../docs/performance.md) is short of 50 million.
