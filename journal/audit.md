@@ -61,6 +61,7 @@ that had waited.
 | `c58a78a` | 4 | 1, by one block | 3.4 s | 3.0 s |
 | `2acf6a9` | 10 | 3, by one or two blocks | 3.2 s | 2.3 s |
 | `76fc340` | 4 | none | 2.4 to 2.7 s | not read |
+| `f9640f8` | 9 | none | 2.3 to 2.6 s | not read |
 
 - Those that are late from the freeze met slow senders. In the second run two were slow, one with the capped disk
   and one rebuilding its store. The first fix for fault 5 let only the second in turn step in, which did not help a

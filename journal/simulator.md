@@ -60,7 +60,7 @@ two rules of the next section, and those pass with its changes too.
 The third million passed. The fourth, after a one-line change to who sends, failed seed 428310 on "every
 broadcast is valid". A stale replica held a refused update with the same commitment as the frozen state and one
 bad signature, and built an HTLC transaction from it. Our own commitment is now matched against checked states
-alone. So a clean million is evidence and no more: any change deals new seeds.
+alone. The fifth, at f9640f8, passed. A clean million is evidence and no more: any change deals new seeds.
 
 ## What a million seeds found on the chain
 
