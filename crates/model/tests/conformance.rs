@@ -180,7 +180,7 @@ impl Real {
                 Request::Ping
             }
         };
-        image.channels.insert(ID, Arc::new(channel));
+        *image.channels.slot(ID) = Arc::new(channel);
         let mut replica = Replica::new(0, self.signer.clone(), image, Condition::Witnessed, 1, Time::ZERO);
         let answers = self.answers(&mut replica, request, matches!(input, Input::Judge));
         let image = replica.image();

@@ -1,12 +1,12 @@
 //! What a replica keeps on disk: an image, and the changes that make up its log.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{mem, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{ChannelId, ChannelState, Digest, HistoryRow, Update};
 use signer::Certificate;
 
-use crate::{Channel, Epoch, Fact, Seal, Stamp, Tail, Vector};
+use crate::{Channel, Channels, Epoch, Fact, Seal, Stamp, Tail, Vector};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Meta {
@@ -79,7 +79,7 @@ pub struct Write {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Image {
     pub meta: Meta,
-    pub channels: BTreeMap<ChannelId, Arc<Channel>>,
+    pub channels: Channels,
 }
 
 /// The HTLCs of the counterparty's past commitments, ordered by `(number, seq)`.
@@ -166,17 +166,24 @@ pub(crate) fn next_state(
 impl Image {
     /// Applies a change. Changes must be applied exactly once and in order.
     pub fn apply(&mut self, change: Change) -> Write {
-        self.apply_with(change, None)
+        self.apply_with(change, None).0
     }
 
-    pub(crate) fn apply_with(&mut self, change: Change, state: Option<Arc<ChannelState>>) -> Write {
+    /// Also returns the record that was replaced.
+    pub(crate) fn apply_with(
+        &mut self,
+        change: Change,
+        state: Option<Arc<ChannelState>>,
+    ) -> (Write, Option<Arc<Channel>>) {
         if let Change::Meta(meta) = change {
             self.meta = meta;
         }
-        let Some(id) = change.channel() else { return Write { change, channel: None, history: Vec::new() } };
-        let slot = self.channels.entry(id).or_insert_with(|| Arc::new(Channel::empty(id)));
+        let Some(id) = change.channel() else {
+            return (Write { change, channel: None, history: Vec::new() }, None);
+        };
+        let slot = self.channels.slot(id);
         let (record, history) = change.applied_to(Channel::clone(slot), state);
-        *slot = Arc::new(record);
-        Write { change, channel: Some(slot.clone()), history }
+        let before = mem::replace(slot, Arc::new(record));
+        (Write { change, channel: Some(slot.clone()), history }, Some(before))
     }
 }

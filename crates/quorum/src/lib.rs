@@ -4,6 +4,7 @@
 //! A [`Replica`] accepts updates, freezes channels, catches up and rejoins. A [`Writer`] is the client's
 //! side. Time only paces retries; no decision that keeps funds safe depends on it.
 
+mod channels;
 mod durable;
 mod effects;
 mod job;
@@ -18,6 +19,7 @@ mod report;
 mod summary;
 mod writer;
 
+pub use channels::Channels;
 pub use durable::{Change, Condition, History, Image, Meta, Write};
 pub use effects::{Action, Effects, Notice};
 pub use job::{Job, Outcome};

@@ -115,7 +115,11 @@ impl World {
         self.run_for(self.plan.storm - self.now.min(self.plan.storm));
         self.settle();
         for host in &self.hosts {
-            self.record.mix(host.process.as_ref().map(|process| &process.replica.image().channels));
+            self.record.mix(
+                host.process
+                    .as_ref()
+                    .map(|process| Vec::from_iter(process.replica.image().channels.values())),
+            );
         }
     }
 

@@ -93,8 +93,7 @@ impl Core {
     }
 
     pub fn commit_with(&mut self, change: Change, state: Option<Arc<ChannelState>>) {
-        let before = change.channel().map(|id| self.record(id));
-        let write = self.image.apply_with(change, state);
+        let (write, before) = self.image.apply_with(change, state);
         if let (Some(before), Some(after)) = (before, &write.channel) {
             self.census.replace(&before, after);
             if before.seal.as_ref().map(Arc::as_ptr) != after.seal.as_ref().map(Arc::as_ptr) || after.pruned {

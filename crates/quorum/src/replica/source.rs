@@ -63,7 +63,7 @@ pub(super) fn list(core: &mut Core, reply: ReplyTo, from: ChannelId, limit: u32)
     if !core.trusted.everything() {
         return core.answer_now(reply, Answer::Doubted);
     }
-    let records = core.image.channels.range(from..).map(|(_, record)| record);
+    let records = core.image.channels.starting_at(from);
     let known = records.filter(|record| record.newest().is_some() || record.is_closing());
     let briefs =
         known.take(PAGE_CHANNELS.min(limit as usize)).map(|record| ChannelBrief::of(record)).collect();
@@ -113,7 +113,7 @@ fn export(core: &Core, have: &Have) -> Option<Export> {
 
 /// One page of summaries, and the first channel that did not fit.
 fn scan(core: &Core, from: ChannelId) -> (Vec<Summary>, Option<ChannelId>) {
-    let mut records = core.image.channels.range(from..);
-    let summaries = records.by_ref().take(SCAN_CHANNELS).map(|(_, record)| Summary::of(record)).collect();
-    (summaries, records.next().map(|(id, _)| *id))
+    let mut records = core.image.channels.starting_at(from);
+    let summaries = records.by_ref().take(SCAN_CHANNELS).map(|record| Summary::of(record)).collect();
+    (summaries, records.next().map(|record| record.id))
 }

@@ -44,7 +44,8 @@ impl Oracle {
     pub fn opened(&mut self, index: u8, image: &Image, history: &dyn History) {
         let owed = self.channels.keys().map(|id| (*id, self.known(*id))).collect();
         let disk = &mut self.disks[usize::from(index)];
-        (disk.meta, disk.channels, disk.owed) = (image.meta, image.channels.clone(), owed);
+        (disk.meta, disk.channels, disk.owed) =
+            (image.meta, image.channels.values().map(|record| (record.id, record.clone())).collect(), owed);
         self.looks.retain(|(looker, _), _| *looker != index);
         self.check_flushed_history(index, history);
         self.check_all_held();
