@@ -16,7 +16,7 @@ pub struct Revocation {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Revocations {
     /// Oldest first. Each one derives every secret after the one before it.
-    kept: Vec<Revocation>,
+    kept: Box<[Revocation]>,
 }
 
 impl Revocation {
@@ -61,9 +61,8 @@ impl Revocations {
         }
         self.check_fit(&revocation)?;
         if revocation.number == next {
-            self.kept.retain(|kept| kept.number < revocation.reaches_back_to());
-            self.kept.reserve_exact(1);
-            self.kept.push(revocation);
+            let still_needed = self.kept.partition_point(|kept| kept.number < revocation.reaches_back_to());
+            self.kept = [&self.kept[..still_needed], &[revocation]].concat().into();
         }
         Ok(())
     }

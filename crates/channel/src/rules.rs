@@ -42,6 +42,7 @@ impl ChannelState {
             return Err(Invalid::RevokesNewest);
         }
         state.counterparty.retain(|version| version.commitment.number >= revoked);
+        state.counterparty.shrink_to_fit();
         Ok(state)
     }
 
