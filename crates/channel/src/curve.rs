@@ -41,8 +41,13 @@ pub(crate) fn multiply(point: &Point, factor: &Scalar) -> Option<PublicKey> {
     parse(point)?.mul_tweak(&CONTEXT, factor).ok()
 }
 
-pub(crate) fn add(a: &PublicKey, b: &PublicKey) -> Option<PublicKey> {
-    a.combine(b).ok()
+/// A way to work out `base + factor * G`, which is most of deriving a commitment's keys.
+pub type AddMultiple = fn(base: Option<PublicKey>, factor: &SecretKey) -> Option<PublicKey>;
+
+/// The [`AddMultiple`] that takes constant time, and so may be given real secrets.
+pub(crate) fn add_multiple(base: Option<PublicKey>, factor: &SecretKey) -> Option<PublicKey> {
+    let multiple = public_key(factor);
+    base.map_or(Some(multiple), |base| base.combine(&multiple).ok())
 }
 
 fn newer(key: &SecretKey) -> secp256k1::SecretKey {

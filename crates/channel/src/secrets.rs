@@ -88,7 +88,7 @@ impl SideSecrets {
     ) -> Result<CommitmentTx, Invalid> {
         let secret = hash_as_key(&self.commitment_secret(commitment.number).0);
         let point = curve::public_key(&secret).into();
-        let keys = Derivation { params, owner: self.side, point, known: Known::Owner(self, secret) };
+        let keys = Derivation::new(params, self.side, point, Known::Owner(self, secret));
         CommitmentTx::with_keys(&keys, commitment)
     }
 
@@ -99,7 +99,7 @@ impl SideSecrets {
         point: Point,
         commitment: &Commitment,
     ) -> Result<CommitmentTx, Invalid> {
-        let keys = Derivation { params, owner: self.side.other(), point, known: Known::Other(self) };
+        let keys = Derivation::new(params, self.side.other(), point, Known::Other(self));
         CommitmentTx::with_keys(&keys, commitment)
     }
 

@@ -1,5 +1,5 @@
-//! A Lightning peer with no I/O, honest or cheating, for tests and load. Its keys come from a small seed,
-//! so it must never hold real funds.
+//! A Lightning peer with no I/O, honest or cheating, for tests and load. Its keys come from a small seed
+//! and its signatures give them away, so it must never hold real funds.
 //!
 //! A [`Peer`] plans one channel's states in order, with no curve arithmetic. Each [`State`] stands alone,
 //! so the costly signing can run on any thread, ahead of time and in any order.
@@ -8,10 +8,12 @@ mod identity;
 mod ledger;
 mod onchain;
 mod peer;
+mod shortcuts;
 mod state;
 
 pub use onchain::Published;
 pub use peer::Peer;
+pub use shortcuts::point_of;
 pub use state::State;
 
 /// Every channel holds 1 BTC, split evenly at first.

@@ -30,7 +30,7 @@ pub struct Published {
 impl State {
     /// Completes the peer's commitment with the holder's signatures, which it checks.
     pub fn publish(&self, holders: &CommitmentSignatures) -> Result<Published, Invalid> {
-        let built = self.identity.secrets().own_commitment(&self.params, &self.commitment())?;
+        let built = self.own_commitment()?;
         built.verify(&self.params, holders)?;
         let tx = self.spend_funding(built.tx.clone(), &holders.commitment)?;
         Ok(Published { tx, state: self.clone(), built, holders_htlc_signatures: holders.htlcs.clone() })

@@ -2,14 +2,17 @@
 
 use std::sync::Arc;
 
+use bitcoin::secp256k1::SecretKey;
 use channel::{
     ChannelId, ChannelParams, Commitment, CommitmentSignatures, CounterpartyCommitment, HolderCommitment,
-    Invalid, PaymentHash, Point, Preimage, Revocation, Step,
+    Invalid, PaymentHash, Point, Preimage, Revocation, Side, Step,
+    tx::{CommitmentTx, Derivation, Known},
 };
 
 use crate::{
     identity::Identity,
     ledger::{Change, Ledger},
+    shortcuts::{self, point_of},
 };
 
 /// Both sides' commitments for a state have the same number and the same outputs.
@@ -56,7 +59,7 @@ impl State {
     /// If one of the holder's points is not on the curve.
     pub fn step(&self, holder_point: Point) -> Step {
         let (commitment, number) = (self.commitment(), self.number());
-        let point = self.identity.secrets().commitment_point(number);
+        let point = point_of(&self.revocation().secret).expect("a hash is a key");
         Step {
             open: (number == 0).then(|| Arc::clone(&self.params)),
             holder: Some(self.sign(holder_point, commitment.clone())),
@@ -70,9 +73,15 @@ impl State {
     /// # Panics
     /// If one of the holder's points is not on the curve.
     pub fn sign(&self, holder_point: Point, commitment: Commitment) -> Arc<HolderCommitment> {
-        let counterparty_signatures = (self.identity.secrets())
-            .sign_other_commitment(&self.params, holder_point, &commitment)
+        let secrets = self.identity.secrets();
+        let built = self
+            .build(Side::Holder, holder_point, Known::Other(&secrets), &commitment)
             .expect("the holder's points are on the curve");
+        let htlc_key = secrets.htlc_key(&self.params, &holder_point);
+        let counterparty_signatures = CommitmentSignatures {
+            commitment: shortcuts::sign(&built.sighash(&self.params), &secrets.funding),
+            htlcs: built.htlc_sighashes().map(|sighash| shortcuts::sign(&sighash, &htlc_key)).collect(),
+        };
         Arc::new(HolderCommitment { commitment, counterparty_signatures })
     }
 
@@ -97,9 +106,26 @@ impl State {
 
     /// Checks the holder's signatures for the peer's commitment.
     pub fn verify(&self, holders: &CommitmentSignatures) -> Result<(), Invalid> {
-        self.identity
-            .secrets()
-            .own_commitment(&self.params, &self.commitment())?
-            .verify(&self.params, holders)
+        self.own_commitment()?.verify(&self.params, holders)
+    }
+
+    pub(crate) fn own_commitment(&self) -> Result<CommitmentTx, Invalid> {
+        let secrets = self.identity.secrets();
+        let secret = secrets.commitment_secret(self.number());
+        let (point, key) =
+            point_of(&secret).zip(SecretKey::from_slice(&secret.0).ok()).expect("a hash is a key");
+        self.build(Side::Counterparty, point, Known::Owner(&secrets, key), &self.commitment())
+    }
+
+    fn build(
+        &self,
+        owner: Side,
+        point: Point,
+        known: Known,
+        commitment: &Commitment,
+    ) -> Result<CommitmentTx, Invalid> {
+        let keys =
+            Derivation { params: &self.params, owner, point, known, add_multiple: shortcuts::add_multiple };
+        CommitmentTx::with_keys(&keys, commitment)
     }
 }

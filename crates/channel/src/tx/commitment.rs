@@ -52,10 +52,10 @@ impl CommitmentTx {
         point: Point,
         commitment: &Commitment,
     ) -> Result<Self, Invalid> {
-        Self::with_keys(&Derivation { params, owner, point, known: Known::Nothing }, commitment)
+        Self::with_keys(&Derivation::new(params, owner, point, Known::Nothing), commitment)
     }
 
-    pub(crate) fn with_keys(keys: &Derivation, commitment: &Commitment) -> Result<Self, Invalid> {
+    pub fn with_keys(keys: &Derivation, commitment: &Commitment) -> Result<Self, Invalid> {
         let &Derivation { params, owner, point, .. } = keys;
         let to_local = ToLocal::derive(keys)?;
         let to_local_script = to_local.script.clone();

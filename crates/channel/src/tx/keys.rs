@@ -10,7 +10,7 @@ use bitcoin::{
 
 use crate::{ChannelParams, Invalid, Point, Side, SideSecrets, curve, secrets::hash_as_key};
 
-pub(crate) enum Known<'a> {
+pub enum Known<'a> {
     Nothing,
     /// The owner's secrets, and the commitment's own.
     Owner(&'a SideSecrets, SecretKey),
@@ -18,14 +18,19 @@ pub(crate) enum Known<'a> {
     Other(&'a SideSecrets),
 }
 
-pub(crate) struct Derivation<'a> {
+pub struct Derivation<'a> {
     pub params: &'a ChannelParams,
     pub owner: Side,
     pub point: Point,
     pub known: Known<'a>,
+    pub add_multiple: curve::AddMultiple,
 }
 
-impl Derivation<'_> {
+impl<'a> Derivation<'a> {
+    pub fn new(params: &'a ChannelParams, owner: Side, point: Point, known: Known<'a>) -> Self {
+        Self { params, owner, point, known, add_multiple: curve::add_multiple }
+    }
+
     pub fn delayed(&self) -> Result<PublicKey, Invalid> {
         let secret = self.secrets(self.owner).map(|secrets| &secrets.delayed_payment);
         self.derive(&self.params.party(self.owner).keys.delayed_payment, secret)
@@ -37,17 +42,19 @@ impl Derivation<'_> {
 
     pub fn revocation(&self) -> Result<PublicKey, Invalid> {
         let base = &self.params.party(self.owner.other()).keys.revocation;
-        let (base_secret, point_secret) = match &self.known {
-            Known::Nothing => (None, None),
-            Known::Owner(_, secret) => (None, Some(secret)),
-            Known::Other(secrets) => (Some(&secrets.revocation), None),
+        let multiple = |point, other| curve::multiply(point, &hash_pair(point, other).into());
+        let plus_share = |term: Option<PublicKey>, secret, point, other| {
+            (self.add_multiple)(Some(term?), &revocation_share(secret, point, other))
         };
-        let term = |secret: Option<&SecretKey>, point, other| match secret {
-            Some(secret) => Ok(curve::public_key(&revocation_share(secret, point, other))),
-            None => curve::multiply(point, &hash_pair(point, other).into()).ok_or(Invalid::BadPoint),
-        };
-        curve::add(&term(base_secret, base, &self.point)?, &term(point_secret, &self.point, base)?)
-            .ok_or(Invalid::BadPoint)
+        let point = &self.point;
+        match &self.known {
+            Known::Nothing => {
+                multiple(base, point).zip(multiple(point, base)).and_then(|(a, b)| a.combine(&b).ok())
+            }
+            Known::Owner(_, secret) => plus_share(multiple(base, point), secret, point, base),
+            Known::Other(secrets) => plus_share(multiple(point, base), &secrets.revocation, base, point),
+        }
+        .ok_or(Invalid::BadPoint)
     }
 
     fn secrets(&self, side: Side) -> Option<&SideSecrets> {
@@ -59,10 +66,10 @@ impl Derivation<'_> {
 
     fn derive(&self, base: &Point, base_secret: Option<&SecretKey>) -> Result<PublicKey, Invalid> {
         match base_secret {
-            Some(secret) => Ok(curve::public_key(&derived_secret(secret, base, &self.point))),
-            None => curve::add(&base.parse()?, &curve::public_key(&hash_pair(&self.point, base)))
-                .ok_or(Invalid::BadPoint),
+            Some(secret) => (self.add_multiple)(None, &derived_secret(secret, base, &self.point)),
+            None => (self.add_multiple)(Some(base.parse()?), &hash_pair(&self.point, base)),
         }
+        .ok_or(Invalid::BadPoint)
     }
 }
 

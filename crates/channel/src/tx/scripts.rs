@@ -39,7 +39,7 @@ pub struct Scripts {
 
 impl Scripts {
     pub fn derive(params: &ChannelParams, owner: Side, point: Point) -> Result<Self, Invalid> {
-        let keys = Derivation { params, owner, point, known: Known::Nothing };
+        let keys = Derivation::new(params, owner, point, Known::Nothing);
         Self::with_htlc_keys(&keys, ToLocal::derive(&keys)?)
     }
 

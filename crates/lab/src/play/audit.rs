@@ -5,7 +5,7 @@ use std::{sync::atomic::Ordering::SeqCst, time::Duration};
 use anyhow::{Context, Result, ensure};
 use channel::Point;
 use client::Saved;
-use counterparty::State;
+use counterparty::{State, point_of};
 use crossbeam_channel::Receiver;
 use rayon::prelude::*;
 use trace::{
@@ -40,7 +40,7 @@ pub struct Expected {
 
 impl Evidence {
     fn check(&self) -> Result<()> {
-        let revoked = self.answer.secret.map(|(number, secret)| (number, secret.point()));
+        let revoked = self.answer.secret.map(|(number, secret)| (number, point_of(&secret)));
         let expected = self.expected.previous.map(|point| (self.state.number() - 1, Some(point)));
         ensure!(revoked == expected, "the secret is not that of the commitment before");
         ensure!(self.answer.next_point == self.expected.next, "the next point is not the one given earlier");
