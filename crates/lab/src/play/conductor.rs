@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use crossbeam_channel::unbounded;
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -80,6 +80,7 @@ impl Conductor<'_> {
         let trace = (Reader::open(&options.trace)?, stage.chain.tip()?.height);
         let open_s = self.open(&mut planner, script.header.channels, trace.1)?;
         let mut account = Account { open_s, ..Account::default() };
+        self.fetch_points(&mut planner)?;
         let touched = script.touched();
 
         let (catch_up, stop) = (Mutex::<CatchUp>::default(), AtomicBool::new(false));
@@ -124,6 +125,15 @@ impl Conductor<'_> {
         Ok(seconds)
     }
 
+    fn fetch_points(&self, planner: &mut Planner) -> Result<()> {
+        self.say("fetching our commitment points");
+        thread::scope(|scope| {
+            let fetcher = scope.spawn(|| planner.fetch_points(self.stage));
+            self.drain_or_give_up(|| fetcher.is_finished());
+            fetcher.join().expect("fetching does not panic").context("fetching our commitment points")
+        })
+    }
+
     /// Carries out orders as fast as the cluster takes them, and checks the answers.
     fn in_bulk(&self, planner: &mut Planner, orders: impl Iterator<Item = Order> + Send) {
         let stage = self.stage;
@@ -135,9 +145,7 @@ impl Conductor<'_> {
                     jobs.into_iter().for_each(|job| self.traffic.offer(job));
                 }
             });
-            if !self.drains(|| feeder.is_finished()) {
-                stage.session.give_up();
-            }
+            self.drain_or_give_up(|| feeder.is_finished());
         });
         poll_until(Duration::MAX, || stage.window.is_empty());
     }
@@ -242,6 +250,12 @@ impl Conductor<'_> {
     fn drains(&self, nothing_more_comes: impl Fn() -> bool) -> bool {
         let tally = &self.stage.tally;
         self.wait_while_moving(|| nothing_more_comes() && tally.outstanding() == 0, || tally.ended())
+    }
+
+    fn drain_or_give_up(&self, nothing_more_comes: impl Fn() -> bool) {
+        if !self.drains(nothing_more_comes) {
+            self.stage.session.give_up();
+        }
     }
 
     fn wait_while_moving(&self, is_done: impl Fn() -> bool, progress: impl Fn() -> u64) -> bool {

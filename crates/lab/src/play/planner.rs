@@ -2,15 +2,14 @@
 //!
 //! States are planned in order, which is cheap, and then signed in parallel.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::Range};
 
 use anyhow::Result;
-use channel::{ANCHOR_SAT, ChannelId, Commitment, Direction, Point, Revocation, Step, tx};
+use channel::{ANCHOR_SAT, Commitment, Direction, Point, Revocation, Step, tx};
 use client::{ChannelKeys, Error, Pending, Writer};
 use counterparty::{Peer, State};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
-use rustc_hash::FxHashMap;
 use trace::{
     LineWriter,
     record::{ChannelLine, Request, Stake},
@@ -18,8 +17,10 @@ use trace::{
 
 use super::{audit::Expected, stage::Stage, window};
 
-/// Points are fetched this many at a time, where the channel will use them.
-const POINTS_AHEAD: u32 = 16;
+/// A request for this many points takes a replica a few milliseconds.
+const POINTS_PER_FETCH: u32 = 256;
+/// Bounds the memory of answers on their way into the plans.
+const CHANNELS_PER_ROUND: usize = 16_384;
 /// Requests for keys in flight: few while waits are timed, so as not to be a load of their own.
 const TIMED_FETCHES: usize = 16;
 const UNTIMED_FETCHES: usize = 256;
@@ -63,13 +64,14 @@ struct Plan {
     state: State,
     /// Ours, from the number of `state` on.
     points: VecDeque<Point>,
-    states_left: u32,
 }
 
 pub struct Planner {
     seed: u64,
     states: Vec<u32>,
     plans: Vec<Plan>,
+    /// Every channel has all the points that the trace needs, and a new one must get its own at once.
+    has_points: bool,
     channels_file: LineWriter<ChannelLine>,
     /// The highest expiry of any HTLC planned.
     pub last_expiry: u32,
@@ -77,7 +79,14 @@ pub struct Planner {
 
 impl Planner {
     pub fn new(seed: u64, states: Vec<u32>, channels_file: LineWriter<ChannelLine>) -> Self {
-        Self { seed, plans: Vec::with_capacity(states.len()), states, channels_file, last_expiry: 0 }
+        Self {
+            seed,
+            plans: Vec::with_capacity(states.len()),
+            states,
+            has_points: false,
+            channels_file,
+            last_expiry: 0,
+        }
     }
 
     /// The channels whose newest planned state has HTLCs.
@@ -85,10 +94,20 @@ impl Planner {
         (0..).zip(&self.plans).filter(|(_, plan)| plan.state.htlc_count() > 0).map(|(ch, _)| ch).collect()
     }
 
+    /// Fetches our points for the whole trace, so that asking for them is no load on the timed run.
+    pub fn fetch_points(&mut self, stage: &Stage) -> Result<()> {
+        self.has_points = true;
+        let (open, mut firsts) = (self.plans.len(), (0..self.plans.len()).step_by(CHANNELS_PER_ROUND));
+        firsts.try_for_each(|first| self.fetch_points_of(stage, first..open.min(first + CHANNELS_PER_ROUND)))
+    }
+
     /// A job for each order.
     pub fn prepare(&mut self, stage: &Stage, orders: &[Order]) -> Result<Vec<Job>> {
+        let first_new = self.plans.len();
         self.fund_new_channels(stage, orders)?;
-        self.fetch_points(stage, orders)?;
+        if self.has_points {
+            self.fetch_points_of(stage, first_new..self.plans.len())?;
+        }
         let planned: Vec<_> = orders.iter().map(|&order| (order, self.plan(order))).collect();
         let job = |(order, (state, points)): (Order, (State, Option<(Point, Expected)>))| {
             let update = points.map(|(point, expected)| sign(&state, point, expected));
@@ -112,40 +131,24 @@ impl Planner {
             let (funding, obscure) =
                 (tx::funding_outpoint(state.params()), tx::obscuring_factor(state.params()));
             self.channels_file.write(&ChannelLine { ch: order.ch, funding, obscure })?;
-            self.plans.push(Plan {
-                state,
-                points: keys.points.into(),
-                states_left: self.states[order.ch as usize],
-            });
+            self.plans.push(Plan { state, points: keys.points.into() });
         }
         Ok(self.channels_file.flush()?)
     }
 
-    fn fetch_points(&mut self, stage: &Stage, orders: &[Order]) -> Result<()> {
-        let mut new_states: FxHashMap<u32, u32> = FxHashMap::default();
-        for order in orders.iter().filter(|order| order.op != Request::Open) {
-            *new_states.entry(order.ch).or_default() += 1;
-        }
-        let mut wanted: Vec<(u32, ChannelId, u64, u32)> = Vec::new();
-        for (ch, count) in new_states {
-            let plan = &self.plans[ch as usize];
-            // The state's own point and the next are always held.
-            let spare = plan.points.len() as u32 - 2;
-            if spare < count {
-                let first = plan.state.number() + plan.points.len() as u64;
-                let end = first + u64::from(count.max(plan.states_left.min(POINTS_AHEAD)) - spare);
-                let most = quorum::MAX_POINTS as u64;
-                let firsts = (first..end).step_by(most as usize);
-                wanted.extend(firsts.map(|first| (ch, plan.state.id(), first, most.min(end - first) as u32)));
-            }
+    fn fetch_points_of(&mut self, stage: &Stage, channels: Range<usize>) -> Result<()> {
+        let mut wanted = Vec::new();
+        for ch in channels.filter(|&ch| self.states[ch] > 0) {
+            // One more than the trace needs, for the update that settling may add.
+            let (plan, count) = (&mut self.plans[ch], self.states[ch] + 1);
+            plan.points.reserve_exact(count as usize);
+            let (held, id) = (plan.points.len() as u64, plan.state.id());
+            let part = |done| (ch, id, held + u64::from(done), POINTS_PER_FETCH.min(count - done));
+            wanted.extend((0..count).step_by(POINTS_PER_FETCH as usize).map(part));
         }
         let fetched =
             fetch(stage, &wanted, |writer, &(_, id, first, count)| writer.points(id, first, count))?;
-        for ((ch, ..), points) in wanted.into_iter().zip(fetched) {
-            let held = &mut self.plans[ch as usize].points;
-            held.reserve_exact(points.len());
-            held.extend(points);
-        }
+        wanted.into_iter().zip(fetched).for_each(|((ch, ..), points)| self.plans[ch].points.extend(points));
         Ok(())
     }
 
@@ -158,7 +161,6 @@ impl Planner {
             _ => {
                 self.last_expiry = self.last_expiry.max(order.height);
                 plan.state = plan.state.next(order.htlcs.into(), order.height);
-                plan.states_left = plan.states_left.saturating_sub(1);
                 plan.points.pop_front()
             }
         };
@@ -173,7 +175,7 @@ fn fetch<I, T>(
 ) -> Result<Vec<T>, Error> {
     let at_once = if stage.workers.is_timed() { TIMED_FETCHES } else { UNTIMED_FETCHES };
     let calls = stream::iter(items).map(|item| stage.session.call(|writer| request(writer, item)));
-    stage.runtime.block_on(calls.buffered(at_once).try_collect())
+    stage.runtime.block_on(calls.buffered(at_once).inspect(|_| stage.tally.progress()).try_collect())
 }
 
 fn sign(state: &State, point: Point, expected: Expected) -> SignedUpdate {

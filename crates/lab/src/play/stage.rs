@@ -135,6 +135,12 @@ impl Tally {
         self.ended.fetch_add(1, SeqCst);
     }
 
+    /// For work that nothing waits for, but that shows that the run is not stuck.
+    pub fn progress(&self) {
+        self.begin();
+        self.end();
+    }
+
     pub fn ended(&self) -> u64 {
         self.ended.load(SeqCst)
     }
