@@ -90,6 +90,9 @@ impl Acceptor {
         if !rules.hold(Rule::CopyOnlyHigher) && copy.tail.is_some() && copy.saved == self.record.saved {
             self.record.tail = copy.tail;
         }
+        if !rules.hold(Rule::TombstoneNeverVotes) && self.record == Record::TOMBSTONE {
+            self.record.ballot = 1;
+        }
         if !rules.hold(Rule::CopyKeepsSeal) {
             self.record.ballot = copy.ballot;
         }

@@ -6,7 +6,9 @@ use crate::state::{MAX_BALLOTS, MAX_RESTARTS};
 /// Each counts over a whole run.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Bounds {
-    /// Updates saved after the one that opens the channel.
+    /// The run starts with no state, so its first update is the opening, and a freeze may leave a tombstone.
+    pub is_unopened: bool,
+    /// Updates saved.
     pub updates: u8,
     /// Writers, all running at once.
     pub epochs: u8,
@@ -64,6 +66,8 @@ pub enum Focus {
     Retries,
     /// Rival freezes against an update
     Freezes,
+    /// Rival freezes against rival openings
+    Openings,
     /// Reboots and lost disks
     Rejoins,
     /// Rejoins that fetch late, among invalid tails
@@ -74,11 +78,14 @@ pub enum Focus {
     RejoinAndFreezes,
     /// A lost disk among rival freezes
     RejoinAndRivalFreezes,
+    /// A lost disk among rival freezes of an opening
+    RejoinAndOpenings,
     /// A little of everything
     Mixed,
 }
 
 const LEAST: Bounds = Bounds {
+    is_unopened: false,
     updates: 1,
     epochs: 1,
     attempts: 1,
@@ -99,11 +106,13 @@ impl Focus {
             Focus::OneChecker => Bounds { epochs: 2, invalid: 1, ballots: 1, copies: 1, ..LEAST },
             Focus::Retries => Bounds { updates: 2, attempts: 3, invalid: 1, ballots: 1, copies: 1, ..LEAST },
             Focus::Freezes => Bounds { ballots: 2, copies: 1, ..LEAST },
+            Focus::Openings => Bounds { is_unopened: true, ..Focus::Freezes.small() },
             Focus::Rejoins => Bounds { restarts: 2, reboots: 1, ..LEAST },
             Focus::LateFetches => Bounds { attempts: 2, invalid: 1, restarts: 1, late_fetches: 1, ..LEAST },
             Focus::RejoinAndWriters => Bounds { epochs: 2, restarts: 1, ..LEAST },
             Focus::RejoinAndFreezes => Bounds { ballots: 1, restarts: 1, ..LEAST },
             Focus::RejoinAndRivalFreezes => Bounds { updates: 0, ballots: 2, restarts: 1, ..LEAST },
+            Focus::RejoinAndOpenings => Bounds { is_unopened: true, ..Focus::RejoinAndFreezes.small() },
             Focus::Mixed => Bounds { epochs: 2, attempts: 2, ballots: 1, retries: 1, ..LEAST },
         }
     }
@@ -116,11 +125,13 @@ impl Focus {
             Focus::OneChecker => Bounds { updates: 2, attempts: 3, invalid: 2, ..small },
             Focus::Retries => Bounds { updates: 3, attempts: 4, invalid: 2, copies: 2, retries: 1, ..small },
             Focus::Freezes => Bounds { updates: 2, attempts: 2, ballots: 3, ..small },
+            Focus::Openings => Bounds { epochs: 2, invalid: 1, copies: 2, ..small },
             Focus::Rejoins => Bounds { restarts: 3, reboots: 3, ..small },
             Focus::LateFetches => Bounds { copies: 1, restarts: 2, reboots: 1, ..small },
             Focus::RejoinAndWriters => Bounds { updates: 2, attempts: 2, restarts: 2, reboots: 1, ..small },
             Focus::RejoinAndFreezes => Bounds { copies: 1, restarts: 2, reboots: 1, ..small },
             Focus::RejoinAndRivalFreezes => Bounds { updates: 1, copies: 1, reboots: 1, ..small },
+            Focus::RejoinAndOpenings => Bounds { ballots: 2, copies: 1, ..small },
             Focus::Mixed => Bounds { attempts: 1, invalid: 1, restarts: 1, reboots: 1, retries: 0, ..small },
         }
     }

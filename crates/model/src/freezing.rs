@@ -42,12 +42,20 @@ impl Steps<'_> {
             let accepted = view.choice.filter(|_| self.rules.hold(Rule::ChooseAccepted));
             let newest = if self.rules.hold(Rule::ChooseTail) { view.newest() } else { view.saved };
             let update = accepted.map_or(newest, |choice| choice.update);
+            let mut next = next;
             next.freezer(ballot).choice = Some(update);
+            if self.is_no_state(update) && !self.rules.hold(Rule::VoteOnNoState) {
+                next.note_certified(update);
+            }
             self.emit(
                 next,
                 format_args!("ballot {ballot} seals the last replica it needs, and chooses {update:?}"),
             );
         }
+    }
+
+    pub fn is_no_state(&self, update: Update) -> bool {
+        self.bounds.is_unopened && update == Update::default()
     }
 
     fn vote(&mut self, ballot: u8, update: Update, is_certified: bool) {

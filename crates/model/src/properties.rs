@@ -8,6 +8,7 @@ use crate::{Bounds, Rules};
 pub enum Property {
     /// No certificate names a state whose secret is out, or ever comes out.
     NeverRevoked,
+    /// Every freeze ends alike: at one state, or at none.
     OneFrozenState,
     /// No secret comes out for a state whose successor no signer passed.
     NoUncheckedSecret,

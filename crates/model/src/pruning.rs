@@ -6,7 +6,7 @@ use crate::state::{Asker, REPLICAS, Stage, State};
 use crate::{Bounds, Rule, Rules};
 
 /// Without any of these, a poll that looks hopeless may not be.
-const RELIED_ON: [Rule; 10] = [
+const RELIED_ON: [Rule; 11] = [
     Rule::FlushBeforeAnswer,
     Rule::ThreeShares,
     Rule::ThreeReads,
@@ -16,6 +16,7 @@ const RELIED_ON: [Rule; 10] = [
     Rule::ThreeSeals,
     Rule::RefuseLowerBallot,
     Rule::ThreeVotes,
+    Rule::TombstoneNeverVotes,
     Rule::IdenticalVectors,
 ];
 

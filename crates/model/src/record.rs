@@ -26,7 +26,8 @@ impl Stamp {
     }
 }
 
-/// Stands for an update's digest. The default is the update that opened the channel, saved everywhere.
+/// Stands for an update's digest. The default is what every replica starts with: the update that opened the
+/// channel, or, in a search that starts before the opening, no state at all.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Update(u8);
 
@@ -82,6 +83,9 @@ pub struct Record {
 }
 
 impl Record {
+    /// It has forgotten everything, and outranks every ballot.
+    pub const TOMBSTONE: Self = Self { saved: Update(0), tail: None, ballot: u8::MAX, choice: None };
+
     pub fn newest(&self) -> Update {
         self.tail.map_or(self.saved, |tail| tail.update)
     }
@@ -96,6 +100,10 @@ impl Record {
 
     /// Keeps the highest of everything.
     pub fn merge(&mut self, other: &Self) {
+        if *self == Self::TOMBSTONE || *other == Self::TOMBSTONE {
+            *self = Self::TOMBSTONE;
+            return;
+        }
         let rank = |record: &Self| (record.saved.seq(), record.tail);
         if rank(other) > rank(self) {
             (self.saved, self.tail) = (other.saved, other.tail);

@@ -44,6 +44,10 @@ pub enum Rule {
     RefuseLowerBallot,
     /// A certificate takes three votes
     ThreeVotes,
+    /// A freeze that finds no state needs three votes for that, like any other choice
+    VoteOnNoState,
+    /// A tombstone answers no seal and gives no vote
+    TombstoneNeverVotes,
     /// A disk that the witness does not prove is doubted
     DoubtUnprovenDisk,
     /// A quorum counts only answers with identical vectors
@@ -73,6 +77,7 @@ impl Rule {
             | CheckBeforeCopying | SettleByDigest => Focus::Retries.small(),
             SealStopsUpdates | CopyKeepsSeal | ThreeSeals | ChooseTail | ChooseAccepted
             | RefuseLowerBallot | ThreeVotes => Focus::Freezes.small(),
+            VoteOnNoState | TombstoneNeverVotes => Focus::Openings.small(),
             DoubtUnprovenDisk | IdenticalVectors | UniqueIncarnation | LargerRejoinQuorum => {
                 Focus::Rejoins.small()
             }

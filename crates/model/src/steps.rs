@@ -48,7 +48,7 @@ impl Steps<'_> {
     }
 
     /// The parts of which any copy is made, however stale: whatever was ever saved, proposed and valid,
-    /// or chosen. A bare seal is left out, since it only stops a replica from answering.
+    /// or chosen, and the tombstone of a freeze at no state. A bare seal is left out, since it only stops a replica from answering.
     pub fn copies(&self) -> Vec<Record> {
         let state = self.state;
         let saved = (1..=state.newest_saved)
@@ -68,7 +68,8 @@ impl Steps<'_> {
                     ..Record::default()
                 })
             });
-        saved.chain(tails).chain(choices).collect()
+        let tombstone = state.frozen.filter(|frozen| self.is_no_state(*frozen)).map(|_| Record::TOMBSTONE);
+        saved.chain(tails).chain(choices).chain(tombstone).collect()
     }
 
     /// Doubted replicas copy too. A receipt does what a copy of the saved state does, and a certificate
