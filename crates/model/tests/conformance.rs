@@ -78,19 +78,19 @@ struct Real {
 }
 
 impl Real {
-    /// Every update with `seq` 2 follows `saved`.
-    fn new(updates: impl Iterator<Item = Update>, saved: Update) -> Self {
+    /// Every update with `seq` 2 follows `saved`. Those with `seq` 1 are rival openings if `is_unopened`.
+    fn new(updates: impl Iterator<Item = Update>, saved: Update, is_unopened: bool) -> Self {
         let sweep = ScriptBuf::new_p2wpkh(&WPubkeyHash::all_zeros());
         let mut real =
             Self { signer: Arc::new(Signer::new(&Seed([7; 32]), 0, sweep)), updates: HashMap::new() };
-        let mut peers = HashMap::from([(
-            Update::default(),
-            Peer::new(1, ID, real.signer.basepoints(ID), true, 0).state(),
-        )]);
-        for (variant, name) in (1000..).zip([Update::default()].into_iter().chain(updates)) {
-            let previous = [None, Some(Update::default()), Some(saved)][usize::from(name.seq())];
-            let peer = previous
-                .map_or(peers[&Update::default()].clone(), |previous| peers[&previous].next(1, variant));
+        let mut peers = HashMap::<Update, counterparty::State>::new();
+        let opening = (!is_unopened).then(Update::default);
+        for (variant, name) in (1000..).zip(opening.into_iter().chain(updates)) {
+            let previous = [None, opening, Some(saved)][usize::from(name.seq())];
+            let peer = match previous {
+                Some(previous) => peers[&previous].next(1, variant),
+                None => Peer::new(variant.into(), ID, real.signer.basepoints(ID), true, 0).state(),
+            };
             // Signing for the wrong point leaves an update well formed, and wrong.
             let point = real.signer.commitment_point(ID, peer.number() + u64::from(!name.is_valid()));
             let previous = previous.map(|previous| real.updates[&previous].1.clone());
@@ -106,17 +106,27 @@ impl Real {
         *self.updates.iter().find(|(_, (_, state))| state.digest == digest).unwrap().0
     }
 
+    fn name_of(&self, state: Option<&ChannelState>) -> Update {
+        state.map_or(Update::default(), |state| self.name(state.digest))
+    }
+
+    fn state(&self, update: Update) -> Option<Arc<ChannelState>> {
+        self.updates.get(&update).map(|(_, state)| state.clone())
+    }
+
     fn channel(&self, record: &Record, checked: bool) -> Channel {
-        let state = |update| self.updates[&update].1.clone();
+        if *record == Record::TOMBSTONE {
+            return Channel::tombstone(ID);
+        }
         let tail = record.tail.map(|Tail { stamp, update, .. }| quorum::Tail {
             update: self.updates[&update].0.clone(),
-            state: state(update),
+            state: self.updates[&update].1.clone(),
             stamp: real_stamp(stamp),
             checked,
         });
         let choice = record.choice.map(|choice| quorum::Choice {
             ballot: ballot(choice.ballot),
-            state: state(choice.update),
+            state: self.state(choice.update),
             certificate: None,
         });
         let seal = (record.ballot > 0).then(|| quorum::Seal {
@@ -125,7 +135,7 @@ impl Real {
             choice,
         });
         Channel {
-            saved: Some(state(record.saved)),
+            saved: self.state(record.saved),
             tail: tail.map(Arc::new),
             seal: seal.map(Arc::new),
             ..Channel::empty(ID)
@@ -133,8 +143,11 @@ impl Real {
     }
 
     fn record(&self, channel: &Channel) -> Record {
+        if channel.pruned {
+            return Record::TOMBSTONE;
+        }
         Record {
-            saved: self.name(channel.saved.as_ref().unwrap().digest),
+            saved: self.name_of(channel.saved.as_deref()),
             tail: channel
                 .tail
                 .as_ref()
@@ -143,7 +156,7 @@ impl Real {
             choice: channel.choice().map(|choice| Choice {
                 certified: choice.certificate.is_some(),
                 ballot: choice.ballot.counter as u8,
-                update: self.name(choice.state.digest),
+                update: self.name_of(choice.state.as_deref()),
             }),
         }
     }
@@ -171,7 +184,8 @@ impl Real {
                 Request::Seal { have, ballot: ballot(number), intent: INTENT }
             }
             Input::Choose { ballot: number, update } => Request::Choose {
-                state: self.updates[&update].1.clone(),
+                channel: ID,
+                state: self.state(update),
                 ballot: ballot(number),
                 intent: INTENT,
             },
@@ -195,7 +209,7 @@ impl Real {
             Answer::Vote(_) => Some(Output::Vote),
             Answer::Record(copy) => Some(shown(self.record(&copy.as_ref()?.record))),
             Answer::Tip { saved, tail } => Some(Output::Shown {
-                saved: self.name(saved.as_ref()?.digest),
+                saved: saved.as_ref().map_or(Update::default(), |saved| self.name(saved.digest)),
                 tail: tail
                     .as_ref()
                     .map(|(stamp, update)| Tail::new(model_stamp(*stamp), self.name(update.digest()))),
@@ -252,6 +266,15 @@ fn model_stamp(stamp: quorum::Stamp) -> Stamp {
 
 #[test]
 fn the_models_acceptor_is_the_real_one() {
+    compare(false);
+}
+
+#[test]
+fn the_models_acceptor_is_the_real_one_before_the_opening() {
+    compare(true);
+}
+
+fn compare(is_unopened: bool) {
     let new = |epoch, attempt, seq, valid| {
         let stamp = Stamp::new(epoch, attempt);
         Tail::new(stamp, Update::new(seq, stamp, valid))
@@ -267,7 +290,7 @@ fn the_models_acceptor_is_the_real_one() {
         new(3, 1, 2, false),
         new(3, 2, 2, true),
     ];
-    let real = Real::new(proposals.iter().map(|tail| tail.update), first.update);
+    let real = Real::new(proposals.iter().map(|tail| tail.update), first.update, is_unopened);
 
     let mut inputs = vec![
         Input::Judge,
@@ -284,7 +307,10 @@ fn the_models_acceptor_is_the_real_one() {
             ..Record::default()
         })));
     }
-    for (ballot, update) in [(1, rival.update), (2, first.update)] {
+    inputs.extend(is_unopened.then_some(Input::Copy(Record::TOMBSTONE)));
+    for (ballot, update) in
+        [(1, rival.update), (2, if is_unopened { Update::default() } else { first.update })]
+    {
         let choice = Some(Choice { certified: false, ballot, update });
         inputs.extend([
             Input::Seal { ballot },

@@ -93,7 +93,8 @@ pub enum Request {
         intent: Intent,
     },
     Choose {
-        state: Arc<ChannelState>,
+        channel: ChannelId,
+        state: Option<Arc<ChannelState>>,
         ballot: Ballot,
         intent: Intent,
     },

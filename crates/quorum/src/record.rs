@@ -61,7 +61,8 @@ pub struct Intent {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Choice {
     pub ballot: Ballot,
-    pub state: Arc<ChannelState>,
+    /// `None` if three seals held no state. Three votes for that make a tombstone, and no certificate.
+    pub state: Option<Arc<ChannelState>>,
     pub certificate: Option<Certificate>,
 }
 
@@ -117,23 +118,27 @@ impl Channel {
     /// Every state held: the saved one, the tail's (which may be unchecked) and a freeze's choice.
     pub fn states(&self) -> impl Iterator<Item = &Arc<ChannelState>> {
         let tail = self.tail.as_ref().map(|tail| &tail.state);
-        self.saved.iter().chain(tail).chain(self.choice().map(|choice| &choice.state))
+        self.saved.iter().chain(tail).chain(self.chosen())
     }
 
     /// The same without an unchecked tail, whose signatures may be junk.
     pub fn valid_states(&self) -> impl Iterator<Item = &Arc<ChannelState>> {
         let tail = self.tail.as_ref().filter(|tail| tail.checked).map(|tail| &tail.state);
-        self.saved.iter().chain(tail).chain(self.choice().map(|choice| &choice.state))
+        self.saved.iter().chain(tail).chain(self.chosen())
     }
 
     pub fn choice(&self) -> Option<&Choice> {
         self.seal.as_ref()?.choice.as_ref()
     }
 
+    fn chosen(&self) -> Option<&Arc<ChannelState>> {
+        self.choice()?.state.as_ref()
+    }
+
     /// The only state that may ever be broadcast, with the proof.
     pub fn frozen(&self) -> Option<(&Arc<ChannelState>, &Certificate)> {
         let choice = self.choice()?;
-        Some((&choice.state, choice.certificate.as_ref()?))
+        Some((choice.state.as_ref()?, choice.certificate.as_ref()?))
     }
 
     /// The frozen state, or until there is one, the newest.
@@ -158,7 +163,7 @@ impl Channel {
             Fact::Revocation(revocation) if revocation.number == number => Some(revocation.secret),
             _ => None,
         });
-        let mut valid = self.newest().into_iter().chain(self.choice().map(|choice| &choice.state));
+        let mut valid = self.newest().into_iter().chain(self.chosen());
         from_fact.or_else(|| valid.find_map(|state| state.revocations.get(number)))
     }
 

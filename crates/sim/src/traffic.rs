@@ -106,8 +106,8 @@ pub fn describe(message: &Message) -> String {
                 short(update.digest())
             )
         }
-        Body::Request(Request::Choose { state, ballot, .. }) => {
-            format!("Choose {} seq {} {ballot:?}", state.id, state.seq)
+        Body::Request(Request::Choose { channel, state, ballot, .. }) => {
+            format!("Choose {channel} seq {:?} {ballot:?}", state.as_ref().map(|state| state.seq))
         }
         Body::Answer(Answer::Record(Some(copy))) => format!("Record {}", describe_record(&copy.record)),
         Body::Answer(Answer::Copies { copies, .. }) => {
@@ -127,7 +127,9 @@ pub fn describe_record(record: &Channel) -> String {
         text += &format!(" tail {digest:04x} {stamp:?} checked {}", tail.checked);
     }
     if let Some(seal) = &record.seal {
-        let choice = record.choice().map(|choice| (choice.state.seq, choice.certificate.is_some()));
+        let choice = record
+            .choice()
+            .map(|choice| (choice.state.as_ref().map(|state| state.seq), choice.certificate.is_some()));
         text += &format!(" seal {} {:?} choice {choice:?}", seal.ballot.counter, seal.intent);
     }
     text + &format!(" facts {}{}", record.facts.len(), if record.pruned { " pruned" } else { "" })

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use channel::{ChannelId, Closing, Invalid};
+use channel::{ChannelId, ChannelState, Closing, Invalid};
 use signer::Certificate;
 
 use super::{
@@ -119,21 +119,21 @@ impl Freezer {
                 task.give_up(core, &core.record(id), Refusal::NoMajority);
                 None
             }
+            // A tombstone has forgotten what was chosen.
+            (Phase::Seal { .. }, Ok(agreed)) if agreed.view.pruned => None,
             (Phase::Seal { ballot, intent }, Ok(Agreed { view, .. })) => {
-                // A choice that may have a certificate must stand. Otherwise the newest state is the only
-                // safe one: three replicas held it before the secret of any older state could exist.
-                let state = view.choice().map(|choice| &choice.state).or(view.newest()).cloned();
-                if state.is_none() {
-                    // The only copies of the opening were lost before it was saved, and now it never can be.
-                    core.prune(id);
-                }
-                state.map(|state| (view, Phase::Choose { ballot, intent, state }))
+                let state = state_to_freeze(&view).cloned();
+                Some((view, Phase::Choose { ballot, intent, state }))
+            }
+            (Phase::Choose { state: None, .. }, Ok(_)) => {
+                core.prune(id);
+                None
             }
             (Phase::Choose { ballot, intent, state }, Ok(Agreed { vector, votes, .. })) => {
                 if let [(a, Some(first)), (b, Some(second)), (c, Some(third))] = votes {
-                    let motion = voter::motion(&state, ballot, &vector);
+                    let motion = voter::motion(state.as_deref(), ballot, &vector);
                     let certificate = Certificate { motion, votes: [(a, first), (b, second), (c, third)] };
-                    spread(core, intent, Choice { ballot, state, certificate: Some(certificate) });
+                    spread(core, id, intent, Choice { ballot, state, certificate: Some(certificate) });
                 }
                 None
             }
@@ -210,7 +210,7 @@ impl Task {
         if view.pruned {
             return None;
         }
-        let state = view.choice().map(|choice| &choice.state).or(view.newest());
+        let state = state_to_freeze(&view);
         if state.is_none() && view.seal.is_none() {
             self.give_up(core, &view, Invalid::UnknownChannel.into());
             return None;
@@ -245,6 +245,13 @@ impl Task {
     }
 }
 
+/// A choice that may have three votes must stand. Otherwise the newest state is the only safe one: three
+/// replicas held it before the secret of any older state could exist. If three seals hold none, the opening
+/// was never saved and never can be, though a rival may have found a copy of it.
+fn state_to_freeze(view: &Channel) -> Option<&Arc<ChannelState>> {
+    view.choice().map_or(view.newest(), |choice| choice.state.as_ref())
+}
+
 /// How many of the replicas that could freeze the channel come before this one.
 fn place(core: &Core, id: ChannelId) -> u32 {
     let before =
@@ -252,8 +259,7 @@ fn place(core: &Core, id: ChannelId) -> u32 {
     replicas().filter(before).count() as u32
 }
 
-fn spread(core: &mut Core, intent: Intent, choice: Choice) {
-    let channel = choice.state.id;
+fn spread(core: &mut Core, channel: ChannelId, intent: Intent, choice: Choice) {
     if let Some(certificate) = &choice.certificate {
         for peer in core.peers() {
             core.ask(peer, 0, Request::Certify { channel, certificate: certificate.clone() });

@@ -262,7 +262,9 @@ impl Replica {
             Request::Withdraw(channel) => acceptor::withdraw(core, reply, channel),
             Request::Facts(sets) => facts::take(core, reply, sets),
             Request::Seal { have, ballot, intent } => voter::seal(core, reply, have, ballot, intent),
-            Request::Choose { state, ballot, intent } => voter::choose(core, reply, state, ballot, intent),
+            Request::Choose { channel, state, ballot, intent } => {
+                voter::choose(core, reply, channel, state, ballot, intent)
+            }
             Request::Certify { channel, certificate } => voter::certify(core, channel, certificate),
             Request::Gossip(bytes) => {
                 if let Address::Replica(from) = reply.to {

@@ -29,7 +29,7 @@ pub(super) enum Purpose {
 pub(super) enum Phase {
     Look { trusted_only: bool },
     Seal { ballot: Ballot, intent: Intent },
-    Choose { ballot: Ballot, intent: Intent, state: Arc<ChannelState> },
+    Choose { ballot: Ballot, intent: Intent, state: Option<Arc<ChannelState>> },
 }
 
 pub(super) struct Ended {
@@ -159,7 +159,9 @@ impl Round {
         match self.phase.clone() {
             Phase::Look { trusted_only } => Request::Look { have: have(), trusted_only },
             Phase::Seal { ballot, intent } => Request::Seal { have: have(), ballot, intent },
-            Phase::Choose { ballot, intent, state } => Request::Choose { state, ballot, intent },
+            Phase::Choose { ballot, intent, state } => {
+                Request::Choose { channel: self.view.id, state, ballot, intent }
+            }
         }
     }
 }

@@ -17,11 +17,12 @@ pub(super) fn seal(core: &mut Core, reply: ReplyTo, have: Have, ballot: Ballot, 
 pub(super) fn choose(
     core: &mut Core,
     reply: ReplyTo,
-    state: Arc<ChannelState>,
+    id: ChannelId,
+    state: Option<Arc<ChannelState>>,
     ballot: Ballot,
     intent: Intent,
 ) {
-    let (id, motion) = (state.id, motion(&state, ballot, &reply.vector));
+    let motion = motion(state.as_deref(), ballot, &reply.vector);
     let choice = Some(Choice { ballot, state, certificate: None });
     if promise(core, reply, id, Seal { ballot, intent, choice }) {
         core.answer(reply, Answer::Vote(core.signer.vote(&motion)));
@@ -31,15 +32,18 @@ pub(super) fn choose(
 /// A replica that lacks the certified state gets both by catching up.
 pub(super) fn certify(core: &mut Core, channel: ChannelId, certificate: Certificate) {
     let record = core.record(channel);
-    let uncertified = record.choice().filter(|choice| choice.certificate.is_none());
-    if uncertified.is_some_and(|choice| core.signer.verify_certificate(&certificate, &choice.state).is_ok()) {
+    let uncertified = record
+        .choice()
+        .filter(|choice| choice.certificate.is_none())
+        .and_then(|choice| choice.state.as_ref());
+    if uncertified.is_some_and(|state| core.signer.verify_certificate(&certificate, state).is_ok()) {
         core.commit(Change::Certify { channel, certificate });
     }
 }
 
 /// Votes under different ballots or vectors never add up to a certificate.
-pub(super) fn motion(state: &ChannelState, ballot: Ballot, vector: &Vector) -> Motion {
-    Motion { state: Digest::of(state), context: Digest::of(&(ballot, vector)) }
+pub(super) fn motion(state: Option<&ChannelState>, ballot: Ballot, vector: &Vector) -> Motion {
+    Motion { state: state.map_or(Digest::NONE, Digest::of), context: Digest::of(&(ballot, vector)) }
 }
 
 /// Takes the seal unless a higher ballot is promised, and otherwise tells the asker why not.

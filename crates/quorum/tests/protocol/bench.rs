@@ -125,10 +125,15 @@ impl Bench {
         self.flying.extend(self.held.drain(..));
     }
 
-    pub fn open(&mut self, id: ChannelId) {
+    pub fn opening(&mut self, id: ChannelId) -> Step {
         let peer = Peer::new(id.0, id, self.signer().basepoints(id), true, 0);
         let step = peer.state().step(self.signer().commitment_point(id, 0));
         self.peers.insert(id, peer);
+        step
+    }
+
+    pub fn open(&mut self, id: ChannelId) {
+        let step = self.opening(id);
         self.save(0, id, step).unwrap();
     }
 
@@ -194,6 +199,14 @@ impl Bench {
             self.replicas.iter_mut().flatten().for_each(|replica| replica.tick(self.now));
             self.writers.iter_mut().for_each(|writer| writer.tick(self.now));
             self.deliver();
+        }
+    }
+
+    pub fn wait_until(&mut self, is_done: impl Fn(&Self) -> bool) {
+        let give_up = self.now + Duration::from_secs(20);
+        while !is_done(self) {
+            assert!(self.now < give_up, "it never happened");
+            self.wait(1);
         }
     }
 

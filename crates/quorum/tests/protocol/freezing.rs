@@ -127,6 +127,41 @@ fn a_sealed_channel_whose_unsaved_opening_is_lost_ends_as_a_tombstone() {
 }
 
 #[test]
+fn rival_freezes_of_an_unsaved_opening_end_alike() {
+    let (mut bench, channel) = (Bench::new(), ChannelId(0xc));
+    // The opening reaches replica 4 alone, and a seal from a freeze that died reaches replica 0 alone.
+    bench.pass_only(|from, to, message| match (from, to) {
+        (Address::Replica(one), Address::Replica(other)) => one == other,
+        _ => !is_update(message) || to == Address::Replica(4),
+    });
+    let step = bench.opening(channel);
+    bench.submit(0, Operation::Update { channel, step });
+    bench.deliver();
+    bench.writers.clear();
+    let seal = Seal { ballot: Ballot::default().next(1), intent: FORCED, choice: None };
+    bench.disks[0].image.apply(Change::Seal { channel, seal });
+    bench.start(0, Condition::Witnessed);
+
+    // Replica 0 finds no state under three seals. Nobody hears how its freeze ends.
+    let among = |side: [u8; 3]| {
+        move |from, to, message: &Message| {
+            let is_inside = |address| matches!(address, Address::Replica(index) if side.contains(&index));
+            is_inside(from) && is_inside(to) && !is_request(message, |r| matches!(r, Request::Changes(_)))
+        }
+    };
+    bench.pass_only(among([0, 1, 2]));
+    bench.wait_until(|bench| bench.record(0, channel).pruned);
+
+    // The rival hears from one of those three, and from the replica with the opening.
+    bench.pass_only(among([2, 3, 4]));
+    bench.wait(5000);
+    assert!([2, 3, 4].iter().all(|index| bench.record(*index, channel).frozen().is_none()));
+    bench.heal();
+    bench.wait(5000);
+    assert!(replicas().all(|index| bench.record(index, channel).pruned));
+}
+
+#[test]
 fn a_replica_that_slept_before_its_turn_drops_the_watchers_reason() {
     let mut bench = Bench::new();
     let last = replicas().find(|index| turn(A, *index) == 4).unwrap();
@@ -236,11 +271,12 @@ fn ask_alone(bench: &mut Bench, request: Request) -> Option<Answer> {
 #[test]
 fn a_replica_takes_no_lower_ballot_and_no_certificate_for_another_state() {
     let mut bench = Bench::new();
-    let state = bench.record(0, A).saved.clone().unwrap();
+    let state = bench.record(0, A).saved.clone();
     bench.connect_only(&[1, 2, 3, 4]);
     bench.advance(0, A, 1);
     bench.close(0, A).unwrap();
     let choose = |counter| Request::Choose {
+        channel: A,
         state: state.clone(),
         ballot: Ballot { counter, random: 0 },
         intent: FORCED,

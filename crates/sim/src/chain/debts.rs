@@ -63,10 +63,6 @@ impl World {
         if self.oracle.newest_planned(first.id()).or(self.oracle.frozen_planned(first.id())).is_some() {
             audit.channel(first);
         }
-        // Nor has one that was pruned unopened, though a rival freeze may have chosen its unsaved opening.
-        if self.oracle.newest_planned(first.id()).is_none() && self.oracle.is_pruned(first.id()) {
-            audit.debts.clear();
-        }
         audit
     }
 }

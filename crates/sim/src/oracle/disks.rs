@@ -91,8 +91,7 @@ impl Oracle {
     fn pruned(&mut self, id: ChannelId) {
         let Some(truth) = self.channels.get_mut(&id).filter(|truth| !truth.pruned) else { return };
         truth.pruned = true;
-        self.record.path(truth.saved.is_empty(), "a channel is pruned unopened");
-        let is_over = truth.saved.is_empty() || truth.finished;
+        let is_over = truth.is_void || truth.finished;
         require!(self.record, is_over, "only a finished channel is pruned", "channel {id}");
     }
 
@@ -150,7 +149,8 @@ impl Oracle {
             let record = image.channels.get(id).cloned().unwrap_or_else(|| Arc::new(Channel::empty(*id)));
             let is_current = truth.saved.last().is_none_or(|state| holds_state(&record, state))
                 && truth.facts.iter().all(|fact| holds_fact(&record, fact))
-                && (truth.frozen.is_none() || record.pruned || record.frozen().is_some());
+                && (truth.frozen.is_none() || record.pruned || record.frozen().is_some())
+                && (!truth.is_void || record.pruned);
             if !is_current {
                 return Err(format!("replica {index} holds {}", crate::traffic::describe_record(&record)));
             }
@@ -183,8 +183,9 @@ impl Oracle {
             let is_held = held(&|record| holds_fact(record, fact));
             require!(self.record, is_held, "three disks hold a saved fact", "{fact:?} of {id}");
         }
-        if let Some(state) = &truth.frozen {
-            let is_held = held(&|record| record.pruned || record.choice().is_some_and(|c| c.state == *state));
+        if truth.frozen.is_some() || truth.is_void {
+            let is_held =
+                held(&|record| record.pruned || record.choice().is_some_and(|c| c.state == truth.frozen));
             require!(self.record, is_held, "three disks hold a freeze", "channel {id}");
         }
     }

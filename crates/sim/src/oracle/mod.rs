@@ -61,6 +61,8 @@ struct Truth {
     revoked: u64,
     /// The state for which three votes exist.
     frozen: Option<Arc<ChannelState>>,
+    /// Three votes exist for no state at all.
+    is_void: bool,
     /// Acknowledged, and still of use.
     facts: Vec<Fact>,
     /// Orders and reasons to close, less the orders that were refused.
@@ -186,6 +188,7 @@ impl Oracle {
         truth.stamp = stamp;
         let (revoked, ours) = (truth.revoked, state.holder_number().unwrap_or(0));
         require!(self.record, !truth.pruned, "only a finished channel is pruned", "{id} saves update {seq}");
+        require!(self.record, !truth.is_void, "a freeze keeps every saved update", "{id} is void");
         self.record.path(truth.sealed, "an update is saved beside a seal");
         require!(self.record, revoked <= ours, "no revoked state is frozen", "{id} revokes its newest state");
         require!(
@@ -213,12 +216,24 @@ impl Oracle {
                 earlier.seq
             );
         }
+        require!(self.record, !truth.is_void, "one frozen state", "{id}: none and {seq}");
         note!(self.record, "FROZEN {id} seq {seq}");
         self.record.path(seq as usize == truth.saved.len(), "frozen at an update that is not saved");
         truth.frozen = Some(state.clone());
         require!(self.record, self.is_valid(state), "no freeze at an invalid update", "update {seq} of {id}");
         self.took(state);
         self.check_frozen(id);
+        self.check_held(id);
+    }
+
+    /// Three votes for no state exist.
+    fn voided(&mut self, id: ChannelId) {
+        let truth = self.channels.entry(id).or_default();
+        note!(self.record, "VOID {id}");
+        truth.is_void = true;
+        self.record.path(true, "a freeze finds no state");
+        require!(self.record, truth.frozen.is_none(), "one frozen state", "{id}: a state and none");
+        require!(self.record, truth.saved.is_empty(), "a freeze keeps every saved update", "{id} is void");
         self.check_held(id);
     }
 

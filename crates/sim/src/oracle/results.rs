@@ -149,7 +149,7 @@ impl Oracle {
         self.channels.get(&id).map_or_else(Known::default, |truth| Known {
             state: truth.saved.last().cloned(),
             facts: truth.facts.clone(),
-            frozen: truth.frozen.is_some(),
+            frozen: truth.frozen.is_some() || truth.is_void,
         })
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use channel::{ChannelState, Digest, Update};
+use channel::{ChannelId, ChannelState, Digest, Update};
 use quorum::{Address, Answer, Body, Epoch, MAJORITY, Message, ReplicaSet, Request, Vector};
 use rustc_hash::FxHashMap;
 use signer::{LockedRelease, Release, Share};
@@ -19,7 +19,8 @@ pub(super) struct Answers {
 
 /// The votes for one ballot's choice.
 pub(super) struct Election {
-    state: Arc<ChannelState>,
+    channel: ChannelId,
+    state: Option<Arc<ChannelState>>,
     voters: FxHashMap<Vector, ReplicaSet>,
 }
 
@@ -89,11 +90,18 @@ impl Oracle {
             Request::Look { .. } => {
                 _ = self.looks_sent.entry(key).or_insert((self.record.now.get(), ReplicaSet::default()))
             }
-            Request::Choose { state, .. } => {
-                let differs = |other: &Election| other.state.id == state.id && other.state != *state;
+            Request::Choose { channel, state, .. } => {
+                let differs = |other: &Election| other.channel == *channel && other.state != *state;
                 self.record
                     .path(self.elections.values().any(differs), "rival freezes choose different states");
-                let election = || Election { state: state.clone(), voters: FxHashMap::default() };
+                let is_split =
+                    |other: &Election| other.channel == *channel && other.state.is_some() != state.is_some();
+                self.record.path(
+                    self.elections.values().any(is_split),
+                    "only one of two rival freezes finds a state",
+                );
+                let election =
+                    || Election { channel: *channel, state: state.clone(), voters: FxHashMap::default() };
                 self.elections.entry(key).or_insert_with(election);
             }
             _ => {}
@@ -116,9 +124,12 @@ impl Oracle {
                 let voters = election.voters.entry(vector).or_default();
                 voters.insert(from);
                 if voters.len() == MAJORITY {
-                    let state = election.state.clone();
+                    let (channel, state) = (election.channel, election.state.clone());
                     self.record.path(election.voters.len() > 1, "a freeze spans two vectors");
-                    self.certified(&state);
+                    match state {
+                        Some(state) => self.certified(&state),
+                        None => self.voided(channel),
+                    }
                 }
             }
             Answer::Tip { tail: Some((_, update)), .. } => {
