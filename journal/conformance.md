@@ -7,18 +7,23 @@ themselves. The question throughout was what a counterparty could legally do to 
 | --- | --- |
 | `channel`, `signer`, `claims` | the BOLTs, at their own repository's commit a377265: BOLT 5, BOLT 2's closing and HTLC deadlines, BOLT 3's closing transactions and dust limits. Commitments and scripts rest on BOLT 3's vectors and the comparison with LDK |
 | `store` | `lsm-tree` 3.1.10: ingestion, table writer, manifest, recovery, and the order of deletion in a merge |
-| `ldk` | `lightning` 0.2.9: the contracts of `ChannelSigner` and `EcdsaChannelSigner` |
+| `ldk` | `lightning` 0.2.9: the contracts of `ChannelSigner` and `EcdsaChannelSigner`, when a channel asks for a secret, and what a monitor makes of a commitment that it does not know |
 | `bitcoind` | Core's published RPC help, in the versions listed below |
 
 ## Mismatches, all fixed
 
-The first three were each shown by a test that failed before the fix.
+The first seven were each shown by a test that failed before the fix.
 
 | what was wrong | the cost | the fix |
 | --- | --- | --- |
 | Received HTLCs with one hash share a script on the counterparty's commitment, and all were given the earliest expiry. The channel was pruned 100 blocks after it | A later twin's preimage found no channel, and that HTLC was lost. Whoever routes both can arrange it | The channel is kept until 100 blocks after the last twin |
 | A spend that was no commitment counted as cooperative if the channel was frozen, or if it paid us anything. But every spend freezes the channel | A theft with a leaked seed became a cooperative close, and the channel was pruned. BOLT 5 requires a warning | Its outputs must be terms that the signer would accept |
 | A mempool transaction counted as ours if one output paid us | The counterparty could add dust for us to a large, slow HTLC claim, and we took its fee for our own bid and waited | A sweep is ours if every output is, and an HTLC transaction if it has the witness that only we can make |
+| The LDK signer sent our commitment before LDK had persisted it, and LDK takes the HTLCs of a commitment that it does not know for failed | After a crash and a close, the node refunded an HTLC that the peer could still claim | It is sent when LDK asks for the secret. See [ldk.md](ldk.md) |
+| The preimage of a payment to the node was not kept across a crash | The payer could time out a payment that LDK had reported as claimed | It is in the node's store until the cluster has it |
+| A close was taken to have a funding output. BOLT 2 lets a funder never publish it | The claim stayed late for ever, so the deadline alert never ended, and as the most urgent it kept a fee coin from real closes | Once the node says that the input is missing, the claim has no deadline |
+| An error in a call that sends or surveys was dropped | A node with too short an `rpcwhitelist` seemed healthy and sent nothing | It raises the alarm for a claim that cannot be sent |
+| `scantxoutset` lists a miner's reward before it can be spent | Mined to the fee wallet, it is the largest coin, so a replica that had just started would choose it for every close | The scan leaves it out |
 | `chain` and `initialblockdownload` were parsed and never looked at | A replica whose node was on testnet, or years behind, saw no cheat and reported good health | Either is an error, and raises the alarm for not watching the chain |
 | The engine deletes the files of older manifests as it opens, and the store flushed the folder only afterwards | A kill between the manifest's rename and its flush, and then a power cut during the next open, could leave a damaged table | The folder is flushed first. No test shows this: it needs a file system that reorders a folder's changes |
 | A folder's `flock` was released by closing it, but lasts while any copy of the descriptor does | One store test failed with "in use". The likely cause is a child process that another test was starting | The lock is released explicitly |
@@ -34,7 +39,7 @@ The first three were each shown by a test that failed before the fix.
   leaves out at open, of the manifest and of whole files.
 - The LDK signer defers only calls that LDK allows to be deferred, and repeats its answers.
 - Reply fields match the help for `getblockchaininfo` (29, 32), `getblockheader` (24), `getmempoolinfo` (30, 32),
-  `getmempoolentry` (27), `estimatesmartfee` (22) and `gettxout` (0.20), as do the options of
+  `getmempoolentry` (27), `estimatesmartfee` (22) and `submitpackage` (30), as do the options of
   `gettxspendingprevout` (31).
 
 ## Known, and left
@@ -48,8 +53,10 @@ The first three were each shown by a test that failed before the fix.
 ## Not checked
 
 - Nothing has run against Bitcoin Core, and its source for version 31 was not read.
-- The RPC help gives neither the words of a rejection nor the standardness rules. An unknown reason counts as
-  invalid, which raises an alarm and is tried again.
+- The RPC help gives neither the words of a rejection nor the standardness rules. Core's review of its cluster
+  mempool shows `replacement-failed` and `too-large-cluster`, and a watchtower's notes show `non-final`,
+  `non-BIP68-final`, `txn-already-known`, `mempool full` and `mempool min fee not met`. No source was found for the
+  others. An unknown reason counts as invalid, which raises an alarm and is tried again.
 - The help for 31 was found only for `gettxspendingprevout`. In 32 `estimatesmartfee` by default returns the
   lower of two estimators, and the effect on bids is not known.
-- LDK's own code was read only around `revoke_and_ack`. The rest of its behaviour rests on the routing example.
+- LDK's own code was read only around `revoke_and_ack` and closes. The rest of its behaviour rests on the routing example.

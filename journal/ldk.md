@@ -5,15 +5,15 @@ The manual is [docs/ldk.md](../docs/ldk.md). Everything here was checked against
 ## LDK shows some things only once
 
 LDK calls `validate_holder_commitment` and `validate_counterparty_revocation`, needs the answer at once, and then persists.
-So a crash leaves two cases. With the cluster ahead, the peer sends the commitment again and nothing is lost. With LDK
-ahead, it asks for a secret whose replacement the cluster never saw, and never shows that commitment again.
+So a crash can leave LDK ahead. It then asks for a secret whose replacement the cluster never saw, and never shows that
+commitment again.
 
 | option | verdict |
 | --- | --- |
 | Block in `validate_*` until the cluster has saved | Every message of every peer would wait on the network. Not built. |
 | Delay the monitor's write until the cluster has saved | The manager is written on its own, with the pending monitor updates inside, so the gap stays. Not built. |
 | Read both back from the monitor at the start | They are private. It would take force-closing a copy of the monitor under a spying signer. Not built. |
-| **An outbox in the node's own store** | One more local write for each of the two calls, beside the cluster's round trip. |
+| **An outbox in the node's own store** | One more local write for each of the two calls. |
 
 We took each safeguard out in turn, to see that the example notices.
 
@@ -22,6 +22,37 @@ We took each safeguard out in turn, to see that the example notices.
 | sending the outbox's commitment at the start | payments stick after 66, at a restart under faults |
 | sending its revocation at the start | the cluster never gets the last revocation, after a crash with the node ahead |
 | handing over preimages | the cluster does not collect the HTLC while B is off |
+
+## The cluster must not be ahead either
+
+At first the signer sent our commitment as soon as LDK showed it, so that the round trip ran beside the monitor's write. We
+held that a crash with the cluster ahead costs nothing, because the peer sends the commitment again. It need not. If it
+stays away and the channel closes, the cluster closes at a commitment that the monitor has never seen. At its next start LDK
+(`get_onchain_failed_outbound_htlcs`) takes an unknown commitment for one with no HTLCs, and refunds them all upstream. The
+peer then claims on chain. In the example B refunded a payment of 200,000 sat that C could still claim.
+
+| option | verdict |
+| --- | --- |
+| Have the cluster keep the commitment before, and close at the one that LDK names | That one may be revoked, and the cluster closes with no node attached. Not built. |
+| Show the monitor the cluster's commitment at the start | LDK has no public call for it. Not built. |
+| **Send the commitment when LDK asks for the secret before it** | LDK asks only once the monitor's write is complete. The write and the round trip now follow each other. |
+
+The cluster may now close at the commitment before LDK's newest, which is unrevoked and which the monitor keeps. A cluster
+that is ahead at a start now always means an old backup, so `Behind` is exact. The example's store is in memory, so it does
+not show what the lost overlap costs: one write of a monitor for each commitment.
+
+The example had hidden this by telling LDK that a write was complete before it was, and holding back its messages instead.
+It now reports each write after the commit.
+
+## A payment to the node itself
+
+`save_preimage` only sent the preimage. With the cluster out of reach and then a crash, LDK had reported the payment as
+claimed, and would show the preimage again only if the payer reconnected. In the example the payer timed out 200,000 sat.
+The preimage now goes to the node's store first, under a key of its own, since a channel's record is written from LDK's
+threads.
+
+The first version of that check passed without the fix. What the writer had sent into a cut link arrived when the cut healed,
+after the crash. The example now waits until the writer has noticed the cut, which also tightens its older crashes.
 
 ## An outbox does not help a node that stays off
 

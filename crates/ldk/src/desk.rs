@@ -18,7 +18,8 @@ use crate::{
     inbound::Inbound,
     ledger::{Ledger, Stage},
     news::News,
-    outbox::{Outbox, Store},
+    node_store::Store,
+    outbox::Outbox,
     worker,
 };
 

@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 
 use crate::{
-    GuardedSigner, Notice, StartError, cluster::Cluster, convert, desk::Desk, keys::KeyPool, ledger::Ledger,
-    resume,
+    GuardedSigner, Notice, StartError, claimed, cluster::Cluster, convert, desk::Desk, keys::KeyPool,
+    ledger::Ledger, node_store::Store, resume,
 };
 
 /// The `SignerProvider` of a node whose channels a cluster guards. Dropping it disconnects its signers.
@@ -34,7 +34,8 @@ impl Guard {
     /// read. Call [`process`](Self::process) once before any peer connects.
     ///
     /// `store` is the one that holds the monitors. A write to it must be durable no later than any monitor
-    /// or manager written after it, or a crash can leave a channel that has to be force-closed.
+    /// or manager written after it, or a crash can leave a channel that has to be force-closed. As LDK requires,
+    /// a monitor update must not be reported complete before it is durable, or a crash can lose an HTLC.
     pub fn connect(
         config: &ClientConfig,
         store: Arc<dyn KVStoreSync + Send + Sync>,
@@ -46,7 +47,7 @@ impl Guard {
         let cluster = Cluster { writer, runtime: runtime.handle().clone() };
         let guard = Self {
             keys: KeyPool::start(cluster.clone()),
-            desk: Desk::new(cluster, store),
+            desk: Desk::new(cluster, Store(store)),
             sweep,
             peers: Mutex::default(),
             runtime: Some(runtime),
@@ -89,9 +90,12 @@ impl Guard {
     }
 
     /// Gives the cluster a preimage, so that it can collect the HTLC on chain even if the node is off.
-    /// Call it with `claim_funds`. The preimages of forwarded payments need no call.
+    /// Call it just before `claim_funds`. The preimages of forwarded payments need no call.
+    ///
+    /// It does not wait for the cluster. The preimage is in the node's store until the cluster has saved it.
     pub fn save_preimage(&self, preimage: PaymentPreimage) {
-        self.desk.send_preimages([Preimage(preimage.0)]);
+        claimed::write(&self.desk.store, Preimage(preimage.0));
+        self.desk.send_claimed(Preimage(preimage.0));
     }
 
     /// False while `tx` funds a channel whose first commitment the cluster has not saved. LDK does not wait

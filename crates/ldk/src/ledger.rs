@@ -72,6 +72,8 @@ pub(crate) struct Ledger {
     pub outbox: Outbox,
     /// The outbox's commitment has yet to be saved, or sent again for its secret.
     pub holder_is_unsaved: bool,
+    /// LDK has asked for the secret that the outbox's commitment replaces, so its monitor has it on disk.
+    pub holder_is_persisted: bool,
     pub secret: Option<(u64, Secret)>,
     pub signing: Ask<Arc<CounterpartyCommitment>, CommitmentSignatures>,
     pub closing: Ask<Closing, Signature>,
@@ -88,8 +90,13 @@ impl Ledger {
         self.stage = self.stage.max(stage);
     }
 
+    pub fn show_holder(&mut self, holder: Arc<HolderCommitment>) {
+        self.outbox.holder = Some(holder);
+        (self.holder_is_unsaved, self.holder_is_persisted) = (true, false);
+    }
+
     pub fn next_work(&self) -> Option<Work> {
-        // A close comes after the steps, so that it freezes the newest state that the node has seen.
+        // A close comes after the steps, so that it freezes the newest state that the node has persisted.
         let step = self.next_step().filter(|_| self.stage <= Stage::Open).map(Work::Save);
         step.or_else(|| match self.stage {
             Stage::New | Stage::Frozen => None,
@@ -110,8 +117,11 @@ impl Ledger {
         })
     }
 
+    /// The cluster must never close at a commitment that LDK can lose in a crash. LDK would take its HTLCs for
+    /// failed, and refund them upstream while the peer can still claim them. The first has none.
     fn unsaved_holder(&self) -> Option<Arc<HolderCommitment>> {
-        let holder = self.outbox.holder.as_ref().filter(|_| self.holder_is_unsaved)?;
+        let may_go = self.holder_is_persisted || self.outbox.holder_number() == Some(0);
+        let holder = self.outbox.holder.as_ref().filter(|_| self.holder_is_unsaved && may_go)?;
         Some(Arc::new(HolderCommitment {
             commitment: convert::with_fee(holder.commitment.clone(), &self.params.as_ref()?.funding),
             counterparty_signatures: holder.counterparty_signatures.clone(),
@@ -135,12 +145,13 @@ impl Ledger {
         }
     }
 
-    /// After a crash the cluster may hold another commitment under the number that LDK has now. The secret
-    /// of the one before must wait until the cluster has the replacement.
-    pub fn released_secret(&self, number: u64) -> Option<Secret> {
+    /// A node whose disk went back may hold another commitment than the cluster does under one number. The
+    /// secret of the one before must wait until the cluster has the replacement.
+    pub fn ask_for_secret(&mut self, number: u64) -> Option<Secret> {
+        let is_replaced_by_newest = self.outbox.holder_number() == Some(number + 1);
+        self.holder_is_persisted |= is_replaced_by_newest;
         let (revoked, secret) = self.secret?;
-        let replacement_is_unsaved =
-            self.holder_is_unsaved && self.outbox.holder_number() == Some(number + 1);
+        let replacement_is_unsaved = is_replaced_by_newest && self.holder_is_unsaved;
         (revoked == number && !replacement_is_unsaved).then_some(secret)
     }
 }
@@ -154,7 +165,7 @@ mod tests {
     const POINT: Point = Point([2; 33]);
 
     fn show_holder(ledger: &mut Ledger, number: u64, signature: u8) {
-        ledger.outbox.holder = Some(Arc::new(HolderCommitment {
+        ledger.show_holder(Arc::new(HolderCommitment {
             commitment: Commitment {
                 number,
                 to_holder_sat: 0,
@@ -167,7 +178,6 @@ mod tests {
                 htlcs: vec![],
             },
         }));
-        ledger.holder_is_unsaved = true;
     }
 
     fn open() -> Ledger {
@@ -193,19 +203,35 @@ mod tests {
     fn a_secret_waits_for_the_very_commitment_that_ldk_holds() {
         let mut ledger = open();
         show_holder(&mut ledger, 5, 1);
+        assert_eq!(ledger.ask_for_secret(4), None);
         let from_before_the_crash = ledger.next_step().unwrap();
         show_holder(&mut ledger, 5, 2);
         ledger.saved(&from_before_the_crash, revoking(4));
-        assert_eq!(ledger.released_secret(4), None);
+        assert_eq!(ledger.ask_for_secret(4), None);
         ledger.saved(&ledger.next_step().unwrap(), revoking(4));
-        assert_eq!(ledger.released_secret(4), Some(Secret([1; 32])));
-        assert_eq!(ledger.released_secret(5), None);
+        assert_eq!(ledger.ask_for_secret(4), Some(Secret([1; 32])));
+        assert_eq!(ledger.ask_for_secret(5), None);
+    }
+
+    #[test]
+    fn a_commitment_stays_in_the_node_until_ldk_has_persisted_it() {
+        let mut ledger = open();
+        show_holder(&mut ledger, 5, 1);
+        ledger.ask_for_secret(3);
+        assert!(ledger.next_work().is_none());
+        ledger.wants_force_close = true;
+        assert!(matches!(ledger.next_work(), Some(Work::ForceClose)));
+        ledger.ask_for_secret(4);
+        assert!(ledger.next_step().unwrap().holder.is_some());
+        show_holder(&mut ledger, 6, 2);
+        assert!(ledger.next_step().is_none());
     }
 
     #[test]
     fn a_force_close_follows_the_last_commitment_and_is_not_repeated() {
         let mut ledger = Ledger { wants_force_close: true, ..open() };
         show_holder(&mut ledger, 5, 1);
+        assert_eq!(ledger.ask_for_secret(4), None);
         let Some(Work::Save(step)) = ledger.next_work() else { panic!("the commitment comes first") };
         ledger.saved(&step, revoking(4));
         assert!(matches!(ledger.next_work(), Some(Work::ForceClose)));

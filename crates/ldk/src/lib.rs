@@ -25,6 +25,7 @@
 //! # }
 //! ```
 
+mod claimed;
 mod cluster;
 mod convert;
 mod desk;
@@ -34,11 +35,13 @@ mod inbound;
 mod keys;
 mod ledger;
 mod news;
+mod node_store;
 mod outbox;
 mod resume;
 mod signer;
 mod worker;
 
+pub use claimed::PREIMAGE_NAMESPACE;
 pub use client::ClientConfig;
 pub use guard::Guard;
 pub use news::Notice;

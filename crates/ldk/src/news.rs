@@ -18,7 +18,7 @@ pub enum Notice {
     Frozen { channel: ChannelId },
     /// The cluster refused the channel for good. LDK has been told to close it.
     Refused { channel: ChannelId, cause: String },
-    /// The node's state is an old backup, and LDK will panic if the channel's peer connects.
+    /// The node's state is an old backup, and LDK may panic if the channel's peer connects.
     /// Start from the right state, or force-close the channel first: the cluster closes at the newest.
     Behind { channel: ChannelId },
     /// The peer claimed an HTLC on chain. The cluster uses the preimage on every other channel.

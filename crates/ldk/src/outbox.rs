@@ -2,19 +2,18 @@
 //!
 //! LDK persists a commitment or a revocation right after showing it to the signer, and never shows it again.
 //! If the node crashed before the cluster had it, the channel could never move on. So it is written here
-//! first, and sent again at the next start.
+//! first, and can still be sent after the next start.
 
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{ChannelId, HolderCommitment, Preimage, Revocation};
-use lightning::{io, util::persist::KVStoreSync};
+
+use crate::node_store::Store;
 
 /// The primary namespace of the node's store that holds one small record for each channel.
 pub const NAMESPACE: &str = "quorumwatch";
 const VERSION: u8 = 1;
-
-pub(crate) type Store = Arc<dyn KVStoreSync + Send + Sync>;
 
 /// Only the newest of each is needed: the peer cannot send another until the cluster has saved this one.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -31,28 +30,18 @@ impl Outbox {
         self.holder.as_ref().map(|holder| holder.commitment.number)
     }
 
-    /// # Panics
-    /// If the write fails, as LDK does for a monitor. An error would make LDK close the channel.
     pub fn write(&self, store: &Store, id: ChannelId) {
-        if let Err(cause) = store.write(NAMESPACE, "", &id.to_string(), self.encode()) {
-            panic!("cannot write channel {id} to the node's store, so the node must stop: {cause}");
-        }
+        store.write(NAMESPACE, &id.to_string(), self.encode());
     }
 
     pub fn remove(store: &Store, id: ChannelId) {
-        if let Err(cause) = store.remove(NAMESPACE, "", &id.to_string(), true) {
-            tracing::warn!(%id, %cause, "cannot remove a finished channel from the node's store");
-        }
+        store.remove(NAMESPACE, &id.to_string());
     }
 
     pub fn read_all(store: &Store) -> Result<Vec<(ChannelId, Self)>, String> {
-        let read = |key: &str| {
-            let id = key.parse().map_err(|_| "its name is not a channel id")?;
-            let bytes = store.read(NAMESPACE, "", key).map_err(|cause: io::Error| cause.to_string())?;
-            Ok::<_, String>((id, Self::decode(&bytes)?))
-        };
-        let keys = store.list(NAMESPACE, "").map_err(|cause| cause.to_string())?;
-        keys.iter().map(|key| read(key).map_err(|cause| format!("{NAMESPACE}/{key}: {cause}"))).collect()
+        store.read_all(NAMESPACE, |key, bytes| {
+            Ok((key.parse().map_err(|_| "its name is not a channel id")?, Self::decode(bytes)?))
+        })
     }
 
     fn encode(&self) -> Vec<u8> {

@@ -7,7 +7,7 @@ use client::{Channel, ConnectError, Error, Fact, Invalid, Refusal};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::{
-    Notice,
+    Notice, claimed,
     cluster::Cluster,
     convert,
     desk::Desk,
@@ -37,6 +37,7 @@ pub enum StartError {
 
 pub(crate) fn resume(desk: &Arc<Desk>) -> Result<(), StartError> {
     let outboxes = Outbox::read_all(&desk.store).map_err(StartError::Store)?;
+    let claimed = claimed::read_all(&desk.store).map_err(StartError::Store)?;
     let found: Vec<_> = desk.cluster.block_on(async |cluster| {
         let looks = stream::iter(outboxes).map(|(id, outbox)| look_up(&cluster, id, outbox));
         looks.buffer_unordered(AT_ONCE).try_collect().await
@@ -60,8 +61,8 @@ pub(crate) fn resume(desk: &Arc<Desk>) -> Result<(), StartError> {
             Some(seal) if seal.intent.cooperative => Stage::Cooperating,
             Some(_) => Stage::Frozen,
         };
-        // A crash can leave the cluster one commitment ahead, but no more.
-        if state.holder_number() > ledger.outbox.holder_number().map(|number| number + 1) {
+        // The cluster gets only what the node has persisted, so no crash leaves it ahead.
+        if state.holder_number() > ledger.outbox.holder_number() {
             desk.news.tell(Notice::Behind { channel });
         }
         if ledger.stage == Stage::Frozen {
@@ -76,6 +77,7 @@ pub(crate) fn resume(desk: &Arc<Desk>) -> Result<(), StartError> {
     }
     // Every fact is on its way before the first step, which must wait for them all.
     desk.send_preimages(preimages);
+    claimed.into_iter().for_each(|preimage| desk.send_claimed(preimage));
     ledgers.into_iter().for_each(|(id, ledger)| desk.insert(id, ledger));
     Ok(())
 }

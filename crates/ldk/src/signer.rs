@@ -43,7 +43,7 @@ impl GuardedSigner {
         outcome
     }
 
-    /// Changes the outbox and writes it. The cluster's round trip runs beside the write.
+    /// Changes the outbox and writes it.
     fn record(&self, change: impl FnOnce(&mut Ledger)) {
         let outbox: Outbox = self.change(|ledger| {
             change(ledger);
@@ -78,7 +78,7 @@ impl ChannelSigner for GuardedSigner {
     }
 
     fn release_commitment_secret(&self, index: u64) -> Result<[u8; 32], ()> {
-        self.0.channel.ledger.lock().released_secret(convert::number(index)).map(|secret| secret.0).ok_or(())
+        self.change(|ledger| ledger.ask_for_secret(convert::number(index))).map(|secret| secret.0).ok_or(())
     }
 
     fn validate_holder_commitment(
@@ -94,8 +94,8 @@ impl ChannelSigner for GuardedSigner {
         self.0.desk.inbound.lock().follow(self.0.channel.id, Some(&holder.commitment));
         self.0.desk.send_preimages(preimages.iter().copied());
         self.record(|ledger| {
-            (ledger.outbox.holder, ledger.outbox.preimages) = (Some(holder), preimages);
-            ledger.holder_is_unsaved = true;
+            ledger.show_holder(holder);
+            ledger.outbox.preimages = preimages;
         });
         Ok(())
     }

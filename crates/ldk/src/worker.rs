@@ -60,7 +60,7 @@ async fn save(desk: &Desk, channel: &Guarded, mut step: Step) -> Result<(), Erro
             earlier_facts.await;
             channel.ledger.lock().saved(&step, saved);
         }
-        // The cluster saved a later commitment just before the node crashed. The peer will send it again.
+        // The node's disk has gone back. If no secret had left, the peer sends the later commitment again.
         Err(Error::Refused(Refusal::Invalid(Invalid::HolderNumber { got, next }))) if got < next => {
             channel.ledger.lock().holder_done(&step);
         }

@@ -8,13 +8,15 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use bitcoin::Transaction;
 use lightning::{
+    chain::channelmonitor::ANTI_REORG_DELAY,
     events::{Event, bump_transaction::BumpTransactionEvent},
     sign::KeysManager,
 };
-use quorumwatch_ldk::{Guard, Notice};
+use quorumwatch_ldk::{Guard, Notice, PREIMAGE_NAMESPACE};
 
 use crate::{
-    chain, crashes,
+    chain,
+    crashes::{self, Ahead},
     disk::Image,
     node::Node,
     payments::{self, Hop, Path, Payment},
@@ -82,10 +84,13 @@ pub fn all(world: &mut World<Guard>, routed: Path) -> Result<()> {
     let mut unattended = world.open_path()?;
     collect_unattended(world, &mut unattended, &mut owed)?;
     close_by_operator(world, &unattended.bc, &mut owed)?;
+    let mut interrupted = world.open_path()?;
+    close_after_a_lost_commitment(world, &mut interrupted, &mut owed)?;
+    collect_after_a_crash(world, &interrupted.ab, &mut owed)?;
     let mut restored = world.open_path()?;
     close_from_backup(world, &mut restored, &mut owed)?;
 
-    let fundings = [routed, forced, unattended, restored].map(|path| path.bc.funding.txid);
+    let fundings = [routed, forced, unattended, interrupted, restored].map(|path| path.bc.funding.txid);
     let is_allowed = |tx: &Transaction| {
         let spent = tx.input[0].previous_output;
         fundings.contains(&tx.compute_txid()) || spent == routed.ab.funding || spent == routed.bc.funding
@@ -122,7 +127,7 @@ fn force_with_htlcs(world: &mut World<Guard>, path: &mut Path, owed: &mut Owed) 
     force_close(world.b(), &path.bc)?;
     world.run_until("C to see the close", |world| world.c.channel(path.bc.id).is_err())?;
     mine_until(world, "B's commitment", |world| chain::is_spent(world.cluster.chain(), path.bc.funding))?;
-    world.c.manager.claim_funds(claimed.preimage);
+    world.c.claim(claimed.preimage);
     mine_until(world, "A to be paid", |world| Ok(world.books.sent.contains(&claimed.hash)))?;
     world.run_until("the cluster to tell B the preimage", |world| {
         world.b().notices.contains(&Notice::Preimage { channel: path.bc.id, preimage: claimed.preimage })
@@ -154,7 +159,7 @@ fn collect_unattended(world: &mut World<Guard>, path: &mut Path, owed: &mut Owed
     let image = world.crash_b();
     world.start_b(image)?;
     world.b.as_mut().context("B is off")?.connect(&mut world.c)?;
-    world.c.manager.claim_funds(payment.preimage);
+    world.c.claim(payment.preimage);
     world.run_until("B to pay C", |world| !world.has_htlcs(path.bc.id))?;
     // Without C's last revocation, the cluster would rightly close that channel too when the HTLC expires.
     crashes::await_revocations(world, &path.bc)?;
@@ -174,6 +179,51 @@ fn close_by_operator(world: &mut World<Guard>, hop: &Hop, owed: &mut Owed) -> Re
     owed.less_fees(B, CHANNEL_SAT - hop.paid_sat);
     owed.exactly(C, hop.paid_sat);
     owed.collect(world, "The operator closes a channel")
+}
+
+/// B crashes before it has written a commitment from C, who then stays away and claims on chain late. Were the
+/// cluster to close at that commitment, LDK would not know it, and would refund A for what C is paid.
+fn close_after_a_lost_commitment(world: &mut World<Guard>, path: &mut Path, owed: &mut Owed) -> Result<()> {
+    let (claimed, failed) = (send_held(world, path, LARGE_SAT)?, send_held(world, path, 2 * LARGE_SAT)?);
+    world.c.manager.fail_htlc_backwards(&failed.hash);
+    while !world.b().has_mail() {
+        world.turn_of_a_and_c()?;
+    }
+    let image = crashes::crash(world, Ahead::Neither)?;
+    world.cluster.observer().close(world.cluster_id(&path.bc)?, 6).wait()?;
+    mine_until(world, "B's commitment", |world| chain::is_spent(world.cluster.chain(), path.bc.funding))?;
+    world.mine(ANTI_REORG_DELAY)?;
+    // LDK looks for HTLCs that a buried commitment lacks as it starts.
+    world.restart_b(image)?;
+    let image = world.crash_b();
+    world.restart_b(image)?;
+    world.mine(1)?;
+
+    world.c.claim(claimed.preimage);
+    mine_until(world, "A to be paid", |world| {
+        ensure!(!world.books.failed.contains(&claimed.hash), "B refunded a payment that C could still claim");
+        Ok(world.books.sent.contains(&claimed.hash))
+    })?;
+    path.count(&claimed);
+    mine_until(world, "A to be refunded", |world| Ok(world.books.failed.contains(&failed.hash)))?;
+    world.run_until("A's channel to settle", |world| !world.has_htlcs(path.ab.id))?;
+    owed.less_fees(B, CHANNEL_SAT - path.bc.paid_sat);
+    owed.less_fees(C, path.bc.paid_sat);
+    owed.collect(world, "A close after B crashed with HTLCs pending")
+}
+
+/// B claims a payment of its own and crashes before the cluster has heard. A never comes back.
+fn collect_after_a_crash(world: &mut World<Guard>, hop: &Hop, owed: &mut Owed) -> Result<()> {
+    let payment = payments::send_to_b(world, hop, LARGE_SAT)?;
+    hold(world, &payment)?;
+    let image = crashes::crash_cut_off(world, |b| b.claim(payment.preimage))?;
+    world.start_b(image)?;
+    owed.less_fees(A, CHANNEL_SAT - hop.paid_sat - payment.sat);
+    owed.less_fees(B, hop.paid_sat + payment.sat);
+    owed.collect(world, "B claims a payment, and crashes at once")?;
+    let has_preimages = world.b().disk.image().keys().any(|(namespace, _)| namespace == PREIMAGE_NAMESPACE);
+    ensure!(!has_preimages, "B has kept a preimage that the cluster has saved");
+    world.connect_b()
 }
 
 fn close_from_backup(world: &mut World<Guard>, path: &mut Path, owed: &mut Owed) -> Result<()> {
@@ -207,9 +257,13 @@ fn pay(world: &mut World<Guard>, path: &mut Path) -> Result<()> {
 /// Sends a payment that C does not claim until it is told to.
 fn send_held(world: &mut World<Guard>, path: &Path, sat: u64) -> Result<Payment> {
     let payment = payments::send(world, path, sat)?;
-    world.books.held.insert(payment.hash, false);
-    world.run_until("a payment to reach C", |world| world.books.held[&payment.hash])?;
+    hold(world, &payment)?;
     Ok(payment)
+}
+
+fn hold(world: &mut World<Guard>, payment: &Payment) -> Result<()> {
+    world.books.held.insert(payment.hash, false);
+    world.run_until("a payment to arrive", |world| world.books.held[&payment.hash])
 }
 
 fn force_close(node: &Node<impl Signing>, hop: &Hop) -> Result<()> {

@@ -1,4 +1,4 @@
-//! B crashes at each message of a payment, once with the cluster ahead of its disk and once behind.
+//! B crashes at each message of a payment, with its disk behind the cluster, level with it and ahead.
 
 use std::time::{Duration, Instant};
 
@@ -7,7 +7,9 @@ use quorumwatch_ldk::Guard;
 use trace::{Op, Party};
 
 use crate::{
+    disk::Image,
     faults,
+    node::Node,
     payments::{self, Hop, Path, Payment},
     world::{PATIENCE, World},
 };
@@ -16,18 +18,20 @@ use crate::{
 const HEAD_START: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug)]
-enum Ahead {
-    /// The cluster saves the message, and B loses it.
+pub enum Ahead {
+    /// The cluster saves the message, and B's disk goes back on having written it.
     Cluster,
+    /// B takes the message in, and loses it before it is written.
+    Neither,
     /// B persists the message, and the cluster never hears of it.
     Node,
 }
 
 pub fn at_every_message(world: &mut World<Guard>, path: &mut Path) -> Result<()> {
     let mut crashes = 0;
-    for ahead in [Ahead::Cluster, Ahead::Node] {
+    for ahead in [Ahead::Cluster, Ahead::Neither, Ahead::Node] {
         for spared in 0.. {
-            let context = || format!("after {spared} deliveries, with the {ahead:?} ahead");
+            let context = || format!("after {spared} deliveries, with {ahead:?} ahead");
             if !pay_with_crash(world, path, spared, ahead).with_context(context)? {
                 break;
             }
@@ -57,7 +61,8 @@ fn pay_with_crash(world: &mut World<Guard>, path: &mut Path, mut spared: u32, ah
         world.nap_if_idle();
     };
     if is_due {
-        crash(world, ahead)?;
+        let image = crash(world, ahead)?;
+        world.restart_b(image)?;
     }
     complete(world, path, &payment)?;
     Ok(is_due)
@@ -72,20 +77,34 @@ pub fn complete(world: &mut World<Guard>, path: &mut Path, payment: &Payment) ->
     await_revocations(world, &path.bc)
 }
 
-fn crash(world: &mut World<Guard>, ahead: Ahead) -> Result<()> {
+/// Stops B as it deals with its mail, and returns what its disk holds.
+pub fn crash(world: &mut World<Guard>, ahead: Ahead) -> Result<Image> {
+    let b = world.b.as_mut().context("B is off")?;
+    let before = b.disk.image();
     match ahead {
         Ahead::Cluster => {
-            world.b.as_mut().context("B is off")?.handle()?;
-            std::thread::sleep(HEAD_START);
+            b.handle()?;
+            b.commit()?;
         }
-        Ahead::Node => {
-            world.cluster.apply(&faults::partition(&[Party::Client]))?;
-            world.turn_of_b()?;
-        }
+        Ahead::Neither => {}
+        Ahead::Node => return crash_cut_off(world, |_| ()),
     }
+    b.handle()?;
+    std::thread::sleep(HEAD_START);
+    world.crash_b();
+    Ok(before)
+}
+
+/// Has B act and take a turn with the cluster out of its reach, and then stops it.
+pub fn crash_cut_off(world: &mut World<Guard>, act: impl FnOnce(&Node<Guard>)) -> Result<Image> {
+    world.cluster.apply(&faults::partition(&[Party::Client]))?;
+    // Until the writer notices, it sends, and that would arrive when the cut heals.
+    std::thread::sleep(faults::OUTAGE);
+    act(world.b());
+    world.turn_of_b()?;
     let image = world.crash_b();
     world.cluster.apply(&Op::Heal)?;
-    world.restart_b(image)
+    Ok(image)
 }
 
 /// Waits until the cluster can punish every commitment of the peer's but the newest.

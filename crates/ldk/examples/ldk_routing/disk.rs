@@ -1,9 +1,6 @@
 //! A node's store, in memory. A crash loses whatever was written since the last commit.
 
-use std::{
-    collections::{BTreeMap, HashSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use lightning::{
     chain::{
@@ -63,23 +60,30 @@ impl KVStoreSync for Disk {
     }
 }
 
-/// The monitors to write at the next commit. The node sends nothing before that, so LDK may go on.
+/// The monitors to write at the next commit, each with the updates that LDK is waiting for. LDK must not be told
+/// that one is durable before it is: the cluster would then get a commitment that a crash can take from LDK.
 #[derive(Default)]
-pub struct ChangedMonitors(pub Mutex<HashSet<ChannelId>>);
+pub struct ChangedMonitors(pub Mutex<BTreeMap<ChannelId, Vec<u64>>>);
+
+impl ChangedMonitors {
+    fn note(&self, id: ChannelId, update: Option<u64>) -> ChannelMonitorUpdateStatus {
+        self.0.lock().entry(id).or_default().extend(update);
+        ChannelMonitorUpdateStatus::InProgress
+    }
+}
 
 impl<S: EcdsaChannelSigner> Persist<S> for ChangedMonitors {
     fn persist_new_channel(&self, _: MonitorName, monitor: &ChannelMonitor<S>) -> ChannelMonitorUpdateStatus {
-        self.0.lock().insert(monitor.channel_id());
-        ChannelMonitorUpdateStatus::Completed
+        self.note(monitor.channel_id(), Some(monitor.get_latest_update_id()))
     }
 
     fn update_persisted_channel(
         &self,
-        name: MonitorName,
-        _: Option<&ChannelMonitorUpdate>,
+        _: MonitorName,
+        update: Option<&ChannelMonitorUpdate>,
         monitor: &ChannelMonitor<S>,
     ) -> ChannelMonitorUpdateStatus {
-        self.persist_new_channel(name, monitor)
+        self.note(monitor.channel_id(), update.map(|update| update.update_id))
     }
 
     fn archive_persisted_channel(&self, _: MonitorName) {}

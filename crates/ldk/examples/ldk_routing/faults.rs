@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// Longer than the 500 ms after which the writer gives up on a silent majority.
-const OUTAGE: Duration = Duration::from_millis(800);
+pub const OUTAGE: Duration = Duration::from_millis(800);
 
 enum Fault {
     Cluster(Op),

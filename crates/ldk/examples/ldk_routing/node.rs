@@ -11,7 +11,7 @@ use anyhow::{Context, Result, anyhow};
 use bitcoin::{BlockHash, Network, Transaction, secp256k1::PublicKey};
 use lab::Cluster;
 use lightning::{
-    chain::{Filter, Listen, Watch, chainmonitor::ChainMonitor, channelmonitor::ChannelMonitor},
+    chain::{Filter, Listen, chainmonitor::ChainMonitor, channelmonitor::ChannelMonitor},
     events::{Event, EventsProvider},
     ln::{
         channel_state::ChannelDetails,
@@ -25,6 +25,7 @@ use lightning::{
         utxo::UtxoLookup,
     },
     sign::{KeysManager, NodeSigner, SignerProvider},
+    types::payment::PaymentPreimage,
     util::{
         persist::KVStoreSync,
         ser::{ReadableArgs, Writeable},
@@ -113,7 +114,8 @@ impl<S: Signing> Node<S> {
             let (_, manager) = <(BlockHash, Manager<S>)>::read(&mut &bytes[..], args)
                 .map_err(|cause| anyhow!("reading the manager: {cause}"))?;
             for monitor in saved {
-                monitors.watch_channel(monitor.channel_id(), monitor).ok().context("a monitor came twice")?;
+                let loaded = monitors.load_existing_monitor(monitor.channel_id(), monitor);
+                loaded.ok().context("a monitor came twice")?;
             }
             manager
         } else {
@@ -172,7 +174,7 @@ impl<S: Signing> Node<S> {
     }
 
     pub fn is_idle(&self) -> bool {
-        !self.has_mail() && !self.manager.needs_pending_htlc_processing()
+        !self.has_mail() && !self.manager.needs_pending_htlc_processing() && self.changed.0.lock().is_empty()
     }
 
     /// Takes in messages and the signer's answers, and returns the events that they caused.
@@ -201,22 +203,33 @@ impl<S: Signing> Node<S> {
         Ok(events.into_inner())
     }
 
+    pub fn claim(&self, preimage: PaymentPreimage) {
+        self.signing.save_preimage(preimage);
+        self.manager.claim_funds(preimage);
+    }
+
     /// Writes the manager and the changed monitors at once, since LDK closes a channel on which they differ.
-    fn commit(&self) -> Result<()> {
+    pub fn commit(&self) -> Result<()> {
         let changed = mem::take(&mut *self.changed.0.lock());
         if self.manager.get_and_clear_needs_persistence() || !changed.is_empty() {
-            for id in changed {
-                let monitor = self.monitors.get_monitor(id).ok().context("a monitor has gone")?;
+            for id in changed.keys() {
+                let monitor = self.monitors.get_monitor(*id).ok().context("a monitor has gone")?;
                 self.disk.write("monitors", "", &id.to_string(), monitor.encode())?;
             }
             self.disk.write("manager", "", "", self.manager.encode())?;
             self.disk.commit();
+        }
+        for (id, updates) in changed {
+            for update in updates {
+                self.monitors.channel_monitor_updated(id, update).ok().context("a monitor has gone")?;
+            }
         }
         Ok(())
     }
 
     /// Commits, sends messages, and returns the transactions to broadcast.
     pub fn send(&self) -> Result<Vec<Transaction>> {
+        self.commit()?;
         self.peers.process_events();
         // Gathering messages can itself move a channel on. No peer reads them before this returns.
         self.commit()?;
@@ -230,7 +243,9 @@ impl<S: Signing> Node<S> {
             self.manager.block_connected(&block, height);
         }
         // LDK persists only some monitors at each block, and a restart here resumes all from one height.
-        self.changed.0.lock().extend(self.monitors.list_monitors());
+        for id in self.monitors.list_monitors() {
+            self.changed.0.lock().entry(id).or_default();
+        }
         Ok(())
     }
 }

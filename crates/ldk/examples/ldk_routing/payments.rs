@@ -3,7 +3,7 @@
 use std::{fmt, time::Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use bitcoin::OutPoint;
+use bitcoin::{OutPoint, secp256k1::PublicKey};
 use lightning::{
     ln::{
         channel_state::ChannelDetails,
@@ -15,6 +15,7 @@ use lightning::{
 };
 
 use crate::{
+    node::Node,
     services::ROUTING_FEE_MSAT,
     signing::Signing,
     world::{CHANNEL_SAT, PATIENCE, World},
@@ -62,23 +63,38 @@ pub struct Payment {
 }
 
 pub fn send(world: &World<impl Signing>, path: &Path, sat: u64) -> Result<Payment> {
-    let (a, c) = (&world.a.manager, &world.c.manager);
+    let hops = [(world.b().id(), &path.ab, ROUTING_FEE_MSAT), (world.c.id(), &path.bc, sat * 1000)];
+    send_over(&world.a, &hops, &world.c, sat)
+}
+
+pub fn send_to_b(world: &World<impl Signing>, ab: &Hop, sat: u64) -> Result<Payment> {
+    send_over(&world.a, &[(world.b().id(), ab, sat * 1000)], world.b(), sat)
+}
+
+/// Each hop comes with the node that it leads to, and what that node keeps in millisatoshis.
+fn send_over(
+    payer: &Node<impl Signing>,
+    hops: &[(PublicKey, &Hop, u64)],
+    payee: &Node<impl Signing>,
+    sat: u64,
+) -> Result<Payment> {
+    let (payer, payee) = (&payer.manager, &payee.manager);
     let (hash, secret) =
-        c.create_inbound_payment(Some(sat * 1000), 86_400, None).ok().context("no invoice")?;
-    let preimage = c.get_payment_preimage(hash, secret).map_err(|cause| anyhow!("{cause:?}"))?;
-    let hop = |pubkey, over: &Hop, fee_msat| RouteHop {
+        payee.create_inbound_payment(Some(sat * 1000), 86_400, None).ok().context("no invoice")?;
+    let preimage = payee.get_payment_preimage(hash, secret).map_err(|cause| anyhow!("{cause:?}"))?;
+    let hops = hops.iter().map(|&(pubkey, over, fee_msat)| RouteHop {
         pubkey,
-        node_features: c.node_features(),
+        node_features: payee.node_features(),
         short_channel_id: over.short_id,
-        channel_features: c.channel_features(),
+        channel_features: payee.channel_features(),
         fee_msat,
         cltv_expiry_delta: EXPIRY_BLOCKS,
         maybe_announced_channel: true,
-    };
-    let hops = vec![hop(world.b().id(), &path.ab, ROUTING_FEE_MSAT), hop(world.c.id(), &path.bc, sat * 1000)];
-    let route = Route { paths: vec![router::Path { hops, blinded_tail: None }], route_params: None };
-    a.send_payment_with_route(route, hash, RecipientOnionFields::secret_only(secret), PaymentId(hash.0))
-        .map_err(|cause| anyhow!("A cannot send: {cause:?}"))?;
+    });
+    let paths = vec![router::Path { hops: hops.collect(), blinded_tail: None }];
+    let (route, onion) = (Route { paths, route_params: None }, RecipientOnionFields::secret_only(secret));
+    let sent = payer.send_payment_with_route(route, hash, onion, PaymentId(hash.0));
+    sent.map_err(|cause| anyhow!("A cannot send: {cause:?}"))?;
     Ok(Payment { hash, preimage, sat })
 }
 

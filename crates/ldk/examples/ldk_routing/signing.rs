@@ -8,6 +8,7 @@ use lab::Cluster;
 use lightning::{
     ln::channelmanager::AChannelManager,
     sign::{KeysManager, SignerProvider},
+    types::payment::PaymentPreimage,
 };
 use quorumwatch_ldk::{Guard, Notice};
 
@@ -19,6 +20,8 @@ pub trait Signing: SignerProvider + Sized {
     fn process(&self, _: &impl AChannelManager) -> Vec<Notice> {
         Vec::new()
     }
+
+    fn save_preimage(&self, _: PaymentPreimage) {}
 
     fn may_broadcast(&self, _: &Transaction) -> bool {
         true
@@ -44,6 +47,10 @@ impl Signing for Guard {
 
     fn process(&self, manager: &impl AChannelManager) -> Vec<Notice> {
         Guard::process(self, manager)
+    }
+
+    fn save_preimage(&self, preimage: PaymentPreimage) {
+        Guard::save_preimage(self, preimage);
     }
 
     fn may_broadcast(&self, tx: &Transaction) -> bool {

@@ -33,7 +33,7 @@ const NAP: Duration = Duration::from_millis(1);
 pub struct Books {
     pub sent: HashSet<PaymentHash>,
     pub failed: HashSet<PaymentHash>,
-    /// C claims every payment but these. They are true once they have reached it.
+    /// The payee claims every payment but these. They are true once they have reached it.
     pub held: HashMap<PaymentHash, bool>,
     /// What A and C can spend on chain. B's money goes to the cluster's sweep address.
     pub coins: HashMap<OutPoint, (char, u64)>,
@@ -221,7 +221,7 @@ fn react(node: &Node<impl Signing>, event: Event, books: &mut Books, cluster: &C
         }
         Event::PaymentClaimable { payment_hash, purpose, .. } => match books.held.get_mut(&payment_hash) {
             Some(has_arrived) => *has_arrived = true,
-            None => manager.claim_funds(purpose.preimage().context("the payment has no preimage")?),
+            None => node.claim(purpose.preimage().context("the payment has no preimage")?),
         },
         Event::PaymentSent { payment_hash, .. } => drop(books.sent.insert(payment_hash)),
         Event::PaymentFailed { payment_hash, .. } => books.failed.extend(payment_hash),

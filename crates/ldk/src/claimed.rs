@@ -1,0 +1,39 @@
+//! The preimages of payments that the node itself has claimed, kept in its store until the cluster has them.
+//!
+//! LDK shows one to its signer only when the payer is connected, and reports the payment as claimed either way.
+
+use std::sync::Arc;
+
+use bitcoin::hex::DisplayHex;
+use channel::Preimage;
+
+use crate::{desk::Desk, node_store::Store};
+
+/// The primary namespace of the node's store for preimages that are on their way to the cluster.
+pub const PREIMAGE_NAMESPACE: &str = "quorumwatch_preimages";
+
+fn key(preimage: Preimage) -> String {
+    preimage.hash().0.to_lower_hex_string()
+}
+
+pub(crate) fn write(store: &Store, preimage: Preimage) {
+    store.write(PREIMAGE_NAMESPACE, &key(preimage), preimage.0.to_vec());
+}
+
+pub(crate) fn read_all(store: &Store) -> Result<Vec<Preimage>, String> {
+    store.read_all(PREIMAGE_NAMESPACE, |_, bytes| {
+        bytes.try_into().map(Preimage).map_err(|_| "it is not 32 bytes long".to_owned())
+    })
+}
+
+impl Desk {
+    /// Sends a preimage that is in the store, and removes it from there once it is saved.
+    pub fn send_claimed(self: &Arc<Self>, preimage: Preimage) {
+        self.send_preimages([preimage]);
+        let (saved, store) = (self.barrier.earlier_facts(), self.store.clone());
+        self.cluster.runtime.spawn(async move {
+            saved.await;
+            tokio::task::spawn_blocking(move || store.remove(PREIMAGE_NAMESPACE, &key(preimage)));
+        });
+    }
+}
