@@ -5,15 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::consensus::{Decodable, deserialize, serialize};
+use bitcoin::constants::COINBASE_MATURITY;
 use bitcoin::{Block, BlockHash, FeeRate, Network, OutPoint, ScriptBuf, Transaction, Txid};
-use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use crate::reply::{Estimate, PackageResult, Spending};
 use crate::rpc::parse;
 use crate::{
     ChainInfo, Error, Header, MempoolEntry, MempoolInfo, Rejection, Rpc, RpcError, Scan, Spender, Tip,
-    Unspent,
 };
 
 /// Reading every unspent output of the real chain takes minutes.
@@ -46,7 +45,7 @@ impl Client {
         &self.rpc
     }
 
-    pub async fn chain_info(&self) -> Result<ChainInfo, Error> {
+    async fn chain_info(&self) -> Result<ChainInfo, Error> {
         self.rpc.call("getblockchaininfo", json!([])).await
     }
 
@@ -62,14 +61,6 @@ impl Client {
             return Err(Error::WrongNetwork { found, expected: network });
         }
         if syncing { Err(Error::Syncing { height }) } else { Ok(Tip { height, hash }) }
-    }
-
-    /// Returns the tip as soon as it is not `known`, or after `patience` whatever it is.
-    pub async fn wait_for_new_block(&self, known: BlockHash, patience: Duration) -> Result<Tip, Error> {
-        // To the node, 0 means for ever.
-        let millis = patience.as_millis().clamp(1, i32::MAX as u128) as u64;
-        let rpc = self.rpc.with_timeout(self.rpc.timeout + Duration::from_millis(millis));
-        rpc.call("waitfornewblock", json!([millis, known])).await
     }
 
     /// The best chain's block at this height, or `None` above the tip.
@@ -109,12 +100,8 @@ impl Client {
         packages.iter().zip(outcomes).map(|(package, outcome)| verdict(package.as_ref(), outcome)).collect()
     }
 
-    /// The rate likely to confirm within `blocks`, or `None` while the node has too little history.
-    pub async fn estimate_fee(&self, blocks: u32) -> Result<Option<FeeRate>, Error> {
-        Ok(self.estimate_fees(&[blocks]).await?.pop().flatten())
-    }
-
-    /// The same for several targets, in one request.
+    /// For each target, the rate likely to confirm within that many blocks, or `None` while the node has too
+    /// little history.
     pub async fn estimate_fees(&self, targets: &[u32]) -> Result<Vec<Option<FeeRate>>, Error> {
         // The node refuses targets outside this range.
         let call = |blocks: &u32| ("estimatesmartfee", json!([blocks.clamp(&1, &1008)]));
@@ -130,15 +117,10 @@ impl Client {
 
     /// `None` for a transaction that is not in the mempool.
     pub async fn mempool_entries(&self, txids: &[Txid]) -> Result<Vec<Option<MempoolEntry>>, Error> {
-        self.look_up(txids.iter().map(|txid| ("getmempoolentry", json!([txid]))).collect()).await
-    }
-
-    /// `None` for a transaction that is not in the mempool. A node with a transaction index also
-    /// finds confirmed ones.
-    pub async fn mempool_transactions(&self, txids: &[Txid]) -> Result<Vec<Option<Transaction>>, Error> {
-        let found =
-            self.look_up(txids.iter().map(|txid| ("getrawtransaction", json!([txid]))).collect()).await?;
-        found.into_iter().map(|hex| hex.map(decode).transpose()).collect()
+        let calls = txids.iter().map(|txid| ("getmempoolentry", json!([txid])));
+        let read = |outcome: Result<Value, RpcError>| parse(outcome?);
+        let outcomes = self.rpc.batch(calls.collect::<Vec<_>>()).await?;
+        outcomes.into_iter().map(|outcome| none_on(RpcError::INVALID_ADDRESS_OR_KEY, read(outcome))).collect()
     }
 
     /// The mempool transaction that spends each output, if any.
@@ -168,27 +150,17 @@ impl Client {
         found.into_iter().map(|item| item.spender.map(read).transpose()).collect()
     }
 
-    /// `None` for an output that is spent or unknown. With `count_mempool`, unconfirmed outputs
-    /// exist and unconfirmed spends count.
-    pub async fn unspent(
-        &self,
-        outpoints: &[OutPoint],
-        count_mempool: bool,
-    ) -> Result<Vec<Option<Unspent>>, Error> {
-        let call = |out: &OutPoint| ("gettxout", json!([out.txid, out.vout, count_mempool]));
-        let outcomes = self.rpc.batch(outpoints.iter().map(call).collect::<Vec<_>>()).await?;
-        outcomes.into_iter().map(|outcome| parse(outcome?)).collect()
-    }
-
-    /// Finds the confirmed, unspent outputs that pay any of `scripts`. On the real chain this takes
+    /// Finds the confirmed outputs that pay any of `scripts` and can be spent. On the real chain this takes
     /// minutes, and a node runs one scan at a time: scan once, then follow the blocks.
     pub async fn scan(&self, scripts: &[ScriptBuf]) -> Result<Scan, Error> {
         let descriptors: Vec<_> = scripts.iter().map(|script| format!("raw({script:x})")).collect();
         let rpc = self.rpc.with_timeout(SCAN_TIMEOUT);
-        let scan: Scan = rpc.call("scantxoutset", json!(["start", descriptors])).await?;
+        let mut scan: Scan = rpc.call("scantxoutset", json!(["start", descriptors])).await?;
         if !scan.success {
             return Err(RpcError::new(RpcError::MISC_ERROR, "the scan was aborted").into());
         }
+        scan.coins
+            .retain(|coin| !coin.coinbase || scan.height.saturating_sub(coin.height) >= COINBASE_MATURITY);
         Ok(scan)
     }
 
@@ -207,15 +179,6 @@ impl Client {
             }
         }
         Ok(spendings)
-    }
-
-    async fn look_up<T: DeserializeOwned>(
-        &self,
-        calls: Vec<(&'static str, Value)>,
-    ) -> Result<Vec<Option<T>>, Error> {
-        let read = |outcome: Result<Value, RpcError>| parse(outcome?);
-        let outcomes = self.rpc.batch(calls).await?;
-        outcomes.into_iter().map(|outcome| none_on(RpcError::INVALID_ADDRESS_OR_KEY, read(outcome))).collect()
     }
 }
 

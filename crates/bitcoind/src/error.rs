@@ -15,6 +15,8 @@ pub enum Error {
     Unreachable(String),
     #[error("the Bitcoin node refused the RPC user or password")]
     Unauthorized,
+    #[error("the Bitcoin node forbids this address or this call: see its rpcallowip and rpcwhitelist")]
+    Forbidden,
     #[error("the Bitcoin node answered with HTTP status {0}")]
     Http(u16),
     #[error("the Bitcoin node is on {found}, but the cluster is on {expected}")]
@@ -28,6 +30,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether the node got the call and would not do it, as opposed to being away or busy.
+    pub fn is_refusal(&self) -> bool {
+        matches!(self, Self::Unauthorized | Self::Forbidden | Self::Rpc(_))
+    }
+
     pub(crate) fn malformed(cause: impl ToString) -> Self {
         Self::Malformed(cause.to_string())
     }

@@ -12,5 +12,5 @@ mod rpc;
 pub use client::Client;
 pub use error::{Error, RpcError};
 pub use rejection::{Rejection, RejectionKind};
-pub use reply::{ChainInfo, Coin, Header, MempoolEntry, MempoolInfo, Scan, Spender, Tip, Unspent};
+pub use reply::{ChainInfo, Coin, Header, MempoolEntry, MempoolInfo, Scan, Spender, Tip};
 pub use rpc::Rpc;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bitcoin::amount::serde::as_btc;
-use bitcoin::{Amount, BlockHash, FeeRate, Network, OutPoint, ScriptBuf, Transaction, TxOut, Txid, Wtxid};
+use bitcoin::{Amount, BlockHash, FeeRate, Network, OutPoint, ScriptBuf, Transaction, Txid, Wtxid};
 use serde::{Deserialize, Serialize};
 
 use crate::Rejection;
@@ -57,49 +57,28 @@ pub struct MempoolInfo {
     pub replacement_increment: FeeRate,
 }
 
-/// The ancestor and descendant figures include the transaction itself. Sizes are in virtual bytes.
+/// The ancestor and descendant figures include the transaction itself. Sizes are in virtual bytes. A node need
+/// not give the fields with a default, which no claim depends on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MempoolEntry {
-    pub vsize: u64,
     pub weight: u64,
-    #[serde(rename = "ancestorsize")]
-    pub ancestor_vsize: u64,
-    #[serde(rename = "descendantsize")]
-    pub descendant_vsize: u64,
     pub fees: EntryFees,
-    #[serde(rename = "depends")]
+    #[serde(rename = "ancestorsize", default)]
+    pub ancestor_vsize: u64,
+    #[serde(rename = "descendantsize", default)]
+    pub descendant_vsize: u64,
+    #[serde(rename = "depends", default)]
     pub parents: Vec<Txid>,
-    #[serde(rename = "spentby")]
-    pub children: Vec<Txid>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EntryFees {
     #[serde(with = "as_btc")]
     pub base: Amount,
-    #[serde(with = "as_btc")]
+    #[serde(with = "as_btc", default)]
     pub ancestor: Amount,
     #[serde(with = "as_btc")]
     pub descendant: Amount,
-}
-
-/// An unspent output that was asked for by its outpoint.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Unspent {
-    /// The tip when the node looked.
-    #[serde(rename = "bestblock")]
-    pub tip: BlockHash,
-    /// 0 in the mempool.
-    pub confirmations: u32,
-    #[serde(with = "as_btc")]
-    pub value: Amount,
-    #[serde(rename = "scriptPubKey")]
-    pub script: ScriptField,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ScriptField {
-    pub hex: ScriptBuf,
 }
 
 /// The confirmed, unspent outputs that pay some scripts, as of one block.
@@ -123,15 +102,13 @@ pub struct Coin {
     #[serde(rename = "amount", with = "as_btc")]
     pub value: Amount,
     pub height: u32,
+    /// A miner's reward, which cannot be spent for 100 blocks.
+    pub coinbase: bool,
 }
 
 impl Coin {
     pub fn outpoint(&self) -> OutPoint {
         OutPoint::new(self.txid, self.vout)
-    }
-
-    pub fn output(&self) -> TxOut {
-        TxOut { value: self.value, script_pubkey: self.script.clone() }
     }
 }
 

@@ -24,7 +24,7 @@ pub struct Rpc {
     url: Url,
     user: String,
     password: String,
-    pub(crate) timeout: Duration,
+    timeout: Duration,
 }
 
 #[derive(Serialize)]
@@ -105,7 +105,8 @@ impl Rpc {
         let response = request.body(body).send().await?;
         match response.status() {
             StatusCode::OK => serde_json::from_slice(&response.bytes().await?).map_err(Error::malformed),
-            StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => Err(Error::Unauthorized),
+            StatusCode::UNAUTHORIZED => Err(Error::Unauthorized),
+            StatusCode::FORBIDDEN => Err(Error::Forbidden),
             status => Err(Error::Http(status.as_u16())),
         }
     }

@@ -5,8 +5,8 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::http::StatusCode;
-use bitcoin::{Amount, FeeRate, Network, OutPoint, ScriptBuf, Transaction, TxIn, absolute, transaction};
-use quorumwatch_bitcoind::{Client, Error, RejectionKind};
+use bitcoin::{Amount, FeeRate, Network, ScriptBuf, Transaction, TxIn, absolute, transaction};
+use quorumwatch_bitcoind::{ChainInfo, Client, Error, RejectionKind};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 
@@ -52,10 +52,10 @@ async fn amounts_and_rates_are_read_exactly() {
     let info = answering(info).await.mempool_info().await.unwrap();
     assert_eq!((info.floor.to_sat_per_kwu(), info.replacement_increment.to_sat_per_kwu()), (251, 25));
 
-    let estimate = answering_batch(r#"{"feerate":0.00050000,"blocks":2}"#).await.estimate_fee(1).await;
-    assert_eq!(estimate.unwrap(), FeeRate::from_sat_per_vb(50));
+    let estimate = answering_batch(r#"{"feerate":0.00050000,"blocks":2}"#).await.estimate_fees(&[1]).await;
+    assert_eq!(estimate.unwrap(), [FeeRate::from_sat_per_vb(50)]);
     let young = answering_batch(r#"{"errors":["Insufficient data or no feerate found"],"blocks":0}"#).await;
-    assert_eq!(young.estimate_fee(6).await.unwrap(), None);
+    assert_eq!(young.estimate_fees(&[6]).await.unwrap(), [None]);
 
     let entry = r#"{"vsize":281,"weight":1124,"time":1,"height":9,"descendantcount":2,"descendantsize":461,
         "ancestorcount":1,"ancestorsize":281,"chunkweight":1844,"fees":{"base":0.00000703,"modified":0.00000703,
@@ -63,12 +63,9 @@ async fn amounts_and_rates_are_read_exactly() {
     let entries = answering_batch(entry).await.mempool_entries(&[HASH.parse().unwrap()]).await.unwrap();
     assert_eq!(entries[0].as_ref().unwrap().fees.descendant, Amount::from_sat(23_050));
 
-    let output = format!(
-        r#"{{"bestblock":"{HASH}","confirmations":3,"value":20999999.99999999,
-        "scriptPubKey":{{"asm":"1","desc":"raw(51)#8lvh9jxk","hex":"51","type":"nonstandard"}},"coinbase":false}}"#
-    );
-    let found = answering_batch(&output).await.unspent(&[OutPoint::null()], true).await.unwrap();
-    assert_eq!(found[0].as_ref().unwrap().value, Amount::MAX_MONEY - Amount::ONE_SAT);
+    let least = r#"{"weight":1124,"fees":{"base":0.00000703,"descendant":20999999.99999999}}"#;
+    let entries = answering_batch(least).await.mempool_entries(&[HASH.parse().unwrap()]).await.unwrap();
+    assert_eq!(entries[0].as_ref().unwrap().fees.descendant, Amount::MAX_MONEY - Amount::ONE_SAT);
 }
 
 #[tokio::test]
@@ -76,7 +73,7 @@ async fn the_main_chain_is_recognised() {
     let info = format!(
         r#"{{"chain":"main","blocks":9,"headers":12,"bestblockhash":"{HASH}","initialblockdownload":true}}"#
     );
-    let info = answering(&info).await.chain_info().await.unwrap();
+    let info: ChainInfo = serde_json::from_str(&info).unwrap();
     assert_eq!((info.network, info.height, info.syncing), (Network::Bitcoin, 9, true));
 }
 
@@ -107,6 +104,15 @@ async fn an_aborted_scan_is_not_an_empty_wallet() {
     let found = answering(&scan(true)).await.scan(&scripts).await.unwrap();
     assert_eq!(found.coins[0].value, Amount::from_sat(50_000));
     assert!(answering(&scan(false)).await.scan(&scripts).await.is_err());
+}
+
+#[tokio::test]
+async fn a_scan_leaves_out_a_miners_reward_until_it_can_be_spent() {
+    let coin = |height, coinbase| json!({"txid": HASH, "vout": 0, "scriptPubKey": "51", "amount": 50.0, "coinbase": coinbase, "height": height});
+    let coins = [coin(100, true), coin(101, true), coin(200, true), coin(199, false)];
+    let scan = json!({"success": true, "height": 200, "bestblock": HASH, "unspents": coins});
+    let found = answering(&scan.to_string()).await.scan(&[ScriptBuf::from(vec![0x51])]).await.unwrap();
+    assert_eq!(Vec::from_iter(found.coins.iter().map(|coin| coin.height)), [100, 199]);
 }
 
 #[tokio::test]
@@ -144,6 +150,8 @@ async fn failures_name_their_cause_and_never_the_password() {
     let (client, _) = node(StatusCode::UNAUTHORIZED, String::new()).await;
     assert!(matches!(client.tip().await, Err(Error::Unauthorized)));
     assert!(!format!("{client:?}").contains("hunter2"));
+    let (client, _) = node(StatusCode::FORBIDDEN, String::new()).await;
+    assert!(client.tip().await.unwrap_err().to_string().contains("rpcallowip"));
     let (client, _) = node(StatusCode::SERVICE_UNAVAILABLE, "Work queue depth exceeded".into()).await;
     assert!(matches!(client.tip().await, Err(Error::Http(503))));
     assert!(matches!(answering("7").await.tip().await, Err(Error::Malformed(_))));

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use bitcoin::{Block, BlockHash, FeeRate, OutPoint, ScriptBuf, Transaction, TxOut, Txid};
-use bitcoind::reply::ScriptField;
-use bitcoind::{Header, MempoolEntry, MempoolInfo, Rejection, Scan, Spender, Tip, Unspent};
+use bitcoind::{Header, MempoolEntry, MempoolInfo, Rejection, Scan, Spender, Tip};
 use rustc_hash::FxHashSet;
 
 use crate::admission::{BAD_TOPOLOGY, Occasion, is_child_with_parents};
@@ -191,10 +190,6 @@ impl Chain {
         self.mempool.describe(txid)
     }
 
-    pub fn mempool_transaction(&self, txid: Txid) -> Option<&Transaction> {
-        self.mempool.get(txid).map(|entry| &entry.candidate.tx)
-    }
-
     pub fn mempool_spender(&self, outpoint: OutPoint) -> Option<Txid> {
         self.mempool.spender(outpoint)
     }
@@ -216,17 +211,9 @@ impl Chain {
         }
     }
 
-    pub fn unspent(&self, outpoint: OutPoint, count_mempool: bool) -> Option<Unspent> {
-        if count_mempool && self.mempool.spender(outpoint).is_some() {
-            return None;
-        }
-        let tip = self.tip();
-        let (output, confirmations) = match self.ledger.coins.get(&outpoint) {
-            Some(coin) => (&coin.output, tip.height - coin.height + 1),
-            None => (self.mempool.output(outpoint).filter(|_| count_mempool)?, 0),
-        };
-        let script = ScriptField { hex: output.script_pubkey.clone() };
-        Some(Unspent { tip: tip.hash, confirmations, value: output.value, script })
+    /// Whether the best chain has this output and no spend of it.
+    pub fn is_unspent(&self, outpoint: OutPoint) -> bool {
+        self.ledger.coins.contains_key(&outpoint)
     }
 
     /// Every confirmed, unspent output, in no particular order.
@@ -243,6 +230,7 @@ impl Chain {
             script: coin.output.script_pubkey.clone(),
             value: coin.output.value,
             height: coin.height,
+            coinbase: false,
         }));
         coins.sort_unstable_by_key(bitcoind::Coin::outpoint);
         let Tip { height, hash } = self.tip();

@@ -9,7 +9,7 @@ use bitcoind::{Client, Error, Rejection, RpcError, Tip};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
-use crate::{Event, Page};
+use crate::Page;
 
 /// Mining hundreds of full blocks in one call takes a while on a small machine.
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -100,20 +100,6 @@ impl Control {
     /// A page of the record. The first is at cursor 0, and begins with the block the chain started at.
     pub fn record(&self, cursor: u64) -> Result<Page, Error> {
         self.call("sim_record", json!([cursor]))
-    }
-
-    /// Everything recorded since `cursor`, which is moved past it.
-    pub fn events_since(&self, cursor: &mut u64) -> Result<Vec<Event>, Error> {
-        let (mut events, mut next) = (Vec::new(), *cursor);
-        loop {
-            let page = self.record(next)?;
-            if page.events.is_empty() {
-                *cursor = next;
-                return Ok(events);
-            }
-            events.extend(page.events);
-            next = page.next;
-        }
     }
 
     fn call<T: DeserializeOwned>(&self, method: &str, params: Value) -> Result<T, Error> {

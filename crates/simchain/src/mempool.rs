@@ -121,13 +121,11 @@ impl Mempool {
         let (ancestor_vsize, ancestor) = totals(self.reach([txid], |entry| entry.parents.iter()));
         let (descendant_vsize, descendant) = totals(self.with_descendants([txid]));
         Some(MempoolEntry {
-            vsize: entry.candidate.vsize(),
             weight: entry.candidate.weight,
             ancestor_vsize,
             descendant_vsize,
             fees: EntryFees { base: entry.fee, ancestor, descendant },
             parents: entry.parents.iter().copied().collect(),
-            children: entry.children.iter().copied().collect(),
         })
     }
 

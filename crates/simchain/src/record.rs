@@ -8,34 +8,11 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use bitcoin::{Block, Transaction, Txid};
 use serde::{Deserialize, Serialize};
+/// One line of the record. Here `t` is Unix time in milliseconds.
+pub use trace::record::ChainLine as Event;
 
 /// Holds any one line: the longest is a transaction as large as a request can be.
 const PAGE_BYTES: u64 = crate::server::MAX_BODY_BYTES as u64 + (1 << 20);
-
-/// One line of the record. `t` is Unix time in milliseconds, and `txids` leaves out the coinbase.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(tag = "event", rename_all = "snake_case")]
-pub enum Event {
-    /// One for each transaction of a package. `accepted` means that it is in the mempool afterwards.
-    Submit {
-        t: f64,
-        from: String,
-        hex: String,
-        accepted: bool,
-        #[serde(default, skip_serializing_if = "Option::is_none")]
-        reason: Option<String>,
-    },
-    Block {
-        t: f64,
-        height: u32,
-        txids: Vec<Txid>,
-    },
-    Disconnect {
-        t: f64,
-        height: u32,
-        txids: Vec<Txid>,
-    },
-}
 
 /// Part of the record. It is empty at the end.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

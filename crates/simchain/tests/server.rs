@@ -2,14 +2,12 @@
 
 mod common;
 
-use std::time::Duration;
-
 use bitcoin::consensus::encode::serialize_hex;
 use bitcoin::hashes::Hash;
 use bitcoin::{Amount, BlockHash, Network};
 use bitcoind::{Client, Error, RejectionKind, RpcError, Spender};
 use common::*;
-use quorumwatch_simchain::{Control, Event, START_HEIGHT, serve};
+use quorumwatch_simchain::{Control, Event, Page, START_HEIGHT, serve};
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
@@ -35,17 +33,13 @@ fn served() -> Served {
 fn a_replica_follows_blocks_through_a_reorg() {
     let Served { runtime, control, replica, .. } = &served();
     let start = runtime.block_on(replica.tip()).unwrap();
-    let unchanged = runtime.block_on(replica.wait_for_new_block(start.hash, Duration::ZERO));
-    assert_eq!((unchanged.unwrap(), start.height), (start, START_HEIGHT));
-
-    let waiter = replica.clone();
-    let waiting = runtime.spawn(async move { waiter.wait_for_new_block(start.hash, Duration::MAX).await });
+    assert_eq!(start.height, START_HEIGHT);
     let lost = control.mine(1).unwrap();
-    assert_eq!(runtime.block_on(waiting).unwrap().unwrap(), lost);
+    assert_eq!(runtime.block_on(replica.tip()).unwrap(), lost);
 
     let tip = control.reorg(1).unwrap();
     runtime.block_on(async {
-        assert_eq!(replica.chain_info().await.unwrap().network, Network::Regtest);
+        assert_eq!(replica.current_tip(Network::Regtest).await.unwrap(), tip);
         assert_eq!(replica.block_hash(tip.height).await.unwrap(), Some(tip.hash));
         assert_eq!(replica.block_hash(tip.height + 1).await.unwrap(), None);
         assert_eq!(replica.header(BlockHash::all_zeros()).await.unwrap(), None);
@@ -88,7 +82,7 @@ fn look_ups_tell_the_mempool_from_the_chain() {
     assert_eq!(control.spenders(&outpoints).unwrap(), [Some(ids[0]), None, None]);
     runtime.block_on(async {
         assert_eq!(replica.broadcast(&[[waiting.clone()]]).await.unwrap(), [Ok(())]);
-        assert!(replica.estimate_fee(0).await.unwrap() > Some(sat_vb(50)));
+        assert!(replica.estimate_fees(&[0]).await.unwrap()[0] > Some(sat_vb(50)));
         assert_eq!(replica.mempool_info().await.unwrap().floor, sat_vb(5));
 
         let spender =
@@ -96,13 +90,8 @@ fn look_ups_tell_the_mempool_from_the_chain() {
         let expected = [spender(&confirmed, Some(tip.hash)), spender(&waiting, None), None];
         assert_eq!(replica.spenders(&outpoints).await.unwrap(), expected);
         assert_eq!(replica.mempool_spenders(&outpoints).await.unwrap(), [None, Some(ids[1]), None]);
-        assert_eq!(replica.mempool_transactions(&ids).await.unwrap(), [None, Some(waiting.clone())]);
         let fees = replica.mempool_entries(&ids).await.unwrap().into_iter().map(|e| Some(e?.fees.base));
         assert_eq!(Vec::from_iter(fees), [None, Some(Amount::from_sat(1234))]);
-        for (count_mempool, expected) in [(false, [false, true, true]), (true, [false, false, true])] {
-            let found = replica.unspent(&outpoints, count_mempool).await.unwrap();
-            assert!(found.iter().map(Option::is_some).eq(expected));
-        }
         let scan = replica.scan(&[open_output(0).script_pubkey]).await.unwrap();
         assert_eq!((scan.hash, scan.coins.len()), (tip.hash, 2000));
     });
@@ -118,8 +107,7 @@ fn the_record_names_every_sender_and_outcome_in_order() {
     control.mine(1).unwrap();
     control.reorg(1).unwrap();
 
-    let mut cursor = 0;
-    let events = control.events_since(&mut cursor).unwrap();
+    let Page { events, next } = control.record(0).unwrap();
     let summary = events.iter().map(|event| match event {
         Event::Submit { from, hex, accepted, .. } => format!("{from} {accepted} {hex}"),
         Event::Block { height, txids, .. } => format!("+{height} {txids:?}"),
@@ -136,7 +124,7 @@ fn the_record_names_every_sender_and_outcome_in_order() {
         "+202 []".into(),
     ];
     assert_eq!(Vec::from_iter(summary), expected);
-    assert_eq!(control.events_since(&mut cursor).unwrap(), []);
+    assert_eq!(control.record(next).unwrap().events, []);
     assert_eq!(
         std::fs::read_to_string(folder.path().join("record")).unwrap().lines().count(),
         expected.len()

@@ -126,15 +126,19 @@ pub struct Stake {
     pub received_expiry: Option<u32>,
 }
 
+/// `txids` leaves out the coinbase.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum ChainLine {
-    /// `from` is `replica0` to `replica4`, or `counterparty`.
+    /// One for each transaction of a package. `from` is `replica0` to `replica4`, or `counterparty`, and
+    /// `accepted` means that it is in the mempool afterwards.
     Submit {
         t: f64,
         from: String,
         hex: String,
         accepted: bool,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        reason: Option<String>,
     },
     Block {
         t: f64,

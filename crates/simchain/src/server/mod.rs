@@ -8,7 +8,6 @@ mod submission;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, State};
@@ -18,13 +17,11 @@ use axum::serve::ListenerExt;
 use axum_extra::TypedHeader;
 use axum_extra::headers::Authorization;
 use axum_extra::headers::authorization::Basic;
-use bitcoin::BlockHash;
-use bitcoind::{RpcError, Tip};
+use bitcoind::RpcError;
 use parking_lot::{Mutex, RwLock};
 use rayon::prelude::*;
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
-use tokio::sync::watch;
 
 use self::call::{Call, Outcome};
 use self::submission::Submission;
@@ -50,7 +47,6 @@ struct Node {
     chain: RwLock<Chain>,
     /// Written while the chain's lock is held, so that its order is the order of events.
     record: Mutex<Record>,
-    tip: watch::Sender<Tip>,
 }
 
 impl Node {
@@ -59,7 +55,7 @@ impl Node {
         let tip = chain.tip();
         record.connect(tip.height, &chain.block(tip.hash).expect("the tip is a block"))?;
         record.flush()?;
-        Ok(Self { chain: RwLock::new(chain), record: Mutex::new(record), tip: watch::Sender::new(tip) })
+        Ok(Self { chain: RwLock::new(chain), record: Mutex::new(record) })
     }
 
     /// Answers calls in order. Their scripts are checked first, on every core and with no lock held.
@@ -78,19 +74,6 @@ impl Node {
             Ok(()) => outcomes,
             Err(cause) => vec![Err(record_failed(cause)); calls.len()],
         }
-    }
-
-    /// The waiting part of `waitfornewblock`, which holds no thread.
-    async fn wait_for_new_block(&self, call: &Call) -> Result<(), RpcError> {
-        let mut tips = self.tip.subscribe();
-        let known = call.optional::<BlockHash>(1)?.unwrap_or(tips.borrow().hash);
-        let patience = match call.optional::<u64>(0)? {
-            None | Some(0) => Duration::MAX,
-            Some(millis) => Duration::from_millis(millis),
-        };
-        // Running out of patience is an answer too.
-        drop(tokio::time::timeout(patience, tips.wait_for(|tip| tip.hash != known)).await);
-        Ok(())
     }
 }
 
@@ -111,11 +94,6 @@ async fn answer(
         Ok(parsed) => parsed,
         Err(error) => return json_response(StatusCode::BAD_REQUEST, &reply(Value::Null, Err(error))),
     };
-    for call in calls.iter().filter(|call| call.method == "waitfornewblock") {
-        if let Err(error) = node.wait_for_new_block(call).await {
-            return json_response(StatusCode::OK, &reply(call.id.clone(), Err(error)));
-        }
-    }
     // On its own thread, a submission is finished and recorded even if its sender dies meanwhile.
     let work = tokio::task::spawn_blocking(move || {
         let outcomes = node.run(credentials.username(), &calls);

@@ -18,7 +18,6 @@ pub(super) fn answer(chain: &Chain, call: &Call) -> Outcome {
         }
         "getblockcount" => json!(tip.height),
         "getbestblockhash" => json!(tip.hash),
-        "waitfornewblock" => json!(tip),
         "getblockhash" => {
             let hash =
                 u32::try_from(call.required::<i64>(0)?).ok().and_then(|height| chain.block_hash(height));
@@ -47,16 +46,7 @@ pub(super) fn answer(chain: &Chain, call: &Call) -> Outcome {
                     .ok_or_else(|| not_found("Transaction not in mempool"))?
             )
         }
-        "getrawtransaction" => {
-            only(call.optional(1)?.unwrap_or(0) == 0, "verbosity = 0")?;
-            let tx = chain.mempool_transaction(call.required(0)?);
-            json!(hex::encode(serialize(tx.ok_or_else(|| not_found("No such mempool transaction"))?)))
-        }
         "gettxspendingprevout" => json!(spendings(chain, call)?),
-        "gettxout" => {
-            let outpoint = OutPoint::new(call.required(0)?, call.required(1)?);
-            json!(chain.unspent(outpoint, call.optional(2)?.unwrap_or(true)))
-        }
         "scantxoutset" => {
             only(call.required::<String>(0)? == "start", "the action \"start\"")?;
             let descriptors: Vec<String> = call.required(1)?;

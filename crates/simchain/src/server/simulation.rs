@@ -43,7 +43,6 @@ fn mine(node: &Node, blocks: u32) -> Outcome {
         let block = chain.mine();
         node.record.lock().connect(chain.tip().height, &block).map_err(record_failed)?;
     }
-    node.tip.send_replace(chain.tip());
     Ok(json!(chain.tip()))
 }
 
@@ -58,7 +57,6 @@ fn reorg(node: &Node, depth: u32) -> Outcome {
     for (block, height) in reorg.connected.iter().zip(height - depth + 1..) {
         record.connect(height, block).map_err(record_failed)?;
     }
-    node.tip.send_replace(chain.tip());
     Ok(json!(chain.tip()))
 }
 

@@ -95,7 +95,7 @@ fn a_reorg_returns_transactions_but_not_those_that_are_locked_again() {
     assert_eq!(chain.tip().height, START_HEIGHT + 3);
     assert_eq!(chain.header(first.block_hash()).unwrap().confirmations, -1);
     assert_eq!(chain.spender(coin(0).0).unwrap().block, None);
-    assert!(chain.unspent(coin(0).0, false).is_some() && chain.unspent(output(&cheat, 0).0, false).is_none());
+    assert!(chain.is_unspent(coin(0).0) && !chain.is_unspent(output(&cheat, 0).0));
     assert!(!holds(&chain, &delayed) && !holds(&chain, &waiting));
     assert_eq!(mined(&chain.mine()), txids([&cheat, &penalty]));
 }

@@ -34,5 +34,5 @@ fn refuse(chain: &mut Chain, package: &[&Transaction], reason: &str) {
 }
 
 fn holds(chain: &Chain, tx: &Transaction) -> bool {
-    chain.mempool_transaction(tx.compute_txid()).is_some()
+    chain.mempool_entry(tx.compute_txid()).is_some()
 }

@@ -17,8 +17,7 @@ fn churn(seed: u64) -> Chain {
     chain.fund(known.clone());
     for _ in 0..600 {
         let usable = |(outpoint, output): &&Coin| {
-            let exists =
-                chain.unspent(*outpoint, false).is_some() || chain.mempool_entry(outpoint.txid).is_some();
+            let exists = chain.is_unspent(*outpoint) || chain.mempool_entry(outpoint.txid).is_some();
             exists && output.value.to_sat() > 50_000
         };
         let pool = Vec::from_iter(known.iter().filter(usable).cloned());

@@ -74,12 +74,24 @@ impl Record {
 
     /// Submits a transaction that the chain refuses.
     pub fn offer(&mut self, t: f64, from: &str, tx: &Transaction) {
-        self.chain.push(ChainLine::Submit { t, from: from.into(), hex: serialize_hex(tx), accepted: false });
+        self.chain.push(ChainLine::Submit {
+            t,
+            from: from.into(),
+            hex: serialize_hex(tx),
+            accepted: false,
+            reason: None,
+        });
     }
 
     /// Submits a transaction that the next block takes.
     pub fn send(&mut self, t: f64, from: &str, tx: &Transaction) -> Txid {
-        self.chain.push(ChainLine::Submit { t, from: from.into(), hex: serialize_hex(tx), accepted: true });
+        self.chain.push(ChainLine::Submit {
+            t,
+            from: from.into(),
+            hex: serialize_hex(tx),
+            accepted: true,
+            reason: None,
+        });
         self.mempool.push(tx.compute_txid());
         tx.compute_txid()
     }
