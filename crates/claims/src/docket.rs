@@ -11,6 +11,7 @@ use signer::onchain::FeeCoin;
 
 use crate::bidding::Bid;
 use crate::claim::{Claim, Key, Slot};
+use crate::deadlines::LEISURELY;
 
 const FIRST_RETRY: Duration = Duration::from_millis(50);
 /// A new block also ends the wait.
@@ -39,6 +40,8 @@ pub(crate) struct Entry {
     /// Replacements that the node found underpaid, in a row.
     pub refusals: u32,
     pub trouble: Option<Trouble>,
+    /// A commitment whose funding output the node did not know. A peer may never publish it.
+    pub spends_nothing: bool,
     pub retry_at: Time,
     failures: u32,
 }
@@ -48,6 +51,13 @@ pub(crate) struct Entry {
 pub(crate) enum Trouble {
     NoCoins,
     Refused(String),
+}
+
+impl Trouble {
+    /// A node that is away or slow has an alarm of its own. One that refuses a call would have none.
+    pub fn of<T>(call: &Result<T, bitcoind::Error>) -> Option<Self> {
+        call.as_ref().err().filter(|error| error.is_refusal()).map(|error| Self::Refused(error.to_string()))
+    }
 }
 
 impl Entry {
@@ -65,9 +75,15 @@ impl Entry {
             missed: 0,
             refusals: 0,
             trouble: None,
+            spends_nothing: false,
             retry_at: Time::ZERO,
             failures: 0,
         }
+    }
+
+    /// There is no hurry to spend what does not exist.
+    pub fn deadline(&self, height: u32) -> u32 {
+        if self.spends_nothing { height + LEISURELY } else { self.claim.deadline }
     }
 
     pub fn settle(&mut self, rate: FeeRate, height: u32) {

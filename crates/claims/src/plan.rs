@@ -75,7 +75,7 @@ impl Share {
 impl Planner<'_> {
     pub fn plan(&self, docket: &mut Docket) -> Plan {
         let mut ranked: Vec<&mut Entry> = docket.entries.values_mut().collect();
-        ranked.sort_by_cached_key(|entry| (!entry.claim.is_penalty, entry.claim.deadline));
+        ranked.sort_by_cached_key(|entry| (!entry.claim.is_penalty, entry.deadline(self.height)));
         self.set_bids(&mut ranked);
 
         let mut plan = Plan::default();
@@ -155,7 +155,7 @@ impl Planner<'_> {
     }
 
     fn blocks_left(&self, entry: &Entry) -> i64 {
-        i64::from(entry.claim.deadline) - i64::from(self.height)
+        i64::from(entry.deadline(self.height)) - i64::from(self.height)
     }
 
     /// Counts each replica's share, and returns what is free of ours.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bitcoin::{FeeRate, OutPoint};
-use bitcoind::{Error, Rejection};
+use bitcoind::{Error, Rejection, RejectionKind};
 use signer::Signer;
 use signer::onchain::{ClaimError, Payment};
 
@@ -25,6 +25,8 @@ pub(crate) struct Order {
 pub(crate) enum Verdict {
     Accepted,
     CoinsTaken(Vec<OutPoint>),
+    /// The funding output of a commitment is neither in the mempool nor unspent on the chain.
+    NoFunding,
     Rejected(Rejection),
     Unsignable(ClaimError),
 }
@@ -49,9 +51,12 @@ pub(crate) fn send(node: &dyn Node, signer: &Signer, orders: &[Order]) -> Result
             Err(error) => verdicts.push(Verdict::Unsignable(error)),
         }
     }
-    for (place, outcome) in places.into_iter().zip(node.broadcast(&packages)?) {
+    for ((place, package), outcome) in places.into_iter().zip(&packages).zip(node.broadcast(&packages)?) {
         if let Err(rejection) = outcome {
-            verdicts[place] = Verdict::Rejected(rejection);
+            let lacks_funding = orders[place].claim.is_commitment()
+                && rejection.kind() == RejectionKind::MissingInputs
+                && rejection.txid == package[0].compute_txid();
+            verdicts[place] = if lacks_funding { Verdict::NoFunding } else { Verdict::Rejected(rejection) };
         }
     }
     Ok(verdicts)

@@ -17,11 +17,13 @@ pub struct SimulatedNode<'a> {
     /// `None` while the replica is cut off from the chain.
     chain: Option<RefCell<&'a mut Chain>>,
     submitted: RefCell<Vec<Submission>>,
+    /// As a node whose `rpcwhitelist` lacks the calls that send.
+    pub is_read_only: bool,
 }
 
 impl<'a> SimulatedNode<'a> {
     pub fn new(chain: Option<&'a mut Chain>) -> Self {
-        Self { chain: chain.map(RefCell::new), submitted: RefCell::default() }
+        Self { chain: chain.map(RefCell::new), submitted: RefCell::default(), is_read_only: false }
     }
 
     /// Every package that the task sent.
@@ -79,6 +81,9 @@ impl Node for SimulatedNode<'_> {
     }
 
     fn broadcast(&self, packages: &[Vec<Transaction>]) -> Result<Vec<Result<(), Rejection>>, Error> {
+        if self.is_read_only {
+            return Err(Error::Forbidden);
+        }
         let outcomes = self.each(packages, |chain, package| chain.broadcast(package))?;
         self.submitted.borrow_mut().extend(packages.iter().cloned().zip(outcomes.iter().cloned()));
         Ok(outcomes)

@@ -144,8 +144,8 @@ impl Engine {
         found: Result<(Market, Vec<Standing>), Error>,
     ) {
         self.attempts.surveys -= 1;
+        let (market, refusal) = (self.follower.market(self.now), Trouble::of(&found));
         // If fees have risen since the bids were set, what went out now would only have to be replaced.
-        let market = self.follower.market(self.now);
         let found = found
             .ok()
             .filter(|(fresh, _)| market.is_some_and(|known| fresh.estimate(1) <= known.estimate(1)));
@@ -153,7 +153,7 @@ impl Engine {
         for claim in claims {
             let goes_on = match standings.next().zip(market) {
                 Some((standing, market)) => self.judge(&claim, standing, &market),
-                None => self.fail(&claim, None),
+                None => self.fail(&claim, refusal.clone()),
             };
             self.attempts.running -= usize::from(!goes_on);
         }
@@ -167,6 +167,7 @@ impl Engine {
         let inputs = standing.coins.iter().filter(|_| claim.takes_coins());
         entry.coins = inputs.filter_map(|input| self.wallet.coin(*input)).collect();
         (entry.paid, entry.trouble) = (standing.paid, None);
+        entry.spends_nothing &= standing.covered.is_empty() && standing.contested.is_empty();
 
         if let Some(spent) = standing.spent.first() {
             // Usually a block that we are about to read. Asking also mends a spend that was ever missed.

@@ -117,6 +117,7 @@ impl Engine {
     pub(super) fn sent(&mut self, orders: Vec<Order>, verdicts: Result<Vec<Verdict>, Error>) {
         self.attempts.sends -= 1;
         self.attempts.running -= orders.len();
+        let refusal = Trouble::of(&verdicts);
         let mut verdicts = verdicts.into_iter().flatten();
         for Order { claim, payment, rate, .. } in orders {
             let verdict = verdicts.next();
@@ -125,7 +126,16 @@ impl Engine {
                 self.attempts.wants_coin_check = true;
             }
             let Some(entry) = self.docket.current(&claim) else { continue };
+            if let Some(verdict) = &verdict {
+                entry.spends_nothing = matches!(verdict, Verdict::NoFunding);
+            }
             let trouble = match verdict {
+                // It is tried again with the next block.
+                Some(Verdict::NoFunding) => {
+                    entry.coins.clear();
+                    entry.settle(rate, self.follower.height());
+                    continue;
+                }
                 Some(Verdict::Accepted) => {
                     self.attempts.has_sent = true;
                     entry.paid = Some(payment.fee);
@@ -144,7 +154,7 @@ impl Engine {
                 Some(Verdict::Unsignable(error)) => Some(error.to_string()),
                 Some(Verdict::CoinsTaken(_)) | None => None,
             };
-            self.fail(&claim, trouble.map(Trouble::Refused));
+            self.fail(&claim, trouble.map(Trouble::Refused).or_else(|| refusal.clone()));
         }
     }
 

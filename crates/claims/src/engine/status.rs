@@ -58,7 +58,7 @@ impl Engine {
         self.reporter.raised = alarms.keys().copied().collect();
 
         let rate = self.follower.market(self.now).map(|market| market.estimate(1));
-        let deadlines = self.docket.entries.values().map(|entry| entry.claim.deadline);
+        let deadlines = self.docket.entries.values().map(|entry| entry.deadline(self.follower.height()));
         let waiting = self.channels.cases.values().filter(|case| case.waiting).count();
         let near = self.follower.height() + NEAR_DEADLINE;
         let status = ChainStatus {

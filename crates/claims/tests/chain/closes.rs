@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use bitcoin::hashes::Hash;
 use channel::{ChannelId, Direction, Side, tx};
-use quorum::{Condition, Error, Event, Operation, Reply, Spender};
+use counterparty::Peer;
+use quorum::{Condition, Error, Event, Operation, Reply, Spender, replicas};
 
 use crate::cheats::{in_turn, revoked};
 use crate::world::{World, without_anchors};
@@ -37,6 +38,62 @@ fn our_commitment_is_paid_for_by_its_anchor_and_swept_after_the_delay() {
     world.mine(1);
     assert_eq!(world.sent.len(), 2, "the sweep goes out as soon as the next block can take it");
     world.assert_coins_add_up(world.ours(id, &[]));
+}
+
+/// Anyone can open a channel and never publish its funding, and the node then gives up on it.
+fn close_with_no_funding(world: &mut World) -> (ChannelId, bitcoin::TxOut) {
+    let id = ChannelId(1);
+    let peer = Peer::new(1, id, world.signer().basepoints(id), false, 0);
+    let output = peer.funding_output();
+    world.open_unfunded(peer);
+    world.close(&[id], 6);
+    world.mine(10);
+    world.wait(10_000);
+    (id, output)
+}
+
+#[test]
+fn a_close_with_no_funding_is_never_late_and_goes_out_if_the_funding_comes() {
+    for (sat_vb, floor) in [(2, 1), (50, 10)] {
+        let mut world = World::new();
+        world.set_fees(sat_vb, floor);
+        let (id, output) = close_with_no_funding(&mut world);
+        for status in replicas().map(|replica| world.status(replica)) {
+            assert_eq!((status.claims_near_deadline, status.alarms), (0, Vec::new()));
+        }
+        let sent = world.sent.len();
+        world.wait(20_000);
+        assert_eq!(world.sent.len(), sent, "it is tried once for each block");
+
+        world.mint(world.funding(id), output);
+        world.mine(2);
+        assert!(world.is_closed(id));
+    }
+}
+
+#[test]
+fn a_close_with_no_funding_leaves_the_last_coin_to_another() {
+    let mut world = World::with_wallet(&[quorumwatch_claims::Reserve::COIN_SAT]);
+    world.set_fees(50, 10);
+    close_with_no_funding(&mut world);
+    let funded = world.open();
+    world.close(&[funded], 6);
+    world.wait(500);
+    world.mine(1);
+    assert!(world.is_closed(funded));
+}
+
+#[test]
+fn a_node_that_will_not_send_raises_an_alarm() {
+    let mut world = World::new();
+    let id = world.open();
+    replicas().for_each(|replica| world.machine(replica).is_read_only = true);
+    world.close(&[id], 6);
+    world.wait(1000);
+    assert!(world.has_alarm("a claim cannot be sent: the Bitcoin node forbids"));
+    replicas().for_each(|replica| world.machine(replica).is_read_only = false);
+    world.mine(2);
+    assert!(world.is_closed(id) && replicas().all(|replica| world.status(replica).alarms.is_empty()));
 }
 
 #[test]

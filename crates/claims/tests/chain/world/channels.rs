@@ -31,8 +31,12 @@ impl World {
     }
 
     pub fn open_with(&mut self, peer: Peer) -> ChannelId {
-        let (id, state) = (peer.id(), peer.state());
         self.mint(tx::funding_outpoint(peer.params()), peer.funding_output());
+        self.open_unfunded(peer)
+    }
+
+    pub fn open_unfunded(&mut self, peer: Peer) -> ChannelId {
+        let (id, state) = (peer.id(), peer.state());
         self.remotes.insert(id, Remote { peer, signatures: Vec::new() });
         self.save(id, self.step_to(&state)).unwrap();
         id

@@ -27,6 +27,8 @@ pub struct Machine {
     /// It does nothing, and what is sent to it is lost.
     pub is_paused: bool,
     pub reaches_chain: bool,
+    /// Its node answers questions, and takes no transaction.
+    pub is_read_only: bool,
     /// Tasks that no penalty waits for never end.
     pub is_slow: bool,
     pub writes: usize,
@@ -63,6 +65,7 @@ impl Machine {
             running: None,
             is_paused: false,
             reaches_chain: true,
+            is_read_only: false,
             is_slow: false,
             writes: 0,
         }
@@ -82,7 +85,8 @@ impl Machine {
         };
         replica.tick(now);
         assert!(tasks.len() <= Task::MAX_AT_ONCE);
-        let node = SimulatedNode::new(self.reaches_chain.then_some(chain));
+        let mut node = SimulatedNode::new(self.reaches_chain.then_some(chain));
+        node.is_read_only = self.is_read_only;
         tasks.retain(|task| task.is_urgent() || !self.is_slow);
         tasks.drain(..).for_each(|task| engine.finished(now, task.run(&self.signer, &self.disk, &node)));
         engine.tick(now);
