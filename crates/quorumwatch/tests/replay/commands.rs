@@ -12,7 +12,7 @@ use procfs::process::{Process, all_processes};
 use rustix::process::{Pid, Signal, kill_process};
 use wire::{CLUSTER_FILE, ClusterFile};
 
-use crate::{Bench, succeeds};
+use crate::{Bench, succeeds, turns::Turn};
 
 const PAUSED_FOR_AN_HOUR: &str = r#"{"t": 0, "op": "pause", "replica": 1}
     {"t": 3600000, "op": "resume", "replica": 1}"#;
@@ -116,7 +116,8 @@ fn up_serves_one_replay_after_another_until_ctrl_c() {
 
 #[test]
 fn the_demo_keeps_its_promises_and_leaves_nothing() {
-    let bench = Bench::new();
+    // The demo sizes its load to the machine.
+    let bench = Bench::with(Turn::alone());
     let said = succeeds(&mut bench.quorumwatch(&["demo"]));
     for expected in
         ["replica 3 is paused", "replica 0 is killed", "1 confirmed, 1 punished", "1 asked, 1 frozen"]

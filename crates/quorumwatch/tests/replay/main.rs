@@ -1,31 +1,34 @@
-//! `replay`, `up` and `demo` on real processes. The tests take turns, so that each has the machine to itself.
+//! `replay`, `up` and `demo` on real processes. The tests take turns, so that each has cores to itself.
 
 mod commands;
 mod events;
 mod scenarios;
+mod turns;
 
 use std::{
     fs,
     path::{Path, PathBuf},
     process::{Command, Output},
-    sync::{Mutex, MutexGuard, PoisonError},
 };
 
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
 use trace::Report;
 
-static MACHINE: Mutex<()> = Mutex::new(());
+use crate::turns::Turn;
 
 /// A test's turn, and the folder that it works in. The folder stays if the test fails.
 struct Bench {
     folder: TempDir,
-    _turn: MutexGuard<'static, ()>,
+    _turn: Turn,
 }
 
 impl Bench {
     fn new() -> Self {
-        let _turn = MACHINE.lock().unwrap_or_else(PoisonError::into_inner);
+        Self::with(Turn::beside_others())
+    }
+
+    fn with(_turn: Turn) -> Self {
         Self { folder: tempfile::tempdir().unwrap(), _turn }
     }
 
