@@ -1,5 +1,7 @@
 //! A commitment's contents, always from the holder's point of view.
 
+use std::sync::Arc;
+
 use bitcoin::Weight;
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -45,7 +47,7 @@ pub struct Commitment {
     pub to_counterparty_sat: u64,
     /// All that goes to the miner: the fee proper, dust and rounding.
     pub fee_sat: u64,
-    pub htlcs: Vec<Htlc>,
+    pub htlcs: Arc<[Htlc]>,
 }
 
 /// What `commitment_signed` carries.

@@ -1,5 +1,7 @@
 //! The counterparty's revocation secrets, in BOLT 3's compact form.
 
+use std::{io, iter};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use lightning::ln::chan_utils::build_commitment_secret;
 
@@ -13,10 +15,11 @@ pub struct Revocation {
 }
 
 /// Every secret revealed so far. At most 49 are kept, and the rest derive from them.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Revocations {
-    /// Oldest first. Each one derives every secret after the one before it.
-    kept: Box<[Revocation]>,
+    count: u64,
+    /// One for each bit that is set in `count`, oldest first. Each derives every secret after the one before it.
+    secrets: Box<[Secret]>,
 }
 
 impl Revocation {
@@ -35,18 +38,19 @@ impl Revocation {
 impl Revocations {
     /// The commitments numbered below this are revoked.
     pub fn count(&self) -> u64 {
-        self.kept.last().map_or(0, |newest| newest.number.saturating_add(1))
+        self.count
     }
 
     pub fn get(&self, number: u64) -> Option<Secret> {
-        self.kept.iter().find(|kept| kept.number >= number).map(|kept| kept.derive(number))
+        self.kept().find(|kept| kept.number >= number).map(|kept| kept.derive(number))
     }
 
     /// Checks a revocation against every known secret that derives from it, or that it derives from.
     pub(crate) fn check_fit(&self, revocation: &Revocation) -> Result<(), Invalid> {
         let fits = match self.get(revocation.number) {
             Some(known) => known == revocation.secret,
-            None => (self.kept.iter())
+            None => self
+                .kept()
                 .filter(|kept| kept.number >= revocation.reaches_back_to())
                 .all(|kept| revocation.derive(kept.number) == kept.secret),
         };
@@ -61,9 +65,35 @@ impl Revocations {
         }
         self.check_fit(&revocation)?;
         if revocation.number == next {
-            let still_needed = self.kept.partition_point(|kept| kept.number < revocation.reaches_back_to());
-            self.kept = [&self.kept[..still_needed], &[revocation]].concat().into();
+            self.count = next.checked_add(1).ok_or(Invalid::UnknownCommitment)?;
+            let still_needed = &self.secrets[..self.count.count_ones() as usize - 1];
+            self.secrets = [still_needed, &[revocation.secret]].concat().into();
         }
         Ok(())
+    }
+
+    /// Oldest first.
+    fn kept(&self) -> impl Iterator<Item = Revocation> {
+        let mut covered = 0;
+        self.secrets.iter().map(move |&secret| {
+            covered += 1 << (self.count - covered).ilog2();
+            Revocation { number: covered - 1, secret }
+        })
+    }
+}
+
+impl BorshSerialize for Revocations {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.count.serialize(writer)?;
+        self.secrets.iter().try_for_each(|secret| secret.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Revocations {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let count = u64::deserialize_reader(reader)?;
+        let mut secrets: Box<[_]> = iter::repeat_n(Secret([0; 32]), count.count_ones() as usize).collect();
+        secrets.iter_mut().try_for_each(|secret| reader.read_exact(&mut secret.0))?;
+        Ok(Self { count, secrets })
     }
 }

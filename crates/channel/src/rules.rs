@@ -43,6 +43,7 @@ impl ChannelState {
         }
         state.counterparty.retain(|version| version.commitment.number >= revoked);
         state.counterparty.shrink_to_fit();
+        state.share_htlcs();
         Ok(state)
     }
 

@@ -12,6 +12,7 @@ use crate::{
 
 /// A function of the channel's updates alone, so replicas that hold the same digest hold the same state.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[borsh(init = share_htlcs)]
 pub struct ChannelState {
     pub id: ChannelId,
     pub seq: u64,
@@ -56,7 +57,17 @@ impl ChannelState {
     pub fn live_htlcs(&self) -> impl Iterator<Item = &Htlc> {
         let ours = self.holder.iter().map(|holder| &holder.commitment);
         let theirs = self.counterparty.iter().map(|version| &version.commitment);
-        ours.chain(theirs).flat_map(|commitment| &commitment.htlcs)
+        ours.chain(theirs).flat_map(|commitment| commitment.htlcs.iter())
+    }
+
+    /// At rest both sides have the same HTLCs, which are then held once.
+    pub(crate) fn share_htlcs(&mut self) {
+        if let (Some(ours), Some(theirs)) = (&self.holder, self.counterparty.last_mut())
+            && !Arc::ptr_eq(&ours.commitment.htlcs, &theirs.commitment.htlcs)
+            && ours.commitment.htlcs == theirs.commitment.htlcs
+        {
+            Arc::make_mut(theirs).commitment.htlcs = ours.commitment.htlcs.clone();
+        }
     }
 
     /// What the update from `previous` to this state adds to the history, if anything.
@@ -64,7 +75,7 @@ impl ChannelState {
         let newest = &self.counterparty.last()?.commitment;
         let before = previous.and_then(|state| state.counterparty.last());
         let before = before.map_or(&[][..], |version| &version.commitment.htlcs);
-        if newest.htlcs.is_empty() || newest.htlcs == before {
+        if newest.htlcs.is_empty() || *newest.htlcs == *before {
             return None;
         }
         let mut seen: FxHashSet<PastHtlc> = before.iter().map(Htlc::past).collect();

@@ -1,7 +1,7 @@
 //! The test vectors of BOLT 3's appendices D, E and F, as JSON in `shared/vectors/bolt3` beside the
 //! repository. Without that folder these tests are skipped; `ldk_oracle.rs` covers the same code.
 
-use std::{fs, io::Write, path::Path};
+use std::{fs, io::Write, path::Path, sync::Arc};
 
 use bitcoin::{
     Amount, EcdsaSighashType, Txid, consensus::encode::serialize_hex, hashes::Hash, secp256k1::SecretKey,
@@ -167,7 +167,7 @@ impl<'a> Channel<'a> {
             payment_hash: Preimage(bytes(&htlc["preimage"])).hash(),
             cltv_expiry: int(&htlc["cltv_expiry"]) as u32,
         });
-        let htlcs: Vec<_> = htlcs.filter(|htlc| htlc.amount_sat() >= dust).collect();
+        let htlcs: Arc<[_]> = htlcs.filter(|htlc| htlc.amount_sat() >= dust).collect();
         let fee_sat = int(&case["feerate_per_kw"]) * (1124 + 172 * htlcs.len() as u64) / 1000;
         let trim = |sat| if sat < dust { 0 } else { sat };
         let local = trim((int(&case["to_local_msat"]) / 1000).saturating_sub(fee_sat + 2 * ANCHOR_SAT));

@@ -107,6 +107,6 @@ fn revocations_match_ldk_and_stay_compact() {
         ldks.provide_secret(FIRST_INDEX - number, secret.0).unwrap();
         assert!((0..=number).all(|old| ours.get(old) == Some(honest.commitment_secret(old))));
         assert_eq!((ours.count(), ours.get(number + 1)), (number + 1, None));
-        assert_eq!(borsh::object_length(&ours).unwrap(), 4 + 40 * ours.count().count_ones() as usize);
+        assert_eq!(borsh::object_length(&ours).unwrap(), 8 + 32 * ours.count().count_ones() as usize);
     }
 }

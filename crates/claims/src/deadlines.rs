@@ -29,13 +29,14 @@ pub(crate) fn htlcs_due(record: &Channel, state: &ChannelState) -> Option<u32> {
     let theirs = state.counterparty.iter().map(|version| &version.commitment);
     // The state goes on listing a commitment whose revocation came as a fact.
     let current = ours.chain(theirs.filter(|commitment| record.revocation(commitment.number).is_none()));
-    let due = current.flat_map(|commitment| &commitment.htlcs).filter_map(|htlc| match htlc.direction {
-        Direction::Offered => Some(htlc.cltv_expiry.saturating_add(OFFERED_GRACE)),
-        Direction::Received if known.contains(&htlc.payment_hash) => {
-            Some(htlc.cltv_expiry.saturating_sub(RECEIVED_LEAD))
-        }
-        Direction::Received => None,
-    });
+    let due =
+        current.flat_map(|commitment| commitment.htlcs.iter()).filter_map(|htlc| match htlc.direction {
+            Direction::Offered => Some(htlc.cltv_expiry.saturating_add(OFFERED_GRACE)),
+            Direction::Received if known.contains(&htlc.payment_hash) => {
+                Some(htlc.cltv_expiry.saturating_sub(RECEIVED_LEAD))
+            }
+            Direction::Received => None,
+        });
     due.min()
 }
 

@@ -150,7 +150,7 @@ fn of_counterparty(
     let versions = record.states().flat_map(|state| &state.counterparty);
     let same_number = versions.filter(|version| version.commitment.number == number);
     let mut listed: Vec<_> =
-        same_number.flat_map(|version| &version.commitment.htlcs).map(|h| h.past()).collect();
+        same_number.flat_map(|version| version.commitment.htlcs.iter()).map(|h| h.past()).collect();
     listed.sort_unstable_by_key(|htlc| (htlc.cltv_expiry, *htlc));
     listed.dedup();
     matcher.assign_htlcs(&scripts, &listed);

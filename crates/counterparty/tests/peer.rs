@@ -1,6 +1,6 @@
 //! The peer's plans, and its transactions under Bitcoin Core's script interpreter.
 
-use std::collections::HashSet;
+use std::{collections::HashSet, sync::Arc};
 
 use bitcoin::{ScriptBuf, Transaction};
 use channel::{ChannelId, ChannelState, Direction, Invalid, Side, SideSecrets, Update, tx};
@@ -76,6 +76,22 @@ fn every_step_keeps_the_channels_rules() {
             saved = Some(state);
             peer.advance(htlcs, 500);
         }
+    }
+}
+
+#[test]
+fn a_state_holds_both_sides_htlcs_once_also_when_it_is_read_back() {
+    let mut peer = peer(0);
+    let mut saved = None;
+    for state in [peer.state(), peer.advance(3, 500)] {
+        let step = state.step(holder().commitment_point(state.number()));
+        let sent = borsh::to_vec(&Update::after(peer.id(), saved.as_ref(), step)).unwrap();
+        let update: Update = borsh::from_slice(&sent).unwrap();
+        saved = ChannelState::apply(saved.as_ref(), &update, update.digest()).ok();
+    }
+    let read_back = borsh::from_slice(&borsh::to_vec(&saved).unwrap()).unwrap();
+    for ChannelState { holder, counterparty, .. } in [saved, read_back].map(Option::unwrap) {
+        assert!(Arc::ptr_eq(&holder.unwrap().commitment.htlcs, &counterparty[1].commitment.htlcs));
     }
 }
 

@@ -114,6 +114,16 @@ impl<P, T: Proto<P>> Proto<Vec<P>> for Vec<T> {
     }
 }
 
+impl<P, T: Proto<P>> Proto<Vec<P>> for Arc<[T]> {
+    fn from_proto(items: Vec<P>) -> Result<Self, BadField> {
+        items.into_iter().map(T::from_proto).collect()
+    }
+
+    fn to_proto(&self) -> Vec<P> {
+        self.iter().map(T::to_proto).collect()
+    }
+}
+
 impl<P, T: Proto<P>> Proto<Option<P>> for Option<T> {
     fn from_proto(value: Option<P>) -> Result<Self, BadField> {
         value.map(T::from_proto).transpose()

@@ -147,8 +147,13 @@ mod tests {
     #[test]
     fn the_fee_is_what_outputs_and_their_anchors_leave() {
         let funding = Funding { txid: [0; 32], vout: 0, value_sat: 10_000, height_hint: 0 };
-        let one_sided =
-            Commitment { number: 0, to_holder_sat: 8_000, to_counterparty_sat: 0, fee_sat: 0, htlcs: vec![] };
+        let one_sided = Commitment {
+            number: 0,
+            to_holder_sat: 8_000,
+            to_counterparty_sat: 0,
+            fee_sat: 0,
+            htlcs: [].into(),
+        };
         assert_eq!(with_fee(one_sided.clone(), &funding).fee_sat, 2_000 - ANCHOR_SAT);
         let htlc = Htlc {
             direction: Direction::Offered,
@@ -156,7 +161,7 @@ mod tests {
             payment_hash: PaymentHash([0; 32]),
             cltv_expiry: 1,
         };
-        let with_htlc = Commitment { htlcs: vec![htlc], ..one_sided };
+        let with_htlc = Commitment { htlcs: [htlc].into(), ..one_sided };
         assert_eq!(with_fee(with_htlc, &funding).fee_sat, 1_000 - 2 * ANCHOR_SAT);
     }
 }

@@ -15,7 +15,7 @@ pub(crate) struct Inbound {
 impl Inbound {
     /// Takes note of a channel's newest commitment of ours, or of its end.
     pub fn follow(&mut self, id: ChannelId, ours: Option<&Commitment>) {
-        let htlcs = ours.iter().flat_map(|commitment| &commitment.htlcs);
+        let htlcs = ours.iter().flat_map(|commitment| commitment.htlcs.iter());
         let received = htlcs.filter(|htlc| htlc.direction == Direction::Received);
         let now: HashSet<_> = received.map(|htlc| htlc.payment_hash).collect();
         let before = self.by_channel.remove(&id).unwrap_or_default();
@@ -58,7 +58,7 @@ mod tests {
 
     fn holding(direction: Direction) -> Commitment {
         let htlcs = vec![Htlc { direction, amount_msat: 1_000_000, payment_hash: HASH, cltv_expiry: 9 }];
-        Commitment { number: 1, to_holder_sat: 0, to_counterparty_sat: 0, fee_sat: 0, htlcs }
+        Commitment { number: 1, to_holder_sat: 0, to_counterparty_sat: 0, fee_sat: 0, htlcs: htlcs.into() }
     }
 
     #[test]

@@ -171,7 +171,7 @@ mod tests {
                 to_holder_sat: 0,
                 to_counterparty_sat: 0,
                 fee_sat: 0,
-                htlcs: vec![],
+                htlcs: [].into(),
             },
             counterparty_signatures: CommitmentSignatures {
                 commitment: Signature([signature; 64]),

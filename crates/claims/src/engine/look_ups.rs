@@ -44,7 +44,8 @@ impl Engine {
             let is_routine = urgent.is_empty() && *running == 0;
             let queue = if is_routine { routine } else { urgent };
             if queue.is_empty() {
-                return;
+                // After a start it held every channel.
+                return queue.shrink_to(QUESTIONS_PER_TASK);
             }
             let questions = queue.drain(..queue.len().min(QUESTIONS_PER_TASK)).collect();
             *running += 1;

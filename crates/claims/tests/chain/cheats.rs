@@ -1,5 +1,7 @@
 //! The counterparty publishes a commitment that it has revoked.
 
+use std::sync::Arc;
+
 use bitcoin::hashes::Hash;
 use bitcoin::opcodes::all::{OP_DROP, OP_PUSHNUM_1};
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Txid, Witness, absolute, transaction};
@@ -84,8 +86,10 @@ fn the_penalty_assumes_neither_balance_output() {
         commitment.to_holder_sat += std::mem::take(&mut commitment.to_counterparty_sat) + ANCHOR_SAT;
     };
     let htlcs_only = |commitment: &mut Commitment| {
-        commitment.htlcs[0].amount_msat += 1000 * std::mem::take(&mut commitment.to_holder_sat);
-        commitment.htlcs[1].amount_msat += 1000 * std::mem::take(&mut commitment.to_counterparty_sat);
+        Arc::make_mut(&mut commitment.htlcs)[0].amount_msat +=
+            1000 * std::mem::take(&mut commitment.to_holder_sat);
+        Arc::make_mut(&mut commitment.htlcs)[1].amount_msat +=
+            1000 * std::mem::take(&mut commitment.to_counterparty_sat);
     };
     let first = revoked(&mut world, 0);
     let mut cheats = vec![world.publish(first, 0).tx];

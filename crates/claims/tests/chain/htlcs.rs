@@ -17,7 +17,7 @@ fn only(htlcs: &[Htlc]) -> impl Fn(&mut Commitment) {
                 Received => commitment.to_counterparty_sat -= htlc.amount_sat(),
             }
         }
-        commitment.htlcs = htlcs.to_vec();
+        commitment.htlcs = htlcs.into();
     }
 }
 
@@ -108,7 +108,7 @@ fn a_preimage_on_any_kind_of_commitment_is_used_on_every_channel() {
         let outgoing = world.open();
         world.update(outgoing, 8, 60);
         let state = world.state(outgoing);
-        let forwarded = state.commitment().htlcs.into_iter().find(|htlc| htlc.direction == Offered).unwrap();
+        let forwarded = *state.commitment().htlcs.iter().find(|htlc| htlc.direction == Offered).unwrap();
         let preimage = state.preimage(&forwarded.payment_hash).unwrap();
         let (incoming, htlcs) = (world.open(), [htlc(Received, preimage, forwarded.cltv_expiry + 40)]);
         let commitment = world.update_with(incoming, 0, 0, only(&htlcs));

@@ -265,8 +265,8 @@ impl Traffic {
 
     /// The older half of a closing channel's HTLCs are about to settle, so the node knows their preimages.
     async fn hand_over_preimages(&self, ch: u32, state: State) {
-        let older =
-            state.commitment().htlcs.into_iter().zip(state.preimages()).take(state.htlc_count().div_ceil(2));
+        let htlcs = state.commitment().htlcs;
+        let older = htlcs.iter().zip(state.preimages()).take(state.htlc_count().div_ceil(2));
         let paid_to_us = older.filter(|(htlc, _)| htlc.direction == Direction::Received);
         let facts: Vec<_> = paid_to_us.map(|(_, preimage)| Fact::Preimage(preimage)).collect();
         if facts.is_empty() {

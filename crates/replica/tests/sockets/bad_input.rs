@@ -8,7 +8,7 @@ use crate::cluster::{Channel, Cluster, settled};
 
 fn with_htlcs(mut step: Step, count: usize) -> Step {
     let htlcs = &mut Arc::make_mut(step.counterparty.as_mut().unwrap()).commitment.htlcs;
-    htlcs.resize(count, htlcs[0]);
+    *htlcs = vec![htlcs[0]; count].into();
     step
 }
 

@@ -94,19 +94,22 @@ fn bad_outputs_on_either_side() {
         c.to_counterparty_sat += 1 << 63;
     };
     refuses(&wrap_around, Invalid::ValueNotConserved);
-    refuses(&|c| c.htlcs[0].amount_msat = 329_999, Invalid::Dust);
+    refuses(&|c| Arc::make_mut(&mut c.htlcs)[0].amount_msat = 329_999, Invalid::Dust);
     refuses(&|c| c.to_counterparty_sat = 329, Invalid::Dust);
     let all_fee = Commitment {
         number: 1,
         to_holder_sat: 0,
         to_counterparty_sat: 0,
         fee_sat: counterparty::FUNDING_SAT,
-        htlcs: vec![],
+        htlcs: [].into(),
     };
     refuses(&|c| *c = all_fee.clone(), Invalid::Dust);
-    refuses(&|c| c.htlcs[1].cltv_expiry = 500_000_000, Invalid::ExpiryNotAHeight);
+    refuses(&|c| Arc::make_mut(&mut c.htlcs)[1].cltv_expiry = 500_000_000, Invalid::ExpiryNotAHeight);
     for direction in [Direction::Offered, Direction::Received] {
-        refuses(&|c| c.htlcs = vec![channel::Htlc { direction, ..c.htlcs[0] }; 484], Invalid::TooManyHtlcs);
+        refuses(
+            &|c| c.htlcs = vec![channel::Htlc { direction, ..c.htlcs[0] }; 484].into(),
+            Invalid::TooManyHtlcs,
+        );
     }
 }
 
@@ -122,7 +125,10 @@ fn bad_signatures() {
     refuses(&|ours| ours.counterparty_signatures.htlcs.truncate(2), Invalid::SignatureCount);
     refuses(&|ours| ours.counterparty_signatures.htlcs.swap(1, 2), Invalid::BadHtlcSignature { index: 1 });
     refuses(&|ours| ours.counterparty_signatures.htlcs[2].0[40] ^= 1, Invalid::BadHtlcSignature { index: 2 });
-    refuses(&|ours| ours.commitment.htlcs[0].payment_hash.0[0] ^= 1, Invalid::BadCommitmentSignature);
+    refuses(
+        &|ours| Arc::make_mut(&mut ours.commitment.htlcs)[0].payment_hash.0[0] ^= 1,
+        Invalid::BadCommitmentSignature,
+    );
     for byte in [0, 0xff] {
         refuses(
             &|ours| ours.counterparty_signatures.commitment = Signature([byte; 64]),
@@ -145,8 +151,11 @@ fn a_number_is_signed_again_with_the_same_point_and_not_for_ever() {
     let step = channel.step();
     channel
         .refuses(counterparty_step(&step, |theirs| theirs.point = channel.point(0)), Invalid::PointChanged);
-    let version =
-        |n: usize| counterparty_step(&step, |theirs| theirs.commitment.htlcs[0].cltv_expiry += n as u32);
+    let version = |n: usize| {
+        counterparty_step(&step, |theirs| {
+            Arc::make_mut(&mut theirs.commitment.htlcs)[0].cltv_expiry += n as u32
+        })
+    };
     for n in 1..MAX_VERSIONS {
         channel.save(version(n));
     }

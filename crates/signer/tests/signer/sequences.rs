@@ -1,5 +1,7 @@
 //! The orders in which a node may present its steps, and the history that they leave.
 
+use std::sync::Arc;
+
 use channel::{HistoryRow, Htlc, Invalid, Step};
 
 use crate::fixture::{Channel, counterparty_step};
@@ -47,7 +49,7 @@ fn repeating_the_newest_step_changes_only_the_sequence() {
 fn the_holders_newest_commitment_can_be_replaced() {
     let mut channel = Channel::after(0, &[1]);
     let mut other = channel.peer.state().commitment();
-    other.htlcs[0].cltv_expiry += 1;
+    Arc::make_mut(&mut other.htlcs)[0].cltv_expiry += 1;
     channel.save(channel.holder_step(other.clone()));
     assert_eq!(channel.state().holder.as_ref().unwrap().commitment, other);
 }
@@ -56,8 +58,9 @@ fn the_holders_newest_commitment_can_be_replaced() {
 fn every_signed_version_stays_live_until_it_is_revoked() {
     let mut channel = Channel::after(0, &[1]);
     let before = channel.state().clone();
-    let step =
-        counterparty_step(&channel.step(), |theirs| theirs.commitment.htlcs[0].payment_hash.0 = [3; 32]);
+    let step = counterparty_step(&channel.step(), |theirs| {
+        Arc::make_mut(&mut theirs.commitment.htlcs)[0].payment_hash.0 = [3; 32]
+    });
     let extra = step.counterparty.as_ref().unwrap().commitment.htlcs[0];
     channel.save(step);
     assert_eq!(

@@ -76,7 +76,7 @@ impl Oracle {
             ours.chain(update.step.counterparty.iter().map(|theirs| &theirs.commitment))
         });
         let saved = truth.saved.iter().skip(from as usize).flat_map(|state| state.live_htlcs());
-        let mut htlcs = saved.chain(commitments.flat_map(|commitment| &commitment.htlcs));
+        let mut htlcs = saved.chain(commitments.flat_map(|commitment| commitment.htlcs.iter()));
         let has_preimage = |hash| self.shown_preimages.contains(&hash);
         truth.sealed || htlcs.any(|htlc| due(htlc, has_preimage).is_some_and(|due| due <= height))
     }

@@ -48,7 +48,7 @@ pub fn accept(image: &Image, id: ChannelId) -> Change {
         to_holder_sat: FUNDING_SAT / 2 - 2 * HTLC_SAT - 2 * ANCHOR_SAT - 1000,
         to_counterparty_sat: FUNDING_SAT / 2,
         fee_sat: 1000,
-        htlcs: vec![htlc(number), htlc(number + 1)],
+        htlcs: [htlc(number), htlc(number + 1)].into(),
     };
     let signature = Signature(noise(id, number, 4));
     let counterparty_signatures = CommitmentSignatures { commitment: signature, htlcs: vec![signature; 2] };

@@ -111,7 +111,8 @@ impl World {
     /// Hands over the preimage of every HTLC that pays us.
     pub fn fulfil(&mut self, id: ChannelId) {
         let state = self.state(id);
-        let htlcs = state.commitment().htlcs.into_iter().zip(state.preimages());
+        let htlcs = state.commitment().htlcs;
+        let htlcs = htlcs.iter().zip(state.preimages());
         let received = htlcs.filter(|(htlc, _)| htlc.direction == Direction::Received);
         self.save_facts(id, received.map(|(_, preimage)| Fact::Preimage(preimage)).collect());
     }
