@@ -26,6 +26,8 @@ pub struct Report {
     pub violations: Vec<String>,
     pub verdicts: Vec<Verdict>,
     pub notes: Vec<String>,
+    /// Each tenth of a run of five minutes or more.
+    pub stretches: Vec<Period>,
     pub waits_over_time: Vec<Period>,
     /// For the page only. The record has them in files of their own.
     #[serde(skip)]
@@ -56,7 +58,7 @@ pub struct Waits {
     pub max: f64,
 }
 
-/// The saved updates that were offered in one second, or in a few if the run took over an hour.
+/// The saved updates that were offered in a part of the run.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Period {
     pub second: u64,
@@ -181,6 +183,10 @@ impl Report {
         }
         if ![self.wait_ms, Waits::default()].contains(&self.other_channels_wait_ms) {
             figures.push(("others", format!("{} (neither closed nor huge)", self.other_channels_wait_ms)));
+        }
+        if !self.stretches.is_empty() {
+            let p99s: Vec<_> = self.stretches.iter().map(|part| format!("{:.1}", part.wait_ms.p99)).collect();
+            figures.push(("trend", format!("p99 of each tenth of the run: {} ms", p99s.join(", "))));
         }
         let Closes { asked, frozen, confirmed, unasked, freeze_ms_max, blocks_max, .. } = self.closes;
         if asked + unasked > 0 {

@@ -52,6 +52,7 @@ pub fn check(dir: &Path) -> Result<Report, Error> {
         updates: requests.updates,
         wait_ms: requests.waits.all(),
         other_channels_wait_ms: requests.waits.ordinary(),
+        stretches: requests.waits.stretches(),
         waits_over_time: requests.waits.periods(),
         closes,
         cheats,

@@ -8,6 +8,9 @@ use crate::report::{Period, Waits};
 
 /// Past this many, periods are merged in pairs.
 const MAX_PERIODS: usize = 4096;
+const STRETCHES: u64 = 10;
+/// A shorter run has too few checkpoints to show a trend.
+const LEAST_SECONDS_FOR_STRETCHES: u64 = 300;
 
 /// Waits in microseconds.
 struct Distribution {
@@ -28,6 +31,10 @@ impl Distribution {
     fn absorb(&mut self, other: &Self) {
         self.histogram.add(&other.histogram).expect("the histogram grows as needed");
         self.longest = self.longest.max(other.longest);
+    }
+
+    fn period(&self, second: u64, seconds: u64) -> Period {
+        Period { second, seconds, saved: self.histogram.len(), wait_ms: self.waits() }
     }
 
     fn waits(&self) -> Waits {
@@ -82,12 +89,34 @@ impl WaitStatistics {
     }
 
     pub fn periods(&self) -> Vec<Period> {
-        let period = |(second, waits): (&u64, &Distribution)| Period {
-            second: *second,
-            seconds: self.period_seconds,
-            saved: waits.histogram.len(),
-            wait_ms: waits.waits(),
-        };
-        self.periods.iter().map(period).collect()
+        self.periods.iter().map(|(second, waits)| waits.period(*second, self.period_seconds)).collect()
+    }
+
+    /// A long run in a few equal parts. Empty for a short one.
+    pub fn stretches(&self) -> Vec<Period> {
+        let end = self.periods.last_key_value().map_or(0, |(second, _)| second.saturating_add(1));
+        let seconds = end.div_ceil(STRETCHES).next_multiple_of(self.period_seconds);
+        let mut stretches = BTreeMap::new();
+        for (second, waits) in self.periods.iter().filter(|_| end >= LEAST_SECONDS_FOR_STRETCHES) {
+            stretches.entry(second - second % seconds).or_insert_with(|| Distribution::new(2)).absorb(waits);
+        }
+        stretches.iter().map(|(second, waits)| waits.period(*second, seconds)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_run_shows_its_trend_in_ten_stretches() {
+        let mut waits = WaitStatistics::new();
+        for second in 0..1000 {
+            assert_eq!(waits.stretches().is_empty(), second < 300);
+            let t = f64::from(second) * 1000.0;
+            waits.add(t, t + f64::from(1 + second / 100), true);
+        }
+        let seen = waits.stretches().into_iter().map(|part| (part.second, part.saved, part.wait_ms.p99));
+        assert!(seen.eq((0..10).map(|part| (part * 100, 100, part as f64 + 1.0))));
     }
 }
