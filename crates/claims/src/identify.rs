@@ -156,7 +156,9 @@ fn of_counterparty(
     matcher.assign_htlcs(&scripts, &listed);
     matcher.search_history(history, record.id, number, &scripts);
 
-    let fits = to_explain == 0 || matcher.open.len() < to_explain || record.revocation(number).is_some();
+    // The number alone proves nothing: it may be that of a commitment of ours which this replica lacks.
+    let is_revoked = record.revocation(number).is_some() && !matcher.outputs.is_empty();
+    let fits = to_explain == 0 || matcher.open.len() < to_explain || is_revoked;
     fits.then(|| matcher.finish(Kind::Counterparty { number, point }, delayed_script))
 }
 

@@ -263,9 +263,11 @@ impl Engine {
         }
 
         let mut events = Vec::new();
-        // A stale record makes an ordinary close look unknown.
+        // A stale record makes an ordinary close look unknown, and a cheat look honest.
         let is_settled = case.vetted && !case.identifying;
-        let spender = case.spender(record).filter(|spender| is_settled || *spender != Spender::Unknown);
+        let is_sure =
+            |spender: &Spender| is_settled || !matches!(spender, Spender::Unknown | Spender::Counterparty);
+        let spender = case.spender(record).filter(is_sure);
         if let Some(by) = spender.filter(|_| spender != case.announced) {
             case.announced = spender;
             let txid = bitcoin::hashes::Hash::to_byte_array(case.spend.txid);

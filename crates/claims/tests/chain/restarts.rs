@@ -1,6 +1,7 @@
 //! The engine keeps nothing on disk, so these show that the chain and the records are enough.
 
-use quorum::{Condition, replicas};
+use channel::Step;
+use quorum::{Condition, Event, Spender, replicas};
 
 use crate::cheats::{in_turn, revoked};
 use crate::world::{Disk, World, without_anchors};
@@ -110,4 +111,48 @@ fn the_same_inputs_give_the_same_transactions() {
         world.sent.into_iter().map(|sent| (sent.by, sent.package)).collect::<Vec<_>>()
     };
     assert_eq!(play(), play());
+}
+
+/// Replica 0 comes back to the chain alone, and only then to its peers. Returns whom the node is told spent it.
+fn spenders_told_after_replica_0_was_away(world: &mut World) -> Vec<Spender> {
+    world.start(0, Condition::Witnessed);
+    world.connected = vec![0];
+    world.wait(2000);
+    world.heal();
+    world.wait(2000);
+    let spender = |event: &Event| match event {
+        Event::FundingSpent { by, .. } => Some(*by),
+        _ => None,
+    };
+    world.events.iter().filter_map(spender).collect()
+}
+
+#[test]
+fn a_stale_replica_does_not_report_a_cheat_as_an_honest_close() {
+    let mut world = World::new();
+    let id = world.open();
+    world.update(id, 2, 80);
+    world.kill(0);
+    world.update(id, 2, 80);
+    world.publish(id, 1);
+    world.mine(1);
+    assert_eq!(spenders_told_after_replica_0_was_away(&mut world), [Spender::Revoked]);
+}
+
+#[test]
+fn a_stale_replica_does_not_report_our_own_close_as_a_cheat() {
+    let mut world = World::new();
+    let id = world.open();
+    // Their numbers run ahead, so their commitment 1 is revoked before ours exists.
+    let mut first = world.next_step(id, 0, 80);
+    let ours = Step { holder: first.holder.take(), ..Step::default() };
+    world.save(id, first).unwrap();
+    let second = Step { holder: None, ..world.next_step(id, 0, 80) };
+    world.save(id, second).unwrap();
+    world.revoke_previous(id);
+    world.kill(0);
+    world.save(id, ours).unwrap();
+    world.close(&[id], 6);
+    world.mine(2);
+    assert_eq!(spenders_told_after_replica_0_was_away(&mut world), [Spender::Holder]);
 }
