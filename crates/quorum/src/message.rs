@@ -119,8 +119,9 @@ pub enum Answer {
     Refused(Refusal),
     /// The replica cannot vouch for its disk yet.
     Doubted,
-    /// The replica lacks the update before, and is fetching it.
+    /// Ask again: the replica is fetching the update before, or a freeze is under way.
     Behind,
+    /// The channel is frozen or pruned.
     Sealed,
     /// Another writer has been here.
     Superseded {

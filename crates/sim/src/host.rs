@@ -118,7 +118,11 @@ impl World {
         if let Some(engine) = &mut engine {
             image.channels.values().for_each(|record| engine.changed(record.clone()));
         }
-        let replica = Replica::new(index, host.signer.clone(), image, condition, random, Time::ZERO);
+        let mut replica = Replica::new(index, host.signer.clone(), image, condition, random, Time::ZERO);
+        if engine.is_none() {
+            // A cooperative close needs a height.
+            replica.set_chain(quorum::ChainStatus { height: Some(1), ..Default::default() });
+        }
         let (queued, unflushed, awaiting_flush) = Default::default();
         host.process = Some(Process { replica, engine, store, clock, queued, unflushed, awaiting_flush });
         host.runs += 1;

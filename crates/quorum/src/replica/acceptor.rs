@@ -108,7 +108,9 @@ fn admit(core: &mut Core, reply: ReplyTo, id: ChannelId, epoch: Epoch) -> Option
     }
     let record = core.record(id);
     if record.is_closing() {
-        core.answer(reply, Answer::Sealed);
+        // Until the freeze is over, its only seal may be on a disk that is about to be lost.
+        let is_final = record.pruned || record.frozen().is_some();
+        core.answer(reply, if is_final { Answer::Sealed } else { Answer::Behind });
         return None;
     }
     Some(record)

@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use signer::Signer;
 
-use super::{census::Census, change_log::ChangeLog, fetcher::Want, trusted::Trusted};
+use super::{census::Census, change_log::ChangeLog, fetcher::Want, height::Height, trusted::Trusted};
 use crate::{
     Action, Address, Answer, Body, Change, Channel, Effects, Image, Job, Message, RecordCopy, Request,
     Summary, Time, Vector,
@@ -21,8 +21,7 @@ pub(super) struct Core {
     /// Tells this run of the process from every other.
     pub run: u64,
     pub now: Time,
-    /// The highest block that this replica or a peer has seen.
-    pub height: u32,
+    pub height: Height,
     pub signer: Arc<Signer>,
     pub image: Image,
     pub effects: Effects,
@@ -46,7 +45,7 @@ impl Core {
             index,
             run,
             now,
-            height: 0,
+            height: Height::default(),
             signer,
             census: image.channels.values().map(Arc::as_ref).collect(),
             image,

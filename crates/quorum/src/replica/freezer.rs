@@ -2,19 +2,18 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use channel::{ChannelId, ChannelState, Closing, Invalid};
+use channel::{ChannelId, ChannelState, Invalid};
 use signer::Certificate;
 
 use super::{
     core::Core,
+    orders::{Order, Stage},
     rounds::{Agreed, Ended, Failure, Phase, Purpose, Rounds},
     voter,
 };
 use crate::{
-    Answer, Ballot, Change, Channel, Choice, Intent, Refusal, Request, Seal, Time,
-    job::{ReplyTo, Work},
-    poll::doubled,
-    replicas, turn,
+    Answer, Ballot, Change, Channel, Choice, Intent, Refusal, Request, Seal, Time, poll::doubled, replicas,
+    turn,
 };
 
 /// Many times what a freeze takes, so that the next replica seldom steps in on a live one.
@@ -23,30 +22,13 @@ const LONGEST_TURN: Duration = Duration::from_secs(2);
 /// After this the watcher must find its reason again: the HTLC may have been settled while this replica slept.
 const REASON_KEEPS: Duration = Duration::from_secs(3);
 /// A client's retries replace its older orders.
-const MAX_WAITERS: usize = 8;
+const MAX_ORDERS: usize = 8;
 /// Channels that clients may have ordered closed at one time.
-const MAX_ORDERS: usize = 1 << 17;
-
-/// A client's order to close.
-pub(super) struct Waiter {
-    pub reply: ReplyTo,
-    pub intent: Intent,
-    pub closing: Option<Arc<Closing>>,
-    /// A seal has gone out on its account, so "nothing changed" would be untrue.
-    pub acted_on: bool,
-    /// A look has begun since it came. An earlier one may show a state from before the client's last update.
-    pub looked_for: bool,
-}
-
-impl Waiter {
-    fn refuse(&self, core: &mut Core, refusal: Refusal) {
-        core.answer_now(self.reply, if self.acted_on { Answer::Behind } else { Answer::Refused(refusal) });
-    }
-}
+const MAX_CHANNELS: usize = 1 << 17;
 
 #[derive(Default)]
 struct Task {
-    waiters: Vec<Waiter>,
+    orders: Vec<Order>,
     /// What the chain watcher has asked for.
     wanted: Option<Intent>,
     wanted_at: Time,
@@ -63,18 +45,18 @@ pub(super) struct Freezer {
 }
 
 impl Freezer {
-    pub fn order(&mut self, core: &mut Core, rounds: &mut Rounds, id: ChannelId, waiter: Waiter) {
-        if !core.vouches_for(waiter.reply, id) {
+    pub fn order(&mut self, core: &mut Core, rounds: &mut Rounds, id: ChannelId, order: Order) {
+        if !core.vouches_for(order.reply, id) {
             return;
         }
-        if self.tasks.len() >= MAX_ORDERS {
-            return core.answer_now(waiter.reply, Answer::Refused(Refusal::Overloaded));
+        if self.tasks.len() >= MAX_CHANNELS {
+            return core.answer_now(order.reply, Answer::Refused(Refusal::Overloaded));
         }
         let task = self.task(id, core.now);
-        if task.waiters.len() == MAX_WAITERS {
-            task.waiters.remove(0);
+        if task.orders.len() == MAX_ORDERS {
+            task.orders.remove(0);
         }
-        task.waiters.push(waiter);
+        task.orders.push(order);
         self.start_if_due(core, rounds, id);
     }
 
@@ -94,6 +76,8 @@ impl Freezer {
                 task.last_ballot = seal.ballot;
                 task.wait_turn(core, id);
             }
+        } else if let Some(task) = self.tasks.get_mut(&id) {
+            task.hasten_if_frozen(core, id);
         }
         self.conclude(core, id);
     }
@@ -108,22 +92,24 @@ impl Freezer {
     pub fn advance(&mut self, core: &mut Core, rounds: &mut Rounds, ended: Ended) {
         let Ended { id, phase, result, .. } = ended;
         let Some(task) = self.tasks.get_mut(&id) else { return };
+        let had_majority = result.is_ok();
         let next = match (phase, result) {
             (Phase::Look { .. }, Ok(agreed)) => {
-                let late: Vec<_> = task.waiters.extract_if(.., |waiter| !waiter.looked_for).collect();
+                let late: Vec<_> = task.orders.extract_if(.., |order| order.stage == Stage::New).collect();
                 let next = task.looked(core, agreed.view);
-                task.waiters.extend(late);
+                task.orders.extend(late);
                 next
             }
             (Phase::Look { .. }, Err(_)) => {
                 task.give_up(core, &core.record(id), Refusal::NoMajority);
                 None
             }
-            // A tombstone has forgotten what was chosen.
-            (Phase::Seal { .. }, Ok(agreed)) if agreed.view.pruned => None,
             (Phase::Seal { ballot, intent }, Ok(Agreed { view, .. })) => {
+                let acted_on = task.orders.iter_mut().filter(|order| order.stage == Stage::ActedOn);
+                acted_on.for_each(|order| order.reach(Stage::Sealed));
+                let is_decided = view.pruned || view.frozen().is_some();
                 let state = state_to_freeze(&view).cloned();
-                Some((view, Phase::Choose { ballot, intent, state }))
+                (!is_decided).then_some((view, Phase::Choose { ballot, intent, state }))
             }
             (Phase::Choose { state: None, .. }, Ok(_)) => {
                 core.prune(id);
@@ -144,6 +130,9 @@ impl Freezer {
             None => {
                 task.tries = task.tries.saturating_add(1);
                 task.wait_turn(core, id);
+                if had_majority {
+                    task.hasten_if_frozen(core, id);
+                }
                 self.conclude(core, id);
             }
         }
@@ -160,7 +149,7 @@ impl Freezer {
             return;
         }
         if core.trusted.channel(id) {
-            task.waiters.iter_mut().for_each(|waiter| waiter.looked_for = true);
+            task.orders.iter_mut().for_each(|order| order.reach(Stage::LookedFor));
             rounds.queue(id, Purpose::Freeze, Phase::Look { trusted_only: true });
         } else {
             // The watcher's reason may be stale by the time this replica is trusted.
@@ -173,19 +162,14 @@ impl Freezer {
     fn conclude(&mut self, core: &mut Core, id: ChannelId) {
         let Some(task) = self.tasks.get_mut(&id) else { return };
         let record = core.record(id);
-        let frozen = record.frozen().map(|(state, _)| state);
+        let is_frozen = record.frozen().is_some();
         let sealed_for = |intent| record.seal.as_ref().is_some_and(|seal| seal.intent.covers(intent));
-        let met = |intent: Intent| record.pruned || (frozen.is_some() && sealed_for(intent));
-        task.wanted.take_if(|wanted| met(*wanted));
-        for Waiter { reply, closing, .. } in task.waiters.extract_if(.., |waiter| met(waiter.intent)) {
-            let holder_number = frozen.and_then(|state| state.holder_number());
-            match closing {
-                Some(closing) => core.work(reply, Work::SignClosing { record: record.clone(), closing }),
-                None => core.answer(reply, Answer::Frozen { holder_number, signature: None }),
-            }
-        }
-        let unfinished = record.seal.is_some() && frozen.is_none();
-        if task.due.is_some() && task.waiters.is_empty() && task.wanted.is_none() && !unfinished {
+        task.wanted.take_if(|wanted| record.pruned || (is_frozen && sealed_for(*wanted)));
+        task.orders
+            .extract_if(.., |order| order.is_met_by(&record))
+            .for_each(|order| order.confirm(core, &record));
+        let unfinished = record.seal.is_some() && !is_frozen;
+        if task.due.is_some() && task.orders.is_empty() && task.wanted.is_none() && !unfinished {
             self.tasks.remove(&id);
         }
     }
@@ -196,12 +180,21 @@ impl Task {
         self.due = Some(core.now + doubled(TURN, self.tries, LONGEST_TURN) * (1 + place(core, id)));
     }
 
+    /// There is nothing left to duel over, so a client need not wait for this replica's turn.
+    fn hasten_if_frozen(&mut self, core: &Core, id: ChannelId) {
+        if self.due.is_some() && !self.orders.is_empty() && core.record(id).frozen().is_some() {
+            self.due = Some(core.now);
+        }
+    }
+
     fn give_up(&mut self, core: &mut Core, record: &Channel, refusal: Refusal) {
         self.wanted = None;
-        for mut waiter in self.waiters.drain(..) {
+        for mut order in self.orders.drain(..) {
             // The seal may be the work of this order, before a restart.
-            waiter.acted_on |= record.is_closing();
-            waiter.refuse(core, refusal.clone());
+            if record.is_closing() {
+                order.reach(Stage::ActedOn);
+            }
+            order.refuse(core, refusal.clone());
         }
     }
 
@@ -216,29 +209,26 @@ impl Task {
             return None;
         }
         self.wanted.take_if(|_| core.now > self.wanted_at + REASON_KEEPS);
-        self.waiters.retain(|waiter| {
-            let terms = state.zip(waiter.closing.as_ref());
-            let refusal = terms.and_then(|(state, closing)| core.signer.check_closing(state, closing).err());
-            if let Some(why) = &refusal {
-                waiter.refuse(core, Refusal::BadRequest(why.to_string()));
-            }
-            refusal.is_none()
-        });
         let seal = view.seal.as_deref();
-        let asked = self.waiters.iter().map(|waiter| waiter.intent).chain(self.wanted);
-        let intent = asked.chain(seal.map(|seal| seal.intent)).reduce(Intent::merged)?;
+        let mut asked = Vec::from_iter(self.wanted.into_iter().chain(seal.map(|seal| seal.intent)));
+        let state = state.map(Arc::as_ref);
+        self.orders.retain(|order| order.intent(core, state).map(|intent| asked.push(intent)).is_some());
+        let intent = asked.into_iter().reduce(Intent::merged)?;
         let promised = seal.map(|seal| seal.ballot).unwrap_or_default();
-        if view.frozen().is_some() {
-            if seal.is_some_and(|seal| seal.intent == intent) {
+        let ballot = if view.frozen().is_some() {
+            if self.orders.is_empty() && seal.is_some_and(|seal| seal.intent == intent) {
                 return None;
             }
+            // Only the intent has to spread, which needs no new ballot.
+            promised
         } else if promised != self.last_ballot {
             self.last_ballot = promised;
             return None;
-        }
-        let ballot = promised.next(core.random());
+        } else {
+            promised.next(core.random())
+        };
         self.last_ballot = ballot;
-        self.waiters.iter_mut().for_each(|waiter| waiter.acted_on = true);
+        self.orders.iter_mut().for_each(|order| order.reach(Stage::ActedOn));
         // With the seal in the view, a replica sends its record only if it holds more than that.
         view.merge_seal(&Seal { ballot, intent, choice: None });
         Some((view, Phase::Seal { ballot, intent }))

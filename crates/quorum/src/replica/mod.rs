@@ -9,6 +9,8 @@ mod event_log;
 mod facts;
 mod fetcher;
 mod freezer;
+mod height;
+mod orders;
 mod rejoin;
 mod rounds;
 mod source;
@@ -25,7 +27,8 @@ use self::{
     catch_up::CatchUp,
     core::Core,
     event_log::EventLog,
-    freezer::{Freezer, Waiter},
+    freezer::Freezer,
+    orders::Order,
     rejoin::Rejoin,
     rounds::{Phase, Purpose, Rounds},
 };
@@ -177,7 +180,7 @@ impl Replica {
     }
 
     pub fn set_chain(&mut self, chain: ChainStatus) {
-        self.core.height = self.core.height.max(chain.height.unwrap_or(0));
+        self.core.height.raise(chain.height.unwrap_or(0));
         self.chain = chain;
     }
 
@@ -234,13 +237,11 @@ impl Replica {
             }
             Request::Events { after } => core.answer(reply, self.events.after(after)),
             Request::Close { channel, within_blocks, closing } => {
-                let deadline = core.height.saturating_add(within_blocks);
-                let intent = Intent { cooperative: closing.is_some(), deadline };
                 self.freezer.order(
                     core,
                     &mut self.rounds,
                     channel,
-                    Waiter { reply, intent, closing, acted_on: false, looked_for: false },
+                    Order::new(reply, within_blocks, closing),
                 );
             }
             Request::SignAnnouncement { channel, announcement } => {
@@ -280,7 +281,7 @@ impl Replica {
         match answer {
             Answer::Pong { serving, height, .. } => {
                 core.liveness.set_serving(peer, serving);
-                core.height = core.height.max(height);
+                core.height.reported(peer, height, core.now);
             }
             Answer::Changes(listing) => self.catch_up.listed(core, peer, id, listing),
             Answer::Copies { copies, covered } => match &mut self.rejoin {
@@ -331,7 +332,7 @@ impl Replica {
 
     fn pong(&mut self, reply: ReplyTo) {
         let holds_back = self.rejoin.as_ref().is_some_and(|rejoin| rejoin.has_head_start(self.core.now));
-        let (serving, height) = (self.core.trusted.anything() && !holds_back, self.core.height);
+        let (serving, height) = (self.core.trusted.anything() && !holds_back, self.core.height.highest);
         self.core.answer_now(reply, Answer::Pong { serving, height, events: self.events.end() });
     }
 }

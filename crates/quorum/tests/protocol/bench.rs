@@ -14,6 +14,7 @@ use signer::{Seed, Signer};
 
 pub const A: ChannelId = ChannelId(0xa);
 pub const B: ChannelId = ChannelId(0xb);
+pub const HEIGHT: u32 = 500;
 
 #[derive(Clone, Default)]
 pub struct Disk {
@@ -47,6 +48,8 @@ pub struct Bench {
     pub peers: BTreeMap<ChannelId, Peer>,
     /// What the filter has stopped, which a test may deliver late.
     pub held: Vec<(Address, Address, Message)>,
+    /// The jobs that replicas drop instead of running, as an overloaded one may.
+    pub sheds: fn(&Job) -> bool,
     passes: Filter,
     pub signers: [Arc<Signer>; 5],
     flying: VecDeque<(Address, Address, Message)>,
@@ -65,6 +68,7 @@ impl Bench {
             writers: Vec::new(),
             peers: BTreeMap::new(),
             held: Vec::new(),
+            sheds: |_| false,
             passes: Box::new(|_, _, _| true),
             signers: [0, 1, 2, 3, 4].map(|index| Arc::new(Signer::new(&Seed([7; 32]), index, sweep.clone()))),
             flying: VecDeque::new(),
@@ -72,6 +76,7 @@ impl Bench {
             starts: 0,
         };
         replicas().for_each(|index| bench.start(index, Condition::Blank));
+        replicas().for_each(|index| bench.show_chain(index, HEIGHT));
         bench.new_writer();
         bench.open(A);
         bench.open(B);
@@ -98,6 +103,11 @@ impl Bench {
 
     pub fn kill(&mut self, index: u8) {
         self.replicas[usize::from(index)] = None;
+    }
+
+    pub fn show_chain(&mut self, index: u8, height: u32) {
+        let replica = self.replicas[usize::from(index)].as_mut().unwrap();
+        replica.set_chain(ChainStatus { height: Some(height), ..ChainStatus::default() });
     }
 
     pub fn new_writer(&mut self) -> usize {
@@ -266,6 +276,7 @@ impl Bench {
             for action in now.into_iter().chain(after_flush) {
                 let (send, outcome) = match action {
                     Action::Send(to, message) => (Some((to, message)), None),
+                    Action::Run(job) if (self.sheds)(&job) => (Some(job.shed()), None),
                     Action::Run(job) => job.run(&self.signers[at], disk),
                     Action::Notify(_) => (None, None),
                 };

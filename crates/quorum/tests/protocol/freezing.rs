@@ -172,31 +172,6 @@ fn a_replica_that_slept_before_its_turn_drops_the_watchers_reason() {
 }
 
 #[test]
-fn no_update_takes_the_place_of_one_given_up_at_a_seal() {
-    let mut bench = Bench::new();
-    let seal = Seal { ballot: Ballot::default().next(1), intent: FORCED, choice: None };
-    bench.disks[0].image.apply(Change::Seal { channel: A, seal });
-    bench.start(0, Condition::Witnessed);
-    // The seal stays at replica 0, the update reaches only that one, and two others are silent.
-    let among = |side: &'static [u8], updates: &'static [u8]| {
-        move |from, to, message: &Message| match (from, to) {
-            (Address::Replica(_), Address::Replica(_)) => false,
-            (_, Address::Replica(index)) => if is_update(message) { updates } else { side }.contains(&index),
-            _ => true,
-        }
-    };
-    bench.pass_only(among(&[0, 1, 2], &[0]));
-    let before = bench.peers[&A].clone();
-    let first = bench.next_step(A, 1);
-    assert_eq!(bench.save(0, A, first), Err(Error::Closing));
-    bench.pass_only(among(&[1, 2, 3, 4], &[1, 2, 3, 4]));
-    bench.wait(100);
-    bench.peers.insert(A, before);
-    let other = bench.next_step(A, 2);
-    assert_eq!(bench.save(0, A, other), Err(Error::Closing));
-}
-
-#[test]
 fn a_cooperative_close_is_not_judged_by_a_look_that_began_before_it() {
     let mut bench = Bench::new();
     bench.advance(0, A, 2);

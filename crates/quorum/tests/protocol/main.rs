@@ -1,6 +1,7 @@
 //! Chosen orders of events, each played through five replicas and their writers in memory.
 
 mod bench;
+mod closing;
 mod freezing;
 mod mangled;
 mod recording;

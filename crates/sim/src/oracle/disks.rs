@@ -188,6 +188,12 @@ impl Oracle {
                 held(&|record| record.pruned || record.choice().is_some_and(|c| c.state == truth.frozen));
             require!(self.record, is_held, "three disks hold a freeze", "channel {id}");
         }
+        if truth.is_forced {
+            let is_held = held(&|record| {
+                record.pruned || record.seal.as_ref().is_some_and(|seal| !seal.intent.cooperative)
+            });
+            require!(self.record, is_held, "three disks hold a forced close", "channel {id}");
+        }
     }
 
     /// Or a crash would let the replica vote again beside the old votes of the one that is rejoining.

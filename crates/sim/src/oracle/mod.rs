@@ -68,6 +68,8 @@ struct Truth {
     /// Orders and reasons to close, less the orders that were refused.
     reasons_to_close: u32,
     sealed: bool,
+    /// A client has been told that its forced close is under way.
+    is_forced: bool,
     /// Closed, with everything of ours swept and buried.
     finished: bool,
     pruned: bool,

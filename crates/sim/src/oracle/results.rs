@@ -96,7 +96,9 @@ impl Oracle {
                 require!(self.record, step.wanted > 0 || !step.taken, "refused changes nothing", "{asked}");
             }
             (Operation::Update { channel, .. } | Operation::Close { channel, .. }, Err(Error::Closing)) => {
-                require!(self.record, self.truth(*channel).sealed, "closing means sealed", "{asked}");
+                let truth = self.truth(*channel);
+                let is_final = truth.frozen.is_some() || truth.is_void;
+                require!(self.record, is_final, "closing is final", "{asked}");
             }
             (Operation::Facts { channel, facts }, Ok(_)) => self.facts_saved(*channel, facts, &asked.before),
             (Operation::Facts { channel, facts }, Err(Error::Refused(Refusal::Invalid(why)))) => {
@@ -119,6 +121,8 @@ impl Oracle {
             }
             (Operation::Close { channel, closing, .. }, Ok(Reply::Frozen { holder_number, signature })) => {
                 self.check_closed(*channel, *holder_number, closing.as_deref().zip(signature.as_ref()));
+                self.truth(*channel).is_forced |= closing.is_none();
+                self.check_held(*channel);
             }
             (Operation::Close { channel, .. }, Err(Error::Refused(_))) => {
                 let truth = self.channels.entry(*channel).or_default();

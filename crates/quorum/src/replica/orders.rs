@@ -1,0 +1,73 @@
+//! A client's order to close, and what the client may be told at each stage.
+
+use std::sync::Arc;
+
+use channel::{ChannelState, Closing};
+
+use super::core::Core;
+use crate::{
+    Answer, Channel, Intent, Refusal,
+    job::{ReplyTo, Work},
+};
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Stage {
+    /// A look that began before it came may show a state from before the client's last update.
+    New,
+    LookedFor,
+    /// A seal has gone out on its account, so "nothing changed" would be untrue.
+    ActedOn,
+    /// Three replicas have flushed its intent. The certificate does not say so: it may be a rival's.
+    Sealed,
+}
+
+pub(super) struct Order {
+    pub reply: ReplyTo,
+    pub stage: Stage,
+    within_blocks: u32,
+    closing: Option<Arc<Closing>>,
+}
+
+impl Order {
+    pub fn new(reply: ReplyTo, within_blocks: u32, closing: Option<Arc<Closing>>) -> Self {
+        Self { reply, stage: Stage::New, within_blocks, closing }
+    }
+
+    pub fn reach(&mut self, stage: Stage) {
+        self.stage = self.stage.max(stage);
+    }
+
+    /// What to seal for, given the state that would be frozen. With `None` the client has been answered.
+    pub fn intent(&self, core: &mut Core, state: Option<&ChannelState>) -> Option<Intent> {
+        let terms = state.zip(self.closing.as_ref());
+        if let Some(why) = terms.and_then(|(state, closing)| core.signer.check_closing(state, closing).err())
+        {
+            self.refuse(core, Refusal::BadRequest(why.to_string()));
+            return None;
+        }
+        let cooperative = self.closing.is_some();
+        // A deadline counted from 0 is long past, which hurries a forced close and undoes a cooperative one.
+        let Some(height) = core.height.current(core.now).filter(|height| *height > 0 || !cooperative) else {
+            core.answer_now(self.reply, Answer::Behind);
+            return None;
+        };
+        Some(Intent { cooperative, deadline: height.saturating_add(self.within_blocks) })
+    }
+
+    pub fn refuse(&self, core: &mut Core, refusal: Refusal) {
+        let answer = if self.stage >= Stage::ActedOn { Answer::Behind } else { Answer::Refused(refusal) };
+        core.answer_now(self.reply, answer);
+    }
+
+    pub fn is_met_by(&self, record: &Channel) -> bool {
+        record.pruned || (self.stage == Stage::Sealed && record.frozen().is_some())
+    }
+
+    pub fn confirm(self, core: &mut Core, record: &Arc<Channel>) {
+        let holder_number = record.frozen().and_then(|(state, _)| state.holder_number());
+        match self.closing {
+            Some(closing) => core.work(self.reply, Work::SignClosing { record: record.clone(), closing }),
+            None => core.answer(self.reply, Answer::Frozen { holder_number, signature: None }),
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! What a client is told about a close must stay true whichever two replicas are then lost.
+
+use quorumwatch_quorum::*;
+
+use crate::bench::*;
+
+const FORCED: Operation = Operation::Close { channel: A, within_blocks: 6, closing: None };
+
+fn cooperative(bench: &Bench) -> Operation {
+    let closing = bench.peers[&A].state().closing(bench.signer().sweep_script());
+    Operation::Close { channel: A, within_blocks: 144, closing: Some(closing.into()) }
+}
+
+fn first_in_turn() -> u8 {
+    replicas().find(|index| turn(A, *index) == 0).unwrap()
+}
+
+fn intent(bench: &Bench, index: u8) -> Intent {
+    bench.record(index, A).seal.as_ref().unwrap().intent
+}
+
+#[test]
+fn a_close_whose_signature_is_dropped_is_not_called_refused() {
+    let mut bench = Bench::new();
+    bench.sheds = |job| !job.is_for_update();
+    assert_eq!(bench.run(0, cooperative(&bench)).unwrap_err(), Error::Unknown);
+    assert!(replicas().all(|index| bench.record(index, A).frozen().is_some()));
+    bench.sheds = |_| false;
+    assert!(matches!(bench.run(0, cooperative(&bench)), Ok(Reply::Frozen { signature: Some(_), .. })));
+}
+
+#[test]
+fn a_forced_close_after_a_cooperative_one_is_confirmed_only_by_a_majority() {
+    let mut bench = Bench::new();
+    bench.run(0, cooperative(&bench)).unwrap();
+    bench.wait(100);
+    // The first replica's seals reach only itself, and nobody copies from it.
+    let first = Address::Replica(first_in_turn());
+    bench.pass_only(move |from, to, message| {
+        let spreads = is_request(message, |request| matches!(request, Request::Seal { .. }))
+            || matches!(message.body, Body::Answer(Answer::Changes(_) | Answer::Record(Some(_))));
+        !(spreads && from == first && to != first)
+    });
+    bench.run(0, FORCED).unwrap();
+    assert!(replicas().filter(|index| !intent(&bench, *index).cooperative).count() >= MAJORITY);
+}
+
+#[test]
+fn one_seal_is_not_enough_to_call_a_channel_closing() {
+    let mut bench = Bench::new();
+    // A freeze died after sealing replica 0, and the writer reaches only two others.
+    let intent = Intent { cooperative: false, deadline: HEIGHT };
+    let seal = Seal { ballot: Ballot::default().next(1), intent, choice: None };
+    bench.disks[0].image.apply(Change::Seal { channel: A, seal });
+    bench.start(0, Condition::Witnessed);
+    bench.pass_only(|from, to, _| match (from, to) {
+        (Address::Replica(one), Address::Replica(other)) => one == other,
+        (_, Address::Replica(index)) => index < 3,
+        _ => true,
+    });
+    let step = bench.next_step(A, 1);
+    assert_eq!(bench.save(0, A, step.clone()), Err(Error::Unknown));
+
+    // The only seal is lost, so nobody will ever close the channel.
+    bench.restore(0, Disk::default());
+    bench.heal();
+    bench.wait(3000);
+    let saved = bench.save(0, A, step).unwrap();
+    bench.check(A, &saved);
+}
+
+#[test]
+fn a_replica_that_has_just_started_does_not_count_a_deadline_from_height_zero() {
+    for is_cooperative in [false, true] {
+        let mut bench = Bench::new();
+        let first = Address::Replica(first_in_turn());
+        bench.pass_only(move |_, to, message| {
+            to != first || !matches!(message.body, Body::Answer(Answer::Pong { .. }))
+        });
+        bench.start(first_in_turn(), Condition::Witnessed);
+        bench.run(0, if is_cooperative { cooperative(&bench) } else { FORCED }).unwrap();
+        bench.wait(100);
+        let deadline = HEIGHT + if is_cooperative { 144 } else { 6 };
+        assert_eq!(intent(&bench, 0), Intent { cooperative: is_cooperative, deadline });
+    }
+}
+
+#[test]
+fn only_a_forced_close_goes_ahead_while_no_replica_has_seen_the_chain() {
+    let mut bench = Bench::new();
+    replicas().for_each(|index| bench.start(index, Condition::Unproven));
+    bench.wait(2000);
+    assert_eq!(bench.close(0, B), Ok(0));
+    let close = bench.submit(0, cooperative(&bench));
+    bench.wait(2000);
+    bench.show_chain(4, HEIGHT);
+    bench.result(close).unwrap();
+    assert_eq!(intent(&bench, first_in_turn()), Intent { cooperative: true, deadline: HEIGHT + 144 });
+}
