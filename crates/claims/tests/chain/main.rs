@@ -5,6 +5,7 @@ mod cheats;
 mod closes;
 mod fees;
 mod htlcs;
+mod races;
 mod restarts;
 mod studies;
 mod world;

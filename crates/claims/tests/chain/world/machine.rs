@@ -1,15 +1,17 @@
 //! One replica with its engine and its disk.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use channel::{ChannelId, HistoryRow};
 use quorum::{Action, Address, Condition, History, Image, Message, Replica, Time};
-use quorumwatch_claims::{Engine, SimulatedNode, Task};
+use quorumwatch_claims::{Engine, Task};
 use signer::Signer;
 use simchain::Chain;
 
 use super::Sent;
+use super::moving::{Move, MovingNode};
 
 type Flying = VecDeque<(Address, Address, Message)>;
 
@@ -31,6 +33,7 @@ pub struct Machine {
     pub is_read_only: bool,
     /// Tasks that no penalty waits for never end.
     pub is_slow: bool,
+    pub next_move: Cell<Option<Move>>,
     pub writes: usize,
 }
 
@@ -67,6 +70,7 @@ impl Machine {
             reaches_chain: true,
             is_read_only: false,
             is_slow: false,
+            next_move: Cell::default(),
             writes: 0,
         }
     }
@@ -85,18 +89,21 @@ impl Machine {
         };
         replica.tick(now);
         assert!(tasks.len() <= Task::MAX_AT_ONCE);
-        let mut node = SimulatedNode::new(self.reaches_chain.then_some(chain));
-        node.is_read_only = self.is_read_only;
+        let chain = self.reaches_chain.then_some(chain).into();
+        let node = MovingNode {
+            replica: self.index,
+            chain,
+            is_read_only: self.is_read_only,
+            next_move: &self.next_move,
+            sent: Vec::new().into(),
+        };
         tasks.retain(|task| task.is_urgent() || !self.is_slow);
         tasks.drain(..).for_each(|task| engine.finished(now, task.run(&self.signer, &self.disk, &node)));
         engine.tick(now);
         let effects = engine.take_effects();
         effects.commands.into_iter().for_each(|command| command.apply(replica, now));
         *tasks = effects.tasks;
-        node.into_submitted()
-            .into_iter()
-            .map(|(package, outcome)| Sent { by: self.index, package, outcome })
-            .collect()
+        node.sent.into_inner()
     }
 
     pub(super) fn receive(&mut self, now: Time, from: Address, message: Message, flying: &mut Flying) {

@@ -3,6 +3,7 @@
 mod audit;
 mod channels;
 mod machine;
+mod moving;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

@@ -1,0 +1,62 @@
+//! A Bitcoin node whose chain moves between two calls, even of one task.
+
+use std::cell::{Cell, RefCell};
+use std::sync::Arc;
+
+use bitcoin::{Block, BlockHash, FeeRate, OutPoint, Script, Transaction, Txid};
+use bitcoind::{Coin, Error, Header, MempoolEntry, MempoolInfo, Rejection, Spender, Tip};
+use quorumwatch_claims::{Node, SimulatedNode};
+use simchain::Chain;
+
+use super::Sent;
+
+/// What happens to the chain, after so many more calls.
+pub type Move = (usize, fn(&mut Chain));
+
+pub struct MovingNode<'a> {
+    pub replica: u8,
+    /// `None` while the replica is cut off from the chain.
+    pub chain: RefCell<Option<&'a mut Chain>>,
+    pub is_read_only: bool,
+    pub next_move: &'a Cell<Option<Move>>,
+    pub sent: RefCell<Vec<Sent>>,
+}
+
+impl MovingNode<'_> {
+    fn call<T>(&self, call: impl FnOnce(&SimulatedNode) -> T) -> T {
+        let mut chain = self.chain.borrow_mut();
+        match self.next_move.take() {
+            Some((0, change)) => change(chain.as_mut().expect("the replica reaches the chain")),
+            later => self.next_move.set(later.map(|(calls, change)| (calls - 1, change))),
+        }
+        let mut node = SimulatedNode::new(chain.as_deref_mut());
+        node.is_read_only = self.is_read_only;
+        let answer = call(&node);
+        let sent = |(package, outcome)| Sent { by: self.replica, package, outcome };
+        self.sent.borrow_mut().extend(node.into_submitted().into_iter().map(sent));
+        answer
+    }
+}
+
+macro_rules! forward {
+    ($($name:ident($($argument:ident: $kind:ty)?) -> $answer:ty;)*) => {
+        $(fn $name(&self, $($argument: $kind)?) -> Result<$answer, Error> {
+            self.call(|node| node.$name($($argument)?))
+        })*
+    };
+}
+
+impl Node for MovingNode<'_> {
+    forward! {
+        tip() -> Tip;
+        header(hash: BlockHash) -> Option<Header>;
+        block_at(height: u32) -> Option<Arc<Block>>;
+        estimates(targets: &[u32]) -> Vec<Option<FeeRate>>;
+        mempool_info() -> MempoolInfo;
+        spenders(outpoints: &[OutPoint]) -> Vec<Option<Spender>>;
+        mempool_spenders(outpoints: &[OutPoint]) -> Vec<Option<Txid>>;
+        mempool_entries(txids: &[Txid]) -> Vec<Option<MempoolEntry>>;
+        scan(script: &Script) -> Vec<Coin>;
+        broadcast(packages: &[Vec<Transaction>]) -> Vec<Result<(), Rejection>>;
+    }
+}
