@@ -87,6 +87,7 @@ scenarios! {
     restart_in_mass_close: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];
     replica_faults: [], |report| report.updates.refused_closing == 0 && report.catch_up_ms_max > 0.0;
     sleeper: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp], |report| report.closes.unasked == 0;
+    soak: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];
     split: [NeverRevoked, MinorityRefuses, Punished, ClosesInTime, CoinsAddUp];
     steady: [], |report| report.updates.refused_closing == 0;
     third_crash: [MinorityRefuses], |report| report.updates.refused_closing == 0;
