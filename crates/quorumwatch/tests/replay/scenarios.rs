@@ -1,10 +1,10 @@
 //! Every scenario in `traces/`, at the size that suits two cores, played to the last coin.
 
-use std::{fs, path::PathBuf};
+use std::{fs, ops::Deref, path::PathBuf};
 
 use trace::{
-    Op, Reader, Report, Scenario, Size,
-    record::{CLIENT, ClientLine, Outcome},
+    Event, Op, Reader, Report, Scenario, Size,
+    record::{CLIENT, ClientLine, FAULTS, Outcome},
     report::{Promise, Promise::*, Status},
 };
 
@@ -14,8 +14,35 @@ fn traces() -> PathBuf {
     [env!("CARGO_MANIFEST_DIR"), "..", "..", "traces"].iter().collect()
 }
 
+struct Played {
+    report: Report,
+    requests: Vec<ClientLine>,
+    faults: Vec<Event>,
+}
+
+impl Deref for Played {
+    type Target = Report;
+
+    fn deref(&self) -> &Report {
+        &self.report
+    }
+}
+
+impl Played {
+    /// How many requests ended so between the start of `replica` and the fault after it.
+    fn once_started(&self, replica: u8, outcome: Outcome) -> usize {
+        let mut faults = self.faults.iter().skip_while(|fault| fault.op != Op::Start { replica });
+        let between = faults.next().unwrap().t..faults.next().unwrap().t;
+        self.requests.iter().filter(|line| line.result == outcome && between.contains(&line.done)).count()
+    }
+
+    fn only_waited_once_started(&self, replica: u8) -> bool {
+        self.once_started(replica, Outcome::Saved) + self.once_started(replica, Outcome::Frozen) == 0
+    }
+}
+
 /// Checks the counts against the trace, and that the run really put `tested` to the test.
-fn play(test: &str, tested: &[Promise]) -> Report {
+fn play(test: &str, tested: &[Promise]) -> Played {
     let bench = Bench::new();
     let scenario = traces().join(test.replace('_', "-")).with_extension("scenario");
     let file = fs::File::create(bench.path("trace.jsonl")).unwrap();
@@ -33,9 +60,8 @@ fn play(test: &str, tested: &[Promise]) -> Report {
     let asked = count(|op| matches!(op, Op::Close { .. }));
     assert_eq!([closes.asked, closes.frozen, closes.confirmed, closes.needless], [asked, asked, asked, 0]);
     // A remote close is a cheat too, once a later update revokes it.
-    let cheated =
-        bench.lines::<ClientLine>(CLIENT).iter().filter(|line| line.result == Outcome::Revoked).count()
-            as u64;
+    let requests: Vec<ClientLine> = bench.lines(CLIENT);
+    let cheated = requests.iter().filter(|line| line.result == Outcome::Revoked).count() as u64;
     assert!(cheated >= count(|op| matches!(op, Op::Cheat { .. })));
     assert_eq!([cheats.confirmed, cheats.punished, cheats.unclaimed_sat], [cheated, cheated, 0]);
     let coins = report.coins.expect("the run was settled");
@@ -45,16 +71,16 @@ fn play(test: &str, tested: &[Promise]) -> Report {
         assert_eq!(verdict.status, Status::Kept, "{verdict:?}");
     }
     assert!(!report.notes.iter().any(|note| note.contains("had not caught up")), "{:?}", report.notes);
-    report
+    Played { report, requests, faults: bench.lines(FAULTS) }
 }
 
 macro_rules! scenarios {
     ($($name:ident: [$($promise:ident),*] $(, $also:expr)?;)*) => {
         $(#[test]
         fn $name() {
-            let _report = play(stringify!($name), &[$($promise),*]);
-            $(let also: fn(&Report) -> bool = $also;
-            assert!(also(&_report), "{_report}");)?
+            let _played = play(stringify!($name), &[$($promise),*]);
+            $(let also: fn(&Played) -> bool = $also;
+            assert!(also(&_played), "{}", _played.report);)?
         })*
 
         #[test]
@@ -69,7 +95,7 @@ macro_rules! scenarios {
 }
 
 scenarios! {
-    blackout: [NeverRevoked, MinorityRefuses, Punished, ClosesInTime, CoinsAddUp];
+    blackout: [NeverRevoked, MinorityRefuses, Punished, ClosesInTime, CoinsAddUp], |played| played.only_waited_once_started(4);
     cheats_in_mass_close: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];
     close_races: [NeverRevoked, ClosesInTime, CoinsAddUp], |report| report.updates.refused_closing > 0;
     closes_overflow: [NeverRevoked, ClosesInTime, CoinsAddUp], |report| report.closes.did_not_fit > 0;
@@ -80,7 +106,7 @@ scenarios! {
     mass_close: [NeverRevoked, ClosesInTime, CoinsAddUp], |report| report.closes.did_not_fit == 0;
     mass_close_zone_down: [NeverRevoked, ClosesInTime, CoinsAddUp], |report| report.closes.did_not_fit == 0;
     neighbours: [], |report| report.updates.refused_closing == 0;
-    old_disk: [NeverRevoked, ClosesInTime, CoinsAddUp];
+    old_disk: [NeverRevoked, ClosesInTime, CoinsAddUp], |played| played.only_waited_once_started(4);
     oldest_state: [Punished, CoinsAddUp];
     overload: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];
     reorgs: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];
@@ -90,6 +116,6 @@ scenarios! {
     soak: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];
     split: [NeverRevoked, MinorityRefuses, Punished, ClosesInTime, CoinsAddUp];
     steady: [], |report| report.updates.refused_closing == 0;
-    third_crash: [MinorityRefuses], |report| report.updates.refused_closing == 0;
+    third_crash: [MinorityRefuses], |played| played.updates.refused_closing == 0 && played.once_started(4, Outcome::Saved) > 0;
     zone_faults: [], |report| report.updates.refused_closing == 0 && report.catch_up_ms_max > 0.0;
 }

@@ -1,4 +1,4 @@
-use client::{Error, Event, Fact, Operator, Refusal, Writer};
+use client::{Error, Event, Fact, Operator, Refusal, Step, Writer};
 
 use crate::cluster::{Channel, Cluster, settled, until};
 
@@ -55,6 +55,31 @@ async fn a_new_writer_fences_the_old_and_can_repeat_its_last_step() {
     let rival = channel.clone().next_step(3);
     assert_eq!(settled(|| old.update(channel.id, rival.clone())).await, Err(Error::Fenced));
     channel.update(&new, 1).await;
+}
+
+#[tokio::test]
+async fn a_node_restored_from_an_old_backup_gets_no_secret_and_no_signature() {
+    let cluster = Cluster::running().await;
+    let writer = cluster.writer().await;
+    let mut channel = Channel::open(&writer).await;
+    let mut backup = channel.clone();
+    for _ in 0..3 {
+        channel.update(&writer, 2).await;
+    }
+
+    let restored = cluster.writer().await;
+    let old = backup.next_step(0);
+    for step in [Step { holder: None, ..old.clone() }, Step { counterparty: None, ..old.clone() }, old] {
+        let result = settled(|| restored.update(channel.id, step.clone())).await;
+        assert!(matches!(result, Err(Error::Refused(Refusal::Invalid(_)))), "{result:?}");
+    }
+    let closing = backup.peer.state().closing(&cluster.config(0).cluster.sweep_script());
+    let result = settled(|| restored.close_cooperatively(channel.id, closing.clone(), 6)).await;
+    assert!(
+        matches!(&result, Err(Error::Refused(Refusal::BadRequest(why))) if why.contains("HTLC")),
+        "{result:?}"
+    );
+    channel.update(&restored, 1).await;
 }
 
 #[tokio::test]
