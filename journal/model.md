@@ -47,6 +47,8 @@ No property was broken in any search. The bounds are in docs/model-check.md. Tim
 | rejoin-and-rival-freezes | 75,510,938 | 26 | 102 |
 | mixed | 48,883,624 | 31 | 56 |
 
+Two searches that start before the opening [came later](closing.md), with two more rules.
+
 All 28 dropped rules are caught, in 5 to 18 steps. Five belong to the single checker. The least obvious is the order of attempts: without it, a late copy of a refused update overwrites the valid one that replaced it, and stripping the invalid tail then hides a saved update.
 
 ## What reading the code found

@@ -71,11 +71,7 @@ the first guess. All eight pass on commit 70e1432 with only these changes to the
 | --- | --- | --- |
 | 65849, 319524, 459289, 595418, 633254, 807432 | The run ended after four fixed jumps in height. A close that was allowed but not owed, such as an order that had ended unknown, began after the second. Its last output was still time-locked at the end: in 65849, until 732 at height 699. | The jumps repeat while anything is owed, at most once for each channel. Every claim is timed as before. |
 | 319309 | A channel was frozen for a cooperative close, which allows 20 blocks. When an HTLC fell due, the 6 blocks for that were counted from the freeze, so they were over in the block that started them. | Both debts stand, each with its own limit, and none is timed from before it is valid. |
-| 129092 | An opening reached two replicas. One freeze sealed the other three and left a tombstone. A rival froze the unsaved opening, and then copied the tombstone. The check wanted that commitment confirmed. | A channel that is pruned with nothing ever saved owes nothing. Saving it afterwards is still a violation. |
-
-The last shows a real gap, which is left: that tombstone is not voted on, so two freezes of an opening that was
-never saved can end differently. No coins are at stake, since their commitment was never signed and never
-can be, so nobody funds it. Closing the gap would take a choice of "no state" in the disk and wire formats.
+| 129092 | An opening reached two replicas. One freeze sealed the other three and left a tombstone. A rival froze the unsaved opening, and then copied the tombstone. The check wanted that commitment confirmed. | The check was right. It was loosened at first, and is strict again now that [the tombstone is voted on](closing.md). |
 
 ## What it missed at first
 
