@@ -1,6 +1,7 @@
 # One outcome for each freeze, and true answers about it
 
-None of these could sign a revoked state. Each could tell somebody a thing that a covered fault then made false.
+None of these could sign a revoked state. One could lose a penalty, and the rest could tell somebody a thing that a
+covered fault then made false.
 
 ## A freeze that finds no state
 
@@ -52,6 +53,17 @@ Options that were weighed and not built:
 
 The price is that an update which races a close waits for the certificate, and an order for a frozen channel needs
 a majority.
+
+## Pruning on a doubted look
+
+Claims on a confirmed commitment may rest on any three replicas, because old data leaves a claim "incomplete, never
+harmful". Pruning used the same look, and pruning is harmful. Suppose that three replicas hold a revocation, two of
+them are away and the third has lost its disk. The cheat then looks like an honest close. After 100 blocks it was
+pruned, and the tombstone erased the revocation from the two when they returned, though the cheater's delay had not
+run out. The channel had to be sealed before the outage, or the seal would have waited for trust.
+
+Pruning now needs three trusted replicas. The simulator could not find this, since it mines that deep only after all
+five are back.
 
 ## Suspicions that came to nothing
 

@@ -118,7 +118,8 @@ impl Engine {
             };
             self.reviews.planned.entry(id).and_modify(|review| review.at = None);
             self.reviews.running += 1;
-            let trusted_only = concern == Concern::Due;
+            // Neither can be undone. An old disk may lack the revocation that makes a buried close a cheat.
+            let trusted_only = matches!(concern, Concern::Due | Concern::Resolved);
             self.look(id, trusted_only, Purpose::Review { trusted_only });
         }
     }
@@ -150,7 +151,8 @@ impl Engine {
                     self.identify_again(id);
                 }
             }
-            Concern::Resolved => self.command(Command::Prune(id)),
+            Concern::Resolved if trusted => self.command(Command::Prune(id)),
+            Concern::Resolved => {}
         }
     }
 }

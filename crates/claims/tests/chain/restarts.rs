@@ -156,3 +156,32 @@ fn a_stale_replica_does_not_report_our_own_close_as_a_cheat() {
     world.mine(2);
     assert_eq!(spenders_told_after_replica_0_was_away(&mut world), [Spender::Holder]);
 }
+
+#[test]
+fn a_channel_is_not_pruned_on_the_word_of_a_lost_disk() {
+    let mut world = World::new();
+    let id = world.open();
+    let step = world.next_step(id, 0, 80);
+    world.save(id, step).unwrap();
+    world.machines.iter_mut().for_each(|machine| machine.reaches_chain = false);
+    world.close(&[id], 6);
+    world.wait(500);
+    // Of the three that take the revocation, two go away and one loses its disk.
+    (3..5).for_each(|replica| world.kill(replica));
+    world.revoke_previous(id);
+    (0..2).for_each(|replica| world.kill(replica));
+    world.machine(2).disk = Disk::default();
+    world.start(2, Condition::Blank);
+    (3..5).for_each(|replica| world.start(replica, Condition::Witnessed));
+
+    let cheat = world.publish(id, 0).tx;
+    world.mine(1);
+    world.machines.iter_mut().for_each(|machine| machine.reaches_chain = true);
+    world.mine(3);
+    // The close looks honest and is buried, but the cheater's delay has not run out.
+    world.leap(110);
+    world.mine(3);
+    (0..2).for_each(|replica| world.start(replica, Condition::Witnessed));
+    world.mine(3);
+    assert!(world.is_punished(&cheat));
+}
