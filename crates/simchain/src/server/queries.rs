@@ -17,7 +17,6 @@ pub(super) fn answer(chain: &Chain, call: &Call) -> Outcome {
             json!(ChainInfo { network: Network::Regtest, height: tip.height, hash: tip.hash, syncing: false })
         }
         "getblockcount" => json!(tip.height),
-        "getbestblockhash" => json!(tip.hash),
         "getblockhash" => {
             let hash =
                 u32::try_from(call.required::<i64>(0)?).ok().and_then(|height| chain.block_hash(height));
