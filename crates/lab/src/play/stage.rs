@@ -1,15 +1,12 @@
 //! What all of the player's threads share.
 
-use std::{
-    pin::Pin,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
-    },
-    task::{Context, Waker},
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
 };
 
 use anyhow::Result;
+use async_task::Runnable;
 use client::Operator;
 use crossbeam_channel::Sender;
 use hdrhistogram::Histogram;
@@ -108,13 +105,16 @@ impl Stage {
         let _context = self.runtime.enter();
         let stage = Arc::clone(self);
         self.tally.begin();
-        let mut work: Pin<Box<_>> = Box::pin(async move {
+        let work = async move {
             work.await;
             stage.tally.end();
-        });
-        if work.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
-            self.runtime.spawn(work);
-        }
+        };
+        // A tokio task would wake a thread at once, only to find that there is no answer yet.
+        let runtime = self.runtime.clone();
+        let go_on = move |rest: Runnable| drop(runtime.spawn(async { rest.run() }));
+        let (start, task) = async_task::spawn(work, go_on);
+        task.detach();
+        start.run();
     }
 }
 
