@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use super::{
     FolderLock, create_folder, lock_folder,
     lsm::LsmTable,
-    pace::{CHUNK, Pace},
+    pace::Pace,
     read_if_present, sync_folder,
 };
 use crate::{
@@ -116,14 +116,15 @@ impl Disk for Folder {
     fn create_segment(&self, segment: u32, len: u64) -> Result<()> {
         create_folder(&self.path.join(LOG))?;
         // Real zeros, not fallocate: the first write to an unwritten extent would have metadata to flush.
-        let zeros = vec![0; CHUNK];
         self.create_whole(&self.segment_path(segment), |file| {
-            (0..len as usize).step_by(CHUNK).try_for_each(|done| {
-                file.write_all(&zeros[..CHUNK.min(len as usize - done)])?;
-                file.sync_data()?;
-                self.pace.pause();
-                Ok(())
-            })
+            let mut left = len as usize;
+            while left > 0 {
+                let zeros = vec![0; self.pace.chunk().min(left)];
+                file.write_all(&zeros)?;
+                self.pace.flush(|| file.sync_data())?;
+                left -= zeros.len();
+            }
+            Ok(())
         })
     }
 

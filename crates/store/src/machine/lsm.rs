@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
 use super::{
-    pace::{CHUNK, Pace},
+    pace::Pace,
     read_if_present, sync_folder,
     writeback::Writeback,
 };
@@ -31,6 +31,8 @@ use crate::{
 const CACHE_BYTES: u64 = 8 << 20;
 
 const FILE_BYTES: u64 = 16 << 20;
+
+const READ_BYTES: usize = 256 << 10;
 
 /// History files that may overlap before they are merged. More means less rewriting and slower reads.
 const HISTORY_RUNS: u8 = 8;
@@ -204,7 +206,7 @@ fn verify_manifest(path: &Path) -> Result<()> {
 }
 
 fn checksum_file(path: &Path) -> io::Result<u128> {
-    let (mut file, mut buffer, mut hasher) = (File::open(path)?, vec![0; CHUNK], Xxh3Default::new());
+    let (mut file, mut buffer, mut hasher) = (File::open(path)?, vec![0; READ_BYTES], Xxh3Default::new());
     loop {
         match file.read(&mut buffer)? {
             0 => return Ok(hasher.digest128()),

@@ -1,33 +1,79 @@
 //! Keeps background writes from queueing ahead of the log's flushes.
 
 use std::{
+    io,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
-/// Background writers flush this much at a time: the most that a log flush finds ahead of it from each.
-pub(super) const CHUNK: usize = 256 << 10;
+/// Background writers flush a chunk at a time: the most that a log flush finds ahead of it from each.
+pub(super) const LEAST_CHUNK: usize = 256 << 10;
+const MOST_CHUNK: usize = 8 << 20;
 
-/// With the chunk size, about 90 MB/s: three times what checkpoints write at 30,000 updates a second.
+/// With the least chunk, about 90 MB/s: three times what checkpoints write at 30,000 updates a second.
 const PAUSE: Duration = Duration::from_millis(2);
 
+/// Where a flush is slow whatever its size, chunks grow to keep up this many bytes a second. Otherwise
+/// checkpoints would never end there, and the log that the next start must read would grow without bound.
+const LEAST_RATE: f64 = 32e6;
+
 #[derive(Clone, Default)]
-pub(super) struct Pace {
-    hurry: Arc<AtomicBool>,
+pub(super) struct Pace(Arc<Shared>);
+
+#[derive(Default)]
+struct Shared {
+    hurry: AtomicBool,
+    chunk: AtomicUsize,
 }
 
 impl Pace {
     pub fn set_hurry(&self, hurry: bool) {
-        self.hurry.store(hurry, Ordering::Relaxed);
+        self.0.hurry.store(hurry, Relaxed);
     }
 
-    /// Leaves the disk to the log for a moment. Call after each flushed chunk.
-    pub fn pause(&self) {
-        if !self.hurry.load(Ordering::Relaxed) {
+    /// How much to write before the next flush.
+    pub fn chunk(&self) -> usize {
+        self.0.chunk.load(Relaxed).max(LEAST_CHUNK)
+    }
+
+    /// Flushes a chunk, and leaves the disk to the log for a moment.
+    pub fn flush(&self, flush: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        let start = Instant::now();
+        flush()?;
+        self.learn(start.elapsed());
+        if !self.0.hurry.load(Relaxed) {
             std::thread::sleep(PAUSE);
         }
+        Ok(())
+    }
+
+    /// A chunk at most doubles, so that one hiccup of a fast disk costs the log little.
+    fn learn(&self, took: Duration) {
+        let wanted = (took.as_secs_f64() * LEAST_RATE) as usize;
+        self.0.chunk.store(wanted.min(2 * self.chunk()).min(MOST_CHUNK), Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn flushes_for_32_mib(pace: &Pace, each: Duration) -> usize {
+        let chunks = std::iter::repeat_with(|| (pace.chunk(), pace.learn(each)).0);
+        chunks.scan(0, |done, chunk| (*done < 32 << 20).then(|| *done += chunk)).count()
+    }
+
+    #[test]
+    fn chunks_are_large_only_while_flushes_are_slow() {
+        let (pace, quick, slow) = (Pace::default(), Duration::from_millis(5), Duration::from_millis(200));
+        assert_eq!(flushes_for_32_mib(&pace, quick), 128);
+        assert_eq!(flushes_for_32_mib(&pace, slow), 9);
+        pace.learn(quick);
+        assert_eq!(pace.chunk(), LEAST_CHUNK);
+        pace.learn(Duration::from_secs(1));
+        assert_eq!(pace.chunk(), 2 * LEAST_CHUNK);
     }
 }

@@ -9,7 +9,7 @@ use std::{
 
 use lsm_tree::compaction::{CompactionFilter, Factory, ItemAccessor, Verdict, filter::Context};
 
-use super::pace::{CHUNK, Pace};
+use super::pace::Pace;
 
 #[derive(Clone)]
 pub(super) struct Writeback {
@@ -37,11 +37,10 @@ impl Writeback {
 impl Meter {
     pub fn count(&mut self, bytes: usize) -> io::Result<()> {
         self.uncounted += bytes;
-        if self.uncounted >= CHUNK {
+        if self.uncounted >= self.writeback.pace.chunk() {
             self.uncounted = 0;
             self.follow_new_files()?;
-            self.flush_growing()?;
-            self.writeback.pace.pause();
+            self.writeback.pace.clone().flush(|| self.flush_growing())?;
         }
         Ok(())
     }
