@@ -43,15 +43,33 @@ pub(crate) struct Tables {
     pub history: Arc<dyn Table>,
 }
 
-pub(crate) struct Loaded {
-    pub image: Image,
-    pub position: Position,
-    /// Where the history table stands. The log must pass through it.
-    pub history_link: Link,
-}
-
 fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T> {
     T::try_from_slice(bytes).or_else(|cause| damaged(format!("a checkpoint record is malformed: {cause}")))
+}
+
+/// The image in the records table, and the log position that it reflects.
+pub(crate) fn load(records: &dyn Table) -> Result<(Image, Position)> {
+    let (mut head, mut channels) = (None, Vec::new());
+    records.scan(&[HEAD], &[u8::MAX], Order::Ascending, &mut |key, value| {
+        match key[0] {
+            HEAD => head = Some(decode::<(Position, Meta)>(value)?),
+            CHANNEL => channels.push(decode::<Arc<Channel>>(value).map(|record| (record.id, record))?),
+            other => return damaged(format!("a checkpoint record has the unknown kind {other}")),
+        }
+        Ok(true)
+    })?;
+    let Some((position, meta)) = head else { return damaged("the records table has no checkpoint") };
+    Ok((Image { meta, channels: channels.into_iter().collect() }, position))
+}
+
+/// Where the history table stands. The log must pass through it.
+pub(crate) fn history_link(history: &dyn Table) -> Result<Link> {
+    let mut link = None;
+    history.scan(&[HEAD], &[HEAD], Order::Ascending, &mut |_, value| {
+        link = Some(decode(value)?);
+        Ok(false)
+    })?;
+    link.map_or_else(|| damaged("the history table has no checkpoint"), Ok)
 }
 
 impl Tables {
@@ -60,27 +78,6 @@ impl Tables {
             records: disk.open_table(TableKind::Records)?,
             history: disk.open_table(TableKind::History)?,
         })
-    }
-
-    pub fn load(&self) -> Result<Loaded> {
-        let (mut head, mut history_link) = (None, None);
-        let mut channels = Vec::new();
-        self.records.scan(&[HEAD], &[u8::MAX], Order::Ascending, &mut |key, value| {
-            match key[0] {
-                HEAD => head = Some(decode::<(Position, Meta)>(value)?),
-                CHANNEL => channels.push(decode::<Arc<Channel>>(value).map(|record| (record.id, record))?),
-                other => return damaged(format!("a checkpoint record has the unknown kind {other}")),
-            }
-            Ok(true)
-        })?;
-        self.history.scan(&[HEAD], &[HEAD], Order::Ascending, &mut |_, value| {
-            history_link = Some(decode(value)?);
-            Ok(false)
-        })?;
-        let (Some((position, meta)), Some(history_link)) = (head, history_link) else {
-            return damaged("a table has no checkpoint");
-        };
-        Ok(Loaded { image: Image { meta, channels: channels.into_iter().collect() }, position, history_link })
     }
 
     pub fn commit(&self, checkpoint: &Checkpoint) -> Result<()> {

@@ -19,7 +19,8 @@ pub enum Error {
         .0.display()
     )]
     WitnessOnDisk(PathBuf),
-    /// Opening never returns this for old data: it sets the files aside and starts empty.
+    /// Opening never returns this for old data: it sets the files aside and starts empty. If a check that it
+    /// left for later fails, they are set aside then, and the next start is empty.
     #[error("the store is damaged: {0}")]
     Damaged(String),
     #[error("cannot {action}: {cause}")]

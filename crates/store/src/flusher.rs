@@ -17,6 +17,9 @@ use crate::{Chore, Result, Store, Upkeep, error::end_process};
 /// About a second of the heaviest load. A caller that must not block sheds work well before this.
 const MOST_QUEUED: usize = 1 << 17;
 
+/// After a start with no witness, chores leave the disk to the rejoin for this long.
+const CHORES_HELD_BACK: Duration = Duration::from_millis(500);
+
 /// What one flush did.
 #[derive(Clone, Copy, Debug)]
 pub struct FlushReport {
@@ -144,6 +147,9 @@ impl Chores {
         let threads = Chore::ALL.map(|chore| {
             let (upkeep, stopping) = (upkeep.clone(), stopping.clone());
             let work = move || {
+                if !upkeep.inspection.has_passed() {
+                    thread::sleep(CHORES_HELD_BACK);
+                }
                 while !stopping.load(Ordering::Acquire) {
                     if upkeep.is_due(chore) { upkeep.run(chore)? } else { thread::park() }
                 }

@@ -12,7 +12,8 @@ use quorum::History;
 use crate::{
     Result,
     error::end_process,
-    medium::{Order, Table},
+    inspection::Inspection,
+    medium::Order,
     rows::{self, FIRST, LAST, Place},
 };
 
@@ -46,7 +47,7 @@ struct Recent {
 #[derive(Clone)]
 pub struct HistoryReader {
     recent: Arc<RwLock<Recent>>,
-    table: Arc<dyn Table>,
+    inspection: Arc<Inspection>,
 }
 
 /// Collects rows through the one that reaches a limit.
@@ -74,8 +75,8 @@ impl Page {
 }
 
 impl HistoryReader {
-    pub(crate) fn new(table: Arc<dyn Table>) -> Self {
-        Self { recent: Arc::default(), table }
+    pub(crate) fn new(inspection: Arc<Inspection>) -> Self {
+        Self { recent: Arc::default(), inspection }
     }
 
     pub(crate) fn add(&self, channel: ChannelId, rows: Vec<HistoryRow>) {
@@ -125,12 +126,9 @@ impl HistoryReader {
 
         let mut stored = Page::new(max);
         let (first, last) = (rows::key(channel, first), rows::key(channel, last));
-        self.table.scan(
-            &first,
-            &last,
-            order,
-            &mut |key, value| Ok(stored.push(rows::decode(key, value)?)),
-        )?;
+        self.inspection
+            .finish()?
+            .scan(&first, &last, order, &mut |key, value| Ok(stored.push(rows::decode(key, value)?)))?;
         found.append(&mut stored.rows);
 
         // Each source gave a full page or all it had, so their union has no gap before a page is full.

@@ -10,6 +10,7 @@ mod flusher;
 mod frame;
 mod history;
 mod identity;
+mod inspection;
 mod log;
 mod machine;
 mod medium;
@@ -43,7 +44,8 @@ pub struct Config {
     pub sizes: Sizes,
 }
 
-/// Locks the folders, verifies and loads the data, and flushes anything that may not have been.
+/// Locks the folders, verifies and loads the data, and flushes anything that may not have been. With no
+/// witness, history and spare segments are verified later, before their first use and the first vote.
 pub fn open(config: &Config) -> Result<Opened> {
     let disk = Arc::new(machine::Folder::open(&config.data)?);
     let memory = Box::new(machine::Tmpfs::open(&config.witness)?);

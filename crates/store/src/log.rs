@@ -36,8 +36,18 @@ pub(crate) struct Log {
     buffer: Vec<u8>,
 }
 
+/// Whether the frame after `last` can pass for a torn end, as far as `bytes` show.
+pub(crate) fn check_nothing_follows(bytes: &[u8], salt: &Salt, last: &Link) -> Result<()> {
+    let torn = last.number + 1;
+    match frame::find_beyond(bytes, salt, torn) {
+        Some(later) => damaged(format!("log frame {torn} is unreadable, yet frame {later} was written")),
+        None => Ok(()),
+    }
+}
+
 impl Log {
-    /// Shows `visit` every frame after `start`, and returns a log that goes on from the last.
+    /// Shows `visit` every frame after `start`, and returns a log that goes on from the last. The other
+    /// segments are left for the inspection.
     pub fn recover(
         disk: Arc<dyn Disk>,
         salt: Salt,
@@ -78,15 +88,7 @@ impl Log {
             break;
         }
 
-        let torn = end.link.number + 1;
-        let check_nothing_follows = |bytes: &[u8]| match frame::find_beyond(bytes, &salt, torn) {
-            Some(later) => damaged(format!("log frame {torn} is unreadable, yet frame {later} was written")),
-            None => Ok(()),
-        };
-        check_nothing_follows(&bytes[newest.end..])?;
-        for segment in (0..count).filter(|segment| !live.contains(segment)) {
-            check_nothing_follows(&disk.read_segment(segment, usize::MAX)?)?;
-        }
+        check_nothing_follows(&bytes[newest.end..], &salt, &end.link)?;
 
         // The newest frame may be in the page cache only. After a failed flush the kernel even counts it as
         // clean, so flushing it takes writing it again.

@@ -7,12 +7,13 @@ use quorum::{Change, Condition, Image};
 
 use crate::{
     Error, HistoryReader, Owner, Result, Sizes, Store, Upkeep,
-    checkpoint::{Checkpoint, Dirty, Loaded, Tables},
+    checkpoint::{self, Checkpoint, Dirty, Tables},
     error::damaged,
     frame::HEADER_LEN,
     identity::{self, Salt},
+    inspection::{Inspection, Pending},
     log::Log,
-    medium::{Disk, WitnessMemory},
+    medium::{Disk, Table, TableKind, WitnessMemory},
     store::{Backlog, CHANGE, OPENED},
     witness::{Testimony, Witness},
 };
@@ -29,7 +30,8 @@ struct Recovered {
     image: Image,
     log: Log,
     backlog: Backlog,
-    tables: Tables,
+    records: Arc<dyn Table>,
+    inspection: Arc<Inspection>,
     passes_witness: bool,
 }
 
@@ -45,7 +47,12 @@ pub(crate) fn open(
     let testimony = witness.read()?;
     let existing = disk.read_identity()?.map(|bytes| {
         let salt = identity::check(&bytes, owner)?;
-        recover(&disk, salt, sizes, testimony)
+        let recovered = recover(&disk, salt, sizes, testimony)?;
+        // With a witness the replica may vote at once, so nothing can be left for later.
+        if testimony.is_some() {
+            recovered.inspection.finish()?;
+        }
+        Ok(recovered)
     });
     let (recovered, damage) = match existing {
         Some(Ok(recovered)) => (recovered, None),
@@ -56,7 +63,7 @@ pub(crate) fn open(
         Some(Err(refusal)) => return Err(refusal),
         None => (create(&disk, owner, sizes, random)?, None),
     };
-    let Recovered { image, log, backlog, tables, passes_witness } = recovered;
+    let Recovered { image, log, backlog, records, inspection, passes_witness } = recovered;
 
     let incarnation = image.meta.vector.of(owner.replica);
     let proven =
@@ -69,7 +76,7 @@ pub(crate) fn open(
     if !proven {
         witness.remove()?;
     }
-    let upkeep = Upkeep::new(disk, log.segments.clone(), tables, backlog.history.clone());
+    let upkeep = Upkeep::new(disk, log.segments.clone(), records, inspection, backlog.history.clone());
     let trust = (owner.replica, proven.then_some(incarnation));
     let store = Store::start(log, witness, backlog, upkeep, trust, sizes, random)?;
     Ok(Opened { store, image, condition, damage })
@@ -82,7 +89,9 @@ fn create(disk: &Arc<dyn Disk>, owner: Owner, sizes: Sizes, random: [u8; 32]) ->
     disk.create_segment(0, sizes.segment_bytes)?;
     Tables::open(&**disk)?.commit(&Checkpoint::default())?;
     disk.write_identity(&identity::encode(owner, salt))?;
-    recover(disk, salt, sizes, None)
+    let created = recover(disk, salt, sizes, None)?;
+    created.inspection.finish()?;
+    Ok(created)
 }
 
 fn recover(
@@ -91,25 +100,22 @@ fn recover(
     sizes: Sizes,
     testimony: Option<Testimony>,
 ) -> Result<Recovered> {
-    let tables = Tables::open(&**disk)?;
-    let Loaded { mut image, position, history_link } = tables.load()?;
-    let history = HistoryReader::new(tables.history.clone());
+    let records = disk.open_table(TableKind::Records)?;
+    let (mut image, position) = checkpoint::load(&*records)?;
+    let inspection = Arc::new(Inspection::default());
+    let history = HistoryReader::new(inspection.clone());
     let mut backlog = Backlog { meta: image.meta, dirty: Dirty::default(), log_bytes: 0, history };
 
-    let witnessed = testimony.map(|testimony| testimony.link);
-    let mut passes_witness = witnessed == Some(position.link);
-    let mut passes_history = history_link == position.link;
+    let mut chain = vec![position.link];
     let log = Log::recover(disk.clone(), salt, sizes.segment_bytes, position, |link, payload| {
-        passes_witness |= witnessed == Some(link);
-        passes_history |= history_link == link;
+        chain.push(link);
         backlog.log_bytes += (HEADER_LEN + payload.len()) as u64;
         for_each_change(payload, |change| backlog.add(image.apply(change)))
             .or_else(|cause| damaged(format!("log frame {} is malformed: {cause}", link.number)))
     })?;
-    if !passes_history {
-        return damaged("the history table does not belong with the log");
-    }
-    Ok(Recovered { image, log, backlog, tables, passes_witness })
+    let passes_witness = testimony.is_some_and(|testimony| chain.contains(&testimony.link));
+    inspection.begin(Pending::new(disk.clone(), salt, &log, chain)?);
+    Ok(Recovered { image, log, backlog, records, inspection, passes_witness })
 }
 
 fn for_each_change(mut payload: &[u8], mut visit: impl FnMut(Change)) -> std::io::Result<()> {

@@ -23,9 +23,19 @@ struct Lists {
 }
 
 impl Segments {
+    /// The other segments are not written over until they have been checked, and added as spares.
     pub fn new(len: u64, count: u32, live: Vec<u32>) -> Self {
-        let spare = (0..count).rev().filter(|segment| !live.contains(segment)).collect();
-        Self { len, lists: Mutex::new(Lists { live: live.into(), spare }), count: Mutex::new(count) }
+        let lists = Lists { live: live.into(), spare: Vec::new() };
+        Self { len, lists: Mutex::new(lists), count: Mutex::new(count) }
+    }
+
+    pub fn not_live(&self) -> Vec<u32> {
+        let (count, lists) = (*self.count.lock(), self.lists.lock());
+        (0..count).filter(|segment| !lists.live.contains(segment)).collect()
+    }
+
+    pub fn add_spares(&self, spares: &[u32]) {
+        self.lists.lock().spare.extend(spares.iter().rev());
     }
 
     /// Makes a spare the newest live segment. Never waits for one.

@@ -62,6 +62,11 @@ impl Backlog {
     }
 }
 
+/// Whether the change goes beyond what a replica does to rejoin, and to help others rejoin.
+fn is_a_vote(change: &Change) -> bool {
+    !matches!(change, Change::Meta(Meta { trusted: false, .. }) | Change::Merge { .. } | Change::Judge { .. })
+}
+
 /// After any error it refuses all further work, and the process must end.
 pub struct Store {
     log: Log,
@@ -99,12 +104,16 @@ impl Store {
 
     /// Adds writes to the next flush. Their history rows can be read at once.
     ///
-    /// If checkpoints have fallen far behind, this waits for one rather than let memory and the log grow.
+    /// If checkpoints have fallen far behind, this waits for one rather than let memory and the log grow. The
+    /// first vote waits until every file has been checked.
     pub fn append(&mut self, writes: impl IntoIterator<Item = Write>) -> Result<()> {
         if self.backlog.weight() >= 2 * self.checkpoint_bytes {
             self.upkeep.run(Chore::Checkpoint)?;
         }
         for write in writes {
+            if !self.upkeep.inspection.has_passed() && is_a_vote(&write.change) {
+                self.upkeep.inspect()?;
+            }
             self.log.push(&(CHANGE, &write.change));
             self.urgent |= write.change.needs_flush();
             if let Change::Meta(meta) = &write.change {

@@ -10,7 +10,8 @@ use parking_lot::Mutex;
 use crate::{
     Error, HistoryReader, Result,
     checkpoint::{Checkpoint, Tables},
-    medium::Disk,
+    inspection::Inspection,
+    medium::{Disk, Table},
     segments::Segments,
 };
 
@@ -34,7 +35,8 @@ pub struct Upkeep {
     pub(crate) disk: Arc<dyn Disk>,
     history: HistoryReader,
     segments: Arc<Segments>,
-    tables: Tables,
+    records: Arc<dyn Table>,
+    pub(crate) inspection: Arc<Inspection>,
     /// Held while the checkpoint is committed.
     waiting: Mutex<Option<Checkpoint>>,
     checkpoint_due: AtomicBool,
@@ -46,14 +48,16 @@ impl Upkeep {
     pub(crate) fn new(
         disk: Arc<dyn Disk>,
         segments: Arc<Segments>,
-        tables: Tables,
+        records: Arc<dyn Table>,
+        inspection: Arc<Inspection>,
         history: HistoryReader,
     ) -> Self {
         Self {
             disk,
             history,
             segments,
-            tables,
+            records,
+            inspection,
             waiting: Mutex::new(None),
             checkpoint_due: AtomicBool::new(false),
             compaction_due: AtomicBool::new(true),
@@ -71,6 +75,7 @@ impl Upkeep {
 
     /// Does whatever is due of a chore. After an error the whole store refuses to go on.
     pub fn run(&self, chore: Chore) -> Result<()> {
+        self.inspect()?;
         match chore {
             Chore::Segments => self.guarded(|| self.segments.make_spares(&*self.disk)),
             Chore::Checkpoint => {
@@ -79,14 +84,20 @@ impl Upkeep {
             }
             Chore::Compaction => self.guarded(|| {
                 self.compaction_due.store(false, Ordering::Release);
-                self.tables.history.compact()?;
-                self.tables.records.compact()
+                self.inspection.finish()?.compact()?;
+                self.records.compact()
             }),
         }
     }
 
+    /// Finishes the checks that the start left for later.
+    pub(crate) fn inspect(&self) -> Result<()> {
+        self.guarded(|| self.inspection.finish().map(drop))
+    }
+
     fn commit(&self, checkpoint: &Checkpoint) -> Result<()> {
-        self.tables.commit(checkpoint)?;
+        let history = self.inspection.finish()?.clone();
+        Tables { records: self.records.clone(), history }.commit(checkpoint)?;
         self.history.forget_frozen();
         self.segments.release_before(checkpoint.position.segment);
         self.compaction_due.store(true, Ordering::Release);

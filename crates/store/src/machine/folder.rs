@@ -11,10 +11,7 @@ use std::{
 use parking_lot::Mutex;
 
 use super::{
-    FolderLock, create_folder, lock_folder,
-    lsm::LsmTable,
-    pace::Pace,
-    read_if_present, sync_folder,
+    FolderLock, create_folder, lock_folder, lsm::LsmTable, pace::Pace, read_if_present, sync_folder,
 };
 use crate::{
     Result,

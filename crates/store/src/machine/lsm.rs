@@ -16,11 +16,7 @@ use lsm_tree::{
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
-use super::{
-    pace::Pace,
-    read_if_present, sync_folder,
-    writeback::Writeback,
-};
+use super::{pace::Pace, read_if_present, sync_folder, writeback::Writeback};
 use crate::{
     Error, Result,
     error::{Doing, damaged},

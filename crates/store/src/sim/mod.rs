@@ -17,7 +17,7 @@ use self::{
     parts::FakeParts,
     state::{Files, State},
 };
-use crate::{Opened, Owner, Result, Sizes, recovery};
+use crate::{Error, Opened, Owner, Result, Sizes, recovery};
 
 /// How a write goes wrong. Any part of it may have happened, and what did may not be durable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,7 +50,25 @@ impl Machine {
     }
 
     /// Starts a process. Drop the last one's store first. An armed failure or a full disk can make it fail.
+    ///
+    /// Damage that a reader of history met would end the real process. So files that have been tampered with
+    /// are all checked at once, and if that fails, the next process is started in its place.
     pub fn open(&self) -> Result<Opened> {
+        let opened = self.open_and_check_later()?;
+        if !self.state.lock().tampered {
+            return Ok(opened);
+        }
+        let opened = match opened.store.upkeep().inspect() {
+            Ok(()) => opened,
+            Err(Error::Damaged(what)) => Opened { damage: Some(what), ..self.open_and_check_later()? },
+            Err(error) => return Err(error),
+        };
+        self.state.lock().tampered = false;
+        Ok(opened)
+    }
+
+    /// Starts a process exactly as a real machine does.
+    pub fn open_and_check_later(&self) -> Result<Opened> {
         let random = {
             let mut state = self.state.lock();
             state.dead = false;
@@ -105,6 +123,13 @@ impl Machine {
 
     /// The log's files, for a test that damages them in its own way.
     pub fn edit_segments<R>(&self, edit: impl FnOnce(&mut Vec<Vec<u8>>) -> R) -> R {
-        edit(&mut self.state.lock().files.segments)
+        let state = &mut *self.state.lock();
+        state.tampered = true;
+        edit(&mut state.files.segments)
+    }
+
+    /// From segments and tables, since the last call.
+    pub fn take_bytes_read(&self) -> usize {
+        std::mem::take(&mut self.state.lock().bytes_read)
     }
 }

@@ -35,8 +35,9 @@ impl Disk for FakeParts {
     }
 
     fn read_segment(&self, segment: u32, limit: usize) -> Result<Vec<u8>> {
-        let state = self.0.lock();
+        let state = &mut *self.0.lock();
         let bytes = &state.files.segments[segment as usize];
+        state.bytes_read += limit.min(bytes.len());
         Ok(bytes[..limit.min(bytes.len())].to_vec())
     }
 
@@ -72,7 +73,10 @@ impl Disk for FakeParts {
     }
 
     fn open_table(&self, kind: TableKind) -> Result<Arc<dyn Table>> {
-        if self.0.lock().files.tables[kind as usize].damaged {
+        let state = &mut *self.0.lock();
+        let table = &state.files.tables[kind as usize];
+        state.bytes_read += table.entries.iter().map(|(key, value)| key.len() + value.len()).sum::<usize>();
+        if table.damaged {
             return damaged("a simulated table fails its checksum");
         }
         Ok(Arc::new(TableHandle { state: self.0.clone(), index: kind as usize }))

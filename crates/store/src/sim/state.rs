@@ -36,6 +36,9 @@ pub(super) struct State {
     pub boot_id: [u8; 16],
     pub armed: Option<(u32, Failure)>,
     pub full: bool,
+    /// The files may be damaged, and no process has checked them all since.
+    pub tampered: bool,
+    pub bytes_read: usize,
     /// The process has crashed, so nothing more that it tries takes effect.
     pub dead: bool,
 }
@@ -49,7 +52,8 @@ impl State {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let boot_id = rng.random();
         let (files, unflushed) = Default::default();
-        Self { rng, files, unflushed, witness: None, boot_id, armed: None, full: false, dead: false }
+        let (witness, armed, full, tampered, bytes_read, dead) = Default::default();
+        Self { rng, files, unflushed, witness, boot_id, armed, full, tampered, bytes_read, dead }
     }
 
     /// Counts a write. An error means that it does not start, and `Some` that it fails midway.
@@ -102,11 +106,12 @@ impl State {
     }
 
     pub fn replace_files(&mut self, files: Files) {
-        self.files = files;
+        (self.files, self.tampered) = (files, true);
         self.unflushed.clear();
     }
 
     pub fn corrupt(&mut self) {
+        self.tampered = true;
         let Self { rng, files, .. } = self;
         let segment = rng.random_range(0..files.segments.len().max(1));
         let kind = rng.random_range(0..10);

@@ -168,6 +168,28 @@ fn damage_to_any_file_is_noticed_or_harmless() {
     }
 }
 
+#[test]
+fn damaged_history_after_a_reboot_is_set_aside_before_any_vote() {
+    let (folders, store, model) = Folders::filled(40);
+    drop(store);
+    let Config { data, witness, .. } = &folders.config;
+    let good = data.with_extension("good");
+    copy_folder(data, &good);
+    fs::remove_dir_all(witness).unwrap();
+    for file in files_in(&data.join("history/tables")) {
+        copy_folder(&good, data);
+        let mut bytes = fs::read(&file).unwrap();
+        bytes[40] ^= 1;
+        fs::write(&file, bytes).unwrap();
+
+        let mut store = open(&folders.config).unwrap().store;
+        assert!(matches!(store.append(model.clone().update(100)), Err(Error::Damaged(_))));
+        assert!(data.join("damaged-1/history").exists());
+        drop(store);
+        assert_eq!(open(&folders.config).unwrap().condition, Condition::Blank);
+    }
+}
+
 /// The engine itself reads parts of this file, such as which of two runs is newer, unchecked.
 #[test]
 fn a_wrong_byte_in_a_table_s_manifest_is_damage() {

@@ -1,6 +1,7 @@
 mod crashes;
 mod files;
 mod golden;
+mod inspection;
 mod log;
 mod model;
 mod processes;

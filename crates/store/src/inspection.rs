@@ -1,0 +1,93 @@
+//! The checks of the files that hold no channel's record: history, and the log's spare segments.
+//!
+//! After a blackout four replicas wait to hear what the fifth holds, and it can tell them without these files.
+//! So they may be checked after the start. Until then nothing reads or writes them, and the replica gives no
+//! vote.
+
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+
+use crate::{
+    Error, Result, checkpoint,
+    error::damaged,
+    frame::{self, HEADER_LEN, Link},
+    identity::Salt,
+    log::{Log, check_nothing_follows},
+    medium::{Disk, Table, TableKind},
+    segments::Segments,
+};
+
+#[derive(Default)]
+pub(crate) struct Inspection {
+    /// Held while the checks run, and gone once they have passed or failed.
+    pending: Mutex<Option<Pending>>,
+    history: OnceLock<Arc<dyn Table>>,
+}
+
+/// What the start has left to check.
+pub(crate) struct Pending {
+    disk: Arc<dyn Disk>,
+    salt: Salt,
+    segments: Arc<Segments>,
+    /// The segments that the log does not run through.
+    spares: Vec<u32>,
+    /// The checkpoint's frame, and each one replayed after it.
+    chain: Vec<Link>,
+}
+
+impl Pending {
+    /// Checks at once each spare whose first header hints that the log went on there.
+    pub fn new(disk: Arc<dyn Disk>, salt: Salt, log: &Log, chain: Vec<Link>) -> Result<Self> {
+        let (segments, last) = (log.segments.clone(), log.end().link.number);
+        let pending = Self { disk, salt, spares: segments.not_live(), segments, chain };
+        for &spare in &pending.spares {
+            let header = pending.disk.read_segment(spare, HEADER_LEN)?;
+            if header != [0; HEADER_LEN] && frame::number(&header, &salt).is_none_or(|first| first > last) {
+                pending.check_spare(spare)?;
+            }
+        }
+        Ok(pending)
+    }
+
+    fn check_spare(&self, spare: u32) -> Result<()> {
+        let last = self.chain.last().expect("the chain starts with the checkpoint");
+        check_nothing_follows(&self.disk.read_segment(spare, usize::MAX)?, &self.salt, last)
+    }
+
+    fn check(&self) -> Result<Arc<dyn Table>> {
+        self.spares.iter().try_for_each(|spare| self.check_spare(*spare))?;
+        let history = self.disk.open_table(TableKind::History)?;
+        if !self.chain.contains(&checkpoint::history_link(&*history)?) {
+            return damaged("the history table does not belong with the log");
+        }
+        self.segments.add_spares(&self.spares);
+        Ok(history)
+    }
+}
+
+impl Inspection {
+    pub fn begin(&self, pending: Pending) {
+        *self.pending.lock() = Some(pending);
+    }
+
+    pub fn has_passed(&self) -> bool {
+        self.history.get().is_some()
+    }
+
+    /// Makes the checks, or waits for the thread that is making them. There is no other way to the history
+    /// table. Damaged files are set aside, so that the next start rebuilds the store.
+    pub fn finish(&self) -> Result<&Arc<dyn Table>> {
+        if !self.has_passed() {
+            let mut turn = self.pending.lock();
+            if let Some(pending) = turn.take() {
+                match pending.check() {
+                    Ok(history) => _ = self.history.set(history),
+                    Err(damage @ Error::Damaged(_)) => return pending.disk.set_aside().and(Err(damage)),
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        self.history.get().ok_or_else(|| Error::Stopped("its files did not pass their checks".to_owned()))
+    }
+}
