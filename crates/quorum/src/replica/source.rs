@@ -13,6 +13,9 @@ pub(super) const PAGE_CHANNELS: usize = 1024;
 /// A scan's page takes a few milliseconds. Each one waits its turn behind the updates at both ends, so
 /// with shorter pages a returning replica spends its time in queues.
 pub const SCAN_CHANNELS: usize = 8192;
+/// A rejoin's page from a replica that has only begun its own, and so has no updates to hold up. After a
+/// blackout every page waits for the slowest disk's flush, and this many channels need just one.
+const BLACKOUT_CHANNELS: usize = 8 * SCAN_CHANNELS;
 /// BOLT 3 numbers commitments with 48 bits.
 const COMMITMENT_NUMBERS: u64 = 1 << 48;
 
@@ -75,7 +78,7 @@ pub(super) fn changes(core: &mut Core, reply: ReplyTo, cursor: Cursor) {
     let cursor = if cursor.run == core.run { cursor } else { restart };
     let listing = match cursor.scan_from {
         Some(from) => {
-            let (summaries, scan_from) = scan(core, from);
+            let (summaries, scan_from) = scan(core, from, SCAN_CHANNELS);
             Listing { summaries, next: Cursor { scan_from, ..cursor }, complete: false }
         }
         None => match core.changes.since(cursor.index, core.now) {
@@ -91,7 +94,8 @@ pub(super) fn changes(core: &mut Core, reply: ReplyTo, cursor: Cursor) {
 pub(super) fn page(core: &mut Core, reply: ReplyTo, scope: Scope) {
     let (summaries, end, trusted) = match scope {
         Scope::From(from) => {
-            let (summaries, end) = scan(core, from);
+            let most = if core.trusted.has_a_page() { SCAN_CHANNELS } else { BLACKOUT_CHANNELS };
+            let (summaries, end) = scan(core, from, most);
             (summaries, end, core.trusted.all_before(end))
         }
         Scope::Only(ids) => {
@@ -112,8 +116,8 @@ fn export(core: &Core, have: &Have) -> Option<Export> {
 }
 
 /// One page of summaries, and the first channel that did not fit.
-fn scan(core: &Core, from: ChannelId) -> (Vec<Summary>, Option<ChannelId>) {
+fn scan(core: &Core, from: ChannelId, most: usize) -> (Vec<Summary>, Option<ChannelId>) {
     let mut records = core.image.channels.starting_at(from);
-    let summaries = records.by_ref().take(SCAN_CHANNELS).map(|record| Summary::of(record)).collect();
+    let summaries = records.by_ref().take(most).map(|record| Summary::of(record)).collect();
     (summaries, records.next().map(|record| record.id))
 }

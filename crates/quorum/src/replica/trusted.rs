@@ -27,7 +27,12 @@ impl Trusted {
 
     /// Any finished page has merged the epochs, so this also says whether the promise is trusted.
     pub fn anything(&self) -> bool {
-        self.everything || self.below > ChannelId::default() || !self.others.is_empty()
+        self.has_a_page() || !self.others.is_empty()
+    }
+
+    /// Whether the first page in the order of ids is finished.
+    pub fn has_a_page(&self) -> bool {
+        self.everything || self.below > ChannelId::default()
     }
 
     pub fn channel(&self, id: ChannelId) -> bool {
