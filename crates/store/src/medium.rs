@@ -30,6 +30,9 @@ pub trait Disk: Send + Sync {
     /// Verifies every checksum of a table, or makes an empty one.
     fn open_table(&self, kind: TableKind) -> Result<Arc<dyn Table>>;
 
+    /// A slow disk is kept with less for the next start to read, at the price of more writing.
+    fn is_slow(&self) -> bool;
+
     /// Whether background writes should give up their pauses, because the log is outrunning them.
     fn hurry(&self, _hurry: bool) {}
 }

@@ -150,7 +150,8 @@ impl Store {
     /// Only just after a flush, so that a checkpoint holds nothing that the log and the witness lack.
     fn begin_checkpoint_if_due(&mut self) {
         let Self { backlog, upkeep, log, .. } = self;
-        if backlog.weight() >= self.checkpoint_bytes {
+        let interval = self.checkpoint_bytes / if upkeep.disk.is_slow() { 2 } else { 1 };
+        if backlog.weight() >= interval {
             upkeep.offer(|| {
                 backlog.log_bytes = 0;
                 let (dirty, history) = (std::mem::take(&mut backlog.dirty), backlog.history.freeze());

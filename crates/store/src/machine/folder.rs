@@ -6,6 +6,7 @@ use std::{
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Instant,
 };
 
 use parking_lot::Mutex;
@@ -134,7 +135,10 @@ impl Disk for Folder {
                 &other.insert((segment, OpenOptions::new().write(true).open(&path).doing("open", &path)?)).1
             }
         };
-        file.write_all_at(bytes, offset).and_then(|()| file.sync_data()).doing("flush the log in", &self.path)
+        let start = Instant::now();
+        let flushed = file.write_all_at(bytes, offset).and_then(|()| file.sync_data());
+        self.pace.log_flushed(start.elapsed());
+        flushed.doing("flush the log in", &self.path)
     }
 
     fn open_table(&self, kind: TableKind) -> Result<Arc<dyn Table>> {
@@ -143,6 +147,10 @@ impl Disk for Folder {
             TableKind::History => HISTORY,
         };
         Ok(Arc::new(LsmTable::open(&self.path.join(name), kind, self.pace.clone())?))
+    }
+
+    fn is_slow(&self) -> bool {
+        self.pace.disk_is_slow()
     }
 
     fn hurry(&self, hurry: bool) {

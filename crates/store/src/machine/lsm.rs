@@ -34,7 +34,7 @@ const READ_BYTES: usize = 256 << 10;
 const HISTORY_RUNS: u8 = 8;
 
 /// Records are merged when they have doubled, so each is written about twice. Below this size that saves
-/// too little at open to be worth the writes.
+/// too little at open to be worth the writes, except on a slow disk, where a quarter is worth it.
 const LEAST_RECORD_BYTES_TO_MERGE: u64 = 96 << 20;
 
 /// Records are also merged at this many overlapping runs, however small.
@@ -111,9 +111,9 @@ impl LsmTable {
             TableKind::Records => {
                 let version = self.tree.current_version();
                 let (unmerged, all) = (version.l0().size(), self.tree.disk_space());
-                let doubled = all >= LEAST_RECORD_BYTES_TO_MERGE && unmerged >= all / 2;
                 drop(version);
-                if doubled || self.tree.l0_run_count() >= RECORD_RUNS {
+                let slow = self.writeback.pace.disk_is_slow();
+                if records_have_grown(unmerged, all, slow) || self.tree.l0_run_count() >= RECORD_RUNS {
                     self.tree.major_compact(FILE_BYTES, NEWEST)?;
                 }
             }
@@ -170,6 +170,11 @@ impl Table for LsmTable {
     fn compact(&self) -> Result<()> {
         self.checked(self.merge_if_due())
     }
+}
+
+fn records_have_grown(unmerged: u64, all: u64, disk_is_slow: bool) -> bool {
+    let is_large = all >= LEAST_RECORD_BYTES_TO_MERGE;
+    (is_large && unmerged >= all / 2) || (disk_is_slow && !is_large && unmerged >= all / 5)
 }
 
 /// Only what says that the files are wrong counts as damage. A full disk or a denied read does not.

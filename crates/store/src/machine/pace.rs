@@ -4,7 +4,7 @@ use std::{
     io,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -20,6 +20,9 @@ const PAUSE: Duration = Duration::from_millis(2);
 /// checkpoints would never end there, and the log that the next start must read would grow without bound.
 const LEAST_RATE: f64 = 32e6;
 
+/// A disk is slow when the log's flushes take this long on average.
+const SLOW_FLUSH: Duration = Duration::from_millis(15);
+
 #[derive(Clone, Default)]
 pub(super) struct Pace(Arc<Shared>);
 
@@ -27,11 +30,23 @@ pub(super) struct Pace(Arc<Shared>);
 struct Shared {
     hurry: AtomicBool,
     chunk: AtomicUsize,
+    /// A moving average of the log's flushes.
+    flush_micros: AtomicU32,
 }
 
 impl Pace {
     pub fn set_hurry(&self, hurry: bool) {
         self.0.hurry.store(hurry, Relaxed);
+    }
+
+    pub fn log_flushed(&self, took: Duration) {
+        // Capped, so that one hiccup of a fast disk does not count as many.
+        let micros = took.min(10 * SLOW_FLUSH).as_micros() as u32;
+        self.0.flush_micros.store((self.0.flush_micros.load(Relaxed) * 31 + micros) / 32, Relaxed);
+    }
+
+    pub fn disk_is_slow(&self) -> bool {
+        Duration::from_micros(self.0.flush_micros.load(Relaxed).into()) >= SLOW_FLUSH
     }
 
     /// How much to write before the next flush.
@@ -75,5 +90,17 @@ mod tests {
         assert_eq!(pace.chunk(), LEAST_CHUNK);
         pace.learn(Duration::from_secs(1));
         assert_eq!(pace.chunk(), 2 * LEAST_CHUNK);
+    }
+
+    #[test]
+    fn a_disk_is_slow_after_a_run_of_slow_flushes_and_not_after_one() {
+        let pace = Pace::default();
+        let is_slow_after = |count, millis| {
+            (0..count).for_each(|_| pace.log_flushed(Duration::from_millis(millis)));
+            pace.disk_is_slow()
+        };
+        assert!(!is_slow_after(1, 5000));
+        assert!(is_slow_after(32, 30));
+        assert!(!is_slow_after(32, 1));
     }
 }

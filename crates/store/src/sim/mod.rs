@@ -93,6 +93,11 @@ impl Machine {
         self.state.lock().full = full;
     }
 
+    /// Changes only what the disk says of itself, since nothing here takes time.
+    pub fn set_slow(&self, slow: bool) {
+        self.state.lock().slow = slow;
+    }
+
     /// Reboots: the witness is gone, and so is a random part of whatever was written and not flushed.
     pub fn power_loss(&self) {
         self.state.lock().power_loss();

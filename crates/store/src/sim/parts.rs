@@ -72,6 +72,10 @@ impl Disk for FakeParts {
         failure.map_or(Ok(()), Err)
     }
 
+    fn is_slow(&self) -> bool {
+        self.0.lock().slow
+    }
+
     fn open_table(&self, kind: TableKind) -> Result<Arc<dyn Table>> {
         let state = &mut *self.0.lock();
         let table = &state.files.tables[kind as usize];

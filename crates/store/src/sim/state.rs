@@ -36,6 +36,7 @@ pub(super) struct State {
     pub boot_id: [u8; 16],
     pub armed: Option<(u32, Failure)>,
     pub full: bool,
+    pub slow: bool,
     /// The files may be damaged, and no process has checked them all since.
     pub tampered: bool,
     pub bytes_read: usize,
@@ -52,8 +53,8 @@ impl State {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let boot_id = rng.random();
         let (files, unflushed) = Default::default();
-        let (witness, armed, full, tampered, bytes_read, dead) = Default::default();
-        Self { rng, files, unflushed, witness, boot_id, armed, full, tampered, bytes_read, dead }
+        let (witness, armed, full, slow, tampered, bytes_read, dead) = Default::default();
+        Self { rng, files, unflushed, witness, boot_id, armed, full, slow, tampered, bytes_read, dead }
     }
 
     /// Counts a write. An error means that it does not start, and `Some` that it fails midway.

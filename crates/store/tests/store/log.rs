@@ -63,6 +63,24 @@ fn segments_are_recycled() {
 }
 
 #[test]
+fn a_slow_disk_leaves_less_log_to_replay() {
+    let most_updates_between_checkpoints = |slow| {
+        let (machine, mut store, mut model) = trusted_replica(3);
+        machine.set_slow(slow);
+        let mut updates_until_due = || {
+            store.upkeep().run(Chore::Checkpoint).unwrap();
+            (1..).find(|_| {
+                save(&mut store, &mut model);
+                store.upkeep().is_due(Chore::Checkpoint)
+            })
+        };
+        (0..10).filter_map(|_| updates_until_due()).max().unwrap()
+    };
+    let [quick, slow] = [false, true].map(most_updates_between_checkpoints);
+    assert!(quick > 2 && slow <= quick / 2 + 1, "{slow} against {quick}");
+}
+
+#[test]
 fn neglected_checkpoints_are_done_by_the_writer() {
     let (machine, mut store, mut model) = trusted_replica(3);
     for _ in 0..2000 {
