@@ -12,10 +12,16 @@ const EXAMINED_PER_LISTING: usize = 2048;
 /// A newer change is most likely still on its way to the peer from the writer.
 pub(super) const HELD_BACK: Duration = Duration::from_millis(25);
 
-#[derive(Default)]
 pub(super) struct ChangeLog {
     entries: VecDeque<(Time, Summary)>,
     dropped: u64,
+}
+
+impl Default for ChangeLog {
+    /// Growing would copy megabytes under the replica's lock, and on all five at the same update.
+    fn default() -> Self {
+        Self { entries: VecDeque::with_capacity(KEPT), dropped: 0 }
+    }
 }
 
 impl ChangeLog {
@@ -42,5 +48,19 @@ impl ChangeLog {
         let newest_first = self.entries.range(start..end).rev().map(|(_, summary)| summary);
         let summaries = newest_first.filter(|summary| seen.insert(summary.id)).cloned().collect();
         Some((summaries, self.dropped + end as u64, end == ripe))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_fills_and_wraps_without_growing() {
+        let mut log = ChangeLog::default();
+        let capacity = log.entries.capacity();
+        (0..KEPT + 1).for_each(|_| log.push(Time::ZERO, Summary::default()));
+        assert_eq!((log.entries.capacity(), log.end()), (capacity, KEPT as u64 + 1));
+        assert!(log.since(0, HELD_BACK).is_none() && log.since(1, HELD_BACK).is_some());
     }
 }

@@ -10,7 +10,9 @@ use crate::{
 
 /// A page takes about half a millisecond of the replica's thread.
 pub(super) const PAGE_CHANNELS: usize = 1024;
-/// A scan's page takes a few milliseconds. Each one waits its turn behind the updates at both ends, so
+/// Serving replicas list each other's channels whenever one fails or returns, so both ends hold up updates.
+const LISTED_CHANNELS: usize = 2 * PAGE_CHANNELS;
+/// A rejoin's page takes a few milliseconds. Each one waits for a flush and its turn behind the updates, so
 /// with shorter pages a returning replica spends its time in queues.
 pub const SCAN_CHANNELS: usize = 8192;
 /// A rejoin's page from a replica that has only begun its own, and so has no updates to hold up. After a
@@ -78,7 +80,7 @@ pub(super) fn changes(core: &mut Core, reply: ReplyTo, cursor: Cursor) {
     let cursor = if cursor.run == core.run { cursor } else { restart };
     let listing = match cursor.scan_from {
         Some(from) => {
-            let (summaries, scan_from) = scan(core, from, SCAN_CHANNELS);
+            let (summaries, scan_from) = scan(core, from, LISTED_CHANNELS);
             Listing { summaries, next: Cursor { scan_from, ..cursor }, complete: false }
         }
         None => match core.changes.since(cursor.index, core.now) {
