@@ -62,9 +62,13 @@ impl Backlog {
     }
 }
 
-/// Whether the change goes beyond what a replica does to rejoin, and to help others rejoin.
+/// A doubted replica makes the other changes too, and they must not hold up its answers to a peer's rejoin.
 fn is_a_vote(change: &Change) -> bool {
-    !matches!(change, Change::Meta(Meta { trusted: false, .. }) | Change::Merge { .. } | Change::Judge { .. })
+    match change {
+        Change::Accept { .. } | Change::Facts { .. } | Change::Seal { .. } => true,
+        Change::Meta(meta) => meta.trusted,
+        Change::Settle(_) | Change::Judge { .. } | Change::Certify { .. } | Change::Merge { .. } => false,
+    }
 }
 
 /// After any error it refuses all further work, and the process must end.

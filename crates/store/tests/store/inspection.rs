@@ -27,7 +27,11 @@ fn rebooted(seed: u64) -> (Machine, Model) {
 
 fn rejoin_without_a_vote(store: &mut Store, model: &mut Model) {
     let record = model.image.channels[&ChannelId(1)].clone();
-    let changes = [traffic::meta(2, false), Change::Merge { record, history: Vec::new() }];
+    let changes = [
+        traffic::meta(2, false),
+        Change::Merge { record, history: Vec::new() },
+        Change::Settle(ChannelId(1)),
+    ];
     store.append(changes.map(|change| model.apply(change))).unwrap();
     store.flush().unwrap();
 }
