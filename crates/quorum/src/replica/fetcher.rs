@@ -79,9 +79,13 @@ impl Fetcher {
                 self.land(peer, flight, 0);
             }
         }
-        for peer in core.peers() {
-            if self.sources[usize::from(peer)].flight.is_none() && core.liveness.is_live(peer, core.now) {
-                self.send(core, peer);
+        // Those who were late go last, or they would get the same records again.
+        for late in [false, true] {
+            for peer in core.peers() {
+                let Source { flight, timeouts, .. } = &self.sources[usize::from(peer)];
+                if (*timeouts > 0) == late && flight.is_none() && core.liveness.is_live(peer, core.now) {
+                    self.send(core, peer);
+                }
             }
         }
     }

@@ -200,3 +200,29 @@ fn a_rejoin_takes_no_copy_from_a_peer_that_has_lost_its_disk_since_its_page() {
     bench.wait(200);
     assert_ne!(bench.status(0).trust, Trust::Trusted);
 }
+
+#[test]
+fn a_blackout_takes_one_page_of_many_channels() {
+    let mut bench = Bench::new();
+    replicas().for_each(|index| bench.kill(index));
+    for (disk, id) in (0..5).flat_map(|disk| (100..100 + 2 * SCAN_CHANNELS as u64).map(move |id| (disk, id)))
+    {
+        *bench.disks[disk].image.channels.slot(ChannelId(id)) = Channel::tombstone(ChannelId(id)).into();
+    }
+    let is_later_page = |request: &Request| matches!(request, Request::Rejoin(Scope::From(id)) if id.0 > 0);
+    bench.pass_only(move |_, _, message| !is_request(message, is_later_page));
+    replicas().for_each(|index| bench.start(index, Condition::Unproven));
+    bench.wait(200);
+    bench.advance(0, A, 1);
+}
+
+#[test]
+fn a_peer_that_sends_no_copies_does_not_hold_up_a_rejoin() {
+    let mut bench = Bench::new();
+    bench.pass_only(|_, to, message| {
+        to != Address::Replica(1) || !is_request(message, |request| matches!(request, Request::Fetch(_)))
+    });
+    bench.restore(0, Disk::default());
+    bench.wait(400);
+    assert_eq!((bench.status(0).trust, bench.held.len()), (Trust::Trusted, 1));
+}
