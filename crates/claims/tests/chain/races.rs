@@ -69,3 +69,22 @@ fn our_commitment_confirms_with_a_fee_coin() {
         world.assert_coins_add_up(world.ours(id, &[Direction::Offered]));
     });
 }
+
+#[test]
+fn a_confirmed_commitment_that_is_undone_gets_a_higher_fee() {
+    let close = |world: &mut World| {
+        let id = world.open();
+        world.close(&[id], 1);
+        world.wait(500);
+        world.mine(1);
+        assert!(world.is_closed(id));
+        world.set_fees(50, 10);
+        world.chain.mine();
+        id
+    };
+    before_each_call(close, |world, id| {
+        world.mine(2);
+        assert!(world.is_closed(id));
+        world.assert_coins_add_up(world.ours(id, &[]));
+    });
+}
