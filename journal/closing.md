@@ -71,3 +71,10 @@ five are back.
   broadcast, with one replica on the chain. All passed at once.
 - A repeated order to close. TLS repeats nothing, and a writer that has asked one replica twice takes no refusal
   from it.
+
+## A second lost at a client's restart
+
+A full-size `close-races` run on a busy machine froze 4,998 channels within 58 ms, and two in 1,010 ms. Both were
+ordered as the client restarted. I suspected the new rules. But a new client is connected once three links are up,
+what it sends on another is dropped, and only updates and facts were sent again when that link came up. An order
+waited out its 1 s timeout. Orders and key requests now go out again too.

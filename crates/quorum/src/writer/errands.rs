@@ -88,6 +88,13 @@ impl Errands {
         }
     }
 
+    pub fn ask_again(&mut self, replica: u8) {
+        for errand in self.errands.values_mut().filter(|errand| errand.waiting_for == Some(replica)) {
+            errand.tried.remove(replica);
+            (errand.next_at, self.check_at) = (Time::ZERO, Time::ZERO);
+        }
+    }
+
     fn begin(
         &mut self,
         link: &mut Link,

@@ -125,6 +125,7 @@ impl Writer {
         self.takeover.ask_again(replica);
         self.lanes.ask_again(replica);
         self.queries.ask_again(replica);
+        self.errands.ask_again(replica);
     }
 
     /// Whether the channel has had no step under this epoch, so that the next begins with a read and

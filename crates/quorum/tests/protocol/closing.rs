@@ -46,6 +46,19 @@ fn a_forced_close_after_a_cooperative_one_is_confirmed_only_by_a_majority() {
 }
 
 #[test]
+fn an_order_sent_before_its_link_was_up_goes_out_again_when_it_is() {
+    let mut bench = Bench::new();
+    bench.pass_only(|from, _, _| from != Address::Client(0));
+    let close = bench.submit(0, FORCED);
+    bench.deliver();
+    bench.heal();
+    bench.writers[0].connected(first_in_turn());
+    bench.wait(20);
+    assert!(bench.record(0, A).frozen().is_some());
+    bench.result(close).unwrap();
+}
+
+#[test]
 fn one_seal_is_not_enough_to_call_a_channel_closing() {
     let mut bench = Bench::new();
     // A freeze died after sealing replica 0, and the writer reaches only two others.
