@@ -1,27 +1,20 @@
 //! The client's thread, and the callers' handle to it.
 
-use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use futures_channel::oneshot;
-use quorum::{MAJORITY, Operation, REPLICAS, Refusal, Reply, Role};
+use quorum::{MAJORITY, Operation, REPLICAS, Reply, Role};
 use tokio::{
-    sync::{Notify, mpsc, watch},
+    sync::{Notify, watch},
+    task::JoinSet,
     time::MissedTickBehavior,
 };
-use wire::{Credentials, Deframer, Dialer};
+use wire::{Credentials, Dialer};
 
-use crate::{
-    ClientConfig, ConnectError, Error, Events, Pending,
-    courier::Courier,
-    driver::{Command, Driver},
-};
+use crate::{ClientConfig, ConnectError, Error, Events, Pending, courier::Courier, driver::Driver};
 
 /// How late a hedge or a retry may be.
 const TICK: Duration = Duration::from_millis(1);
-/// Calls that the thread has not looked at yet. Enough to open every channel of a large node at once.
-const MAX_QUEUED: usize = 1 << 17;
-/// Calls taken before answers get a turn.
-const BATCH: usize = 256;
 
 #[derive(Clone, Default, PartialEq)]
 enum LinkState {
@@ -33,7 +26,7 @@ enum LinkState {
 
 /// The callers' side of the thread, which ends when this is dropped.
 pub(crate) struct Handle {
-    commands: mpsc::Sender<Command>,
+    driver: Arc<Driver>,
     links: watch::Receiver<[LinkState; REPLICAS]>,
     stop: Arc<Notify>,
 }
@@ -45,53 +38,42 @@ impl Handle {
             .zip(&config.cluster.replicas)
             .map(|(replica, entry)| Dialer::new(credentials.clone(), replica, entry.address.clone()))
             .collect();
-        let (commands, inbox) = mpsc::channel(MAX_QUEUED);
         let (states, links) = watch::channel(Default::default());
-        let stop = Arc::new(Notify::new());
+        let (stop, driver) = (Arc::new(Notify::new()), Arc::new(Driver::new(role, Courier::start()?)));
 
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let (stopped, courier) = (stop.clone(), Courier::start()?);
+        let mut tasks = JoinSet::new();
+        for (replica, dialer) in (0..).zip(dialers) {
+            tasks.spawn_on(keep_linked(driver.clone(), replica, dialer, states.clone()), runtime.handle());
+        }
+        tasks.spawn_on(tick(driver.clone()), runtime.handle());
+        let (stopped, driven) = (stop.clone(), driver.clone());
         std::thread::Builder::new().name("quorum-client".to_owned()).spawn(move || {
-            let driver = Rc::new(RefCell::new(Driver::new(role, courier)));
-            let (tasks, heard) = (tokio::task::LocalSet::new(), Rc::new(Notify::new()));
-            for (replica, dialer) in (0..).zip(dialers) {
-                tasks.spawn_local(keep_linked(
-                    driver.clone(),
-                    replica,
-                    dialer,
-                    heard.clone(),
-                    states.clone(),
-                ));
-            }
-            let serving = tasks.spawn_local(async move {
+            runtime.block_on(async {
                 tokio::select! {
-                    () = serve(&driver, inbox, &heard) => {}
+                    _ = tasks.join_next() => tracing::error!("the client's task panicked"),
                     () = stopped.notified() => {}
                 }
             });
-            tasks.block_on(&runtime, serving).expect("the client's task panicked");
+            driven.stop();
         })?;
-        Ok(Self { commands, links, stop })
+        Ok(Self { driver, links, stop })
     }
 
-    /// Queues an operation. `finish` picks its kind of reply.
+    /// Starts an operation. `finish` picks its kind of reply.
     pub fn submit<T>(
         &self,
         operation: Operation,
         finish: impl FnOnce(Reply) -> Option<Result<T, Error>> + Send + Sync + 'static,
     ) -> Pending<T> {
         let (sender, outcome) = oneshot::channel();
-        match self.commands.try_send(Command::Submit(operation, sender)) {
-            Err(mpsc::error::TrySendError::Full(_)) => Pending::refused(Refusal::Overloaded),
-            // A stopped thread drops the sender, which reads as `Error::Stopped`.
-            _ => Pending::new(outcome, Box::new(finish)),
-        }
+        self.driver.submit(operation, sender);
+        Pending::new(outcome, Box::new(finish))
     }
 
     pub fn subscribe(&self) -> Events {
         let (sender, events) = Events::new();
-        // On failure the stream ends at once, which tells the caller.
-        let _ = self.commands.try_send(Command::Subscribe(sender));
+        self.driver.subscribe(sender);
         events
     }
 
@@ -118,49 +100,41 @@ impl Handle {
     }
 
     pub fn stop(&self) {
+        self.driver.stop();
         self.stop.notify_one();
     }
 }
 
-async fn serve(driver: &RefCell<Driver>, mut inbox: mpsc::Receiver<Command>, heard: &Notify) {
+impl Drop for Handle {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+async fn tick(driver: Arc<Driver>) {
     let mut ticks = tokio::time::interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-    let mut commands = Vec::with_capacity(BATCH);
     loop {
-        tokio::select! {
-            biased;
-            _ = ticks.tick() => driver.borrow_mut().tick(),
-            taken = inbox.recv_many(&mut commands, BATCH) => if taken == 0 { return },
-            () = heard.notified() => {}
-        }
-        let full = commands.len() == BATCH;
-        driver.borrow_mut().take_turn(commands.drain(..));
-        if full {
-            tokio::task::yield_now().await;
-        }
+        ticks.tick().await;
+        driver.tick();
     }
 }
 
 async fn keep_linked(
-    driver: Rc<RefCell<Driver>>,
+    driver: Arc<Driver>,
     replica: u8,
     mut dialer: Dialer,
-    heard: Rc<Notify>,
     states: watch::Sender<[LinkState; REPLICAS]>,
 ) {
     let report = |state| states.send_modify(|states| states[usize::from(replica)] = state);
     loop {
         let cause = match dialer.dial().await {
             Ok(connection) => {
-                driver.borrow_mut().set_link(replica, Some(connection.link()));
+                driver.set_link(replica, Some(connection.link()));
                 report(LinkState::Up);
-                let on_frames = |frames: &mut Deframer| {
-                    driver.borrow_mut().receive(replica, frames);
-                    heard.notify_one();
-                };
-                let cause = connection.run(on_frames).await;
+                let cause = connection.run(|frames| driver.receive(replica, frames)).await;
                 tracing::info!(replica, %cause, "lost a replica");
-                driver.borrow_mut().set_link(replica, None);
+                driver.set_link(replica, None);
                 cause
             }
             Err(cause) => cause,

@@ -55,7 +55,9 @@ impl Segments {
     }
 
     pub fn wants_spares(&self) -> bool {
-        self.lists.lock().spare.len() < SPARES_WANTED
+        let lists = self.lists.lock();
+        lists.spare.len() < SPARES_WANTED
+            || lists.spare.len() + lists.live.len() < quorum::knob!("QW_SEGMENTS", 0)
     }
 
     pub fn make_spares(&self, disk: &dyn Disk) -> Result<()> {

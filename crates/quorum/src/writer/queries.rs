@@ -31,6 +31,7 @@ struct Query {
 pub(super) struct Queries {
     queries: BTreeMap<u64, Query>,
     unsent: (Vec<Ticket>, Vec<FactSet>),
+    unsent_since: Time,
     pending: usize,
 }
 
@@ -49,6 +50,9 @@ impl Queries {
             self.begin(link, vec![ticket], Request::Facts(vec![set]));
             return Ok(());
         }
+        if self.unsent.0.is_empty() {
+            self.unsent_since = link.now;
+        }
         self.unsent.0.push(ticket);
         self.unsent.1.push(set);
         if self.unsent.0.len() == SETS_PER_BATCH {
@@ -62,6 +66,10 @@ impl Queries {
         if !tickets.is_empty() {
             self.begin(link, tickets, Request::Facts(sets));
         }
+    }
+
+    pub fn unsent(&self) -> usize {
+        self.unsent.0.len()
     }
 
     pub fn awaits(&self, id: u64) -> bool {
@@ -82,7 +90,9 @@ impl Queries {
         for id in self.queries.keys().copied().collect::<Vec<_>>() {
             self.drive(link, id);
         }
-        self.send_facts(link);
+        if link.now >= self.unsent_since + Duration::from_millis(crate::knob!("QW_FACTHOLD", 0) as u64) {
+            self.send_facts(link);
+        }
     }
 
     pub fn ask_again(&mut self, replica: u8) {
