@@ -41,16 +41,10 @@ impl Courier {
 
     /// Makes the round on this thread or the courier's.
     pub fn take(&self, round: Round) {
-        if round.messages + round.results.len() < quorum::knob!("QW_BUSY", BUSY_ITEMS) {
+        if round.messages + round.results.len() < BUSY_ITEMS {
             round.make();
-        } else {
-            self.hand(round);
-        }
-    }
-
-    pub fn hand(&self, round: Round) {
-        if round.messages + round.results.len() > 0
-            && let Err(TrySendError::Full(round) | TrySendError::Disconnected(round)) = self.0.try_send(round)
+        } else if let Err(TrySendError::Full(round) | TrySendError::Disconnected(round)) =
+            self.0.try_send(round)
         {
             round.make();
         }

@@ -1,20 +1,27 @@
 //! The client's thread, and the callers' handle to it.
 
-use std::{sync::Arc, time::Duration};
+use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
 
 use futures_channel::oneshot;
-use quorum::{MAJORITY, Operation, REPLICAS, Reply, Role};
+use quorum::{MAJORITY, Operation, REPLICAS, Refusal, Reply, Role};
 use tokio::{
-    sync::{Notify, watch},
-    task::JoinSet,
+    sync::{Notify, mpsc, watch},
     time::MissedTickBehavior,
 };
-use wire::{Credentials, Dialer};
+use wire::{Credentials, Deframer, Dialer};
 
-use crate::{ClientConfig, ConnectError, Error, Events, Pending, courier::Courier, driver::Driver};
+use crate::{
+    ClientConfig, ConnectError, Error, Events, Pending,
+    courier::Courier,
+    driver::{Command, Driver},
+};
 
 /// How late a hedge or a retry may be.
 const TICK: Duration = Duration::from_millis(1);
+/// Calls that the thread has not looked at yet. Enough to open every channel of a large node at once.
+const MAX_QUEUED: usize = 1 << 17;
+/// Calls taken before answers get a turn.
+const BATCH: usize = 256;
 
 #[derive(Clone, Default, PartialEq)]
 enum LinkState {
@@ -26,7 +33,7 @@ enum LinkState {
 
 /// The callers' side of the thread, which ends when this is dropped.
 pub(crate) struct Handle {
-    driver: Arc<Driver>,
+    commands: mpsc::Sender<Command>,
     links: watch::Receiver<[LinkState; REPLICAS]>,
     stop: Arc<Notify>,
 }
@@ -38,42 +45,53 @@ impl Handle {
             .zip(&config.cluster.replicas)
             .map(|(replica, entry)| Dialer::new(credentials.clone(), replica, entry.address.clone()))
             .collect();
+        let (commands, inbox) = mpsc::channel(MAX_QUEUED);
         let (states, links) = watch::channel(Default::default());
-        let (stop, driver) = (Arc::new(Notify::new()), Arc::new(Driver::new(role, Courier::start()?)));
+        let stop = Arc::new(Notify::new());
 
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let mut tasks = JoinSet::new();
-        for (replica, dialer) in (0..).zip(dialers) {
-            tasks.spawn_on(keep_linked(driver.clone(), replica, dialer, states.clone()), runtime.handle());
-        }
-        tasks.spawn_on(tick(driver.clone()), runtime.handle());
-        let (stopped, driven) = (stop.clone(), driver.clone());
+        let (stopped, courier) = (stop.clone(), Courier::start()?);
         std::thread::Builder::new().name("quorum-client".to_owned()).spawn(move || {
-            runtime.block_on(async {
+            let driver = Rc::new(RefCell::new(Driver::new(role, courier)));
+            let (tasks, heard) = (tokio::task::LocalSet::new(), Rc::new(Notify::new()));
+            for (replica, dialer) in (0..).zip(dialers) {
+                tasks.spawn_local(keep_linked(
+                    driver.clone(),
+                    replica,
+                    dialer,
+                    heard.clone(),
+                    states.clone(),
+                ));
+            }
+            let serving = tasks.spawn_local(async move {
                 tokio::select! {
-                    _ = tasks.join_next() => tracing::error!("the client's task panicked"),
+                    () = serve(&driver, inbox, &heard) => {}
                     () = stopped.notified() => {}
                 }
             });
-            driven.stop();
+            tasks.block_on(&runtime, serving).expect("the client's task panicked");
         })?;
-        Ok(Self { driver, links, stop })
+        Ok(Self { commands, links, stop })
     }
 
-    /// Starts an operation. `finish` picks its kind of reply.
+    /// Queues an operation. `finish` picks its kind of reply.
     pub fn submit<T>(
         &self,
         operation: Operation,
         finish: impl FnOnce(Reply) -> Option<Result<T, Error>> + Send + Sync + 'static,
     ) -> Pending<T> {
         let (sender, outcome) = oneshot::channel();
-        self.driver.submit(operation, sender);
-        Pending::new(outcome, Box::new(finish))
+        match self.commands.try_send(Command::Submit(operation, sender)) {
+            Err(mpsc::error::TrySendError::Full(_)) => Pending::refused(Refusal::Overloaded),
+            // A stopped thread drops the sender, which reads as `Error::Stopped`.
+            _ => Pending::new(outcome, Box::new(finish)),
+        }
     }
 
     pub fn subscribe(&self) -> Events {
         let (sender, events) = Events::new();
-        self.driver.subscribe(sender);
+        // On failure the stream ends at once, which tells the caller.
+        let _ = self.commands.try_send(Command::Subscribe(sender));
         events
     }
 
@@ -100,41 +118,49 @@ impl Handle {
     }
 
     pub fn stop(&self) {
-        self.driver.stop();
         self.stop.notify_one();
     }
 }
 
-impl Drop for Handle {
-    fn drop(&mut self) {
-        self.stop();
-    }
-}
-
-async fn tick(driver: Arc<Driver>) {
+async fn serve(driver: &RefCell<Driver>, mut inbox: mpsc::Receiver<Command>, heard: &Notify) {
     let mut ticks = tokio::time::interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    let mut commands = Vec::with_capacity(BATCH);
     loop {
-        ticks.tick().await;
-        driver.tick();
+        tokio::select! {
+            biased;
+            _ = ticks.tick() => driver.borrow_mut().tick(),
+            taken = inbox.recv_many(&mut commands, BATCH) => if taken == 0 { return },
+            () = heard.notified() => {}
+        }
+        let full = commands.len() == BATCH;
+        driver.borrow_mut().take_turn(commands.drain(..));
+        if full {
+            tokio::task::yield_now().await;
+        }
     }
 }
 
 async fn keep_linked(
-    driver: Arc<Driver>,
+    driver: Rc<RefCell<Driver>>,
     replica: u8,
     mut dialer: Dialer,
+    heard: Rc<Notify>,
     states: watch::Sender<[LinkState; REPLICAS]>,
 ) {
     let report = |state| states.send_modify(|states| states[usize::from(replica)] = state);
     loop {
         let cause = match dialer.dial().await {
             Ok(connection) => {
-                driver.set_link(replica, Some(connection.link()));
+                driver.borrow_mut().set_link(replica, Some(connection.link()));
                 report(LinkState::Up);
-                let cause = connection.run(|frames| driver.receive(replica, frames)).await;
+                let on_frames = |frames: &mut Deframer| {
+                    driver.borrow_mut().receive(replica, frames);
+                    heard.notify_one();
+                };
+                let cause = connection.run(on_frames).await;
                 tracing::info!(replica, %cause, "lost a replica");
-                driver.set_link(replica, None);
+                driver.borrow_mut().set_link(replica, None);
                 cause
             }
             Err(cause) => cause,

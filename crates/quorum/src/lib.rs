@@ -46,13 +46,3 @@ pub const MAJORITY: usize = 3;
 pub fn replicas() -> std::ops::Range<u8> {
     0..REPLICAS as u8
 }
-
-/// A number from the environment, for timing designs against each other.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<usize> =
-            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |text| text.parse().unwrap()));
-        *VALUE
-    }};
-}

@@ -73,13 +73,9 @@ impl Handle {
         self.drive(|machine, now| machine.status(now))
     }
 
-    pub(crate) fn run(
-        &self,
-        job: Job,
-        finish: impl FnOnce(Option<(quorum::Address, quorum::Message)>) -> Vec<(quorum::Address, quorum::Message)>,
-    ) {
+    pub(crate) fn run(&self, job: Job) {
         let (answer, outcome) = job.run(&self.0.signer, &self.0.history);
-        self.0.dispatcher.perform(finish(answer).into_iter().map(|(to, message)| Action::Send(to, message)));
+        self.0.dispatcher.perform(answer.map(|(to, message)| Action::Send(to, message)));
         if let Some(outcome) = outcome {
             self.drive(|machine, now| machine.finished(now, outcome));
         }

@@ -3,10 +3,7 @@
 use std::{
     collections::VecDeque,
     io,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
+    sync::Arc,
     thread::{self, JoinHandle, Thread},
     time::{Duration, Instant},
 };
@@ -49,8 +46,6 @@ struct Lane {
     queues: Mutex<Option<Queues>>,
     /// For each queue.
     limit: usize,
-    pushed: AtomicUsize,
-    spinner: AtomicUsize,
 }
 
 /// Freezes, looks and catching up go first, so that a flood of updates cannot delay a close or a penalty.
@@ -60,13 +55,11 @@ struct Queues {
     updates: VecDeque<(Instant, Job)>,
     /// The last to go idle is woken first, because its core still has the curve's tables in cache.
     idle: Vec<Thread>,
-    running: usize,
-    answers: Vec<(Address, Message)>,
 }
 
 impl Lane {
     fn new(limit: usize) -> Self {
-        Self { queues: Mutex::new(Some(Queues::default())), limit, pushed: 0.into(), spinner: 0.into() }
+        Self { queues: Mutex::new(Some(Queues::default())), limit }
     }
 
     /// Gives the job back if there is no room.
@@ -78,7 +71,6 @@ impl Lane {
             return Some(job);
         }
         queue.push_back((Instant::now(), job));
-        self.pushed.fetch_add(1, Relaxed);
         let idle = queues.idle.pop();
         drop(guard);
         idle.inspect(Thread::unpark);
@@ -92,41 +84,14 @@ impl Lane {
             // A thread can wake unasked, and must then not be counted as idle.
             queues.idle.retain(|thread| thread.id() != me.id());
             match queues.first.pop_front().or_else(|| queues.updates.pop_front()) {
-                Some((queued, job)) if queued.elapsed() < STALE_AFTER => {
-                    queues.running += 1;
-                    return Some(job);
-                }
+                Some((queued, job)) if queued.elapsed() < STALE_AFTER => return Some(job),
                 Some(_) => {}
                 None => {
                     queues.idle.push(me.clone());
-                    let seen = self.pushed.load(Relaxed);
-                    let spin = Duration::from_micros(quorum::knob!("QW_SPIN", 0) as u64);
-                    let turn = self.spinner.fetch_add(1, Relaxed) + 1;
-                    MutexGuard::unlocked(&mut guard, || {
-                        let since = Instant::now();
-                        while since.elapsed() < spin
-                            && self.pushed.load(Relaxed) == seen
-                            && self.spinner.load(Relaxed) == turn
-                        {
-                            std::hint::spin_loop();
-                        }
-                        if self.pushed.load(Relaxed) == seen {
-                            thread::park()
-                        }
-                    });
+                    MutexGuard::unlocked(&mut guard, thread::park);
                 }
             }
         }
-    }
-
-    fn finish(&self, answer: Option<(Address, Message)>, is_heavy: bool) -> Vec<(Address, Message)> {
-        let mut guard = self.queues.lock();
-        let Some(queues) = guard.as_mut() else { return Vec::new() };
-        queues.running -= 1;
-        queues.answers.extend(answer);
-        let to_come = queues.running + queues.first.len() + queues.updates.len();
-        let hold = !is_heavy && queues.answers.len() < to_come.min(quorum::knob!("QW_COALESCE", 8));
-        if hold { Vec::new() } else { std::mem::take(&mut queues.answers) }
     }
 
     fn close(&self) {
@@ -145,8 +110,7 @@ impl Workers {
     pub fn start(lanes: Arc<Lanes>, replica: &Handle) -> io::Result<Self> {
         // The I/O thread and the flusher each want a core. Past 8 workers, the I/O thread is the limit.
         let cores = thread::available_parallelism()?.get();
-        let (light, heavy) =
-            (cores.saturating_sub(2).clamp(2, quorum::knob!("QW_WORKERS", 8)), (cores / 2).clamp(2, 4));
+        let (light, heavy) = (cores.saturating_sub(2).clamp(2, 8), (cores / 2).clamp(2, 4));
         let mut workers = Self { lanes, threads: Vec::new() };
         for is_heavy in (0..light + heavy).map(|number| number >= light) {
             let (lanes, replica) = (workers.lanes.clone(), replica.clone());
@@ -156,7 +120,7 @@ impl Workers {
                     lower_priority();
                 }
                 while let Some(job) = lane.pop() {
-                    replica.run(job, |answer| lane.finish(answer, is_heavy));
+                    replica.run(job);
                 }
             };
             let name = if is_heavy { "heavy-worker" } else { "worker" };

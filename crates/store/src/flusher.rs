@@ -108,14 +108,6 @@ impl<T> Shared<T> {
             let mut queue = self.queue.lock();
             queue.pending -= taken;
             self.drained.notify_all();
-            let since = Instant::now();
-            while queue.items.is_empty()
-                && since.elapsed() < Duration::from_micros(quorum::knob!("QW_SPIN", 0) as u64)
-            {
-                parking_lot::MutexGuard::unlocked(&mut queue, || {
-                    (0..30).for_each(|_| std::hint::spin_loop())
-                });
-            }
             self.filled.wait_while(&mut queue, |queue| queue.items.is_empty() && !queue.closing);
             if queue.items.is_empty() {
                 break;

@@ -55,9 +55,7 @@ impl Segments {
     }
 
     pub fn wants_spares(&self) -> bool {
-        let lists = self.lists.lock();
-        lists.spare.len() < SPARES_WANTED
-            || lists.spare.len() + lists.live.len() < quorum::knob!("QW_SEGMENTS", 0)
+        self.lists.lock().spare.len() < SPARES_WANTED
     }
 
     pub fn make_spares(&self, disk: &dyn Disk) -> Result<()> {

@@ -139,15 +139,9 @@ impl Writer {
         self.subscription.start();
     }
 
-    /// Whether to leave the messages for a later call, at most until the next tick, so that more share
-    /// their packets and flushes. An update then waits about a twelfth longer, whatever the load.
-    pub fn sends_can_wait(&self) -> bool {
-        self.link.sends.len() < self.lanes.in_flight() / crate::knob!("QW_SHARE", 4)
-    }
-
     /// Each message goes to every replica of its set, and may be dropped.
     pub fn take_sends(&mut self) -> Vec<(ReplicaSet, Message)> {
-        if !self.link.sends.is_empty() && self.queries.unsent() >= crate::knob!("QW_FACTMIN", 1) {
+        if !self.link.sends.is_empty() {
             self.queries.send_facts(&mut self.link);
         }
         mem::take(&mut self.link.sends)

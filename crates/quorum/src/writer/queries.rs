@@ -31,7 +31,6 @@ struct Query {
 pub(super) struct Queries {
     queries: BTreeMap<u64, Query>,
     unsent: (Vec<Ticket>, Vec<FactSet>),
-    unsent_since: Time,
     pending: usize,
 }
 
@@ -50,9 +49,6 @@ impl Queries {
             self.begin(link, vec![ticket], Request::Facts(vec![set]));
             return Ok(());
         }
-        if self.unsent.0.is_empty() {
-            self.unsent_since = link.now;
-        }
         self.unsent.0.push(ticket);
         self.unsent.1.push(set);
         if self.unsent.0.len() == SETS_PER_BATCH {
@@ -66,10 +62,6 @@ impl Queries {
         if !tickets.is_empty() {
             self.begin(link, tickets, Request::Facts(sets));
         }
-    }
-
-    pub fn unsent(&self) -> usize {
-        self.unsent.0.len()
     }
 
     pub fn awaits(&self, id: u64) -> bool {
@@ -90,9 +82,7 @@ impl Queries {
         for id in self.queries.keys().copied().collect::<Vec<_>>() {
             self.drive(link, id);
         }
-        if link.now >= self.unsent_since + Duration::from_millis(crate::knob!("QW_FACTHOLD", 0) as u64) {
-            self.send_facts(link);
-        }
+        self.send_facts(link);
     }
 
     pub fn ask_again(&mut self, replica: u8) {
