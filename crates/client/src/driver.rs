@@ -1,6 +1,6 @@
 //! Joins the protocol's state machine to the five links and to the callers that wait.
 
-use std::time::Instant;
+use std::{mem, time::Instant};
 
 use futures_channel::oneshot;
 use quorum::{Message, Operation, REPLICAS, Refusal, ReplicaSet, Role};
@@ -27,6 +27,8 @@ pub(crate) struct Driver {
     subscribers: Vec<mpsc::Sender<Event>>,
     courier: Courier,
     frame: Vec<u8>,
+    /// Since the last turn.
+    has_ticked: bool,
 }
 
 impl Driver {
@@ -39,6 +41,7 @@ impl Driver {
             subscribers: Vec::new(),
             courier,
             frame: Vec::new(),
+            has_ticked: false,
         }
     }
 
@@ -51,6 +54,7 @@ impl Driver {
 
     pub fn tick(&mut self) {
         self.machine.tick(self.started.elapsed());
+        self.has_ticked = true;
     }
 
     pub fn receive(&mut self, replica: u8, frames: &mut Deframer) {
@@ -78,7 +82,8 @@ impl Driver {
             }
         }
         let results = self.callers.take_results(&mut self.machine, now);
-        let sends = self.machine.take_sends();
+        let must_send = mem::take(&mut self.has_ticked) || !self.machine.sends_can_wait();
+        let sends = if must_send { self.machine.take_sends() } else { Vec::new() };
         let messages = sends.len();
         let links = self.queue(now, sends);
         self.courier.take(Round { links, messages, results });

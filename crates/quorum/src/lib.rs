@@ -4,6 +4,7 @@
 //! A [`Replica`] accepts updates, freezes channels, catches up and rejoins. A [`Writer`] is the client's
 //! side. Time only paces retries; no decision that keeps funds safe depends on it.
 
+mod cadence;
 mod channels;
 mod durable;
 mod effects;

@@ -7,12 +7,16 @@ use channel::{ChannelId, Invalid};
 use super::{acceptor, core::Core, fetcher::Want};
 use crate::{
     Answer, Change, Channel, Fact, FactSet, MAX_FACTS, Refusal,
+    cadence::Cadence,
     job::{Offered, ReplyTo, Work},
 };
 
-/// Facts that have passed their checks, and wait for a flush that something else needs.
+/// Facts that have passed their checks, and may wait for a flush that something else needs.
 #[derive(Default)]
-pub(super) struct Checked(Vec<(ReplyTo, Vec<Offered>)>);
+pub(super) struct Checked {
+    waiting: Vec<(ReplyTo, Vec<Offered>)>,
+    pub updates: Cadence,
+}
 
 /// The answer is yes only if every set is good. Good sets are kept either way.
 pub(super) fn take(core: &mut Core, reply: ReplyTo, sets: Vec<FactSet>) {
@@ -31,11 +35,20 @@ pub(super) fn take(core: &mut Core, reply: ReplyTo, sets: Vec<FactSet>) {
 
 impl Checked {
     pub fn push(&mut self, reply: ReplyTo, offered: Vec<Offered>) {
-        self.0.push((reply, offered));
+        self.waiting.push((reply, offered));
+    }
+
+    /// Amid many updates, a flush for facts alone would hold up the next. They then wait for it, or the tick.
+    pub fn write_unless_in_the_way(&mut self, core: &mut Core) {
+        if !self.updates.is_brisk(core.now)
+            || core.effects.writes.iter().any(|write| write.change.needs_flush())
+        {
+            self.write(core);
+        }
     }
 
     pub fn write(&mut self, core: &mut Core) {
-        for (reply, offered) in mem::take(&mut self.0) {
+        for (reply, offered) in mem::take(&mut self.waiting) {
             conclude(core, reply, offered);
         }
     }

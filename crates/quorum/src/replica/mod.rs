@@ -132,10 +132,7 @@ impl Replica {
     }
 
     pub fn take_effects(&mut self) -> Effects {
-        // A flush for facts alone would be in the next update's way, so they wait for one or for the tick.
-        if self.core.effects.writes.iter().any(|write| write.change.needs_flush()) {
-            self.checked_facts.write(&mut self.core);
-        }
+        self.checked_facts.write_unless_in_the_way(&mut self.core);
         mem::take(&mut self.core.effects)
     }
 
@@ -256,7 +253,10 @@ impl Replica {
             Request::Promise(epoch) => acceptor::promise(core, reply, epoch, false),
             Request::Announce(epoch) => acceptor::promise(core, reply, epoch, true),
             Request::Read { channel, epoch } => acceptor::read(core, reply, channel, epoch),
-            Request::Update(proposal, duties) => acceptor::accept(core, reply, proposal, duties),
+            Request::Update(proposal, duties) => {
+                self.checked_facts.updates.beat(core.now);
+                acceptor::accept(core, reply, proposal, duties);
+            }
             Request::Settle(saved) => {
                 saved.iter().for_each(|(id, receipt)| acceptor::settle(core, *id, receipt))
             }

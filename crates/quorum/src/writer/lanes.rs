@@ -77,6 +77,10 @@ impl Lanes {
         self.epoch.is_some()
     }
 
+    pub fn in_flight(&self) -> usize {
+        self.by_request.len()
+    }
+
     pub fn awaits(&self, id: u64) -> bool {
         self.by_request.contains_key(&id)
     }

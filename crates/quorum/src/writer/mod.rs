@@ -25,10 +25,15 @@ use self::{
     subscription::Subscription,
     takeover::{Takeover, Turn},
 };
-use crate::{Answer, Body, Event, FactSet, MAJORITY, Message, Refusal, ReplicaSet, Request, Role, Time};
+use crate::{
+    Answer, Body, Event, FactSet, MAJORITY, Message, Refusal, ReplicaSet, Request, Role, Time,
+    cadence::Cadence,
+};
 
 /// After this long an operation ends with an error, even if the replicas still answer pings.
 const GIVE_UP: Duration = Duration::from_secs(10);
+/// An update is three messages, so holding them adds at most about a ninth to its wait.
+const IN_FLIGHT_PER_HELD_SEND: usize = 3;
 
 /// Feed it events, then send [`Writer::take_sends`] and hand out [`Writer::take_results`].
 pub struct Writer {
@@ -36,6 +41,7 @@ pub struct Writer {
     role: Role,
     takeover: Takeover,
     lanes: Lanes,
+    updates: Cadence,
     queries: Queries,
     errands: Errands,
     subscription: Subscription,
@@ -53,6 +59,7 @@ impl Writer {
             link,
             role,
             lanes: Lanes::default(),
+            updates: Cadence::default(),
             queries: Queries::default(),
             errands: Errands::default(),
             subscription: Subscription::default(),
@@ -139,9 +146,17 @@ impl Writer {
         self.subscription.start();
     }
 
+    /// Whether the messages had better stay for more to join them, until the next tick at the latest.
+    ///
+    /// A packet and a flush cost much the same for one update as for ten. The messages held are a fixed share
+    /// of the updates in flight, so the delay is a small share of the wait at any load, and none at a light one.
+    pub fn sends_can_wait(&self) -> bool {
+        self.link.sends.len() < self.lanes.in_flight() / IN_FLIGHT_PER_HELD_SEND
+    }
+
     /// Each message goes to every replica of its set, and may be dropped.
     pub fn take_sends(&mut self) -> Vec<(ReplicaSet, Message)> {
-        if !self.link.sends.is_empty() {
+        if !self.link.sends.is_empty() || !self.updates.is_brisk(self.link.now) {
             self.queries.send_facts(&mut self.link);
         }
         mem::take(&mut self.link.sends)
@@ -169,7 +184,10 @@ impl Writer {
             Operation::Update { .. } | Operation::Facts { .. } if self.role != Role::Node => {
                 return Err(Refusal::Forbidden.into());
             }
-            Operation::Update { channel, step } => return self.lanes.submit(link, ticket, channel, step),
+            Operation::Update { channel, step } => {
+                self.updates.beat(link.now);
+                return self.lanes.submit(link, ticket, channel, step);
+            }
             Operation::Facts { channel, facts } => {
                 let set = FactSet { channel, receipt: self.lanes.take_receipt(channel), facts };
                 return self.queries.save_facts(link, ticket, set);

@@ -1,7 +1,7 @@
 //! Majority calls that need no epoch and no order: facts and reads.
 //!
-//! A revocation follows every update, so facts would be half of all messages. They go in batches instead,
-//! together with the next update, and share its packet and its flush.
+//! A revocation follows every update, so facts would be half of all messages. Under load they go in batches
+//! instead, together with the next update, and share its packet and its flush.
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
