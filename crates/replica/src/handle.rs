@@ -73,12 +73,13 @@ impl Handle {
         self.drive(|machine, now| machine.status(now))
     }
 
-    pub(crate) fn run(&self, job: Job) {
+    /// Returns the job's answer, to be sent.
+    pub(crate) fn run(&self, job: Job) -> Option<Action> {
         let (answer, outcome) = job.run(&self.0.signer, &self.0.history);
-        self.0.dispatcher.perform(answer.map(|(to, message)| Action::Send(to, message)));
         if let Some(outcome) = outcome {
             self.drive(|machine, now| machine.finished(now, outcome));
         }
+        answer.map(|(to, message)| Action::Send(to, message))
     }
 
     pub(crate) fn load(&self) -> Load {

@@ -9,7 +9,7 @@ use std::{
 };
 
 use parking_lot::{Mutex, MutexGuard};
-use quorum::{Address, Job, Message};
+use quorum::{Action, Address, Job, Message};
 
 use crate::Handle;
 
@@ -17,6 +17,8 @@ use crate::Handle;
 const MAX_LIGHT_JOBS: usize = 16_384;
 /// Each may take 60 ms and hold 150 KiB.
 const MAX_HEAVY_JOBS: usize = 512;
+/// About half a millisecond of a busy replica's work.
+const MAX_HELD_ANSWERS: usize = 8;
 /// By now the asker has asked again or asked elsewhere, so a replica that wakes from a pause skips its backlog.
 const STALE_AFTER: Duration = Duration::from_secs(2);
 /// On a full machine, heavy work gets about a tenth of the time that anything else does.
@@ -55,6 +57,9 @@ struct Queues {
     updates: VecDeque<(Instant, Job)>,
     /// The last to go idle is woken first, because its core still has the curve's tables in cache.
     idle: Vec<Thread>,
+    running: usize,
+    /// They wait for those of the other jobs, to share a packet.
+    answers: Vec<Action>,
 }
 
 impl Lane {
@@ -84,7 +89,10 @@ impl Lane {
             // A thread can wake unasked, and must then not be counted as idle.
             queues.idle.retain(|thread| thread.id() != me.id());
             match queues.first.pop_front().or_else(|| queues.updates.pop_front()) {
-                Some((queued, job)) if queued.elapsed() < STALE_AFTER => return Some(job),
+                Some((queued, job)) if queued.elapsed() < STALE_AFTER => {
+                    queues.running += 1;
+                    return Some(job);
+                }
                 Some(_) => {}
                 None => {
                     queues.idle.push(me.clone());
@@ -92,6 +100,19 @@ impl Lane {
                 }
             }
         }
+    }
+
+    /// Returns the answers to send now. They wait only while more than their own number are on the way.
+    fn finish(&self, answer: Option<Action>, can_wait: bool) -> Vec<Action> {
+        let mut guard = self.queues.lock();
+        let Some(queues) = guard.as_mut() else { return Vec::new() };
+        queues.running -= 1;
+        queues.answers.extend(answer);
+        let on_the_way = queues.running + queues.updates.len();
+        if can_wait && queues.answers.len() < on_the_way.min(MAX_HELD_ANSWERS) {
+            return Vec::new();
+        }
+        std::mem::take(&mut queues.answers)
     }
 
     fn close(&self) {
@@ -120,7 +141,9 @@ impl Workers {
                     lower_priority();
                 }
                 while let Some(job) = lane.pop() {
-                    replica.run(job);
+                    let can_wait = !is_heavy && job.is_for_update();
+                    let answer = replica.run(job);
+                    replica.dispatcher().perform(lane.finish(answer, can_wait));
                 }
             };
             let name = if is_heavy { "heavy-worker" } else { "worker" };
