@@ -1,4 +1,4 @@
-//! How often updates come, which tells whether a fact should wait to share the next one's packet and flush.
+//! How often work comes, which tells whether to wait for the next piece and share its packet or its flush.
 
 use std::time::Duration;
 
@@ -6,11 +6,11 @@ use crate::Time;
 
 /// About one flush. With longer gaps the disk is mostly idle, and a fact's own flush is in nobody's way.
 const BRISK_GAP: Duration = Duration::from_micros(500);
-/// A longer gap counts as this, so that a few updates make up for a night's quiet.
+/// A longer gap counts as this, so that a few beats make up for a night's quiet.
 const LULL: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
-pub(crate) struct Cadence {
+pub struct Cadence {
     last: Option<Time>,
     /// A moving average.
     usual_gap: Duration,
@@ -24,8 +24,13 @@ impl Cadence {
         };
     }
 
-    pub fn is_brisk(&self, now: Time) -> bool {
-        self.usual_gap < BRISK_GAP && self.last.is_some_and(|last| now < last + LULL)
+    pub fn is_faster_than(&self, gap: Duration, now: Time) -> bool {
+        self.usual_gap < gap && self.last.is_some_and(|last| now < last + LULL)
+    }
+
+    /// Whether updates come so fast that facts should go with the next one.
+    pub(crate) fn is_brisk(&self, now: Time) -> bool {
+        self.is_faster_than(BRISK_GAP, now)
     }
 }
 

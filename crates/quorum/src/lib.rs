@@ -20,6 +20,7 @@ mod report;
 mod summary;
 mod writer;
 
+pub use cadence::Cadence;
 pub use channels::Channels;
 pub use durable::{Change, Condition, History, Image, Meta, Write};
 pub use effects::{Action, Effects, Notice};

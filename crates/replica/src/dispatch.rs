@@ -8,7 +8,7 @@ use std::sync::Arc;
 use quorum::{Action, Address, Message};
 use tokio::sync::mpsc;
 
-use crate::{routes::Routes, watcher::Inbox, workers::Lanes};
+use crate::{lanes::Lanes, routes::Routes, watcher::Inbox};
 
 /// A replica sends itself a few messages for each freeze or look in progress.
 const MAX_OWN_MESSAGES: usize = 1 << 17;

@@ -6,6 +6,7 @@
 
 mod dispatch;
 mod handle;
+mod lanes;
 pub mod metrics;
 mod network;
 mod routes;

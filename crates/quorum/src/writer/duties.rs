@@ -50,8 +50,7 @@ pub(super) struct Roster {
 impl Roster {
     /// The replica that gets the duty now: one at first, and one more whenever it is late.
     pub fn assign(&mut self, link: &Link, duty: &mut Duty) -> Option<u8> {
-        let patience =
-            (self.usual * LATE_FACTOR).max(LEAST_PATIENCE) + PATIENCE_PER_SIGNATURE * duty.signatures as u32;
+        let patience = self.patience(duty);
         let late = link.now >= duty.since + doubled(patience, duty.laps, MOST_PATIENCE.max(patience));
         let untried = |tried: ReplicaSet| {
             replicas().filter(move |replica| {
@@ -76,6 +75,11 @@ impl Roster {
         duty.holders.insert(chosen);
         duty.tried.insert(chosen);
         Some(chosen)
+    }
+
+    /// How long the first holder has before it is late.
+    pub fn patience(&self, duty: &Duty) -> Duration {
+        (self.usual * LATE_FACTOR).max(LEAST_PATIENCE) + PATIENCE_PER_SIGNATURE * duty.signatures as u32
     }
 
     pub fn usual(&self) -> Duration {

@@ -23,8 +23,8 @@ use crate::{Answer, Epoch, Proposal, Refusal, ReplicaSet, Request, Stamp, Time, 
 /// About a quarter of a second of the cluster's capacity. A longer queue would only add to every wait.
 const MAX_PENDING: usize = 8192;
 
-/// A tick looks again at a request when it has grown half as old again, and at least this often. Looking at
-/// all of a backlog every millisecond would take the time that clearing it needs.
+/// A tick looks at a request once it could be late, then whenever it has grown half as old again, and at least
+/// this often. Looking at all of a backlog every millisecond would take the time that clearing it needs.
 const LONGEST_NAP: Duration = Duration::from_millis(100);
 
 /// A request in flight.
@@ -227,7 +227,11 @@ impl Lanes {
 
     fn begin_task(&mut self, link: &mut Link, channel: ChannelId, task: Task) {
         let id = link.next_id();
-        self.by_request.insert(id, Flight { channel, since: link.now, wake_at: link.now });
+        let nap = match &task {
+            Task::Save { save, .. } => save.patience(&self.roster).min(LONGEST_NAP),
+            Task::Read(_) => Duration::ZERO,
+        };
+        self.by_request.insert(id, Flight { channel, since: link.now, wake_at: link.now + nap });
         self.lanes.entry(channel).or_default().task = Some((id, task));
     }
 

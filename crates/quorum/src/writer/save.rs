@@ -1,6 +1,6 @@
 //! Getting one update saved: three shares, one check, and signatures if it has their commitment.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use channel::{CommitmentSignatures, Update};
 use signer::{LockedRelease, LockedSignatures, Release};
@@ -68,6 +68,11 @@ impl Save {
                 }
             }
         }
+    }
+
+    /// For this long after it is sent, only an answer can give it anything to do.
+    pub fn patience(&self, roster: &Roster) -> Duration {
+        self.check.iter().chain(&self.sign).map(|duty| roster.patience(duty)).min().unwrap_or_default()
     }
 
     pub fn has_all_answers(&self) -> bool {
