@@ -156,7 +156,8 @@ impl Writer {
 
     /// Each message goes to every replica of its set, and may be dropped.
     pub fn take_sends(&mut self) -> Vec<(ReplicaSet, Message)> {
-        if !self.link.sends.is_empty() || !self.updates.is_brisk(self.link.now) {
+        let is_quiet = self.queries.none_in_flight() && !self.updates.is_brisk(self.link.now);
+        if is_quiet || !self.link.sends.is_empty() {
             self.queries.send_facts(&mut self.link);
         }
         mem::take(&mut self.link.sends)

@@ -64,6 +64,10 @@ impl Queries {
         }
     }
 
+    pub fn none_in_flight(&self) -> bool {
+        self.queries.is_empty()
+    }
+
     pub fn awaits(&self, id: u64) -> bool {
         self.queries.contains_key(&id)
     }
