@@ -17,6 +17,8 @@ use crate::pending::Outcome;
 
 /// A turn with this many messages and results shows that they come faster than one at a time can go.
 const BUSY_ITEMS: usize = 8;
+/// Encrypting and writing this much takes longer than a wake-up, and would hold up other channels' answers.
+const BULK_BYTES: usize = 64 << 10;
 const MAX_WAITING_ROUNDS: usize = 16;
 
 /// What one turn has produced.
@@ -24,6 +26,7 @@ pub(crate) struct Round {
     /// Those with messages queued, in the order in which to write to them.
     pub links: Vec<Link>,
     pub messages: usize,
+    pub bytes: usize,
     pub results: Vec<(oneshot::Sender<Outcome>, Outcome)>,
 }
 
@@ -41,7 +44,7 @@ impl Courier {
 
     /// Makes the round on this thread or the courier's.
     pub fn take(&self, round: Round) {
-        if round.messages + round.results.len() < BUSY_ITEMS {
+        if round.messages + round.results.len() < BUSY_ITEMS && round.bytes < BULK_BYTES {
             round.make();
         } else if let Err(TrySendError::Full(round) | TrySendError::Disconnected(round)) =
             self.0.try_send(round)

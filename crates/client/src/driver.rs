@@ -85,16 +85,16 @@ impl Driver {
         let must_send = mem::take(&mut self.has_ticked) || !self.machine.sends_can_wait();
         let sends = if must_send { self.machine.take_sends() } else { Vec::new() };
         let messages = sends.len();
-        let links = self.queue(now, sends);
-        self.courier.take(Round { links, messages, results });
+        let (links, bytes) = self.queue(now, sends);
+        self.courier.take(Round { links, messages, bytes, results });
         for event in self.machine.take_events() {
             self.subscribers.retain(|subscriber| subscriber.try_send(event.clone()).is_ok());
         }
     }
 
-    /// Returns the links used, in the machine's order, which puts the replicas with a duty first.
-    fn queue(&mut self, now: quorum::Time, sends: Vec<(ReplicaSet, Message)>) -> Vec<Link> {
-        let mut used: Vec<Link> = Vec::new();
+    /// Returns the links used, in the machine's order, which puts the replicas with a duty first, and the bytes.
+    fn queue(&mut self, now: quorum::Time, sends: Vec<(ReplicaSet, Message)>) -> (Vec<Link>, usize) {
+        let (mut used, mut bytes) = (Vec::<Link>::new(), 0);
         for (to, Message { id, vector, body }) in sends {
             self.frame.clear();
             let encoded = encode_frame(&mut self.frame, id, &(vector, body), MAX_REQUEST_BYTES);
@@ -106,12 +106,13 @@ impl Driver {
                 } else if let Some(link) = &self.links[usize::from(replica)] {
                     // The machine sends again what a slow replica missed, if it is still needed.
                     let _ = link.queue_frame(&self.frame);
+                    bytes += self.frame.len();
                     if !used.iter().any(|used| used.is_same(link)) {
                         used.push(link.clone());
                     }
                 }
             }
         }
-        used
+        (used, bytes)
     }
 }
