@@ -46,6 +46,13 @@ impl Liveness {
         now.saturating_sub(self.answered[usize::from(replica)])
     }
 
+    /// How much longer it has been silent than a majority has.
+    pub fn lag(&self, replica: u8) -> Duration {
+        let mut answered = self.answered;
+        answered.sort_unstable();
+        answered[REPLICAS - MAJORITY].saturating_sub(self.answered[usize::from(replica)])
+    }
+
     pub fn is_live(&self, replica: u8, now: Time) -> bool {
         self.silence(replica, now) < SILENT_AFTER
     }

@@ -70,7 +70,7 @@ impl Roster {
         }
         self.rotation = (self.rotation + 1) % REPLICAS as u8;
         duty.since = link.now;
-        let chosen = untried(duty.tried).min_by_key(|replica| self.rank(*replica, link.now))?;
+        let chosen = untried(duty.tried).min_by_key(|replica| self.rank(*replica, link))?;
         self.load[usize::from(chosen)] += 1;
         duty.holders.insert(chosen);
         duty.tried.insert(chosen);
@@ -79,7 +79,7 @@ impl Roster {
 
     /// How long the first holder has before it is late.
     pub fn patience(&self, duty: &Duty) -> Duration {
-        (self.usual * LATE_FACTOR).max(LEAST_PATIENCE) + PATIENCE_PER_SIGNATURE * duty.signatures as u32
+        self.late_after() + PATIENCE_PER_SIGNATURE * duty.signatures as u32
     }
 
     pub fn usual(&self) -> Duration {
@@ -105,8 +105,16 @@ impl Roster {
         std::mem::take(&mut duty.holders).iter().for_each(|holder| self.load[usize::from(holder)] -= 1);
     }
 
-    fn rank(&self, replica: u8, now: Time) -> (bool, u32, u8) {
+    fn late_after(&self) -> Duration {
+        (self.usual * LATE_FACTOR).max(LEAST_PATIENCE)
+    }
+
+    /// All five answer every update, so one that has fallen silent shows it before any duty of its own is late.
+    /// Otherwise a late duty would often move to the other replica of a zone that has failed.
+    fn rank(&self, replica: u8, link: &Link) -> (bool, bool, u32, u8) {
         let index = usize::from(replica);
-        (now < self.benched_until[index], self.load[index], (replica + self.rotation) % REPLICAS as u8)
+        let is_silent = link.liveness.lag(replica) > self.late_after() / 2;
+        let is_benched = link.now < self.benched_until[index];
+        (is_silent, is_benched, self.load[index], (replica + self.rotation) % REPLICAS as u8)
     }
 }

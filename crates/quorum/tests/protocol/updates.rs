@@ -149,3 +149,21 @@ fn a_backlog_waits_in_the_writer_and_is_refused_unsent_when_the_majority_goes() 
     let saved = bench.save(0, A, step).unwrap();
     bench.check(A, &saved);
 }
+
+#[test]
+fn a_failed_zone_costs_an_update_one_late_duty_at_most_and_then_nothing() {
+    for survivors in [&[0, 1, 2], &[0, 1, 4], &[2, 3, 4], &[0, 3, 4]] {
+        let mut bench = Bench::new();
+        bench.advance(0, A, 0);
+        bench.connect_only(survivors);
+        let mut waits = Vec::new();
+        for _ in 0..150 {
+            bench.wait(2);
+            let before = bench.now;
+            bench.advance(0, A, 0);
+            waits.push((bench.now - before).as_millis());
+        }
+        // A duty is late after 2.1 ms, which the third tick sees.
+        assert!(waits[0] <= 3 && waits[1..].iter().all(|wait| *wait == 0), "{waits:?}");
+    }
+}
