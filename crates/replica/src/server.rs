@@ -5,11 +5,12 @@ use std::{
     path::PathBuf,
     sync::Arc,
     thread::{self, JoinHandle},
+    time::Duration,
 };
 
 use quorum::{Replica, Time};
 use signer::{Seed, Signer};
-use store::{Flusher, Opened, Owner};
+use store::{Flusher, Opened, Owner, Upkeep};
 use tokio::{
     net::TcpListener,
     signal::unix::{SignalKind, signal},
@@ -19,6 +20,8 @@ use tracing::{info, warn};
 use wire::{Credentials, ReplicaConfig};
 
 use crate::{Handle, dispatch::Dispatcher, metrics, network, watcher::Watcher, workers::Workers};
+
+const INSPECTION_POLL: Duration = Duration::from_millis(5);
 
 /// Why a replica does not start.
 #[derive(Debug, thiserror::Error)]
@@ -87,15 +90,16 @@ impl Server {
         );
 
         let signer = Arc::new(Signer::new(&Seed(config.seed.0), config.index, config.cluster.sweep_script()));
-        let history = store.history();
+        let (history, upkeep) = (store.history(), store.upkeep().clone());
         let (dispatcher, own_messages) = Dispatcher::new(config.index);
         let dispatcher = Arc::new(dispatcher);
         let after_flush = dispatcher.clone();
         let records = image.channels.values().cloned().collect();
         let flushes = metrics::Flushes::default();
         let flusher = Flusher::start(store, move |actions| after_flush.perform(actions), flushes.observer());
-        let machine =
+        let mut machine =
             Replica::new(config.index, signer.clone(), image, condition, rand::random(), Time::ZERO);
+        machine.hold_rejoin(!upkeep.is_inspected());
         let (lanes, inbox) = (dispatcher.lanes.clone(), dispatcher.watcher.clone());
         let replica = Handle::new(machine, flusher, dispatcher, signer.clone(), history.clone());
         let workers = Workers::start(lanes, &replica)?;
@@ -111,6 +115,7 @@ impl Server {
         };
         let ((stop, stopped), served) = (oneshot::channel(), replica.clone());
         let thread = thread::Builder::new().name("io".to_owned()).spawn(move || {
+            runtime.spawn(release_rejoin(upkeep, served.clone()));
             runtime.block_on(async {
                 tokio::select! {
                     () = network::serve(&config, credentials, listener, own_messages, &served) => {}
@@ -135,6 +140,13 @@ impl Drop for Server {
         }
         self.replica.stop();
     }
+}
+
+async fn release_rejoin(upkeep: Arc<Upkeep>, replica: Handle) {
+    while !upkeep.is_inspected() {
+        tokio::time::sleep(INSPECTION_POLL).await;
+    }
+    replica.drive(|machine, _| machine.hold_rejoin(false));
 }
 
 fn open_store(config: &ReplicaConfig) -> Result<Opened, Error> {

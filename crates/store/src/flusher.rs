@@ -17,7 +17,8 @@ use crate::{Chore, Result, Store, Upkeep, error::end_process};
 /// About a second of the heaviest load. A caller that must not block sheds work well before this.
 const MOST_QUEUED: usize = 1 << 17;
 
-/// After a start with no witness, chores leave the disk to the rejoin for this long.
+/// After a start with no witness, chores leave the disk to rejoins for half as long as opening took, up to
+/// this.
 const CHORES_HELD_BACK: Duration = Duration::from_millis(500);
 
 /// What one flush did.
@@ -147,8 +148,8 @@ impl Chores {
         let threads = Chore::ALL.map(|chore| {
             let (upkeep, stopping) = (upkeep.clone(), stopping.clone());
             let work = move || {
-                if !upkeep.inspection.has_passed() {
-                    thread::sleep(CHORES_HELD_BACK);
+                if !upkeep.is_inspected() {
+                    thread::sleep((upkeep.disk.open_for() / 2).min(CHORES_HELD_BACK));
                 }
                 while !stopping.load(Ordering::Acquire) {
                     if upkeep.is_due(chore) { upkeep.run(chore)? } else { thread::park() }

@@ -127,7 +127,7 @@ impl HistoryReader {
         let mut stored = Page::new(max);
         let (first, last) = (rows::key(channel, first), rows::key(channel, last));
         self.inspection
-            .finish()?
+            .history()?
             .scan(&first, &last, order, &mut |key, value| Ok(stored.push(rows::decode(key, value)?)))?;
         found.append(&mut stored.rows);
 

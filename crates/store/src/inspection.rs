@@ -20,9 +20,16 @@ use crate::{
 
 #[derive(Default)]
 pub(crate) struct Inspection {
-    /// Held while the checks run, and gone once they have passed or failed.
-    pending: Mutex<Option<Pending>>,
-    history: OnceLock<Arc<dyn Table>>,
+    /// First and apart, since a penalty or a peer's rejoin may be waiting to read it.
+    history: Check<Arc<dyn Table>>,
+    spares: Check<()>,
+}
+
+/// Made once, by the first thread that needs it, while any others wait.
+struct Check<T> {
+    /// Gone once the check has passed or failed.
+    pending: Mutex<Option<Arc<Pending>>>,
+    passed: OnceLock<T>,
 }
 
 /// What the start has left to check.
@@ -55,39 +62,62 @@ impl Pending {
         check_nothing_follows(&self.disk.read_segment(spare, usize::MAX)?, &self.salt, last)
     }
 
-    fn check(&self) -> Result<Arc<dyn Table>> {
+    fn check_spares(&self) -> Result<()> {
         self.spares.iter().try_for_each(|spare| self.check_spare(*spare))?;
+        self.segments.add_spares(&self.spares);
+        Ok(())
+    }
+
+    fn check_history(&self) -> Result<Arc<dyn Table>> {
         let history = self.disk.open_table(TableKind::History)?;
         if !self.chain.contains(&checkpoint::history_link(&*history)?) {
             return damaged("the history table does not belong with the log");
         }
-        self.segments.add_spares(&self.spares);
         Ok(history)
     }
 }
 
 impl Inspection {
     pub fn begin(&self, pending: Pending) {
-        *self.pending.lock() = Some(pending);
+        let pending = Arc::new(pending);
+        *self.history.pending.lock() = Some(pending.clone());
+        *self.spares.pending.lock() = Some(pending);
     }
 
     pub fn has_passed(&self) -> bool {
-        self.history.get().is_some()
+        self.spares.passed.get().is_some()
     }
 
-    /// Makes the checks, or waits for the thread that is making them. There is no other way to the history
-    /// table. Damaged files are set aside, so that the next start rebuilds the store.
-    pub fn finish(&self) -> Result<&Arc<dyn Table>> {
-        if !self.has_passed() {
+    /// There is no other way to the history table.
+    pub fn history(&self) -> Result<&Arc<dyn Table>> {
+        self.history.make(Pending::check_history)
+    }
+
+    pub fn finish(&self) -> Result<()> {
+        self.history()?;
+        self.spares.make(Pending::check_spares).copied()
+    }
+}
+
+impl<T> Default for Check<T> {
+    fn default() -> Self {
+        Self { pending: Mutex::default(), passed: OnceLock::new() }
+    }
+}
+
+impl<T> Check<T> {
+    /// Damaged files are set aside, so that the next start rebuilds the store.
+    fn make(&self, check: fn(&Pending) -> Result<T>) -> Result<&T> {
+        if self.passed.get().is_none() {
             let mut turn = self.pending.lock();
             if let Some(pending) = turn.take() {
-                match pending.check() {
-                    Ok(history) => _ = self.history.set(history),
+                match check(&pending) {
+                    Ok(passed) => _ = self.passed.set(passed),
                     Err(damage @ Error::Damaged(_)) => return pending.disk.set_aside().and(Err(damage)),
                     Err(error) => return Err(error),
                 }
             }
         }
-        self.history.get().ok_or_else(|| Error::Stopped("its files did not pass their checks".to_owned()))
+        self.passed.get().ok_or_else(|| Error::Stopped("its files did not pass their checks".to_owned()))
     }
 }

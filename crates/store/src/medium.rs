@@ -1,6 +1,6 @@
 //! What the store needs from a machine. The real ones are in `machine`, and the simulator's in `sim`.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use crate::Result;
 
@@ -29,6 +29,11 @@ pub trait Disk: Send + Sync {
 
     /// Verifies every checksum of a table, or makes an empty one.
     fn open_table(&self, kind: TableKind) -> Result<Arc<dyn Table>>;
+
+    /// The time since the folder was locked.
+    fn open_for(&self) -> Duration {
+        Duration::ZERO
+    }
 
     /// A slow disk is kept with less for the next start to read, at the price of more writing.
     fn is_slow(&self) -> bool;

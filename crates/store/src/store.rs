@@ -115,7 +115,7 @@ impl Store {
             self.upkeep.run(Chore::Checkpoint)?;
         }
         for write in writes {
-            if !self.upkeep.inspection.has_passed() && is_a_vote(&write.change) {
+            if !self.upkeep.is_inspected() && is_a_vote(&write.change) {
                 self.upkeep.inspect()?;
             }
             self.log.push(&(CHANGE, &write.change));

@@ -36,7 +36,7 @@ pub struct Upkeep {
     history: HistoryReader,
     segments: Arc<Segments>,
     records: Arc<dyn Table>,
-    pub(crate) inspection: Arc<Inspection>,
+    inspection: Arc<Inspection>,
     /// Held while the checkpoint is committed.
     waiting: Mutex<Option<Checkpoint>>,
     checkpoint_due: AtomicBool,
@@ -84,19 +84,24 @@ impl Upkeep {
             }
             Chore::Compaction => self.guarded(|| {
                 self.compaction_due.store(false, Ordering::Release);
-                self.inspection.finish()?.compact()?;
+                self.inspection.history()?.compact()?;
                 self.records.compact()
             }),
         }
     }
 
+    /// Whether every file has been checked. If not, the first chore or vote does it.
+    pub fn is_inspected(&self) -> bool {
+        self.inspection.has_passed()
+    }
+
     /// Finishes the checks that the start left for later.
     pub(crate) fn inspect(&self) -> Result<()> {
-        self.guarded(|| self.inspection.finish().map(drop))
+        self.guarded(|| self.inspection.finish())
     }
 
     fn commit(&self, checkpoint: &Checkpoint) -> Result<()> {
-        let history = self.inspection.finish()?.clone();
+        let history = self.inspection.history()?.clone();
         Tables { records: self.records.clone(), history }.commit(checkpoint)?;
         self.history.forget_frozen();
         self.segments.release_before(checkpoint.position.segment);

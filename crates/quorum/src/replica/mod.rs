@@ -156,6 +156,12 @@ impl Replica {
         self.follow_up();
     }
 
+    /// Keeps a rejoining replica doubted while its store is not ready to flush a vote. The flush would wait,
+    /// and with it every answer to a peer's rejoin.
+    pub fn hold_rejoin(&mut self, held: bool) {
+        self.rejoin.iter_mut().for_each(|rejoin| rejoin.held = held);
+    }
+
     /// Keeps a preimage, if the channel has an HTLC for it.
     pub fn learn_preimage(&mut self, id: ChannelId, preimage: Preimage) {
         if self.core.record(id).live_hashes().contains(&preimage.hash()) {

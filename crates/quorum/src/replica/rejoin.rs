@@ -26,6 +26,8 @@ pub(super) struct Rejoin {
     first_page_at: Option<Time>,
     too_many_lost: bool,
     channels_trusted: u64,
+    /// The first page is listed and copied, but not finished.
+    pub held: bool,
 }
 
 /// One page: first a quorum's summaries, then the records that add to this replica's.
@@ -69,6 +71,7 @@ impl Rejoin {
             first_page_at: None,
             too_many_lost: false,
             channels_trusted: 0,
+            held: false,
         }
     }
 
@@ -92,6 +95,7 @@ impl Rejoin {
     pub fn tick(&mut self, core: &mut Core) {
         match self.sweep.step(core) {
             Step::Waiting => {}
+            Step::Merged { .. } if self.held => {}
             Step::Merged { end: None, .. } => {
                 core.trusted.extend_to(None);
                 return core.commit(Change::Meta(Meta { trusted: true, blank: false, ..core.image.meta }));
@@ -108,7 +112,9 @@ impl Rejoin {
                 self.sweep.start_again_later(core);
             }
         }
-        self.tick_busy(core);
+        if !self.held {
+            self.tick_busy(core);
+        }
         if core.trusted.anything() {
             self.first_page_at.get_or_insert(core.now);
         }

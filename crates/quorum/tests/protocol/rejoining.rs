@@ -226,3 +226,18 @@ fn a_peer_that_sends_no_copies_does_not_hold_up_a_rejoin() {
     bench.wait(400);
     assert_eq!((bench.status(0).trust, bench.held.len()), (Trust::Trusted, 1));
 }
+
+#[test]
+fn a_held_rejoin_helps_the_others_and_gives_no_vote() {
+    let mut bench = Bench::new();
+    replicas().for_each(|index| bench.start(index, Condition::Unproven));
+    bench.replicas[0].as_mut().unwrap().hold_rejoin(true);
+    bench.wait(200);
+    bench.advance(0, A, 1);
+    bench.wait(200);
+    assert!(matches!(bench.status(0).trust, Trust::Doubted { channels_trusted: 0, .. }));
+    assert_eq!((bench.record(0, A).saved_count(), &bench.record(0, A).tail), (1, &None));
+    bench.replicas[0].as_mut().unwrap().hold_rejoin(false);
+    bench.wait(5);
+    assert_eq!(bench.status(0).trust, Trust::Trusted);
+}

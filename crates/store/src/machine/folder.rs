@@ -6,7 +6,7 @@ use std::{
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
@@ -31,6 +31,7 @@ pub(crate) struct Folder {
     /// The segment last written, kept open.
     writing: Mutex<Option<(u32, File)>>,
     pace: Pace,
+    opened: Instant,
 }
 
 impl Folder {
@@ -41,6 +42,7 @@ impl Folder {
             path: path.to_owned(),
             writing: Mutex::new(None),
             pace: Pace::default(),
+            opened: Instant::now(),
         })
     }
 
@@ -147,6 +149,10 @@ impl Disk for Folder {
             TableKind::History => HISTORY,
         };
         Ok(Arc::new(LsmTable::open(&self.path.join(name), kind, self.pace.clone())?))
+    }
+
+    fn open_for(&self) -> Duration {
+        self.opened.elapsed()
     }
 
     fn is_slow(&self) -> bool {

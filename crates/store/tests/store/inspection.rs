@@ -1,7 +1,7 @@
 //! The checks that a start with no witness leaves for later.
 
 use channel::ChannelId;
-use quorum::{Change, Condition, History};
+use quorum::{Change, Condition};
 use quorumwatch_store::{Chore, Error, Store, sim::Machine};
 
 use crate::{
@@ -37,11 +37,19 @@ fn rejoin_without_a_vote(store: &mut Store, model: &mut Model) {
 }
 
 #[test]
-fn history_and_spares_are_read_at_the_first_vote_read_or_chore() {
-    let first_uses: [fn(&mut Store, &mut Model); 4] = [
+fn history_is_read_without_waiting_for_the_spares() {
+    let (machine, model) = rebooted(0);
+    let store = machine.open_and_check_later().unwrap().store;
+    machine.take_bytes_read();
+    model.assert_history(&store.history());
+    assert!(machine.take_bytes_read() > 37 * 2000 && !store.upkeep().is_inspected());
+}
+
+#[test]
+fn history_and_spares_are_read_at_the_first_vote_or_chore() {
+    let first_uses: [fn(&mut Store, &mut Model); 3] = [
         save,
         |store, model| store.append([model.apply(traffic::meta(2, true))]).unwrap(),
-        |store, _| drop(store.history().rows_from(ChannelId(1), (0, 0), 1)),
         |store, _| store.upkeep().run(Chore::Segments).unwrap(),
     ];
     for (seed, first_use) in (0..).zip(first_uses) {
