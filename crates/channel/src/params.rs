@@ -42,9 +42,6 @@ pub struct Funding {
     pub txid: [u8; 32],
     pub vout: u16,
     pub value_sat: u64,
-    /// The chain's height before the funding transaction could have confirmed. A replica that learns of
-    /// the channel late looks for its close from here on.
-    pub height_hint: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

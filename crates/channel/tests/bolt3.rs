@@ -95,7 +95,7 @@ fn key_derivation() {
     let (inputs, expected) = (&vectors["inputs"], &vectors["expected"]);
     let [local, remote] =
         [Side::Holder, Side::Counterparty].map(|side| secrets(side, key(&inputs["base_secret"])));
-    let params = params(&local, &remote, Funding { txid: [0; 32], vout: 0, value_sat: 0, height_hint: 0 });
+    let params = params(&local, &remote, Funding { txid: [0; 32], vout: 0, value_sat: 0 });
     let secret = Secret(bytes(&inputs["per_commitment_secret"]));
     let point = secret.point().unwrap();
     assert_eq!(point.0, bytes(&inputs["per_commitment_point"]));
@@ -143,7 +143,7 @@ impl<'a> Channel<'a> {
         };
         let txid = channel["funding_txid"].as_str().unwrap().parse::<Txid>().unwrap().to_byte_array();
         let value_sat = int(&channel["funding_amount_satoshi"]);
-        let params = params(&local, &remote, Funding { txid, vout: 0, value_sat, height_hint: 0 });
+        let params = params(&local, &remote, Funding { txid, vout: 0, value_sat });
         assert_eq!(channel["obscuring_factor"], format!("{:012x}", tx::obscuring_factor(&params)));
         assert_eq!(channel["funding_witness_script"], tx::funding_script(&params).to_hex_string());
         let point = Point(bytes(&vectors["public_keys"]["local_per_commitment_point"]));

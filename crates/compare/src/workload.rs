@@ -53,7 +53,7 @@ impl Workload {
         let header = reader.header();
         let peer = |number: u32| {
             let (id, seed) = (ChannelId(number.into()), header.seed.rotate_left(32) ^ u64::from(number));
-            Peer::new(seed, id, signer.basepoints(id), number.is_multiple_of(2), HEIGHT)
+            Peer::new(seed, id, signer.basepoints(id), number.is_multiple_of(2))
         };
         let mut peers: Vec<_> = (0..header.channels).into_par_iter().map(peer).collect();
         let openings = peers.par_iter().map(|peer| Request::new(signer, peer.state())).collect();

@@ -26,17 +26,11 @@ impl Peer {
     ///
     /// Amounts and directions follow from `seed` alone, so give each channel its own. Keys and preimages
     /// follow from `id` as well.
-    pub fn new(
-        seed: u64,
-        id: ChannelId,
-        holder: Basepoints,
-        holder_is_funder: bool,
-        height_hint: u32,
-    ) -> Self {
+    pub fn new(seed: u64, id: ChannelId, holder: Basepoints, holder_is_funder: bool) -> Self {
         let identity = Identity { seed, id };
         let party = |keys| Party { keys, to_self_delay: TO_SELF_DELAY };
         let params = Arc::new(ChannelParams {
-            funding: Funding { txid: [0; 32], vout: 0, value_sat: FUNDING_SAT, height_hint },
+            funding: Funding { txid: [0; 32], vout: 0, value_sat: FUNDING_SAT },
             holder_is_funder,
             holder: party(holder),
             counterparty: party(identity.secrets().basepoints()),

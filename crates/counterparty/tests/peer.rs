@@ -11,7 +11,7 @@ fn holder() -> SideSecrets {
 }
 
 fn peer(seed: u64) -> Peer {
-    Peer::new(seed, ChannelId(5), holder().basepoints(), seed.is_multiple_of(2), 0)
+    Peer::new(seed, ChannelId(5), holder().basepoints(), seed.is_multiple_of(2))
 }
 
 /// Twenty HTLCs, half of them expiring at 100 and half at 200.

@@ -176,7 +176,7 @@ message! {
     Commitment = Commitment { number, to_holder_sat, to_counterparty_sat, fee_sat, htlcs }
     CommitmentSignatures = Signatures { commitment, htlcs }
     CounterpartyCommitment = CounterpartyCommitment { commitment, point }
-    Funding = Funding { txid, vout, value_sat, height_hint }
+    Funding = Funding { txid, vout, value_sat }
     HolderCommitment = HolderCommitment { commitment, counterparty_signatures }
     Htlc = Htlc { direction, amount_msat, payment_hash, cltv_expiry }
     Party = Party { keys, to_self_delay }

@@ -7,8 +7,6 @@ use tokio::runtime::Handle;
 
 /// Short beside the 500 ms in which a replica counts as away, and long enough not to spin.
 const RETRY_AFTER: Duration = Duration::from_millis(20);
-/// A funding transaction could confirm below today's tip after a reorg.
-const REORG_MARGIN: u32 = 6;
 
 #[derive(Clone)]
 pub(crate) struct Cluster {
@@ -40,16 +38,5 @@ impl Cluster {
         let work = work(self.clone());
         self.runtime.spawn(async move { sender.send(work.await).is_ok() });
         outcome.recv().unwrap_or(Err(Error::Stopped))
-    }
-
-    /// A height below any at which a funding transaction that is not out yet can confirm.
-    pub async fn height_hint(&self) -> u32 {
-        loop {
-            let statuses = self.writer.status().await;
-            match statuses.iter().flatten().filter_map(|status| status.chain.height).min() {
-                Some(height) => return height.saturating_sub(REORG_MARGIN),
-                None => tokio::time::sleep(RETRY_AFTER).await,
-            }
-        }
     }
 }

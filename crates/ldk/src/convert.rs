@@ -63,7 +63,7 @@ pub(crate) fn is_supported(channel_type: &ChannelTypeFeatures) -> bool {
     channel_type.supports_anchors_zero_fee_htlc_tx()
 }
 
-/// The height hint is left at 0. `None` until the channel has a peer's keys and a funding output.
+/// `None` until the channel has a peer's keys and a funding output.
 pub(crate) fn params(ldk: &ChannelTransactionParameters) -> Option<ChannelParams> {
     let (peer, outpoint) = (ldk.counterparty_parameters.as_ref()?, ldk.funding_outpoint?);
     Some(ChannelParams {
@@ -71,7 +71,6 @@ pub(crate) fn params(ldk: &ChannelTransactionParameters) -> Option<ChannelParams
             txid: outpoint.txid.to_byte_array(),
             vout: outpoint.index,
             value_sat: ldk.channel_value_satoshis,
-            height_hint: 0,
         },
         holder_is_funder: ldk.is_outbound_from_holder,
         // Each side selects the delay that the other must wait.
@@ -146,7 +145,7 @@ mod tests {
 
     #[test]
     fn the_fee_is_what_outputs_and_their_anchors_leave() {
-        let funding = Funding { txid: [0; 32], vout: 0, value_sat: 10_000, height_hint: 0 };
+        let funding = Funding { txid: [0; 32], vout: 0, value_sat: 10_000 };
         let one_sided = Commitment {
             number: 0,
             to_holder_sat: 8_000,

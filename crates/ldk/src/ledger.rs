@@ -189,7 +189,7 @@ mod tests {
             htlc: POINT,
         };
         let party = Party { keys, to_self_delay: 144 };
-        let funding = Funding { txid: [0; 32], vout: 0, value_sat: 1000, height_hint: 0 };
+        let funding = Funding { txid: [0; 32], vout: 0, value_sat: 1000 };
         let params = ChannelParams { funding, holder_is_funder: true, holder: party, counterparty: party };
         Ledger { stage: Stage::Open, params: Some(Arc::new(params)), ..Ledger::default() }
     }

@@ -50,11 +50,8 @@ async fn carry_out(desk: &Desk, channel: &Guarded, work: Option<Work>) -> Result
     Ok(())
 }
 
-async fn save(desk: &Desk, channel: &Guarded, mut step: Step) -> Result<(), Error> {
+async fn save(desk: &Desk, channel: &Guarded, step: Step) -> Result<(), Error> {
     let earlier_facts = desk.barrier.earlier_facts();
-    if let Some(params) = &mut step.open {
-        Arc::make_mut(params).funding.height_hint = desk.cluster.height_hint().await;
-    }
     match desk.cluster.insist(|writer| writer.update(channel.id, step.clone())).await {
         Ok(saved) => {
             earlier_facts.await;

@@ -89,7 +89,7 @@ impl Real {
             let previous = [None, opening, Some(saved)][usize::from(name.seq())];
             let peer = match previous {
                 Some(previous) => peers[&previous].next(1, variant),
-                None => Peer::new(variant.into(), ID, real.signer.basepoints(ID), true, 0).state(),
+                None => Peer::new(variant.into(), ID, real.signer.basepoints(ID), true).state(),
             };
             // Signing for the wrong point leaves an update well formed, and wrong.
             let point = real.signer.commitment_point(ID, peer.number() + u64::from(!name.is_valid()));

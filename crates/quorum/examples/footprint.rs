@@ -38,7 +38,7 @@ fn main() -> Result<(), Box<dyn Error>> {
 /// Steps with 2 HTLCs on average, each with the revocation that follows it.
 fn history(seed: u64, random: &mut impl Rng) -> Vec<(Step, Option<Fact>)> {
     let holder = SideSecrets::from_hash(Side::Holder, blake3::Hasher::new().finalize_xof());
-    let mut peer = Peer::new(seed, ChannelId(seed), holder.basepoints(), true, 0);
+    let mut peer = Peer::new(seed, ChannelId(seed), holder.basepoints(), true);
     let mut states = vec![peer.state()];
     for _ in 0..LONGEST_HISTORY {
         states.push(peer.advance((0..200).filter(|_| random.random_ratio(1, 100)).count(), 1000));

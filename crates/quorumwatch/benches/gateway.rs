@@ -59,7 +59,7 @@ fn prepare(writer: &Writer, load: &Load) -> Vec<(ChannelId, Vec<Step>)> {
     let channel = |_| {
         let keys = writer.new_channel().wait().unwrap();
         let points = writer.points(keys.id, 0, load.steps_each as u32 + 1).wait().unwrap();
-        let mut peer = Peer::new(keys.id.0, keys.id, keys.basepoints, false, 0);
+        let mut peer = Peer::new(keys.id.0, keys.id, keys.basepoints, false);
         let mut steps = vec![peer.state().step(points[0])];
         steps.extend(points[1..].iter().map(|&point| peer.advance(load.htlcs, 5_000).step(point)));
         (keys.id, steps)

@@ -32,7 +32,7 @@ struct Case {
 impl Case {
     fn new(htlcs: usize) -> Self {
         let (signer, mut previous) = (signer(0), None);
-        let mut peer = Peer::new(0, ID, signer.basepoints(ID), true, 0);
+        let mut peer = Peer::new(0, ID, signer.basepoints(ID), true);
         loop {
             let step = peer.state().step(signer.commitment_point(ID, peer.number()));
             let update = Update::after(ID, previous.as_ref(), step);

@@ -142,7 +142,7 @@ impl World {
         let open = Vec::from_iter(open);
         if open.len() < self.plan.open_channels && self.channels.len() < MOST_CHANNELS {
             let id = ChannelId(self.dice.bits());
-            let peer = Peer::new(self.dice.bits(), id, self.signer.basepoints(id), self.dice.percent(50), 0);
+            let peer = Peer::new(self.dice.bits(), id, self.signer.basepoints(id), self.dice.percent(50));
             if let Some(on_chain) = &mut self.chain {
                 on_chain.chain.fund([(chain::funding(&peer.state()), peer.funding_output())]);
             }

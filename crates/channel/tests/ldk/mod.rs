@@ -28,7 +28,7 @@ pub fn random_params(both: &[SideSecrets; 2], rng: &mut impl Rng) -> ChannelPara
     let [holder, counterparty] = both
         .each_ref()
         .map(|secrets| Party { keys: secrets.basepoints(), to_self_delay: rng.random_range(1..2016) });
-    let funding = Funding { txid: rng.random(), vout: rng.random(), value_sat: 1 << 30, height_hint: 0 };
+    let funding = Funding { txid: rng.random(), vout: rng.random(), value_sat: 1 << 30 };
     ChannelParams { funding, holder_is_funder: rng.random(), holder, counterparty }
 }
 

@@ -43,7 +43,7 @@ fn our_commitment_is_paid_for_by_its_anchor_and_swept_after_the_delay() {
 /// Anyone can open a channel and never publish its funding, and the node then gives up on it.
 fn close_with_no_funding(world: &mut World) -> (ChannelId, bitcoin::TxOut) {
     let id = ChannelId(1);
-    let peer = Peer::new(1, id, world.signer().basepoints(id), false, 0);
+    let peer = Peer::new(1, id, world.signer().basepoints(id), false);
     let output = peer.funding_output();
     world.open_unfunded(peer);
     world.close(&[id], 6);

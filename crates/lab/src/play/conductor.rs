@@ -78,7 +78,7 @@ impl Conductor<'_> {
                 .note("The trace's faults were left out, since the player did not start the cluster.".into());
         }
         let trace = (Reader::open(&options.trace)?, stage.chain.tip()?.height);
-        let open_s = self.open(&mut planner, script.header.channels, trace.1)?;
+        let open_s = self.open(&mut planner, script.header.channels)?;
         let mut account = Account { open_s, ..Account::default() };
         self.fetch_points(&mut planner)?;
         let touched = script.touched();
@@ -113,10 +113,10 @@ impl Conductor<'_> {
     }
 
     /// Opens the channels that the trace starts with, and returns the seconds it took.
-    fn open(&self, planner: &mut Planner, channels: u32, height: u32) -> Result<f64> {
+    fn open(&self, planner: &mut Planner, channels: u32) -> Result<f64> {
         self.say(&format!("opening {channels} channels"));
         let started = Instant::now();
-        let order = |ch| Order { place: 0, t: 0.0, ch, op: Request::Open, htlcs: 0, height };
+        let order = |ch| Order { place: 0, t: 0.0, ch, op: Request::Open, htlcs: 0, height: 0 };
         self.in_bulk(planner, (0..channels).map(order));
         let open = (0..channels).filter(|&ch| self.traffic.saved(ch).is_some()).count();
         ensure!(open == channels as usize, "the cluster opened only {open} of {channels} channels");

@@ -34,7 +34,7 @@ pub struct Order {
     pub ch: u32,
     pub op: Request,
     pub htlcs: u16,
-    /// The chain's height at `t` for an opening, and otherwise the height at which new HTLCs expire.
+    /// The height at which new HTLCs expire.
     pub height: u32,
 }
 
@@ -121,7 +121,7 @@ impl Planner {
         let keys = fetch(stage, &openings, |writer, _| writer.new_channel())?;
         let open = |(order, keys): (&&Order, &ChannelKeys)| {
             let seed = self.seed.wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(order.ch.into());
-            let peer = Peer::new(seed, keys.id, keys.basepoints, order.ch % 2 == 0, order.height);
+            let peer = Peer::new(seed, keys.id, keys.basepoints, order.ch % 2 == 0);
             (peer.state(), (tx::funding_outpoint(peer.params()), peer.funding_output()))
         };
         let (states, outputs): (Vec<_>, Vec<_>) =

@@ -136,7 +136,7 @@ impl Bench {
     }
 
     pub fn opening(&mut self, id: ChannelId) -> Step {
-        let peer = Peer::new(id.0, id, self.signer().basepoints(id), true, 0);
+        let peer = Peer::new(id.0, id, self.signer().basepoints(id), true);
         let step = peer.state().step(self.signer().commitment_point(id, 0));
         self.peers.insert(id, peer);
         step

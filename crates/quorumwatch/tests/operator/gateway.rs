@@ -87,7 +87,7 @@ fn the_largest_update_goes_through_and_an_outage_is_reported() {
         let keys = new_channel(channel.clone()).await.unwrap();
         let points: Vec<Point> = Proto::from_proto(keys.points).unwrap();
         let basepoints = Basepoints::from_proto(keys.basepoints).unwrap();
-        let mut peer = Peer::new(1, ChannelId(keys.channel), basepoints, true, 0);
+        let mut peer = Peer::new(1, ChannelId(keys.channel), basepoints, true);
         let client = GatewayClient::new(channel.clone());
         let update = async |step: &Step| {
             let request = pb::UpdateRequest { channel: keys.channel, step: step.to_proto() };

@@ -80,7 +80,7 @@ impl Site {
 /// Opens a channel, and moves it to state 1 with that many HTLCs.
 pub fn open(writer: &Writer, seed: u64, htlcs: usize) -> Peer {
     let keys = writer.new_channel().wait().unwrap();
-    let mut peer = Peer::new(seed, keys.id, keys.basepoints, false, 0);
+    let mut peer = Peer::new(seed, keys.id, keys.basepoints, false);
     writer.open(keys.id, peer.state().step(keys.points[0])).wait().unwrap();
     writer.update(keys.id, peer.advance(htlcs, 5_000).step(keys.points[1])).wait().unwrap();
     peer

@@ -142,7 +142,7 @@ pub struct Channel {
 impl Channel {
     pub async fn open(writer: &Writer) -> Self {
         let keys = settled(|| writer.new_channel()).await.unwrap();
-        let peer = Peer::new(keys.id.0, keys.id, keys.basepoints, true, 0);
+        let peer = Peer::new(keys.id.0, keys.id, keys.basepoints, true);
         let step = peer.state().step(keys.points[0]);
         let saved = settled(|| writer.open(keys.id, step.clone())).await.unwrap();
         assert_eq!((saved.seq, saved.secret, saved.next_point), (0, None, keys.points[1]));

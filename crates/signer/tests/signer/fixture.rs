@@ -34,8 +34,7 @@ pub struct Channel {
 impl Channel {
     pub fn unopened(id: u64) -> Self {
         let signers = signers(1);
-        let peer =
-            Peer::new(id, ChannelId(id), signers[0].basepoints(ChannelId(id)), id.is_multiple_of(2), 0);
+        let peer = Peer::new(id, ChannelId(id), signers[0].basepoints(ChannelId(id)), id.is_multiple_of(2));
         Self { signers, peer, saved: None }
     }
 

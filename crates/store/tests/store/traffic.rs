@@ -29,7 +29,7 @@ fn params(id: ChannelId) -> Arc<ChannelParams> {
     let key = Point(noise(id, 0, 1));
     let keys = Basepoints { funding: key, revocation: key, payment: key, delayed_payment: key, htlc: key };
     let party = Party { keys, to_self_delay: 144 };
-    let funding = Funding { txid: noise(id, 0, 2), vout: 0, value_sat: FUNDING_SAT, height_hint: 1 };
+    let funding = Funding { txid: noise(id, 0, 2), vout: 0, value_sat: FUNDING_SAT };
     Arc::new(ChannelParams { funding, holder_is_funder: true, holder: party, counterparty: party })
 }
 

@@ -27,7 +27,7 @@ pub fn without_anchors(commitment: &Transaction) -> u64 {
 impl World {
     pub fn open(&mut self) -> ChannelId {
         let id = ChannelId(self.remotes.len() as u64 + 1);
-        self.open_with(Peer::new(id.0, id, self.signer().basepoints(id), id.0.is_multiple_of(2), 0))
+        self.open_with(Peer::new(id.0, id, self.signer().basepoints(id), id.0.is_multiple_of(2)))
     }
 
     pub fn open_with(&mut self, peer: Peer) -> ChannelId {
