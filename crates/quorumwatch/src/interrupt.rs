@@ -25,7 +25,7 @@ pub fn exit_after(clean_up: impl FnOnce() + Send + 'static) -> anyhow::Result<()
     std::thread::spawn(move || {
         if let Ok(signal) = caught.recv() {
             clean_up();
-            eprintln!("interrupted");
+            crate::output::note("interrupted");
             std::process::exit(128 + signal);
         }
     });

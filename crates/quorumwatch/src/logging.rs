@@ -40,7 +40,9 @@ pub fn start(args: &Args, default: &str) -> anyhow::Result<()> {
         // The complaint about the filter has to be logged too.
         Err(error) => (EnvFilter::new("error"), Err(error)),
     };
-    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
+    // It would report a closed standard error there, and panic.
+    let logs =
+        tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr).log_internal_errors(false);
     match args.log_format {
         Format::Text => logs.with_ansi(stderr().is_terminal()).with_target(false).init(),
         Format::Json => logs.json().flatten_event(true).init(),
@@ -51,7 +53,7 @@ pub fn start(args: &Args, default: &str) -> anyhow::Result<()> {
 /// Prints the error that ends the process, with its causes, on one line.
 pub fn report_fatal(args: &Args, error: &anyhow::Error) {
     match args.log_format {
-        Format::Text => eprintln!("error: {error:#}"),
+        Format::Text => crate::output::note(format_args!("error: {error:#}")),
         Format::Json => tracing::error!("{error:#}"),
     }
 }

@@ -1,10 +1,14 @@
 //! The `quorumwatch` command line.
 
+// These panic on a closed pipe, and `output` does not.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 mod channel_names;
 mod commands;
 mod interrupt;
 mod logging;
 mod operator;
+mod output;
 mod scratch;
 mod text;
 

@@ -1,10 +1,6 @@
 //! Numbers, lists and tables as people read them.
 
-use std::{
-    fmt::Display,
-    io::{self, ErrorKind, Write},
-    path::Path,
-};
+use std::{fmt::Display, path::Path};
 
 use comfy_table::{CellAlignment, Table, presets};
 use num_format::{Locale, ToFormattedString};
@@ -50,14 +46,6 @@ pub fn table<const N: usize>(
         }
     }
     table.trim_fmt()
-}
-
-/// Like `println!`, but a reader that has seen enough, such as `head`, is no error. Says whether it reads on.
-pub fn print(text: impl Display) -> io::Result<bool> {
-    match writeln!(io::stdout(), "{text}") {
-        Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(false),
-        written => written.map(|()| true),
-    }
 }
 
 /// A path as one word of a shell command.

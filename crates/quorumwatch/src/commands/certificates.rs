@@ -4,6 +4,8 @@ use std::path::PathBuf;
 
 use wire::{IDENTITY_FILE, RotationStep, TRUSTED_FILE};
 
+use crate::output::say;
+
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -34,6 +36,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             RotationStep::Retired => ("Step 3 of 3: the old authority is no longer trusted.", ""),
         },
     };
-    println!("{done}\nCopy {TRUSTED_FILE} and {IDENTITY_FILE} from each bundle to its host.{next}");
+    say!("{done}\nCopy {TRUSTED_FILE} and {IDENTITY_FILE} from each bundle to its host.{next}")?;
     Ok(())
 }

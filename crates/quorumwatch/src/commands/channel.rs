@@ -8,7 +8,8 @@ use serde::Serialize;
 use crate::{
     channel_names::ChannelName,
     operator::{Bundle, all_channels, by_name, outpoint},
-    text::{self, count, grouped, table},
+    output,
+    text::{count, grouped, table},
 };
 
 #[derive(clap::Args)]
@@ -144,7 +145,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         }
     };
     if !output.is_empty() {
-        text::print(output.join("\n"))?;
+        output::print(output.join("\n"))?;
     }
     Ok(())
 }

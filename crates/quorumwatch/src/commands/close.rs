@@ -12,7 +12,8 @@ use tokio::time::{Instant, sleep, timeout_at};
 use crate::{
     channel_names::{ChannelName, read_list},
     operator::{Bundle, all_channels, by_name},
-    text::{self, count, grouped},
+    output::{self, say},
+    text::{count, grouped},
 };
 
 /// Enough to fill the replicas' batches, and well under what they refuse as overload.
@@ -53,7 +54,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let (_, operator) = args.bundle.connect().await?;
     let ids = resolve(&operator, &names).await?;
     if args.dry_run {
-        text::print(ids.iter().map(ChannelId::to_string).collect::<Vec<_>>().join("\n"))?;
+        output::print(ids.iter().map(ChannelId::to_string).collect::<Vec<_>>().join("\n"))?;
         return Ok(());
     }
 
@@ -66,12 +67,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         count(ids.len() as u64, "channel"),
         first_few(&failures)
     );
-    text::print(format_args!(
+    say!(
         "Froze {} in {:.2} s. The cluster now works to confirm each close within {}.",
         count(ids.len() as u64, "channel"),
         started.elapsed().as_secs_f64(),
         count(args.within.into(), "block")
-    ))?;
+    )?;
     Ok(())
 }
 
@@ -119,7 +120,9 @@ async fn close_all(
         match operator.close(id, within).await {
             Err(error) if error.is_transient() => {
                 told.call_once(|| {
-                    bar.suspend(|| eprintln!("Retrying for up to {patience:?}, after: {error}"))
+                    bar.suspend(|| {
+                        output::note(format_args!("Retrying for up to {patience:?}, after: {error}"))
+                    })
                 });
             }
             result => return result,

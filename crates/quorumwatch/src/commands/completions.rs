@@ -1,5 +1,7 @@
 //! Prints a shell's completion script.
 
+use std::io::Write;
+
 use clap::CommandFactory;
 
 #[derive(clap::Args)]
@@ -8,6 +10,9 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    clap_complete::generate(args.shell, &mut crate::Cli::command(), "quorumwatch", &mut std::io::stdout());
+    // The generator panics when a write fails.
+    let mut script = Vec::new();
+    clap_complete::generate(args.shell, &mut crate::Cli::command(), "quorumwatch", &mut script);
+    crate::output::write(|mut stdout| stdout.write_all(&script))?;
     Ok(())
 }

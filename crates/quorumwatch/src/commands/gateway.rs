@@ -9,6 +9,8 @@ use tokio::{
 };
 use wire::ClientConfig;
 
+use crate::output::say;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The node's bundle
@@ -25,7 +27,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let listener =
         TcpListener::bind(args.listen).await.with_context(|| format!("cannot listen on {}", args.listen))?;
     let mut terminate = signal(SignalKind::terminate())?;
-    println!("listening on {}", listener.local_addr()?);
+    say!("listening on {}", listener.local_addr()?)?;
     tokio::select! {
         result = gateway::serve(listener, &config) => result,
         _ = terminate.recv() => Ok(()),

@@ -1,11 +1,14 @@
 //! `quorumwatch replay`: plays a trace against a cluster, and checks every promise.
 
-use std::{io::Write, path::PathBuf, time::Duration};
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::ensure;
 use lab::{News, Replay, ReplayOptions, Target};
 
-use crate::interrupt;
+use crate::{
+    interrupt,
+    output::{self, say},
+};
 
 /// A line of progress for every so many seconds of the trace.
 const PULSES_APART: u64 = 5;
@@ -52,10 +55,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let report = replay.play(|news| match news {
         News::Event(_) => {}
         News::Pulse(pulse) if !((pulse.t / 1000.0) as u64).is_multiple_of(PULSES_APART) => {}
-        // Nobody reading the progress is no reason to stop.
-        _ => drop(writeln!(std::io::stderr(), "{news}")),
+        _ => output::note(news),
     })?;
-    let _ = writeln!(std::io::stdout(), "{report}\nThe report and the record are in {}", args.out.display());
+    say!("{report}\nThe report and the record are in {}", args.out.display())?;
     ensure!(report.passed(), "the run broke a promise");
     Ok(())
 }

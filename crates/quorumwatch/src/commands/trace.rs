@@ -6,6 +6,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, anyhow, ensure};
 use trace::{Load, Scenario, Size};
 
+use crate::output::{self, say};
+
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -75,22 +77,24 @@ fn generate(args: Generate) -> anyhow::Result<()> {
         Some(path) => File::create(path)
             .and_then(|file| prepared.write(file))
             .with_context(|| format!("cannot write {}", path.display()))?,
-        None => prepared.write(std::io::stdout().lock()).context("cannot write the trace")?,
+        None => output::write(|stdout| prepared.write(stdout))
+            .context("cannot write the trace")?
+            .unwrap_or_default(),
     };
-    notes.iter().for_each(|note| eprintln!("note: {note}"));
+    notes.iter().for_each(|note| output::note(format_args!("note: {note}")));
     Ok(())
 }
 
 fn validate(path: &Path) -> anyhow::Result<()> {
     let trace::Summary { channels, events, updates, faults, duration_ms, .. } = trace::validate(path)?;
     let seconds = duration_ms / 1000.0;
-    println!("{channels} channels, {events} events over {seconds:.1} s: {updates} updates, {faults} faults");
+    say!("{channels} channels, {events} events over {seconds:.1} s: {updates} updates, {faults} faults")?;
     Ok(())
 }
 
 fn check(dir: &Path) -> anyhow::Result<()> {
     let report = trace::judge(dir)?;
-    print!("{report}");
+    output::print(report.to_string().trim_end())?;
     ensure!(report.passed(), "the run broke a promise");
     Ok(())
 }

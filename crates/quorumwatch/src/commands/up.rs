@@ -9,7 +9,7 @@ use std::{
 use lab::{Cluster, ClusterOptions};
 use wire::Member;
 
-use crate::{interrupt, scratch::Scratch};
+use crate::{interrupt, output::say, scratch::Scratch};
 
 const WATCH_EVERY: Duration = Duration::from_millis(250);
 
@@ -31,7 +31,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let scratch = Scratch::or_temporary(args.dir)?;
     let options = ClusterOptions::new(std::env::current_exe()?, scratch.path());
     let cluster = Cluster::start(&ClusterOptions { channels: args.channels, ..options })?;
-    introduce(&cluster, &scratch, args.mine_every);
+    if !introduce(&cluster, &scratch, args.mine_every)? {
+        return Ok(());
+    }
 
     let (mut last_block, mut crashes) = (Instant::now(), Vec::new());
     while interrupted.recv_timeout(WATCH_EVERY) == Err(RecvTimeoutError::Timeout) {
@@ -43,29 +45,30 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         crashes.iter().filter(|crash| !earlier.contains(crash)).for_each(|crash| tracing::warn!("{crash}"));
     }
     cluster.stop();
-    println!("Stopped.");
+    say!("Stopped.")?;
     Ok(())
 }
 
-fn introduce(cluster: &Cluster, scratch: &Scratch, mine_every: u32) {
+/// Says whether anyone read to the end.
+fn introduce(cluster: &Cluster, scratch: &Scratch, mine_every: u32) -> std::io::Result<bool> {
     let layout = cluster.layout();
-    println!("Five replicas and a simulated chain are up.\n");
+    say!("Five replicas and a simulated chain are up.\n")?;
     for (index, replica) in layout.replicas.iter().enumerate() {
         let metrics = replica.metrics.map(|address| format!("http://{address}/metrics")).unwrap_or_default();
-        println!("  replica {index}  zone {}  {}  {metrics}", replica.zone, replica.address);
+        say!("  replica {index}  zone {}  {}  {metrics}", replica.zone, replica.address)?;
     }
     let blocks =
         if mine_every == 0 { "no blocks".to_owned() } else { format!("a block every {mine_every} s") };
-    println!("  chain      {}  {blocks}", layout.chain.url);
-    println!("  logs       {}", scratch.path().join("logs").display());
+    say!("  chain      {}  {blocks}", layout.chain.url)?;
+    say!("  logs       {}", scratch.path().join("logs").display())?;
     let [node, operator] =
         [Member::Node, Member::Operator].map(|member| crate::text::quoted(&cluster.bundle(member)));
-    println!(
+    say!(
         "\nIn another terminal:\n
   quorumwatch status --dir {operator}
   quorumwatch gateway --dir {node}
   quorumwatch trace generate --ci --out trace.jsonl
   quorumwatch replay trace.jsonl --out run --cluster {node}
 \nCtrl-C stops the cluster and removes its data."
-    );
+    )
 }

@@ -3,4 +3,5 @@
 mod commands;
 mod gateway;
 mod init;
+mod pipes;
 mod support;

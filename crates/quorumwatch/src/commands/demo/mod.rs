@@ -2,7 +2,6 @@
 
 use std::{
     fs::{self, File},
-    io::Write,
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
 };
@@ -11,7 +10,7 @@ use anyhow::{anyhow, ensure};
 use lab::{Replay, ReplayOptions, Target};
 use trace::{Scenario, Size};
 
-use crate::{interrupt, scratch::Scratch};
+use crate::{interrupt, output::say, scratch::Scratch};
 
 const SCENARIO: &str = include_str!("demo.scenario");
 /// With fewer, five replicas and their counterparties cannot share 3,000 updates a second.
@@ -28,7 +27,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let scratch = Scratch::or_temporary(args.out.clone())?;
     let out = scratch.path().to_owned();
     let trace = write_trace(&out)?;
-    say("starting five replicas and a simulated chain");
+    say!("starting five replicas and a simulated chain")?;
     let target = Target::Local { binary: std::env::current_exe()?, keep: false };
     let replay = Replay::prepare(ReplayOptions { settle: true, ..ReplayOptions::new(trace, out, target) })?;
 
@@ -39,17 +38,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         cluster.iter().for_each(|cluster| cluster.stop());
         also_remove_scratch();
     })?;
-    let report = replay.play(|news| say(news));
+    let report = replay.play(|news| drop(say!("{news}")));
     remove_scratch();
 
     let report = report?;
-    say(format_args!("\n{report}"));
+    say!("\n{report}")?;
     match args.out {
-        Some(out) => say(format_args!("Everything is stopped. See {}", out.join("report.html").display())),
+        Some(out) => say!("Everything is stopped. See {}", out.join("report.html").display())?,
         None => {
-            say("Everything is stopped and removed. With --out DIR, the record and a page of charts stay.")
+            say!("Everything is stopped and removed. With --out DIR, the record and a page of charts stay.")?
         }
-    }
+    };
     ensure!(report.passed(), "the run broke a promise");
     Ok(())
 }
@@ -61,9 +60,4 @@ fn write_trace(out: &Path) -> anyhow::Result<PathBuf> {
     let scenario = Scenario::read(&scenario, if is_large { Size::Full } else { Size::Ci })?;
     scenario.prepare().map_err(|cause| anyhow!(cause))?.write(File::create(&trace)?)?;
     Ok(trace)
-}
-
-/// Unlike `println!`, this does not panic when the reader has gone.
-fn say(line: impl std::fmt::Display) {
-    let _ = writeln!(std::io::stdout(), "{line}");
 }

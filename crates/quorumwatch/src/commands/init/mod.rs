@@ -16,7 +16,10 @@ use claims::Reserve;
 use signer::{Seed, Signer};
 use wire::{ClusterFile, ClusterId, Member, SeedBytes};
 
-use crate::text::{count, grouped, quoted};
+use crate::{
+    output::say,
+    text::{count, grouped, quoted},
+};
 
 const SAMPLE_LAYOUT: &str = include_str!("layout.toml");
 const LOCAL_FIRST_PORT: u16 = 9750;
@@ -41,7 +44,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     if args.sample_layout {
-        print!("{SAMPLE_LAYOUT}");
+        say!("{}", SAMPLE_LAYOUT.trim_end())?;
         return Ok(());
     }
     // Everything that can be refused is refused before the first file is written.
@@ -57,17 +60,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
 
-    println!("Created cluster {cluster} on {} in {}\n", layout.network, args.dir.display());
-    print_bundles(&layout);
+    say!("Created cluster {cluster} on {} in {}\n", layout.network, args.dir.display())?;
+    print_bundles(&layout)?;
     print_fee_wallet(&args, &layout, cluster)?;
-    println!("\nBack up {} now, once: its seed holds every channel's keys.", args.dir.display());
+    say!("\nBack up {} now, once: its seed holds every channel's keys.", args.dir.display())?;
     if units.is_empty() {
-        print_local_commands(&args.dir);
+        print_local_commands(&args.dir)?;
     } else {
         if let Some(file) = &layout.chain.password_file {
-            println!("Put Bitcoin Core's RPC password in {file:?} in each replica's bundle.");
+            say!("Put Bitcoin Core's RPC password in {file:?} in each replica's bundle.")?;
         }
-        println!("Copy each bundle to {}/ on its host, and enable the unit in it.", systemd::BUNDLES);
+        say!("Copy each bundle to {}/ on its host, and enable the unit in it.", systemd::BUNDLES)?;
     }
     Ok(())
 }
@@ -102,13 +105,14 @@ fn local_layout() -> ClusterFile {
     layout
 }
 
-fn print_bundles(layout: &ClusterFile) {
+fn print_bundles(layout: &ClusterFile) -> anyhow::Result<()> {
     for (entry, member) in layout.replicas.iter().zip(Member::all()) {
-        println!("  {member}/   for {} in zone {}; holds the seed", entry.address, entry.zone.escape_debug());
+        say!("  {member}/   for {} in zone {}; holds the seed", entry.address, entry.zone.escape_debug())?;
     }
-    println!("  node/       for the routing node, or its gateway");
-    println!("  operator/   for status, channel and close");
-    println!("  authority/  for no host; keep it offline, to rotate certificates");
+    say!("  node/       for the routing node, or its gateway")?;
+    say!("  operator/   for status, channel and close")?;
+    say!("  authority/  for no host; keep it offline, to rotate certificates")?;
+    Ok(())
 }
 
 fn print_fee_wallet(args: &Args, layout: &ClusterFile, cluster: ClusterId) -> anyhow::Result<()> {
@@ -116,20 +120,21 @@ fn print_fee_wallet(args: &Args, layout: &ClusterFile, cluster: ClusterId) -> an
     let signer = Signer::new(&Seed(seed.0), 0, layout.sweep_script());
     let address = Address::from_script(signer.fee_script(), layout.network)?;
     let reserve = Reserve::recommended(args.channels as usize);
-    println!("\nFee wallet  {address}");
-    println!(
+    say!("\nFee wallet  {address}")?;
+    say!(
         "Send it {} sat for {}. The cluster splits that into {}.",
         grouped(reserve.total_sat()),
         count(args.channels.into(), "channel"),
         count(reserve.coins as u64, "coin")
-    );
+    )?;
     Ok(())
 }
 
-fn print_local_commands(dir: &Path) {
+fn print_local_commands(dir: &Path) -> anyhow::Result<()> {
     let bundle = |name| quoted(&dir.join(name));
-    println!("Then start the chain and each replica:\n");
-    println!("  quorumwatch chain --listen {}", LOCAL_CHAIN.trim_start_matches("http://"));
-    println!("  quorumwatch replica --dir {}   # and replica1 to replica4", bundle("replica0"));
-    println!("  quorumwatch status --dir {}", bundle("operator"));
+    say!("Then start the chain and each replica:\n")?;
+    say!("  quorumwatch chain --listen {}", LOCAL_CHAIN.trim_start_matches("http://"))?;
+    say!("  quorumwatch replica --dir {}   # and replica1 to replica4", bundle("replica0"))?;
+    say!("  quorumwatch status --dir {}", bundle("operator"))?;
+    Ok(())
 }

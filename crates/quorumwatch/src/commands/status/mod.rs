@@ -11,7 +11,7 @@ use anyhow::{bail, ensure};
 use console::Term;
 use tokio::time::{Instant, sleep};
 
-use crate::{operator::Bundle, text};
+use crate::{operator::Bundle, output};
 use assessment::Assessment;
 
 const WATCH_EVERY: Duration = Duration::from_secs(1);
@@ -52,7 +52,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             if terminal.is_term() && !args.json {
                 terminal.clear_screen()?;
             }
-            if !text::print(screen)? {
+            if !output::print(screen)? {
                 return Ok(());
             }
             sleep(WATCH_EVERY).await;
@@ -65,7 +65,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         sleep(WAIT_EVERY).await;
         assessment = assess().await;
     }
-    text::print(render(&assessment)?)?;
+    output::print(render(&assessment)?)?;
     ensure!(assessment.serving, "the cluster is not serving");
     match args.wait {
         Some(seconds) if !assessment.all_ready => bail!("not every replica was ready within {seconds} s"),
