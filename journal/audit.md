@@ -68,7 +68,8 @@ that had waited.
   channel whose first two were both slow. Now every replica does. That is tested, and none was late from its freeze
   afterwards.
 - The rest are late only because a block counts that came before anyone was trusted. After a blackout all five
-  must be up, and the one with the capped disk took over 2 s to open its store. The target is 2 s in all.
+  must be up, and the one with the capped disk took over 2 s to open its store. The target is 2 s in all, and
+  [the fix](slow-start.md) came later.
 
 ## Wrong guesses
 

@@ -41,6 +41,22 @@ These runs had a 15 s blackout with 45,000 updates waiting, on a machine at a lo
 | head start from the sweep's first page | 23.3 | 23.8 |
 | head start from any first page | 0.8, 2.0 | 11.9, 12.7 |
 
+## The longest wait (b3c2536)
+
+I expected the peaks to come from copies, scans and socket backlogs. On an idle 8-core virtual machine I logged every hold of the replica's lock above 3 ms. The worst ones were on all replicas at once, 4, 15 and 31 s into every run, whatever the fault. The log of recent changes was doubling its memory, which took up to 50 ms where the machine had never touched those pages. It only looked like a fault's doing because one scenario cuts a zone off at 15 s, and the other mines then. The log now has its full size from the start.
+
+What was left did come with a returning replica. It has a new run, so its followers list all its channels, and it lists theirs. A page of 8,192 held the lock for 2 to 4 ms at each end. Those pages now have 2,048, and catching up is no slower.
+
+Two machines for each scenario, each alternating `12a7a19` and `11fa279` twice. Other changes to the hot path lie between the two.
+
+| | before | after |
+| --- | --- | --- |
+| sleeper: longest wait | 26, 24, 6.9, 6.9 ms | 6.3, 6.7, 5.3, 5.1 ms |
+| zone faults: longest wait | 26, 41, 18, 18 ms | 14, 13, 9.4, 16 ms |
+| caught up | 0.72 to 0.92 s | 0.64 to 0.88 s |
+
+Most of the remaining peaks fall in the half second after two replicas start, on cores that they share with the rest. On five separate machines in three zones, one run of `fe26e83` with a 30 s sleep, two zones killed and one paused had a longest wait of 14 ms, while the zone was paused.
+
 ## Still open
 
-The last two replicas rejoin against the backlog, and take far more than 2 s when cores are short. Next to try: let a rejoin copy a record from one peer only, and let a source skip checking a tail whose receipt is on its way.
+[A blackout with one slow disk](slow-start.md) has the later work on blackouts. With more than 65,536 channels, the last two replicas still rejoin against the backlog, and are slow when cores are short. Next to try: let a rejoin copy a record from one peer only, and let a source skip checking a tail whose receipt is on its way.
