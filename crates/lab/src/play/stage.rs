@@ -182,12 +182,8 @@ impl Workers {
         let lower_priority = |_| {
             let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), 10);
         };
-        // A batch takes every thread for tens of milliseconds, and low priority alone leaves answers waiting.
-        let threads = (std::thread::available_parallelism()?.get() * 5).div_ceil(8);
-        let pool = ThreadPoolBuilder::new()
-            .num_threads(threads)
-            .thread_name(|_| "counterparty".into())
-            .start_handler(lower_priority);
+        let pool =
+            ThreadPoolBuilder::new().thread_name(|_| "counterparty".into()).start_handler(lower_priority);
         Ok(Self { background: pool.build()?, timed: AtomicBool::new(false) })
     }
 
