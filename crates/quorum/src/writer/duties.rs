@@ -36,11 +36,16 @@ impl Duty {
             laps: 0,
         }
     }
+
+    /// A heavy duty counts as many, which steers ordinary ones away from the replica that is at it.
+    fn weight(&self) -> usize {
+        1 + self.signatures / HEAVY_SIGNATURES
+    }
 }
 
 #[derive(Default)]
 pub(super) struct Roster {
-    load: [u32; REPLICAS],
+    load: [usize; REPLICAS],
     benched_until: [Time; REPLICAS],
     /// A moving average of the time that a small duty takes.
     usual: Duration,
@@ -71,7 +76,7 @@ impl Roster {
         self.rotation = (self.rotation + 1) % REPLICAS as u8;
         duty.since = link.now;
         let chosen = untried(duty.tried).min_by_key(|replica| self.rank(*replica, link))?;
-        self.load[usize::from(chosen)] += 1;
+        self.load[usize::from(chosen)] += duty.weight();
         duty.holders.insert(chosen);
         duty.tried.insert(chosen);
         Some(chosen)
@@ -89,7 +94,7 @@ impl Roster {
     pub fn declined(&mut self, duty: &mut Duty, replica: u8, now: Time) {
         if duty.holders.contains(replica) {
             duty.holders.remove(replica);
-            self.load[usize::from(replica)] -= 1;
+            self.load[usize::from(replica)] -= duty.weight();
             self.benched_until[usize::from(replica)] = now + BENCH;
         }
     }
@@ -102,7 +107,9 @@ impl Roster {
     }
 
     pub fn release(&mut self, duty: &mut Duty) {
-        std::mem::take(&mut duty.holders).iter().for_each(|holder| self.load[usize::from(holder)] -= 1);
+        for holder in std::mem::take(&mut duty.holders).iter() {
+            self.load[usize::from(holder)] -= duty.weight();
+        }
     }
 
     fn late_after(&self) -> Duration {
@@ -111,7 +118,7 @@ impl Roster {
 
     /// All five answer every update, so one that has fallen silent shows it before any duty of its own is late.
     /// Otherwise a late duty would often move to the other replica of a zone that has failed.
-    fn rank(&self, replica: u8, link: &Link) -> (bool, bool, u32, u8) {
+    fn rank(&self, replica: u8, link: &Link) -> (bool, bool, usize, u8) {
         let index = usize::from(replica);
         let is_silent = link.liveness.lag(replica) > self.late_after() / 2;
         let is_benched = link.now < self.benched_until[index];
