@@ -76,13 +76,16 @@ impl Call {
         !link.has_majority() || link.now >= self.started + GIVE_UP
     }
 
-    /// Whether to send the request to this replica now. A silent one gets nothing, so it wakes to little backlog.
-    pub fn take_due(&mut self, link: &Link, replica: u8) -> bool {
-        link.liveness.is_live(replica, link.now) && self.poll.take_due(replica, link.now)
+    /// The replicas to send the request to now. A silent one gets nothing, so it wakes to little backlog.
+    pub fn take_due(&mut self, link: &Link) -> ReplicaSet {
+        let now = link.now;
+        replicas()
+            .filter(|replica| link.liveness.is_live(*replica, now) && self.poll.take_due(*replica, now))
+            .collect()
     }
 
     pub fn ask(&mut self, link: &mut Link, id: u64) {
-        let due: ReplicaSet = replicas().filter(|replica| self.take_due(link, *replica)).collect();
+        let due = self.take_due(link);
         if !due.is_empty() {
             link.send(due, id, self.request.clone());
         }

@@ -10,12 +10,7 @@ use super::{
     duties::{Duty, Roster},
     link::Link,
 };
-use crate::{Answer, Duties, Proposal, Refusal, ReplicaSet, Request, Time, Vector, replicas};
-
-/// Such an update is 50 KB, and takes 10 ms to check. That leaves time to send it to one replica after another,
-/// so that other channels always find a majority that is not receiving or flushing it.
-const BULKY_SIGNATURES: usize = 300;
-const BETWEEN_COPIES: Duration = Duration::from_millis(2);
+use crate::{Answer, Duties, Proposal, Refusal, ReplicaSet, Request, Vector};
 
 pub(super) struct Save {
     pub call: Call,
@@ -26,8 +21,6 @@ pub(super) struct Save {
     release: Option<(Vector, LockedRelease)>,
     signatures: Option<LockedSignatures>,
     invalid: Option<Refusal>,
-    /// Only for a bulky update.
-    next_copy_at: Option<Time>,
 }
 
 pub(super) enum SaveEnding {
@@ -43,7 +36,6 @@ impl Save {
             call: Call::new(link, Request::Update(proposal.clone(), Duties::default())),
             check: Some(check_duty(&proposal.update)),
             sign: theirs.map(|theirs| Duty::new(1 + theirs.commitment.htlcs.len())),
-            next_copy_at: (holder_signatures(&proposal.update) > BULKY_SIGNATURES).then_some(link.now),
             proposal,
             release: None,
             signatures: None,
@@ -80,8 +72,7 @@ impl Save {
 
     /// For this long after it is sent, only an answer can give it anything to do.
     pub fn patience(&self, roster: &Roster) -> Duration {
-        let duties = self.check.iter().chain(&self.sign).map(|duty| roster.patience(duty));
-        duties.chain(self.next_copy_at.map(|_| BETWEEN_COPIES)).min().unwrap_or_default()
+        self.check.iter().chain(&self.sign).map(|duty| roster.patience(duty)).min().unwrap_or_default()
     }
 
     pub fn has_all_answers(&self) -> bool {
@@ -126,30 +117,15 @@ impl Save {
         Some(SaveEnding::Saved(release, signatures))
     }
 
-    /// The replicas to send the update to now. A bulky one goes at once only to those `given_duty`.
-    fn take_due(&mut self, link: &Link, given_duty: ReplicaSet) -> ReplicaSet {
-        let is_due = |replica: &u8| self.call.take_due(link, *replica);
-        let Some(next_copy_at) = &mut self.next_copy_at else { return replicas().filter(is_due).collect() };
-        let due = if given_duty.is_empty() && link.now >= *next_copy_at {
-            replicas().filter(is_due).take(1).collect()
-        } else {
-            given_duty.iter().filter(is_due).collect::<ReplicaSet>()
-        };
-        if !due.is_empty() {
-            *next_copy_at = link.now + BETWEEN_COPIES;
-        }
-        due
-    }
-
     fn ask(&mut self, link: &mut Link, roster: &mut Roster, id: u64) {
-        let new = [&mut self.check, &mut self.sign].map(|duty| roster.assign(link, duty.as_mut()?));
-        let due = self.take_due(link, new.into_iter().flatten().collect());
+        let due = self.call.take_due(link);
         // A replica that is sent the update again is reminded of its duty too.
-        let asked = |duty: &Option<Duty>, new: Option<u8>| -> ReplicaSet {
-            let holders = duty.iter().flat_map(|duty| duty.holders.iter());
-            holders.filter(|holder| new == Some(*holder) || due.contains(*holder)).collect()
+        let mut asked = |duty: &mut Option<Duty>| -> ReplicaSet {
+            let Some(duty) = duty else { return ReplicaSet::default() };
+            let new = roster.assign(link, duty);
+            duty.holders.iter().filter(|holder| new == Some(*holder) || due.contains(*holder)).collect()
         };
-        let (checkers, signers) = (asked(&self.check, new[0]), asked(&self.sign, new[1]));
+        let (checkers, signers) = (asked(&mut self.check), asked(&mut self.sign));
         if due.is_empty() && checkers.is_empty() && signers.is_empty() {
             return;
         }
@@ -167,9 +143,5 @@ impl Save {
 }
 
 fn check_duty(update: &Update) -> Duty {
-    Duty::new(holder_signatures(update))
-}
-
-fn holder_signatures(update: &Update) -> usize {
-    update.step.holder.as_ref().map_or(0, |holder| 1 + holder.commitment.htlcs.len())
+    Duty::new(update.step.holder.as_ref().map_or(0, |holder| 1 + holder.commitment.htlcs.len()))
 }
