@@ -1,7 +1,8 @@
 //! Each channel's updates, one at a time and in order.
 //!
 //! Callers hand in steps and never choose a `seq` or a stamp. An update stays in its lane until it is
-//! saved or proved invalid, even when its caller has given up, so no other can take its place.
+//! saved, proved invalid or shut out by a freeze, even when its caller has given up, so no other can take
+//! its place.
 
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
@@ -100,9 +101,6 @@ impl Lanes {
         channel: ChannelId,
         step: Step,
     ) -> Result<(), Error> {
-        if self.tips.is_abandoned(channel) {
-            return Err(Error::Closing);
-        }
         link.admit(self.pending.max(self.lanes.len()), MAX_PENDING)?;
         self.pending += 1;
         self.lanes.entry(channel).or_default().queue.push_back(Queued {
@@ -338,7 +336,7 @@ impl Lanes {
                 Err(refusal.into())
             }
             SaveEnding::Sealed => {
-                self.tips.abandon(channel);
+                self.tips.forget(channel);
                 return self.fail(link, channel, |_| Error::Closing);
             }
         };

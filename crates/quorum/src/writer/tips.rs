@@ -3,7 +3,7 @@
 use std::{mem, sync::Arc, time::Duration};
 
 use channel::{ChannelId, Digest, Point, Step, Update};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use signer::{Receipt, Release};
 
 use super::link::Link;
@@ -29,8 +29,6 @@ pub(super) struct Tips {
     tips: FxHashMap<ChannelId, Box<Tip>>,
     untold: Vec<ChannelId>,
     settle_at: Time,
-    /// An update of these was given up at a seal. It may yet be saved, so no other may take its place.
-    abandoned: FxHashSet<ChannelId>,
 }
 
 impl Tips {
@@ -44,17 +42,12 @@ impl Tips {
 
     pub fn forget_if_unopened(&mut self, channel: ChannelId) {
         if self.tips.get(&channel).is_some_and(|tip| tip.position.is_none()) {
-            self.tips.remove(&channel);
+            self.forget(channel);
         }
     }
 
-    pub fn abandon(&mut self, channel: ChannelId) {
+    pub fn forget(&mut self, channel: ChannelId) {
         self.tips.remove(&channel);
-        self.abandoned.insert(channel);
-    }
-
-    pub fn is_abandoned(&self, channel: ChannelId) -> bool {
-        self.abandoned.contains(&channel)
     }
 
     /// Numbers a step. The newest step sent again becomes the same update, and so gets the same answer.

@@ -58,14 +58,65 @@ fn an_order_sent_before_its_link_was_up_goes_out_again_when_it_is() {
     bench.result(close).unwrap();
 }
 
-#[test]
-fn one_seal_is_not_enough_to_call_a_channel_closing() {
+/// A freeze died after sealing replica 0.
+fn with_one_seal() -> Bench {
     let mut bench = Bench::new();
-    // A freeze died after sealing replica 0, and the writer reaches only two others.
     let intent = Intent { cooperative: false, deadline: HEIGHT };
     let seal = Seal { ballot: Ballot::default().next(1), intent, choice: None };
     bench.disks[0].image.apply(Change::Seal { channel: A, seal });
     bench.start(0, Condition::Witnessed);
+    bench
+}
+
+/// The replicas do not reach each other. The writer reaches `side`, and its updates only `updates`.
+fn reach(bench: &mut Bench, side: &'static [u8], updates: &'static [u8]) {
+    bench.pass_only(move |from, to, message| match (from, to) {
+        (Address::Replica(_), Address::Replica(_)) => false,
+        (_, Address::Replica(index)) => {
+            let is_update = is_request(message, |request| matches!(request, Request::Update(..)));
+            if is_update { updates } else { side }.contains(&index)
+        }
+        _ => true,
+    });
+}
+
+#[test]
+fn no_update_takes_the_place_of_one_that_met_a_seal() {
+    let mut bench = with_one_seal();
+    reach(&mut bench, &[0, 1, 2], &[0]);
+    let before = bench.peers[&A].clone();
+    let first = bench.next_step(A, 1);
+    assert_eq!(bench.save(0, A, first), Err(Error::Unknown));
+    reach(&mut bench, &[1, 2, 3, 4], &[1, 2, 3, 4]);
+    bench.wait(100);
+    bench.peers.insert(A, before);
+    let other = bench.next_step(A, 2);
+    assert_eq!(bench.save(0, A, other).unwrap().seq, 2, "the first kept its place");
+}
+
+#[test]
+fn closing_stays_true_when_two_of_the_three_sealed_disks_are_lost() {
+    for lost in [[0, 1], [0, 2], [1, 2]] {
+        let mut bench = Bench::new();
+        bench.connect_only(&[0, 1, 2]);
+        bench.wait(1000);
+        bench.close(0, A).unwrap();
+        let before = bench.peers[&A].clone();
+        let first = bench.next_step(A, 1);
+        assert_eq!(bench.save(0, A, first), Err(Error::Closing));
+        lost.into_iter().for_each(|index| bench.restore(index, Disk::default()));
+        bench.heal();
+        bench.peers.insert(A, before);
+        let other = bench.next_step(A, 2);
+        assert!(bench.save(0, A, other.clone()).is_err());
+        bench.wait(1500);
+        assert_eq!(bench.save(0, A, other), Err(Error::Closing));
+    }
+}
+
+#[test]
+fn one_seal_is_not_enough_to_call_a_channel_closing() {
+    let mut bench = with_one_seal();
     bench.pass_only(|from, to, _| match (from, to) {
         (Address::Replica(one), Address::Replica(other)) => one == other,
         (_, Address::Replica(index)) => index < 3,
