@@ -46,10 +46,31 @@ With one checker, a paused replica would hold a fifth of all updates. The writer
 taken three times the moving average, and at least 2 ms, and passes over the late replica for 100 ms. A fixed
 timeout was ruled out on paper: in overload every duty is late, and asking twice doubles the load.
 
+A paused replica was still tried again every 100 ms until it had been silent for 500, and a late duty could move to
+the other replica of a failed zone and be late twice. Every replica answers every update, so silence shows sooner than any
+duty does. One that is behind the majority by half the patience now gets none (8831932).
+
+## Neighbours of large updates
+
+Ten updates a second with 966 HTLCs raised other channels' p99 by 24, 9 and 24%, in three zones. The limit is 20. Each is
+150 KB for five replicas and 60 ms of signatures. Four rounds, with the writers taking turns against one cluster:
+
+| | other channels' p99, ms |
+| --- | --- |
+| with no large updates | 5.34, 5.13, 5.21, 4.98 |
+| as it was | 6.06, 5.89, 6.13, 5.06 |
+| **a heavy duty counts as many when choosing the least busy (807ae87)** | 5.61, 5.36, 5.30, 5.25 |
+| and the update goes to one replica every 2 ms (5326329, removed in a6af325) | 5.21, 5.71, 5.00, 5.08 |
+
+I expected the bytes to be the trouble, since all five receive and flush them at once and the check leaves 30 ms to spread
+that over. It was mostly ordinary duties landing beside the heavy one, though that runs on other threads at a low priority.
+Spreading the bytes gained nothing beyond the spread, there or on one busy machine.
+
 ## Not built
 
 - **Deriving the next keys ahead.** It needs a channel to keep its checker, which gives up choosing the least
   busy replica, and saves no CPU. It could cut the wait by about 0.1 ms of 1.2.
 - **Spinning instead of sleeping.** The floor on that machine is 0.42 ms, and most of the other 0.8 ms is
   probably five thread wake-ups on idle virtual cores: a busy machine of another kind showed a p50 of 0.74 ms.
-  Spinning would burn three cores a replica to win what a 2 ms round trip between zones then hides.
+  Spinning would burn three cores a replica to win what a 2 ms round trip between zones then hides. It was tried
+  later, and made things worse: see [wake-ups.md](wake-ups.md).
