@@ -50,6 +50,23 @@ spends the same sum: 1,000 coins of 250,000 sat ran dry after 5,641 closes. So t
 coin for each channel, up to 15,000. An operator short of capital loses little by going down to about 2,500
 coins, as long as their sum covers the fees.
 
+## Taking money out
+
+The reserve for 10,000 closes is 25 BTC, and at first nothing could take it out. `fee-wallet withdraw` runs beside
+a replica and pays only the sweep address, so it needs no new request, vote or right: whoever can run it holds
+the seed already.
+
+| question | choice | why not the other way |
+| --- | --- | --- |
+| Who asks the replicas? | The operator's certificate | A replica's newest connection wins, so a second caller with its certificate would take its answers |
+| What is the reserve? | Coins nearest to 250,000 sat, none counting for more | By sum, one large coin would pass, and pay for one close at a time. By number, dust would pass |
+| How is a fee raised? | Each waiting transaction is signed again with the same coins | Regrouped, one replacement would have to pay for several that it evicts |
+| How high? | Up to 1.5 times the next block's estimate | A penalty bids twice that estimate, and must win a coin that both take at the same moment |
+
+No lock keeps a claim from taking a coin between the last check and the broadcast. If the withdrawal then
+replaces an ordinary close's child, that close is sent again from the reserve, at the latest with the next block.
+With 1,850 of 2,100 coins in a stuck withdrawal, 150 closes at 100 sat/vB all confirm in the next block.
+
 ## Not built
 
 - **One child for many commitments** would save about a quarter of the weight. It works only while each

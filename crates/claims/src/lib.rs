@@ -32,6 +32,7 @@ mod simulated;
 mod survey;
 mod task;
 mod wallet;
+mod withdrawal;
 
 pub use command::Command;
 pub use engine::{Effects, Engine};
@@ -41,3 +42,4 @@ pub use roster::Heartbeat;
 #[cfg(feature = "simchain")]
 pub use simulated::SimulatedNode;
 pub use task::{Report, Task};
+pub use withdrawal::{Withdrawal, WithdrawalError};

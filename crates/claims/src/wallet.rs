@@ -10,7 +10,7 @@ use crate::deadlines::{BURIED, PROMPT};
 use crate::reserve::Reserve;
 
 /// A smaller coin costs about as much to spend as it brings.
-const MIN_COIN: Amount = Amount::from_sat(1_000);
+pub(crate) const MIN_COIN: Amount = Amount::from_sat(1_000);
 /// Keeps a split under two thirds of the largest standard transaction.
 const MAX_PIECES: u64 = 2_000;
 /// A split may spend a tenth of what it splits off on its fee.

@@ -16,3 +16,4 @@ mod workers;
 
 pub use handle::Handle;
 pub use server::{Error, Server, run};
+pub use watcher::RpcNode;

@@ -6,6 +6,7 @@ mod channel;
 mod close;
 mod completions;
 mod demo;
+mod fee_wallet;
 mod gateway;
 mod init;
 mod replay;
@@ -35,6 +36,8 @@ pub enum Command {
     Channel(channel::Args),
     /// Force-close channels
     Close(close::Args),
+    /// Take money out of the fee wallet
+    FeeWallet(fee_wallet::Args),
     /// Renew certificates, or replace their authority
     Certificates(certificates::Args),
     /// Serve a simulated chain over Bitcoin Core's JSON-RPC
@@ -66,6 +69,7 @@ impl Command {
             Self::Status(args) => block_on(status::run(args)),
             Self::Channel(args) => block_on(channel::run(args)),
             Self::Close(args) => block_on(close::run(args)),
+            Self::FeeWallet(args) => fee_wallet::run(args),
             Self::Certificates(args) => certificates::run(args),
             Self::Chain(args) => block_on(chain::run(args)),
             Self::Demo(args) => demo::run(args),

@@ -1,6 +1,7 @@
 //! The program as an operator uses it, against real processes.
 
 mod commands;
+mod fee_wallet;
 mod gateway;
 mod init;
 mod pipes;

@@ -53,8 +53,13 @@ pub struct Site {
 
 impl Site {
     pub fn start() -> Self {
+        Self::with_reserve_for(100)
+    }
+
+    pub fn with_reserve_for(channels: u32) -> Self {
         let folder = tempfile::tempdir().unwrap();
-        Self { cluster: Cluster::start(&ClusterOptions::new(BINARY, folder.path())).unwrap(), folder }
+        let options = ClusterOptions { channels, ..ClusterOptions::new(BINARY, folder.path()) };
+        Self { cluster: Cluster::start(&options).unwrap(), folder }
     }
 
     pub fn run(&self, line: &str) -> Ran {

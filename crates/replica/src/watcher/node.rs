@@ -13,7 +13,8 @@ const SMALL_CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// For whole blocks and batches.
 const LARGE_CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
-pub(super) struct RpcNode {
+/// A Bitcoin node, whose calls block. Make them from outside `runtime`.
+pub struct RpcNode {
     small: Client,
     large: Client,
     network: Network,

@@ -68,6 +68,13 @@ impl Signer {
         Ok(transaction)
     }
 
+    /// Takes the coins out of the fee wallet. All but the fee goes to the sweep address.
+    pub fn sign_withdrawal(&self, payment: &Payment) -> Result<Transaction, ClaimError> {
+        let mut transaction = empty_transaction();
+        self.pay_with_change_to(self.sweep_script(), &mut transaction, Amount::ZERO, payment)?;
+        Ok(transaction)
+    }
+
     /// Completes a transaction whose inputs so far bring `brought`: adds the coins and change, and signs the coins.
     pub(super) fn pay(
         &self,
@@ -75,9 +82,19 @@ impl Signer {
         brought: Amount,
         payment: &Payment,
     ) -> Result<(), ClaimError> {
+        self.pay_with_change_to(self.fee_script(), transaction, brought, payment)
+    }
+
+    fn pay_with_change_to(
+        &self,
+        change: &Script,
+        transaction: &mut Transaction,
+        brought: Amount,
+        payment: &Payment,
+    ) -> Result<(), ClaimError> {
         let total = brought + payment.coins.iter().map(|coin| coin.value).sum();
         let spent = payment.fee + transaction.output.iter().map(|output| output.value).sum();
-        transaction.output.push(remainder(total, spent, self.fee_script())?);
+        transaction.output.push(remainder(total, spent, change)?);
         let first = transaction.input.len();
         let spend = |coin: &FeeCoin| input(coin.outpoint, Sequence::ENABLE_RBF_NO_LOCKTIME);
         transaction.input.extend(payment.coins.iter().map(spend));

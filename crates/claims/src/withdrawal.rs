@@ -1,0 +1,185 @@
+//! Taking what the fee wallet holds beyond its reserve to the sweep address.
+
+use std::collections::BTreeMap;
+
+use bitcoin::policy::MAX_STANDARD_TX_WEIGHT;
+use bitcoin::{Amount, FeeRate, OutPoint, Weight};
+use bitcoind::{Coin, Spender};
+use quorum::{MAJORITY, Status, Trust};
+use signer::Signer;
+use signer::onchain::{BARE_WEIGHT, FeeCoin, Payment, output_weight};
+
+use crate::bidding::fee_at;
+use crate::market::Market;
+use crate::node::Node;
+use crate::reserve::Reserve;
+use crate::wallet::MIN_COIN;
+
+const DEFAULT_TARGET: u32 = 6;
+
+/// What a withdrawal would do.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Withdrawal {
+    pub rate: FeeRate,
+    /// One for each transaction to send. Those that replace an earlier withdrawal come first.
+    pub payments: Vec<Payment>,
+    pub replacements: usize,
+    /// Earlier withdrawals in the mempool that this rate is too low to replace.
+    pub waiting: usize,
+    pub kept: Vec<FeeCoin>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum WithdrawalError {
+    #[error("only {0} trusted replicas answer and are level with the chain, and {MAJORITY} must be")]
+    NoMajority(usize),
+    #[error("claims are pending, and may need any coin")]
+    ClaimsPending,
+    #[error("the fee rate must be from {least} to {most} sat/vB, going by the node's estimate")]
+    Rate { least: u64, most: u64 },
+    #[error("cannot ask the Bitcoin node")]
+    Node(#[from] bitcoind::Error),
+}
+
+impl Withdrawal {
+    /// The reserve that must stay, if the replicas' answers allow a withdrawal at this height.
+    pub fn reserve(statuses: &[Status], height: u32) -> Result<Amount, WithdrawalError> {
+        let is_current = |status: &&Status| {
+            status.trust == Trust::Trusted && status.chain.reachable && status.chain.height >= Some(height)
+        };
+        let current = statuses.iter().filter(is_current).count();
+        if current < MAJORITY {
+            return Err(WithdrawalError::NoMajority(current));
+        }
+        if statuses.iter().any(|status| status.chain.claims_pending > 0) {
+            return Err(WithdrawalError::ClaimsPending);
+        }
+        Ok(match statuses.iter().map(|status| status.open + status.sealed + status.frozen).max() {
+            None | Some(0) => Amount::ZERO,
+            Some(channels) => Amount::from_sat(Reserve::recommended(channels as usize).total_sat()),
+        })
+    }
+
+    /// `scanned` are the wallet's coins, some of which may have been spent since.
+    pub fn plan(
+        node: &dyn Node,
+        signer: &Signer,
+        scanned: &[Coin],
+        reserve: Amount,
+        rate: Option<FeeRate>,
+    ) -> Result<Self, WithdrawalError> {
+        let market = Market::read(node)?;
+        let rate = checked_rate(&market, rate)?;
+        let bare = BARE_WEIGHT + output_weight(signer.sweep_script());
+        let weight = |coins: &[FeeCoin]| bare + FeeCoin::INPUT_WEIGHT * coins.len() as u64;
+        let payment = |coins: &[FeeCoin]| {
+            let fee = fee_at(rate, weight(coins));
+            let is_worthwhile = total(coins) >= fee + signer.sweep_script().minimal_non_dust();
+            is_worthwhile.then(|| Payment { fee, coins: coins.to_vec() })
+        };
+        let (free, earlier) = sort_out(node, signer, scanned)?;
+
+        // Each keeps its coins, so that a replacement has to outbid only one transaction.
+        let replace = |Payment { fee, coins }: &Payment| {
+            payment(coins).filter(|new| new.fee >= *fee + fee_at(market.increment, weight(coins)))
+        };
+        let mut payments: Vec<_> = earlier.iter().filter_map(replace).collect();
+        let replacements = payments.len();
+
+        let (mut kept, spare) = set_aside(free, reserve);
+        let (spare, too_small): (Vec<_>, _) =
+            spare.into_iter().partition(|coin| coin.value > fee_at(rate, FeeCoin::INPUT_WEIGHT));
+        kept.extend(too_small);
+        let room = Weight::from_wu(MAX_STANDARD_TX_WEIGHT.into()) - bare;
+        for coins in spare.chunks((room / FeeCoin::INPUT_WEIGHT) as usize) {
+            match payment(coins) {
+                Some(payment) => payments.push(payment),
+                None => kept.extend(coins),
+            }
+        }
+        Ok(Self { rate, payments, replacements, waiting: earlier.len() - replacements, kept })
+    }
+}
+
+/// The most is under a penalty's first bid, so a withdrawal cannot outbid one that takes a coin meanwhile.
+fn checked_rate(market: &Market, asked: Option<FeeRate>) -> Result<FeeRate, WithdrawalError> {
+    let least = market.floor.max(FeeRate::BROADCAST_MIN).to_sat_per_vb_ceil();
+    let most = (market.estimate(1).to_sat_per_vb_ceil() * 3 / 2).max(least);
+    let rate = asked.unwrap_or(market.estimate(DEFAULT_TARGET)).to_sat_per_vb_ceil();
+    let rate = FeeRate::from_sat_per_vb(rate).filter(|_| (least..=most).contains(&rate));
+    rate.ok_or(WithdrawalError::Rate { least, most })
+}
+
+fn total(coins: &[FeeCoin]) -> Amount {
+    coins.iter().map(|coin| coin.value).sum()
+}
+
+/// The coins that nothing spends, and the withdrawals that are in the mempool.
+fn sort_out(
+    node: &dyn Node,
+    signer: &Signer,
+    scanned: &[Coin],
+) -> Result<(Vec<FeeCoin>, Vec<Payment>), bitcoind::Error> {
+    let outpoints: Vec<OutPoint> = scanned.iter().map(Coin::outpoint).collect();
+    let mut free = Vec::new();
+    // By first input, which no two transactions in a mempool share.
+    let mut spends = BTreeMap::new();
+    for (coin, spender) in scanned.iter().zip(node.spenders(&outpoints)?) {
+        let coin = FeeCoin { value: coin.value, outpoint: coin.outpoint() };
+        match spender {
+            None => free.push(coin),
+            Some(Spender { transaction, block: None }) => {
+                let first = transaction.input[0].previous_output;
+                spends.entry(first).or_insert((transaction, Vec::new())).1.push(coin);
+            }
+            Some(_) => {}
+        }
+    }
+    // A claim has an input that is no fee coin, and a split pays the wallet.
+    let withdrawals = spends.into_values().filter_map(|(transaction, coins)| match &transaction.output[..] {
+        [only] if only.script_pubkey == *signer.sweep_script() && coins.len() == transaction.input.len() => {
+            Some(Payment { fee: total(&coins).checked_sub(only.value)?, coins })
+        }
+        _ => None,
+    });
+    Ok((free, withdrawals.collect()))
+}
+
+/// Returns the coins that make up the reserve, and the rest. A close takes a whole coin, so none counts for
+/// more than the usual size. That keeps the number of coins as well as their sum.
+fn set_aside(mut coins: Vec<FeeCoin>, reserve: Amount) -> (Vec<FeeCoin>, Vec<FeeCoin>) {
+    coins.sort_by_key(|coin| (coin.value < MIN_COIN, coin.value.to_sat().abs_diff(Reserve::COIN_SAT), *coin));
+    let mut missing = reserve.to_sat();
+    coins.into_iter().partition(|coin| {
+        let is_needed = missing > 0;
+        if coin.value >= MIN_COIN {
+            missing = missing.saturating_sub(coin.value.to_sat().min(Reserve::COIN_SAT));
+        }
+        is_needed
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn kept_of(values: &[u64], reserve_coins: u64) -> Vec<u64> {
+        let coin = |&sat| FeeCoin { value: Amount::from_sat(sat), outpoint: OutPoint::null() };
+        let reserve = Amount::from_sat(reserve_coins * Reserve::COIN_SAT);
+        set_aside(values.iter().map(coin).collect(), reserve)
+            .0
+            .iter()
+            .map(|coin| coin.value.to_sat())
+            .collect()
+    }
+
+    #[test]
+    fn the_reserve_is_kept_both_in_coins_and_in_value() {
+        assert_eq!(kept_of(&[9_000_000, 250_000, 250_000, 250_000], 2), [250_000, 250_000]);
+        assert_eq!(kept_of(&[9_000_000, 8_000_000, 7_000_000], 2), [7_000_000, 8_000_000]);
+        assert_eq!(kept_of(&[200_000; 4], 2), [200_000; 3]);
+        assert_eq!(kept_of(&[999, 9_000_000, 249_500], 1), [249_500, 9_000_000]);
+        assert_eq!(kept_of(&[9_000_000], 2), [9_000_000]);
+        assert_eq!(kept_of(&[250_000], 0), [0; 0]);
+    }
+}

@@ -1,0 +1,127 @@
+//! `quorumwatch fee-wallet withdraw`: pays what the reserve does not need to the sweep address.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use bitcoin::{Address, Amount, FeeRate};
+use claims::{Node, Withdrawal};
+use replica::RpcNode;
+use signer::{Seed, Signer, onchain::FeeCoin};
+use tokio::{runtime::Runtime, sync::watch};
+use wire::ReplicaConfig;
+
+use crate::{
+    operator::Bundle,
+    output::{self, say},
+    text::{count, grouped},
+};
+
+const NOTHING_SENT: &str = "nothing was sent";
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Pay all that the recommended reserve does not need to the sweep address. Run it on a replica's host
+    Withdraw(Withdraw),
+}
+
+#[derive(clap::Args)]
+struct Withdraw {
+    /// This host's replica bundle, for its seed and its Bitcoin node
+    #[arg(long, value_name = "BUNDLE")]
+    replica: PathBuf,
+    /// A higher rate replaces a withdrawal that is waiting [default: the estimate for 6 blocks]
+    #[arg(long, value_name = "SAT/VB")]
+    feerate: Option<u32>,
+    /// Do not ask first
+    #[arg(long)]
+    yes: bool,
+    // A second caller with the replica's certificate would take over its links, so the operator asks.
+    #[command(flatten)]
+    bundle: Bundle,
+}
+
+pub fn run(Args { action: Action::Withdraw(args) }: Args) -> anyhow::Result<()> {
+    let config = ReplicaConfig::load(&args.replica).context("cannot read the bundle that --replica names")?;
+    let (network, sweep) = (config.cluster.network, config.cluster.sweep_script());
+    let runtime = Runtime::new()?;
+    let (client, operator) = runtime.block_on(args.bundle.connect())?;
+    ensure!(client.identity.cluster == config.identity.cluster, "the two bundles are of different clusters");
+    ensure!(client.cluster.sweep_script() == sweep, "the two bundles name different sweep addresses");
+    let address = Address::from_script(&sweep, network)?;
+    let signer = Signer::new(&Seed(config.seed.0), config.index, sweep);
+    let (_keep_running, running) = watch::channel(());
+    let node = RpcNode::new(&config.chain, network, runtime.handle().clone(), running)?;
+
+    let reserve = || {
+        let height = node.tip().context("cannot ask the Bitcoin node")?.height;
+        let statuses: Vec<_> = runtime.block_on(operator.status()).into_iter().flatten().collect();
+        anyhow::Ok(Withdrawal::reserve(&statuses, height)?)
+    };
+    // A refusal should not have to wait for the scan.
+    reserve().context(NOTHING_SENT)?;
+    output::note("Scanning for the wallet's coins, which takes minutes on the real chain.");
+    let coins = node.scan(signer.fee_script()).context("cannot scan for the wallet's coins")?;
+    let plan = |rate| anyhow::Ok(Withdrawal::plan(&node, &signer, &coins, reserve()?, rate)?);
+
+    let shown = plan(args.feerate.map(FeeRate::from_sat_per_vb_u32)).context(NOTHING_SENT)?;
+    let is_read = output::print(describe(&shown, &address))?;
+    if shown.payments.is_empty() {
+        return Ok(());
+    }
+    if !args.yes {
+        ensure!(is_read && is_confirmed()?, "{NOTHING_SENT}: it was not confirmed");
+    }
+    // The answer may have taken hours.
+    let now = plan(Some(shown.rate)).context(NOTHING_SENT)?;
+    ensure!(now == shown, "{NOTHING_SENT}: the wallet or its reserve has changed. Run this again");
+    for (sent, payment) in shown.payments.iter().enumerate() {
+        let transaction = signer.sign_withdrawal(payment)?;
+        let txid = transaction.compute_txid();
+        let send = || anyhow::Ok(node.broadcast(&[vec![transaction]])?.remove(0)?);
+        send().with_context(|| {
+            format!("sent {sent} of {} for certain. Running this again is safe", shown.payments.len())
+        })?;
+        say!("Sent {txid}")?;
+    }
+    Ok(())
+}
+
+fn is_confirmed() -> std::io::Result<bool> {
+    output::note("Type yes to send this.");
+    Ok(std::io::stdin().lines().next().transpose()?.is_some_and(|answer| answer.trim() == "yes"))
+}
+
+fn describe(withdrawal: &Withdrawal, address: &Address) -> String {
+    let Withdrawal { rate, payments, replacements, waiting, kept } = withdrawal;
+    let total = |coins: &[FeeCoin]| coins.iter().map(|coin| coin.value).sum::<Amount>();
+    let sat = |amount: Amount| format!("{} sat", grouped(amount.to_sat()));
+    let transactions = |number: usize| count(number as u64, "transaction");
+    let fee: Amount = payments.iter().map(|payment| payment.fee).sum();
+    let taken: Amount = payments.iter().map(|payment| total(&payment.coins)).sum();
+
+    let mut lines = Vec::new();
+    if payments.is_empty() {
+        lines.push("Nothing to withdraw.".to_owned());
+    } else {
+        lines.push(format!("Withdraw  {} to {address}", sat(taken - fee)));
+        let rate = rate.to_sat_per_vb_ceil();
+        lines.push(format!("Fee       {} at {rate} sat/vB, in {}", sat(fee), transactions(payments.len())));
+    }
+    if *replacements > 0 {
+        lines.push(format!("Replace   {} in the mempool", transactions(*replacements)));
+    }
+    if *waiting > 0 {
+        lines.push(format!(
+            "Leave     {} in the mempool, which only a higher --feerate replaces",
+            transactions(*waiting)
+        ));
+    }
+    lines.push(format!("Keep      {} in {}", sat(total(kept)), count(kept.len() as u64, "coin")));
+    lines.join("\n")
+}
