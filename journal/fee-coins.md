@@ -64,8 +64,15 @@ the seed already.
 | How high? | Up to 1.5 times the next block's estimate | A penalty bids twice that estimate, and must win a coin that both take at the same moment |
 
 No lock keeps a claim from taking a coin between the last check and the broadcast. If the withdrawal then
-replaces an ordinary close's child, that close is sent again from the reserve, at the latest with the next block.
-With 1,850 of 2,100 coins in a stuck withdrawal, 150 closes at 100 sat/vB all confirm in the next block.
+replaces a close's child, that close loses a block and is sent again from the reserve.
+
+My guess was that the replicas needed no change, since a sender checks each coin in the mempool. With 1,850 of
+2,100 coins in a stuck withdrawal, 150 closes at 100 sat/vB did all confirm in the next block. But the plan counts
+confirmed coins, so once the reserve was used up it still saw enough for all, and took none back for urgent
+claims: with 3 coins kept and 9 closes, the three least urgent confirmed first. Now a replica that finds no coin
+where the plan counted one searches the mempool for withdrawals, once a block, and leaves their coins out.
+Leaving out every coin that the mempool spends would be simpler, but each replica checks only its own share, so
+their plans would differ in every mass close.
 
 ## Not built
 

@@ -15,6 +15,7 @@ use crate::market::Market;
 use crate::node::Node;
 use crate::send::{Order, Verdict, send};
 use crate::survey::{Standing, survey};
+use crate::withdrawal::leaving;
 
 /// To be run off the engine's thread, in any order. Its [`Report`] must always go back to the engine.
 ///
@@ -31,6 +32,7 @@ pub(crate) enum Work {
     Follow { from: Option<Tip> },
     ScanWallet { era: u64 },
     CheckCoins(Vec<OutPoint>),
+    FindLeaving(Vec<OutPoint>),
     LookUp { era: u64, tip: Tip, questions: Vec<Question>, is_routine: bool },
     Identify { closes: Vec<(Arc<Channel>, Arc<ChannelParams>, Spend)>, has_suspects: bool },
     Survey(Vec<Arc<Claim>>),
@@ -41,6 +43,7 @@ pub(crate) enum Finding {
     Followed(Result<Step, Error>),
     WalletScanned { era: u64, coins: Result<Vec<Coin>, Error> },
     CoinsChecked(Vec<OutPoint>, Result<Vec<Option<Txid>>, Error>),
+    FoundLeaving(Result<Vec<OutPoint>, Error>),
     LookedUp { era: u64, questions: Vec<Question>, spends: Result<Vec<Option<Spend>>, Error> },
     Identified(Vec<(ChannelId, Spend, Closure)>),
     Surveyed(Vec<Arc<Claim>>, Result<(Market, Vec<Standing>), Error>),
@@ -60,7 +63,7 @@ impl Task {
     pub fn is_urgent(&self) -> bool {
         match &self.0 {
             Work::Follow { .. } => true,
-            Work::ScanWallet { .. } | Work::CheckCoins(_) => false,
+            Work::ScanWallet { .. } | Work::CheckCoins(_) | Work::FindLeaving(_) => false,
             Work::LookUp { is_routine, .. } => !is_routine,
             Work::Identify { has_suspects, .. } => *has_suspects,
             Work::Survey(claims) => claims.iter().any(|claim| claim.is_penalty),
@@ -76,6 +79,7 @@ impl Task {
                 let taken = node.mempool_spenders(&coins);
                 Finding::CoinsChecked(coins, taken)
             }
+            Work::FindLeaving(coins) => Finding::FoundLeaving(leaving(node, signer, coins)),
             Work::LookUp { era, tip, questions, .. } => {
                 let outpoints: Vec<_> = questions.iter().map(|(outpoint, _)| *outpoint).collect();
                 Finding::LookedUp { era, questions, spends: follow::spends(node, tip, &outpoints) }

@@ -43,6 +43,8 @@ pub(crate) struct Wallet {
     unverified: usize,
     /// Coins that some mempool transaction was last seen spending.
     pub taken: BTreeSet<OutPoint>,
+    /// Coins that a withdrawal was last seen spending in the mempool.
+    pub leaving: BTreeSet<OutPoint>,
     /// The coin being split, which nothing else may use.
     splitting: Option<OutPoint>,
 }
@@ -120,7 +122,8 @@ impl Wallet {
     }
 
     pub fn usable(&self) -> impl Iterator<Item = FeeCoin> {
-        self.unspent().filter(|coin| Some(coin.outpoint) != self.splitting)
+        self.unspent()
+            .filter(|coin| Some(coin.outpoint) != self.splitting && !self.leaving.contains(&coin.outpoint))
     }
 
     /// Splits the largest coin while the wallet has fewer than `wanted`.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bitcoin::policy::MAX_STANDARD_TX_WEIGHT;
-use bitcoin::{Amount, FeeRate, OutPoint, Weight};
+use bitcoin::{Amount, FeeRate, OutPoint, Transaction, Weight};
 use bitcoind::{Coin, Spender};
 use quorum::{MAJORITY, Status, Trust};
 use signer::Signer;
@@ -114,6 +114,25 @@ fn total(coins: &[FeeCoin]) -> Amount {
     coins.iter().map(|coin| coin.value).sum()
 }
 
+/// For a transaction that spends fee coins. Any other of those returns change to the wallet.
+fn is_withdrawal(signer: &Signer, transaction: &Transaction) -> bool {
+    matches!(&transaction.output[..], [only] if only.script_pubkey == *signer.sweep_script())
+}
+
+/// Those of the fee coins that a withdrawal spends.
+pub(crate) fn leaving(
+    node: &dyn Node,
+    signer: &Signer,
+    coins: Vec<OutPoint>,
+) -> Result<Vec<OutPoint>, bitcoind::Error> {
+    let spenders = node.spenders(&coins)?;
+    let spent = coins.into_iter().zip(spenders).filter_map(|(coin, spender)| Some((coin, spender?)));
+    Ok(spent
+        .filter(|(_, spender)| is_withdrawal(signer, &spender.transaction))
+        .map(|(coin, _)| coin)
+        .collect())
+}
+
 /// The coins that nothing spends, and the withdrawals that are in the mempool.
 fn sort_out(
     node: &dyn Node,
@@ -135,12 +154,10 @@ fn sort_out(
             Some(_) => {}
         }
     }
-    // A claim has an input that is no fee coin, and a split pays the wallet.
-    let withdrawals = spends.into_values().filter_map(|(transaction, coins)| match &transaction.output[..] {
-        [only] if only.script_pubkey == *signer.sweep_script() && coins.len() == transaction.input.len() => {
-            Some(Payment { fee: total(&coins).checked_sub(only.value)?, coins })
-        }
-        _ => None,
+    let withdrawals = spends.into_values().filter_map(|(transaction, coins)| {
+        let is_known = is_withdrawal(signer, &transaction) && coins.len() == transaction.input.len();
+        let fee = total(&coins).checked_sub(transaction.output[0].value)?;
+        is_known.then_some(Payment { fee, coins })
     });
     Ok((free, withdrawals.collect()))
 }

@@ -45,6 +45,10 @@ pub(super) struct Attempts {
     pub has_sent: bool,
     pub checking_coins: bool,
     pub wants_coin_check: bool,
+    /// A claim found no coin where the plan had counted one.
+    pub ran_short: bool,
+    /// The height at which the mempool was last searched for withdrawals.
+    pub searched_at: Option<u32>,
 }
 
 /// A claim that the mempool lacks at its bid.
@@ -93,6 +97,7 @@ impl Engine {
             self.make_plan(market);
         }
         self.start_coin_check();
+        self.start_withdrawal_search();
         while self.attempts.sends < MAX_SENDS && self.start_send(market) {}
         while self.attempts.surveys < MAX_SURVEYS && self.start_survey() {}
     }

@@ -121,6 +121,7 @@ impl Engine {
             Finding::Followed(step) => self.followed(step),
             Finding::WalletScanned { era, coins } => self.wallet_scanned(era, coins),
             Finding::CoinsChecked(coins, taken) => self.coins_checked(coins, taken),
+            Finding::FoundLeaving(coins) => self.found_leaving(coins),
             Finding::LookedUp { era, questions, spends } => self.looked_up(era, questions, spends),
             Finding::Identified(closures) => self.identified(closures),
             Finding::Surveyed(claims, standings) => self.surveyed(claims, standings),

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bitcoin::{Amount, OutPoint, Txid, Weight};
 use bitcoind::{Error, RejectionKind};
 use quorum::Time;
+use rustc_hash::FxHashSet;
 use signer::onchain::{FeeCoin, Payment};
 
 use super::Engine;
@@ -95,6 +96,7 @@ impl Engine {
             is_short = false;
         }
 
+        self.attempts.ran_short |= is_short && funded && !self.wallet.taken.is_empty();
         let offer = bid.offer(claim, &standing, market, (coins.len(), means(&coins)), refusals);
         let entry = self.docket.current(claim)?;
         entry.trouble = is_short.then_some(Trouble::NoCoins);
@@ -178,6 +180,31 @@ impl Engine {
                 self.wallet.taken.remove(&coin)
             };
         }
+        self.attempts.replan();
+    }
+
+    /// A plan that counted a withdrawal's coins would see enough for all, and take none back for urgent claims.
+    /// The search is a large call, so it is made only after a shortage, and once a block.
+    pub(super) fn start_withdrawal_search(&mut self) {
+        let (attempts, height) = (&mut self.attempts, Some(self.follower.height()));
+        if attempts.checking_coins {
+            return;
+        }
+        let is_called_for = std::mem::take(&mut attempts.ran_short) || !self.wallet.leaving.is_empty();
+        if is_called_for && attempts.searched_at != height {
+            (attempts.checking_coins, attempts.searched_at) = (true, height);
+            let held = self.docket.entries.values().flat_map(|entry| &entry.coins);
+            let held: FxHashSet<_> = held.map(|coin| coin.outpoint).collect();
+            let coins = self.wallet.unspent().map(|coin| coin.outpoint).filter(|coin| !held.contains(coin));
+            self.start(Work::FindLeaving(coins.collect()));
+        }
+    }
+
+    pub(super) fn found_leaving(&mut self, coins: Result<Vec<OutPoint>, Error>) {
+        self.attempts.checking_coins = false;
+        // After a failure, the next shortage asks again.
+        self.attempts.searched_at.take_if(|_| coins.is_err());
+        self.wallet.leaving = coins.into_iter().flatten().collect();
         self.attempts.replan();
     }
 }

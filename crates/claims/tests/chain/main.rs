@@ -8,4 +8,5 @@ mod htlcs;
 mod races;
 mod restarts;
 mod studies;
+mod withdrawals;
 mod world;

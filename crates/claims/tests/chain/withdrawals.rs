@@ -1,0 +1,85 @@
+//! Claims while a withdrawal holds most of the wallet's coins in the mempool.
+
+use bitcoin::{Amount, FeeRate};
+use quorumwatch_claims::{Node, Reserve, SimulatedNode, Withdrawal};
+
+use crate::cheats::revoked;
+use crate::world::World;
+
+/// The coins that leave are the largest, which a claim tries first.
+fn world_that_will_keep(coins: usize) -> World {
+    World::with_wallet(&[vec![Reserve::COIN_SAT; coins], vec![2 * Reserve::COIN_SAT; 500]].concat())
+}
+
+fn plan(world: &mut World, kept_coins: u64, sat_vb: u32) -> Withdrawal {
+    let signer = world.machines[0].signer.clone();
+    let node = SimulatedNode::new(Some(&mut world.chain));
+    let (reserve, rate) =
+        (Amount::from_sat(kept_coins * Reserve::COIN_SAT), FeeRate::from_sat_per_vb(sat_vb.into()));
+    Withdrawal::plan(&node, &signer, &node.scan(signer.fee_script()).unwrap(), reserve, rate).unwrap()
+}
+
+fn withdraw_too_cheaply(world: &mut World, kept_coins: u64) {
+    let [payment] = &plan(world, kept_coins, 2).payments[..] else { panic!("it fits one transaction") };
+    let withdrawal = world.signer().sign_withdrawal(payment).unwrap();
+    world.chain.broadcast(&[withdrawal]).unwrap();
+}
+
+#[test]
+fn a_penalty_that_needs_coins_is_in_the_next_block() {
+    let mut world = world_that_will_keep(101);
+    let id = revoked(&mut world, 966);
+    world.set_fees(300, 1);
+    withdraw_too_cheaply(&mut world, 101);
+    let cheat = world.publish(id, 1).tx;
+    world.mine(2);
+    assert!(world.is_punished(&cheat));
+    assert!(world.status(0).fee_reserve_sat < (101 + 2 * 500) * Reserve::COIN_SAT, "it took no coin");
+}
+
+#[test]
+fn the_coins_of_a_claim_are_neither_withdrawn_nor_counted_as_kept() {
+    let mut world = World::with_wallet(&[Reserve::COIN_SAT; 10]);
+    let ids = world.open_many(3);
+    world.set_fees(50, 1);
+    world.close(&ids, 6);
+    world.wait(500);
+    let Withdrawal { payments, kept, replacements, .. } = plan(&mut world, 5, 70);
+    assert_eq!((payments.len(), payments[0].coins.len(), kept.len(), replacements), (1, 2, 5, 0));
+    let mut coins = payments[0].coins.iter().chain(&kept);
+    assert!(coins.all(|coin| world.chain.mempool_spender(coin.outpoint).is_none()));
+}
+
+#[test]
+fn with_the_reserve_used_up_the_most_urgent_still_go_first() {
+    let mut world = world_that_will_keep(3);
+    let ids = world.open_many(9);
+    world.set_fees(50, 1);
+    withdraw_too_cheaply(&mut world, 3);
+    for (group, within) in ids.chunks(3).zip([30, 20, 10]) {
+        world.close(group, within);
+        world.wait(8_000);
+    }
+    for (blocks, group) in (1..).zip(ids.chunks(3).rev()) {
+        world.mine(1);
+        let closed = |ids: &[_]| ids.iter().filter(|id| world.is_closed(**id)).count();
+        assert_eq!((closed(group), closed(&ids)), (3, 3 * blocks));
+        world.wait(8_000);
+    }
+}
+
+#[test]
+fn a_close_whose_coin_a_withdrawal_takes_loses_one_block() {
+    let mut world = world_that_will_keep(101);
+    let id = world.open();
+    world.set_fees(50, 1);
+    let planned = plan(&mut world, 101, 75);
+    world.close(&[id], 6);
+    world.wait(500);
+    let child = world.sent[0].package[1].compute_txid();
+    let withdrawal = world.signer().sign_withdrawal(&planned.payments[0]).unwrap();
+    world.chain.broadcast(&[withdrawal]).unwrap();
+    assert!(world.chain.mempool_entry(child).is_none());
+    world.mine(2);
+    assert!(world.is_closed(id));
+}
