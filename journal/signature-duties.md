@@ -50,6 +50,10 @@ A paused replica was still tried again every 100 ms until it had been silent for
 the other replica of a failed zone and be late twice. Every replica answers every update, so silence shows sooner than any
 duty does. One that is behind the majority by half the patience now gets none (8831932).
 
+The [independent check](audit.md) then found waits of 110 to 135 ms that no scenario had shown, because there the writer
+opens every channel itself. A new writer's first update of a channel also asks one replica for two points, and that
+request gave a silent replica 120 ms. It now moves on by the same sign.
+
 ## Neighbours of large updates
 
 Ten updates a second with 966 HTLCs raised other channels' p99 by 24, 9 and 24%, in three zones. The limit is 20. Each is

@@ -9,10 +9,15 @@ use crate::{Answer, REPLICAS, Refusal, ReplicaSet, Request, Time, poll::doubled,
 const MAX_ERRANDS: usize = 1 << 16;
 /// A replica that has missed two pings is not waited for.
 const QUIET: Duration = Duration::from_millis(120);
+/// Nor, where an update may be waiting for the errand, is one that has fallen this far behind a majority.
+const LAGGING: Duration = Duration::from_millis(2);
+/// A cold channel's update waits for this many points.
+const POINTS_FOR_AN_UPDATE: u32 = 2;
 const FIRST_WAIT: Duration = Duration::from_secs(1);
 const PAUSE_BETWEEN_LAPS: Duration = Duration::from_millis(50);
 /// Ticks come every millisecond, which is too often to go through a mass close.
-const CHECK_EVERY: Duration = Duration::from_millis(10);
+const PAUSE_PER_ERRAND: Duration = Duration::from_micros(5);
+const LONGEST_PAUSE: Duration = Duration::from_millis(10);
 
 struct Errand {
     request: Request,
@@ -83,7 +88,7 @@ impl Errands {
 
     pub fn tick(&mut self, link: &mut Link) {
         if link.now >= self.check_at {
-            self.check_at = link.now + CHECK_EVERY;
+            self.check_at = link.now + (PAUSE_PER_ERRAND * self.errands.len() as u32).min(LONGEST_PAUSE);
             self.errands.retain(|ticket, errand| errand.drive(link, *ticket));
         }
     }
@@ -136,7 +141,10 @@ impl Errand {
     fn drive(&mut self, link: &mut Link, ticket: Ticket) -> bool {
         let (now, is_close) = (link.now, matches!(self.request, Request::Close { .. }));
         let live = || self.candidates.iter().filter(|replica| link.liveness.is_live(*replica, now));
-        let quiet = |replica: u8| link.liveness.silence(replica, now) > QUIET;
+        let is_urgent = matches!(self.request, Request::Keys { count: ..=POINTS_FOR_AN_UPDATE, .. });
+        let quiet = |replica: u8| {
+            link.liveness.silence(replica, now) > QUIET || (is_urgent && link.liveness.lag(replica) > LAGGING)
+        };
         let is_gone = |replica: u8| !link.liveness.is_live(replica, now);
         let next = live().filter(|replica| !self.tried.contains(*replica)).min_by_key(|replica| {
             (quiet(*replica), !link.liveness.is_serving(*replica, now), self.place(ticket, *replica))

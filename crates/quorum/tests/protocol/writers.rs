@@ -81,3 +81,17 @@ fn a_writer_that_takes_a_new_epoch_keeps_an_update_whose_outcome_was_unknown() {
     let other = bench.next_step(A, 2);
     assert_eq!(bench.save(0, A, other).unwrap().seq, 2);
 }
+
+#[test]
+fn a_cold_channels_points_do_not_wait_for_a_replica_that_has_just_failed() {
+    let mut bench = Bench::new();
+    let writer = bench.new_writer();
+    bench.connect_only(&[0, 1, 4]);
+    bench.wait(3);
+    let before = bench.now;
+    let keys = Operation::Keys { channel: A, first: 0, count: 2 };
+    let tickets = [(); 20].map(|()| bench.submit(writer, keys.clone()));
+    bench.advance(writer, A, 1);
+    tickets.into_iter().for_each(|ticket| drop(bench.result(ticket).unwrap()));
+    assert!((bench.now - before).as_millis() <= 3, "{:?}", bench.now - before);
+}
