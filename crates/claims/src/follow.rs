@@ -69,10 +69,9 @@ fn last_shared_block(node: &dyn Node, from: Tip) -> Result<Option<Tip>, Error> {
 
 /// The confirmed spend of each output as of `tip`. Later spends are left to the blocks that bring them.
 pub(crate) fn spends(node: &dyn Node, tip: Tip, outpoints: &[OutPoint]) -> Result<Vec<Option<Spend>>, Error> {
-    let moved = || Error::Malformed("the best chain changed during a look-up".into());
     let height_of = |hash| -> Result<u32, Error> {
         let header = node.header(hash)?.filter(|header| header.is_on_best_chain());
-        Ok(header.ok_or_else(moved)?.height)
+        Ok(header.ok_or(Error::Reorganised)?.height)
     };
     let mut heights = BTreeMap::new();
     // Hundreds of outputs often share one large spender.

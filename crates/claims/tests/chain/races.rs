@@ -26,6 +26,7 @@ fn before_each_call<T>(begin: impl Fn(&mut World) -> T, check: impl Fn(&mut Worl
             }
             calls_past_a_broadcast += usize::from(!world.sent.is_empty());
             world.wait(1000);
+            assert!(!world.has_alarm("cannot look up"), "a move of the chain was blamed on the node");
             check(&mut world, begun);
         }
         if calls_past_a_broadcast >= 5 * MOVES.len() {
