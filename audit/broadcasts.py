@@ -5,12 +5,15 @@ import math
 from audit.findings import Findings, Promise
 from audit.record import FundingSpend, Record, Submission
 from audit.timeline import MAJORITY
+from audit.transaction import Transaction
 from audit.updates import htlc_due
 
 # A transaction that a majority decided may leave this long after the majority was lost, pauses aside.
 IN_FLIGHT_MS = 5000.0
-# SIGHASH_SINGLE pairs each HTLC input with the output at its index, whose script the channel fixes.
-HTLC_SCRIPT_START = b"\x76\xa9\x14"
+# A penalty may pay this share of what it takes, and a subsidy for each HTLC and one more.
+PENALTY_SHARE, SUBSIDY_SAT = 0.9, 250_000
+# The player gives a cooperative close this many blocks before it is forced.
+MUTUAL_CLOSE_BLOCKS = 6
 
 
 def check(record: Record, findings: Findings) -> None:
@@ -18,6 +21,12 @@ def check(record: Record, findings: Findings) -> None:
     for block in reversed(record.blocks):
         first_confirmed |= dict.fromkeys(block.txids, block.t)
 
+    revoked = set(record.cheats())
+    revoked |= {
+        txid
+        for txid, tx in record.transactions.items()
+        if txid not in record.ours and any(parent in revoked for parent, _ in tx.inputs)
+    }
     commitments: dict[int, str] = {}
     for submission in record.submissions:
         if submission.replica is None:
@@ -31,8 +40,10 @@ def check(record: Record, findings: Findings) -> None:
             cause = _close_ordered(record, spend.ch, submission.t)
             if is_first:
                 findings.holds(Promise.NOT_NEEDLESS, cause <= submission.t, "channel", spend.ch, submission.t)
+                _not_forced_early(record, spend.ch, submission.t, findings)
         else:
             _destinations(record, submission, findings)
+            _budget(record, tx, revoked, findings)
             # Their commitment or second stage is acted on only once it is in a block.
             theirs = {
                 txid for txid, _ in tx.inputs if txid in record.transactions and txid not in record.ours
@@ -69,16 +80,30 @@ def _close_ordered(record: Record, ch: int, t: float) -> float:
     return min((line["t"] for line in reasons), default=math.inf)
 
 
+def _not_forced_early(record: Record, ch: int, t: float, findings: Findings) -> None:
+    reasons = [line for line in record.lines(ch, "close", "cheat", "remote_close") if line["t"] <= t]
+    if not reasons and not htlc_due(record, ch, t) and (mutual := record.lines(ch, "mutual_close")):
+        # The replica that takes the order may not have seen the newest block.
+        due = record.height_at(mutual[0]["t"] - IN_FLIGHT_MS) + MUTUAL_CLOSE_BLOCKS
+        evidence = ("the cooperative close of channel", ch, "was forced at", t, "before block", due)
+        findings.holds(Promise.NOT_NEEDLESS, record.height_at(t) >= due, *evidence)
+
+
+def _budget(record: Record, tx: Transaction, revoked: set[str], findings: Findings) -> None:
+    values = {outpoint: sat for outpoint in tx.inputs if (sat := record.value(outpoint)) is not None}
+    taken = [sat for (parent, _), sat in values.items() if parent in revoked]
+    if taken and len(values) == len(tx.inputs):
+        fee = sum(values.values()) - sum(output.sat for output in tx.outputs)
+        budget = PENALTY_SHARE * sum(taken) + SUBSIDY_SAT * (len(taken) + 1)
+        findings.holds(Promise.BUDGET, fee <= budget, tx.txid, "pays", fee, "to take", sum(taken))
+
+
 def _destinations(record: Record, submission: Submission, findings: Findings) -> None:
     if not record.run.get("sweep_script"):
         return
     tx = submission.tx
     allowed = {record.run["sweep_script"], *record.fee_scripts}
-    second_stage = {
-        index
-        for index, ((parent, _), script) in enumerate(zip(tx.inputs, tx.scripts, strict=True))
-        if parent in record.ours and script.startswith(HTLC_SCRIPT_START)
-    }
+    second_stage = record.second_stage_outputs(tx)
     strays = [
         index
         for index, output in enumerate(tx.outputs)

@@ -40,7 +40,7 @@ def _writers(calls: list[Line], findings: Findings) -> None:
     for call in calls:
         if call["op"] == "wrong_role":
             findings.holds(Promise.ROLES, call["result"] != "ok", call)
-        if call["op"] != "update":
+        if call["op"] not in ("update", "load"):
             continue
         if call["t"] > replaced.get(call["writer"], math.inf):
             findings.holds(Promise.ONE_WRITER, call["result"] != "ok", call)
@@ -90,6 +90,8 @@ def _refusals(history: list[Line], saves: list[Line], findings: Findings) -> Non
 def _closes(history: list[Line], saves: list[Line], findings: Findings) -> None:
     closes = [call for call in history if call["op"] == "close"]
     closing = [call for call in history if call["result"] == "closing" or call.get("closing")]
+    # A read may also show a freeze that is only under way.
+    promised = min((call["done"] for call in closing if call["op"] != "read"), default=math.inf)
     if told := [call["done"] for call in closing]:
         asked = any(close["result"] != "refused" and close["t"] < min(told) for close in closes)
         findings.holds(Promise.REFUSED, asked, "closing with no close that may have been taken:", closing[0])
@@ -97,6 +99,12 @@ def _closes(history: list[Line], saves: list[Line], findings: Findings) -> None:
         # Sending the newest step again may repeat its answer, which gives away nothing new.
         sent = {_step(call) for call in history if call["op"] == "update" and call["t"] <= min(told)}
         findings.holds(Promise.CLOSING_FINAL, all(_step(save) in sent for save in late), late[:1])
+        for read in (call for call in history if call["op"] == "read" and call["result"] == "ok"):
+            if read["t"] > promised:
+                findings.holds(Promise.CLOSING_FINAL, read["closing"], read, "shows it open again")
+    if promised < math.inf:
+        sent_out = any(call["op"] == "broadcast" for call in history)
+        findings.holds(Promise.CARRIED_OUT, sent_out, "never broadcast, after", closing[0])
     newest = max((save["number"] for save in saves), default=0)
     frozen = [call for call in history if call["op"] in ("close", "broadcast") and call["result"] == "ok"]
     for call in frozen:

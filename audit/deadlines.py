@@ -15,7 +15,8 @@ PENALTY_BLOCKS = 3
 CLOSE_BLOCKS = 6
 # A block counts against a deadline if a majority had this long to act since the block or fee change before.
 REACTION_MS = 250.0
-FULL_WEIGHT = 0.95 * 4_000_000
+BLOCK_WEIGHT = 4_000_000
+FULL_WEIGHT = 0.95 * BLOCK_WEIGHT
 
 
 @dataclass(frozen=True)
@@ -25,6 +26,7 @@ class Link:
     block: Block
     for_claims: bool
     for_closes: bool
+    is_full: bool
     # The client could reach a trusted majority too.
     for_orders: bool
 
@@ -41,6 +43,8 @@ class Chain:
         self.position: dict[str, int] = {}
         # The confirmed spend of each channel's funding output.
         self.closes: dict[int, Transaction] = {}
+        # For a full block, the weight of its closes with each deadline.
+        self._deadlines_served: dict[float, Counter[int]] = {}
         self._previous_t = -math.inf
         self._reorg_blocks_left = 0
 
@@ -64,10 +68,11 @@ class Chain:
             self.spenders |= dict.fromkeys(tx.inputs, tx)
             if spend := self.record.funding_spend(tx):
                 self.closes[spend.ch] = tx
-        has_room = sum(tx.weight for tx in transactions) < FULL_WEIGHT
-        for_closes = self._had_time(block, Phase.can_close) and has_room
-        for_orders = self._had_time(block, Phase.can_save)
-        self.links.append(Link(block, self._had_time(block, Phase.can_claim), for_closes, for_orders))
+        is_full = sum(tx.weight for tx in transactions) >= FULL_WEIGHT
+        for_claims, for_closes, for_orders = (
+            self._had_time(block, able) for able in (Phase.can_claim, Phase.can_close, Phase.can_save)
+        )
+        self.links.append(Link(block, for_claims, for_closes, is_full, for_orders))
         self._reorg_blocks_left = max(self._reorg_blocks_left - 1, 0)
         self._previous_t = block.t
 
@@ -77,6 +82,34 @@ class Chain:
         if self._reorg_blocks_left or any(start < t <= block.t for t in changes):
             return False
         return all(map(able, self.record.at_worst.during(start, block.t)))
+
+    def is_overdue(self, order: Line) -> bool:
+        """A full block counts only if it had room for closes that were plainly less urgent."""
+        if not self.links[-1].counts_for(order):
+            return False
+        links = (link for link in self.links if link.counts_for(order))
+        blocks = sum(not link.is_full or self._spent_on_later(link.block, order) for link in links)
+        return blocks >= int(order.get("within", CLOSE_BLOCKS))
+
+    def _spent_on_later(self, block: Block, order: Line) -> bool:
+        if block.t not in self._deadlines_served:
+            served = self._deadlines_served[block.t] = Counter()
+            for tx in self._transactions(block):
+                spend = self.record.funding_spend(tx)
+                if spend and tx.txid in self.record.ours and self._only_ordered(spend.ch):
+                    closes = self.record.lines(spend.ch, "close")
+                    served[min(self._deadline(close, close["t"]) for close in closes)] += tx.weight
+        # The cluster counts from some height between an order and its answer.
+        latest = self._deadline(order, order["done"] + REACTION_MS)
+        later = (weight for deadline, weight in self._deadlines_served[block.t].items() if deadline > latest)
+        return sum(later) > BLOCK_WEIGHT - FULL_WEIGHT
+
+    def _only_ordered(self, ch: int) -> bool:
+        others = self.record.lines(ch, "mutual_close", "cheat", "remote_close")
+        return bool(self.record.lines(ch, "close")) and not others
+
+    def _deadline(self, order: Line, since: float) -> int:
+        return self.record.height_at(since) + int(order.get("within", CLOSE_BLOCKS))
 
     def untaken(self, cheat: Transaction) -> list[Outpoint]:
         """The outputs of a revoked commitment, or of its second stage, that are not ours yet."""
@@ -93,7 +126,7 @@ class Chain:
 
 def check(record: Record, findings: Findings) -> None:
     chain = Chain(record)
-    cheats = _cheats(record)
+    cheats = record.cheats()
     orders = _orders(record)
     verdicts: dict[str, str | None] = {}
     late: dict[int, str | None] = {}
@@ -124,10 +157,8 @@ def check(record: Record, findings: Findings) -> None:
             ch = order["ch"]
             if ch in chain.closes:
                 late.setdefault(ch, None)
-            elif chain.links[-1].for_closes and not late.get(ch):
-                blocks = sum(link.counts_for(order) for link in chain.links)
-                if blocks >= order.get("within", CLOSE_BLOCKS):
-                    late[ch] = f"channel {ch}, due from {order['t']}, is open at block {block.height}"
+            elif not late.get(ch) and chain.is_overdue(order):
+                late[ch] = f"channel {ch}, due from {order['t']}, is open at block {block.height}"
 
     for breach in verdicts.values():
         findings.holds(Promise.PUNISHED, breach is None, breach)
@@ -145,6 +176,8 @@ def check(record: Record, findings: Findings) -> None:
     )
     if record.run.get("settled"):
         _balances_swept(chain, findings)
+        _second_stages_swept(chain, findings)
+        _closing_channels_closed(chain, findings)
 
 
 def _orders(record: Record) -> list[Line]:
@@ -159,24 +192,6 @@ def _orders(record: Record) -> list[Line]:
                 since = max(first.t, last["done"])
                 orders.append({"ch": ch, "t": since, "done": since})
     return orders
-
-
-def _cheats(record: Record) -> dict[str, tuple[int, float]]:
-    """Each commitment that the counterparty published and revoked: its channel, and when we saved that."""
-    cheats = {}
-    for txid, tx in record.transactions.items():
-        spend = record.funding_spend(tx)
-        if not spend or spend.number is None or txid in record.ours:
-            continue
-        # Their commitment n is signed only in a step that revokes n - 2. A fact may bring the secret sooner.
-        times = [save["done"] for save in record.saves(spend.ch) if save["state"] == spend.number + 2]
-        told = (
-            line for line in record.lines(spend.ch, "cheat", "remote_close") if line["result"] == "revoked"
-        )
-        times += [line["done"] for line in told if line.get("txid", txid) == txid]
-        if times:
-            cheats[txid] = (spend.ch, min(times))
-    return cheats
 
 
 def _balances_swept(chain: Chain, findings: Findings) -> None:
@@ -194,3 +209,16 @@ def _balances_swept(chain: Chain, findings: Findings) -> None:
         else:
             swept = any(output.script.hex() == chain.record.run["sweep_script"] for output in tx.outputs)
         findings.holds(Promise.PAID, swept, "our balance of channel", ch, "never reached the operator")
+
+
+def _second_stages_swept(chain: Chain, findings: Findings) -> None:
+    for txid in chain.position.keys() & chain.record.ours:
+        for index in chain.record.second_stage_outputs(chain.record.transactions[txid]):
+            swept = (txid, index) in chain.spenders
+            findings.holds(Promise.PAID, swept, "output", index, "of our HTLC transaction", txid, "was left")
+
+
+def _closing_channels_closed(chain: Chain, findings: Findings) -> None:
+    for ch, lines in chain.record.requests.items():
+        if any(line["result"] in ("closing", "frozen") for line in lines):
+            findings.holds(Promise.CARRIED_OUT, ch in chain.closes, "channel", ch, "is still open")

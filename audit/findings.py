@@ -20,6 +20,8 @@ class Promise(Enum):
     PUNISHED = "a cheat is answered on every output within 3 blocks"
     CLOSED = "closes confirm in time"
     PAID = "our money goes to the operator"
+    BUDGET = "a penalty pays no more than its budget"
+    CARRIED_OUT = "a channel that was reported closing is closed"
     ONE_WRITER = "an earlier writer gets nothing for an update sent after a later one connected"
     ONE_VERSION = "a stale or second node gets nothing for a number that is behind"
     REFUSED = "a refused request changed nothing"

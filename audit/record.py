@@ -1,9 +1,11 @@
 """Loads the raw record of a run."""
 
 import json
+from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import accumulate
 from pathlib import Path
 from typing import Any
 
@@ -11,6 +13,7 @@ from audit.timeline import Timeline
 from audit.transaction import Outpoint, Transaction, decode
 
 Line = dict[str, Any]
+HTLC_SCRIPT_START = b"\x76\xa9\x14"
 
 
 def read_lines(path: Path) -> Iterator[Line]:
@@ -58,6 +61,8 @@ class Record:
         self.submissions: list[Submission] = []
         self.blocks: list[Block] = []
         self._read_chain(folder / "chain.jsonl")
+        heights = [block.height for block in self.blocks]
+        self._heights = list(accumulate(heights, max, initial=heights[0] - 1 if heights else 0))
         self.transactions = {submission.tx.txid: submission.tx for submission in self.submissions}
         self.ours = {submission.tx.txid for submission in self.submissions if submission.replica is not None}
 
@@ -68,7 +73,9 @@ class Record:
         # These two files go beyond the trace format, and the checks that need them are skipped without.
         run, coins = folder / "run.json", folder / "coins.jsonl"
         self.run: Line = json.loads(run.read_text()) if run.exists() else {}
-        self.fee_scripts = {coin["script"] for coin in read_lines(coins)} if coins.exists() else set()
+        wallet = list(read_lines(coins)) if coins.exists() else []
+        self.fee_scripts = {coin["script"] for coin in wallet}
+        self._fee_coins: dict[str, int] = {coin["outpoint"]: coin["sat"] for coin in wallet}
 
     def _read_chain(self, path: Path) -> None:
         decoded: dict[str, Transaction] = {}
@@ -96,3 +103,39 @@ class Record:
 
     def saves(self, ch: int) -> list[Line]:
         return [line for line in self.updates(ch) if line["result"] == "saved"]
+
+    def value(self, outpoint: Outpoint) -> int | None:
+        txid, vout = outpoint
+        if txid in self.transactions:
+            return self.transactions[txid].outputs[vout].sat
+        return self._fee_coins.get(f"{txid}:{vout}")
+
+    def height_at(self, t: float) -> int:
+        """The greatest that the chain had reached by then."""
+        return self._heights[bisect_right(self.blocks, t, key=lambda block: block.t)]
+
+    def second_stage_outputs(self, tx: Transaction) -> set[int]:
+        """SIGHASH_SINGLE pairs each HTLC input of our commitment with the output at its index."""
+        inputs = enumerate(zip(tx.inputs, tx.scripts, strict=True))
+        return {
+            index
+            for index, ((parent, _), script) in inputs
+            if parent in self.ours and script.startswith(HTLC_SCRIPT_START)
+        }
+
+    def cheats(self) -> dict[str, tuple[int, float]]:
+        """Each commitment that the counterparty published and revoked: its channel, and when we saved that."""
+        cheats = {}
+        for txid, tx in self.transactions.items():
+            spend = self.funding_spend(tx)
+            if not spend or spend.number is None or txid in self.ours:
+                continue
+            # Their commitment n is signed only in a step that revokes n - 2. A fact may bring the secret sooner.
+            times = [save["done"] for save in self.saves(spend.ch) if save["state"] == spend.number + 2]
+            told = (
+                line for line in self.lines(spend.ch, "cheat", "remote_close") if line["result"] == "revoked"
+            )
+            times += [line["done"] for line in told if line.get("txid", txid) == txid]
+            if times:
+                cheats[txid] = (spend.ch, min(times))
+        return cheats

@@ -2,6 +2,7 @@
 
 Every few seconds another node starts from an old backup and takes over through a gateway of its own, while
 the earlier ones carry on. Nodes also send steps that are badly signed, early or repeated, and order closes.
+Two of the replicas also lose their disks, or get old copies of them.
 """
 
 import argparse
@@ -36,8 +37,14 @@ LIVE_CHANNELS = 24
 LIVE_NODES = 3
 ODDS = {"next": 60, "read": 12, "unsigned": 6, "early": 4, "open": 2, "close": 1, "wrong role": 0.3}
 BASE_SAT = 100_000
+# No more than two disks may be bad at a time.
+UNLUCKY = ("replica1", "replica2")
+# Steps that a loaded node keeps in flight, each for a channel of its own.
+LOAD_CHANNELS = 32
 # Only a hang reaches this.
 PATIENCE = 60.0
+# Long enough for each replica to have had its turn to send.
+SENDERS_TURNS = 8.0
 
 
 @dataclass
@@ -65,6 +72,8 @@ class Channel:
 class Probe:
     def __init__(self, site: Site) -> None:
         self.site = site
+        # The opening steps of channels that carry only load.
+        self.ballast: list[tuple[int, pb.Step]] = []
         self.calls: list[Line] = []
         self.channels: list[Channel] = []
         self.live: list[Channel] = []
@@ -87,6 +96,10 @@ class Probe:
         return line
 
     def record_broadcasts(self) -> None:
+        """Waits until no more come."""
+        seen = -1
+        while seen != (seen := self.chain("getmempoolinfo")["size"]):
+            time.sleep(SENDERS_TURNS)
         funded = {channel.peer.funding_txid[::-1].hex(): channel for channel in self.channels}
         lines: list[Line] = []
         page: Line = {"next": 0}
@@ -112,6 +125,7 @@ class Node:
         probe.site.spawn(self.name, "gateway", "--dir", probe.site.hosts / "node", "--listen", self.address)
         self.writer = self._client("node")
         self.threads = [threading.Thread(target=self._work, args=[dice.random()]) for _ in range(THREADS)]
+        self.threads += [threading.Thread(target=self._load, args=opening) for opening in probe.ballast]
 
     def _client(self, member: str) -> Writer:
         channel = quorumwatch.connect(self.address, self.probe.site.hosts / member)
@@ -209,6 +223,22 @@ class Node:
                 case _:
                     send(number, role=dice.choice(["operator", "replica0"]))
 
+    def _load(self, channel: int, step: pb.Step) -> None:
+        """Repeats one step, which needs no signing here and a whole round there."""
+        result = ""
+        while result != "fenced" and not self.stopped.wait(0 if result == "ok" else 0.05):
+            line = {"op": "load", "writer": self.index}
+            result = self.probe.record(line, lambda: {"seq": self.writer.update(channel, step).seq})["result"]
+
+    def open_ballast(self) -> None:
+        for _ in range(LOAD_CHANNELS):
+            keys = self.writer.new_channel()
+            peer = Peer(keys.basepoints, funding_txid=sha256(keys.basepoints.funding))
+            step = peer.step(0, keys.points[0])
+            step.open.CopyFrom(peer.params())
+            self.writer.update(keys.channel, step)
+            self.probe.ballast.append((keys.channel, step))
+
     def stop(self) -> None:
         self.stopped.set()
         self.probe.site.processes[self.name].kill()
@@ -229,11 +259,26 @@ def harm(site: Site, name: str, seed: float, calm: threading.Event) -> None:
         process.wait()
         if fault == "power_off":
             shutil.rmtree(site.memory / name, ignore_errors=True)
+        if name in UNLUCKY and dice.random() < 0.5:
+            spoil(site.hosts / name / "data", dice)
         site.start(name)
 
 
-def run(site: Site, seed: int, seconds: float) -> list[Line]:
+def spoil(data: Path, dice: random.Random) -> None:
+    """Keeps a copy for later, and leaves an earlier copy or nothing."""
+    copies = sorted(data.parent.glob("copy*"))
+    if data.exists():
+        data.rename(data.with_name(f"copy{len(copies)}"))
+    if copies and dice.random() < 0.6:
+        shutil.copytree(dice.choice(copies), data)
+
+
+def run(site: Site, seed: int, seconds: float, loaded: bool) -> list[Line]:
     dice, probe, calm = random.Random(seed), Probe(site), threading.Event()
+    if loaded:
+        opener = Node(probe, -1, dice)
+        opener.connect()
+        opener.open_ballast()
     site.cleanup.callback(calm.set)
     hands = [threading.Thread(target=harm, args=[site, name, dice.random(), calm]) for name in REPLICAS]
     for hand in hands:
@@ -277,10 +322,11 @@ def main() -> None:
     parser.add_argument("--out", type=Path, required=True, help="where to write the calls, as JSON Lines")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=40)
+    parser.add_argument("--load", action="store_true", help="each node also repeats steps as fast as it can")
     args = parser.parse_args()
     with ExitStack() as cleanup:
         folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
-        made = run(Site(args.binary.resolve(), folder, cleanup), args.seed, args.seconds)
+        made = run(Site(args.binary.resolve(), folder, cleanup), args.seed, args.seconds, args.load)
     args.out.write_text("".join(json.dumps(call) + "\n" for call in made))
     findings = calls.judge(made)
     print(findings)

@@ -128,7 +128,7 @@ def htlc_due(record: Record, ch: int, t: float) -> bool:
         revoked = saved[index + 2] if index + 2 < len(saved) else t
         if saved and revoked < saved[-1] - RACE_MS:
             continue
-        height = max((block.height for block in record.blocks if block.t <= revoked), default=0)
+        height = record.height_at(revoked)
         stake = line.get("stake", {"offered_expiry": 0})
         offered, received = (stake.get(key, math.inf) for key in ("offered_expiry", "received_expiry"))
         if min(offered + OFFERED_GRACE, received - RECEIVED_LEAD) <= height:

@@ -31,28 +31,35 @@ def secret(seed: bytes, number: int) -> str:
 
 
 def encode(
-    inputs: list[Outpoint], outputs: list[tuple[int, bytes]], sequence: int = 1, locktime: int = 0
+    inputs: list[Outpoint],
+    outputs: list[tuple[int, bytes]],
+    sequence: int = 1,
+    locktime: int = 0,
+    script: bytes = TO_LOCAL,
 ) -> str:
     raw = struct.pack("<IBBB", 2, 0, 1, len(inputs))
     raw += b"".join(
         bytes.fromhex(txid)[::-1] + struct.pack("<IBI", vout, 0, sequence) for txid, vout in inputs
     )
     raw += bytes([len(outputs)]) + b"".join(struct.pack("<QB", sat, len(to)) + to for sat, to in outputs)
-    return (raw + (b"\x01\x02" + TO_LOCAL) * len(inputs) + struct.pack("<I", locktime)).hex()
+    witness = b"\x01\xfe" + struct.pack("<I", len(script)) + script
+    return (raw + witness * len(inputs) + struct.pack("<I", locktime)).hex()
 
 
 def txid(raw: str) -> str:
     return decode(bytes.fromhex(raw)).txid
 
 
-def commitment(ch: int, number: int) -> str:
+def commitment(ch: int, number: int, padding: int = 0) -> str:
     hidden = number ^ OBSCURE
     outputs = [(sat, LOCKED) for sat in (330, 330, 30_000, 40_000_000, 50_000_000)]
-    return encode([(f"{ch:064x}", 0)], outputs, 0x80 << 24 | hidden >> 24, 0x20 << 24 | hidden & 0xFFFFFF)
+    sequence, locktime = 0x80 << 24 | hidden >> 24, 0x20 << 24 | hidden & 0xFFFFFF
+    return encode([(f"{ch:064x}", 0)], outputs, sequence, locktime, bytes(padding))
 
 
-def spend(parent: str, *vouts: int, to: bytes = SWEEP) -> str:
-    return encode([(txid(parent), vout) for vout in vouts], [(20_000, to)])
+def spend(parent: str, *vouts: int, to: bytes = SWEEP, fee: int = 1000, script: bytes = TO_LOCAL) -> str:
+    sat = sum(decode(bytes.fromhex(parent)).outputs[vout].sat for vout in vouts)
+    return encode([(txid(parent), vout) for vout in vouts], [(sat - fee, to)], script=script)
 
 
 OURS, CHEAT = commitment(0, STATES), commitment(1, 1)

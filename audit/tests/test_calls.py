@@ -20,6 +20,7 @@ CLEAN = [
     call(4, "update", 3, "refused", version=9),
 ]
 CLOSED = call(5, "close", 2, closing=True)
+SENT = call(9, "broadcast", 2)
 
 
 @pytest.mark.parametrize(
@@ -37,8 +38,11 @@ CLOSED = call(5, "close", 2, closing=True)
         ([call(5, "read", 1)], {Promise.KEPT}),
         ([call(5, "read", 3, version=9)], {Promise.REFUSED}),
         ([call(5, "update", 3, seq=4)], {Promise.REFUSED}),
-        ([call(5, "close", 2, "refused"), call(6, "update", 3, "closing")], {Promise.REFUSED}),
-        ([CLOSED, call(6, "update", 3)], {Promise.CLOSING_FINAL, Promise.NOT_REVOKED}),
+        ([call(5, "close", 2, "refused"), call(6, "update", 3, "closing"), SENT], {Promise.REFUSED}),
+        ([call(5, "close", 2, "unknown"), call(6, "update", 3, "closing")], {Promise.CARRIED_OUT}),
+        ([CLOSED, SENT, call(6, "read", 2, closing=False)], {Promise.CLOSING_FINAL}),
+        ([call(5, "load", 0, writer=0)], {Promise.ONE_WRITER}),
+        ([CLOSED, SENT, call(6, "update", 3)], {Promise.CLOSING_FINAL, Promise.NOT_REVOKED}),
         ([CLOSED, call(6, "broadcast", 3)], {Promise.ONE_STATE}),
         ([call(5, "broadcast", 1)], {Promise.NOT_REVOKED}),
         ([call(5, "wrong_role", 3)], {Promise.ROLES}),

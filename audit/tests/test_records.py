@@ -7,6 +7,7 @@ import pytest
 
 from audit.findings import Promise
 from audit.generate import Shape, generate
+from audit.record import HTLC_SCRIPT_START
 from audit.tests.sample import CHEAT, LOCKED, OUR_SWEEP, OURS, PENALTY, Sample, commitment, secret, spend
 
 Change = Callable[[Sample], None]
@@ -200,6 +201,55 @@ def a_late_close(run: Sample) -> None:
 def a_close_that_was_taken_late(run: Sample) -> None:
     a_late_close(run)
     run.client[-2]["done"] = 3500
+
+
+def _after_a_full_block(run: Sample, within: int) -> None:
+    """Another close fills one of the two blocks that channel 0's may take."""
+    a_late_close(run)
+    run.client.append(run.client[-2] | {"ch": 2, "within": within})
+    other = commitment(2, 4, padding=3_900_000)
+    run.submitted += [(1010, "replica0", other), (4010, "replica0", spend(other, 4))]
+    run.blocks |= {3000: [PENALTY, other], 6000: [spend(other, 4)]}
+
+
+@breaks()
+def a_close_behind_a_full_block_of_its_equals(run: Sample) -> None:
+    _after_a_full_block(run, within=2)
+
+
+@breaks(Promise.CLOSED)
+def a_close_behind_a_full_block_of_less_urgent_ones(run: Sample) -> None:
+    _after_a_full_block(run, within=6)
+
+
+@breaks(Promise.CARRIED_OUT)
+def a_channel_called_closing_and_left_open(run: Sample) -> None:
+    run.client.append({"op": "mutual_close", "ch": 2, "t": 1000, "done": 1005, "result": "unfinished"})
+    run.client.append({"op": "update", "ch": 2, "t": 1002, "done": 1004, "result": "closing"})
+
+
+@breaks(Promise.NOT_NEEDLESS)
+def a_cooperative_close_forced_at_once(run: Sample) -> None:
+    run.client[-2] |= {"op": "mutual_close", "result": "published"}
+
+
+@breaks()
+def a_cooperative_close_forced_at_its_deadline(run: Sample) -> None:
+    a_cooperative_close_forced_at_once(run)
+    run.submitted = [(t + 6000 * (raw in (OURS, OUR_SWEEP)), sender, raw) for t, sender, raw in run.submitted]
+    run.blocks |= {2000: [CHEAT], 3000: [PENALTY], 8000: [OURS], 9000: [OUR_SWEEP]}
+
+
+@breaks(Promise.BUDGET)
+def a_penalty_that_gives_the_miners_too_much(run: Sample) -> None:
+    run.submitted.append((2010, "replica1", spend(CHEAT, 4, fee=46_000_000)))
+
+
+@breaks(Promise.PAID)
+def our_second_stage_left_behind(run: Sample) -> None:
+    second_stage = spend(OURS, 2, to=LOCKED, script=HTLC_SCRIPT_START)
+    run.submitted.append((3010, "replica1", second_stage))
+    run.blocks[4000] = [second_stage]
 
 
 @breaks(Promise.PAID)
