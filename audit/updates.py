@@ -111,6 +111,7 @@ def _longest_stall(record: Record) -> tuple[float, int, float]:
         (round(min(end, save["done"]) - max(start, save["t"], before["done"])), ch, save["done"])
         for ch in record.requests
         for before, save in pairwise([{"done": -math.inf}, *record.saves(ch)])
+        if save["op"] == "update"
         for start, end in spells
     )
     return max(stalls, default=(0, 0, 0))
