@@ -60,6 +60,8 @@ impl Engine {
         let rate = self.follower.market(self.now).map(|market| market.estimate(1));
         let deadlines = self.docket.entries.values().map(|entry| entry.deadline(self.follower.height()));
         let waiting = self.channels.cases.values().filter(|case| case.waiting).count();
+        // A peer may never fund its channel, and must not hold up withdrawals from the fee wallet for ever.
+        let owed = self.docket.entries.values().filter(|entry| !entry.spends_nothing).count();
         let near = self.follower.height() + NEAR_DEADLINE;
         let status = ChainStatus {
             height,
@@ -68,7 +70,7 @@ impl Engine {
             fee_coins: self.wallet.unspent().count() as u64,
             fee_reserve_sat: self.wallet.unspent().map(|coin| coin.value).sum::<Amount>().to_sat(),
             fee_script: self.fee_script.to_bytes(),
-            claims_pending: (self.docket.entries.len() + waiting) as u64,
+            claims_pending: (owed + waiting) as u64,
             nearest_deadline: deadlines.clone().min(),
             claims_near_deadline: deadlines.filter(|deadline| *deadline <= near).count() as u64,
             alarms: alarms.into_values().collect(),

@@ -6,6 +6,7 @@ use bitcoin::hashes::Hash;
 use channel::{ChannelId, Direction, Side, tx};
 use counterparty::Peer;
 use quorum::{Condition, Error, Event, Operation, Reply, Spender, replicas};
+use quorumwatch_claims::{Reserve, Withdrawal};
 
 use crate::cheats::{in_turn, revoked};
 use crate::world::{World, without_anchors};
@@ -72,8 +73,17 @@ fn a_close_with_no_funding_is_never_late_and_goes_out_if_the_funding_comes() {
 }
 
 #[test]
+fn a_close_with_no_funding_keeps_its_reserve_but_does_not_lock_the_fee_wallet() {
+    let mut world = World::new();
+    close_with_no_funding(&mut world);
+    let statuses = Vec::from_iter(replicas().map(|replica| world.full_status(replica)));
+    let reserve = Withdrawal::reserve(&statuses, world.chain.tip().height).unwrap();
+    assert_eq!(reserve.to_sat(), Reserve::recommended(1).total_sat());
+}
+
+#[test]
 fn a_close_with_no_funding_leaves_the_last_coin_to_another() {
-    let mut world = World::with_wallet(&[quorumwatch_claims::Reserve::COIN_SAT]);
+    let mut world = World::with_wallet(&[Reserve::COIN_SAT]);
     world.set_fees(50, 10);
     close_with_no_funding(&mut world);
     let funded = world.open();

@@ -167,7 +167,11 @@ impl World {
     }
 
     pub fn status(&self, index: u8) -> ChainStatus {
-        self.machines[usize::from(index)].running.as_ref().unwrap().0.status(self.now).chain
+        self.full_status(index).chain
+    }
+
+    pub fn full_status(&self, index: u8) -> quorum::Status {
+        self.machines[usize::from(index)].running.as_ref().unwrap().0.status(self.now)
     }
 
     pub fn has_alarm(&self, words: &str) -> bool {
