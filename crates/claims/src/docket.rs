@@ -135,6 +135,11 @@ impl Docket {
         changed || !old.is_empty()
     }
 
+    /// All but the fee wallet's split, which loses nothing by being late.
+    pub fn of_channels(&self) -> impl Iterator<Item = &Entry> + Clone {
+        self.entries.values().filter(|entry| entry.claim.key.channel.is_some())
+    }
+
     /// `None` if the claim has ended or changed since an attempt took it.
     pub fn current(&mut self, claim: &Arc<Claim>) -> Option<&mut Entry> {
         self.entries.get_mut(&claim.key).filter(|entry| Arc::ptr_eq(&entry.claim, claim))

@@ -127,7 +127,7 @@ impl Wallet {
     }
 
     /// Splits the largest coin while the wallet has fewer than `wanted`.
-    pub fn plan_split(&mut self, wanted: usize) -> Option<Claim> {
+    pub fn plan_split(&mut self, wanted: usize, height: u32) -> Option<Claim> {
         self.splitting = None;
         let missing = wanted.checked_sub(self.unspent().count()).filter(|missing| *missing > 0)?;
         let largest = self.unspent().max().filter(|coin| coin.value >= SPLITTABLE && self.is_ready())?;
@@ -137,6 +137,8 @@ impl Wallet {
         let pieces = affordable.min(MAX_PIECES).min(missing.next_power_of_two() as u64);
         self.splitting = Some(largest.outpoint);
         let budget = Amount::from_sat(pieces * SPLIT_BUDGET_PER_PIECE);
-        Some(Claim::split(largest, pieces as usize, budget, self.coins[&largest.outpoint].height + PROMPT))
+        // The coin may be months old when more are wanted. Its deadline moves on, alike on every replica.
+        let age = height.saturating_sub(self.coins[&largest.outpoint].height);
+        Some(Claim::split(largest, pieces as usize, budget, height + PROMPT - age % PROMPT))
     }
 }

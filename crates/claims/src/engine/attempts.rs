@@ -104,7 +104,8 @@ impl Engine {
 
     fn make_plan(&mut self, market: &Market) {
         if std::mem::take(&mut self.attempts.wallet_changed) {
-            let split = self.wallet.plan_split(Reserve::recommended(self.channels.index.len()).coins);
+            let wanted = Reserve::recommended(self.channels.index.len()).coins;
+            let split = self.wallet.plan_split(wanted, self.follower.height());
             self.docket.set(None, split.into_iter().collect());
         }
         let (wallet, roster, height) = (&self.wallet, &self.roster, self.follower.height());

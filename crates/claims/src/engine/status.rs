@@ -58,7 +58,7 @@ impl Engine {
         self.reporter.raised = alarms.keys().copied().collect();
 
         let rate = self.follower.market(self.now).map(|market| market.estimate(1));
-        let deadlines = self.docket.entries.values().map(|entry| entry.deadline(self.follower.height()));
+        let deadlines = self.docket.of_channels().map(|entry| entry.deadline(self.follower.height()));
         let waiting = self.channels.cases.values().filter(|case| case.waiting).count();
         // A peer may never fund its channel, and must not hold up withdrawals from the fee wallet for ever.
         let owed = self.docket.entries.values().filter(|entry| !entry.spends_nothing).count();
@@ -119,7 +119,9 @@ impl Engine {
             );
             alarms.insert(Alarm::PricedOut, text);
         }
-        let late = entries()
+        let late = self
+            .docket
+            .of_channels()
             .filter(|entry| entry.missed > 0 && entry.claim.deadline <= self.follower.height())
             .count();
         if late > 0 {

@@ -115,6 +115,25 @@ fn a_lump_sum_is_split_ahead_of_need() {
 }
 
 #[test]
+fn splitting_an_old_coin_is_no_emergency() {
+    const LUMP: Amount = Amount::from_sat(100_000_000);
+    let mut world = World::with_wallet(&[LUMP.to_sat()]);
+    world.wait(500);
+    let split = &world.sent[0].package[0];
+    let fee = LUMP - split.output.iter().map(|output| output.value).sum();
+    let going = world.chain.estimate_fee() * split.weight();
+    assert!(fee < going * 4 / 3, "{fee} where the going rate asks {going}");
+
+    // Past its budget, so that it stays in the mempool.
+    world.set_fees(900, 1);
+    for _ in 0..8 {
+        world.mine(1);
+        assert_eq!((world.status(0).claims_pending, world.status(0).claims_near_deadline), (1, 0));
+    }
+    assert!(!world.has_alarm("missed their deadline"));
+}
+
+#[test]
 fn a_large_commitment_draws_on_many_coins() {
     let mut world = World::with_wallet(&[Reserve::COIN_SAT; 110]);
     let id = world.open();
