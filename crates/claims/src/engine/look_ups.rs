@@ -22,8 +22,9 @@ pub(super) struct LookUps {
     pub urgent: VecDeque<Question>,
     /// The funding outputs of open channels: all of them, after a start.
     pub routine: VecDeque<Question>,
-    /// Why the last look-up or scan failed.
+    /// Why the last look-up failed.
     pub failure: Option<String>,
+    pub scan_failure: Option<String>,
     running: usize,
     not_before: Time,
     scanning: bool,
@@ -79,7 +80,7 @@ impl Engine {
 
     pub(super) fn wallet_scanned(&mut self, era: u64, coins: Result<Vec<Coin>, Error>) {
         self.look_ups.scanning = false;
-        self.look_ups.failure = coins.as_ref().err().map(Error::to_string);
+        self.look_ups.scan_failure = coins.as_ref().err().map(Error::to_string);
         match coins {
             Ok(coins) if era == self.follower.era => {
                 let unverified = self.wallet.add_scan(&coins, self.follower.height());

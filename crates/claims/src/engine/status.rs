@@ -29,6 +29,7 @@ pub(super) struct Reporter {
 enum Alarm {
     ChainUnreachable,
     LookUpsFail,
+    ScanFails,
     Unexplained(ChannelId),
     TooFewCoins,
     PricedOut,
@@ -91,6 +92,8 @@ impl Engine {
         } else if let Some(cause) = &self.look_ups.failure {
             let text = format!("cannot look up spent outputs (the node needs -txospenderindex): {cause}");
             alarms.insert(Alarm::LookUpsFail, text);
+        } else if let Some(cause) = &self.look_ups.scan_failure {
+            alarms.insert(Alarm::ScanFails, format!("cannot scan for the fee wallet's coins: {cause}"));
         }
 
         let cases =

@@ -185,3 +185,17 @@ fn a_channel_is_not_pruned_on_the_word_of_a_lost_disk() {
     world.mine(3);
     assert!(world.is_punished(&cheat));
 }
+
+#[test]
+fn a_scan_that_has_to_wait_is_not_blamed_on_the_index() {
+    let mut world = World::new();
+    world.open();
+    world.machine(0).is_scanning = true;
+    world.start(0, Condition::Witnessed);
+    world.wait(2000);
+    let [alarm] = &world.status(0).alarms[..] else { panic!("{:?}", world.status(0)) };
+    assert!(alarm.starts_with("cannot scan for the fee wallet's coins"), "{alarm}");
+    world.machine(0).is_scanning = false;
+    world.wait(1000);
+    assert_eq!((world.status(0).alarms, world.status(0).fee_coins), (Vec::new(), 60));
+}

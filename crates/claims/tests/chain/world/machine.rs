@@ -31,6 +31,8 @@ pub struct Machine {
     pub reaches_chain: bool,
     /// Its node answers questions, and takes no transaction.
     pub is_read_only: bool,
+    /// Its node is busy with a scan that an earlier process asked for.
+    pub is_scanning: bool,
     /// Tasks that no penalty waits for never end.
     pub is_slow: bool,
     pub next_move: Cell<Option<Move>>,
@@ -69,6 +71,7 @@ impl Machine {
             is_paused: false,
             reaches_chain: true,
             is_read_only: false,
+            is_scanning: false,
             is_slow: false,
             next_move: Cell::default(),
             writes: 0,
@@ -94,6 +97,7 @@ impl Machine {
             replica: self.index,
             chain,
             is_read_only: self.is_read_only,
+            is_scanning: self.is_scanning,
             next_move: &self.next_move,
             sent: Vec::new().into(),
         };

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 
 use bitcoin::{Block, BlockHash, FeeRate, OutPoint, Script, Transaction, Txid};
-use bitcoind::{Coin, Error, Header, MempoolEntry, MempoolInfo, Rejection, Spender, Tip};
+use bitcoind::{Coin, Error, Header, MempoolEntry, MempoolInfo, Rejection, RpcError, Spender, Tip};
 use quorumwatch_claims::{Node, SimulatedNode};
 use simchain::Chain;
 
@@ -18,6 +18,7 @@ pub struct MovingNode<'a> {
     /// `None` while the replica is cut off from the chain.
     pub chain: RefCell<Option<&'a mut Chain>>,
     pub is_read_only: bool,
+    pub is_scanning: bool,
     pub next_move: &'a Cell<Option<Move>>,
     pub sent: RefCell<Vec<Sent>>,
 }
@@ -56,7 +57,13 @@ impl Node for MovingNode<'_> {
         spenders(outpoints: &[OutPoint]) -> Vec<Option<Spender>>;
         mempool_spenders(outpoints: &[OutPoint]) -> Vec<Option<Txid>>;
         mempool_entries(txids: &[Txid]) -> Vec<Option<MempoolEntry>>;
-        scan(script: &Script) -> Vec<Coin>;
         broadcast(packages: &[Vec<Transaction>]) -> Vec<Result<(), Rejection>>;
+    }
+
+    fn scan(&self, script: &Script) -> Result<Vec<Coin>, Error> {
+        if self.is_scanning {
+            return Err(RpcError::new(RpcError::INVALID_PARAMETER, "Scan already in progress").into());
+        }
+        self.call(|node| node.scan(script))
     }
 }
