@@ -145,8 +145,7 @@ impl Client {
                 spenders.insert(txid, Spender { transaction: Arc::new(decode(hex)?), block: item.block });
             }
         }
-        let read =
-            |txid| spenders.get(&txid).cloned().ok_or_else(|| Error::malformed("a spender was replaced"));
+        let read = |txid| spenders.get(&txid).cloned().ok_or(Error::Changed);
         found.into_iter().map(|item| item.spender.map(read).transpose()).collect()
     }
 

@@ -24,8 +24,8 @@ pub enum Error {
     #[error("the Bitcoin node is still catching up with the chain, at height {height}")]
     Syncing { height: u32 },
     /// Answers to several calls do not fit together, and nothing is wrong with the node.
-    #[error("the best chain changed between two calls")]
-    Reorganised,
+    #[error("the best chain or the mempool changed between two calls")]
+    Changed,
     #[error("cannot read the Bitcoin node's answer: {0}")]
     Malformed(String),
     #[error("the Bitcoin node answered: {0}")]

@@ -5,8 +5,9 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::http::StatusCode;
-use bitcoin::{Amount, FeeRate, Network, ScriptBuf, Transaction, TxIn, absolute, transaction};
-use quorumwatch_bitcoind::{ChainInfo, Client, Error, RejectionKind};
+use bitcoin::consensus::encode::serialize_hex;
+use bitcoin::{Amount, FeeRate, Network, OutPoint, ScriptBuf, Transaction, TxIn, absolute, transaction};
+use quorumwatch_bitcoind::{ChainInfo, Client, Error, RejectionKind, Spender};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 
@@ -14,6 +15,13 @@ const HASH: &str = "00000000000000000001a3f0c6c1f9d2f4b1c05e5f6a7b8c9d0e1f2a3b4c
 
 /// A node that gives one fixed answer, and keeps the last request.
 async fn node(status: StatusCode, body: String) -> (Client, Arc<Mutex<Value>>) {
+    node_with(status, move |_| body.clone()).await
+}
+
+async fn node_with(
+    status: StatusCode,
+    body: impl Fn(&str) -> String + Clone + Send + Sync + 'static,
+) -> (Client, Arc<Mutex<Value>>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let client =
         Client::new(&format!("http://{}", listener.local_addr().unwrap()), "user", "hunter2").unwrap();
@@ -21,7 +29,7 @@ async fn node(status: StatusCode, body: String) -> (Client, Arc<Mutex<Value>>) {
     let seen = request.clone();
     let answer = async move |request: String| {
         *seen.lock().unwrap() = serde_json::from_str(&request).unwrap();
-        (status, body)
+        (status, body(&request))
     };
     tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
     (client, request)
@@ -136,6 +144,25 @@ async fn a_batch_is_matched_by_id_and_turns_the_fee_cap_off() {
     assert!(rejections.eq([child, tx(3)].map(|tx| (tx.compute_txid(), RejectionKind::ReplacementUnderpaid))));
     assert!(request.lock().unwrap().as_array().unwrap().iter().all(|call| call["params"][1] == 0));
     assert!(matches!(client.broadcast(&[[tx(1)]]).await, Err(Error::Malformed(_))));
+}
+
+#[tokio::test]
+async fn a_spender_that_is_replaced_between_two_calls_is_no_fault_of_the_node() {
+    let [unspent, spent] = [0, 1].map(|vout| OutPoint::new(HASH.parse().unwrap(), vout));
+    let ask = async |first: Transaction, second: Transaction| {
+        let body = move |request: &str| {
+            let mut found = json!({"txid": HASH, "vout": 1, "spendingtxid": first.compute_txid()});
+            if request.contains("return_spending_tx") {
+                found["spendingtxid"] = json!(second.compute_txid());
+                found["spendingtx"] = json!(serialize_hex(&second));
+            }
+            json!({"id": 0, "result": [found, {"txid": HASH, "vout": 0}]}).to_string()
+        };
+        node_with(StatusCode::OK, body).await.0.spenders(&[unspent, spent]).await
+    };
+    let found = ask(tx(1), tx(1)).await.unwrap();
+    assert_eq!(found, [None, Some(Spender { transaction: Arc::new(tx(1)), block: None })]);
+    assert!(matches!(ask(tx(1), tx(2)).await, Err(Error::Changed)));
 }
 
 #[tokio::test]

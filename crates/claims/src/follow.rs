@@ -71,7 +71,7 @@ fn last_shared_block(node: &dyn Node, from: Tip) -> Result<Option<Tip>, Error> {
 pub(crate) fn spends(node: &dyn Node, tip: Tip, outpoints: &[OutPoint]) -> Result<Vec<Option<Spend>>, Error> {
     let height_of = |hash| -> Result<u32, Error> {
         let header = node.header(hash)?.filter(|header| header.is_on_best_chain());
-        Ok(header.ok_or(Error::Reorganised)?.height)
+        Ok(header.ok_or(Error::Changed)?.height)
     };
     let mut heights = BTreeMap::new();
     // Hundreds of outputs often share one large spender.

@@ -62,7 +62,7 @@ impl Engine {
     ) {
         self.look_ups.running -= 1;
         self.look_ups.failure =
-            spends.as_ref().err().filter(|error| !matches!(error, Error::Reorganised)).map(Error::to_string);
+            spends.as_ref().err().filter(|error| !matches!(error, Error::Changed)).map(Error::to_string);
         let Some(spends) = spends.ok().filter(|_| era == self.follower.era) else {
             self.look_ups.not_before = self.now + RETRY_AFTER;
             return self.look_ups.urgent.extend(questions);
