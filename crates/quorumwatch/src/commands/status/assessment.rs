@@ -224,10 +224,11 @@ impl Channels {
 
 impl Chain {
     fn new(cluster: &ClusterFile, answered: &[&Status], channels: u64, feerate: Option<u32>) -> Option<Self> {
+        // After a start, a replica knows no coins for the minutes that its node takes to scan for them.
         let chain = answered
             .iter()
             .map(|status| &status.chain)
-            .max_by_key(|chain| (chain.height, chain.reachable))?;
+            .max_by_key(|chain| (chain.height, chain.reachable, chain.fee_coins))?;
         let feerate_sat_vb = feerate.map_or(chain.feerate_sat_vb, u64::from).max(1);
         let rate = FeeRate::from_sat_per_vb(feerate_sat_vb)?;
         let address = Address::from_script(Script::from_bytes(&chain.fee_script), cluster.network).ok()?;

@@ -93,6 +93,17 @@ fn the_reserve_is_counted_in_closes_at_the_rate_asked_for() {
 }
 
 #[test]
+fn a_replica_that_is_still_scanning_does_not_make_the_reserve_look_empty() {
+    for scanning in 0..5 {
+        let mut statuses = statuses("ttttt");
+        let chain = &mut statuses[scanning].as_mut().unwrap().chain;
+        (chain.fee_coins, chain.fee_reserve_sat) = (0, 0);
+        let assessment = assess(statuses, None);
+        assert_eq!((assessment.chain.unwrap().fee_coins, assessment.warnings), (12_000, Vec::new()));
+    }
+}
+
+#[test]
 fn a_trusted_replica_with_a_problem_is_not_ready() {
     let mut statuses = statuses("ttttt");
     let [Some(behind), Some(no_chain), Some(cut_off), ..] = &mut statuses else { unreachable!() };
