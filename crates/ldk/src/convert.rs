@@ -1,9 +1,9 @@
 //! LDK's types as the cluster's, and back.
 
-use bitcoin::{hashes::Hash, secp256k1::ecdsa};
+use bitcoin::{ScriptBuf, hashes::Hash, secp256k1::ecdsa};
 use channel::{
     ANCHOR_SAT, Basepoints, ChannelId, ChannelParams, Closing, Commitment, CommitmentSignatures, Direction,
-    Funding, HolderCommitment, Htlc, Invalid, Party, PaymentHash, Side, Signature,
+    Funding, HolderCommitment, Htlc, Invalid, Party, PaymentHash, Side, Signature, tx,
 };
 use lightning::{
     ln::chan_utils::{
@@ -14,6 +14,9 @@ use lightning::{
 };
 
 pub(crate) type LdkChannelId = lightning::ln::types::ChannelId;
+/// With the funding script, which holds our key. The id alone will not do: any peer can offer a channel with
+/// another's id, as its temporary one or by naming the same funding output, and LDK shows that to its signer.
+pub(crate) type LdkName = (LdkChannelId, ScriptBuf);
 
 /// LDK numbers commitments down from here, and the cluster up from 0.
 const FIRST_INDEX: u64 = (1 << 48) - 1;
@@ -35,8 +38,11 @@ pub(crate) fn channel_of(keys_id: &[u8; 32]) -> Option<ChannelId> {
     Some(ChannelId(u64::from_be_bytes(keys_id.strip_prefix(KEYS_ID_TAG)?.try_into().ok()?)))
 }
 
-pub(crate) fn ldk_channel_id(funding: &Funding) -> LdkChannelId {
-    LdkChannelId::v1_from_funding_txid(&funding.txid, funding.vout)
+pub(crate) fn ldk_name(params: &ChannelParams) -> LdkName {
+    (
+        LdkChannelId::v1_from_funding_txid(&params.funding.txid, params.funding.vout),
+        tx::funding_script(params),
+    )
 }
 
 pub(crate) fn public_keys(keys: &Basepoints) -> Result<ChannelPublicKeys, Invalid> {

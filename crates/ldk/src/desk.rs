@@ -97,12 +97,10 @@ impl Desk {
         }
     }
 
-    /// Tells the node what `change` makes of a channel, if it is one of the node's.
-    fn notify(&self, id: ChannelId, change: impl FnOnce(&mut Ledger) -> Option<Notice>) {
-        let channel = self.channels.lock().get(&id).map(|slot| slot.channel.clone());
-        if let Some(notice) = channel.and_then(|channel| change(&mut channel.ledger.lock())) {
-            self.news.tell(notice);
-        }
+    /// `None` unless the channel is one of the node's.
+    fn with_ledger<T>(&self, id: ChannelId, change: impl FnOnce(&mut Ledger) -> Option<T>) -> Option<T> {
+        let channel = self.channels.lock().get(&id).map(|slot| slot.channel.clone())?;
+        change(&mut channel.ledger.lock())
     }
 
     /// Deals with a failure that sending again will not mend.
@@ -120,28 +118,35 @@ impl Desk {
     }
 
     fn end(&self, id: ChannelId, stage: Stage, notice: impl FnOnce(crate::convert::LdkChannelId) -> Notice) {
-        self.notify(id, |ledger| {
+        let ended = self.with_ledger(id, |ledger| {
             let is_news = ledger.stage < stage;
             ledger.reach(stage);
-            ledger.ldk_id().filter(|_| is_news).map(notice)
+            ledger.ldk_name().filter(|_| is_news)
         });
+        if let Some(name) = ended {
+            self.news.tell_ended(name, notice);
+        }
     }
 
     pub async fn follow_events(self: Arc<Self>) {
         let mut events = self.cluster.writer.events();
         while let Some(event) = events.recv().await {
             match event {
-                Event::Frozen { channel, .. } => self.notify(channel, |ledger| {
-                    let channel = ledger.ldk_id().filter(|_| ledger.stage == Stage::Open)?;
-                    ledger.reach(Stage::Frozen);
-                    Some(Notice::Frozen { channel })
-                }),
-                Event::Preimage { channel, preimage } => self.notify(channel, |ledger| {
-                    Some(Notice::Preimage {
-                        channel: ledger.ldk_id()?,
-                        preimage: PaymentPreimage(preimage.0),
-                    })
-                }),
+                Event::Frozen { channel, .. } => {
+                    let ended = self.with_ledger(channel, |ledger| {
+                        let name = ledger.ldk_name().filter(|_| ledger.stage == Stage::Open)?;
+                        ledger.reach(Stage::Frozen);
+                        Some(name)
+                    });
+                    if let Some(name) = ended {
+                        self.news.tell_ended(name, |channel| Notice::Frozen { channel });
+                    }
+                }
+                Event::Preimage { channel, preimage } => {
+                    if let Some((channel, _)) = self.with_ledger(channel, |ledger| ledger.ldk_name()) {
+                        self.news.tell(Notice::Preimage { channel, preimage: PaymentPreimage(preimage.0) });
+                    }
+                }
                 Event::Resolved { channel } => {
                     self.remove(channel);
                     self.inbound.lock().follow(channel, None);

@@ -1,12 +1,12 @@
 //! The node's handle: LDK's signer provider, and the way back from the cluster to LDK.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use bitcoin::{ScriptBuf, Transaction, hashes::Hash, secp256k1::PublicKey};
 use channel::Preimage;
 use client::{ClientConfig, Writer};
 use lightning::{
-    ln::{channelmanager::AChannelManager, script::ShutdownScript, types::ChannelId},
+    ln::{channelmanager::AChannelManager, script::ShutdownScript},
     sign::SignerProvider,
     types::payment::PaymentPreimage,
     util::{persist::KVStoreSync, wakers::Future},
@@ -25,7 +25,7 @@ pub struct Guard {
     keys: KeyPool,
     sweep: ShutdownScript,
     /// Each channel's peer, which LDK wants to be told and never tells its signer.
-    peers: Mutex<HashMap<ChannelId, PublicKey>>,
+    peers: Mutex<BTreeMap<convert::LdkName, PublicKey>>,
     runtime: Option<Runtime>,
 }
 
@@ -66,27 +66,37 @@ impl Guard {
     /// refused. It never waits for the network. Let the `PeerManager` process its events afterwards.
     pub fn process(&self, manager: &impl AChannelManager) -> Vec<Notice> {
         let unread = self.desk.news.take();
-        let to_close = unread.notices.iter().filter_map(|notice| match notice {
-            Notice::Frozen { channel } | Notice::Refused { channel, .. } => Some(channel),
-            _ => None,
-        });
+        let to_close = unread.notices.iter().filter_map(|(_, name)| name.as_ref());
         let (mut peers, manager) = (self.peers.lock(), manager.get_cm());
-        if !unread.answered.iter().chain(to_close.clone()).all(|channel| peers.contains_key(channel)) {
-            let channels = manager.list_channels().into_iter();
-            *peers = channels.map(|channel| (channel.channel_id, channel.counterparty.node_id)).collect();
+        if !unread.answered.iter().chain(to_close).all(|name| peers.contains_key(name)) {
+            let named = manager.list_channels().into_iter().filter_map(|channel| {
+                Some(((channel.channel_id, channel.funding_redeem_script?), channel.counterparty.node_id))
+            });
+            *peers = named.collect();
         }
-        for channel in &unread.answered {
-            if let Some(peer) = peers.get(channel) {
-                manager.signer_unblocked(Some((*peer, *channel)));
+        for name in &unread.answered {
+            if let Some(peer) = peers.get(name) {
+                manager.signer_unblocked(Some((*peer, name.0)));
             }
         }
-        for channel in to_close {
-            if let Some(peer) = peers.get(channel) {
-                // It fails only if LDK has closed the channel already.
-                let _ = manager.force_close_broadcasting_latest_txn(channel, peer, "closed by signer".into());
+        let mut notices = Vec::with_capacity(unread.notices.len());
+        for (notice, to_close) in unread.notices {
+            if let Some(name @ (id, _)) = &to_close {
+                if let Some(peer) = peers.get(name) {
+                    // It fails only if LDK has closed the channel already.
+                    let _ = manager.force_close_broadcasting_latest_txn(id, peer, "closed by signer".into());
+                } else if peers
+                    .range((*id, ScriptBuf::new())..)
+                    .next()
+                    .is_some_and(|(other, _)| other.0 == *id)
+                {
+                    // The node would take it for news of the channel that has this id in LDK.
+                    continue;
+                }
             }
+            notices.push(notice);
         }
-        unread.notices.into()
+        notices
     }
 
     /// Gives the cluster a preimage, so that it can collect the HTLC on chain even if the node is off.

@@ -9,7 +9,7 @@ use channel::{
 use client::Saved;
 
 use crate::{
-    convert::{self, LdkChannelId},
+    convert::{self, LdkName},
     keys::Points,
     outbox::Outbox,
 };
@@ -82,8 +82,8 @@ pub(crate) struct Ledger {
 }
 
 impl Ledger {
-    pub fn ldk_id(&self) -> Option<LdkChannelId> {
-        self.params.as_ref().map(|params| convert::ldk_channel_id(&params.funding))
+    pub fn ldk_name(&self) -> Option<LdkName> {
+        self.params.as_deref().map(convert::ldk_name)
     }
 
     pub fn reach(&mut self, stage: Stage) {

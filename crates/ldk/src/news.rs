@@ -8,6 +8,8 @@ use std::{
 use lightning::{ln::types::ChannelId, types::payment::PaymentPreimage, util::wakers::Notifier};
 use parking_lot::Mutex;
 
+use crate::convert::LdkName;
+
 /// More than a mass close makes. Past it the oldest are dropped, and LDK still learns from the chain.
 const MAX_NOTICES: usize = 1 << 18;
 
@@ -45,8 +47,9 @@ impl fmt::Display for Notice {
 #[derive(Default)]
 pub(crate) struct Unread {
     /// Channels for which LDK should ask its signer again.
-    pub answered: HashSet<ChannelId>,
-    pub notices: VecDeque<Notice>,
+    pub answered: HashSet<LdkName>,
+    /// Each with the channel that LDK has to close for it.
+    pub notices: VecDeque<(Notice, Option<LdkName>)>,
 }
 
 pub(crate) struct News {
@@ -59,12 +62,20 @@ impl News {
         Self { unread: Mutex::default(), notifier: Notifier::new() }
     }
 
-    pub fn answered(&self, channel: ChannelId) {
+    pub fn answered(&self, channel: LdkName) {
         self.unread.lock().answered.insert(channel);
         self.notifier.notify();
     }
 
     pub fn tell(&self, notice: Notice) {
+        self.push((notice, None));
+    }
+
+    pub fn tell_ended(&self, name: LdkName, notice: impl FnOnce(ChannelId) -> Notice) {
+        self.push((notice(name.0), Some(name)));
+    }
+
+    fn push(&self, notice: (Notice, Option<LdkName>)) {
         let mut unread = self.unread.lock();
         if unread.notices.back() == Some(&notice) {
             return;

@@ -54,7 +54,7 @@ pub(crate) fn resume(desk: &Arc<Desk>) -> Result<(), StartError> {
             Outbox::remove(&desk.store, id);
             continue;
         };
-        let channel = convert::ldk_channel_id(&state.params.funding);
+        let name = convert::ldk_name(&state.params);
         ledger.params = Some(state.params.clone());
         ledger.stage = match &record.seal {
             None => Stage::Open,
@@ -63,10 +63,10 @@ pub(crate) fn resume(desk: &Arc<Desk>) -> Result<(), StartError> {
         };
         // The cluster gets only what the node has persisted, so no crash leaves it ahead.
         if state.holder_number() > ledger.outbox.holder_number() {
-            desk.news.tell(Notice::Behind { channel });
+            desk.news.tell(Notice::Behind { channel: name.0 });
         }
         if ledger.stage == Stage::Frozen {
-            desk.news.tell(Notice::Frozen { channel });
+            desk.news.tell_ended(name, |channel| Notice::Frozen { channel });
         }
         if let Some(revocation) = ledger.outbox.revocation {
             desk.send_facts(id, vec![Fact::Revocation(revocation)]);

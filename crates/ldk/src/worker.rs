@@ -45,8 +45,8 @@ async fn carry_out(desk: &Desk, channel: &Guarded, work: Option<Work>) -> Result
             channel.ledger.lock().reach(Stage::Frozen);
         }
     }
-    let ldk_id = channel.ledger.lock().ldk_id();
-    ldk_id.into_iter().for_each(|ldk_id| desk.news.answered(ldk_id));
+    let name = channel.ledger.lock().ldk_name();
+    name.into_iter().for_each(|name| desk.news.answered(name));
     Ok(())
 }
 

@@ -1,9 +1,9 @@
-//! What an operator can get wrong, and what B does about it.
+//! What an operator or a peer can get wrong, and what B does about it.
 
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use lightning::util::config::UserConfig;
+use lightning::{chain::transaction::OutPoint, util::config::UserConfig};
 use quorumwatch_ldk::{Guard, NAMESPACE, Notice, StartError};
 
 use crate::{
@@ -17,8 +17,10 @@ pub fn all(world: &mut World<Guard>, path: &mut Path) -> Result<()> {
     channel_without_anchors(world).context("opening a channel without anchors")?;
     second_node(world, path).context("starting a second node")?;
     store_of_another_cluster(world).context("starting with another cluster's channel")?;
+    borrowed_funding(world, path).context("offering a channel with another's funding")?;
     println!(
-        "B refused a channel without anchors and another cluster's store, and stopped for a second node."
+        "B refused a channel without anchors, one with another's funding and another cluster's store, \
+         and stopped for a second node."
     );
     Ok(())
 }
@@ -41,6 +43,28 @@ fn channel_without_anchors(world: &mut World<Guard>) -> Result<()> {
     world.books.expects_closes = false;
     ensure!(world.books.broadcast_by_b.len() == broadcasts, "B funded the channel");
     Ok(())
+}
+
+/// C offers a channel with the funding output, and so the id, of the one between A and B. LDK refuses it only
+/// after its signer has seen it. Its end must not be the end of the real one.
+fn borrowed_funding(world: &mut World<Guard>, path: &mut Path) -> Result<()> {
+    let funding = OutPoint { txid: path.ab.funding.txid, index: path.ab.funding.vout.try_into()? };
+    (world.books.false_funding, world.books.expects_closes) = (Some(funding), true);
+    let opened = world.c.manager.create_channel(world.b().id(), CHANNEL_SAT, 0, 0, None, None);
+    opened.map_err(|cause| anyhow!("{cause:?}"))?;
+    world.run_until("the offer to be saved", |world| {
+        world.cluster_ids(&path.ab).is_ok_and(|ids| ids.len() == 2)
+    })?;
+    world.cluster.observer().close(world.cluster_ids(&path.ab)?[0], 6).wait()?;
+    world.turn()?;
+    let image = world.crash_b();
+    world.start_b(image)?;
+    world.b().channel(path.ab.id)?;
+    ensure!(world.b().notices.is_empty(), "B was told {:?}", world.b().notices);
+    world.connect_b()?;
+    world.books.expects_closes = false;
+    let payment = payments::send(world, path, 5_000)?;
+    crashes::complete(world, path, &payment)
 }
 
 /// Another writer connects, so B must get no further until it restarts.

@@ -38,6 +38,8 @@ pub struct Books {
     /// What A and C can spend on chain. B's money goes to the cluster's sweep address.
     pub coins: HashMap<OutPoint, (char, u64)>,
     pub broadcast_by_b: Vec<Transaction>,
+    /// The next channel names this output as its funding, and gets no transaction.
+    pub false_funding: Option<lightning::chain::transaction::OutPoint>,
     /// While false, a channel that closes is a miss.
     pub expects_closes: bool,
 }
@@ -175,10 +177,16 @@ impl<S: Signing> World<S> {
 
     /// The cluster's name for a channel of B's.
     pub fn cluster_id(&self, hop: &Hop) -> Result<client::ChannelId> {
-        let channels = self.cluster.observer().list(client::ChannelId(0), 100).wait()?;
+        self.cluster_ids(hop)?.pop().context("the cluster does not have the channel")
+    }
+
+    /// Every channel that names this one's funding, the most used last.
+    pub fn cluster_ids(&self, hop: &Hop) -> Result<Vec<client::ChannelId>> {
+        let mut channels = self.cluster.observer().list(client::ChannelId(0), 100).wait()?;
         let is_it = |funding: channel::Funding| funding.txid == hop.funding.txid.to_byte_array();
-        let channel = channels.iter().find(|channel| channel.funding.is_some_and(is_it));
-        Ok(channel.context("the cluster does not have the channel")?.id)
+        channels.retain(|channel| channel.funding.is_some_and(is_it));
+        channels.sort_by_key(|channel| channel.holder_number);
+        Ok(channels.iter().map(|channel| channel.id).collect())
     }
 
     pub fn coins_sat(&self, owner: char) -> u64 {
@@ -214,6 +222,15 @@ fn react(node: &Node<impl Signing>, event: Event, books: &mut Books, cluster: &C
         Event::FundingGenerationReady {
             temporary_channel_id, counterparty_node_id, output_script, ..
         } => {
+            if let Some(outpoint) = books.false_funding.take() {
+                return manager
+                    .unsafe_manual_funding_transaction_generated(
+                        temporary_channel_id,
+                        counterparty_node_id,
+                        outpoint,
+                    )
+                    .map_err(refused);
+            }
             let tx = chain::funding(cluster.chain(), output_script, CHANNEL_SAT)?;
             manager
                 .funding_transaction_generated(temporary_channel_id, counterparty_node_id, tx)
