@@ -97,7 +97,7 @@ impl Case {
             Kind::Counterparty { number, .. } if record.revocation(number).is_some() => Spender::Revoked,
             Kind::Counterparty { .. } => Spender::Counterparty,
             Kind::Cooperative => Spender::Cooperative,
-            Kind::Unknown => Spender::Unknown,
+            Kind::Foreign | Kind::Unknown => Spender::Unknown,
         })
     }
 
@@ -117,7 +117,7 @@ impl Case {
                 Some(secret) => Basis::Revoked { secret },
                 None => Basis::Counterparty { point },
             },
-            Kind::Cooperative | Kind::Unknown => Basis::Unknown,
+            Kind::Cooperative | Kind::Foreign | Kind::Unknown => Basis::Unknown,
         };
         let mut assessor = Assessor {
             case: self,

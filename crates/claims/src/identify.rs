@@ -34,6 +34,8 @@ pub(crate) enum Kind {
         point: Point,
     },
     Cooperative,
+    /// The output was never the channel's, so nothing of ours was in it.
+    Foreign,
     Unknown,
 }
 
@@ -68,6 +70,10 @@ pub(crate) fn identify(
     spend: &Spend,
 ) -> Closure {
     let transaction = &*spend.transaction;
+    if record.states().all(|state| is_only_promised(state)) && !opens_funding_script(params, transaction) {
+        let (outputs, delayed_script) = Default::default();
+        return Closure { kind: Kind::Foreign, outputs, delayed_script, unexplained: 0 };
+    }
     let Some(number) = tx::commitment_number(params, transaction) else {
         let mut closure = Matcher::new(params, transaction).finish(Kind::Unknown, ScriptBuf::new());
         if could_be_cooperative(signer, record, transaction) {
@@ -96,6 +102,18 @@ pub(crate) fn identify(
         let best = readings.min_by_key(|closure| closure.unexplained);
         best.unwrap_or_else(|| Matcher::new(params, transaction).finish(Kind::Unknown, ScriptBuf::new()))
     })
+}
+
+/// A peer can name any output as its funding. The node finds out before it lets the channel move on.
+pub(crate) fn is_only_promised(state: &ChannelState) -> bool {
+    !state.params.holder_is_funder && state.holder_number().max(state.counterparty_number()) <= Some(0)
+}
+
+/// Every spend of a true funding output shows its script, a thief's too.
+fn opens_funding_script(params: &ChannelParams, transaction: &Transaction) -> bool {
+    let (outpoint, script) = (tx::funding_outpoint(params), tx::funding_script(params));
+    let mut inputs = transaction.input.iter();
+    inputs.any(|input| input.previous_output == outpoint && input.witness.last() == Some(script.as_bytes()))
 }
 
 /// Whether the signer would agree to these outputs. Being frozen proves nothing: any spend freezes a channel.

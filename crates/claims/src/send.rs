@@ -7,7 +7,8 @@ use bitcoind::{Error, Rejection, RejectionKind};
 use signer::Signer;
 use signer::onchain::{ClaimError, Payment};
 
-use crate::claim::Claim;
+use crate::claim::{Claim, Recipe};
+use crate::identify::is_only_promised;
 use crate::node::Node;
 
 /// A claim with its fee settled, cleared by a majority round.
@@ -25,7 +26,7 @@ pub(crate) struct Order {
 pub(crate) enum Verdict {
     Accepted,
     CoinsTaken(Vec<OutPoint>),
-    /// The funding output of a commitment is neither in the mempool nor unspent on the chain.
+    /// The funding output of a commitment is neither in the mempool nor unspent on the chain, or is not the channel's.
     NoFunding,
     Rejected(Rejection),
     Unsignable(ClaimError),
@@ -53,9 +54,12 @@ pub(crate) fn send(node: &dyn Node, signer: &Signer, orders: &[Order]) -> Result
     }
     for ((place, package), outcome) in places.into_iter().zip(&packages).zip(node.broadcast(&packages)?) {
         if let Err(rejection) = outcome {
-            let lacks_funding = orders[place].claim.is_commitment()
-                && rejection.kind() == RejectionKind::MissingInputs
-                && rejection.txid == package[0].compute_txid();
+            let lacks_funding = rejection.txid == package[0].compute_txid()
+                && match (&orders[place].claim.recipe, rejection.kind()) {
+                    (Recipe::Commitment { .. }, RejectionKind::MissingInputs) => true,
+                    (Recipe::Commitment { state, .. }, RejectionKind::Invalid) => is_only_promised(state),
+                    _ => false,
+                };
             verdicts[place] = if lacks_funding { Verdict::NoFunding } else { Verdict::Rejected(rejection) };
         }
     }

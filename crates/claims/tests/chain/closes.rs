@@ -93,6 +93,47 @@ fn a_close_with_no_funding_leaves_the_last_coin_to_another() {
     assert!(world.is_closed(funded));
 }
 
+/// A channel whose peer has named the funding output of `real` as its own.
+fn impostor_of(world: &mut World, real: ChannelId) -> ChannelId {
+    let id = ChannelId(99);
+    let peer = Peer::new(99, id, world.signer().basepoints(id), false).funded_at(world.funding(real));
+    world.open_unfunded(peer)
+}
+
+#[test]
+fn a_close_whose_funding_is_anothers_output_is_neither_pending_nor_an_alarm() {
+    for (sat_vb, floor) in [(2, 1), (50, 10)] {
+        let mut world = World::new();
+        world.set_fees(sat_vb, floor);
+        let real = world.open();
+        let impostor = impostor_of(&mut world, real);
+        world.close(&[impostor], 6);
+        world.mine(10);
+        world.wait(10_000);
+        for status in replicas().map(|replica| world.status(replica)) {
+            assert_eq!(
+                (status.claims_pending, status.claims_near_deadline, status.alarms),
+                (0, 0, Vec::new())
+            );
+        }
+        assert!(!world.is_closed(real) && !world.is_sealed_anywhere(real));
+    }
+}
+
+#[test]
+fn the_spend_of_an_output_that_was_never_the_channels_is_no_theft() {
+    let mut world = World::new();
+    let real = revoked(&mut world, 2);
+    let impostor = impostor_of(&mut world, real);
+    let cheat = world.publish(real, 1).tx;
+    world.mine(3);
+    assert!(world.is_punished(&cheat));
+    world.leap(200);
+    world.mine(1);
+    assert!(!world.has_alarm("matches no known state"));
+    assert!(world.events.contains(&Event::Resolved { channel: impostor }));
+}
+
 #[test]
 fn a_node_that_will_not_send_raises_an_alarm() {
     let mut world = World::new();
@@ -212,7 +253,9 @@ fn a_theft_in_the_form_of_a_cooperative_close_stays_unknown_once_the_channel_is_
             let mut terms = state.closing(world.signer().sweep_script());
             terms.to_counterparty_sat += terms.to_holder_sat - left_to_us;
             terms.to_holder_sat = left_to_us;
-            world.give_to_miner([tx::closing_tx(state.params(), &terms)]);
+            let mut theft = tx::closing_tx(state.params(), &terms);
+            theft.input[0].witness.push(tx::funding_script(state.params()));
+            world.give_to_miner([theft]);
             world.mine(3);
             world.leap(200);
             world.mine(1);
