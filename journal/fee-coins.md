@@ -37,9 +37,25 @@ replica would not leak like that, but would be left with 1,500 coins, under a bl
 
 | coins, all replicas up | blocks | late | packages sent |
 | --- | --- | --- | --- |
-| 1,000 of 1,000,000 sat | 11 | 3,987 | 12,913 |
-| 2,500 of 250,000 sat | 5 | 0 | 15,131 |
-| 15,000 of 250,000 sat | 5 | 0 | 33,800 |
+| 1,000 of 1,000,000 sat | 11 | 4,010 | 16,547 |
+| 2,500 of 250,000 sat | 5 | 0 | 14,728 |
+| 15,000 of 250,000 sat | 5 | 0 | 33,793 |
+
+### Why 1,000 coins send so many
+
+That row was once 3,987 and 12,913. The whole change comes from the rule that a replica no longer waits its turn
+for a close that has let a block pass and has at most one left, which was added for slow senders. With too few coins
+thousands of closes are late, so all five try each at once, and the node takes the first.
+
+| who steps in | late | sent | accepted | refused as an underpaid replacement |
+| --- | --- | --- | --- | --- |
+| nobody | 3,987 | 12,913 | 12,021 | 892 |
+| the second in turn | 3,987 | 13,550 | 12,020 | 1,530 |
+| everyone, but only for the last block | 4,010 | 13,944 | 12,024 | 1,920 |
+| **everyone, also once it is late (in use)** | 4,010 | 16,547 | 12,021 | 4,526 |
+
+All four take 11 blocks and pay 1.62 times the least fee. So the extra packages cost signatures and calls, and no
+money. The rule stays: a late close is the one that can least afford to wait for a slow sender.
 
 ## The reserve
 
