@@ -48,7 +48,7 @@ store whose files had been restored by a copy that was never flushed. Its replic
 | the project's | Took a rejoin as instant, and so counted blocks against closes that nobody could freeze. | Fixed. |
 | the project's | Counts a block that came 88 ms after the majority returned. Seen in 1 of the last 80 storms. | Left strict. |
 | this one | Counted a close's blocks from its freeze, and so missed fault 2. | Counts from the order. |
-| this one | Excuses every full block, and so missed fault 5. The project's checks the order of deadlines. | Not fixed. |
+| this one | Excuses every full block, and so missed fault 5. The project's checks the order of deadlines. | Counts a full block that served later deadlines. |
 
 ## What fell short
 
@@ -70,6 +70,44 @@ that had waited.
 - The rest are late only because a block counts that came before anyone was trusted. After a blackout all five
   must be up, and the one with the capped disk took over 2 s to open its store. The target is 2 s in all, and
   [the fix](slow-start.md) came later.
+
+## Later rounds on separate machines
+
+The first three rows are as they were reported at the time; their records were not kept. A fourth run, at `4bd93d2`,
+was lost before it was judged.
+
+| commit | updates saved | verdict | what else it showed |
+| --- | --- | --- | --- |
+| `8831932` | 703,000 | passed | Waits of 120 ms on cold channels, fixed in `dec3a26` |
+| `568543c` | 661,082, with 8,549 closes and 1,355 cheats | passed | A false alarm on a reorg, fixed in `4bd93d2` |
+| `dec3a26` | 648,215, with 18,483 closes and 1,452 cheats | passed once the faults were on the client's clock | One replica's clock was 34 ms ahead, and the project's checker first reported 59 saves by a minority |
+| `4bd93d2`, [three runs](../docs/audit.md#on-separate-machines) | 2,744,980 | passed, at the first judging with the faults | See below |
+
+At `4bd93d2`, on one busy machine, 12 storms, 6 sieges, the 33 odd traces and 4 runs of rival nodes (47,700 calls)
+passed too. After a blackout with one capped disk, three replicas were trusted 1.4 and 1.7 s after the last start.
+
+The three runs showed this, none of which breaks a promise:
+
+1. **The alarm about `txospenderindex` was still raised for a healthy node**, 13 times. Five were a spender replaced
+   between the two calls of a look-up, and eight a timeout around a partition.
+2. **Updates waited up to 425 ms with three trusted replicas**, when one was catching up and a fourth had just paused.
+   By the code, an urgent fetch goes to any peer heard within 500 ms, and holds its channels until it times out. A
+   local trace with those faults saved nothing for about 0.45 s.
+3. **Nothing was saved for 0.5, 1.0 and 1.6 s with three, five and four trusted replicas**, no loss and no slow disk.
+   Each came within 3 s of a new writer taking over a backlog, and within 0.7 s of a replica's restart. One local try
+   did not repeat it. The suspects are the requests for the points of 8,192 cold channels, which have no window, and late
+   duties that fill a shrunken one.
+
+## The tests, from `8831932` to `4bd93d2`
+
+No limit, timing, workload or seed was loosened, and neither `traces/` nor any verdict changed. Three changes needed a
+second look.
+
+| change | judgement |
+| --- | --- |
+| A read of history no longer has to check the spare segments | It follows `fe26e83`. History is still checked before it is read and the spares before any vote, and a new test covers the read. |
+| The golden store was rewritten under the same format version | The test no longer shows that a store from before `6588a7e` can be read. Nothing had been released. |
+| A harmless mutant went with the code that it edited | Its successor must be caught, which is stricter. |
 
 ## Wrong guesses
 
