@@ -89,7 +89,7 @@ passed too. After a blackout with one capped disk, three replicas were trusted 1
 The three runs showed this, none of which breaks a promise:
 
 1. **The alarm about `txospenderindex` was still raised for a healthy node**, 13 times. Five were a spender replaced
-   between the two calls of a look-up, and eight a timeout around a partition.
+   between the two calls of a look-up, which `6ca4652` fixes, and eight a timeout, which still raises it.
 2. **Updates waited up to 425 ms with three trusted replicas**, when one was catching up and a fourth had just paused.
    By the code, an urgent fetch goes to any peer heard within 500 ms, and holds its channels until it times out. A
    local trace with those faults saved nothing for about 0.45 s.
