@@ -14,6 +14,8 @@ const LATE_FACTOR: u32 = 3;
 const PATIENCE_PER_SIGNATURE: Duration = Duration::from_micros(100);
 /// How long a replica that was late or unwilling is passed over.
 const BENCH: Duration = Duration::from_millis(100);
+/// What each duty that a replica already has adds to the next one's wait, shared among its workers.
+const DELAY_PER_DUTY: Duration = Duration::from_micros(50);
 
 /// One update's need for a check, or for signatures.
 pub(super) struct Duty {
@@ -35,6 +37,10 @@ impl Duty {
             signatures,
             laps: 0,
         }
+    }
+
+    fn is_heavy(&self) -> bool {
+        self.signatures > HEAVY_SIGNATURES
     }
 
     /// A heavy duty counts as many, which steers ordinary ones away from the replica that is at it.
@@ -75,7 +81,7 @@ impl Roster {
         }
         self.rotation = (self.rotation + 1) % REPLICAS as u8;
         duty.since = link.now;
-        let chosen = untried(duty.tried).min_by_key(|replica| self.rank(*replica, link))?;
+        let chosen = untried(duty.tried).min_by_key(|replica| self.rank(*replica, duty, link))?;
         self.load[usize::from(chosen)] += duty.weight();
         duty.holders.insert(chosen);
         duty.tried.insert(chosen);
@@ -99,9 +105,11 @@ impl Roster {
         }
     }
 
-    pub fn done(&mut self, mut duty: Duty, now: Time) {
-        if duty.signatures <= HEAVY_SIGNATURES {
-            self.usual = (self.usual * 15 + now.saturating_sub(duty.since).min(MOST_PATIENCE)) / 16;
+    pub fn done(&mut self, mut duty: Duty, link: &Link) {
+        if !duty.is_heavy() {
+            // Otherwise quick duties nearby would make every one in another zone look late.
+            let took = link.now.saturating_sub(duty.since).max(link.distances.to_majority());
+            self.usual = (self.usual * 15 + took.min(MOST_PATIENCE)) / 16;
         }
         self.release(&mut duty);
     }
@@ -116,12 +124,68 @@ impl Roster {
         (self.usual * LATE_FACTOR).max(LEAST_PATIENCE)
     }
 
-    /// All five answer every update, so one that has fallen silent shows it before any duty of its own is late.
-    /// Otherwise a late duty would often move to the other replica of a zone that has failed.
-    fn rank(&self, replica: u8, link: &Link) -> (bool, bool, usize, u8) {
+    /// Lowest for the replica that should answer first.
+    fn rank(&self, replica: u8, duty: &Duty, link: &Link) -> (bool, bool, Duration, u8) {
         let index = usize::from(replica);
+        // All five answer every update, so one that has fallen silent shows it before any duty of its own is late.
+        // Otherwise a late duty would often move to the other replica of a zone that has failed.
         let is_silent = link.liveness.lag(replica) > self.late_after() / 2;
         let is_benched = link.now < self.benched_until[index];
-        (is_silent, is_benched, self.load[index], (replica + self.rotation) % REPLICAS as u8)
+        // A heavy duty hardly notices the way, and leaves the near replicas to those that do.
+        let way = if duty.is_heavy() { Duration::ZERO } else { link.distances.to(replica) };
+        let delay = way + DELAY_PER_DUTY * self.load[index] as u32;
+        (is_silent, is_benched, delay, (replica + self.rotation) % REPLICAS as u8)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FAR: Duration = Duration::from_millis(20);
+
+    /// Replicas 1 and 3 share the writer's zone.
+    fn zones(between: Duration) -> Link {
+        let mut link = Link::new(0, Time::ZERO);
+        for replica in replicas() {
+            link.distances.hear_pong(replica, 0, if replica % 2 == 1 { Duration::ZERO } else { between });
+        }
+        link
+    }
+
+    #[test]
+    fn duties_stay_in_the_writers_zone_until_its_queues_are_longer_than_the_way_out() {
+        let (link, mut roster) = (zones(DELAY_PER_DUTY * 10), Roster::default());
+        let mut assign = |count| {
+            (0..count).for_each(|_| assert!(roster.assign(&link, &mut Duty::new(1)).is_some()));
+            roster.load
+        };
+        assert_eq!(assign(20), [0, 10, 0, 10, 0]);
+        assert_eq!(assign(50), [10, 20, 10, 20, 10]);
+    }
+
+    #[test]
+    fn a_heavy_duty_leaves_the_near_replicas_to_the_rest() {
+        let (link, mut roster) = (zones(FAR), Roster::default());
+        let is_near =
+            [1, 1, 967, 967, 1].map(|size| roster.assign(&link, &mut Duty::new(size)).unwrap() % 2 == 1);
+        assert_eq!(is_near, [true, true, false, false, true]);
+    }
+
+    #[test]
+    fn quick_duties_nearby_do_not_make_one_in_another_zone_late() {
+        let (mut link, mut roster) = (zones(FAR), Roster::default());
+        for _ in 0..100 {
+            let mut duty = Duty::new(1);
+            roster.assign(&link, &mut duty);
+            roster.done(duty, &link);
+        }
+        [1, 3].into_iter().for_each(|near| link.liveness.set_serving(near, false));
+        let mut duty = Duty::new(1);
+        assert!(roster.assign(&link, &mut duty).is_some_and(|replica| replica % 2 == 0));
+        link.now += FAR * 2;
+        assert_eq!(roster.assign(&link, &mut duty), None);
+        link.now += FAR * 2;
+        assert!(roster.assign(&link, &mut duty).is_some());
     }
 }

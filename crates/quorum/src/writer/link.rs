@@ -3,13 +3,14 @@
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{Error, Reply, Ticket};
+use super::{Error, Reply, Ticket, distances::Distances};
 use crate::{Body, Message, Refusal, ReplicaSet, Request, Time, Vector, liveness::Liveness};
 
 pub(super) struct Link {
     pub now: Time,
     pub vector: Vector,
     pub liveness: Liveness,
+    pub distances: Distances,
     pub random: ChaCha8Rng,
     pub sends: Vec<(ReplicaSet, Message)>,
     pub results: Vec<(Ticket, Result<Reply, Error>)>,
@@ -21,8 +22,8 @@ impl Link {
         let mut random = ChaCha8Rng::seed_from_u64(random_seed);
         // A late answer to an earlier writer must match no request of this one.
         let last_id = random.random::<u64>() / 2;
-        let (sends, results) = Default::default();
-        Self { now, vector: Vector::default(), liveness: Liveness::new(now), random, sends, results, last_id }
+        let (vector, distances, sends, results) = Default::default();
+        Self { now, vector, liveness: Liveness::new(now), distances, random, sends, results, last_id }
     }
 
     pub fn next_id(&mut self) -> u64 {
@@ -32,6 +33,10 @@ impl Link {
 
     pub fn send(&mut self, to: ReplicaSet, id: u64, request: Request) {
         self.sends.push((to, Message { id, vector: self.vector, body: Body::Request(request) }));
+    }
+
+    pub fn ping(&mut self, to: ReplicaSet) {
+        self.send(to, Distances::ping_id(self.now), Request::Ping);
     }
 
     pub fn finish(&mut self, ticket: Ticket, result: Result<Reply, Error>) {

@@ -2,6 +2,7 @@
 
 mod api;
 mod call;
+mod distances;
 mod duties;
 mod errands;
 mod lanes;
@@ -92,6 +93,7 @@ impl Writer {
         match answer {
             Answer::Pong { serving, events, .. } => {
                 link.liveness.set_serving(from, serving);
+                link.distances.hear_pong(from, id, now);
                 if serving {
                     self.greeted.insert(from);
                 }
@@ -117,7 +119,7 @@ impl Writer {
         let link = &mut self.link;
         link.now = now;
         if link.liveness.take_ping(now) {
-            link.send(ReplicaSet::ALL, 0, Request::Ping);
+            link.ping(ReplicaSet::ALL);
         }
         self.takeover.tick(link);
         self.lanes.tick(link);
@@ -128,7 +130,7 @@ impl Writer {
 
     /// A new stream to this replica is up, so whatever went on the old one may be lost.
     pub fn connected(&mut self, replica: u8) {
-        self.link.send(ReplicaSet::of(replica), 0, Request::Ping);
+        self.link.ping(ReplicaSet::of(replica));
         self.takeover.ask_again(replica);
         self.lanes.ask_again(replica);
         self.queries.ask_again(replica);
