@@ -16,6 +16,8 @@ const PATIENCE_PER_SIGNATURE: Duration = Duration::from_micros(100);
 const BENCH: Duration = Duration::from_millis(100);
 /// What each duty that a replica already has adds to the next one's wait, shared among its workers.
 const DELAY_PER_DUTY: Duration = Duration::from_micros(50);
+/// A replica with this many has no worker to spare. More would slow its shares too, however near it is.
+const BUSY_LOAD: usize = 8;
 
 /// One update's need for a check, or for signatures.
 pub(super) struct Duty {
@@ -125,7 +127,7 @@ impl Roster {
     }
 
     /// Lowest for the replica that should answer first.
-    fn rank(&self, replica: u8, duty: &Duty, link: &Link) -> (bool, bool, Duration, u8) {
+    fn rank(&self, replica: u8, duty: &Duty, link: &Link) -> (bool, bool, usize, Duration, u8) {
         let index = usize::from(replica);
         // All five answer every update, so one that has fallen silent shows it before any duty of its own is late.
         // Otherwise a late duty would often move to the other replica of a zone that has failed.
@@ -134,7 +136,8 @@ impl Roster {
         // A heavy duty hardly notices the way, and leaves the near replicas to those that do.
         let way = if duty.is_heavy() { Duration::ZERO } else { link.distances.to(replica) };
         let delay = way + DELAY_PER_DUTY * self.load[index] as u32;
-        (is_silent, is_benched, delay, (replica + self.rotation) % REPLICAS as u8)
+        let turn = (replica + self.rotation) % REPLICAS as u8;
+        (is_silent, is_benched, self.load[index].max(BUSY_LOAD - 1), delay, turn)
     }
 }
 
@@ -145,28 +148,28 @@ mod tests {
     const FAR: Duration = Duration::from_millis(20);
 
     /// Replicas 1 and 3 share the writer's zone.
-    fn zones(between: Duration) -> Link {
+    fn zones() -> Link {
         let mut link = Link::new(0, Time::ZERO);
         for replica in replicas() {
-            link.distances.hear_pong(replica, 0, if replica % 2 == 1 { Duration::ZERO } else { between });
+            link.distances.hear_pong(replica, 0, if replica % 2 == 1 { Duration::ZERO } else { FAR });
         }
         link
     }
 
     #[test]
-    fn duties_stay_in_the_writers_zone_until_its_queues_are_longer_than_the_way_out() {
-        let (link, mut roster) = (zones(DELAY_PER_DUTY * 10), Roster::default());
+    fn duties_stay_in_the_writers_zone_until_it_is_busy_and_are_then_shared_evenly() {
+        let (link, mut roster) = (zones(), Roster::default());
         let mut assign = |count| {
             (0..count).for_each(|_| assert!(roster.assign(&link, &mut Duty::new(1)).is_some()));
             roster.load
         };
-        assert_eq!(assign(20), [0, 10, 0, 10, 0]);
-        assert_eq!(assign(50), [10, 20, 10, 20, 10]);
+        assert_eq!(assign(16), [0, 8, 0, 8, 0]);
+        assert_eq!(assign(84), [20; 5]);
     }
 
     #[test]
     fn a_heavy_duty_leaves_the_near_replicas_to_the_rest() {
-        let (link, mut roster) = (zones(FAR), Roster::default());
+        let (link, mut roster) = (zones(), Roster::default());
         let is_near =
             [1, 1, 967, 967, 1].map(|size| roster.assign(&link, &mut Duty::new(size)).unwrap() % 2 == 1);
         assert_eq!(is_near, [true, true, false, false, true]);
@@ -174,7 +177,7 @@ mod tests {
 
     #[test]
     fn quick_duties_nearby_do_not_make_one_in_another_zone_late() {
-        let (mut link, mut roster) = (zones(FAR), Roster::default());
+        let (mut link, mut roster) = (zones(), Roster::default());
         for _ in 0..100 {
             let mut duty = Duty::new(1);
             roster.assign(&link, &mut duty);
