@@ -90,6 +90,10 @@ impl Lanes {
         !self.tips.knows(channel) && !self.lanes.contains_key(&channel)
     }
 
+    pub fn has_backlog(&self) -> bool {
+        !self.window.has_room(self.lanes.len())
+    }
+
     pub fn take_receipt(&mut self, channel: ChannelId) -> Option<Receipt> {
         self.tips.take_receipt(channel)
     }

@@ -143,6 +143,11 @@ impl Writer {
         self.lanes.is_cold(channel)
     }
 
+    /// Whether another channel's update would have to wait its turn before it is sent.
+    pub fn has_backlog(&self) -> bool {
+        self.lanes.has_backlog()
+    }
+
     /// Starts collecting events, from the oldest that the replicas still keep.
     pub fn subscribe(&mut self) {
         self.subscription.start();

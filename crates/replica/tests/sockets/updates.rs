@@ -58,6 +58,20 @@ async fn a_new_writer_fences_the_old_and_can_repeat_its_last_step() {
 }
 
 #[tokio::test]
+async fn a_new_writer_with_a_backlog_still_checks_each_secret_against_its_point() {
+    let cluster = Cluster::running().await;
+    let mut channel = Channel::open(&cluster.writer().await).await;
+    channel.update(&cluster.writer().await, 1).await;
+
+    let (new, step) = (cluster.writer().await, channel.clone().next_step(0));
+    let _unopened: Vec<_> = (0..3000).map(|id| new.update(client::ChannelId(id), step.clone())).collect();
+    for _ in 0..3 {
+        let saved = channel.update(&new, 1).await;
+        assert_eq!(saved.secret_point, Some(channel.points[channel.peer.number() as usize - 1]));
+    }
+}
+
+#[tokio::test]
 async fn a_node_restored_from_an_old_backup_gets_no_secret_and_no_signature() {
     let cluster = Cluster::running().await;
     let writer = cluster.writer().await;
