@@ -11,6 +11,8 @@ use crate::follow::Spend;
 use crate::task::{MAX_LOOK_UPS, Question, Work};
 
 const QUESTIONS_PER_TASK: usize = 500;
+/// A moment's outage, or a reorg, fails every look-up that is running.
+const PASSING_FAILURES: usize = 3 * MAX_LOOK_UPS;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// A node runs one scan at a time, so replicas that share one take turns.
 const SCAN_RETRY_AFTER: Duration = Duration::from_millis(500);
@@ -22,13 +24,25 @@ pub(super) struct LookUps {
     pub urgent: VecDeque<Question>,
     /// The funding outputs of open channels: all of them, after a start.
     pub routine: VecDeque<Question>,
-    /// Why the last look-up failed.
+    /// Why look-ups are failing, if an operator should know.
     pub failure: Option<String>,
+    failures_in_a_row: usize,
     pub scan_failure: Option<String>,
     running: usize,
     not_before: Time,
     scanning: bool,
     scan_not_before: Time,
+}
+
+impl LookUps {
+    fn end(&mut self, error: Option<&Error>) {
+        self.running -= 1;
+        self.failures_in_a_row = error.map_or(0, |_| self.failures_in_a_row + 1);
+        self.failure = error.and_then(|error| match error {
+            Error::Rpc(_) => Some(format!("{error}. It needs -txospenderindex")),
+            _ => (self.failures_in_a_row > PASSING_FAILURES).then(|| error.to_string()),
+        });
+    }
 }
 
 impl Engine {
@@ -60,9 +74,7 @@ impl Engine {
         questions: Vec<Question>,
         spends: Result<Vec<Option<Spend>>, Error>,
     ) {
-        self.look_ups.running -= 1;
-        self.look_ups.failure =
-            spends.as_ref().err().filter(|error| !matches!(error, Error::Changed)).map(Error::to_string);
+        self.look_ups.end(spends.as_ref().err());
         let Some(spends) = spends.ok().filter(|_| era == self.follower.era) else {
             self.look_ups.not_before = self.now + RETRY_AFTER;
             return self.look_ups.urgent.extend(questions);

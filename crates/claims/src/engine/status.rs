@@ -90,8 +90,7 @@ impl Engine {
             let cause = self.follower.failure.as_deref().unwrap_or("the Bitcoin node is not answering");
             alarms.insert(Alarm::ChainUnreachable, format!("not watching the chain: {cause}"));
         } else if let Some(cause) = &self.look_ups.failure {
-            let text = format!("cannot look up spent outputs (the node needs -txospenderindex): {cause}");
-            alarms.insert(Alarm::LookUpsFail, text);
+            alarms.insert(Alarm::LookUpsFail, format!("cannot look up spent outputs: {cause}"));
         } else if let Some(cause) = &self.look_ups.scan_failure {
             alarms.insert(Alarm::ScanFails, format!("cannot scan for the fee wallet's coins: {cause}"));
         }

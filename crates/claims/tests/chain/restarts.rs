@@ -1,5 +1,6 @@
 //! The engine keeps nothing on disk, so these show that the chain and the records are enough.
 
+use bitcoind::{Error, RpcError};
 use channel::Step;
 use quorum::{Condition, Event, Spender, replicas};
 
@@ -198,4 +199,24 @@ fn a_scan_that_has_to_wait_is_not_blamed_on_the_index() {
     world.machine(0).is_scanning = false;
     world.wait(1000);
     assert_eq!((world.status(0).alarms, world.status(0).fee_coins), (Vec::new(), 60));
+}
+
+#[test]
+fn only_a_refused_look_up_is_blamed_on_the_index_and_a_passing_failure_on_nothing() {
+    let mut world = World::new();
+    world.open();
+    world.machine(0).look_up_error = Some(|| Error::Timeout);
+    world.machine(1).look_up_error = Some(|| RpcError::new(RpcError::MISC_ERROR, "no index").into());
+    [0, 1].into_iter().for_each(|index| world.start(index, Condition::Witnessed));
+    world.wait(300);
+    assert_eq!(world.status(0).alarms, [""; 0]);
+    assert!(world.status(1).alarms.concat().contains("-txospenderindex"), "{:?}", world.status(1));
+    world.wait(5000);
+    assert_eq!(
+        world.status(0).alarms,
+        ["cannot look up spent outputs: the Bitcoin node did not answer in time"]
+    );
+    world.machine(0).look_up_error = None;
+    world.wait(1000);
+    assert_eq!(world.status(0).alarms, [""; 0]);
 }

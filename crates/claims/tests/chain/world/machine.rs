@@ -33,6 +33,8 @@ pub struct Machine {
     pub is_read_only: bool,
     /// Its node is busy with a scan that an earlier process asked for.
     pub is_scanning: bool,
+    /// What its node says when asked who spent an output.
+    pub look_up_error: Option<fn() -> bitcoind::Error>,
     /// Tasks that no penalty waits for never end.
     pub is_slow: bool,
     pub next_move: Cell<Option<Move>>,
@@ -72,6 +74,7 @@ impl Machine {
             reaches_chain: true,
             is_read_only: false,
             is_scanning: false,
+            look_up_error: None,
             is_slow: false,
             next_move: Cell::default(),
             writes: 0,
@@ -98,6 +101,7 @@ impl Machine {
             chain,
             is_read_only: self.is_read_only,
             is_scanning: self.is_scanning,
+            look_up_error: self.look_up_error,
             next_move: &self.next_move,
             sent: Vec::new().into(),
         };

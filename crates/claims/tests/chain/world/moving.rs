@@ -19,6 +19,7 @@ pub struct MovingNode<'a> {
     pub chain: RefCell<Option<&'a mut Chain>>,
     pub is_read_only: bool,
     pub is_scanning: bool,
+    pub look_up_error: Option<fn() -> Error>,
     pub next_move: &'a Cell<Option<Move>>,
     pub sent: RefCell<Vec<Sent>>,
 }
@@ -54,10 +55,13 @@ impl Node for MovingNode<'_> {
         block_at(height: u32) -> Option<Arc<Block>>;
         estimates(targets: &[u32]) -> Vec<Option<FeeRate>>;
         mempool_info() -> MempoolInfo;
-        spenders(outpoints: &[OutPoint]) -> Vec<Option<Spender>>;
         mempool_spenders(outpoints: &[OutPoint]) -> Vec<Option<Txid>>;
         mempool_entries(txids: &[Txid]) -> Vec<Option<MempoolEntry>>;
         broadcast(packages: &[Vec<Transaction>]) -> Vec<Result<(), Rejection>>;
+    }
+
+    fn spenders(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<Spender>>, Error> {
+        self.look_up_error.map_or_else(|| self.call(|node| node.spenders(outpoints)), |error| Err(error()))
     }
 
     fn scan(&self, script: &Script) -> Result<Vec<Coin>, Error> {
