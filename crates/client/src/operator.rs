@@ -105,7 +105,7 @@ impl Operator {
         self.thread.link_errors()
     }
 
-    /// Subscribes to events.
+    /// Subscribes to events, from the oldest that the replicas still keep. Other open streams get those again.
     pub fn events(&self) -> Events {
         self.thread.subscribe()
     }

@@ -148,7 +148,7 @@ impl Writer {
         self.lanes.has_backlog()
     }
 
-    /// Starts collecting events, from the oldest that the replicas still keep.
+    /// Starts collecting events, from the oldest that the replicas still keep. So does each later call.
     pub fn subscribe(&mut self) {
         self.subscription.start();
     }

@@ -21,8 +21,9 @@ pub(super) struct Subscription {
 }
 
 impl Subscription {
+    /// Starts over, since what was passed on before may have reached nobody.
     pub fn start(&mut self) {
-        self.started = true;
+        *self = Self { started: true, fresh: self.take(), ..Self::default() };
     }
 
     pub fn take(&mut self) -> Vec<Event> {

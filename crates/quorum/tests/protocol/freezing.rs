@@ -91,6 +91,20 @@ fn the_node_hears_of_a_freeze_once() {
 }
 
 #[test]
+fn a_later_subscription_starts_with_the_events_that_came_before_it() {
+    let mut bench = Bench::new();
+    bench.writers[0].subscribe();
+    bench.close(0, B).unwrap();
+    bench.wait(200);
+    // The first subscriber's stream has broken, so these reach nobody.
+    let missed = bench.writers[0].take_events();
+    assert_eq!(missed.len(), 1);
+    bench.writers[0].subscribe();
+    bench.wait(200);
+    assert_eq!(bench.writers[0].take_events(), missed);
+}
+
+#[test]
 fn a_tombstone_spreads_and_the_id_is_never_used_again() {
     let mut bench = Bench::new();
     bench.close(0, A).unwrap();

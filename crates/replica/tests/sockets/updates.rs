@@ -138,4 +138,9 @@ async fn a_close_freezes_the_newest_state_and_tells_the_node() {
     assert_eq!(settled(|| writer.update(channel.id, step.clone())).await, Err(Error::Closing));
     let frozen = Event::Frozen { channel: channel.id, holder_number: Some(1) };
     until(async || events.recv().await.filter(|event| *event == frozen)).await;
+
+    // A node whose stream has broken opens another, and must miss nothing.
+    drop(events);
+    let mut events = writer.events();
+    until(async || events.recv().await.filter(|event| *event == frozen)).await;
 }
