@@ -8,7 +8,10 @@ use std::sync::Arc;
 use channel::{Announcement, ChannelId, ChannelState, Closing, Digest, Invalid, Update};
 use signer::{Attempt, Signer};
 
-use crate::{Address, Answer, Body, Channel, Fact, History, Message, Position, RecordCopy, Refusal, Vector};
+use crate::{
+    Address, Answer, Body, Channel, ChannelBrief, Fact, History, Message, Position, RecordCopy, Refusal,
+    Vector,
+};
 
 /// Above this many signatures or points, a job would hold up its neighbours by a millisecond or more.
 pub(crate) const HEAVY_SIGNATURES: usize = 30;
@@ -47,6 +50,8 @@ pub(crate) enum Work {
     Judge(Arc<Channel>),
     Tip(Arc<Channel>),
     Record(Export),
+    /// A tail whose receipt was lost in a crash may be all that there is of a saved channel.
+    List(Vec<Arc<Channel>>),
     Copies {
         exports: Vec<(u32, Export)>,
         asked: u32,
@@ -113,6 +118,10 @@ impl Job {
             Work::Judge(record) | Work::Tip(record) | Work::Record(Export { record, .. }) => {
                 large_tail(record)
             }
+            Work::List(page) => {
+                page.iter().filter(|record| record.unchecked_tail().is_some()).count() > HEAVY_SIGNATURES
+                    || page.iter().any(|record| large_tail(record))
+            }
             Work::Keys { count, .. } => *count as usize > HEAVY_SIGNATURES,
             // A short fetch is one that an update is waiting for.
             Work::Copies { exports, .. } => {
@@ -167,6 +176,7 @@ impl Job {
             }
             Work::Tip(record) => tip(signer, &runner.checked(record)),
             Work::Record(export) => Answer::Record(Some(runner.copy(export))),
+            Work::List(page) => runner.list(page),
             Work::Copies { exports, asked } => runner.copies(exports, asked),
             Work::Keys { channel, first, count } => Answer::Keys {
                 basepoints: Box::new(signer.basepoints(channel)),
@@ -241,6 +251,14 @@ impl Runner<'_> {
             Arc::make_mut(&mut record).judge_tail(valid);
         }
         record
+    }
+
+    fn list(&mut self, page: Vec<Arc<Channel>>) -> Answer {
+        let is_end = page.is_empty();
+        let known = page.into_iter().map(|record| self.checked(record)).filter(|record| record.exists());
+        let briefs: Vec<_> = known.map(|record| ChannelBrief::of(&record)).collect();
+        // A page of invalid openings must not pass for the end. They are gone when the client asks again.
+        if briefs.is_empty() && !is_end { Answer::Behind } else { Answer::List(briefs) }
     }
 
     fn copy(&mut self, export: Export) -> RecordCopy {

@@ -150,6 +150,11 @@ impl Channel {
         self.seal.is_some() || self.pruned
     }
 
+    /// Whether there is anything to show, if the tail passes its check.
+    pub(crate) fn exists(&self) -> bool {
+        self.saved.is_some() || self.tail.is_some() || self.is_closing()
+    }
+
     pub fn preimages(&self) -> impl Iterator<Item = Preimage> {
         self.facts.iter().filter_map(|fact| match fact {
             Fact::Preimage(preimage) => Some(*preimage),

@@ -4,7 +4,7 @@ use channel::ChannelId;
 
 use super::core::Core;
 use crate::{
-    Answer, ChannelBrief, Cursor, Have, Listing, MAX_POINTS, Meta, Page, RecordCopy, Refusal, Scope, Summary,
+    Answer, Cursor, Have, Listing, MAX_POINTS, Meta, Page, RecordCopy, Refusal, Scope, Summary,
     job::{Export, ReplyTo, Work},
 };
 
@@ -69,10 +69,9 @@ pub(super) fn list(core: &mut Core, reply: ReplyTo, from: ChannelId, limit: u32)
         return core.answer_now(reply, Answer::Doubted);
     }
     let records = core.image.channels.starting_at(from);
-    let known = records.filter(|record| record.newest().is_some() || record.is_closing());
-    let briefs =
-        known.take(PAGE_CHANNELS.min(limit as usize)).map(|record| ChannelBrief::of(record)).collect();
-    core.answer(reply, Answer::List(briefs));
+    let known = records.filter(|record| record.exists());
+    let page = known.take(PAGE_CHANNELS.min(limit as usize)).cloned().collect();
+    core.work(reply, Work::List(page));
 }
 
 pub(super) fn changes(core: &mut Core, reply: ReplyTo, cursor: Cursor) {

@@ -142,7 +142,7 @@ fn merge_records(id: ChannelId, call: &Call) -> Result<Reply, Error> {
             view.merge(&copy.record);
         }
     }
-    if view.newest().is_none() && !view.is_closing() {
+    if !view.exists() {
         return Err(Error::Refused(Invalid::UnknownChannel.into()));
     }
     Ok(Reply::Channel(view.into()))

@@ -4,6 +4,7 @@ mod batching;
 mod bench;
 mod closing;
 mod freezing;
+mod listing;
 mod mangled;
 mod recording;
 mod rejoining;
