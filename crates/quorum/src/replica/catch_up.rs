@@ -26,13 +26,23 @@ struct Peer {
     current_as_of: Option<Time>,
 }
 
-#[derive(Default)]
 pub(super) struct CatchUp {
     peers: [Peer; REPLICAS],
     listed: Fetcher,
     /// Channels that a request is waiting for, which must not queue behind the rest.
     urgent: Fetcher,
     urgent_turn: usize,
+}
+
+impl Default for CatchUp {
+    fn default() -> Self {
+        Self {
+            peers: Default::default(),
+            listed: Fetcher::default(),
+            urgent: Fetcher::urgent(),
+            urgent_turn: 0,
+        }
+    }
 }
 
 impl CatchUp {

@@ -49,9 +49,15 @@ struct Source {
 pub(super) struct Fetcher {
     sources: [Source; REPLICAS],
     in_flight: FxHashSet<ChannelId>,
+    is_urgent: bool,
 }
 
 impl Fetcher {
+    /// One that would rather copy a record twice than wait for a peer that has been late.
+    pub fn urgent() -> Self {
+        Self { is_urgent: true, ..Self::default() }
+    }
+
     pub fn add(&mut self, peer: u8, wants: impl IntoIterator<Item = Want>) {
         self.sources[usize::from(peer)].queue.extend(wants);
     }
@@ -129,6 +135,10 @@ impl Fetcher {
         }
         if wants.is_empty() {
             return;
+        }
+        if self.is_urgent && source.timeouts > 0 {
+            // Its disk may be hanging, and by now it has up to eight seconds to answer.
+            wants.iter().for_each(|want| _ = self.in_flight.remove(&want.summary.id));
         }
         let haves = wants.iter().map(|want| {
             let have = Have::of(&core.record(want.summary.id));

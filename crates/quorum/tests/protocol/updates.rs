@@ -167,3 +167,27 @@ fn a_failed_zone_costs_an_update_one_late_duty_at_most_and_then_nothing() {
         assert!(waits[0] <= 3 && waits[1..].iter().all(|wait| *wait == 0), "{waits:?}");
     }
 }
+
+#[test]
+fn a_replica_that_is_behind_does_not_keep_waiting_for_peers_whose_disks_hang() {
+    // They answer whatever needs no flush, so they count as live.
+    let hangs = |from, message: &Message| {
+        matches!(from, Address::Replica(3 | 4))
+            && matches!(message.body, Body::Answer(Answer::Accepted(_) | Answer::Copies { .. }))
+    };
+    let mut bench = Bench::new();
+    for round in 0..40 {
+        bench.pass_only(|_, to, message| {
+            to != Address::Replica(2)
+                || !is_request(message, |request| matches!(request, Request::Update(..)))
+        });
+        bench.advance(0, A, 1);
+        bench.pass_only(move |from, _, message| !hangs(from, message));
+        let started = bench.now;
+        bench.advance(0, A, 2);
+        let took = bench.now - started;
+        // Each of the two may cost a first timeout of 250 ms.
+        assert!(took.as_millis() < 1000, "update {round} took {took:?}");
+        bench.wait(1000);
+    }
+}
