@@ -227,7 +227,9 @@ impl Replica {
     }
 
     fn doubt(&mut self, blank: bool) {
+        let held = self.rejoin.as_ref().is_some_and(|rejoin| rejoin.held);
         self.rejoin = Some(Rejoin::begin(&mut self.core, blank));
+        self.hold_rejoin(held);
     }
 
     fn serve(&mut self, reply: ReplyTo, request: Request) {

@@ -241,3 +241,22 @@ fn a_held_rejoin_helps_the_others_and_gives_no_vote() {
     bench.wait(5);
     assert_eq!(bench.status(0).trust, Trust::Trusted);
 }
+
+#[test]
+fn a_rejoin_stays_held_when_it_hears_of_its_own_later_life() {
+    let mut bench = Bench::new();
+    let old = bench.disks[0].clone();
+    for _ in 0..2 {
+        bench.start(0, Condition::Unproven);
+        bench.wait(200);
+    }
+    let later_life = bench.status(0).incarnation;
+    bench.restore(0, old);
+    bench.replicas[0].as_mut().unwrap().hold_rejoin(true);
+    bench.wait(500);
+    assert!(bench.status(0).incarnation > later_life);
+    assert!(matches!(bench.status(0).trust, Trust::Doubted { channels_trusted: 0, .. }));
+    bench.replicas[0].as_mut().unwrap().hold_rejoin(false);
+    bench.wait(5);
+    assert_eq!(bench.status(0).trust, Trust::Trusted);
+}
