@@ -1,0 +1,25 @@
+# A review of the core (4bd93d2)
+
+I read the protocol, the store, the signer and the shells around them, looking for lost data, wrong answers and
+stalls. Four faults came out. None could release a secret early or freeze a revoked state, and all four lie where the
+simulator does not look: events, lists, a disk that hangs for good, and the held rejoin.
+
+| fault | effect | fix, and what else I weighed |
+| --- | --- | --- |
+| Only a client's first subscription began with the replicas' recent events. | A node whose gateway stream broke never heard of a freeze or a preimage that came before its next stream. | Each subscription starts over. A backlog in the client would spare other streams the repeats, but is a second copy of what the replicas keep. |
+| A list left out unchecked tails. | A receipt gets no flush of its own. If all five crashed just after an opening, the channel was in no list until it was next read, and could not be closed by its funding outpoint. | A worker checks the page's tails, as for a read. Flushing receipts would cost a quiet node a second flush for each update. |
+| An urgent fetch waited for a peer whose disk hangs. | Such a peer answers pings, and its timeout grows to 8 s. An update that needed a replica that was behind waited that long. | A peer that has been late no longer keeps others from being asked. With two such peers in the test, the first update takes 567 ms, and later ones 21 ms at most instead of 8,041. A short fixed timeout would never let a slow peer finish. |
+| A rejoin that began again forgot that it was held. | An old disk showed as trusted before its history was checked. The store still made its first vote wait. | The hold carries over. |
+
+## What held
+
+- `lsm-tree` 3.1.10 flushes a table, its folder, the manifest and `current` in that order, deletes merged files only
+  afterwards, and passes read errors up through scans and merges.
+- A worker's answers can be left waiting only if the jobs behind them are dropped as 2 s old. By then the writer has
+  asked again, and that job sends them.
+
+## Left as it is
+
+- A replica keeps one connection for answering each peer, the newest. If a handshake that the peer has given up ends
+  after its next one, answers are dropped until 2 s of silence makes the peer dial again. I did not reproduce it.
+- A replica follows two live peers. If both have hung disks, it copies only what requests need, and reports its lag.
