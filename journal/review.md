@@ -11,6 +11,22 @@ simulator does not look: events, lists, a disk that hangs for good, and the held
 | An urgent fetch waited for a peer whose disk hangs. | Such a peer answers pings, and its timeout grows to 8 s. An update that needed a replica that was behind waited that long. | A peer that has been late no longer keeps others from being asked. With two such peers in the test, the first update takes 567 ms, and later ones 21 ms at most instead of 8,041. A short fixed timeout would never let a slow peer finish. |
 | A rejoin that began again forgot that it was held. | An old disk showed as trusted before its history was checked. The store still made its first vote wait. | The hold carries over. |
 
+## The urgent fetch, again
+
+The [independent check](audit.md) saw the same fetch cost 425 ms with no hung disk. To repeat it: one replica is paused for
+good, a second for 5 s, and a third 0.1 s after the second wakes. Then every update needs a replica that is behind.
+
+| build | longest wait, ms |
+| --- | --- |
+| 4bd93d2 | 300, 334, 334 |
+| no peer keeps another from being asked | 309, 309, 305 |
+| and a peer whose queue is growing is passed over | 322, 328, 311 |
+| **and the first timeout is 16 ms, not 250** | 28, 18 |
+
+I blamed the paused peer twice. The fetches that were lost went to the healthy ones, on connections that they had closed during
+the pause. The first two changes stay, since with them two hung disks cost under 50 ms instead of 567. The timeout still doubles,
+so a slow peer can finish, but a replica whose flushes take 200 ms now wastes about a quarter of a second on its first urgent fetch.
+
 ## What held
 
 - `lsm-tree` 3.1.10 flushes a table, its folder, the manifest and `current` in that order, deletes merged files only

@@ -85,9 +85,10 @@ impl CatchUp {
         }
         let live: Vec<_> = core.peers().filter(|peer| core.liveness.is_live(*peer, core.now)).collect();
         for (peer, want) in mem::take(&mut core.lacking) {
-            // Any one peer may be behind too, so each try goes to the next.
+            // Any one peer may be behind too, so each try goes to the next. One that has stopped grows a queue.
             self.urgent_turn += 1;
-            let peer = peer.or_else(|| live.get(self.urgent_turn.checked_rem(live.len())?).copied());
+            let in_turn = (0..live.len()).map(|place| live[(self.urgent_turn + place) % live.len()]);
+            let peer = peer.or_else(|| in_turn.min_by_key(|peer| self.urgent.queued(*peer)));
             if let Some(peer) = peer.filter(|peer| self.urgent.queued(*peer) < MAX_URGENT) {
                 self.urgent.add(peer, [want]);
             }

@@ -10,6 +10,8 @@ use crate::{Have, REPLICAS, RecordCopy, Request, Summary, Time, poll::doubled};
 
 const BATCH: usize = 256;
 const FIRST_TIMEOUT: Duration = Duration::from_millis(250);
+/// An update is waiting, and the request may have gone into a connection that broke during a pause.
+const FIRST_URGENT_TIMEOUT: Duration = Duration::from_millis(16);
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// A record to copy, unless this replica has caught up with it by then.
@@ -53,7 +55,7 @@ pub(super) struct Fetcher {
 }
 
 impl Fetcher {
-    /// One that would rather copy a record twice than wait for a peer that has been late.
+    /// One that would rather copy a record twice than wait for a peer that may have stopped.
     pub fn urgent() -> Self {
         Self { is_urgent: true, ..Self::default() }
     }
@@ -97,15 +99,20 @@ impl Fetcher {
     }
 
     pub fn copied(&mut self, core: &mut Core, peer: u8, id: u64, copies: Vec<RecordCopy>, covered: u32) {
+        let first_timeout = self.first_timeout();
         let source = &mut self.sources[usize::from(peer)];
         let Some(flight) = source.flight.take_if(|flight| flight.id == id) else { return };
         // A peer that is merely slow keeps its longer timeout, or it would do most batches twice.
-        if core.now < flight.sent + FIRST_TIMEOUT {
+        if core.now < flight.sent + first_timeout {
             source.timeouts = 0;
         }
         source.queue.extend(copies.into_iter().filter_map(|copy| core.take_copy(copy)));
         self.land(peer, flight, covered as usize);
         self.pump(core);
+    }
+
+    fn first_timeout(&self) -> Duration {
+        if self.is_urgent { FIRST_URGENT_TIMEOUT } else { FIRST_TIMEOUT }
     }
 
     /// Ends a flight, and queues again what it did not cover.
@@ -117,6 +124,7 @@ impl Fetcher {
     }
 
     fn send(&mut self, core: &mut Core, peer: u8) {
+        let first_timeout = self.first_timeout();
         let source = &mut self.sources[usize::from(peer)];
         let mut wants = Vec::new();
         for _ in 0..source.queue.len() {
@@ -136,8 +144,8 @@ impl Fetcher {
         if wants.is_empty() {
             return;
         }
-        if self.is_urgent && source.timeouts > 0 {
-            // Its disk may be hanging, and by now it has up to eight seconds to answer.
+        if self.is_urgent {
+            // The writer's next try may then fetch these from another peer.
             wants.iter().for_each(|want| _ = self.in_flight.remove(&want.summary.id));
         }
         let haves = wants.iter().map(|want| {
@@ -146,7 +154,7 @@ impl Fetcher {
         });
         let (request, id) = (Request::Fetch(haves.collect()), core.next_id());
         core.ask_after_flush(peer, id, request);
-        let expires = core.now + doubled(FIRST_TIMEOUT, source.timeouts, LONGEST_TIMEOUT);
+        let expires = core.now + doubled(first_timeout, source.timeouts, LONGEST_TIMEOUT);
         source.flight = Some(Flight { id, wants, sent: core.now, expires });
     }
 }

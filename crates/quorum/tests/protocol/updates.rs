@@ -186,8 +186,25 @@ fn a_replica_that_is_behind_does_not_keep_waiting_for_peers_whose_disks_hang() {
         let started = bench.now;
         bench.advance(0, A, 2);
         let took = bench.now - started;
-        // Each of the two may cost a first timeout of 250 ms.
-        assert!(took.as_millis() < 1000, "update {round} took {took:?}");
+        assert!(took.as_millis() < 50, "update {round} took {took:?}");
         bench.wait(1000);
     }
+}
+
+#[test]
+fn a_replica_that_is_behind_soon_repeats_the_fetches_that_a_broken_connection_lost() {
+    let mut bench = Bench::new();
+    bench.connect_only(&[0, 1, 3]);
+    bench.advance(0, A, 1);
+    let is_up = |address| !matches!(address, Address::Replica(3 | 4));
+    bench.pass_only(move |from, to, message| {
+        is_up(from) && is_up(to) && !is_request(message, |request| matches!(request, Request::Fetch(_)))
+    });
+    let (started, step) = (bench.now, bench.next_step(A, 2));
+    let ticket = bench.submit(0, Operation::Update { channel: A, step });
+    bench.wait(16);
+    assert_eq!(bench.record(2, A).saved_count(), 1);
+    bench.connect_only(&[0, 1, 2]);
+    assert!(matches!(bench.result(ticket), Ok(Reply::Saved(_))));
+    assert!((bench.now - started).as_millis() < 100, "it took {:?}", bench.now - started);
 }
