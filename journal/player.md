@@ -16,7 +16,7 @@ One thread keeps the time, and hands a request to the client itself before a tas
 | 3,000/s, pinned to 10 cores with the five replicas | not kept | 0.6 to 0.9 ms |
 | 30,000/s, idle machine, which the five replicas fill | 0 | 8 to 11 ms |
 
-In the last row the cluster was behind by 0.4 s at the median, so the player was not the limit. It has not been timed against a cluster that keeps up at that rate, nor run with a million channels or 50 million updates. With 200,000 channels streaming through an 8 MiB window, its peak memory was 355 MiB.
+In the last row the cluster was behind by 0.4 s at the median, so the player was not the limit. On a machine of its own, against a cluster that kept up at that rate, it ran 0.2 to 0.5 ms late at p99. [capacity.md](capacity.md) has the run of 50 million updates. With 200,000 channels streaming through an 8 MiB window, its peak memory was 355 MiB.
 
 ## Retrying
 

@@ -52,7 +52,7 @@ At 30,000 updates/s the p99 was 30-200 ms. I guessed at merges and discards. Tim
 | mimalloc (ea2100e) | 0.4-2.8 | 1,753 (72 s) |
 | jemalloc | 0.5-9.8 | 1,548 (72 s) |
 
-I took mimalloc first, since it builds without `make`. Over 50 million updates on a million channels, pushed at 70,000/s with the data on tmpfs, its memory stayed between 1,921 and 1,996 MiB and peaked at 2,043. That is flat, but leaves the rest of a replica nothing, so the server uses jemalloc. The long run has not been repeated with it.
+I took mimalloc first, since it builds without `make`. Over 50 million updates on a million channels, pushed at 70,000/s with the data on tmpfs, its memory stayed between 1,921 and 1,996 MiB and peaked at 2,043. That is flat, but leaves the rest of a replica nothing, so the server uses jemalloc. [capacity.md](capacity.md) has the long run with it.
 
 At a million channels and 30,000 updates/s with as many facts, the store's threads used 0.4 to 0.85 cores. Opening took 2.2 s on a quiet machine and 3.3 to 6.3 s on an overloaded one, and 0.23 s at 40,000 channels, all with the files in the page cache. History took 44 to 49 bytes an HTLC.
 

@@ -113,5 +113,5 @@ round trip for every fact. That was not built: it would not double the rate.
 ## The player
 
 Long traces are signed and verified while they play, at about 1 ms of CPU an update on these machines. It first
-held only 6,100 a second because it fetched four points at a time across a real network. With 16 it holds about
-8,000 on 8 cores, which is why the long run in [performance.md](../docs/performance.md) is short of 50 million.
+held only 6,100 a second because it fetched four points at a time across a real network. With 16 it held about
+8,000 on 8 cores. [capacity.md](capacity.md) has what took it to 13,000.
