@@ -93,3 +93,14 @@ in [Testing](../docs/testing.md#mutants) names them.
 The mutants found gaps in the directed tests too. No test minded a vote under a lower ballot, a certificate
 attached to another state, or a writer that does not read again under a new epoch, and the simulator needed
 3,000 to 12,000 seeds for each. All three have tests now.
+
+## Three checks that were wrong
+
+A million seeds at b12e5a8 had two failures, and one run of the tests a third. In each the product was right. I first took the
+second for a missed close, and the third for an old disk that had voted.
+
+| failure | what had happened | the check now |
+| --- | --- | --- |
+| Seed 245322: history is not whole | The last look compared a flushed record with the store's live history, 4 ms after a pruning and 6 ms before its flush. | Waits until every pruning is flushed. |
+| Seed 531313: no close for an HTLC that was due | The next update removed the HTLC. It was never saved, but catching up copied it to all five, so any freeze would choose it. Closing for the older state instead would be a needless close whenever only a receipt was lost. | Takes the HTLCs that are due from a checked tail that three disks hold. |
+| The `old-disk` replay: something was saved while the cluster should wait | The record was not kept, but the trace has an update 1 ms before the kills. With the old disk's start delayed, 15 runs of 16 showed such updates, and no later one: three had flushed them, and a replica that came back made the check. | Excuses only updates that were due before the first of those kills. Its window used to end at whichever fault came next, which left it empty in 3 runs of 12. It now lasts until an awaited replica starts. |

@@ -36,8 +36,22 @@ impl Played {
         self.requests.iter().filter(|line| line.result == outcome && between.contains(&line.done)).count()
     }
 
-    fn only_waited_once_started(&self, replica: u8) -> bool {
-        self.once_started(replica, Outcome::Saved) + self.once_started(replica, Outcome::Frozen) == 0
+    fn first(&self, is: impl Fn(&Op) -> bool) -> f64 {
+        self.faults.iter().find(|fault| is(&fault.op)).unwrap().t
+    }
+
+    /// The saves and freezes that came after the first start, and before that of either awaited replica.
+    fn answered_without(&self, awaited: [u8; 2]) -> impl Iterator<Item = &ClientLine> {
+        let between = self.first(|op| matches!(op, Op::Start { .. }))
+            ..self.first(|op| matches!(op, Op::Start { replica } if awaited.contains(replica)));
+        let answered =
+            self.requests.iter().filter(|line| matches!(line.result, Outcome::Saved | Outcome::Frozen));
+        answered.filter(move |line| between.contains(&line.done))
+    }
+
+    /// An update that the three had flushed before they were killed lacks only its check, which any replica may make.
+    fn was_sent_to_the_last_majority(&self, line: &ClientLine) -> bool {
+        line.result == Outcome::Saved && line.t < self.first(|op| matches!(op, Op::Kill { replica: 0..=2 }))
     }
 }
 
@@ -95,7 +109,7 @@ macro_rules! scenarios {
 }
 
 scenarios! {
-    blackout: [NeverRevoked, MinorityRefuses, Punished, ClosesInTime, CoinsAddUp], |played| played.only_waited_once_started(4);
+    blackout: [NeverRevoked, MinorityRefuses, Punished, ClosesInTime, CoinsAddUp], |played| played.answered_without([1, 3]).count() == 0;
     cheats_in_mass_close: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];
     close_races: [NeverRevoked, ClosesInTime, CoinsAddUp], |report| report.updates.refused_closing > 0;
     closes_overflow: [NeverRevoked, ClosesInTime, CoinsAddUp], |report| report.closes.did_not_fit > 0;
@@ -106,7 +120,7 @@ scenarios! {
     mass_close: [NeverRevoked, ClosesInTime, CoinsAddUp], |report| report.closes.did_not_fit == 0;
     mass_close_zone_down: [NeverRevoked, ClosesInTime, CoinsAddUp], |report| report.closes.did_not_fit == 0;
     neighbours: [], |report| report.updates.refused_closing == 0;
-    old_disk: [NeverRevoked, ClosesInTime, CoinsAddUp], |played| played.only_waited_once_started(4);
+    old_disk: [NeverRevoked, ClosesInTime, CoinsAddUp], |played| played.answered_without([0, 1]).all(|line| played.was_sent_to_the_last_majority(line));
     oldest_state: [Punished, CoinsAddUp];
     overload: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];
     reorgs: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];
