@@ -81,15 +81,27 @@ was lost before it was judged.
 | `8831932` | 703,000 | passed | Waits of 120 ms on cold channels, fixed in `dec3a26` |
 | `568543c` | 661,082, with 8,549 closes and 1,355 cheats | passed | A false alarm on a reorg, fixed in `4bd93d2` |
 | `dec3a26` | 648,215, with 18,483 closes and 1,452 cheats | passed once the faults were on the client's clock | One replica's clock was 34 ms ahead, and the project's checker first reported 59 saves by a minority |
-| `4bd93d2`, [three runs](../docs/audit.md#on-separate-machines) | 2,744,980 | passed, at the first judging with the faults | See below |
+| `4bd93d2`, three runs | 2,744,980 | passed, at the first judging with the faults | See below |
+| `b12e5a8`, [three runs](../docs/audit.md#on-separate-machines) | 2,747,120 | the same | See below |
 
-At `4bd93d2`, on one busy machine, 12 storms, 6 sieges, the 33 odd traces and 4 runs of rival nodes (47,700 calls)
+## The runs of `4bd93d2`
+
+They had the same kinds and numbers of faults as today's, with 34 to 85 restarts of the client. Every cheat was punished
+within 2 blocks that counted.
+
+| seed | updates saved | closes | cheats | longest wait with a majority |
+| --- | --- | --- | --- | --- |
+| 9102 | 915,944 | 5,459 | 1,965 | 3.0 s |
+| 9203 | 914,160 | 5,447 | 1,881 | 3.2 s |
+| 9305 | 914,876 | 5,449 | 1,961 | 9.0 s |
+
+On one busy machine, 12 storms, 6 sieges, the 33 odd traces and 4 runs of rival nodes (47,700 calls)
 passed too. After a blackout with one capped disk, three replicas were trusted 1.4 and 1.7 s after the last start.
 
 The three runs showed this, none of which breaks a promise:
 
 1. **The alarm about `txospenderindex` was still raised for a healthy node**, 13 times. Five were a spender replaced
-   between the two calls of a look-up, which `6ca4652` fixes, and eight a timeout, which still raises it.
+   between the two calls of a look-up, which `6ca4652` fixes, and eight a timeout, which still raised it.
 2. **Updates waited up to 425 ms with three trusted replicas**, when one was catching up and a fourth had just paused.
    By the code, an urgent fetch goes to any peer heard within 500 ms, and holds its channels until it times out. A
    local trace with those faults saved nothing for about 0.45 s.
@@ -97,6 +109,41 @@ The three runs showed this, none of which breaks a promise:
    Each came within 3 s of a new writer taking over a backlog, and within 0.7 s of a replica's restart. One local try
    did not repeat it. The suspects are the requests for the points of 8,192 cold channels, which have no window, and late
    duties that fill a shrunken one.
+
+## The runs of `b12e5a8`
+
+The seeds were new, so this compares like faults and not the same ones.
+
+| finding | fix | in the new runs |
+| --- | --- | --- |
+| 1 | `6ca4652`, `3933e94` | The alarm is in no replica's log. |
+| 2 | `b12e5a8`, [after two wrong guesses](review.md#the-urgent-fetch-again) | 47 times the majority fell to three, one of them back for under 5 s. In 40, no update of the next second waited over 44 ms. The other seven had a capped disk among the three or had just had (3, up to 795 ms), a backlog (2, up to 1 s), or a replica that was still starting (2, 218 ms). |
+| 3 | `59c7fbf`: it was [the requests for points](signature-duties.md#a-backlog-of-cold-channels) | Nothing was saved for over 200 ms 18 times. Twelve, of up to 635 ms, began with the start of the third replica, and were mostly its time to open the store. Six lasted 202 to 214 ms, under packet loss or as the client restarted. |
+
+After a blackout three replicas were trusted 0.8 s after the last start, and 0.9 s with one capped disk. In the remaining run a
+partition outlasted the starts. On one 8-core machine, 12 storms, 6 sieges and the 33 odd traces passed both checkers. Rival
+nodes were not run: that machine lacked their Python packages.
+
+Three things were new, and none breaks a promise:
+
+1. **A rejoining replica raised the alarm for a close that matches no known state**, for 14 cheats with an old disk and for
+   one with an empty, capped disk. By the code, the alarm needs only that a majority's view was merged. The HTLC history that
+   comes with the view can be read only once the store has taken it, so the first reading probably missed it. That was not
+   reproduced, and is not fixed. It matters because this alarm, if it stays, means a leaked seed.
+2. **A replica asked for fee coins** twice, 1.1 and 2.3 s after its start, and no other replica did. The cause was not sought.
+3. **17 cheats took all 3 blocks.** The cheater's second stages took the first, all five lost power 0.1 s later, and the
+   second came 0.4 s after they started.
+
+## The tests, from `4bd93d2` to `b12e5a8`
+
+They were read, not run. No limit, timing, workload, seed or assertion was loosened. `traces/`, the project's verdicts and
+`mutants/` did not change, and all 81 mutants still apply.
+
+| change | judgement |
+| --- | --- |
+| The theft in the form of a cooperative close now shows the funding script | Its assertions are the same. A spend without that script now ends an unused channel that the peer funds, and no real chain takes such a spend of a true funding output. The old input passed only on a chain with no script checks. |
+| The test for two hung disks | It is new. Its limit went from 500 ms to 1 s before it was first committed, when the code took 567 ms, and that was a limit fitted to a result. `b12e5a8` fixed the wait, and lowered the limit to 50 ms with the same workload. |
+| This checker's longest wait leaves out the steps that resolve HTLCs | It is a figure, not a verdict. The checker's verdicts only became stricter. |
 
 ## The tests, from `8831932` to `4bd93d2`
 
