@@ -94,13 +94,23 @@ The mutants found gaps in the directed tests too. No test minded a vote under a 
 attached to another state, or a writer that does not read again under a new epoch, and the simulator needed
 3,000 to 12,000 seeds for each. All three have tests now.
 
-## Three checks that were wrong
+## Three failures at b12e5a8
 
-A million seeds at b12e5a8 had two failures, and one run of the tests a third. In each the product was right. I first took the
-second for a missed close, and the third for an old disk that had voted.
+A million seeds had two failures, and one run of the tests a third.
+
+**Seed 531313 found a way to lose an HTLC, and I explained it away.** The saved state had an HTLC that was due. A later update
+without it was never saved, but catching up had copied it to all five, and nothing closed. I argued that any freeze would choose
+that tail, and changed the oracle (d23481b). A review of that change showed the hole: copies are not votes. A rival tail with a
+higher stamp, on one replica that is away, replaces it on all the others when that replica returns. The HTLC is then back,
+after its expiry. No seed had met that.
+
+The oracle's rule is restored, and a tail no longer lifts a deadline. The price is a close for an HTLC that is gone, if the last
+update's receipt was lost and the channel then stays idle. The oracle now allows that close, when the look showed the update
+only as a tail. The replicas could avoid it by saving the tail again under a new stamp, but that would make them writers.
+
+In the other two the product was right.
 
 | failure | what had happened | the check now |
 | --- | --- | --- |
-| Seed 245322: history is not whole | The last look compared a flushed record with the store's live history, 4 ms after a pruning and 6 ms before its flush. | Waits until every pruning is flushed. |
-| Seed 531313: no close for an HTLC that was due | The next update removed the HTLC. It was never saved, but catching up copied it to all five, so any freeze would choose it. Closing for the older state instead would be a needless close whenever only a receipt was lost. | Takes the HTLCs that are due from a checked tail that three disks hold. |
+| Seed 245322: history is not whole | The last look compared a flushed record with the store's live history, 4 ms after a pruning and before its flush. | Waits until every pruning is flushed. |
 | The `old-disk` replay: something was saved while the cluster should wait | The record was not kept, but the trace has an update 1 ms before the kills. With the old disk's start delayed, 15 runs of 16 showed such updates, and no later one: three had flushed them, and a replica that came back made the check. | Excuses only updates that were due before the first of those kills. Its window used to end at whichever fault came next, which left it empty in 3 runs of 12. It now lasts until an awaited replica starts. |

@@ -46,8 +46,10 @@ pub(crate) fn forced_close_due(record: &Channel) -> Option<u32> {
         Some(seal) if !seal.intent.cooperative => return None,
         seal => seal.as_ref().map(|seal| seal.intent.deadline),
     };
-    // An unchecked tail may be junk, so it can raise a suspicion but not lift one. A majority's view has none.
-    let unchecked = record.tail.iter().filter(|tail| !tail.checked).map(|tail| &tail.state);
-    let states = record.current().into_iter().chain(unchecked);
-    states.filter_map(|state| htlcs_due(record, state)).chain(fallback).min()
+    // A tail may be junk, or give way to a rival on a replica that is away, so it never lifts a deadline.
+    let for_htlcs = match record.frozen() {
+        Some((state, _)) => htlcs_due(record, state),
+        None => record.states().filter_map(|state| htlcs_due(record, state)).min(),
+    };
+    for_htlcs.into_iter().chain(fallback).min()
 }

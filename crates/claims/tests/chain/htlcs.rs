@@ -3,10 +3,10 @@
 use bitcoin::absolute::LockTime;
 use bitcoin::{Amount, OutPoint, Script, Sequence, Transaction, TxIn, TxOut, Witness};
 use channel::Direction::{Offered, Received};
-use channel::{ChannelId, Commitment, Direction, Htlc};
-use quorum::{Event, Fact};
+use channel::{ChannelId, Commitment, Direction, Htlc, Step};
+use quorum::{Event, Fact, Operation};
 
-use crate::world::{World, without_anchors};
+use crate::world::{Machine, World, without_anchors};
 
 /// Makes `htlcs` the commitment's only ones, paid for out of both balances.
 fn only(htlcs: &[Htlc]) -> impl Fn(&mut Commitment) {
@@ -222,5 +222,33 @@ fn a_slow_rival_claim_that_pays_us_dust_is_not_taken_for_ours() {
         world.mine(1);
         let winner = world.chain.confirmed_spender(contested);
         assert!(winner.is_some_and(|txid| txid != rival.compute_txid()), "{ours}");
+    }
+}
+
+/// A rival update on a replica that is away may yet replace the tail, and bring the HTLC back too late.
+#[test]
+fn an_update_that_was_never_saved_lifts_no_deadline() {
+    for (direction, expiry) in [(Offered, 10), (Received, 30)] {
+        let mut world = World::new();
+        let (id, _) = with_one(&mut world, direction, expiry);
+        world.save_facts(id, vec![Fact::Preimage(PREIMAGE)]);
+        let mut theirs = world.next_step(id, 0, 0);
+        let step = Step { holder: theirs.holder.take(), ..Step::default() };
+        world.save(id, theirs).unwrap();
+        world.revoke_previous(id);
+
+        world.connected = vec![0];
+        world.submit(Operation::Update { channel: id, step });
+        world.wait(10);
+        world.connected = vec![1, 2, 3];
+        world.new_writer();
+        world.heal();
+        world.leap(11);
+        let has_tail = |machine: &Machine| {
+            machine.disk.image.channels[&id].tail.as_ref().is_some_and(|tail| tail.checked)
+        };
+        assert!(world.machines.iter().all(has_tail) && !world.is_sealed_anywhere(id));
+        world.mine(2);
+        assert!(world.is_closed(id), "{direction:?}");
     }
 }

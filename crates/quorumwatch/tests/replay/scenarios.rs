@@ -50,7 +50,7 @@ impl Played {
     }
 
     /// An update that the three had flushed before they were killed lacks only its check, which any replica may make.
-    fn was_sent_to_the_last_majority(&self, line: &ClientLine) -> bool {
+    fn was_due_before_the_kills(&self, line: &ClientLine) -> bool {
         line.result == Outcome::Saved && line.t < self.first(|op| matches!(op, Op::Kill { replica: 0..=2 }))
     }
 }
@@ -120,7 +120,7 @@ scenarios! {
     mass_close: [NeverRevoked, ClosesInTime, CoinsAddUp], |report| report.closes.did_not_fit == 0;
     mass_close_zone_down: [NeverRevoked, ClosesInTime, CoinsAddUp], |report| report.closes.did_not_fit == 0;
     neighbours: [], |report| report.updates.refused_closing == 0;
-    old_disk: [NeverRevoked, ClosesInTime, CoinsAddUp], |played| played.answered_without([0, 1]).all(|line| played.was_sent_to_the_last_majority(line));
+    old_disk: [NeverRevoked, ClosesInTime, CoinsAddUp], |played| played.answered_without([0, 1]).all(|line| played.was_due_before_the_kills(line));
     oldest_state: [Punished, CoinsAddUp];
     overload: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];
     reorgs: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];

@@ -131,16 +131,6 @@ impl Oracle {
         early.map_or(Ok(()), |record| Err(format!("replica {index}, {}", record.id)))
     }
 
-    /// A checked tail with this `seq` that three disks hold. No replica can tell it from a saved update whose
-    /// receipt was lost, so a freeze chooses it.
-    pub(super) fn common_tail(&self, id: ChannelId, seq: u64) -> Option<&Arc<ChannelState>> {
-        let tails = self.disks.iter().filter_map(|disk| disk.channels.get(&id)?.tail.as_ref());
-        let states = tails.filter(|tail| tail.checked && tail.state.seq == seq).map(|tail| &tail.state);
-        states
-            .clone()
-            .find(|state| states.clone().filter(|other| other.digest == state.digest).count() >= MAJORITY)
-    }
-
     pub fn check_flushed_history(&self, index: u8, history: &dyn History) {
         let records = &self.disks[usize::from(index)].channels;
         let known = self.channels.keys().filter_map(|id| records.get(id));

@@ -56,9 +56,7 @@ impl Oracle {
     /// The height from which the channel *must* close. It counts only what is certain to be known.
     pub fn close_due(&self, id: ChannelId) -> Option<u32> {
         let truth = self.channels.get(&id)?;
-        let saved = truth.saved.last();
-        let newest = saved.and_then(|saved| self.common_tail(id, saved.seq + 1)).or(saved);
-        let ours = truth.frozen.as_ref().or(newest)?.holder.as_ref()?;
+        let ours = truth.frozen.as_ref().or(truth.saved.last())?.holder.as_ref()?;
         let has_preimage = |hash| self.holds_preimage(id, hash);
         ours.commitment.htlcs.iter().filter_map(|htlc| due(htlc, has_preimage)).min()
     }

@@ -41,7 +41,8 @@ pub struct Oracle {
     elections: FxHashMap<(Address, u64), Election>,
     nodes: BTreeMap<u64, Node>,
     looks: FxHashMap<(u8, u64), Look>,
-    /// The newest `seq` saved when a replica's last trusted look at a channel began.
+    /// The newest `seq` saved when a replica's last trusted look at a channel began, or the one before if the look
+    /// showed it only as a tail.
     looked_from: FxHashMap<(u8, ChannelId), u64>,
     /// When each replica's look was first sent, and who has answered it.
     looks_sent: FxHashMap<(Address, u64), (Time, ReplicaSet)>,

@@ -142,8 +142,8 @@ impl Oracle {
     pub fn looked(&mut self, index: u8, token: u64, view: Option<&Channel>) {
         if let (Some(look), Some(view)) = (self.looks.remove(&(index, token)), view) {
             if let Some(before) = &look.before {
-                self.looked_from
-                    .insert((index, look.channel), before.state.as_ref().map_or(0, |state| state.seq));
+                let seq = |state: &Option<_>| state.as_ref().map_or(0, |state: &Arc<ChannelState>| state.seq);
+                self.looked_from.insert((index, look.channel), seq(&before.state).min(seq(&view.saved)));
             }
             self.check_view(view, &look.before.unwrap_or_default());
         }
