@@ -20,3 +20,32 @@ update was saved and checked, and opening the channels took 3.2 to 3.8 s.
 The later commit is ahead in each pair on p99, but at 3,000 a second the ranges overlap, and the median is
 unchanged. Waking the warmest worker and writing to the checker first were expected to take 0.1 ms off it, and
 show nothing.
+
+## The final version
+
+On a 32-core Zen 3 virtual machine with other tenants, in turn, with a new trace for each pair. Every update was saved and
+checked. The third set was made because the host was so busy during the second that
+its virtual cores waited up to 384 s in a run. After 4bd93d2 the only change to an update's path is the choice of near replicas,
+which does nothing on one machine. After b12e5a8 there is none.
+
+| ms | `baseline` | later |
+| --- | --- | --- |
+| **4bd93d2** | | |
+| p50 at 3,000/s | 1.19, 1.13, 1.22 | 1.10, 1.19, 1.17 |
+| p99 at 3,000/s | 2.30, 2.20, 2.37 | 2.10, 2.29, 2.25 |
+| p99 at 17,500/s | 26.0, 18.1, 13.8 | 10.1, 11.6, 11.6 |
+| longest wait with a zone paused | 8.3, 6.5, 8.1 | 5.8, 6.1, 7.9 |
+| **b12e5a8, on a very busy host** | | |
+| p99 at 3,000/s | 16.5, 2.43, 7.24 | 2.52, 10.5, 4.81 |
+| p99 at 17,500/s | 7,141, 90, 5,369 | 15, 3,999, 3,540 |
+| longest wait with a zone paused | 26, 12, 19 | 5.8, 26, 8.2 |
+| longest wait when a replica that is behind makes the majority | 429, 513, 492 | 23, 37, 27 |
+| **3e5b601, on a busy host** | | |
+| p50 at 3,000/s | 1.57, 1.56, 1.43 | 1.50, 1.53, 1.46 |
+| p99 at 3,000/s | 4.06, 2.98, 2.76 | 2.91, 2.95, 2.82 |
+| p99 at 17,500/s | 159, 173, 111 | 316, 53, 480 |
+| the whole machine's CPU for both traces, s | 594, 605, 587 | 536, 538, 535 |
+
+On one machine at 3,000 a second nothing has changed. At 17,500 the later code is ahead while the machine has cores to spare, and
+no better once it has none: it lost two pairs of the last three. What clearly differs is the wait for a replica that is behind.
+The other gains need separate machines, and are in [throughput.md](throughput.md) and [signature-duties.md](signature-duties.md).
