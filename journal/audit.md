@@ -82,7 +82,8 @@ was lost before it was judged.
 | `568543c` | 661,082, with 8,549 closes and 1,355 cheats | passed | A false alarm on a reorg, fixed in `4bd93d2` |
 | `dec3a26` | 648,215, with 18,483 closes and 1,452 cheats | passed once the faults were on the client's clock | One replica's clock was 34 ms ahead, and the project's checker first reported 59 saves by a minority |
 | `4bd93d2`, three runs | 2,744,980 | passed, at the first judging with the faults | See below |
-| `b12e5a8`, [three runs](../docs/audit.md#on-separate-machines) | 2,747,120 | the same | See below |
+| `b12e5a8`, three runs | 2,747,120 | the same | See below |
+| `9909451`, [two runs](../docs/audit.md#on-separate-machines) | 1,824,246 | the same | See below |
 
 ## The runs of `4bd93d2`
 
@@ -112,7 +113,18 @@ The three runs showed this, none of which breaks a promise:
 
 ## The runs of `b12e5a8`
 
-The seeds were new, so this compares like faults and not the same ones.
+They had 17 to 86 restarts of the client, and no majority for 71 to 104 s.
+
+| seed | updates saved | closes | cheats | slowest penalty, in blocks that counted | longest wait with a majority |
+| --- | --- | --- | --- | --- | --- |
+| 9411 | 914,571 | 5,434 | 1,960 | 2 | 2.4 s |
+| 9512 | 915,273 | 5,438 | 2,005 | 2 | 3.0 s |
+| 9613 | 917,276 | 5,451 | 1,930 | 3, across the blackout | 2.6 s |
+
+Each of those waits fell while the backlog of an outage drained and the client restarted. With a majority, nothing was
+saved for at most 0.64 s from the start of the replica that completed it, and otherwise for at most 0.22 s.
+
+The seeds were new, so the next table compares like faults and not the same ones.
 
 | finding | fix | in the new runs |
 | --- | --- | --- |
@@ -124,7 +136,7 @@ After a blackout three replicas were trusted 0.8 s after the last start, and 0.9
 partition outlasted the starts. On one 8-core machine, 12 storms, 6 sieges and the 33 odd traces passed both checkers. Rival
 nodes were not run: that machine lacked their Python packages.
 
-Three things were new, and none breaks a promise:
+Three things were new, and none breaks a promise. The two alarms each lasted under 2 s, as far as `status` showed.
 
 1. **A rejoining replica raised the alarm for a close that matches no known state**, for 14 cheats with an old disk and for
    one with an empty, capped disk. By the code, the alarm needs only that a majority's view was merged. The HTLC history that
@@ -133,6 +145,30 @@ Three things were new, and none breaks a promise:
 2. **A replica asked for fee coins** twice, 1.1 and 2.3 s after its start, and no other replica did. The cause was not sought.
 3. **17 cheats took all 3 blocks.** The cheater's second stages took the first, all five lost power 0.1 s later, and the
    second came 0.4 s after they started.
+
+## The runs of `9909451`
+
+The first false alarm came once more, from a replica that was rejoining on a capped disk after the blackout. The second did not.
+Neither is fixed. Nothing was saved for over 200 ms four times, for 273 to 477 ms, each beginning within 0.3 s of a replica's start. The
+storms, sieges and odd traces were not run again.
+
+The commit [stops a tail from lifting a deadline](simulator.md#three-failures-at-b12e5a8). It was read, and its price measured.
+
+| question | answer |
+| --- | --- |
+| Is the hole closed? | Yes, for our commitment and for their unrevoked ones. Until a certificate, the saved state's deadline stands beside the tail's, both when a replica wakes and in the majority's view that decides. |
+| Is anything left of it? | By the code, one case. `htlcs_due` skips a commitment of theirs whose revocation is known, and `Channel::revocation` also reads a checked tail. So a tail that carries the revocation still lifts the deadline of an HTLC that only that commitment holds. The secret is true, so harm needs a rival tail without it, and a cheat. It was not reproduced, and `close_due` looks only at our commitment. |
+| Is the oracle's allowance wider than the fix needs? | No. `looked_from` falls only if the look showed the newest saved update as a tail, and then by one state, since `check_view` fails any older view. `close_due` is as it was before `d23481b`. |
+
+**The price is easy to meet.** A trace gave 3,000 channels two HTLCs that expire in 25 blocks, removed them all within a second
+while the client restarted every 47 ms, and then mined 36 blocks. Four plays closed 8, 70, 33 and 5 channels, all at the newest
+state, which had no HTLC. Each had its last update answered within 11 ms of a restart. Six traces with up to three restarts, a cut
+from the client, all five killed, or no fault closed none. The commit before was not played, so the cause is from the code: a new
+writer has no receipt to send with the revocation, and saves a tail again only when it next updates the channel.
+
+Both checkers passed those plays. This one takes their previous commitment as unrevoked until a second update follows, so its
+"no needless close" cannot see them. On the separate machines, 330 of the 332 closes that nobody asked for had a due HTLC in the frozen state. The other
+two had one only in the state before, and their last update had waited out an outage. Whether a receipt was lost there is not known.
 
 ## The tests, from `4bd93d2` to `b12e5a8`
 
