@@ -59,7 +59,7 @@ None of it is kept.
   disk and shared cores, which a real cluster does not have. There it would wait for the slowest of three flushes instead
   of the third of five.
 
-So the target is missed on that machine. It is met on one whose threads wake sooner: see
+So the target is missed on that machine. On a newer one the p99 is 0.47 to 0.57 of PostgreSQL's: see
 [performance.md](../docs/performance.md).
 
 ## Wrong guesses

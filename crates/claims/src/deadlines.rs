@@ -28,7 +28,7 @@ pub(crate) fn htlcs_due(record: &Channel, state: &ChannelState) -> Option<u32> {
     let ours = state.holder.iter().map(|holder| &holder.commitment);
     let theirs = state.counterparty.iter().map(|version| &version.commitment);
     // The state goes on listing a commitment whose revocation came as a fact.
-    let current = ours.chain(theirs.filter(|commitment| record.revocation(commitment.number).is_none()));
+    let current = ours.chain(theirs.filter(|commitment| record.revocation_fact(commitment.number).is_none()));
     let due =
         current.flat_map(|commitment| commitment.htlcs.iter()).filter_map(|htlc| match htlc.direction {
             Direction::Offered => Some(htlc.cltv_expiry.saturating_add(OFFERED_GRACE)),

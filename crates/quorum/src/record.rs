@@ -164,12 +164,16 @@ impl Channel {
 
     /// The secret that revokes the counterparty's commitment `number`.
     pub fn revocation(&self, number: u64) -> Option<Secret> {
-        let from_fact = self.facts.iter().find_map(|fact| match fact {
+        let mut valid = self.newest().into_iter().chain(self.chosen());
+        self.revocation_fact(number).or_else(|| valid.find_map(|state| state.revocations.get(number)))
+    }
+
+    /// The same, if it came as a fact. Unlike one in a tail, no rival update can take that away.
+    pub fn revocation_fact(&self, number: u64) -> Option<Secret> {
+        self.facts.iter().find_map(|fact| match fact {
             Fact::Revocation(revocation) if revocation.number == number => Some(revocation.secret),
             _ => None,
-        });
-        let mut valid = self.newest().into_iter().chain(self.chosen());
-        from_fact.or_else(|| valid.find_map(|state| state.revocations.get(number)))
+        })
     }
 
     pub(crate) fn live_hashes(&self) -> FxHashSet<PaymentHash> {

@@ -225,6 +225,22 @@ fn a_slow_rival_claim_that_pays_us_dust_is_not_taken_for_ours() {
     }
 }
 
+/// The step reaches one replica, whose peers copy it, and an HTLC falls due in 12 blocks.
+fn closes_in_spite_of_unsaved(mut world: World, id: ChannelId, step: Step) {
+    world.connected = vec![0];
+    world.submit(Operation::Update { channel: id, step });
+    world.wait(10);
+    world.connected = vec![1, 2, 3];
+    world.new_writer();
+    world.heal();
+    world.leap(11);
+    let has_tail =
+        |machine: &Machine| machine.disk.image.channels[&id].tail.as_ref().is_some_and(|tail| tail.checked);
+    assert!(world.machines.iter().all(has_tail) && !world.is_sealed_anywhere(id));
+    world.mine(2);
+    assert!(world.is_closed(id));
+}
+
 /// A rival update on a replica that is away may yet replace the tail, and bring the HTLC back too late.
 #[test]
 fn an_update_that_was_never_saved_lifts_no_deadline() {
@@ -237,18 +253,17 @@ fn an_update_that_was_never_saved_lifts_no_deadline() {
         world.save(id, theirs).unwrap();
         world.revoke_previous(id);
 
-        world.connected = vec![0];
-        world.submit(Operation::Update { channel: id, step });
-        world.wait(10);
-        world.connected = vec![1, 2, 3];
-        world.new_writer();
-        world.heal();
-        world.leap(11);
-        let has_tail = |machine: &Machine| {
-            machine.disk.image.channels[&id].tail.as_ref().is_some_and(|tail| tail.checked)
-        };
-        assert!(world.machines.iter().all(has_tail) && !world.is_sealed_anywhere(id));
-        world.mine(2);
-        assert!(world.is_closed(id), "{direction:?}");
+        closes_in_spite_of_unsaved(world, id, step);
     }
+}
+
+#[test]
+fn a_revocation_that_was_never_saved_lifts_no_deadline() {
+    let mut world = World::new();
+    let (id, _) = with_one(&mut world, Offered, 10);
+    let step = world.next_step(id, 0, 0);
+    world.save(id, step).unwrap();
+    let state = world.state(id);
+    let step = Step { revocation: Some(state.revocation_of(state.number() - 1)), ..Step::default() };
+    closes_in_spite_of_unsaved(world, id, step);
 }
