@@ -84,6 +84,7 @@ was lost before it was judged.
 | `4bd93d2`, three runs | 2,744,980 | passed, at the first judging with the faults | See below |
 | `b12e5a8`, three runs | 2,747,120 | the same | See below |
 | `9909451`, [two runs](../docs/audit.md#on-separate-machines) | 1,824,246 | the same | See below |
+| `2351d23`, one run | 912,451 | the same | See below |
 
 ## The runs of `4bd93d2`
 
@@ -169,6 +170,31 @@ writer has no receipt to send with the revocation, and saves a tail again only w
 Both checkers passed those plays. This one takes their previous commitment as unrevoked until a second update follows, so its
 "no needless close" cannot see them. On the separate machines, 330 of the 332 closes that nobody asked for had a due HTLC in the frozen state. The other
 two had one only in the state before, and their last update had waited out an outage. Whether a receipt was lost there is not known.
+
+## The run of `2351d23`
+
+It had 43 restarts of the client and no majority for 105 s. Rival nodes passed twice. The storms, sieges
+and odd traces were not run again.
+
+- **An update waited 5.1 s with a majority**, and was saved just as that majority ended. A 14 s outage had just left a backlog, one
+  replica was paused, another lost power, and the client restarted three times. One of the three that remained had just rejoined
+  from an old disk. Saves fell from about 10,000 a second to 1,300, and then stopped for 1.0 s. The cause was not found. The
+  commit changes nothing on the path of an update.
+- Nothing was saved for over 200 ms eight other times, for up to 853 ms.
+- A replica on the capped disk asked for fee coins 1.6 s after its start, for about 3 s. The other false alarm did not come.
+
+The commit answers the case left open above. It and its test were read, not run.
+
+| question | answer |
+| --- | --- |
+| Is that case closed? | Yes. `htlcs_due` now skips a commitment of theirs only for a revocation that came as a fact. A fact is checked against the saved state, is kept even if a tail holds the same secret, and survives every merge. |
+| Does a saved revocation still lift the deadline? | Yes. A fact is dropped only once the saved state has the revocation, and that state no longer lists the commitment. |
+| Does a penalty lose anything? | No. `Channel::revocation` returns what it did, so a secret in a checked tail still punishes a cheat. |
+| What does it cost? | The same needless close as before, now also when the lost receipt is that of an update that carried the revocation. |
+| Was a test loosened? | No. The old test's steps moved into a helper with the same assertions, and the new test shares it. |
+
+The player sends every revocation as a fact too, so the run shows that nothing else broke, and not that the fix works.
+Only the new test shows that: the simulator's `close_due` still looks only at our commitment.
 
 ## The tests, from `4bd93d2` to `b12e5a8`
 
