@@ -207,7 +207,7 @@ impl Real {
         let output = answers.iter().find_map(|answer| match answer {
             Answer::Accepted(_) => Some(Output::Share { passes_check }),
             Answer::Vote(_) => Some(Output::Vote),
-            Answer::Record(copy) => Some(shown(self.record(&copy.as_ref()?.record))),
+            Answer::Record { copy, .. } => Some(shown(self.record(&copy.as_ref()?.record))),
             Answer::Tip { saved, tail } => Some(Output::Shown {
                 saved: saved.as_ref().map_or(Update::default(), |saved| self.name(saved.digest)),
                 tail: tail

@@ -10,7 +10,7 @@ use signer::{Attempt, Signer};
 
 use crate::{
     Address, Answer, Body, Channel, ChannelBrief, Fact, History, Message, Position, RecordCopy, Refusal,
-    Vector,
+    Stamp, Vector,
 };
 
 /// Above this many signatures or points, a job would hold up its neighbours by a millisecond or more.
@@ -49,7 +49,10 @@ pub(crate) enum Work {
     /// Checks a record's tail, and answers nobody.
     Judge(Arc<Channel>),
     Tip(Arc<Channel>),
-    Record(Export),
+    Record {
+        export: Export,
+        accepts: Option<Stamp>,
+    },
     /// A tail whose receipt was lost in a crash may be all that there is of a saved channel.
     List(Vec<Arc<Channel>>),
     Copies {
@@ -115,7 +118,7 @@ impl Job {
         let large_tail = |record: &Channel| record.unchecked_tail().is_some_and(|tail| large(&tail.state));
         match &self.work {
             Work::Check { state, .. } | Work::Sign(state) => large(state),
-            Work::Judge(record) | Work::Tip(record) | Work::Record(Export { record, .. }) => {
+            Work::Judge(record) | Work::Tip(record) | Work::Record { export: Export { record, .. }, .. } => {
                 large_tail(record)
             }
             Work::List(page) => {
@@ -175,7 +178,7 @@ impl Job {
                 return (None, runner.outcome());
             }
             Work::Tip(record) => tip(signer, &runner.checked(record)),
-            Work::Record(export) => Answer::Record(Some(runner.copy(export))),
+            Work::Record { export, accepts } => Answer::Record { copy: Some(runner.copy(export)), accepts },
             Work::List(page) => runner.list(page),
             Work::Copies { exports, asked } => runner.copies(exports, asked),
             Work::Keys { channel, first, count } => Answer::Keys {

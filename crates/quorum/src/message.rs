@@ -112,6 +112,8 @@ pub enum Request {
         channel: ChannelId,
         announcement: Box<Announcement>,
     },
+    /// Which channels need a receipt to lift an HTLC's deadline. Not answered if none does.
+    Unsettled,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -137,8 +139,13 @@ pub enum Answer {
         events: Cursor,
     },
     Status(Box<Status>),
-    /// Answers a look or a seal. `None`: the asker has it all.
-    Record(Option<RecordCopy>),
+    /// Answers a look or a seal.
+    Record {
+        /// `None`: the asker has it all.
+        copy: Option<RecordCopy>,
+        /// The tail's stamp, if its writer would get a share for it now.
+        accepts: Option<Stamp>,
+    },
     List(Vec<ChannelBrief>),
     Events {
         events: Vec<Event>,
@@ -176,6 +183,7 @@ pub enum Answer {
     },
     Page(Page),
     AnnouncementSigned(Signature),
+    Unsettled(Vec<ChannelId>),
 }
 
 /// Why a request changed nothing.
@@ -308,6 +316,7 @@ impl Request {
             | Self::Update(..)
             | Self::Facts(_)
             | Self::Settle(_)
+            | Self::Unsettled
             | Self::Withdraw(_) => role == Role::Node,
             Self::Look { .. }
             | Self::Seal { .. }

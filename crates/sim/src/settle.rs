@@ -7,6 +7,7 @@ use quorum::{MAJORITY, ReplicaSet, Role, Time, replicas};
 use crate::{
     dice::ms,
     network::{Weather, parties},
+    traffic::describe_record,
     work::Deed,
     world::World,
 };
@@ -43,6 +44,11 @@ impl World {
         self.wait_for("every request ends", |world| {
             world.keep_a_majority(&mut away);
             world.all_answered()
+        });
+        self.wait_for("a node replaces lost receipts", |world| {
+            world.keep_a_majority(&mut away);
+            world.has_a_node()?;
+            world.no_receipt_lacking(away)
         });
         for place in 0..self.channels.len() {
             let mut saves = None;
@@ -116,10 +122,8 @@ impl World {
         waiting.map_or(Ok(()), |asked| Err(format!("no result for {asked}")))
     }
 
-    /// Has the newest node save one more step, or learn that the channel is closing.
-    fn moves_on(&mut self, place: usize, saves_before: &mut Option<u64>) -> Pending {
-        let (node, channel) = (self.clients_started - 1, self.channels[place].id());
-        let client = &self.clients[&node];
+    fn has_a_node(&mut self) -> Pending {
+        let client = &self.clients[&(self.clients_started - 1)];
         if client.fenced {
             // Of two nodes that start together, the older may win.
             let books = client.books.clone();
@@ -127,6 +131,25 @@ impl World {
             self.start_client(Role::Node, books);
             return Err("every new node is fenced".to_owned());
         }
+        Ok(())
+    }
+
+    fn no_receipt_lacking(&self, away: ReplicaSet) -> Pending {
+        let present = replicas().filter(|index| !away.contains(*index));
+        for index in present.filter(|index| self.hosts[usize::from(*index)].is_trusted(self.now)) {
+            let image = self.image(index)?;
+            let mut records = self.channels.iter().filter_map(|first| image.channels.get(&first.id()));
+            if let Some(record) = records.find(|record| self.oracle.lacks_receipt(record)) {
+                return Err(format!("replica {index} holds {}", describe_record(record)));
+            }
+        }
+        Ok(())
+    }
+
+    /// Has the newest node save one more step, or learn that the channel is closing.
+    fn moves_on(&mut self, place: usize, saves_before: &mut Option<u64>) -> Pending {
+        self.has_a_node()?;
+        let (node, channel) = (self.clients_started - 1, self.channels[place].id());
         let book = self.book(node, channel);
         if book.closing || book.saves > *saves_before.get_or_insert(book.saves) {
             return Ok(());

@@ -44,11 +44,11 @@ impl Kind {
             Request(R::Update(..)) => Self::Update,
             Answer(A::Accepted(_)) => Self::Share,
             Answer(A::Checked(_) | A::Signed(_)) => Self::Duty,
-            Request(R::Settle(_) | R::Withdraw(_)) => Self::Settle,
+            Request(R::Settle(_) | R::Withdraw(_) | R::Unsettled) | Answer(A::Unsettled(_)) => Self::Settle,
             Request(R::Facts(_)) | Answer(A::FactsSaved) => Self::Facts,
             Request(R::Close { .. }) | Answer(A::Frozen { .. }) => Self::Close,
             Request(R::Look { .. }) => Self::Look,
-            Answer(A::Record(_)) => Self::Record,
+            Answer(A::Record { .. }) => Self::Record,
             Request(R::Seal { .. }) => Self::Seal,
             Request(R::Choose { .. }) => Self::Choose,
             Answer(A::Vote(_)) => Self::Vote,
@@ -109,7 +109,9 @@ pub fn describe(message: &Message) -> String {
         Body::Request(Request::Choose { channel, state, ballot, .. }) => {
             format!("Choose {channel} seq {:?} {ballot:?}", state.as_ref().map(|state| state.seq))
         }
-        Body::Answer(Answer::Record(Some(copy))) => format!("Record {}", describe_record(&copy.record)),
+        Body::Answer(Answer::Record { copy: Some(copy), .. }) => {
+            format!("Record {}", describe_record(&copy.record))
+        }
         Body::Answer(Answer::Copies { copies, .. }) => {
             format!("Copies {:?}", Vec::from_iter(copies.iter().take(4).map(|c| describe_record(&c.record))))
         }

@@ -4,7 +4,7 @@ use bitcoin::absolute::LockTime;
 use bitcoin::{Amount, OutPoint, Script, Sequence, Transaction, TxIn, TxOut, Witness};
 use channel::Direction::{Offered, Received};
 use channel::{ChannelId, Commitment, Direction, Htlc, Step};
-use quorum::{Event, Fact, Operation};
+use quorum::{Event, Fact, Operation, Role, Writer};
 
 use crate::world::{Machine, World, without_anchors};
 
@@ -225,26 +225,9 @@ fn a_slow_rival_claim_that_pays_us_dust_is_not_taken_for_ours() {
     }
 }
 
-/// The step reaches one replica, whose peers copy it, and an HTLC falls due in 12 blocks.
-fn closes_in_spite_of_unsaved(mut world: World, id: ChannelId, step: Step) {
-    world.connected = vec![0];
-    world.submit(Operation::Update { channel: id, step });
-    world.wait(10);
-    world.connected = vec![1, 2, 3];
-    world.new_writer();
-    world.heal();
-    world.leap(11);
-    let has_tail =
-        |machine: &Machine| machine.disk.image.channels[&id].tail.as_ref().is_some_and(|tail| tail.checked);
-    assert!(world.machines.iter().all(has_tail) && !world.is_sealed_anywhere(id));
-    world.mine(2);
-    assert!(world.is_closed(id));
-}
-
-/// A rival update on a replica that is away may yet replace the tail, and bring the HTLC back too late.
-#[test]
-fn an_update_that_was_never_saved_lifts_no_deadline() {
-    for (direction, expiry) in [(Offered, 10), (Received, 30)] {
+/// Channels with an HTLC that falls due in 12 blocks, each with the one step that would lift that deadline.
+fn steps_that_lift_a_deadline() -> Vec<(World, ChannelId, Step)> {
+    let our_commitment = |(direction, expiry)| {
         let mut world = World::new();
         let (id, _) = with_one(&mut world, direction, expiry);
         world.save_facts(id, vec![Fact::Preimage(PREIMAGE)]);
@@ -252,18 +235,62 @@ fn an_update_that_was_never_saved_lifts_no_deadline() {
         let step = Step { holder: theirs.holder.take(), ..Step::default() };
         world.save(id, theirs).unwrap();
         world.revoke_previous(id);
+        (world, id, step)
+    };
+    let their_revocation = || {
+        let mut world = World::new();
+        let (id, _) = with_one(&mut world, Offered, 10);
+        let step = world.next_step(id, 0, 0);
+        world.save(id, step).unwrap();
+        let state = world.state(id);
+        let step = Step { revocation: Some(state.revocation_of(state.number() - 1)), ..Step::default() };
+        (world, id, step)
+    };
+    vec![our_commitment((Offered, 10)), our_commitment((Received, 30)), their_revocation()]
+}
 
-        closes_in_spite_of_unsaved(world, id, step);
+/// Leaves only clients that cannot write.
+fn kill_the_nodes(world: &mut World) {
+    let now = world.now;
+    world.writers.fill_with(|| Writer::new(Role::Operator, 0, now));
+}
+
+/// A rival update on a replica that is away may yet replace the tail, and bring the HTLC back too late.
+#[test]
+fn an_update_that_was_never_saved_lifts_no_deadline() {
+    for (mut world, id, step) in steps_that_lift_a_deadline() {
+        world.connected = vec![0];
+        world.submit(Operation::Update { channel: id, step });
+        world.wait(10);
+        world.connected = vec![1, 2, 3];
+        world.new_writer();
+        kill_the_nodes(&mut world);
+        world.heal();
+        world.leap(11);
+        let has_tail = |machine: &Machine| {
+            machine.disk.image.channels[&id].tail.as_ref().is_some_and(|tail| tail.checked)
+        };
+        assert!(world.machines.iter().all(has_tail) && !world.is_sealed_anywhere(id));
+        world.mine(2);
+        assert!(world.is_closed(id));
     }
 }
 
 #[test]
-fn a_revocation_that_was_never_saved_lifts_no_deadline() {
-    let mut world = World::new();
-    let (id, _) = with_one(&mut world, Offered, 10);
-    let step = world.next_step(id, 0, 0);
-    world.save(id, step).unwrap();
-    let state = world.state(id);
-    let step = Step { revocation: Some(state.revocation_of(state.number() - 1)), ..Step::default() };
-    closes_in_spite_of_unsaved(world, id, step);
+fn a_saved_update_lifts_a_deadline_though_the_node_died_with_its_receipt() {
+    for (node_returns, away) in [(true, 0), (false, 0), (true, 2), (false, 2)] {
+        for (mut world, id, step) in steps_that_lift_a_deadline() {
+            world.save(id, step).unwrap();
+            kill_the_nodes(&mut world);
+            (0..away).for_each(|index| world.kill(index));
+            world.wait(1000);
+            assert!(world.machines.iter().all(|machine| machine.disk.image.channels[&id].tail.is_some()));
+            if node_returns {
+                world.new_writer();
+            }
+            world.leap(11);
+            world.mine(10);
+            assert!(!world.is_sealed_anywhere(id), "returns: {node_returns}, away: {away}");
+        }
+    }
 }

@@ -7,7 +7,7 @@ use signer::{Attempt, Receipt};
 
 use super::{core::Core, fetcher::Want};
 use crate::{
-    Answer, Change, Channel, Duties, Epoch, Fact, Meta, Proposal, Refusal,
+    Answer, Change, Channel, Duties, Epoch, Fact, Meta, Proposal, Refusal, Stamp,
     durable::next_state,
     job::{self, ReplyTo, Unchecked, Verdict, Work},
 };
@@ -61,6 +61,14 @@ pub(super) fn settle(core: &mut Core, id: ChannelId, receipt: &Receipt) {
     if tail.is_some_and(|tail| core.signer.receipt(&tail.state.digest) == *receipt) {
         core.commit(Change::Settle(id));
     }
+}
+
+/// The stamp of a tail that [`accept`] would accept again. A tail that was copied under a higher promise, or
+/// after a seal, is no acceptance: a rival may have been told that it was not there.
+pub(super) fn accepted_stamp(core: &Core, id: ChannelId) -> Option<Stamp> {
+    let record =
+        core.image.channels.get(&id).filter(|record| core.trusted.channel(id) && !record.is_closing());
+    Some(record?.tail.as_ref()?.stamp).filter(|stamp| stamp.epoch == core.image.meta.promised)
 }
 
 /// The writer's word is only a hint: the tail is dropped if it fails its check here too.

@@ -7,7 +7,10 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use signer::Signer;
 
-use super::{census::Census, change_log::ChangeLog, fetcher::Want, height::Height, trusted::Trusted};
+use super::{
+    census::Census, change_log::ChangeLog, fetcher::Want, height::Height, trusted::Trusted,
+    unsettled::Unsettled,
+};
 use crate::{
     Action, Address, Answer, Body, Change, Channel, Effects, Image, Job, Message, RecordCopy, Request,
     Summary, Time, Vector,
@@ -29,6 +32,7 @@ pub(super) struct Core {
     pub liveness: Liveness,
     pub census: Census,
     pub changes: ChangeLog,
+    pub unsettled: Unsettled,
     /// Channels whose seal has changed, and whether each was frozen before.
     pub seal_changes: Vec<(ChannelId, bool)>,
     /// Channels to fetch at once, with the peer to ask if it matters.
@@ -48,6 +52,7 @@ impl Core {
             height: Height::default(),
             signer,
             census: image.channels.values().map(Arc::as_ref).collect(),
+            unsettled: image.channels.values().map(Arc::as_ref).collect(),
             image,
             effects: Effects::default(),
             trusted: Trusted::all(),
@@ -95,6 +100,7 @@ impl Core {
         let (write, before) = self.image.apply_with(change, state);
         if let (Some(before), Some(after)) = (before, &write.channel) {
             self.census.replace(&before, after);
+            self.unsettled.note(after);
             if before.seal.as_ref().map(Arc::as_ptr) != after.seal.as_ref().map(Arc::as_ptr) || after.pruned {
                 self.seal_changes.push((after.id, before.frozen().is_some()));
             }

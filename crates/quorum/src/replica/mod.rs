@@ -15,6 +15,7 @@ mod rejoin;
 mod rounds;
 mod source;
 mod trusted;
+mod unsettled;
 mod voter;
 
 use std::{mem, sync::Arc};
@@ -268,6 +269,7 @@ impl Replica {
             Request::Settle(saved) => {
                 saved.iter().for_each(|(id, receipt)| acceptor::settle(core, *id, receipt))
             }
+            Request::Unsettled => source::unsettled(core, reply),
             Request::Withdraw(channel) => acceptor::withdraw(core, reply, channel),
             Request::Facts(sets) => facts::take(core, reply, sets),
             Request::Seal { have, ballot, intent } => voter::seal(core, reply, have, ballot, intent),

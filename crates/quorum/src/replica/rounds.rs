@@ -11,7 +11,8 @@ use signer::Vote;
 
 use super::core::Core;
 use crate::{
-    Answer, Ballot, Channel, Have, Intent, MAJORITY, Request, Summary, Time, Vector, poll::Poll, replicas,
+    Answer, Ballot, Change, Channel, Have, Intent, MAJORITY, Request, Stamp, Summary, Time, Vector,
+    poll::Poll, replicas,
 };
 
 /// Enough to fill a flush, and few enough that updates never queue long behind a mass close.
@@ -56,6 +57,8 @@ struct Round {
     phase: Phase,
     view: Channel,
     poll: Poll<Option<Vote>>,
+    /// The tail that each replica accepts.
+    tails: Poll<Option<Stamp>>,
     expires: Time,
 }
 
@@ -74,8 +77,8 @@ impl Rounds {
 
     /// Starts a round at once, from what an earlier one showed.
     pub fn start(&mut self, core: &mut Core, view: Channel, purpose: Purpose, phase: Phase) {
-        let round =
-            Round { purpose, phase, view, poll: Poll::new(core.vector()), expires: core.now + TIMEOUT };
+        let (poll, tails) = (Poll::new(core.vector()), Poll::new(core.vector()));
+        let round = Round { purpose, phase, view, poll, tails, expires: core.now + TIMEOUT };
         let id = core.next_id();
         self.active.insert(id, round);
         self.drive(core, id);
@@ -100,13 +103,16 @@ impl Rounds {
         let Some(round) = self.active.get_mut(&id) else { return };
         round.poll.follow(&core.vector());
         match answer {
-            Answer::Record(copy) => {
+            Answer::Record { copy, accepts } => {
                 if let Some(copy) = copy.filter(|copy| copy.record.id == round.view.id) {
                     round.view.merge(&copy.record);
                     let rest = core.take_copy(copy);
                     core.lacking.extend(rest.map(|want| (Some(peer), want)));
                 }
                 round.poll.count(peer, vector, None);
+                round.tails.follow(&core.vector());
+                round.tails.count(peer, vector, accepts);
+                round.settle_if_saved(core);
             }
             Answer::Vote(vote) => round.poll.count(peer, vector, Some(vote)),
             Answer::Outbid(_) => return self.end(id, Err(Failure::Outbid)),
@@ -141,6 +147,17 @@ impl Rounds {
 }
 
 impl Round {
+    /// A valid tail that three accept is saved, even if its writer did not live to send the receipt.
+    fn settle_if_saved(&mut self, core: &mut Core) {
+        let Some(valid) = self.view.tail.as_ref().map(|tail| tail.stamp) else { return };
+        let accepting = self.tails.answers().filter(|(_, stamp)| **stamp == Some(valid)).count();
+        let id = self.view.id;
+        if accepting >= MAJORITY && core.record(id).tail.as_ref().is_some_and(|tail| tail.stamp == valid) {
+            core.commit(Change::Settle(id));
+            self.view.merge(&core.record(id));
+        }
+    }
+
     fn ask(&mut self, core: &mut Core, id: u64) {
         let mut request = None;
         for replica in replicas() {

@@ -2,7 +2,7 @@
 
 use channel::ChannelId;
 
-use super::core::Core;
+use super::{acceptor, core::Core};
 use crate::{
     Answer, Cursor, Have, Listing, MAX_POINTS, Meta, Page, RecordCopy, Refusal, Scope, Summary,
     job::{Export, ReplyTo, Work},
@@ -36,9 +36,10 @@ pub(super) fn look(core: &mut Core, reply: ReplyTo, have: Have, trusted_only: bo
 }
 
 pub(super) fn record(core: &mut Core, reply: ReplyTo, have: Have) {
+    let accepts = acceptor::accepted_stamp(core, have.summary.id);
     match export(core, &have) {
-        Some(export) => core.work(reply, Work::Record(export)),
-        None => core.answer(reply, Answer::Record(None)),
+        Some(export) => core.work(reply, Work::Record { export, accepts }),
+        None => core.answer(reply, Answer::Record { copy: None, accepts }),
     }
 }
 
@@ -51,7 +52,7 @@ pub(super) fn copies(core: &mut Core, reply: ReplyTo, haves: Vec<Have>) {
 /// A channel that was pruned while its copy was being made may have lost rows, so its tombstone goes instead.
 pub(super) fn send_copies(core: &mut Core, reply: ReplyTo, mut answer: Answer) {
     let copies = match &mut answer {
-        Answer::Record(copy) => copy.as_mut_slice(),
+        Answer::Record { copy, .. } => copy.as_mut_slice(),
         Answer::Copies { copies, .. } => copies,
         _ => &mut [],
     };
@@ -72,6 +73,13 @@ pub(super) fn list(core: &mut Core, reply: ReplyTo, from: ChannelId, limit: u32)
     let known = records.filter(|record| record.exists());
     let page = known.take(PAGE_CHANNELS.min(limit as usize)).cloned().collect();
     core.work(reply, Work::List(page));
+}
+
+pub(super) fn unsettled(core: &mut Core, reply: ReplyTo) {
+    let channels = core.unsettled.next_page();
+    if !channels.is_empty() {
+        core.answer_now(reply, Answer::Unsettled(channels));
+    }
 }
 
 pub(super) fn changes(core: &mut Core, reply: ReplyTo, cursor: Cursor) {

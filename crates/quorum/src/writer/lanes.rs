@@ -28,6 +28,9 @@ const MAX_PENDING: usize = 8192;
 /// this often. Looking at all of a backlog every millisecond would take the time that clearing it needs.
 const LONGEST_NAP: Duration = Duration::from_millis(100);
 
+/// How often the replicas are asked for the tails whose receipts a crash or a broken stream has lost.
+const FIND_UNSETTLED_EVERY: Duration = Duration::from_millis(250);
+
 /// A request in flight.
 struct Flight {
     channel: ChannelId,
@@ -71,6 +74,7 @@ pub(super) struct Lanes {
     window: Window,
     tips: Tips,
     roster: Roster,
+    find_unsettled_at: Time,
 }
 
 impl Lanes {
@@ -115,6 +119,17 @@ impl Lanes {
         });
         self.drive(link, channel);
         Ok(())
+    }
+
+    /// Gets a receipt to the replicas without waiting for the channel's next step, which may never come.
+    pub fn settle(&mut self, link: &mut Link, channel: ChannelId) {
+        let Some(epoch) = self.epoch.filter(|_| !self.lanes.contains_key(&channel)) else { return };
+        if self.tips.knows(channel) {
+            self.tips.tell_again(channel);
+        } else if self.window.has_room(self.by_request.len()) {
+            self.begin_read(link, epoch, channel);
+            self.drive(link, channel);
+        }
     }
 
     pub fn hear(&mut self, link: &mut Link, from: u8, id: u64, vector: &Vector, answer: Answer) {
@@ -171,6 +186,10 @@ impl Lanes {
         }
         self.fill_window(link);
         self.tips.settle(link);
+        if self.epoch.is_some() && now >= self.find_unsettled_at {
+            self.find_unsettled_at = now + FIND_UNSETTLED_EVERY;
+            link.tell_the_live(Request::Unsettled);
+        }
     }
 
     pub fn ask_again(&mut self, replica: u8) {
@@ -237,6 +256,11 @@ impl Lanes {
         self.lanes.entry(channel).or_default().task = Some((id, task));
     }
 
+    fn begin_read(&mut self, link: &mut Link, epoch: Epoch, channel: ChannelId) {
+        let read = Call::new(link, Request::Read { channel, epoch });
+        self.begin_task(link, channel, Task::Read(Box::new(read)));
+    }
+
     fn begin_save(
         &mut self,
         link: &mut Link,
@@ -280,10 +304,7 @@ impl Lanes {
                     let (update, receipt) = self.tips.place(channel, first.step.clone());
                     self.begin_save(link, epoch, update, receipt, true);
                 }
-                (None, Some(_), Some(epoch)) => {
-                    let read = Call::new(link, Request::Read { channel, epoch });
-                    self.begin_task(link, channel, Task::Read(Box::new(read)));
-                }
+                (None, Some(_), Some(epoch)) => self.begin_read(link, epoch, channel),
                 (Some((id, Task::Read(call))), _, Some(epoch)) => match call.ending(link) {
                     None => return call.ask(link, *id),
                     Some(ending) => {
@@ -320,6 +341,10 @@ impl Lanes {
         match highest {
             Some((saved, Some((_, update)))) => {
                 self.begin_save(link, epoch, update.clone(), saved.as_ref().map(|at| at.receipt), false);
+            }
+            // The channel stays cold, so a tail that this majority lacked can still be found and saved.
+            Some((saved, None)) if self.lanes[&channel].queue.is_empty() => {
+                link.tell_the_live(Request::Settle(saved.iter().map(|at| (channel, at.receipt)).collect()));
             }
             Some((saved, None)) => self.tips.set(channel, saved.clone()),
             None => {}

@@ -35,6 +35,12 @@ impl Link {
         self.sends.push((to, Message { id, vector: self.vector, body: Body::Request(request) }));
     }
 
+    /// For a request that may be lost, and that a paused replica should not wake to.
+    pub fn tell_the_live(&mut self, request: Request) {
+        let live = ReplicaSet::ALL.iter().filter(|replica| self.liveness.is_live(*replica, self.now));
+        self.send(live.collect(), 0, request);
+    }
+
     pub fn ping(&mut self, to: ReplicaSet) {
         self.send(to, Distances::ping_id(self.now), Request::Ping);
     }

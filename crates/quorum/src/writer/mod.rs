@@ -100,6 +100,7 @@ impl Writer {
                 self.subscription.ends_at(link, from, events);
             }
             Answer::Events { events, next } => self.subscription.collect(link, from, id, events, next),
+            Answer::Unsettled(channels) => channels.into_iter().for_each(|id| self.lanes.settle(link, id)),
             answer if self.lanes.awaits(id) => self.lanes.hear(link, from, id, &vector, answer),
             answer if self.takeover.awaits(id) => self.takeover.hear(link, from, &vector, answer),
             answer if self.queries.awaits(id) => self.queries.hear(link, from, id, &vector, answer),

@@ -138,7 +138,7 @@ impl Queries {
 fn merge_records(id: ChannelId, call: &Call) -> Result<Reply, Error> {
     let mut view = Channel::empty(id);
     for (_, answer) in call.poll.answers() {
-        if let Answer::Record(Some(copy)) = answer {
+        if let Answer::Record { copy: Some(copy), .. } = answer {
             view.merge(&copy.record);
         }
     }

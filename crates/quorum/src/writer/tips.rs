@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use signer::{Receipt, Release};
 
 use super::link::Link;
-use crate::{Position, ReplicaSet, Request, Time};
+use crate::{Position, Request, Time};
 
 /// A receipt mostly travels with the channel's next fact or update. This is how long it waits for one.
 const SETTLE_AFTER: Duration = Duration::from_millis(5);
@@ -86,6 +86,14 @@ impl Tips {
         tip.points[(revoked % 3) as usize].filter(|(number, _)| *number == revoked).map(|(_, point)| point)
     }
 
+    /// For a replica that has missed the channel's receipt.
+    pub fn tell_again(&mut self, channel: ChannelId) {
+        if let Some(tip) = self.tips.get_mut(&channel).filter(|tip| !tip.untold) {
+            tip.untold = true;
+            self.untold.push(channel);
+        }
+    }
+
     /// Tells the replicas which tails are saved, so that they need never check those.
     pub fn settle(&mut self, link: &mut Link) {
         if link.now < self.settle_at {
@@ -99,9 +107,7 @@ impl Tips {
             }
         }
         if !receipts.is_empty() {
-            let live =
-                ReplicaSet::ALL.iter().filter(|replica| link.liveness.is_live(*replica, link.now)).collect();
-            link.send(live, 0, Request::Settle(receipts));
+            link.tell_the_live(Request::Settle(receipts));
         }
     }
 }

@@ -38,7 +38,10 @@ fn a_forced_close_after_a_cooperative_one_is_confirmed_only_by_a_majority() {
     let first = Address::Replica(first_in_turn());
     bench.pass_only(move |from, to, message| {
         let spreads = is_request(message, |request| matches!(request, Request::Seal { .. }))
-            || matches!(message.body, Body::Answer(Answer::Changes(_) | Answer::Record(Some(_))));
+            || matches!(
+                message.body,
+                Body::Answer(Answer::Changes(_) | Answer::Record { copy: Some(_), .. })
+            );
         !(spreads && from == first && to != first)
     });
     bench.run(0, FORCED).unwrap();

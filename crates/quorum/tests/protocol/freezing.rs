@@ -192,7 +192,7 @@ fn a_cooperative_close_is_not_judged_by_a_look_that_began_before_it() {
     let first = Address::Replica(replicas().find(|index| turn(A, *index) == 0).unwrap());
     // The others answer the first replica's look while the channel has HTLCs, and their answers are slow.
     bench.pass_only(move |from, to, message| {
-        let is_record = matches!(message.body, Body::Answer(Answer::Record(_)));
+        let is_record = matches!(message.body, Body::Answer(Answer::Record { .. }));
         !(is_record && to == first && from != first)
     });
     let forced = bench.submit(0, Operation::Close { channel: A, within_blocks: 6, closing: None });
@@ -295,5 +295,7 @@ fn a_copy_that_pruning_overtakes_becomes_the_tombstone() {
     assert!(sent.is_none());
     replica.finished(now, outcome.unwrap());
     let Some(Action::Send(_, answer)) = replica.take_effects().now.pop() else { panic!("no answer") };
-    assert!(matches!(answer.body, Body::Answer(Answer::Record(Some(copy))) if copy.record.pruned));
+    assert!(
+        matches!(answer.body, Body::Answer(Answer::Record { copy: Some(copy), .. }) if copy.record.pruned)
+    );
 }

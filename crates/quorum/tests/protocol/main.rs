@@ -6,6 +6,7 @@ mod closing;
 mod freezing;
 mod listing;
 mod mangled;
+mod receipts;
 mod recording;
 mod rejoining;
 mod updates;

@@ -2,7 +2,7 @@
 
 use channel::{ChannelId, Direction, Htlc, PaymentHash, Preimage};
 use counterparty::State;
-use quorum::{Fact, Time};
+use quorum::{Channel, Fact, Time};
 
 use super::Oracle;
 
@@ -56,9 +56,19 @@ impl Oracle {
     /// The height from which the channel *must* close. It counts only what is certain to be known.
     pub fn close_due(&self, id: ChannelId) -> Option<u32> {
         let truth = self.channels.get(&id)?;
-        let ours = truth.frozen.as_ref().or(truth.saved.last())?.holder.as_ref()?;
+        let state = truth.frozen.as_ref().or(truth.saved.last())?;
+        let theirs = state.counterparty.iter().map(|theirs| &theirs.commitment);
+        let unrevoked = theirs.filter(|theirs| !self.shown_revocations.contains(&(id, theirs.number)));
+        let htlcs = unrevoked.chain([&state.holder.as_ref()?.commitment]).flat_map(|any| any.htlcs.iter());
         let has_preimage = |hash| self.holds_preimage(id, hash);
-        ours.commitment.htlcs.iter().filter_map(|htlc| due(htlc, has_preimage)).min()
+        htlcs.filter_map(|htlc| due(htlc, has_preimage)).min()
+    }
+
+    /// Whether the record keeps an HTLC's deadline only for want of a saved update's receipt.
+    pub fn lacks_receipt(&self, record: &Channel) -> bool {
+        let has_htlcs = record.saved.as_ref().is_some_and(|saved| saved.live_htlcs().next().is_some());
+        let saved = self.channels.get(&record.id).map_or(0, |truth| truth.saved.len() as u64);
+        has_htlcs && !record.is_closing() && record.saved_count() < saved
     }
 
     /// Whether this replica *may* close the channel unasked: some state that its last trusted look could

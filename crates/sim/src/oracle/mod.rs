@@ -12,9 +12,9 @@ use std::{collections::BTreeMap, rc::Rc, sync::Arc};
 
 use channel::{ChannelId, ChannelState, Digest, HistoryRow, PaymentHash, Step, Update};
 use counterparty::State;
-use quorum::{Address, Channel, Epoch, Fact, REPLICAS, ReplicaSet, Stamp, Time};
+use quorum::{Address, Channel, Epoch, Fact, REPLICAS, ReplicaSet, Stamp, Time, Vector};
 use rustc_hash::{FxHashMap, FxHashSet};
-use signer::{Release, Signer};
+use signer::Signer;
 
 pub use self::results::Asked;
 use self::{
@@ -38,6 +38,8 @@ pub struct Oracle {
     updates: FxHashMap<Digest, Answers>,
     /// The update that each request carried, by asker and request id.
     attempts: FxHashMap<(Address, u64), (Digest, Stamp)>,
+    /// Who has told each look that it accepts a tail.
+    acceptances: FxHashMap<((Address, u64), Vector, Stamp), ReplicaSet>,
     elections: FxHashMap<(Address, u64), Election>,
     nodes: BTreeMap<u64, Node>,
     looks: FxHashMap<(u8, u64), Look>,
@@ -48,12 +50,14 @@ pub struct Oracle {
     looks_sent: FxHashMap<(Address, u64), (Time, ReplicaSet)>,
     last_majority: [Option<(Time, Time)>; REPLICAS],
     shown_preimages: FxHashSet<PaymentHash>,
+    /// Their commitments whose revocations have been sent as facts.
+    shown_revocations: FxHashSet<(ChannelId, u64)>,
 }
 
 /// What is true of one channel.
 #[derive(Default)]
 struct Truth {
-    /// By `seq`. An update is saved from the moment that its secret can be had.
+    /// By `seq`. An update is saved from the moment that its secret can be had, or a look can call it saved.
     saved: Vec<Arc<ChannelState>>,
     /// The stamp under which the newest was saved.
     stamp: Stamp,
@@ -98,6 +102,7 @@ impl Oracle {
             disks: Default::default(),
             updates: FxHashMap::default(),
             attempts: FxHashMap::default(),
+            acceptances: FxHashMap::default(),
             elections: FxHashMap::default(),
             nodes: BTreeMap::new(),
             looks: FxHashMap::default(),
@@ -105,6 +110,7 @@ impl Oracle {
             looks_sent: FxHashMap::default(),
             last_majority: Default::default(),
             shown_preimages: FxHashSet::default(),
+            shown_revocations: FxHashSet::default(),
         }
     }
 
@@ -163,8 +169,8 @@ impl Oracle {
         self.step(state).is_some_and(|step| step.valid)
     }
 
-    /// Somebody who had collected every answer could now open this update's release.
-    fn released(&mut self, update: &Update, digest: Digest, stamp: Stamp, release: &Release) {
+    /// Somebody who had collected every answer could now have the secrets of our commitments below `revoked`.
+    fn released(&mut self, update: &Update, digest: Digest, stamp: Stamp, revoked: u64) {
         let (id, seq) = (update.channel, update.seq);
         let truth = self.channels.entry(id).or_default();
         if let Some(earlier) = truth.saved.get(seq as usize) {
@@ -185,7 +191,7 @@ impl Oracle {
         };
         note!(self.record, "SAVED {id} seq {seq}");
         truth.history.extend(state.history_row(previous));
-        truth.revoked = truth.revoked.max(release.secret.map_or(0, |(number, _)| number + 1));
+        truth.revoked = truth.revoked.max(revoked);
         truth.facts.retain(|fact| is_of_use(fact, &state));
         truth.saved.push(state.clone());
         truth.stamp = stamp;

@@ -71,10 +71,13 @@ impl Oracle {
             Operation::Read { channel } | Operation::Facts { channel, .. } => before = self.known(*channel),
             _ => {}
         }
-        if let Operation::Facts { facts, .. } = &operation {
+        if let Operation::Facts { channel, facts } = &operation {
             for fact in facts {
-                if let Fact::Preimage(preimage) = fact {
-                    self.preimage_shown(*preimage);
+                match fact {
+                    Fact::Preimage(preimage) => self.preimage_shown(*preimage),
+                    Fact::Revocation(revocation) => {
+                        _ = self.shown_revocations.insert((*channel, revocation.number))
+                    }
                 }
             }
         }

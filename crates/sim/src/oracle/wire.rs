@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use channel::{ChannelId, ChannelState, Digest, Update};
-use quorum::{Address, Answer, Body, Epoch, MAJORITY, Message, ReplicaSet, Request, Vector};
+use quorum::{Address, Answer, Body, Epoch, MAJORITY, Message, ReplicaSet, Request, Stamp, Vector};
 use rustc_hash::FxHashMap;
 use signer::{LockedRelease, Release, Share};
 
@@ -62,7 +62,7 @@ impl Oracle {
     }
 
     pub fn delivered(&mut self, from: Address, to: Address, message: &Message) {
-        if let (Body::Answer(Answer::Record(_)), Address::Replica(from), Address::Replica(index)) =
+        if let (Body::Answer(Answer::Record { .. }), Address::Replica(from), Address::Replica(index)) =
             (&message.body, from, to)
             && let Some((asked, answered)) = self.looks_sent.get_mut(&(to, message.id))
         {
@@ -116,7 +116,7 @@ impl Oracle {
                 if let Some(release) = answers.hear(from, answer) {
                     let update = answers.update.clone();
                     self.record.path(answers.locks.len() > 1, "an update spans two stamps or vectors");
-                    self.released(&update, digest, stamp, &release);
+                    self.released(&update, digest, stamp, release.secret.map_or(0, |(number, _)| number + 1));
                 }
             }
             Answer::Vote(_) => {
@@ -137,9 +137,26 @@ impl Oracle {
                 require!(self.record, is_valid, "no invalid tail is shown", "channel {}", update.channel);
             }
             Answer::Page(_) => self.check_vector_flushed(from, vector),
-            Answer::Record(Some(copy)) => self.check_shown(&copy.record),
+            Answer::Record { copy, accepts } => {
+                copy.iter().for_each(|copy| self.check_shown(&copy.record));
+                accepts.iter().for_each(|stamp| self.accepted(from, key, vector, *stamp));
+            }
             Answer::Copies { copies, .. } => copies.iter().for_each(|copy| self.check_shown(&copy.record)),
             _ => {}
+        }
+    }
+
+    /// The replicas are taken at their word. If it was false, a rival or a freeze will contradict it.
+    fn accepted(&mut self, from: u8, look: (Address, u64), vector: Vector, stamp: Stamp) {
+        let accepting = self.acceptances.entry((look, vector, stamp)).or_default();
+        accepting.insert(from);
+        let attempt = self.attempts.values().find(|(_, sent)| *sent == stamp);
+        let Some(&(digest, _)) = attempt.filter(|_| accepting.len() == MAJORITY) else { return };
+        let Answers { update, opened, .. } = &self.updates[&digest];
+        if self.steps[&self.step_of[&digest]].valid {
+            self.record.path(!opened, "only a look finds an update saved");
+            let revoked = update.step.holder.as_ref().map_or(0, |ours| ours.commitment.number);
+            self.released(&update.clone(), digest, stamp, revoked);
         }
     }
 

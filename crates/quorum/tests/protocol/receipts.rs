@@ -1,0 +1,154 @@
+//! Tails whose receipts were lost.
+
+use channel::{ChannelId, Step};
+use quorumwatch_quorum::*;
+
+use crate::bench::*;
+
+fn is_receipt(message: &Message) -> bool {
+    is_request(message, |request| matches!(request, Request::Settle(_)))
+}
+
+fn tails(bench: &Bench, id: ChannelId) -> usize {
+    replicas().filter(|index| bench.record(*index, id).tail.is_some()).count()
+}
+
+/// Gives the channel a saved HTLC, and returns the step that removes it.
+fn removal(bench: &mut Bench, id: ChannelId) -> Step {
+    bench.advance(0, id, 1);
+    bench.wait(10);
+    bench.next_step(id, 0)
+}
+
+/// Writer 0 reaches only replica 0 with the step, and nobody hears from that replica.
+fn leave_on_one(bench: &mut Bench, step: Step) {
+    bench.connect_only(&[0]);
+    bench.submit(0, Operation::Update { channel: A, step });
+    bench.deliver();
+    assert_eq!(tails(bench, A), 1);
+}
+
+fn cut_off_writers(bench: &mut Bench) {
+    bench.pass_only(|from, _, _| matches!(from, Address::Replica(_)));
+}
+
+/// Whether a look by any replica settles the tail of `A`.
+fn a_look_settles(bench: &mut Bench, trusted_only: bool) -> bool {
+    for replica in bench.replicas.iter_mut().flatten() {
+        replica.look(bench.now, A, trusted_only, 0);
+    }
+    bench.wait(100);
+    replicas().any(|index| bench.record(index, A).saved_count() > 2)
+}
+
+#[test]
+fn a_new_writer_settles_every_tail_that_holds_up_a_deadline_without_being_asked() {
+    let mut bench = Bench::new();
+    let ids = Vec::from_iter((100..300).map(ChannelId));
+    ids.iter().for_each(|id| bench.open(*id));
+    let steps = Vec::from_iter(ids.iter().map(|id| (*id, removal(&mut bench, *id))));
+    steps.into_iter().for_each(|(id, step)| drop(bench.save(0, id, step).unwrap()));
+    bench.pass_only(|from, _, _| from != Address::Client(0));
+    assert!(ids.iter().all(|id| tails(&bench, *id) == 5));
+    let new = bench.new_writer();
+    bench.wait(1100);
+    for id in ids {
+        assert!(replicas().all(|index| bench.record(index, id).saved_count() == 3), "{id}");
+        bench.advance(new, id, 0);
+    }
+}
+
+#[test]
+fn a_replica_that_missed_a_receipt_gets_it_from_the_same_writer_or_the_next() {
+    for restarts in [false, true] {
+        let mut bench = Bench::new();
+        let step = removal(&mut bench, A);
+        bench.pass_only(|_, to, message| to != Address::Replica(4) || !is_receipt(message));
+        bench.save(0, A, step).unwrap();
+        bench.wait(1000);
+        assert_eq!(tails(&bench, A), 1);
+        bench.pass_only(move |from, _, _| !restarts || from != Address::Client(0));
+        if restarts {
+            bench.new_writer();
+        }
+        bench.wait(300);
+        assert_eq!((tails(&bench, A), bench.record(4, A).saved_count()), (0, 3));
+    }
+}
+
+#[test]
+fn a_tail_that_the_first_read_missed_is_saved_once_it_has_spread() {
+    let mut bench = Bench::new();
+    let step = removal(&mut bench, A);
+    leave_on_one(&mut bench, step);
+    // Replica 0 tells the new writer that it has a tail, and nothing else.
+    bench.pass_only(|from, to, message| match from {
+        Address::Client(number) => number == 1,
+        Address::Replica(0) => {
+            to == from || matches!(message.body, Body::Answer(Answer::Pong { .. } | Answer::Unsettled(_)))
+        }
+        Address::Replica(_) => true,
+    });
+    bench.new_writer();
+    bench.wait(1000);
+    assert_eq!(tails(&bench, A), 1);
+    bench.pass_only(|from, _, _| from != Address::Client(0));
+    bench.wait_until(|bench| replicas().all(|index| bench.record(index, A).saved_count() == 3));
+}
+
+#[test]
+fn a_look_settles_a_tail_that_three_accept_unless_it_is_invalid() {
+    for valid in [true, false] {
+        let mut bench = Bench::new();
+        let step = removal(&mut bench, A);
+        bench.pass_only(|_, to, _| matches!(to, Address::Replica(_)));
+        let step = if valid { step } else { with_bad_signature(step) };
+        bench.submit(0, Operation::Update { channel: A, step });
+        bench.deliver();
+        cut_off_writers(&mut bench);
+        assert_eq!(tails(&bench, A), 5);
+        assert_eq!(a_look_settles(&mut bench, true), valid);
+    }
+}
+
+#[test]
+fn a_tail_that_was_copied_under_a_later_writer_is_not_settled_by_a_look() {
+    let mut bench = Bench::new();
+    let step = removal(&mut bench, A);
+    leave_on_one(&mut bench, step);
+    bench.connect_only(&[2, 3, 4]);
+    bench.new_writer();
+    cut_off_writers(&mut bench);
+    bench.wait_until(|bench| tails(bench, A) == 5);
+    assert!(!a_look_settles(&mut bench, true));
+}
+
+#[test]
+fn a_tail_that_was_copied_after_a_freeze_is_not_settled_by_a_look() {
+    let mut bench = Bench::new();
+    let step = removal(&mut bench, A);
+    leave_on_one(&mut bench, step);
+    bench.writers[0] = Writer::new(Role::Operator, 99, bench.now);
+    bench.connect_only(&[2, 3, 4]);
+    assert_eq!(bench.close(0, A), Ok(1));
+    bench.heal();
+    bench.wait_until(|bench| tails(bench, A) == 5);
+    assert!(!a_look_settles(&mut bench, true));
+}
+
+/// Their old disks have forgotten the later writer, who may have saved a rival.
+#[test]
+fn doubted_replicas_do_not_settle_a_tail() {
+    let mut bench = Bench::new();
+    let step = removal(&mut bench, A);
+    let old = bench.disks.clone();
+    leave_on_one(&mut bench, step);
+    bench.connect_only(&[1, 2, 3]);
+    bench.new_writer();
+    bench.writers.fill_with(|| Writer::new(Role::Operator, 99, Time::ZERO));
+    [3, 4].into_iter().for_each(|index| bench.kill(index));
+    [1, 2].into_iter().for_each(|index| bench.restore(index, old[usize::from(index)].clone()));
+    bench.heal();
+    bench.wait_until(|bench| tails(bench, A) == 3);
+    assert!(!a_look_settles(&mut bench, false));
+}
