@@ -63,6 +63,14 @@ impl Acceptor {
         }
     }
 
+    /// The tail that it tells a look that it accepts, valid or not.
+    pub fn accepted(&self, rules: Rules) -> Option<Tail> {
+        self.record.tail.filter(|tail| {
+            (tail.stamp.epoch() == self.promised || !rules.hold(Rule::LookHeedsPromise))
+                && (self.record.ballot == 0 || !rules.hold(Rule::LookHeedsSeal))
+        })
+    }
+
     /// Checks the tail, and drops it if it is invalid.
     pub fn judge(&mut self) {
         self.record.tail.take_if(|tail| !tail.passes_check());

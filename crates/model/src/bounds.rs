@@ -28,6 +28,8 @@ pub struct Bounds {
     pub retries: u8,
     /// Records that a rejoin fetches some time after a peer listed them.
     pub late_fetches: u8,
+    /// Looks that settle a tail.
+    pub looks: u8,
 }
 
 impl Bounds {
@@ -45,6 +47,7 @@ impl Bounds {
             "reboots" => (&mut self.reboots, MAX_RESTARTS),
             "retries" => (&mut self.retries, u8::MAX),
             "late_fetches" => (&mut self.late_fetches, u8::MAX),
+            "looks" => (&mut self.looks, u8::MAX),
             _ => return Err(format!("there is no bound named {name}")),
         };
         *bound = value
@@ -68,6 +71,8 @@ pub enum Focus {
     Freezes,
     /// Rival freezes against rival openings
     Openings,
+    /// Looks that settle copied tails, against rival writers and a freeze
+    Looks,
     /// Reboots and lost disks
     Rejoins,
     /// Rejoins that fetch late, among invalid tails
@@ -80,6 +85,8 @@ pub enum Focus {
     RejoinAndRivalFreezes,
     /// A lost disk among rival freezes of an opening
     RejoinAndOpenings,
+    /// A lost disk among looks and rival writers
+    RejoinAndLooks,
     /// A little of everything
     Mixed,
 }
@@ -96,6 +103,7 @@ const LEAST: Bounds = Bounds {
     reboots: 0,
     retries: 0,
     late_fetches: 0,
+    looks: 0,
 };
 
 impl Focus {
@@ -107,12 +115,14 @@ impl Focus {
             Focus::Retries => Bounds { updates: 2, attempts: 3, invalid: 1, ballots: 1, copies: 1, ..LEAST },
             Focus::Freezes => Bounds { ballots: 2, copies: 1, ..LEAST },
             Focus::Openings => Bounds { is_unopened: true, ..Focus::Freezes.small() },
+            Focus::Looks => Bounds { epochs: 2, ballots: 1, copies: 1, looks: 1, ..LEAST },
             Focus::Rejoins => Bounds { restarts: 2, reboots: 1, ..LEAST },
             Focus::LateFetches => Bounds { attempts: 2, invalid: 1, restarts: 1, late_fetches: 1, ..LEAST },
             Focus::RejoinAndWriters => Bounds { epochs: 2, restarts: 1, ..LEAST },
             Focus::RejoinAndFreezes => Bounds { ballots: 1, restarts: 1, ..LEAST },
             Focus::RejoinAndRivalFreezes => Bounds { updates: 0, ballots: 2, restarts: 1, ..LEAST },
             Focus::RejoinAndOpenings => Bounds { is_unopened: true, ..Focus::RejoinAndFreezes.small() },
+            Focus::RejoinAndLooks => Bounds { looks: 1, ..Focus::RejoinAndWriters.small() },
             Focus::Mixed => Bounds { epochs: 2, attempts: 2, ballots: 1, retries: 1, ..LEAST },
         }
     }
@@ -126,12 +136,14 @@ impl Focus {
             Focus::Retries => Bounds { updates: 3, attempts: 4, invalid: 2, copies: 2, retries: 1, ..small },
             Focus::Freezes => Bounds { updates: 2, attempts: 2, ballots: 3, ..small },
             Focus::Openings => Bounds { epochs: 2, invalid: 1, copies: 2, ..small },
+            Focus::Looks => Bounds { attempts: 2, invalid: 1, copies: 3, retries: 1, ..small },
             Focus::Rejoins => Bounds { restarts: 3, reboots: 3, ..small },
             Focus::LateFetches => Bounds { copies: 1, restarts: 2, reboots: 1, ..small },
             Focus::RejoinAndWriters => Bounds { updates: 2, attempts: 2, restarts: 2, reboots: 1, ..small },
             Focus::RejoinAndFreezes => Bounds { copies: 1, restarts: 2, reboots: 1, ..small },
             Focus::RejoinAndRivalFreezes => Bounds { updates: 1, copies: 1, reboots: 1, ..small },
             Focus::RejoinAndOpenings => Bounds { ballots: 2, copies: 1, ..small },
+            Focus::RejoinAndLooks => Bounds { copies: 2, restarts: 2, ..small },
             Focus::Mixed => Bounds { attempts: 1, invalid: 1, restarts: 1, reboots: 1, retries: 0, ..small },
         }
     }

@@ -7,6 +7,7 @@
 pub mod acceptor;
 mod bounds;
 mod freezing;
+mod looking;
 mod properties;
 mod pruning;
 pub mod record;

@@ -20,7 +20,7 @@ pub enum Property {
 }
 
 impl State {
-    /// A writer has opened the secret, the signatures and the receipt.
+    /// A writer has opened the secret, the signatures and the receipt, or a look has settled the tail.
     pub fn note_saved(&mut self, update: Update) {
         let seq = usize::from(update.seq());
         if !update.is_valid() {
@@ -76,6 +76,7 @@ impl State {
         self.newest_saved == bounds.updates
             && self.frozen.is_some() == (bounds.ballots > 0)
             && self.used.restarts == bounds.restarts
+            && self.used.looks == bounds.looks
             && self.replicas.iter().all(|replica| replica.rejoining.is_none())
     }
 }

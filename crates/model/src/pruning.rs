@@ -6,7 +6,7 @@ use crate::state::{Asker, REPLICAS, Stage, State};
 use crate::{Bounds, Rule, Rules};
 
 /// Without any of these, a poll that looks hopeless may not be.
-const RELIED_ON: [Rule; 11] = [
+const RELIED_ON: [Rule; 14] = [
     Rule::FlushBeforeAnswer,
     Rule::ThreeShares,
     Rule::ThreeReads,
@@ -18,10 +18,13 @@ const RELIED_ON: [Rule; 11] = [
     Rule::ThreeVotes,
     Rule::TombstoneNeverVotes,
     Rule::IdenticalVectors,
+    Rule::ThreeAcceptances,
+    Rule::LookHeedsPromise,
+    Rule::LookHeedsSeal,
 ];
 
 impl State {
-    /// False if a read, a seal or a rejoin has answers but can never get three. Those answers only took
+    /// False if a read, a seal, a look or a rejoin has answers but can never get three. Those answers only took
     /// options away, so the run without them does all that this one can. Shares and votes leave records
     /// behind, so a hopeless poll for them is merely emptied.
     pub fn prune(&mut self, bounds: &Bounds, rules: Rules) -> bool {
@@ -31,7 +34,7 @@ impl State {
         let writers = (1..=bounds.epochs).map(|epoch| Asker::Writer { epoch });
         let freezers = (1..=bounds.ballots).map(|ballot| Asker::Freezer { ballot });
         let rejoins = (0..bounds.restarts).map(|restart| Asker::Rejoin { restart });
-        for asker in writers.chain(freezers).chain(rejoins) {
+        for asker in writers.chain(freezers).chain(rejoins).chain([Asker::Look]) {
             if self.answers(asker) == 0 || self.has_hope(asker) {
                 continue;
             }
@@ -51,6 +54,11 @@ impl State {
             let is_willing = match asker {
                 Asker::Writer { epoch } => acceptor.promised <= epoch && acceptor.record.ballot == 0,
                 Asker::Freezer { ballot } => acceptor.record.ballot <= ballot,
+                Asker::Look => {
+                    let tail = self.polls[asker.index()].view.record.tail;
+                    acceptor.record.ballot == 0
+                        && tail.is_some_and(|tail| acceptor.promised <= tail.stamp.epoch())
+                }
                 Asker::Rejoin { restart } => self.replicas[replica].rejoining != Some(restart),
             };
             is_willing && self.could_hold(replica, self.polls[asker.index()].vector)

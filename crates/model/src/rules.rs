@@ -30,6 +30,14 @@ pub enum Rule {
     SettleByDigest,
     /// A copy replaces only a lower tail
     CopyOnlyHigher,
+    /// A look settles a tail only if three accept it
+    ThreeAcceptances,
+    /// A tail under a higher promise does not count in a look
+    LookHeedsPromise,
+    /// A sealed replica's tail does not count in a look
+    LookHeedsSeal,
+    /// A writer offers no other update in the place of a valid one
+    KeepUntilSaved,
     /// A sealed replica takes no update
     SealStopsUpdates,
     /// A copy never lifts a seal
@@ -77,6 +85,8 @@ impl Rule {
             | CheckBeforeCopying | SettleByDigest => Focus::Retries.small(),
             SealStopsUpdates | CopyKeepsSeal | ThreeSeals | ChooseTail | ChooseAccepted
             | RefuseLowerBallot | ThreeVotes => Focus::Freezes.small(),
+            ThreeAcceptances | LookHeedsPromise | LookHeedsSeal => Focus::Looks.small(),
+            KeepUntilSaved => Bounds { epochs: 1, attempts: 2, retries: 1, ..Focus::Looks.small() },
             VoteOnNoState | TombstoneNeverVotes => Focus::Openings.small(),
             DoubtUnprovenDisk | IdenticalVectors | UniqueIncarnation | LargerRejoinQuorum => {
                 Focus::Rejoins.small()

@@ -9,7 +9,7 @@ use crate::{Bounds, Property, Rule, Rules};
 pub const REPLICAS: usize = 5;
 pub const MAX_BALLOTS: u8 = 3;
 pub const MAX_RESTARTS: u8 = 5;
-const POLLS: usize = (MAX_EPOCHS + MAX_BALLOTS + MAX_RESTARTS) as usize;
+const POLLS: usize = (MAX_EPOCHS + MAX_BALLOTS + MAX_RESTARTS) as usize + 1;
 
 /// An incarnation vector, as a bit for each restart that it has heard of or has a higher incarnation than.
 pub type Vector = u8;
@@ -36,6 +36,7 @@ pub enum Asker {
     Writer { epoch: u8 },
     Freezer { ballot: u8 },
     Rejoin { restart: u8 },
+    Look,
 }
 
 impl Asker {
@@ -44,6 +45,7 @@ impl Asker {
             Asker::Writer { epoch } => epoch - 1,
             Asker::Freezer { ballot } => MAX_EPOCHS + ballot - 1,
             Asker::Rejoin { restart } => MAX_EPOCHS + MAX_BALLOTS + restart,
+            Asker::Look => MAX_EPOCHS + MAX_BALLOTS + MAX_RESTARTS,
         })
     }
 }
@@ -91,6 +93,7 @@ pub struct Used {
     pub reboots: u8,
     pub retries: u8,
     pub late_fetches: u8,
+    pub looks: u8,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -102,7 +105,7 @@ pub struct State {
     /// For each restart, the same replica's restarts with lower incarnations.
     pub outranks: [Vector; MAX_RESTARTS as usize],
     pub used: Used,
-    /// The update at each `seq` whose secret and signatures a writer has opened, up to `newest_saved`.
+    /// The update at each `seq` whose secret and signatures can be had, up to `newest_saved`.
     pub saved: [Update; MAX_SEQ as usize + 1],
     pub newest_saved: u8,
     /// What a certificate names, and so a signer would sign.

@@ -20,6 +20,9 @@ impl Steps<'_> {
         self.writer_steps();
         self.freezer_steps();
         self.rejoin_steps();
+        if self.state.used.looks < self.bounds.looks {
+            self.look_steps();
+        }
         if self.state.used.copies < self.bounds.copies {
             self.state.distinct_replicas().for_each(|replica| self.copy_steps(replica));
         }

@@ -82,7 +82,10 @@ impl Steps<'_> {
             let next = with_stage(Stage::Ready(ended.before(update)));
             self.emit(next, format_args!("writer {epoch} is refused {update:?}"));
         }
-        if has_attempts && ended.used.retries < self.bounds.retries {
+        // The real writer gives up only on a frozen channel. Nothing but a look depends on that.
+        let may_give_up =
+            ended.frozen.is_some() || self.bounds.looks == 0 || !self.rules.hold(Rule::KeepUntilSaved);
+        if has_attempts && may_give_up && ended.used.retries < self.bounds.retries {
             let mut next = with_stage(Stage::Reading);
             next.used.retries += 1;
             self.emit(next, format_args!("writer {epoch} gives up on {update:?}"));

@@ -23,6 +23,7 @@ enum Input {
     Accept(Tail),
     Settle(Update),
     Judge,
+    Look,
     Seal { ballot: u8 },
     Choose { ballot: u8, update: Update },
     Copy(Record),
@@ -34,6 +35,7 @@ enum Output {
     Shown { saved: Update, tail: Option<Tail> },
     Share { passes_check: bool },
     Vote,
+    Accepts(Stamp),
 }
 
 fn shown(record: Record) -> Output {
@@ -50,6 +52,7 @@ fn model(acceptor: &mut Acceptor, input: Input) -> Output {
         }
         Input::Settle(update) => acceptor.settle(update, rules),
         Input::Judge => acceptor.judge(),
+        Input::Look => output = acceptor.accepted(rules).map(|tail| Output::Accepts(tail.stamp)),
         Input::Seal { ballot } => output = acceptor.seal(ballot, rules).map(shown),
         Input::Choose { ballot, update } => {
             output = acceptor.choose(ballot, update, rules).then_some(Output::Vote)
@@ -165,6 +168,7 @@ impl Real {
         let mut image = Image::default();
         (image.meta.trusted, image.meta.promised) = (true, epoch(acceptor.promised));
         let mut channel = self.channel(&acceptor.record, false);
+        let have = quorum::Have { summary: quorum::Summary::of(&Channel::empty(ID)), history_from: None };
         let request = match input {
             Input::Read { epoch: number } => Request::Read { channel: ID, epoch: epoch(number) },
             Input::Accept(Tail { stamp, update, .. }) => {
@@ -178,11 +182,8 @@ impl Real {
                 Request::Settle(vec![(ID, self.signer.receipt(&self.updates[&update].1.digest))])
             }
             Input::Judge => Request::Withdraw(ID),
-            Input::Seal { ballot: number } => {
-                let have =
-                    quorum::Have { summary: quorum::Summary::of(&Channel::empty(ID)), history_from: None };
-                Request::Seal { have, ballot: ballot(number), intent: INTENT }
-            }
+            Input::Look => Request::Look { have, trusted_only: true },
+            Input::Seal { ballot: number } => Request::Seal { have, ballot: ballot(number), intent: INTENT },
             Input::Choose { ballot: number, update } => Request::Choose {
                 channel: ID,
                 state: self.state(update),
@@ -207,6 +208,9 @@ impl Real {
         let output = answers.iter().find_map(|answer| match answer {
             Answer::Accepted(_) => Some(Output::Share { passes_check }),
             Answer::Vote(_) => Some(Output::Vote),
+            Answer::Record { accepts, .. } if matches!(input, Input::Look) => {
+                accepts.map(model_stamp).map(Output::Accepts)
+            }
             Answer::Record { copy, .. } => Some(shown(self.record(&copy.as_ref()?.record))),
             Answer::Tip { saved, tail } => Some(Output::Shown {
                 saved: saved.as_ref().map_or(Update::default(), |saved| self.name(saved.digest)),
@@ -294,6 +298,7 @@ fn compare(is_unopened: bool) {
 
     let mut inputs = vec![
         Input::Judge,
+        Input::Look,
         Input::Settle(first.update),
         Input::Copy(Record { saved: first.update, ..Record::default() }),
     ];

@@ -1,0 +1,33 @@
+//! A look that finds a tail saved, with no word from its writer.
+
+use crate::Rule;
+use crate::state::Asker;
+use crate::steps::Steps;
+
+impl Steps<'_> {
+    /// Only answers that name the same valid tail are worth delivering.
+    pub fn look_steps(&mut self) {
+        let (asker, rules) = (Asker::Look, self.rules);
+        self.deliver(|steps, mut next, replica, vector| {
+            let acceptor = &mut next.replicas[replica].acceptor;
+            // The takeover, which the model leaves out, may have raised its promise to the tail's epoch.
+            acceptor.promised =
+                acceptor.promised.max(acceptor.record.tail.map_or(0, |tail| tail.stamp.epoch()));
+            let Some(tail) = acceptor.accepted(rules).filter(|tail| tail.passes_check()) else { return };
+            let is_another = next.poll(asker).view.record.tail.is_some_and(|counted| counted != tail);
+            if is_another || !next.is_wanted(asker, replica, vector, rules) {
+                return;
+            }
+            next.count(asker, replica, vector, rules).view.record.tail = Some(tail);
+            if next.answers(asker) == rules.quorum(Rule::ThreeAcceptances) {
+                next.end_poll(asker);
+                next.used.looks += 1;
+                next.note_saved(tail.update);
+            }
+            steps.emit(
+                next,
+                format_args!("a look hears that {:?} is accepted under vector {vector:b}", tail.update),
+            );
+        });
+    }
+}
