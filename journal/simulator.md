@@ -110,8 +110,8 @@ only as a tail. The replicas could avoid it by saving the tail again under a new
 
 The review of that fix found the same hole once more: a revocation that came only in a tail still lifted the deadline of an HTLC
 in their old commitment. Now only a fact does. It also measured the price. With the HTLCs of 3,000 channels removed in one second,
-20 restarts of the client meanwhile, and no update afterwards, four plays closed 8, 70, 33 and 5 channels. A new writer could
-avoid that by saving every tail again when it takes over, and not at the channel's next update. That is not built.
+20 restarts of the client meanwhile, and no update afterwards, four plays closed 8, 70, 33 and 5 channels.
+[Lost receipts](lost-receipts.md) has the cure.
 
 In the other two the product was right.
 

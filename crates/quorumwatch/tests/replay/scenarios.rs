@@ -29,13 +29,6 @@ impl Deref for Played {
 }
 
 impl Played {
-    /// How many requests ended so between the start of `replica` and the fault after it.
-    fn once_started(&self, replica: u8, outcome: Outcome) -> usize {
-        let mut faults = self.faults.iter().skip_while(|fault| fault.op != Op::Start { replica });
-        let between = faults.next().unwrap().t..faults.next().unwrap().t;
-        self.requests.iter().filter(|line| line.result == outcome && between.contains(&line.done)).count()
-    }
-
     fn first(&self, is: impl Fn(&Op) -> bool) -> f64 {
         self.faults.iter().find(|fault| is(&fault.op)).unwrap().t
     }
@@ -115,6 +108,7 @@ scenarios! {
     closes_overflow: [NeverRevoked, ClosesInTime, CoinsAddUp], |report| report.closes.did_not_fit > 0;
     htlc_deadlines: [NeverRevoked, ClosesInTime, CoinsAddUp], |report| report.closes.unasked > 0;
     lost_disks: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];
+    lost_receipts: [], |report| report.closes.unasked == 0 && report.updates.refused_closing == 0;
     mass_cheat: [Punished, CoinsAddUp];
     mass_cheat_two_down: [Punished, CoinsAddUp];
     mass_close: [NeverRevoked, ClosesInTime, CoinsAddUp], |report| report.closes.did_not_fit == 0;
@@ -130,6 +124,6 @@ scenarios! {
     soak: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];
     split: [NeverRevoked, MinorityRefuses, Punished, ClosesInTime, CoinsAddUp];
     steady: [], |report| report.updates.refused_closing == 0;
-    third_crash: [MinorityRefuses], |played| played.updates.refused_closing == 0 && played.once_started(4, Outcome::Saved) > 0;
+    third_crash: [MinorityRefuses], |played| played.updates.refused_closing == 0 && played.answered_without([0, 1]).any(|line| line.result == Outcome::Saved);
     zone_faults: [], |report| report.updates.refused_closing == 0 && report.catch_up_ms_max > 0.0;
 }

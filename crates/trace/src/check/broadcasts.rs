@@ -1,7 +1,7 @@
 //! What the replicas sent to the chain, accepted or not: revoked states, needless closes, minorities.
 
 use super::Evidence;
-use super::faults::{IN_FLIGHT_MS, SLACK_MS};
+use super::faults::{Conditions, IN_FLIGHT_MS, SLACK_MS};
 use super::findings::Findings;
 use super::ledger::{Broadcast, Tx};
 use crate::record::Stake;
@@ -77,14 +77,20 @@ fn has_own_reason(evidence: &Evidence, ch: u32, t: f64) -> bool {
     let Evidence { ledger, requests, timeline, .. } = evidence;
     let history = &requests.histories[&ch];
     // Updates that were queued may settle an overdue HTLC between the decision to close and the seal.
-    let was_just_due =
-        history.due_until.is_some_and(|until| timeline.able_to_close_ms(until, t) <= IN_FLIGHT_MS);
+    let was_just_due = history
+        .due_until
+        .is_some_and(|until| timeline.ms_while(Conditions::must_close, until, t) <= IN_FLIGHT_MS);
     let they_closed = ledger.closings_of(ch).any(|tx| !tx.is_ours && tx.seen <= t);
     let expiries_unknown = history.state > 0 && history.current.is_none();
+    // Their previous commitment counts until its revocation has been saved, and a close begun before is over.
+    let is_revoked =
+        timeline.ms_while(Conditions::must_take_requests, history.saved_at, t) > 2.0 * IN_FLIGHT_MS;
+    let previous = history.previous.filter(|_| !is_revoked);
+    let mut stakes = [previous, history.current, history.proposed].into_iter().flatten();
     they_closed
         || expiries_unknown
         || was_just_due
-        || ledger.height_at(t).is_some_and(|height| history.stakes().any(|stake| is_due(stake, height)))
+        || ledger.height_at(t).is_some_and(|height| stakes.any(|stake| is_due(&stake, height)))
 }
 
 /// Whether an HTLC of this state may demand a close at this height.

@@ -212,11 +212,11 @@ impl Timeline {
         now
     }
 
-    /// For how much of the time between `from` and `to` the cluster was able to close channels.
-    pub fn able_to_close_ms(&self, from: f64, to: f64) -> f64 {
+    /// For how much of the time between `from` and `to` the cluster had this duty.
+    pub fn ms_while(&self, must: fn(&Conditions) -> bool, from: f64, to: f64) -> f64 {
         let phases = self.until(to);
         let ends = phases.iter().skip(1).map(|phase| phase.since).chain([to]);
-        let able = phases.iter().zip(ends).filter(|(phase, end)| *end > from && phase.must_close());
+        let able = phases.iter().zip(ends).filter(|(phase, end)| *end > from && must(phase));
         able.map(|(phase, end)| end - phase.since.max(from)).sum()
     }
 

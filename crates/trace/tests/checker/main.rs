@@ -110,6 +110,21 @@ fn an_overdue_htlc_excuses_a_close_only_just_after_it_was_settled() {
 }
 
 #[test]
+fn an_htlc_that_the_last_update_removed_excuses_a_close_only_until_their_revocation_is_saved() {
+    let cut = r#""op": "partition", "sides": [["client"], [0, 1, 2, 3, 4]]"#;
+    for (due, fault, broken) in
+        [(2000.0, None, &[][..]), (30_000.0, Some(cut), &[]), (30_000.0, None, &[InOrder])]
+    {
+        let mut record = busy();
+        record.save(0, 9, 1000.0).stake.as_mut().unwrap().offered_expiry = None;
+        fault.into_iter().for_each(|fault| record.fault(1100.0, fault));
+        record.mine(due, 1002);
+        record.send(due + 50.0, "replica0", &commitment(0, 9));
+        record.breaks(broken);
+    }
+}
+
+#[test]
 fn a_minority_may_only_finish_a_save_that_was_in_flight() {
     let mut record = busy();
     record.fault(1000.0, SPLIT);
