@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bitcoin::{Amount, OutPoint, Script};
 use channel::{ChannelParams, Direction, PastHtlc, PaymentHash, Preimage};
-use quorum::{Channel, Spender};
+use quorum::{Channel, Spender, Time};
 use signer::onchain::{Basis, Lock, Swept};
 
 use crate::claim::{Claim, Key, Recipe, Slot};
@@ -28,8 +28,15 @@ pub(crate) struct Case {
     pub fates: BTreeMap<OutPoint, Fate>,
     /// Outputs that each get a claim of their own.
     pub apart: BTreeSet<OutPoint>,
-    /// A majority's view has been merged into the record since the spend was seen.
-    pub vetted: bool,
+    /// The best view that was asked for after the spend was seen, and merged into the record.
+    pub vetting: Vetting,
+    /// The history of so many saved updates is known to be flushed, and so can be read.
+    pub readable: u64,
+    /// The best view that the close was read against, with all of its history. Only this can show that an
+    /// incomplete closure is no fault of this replica's.
+    pub read_against: Vetting,
+    /// When that first became a majority's.
+    pub unexplained_since: Option<Time>,
     /// The closure rests on an older record than the one now held.
     pub outdated: bool,
     pub identifying: bool,
@@ -40,6 +47,15 @@ pub(crate) struct Case {
     pub resolved: bool,
     /// Something of ours cannot be claimed yet.
     pub waiting: bool,
+}
+
+/// Whose records a view of a channel holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Vetting {
+    Own,
+    /// Enough to claim on, but an old or empty disk among them may hide what was saved.
+    AnyMajority,
+    TrustedMajority,
 }
 
 #[derive(Clone, Debug)]
@@ -81,7 +97,10 @@ impl Case {
             closure: None,
             fates: BTreeMap::new(),
             apart: BTreeSet::new(),
-            vetted: false,
+            vetting: Vetting::Own,
+            readable: 0,
+            read_against: Vetting::Own,
+            unexplained_since: None,
             outdated: true,
             identifying: false,
             announced: None,
@@ -103,6 +122,20 @@ impl Case {
 
     pub fn is_incomplete(&self) -> bool {
         self.closure.as_ref().is_some_and(|closure| !closure.is_complete())
+    }
+
+    /// What a reading of the close would rest on, if it began now.
+    pub fn evidence(&self, record: &Channel) -> Vetting {
+        // The saved state lists its own HTLCs, so its row is not needed.
+        if record.saved_count() <= self.readable + 1 { self.vetting } else { Vetting::Own }
+    }
+
+    /// Whether a better view may still change who seems to have closed the channel. A stale record makes an
+    /// ordinary close look unknown, and a cheat look honest.
+    pub fn is_in_doubt(&self, record: &Channel) -> bool {
+        let rests_on = if self.is_incomplete() { self.read_against } else { self.vetting };
+        matches!(self.spender(record), Some(Spender::Unknown | Spender::Counterparty))
+            && rests_on < Vetting::TrustedMajority
     }
 
     pub fn assess(&self, circumstances: &Circumstances) -> Assessment {

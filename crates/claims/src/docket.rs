@@ -1,6 +1,7 @@
 //! The claims that have not confirmed, and what this replica knows of each.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -40,6 +41,10 @@ pub(crate) struct Entry {
     /// Replacements that the node found underpaid, in a row.
     pub refusals: u32,
     pub trouble: Option<Trouble>,
+    /// The first and the last time, in a row, that this replica's share was too small for it.
+    pub ran_short: Option<(Time, Time)>,
+    /// A block has spent one of its outputs, or it rests on this replica's record alone. It raises no alarm.
+    pub is_provisional: bool,
     /// A commitment whose funding output the node did not know. A peer may never publish it.
     pub spends_nothing: bool,
     pub retry_at: Time,
@@ -49,6 +54,7 @@ pub(crate) struct Entry {
 /// Why a claim is not in the mempool at its bid.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Trouble {
+    /// This replica had too few. Another may have enough.
     NoCoins,
     Refused(String),
 }
@@ -75,6 +81,8 @@ impl Entry {
             missed: 0,
             refusals: 0,
             trouble: None,
+            ran_short: None,
+            is_provisional: false,
             spends_nothing: false,
             retry_at: Time::ZERO,
             failures: 0,
@@ -88,7 +96,7 @@ impl Entry {
 
     pub fn settle(&mut self, rate: FeeRate, height: u32) {
         (self.checked, self.unchecked_since) = (Some((rate, height)), None);
-        (self.busy, self.failures, self.refusals) = (false, 0, 0);
+        (self.busy, self.failures, self.refusals, self.ran_short) = (false, 0, 0, None);
     }
 
     /// No failure is final: only a block ends a claim.
@@ -114,11 +122,14 @@ pub(crate) struct Docket {
     pub entries: BTreeMap<Key, Entry>,
 }
 
+fn keys_of(channel: Option<ChannelId>) -> RangeInclusive<Key> {
+    Key { channel, slot: Slot::Commitment }..=Key { channel, slot: Slot::Split }
+}
+
 impl Docket {
     /// Makes `claims` the channel's only ones. Returns whether anything changed.
     pub fn set(&mut self, channel: Option<ChannelId>, claims: Vec<Claim>) -> bool {
-        let all = Key { channel, slot: Slot::Commitment }..=Key { channel, slot: Slot::Split };
-        let mut old: BTreeMap<_, _> = self.entries.extract_if(all, |_, _| true).collect();
+        let mut old: BTreeMap<_, _> = self.entries.extract_if(keys_of(channel), |_, _| true).collect();
         let mut changed = false;
         for claim in claims {
             let entry = match old.remove(&claim.key) {
@@ -133,6 +144,10 @@ impl Docket {
             self.entries.insert(entry.claim.key, entry);
         }
         changed || !old.is_empty()
+    }
+
+    pub fn of_channel(&mut self, id: ChannelId) -> impl Iterator<Item = &mut Entry> {
+        self.entries.range_mut(keys_of(Some(id))).map(|(_, entry)| entry)
     }
 
     /// All but the fee wallet's split, which loses nothing by being late.

@@ -12,6 +12,8 @@ use crate::roster::fingerprint;
 
 struct Entry {
     record: Arc<Channel>,
+    /// The saved updates in the replica's own record. `record` may have more, from a look.
+    stored: u64,
     wake: Option<u32>,
     /// The chain has been asked whether the funding output was spent before we knew of it.
     looked_up: bool,
@@ -54,7 +56,7 @@ impl Index {
 
     pub fn insert(&mut self, record: Arc<Channel>, funding: OutPoint) {
         self.by_funding.insert((fingerprint(funding), record.id));
-        self.channels.insert(record.id, Entry { record, wake: None, looked_up: false });
+        self.channels.insert(record.id, Entry { record, stored: 0, wake: None, looked_up: false });
     }
 
     pub fn remove(&mut self, id: ChannelId) {
@@ -68,6 +70,14 @@ impl Index {
         let print = fingerprint(outpoint);
         let candidates = self.by_funding.range((print, ChannelId(0))..=(print, ChannelId(u64::MAX)));
         candidates.map(|(_, id)| *id).filter(move |id| funding(&self.channels[id].record) == Some(outpoint))
+    }
+
+    pub fn stored(&self, id: ChannelId) -> u64 {
+        self.channels.get(&id).map_or(0, |entry| entry.stored)
+    }
+
+    pub fn set_stored(&mut self, id: ChannelId, stored: u64) {
+        self.channels.entry(id).and_modify(|entry| entry.stored = stored);
     }
 
     pub fn is_looked_up(&self, id: ChannelId) -> bool {

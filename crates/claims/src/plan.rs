@@ -33,8 +33,8 @@ pub(crate) struct Plan {
     pub free_coins: Vec<FeeCoin>,
     /// Claims that hold coins which more urgent ones need, least urgent last.
     pub yielding: Vec<Key>,
-    /// Claims that need coins and get none.
-    pub unfunded: usize,
+    /// Claims that the wallet is known to have too few coins for.
+    pub short_of_coins: usize,
     /// Claims whose budget is below the going rate.
     pub priced_out: usize,
     /// Some penalty is this replica's to send, and is not known to be out.
@@ -87,8 +87,8 @@ impl Planner<'_> {
         for entry in ranked {
             let (claim, Some(bid)) = (&entry.claim, entry.bid) else { continue };
             let subject = claim.key.channel.unwrap_or(ChannelId(0));
-            plan.priced_out +=
-                usize::from(claim.budget > Amount::ZERO && bid.capped_rate(claim) < bid.going_rate);
+            let is_priced_out = claim.budget > Amount::ZERO && bid.capped_rate(claim) < bid.going_rate;
+            plan.priced_out += usize::from(is_priced_out && !entry.is_provisional);
 
             // The first in turn that still has coins sends, so the most urgent claims get the last ones.
             let mut payer = None;
@@ -97,14 +97,18 @@ impl Planner<'_> {
                 let first_with = |enough: &dyn Fn(&Share) -> bool| {
                     spenders.in_turn(subject).find(|replica| enough(&shares[usize::from(*replica)]))
                 };
-                payer =
-                    first_with(&|share| share.covers(fee)).or_else(|| first_with(&|share| share.coins > 0));
+                let in_full = first_with(&|share| share.covers(fee));
+                payer = in_full.or_else(|| first_with(&|share| share.coins > 0));
+                // One replica's shortage is the wallet's only if no other can step in, or none has.
+                let is_unhelped = |(since, last): (Time, Time)| {
+                    in_full.is_none() || last >= since + PATIENCE * REPLICAS as u32
+                };
+                let is_short = payer.is_none() || entry.ran_short.is_some_and(is_unhelped);
+                plan.short_of_coins +=
+                    usize::from(is_short && self.wallet.is_ready() && !entry.is_provisional);
                 match payer {
                     Some(payer) => shares[usize::from(payer)].take(fee),
-                    None => {
-                        plan.unfunded += 1;
-                        plan.yielding.extend((!entry.coins.is_empty()).then_some(claim.key));
-                    }
+                    None => plan.yielding.extend((!entry.coins.is_empty()).then_some(claim.key)),
                 }
             }
             if payer.is_some() && !entry.funded {

@@ -100,6 +100,11 @@ impl Roster {
         due
     }
 
+    /// When this process started, or last woke from a pause.
+    pub fn awake_since(&self) -> Time {
+        self.started
+    }
+
     /// Until the others have had time to speak, every claim and coin would seem to be ours.
     pub fn is_settled(&self, now: Time) -> bool {
         now >= self.started + 2 * BEAT_EVERY

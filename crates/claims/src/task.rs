@@ -8,6 +8,7 @@ use channel::{ChannelId, ChannelParams};
 use quorum::{Channel, History};
 use signer::Signer;
 
+use crate::case::Vetting;
 use crate::claim::Claim;
 use crate::follow::{self, Spend, Step};
 use crate::identify::{Closure, identify};
@@ -34,7 +35,7 @@ pub(crate) enum Work {
     CheckCoins(Vec<OutPoint>),
     FindLeaving(Vec<OutPoint>),
     LookUp { era: u64, tip: Tip, questions: Vec<Question>, is_routine: bool },
-    Identify { closes: Vec<(Arc<Channel>, Arc<ChannelParams>, Spend)>, has_suspects: bool },
+    Identify { closes: Vec<(Arc<Channel>, Arc<ChannelParams>, Spend, Vetting)>, has_suspects: bool },
     Survey(Vec<Arc<Claim>>),
     Send(Vec<Order>),
 }
@@ -45,7 +46,7 @@ pub(crate) enum Finding {
     CoinsChecked(Vec<OutPoint>, Result<Vec<Option<Txid>>, Error>),
     FoundLeaving(Result<Vec<OutPoint>, Error>),
     LookedUp { era: u64, questions: Vec<Question>, spends: Result<Vec<Option<Spend>>, Error> },
-    Identified(Vec<(ChannelId, Spend, Closure)>),
+    Identified(Vec<(ChannelId, Spend, Closure, Vetting)>),
     Surveyed(Vec<Arc<Claim>>, Result<(Market, Vec<Standing>), Error>),
     Sent(Vec<Order>, Result<Vec<Verdict>, Error>),
 }
@@ -85,9 +86,9 @@ impl Task {
                 Finding::LookedUp { era, questions, spends: follow::spends(node, tip, &outpoints) }
             }
             Work::Identify { closes, .. } => {
-                let identified = closes.into_iter().map(|(record, params, spend)| {
+                let identified = closes.into_iter().map(|(record, params, spend, evidence)| {
                     let closure = identify(signer, history, (&record, &params), &spend);
-                    (record.id, spend, closure)
+                    (record.id, spend, closure, evidence)
                 });
                 Finding::Identified(identified.collect())
             }

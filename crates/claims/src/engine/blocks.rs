@@ -41,6 +41,11 @@ impl Follower {
         self.failure.is_none() && self.as_of.is_some_and(|as_of| now < as_of + STALE_AFTER)
     }
 
+    /// Whether the node has answered a poll that began after `then`.
+    pub fn has_answered_since(&self, then: Time) -> bool {
+        self.as_of.is_some_and(|as_of| as_of > then)
+    }
+
     /// `None` unless this replica is level with its node.
     pub fn market(&self, now: Time) -> Option<Market> {
         self.market.filter(|_| self.is_reachable(now))
@@ -60,7 +65,10 @@ impl Engine {
         self.follower.next_poll = self.now + POLL_EVERY;
         let step = match step {
             Ok(step) => step,
-            Err(error) => return self.follower.failure = Some(error.to_string()),
+            Err(error) => {
+                self.look_ups.excuse_failures();
+                return self.follower.failure = Some(error.to_string());
+            }
         };
         (self.follower.failure, self.follower.as_of) = (None, began);
         if step.market.is_none() {

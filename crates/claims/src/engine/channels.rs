@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use bitcoin::OutPoint;
 use channel::{ChannelId, ChannelState, PaymentHash, Preimage, tx};
-use quorum::{Channel, Event, Spender};
+use quorum::{Channel, Event};
 use rustc_hash::FxHashMap;
 
-use super::Engine;
+use super::{Engine, Look};
 use crate::Command;
-use crate::case::{Case, Circumstances, Fate};
+use crate::case::{Case, Circumstances, Fate, Vetting};
 use crate::claim::Claim;
 use crate::deadlines::{PROMPT, RECONFIRM, forced_close_due, htlcs_due};
 use crate::follow::Spend;
@@ -89,16 +89,19 @@ impl Engine {
     }
 
     /// Catches up to what a majority holds, before anything is decided on it.
-    pub(super) fn take_view(&mut self, view: &Arc<Channel>) {
+    pub(super) fn take_view(&mut self, look: &Look, view: &Arc<Channel>) {
         let Some(held) = self.channels.index.get(view.id) else { return };
         let mut merged = Channel::clone(held);
         merged.merge(view);
         if merged != **held {
             self.take_record(Arc::new(merged));
         }
-        if let Some(case) = self.channels.cases.get_mut(&view.id).filter(|case| !case.vetted) {
-            case.vetted = true;
-            self.channels.stale.insert(view.id);
+        if let Some(case) = self.channels.cases.get_mut(&view.id) {
+            case.readable = case.readable.max(look.stored);
+            if case.vetting < look.vetting {
+                case.vetting = look.vetting;
+                self.channels.stale.insert(view.id);
+            }
         }
         if self.channels.stale.remove(&view.id) {
             self.refresh(view.id);
@@ -182,12 +185,16 @@ impl Engine {
         }
     }
 
-    pub(super) fn identified(&mut self, closures: Vec<(ChannelId, Spend, Closure)>) {
+    pub(super) fn identified(&mut self, closures: Vec<(ChannelId, Spend, Closure, Vetting)>) {
         self.channels.identifying -= 1;
-        for (id, spend, closure) in closures {
+        for (id, spend, closure, evidence) in closures {
             if let Some(case) = self.channels.cases.get_mut(&id).filter(|case| case.spend.txid == spend.txid)
             {
                 case.outdated &= !closure.is_complete();
+                case.read_against = case.read_against.max(evidence);
+                if evidence > Vetting::Own {
+                    case.unexplained_since.get_or_insert(self.now);
+                }
                 (case.closure, case.identifying) = (Some(closure), false);
                 self.channels.stale.insert(id);
             }
@@ -197,13 +204,22 @@ impl Engine {
     fn refresh(&mut self, id: ChannelId) {
         let Some(record) = self.channels.index.get(id).cloned() else { return };
         let claims = if self.channels.cases.contains_key(&id) {
-            let Some(claims) = self.assess_case(&record) else { return };
-            claims
+            self.assess_case(&record)
         } else {
             self.watch_deadlines(&record);
-            self.commitment_claim(&record).into_iter().collect()
+            Some(self.commitment_claim(&record).into_iter().collect())
         };
-        if self.docket.set(Some(id), claims) {
+        let mut changed = claims.is_some_and(|claims| self.docket.set(Some(id), claims));
+        if let Some(case) = self.channels.cases.get(&id) {
+            let is_guess =
+                case.vetting == Vetting::Own && (case.is_incomplete() || case.is_in_doubt(&record));
+            let is_spent = |outpoint| matches!(case.fates.get(outpoint), Some(Fate::Spent(_)));
+            for entry in self.docket.of_channel(id) {
+                let is_provisional = is_guess || entry.claim.outpoints.iter().any(is_spent);
+                changed |= std::mem::replace(&mut entry.is_provisional, is_provisional) != is_provisional;
+            }
+        }
+        if changed {
             self.attempts.replan();
         }
     }
@@ -263,11 +279,7 @@ impl Engine {
         }
 
         let mut events = Vec::new();
-        // A stale record makes an ordinary close look unknown, and a cheat look honest.
-        let is_settled = case.vetted && !case.identifying;
-        let is_sure =
-            |spender: &Spender| is_settled || !matches!(spender, Spender::Unknown | Spender::Counterparty);
-        let spender = case.spender(record).filter(is_sure);
+        let spender = case.spender(record).filter(|_| !case.is_in_doubt(record));
         if let Some(by) = spender.filter(|_| spender != case.announced) {
             case.announced = spender;
             let txid = bitcoin::hashes::Hash::to_byte_array(case.spend.txid);
@@ -295,15 +307,14 @@ impl Engine {
                 let (Some(case), Some(record)) = (cases.get_mut(&id), index.get(id)) else { continue };
                 case.outdated = false;
                 outputs += case.spend.transaction.output.len();
-                batch.extend(
-                    params(record).map(|params| (record.clone(), params.clone(), case.spend.clone())),
-                );
+                let (spend, evidence) = (case.spend.clone(), case.evidence(record));
+                batch.extend(params(record).map(|params| (record.clone(), params.clone(), spend, evidence)));
             }
             if batch.is_empty() {
                 return;
             }
             self.channels.identifying += 1;
-            let has_suspects = batch.iter().any(|(record, _, spend)| is_suspect(record, spend));
+            let has_suspects = batch.iter().any(|(record, _, spend, _)| is_suspect(record, spend));
             self.start(Work::Identify { closes: batch, has_suspects });
         }
     }

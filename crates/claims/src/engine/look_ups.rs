@@ -24,10 +24,12 @@ pub(super) struct LookUps {
     pub urgent: VecDeque<Question>,
     /// The funding outputs of open channels: all of them, after a start.
     pub routine: VecDeque<Question>,
-    /// Why look-ups are failing, if an operator should know.
-    pub failure: Option<String>,
+    /// Since when and why look-ups are failing, if an operator should know.
+    pub failure: Option<(Time, String)>,
     failures_in_a_row: usize,
+    /// Why scans are failing. The first failure may be a pause's or an outage's, and a retry may take minutes.
     pub scan_failure: Option<String>,
+    last_scan_failed: bool,
     running: usize,
     not_before: Time,
     scanning: bool,
@@ -35,13 +37,21 @@ pub(super) struct LookUps {
 }
 
 impl LookUps {
-    fn end(&mut self, error: Option<&Error>) {
+    /// For when the node itself is away, which has an alarm of its own.
+    pub fn excuse_failures(&mut self) {
+        (self.failure, self.failures_in_a_row) = (None, 0);
+        (self.scan_failure, self.last_scan_failed) = (None, false);
+    }
+
+    fn end(&mut self, now: Time, error: Option<&Error>) {
         self.running -= 1;
         self.failures_in_a_row = error.map_or(0, |_| self.failures_in_a_row + 1);
-        self.failure = error.and_then(|error| match error {
+        let cause = error.and_then(|error| match error {
             Error::Rpc(_) => Some(format!("{error}. It needs -txospenderindex")),
             _ => (self.failures_in_a_row > PASSING_FAILURES).then(|| error.to_string()),
         });
+        let since = self.failure.as_ref().map_or(now, |(since, _)| *since);
+        self.failure = cause.map(|cause| (since, cause));
     }
 }
 
@@ -74,7 +84,7 @@ impl Engine {
         questions: Vec<Question>,
         spends: Result<Vec<Option<Spend>>, Error>,
     ) {
-        self.look_ups.end(spends.as_ref().err());
+        self.look_ups.end(self.now, spends.as_ref().err());
         let Some(spends) = spends.ok().filter(|_| era == self.follower.era) else {
             self.look_ups.not_before = self.now + RETRY_AFTER;
             return self.look_ups.urgent.extend(questions);
@@ -92,7 +102,8 @@ impl Engine {
 
     pub(super) fn wallet_scanned(&mut self, era: u64, coins: Result<Vec<Coin>, Error>) {
         self.look_ups.scanning = false;
-        self.look_ups.scan_failure = coins.as_ref().err().map(Error::to_string);
+        let failed_before = std::mem::replace(&mut self.look_ups.last_scan_failed, coins.is_err());
+        self.look_ups.scan_failure = coins.as_ref().err().filter(|_| failed_before).map(Error::to_string);
         match coins {
             Ok(coins) if era == self.follower.era => {
                 let unverified = self.wallet.add_scan(&coins, self.follower.height());

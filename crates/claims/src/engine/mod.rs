@@ -23,6 +23,7 @@ use self::channels::Channels;
 use self::look_ups::LookUps;
 use self::reviews::Reviews;
 use self::status::Reporter;
+use crate::case::Vetting;
 use crate::docket::Docket;
 use crate::roster::{Heartbeat, Roster};
 use crate::task::{Finding, Work};
@@ -62,6 +63,10 @@ pub struct Effects {
 struct Look {
     id: ChannelId,
     began: Time,
+    /// What its view will show about the channel's close. Nothing, if it began before that was seen.
+    vetting: Vetting,
+    /// The saved updates that the replica had written by then. They are flushed before a view comes.
+    stored: u64,
     purpose: Purpose,
 }
 
@@ -94,7 +99,9 @@ impl Engine {
 
     /// Takes the replica's newest record of a channel. Earlier ones may be skipped.
     pub fn changed(&mut self, record: Arc<Channel>) {
+        let (id, stored) = (record.id, record.saved_count());
         self.take_record(record);
+        self.channels.index.set_stored(id, stored);
     }
 
     pub fn notice(&mut self, now: Time, notice: Notice) {
@@ -172,13 +179,19 @@ impl Engine {
     fn look(&mut self, id: ChannelId, trusted_only: bool, purpose: Purpose) {
         let token = self.next_token;
         self.next_token += 1;
-        self.looks.insert(token, Look { id, began: self.now, purpose });
+        let vetting = match (self.channels.cases.contains_key(&id), trusted_only) {
+            (false, _) => Vetting::Own,
+            (true, false) => Vetting::AnyMajority,
+            (true, true) => Vetting::TrustedMajority,
+        };
+        let stored = self.channels.index.stored(id);
+        self.looks.insert(token, Look { id, began: self.now, vetting, stored, purpose });
         self.command(Command::Look { id, trusted_only, token });
     }
 
     fn looked(&mut self, look: Look, view: Option<Arc<Channel>>) {
         if let Some(view) = &view {
-            self.take_view(view);
+            self.take_view(&look, view);
         }
         match look.purpose {
             Purpose::Review { trusted_only } => self.reviewed(look.id, view.as_deref(), trusted_only),

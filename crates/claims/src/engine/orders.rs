@@ -100,6 +100,8 @@ impl Engine {
         let offer = bid.offer(claim, &standing, market, (coins.len(), means(&coins)), refusals);
         let entry = self.docket.current(claim)?;
         entry.trouble = is_short.then_some(Trouble::NoCoins);
+        let since = entry.ran_short.map_or(self.now, |(since, _)| since);
+        entry.ran_short = (is_short && funded && self.wallet.is_ready()).then_some((since, self.now));
         match offer {
             Offer::Pay(fee) => {
                 entry.coins.clone_from(&coins);

@@ -9,6 +9,7 @@ use quorum::{Channel, Intent, Spender, Time, doubled};
 
 use super::{Engine, Purpose};
 use crate::Command;
+use crate::case::Vetting;
 use crate::deadlines::{AFTER_REORG, PROMPT, forced_close_due};
 
 /// Bounds the rounds that compete with updates when thousands of channels fall due in one block.
@@ -25,6 +26,9 @@ pub(super) struct Reviews {
     /// At most one for each channel.
     planned: BTreeMap<ChannelId, Review>,
     queue: BTreeSet<(Time, ChannelId)>,
+    /// The closes whose last look let doubted replicas count, and left a doubt. The two kinds take turns: a
+    /// penalty must not wait for trust, and no alarm may rest on less.
+    to_confirm: BTreeSet<ChannelId>,
     running: usize,
 }
 
@@ -70,9 +74,7 @@ impl Engine {
                 .filter(|due| *due <= self.follower.height())
                 .map(|_| Concern::Due);
         };
-        // A majority may hold the revocation of what seems to be a current commitment.
-        let may_be_revoked = !case.vetted && case.spender(record) == Some(Spender::Counterparty);
-        if case.is_incomplete() || may_be_revoked {
+        if case.is_incomplete() || case.is_in_doubt(record) {
             Some(Concern::Uninformed)
         } else if record.seal.is_none() {
             Some(Concern::Unsealed)
@@ -99,8 +101,9 @@ impl Engine {
     /// For when a peer returns with what it may know.
     pub(super) fn review_doubtful_cases(&mut self) {
         for (id, case) in &mut self.channels.cases {
-            if case.announced == Some(Spender::Counterparty) {
-                case.vetted = false;
+            let spender = self.channels.index.get(*id).and_then(|record| case.spender(record));
+            if spender == Some(Spender::Counterparty) {
+                case.vetting = Vetting::Own;
                 self.reviews.hasten(*id, self.now);
             }
         }
@@ -112,6 +115,7 @@ impl Engine {
             && let Some((at, id)) = self.reviews.queue.first().copied().filter(|(at, _)| *at <= self.now)
         {
             self.reviews.queue.remove(&(at, id));
+            let confirms = self.reviews.to_confirm.remove(&id);
             let Some(concern) = self.concern(id) else {
                 self.reviews.planned.remove(&id);
                 continue;
@@ -119,9 +123,15 @@ impl Engine {
             self.reviews.planned.entry(id).and_modify(|review| review.at = None);
             self.reviews.running += 1;
             // Neither can be undone. An old disk may lack the revocation that makes a buried close a cheat.
-            let trusted_only = matches!(concern, Concern::Due | Concern::Resolved);
+            let trusted_only = matches!(concern, Concern::Due | Concern::Resolved)
+                || (confirms && concern == Concern::Uninformed);
             self.look(id, trusted_only, Purpose::Review { trusted_only });
         }
+    }
+
+    fn lacks_only_trust(&self, id: ChannelId) -> bool {
+        let held = self.channels.cases.get(&id).zip(self.channels.index.get(id));
+        held.is_some_and(|(case, record)| case.evidence(record) == Vetting::AnyMajority)
     }
 
     /// The view has been merged into the record.
@@ -131,8 +141,12 @@ impl Engine {
         let Some(concern) = self.concern(id) else { return };
         let longest = if view.is_some() { LONGEST_RETRY } else { LONGEST_RETRY_WITHOUT_MAJORITY };
         let longest = if concern == Concern::Due { LONGEST_RETRY_WITHOUT_MAJORITY } else { longest };
-        let wait = doubled(FIRST_RETRY, tries, longest);
-        self.reviews.plan(id, self.now + wait, tries.saturating_add(1));
+        if concern == Concern::Uninformed && view.is_some() && !trusted && self.lacks_only_trust(id) {
+            self.reviews.to_confirm.insert(id);
+            self.reviews.plan(id, self.now, tries);
+        } else {
+            self.reviews.plan(id, self.now + doubled(FIRST_RETRY, tries, longest), tries.saturating_add(1));
+        }
 
         let Some(view) = view else { return };
         let height = self.follower.height();

@@ -9,18 +9,20 @@ use quorum::{ChainStatus, Event, Time};
 
 use super::Engine;
 use crate::Command;
+use crate::case::Vetting;
 use crate::docket::Trouble;
 
 const REPORT_EVERY: Duration = Duration::from_millis(250);
 const NEAR_DEADLINE: u32 = 2;
-/// Time for the first answers from the node.
+/// Time for the first answers from the node, after a start or a pause.
 const START_GRACE: Duration = Duration::from_secs(3);
+/// Time for a rejoin, before the operator is told that a close waits for one.
+const TRUST_PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Reporter {
     last: ChainStatus,
     at: Option<Time>,
-    first_at: Option<Time>,
     /// Each is announced when it begins, and listed while it lasts.
     raised: Vec<Alarm>,
 }
@@ -31,6 +33,7 @@ enum Alarm {
     LookUpsFail,
     ScanFails,
     Unexplained(ChannelId),
+    Unchecked(ChannelId),
     TooFewCoins,
     PricedOut,
     Late,
@@ -47,12 +50,12 @@ impl Engine {
             return;
         }
         self.reporter.at = Some(self.now);
-        let is_starting = self.now < *self.reporter.first_at.get_or_insert(self.now) + START_GRACE;
 
-        let alarms = self.alarms(is_starting);
+        let alarms = self.alarms();
         for (alarm, text) in &alarms {
             if self.reporter.raised.binary_search(alarm).is_err() {
-                let channel = if let Alarm::Unexplained(id) = alarm { Some(*id) } else { None };
+                let channel =
+                    if let Alarm::Unexplained(id) | Alarm::Unchecked(id) = alarm { Some(*id) } else { None };
                 self.command(Command::Publish(Event::Alarm { channel, text: text.clone() }));
             }
         }
@@ -82,33 +85,29 @@ impl Engine {
         }
     }
 
-    fn alarms(&self, is_starting: bool) -> BTreeMap<Alarm, String> {
+    fn alarms(&self) -> BTreeMap<Alarm, String> {
         /// Keeps the status small, however many closes are strange.
         const MAX_LISTED: usize = 20;
         let mut alarms = BTreeMap::new();
+        let is_starting = self.now < self.roster.awake_since() + START_GRACE
+            && !self.reporter.raised.contains(&Alarm::ChainUnreachable);
         if !self.follower.is_reachable(self.now) && !is_starting {
             let cause = self.follower.failure.as_deref().unwrap_or("the Bitcoin node is not answering");
             alarms.insert(Alarm::ChainUnreachable, format!("not watching the chain: {cause}"));
-        } else if let Some(cause) = &self.look_ups.failure {
+        } else if let Some((since, cause)) = &self.look_ups.failure
+            && self.follower.has_answered_since(*since)
+        {
             alarms.insert(Alarm::LookUpsFail, format!("cannot look up spent outputs: {cause}"));
         } else if let Some(cause) = &self.look_ups.scan_failure {
             alarms.insert(Alarm::ScanFails, format!("cannot scan for the fee wallet's coins: {cause}"));
         }
 
-        let cases =
-            self.channels.incomplete.iter().filter_map(|id| Some((*id, self.channels.cases.get(id)?)));
-        for (id, case) in cases.filter(|(_, case)| case.vetted && case.announced.is_some()).take(MAX_LISTED) {
-            let text = format!(
-                "channel {id} was closed by {}, which matches no known state in full",
-                case.spend.txid
-            );
-            alarms.insert(Alarm::Unexplained(id), text);
-        }
+        alarms
+            .extend(self.channels.incomplete.iter().filter_map(|id| self.close_alarm(*id)).take(MAX_LISTED));
 
-        let (plan, entries) = (&self.attempts.plan, || self.docket.entries.values());
-        let short =
-            entries().filter(|entry| entry.trouble == Some(Trouble::NoCoins)).count().max(plan.unfunded);
-        if short > 0 && self.wallet.is_ready() {
+        let plan = &self.attempts.plan;
+        let short = plan.short_of_coins;
+        if short > 0 {
             alarms.insert(
                 Alarm::TooFewCoins,
                 format!("{short} claims are waiting for fee coins: add to the fee wallet"),
@@ -124,16 +123,32 @@ impl Engine {
         let late = self
             .docket
             .of_channels()
+            .filter(|entry| !entry.is_provisional)
             .filter(|entry| entry.missed > 0 && entry.claim.deadline <= self.follower.height())
             .count();
         if late > 0 {
             alarms.insert(Alarm::Late, format!("{late} claims have missed their deadline"));
         }
-        let refusal = entries().find_map(|entry| match &entry.trouble {
+        let refusal = self.docket.entries.values().find_map(|entry| match &entry.trouble {
             Some(Trouble::Refused(cause)) => Some(cause),
             _ => None,
         });
         alarms.extend(refusal.map(|cause| (Alarm::Refused, format!("a claim cannot be sent: {cause}"))));
         alarms
+    }
+
+    /// For a close with outputs that are not understood.
+    fn close_alarm(&self, id: ChannelId) -> Option<(Alarm, String)> {
+        let case = self.channels.cases.get(&id)?;
+        let is_overdue = self.now >= case.unexplained_since?.max(self.roster.awake_since()) + TRUST_PATIENCE;
+        let (alarm, verdict) = match case.read_against {
+            Vetting::TrustedMajority => (Alarm::Unexplained(id), "matches no known state in full"),
+            // With more history on its way, an explanation may be too.
+            _ if is_overdue && case.evidence(self.channels.index.get(id)?) == Vetting::AnyMajority => {
+                (Alarm::Unchecked(id), "cannot be explained without three trusted replicas")
+            }
+            _ => return None,
+        };
+        Some((alarm, format!("channel {id} was closed by {}, which {verdict}", case.spend.txid)))
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bitcoin::{Transaction, TxIn, Txid};
 use bitcoind::RejectionKind;
 use claims::{Command, Effects, Report, SimulatedNode, Task};
-use quorum::{Address, Notice};
+use quorum::{Address, Event, Notice, Spender};
 
 use super::funding;
 use crate::{dice::ms, faults::Moment, host::Local, world::World};
@@ -128,7 +128,24 @@ impl World {
                 self.record.path(true, "a preimage is read from the chain");
                 self.oracle.preimage_shown(preimage);
             }
+            Command::Publish(ref event) => {
+                note!(self.record, "r{index} publishes {event:?}");
+                require!(self.record, !self.is_false(event), "no false alarm", "replica {index}: {event:?}");
+            }
             _ => {}
+        }
+    }
+
+    /// No run leaks the seed or has a node that refuses a call, and a wallet of split coins is ample.
+    fn is_false(&self, event: &Event) -> bool {
+        const NEVER: [&str; 4] = ["no known state", "cannot look up", "cannot scan", "cannot be sent"];
+        let is_split = self.chain.as_ref().is_some_and(|on_chain| !on_chain.plan.lump_sum);
+        match event {
+            Event::FundingSpent { by, .. } => *by == Spender::Unknown,
+            Event::Alarm { text, .. } => {
+                NEVER.iter().any(|words| text.contains(words)) || (is_split && text.contains("for fee coins"))
+            }
+            _ => false,
         }
     }
 

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use channel::{ChannelId, HistoryRow};
 use quorum::{Action, Address, Condition, History, Image, Message, Replica, Time};
@@ -14,6 +15,9 @@ use super::Sent;
 use super::moving::{Move, MovingNode};
 
 type Flying = VecDeque<(Address, Address, Message)>;
+
+/// When it ends, the history that can then be read, and what waited for it.
+type Flush = (Time, Vec<(ChannelId, HistoryRow)>, Vec<Action>);
 
 #[derive(Clone, Default)]
 pub struct Disk {
@@ -39,6 +43,9 @@ pub struct Machine {
     pub is_slow: bool,
     pub next_move: Cell<Option<Move>>,
     pub writes: usize,
+    /// How long its disk takes over a write.
+    pub flush_time: Duration,
+    flushes: VecDeque<Flush>,
 }
 
 fn page<'a>(rows: impl Iterator<Item = &'a HistoryRow>, mut max_htlcs: usize) -> Vec<HistoryRow> {
@@ -78,10 +85,13 @@ impl Machine {
             is_slow: false,
             next_move: Cell::default(),
             writes: 0,
+            flush_time: Duration::ZERO,
+            flushes: VecDeque::new(),
         }
     }
 
     pub(super) fn start(&mut self, condition: Condition, random_seed: u64, now: Time) {
+        assert!(self.flushes.is_empty(), "a crash during a flush is not modelled");
         let mut engine = Engine::new(self.index, &self.signer, now);
         self.disk.image.channels.values().for_each(|record| engine.changed(record.clone()));
         let (signer, image) = (self.signer.clone(), self.disk.image.clone());
@@ -125,19 +135,27 @@ impl Machine {
         let Some((replica, engine, _)) = &mut self.running else { return };
         loop {
             let effects = replica.take_effects();
-            if effects.writes.is_empty() && effects.now.is_empty() && effects.after_flush.is_empty() {
-                return;
-            }
+            let (mut actions, mut rows) = (effects.now, Vec::new());
+            let has_writes = !effects.writes.is_empty();
             for write in effects.writes {
                 self.writes += 1;
                 let write = self.disk.image.apply(write.change);
                 let Some(record) = write.channel else { continue };
-                self.disk
-                    .history
-                    .extend(write.history.into_iter().map(|row| ((record.id, row.number, row.seq), row)));
+                rows.extend(write.history.into_iter().map(|row| (record.id, row)));
                 engine.changed(record);
             }
-            for action in effects.now.into_iter().chain(effects.after_flush) {
+            if has_writes || !effects.after_flush.is_empty() {
+                let end = if has_writes { now + self.flush_time } else { now };
+                self.flushes.push_back((end, rows, effects.after_flush));
+            }
+            while let Some((_, rows, waiting)) = self.flushes.pop_front_if(|(end, ..)| *end <= now) {
+                self.disk.history.extend(rows.into_iter().map(|(id, row)| ((id, row.number, row.seq), row)));
+                actions.extend(waiting);
+            }
+            if !has_writes && actions.is_empty() {
+                return;
+            }
+            for action in actions {
                 let (send, outcome) = match action {
                     Action::Send(to, message) => (Some((to, message)), None),
                     Action::Run(job) => job.run(&self.signer, &self.disk),
