@@ -3,10 +3,10 @@
 import math
 
 from audit.findings import Findings, Promise
+from audit.htlcs import htlc_due
 from audit.record import FundingSpend, Record, Submission
 from audit.timeline import MAJORITY
 from audit.transaction import Transaction
-from audit.updates import htlc_due
 
 # A transaction that a majority decided may leave this long after the majority was lost, pauses aside.
 IN_FLIGHT_MS = 5000.0
@@ -37,7 +37,7 @@ def check(record: Record, findings: Findings) -> None:
             same = commitments.setdefault(spend.ch, tx.txid) == tx.txid
             findings.holds(Promise.ONE_STATE, same, "channel", spend.ch, "has a second commitment", tx.txid)
             _commitment(record, submission, spend, findings)
-            cause = _close_ordered(record, spend.ch, submission.t)
+            cause = close_ordered(record, spend.ch, submission.t)
             if is_first:
                 findings.holds(Promise.NOT_NEEDLESS, cause <= submission.t, "channel", spend.ch, submission.t)
                 _not_forced_early(record, spend.ch, submission.t, findings)
@@ -71,7 +71,7 @@ def _commitment(record: Record, submission: Submission, spend: FundingSpend, fin
     findings.holds(Promise.ONE_STATE, known, *evidence, "with", saved, "saved and", reads, "read back")
 
 
-def _close_ordered(record: Record, ch: int, t: float) -> float:
+def close_ordered(record: Record, ch: int, t: float) -> float:
     """The earliest time at which anything can have called for our commitment."""
     if htlc_due(record, ch, t):
         return -math.inf

@@ -4,7 +4,7 @@ import argparse
 from collections import Counter
 from pathlib import Path
 
-from audit import broadcasts, deadlines, updates
+from audit import alarms, broadcasts, deadlines, updates
 from audit.findings import Findings, Promise
 from audit.record import Record, read_lines
 
@@ -14,6 +14,7 @@ def judge(folder: Path, trace: Path | None = None) -> Findings:
     updates.check(record, findings)
     broadcasts.check(record, findings)
     deadlines.check(record, findings)
+    alarms.check(record, folder, findings)
     if trace:
         offered = Counter(event["ch"] for event in read_lines(trace) if event.get("op") == "update")
         for ch, count in offered.items():

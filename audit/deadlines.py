@@ -6,10 +6,10 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from audit.findings import Findings, Promise
+from audit.htlcs import OFFERED_GRACE
 from audit.record import Block, Line, Record
 from audit.timeline import Phase
 from audit.transaction import Outpoint, Transaction, is_balance_script
-from audit.updates import OFFERED_GRACE
 
 PENALTY_BLOCKS = 3
 CLOSE_BLOCKS = 6

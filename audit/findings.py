@@ -22,6 +22,7 @@ class Promise(Enum):
     PAID = "our money goes to the operator"
     BUDGET = "a penalty pays no more than its budget"
     CARRIED_OUT = "a channel that was reported closing is closed"
+    ALARMS = "an alarm about an unknown close or fee coins is true"
     ONE_WRITER = "an earlier writer gets nothing for an update sent after a later one connected"
     ONE_VERSION = "a stale or second node gets nothing for a number that is behind"
     REFUSED = "a refused request changed nothing"

@@ -8,6 +8,8 @@ from audit.generate import Event
 
 STEP_MS = 400
 BLOCK_MS = 1000
+CROWD = 3000
+EXPIRY = 8
 
 
 def do(op: str, **fields: object) -> Event:
@@ -22,8 +24,25 @@ def each(op: str, *replicas: int) -> list[Event]:
     return [do(op, replica=replica) for replica in replicas]
 
 
+def after(ms: float, *events: Event) -> list[Event]:
+    """Each of them comes this long after the event before it."""
+    return [event | {"after_ms": ms} for event in events]
+
+
 def at_once(*events: Event) -> list[Event]:
-    return [event | {"at_once": True} for event in events]
+    return after(0, *events)
+
+
+def tails(*then: Event, updates: int = 1, amid: Event | None = None) -> list[Event]:
+    """A crowd of channels lose their HTLCs within a second, and stay idle while blocks pass the expiry.
+
+    A second update carries the revocation, so that the record proves it saved even if the client is gone.
+    """
+    events = after(1 / 3, *(update(ch, expiry=EXPIRY) for ch in range(CROWD)))
+    for ch in range(CROWD):
+        events += after(1 / 3 if ch else 1500, update(ch, 0)) + at_once(*[update(ch, 0)] * (updates - 1))
+        events += at_once(amid) if amid and ch % 141 == 140 else []
+    return [*events, *then, *after(5000, MINE), *after(STEP_MS, *[MINE] * (EXPIRY + 9))]
 
 
 MINE = do("mine")
@@ -32,8 +51,12 @@ WARM = at_once(*(update(ch) for _ in range(3) for ch in range(4)))
 CHEAT = do("cheat", ch=0, back=1, second_stage=True)
 CLOSE = do("close", chs=[1])
 ENDINGS = [CHEAT, CLOSE, *BLOCKS]
+RESTART = do("restart_client")
+CUT_CLIENT = do("partition", sides=[["client"], [0, 1, 2, 3, 4]])
+BLACKOUT = at_once(*each("power_off", 0, 1, 2, 3, 4)) + after(100, *each("start", 0, 1, 2, 3, 4))
 
-# Each is played over four channels, but for those whose name begins with "none".
+# The channels that a trace starts with, by the first word of its name, if not four.
+CHANNELS = {"none": 0, "tails": CROWD}
 TRACES: dict[str, list[Event]] = {
     "empty": [],
     "none": [MINE],
@@ -83,11 +106,11 @@ TRACES: dict[str, list[Event]] = {
         *at_once(*WARM, *[*each("kill", 0, 1, 2), *each("start", 0, 1, 2)] * 3, *WARM),
         *ENDINGS,
     ],
-    "client-restarts": [*at_once(*WARM, *[do("restart_client")] * 5, *WARM), *ENDINGS],
+    "client-restarts": [*at_once(*WARM, *[RESTART] * 5, *WARM), *ENDINGS],
     "client-alone": [
-        do("partition", sides=[["client"], [0, 1, 2, 3, 4]]),
+        CUT_CLIENT,
         *WARM,
-        do("restart_client"),
+        RESTART,
         CLOSE,
         do("heal"),
         MINE,
@@ -118,14 +141,25 @@ TRACES: dict[str, list[Event]] = {
         *each("start", 3, 4),
         *BLOCKS,
     ],
+    "tails-restarts": tails(amid=RESTART),
+    "tails-restarts-blackout": tails(*BLACKOUT, amid=RESTART),
+    "tails-restarts-cut": tails(*after(5000, CUT_CLIENT), amid=RESTART),
+    "tails-restarts-swap": [
+        *each("kill", 0, 1),
+        *tails(*after(1000, *each("start", 0, 1), *each("kill", 3, 4)), amid=RESTART),
+    ],
+    "tails-blackout": tails(*BLACKOUT),
+    "tails-cut": tails(*at_once(CUT_CLIENT), updates=2),
+    "tails-cut-blackout": tails(*at_once(CUT_CLIENT), *BLACKOUT, updates=2),
 }
 
 
 def lines(name: str) -> list[Event]:
-    timed, t = [{"trace": 1, "channels": 0 if name.startswith("none") else 4, "seed": 2**64 - 1}], 0
+    timed: list[Event] = [{"trace": 1, "channels": CHANNELS.get(name.split("-")[0], 4), "seed": 2**64 - 1}]
+    t = 0
     for event in map(dict, TRACES[name]):
-        t += 0 if event.pop("at_once", False) else BLOCK_MS if event["op"] == "mine" else STEP_MS
-        timed.append({"t": t} | event)
+        t += event.pop("after_ms", BLOCK_MS if event["op"] == "mine" else STEP_MS)
+        timed.append({"t": round(t, 3)} | event)
     return timed
 
 

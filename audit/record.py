@@ -5,11 +5,11 @@ from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
-from itertools import accumulate
+from itertools import accumulate, pairwise
 from pathlib import Path
 from typing import Any
 
-from audit.timeline import Timeline
+from audit.timeline import Phase, Timeline
 from audit.transaction import Outpoint, Transaction, decode
 
 Line = dict[str, Any]
@@ -19,6 +19,11 @@ HTLC_SCRIPT_START = b"\x76\xa9\x14"
 def read_lines(path: Path) -> Iterator[Line]:
     with path.open(encoding="utf-8-sig") as file:
         yield from (json.loads(line) for line in file if line.strip())
+
+
+def _outpoint(text: str) -> Outpoint:
+    txid, vout = text.split(":")
+    return txid, int(vout)
 
 
 @dataclass(frozen=True, slots=True)
@@ -49,8 +54,7 @@ class Record:
     def __init__(self, folder: Path) -> None:
         self.funding: dict[Outpoint, tuple[int, int]] = {}
         for line in read_lines(folder / "channels.jsonl"):
-            txid, vout = line["funding"].split(":")
-            self.funding[txid, int(vout)] = (line["ch"], line["obscure"])
+            self.funding[_outpoint(line["funding"])] = (line["ch"], line["obscure"])
 
         self.requests: dict[int, list[Line]] = defaultdict(list)
         for line in read_lines(folder / "client.jsonl"):
@@ -69,13 +73,20 @@ class Record:
         self.faults = list(read_lines(folder / "faults.jsonl"))
         self.at_best = Timeline(self.faults, hopeful=True)
         self.at_worst = Timeline(self.faults, hopeful=False)
+        restarts = sorted(fault["t"] for fault in self.faults if fault["op"] == "restart_client")
+        # The stretches in which one writer had a trusted majority.
+        self.writer_spells = [
+            spell
+            for start, end in self.at_worst.spells(Phase.can_save)
+            for spell in pairwise([start, *(t for t in restarts if start < t < end), end])
+        ]
 
         # These two files go beyond the trace format, and the checks that need them are skipped without.
         run, coins = folder / "run.json", folder / "coins.jsonl"
         self.run: Line = json.loads(run.read_text()) if run.exists() else {}
         wallet = list(read_lines(coins)) if coins.exists() else []
         self.fee_scripts = {coin["script"] for coin in wallet}
-        self._fee_coins: dict[str, int] = {coin["outpoint"]: coin["sat"] for coin in wallet}
+        self.fee_coins: dict[Outpoint, int] = {_outpoint(coin["outpoint"]): coin["sat"] for coin in wallet}
 
     def _read_chain(self, path: Path) -> None:
         decoded: dict[str, Transaction] = {}
@@ -108,7 +119,7 @@ class Record:
         txid, vout = outpoint
         if txid in self.transactions:
             return self.transactions[txid].outputs[vout].sat
-        return self._fee_coins.get(f"{txid}:{vout}")
+        return self.fee_coins.get(outpoint)
 
     def height_at(self, t: float) -> int:
         """The greatest that the chain had reached by then."""

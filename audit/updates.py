@@ -5,16 +5,13 @@ from collections import Counter
 from itertools import pairwise
 
 from audit.findings import Findings, Promise
+from audit.htlcs import htlc_due
 from audit.record import Line, Record
 from audit.timeline import CLIENT, MAJORITY, Phase
 from audit.transaction import child_secret, parent_secret_number
 
 # Work that a connected majority left standing this long at the end of a run counts as lost.
 PATIENCE_MS = 5000.0
-# Updates may still settle an HTLC for this long after it has led a replica to close the channel.
-RACE_MS = 3000.0
-# An HTLC calls for a close this many blocks after its expiry if we offered it, and before if we received it.
-OFFERED_GRACE, RECEIVED_LEAD = 2, 18
 
 
 def check(record: Record, findings: Findings) -> None:
@@ -115,23 +112,3 @@ def _longest_stall(record: Record) -> tuple[float, int, float]:
         for start, end in spells
     )
     return max(stalls, default=(0, 0, 0))
-
-
-def htlc_due(record: Record, ch: int, t: float) -> bool:
-    """Whether an HTLC can have called for the channel to be closed by `t`.
-
-    Without `stake` the record cannot say no.
-    """
-    sent = [line for line in record.updates(ch) if "stake" in line or line["result"] == "saved"]
-    saved = [line["done"] for line in sent if line["result"] == "saved" and line["done"] <= t]
-    for index, line in enumerate(sent[: len(saved) + 1]):
-        # Their commitment stands until it is revoked, at the latest by the second update after it.
-        revoked = saved[index + 2] if index + 2 < len(saved) else t
-        if saved and revoked < saved[-1] - RACE_MS:
-            continue
-        height = record.height_at(revoked)
-        stake = line.get("stake", {"offered_expiry": 0})
-        offered, received = (stake.get(key, math.inf) for key in ("offered_expiry", "received_expiry"))
-        if min(offered + OFFERED_GRACE, received - RECEIVED_LEAD) <= height:
-            return True
-    return False

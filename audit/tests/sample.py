@@ -6,6 +6,7 @@ Channel 0 is closed by the operator, channel 1 is cheated on, and channel 2 stay
 import hashlib
 import json
 import struct
+from datetime import UTC, datetime
 from pathlib import Path
 
 from audit.check import judge
@@ -16,6 +17,7 @@ from audit.transaction import Outpoint, decode
 STATES = 4
 OBSCURE = 0x2BB038521914
 SWEEP = b"\x00\x14" + bytes(20)
+WALLET = b"\x00\x14" + bytes([1]) * 20
 LOCKED = b"\x00\x20" + bytes(32)
 TO_LOCAL = b"\x63\x21"
 
@@ -79,6 +81,8 @@ class Sample:
             {"op": "read", "ch": 2, "t": 20_000, "done": 20_001, "result": "found", "state": STATES},
         ]
         self.faults: list[Line] = []
+        self.fee_coins = 10
+        self.alarms: list[tuple[float, str]] = []
         self.submitted = [(1010, "replica0", OURS), (1010, "counterparty", CHEAT)]
         self.submitted += [(2010, "replica1", PENALTY), (2010, "replica1", OUR_SWEEP)]
         self.blocks: dict[float, list[str] | None] = {2000: [OURS, CHEAT], 3000: [PENALTY, OUR_SWEEP]}
@@ -103,10 +107,21 @@ class Sample:
             lines.append({"event": event, "t": t, "height": height, "txids": [*map(txid, raws or [])]})
         return sorted(lines, key=lambda line: line["t"])
 
+    def _write_logs(self, folder: Path) -> None:
+        (folder / "player.json").write_text(json.dumps({"start_unix_ms": 0}))
+        (folder / "logs").mkdir()
+        stamped = ((datetime.fromtimestamp(t / 1000, UTC), text) for t, text in self.alarms)
+        log = "".join(f"{at:%Y-%m-%dT%H:%M:%S.%f}Z  WARN {text}\n" for at, text in stamped)
+        for replica in range(5):
+            (folder / "logs" / f"replica{replica}.log").write_text(log if replica == 3 else "")
+
     def broken(self, folder: Path) -> set[Promise]:
         channels = [{"ch": ch, "funding": f"{ch:064x}:0", "obscure": OBSCURE} for ch in range(3)]
         files = {"channels": channels, "client": self.client, "chain": self._chain(), "faults": self.faults}
+        coin: Line = {"sat": 250_000, "script": WALLET.hex()}
+        files["coins"] = [coin | {"outpoint": f"{'f' * 64}:{vout}"} for vout in range(self.fee_coins)]
         for name, lines in files.items():
             (folder / f"{name}.jsonl").write_text("\n".join(map(json.dumps, lines)))
         (folder / "run.json").write_text(json.dumps({"sweep_script": SWEEP.hex(), "settled": True}))
+        self._write_logs(folder)
         return set(judge(folder).broken)

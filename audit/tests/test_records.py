@@ -8,7 +8,18 @@ import pytest
 from audit.findings import Promise
 from audit.generate import Shape, generate
 from audit.record import HTLC_SCRIPT_START
-from audit.tests.sample import CHEAT, LOCKED, OUR_SWEEP, OURS, PENALTY, Sample, commitment, secret, spend
+from audit.tests.sample import (
+    CHEAT,
+    LOCKED,
+    OUR_SWEEP,
+    OURS,
+    PENALTY,
+    Sample,
+    commitment,
+    secret,
+    spend,
+    txid,
+)
 
 Change = Callable[[Sample], None]
 CASES: list[tuple[Change, set[Promise]]] = []
@@ -130,10 +141,67 @@ def a_close_for_nothing(run: Sample) -> None:
     run.submitted.append((2500, "replica3", commitment(2, 4)))
 
 
-@breaks()
-def a_close_for_an_htlc_that_is_due(run: Sample) -> None:
+@breaks(Promise.NOT_NEEDLESS)
+def a_close_for_an_htlc_whose_preimage_we_lack(run: Sample) -> None:
     a_close_for_nothing(run)
     run.update(2, 4)["stake"]["received_expiry"] = 219
+
+
+def _closed_at_expiry(run: Sample, state: int, expiry: int = 202) -> None:
+    """That state of channel 2 has an HTLC of ours, which by default falls due at 5000."""
+    run.update(2, state)["stake"]["offered_expiry"] = expiry
+    ours = commitment(2, 4)
+    run.submitted += [(5010, "replica3", ours), (6010, "replica3", spend(ours, 4))]
+    run.blocks |= {6000: [ours], 7000: [spend(ours, 4)]}
+
+
+@breaks()
+def a_close_for_an_htlc_that_is_due(run: Sample) -> None:
+    _closed_at_expiry(run, state=4)
+
+
+@breaks(Promise.NOT_NEEDLESS)
+def a_close_for_an_htlc_that_the_last_update_removed(run: Sample) -> None:
+    _closed_at_expiry(run, state=3)
+
+
+@breaks()
+def a_close_for_an_htlc_that_fell_due_just_after_its_removal(run: Sample) -> None:
+    _closed_at_expiry(run, state=3, expiry=199)
+
+
+def _client_cut_off(run: Sample) -> None:
+    run.faults.append({"t": 410, "op": "partition", "sides": [["client"], [0, 1, 2, 3, 4]]})
+
+
+@breaks()
+def a_close_for_a_removed_htlc_whose_revocation_may_be_unsaved(run: Sample) -> None:
+    a_close_for_an_htlc_that_the_last_update_removed(run)
+    _client_cut_off(run)
+
+
+@breaks(Promise.NOT_NEEDLESS)
+def a_close_for_a_removed_htlc_after_the_client_came_back(run: Sample) -> None:
+    a_close_for_a_removed_htlc_whose_revocation_may_be_unsaved(run)
+    run.faults.append({"t": 2500, "op": "heal"})
+
+
+@breaks(Promise.NOT_NEEDLESS)
+def a_close_for_a_removed_htlc_whose_revocation_an_update_carried(run: Sample) -> None:
+    _closed_at_expiry(run, state=2)
+    _client_cut_off(run)
+
+
+@breaks(Promise.NOT_NEEDLESS)
+def a_close_for_a_removed_htlc_well_after_restarts(run: Sample) -> None:
+    a_close_for_an_htlc_that_the_last_update_removed(run)
+    run.faults += [{"t": t, "op": "restart_client"} for t in range(403, 1400, 47)]
+
+
+@breaks()
+def a_close_for_a_removed_htlc_amid_restarts(run: Sample) -> None:
+    a_close_for_an_htlc_that_the_last_update_removed(run)
+    run.faults += [{"t": t, "op": "restart_client"} for t in range(403, 5000, 47)]
 
 
 @breaks(Promise.CLOSED)
@@ -260,6 +328,48 @@ def a_claim_that_pays_a_stranger(run: Sample) -> None:
 @breaks(Promise.PAID)
 def our_balance_left_behind(run: Sample) -> None:
     run.blocks[3000] = [PENALTY]
+
+
+def _unknown_close(run: Sample, raw: str) -> None:
+    run.alarms.append((2005, f"channel 9d35 was closed by {txid(raw)}, which matches no known state in full"))
+
+
+@breaks(Promise.ALARMS)
+def a_cheat_called_unknown(run: Sample) -> None:
+    _unknown_close(run, CHEAT)
+
+
+@breaks(Promise.ALARMS)
+def our_own_close_called_unknown(run: Sample) -> None:
+    _unknown_close(run, OURS)
+
+
+@breaks()
+def a_strangers_close_called_unknown(run: Sample) -> None:
+    _unknown_close(run, commitment(2, 77))
+
+
+@breaks(Promise.ALARMS)
+def a_call_for_fee_coins_with_plenty(run: Sample) -> None:
+    run.alarms.append((1500, "1 claims are waiting for fee coins: add to the fee wallet"))
+
+
+@breaks()
+def a_call_for_fee_coins_with_none(run: Sample) -> None:
+    a_call_for_fee_coins_with_plenty(run)
+    run.fee_coins = 0
+
+
+@breaks()
+def a_call_for_fee_coins_for_many_htlcs(run: Sample) -> None:
+    a_call_for_fee_coins_with_plenty(run)
+    run.update(0, 4)["stake"]["htlcs"] = 966
+
+
+@breaks(Promise.ALARMS)
+def a_call_for_fee_coins_long_after_the_last_claim(run: Sample) -> None:
+    run.alarms.append((9500, "1 claims are waiting for fee coins: add to the fee wallet"))
+    run.fee_coins = 0
 
 
 @pytest.mark.parametrize(("change", "expected"), CASES, ids=[change.__name__ for change, _ in CASES])
