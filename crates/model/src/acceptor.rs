@@ -64,11 +64,11 @@ impl Acceptor {
     }
 
     /// The tail that it tells a look that it accepts, valid or not.
-    pub fn accepted(&self, rules: Rules) -> Option<Tail> {
-        self.record.tail.filter(|tail| {
-            (tail.stamp.epoch() == self.promised || !rules.hold(Rule::LookHeedsPromise))
-                && (self.record.ballot == 0 || !rules.hold(Rule::LookHeedsSeal))
-        })
+    pub fn accept_tail_again(&mut self, rules: Rules) -> Option<Tail> {
+        let tail =
+            self.record.tail.filter(|_| self.record.ballot == 0 || !rules.hold(Rule::LookHeedsSeal))?;
+        self.promised = self.promised.max(tail.stamp.epoch());
+        (tail.stamp.epoch() == self.promised || !rules.hold(Rule::LookHeedsPromise)).then_some(tail)
     }
 
     /// Checks the tail, and drops it if it is invalid.

@@ -136,14 +136,14 @@ impl Focus {
             Focus::Retries => Bounds { updates: 3, attempts: 4, invalid: 2, copies: 2, retries: 1, ..small },
             Focus::Freezes => Bounds { updates: 2, attempts: 2, ballots: 3, ..small },
             Focus::Openings => Bounds { epochs: 2, invalid: 1, copies: 2, ..small },
-            Focus::Looks => Bounds { attempts: 2, invalid: 1, copies: 3, retries: 1, ..small },
+            Focus::Looks => Bounds { attempts: 2, invalid: 1, copies: 2, retries: 1, ..small },
             Focus::Rejoins => Bounds { restarts: 3, reboots: 3, ..small },
             Focus::LateFetches => Bounds { copies: 1, restarts: 2, reboots: 1, ..small },
             Focus::RejoinAndWriters => Bounds { updates: 2, attempts: 2, restarts: 2, reboots: 1, ..small },
             Focus::RejoinAndFreezes => Bounds { copies: 1, restarts: 2, reboots: 1, ..small },
             Focus::RejoinAndRivalFreezes => Bounds { updates: 1, copies: 1, reboots: 1, ..small },
             Focus::RejoinAndOpenings => Bounds { ballots: 2, copies: 1, ..small },
-            Focus::RejoinAndLooks => Bounds { copies: 2, restarts: 2, ..small },
+            Focus::RejoinAndLooks => Bounds { copies: 2, reboots: 1, ..small },
             Focus::Mixed => Bounds { attempts: 1, invalid: 1, restarts: 1, reboots: 1, retries: 0, ..small },
         }
     }

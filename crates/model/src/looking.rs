@@ -9,11 +9,8 @@ impl Steps<'_> {
     pub fn look_steps(&mut self) {
         let (asker, rules) = (Asker::Look, self.rules);
         self.deliver(|steps, mut next, replica, vector| {
-            let acceptor = &mut next.replicas[replica].acceptor;
-            // The takeover, which the model leaves out, may have raised its promise to the tail's epoch.
-            acceptor.promised =
-                acceptor.promised.max(acceptor.record.tail.map_or(0, |tail| tail.stamp.epoch()));
-            let Some(tail) = acceptor.accepted(rules).filter(|tail| tail.passes_check()) else { return };
+            let accepted = next.replicas[replica].acceptor.accept_tail_again(rules);
+            let Some(tail) = accepted.filter(|tail| tail.passes_check()) else { return };
             let is_another = next.poll(asker).view.record.tail.is_some_and(|counted| counted != tail);
             if is_another || !next.is_wanted(asker, replica, vector, rules) {
                 return;

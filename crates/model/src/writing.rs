@@ -82,9 +82,11 @@ impl Steps<'_> {
             let next = with_stage(Stage::Ready(ended.before(update)));
             self.emit(next, format_args!("writer {epoch} is refused {update:?}"));
         }
-        // The real writer gives up only on a frozen channel. Nothing but a look depends on that.
-        let may_give_up =
-            ended.frozen.is_some() || self.bounds.looks == 0 || !self.rules.hold(Rule::KeepUntilSaved);
+        // The real writer gives up a valid update only on a frozen channel. Nothing but a look depends on that.
+        let may_give_up = ended.frozen.is_some()
+            || !update.is_valid()
+            || self.bounds.looks == 0
+            || !self.rules.hold(Rule::KeepUntilSaved);
         if has_attempts && may_give_up && ended.used.retries < self.bounds.retries {
             let mut next = with_stage(Stage::Reading);
             next.used.retries += 1;

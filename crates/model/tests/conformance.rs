@@ -52,7 +52,7 @@ fn model(acceptor: &mut Acceptor, input: Input) -> Output {
         }
         Input::Settle(update) => acceptor.settle(update, rules),
         Input::Judge => acceptor.judge(),
-        Input::Look => output = acceptor.accepted(rules).map(|tail| Output::Accepts(tail.stamp)),
+        Input::Look => output = acceptor.accept_tail_again(rules).map(|tail| Output::Accepts(tail.stamp)),
         Input::Seal { ballot } => output = acceptor.seal(ballot, rules).map(shown),
         Input::Choose { ballot, update } => {
             output = acceptor.choose(ballot, update, rules).then_some(Output::Vote)

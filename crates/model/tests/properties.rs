@@ -1,7 +1,7 @@
 //! Every property holds at small bounds, and fails as soon as any one rule is dropped.
 
 use clap::ValueEnum;
-use quorumwatch_model::{Focus, Property, Rule, Rules, explore};
+use quorumwatch_model::{Bounds, Focus, Property, Rule, Rules, explore};
 
 #[test]
 fn every_property_holds_in_every_focus() {
@@ -12,6 +12,13 @@ fn every_property_holds_in_every_focus() {
         }
         assert!(outcome.complete > 0, "{focus:?} never finishes its work");
     }
+}
+
+#[test]
+fn a_writer_may_retry_beside_looks() {
+    let bounds = Bounds { invalid: 1, ..Rule::KeepUntilSaved.needed_within() };
+    let outcome = explore(&bounds, Rules::default());
+    assert!(outcome.violation.is_none() && outcome.complete > 0);
 }
 
 #[test]

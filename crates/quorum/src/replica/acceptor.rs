@@ -63,12 +63,12 @@ pub(super) fn settle(core: &mut Core, id: ChannelId, receipt: &Receipt) {
     }
 }
 
-/// The stamp of a tail that [`accept`] would accept again. A tail that was copied under a higher promise, or
-/// after a seal, is no acceptance: a rival may have been told that it was not there.
-pub(super) fn accepted_stamp(core: &Core, id: ChannelId) -> Option<Stamp> {
+/// Takes the tail as [`accept`] would if it came again, and gives its stamp. A tail that was copied under a
+/// higher promise, or after a seal, is no acceptance: a rival may have been told that it was not there.
+pub(super) fn accept_tail_again(core: &mut Core, id: ChannelId) -> Option<Stamp> {
     let record =
         core.image.channels.get(&id).filter(|record| core.trusted.channel(id) && !record.is_closing());
-    Some(record?.tail.as_ref()?.stamp).filter(|stamp| stamp.epoch == core.image.meta.promised)
+    Some(record?.tail.as_ref()?.stamp).filter(|stamp| raise_promise(core, stamp.epoch))
 }
 
 /// The writer's word is only a hint: the tail is dropped if it fails its check here too.

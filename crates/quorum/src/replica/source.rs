@@ -36,7 +36,7 @@ pub(super) fn look(core: &mut Core, reply: ReplyTo, have: Have, trusted_only: bo
 }
 
 pub(super) fn record(core: &mut Core, reply: ReplyTo, have: Have) {
-    let accepts = acceptor::accepted_stamp(core, have.summary.id);
+    let accepts = acceptor::accept_tail_again(core, have.summary.id);
     match export(core, &have) {
         Some(export) => core.work(reply, Work::Record { export, accepts }),
         None => core.answer(reply, Answer::Record { copy: None, accepts }),

@@ -6,8 +6,8 @@ use channel::ChannelId;
 
 use crate::Channel;
 
-/// More than a writer has in flight at 3,000 updates a second, and few enough to hold up none.
-const PAGE: usize = 64;
+/// A writer that died with a full window leaves four pages, which the next asks for within a second.
+const PAGE: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Unsettled {

@@ -44,7 +44,7 @@ fn a_look_settles(bench: &mut Bench, trusted_only: bool) -> bool {
 #[test]
 fn a_new_writer_settles_every_tail_that_holds_up_a_deadline_without_being_asked() {
     let mut bench = Bench::new();
-    let ids = Vec::from_iter((100..300).map(ChannelId));
+    let ids = Vec::from_iter((100..1124).map(ChannelId));
     ids.iter().for_each(|id| bench.open(*id));
     let steps = Vec::from_iter(ids.iter().map(|id| (*id, removal(&mut bench, *id))));
     steps.into_iter().for_each(|(id, step)| drop(bench.save(0, id, step).unwrap()));
@@ -109,6 +109,18 @@ fn a_look_settles_a_tail_that_three_accept_unless_it_is_invalid() {
         assert_eq!(tails(&bench, A), 5);
         assert_eq!(a_look_settles(&mut bench, true), valid);
     }
+}
+
+#[test]
+fn a_replica_that_missed_the_takeover_does_not_keep_a_look_from_settling() {
+    let mut bench = Bench::new();
+    let step = removal(&mut bench, A);
+    bench.connect_only(&[1, 2, 3]);
+    let new = bench.new_writer();
+    bench.save(new, A, step).unwrap();
+    cut_off_writers(&mut bench);
+    bench.wait_until(|bench| tails(bench, A) == 5);
+    assert!(a_look_settles(&mut bench, true));
 }
 
 #[test]
