@@ -51,11 +51,20 @@ def check(record: Record, findings: Findings) -> None:
             cause = max((first_confirmed.get(txid, -math.inf) for txid in theirs), default=-math.inf)
         if cause > submission.t:
             cause = -math.inf
-        since = max(cause, record.at_best.running_back(submission.replica, submission.t, IN_FLIGHT_MS))
-        answers = record.at_best.answers(submission.replica, since, submission.t, trusted=spend is not None)
-        evidence = ("replica", submission.replica, "sent", tx.txid, "at", submission.t, "with", answers)
-        findings.holds(Promise.MAJORITY_SENDS, answers >= MAJORITY, *evidence, "replicas since", since)
+        _had_majority(record, submission.replica, submission, cause, findings)
     findings.figures["channels whose commitment a replica submitted"] = len(commitments)
+
+
+def _had_majority(
+    record: Record, replica: int, submission: Submission, cause: float, findings: Findings
+) -> None:
+    # The chain stamps a transaction when it arrives, which can be after its sender has stopped.
+    sent = record.at_best.last_alive(replica, submission.t)
+    since = max(cause, record.at_best.running_back(replica, sent, IN_FLIGHT_MS - (submission.t - sent)))
+    is_commitment = record.funding_spend(submission.tx) is not None
+    answers = record.at_best.answers(replica, since, sent, trusted=is_commitment) if since <= sent else 0
+    evidence = ("replica", replica, "sent", submission.tx.txid, "at", submission.t, "with", answers)
+    findings.holds(Promise.MAJORITY_SENDS, answers >= MAJORITY, *evidence, "replicas since", since)
 
 
 def _commitment(record: Record, submission: Submission, spend: FundingSpend, findings: Findings) -> None:

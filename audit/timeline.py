@@ -185,6 +185,14 @@ class Timeline:
             self._answers[key] = len(heard)
         return self._answers[key]
 
+    def last_alive(self, replica: int, t: float) -> float:
+        """`t`, or if the replica had no process then, the last moment at which it had one."""
+        index = self._index(t)
+        while replica in self.phases[index].stopped:
+            t = math.nextafter(self.phases[index].start, -math.inf)
+            index -= 1
+        return t
+
     def running_back(self, replica: int, end: float, length: float) -> float:
         """The time since which this process of the replica has run for `length`, not counting pauses."""
         for phase in reversed(self.phases[: self._index(end) + 1]):

@@ -136,6 +136,30 @@ def a_send_after_a_long_pause(run: Sample) -> None:
     run.fault(8900, "resume", 0)
 
 
+@breaks()
+def a_send_that_arrives_just_after_its_sender_lost_power(run: Sample) -> None:
+    run.fault(8500, "power_off", 0, 1, 2)
+    run.submitted.append((9000, "replica0", OURS))
+
+
+@breaks(Promise.MAJORITY_SENDS)
+def a_send_that_arrives_long_after_its_sender_lost_power(run: Sample) -> None:
+    run.fault(3000, "power_off", 0)
+    run.submitted.append((9000, "replica0", OURS))
+
+
+@breaks(Promise.MAJORITY_SENDS)
+def a_last_send_from_a_minority_that_arrives_as_the_majority_returns(run: Sample) -> None:
+    a_resend_long_after_the_majority_went(run)
+    run.fault(8500, "kill", 0)
+    run.fault(8700, "start", 2, 3, 4)
+
+
+@breaks(Promise.MAJORITY_SENDS)
+def a_penalty_from_a_replica_that_stopped_before_the_cheat(run: Sample) -> None:
+    run.fault(1900, "kill", 1)
+
+
 @breaks(Promise.NOT_NEEDLESS)
 def a_close_for_nothing(run: Sample) -> None:
     run.submitted.append((2500, "replica3", commitment(2, 4)))
