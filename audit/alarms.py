@@ -17,6 +17,9 @@ from audit.timeline import REPLICAS
 
 WARNING = re.compile(r"(\S+Z) +WARN (.*)")
 UNKNOWN_CLOSE = re.compile(r"closed by ([0-9a-f]{64}), which matches no known state")
+UNCHECKED_CLOSE = "cannot be explained without three trusted replicas"
+# A replica waits this long for three trusted ones before it says so.
+TRUST_PATIENCE_MS = 3000.0
 FEE_COINS = "waiting for fee coins"
 # An alarm may rest on what its replica saw this long before, pauses aside.
 STALE_MS = 5000.0
@@ -51,9 +54,18 @@ def check(record: Record, folder: Path, findings: Findings) -> None:
     for alarm in alarms:
         if named := UNKNOWN_CLOSE.search(alarm.text):
             findings.holds(Promise.ALARMS, named[1] not in record.transactions, alarm)
+        elif UNCHECKED_CLOSE in alarm.text:
+            findings.holds(Promise.ALARMS, not _had_trusted_majority(record, alarm), alarm)
     _fee_coins(record, [alarm for alarm in alarms if FEE_COINS in alarm.text], findings)
     kinds = (re.sub(r"\b[0-9a-f]*\d[0-9a-f]*\b", "N", alarm.text.split(":")[0]) for alarm in alarms)
     findings.figures["warnings in the logs"] = dict(Counter(kinds))
+
+
+def _had_trusted_majority(record: Record, alarm: Alarm) -> bool:
+    return all(
+        alarm.replica in phase.running and phase.has_majority(REPLICAS - phase.doubted, also=[alarm.replica])
+        for phase in record.at_worst.during(alarm.t - TRUST_PATIENCE_MS, alarm.t)
+    )
 
 
 def _fee_coins(record: Record, alarms: list[Alarm], findings: Findings) -> None:

@@ -196,6 +196,56 @@ The commit answers the case left open above. It and its test were read, not run.
 The player sends every revocation as a fact too, so the run shows that nothing else broke, and not that the fix works.
 Only the new test shows that: the simulator's `close_due` still looks only at our commitment.
 
+## Two blind spots, closed
+
+The checker passed a close for an HTLC that the last update had removed, and did not read the alarms. It now judges both, and no longer
+takes a received HTLC as a reason to close. Seven odd traces leave crowds of tails.
+
+| trace | needless closes at `b4c4929` | at `7231fb2` and `da3ca87` |
+| --- | --- | --- |
+| `tails-restarts` | 35 | none |
+| the same, then a blackout | 22 | none |
+| the same, then the client cut off | 3 | none |
+| the same with two replicas down, which then change places with two others | 97 | none |
+| a blackout, a cut or both, with no restart | none | none |
+
+The project's checker passed all seven at `b4c4929`. The three without restarts have never failed, so they guard the fix and do not prove
+it: a cut that loses a receipt mostly loses their revocation too, and then the close is right.
+
+Records kept from before the fix to the alarms fail the new rule: `old-disk-cheat` with three unknown closes, and a storm with three calls for
+fee coins while 262 to 393 were to spare. At `da3ca87`, 58 local runs and one on separate machines have no false alarm.
+`old-disk-cheat` now says that it needs three trusted replicas, which is true.
+
+## The runs of `b4c4929` and `da3ca87`
+
+| commit | seed | updates saved | closes | cheats | no majority | longest wait with one | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `b4c4929` | 10501 | 913,199 | 5,475 | 1,949 | 68 s | 3.1 s | passed |
+| `da3ca87` | 10602 | 913,927 | 5,439 | 1,993 | 59 s | 2.7 s | passed, after a fix to this checker |
+
+In the first, the power cuts and partitions came 31 s later than drawn, and two kills were lost to that. Both longest waits fell while the
+backlog of an outage drained.
+
+**This checker first failed the second run**, for four broadcasts by a minority. The project's passed it. They
+reached the chain together, 0.5 s after their sender lost power and 88 ms after that machine had begun to reset its peers' connections. The sender had
+a majority until the cut, and the outputs that they spent were 15 s old. The checker asked who was up when a transaction arrived, and by then a
+second replica was dead and a third paused. It now asks who was up when the sender last ran. That passes these four, and fails three doctored
+records that it used to pass, such as a penalty from a replica that stopped before the cheat. The same record was judged again, as were
+all the others. Before that it had been judged once with no faults in it, by a script's mistake, and both checkers found late closes.
+
+| nothing saved for over 200 ms, with a majority | `b4c4929` | `da3ca87` |
+| --- | --- | --- |
+| The third replica was opening its store | 4, up to 437 ms | 6, up to 458 ms |
+| 5% loss on a link that every majority needed | 1 of 230 ms, as a replica woke on a capped disk | 4, up to 331 ms |
+| One of the three had a capped disk, and the client restarted | | 1 of 290 ms |
+| TCP was still backing off after a partition | | 1 of 215 ms |
+| Cause not known | 2, of 568 and 947 ms | |
+
+Both of the last began under 0.5 s after a restart of the client, with the replicas idle and closes still taking 12 ms. In the first only three
+replicas were up. In the second the network happened to lose what the client sent to its two nearest, so again three were needed. The first
+guess was a timer in the writer, but a local trace with that restart and cut never stood still for 60 ms. One TCP stream that stalled would explain
+both. The second run logged every stuck socket to find out, and had no such gap.
+
 ## The tests, from `4bd93d2` to `b12e5a8`
 
 They were read, not run. No limit, timing, workload, seed or assertion was loosened. `traces/`, the project's verdicts and

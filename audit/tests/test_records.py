@@ -374,6 +374,20 @@ def a_strangers_close_called_unknown(run: Sample) -> None:
 
 
 @breaks(Promise.ALARMS)
+def a_call_for_trusted_replicas_with_five(run: Sample) -> None:
+    text = (
+        f"channel 9d35 was closed by {txid(CHEAT)}, which cannot be explained without three trusted replicas"
+    )
+    run.alarms.append((8000, text))
+
+
+@breaks()
+def a_call_for_trusted_replicas_with_two(run: Sample) -> None:
+    a_call_for_trusted_replicas_with_five(run)
+    run.fault(4500, "kill", 0, 1, 2)
+
+
+@breaks(Promise.ALARMS)
 def a_call_for_fee_coins_with_plenty(run: Sample) -> None:
     run.alarms.append((1500, "1 claims are waiting for fee coins: add to the fee wallet"))
 
