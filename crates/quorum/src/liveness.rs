@@ -5,6 +5,8 @@ use std::time::Duration;
 use crate::{MAJORITY, REPLICAS, Time, replicas};
 
 const PING_EVERY: Duration = Duration::from_millis(50);
+/// A replica that has missed two pings is not waited for.
+pub(crate) const QUIET: Duration = Duration::from_millis(120);
 const SILENT_AFTER: Duration = Duration::from_millis(500);
 
 pub(crate) struct Liveness {
@@ -51,6 +53,11 @@ impl Liveness {
         let mut answered = self.answered;
         answered.sort_unstable();
         answered[REPLICAS - MAJORITY].saturating_sub(self.answered[usize::from(replica)])
+    }
+
+    /// Whether it has missed two pings that a majority answered.
+    pub fn has_stopped(&self, replica: u8) -> bool {
+        self.lag(replica) > QUIET
     }
 
     pub fn is_live(&self, replica: u8, now: Time) -> bool {

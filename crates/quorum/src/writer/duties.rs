@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::link::Link;
-use crate::{REPLICAS, ReplicaSet, Time, job::HEAVY_SIGNATURES, poll::doubled, replicas};
+use crate::{MAJORITY, REPLICAS, ReplicaSet, Time, job::HEAVY_SIGNATURES, poll::doubled, replicas};
 
 const LEAST_PATIENCE: Duration = Duration::from_millis(2);
 const MOST_PATIENCE: Duration = Duration::from_secs(1);
@@ -24,7 +24,10 @@ pub(super) struct Duty {
     /// Those asked who have not declined.
     pub holders: ReplicaSet,
     tried: ReplicaSet,
+    /// When the newest holder was asked.
     since: Time,
+    /// When each was first asked, unless it has declined since.
+    asked_at: [Option<Time>; REPLICAS],
     signatures: usize,
     /// How often every replica has been tried.
     laps: u8,
@@ -36,6 +39,7 @@ impl Duty {
             holders: ReplicaSet::default(),
             tried: ReplicaSet::default(),
             since: Time::ZERO,
+            asked_at: [None; REPLICAS],
             signatures,
             laps: 0,
         }
@@ -64,10 +68,16 @@ impl Roster {
     /// The replica that gets the duty now: one at first, and one more whenever it is late.
     pub fn assign(&mut self, link: &Link, duty: &mut Duty) -> Option<u8> {
         let patience = self.patience(duty);
-        let late = link.now >= duty.since + doubled(patience, duty.laps, MOST_PATIENCE.max(patience));
+        let has_stopped = |replica: u8| link.liveness.has_stopped(replica);
+        // Congestion stretches the patience to seconds, and such duties could fill the window meanwhile.
+        let is_orphan = !duty.holders.is_empty() && duty.holders.iter().all(has_stopped);
+        let late =
+            is_orphan || link.now >= duty.since + doubled(patience, duty.laps, MOST_PATIENCE.max(patience));
         let untried = |tried: ReplicaSet| {
             replicas().filter(move |replica| {
-                !tried.contains(*replica) && link.liveness.is_serving(*replica, link.now)
+                !tried.contains(*replica)
+                    && link.liveness.is_serving(*replica, link.now)
+                    && !has_stopped(*replica)
             })
         };
         let exhausted = untried(duty.tried).next().is_none();
@@ -87,6 +97,7 @@ impl Roster {
         self.load[usize::from(chosen)] += duty.weight();
         duty.holders.insert(chosen);
         duty.tried.insert(chosen);
+        duty.asked_at[usize::from(chosen)].get_or_insert(link.now);
         Some(chosen)
     }
 
@@ -102,15 +113,17 @@ impl Roster {
     pub fn declined(&mut self, duty: &mut Duty, replica: u8, now: Time) {
         if duty.holders.contains(replica) {
             duty.holders.remove(replica);
+            duty.asked_at[usize::from(replica)] = None;
             self.load[usize::from(replica)] -= duty.weight();
             self.benched_until[usize::from(replica)] = now + BENCH;
         }
     }
 
-    pub fn done(&mut self, mut duty: Duty, link: &Link) {
-        if !duty.is_heavy() {
+    pub fn done(&mut self, mut duty: Duty, by: u8, link: &Link) {
+        // Timed from the newest request, late duties would look quick, and so make more of them late.
+        if let Some(asked_at) = duty.asked_at[usize::from(by)].filter(|_| !duty.is_heavy()) {
             // Otherwise quick duties nearby would make every one in another zone look late.
-            let took = link.now.saturating_sub(duty.since).max(link.distances.to_majority());
+            let took = link.now.saturating_sub(asked_at).max(link.distances.to_majority());
             self.usual = (self.usual * 15 + took.min(MOST_PATIENCE)) / 16;
         }
         self.release(&mut duty);
@@ -123,7 +136,11 @@ impl Roster {
     }
 
     fn late_after(&self) -> Duration {
-        (self.usual * LATE_FACTOR).max(LEAST_PATIENCE)
+        // A burst shows in the loads before it does in the average, which a new writer does not have at all.
+        let mut loads = self.load;
+        loads.sort_unstable();
+        let queued = DELAY_PER_DUTY * loads[REPLICAS - MAJORITY] as u32;
+        (self.usual.max(queued) * LATE_FACTOR).max(LEAST_PATIENCE)
     }
 
     /// Lowest for the replica that should answer first.
@@ -180,8 +197,8 @@ mod tests {
         let (mut link, mut roster) = (zones(), Roster::default());
         for _ in 0..100 {
             let mut duty = Duty::new(1);
-            roster.assign(&link, &mut duty);
-            roster.done(duty, &link);
+            let holder = roster.assign(&link, &mut duty).unwrap();
+            roster.done(duty, holder, &link);
         }
         [1, 3].into_iter().for_each(|near| link.liveness.set_serving(near, false));
         let mut duty = Duty::new(1);

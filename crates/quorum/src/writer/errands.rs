@@ -3,13 +3,11 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use super::{Error, GIVE_UP, Reply, Ticket, link::Link};
-use crate::{Answer, REPLICAS, Refusal, ReplicaSet, Request, Time, poll::doubled, turn};
+use crate::{Answer, REPLICAS, Refusal, ReplicaSet, Request, Time, liveness::QUIET, poll::doubled, turn};
 
 /// Enough to order every channel of a large node closed at once.
 const MAX_ERRANDS: usize = 1 << 16;
-/// A replica that has missed two pings is not waited for.
-const QUIET: Duration = Duration::from_millis(120);
-/// Nor, where an update may be waiting for the errand, is one that has fallen this far behind a majority.
+/// Where an update may be waiting for the errand, a replica this far behind a majority is not waited for.
 const LAGGING: Duration = Duration::from_millis(2);
 /// A cold channel's update waits for this many points.
 const POINTS_FOR_AN_UPDATE: u32 = 2;

@@ -12,19 +12,37 @@ use super::{
     call::{Call, Ending},
     link::Link,
 };
-use crate::{Answer, Channel, FactSet, Have, MAX_FACTS, Refusal, Request, Summary, Time, Vector};
+use crate::{
+    Answer, Channel, FactSet, Have, MAJORITY, MAX_FACTS, Refusal, ReplicaSet, Request, Summary, Time, Vector,
+    replicas,
+};
 
 const MAX_PENDING: usize = 16_384;
 /// Checking this many takes one worker about half a millisecond.
 const SETS_PER_BATCH: usize = 32;
 /// A batch that met an objection is broken up after this long, so that one channel cannot hold up the rest.
 const SPLIT_AFTER: Duration = Duration::from_millis(20);
+/// The same while the others may still save it whole. In a backlog they take longer than 20 ms, and a replica
+/// that is rejoining objects to every batch.
+const SPLIT_ANYWAY_AFTER: Duration = Duration::from_millis(500);
 
 struct Query {
     /// One for a read, and one for each set of facts.
     tickets: Vec<Ticket>,
     call: Call,
-    split_at: Option<Time>,
+    objectors: ReplicaSet,
+    first_objection: Option<Time>,
+}
+
+impl Query {
+    fn is_held_up(&self, link: &Link) -> bool {
+        self.first_objection.is_some_and(|at| {
+            let may_agree =
+                |replica: &u8| !self.objectors.contains(*replica) && !link.liveness.has_stopped(*replica);
+            let may_pass = replicas().filter(may_agree).count() >= MAJORITY;
+            link.now >= at + if may_pass { SPLIT_ANYWAY_AFTER } else { SPLIT_AFTER }
+        })
+    }
 }
 
 #[derive(Default)]
@@ -76,7 +94,8 @@ impl Queries {
         let Some(query) = self.queries.get_mut(&id) else { return };
         let objects = matches!(answer, Answer::Doubted | Answer::Refused(Refusal::Invalid(_)));
         if objects && query.tickets.len() > 1 {
-            query.split_at.get_or_insert(link.now + SPLIT_AFTER);
+            query.objectors.insert(from);
+            query.first_objection.get_or_insert(link.now);
         }
         query.call.hear(link, from, vector, answer);
         self.drive(link, id);
@@ -102,11 +121,13 @@ impl Queries {
     fn begin(&mut self, link: &mut Link, tickets: Vec<Ticket>, request: Request) {
         let (id, mut call) = (link.next_id(), Call::new(link, request));
         call.ask(link, id);
-        self.queries.insert(id, Query { tickets, call, split_at: None });
+        self.queries
+            .insert(id, Query { tickets, call, objectors: ReplicaSet::default(), first_objection: None });
     }
 
     fn drive(&mut self, link: &mut Link, id: u64) {
-        let Some(Query { tickets, call, split_at }) = self.queries.get_mut(&id) else { return };
+        let Some(query) = self.queries.get_mut(&id) else { return };
+        let (is_held_up, Query { tickets, call, .. }) = (query.is_held_up(link), query);
         let result = match (call.ending(link), &call.request) {
             (Some(Ending::Agreed), Request::Look { have, .. }) => merge_records(have.summary.id, call),
             (Some(Ending::Agreed), _) => Ok(Reply::FactsSaved),
@@ -115,7 +136,7 @@ impl Queries {
             (Some(Ending::Sealed), _) => Err(Error::Closing),
             (None, Request::Look { .. }) if call.is_hopeless(link) => Err(Refusal::NoMajority.into()),
             (None, _) if call.is_hopeless(link) => Err(Error::Unknown),
-            (None, _) if split_at.is_some_and(|at| at <= link.now) => return self.split(link, id),
+            (None, _) if is_held_up => return self.split(link, id),
             (None, _) => return call.ask(link, id),
         };
         self.pending -= tickets.len();

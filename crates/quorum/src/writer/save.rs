@@ -50,13 +50,13 @@ impl Save {
     pub fn hear(&mut self, link: &Link, roster: &mut Roster, from: u8, vector: &Vector, answer: Answer) {
         match answer {
             Answer::Checked(release) if *vector == link.vector => {
-                self.check.take().into_iter().for_each(|duty| roster.done(duty, link));
+                self.check.take().into_iter().for_each(|duty| roster.done(duty, from, link));
                 self.release = Some((*vector, release));
             }
             Answer::Checked(_) => {}
             Answer::Signed(signatures) => {
                 if let Some(duty) = self.sign.take() {
-                    roster.done(duty, link);
+                    roster.done(duty, from, link);
                     self.signatures = Some(signatures);
                 }
             }

@@ -1,5 +1,6 @@
 //! Chosen orders of events, each played through five replicas and their writers in memory.
 
+mod backlog;
 mod batching;
 mod bench;
 mod closing;

@@ -1,0 +1,105 @@
+//! Replicas whose workers have a long queue. Holding back their answers stands for the time in it.
+
+use channel::ChannelId;
+use quorumwatch_quorum::*;
+
+use crate::bench::*;
+
+fn hold_duties(bench: &mut Bench) {
+    bench.pass_only(|_, _, message| {
+        !matches!(message.body, Body::Answer(Answer::Checked(_) | Answer::Signed(_)))
+    });
+}
+
+fn count_held(bench: &Bench, wanted: fn(&Answer) -> bool) -> usize {
+    let is_wanted = |message: &Message| matches!(&message.body, Body::Answer(answer) if wanted(answer));
+    bench.held.iter().filter(|(_, _, message)| is_wanted(message)).count()
+}
+
+fn open_many(bench: &mut Bench, ids: std::ops::Range<u64>) -> Vec<Ticket> {
+    let open = |channel| {
+        let step = bench.opening(channel);
+        bench.submit(0, Operation::Update { channel, step })
+    };
+    ids.map(ChannelId).map(open).collect()
+}
+
+/// Offers B's revocation for these two channels in one batch.
+fn revoke_twice(bench: &mut Bench, channels: [ChannelId; 2]) -> [Ticket; 2] {
+    let fact = Fact::Revocation(bench.peers[&B].state().revocation_of(0));
+    channels.map(|channel| bench.submit(0, Operation::Facts { channel, facts: vec![fact] }))
+}
+
+#[test]
+fn a_burst_is_not_asked_for_twice_while_it_queues() {
+    let mut bench = Bench::new();
+    hold_duties(&mut bench);
+    open_many(&mut bench, 100..1100);
+    bench.wait(40);
+    assert_eq!(count_held(&bench, |answer| matches!(answer, Answer::Checked(_))), 1000);
+}
+
+#[test]
+fn the_writer_learns_how_long_duties_take_from_those_that_it_asked_for_twice() {
+    let mut bench = Bench::new();
+    let mut checks = Vec::new();
+    for first in [100, 200] {
+        hold_duties(&mut bench);
+        open_many(&mut bench, first..first + 20);
+        bench.wait(12);
+        checks.push(count_held(&bench, |answer| matches!(answer, Answer::Checked(_))));
+        bench.heal();
+        bench.deliver_held();
+        bench.wait(1);
+    }
+    assert!(checks[0] > 20 && checks[1] == 20, "{checks:?}");
+}
+
+#[test]
+fn a_replica_that_stops_in_a_backlog_does_not_keep_its_duties() {
+    let mut bench = Bench::new();
+    for first in (100..200).step_by(10) {
+        hold_duties(&mut bench);
+        open_many(&mut bench, first..first + 10);
+        bench.wait(400);
+        bench.heal();
+        bench.deliver_held();
+        bench.wait(1);
+    }
+    bench.wait(200);
+    bench.connect_only(&[0, 1, 2]);
+    let before = bench.now;
+    for ticket in open_many(&mut bench, 200..210) {
+        bench.result(ticket).unwrap();
+    }
+    assert!((bench.now - before).as_millis() < 250, "it took {:?}", bench.now - before);
+}
+
+#[test]
+fn a_rejoining_replica_does_not_break_up_the_batches_that_the_others_will_save() {
+    let mut bench = Bench::new();
+    bench.advance(0, B, 1);
+    bench.start(4, Condition::Unproven);
+    bench.replicas[4].as_mut().unwrap().hold_rejoin(true);
+    bench.wait(100);
+    bench.pass_only(|_, _, message| !matches!(message.body, Body::Answer(Answer::FactsSaved)));
+    revoke_twice(&mut bench, [B, B]);
+    bench.wait(200);
+    assert_eq!(count_held(&bench, |answer| matches!(answer, Answer::FactsSaved)), 4);
+}
+
+#[test]
+fn one_objection_breaks_up_a_batch_soon_if_it_leaves_no_majority_and_in_the_end_anyway() {
+    for (up, limit) in [(3, 25), (5, 505)] {
+        let mut bench = Bench::new();
+        [A, B].into_iter().for_each(|id| bench.advance(0, id, 1));
+        (up..5).for_each(|index| bench.kill(index));
+        bench.wait(200);
+        bench.pass_only(|from, _, message| {
+            from == Address::Replica(0) || !matches!(message.body, Body::Answer(Answer::Refused(_)))
+        });
+        let (before, [_, right]) = (bench.now, revoke_twice(&mut bench, [A, B]));
+        assert!(matches!(bench.result(right), Ok(Reply::FactsSaved)));
+        assert!((bench.now - before).as_millis() < limit, "it took {:?}", bench.now - before);
+    }
+}
