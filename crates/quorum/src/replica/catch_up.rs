@@ -2,7 +2,11 @@
 
 use std::{mem, time::Duration};
 
-use super::{change_log::HELD_BACK, core::Core, fetcher::Fetcher};
+use super::{
+    change_log::HELD_BACK,
+    core::Core,
+    fetcher::{FORGIVEN_TIMEOUTS, Fetcher},
+};
 use crate::{Cursor, Listing, MAJORITY, REPLICAS, RecordCopy, Request, Time, poll::doubled};
 
 /// With this replica they are a majority, so between them they hold everything saved.
@@ -99,7 +103,10 @@ impl CatchUp {
     fn list(&mut self, core: &mut Core) {
         let (now, liveness) = (core.now, &core.liveness);
         let mut followed: Vec<_> = core.peers().filter(|peer| liveness.is_live(*peer, now)).collect();
-        followed.sort_by_key(|peer| !liveness.is_serving(*peer, now));
+        // A peer whose disk hangs still answers pings.
+        let timeouts = |peer: u8| self.listed.timeouts(peer).max(self.peers[usize::from(peer)].timeouts);
+        followed
+            .sort_by_key(|peer| (!liveness.is_serving(*peer, now), timeouts(*peer).max(FORGIVEN_TIMEOUTS)));
         for replica in followed.into_iter().take(FOLLOWED).filter(|peer| self.listed.is_done(*peer)) {
             let peer = &mut self.peers[usize::from(replica)];
             peer.current_as_of = peer.listed_as_of.take().or(peer.current_as_of);

@@ -13,6 +13,8 @@ const FIRST_TIMEOUT: Duration = Duration::from_millis(250);
 /// An update is waiting, and the request may have gone into a connection that broke during a pause.
 const FIRST_URGENT_TIMEOUT: Duration = Duration::from_millis(16);
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(8);
+/// A peer that is only busy may have this many in a row. With more, its disk may hang.
+pub(super) const FORGIVEN_TIMEOUTS: u8 = 1;
 
 /// A record to copy, unless this replica has caught up with it by then.
 pub(super) struct Want {
@@ -36,6 +38,7 @@ impl From<Summary> for Want {
 struct Flight {
     id: u64,
     wants: Vec<Want>,
+    channels: FxHashSet<ChannelId>,
     sent: Time,
     expires: Time,
 }
@@ -50,7 +53,6 @@ struct Source {
 #[derive(Default)]
 pub(super) struct Fetcher {
     sources: [Source; REPLICAS],
-    in_flight: FxHashSet<ChannelId>,
     is_urgent: bool,
 }
 
@@ -66,6 +68,11 @@ impl Fetcher {
 
     pub fn queued(&self, peer: u8) -> usize {
         self.sources[usize::from(peer)].queue.len()
+    }
+
+    /// How many batches have timed out since this peer last answered one quickly.
+    pub fn timeouts(&self, peer: u8) -> u8 {
+        self.sources[usize::from(peer)].timeouts
     }
 
     /// Whether everything wanted from this peer has been merged.
@@ -115,25 +122,29 @@ impl Fetcher {
         if self.is_urgent { FIRST_URGENT_TIMEOUT } else { FIRST_TIMEOUT }
     }
 
+    /// Whether a copy is on its way, and worth waiting for.
+    fn waits_for(&self, channel: ChannelId) -> bool {
+        let sound = self.sources.iter().filter(|source| source.timeouts <= FORGIVEN_TIMEOUTS);
+        !self.is_urgent
+            && sound.flat_map(|source| &source.flight).any(|flight| flight.channels.contains(&channel))
+    }
+
     /// Ends a flight, and queues again what it did not cover.
     fn land(&mut self, peer: u8, flight: Flight, covered: usize) {
-        for want in &flight.wants {
-            self.in_flight.remove(&want.summary.id);
-        }
         self.add(peer, flight.wants.into_iter().skip(covered));
     }
 
     fn send(&mut self, core: &mut Core, peer: u8) {
-        let first_timeout = self.first_timeout();
-        let source = &mut self.sources[usize::from(peer)];
-        let mut wants = Vec::new();
-        for _ in 0..source.queue.len() {
-            let Some(want) = source.queue.pop_front().filter(|want| core.lacks(&want.summary)) else {
+        let (at, first_timeout) = (usize::from(peer), self.first_timeout());
+        let (mut wants, mut channels) = (Vec::new(), FxHashSet::default());
+        for _ in 0..self.queued(peer) {
+            let Some(want) = self.sources[at].queue.pop_front().filter(|want| core.lacks(&want.summary))
+            else {
                 continue;
             };
-            if !self.in_flight.insert(want.summary.id) {
-                // Another peer's copy will most likely make this one needless.
-                source.queue.push_back(want);
+            if self.waits_for(want.summary.id) || !channels.insert(want.summary.id) {
+                // That copy will most likely make this one needless.
+                self.sources[at].queue.push_back(want);
                 continue;
             }
             wants.push(want);
@@ -144,17 +155,14 @@ impl Fetcher {
         if wants.is_empty() {
             return;
         }
-        if self.is_urgent {
-            // The writer's next try may then fetch these from another peer.
-            wants.iter().for_each(|want| _ = self.in_flight.remove(&want.summary.id));
-        }
         let haves = wants.iter().map(|want| {
             let have = Have::of(&core.record(want.summary.id));
             Have { history_from: have.history_from.max(Some(want.history_from)), ..have }
         });
         let (request, id) = (Request::Fetch(haves.collect()), core.next_id());
         core.ask_after_flush(peer, id, request);
+        let source = &mut self.sources[at];
         let expires = core.now + doubled(first_timeout, source.timeouts, LONGEST_TIMEOUT);
-        source.flight = Some(Flight { id, wants, sent: core.now, expires });
+        source.flight = Some(Flight { id, wants, channels, sent: core.now, expires });
     }
 }

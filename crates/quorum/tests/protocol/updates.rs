@@ -208,3 +208,26 @@ fn a_replica_that_is_behind_soon_repeats_the_fetches_that_a_broken_connection_lo
     assert!(matches!(bench.result(ticket), Ok(Reply::Saved(_))));
     assert!((bench.now - started).as_millis() < 100, "it took {:?}", bench.now - started);
 }
+
+#[test]
+fn a_replica_stops_following_two_peers_whose_disks_hang() {
+    // Such a peer lists its changes until its writes have piled up, and never sends a copy.
+    for lists in [true, false] {
+        let mut bench = Bench::new();
+        bench.pass_only(move |from, to, message| match &message.body {
+            Body::Request(Request::Update(..)) => to != Address::Replica(2),
+            Body::Answer(Answer::Changes(_)) if lists => true,
+            Body::Answer(Answer::Changes(_) | Answer::Copies { .. }) => {
+                !matches!(from, Address::Replica(3 | 4))
+            }
+            _ => true,
+        });
+        for round in 0..20 {
+            bench.advance(0, A, 1);
+            // At first each of them takes 250 and then 500 ms to time out.
+            bench.wait(if round == 0 { 1700 } else { 100 });
+            assert_eq!(bench.record(2, A).saved_count(), round + 2);
+            assert!(bench.status(2).lag_ms.unwrap() < 200);
+        }
+    }
+}
