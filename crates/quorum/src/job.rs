@@ -114,22 +114,20 @@ pub(crate) struct Verdict {
 impl Job {
     /// Heavy jobs belong in a lane of their own.
     pub fn is_heavy(&self) -> bool {
-        let large = |state: &ChannelState| state.live_htlcs().count() > 3 * HEAVY_SIGNATURES;
-        let large_tail = |record: &Channel| record.unchecked_tail().is_some_and(|tail| large(&tail.state));
         match &self.work {
-            Work::Check { state, .. } | Work::Sign(state) => large(state),
+            Work::Check { state, .. } | Work::Sign(state) => is_large(state),
             Work::Judge(record) | Work::Tip(record) | Work::Record { export: Export { record, .. }, .. } => {
-                large_tail(record)
+                has_large_tail(record)
             }
             Work::List(page) => {
                 page.iter().filter(|record| record.unchecked_tail().is_some()).count() > HEAVY_SIGNATURES
-                    || page.iter().any(|record| large_tail(record))
+                    || page.iter().any(|record| has_large_tail(record))
             }
             Work::Keys { count, .. } => *count as usize > HEAVY_SIGNATURES,
             // A short fetch is one that an update is waiting for.
             Work::Copies { exports, .. } => {
                 exports.len() > HEAVY_SIGNATURES
-                    || exports.iter().any(|(_, export)| large_tail(&export.record))
+                    || exports.iter().any(|(_, export)| has_large_tail(&export.record))
             }
             Work::CheckFacts(_) | Work::SignClosing { .. } | Work::SignAnnouncement { .. } => false,
         }
@@ -138,6 +136,16 @@ impl Job {
     /// Whether this is an update's work, which an overloaded replica may drop in favour of closes.
     pub fn is_for_update(&self) -> bool {
         matches!(self.work, Work::Check { .. } | Work::Sign(_) | Work::CheckFacts(_) | Work::Keys { .. })
+    }
+
+    /// Whether it copies records for a peer, and none of them has a large tail to check.
+    pub fn is_plain_copying(&self) -> bool {
+        matches!(&self.work, Work::Copies { exports, .. } if !exports.iter().any(|(_, export)| has_large_tail(&export.record)))
+    }
+
+    /// Whether its only use is an answer to this asker.
+    pub fn only_serves(&self, asker: Address) -> bool {
+        self.reply.to == asker && matches!(self.work, Work::Check { .. } | Work::Sign(_) | Work::Keys { .. })
     }
 
     /// Drops the job, and gives the answer that sends its asker elsewhere at once.
@@ -195,6 +203,14 @@ impl Job {
         }
         (Some(self.reply.with(answer)), runner.outcome())
     }
+}
+
+fn is_large(state: &ChannelState) -> bool {
+    state.live_htlcs().count() > 3 * HEAVY_SIGNATURES
+}
+
+fn has_large_tail(record: &Channel) -> bool {
+    record.unchecked_tail().is_some_and(|tail| is_large(&tail.state))
 }
 
 fn answer_or_refusal(result: Result<Answer, Invalid>) -> Answer {

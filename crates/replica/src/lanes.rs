@@ -17,6 +17,8 @@ const MAX_HEAVY_JOBS: usize = 512;
 const RUSH_GAP: Duration = Duration::from_micros(150);
 /// About half a millisecond of a busy replica's work.
 const MAX_HELD_ANSWERS: usize = 8;
+/// With this many waiting, an update takes several milliseconds anyway.
+const BACKLOG_JOBS: usize = 128;
 /// By now the asker has asked again or asked elsewhere, so a replica that wakes from a pause skips its backlog.
 const STALE_AFTER: Duration = Duration::from_secs(2);
 
@@ -33,8 +35,23 @@ impl Lanes {
 
     /// With no room, returns the refusal that sends an update's writer elsewhere. Other askers ask again.
     pub fn push(&self, job: Job) -> Option<(Address, Message)> {
-        let lane = if job.is_heavy() { &self.heavy } else { &self.light };
+        // A backlog leaves the heavy threads almost no time, just when a peer must rejoin or catch up.
+        let is_heavy = job.is_heavy() && !(job.is_plain_copying() && self.light.has_backlog());
+        let lane = if is_heavy { &self.heavy } else { &self.light };
         lane.push(job).filter(Job::is_for_update).map(Job::shed)
+    }
+
+    /// Drops the work of a client that has gone, which its successor would have to wait behind. Returns the
+    /// answers that were waiting for that work.
+    pub fn forget(&self, client: Address) -> Vec<Action> {
+        let mut answers = Vec::new();
+        for lane in [&self.light, &self.heavy] {
+            if let Some(queues) = lane.queues.lock().as_mut() {
+                queues.updates.retain(|(_, job)| !job.only_serves(client));
+                answers.append(&mut queues.answers);
+            }
+        }
+        answers
     }
 }
 
@@ -63,6 +80,12 @@ struct Queues {
 impl Lane {
     fn new(limit: usize, max_held: usize) -> Self {
         Self { queues: Mutex::new(Some(Queues::default())), limit, max_held, started: Instant::now() }
+    }
+
+    /// Whether many updates wait, and not because of a mass close.
+    fn has_backlog(&self) -> bool {
+        let is_long = |queue: &VecDeque<_>| queue.len() >= BACKLOG_JOBS;
+        self.queues.lock().as_ref().is_some_and(|queues| is_long(&queues.updates) && !is_long(&queues.first))
     }
 
     /// Gives the job back if there is no room.
@@ -126,9 +149,59 @@ impl Lane {
 
 #[cfg(test)]
 mod tests {
-    use quorum::Refusal;
+    use bitcoin::{ScriptBuf, WPubkeyHash, hashes::Hash};
+    use channel::ChannelId;
+    use quorum::{Body, Channel, Condition, Have, Image, Refusal, Replica, Request, Summary, Time, Vector};
+    use signer::{Seed, Signer};
 
     use super::*;
+
+    const KEYS: Request = Request::Keys { channel: ChannelId(0), first: 0, count: 1 };
+
+    /// What a replica with 100 tombstones makes of a request.
+    fn job(from: Address, request: Request) -> Job {
+        let signer = Signer::new(&Seed([7; 32]), 0, ScriptBuf::new_p2wpkh(&WPubkeyHash::all_zeros()));
+        let mut replica = Replica::new(0, signer.into(), Image::default(), Condition::Blank, 0, Time::ZERO);
+        (0..100).for_each(|id| replica.prune(ChannelId(id)));
+        replica.receive(
+            Time::ZERO,
+            from,
+            Message { id: 1, vector: Vector::default(), body: Body::Request(request) },
+        );
+        let effects = replica.take_effects();
+        let mut actions = effects.now.into_iter().chain(effects.after_flush);
+        actions.find_map(|action| if let Action::Run(job) = action { Some(job) } else { None }).unwrap()
+    }
+
+    fn waiting(lane: &Lane) -> (usize, usize) {
+        lane.queues.lock().as_ref().map(|queues| (queues.first.len(), queues.updates.len())).unwrap()
+    }
+
+    #[test]
+    fn copying_for_a_peer_has_a_low_priority_except_in_a_backlog() {
+        let lanes = Lanes::new();
+        let haves = (0..100)
+            .map(|id| Have { summary: Summary::of(&Channel::empty(ChannelId(id))), history_from: None });
+        let fetch = || job(Address::Replica(1), Request::Fetch(haves.clone().collect()));
+        lanes.push(fetch());
+        assert_eq!((waiting(&lanes.light), waiting(&lanes.heavy)), ((0, 0), (1, 0)));
+        (0..BACKLOG_JOBS).for_each(|_| drop(lanes.push(job(Address::Client(1), KEYS))));
+        lanes.push(fetch());
+        assert_eq!((waiting(&lanes.light), waiting(&lanes.heavy)), ((1, BACKLOG_JOBS), (1, 0)));
+        (0..BACKLOG_JOBS).for_each(|_| drop(lanes.push(fetch())));
+        assert_eq!((waiting(&lanes.light), waiting(&lanes.heavy)), ((BACKLOG_JOBS, BACKLOG_JOBS), (2, 0)));
+    }
+
+    #[test]
+    fn a_client_that_has_gone_leaves_no_work_and_holds_up_no_answer() {
+        let lanes = Lanes::new();
+        [1, 2, 1].into_iter().for_each(|client| drop(lanes.push(job(Address::Client(client), KEYS))));
+        let held = Action::Send(Address::Client(2), Message::refusal(0, Refusal::Overloaded));
+        lanes.light.queues.lock().as_mut().unwrap().answers.push(held);
+        assert_eq!(lanes.forget(Address::Client(1)).len(), 1);
+        assert_eq!(waiting(&lanes.light), (0, 1));
+        assert!(lanes.light.pop().unwrap().only_serves(Address::Client(2)));
+    }
 
     /// How many answers leave as each of these running jobs ends.
     fn packets(lane: &Lane, jobs: usize, gap: Duration) -> Vec<usize> {

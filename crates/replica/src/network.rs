@@ -54,10 +54,16 @@ async fn converse(replica: &Handle, connection: Connection, route: fn(Address) -
         Member::Operator => (client, Role::Operator),
     };
     let routes = &replica.dispatcher().routes;
-    routes.insert(route(from), link.clone());
+    if let Route::Asking(_) = route(from) {
+        routes.point(route(from), &link);
+    }
     debug!(%peer, "connected");
-    let cause = connection.run(|frames| take_frames(replica, from, role, frames)).await;
+    let answer_here = || routes.point(route(from), &link);
+    let cause = connection.run(|frames| take_frames(replica, from, role, frames, answer_here)).await;
     routes.remove(route(from), &link);
+    if role == Role::Node {
+        replica.dispatcher().perform(replica.dispatcher().lanes.forget(from));
+    }
     if role == Role::Operator {
         debug!(%peer, %cause, "disconnected")
     } else {
@@ -66,7 +72,7 @@ async fn converse(replica: &Handle, connection: Connection, route: fn(Address) -
 }
 
 /// Decodes outside the lock, then feeds the whole batch to the machine at once.
-fn take_frames(replica: &Handle, from: Address, role: Role, frames: &mut Deframer) {
+fn take_frames(replica: &Handle, from: Address, role: Role, frames: &mut Deframer, if_any: impl Fn()) {
     let load = replica.load();
     let (mut admitted, mut refusals) = (Vec::new(), Vec::new());
     while let Some((id, frame)) = frames.next_frame() {
@@ -75,6 +81,9 @@ fn take_frames(replica: &Handle, from: Address, role: Role, frames: &mut Deframe
             Ok(None) => {}
             Err(refusal) => refusals.push(Action::Send(from, Message::refusal(id, refusal))),
         }
+    }
+    if !admitted.is_empty() || !refusals.is_empty() {
+        if_any();
     }
     feed(replica, from, admitted.into_iter());
     replica.dispatcher().perform(refusals);

@@ -17,9 +17,12 @@ pub(crate) enum Route {
 pub(crate) struct Routes(RwLock<FxHashMap<Route, Link>>);
 
 impl Routes {
-    /// The newest connection wins, since the older one is most likely dead.
-    pub fn insert(&self, route: Route, link: Link) {
-        self.0.write().insert(route, link);
+    /// Answers go where the last request came from. The newest connection may be one that the caller gave up
+    /// during its handshake.
+    pub fn point(&self, route: Route, link: &Link) {
+        if !self.0.read().get(&route).is_some_and(|current| current.is_same(link)) {
+            self.0.write().insert(route, link.clone());
+        }
     }
 
     pub fn remove(&self, route: Route, link: &Link) {

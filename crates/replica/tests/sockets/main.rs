@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod cluster;
+mod connections;
 mod folders;
 mod rights;
 mod updates;
