@@ -34,8 +34,11 @@ so a slow peer can finish, but a replica whose flushes take 200 ms now wastes ab
 - A worker's answers can be left waiting only if the jobs behind them are dropped as 2 s old. By then the writer has
   asked again, and that job sends them.
 
-## Left as it is
+## Two doubts, settled later
 
-- A replica keeps one connection for answering each peer, the newest. If a handshake that the peer has given up ends
-  after its next one, answers are dropped until 2 s of silence makes the peer dial again. I did not reproduce it.
-- A replica follows two live peers. If both have hung disks, it copies only what requests need, and reports its lag.
+Both were real, and each now has a test.
+
+| fault | effect | fix, and what else I weighed |
+| --- | --- | --- |
+| A replica answered each peer on its newest connection. | A handshake that the peer had given up could end after its next one. Answers were then dropped until the peer dialled again after 2 s of silence. | Answers go where the last request came from. Falling back when the newer connection closes would not help while its close is lost too. |
+| A replica followed the first two live peers, though a peer whose disk hangs answers pings. | With two such peers it copied only what requests needed, for good. | A peer whose listings or copies time out twice goes behind the others, and its batch keeps nobody else from being asked. In the test that takes under 1.7 s. After one timeout it may only be busy, and a change of peer costs a listing of every channel. |

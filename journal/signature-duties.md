@@ -120,6 +120,8 @@ asked others too. In a backlog the points are now fetched after the save, which 
 | before | 1,966, 2,322, 4,497 |
 | **after** | 12,376, 14,975, 14,491 |
 
+A later stall of this kind lay in the patience itself: see [backlog.md](backlog.md).
+
 ## Not built
 
 - **Deriving the next keys ahead.** It needs a channel to keep its checker, which gives up choosing the least
