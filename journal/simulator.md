@@ -119,3 +119,26 @@ In the other two the product was right.
 | --- | --- | --- |
 | Seed 245322: history is not whole | The last look compared a flushed record with the store's live history, 4 ms after a pruning and before its flush. | Waits until every pruning is flushed. |
 | The `old-disk` replay: something was saved while the cluster should wait | The record was not kept, but the trace has an update 1 ms before the kills. With the old disk's start delayed, 15 runs of 16 showed such updates, and no later one: three had flushed them, and a replica that came back made the check. | Excuses only updates that were due before the first of those kills. Its window used to end at whichever fault came next, which left it empty in 3 runs of 12. It now lasts until an awaited replica starts. |
+
+## Five failures at f2a9079
+
+Any change deals new seeds, and this million failed five, each in its own way. All five were faults of the product, and the first
+four are older than the changes that the run was made for. Each has a directed test that fails without its fix.
+
+| seed | what happened | fix |
+| --- | --- | --- |
+| 146136 | **A saved preimage was left on two disks.** A replica two states behind took it for an HTLC in a rival tail, and dropped it on copying the next state, which had no such HTLC. The state after that had one. A retried payment with the same hash does this with no rival. | Answers say how far each replica has come, and one that is behind does not count until it has caught up. A merge no longer filters the facts of the record that is ahead. |
+| 569116 | **A cheat went unpunished.** They closed at an old commitment whose revocation the node had yet to save. It came after the channel was pruned, at 100 blocks, and their delay is 144. | The record stays until that delay is over. |
+| 250687 | A close was refused, and then carried out. A repeated refusal had been taken for the answer to a later order. | No refusal from a replica that was asked twice says that nothing changed. |
+| 876180 | A buried channel was pruned with a seal and no certificate, so *closing* rested on one tombstone. | Pruning waits for the freeze. |
+| 390158 | The new rule for false alarms: blocks kept coming under a slow replica's look-ups, and it blamed the node. | That error is not counted. |
+
+For the preimage I weighed three other ways. Sending the writer's own position fails for a cold channel, and a read first would cost
+every such preimage a round trip. Keeping a preimage for a few more states only moves the hole. Never dropping one grows without bound.
+The chosen way costs a second round only when a replica of the first three is behind.
+
+A review found two faults in my first version of that. It overlooked a state that a replica holds only as a freeze's choice, and it sent
+the whole batch again, so one channel failed the others' facts. Both have tests.
+
+The oracle changed for seed 569116. It no longer owes anything for a fact that comes after a pruning. The review showed that this alone
+was looser, so it now fails any pruning that comes while a revocation or a preimage could still be of use.

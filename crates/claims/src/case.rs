@@ -219,11 +219,22 @@ impl<'a> Assessor<'a> {
                 (confirmed + u32::from(self.circumstances.params.holder.to_self_delay.max(1)) - 1, LEISURELY)
             }
             Basis::Revoked { .. } => (confirmed, PENALTY),
+            // Its revocation may yet come from a node that was down, and is of use until they can sweep.
+            Basis::Counterparty { .. } if self.is_superseded() => {
+                let delay = self.circumstances.params.counterparty.to_self_delay;
+                return self.buried_at = self.buried_at.max(confirmed + u32::from(delay));
+            }
             Basis::Counterparty { .. } | Basis::Unknown => return,
         };
         if matches!(self.watch(outpoint), Some(Fate::Unspent)) && self.has_reached(from) {
             self.add(slot, Swept { outpoint, value, lock: Lock::ToLocal }, from + allowed);
         }
+    }
+
+    /// Whether we have signed a later commitment of theirs than the one that confirmed.
+    fn is_superseded(&self) -> bool {
+        let Kind::Counterparty { number, .. } = self.closure.kind else { return false };
+        self.circumstances.record.states().any(|state| state.counterparty_number() > Some(number))
     }
 
     fn unspent_htlc(&mut self, outpoint: OutPoint, value: Amount, htlc: PastHtlc) {

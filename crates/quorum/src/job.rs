@@ -10,7 +10,7 @@ use signer::{Attempt, Signer};
 
 use crate::{
     Address, Answer, Body, Channel, ChannelBrief, Fact, History, Message, Position, RecordCopy, Refusal,
-    Stamp, Vector,
+    Stamp, Standing, Vector,
 };
 
 /// Above this many signatures or points, a job would hold up its neighbours by a millisecond or more.
@@ -88,6 +88,8 @@ pub(crate) struct Offered {
     /// The state to check revocations against, if there are any.
     pub against: Option<Arc<ChannelState>>,
     pub facts: Result<Vec<Fact>, Invalid>,
+    /// For a set with a preimage.
+    pub standing: Option<Standing>,
 }
 
 pub(crate) struct Export {
@@ -217,8 +219,9 @@ fn answer_or_refusal(result: Result<Answer, Invalid>) -> Answer {
     result.unwrap_or_else(|invalid| Answer::Refused(invalid.into()))
 }
 
-fn check_revocations(Offered { channel, trusted, against, facts }: Offered) -> Offered {
-    let facts = facts.and_then(|facts| {
+fn check_revocations(mut offered: Offered) -> Offered {
+    let against = offered.against.take();
+    let facts = offered.facts.and_then(|facts| {
         for fact in &facts {
             if let (Fact::Revocation(revocation), Some(state)) = (fact, &against) {
                 state.check_revocation(revocation)?;
@@ -226,7 +229,7 @@ fn check_revocations(Offered { channel, trusted, against, facts }: Offered) -> O
         }
         Ok(facts)
     });
-    Offered { channel, trusted, against: None, facts }
+    Offered { facts, ..offered }
 }
 
 /// The record's tail must be checked.

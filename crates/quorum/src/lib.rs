@@ -27,7 +27,7 @@ pub use effects::{Action, Effects, Notice};
 pub use job::{Job, Outcome};
 pub use message::{
     Address, Answer, Body, Cursor, Duties, FactSet, Have, Listing, MAX_FACTS, MAX_POINTS, Message, Page,
-    Position, Proposal, RecordCopy, Refusal, Request, Role, Scope,
+    Position, Proposal, RecordCopy, Refusal, Request, Role, Scope, Standing,
 };
 pub use order::{Ballot, Epoch, Incarnation, Stamp, Vector, turn};
 pub use poll::doubled;

@@ -172,7 +172,8 @@ pub enum Answer {
     Accepted(Share),
     Checked(LockedRelease),
     Signed(LockedSignatures),
-    FactsSaved,
+    /// With a standing for each set that has a preimage.
+    FactsSaved(Vec<Standing>),
 
     Vote(Vote),
     Changes(Listing),
@@ -216,6 +217,20 @@ pub struct FactSet {
     /// Proves that the channel's newest update is saved.
     pub receipt: Option<Receipt>,
     pub facts: Vec<Fact>,
+    /// A replica with fewer saved updates must catch up before it answers.
+    pub least_saved: u64,
+}
+
+/// How far a replica had come in a channel when it took a preimage.
+///
+/// It drops the preimage with the first saved state that has no HTLC for it. That is right only if no such
+/// state is older than the newest that was saved when the preimage came.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Standing {
+    /// The `seq` of the next update that it can learn is saved.
+    pub saved_count: u64,
+    /// The `seq` of the newest update that it held: saved, a tail or a freeze's choice.
+    pub newest: u64,
 }
 
 /// The costly work that a writer gives to this replica, beside flushing the update.
@@ -291,6 +306,23 @@ impl Message {
     /// For a shell that turns a request away before the replica sees it.
     pub fn refusal(id: u64, refusal: Refusal) -> Self {
         Self { id, vector: Vector::default(), body: Body::Answer(Answer::Refused(refusal)) }
+    }
+}
+
+impl FactSet {
+    pub(crate) fn has_preimage(&self) -> bool {
+        self.facts.iter().any(|fact| matches!(fact, Fact::Preimage(_)))
+    }
+}
+
+impl Standing {
+    pub(crate) fn of(record: &Channel) -> Self {
+        // Only the frozen state matters then, and its preimages are never dropped.
+        let is_final = record.pruned || record.frozen().is_some();
+        Self {
+            saved_count: if is_final { u64::MAX } else { record.saved_count() },
+            newest: record.states().map(|state| state.seq).max().unwrap_or(0),
+        }
     }
 }
 

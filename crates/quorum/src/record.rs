@@ -1,6 +1,6 @@
 //! What one replica holds for one channel, and how two such records merge.
 
-use std::{cmp::Ordering, sync::Arc};
+use std::{cmp::Ordering, mem, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{ChannelId, ChannelState, PaymentHash, Preimage, Revocation, Secret, Update};
@@ -236,10 +236,15 @@ impl Channel {
         if let Some(theirs) = &other.seal {
             self.merge_seal(theirs);
         }
-        self.add_facts(&other.facts);
+        // Only a later saved state can make a fact useless, so those of the record that is ahead all stay.
+        let mut ahead = other.facts.clone();
+        if order != Ordering::Greater {
+            mem::swap(&mut ahead, &mut self.facts);
+        }
         if order != Ordering::Equal {
             self.drop_spent_facts();
         }
+        self.add_facts(&ahead);
     }
 
     pub(crate) fn merge_seal(&mut self, theirs: &Seal) {

@@ -103,7 +103,7 @@ impl Moment {
             Body::Answer(Answer::Accepted(_)) => Self::Share,
             Body::Answer(Answer::Epochs { .. }) => Self::Promise,
             Body::Answer(Answer::Tip { .. }) => Self::Tip,
-            Body::Answer(Answer::FactsSaved) => Self::Fact,
+            Body::Answer(Answer::FactsSaved(_)) => Self::Fact,
             Body::Answer(Answer::Vote(_)) => Self::Vote,
             Body::Answer(Answer::Page(page)) if page.holds_channels => Self::Page,
             Body::Answer(Answer::Copies { .. }) => Self::Copies,

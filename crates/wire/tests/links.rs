@@ -145,7 +145,7 @@ async fn no_certificate_another_clusters_and_another_wire_version_are_refused() 
     assert_eq!(alert_for(foreign).await, AlertDescription::UnknownCA);
 
     let mut newer = config_of(&dir).await;
-    newer.alpn_protocols = vec![b"quorumwatch/2".to_vec()];
+    newer.alpn_protocols = vec![[ALPN, b"0"].concat()];
     assert_eq!(alert_for(newer).await, AlertDescription::NoApplicationProtocol);
 }
 

@@ -11,7 +11,7 @@ use crate::follow::Spend;
 use crate::task::{MAX_LOOK_UPS, Question, Work};
 
 const QUESTIONS_PER_TASK: usize = 500;
-/// A moment's outage, or a reorg, fails every look-up that is running.
+/// A moment's outage fails every look-up that is running.
 const PASSING_FAILURES: usize = 3 * MAX_LOOK_UPS;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// A node runs one scan at a time, so replicas that share one take turns.
@@ -45,6 +45,8 @@ impl LookUps {
 
     fn end(&mut self, now: Time, error: Option<&Error>) {
         self.running -= 1;
+        // A chain that moves under a look-up is no fault of the node's, however often.
+        let error = error.filter(|error| !matches!(error, Error::Changed));
         self.failures_in_a_row = error.map_or(0, |_| self.failures_in_a_row + 1);
         let cause = error.and_then(|error| match error {
             Error::Rpc(_) => Some(format!("{error}. It needs -txospenderindex")),

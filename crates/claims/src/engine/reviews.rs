@@ -79,7 +79,8 @@ impl Engine {
         } else if record.seal.is_none() {
             Some(Concern::Unsealed)
         } else {
-            case.resolved.then_some(Concern::Resolved)
+            // A tombstone tells clients that the channel is closing, which only a certificate makes final.
+            (case.resolved && record.frozen().is_some()).then_some(Concern::Resolved)
         }
     }
 

@@ -7,7 +7,7 @@ use bitcoin::opcodes::all::{OP_DROP, OP_PUSHNUM_1};
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Txid, Witness, absolute, transaction};
 use channel::tx::CommitmentTx;
 use channel::{ANCHOR_SAT, ChannelId, Commitment, Side};
-use quorum::{Condition, Event, Spender, replicas, turn};
+use quorum::{Body, Condition, Event, Request, Spender, replicas, turn};
 use signer::onchain::{Basis, Lock, Payment, Swept};
 
 use crate::world::{World, without_anchors};
@@ -282,6 +282,45 @@ fn a_close_becomes_a_cheat_when_its_revocation_arrives() {
     world.revoke_previous(id);
     world.wait(500);
     assert_punished_within(&mut world, 1, &close);
+}
+
+/// The node may have been down with it for longer than a close takes to be buried.
+#[test]
+fn a_superseded_close_is_kept_for_as_long_as_its_revocation_would_be_of_use() {
+    for revokes in [true, false] {
+        let mut world = World::new();
+        let id = world.open();
+        let step = world.next_step(id, 0, 500);
+        world.save(id, step).unwrap();
+        let close = world.publish(id, 0).tx;
+        world.mine(3);
+        world.leap(130);
+        world.mine(1);
+        assert!(!world.events.contains(&Event::Resolved { channel: id }));
+        if revokes {
+            world.revoke_previous(id);
+            world.wait(500);
+            assert_punished_within(&mut world, 1, &close);
+        } else {
+            world.mine(12);
+            assert!(world.events.contains(&Event::Resolved { channel: id }));
+        }
+    }
+}
+
+#[test]
+fn a_channel_is_not_pruned_before_its_freeze_is_over() {
+    let mut world = World::new();
+    let id = revoked(&mut world, 0);
+    world.drops = |message| matches!(message.body, Body::Request(Request::Choose { .. }));
+    world.publish(id, 1);
+    world.mine(3);
+    world.leap(100);
+    world.mine(2);
+    assert!(world.is_sealed_anywhere(id) && !world.events.contains(&Event::Resolved { channel: id }));
+    world.drops = |_| false;
+    world.wait(15_000);
+    assert!(world.events.contains(&Event::Resolved { channel: id }));
 }
 
 /// lnd 7002 and 7096.

@@ -220,3 +220,13 @@ fn only_a_refused_look_up_is_blamed_on_the_index_and_a_passing_failure_on_nothin
     world.wait(1000);
     assert_eq!(world.status(0).alarms, [""; 0]);
 }
+
+#[test]
+fn a_chain_that_keeps_moving_under_look_ups_is_blamed_on_nothing() {
+    let mut world = World::new();
+    world.open();
+    world.machine(0).look_up_error = Some(|| Error::Changed);
+    world.start(0, Condition::Witnessed);
+    world.wait(6000);
+    assert!(!world.has_alarm("cannot look up"));
+}

@@ -6,7 +6,7 @@ use channel::{ChannelId, Invalid};
 
 use super::{acceptor, core::Core, fetcher::Want};
 use crate::{
-    Answer, Change, Channel, Fact, FactSet, MAX_FACTS, Refusal,
+    Answer, Change, Channel, Fact, FactSet, MAX_FACTS, Refusal, Standing,
     cadence::Cadence,
     job::{Offered, ReplyTo, Work},
 };
@@ -24,6 +24,17 @@ pub(super) fn take(core: &mut Core, reply: ReplyTo, sets: Vec<FactSet>) {
     if count > MAX_FACTS {
         let why = format!("{count} facts in one request, and the limit is {MAX_FACTS}");
         return core.answer_now(reply, Answer::Refused(Refusal::BadRequest(why)));
+    }
+    let mut is_behind = false;
+    for FactSet { channel, receipt, least_saved, .. } in &sets {
+        receipt.iter().for_each(|receipt| acceptor::settle(core, *channel, receipt));
+        if *least_saved > 0 && Standing::of(&core.record(*channel)).saved_count < *least_saved {
+            core.lacking.push((None, Want::reaching(*channel, *least_saved)));
+            is_behind = true;
+        }
+    }
+    if is_behind {
+        return core.answer_now(reply, Answer::Behind);
     }
     let offered: Vec<_> = sets.into_iter().map(|set| screen(core, set)).collect();
     if offered.iter().any(|offered| offered.against.is_some()) {
@@ -63,11 +74,10 @@ pub(super) fn keep(core: &mut Core, channel: ChannelId, mut facts: Vec<Fact>) {
 }
 
 /// Makes every check that needs no curve arithmetic.
-fn screen(core: &mut Core, FactSet { channel, receipt, mut facts }: FactSet) -> Offered {
-    if let Some(receipt) = &receipt {
-        acceptor::settle(core, channel, receipt);
-    }
-    let record = core.record(channel);
+fn screen(core: &Core, set: FactSet) -> Offered {
+    let record = core.record(set.channel);
+    let standing = set.has_preimage().then(|| Standing::of(&record));
+    let FactSet { channel, mut facts, .. } = set;
     facts.retain(|fact| is_new(&record, fact));
     let needs_curve = facts.iter().any(|fact| matches!(fact, Fact::Revocation(_)));
     // Only a saved commitment can be revoked. A tail may be junk, with any point in it.
@@ -77,7 +87,7 @@ fn screen(core: &mut Core, FactSet { channel, receipt, mut facts }: FactSet) -> 
         _ if needs_curve && against.is_none() => Err(Invalid::UnknownCommitment),
         _ => check_preimages(&record, &facts).map(|()| facts),
     };
-    Offered { channel, trusted: core.trusted.channel(channel), against, facts }
+    Offered { channel, trusted: core.trusted.channel(channel), against, facts, standing }
 }
 
 fn conclude(core: &mut Core, reply: ReplyTo, offered: Vec<Offered>) {
@@ -86,6 +96,7 @@ fn conclude(core: &mut Core, reply: ReplyTo, offered: Vec<Offered>) {
     if current.vector != reply.vector {
         return core.answer_now(current, Answer::Behind);
     }
+    let standings = offered.iter().filter_map(|offered| offered.standing).collect();
     let mut objection = None;
     for Offered { channel, trusted, facts, .. } in offered {
         match facts {
@@ -103,7 +114,7 @@ fn conclude(core: &mut Core, reply: ReplyTo, offered: Vec<Offered>) {
     }
     match objection {
         Some(objection) => core.answer_now(reply, objection),
-        None => core.answer(reply, Answer::FactsSaved),
+        None => core.answer(reply, Answer::FactsSaved(standings)),
     }
 }
 

@@ -23,7 +23,8 @@ struct Errand {
     tried: ReplicaSet,
     /// Those who were asked and have not refused. A close may be under way at any of them.
     may_have_acted: ReplicaSet,
-    /// A refusal from one of these may answer only the earlier request.
+    asked: ReplicaSet,
+    /// A refusal from one of these may answer only an earlier request, even for the second time.
     asked_twice: ReplicaSet,
     waiting_for: Option<u8>,
     /// Only these lengthen the wait. Laps of quick refusals say nothing of how long the work takes.
@@ -109,13 +110,14 @@ impl Errands {
         if self.errands.len() >= MAX_ERRANDS {
             return Err(Refusal::Overloaded.into());
         }
-        let (tried, may_have_acted, asked_twice) = Default::default();
+        let (tried, may_have_acted, asked, asked_twice) = Default::default();
         let (next_at, give_up) = (link.now, link.now + patience);
         let errand = Errand {
             request,
             candidates,
             tried,
             may_have_acted,
+            asked,
             asked_twice,
             waiting_for: None,
             unanswered: 0,
@@ -156,9 +158,10 @@ impl Errand {
         match next {
             Some(replica) if now >= self.next_at || self.waiting_for.is_some_and(quiet) => {
                 self.tried.insert(replica);
-                if self.may_have_acted.contains(replica) {
+                if self.asked.contains(replica) {
                     self.asked_twice.insert(replica);
                 }
+                self.asked.insert(replica);
                 self.may_have_acted.insert(replica);
                 self.waiting_for = Some(replica);
                 self.next_at = now + doubled(FIRST_WAIT, self.unanswered / REPLICAS as u8, GIVE_UP);

@@ -198,7 +198,8 @@ impl Writer {
                 return self.lanes.submit(link, ticket, channel, step);
             }
             Operation::Facts { channel, facts } => {
-                let set = FactSet { channel, receipt: self.lanes.take_receipt(channel), facts };
+                let set =
+                    FactSet { channel, receipt: self.lanes.take_receipt(channel), facts, least_saved: 0 };
                 return self.queries.save_facts(link, ticket, set);
             }
             Operation::Read { channel } => return self.queries.read(link, ticket, channel),

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     Answer, Channel, FactSet, Have, MAJORITY, MAX_FACTS, Refusal, ReplicaSet, Request, Summary, Time, Vector,
-    replicas,
+    poll::Poll, replicas,
 };
 
 const MAX_PENDING: usize = 16_384;
@@ -130,7 +130,7 @@ impl Queries {
         let (is_held_up, Query { tickets, call, .. }) = (query.is_held_up(link), query);
         let result = match (call.ending(link), &call.request) {
             (Some(Ending::Agreed), Request::Look { have, .. }) => merge_records(have.summary.id, call),
-            (Some(Ending::Agreed), _) => Ok(Reply::FactsSaved),
+            (Some(Ending::Agreed), _) => return self.facts_taken(link, id),
             (Some(_), _) if tickets.len() > 1 => return self.split(link, id),
             (Some(Ending::Refused(refusal)), _) => Err(refusal.into()),
             (Some(Ending::Sealed), _) => Err(Error::Closing),
@@ -144,6 +144,28 @@ impl Queries {
         self.queries.remove(&id);
     }
 
+    /// Ends each set's call, or sends it again alone, for replicas that have caught up.
+    fn facts_taken(&mut self, link: &mut Link, id: u64) {
+        let Some(Query { tickets, call: Call { request: Request::Facts(sets), poll, .. }, .. }) =
+            self.queries.remove(&id)
+        else {
+            return;
+        };
+        let mut places = 0..;
+        for (ticket, set) in tickets.into_iter().zip(sets) {
+            let place = if set.has_preimage() { places.next() } else { None };
+            match place.filter(|_| set.least_saved == 0).and_then(|place| least_saved(&poll, place)) {
+                Some(least_saved) => {
+                    self.begin(link, vec![ticket], Request::Facts(vec![FactSet { least_saved, ..set }]))
+                }
+                None => {
+                    self.pending -= 1;
+                    link.finish(ticket, Ok(Reply::FactsSaved));
+                }
+            }
+        }
+    }
+
     /// Sends each set of a batch alone, so that each gets its own answer.
     fn split(&mut self, link: &mut Link, id: u64) {
         if let Some(Query { tickets, call: Call { request: Request::Facts(sets), .. }, .. }) =
@@ -154,6 +176,19 @@ impl Queries {
             }
         }
     }
+}
+
+/// The saved updates that a replica needs, if one of the majority was so far behind that catching up could drop a
+/// preimage of the set at this `place`. Another of them holds the newest saved update, so the newest of all will do.
+fn least_saved(answers: &Poll<Answer>, place: usize) -> Option<u64> {
+    let standings = || {
+        answers.answers().filter_map(|(_, answer)| match answer {
+            Answer::FactsSaved(standings) => standings.get(place),
+            _ => None,
+        })
+    };
+    let newest = standings().map(|standing| standing.newest).max()?;
+    standings().any(|standing| standing.saved_count < newest).then_some(newest)
 }
 
 fn merge_records(id: ChannelId, call: &Call) -> Result<Reply, Error> {

@@ -82,10 +82,10 @@ fn a_rejoining_replica_does_not_break_up_the_batches_that_the_others_will_save()
     bench.start(4, Condition::Unproven);
     bench.replicas[4].as_mut().unwrap().hold_rejoin(true);
     bench.wait(100);
-    bench.pass_only(|_, _, message| !matches!(message.body, Body::Answer(Answer::FactsSaved)));
+    bench.pass_only(|_, _, message| !matches!(message.body, Body::Answer(Answer::FactsSaved(_))));
     revoke_twice(&mut bench, [B, B]);
     bench.wait(200);
-    assert_eq!(count_held(&bench, |answer| matches!(answer, Answer::FactsSaved)), 4);
+    assert_eq!(count_held(&bench, |answer| matches!(answer, Answer::FactsSaved(_))), 4);
 }
 
 #[test]

@@ -203,6 +203,10 @@ impl Bench {
         panic!("the operation never ended");
     }
 
+    pub fn has_ended(&self, ticket: Ticket) -> bool {
+        self.results.contains_key(&ticket)
+    }
+
     pub fn wait(&mut self, milliseconds: u64) {
         for _ in 0..milliseconds {
             self.now += Duration::from_millis(1);

@@ -7,6 +7,7 @@ mod closing;
 mod freezing;
 mod listing;
 mod mangled;
+mod preimages;
 mod receipts;
 mod recording;
 mod rejoining;

@@ -40,6 +40,10 @@ struct Audit<'a> {
     on_chain: &'a OnChain,
     debts: Vec<Debt>,
     last_spend: u32,
+    /// They closed at a commitment whose revocation may yet come.
+    may_be_revoked: bool,
+    /// A revocation or a preimage that came before this height would still be of use.
+    open_until: u32,
 }
 
 impl World {
@@ -52,13 +56,23 @@ impl World {
     }
 
     pub fn is_finished(&self, first: &State) -> bool {
-        let Audit { on_chain, debts, last_spend, .. } = self.audit(first);
-        debts.is_empty() && last_spend > 0 && last_spend + BURIED <= on_chain.height() + 1
+        let Audit { on_chain, debts, last_spend, open_until, .. } = self.audit(first);
+        debts.is_empty()
+            && last_spend > 0
+            && last_spend + BURIED <= on_chain.height() + 1
+            && open_until <= on_chain.height()
     }
 
     fn audit(&self, first: &State) -> Audit<'_> {
         let on_chain = self.chain.as_ref().expect("only a run with a chain does this");
-        let mut audit = Audit { world: self, on_chain, debts: Vec::new(), last_spend: 0 };
+        let mut audit = Audit {
+            world: self,
+            on_chain,
+            debts: Vec::new(),
+            last_spend: 0,
+            may_be_revoked: false,
+            open_until: 0,
+        };
         // A channel that never opened has no funds in it.
         if self.oracle.newest_planned(first.id()).or(self.oracle.frozen_planned(first.id())).is_some() {
             audit.channel(first);
@@ -100,6 +114,8 @@ impl Audit<'_> {
             Some(built) => {
                 let is_revoked =
                     theirs.is_some_and(|(state, _)| world.oracle.holds_revocation(id, state.number()));
+                self.may_be_revoked = !is_revoked
+                    && theirs.is_some_and(|(state, _)| world.oracle.is_superseded(id, state.number()));
                 self.commitment(first, &built, height, is_revoked);
             }
             None => {
@@ -121,6 +137,7 @@ impl Audit<'_> {
                     _ if is_revoked => self.ours(outpoint, Duty::Penalty, height),
                     (true, false) => self.ours(outpoint, Duty::Sweep, height),
                     (false, true) => self.ours(outpoint, Duty::Sweep, after_delay(height)),
+                    (false, false) => self.theirs(outpoint, height),
                     _ => {}
                 }
                 continue;
@@ -131,6 +148,7 @@ impl Audit<'_> {
                     _ if is_revoked => Some(Debt { outpoint, duty: Duty::Penalty, from: height }),
                     Direction::Offered => Some(Debt { outpoint, duty: Duty::Htlc, from: htlc.cltv_expiry }),
                     Direction::Received => {
+                        self.open_until = self.open_until.max(htlc.cltv_expiry);
                         has_preimage.then_some(Debt { outpoint, duty: Duty::Htlc, from: height })
                     }
                 });
@@ -145,10 +163,17 @@ impl Audit<'_> {
                     self.ours(second_stage, Duty::Penalty, height);
                 }
                 true if is_ours => self.ours(second_stage, Duty::Sweep, after_delay(height)),
-                true => {}
+                true => self.theirs(second_stage, height),
                 false if is_ours && spend.output[0].script_pubkey == first.payout_script() => {}
                 false => self.check_swept(&spend),
             }
+        }
+    }
+
+    /// Their delayed output, which the replicas may have taken on a revocation that was never confirmed as saved.
+    fn theirs(&mut self, outpoint: OutPoint, confirmed: u32) {
+        if self.may_be_revoked && self.spend(outpoint).is_none() {
+            self.open_until = self.open_until.max(confirmed + u32::from(TO_SELF_DELAY));
         }
     }
 

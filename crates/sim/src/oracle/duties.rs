@@ -46,6 +46,11 @@ impl Oracle {
                 .any(|fact| matches!(fact, Fact::Revocation(known) if known.number == number))
     }
 
+    /// Whether a later commitment of theirs is saved, so that they may have revoked this one.
+    pub fn is_superseded(&self, id: ChannelId, number: u64) -> bool {
+        self.channels[&id].saved.iter().any(|state| state.counterparty_number() > Some(number))
+    }
+
     pub fn holds_preimage(&self, id: ChannelId, hash: PaymentHash) -> bool {
         self.channels[&id]
             .facts

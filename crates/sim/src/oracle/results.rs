@@ -191,7 +191,8 @@ impl Oracle {
     }
 
     fn facts_saved(&mut self, id: ChannelId, facts: &[Fact], before: &Known) {
-        let needed = self.needed(id, facts, before);
+        // A channel is pruned only once no fact can be of use.
+        let needed = if self.is_pruned(id) { Vec::new() } else { self.needed(id, facts, before) };
         self.truth(id).facts.extend(needed);
         self.check_held(id);
     }

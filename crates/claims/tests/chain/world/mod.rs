@@ -40,6 +40,8 @@ pub struct World {
     pub events: Vec<Event>,
     /// Replicas reach each other, and writers reach them, only within this set.
     pub connected: Vec<u8>,
+    /// The messages that are lost even so.
+    pub drops: fn(&Message) -> bool,
     /// The outputs that exist in no block.
     minted: BTreeMap<OutPoint, TxOut>,
     flying: VecDeque<(Address, Address, Message)>,
@@ -75,6 +77,7 @@ impl World {
             sent: Vec::new(),
             events: Vec::new(),
             connected: replicas().collect(),
+            drops: |_| false,
             minted: BTreeMap::new(),
             flying: VecDeque::new(),
             results: BTreeMap::new(),
@@ -215,7 +218,7 @@ impl World {
             let is_cut =
                 |address| matches!(address, Address::Replica(index) if !self.connected.contains(&index));
             match (from, to) {
-                _ if from != to && (is_cut(from) || is_cut(to)) => {}
+                _ if (self.drops)(&message) || (from != to && (is_cut(from) || is_cut(to))) => {}
                 (_, Address::Replica(to)) => {
                     self.machines[usize::from(to)].receive(self.now, from, message, &mut self.flying);
                 }
