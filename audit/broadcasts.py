@@ -60,7 +60,12 @@ def _had_majority(
 ) -> None:
     # The chain stamps a transaction when it arrives, which can be after its sender has stopped.
     sent = record.at_best.last_alive(replica, submission.t)
-    since = max(cause, record.at_best.running_back(replica, sent, IN_FLIGHT_MS - (submission.t - sent)))
+    late = submission.t - sent
+    if late > IN_FLIGHT_MS:
+        arrival = (submission.tx.txid, "arrived", late, "ms after replica", replica, "stopped")
+        findings.holds(Promise.MAJORITY_SENDS, False, *arrival)
+        return
+    since = max(cause, record.at_best.running_back(replica, sent, IN_FLIGHT_MS - late))
     is_commitment = record.funding_spend(submission.tx) is not None
     answers = record.at_best.answers(replica, since, sent, trusted=is_commitment) if since <= sent else 0
     evidence = ("replica", replica, "sent", submission.tx.txid, "at", submission.t, "with", answers)

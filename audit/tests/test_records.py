@@ -149,6 +149,22 @@ def a_send_that_arrives_long_after_its_sender_lost_power(run: Sample) -> None:
 
 
 @breaks(Promise.MAJORITY_SENDS)
+def a_send_that_arrives_long_after_its_paused_sender_was_killed(run: Sample) -> None:
+    run.fault(3000, "pause", 0)
+    run.fault(61_000, "kill", 0)
+    run.fault(62_000, "kill", 2, 3, 4)
+    run.submitted.append((111_000, "replica0", OURS))
+
+
+@breaks()
+def a_send_that_arrives_just_after_its_paused_sender_was_killed(run: Sample) -> None:
+    run.fault(3000, "pause", 0)
+    run.fault(4000, "kill", 2, 3, 4)
+    run.fault(61_000, "kill", 0)
+    run.submitted.append((61_500, "replica0", OURS))
+
+
+@breaks(Promise.MAJORITY_SENDS)
 def a_last_send_from_a_minority_that_arrives_as_the_majority_returns(run: Sample) -> None:
     a_resend_long_after_the_majority_went(run)
     run.fault(8500, "kill", 0)
