@@ -83,7 +83,7 @@ was lost before it was judged.
 | `dec3a26` | 648,215, with 18,483 closes and 1,452 cheats | passed once the faults were on the client's clock | One replica's clock was 34 ms ahead, and the project's checker first reported 59 saves by a minority |
 | `4bd93d2`, three runs | 2,744,980 | passed, at the first judging with the faults | See below |
 | `b12e5a8`, three runs | 2,747,120 | the same | See below |
-| `9909451`, [two runs](../docs/audit.md#on-separate-machines) | 1,824,246 | the same | See below |
+| `9909451`, two runs | 1,824,246 | the same | See below |
 | `2351d23`, one run | 912,451 | the same | See below |
 
 ## The runs of `4bd93d2`
@@ -142,7 +142,7 @@ Three things were new, and none breaks a promise. The two alarms each lasted und
 1. **A rejoining replica raised the alarm for a close that matches no known state**, for 14 cheats with an old disk and for
    one with an empty, capped disk. By the code, the alarm needs only that a majority's view was merged. The HTLC history that
    comes with the view can be read only once the store has taken it, so the first reading probably missed it. That was not
-   reproduced, and is not fixed. It matters because this alarm, if it stays, means a leaked seed.
+   reproduced until [later](alarms.md). It matters because this alarm, if it stays, means a leaked seed.
 2. **A replica asked for fee coins** twice, 1.1 and 2.3 s after its start, and no other replica did. The cause was not sought.
 3. **17 cheats took all 3 blocks.** The cheater's second stages took the first, all five lost power 0.1 s later, and the
    second came 0.4 s after they started.
@@ -150,7 +150,7 @@ Three things were new, and none breaks a promise. The two alarms each lasted und
 ## The runs of `9909451`
 
 The first false alarm came once more, from a replica that was rejoining on a capped disk after the blackout. The second did not.
-Neither is fixed. Nothing was saved for over 200 ms four times, for 273 to 477 ms, each beginning within 0.3 s of a replica's start. The
+Both were [fixed later](alarms.md). Nothing was saved for over 200 ms four times, for 273 to 477 ms, each beginning within 0.3 s of a replica's start. The
 storms, sieges and odd traces were not run again.
 
 The commit [stops a tail from lifting a deadline](simulator.md#three-failures-at-b12e5a8). It was read, and its price measured.
@@ -178,8 +178,8 @@ and odd traces were not run again.
 
 - **An update waited 5.1 s with a majority**, and was saved just as that majority ended. A 14 s outage had just left a backlog, one
   replica was paused, another lost power, and the client restarted three times. One of the three that remained had just rejoined
-  from an old disk. Saves fell from about 10,000 a second to 1,300, and then stopped for 1.0 s. The cause was not found. The
-  commit changes nothing on the path of an update.
+  from an old disk. Saves fell from about 10,000 a second to 1,300, and then stopped for 1.0 s. The
+  commit changes nothing on the path of an update. [A stall of the same shape](backlog.md) was later repeated, explained and fixed.
 - Nothing was saved for over 200 ms eight other times, for up to 853 ms.
 - A replica on the capped disk asked for fee coins 1.6 s after its start, for about 3 s. The other false alarm did not come.
 
@@ -245,6 +245,34 @@ Both of the last began under 0.5 s after a restart of the client, with the repli
 replicas were up. In the second the network happened to lose what the client sent to its two nearest, so again three were needed. The first
 guess was a timer in the writer, but a local trace with that restart and cut never stood still for 60 ms. One TCP stream that stalled would explain
 both. The second run logged every stuck socket to find out, and had no such gap.
+
+## The runs of `b2773e7`
+
+Two runs on separate machines and 60 on one (seeds 11101 to 11120) passed, each at its first judging with the faults.
+[docs/audit.md](../docs/audit.md#results) has the figures.
+
+**A review first found a hole in this checker.** A transaction that arrived over 5 s after its sender stopped left a negative time in which
+to look for a majority. If the sender had been paused before it was killed, that time was counted forward from the pause, and an arrival 50 s late
+passed. It now fails outright. Test: `a_send_that_arrives_long_after_its_paused_sender_was_killed`. All 62 runs were judged with the fix.
+
+**The longest wait is no shorter than the [5.1 s of `2351d23`](#the-run-of-2351d23).** What [was fixed](backlog.md) is the stop of a second
+within it, and that did not come again: once the third store was open, neither wait had a gap over 200 ms. The slow drain is left.
+
+| | seed 11101 | seed 11202 |
+| --- | --- | --- |
+| longest wait with a majority | 5.4 s | 5.0 s |
+| the outage before it, and its backlog | 2.9 s, 8,498 | 6.0 s, 17,556 |
+| the gap while the third replica opened its store | 541 ms | 1,089 ms |
+| meanwhile | Two rejoins, one from an empty disk. Two restarts of the client, and a power cut. | Two rejoins, from an empty disk and an old one. |
+| claims pending on the busiest replicas | about 900 | 5,000 to 6,900 |
+| saves a second after the gap: mean, and range over quarter seconds | 3,600, from 324 to 6,560 | 3,200, from 804 to 5,608 |
+
+That is a third of the rate at which the local repeat drained, on half the cores. These machines also served rejoins and claims, but how their
+CPU time was divided was not measured, so the cause is open. The kinds of gap in the docs are read from the logs, metrics and sockets around each,
+and were not reproduced. The two gaps of unknown cause at `b4c4929` have no like here: the longest after a restart of the client alone was 233 ms.
+
+The script that puts the faults on the player's clock stopped on the second record, before either checker had run. It had matched the last two partitions
+to gaps in the probes 109 s earlier. It now looks within 20 s, and found them 2.6 s late, on every link that they cut.
 
 ## The tests, from `4bd93d2` to `b12e5a8`
 
