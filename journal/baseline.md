@@ -49,3 +49,23 @@ which does nothing on one machine. After b12e5a8 there is none.
 On one machine at 3,000 a second nothing has changed. At 17,500 the later code is ahead while the machine has cores to spare, and
 no better once it has none: it lost two pairs of the last three. What clearly differs is the wait for a replica that is behind.
 The other gains need separate machines, and are in [throughput.md](throughput.md) and [signature-duties.md](signature-duties.md).
+
+## The cost of the last fixes
+
+b4c4929 against b2773e7, which settles [lost receipts](lost-receipts.md), changes how [a backlog](backlog.md) is worked off and
+has [five more fixes](simulator.md#five-failures-at-f2a9079). In turn on a 32-core machine, with a new trace for each pair. The host was
+busy in the first set: virtual cores waited 7, 309 and 4 s in the older build's runs, and 385, 170 and 17 s in the newer's. The newer lost
+all three pairs at 3,000 a second, so a second set was made. There no run waited over 5 s, and nothing differs.
+
+| ms | b4c4929 | b2773e7 |
+| --- | --- | --- |
+| **First set** | | |
+| p99 at 3,000/s | 2.61, 2.68, 2.60 | 11.2, 7.00, 2.81 |
+| p99 at 17,500/s | 16, 21, 15 | 1,764, 17, 27 |
+| `close-races` in 30 s, longest wait | 25, 28, 29 | 162, 82, 25 |
+| `zone-faults` in 40 s, longest wait | 16, 47, 17 | 14, 34, 12 |
+| `sleeper`, caught up in | 1,066, 2,212, 1,012 | 1,061, 1,040, 1,068 |
+| **Second set** | | |
+| p50 at 3,000/s | 1.37, 1.33, 1.21, 1.22, 1.24 | 1.40, 1.21, 1.20, 1.20, 1.21 |
+| p99 at 3,000/s | 2.66, 2.52, 2.37, 2.35, 2.41 | 2.65, 2.29, 2.41, 2.29, 2.32 |
+| p99 at 17,500/s | 19.5, 15.2, 10.0, 12.7, 12.3 | 16.1, 11.1, 14.1, 11.7, 13.6 |

@@ -122,8 +122,9 @@ In the other two the product was right.
 
 ## Five failures at f2a9079
 
-Any change deals new seeds, and this million failed five, each in its own way. All five were faults of the product, and the first
-four are older than the changes that the run was made for. Each has a directed test that fails without its fix.
+Any change deals new seeds, and this million failed five, each in its own way. All five were faults of the product, in code that had passed
+earlier millions. Each has a directed test, and the million at b2773e7 passed. My first test of the repeated refusal also passed
+without the fix, which its mutant showed.
 
 | seed | what happened | fix |
 | --- | --- | --- |

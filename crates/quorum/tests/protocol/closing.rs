@@ -168,26 +168,21 @@ fn only_a_forced_close_goes_ahead_while_no_replica_has_seen_the_chain() {
 #[test]
 fn a_refusal_that_comes_twice_does_not_answer_for_an_order_that_is_still_on_its_way() {
     let mut bench = Bench::new();
-    let (first, other) = (first_in_turn(), (first_in_turn() + 1) % 5);
+    let mut in_turn = Vec::from_iter(replicas());
+    in_turn.sort_by_key(|index| turn(A, *index));
     bench.pass_only(|_, _, message| !is_request(message, |request| matches!(request, Request::Close { .. })));
     let ticket = bench.submit(0, FORCED);
-    let orders_to =
-        |bench: &Bench, index| bench.held.iter().filter(|(_, to, _)| *to == Address::Replica(index)).count();
-    let refuse = |bench: &mut Bench, index, refusal| {
-        bench.writers[0].receive(bench.now, index, Message::refusal(ticket, refusal));
+    let refuse = |bench: &mut Bench, place: usize, refusal| {
+        bench.writers[0].receive(bench.now, in_turn[place], Message::refusal(ticket, refusal));
         bench.deliver();
     };
-    // One replica stays silent, so the order goes round again.
-    while orders_to(&bench, first) < 2 {
-        for index in
-            replicas().filter(|index| *index != other && orders_to(&bench, *index) > 0).collect::<Vec<_>>()
-        {
-            refuse(&mut bench, index, Refusal::NoMajority);
-        }
-        bench.wait(1);
-    }
-    refuse(&mut bench, other, Refusal::NoMajority);
-    replicas().for_each(|index| refuse(&mut bench, index, Refusal::NoMajority));
-    refuse(&mut bench, first, Refusal::BadRequest(String::new()));
+    // The last is slow to refuse, so the order goes round again.
+    (0..4).for_each(|place| refuse(&mut bench, place, Refusal::NoMajority));
+    bench.wait_until(|bench| bench.held.len() == 6);
+    refuse(&mut bench, 4, Refusal::NoMajority);
+    // This repeats the first one's answer to the first order.
+    refuse(&mut bench, 0, Refusal::NoMajority);
+    assert_eq!(bench.held.len(), 7);
+    refuse(&mut bench, 1, Refusal::BadRequest(String::new()));
     assert_eq!(bench.result(ticket).unwrap_err(), Error::Unknown);
 }
