@@ -59,4 +59,4 @@ Each was reviewed by a model that had not written it, which weakened the product
 | The two tests that an unsaved step lifts no deadline | They failed, because their second node now saves the step, and the channel rightly stays open. That node now dies after taking over. The assertions are the same, and the mutant `tail-lifts-a-deadline` still fails them. |
 | The simulator's oracle | An update also counts as saved once three replicas tell a look that they accept it. It takes their word: a mutant that lies is caught when a rival or a freeze contradicts it, and `doubted-tail-counts` only by a directed test. In the calm, every lost receipt must be made good. A close is now owed for an HTLC in their unrevoked commitment too, and not only in ours. |
 | The trace checker | The state before the newest excuses a close for 10 s, and no longer for ever. At the small size the closes come sooner, so that scenario requires none at all. |
-| The `third-crash` replay | It shares another's helper, over the same window. |
+| The `third-crash` replay | It uses the same function as the blackout's, over the same window as before. |
