@@ -30,7 +30,7 @@ pub enum Direction {
 }
 
 /// An HTLC that has an output. Dust HTLCs count as fee.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Htlc {
     pub direction: Direction,
     pub amount_msat: u64,
@@ -39,7 +39,7 @@ pub struct Htlc {
 }
 
 /// The outputs of one commitment transaction. With the anchors and the fee they add up to the funding.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Commitment {
     pub number: u64,
     /// The value of the holder's balance output, or 0 where there is none.
@@ -51,7 +51,7 @@ pub struct Commitment {
 }
 
 /// What `commitment_signed` carries.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct CommitmentSignatures {
     pub commitment: Signature,
     /// In the order of the transaction's HTLC outputs.
@@ -59,14 +59,14 @@ pub struct CommitmentSignatures {
 }
 
 /// A commitment that the holder can publish.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct HolderCommitment {
     pub commitment: Commitment,
     pub counterparty_signatures: CommitmentSignatures,
 }
 
 /// A commitment that the counterparty can publish once the cluster has signed it.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct CounterpartyCommitment {
     pub commitment: Commitment,
     /// The counterparty's per-commitment point.

@@ -6,12 +6,14 @@
 mod bytes;
 mod commitment;
 pub mod curve;
+mod encoding;
 mod invalid;
 mod params;
 mod revocations;
 mod rules;
 mod secrets;
 mod state;
+mod transition;
 pub mod tx;
 mod update;
 

@@ -20,7 +20,7 @@ impl Side {
 }
 
 /// One side's public keys (BOLT 2, `open_channel`).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Basepoints {
     pub funding: Point,
     pub revocation: Point,
@@ -29,14 +29,14 @@ pub struct Basepoints {
     pub htlc: Point,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Party {
     pub keys: Basepoints,
     /// The blocks that this side waits for its own money after publishing its own commitment.
     pub to_self_delay: u16,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Funding {
     /// In wire order, the reverse of how explorers show it.
     pub txid: [u8; 32],
@@ -44,7 +44,7 @@ pub struct Funding {
     pub value_sat: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct ChannelParams {
     pub funding: Funding,
     pub holder_is_funder: bool,

@@ -8,7 +8,7 @@ use lightning::ln::chan_utils::build_commitment_secret;
 use crate::{Invalid, Secret};
 
 /// The secret with which the counterparty revoked its commitment `number`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Revocation {
     pub number: u64,
     pub secret: Secret,
@@ -59,11 +59,18 @@ impl Revocations {
 
     /// Adds the next secret. One that is already known changes nothing.
     pub fn insert(&mut self, revocation: Revocation) -> Result<(), Invalid> {
+        if revocation.number <= self.count {
+            self.check_fit(&revocation)?;
+        }
+        self.add(revocation)
+    }
+
+    /// The same for a secret that is known to fit.
+    pub(crate) fn add(&mut self, revocation: Revocation) -> Result<(), Invalid> {
         let next = self.count();
         if revocation.number > next {
             return Err(Invalid::NotRevoked { number: next });
         }
-        self.check_fit(&revocation)?;
         if revocation.number == next {
             self.count = next.checked_add(1).ok_or(Invalid::UnknownCommitment)?;
             let still_needed = &self.secrets[..self.count.count_ones() as usize - 1];

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use rustc_hash::FxHashSet;
 
 use crate::{
@@ -11,8 +10,7 @@ use crate::{
 };
 
 /// A function of the channel's updates alone, so replicas that hold the same digest hold the same state.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-#[borsh(init = share_htlcs)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct ChannelState {
     pub id: ChannelId,
     pub seq: u64,
@@ -29,7 +27,7 @@ pub struct ChannelState {
 }
 
 /// What a penalty needs to know of an HTLC.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PastHtlc {
     pub direction: Direction,
     pub payment_hash: PaymentHash,
@@ -37,7 +35,7 @@ pub struct PastHtlc {
 }
 
 /// The HTLCs that first appeared in the counterparty's commitment `number`, by update `seq`.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct HistoryRow {
     pub number: u64,
     pub seq: u64,

@@ -2,14 +2,12 @@
 
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-
 use crate::{
     ChannelId, ChannelParams, ChannelState, CounterpartyCommitment, Digest, HolderCommitment, Revocation,
 };
 
 /// What a node asks to save: a commitment for either side, or both.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Step {
     /// Present in a channel's first step, and in no other.
     pub open: Option<Arc<ChannelParams>>,
@@ -22,7 +20,7 @@ pub struct Step {
 }
 
 /// A step, placed in its channel's sequence.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Update {
     pub channel: ChannelId,
     /// 0 for the update that opens the channel.

@@ -6,9 +6,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{ChannelId, ChannelState, Digest, HistoryRow, Update};
 use signer::Certificate;
 
-use crate::{Channel, Channels, Epoch, Fact, Seal, Stamp, Tail, Vector};
+use crate::{
+    Birth, Breach, BrokenInvariant, Channel, Channels, Epoch, Fact, Seal, Stamp, Tail, Vector, invariants,
+};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Meta {
     pub vector: Vector,
     pub promised: Epoch,
@@ -17,6 +19,10 @@ pub struct Meta {
     pub trusted: bool,
     /// The store was found empty or damaged, and has not been rebuilt yet.
     pub blank: bool,
+    /// `None` until the store belongs to a cluster.
+    pub birth: Option<Birth>,
+    /// The newest incarnation in which each replica is known to have finished a rejoin.
+    pub rejoined: Vector,
 }
 
 /// What the store could prove about itself when it opened.
@@ -30,40 +36,42 @@ pub enum Condition {
     Blank,
 }
 
-/// One record of the log.
+/// One record of the log. The numbers and fields are stored: a change of another shape takes a new number.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Change {
-    Meta(Meta),
+    Meta(Meta) = 0,
     /// Makes an update, which must follow the saved state, the tail.
     Accept {
         update: Arc<Update>,
         stamp: Stamp,
-    },
+    } = 1,
     /// The tail is known saved.
-    Settle(ChannelId),
+    Settle(ChannelId) = 2,
     /// A signer has checked the tail.
     Judge {
         channel: ChannelId,
         valid: bool,
-    },
+    } = 3,
     Facts {
         channel: ChannelId,
         facts: Vec<Fact>,
-    },
+    } = 4,
     Seal {
         channel: ChannelId,
         seal: Seal,
-    },
+    } = 5,
     /// The accepted choice has its certificate.
     Certify {
         channel: ChannelId,
         certificate: Certificate,
-    },
+    } = 6,
     /// A peer's record, with the history rows that lead up to its saved state.
     Merge {
         record: Arc<Channel>,
         history: Vec<HistoryRow>,
-    },
+    } = 7,
 }
 
 /// A change, with what it did to the image.
@@ -118,16 +126,21 @@ impl Change {
         &self,
         mut record: Channel,
         state: Option<Arc<ChannelState>>,
-    ) -> (Channel, Vec<HistoryRow>) {
+    ) -> Result<(Channel, Vec<HistoryRow>), Breach> {
         let mut rows = Vec::new();
         match self {
             Self::Meta(_) => {}
             _ if record.pruned => {}
             Self::Accept { update, stamp } => {
-                let state = state.or_else(|| next_state(&record, update, update.digest()).ok());
-                record.tail = state.map(|state| {
-                    Arc::new(Tail { update: update.clone(), state, stamp: *stamp, checked: false })
-                });
+                // The update was judged when it was taken, perhaps by a release with other rules.
+                let state = match state {
+                    Some(state) => state,
+                    None => ChannelState::after(record.saved.as_deref(), update, update.digest())
+                        .map_err(Breach::DoesNotFollow)?
+                        .into(),
+                };
+                record.tail =
+                    Some(Arc::new(Tail { update: update.clone(), state, stamp: *stamp, checked: false }));
             }
             Self::Settle(_) => {
                 if let Some(tail) = record.tail.take() {
@@ -151,7 +164,7 @@ impl Change {
                 rows.clone_from(history);
             }
         }
-        (record, rows)
+        Ok((record, rows))
     }
 }
 
@@ -165,8 +178,16 @@ pub(crate) fn next_state(
 
 impl Image {
     /// Applies a change. Changes must be applied exactly once and in order.
+    ///
+    /// # Panics
+    /// If the change would break an invariant.
     pub fn apply(&mut self, change: Change) -> Write {
         self.apply_with(change, None).0
+    }
+
+    /// Applies a change from the log. It judges nothing, and never skips a change.
+    pub fn replay(&mut self, change: Change) -> Result<Write, BrokenInvariant> {
+        self.try_apply(change, None).map(|(write, _)| write)
     }
 
     /// Also returns the record that was replaced.
@@ -175,15 +196,25 @@ impl Image {
         change: Change,
         state: Option<Arc<ChannelState>>,
     ) -> (Write, Option<Arc<Channel>>) {
+        self.try_apply(change, state).unwrap_or_else(|broken| panic!("{broken}"))
+    }
+
+    fn try_apply(
+        &mut self,
+        change: Change,
+        state: Option<Arc<ChannelState>>,
+    ) -> Result<(Write, Option<Arc<Channel>>), BrokenInvariant> {
         if let Change::Meta(meta) = change {
             self.meta = meta;
         }
         let Some(id) = change.channel() else {
-            return (Write { change, channel: None, history: Vec::new() }, None);
+            return Ok((Write { change, channel: None, history: Vec::new() }, None));
         };
+        let broken = |what| BrokenInvariant { channel: id, what };
         let slot = self.channels.slot(id);
-        let (record, history) = change.applied_to(Channel::clone(slot), state);
+        let (record, history) = change.applied_to(Channel::clone(slot), state).map_err(broken)?;
+        invariants::check(slot, &record).map_err(broken)?;
         let before = mem::replace(slot, Arc::new(record));
-        (Write { change, channel: Some(slot.clone()), history }, Some(before))
+        Ok((Write { change, channel: Some(slot.clone()), history }, Some(before)))
     }
 }

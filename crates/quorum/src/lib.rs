@@ -8,6 +8,8 @@ mod cadence;
 mod channels;
 mod durable;
 mod effects;
+mod encoding;
+mod invariants;
 mod job;
 mod liveness;
 mod message;
@@ -24,12 +26,13 @@ pub use cadence::Cadence;
 pub use channels::Channels;
 pub use durable::{Change, Condition, History, Image, Meta, Write};
 pub use effects::{Action, Effects, Notice};
+pub use invariants::{Breach, BrokenInvariant};
 pub use job::{Job, Outcome};
 pub use message::{
     Address, Answer, Body, Cursor, Duties, FactSet, Have, Listing, MAX_FACTS, MAX_POINTS, Message, Page,
     Position, Proposal, RecordCopy, Refusal, Request, Role, Scope, Standing,
 };
-pub use order::{Ballot, Epoch, Incarnation, Stamp, Vector, turn};
+pub use order::{Ballot, Birth, Epoch, Incarnation, Stamp, Vector, turn};
 pub use poll::doubled;
 pub use record::{Channel, Choice, Fact, Intent, Seal, Tail};
 pub use replica::{Replica, SCAN_CHANNELS};

@@ -39,10 +39,17 @@ unique_number!(
     Incarnation
 );
 
+/// Drawn when a cluster is bootstrapped, and held by each of its stores.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Birth(pub [u8; 16]);
+
+impl Birth {
+    /// The birth of every cluster that formed under disk format 1, which drew none.
+    pub const FIRST_RELEASE: Self = Self([0; 16]);
+}
+
 /// Ranks rival tails. A writer sends one update under each stamp.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Stamp {
     pub epoch: Epoch,
     /// Lets a writer follow an update that was proved invalid with another for the same place.

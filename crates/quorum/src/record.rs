@@ -9,7 +9,7 @@ use signer::Certificate;
 
 use crate::{Ballot, Stamp};
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Channel {
     pub id: ChannelId,
     /// The newest state known to be on a majority.
@@ -23,7 +23,7 @@ pub struct Channel {
 }
 
 /// The update after the saved state, whose fate this replica may not know.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Tail {
     pub update: Arc<Update>,
     pub state: Arc<ChannelState>,
@@ -40,7 +40,7 @@ pub enum Fact {
 }
 
 /// A sealed channel takes no update, ever again.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Seal {
     /// The highest ballot promised.
     pub ballot: Ballot,
@@ -49,7 +49,7 @@ pub struct Seal {
 }
 
 /// How and by when a channel is to close.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Intent {
     /// Our commitment goes out only if the cooperative close has not confirmed by the deadline.
     pub cooperative: bool,
@@ -58,7 +58,7 @@ pub struct Intent {
 }
 
 /// The state that a ballot proposed to freeze at.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Choice {
     pub ballot: Ballot,
     /// `None` if three seals held no state. Three votes for that make a tombstone, and no certificate.

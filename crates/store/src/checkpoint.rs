@@ -10,7 +10,7 @@ use channel::ChannelId;
 use quorum::{Channel, Image, Meta};
 
 use crate::{
-    Result,
+    Error, Result,
     error::damaged,
     frame::Link,
     history::RecentRows,
@@ -20,7 +20,8 @@ use crate::{
     sealed::encode,
 };
 
-/// The first byte of a key in the records table. The head has the same key in both tables.
+/// The first byte of a key in the records table, which says what kind of value it has, and in which version. The
+/// head has the same key in both tables.
 const HEAD: u8 = 0;
 const CHANNEL: u8 = 1;
 
@@ -44,7 +45,7 @@ pub(crate) struct Tables {
 }
 
 fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T> {
-    T::try_from_slice(bytes).or_else(|cause| damaged(format!("a checkpoint record is malformed: {cause}")))
+    T::try_from_slice(bytes).map_err(|cause| Error::Unreadable(format!("a checkpoint record: {cause}")))
 }
 
 /// The image in the records table, and the log position that it reflects.
@@ -54,7 +55,7 @@ pub(crate) fn load(records: &dyn Table) -> Result<(Image, Position)> {
         match key[0] {
             HEAD => head = Some(decode::<(Position, Meta)>(value)?),
             CHANNEL => channels.push(decode::<Arc<Channel>>(value).map(|record| (record.id, record))?),
-            other => return damaged(format!("a checkpoint record has the unknown kind {other}")),
+            other => return Err(Error::Unreadable(format!("a checkpoint record of the kind {other}"))),
         }
         Ok(true)
     })?;

@@ -23,6 +23,11 @@ pub enum Error {
     /// left for later fails, they are set aside then, and the next start is empty.
     #[error("the store is damaged: {0}")]
     Damaged(String),
+    /// The bytes pass their checksums, so the other replicas may well hold the same. Nothing is set aside.
+    #[error(
+        "this release cannot read the store, and has left it as it was; run the release that wrote it ({0})"
+    )]
+    Unreadable(String),
     #[error("cannot {action}: {cause}")]
     Io { action: String, cause: io::Error },
     #[error("the store has stopped after an earlier failure: {0}")]

@@ -8,7 +8,6 @@ use quorum::{Change, Condition, Image};
 use crate::{
     Error, HistoryReader, Owner, Result, Sizes, Store, Upkeep,
     checkpoint::{self, Checkpoint, Dirty, Tables},
-    error::damaged,
     frame::HEADER_LEN,
     identity::{self, Salt},
     inspection::{Inspection, Pending},
@@ -48,6 +47,11 @@ pub(crate) fn open(
     let existing = disk.read_identity()?.map(|bytes| {
         let salt = identity::check(&bytes, owner)?;
         let recovered = recover(&disk, salt, sizes, testimony)?;
+        // Before any new record, which an earlier release would take for damage.
+        let current = identity::encode(owner, salt);
+        if bytes != current {
+            disk.write_identity(&current)?;
+        }
         // With a witness the replica may vote at once, so nothing can be left for later.
         if testimony.is_some() {
             recovered.inspection.finish()?;
@@ -110,19 +114,21 @@ fn recover(
     let log = Log::recover(disk.clone(), salt, sizes.segment_bytes, position, |link, payload| {
         chain.push(link);
         backlog.log_bytes += (HEADER_LEN + payload.len()) as u64;
-        for_each_change(payload, |change| backlog.add(image.apply(change)))
-            .or_else(|cause| damaged(format!("log frame {} is malformed: {cause}", link.number)))
+        replay(payload, &mut image, &mut backlog)
+            .map_err(|cause| Error::Unreadable(format!("log frame {}: {cause}", link.number)))
     })?;
     let passes_witness = testimony.is_some_and(|testimony| chain.contains(&testimony.link));
     inspection.begin(Pending::new(disk.clone(), salt, &log, chain)?);
     Ok(Recovered { image, log, backlog, records, inspection, passes_witness })
 }
 
-fn for_each_change(mut payload: &[u8], mut visit: impl FnMut(Change)) -> std::io::Result<()> {
+fn replay(mut payload: &[u8], image: &mut Image, backlog: &mut Backlog) -> std::io::Result<()> {
     while let Some(&kind) = payload.split_off_first() {
         match kind {
             OPENED => _ = <[u8; 32]>::deserialize(&mut payload)?,
-            CHANGE => visit(Change::deserialize(&mut payload)?),
+            CHANGE => {
+                backlog.add(image.replay(Change::deserialize(&mut payload)?).map_err(std::io::Error::other)?)
+            }
             other => return Err(std::io::Error::other(format!("unknown kind of record {other}"))),
         }
     }

@@ -6,10 +6,12 @@ use quorum::Incarnation;
 use crate::{
     Result,
     frame::Link,
-    identity::FORMAT_VERSION,
     medium::WitnessMemory,
     sealed::{seal, unseal},
 };
+
+/// Not the disk's version: a replica that is upgraded must be trusted at once.
+const WITNESS_VERSION: u32 = 1;
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Testimony {
@@ -35,13 +37,13 @@ impl Witness {
         let bytes = self.memory.read()?;
         let testimony = bytes.and_then(|bytes| Testimony::try_from_slice(unseal(&bytes)?).ok());
         Ok(testimony
-            .filter(|found| found.version == FORMAT_VERSION && found.boot_id == self.memory.boot_id()))
+            .filter(|found| found.version == WITNESS_VERSION && found.boot_id == self.memory.boot_id()))
     }
 
     pub fn record(&mut self, incarnation: Incarnation, link: Link) -> Result<()> {
         self.may_exist = true;
         let boot_id = self.memory.boot_id();
-        self.memory.write(&seal(&Testimony { version: FORMAT_VERSION, boot_id, incarnation, link }))
+        self.memory.write(&seal(&Testimony { version: WITNESS_VERSION, boot_id, incarnation, link }))
     }
 
     pub fn remove(&mut self) -> Result<()> {

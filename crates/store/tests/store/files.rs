@@ -232,12 +232,13 @@ fn refuses_the_data_of_another_and_leaves_it_alone() {
 
 #[test]
 fn refuses_a_newer_format() {
+    let newer = quorumwatch_store::FORMAT_VERSION + 1;
     let folders = Folders::new();
-    let body = [&b"qw-store"[..], &2u32.to_le_bytes(), b"whatever version 2 keeps here"].concat();
+    let body = [&b"qw-store"[..], &newer.to_le_bytes(), b"whatever that version keeps here"].concat();
     fs::create_dir(&folders.config.data).unwrap();
     fs::write(folders.config.data.join("identity"), [&body[..], blake3::hash(&body).as_bytes()].concat())
         .unwrap();
-    assert!(matches!(refusal(&folders.config), Error::NewerFormat(2)));
+    assert!(matches!(refusal(&folders.config), Error::NewerFormat(version) if version == newer));
 }
 
 #[test]

@@ -1,14 +1,13 @@
 //! A data folder written by format version 1, which every later build must read.
 //!
-//! If this fails, an encoding has changed. Once a version is released, that takes a new `FORMAT_VERSION` and
-//! code that reads the old. Until then: `STORE_REWRITE_GOLDEN=1 cargo test -p quorumwatch-store golden`.
+//! If this fails, an encoding has changed, which takes a new version and code that reads the old.
 
 use std::{path::Path, sync::Arc};
 
 use borsh::BorshDeserialize;
 use channel::{ChannelId, Preimage};
-use quorum::{Ballot, Change, Choice, Condition, Fact, Intent, Seal, Write};
-use quorumwatch_store::{Chore, open};
+use quorum::{Ballot, Birth, Change, Choice, Condition, Fact, Intent, Seal, Write};
+use quorumwatch_store::open;
 
 use crate::{
     files::{Folders, copy_folder},
@@ -47,18 +46,10 @@ fn changes(model: &mut Model, first: u64) -> Vec<Write> {
 fn version_1_still_reads() {
     let golden = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/golden/v1");
     let mut model = Model::default();
-    let (checkpointed, logged) = (changes(&mut model, 10), changes(&mut model, 20));
-    if std::env::var_os("STORE_REWRITE_GOLDEN").is_some() {
-        let folders = Folders::new();
-        let mut store = open(&folders.config).unwrap().store;
-        for writes in [checkpointed, logged] {
-            store.upkeep().run(Chore::Checkpoint).unwrap();
-            store.append(writes).unwrap();
-            store.flush().unwrap();
-            assert!(store.upkeep().is_due(Chore::Checkpoint));
-        }
-        copy_folder(&folders.config.data, &golden);
-    }
+    // The first are in the checkpoint, and the rest in the log.
+    changes(&mut model, 10);
+    changes(&mut model, 20);
+    model.image.meta.birth = Some(Birth::FIRST_RELEASE);
 
     let folders = Folders::new();
     copy_folder(&golden, &folders.config.data);

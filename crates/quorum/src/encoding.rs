@@ -1,0 +1,45 @@
+//! How records are stored and sent. Stored bytes must read the same in every later release, so no list below
+//! may change: a record that needs another shape takes a new version, and the old one keeps its reader.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use channel::fixed_encoding;
+
+use crate::{Birth, Channel, Choice, Intent, Meta, Seal, Stamp, Tail, Vector};
+
+fixed_encoding!(Channel { id, saved, tail, facts, seal, pruned });
+fixed_encoding!(Tail { update, state, stamp, checked });
+fixed_encoding!(Seal { ballot, intent, choice });
+fixed_encoding!(Intent { cooperative, deadline });
+fixed_encoding!(Choice { ballot, state, certificate });
+fixed_encoding!(Stamp { epoch, attempt });
+
+/// Says which version of [`Meta`] follows its first fields. Version 1 ended there, in a bool.
+const META_VERSION_2: u8 = 2;
+
+impl BorshSerialize for Meta {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { vector, promised, announced, trusted, blank, birth, rejoined } = self;
+        (vector, promised, announced, trusted).serialize(writer)?;
+        (META_VERSION_2, blank, birth, rejoined).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Meta {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (vector, promised, announced, trusted) = BorshDeserialize::deserialize_reader(reader)?;
+        let (blank, birth, rejoined) = match u8::deserialize_reader(reader)? {
+            // The first release took an incarnation at its first start, so only a store that never ran has none.
+            blank @ (0 | 1) => {
+                let birth = (vector != Vector::default()).then_some(Birth::FIRST_RELEASE);
+                (blank == 1, birth, Vector::default())
+            }
+            META_VERSION_2 => BorshDeserialize::deserialize_reader(reader)?,
+            version => {
+                return Err(io::Error::other(format!("unknown version {version} of a replica's own record")));
+            }
+        };
+        Ok(Self { vector, promised, announced, trusted, blank, birth, rejoined })
+    }
+}
