@@ -19,13 +19,7 @@ impl ChannelState {
     ///
     /// This does no curve arithmetic, so the result is *unchecked* until a signer has checked it.
     pub fn apply(previous: Option<&Self>, update: &Update, digest: Digest) -> Result<Self, Invalid> {
-        let step = &update.step;
-        let their_newest = previous.and_then(Self::counterparty_number);
-        if let Some(revocation) = &step.revocation {
-            let previous = previous.filter(|_| their_newest >= Some(revocation.number));
-            previous.ok_or(Invalid::UnknownCommitment)?.revocations.check_fit(revocation)?;
-        }
-        let state = Self::after(previous, update, digest)?;
+        let (state, step) = (Self::after(previous, update, digest)?, &update.step);
         if let Some(params) = &step.open {
             check_params(params)?;
         }
@@ -35,6 +29,10 @@ impl ChannelState {
         if let Some(holder) = &step.holder {
             state.check_holder(previous.and_then(Self::holder_number), holder)?;
         }
+        if let Some((previous, revocation)) = previous.zip(step.revocation.as_ref()) {
+            previous.revocations.check_fit(revocation)?;
+        }
+        let their_newest = previous.and_then(Self::counterparty_number);
         if let Some(counterparty) = &step.counterparty {
             state.check_counterparty(their_newest, counterparty)?;
         }

@@ -16,6 +16,9 @@ impl ChannelState {
             state.holder = Some(Arc::clone(holder));
         }
         if let Some(revocation) = step.revocation {
+            if previous.and_then(Self::counterparty_number) < Some(revocation.number) {
+                return Err(Invalid::UnknownCommitment);
+            }
             state.revocations.add(revocation)?;
         }
         let revoked = state.revocations.count();
