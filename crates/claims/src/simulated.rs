@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bitcoin::{Block, BlockHash, FeeRate, OutPoint, Script, Transaction, Txid};
 use bitcoind::{Coin, Error, Header, MempoolEntry, MempoolInfo, Rejection, Spender, Tip};
-use simchain::Chain;
+use simchain::{Chain, Place};
 
 use crate::Node;
 
@@ -16,6 +16,7 @@ type Submission = (Vec<Transaction>, Result<(), Rejection>);
 pub struct SimulatedNode<'a> {
     /// `None` while the replica is cut off from the chain.
     chain: Option<RefCell<&'a mut Chain>>,
+    place: Place,
     submitted: RefCell<Vec<Submission>>,
     /// As a node whose `rpcwhitelist` lacks the calls that send.
     pub is_read_only: bool,
@@ -23,7 +24,17 @@ pub struct SimulatedNode<'a> {
 
 impl<'a> SimulatedNode<'a> {
     pub fn new(chain: Option<&'a mut Chain>) -> Self {
-        Self { chain: chain.map(RefCell::new), submitted: RefCell::default(), is_read_only: false }
+        Self {
+            chain: chain.map(RefCell::new),
+            place: Place::Miner,
+            submitted: RefCell::default(),
+            is_read_only: false,
+        }
+    }
+
+    /// That replica's own node, if the chain has given it one.
+    pub fn of_replica(self, index: u8) -> Self {
+        Self { place: index.into(), ..self }
     }
 
     /// Every package that the task sent.
@@ -54,23 +65,23 @@ impl Node for SimulatedNode<'_> {
     }
 
     fn estimates(&self, targets: &[u32]) -> Result<Vec<Option<FeeRate>>, Error> {
-        self.each(targets, |chain, _| Some(chain.estimate_fee()))
+        self.each(targets, |chain, _| chain.node(self.place).estimate_fee())
     }
 
     fn mempool_info(&self) -> Result<MempoolInfo, Error> {
-        self.with(|chain| chain.mempool_info())
+        self.with(|chain| chain.node(self.place).mempool_info())
     }
 
     fn spenders(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<Spender>>, Error> {
-        self.each(outpoints, |chain, outpoint| chain.spender(*outpoint))
+        self.each(outpoints, |chain, outpoint| chain.node(self.place).spender(*outpoint))
     }
 
     fn mempool_spenders(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<Txid>>, Error> {
-        self.each(outpoints, |chain, outpoint| chain.mempool_spender(*outpoint))
+        self.each(outpoints, |chain, outpoint| chain.node(self.place).mempool_spender(*outpoint))
     }
 
     fn mempool_entries(&self, txids: &[Txid]) -> Result<Vec<Option<MempoolEntry>>, Error> {
-        self.each(txids, |chain, txid| chain.mempool_entry(*txid))
+        self.each(txids, |chain, txid| chain.node(self.place).mempool_entry(*txid))
     }
 
     fn scan(&self, script: &Script) -> Result<Vec<Coin>, Error> {
@@ -84,7 +95,7 @@ impl Node for SimulatedNode<'_> {
         if self.is_read_only {
             return Err(Error::Forbidden);
         }
-        let outcomes = self.each(packages, |chain, package| chain.broadcast(package))?;
+        let outcomes = self.each(packages, |chain, package| chain.broadcast_at(self.place, package))?;
         self.submitted.borrow_mut().extend(packages.iter().cloned().zip(outcomes.iter().cloned()));
         Ok(outcomes)
     }

@@ -4,15 +4,14 @@ use std::collections::BTreeSet;
 use std::slice;
 use std::sync::Arc;
 
-use bitcoin::{OutPoint, TxOut};
+use bitcoin::{FeeRate, OutPoint, TxOut};
 use bitcoind::reply::{MemberResult, PackageResult};
 use bitcoind::{Rejection, RejectionKind};
 use rustc_hash::FxHashSet;
 
-use crate::Chain;
 use crate::candidate::Candidate;
-use crate::ledger::{Mined, Route};
-use crate::mempool::Entry;
+use crate::ledger::{Ledger, Mined, Route};
+use crate::mempool::{Entry, Mempool};
 use crate::replacement::{Change, RELAY_RATE, fee_at, total_bid};
 use crate::standard::{check_standard, check_standard_spends, check_well_formed, require, total_value};
 
@@ -36,8 +35,36 @@ enum Failure {
     Whole(String),
 }
 
-impl Chain {
-    pub(crate) fn admit(&mut self, mined: &Mined, occasion: Occasion) -> Result<(), Rejection> {
+/// The way into one node's mempool.
+pub(crate) struct Gate<'a> {
+    pub ledger: &'a Ledger,
+    pub mempool: &'a mut Mempool,
+    pub floor: FeeRate,
+    pub checks_scripts: bool,
+}
+
+impl Gate<'_> {
+    /// One transaction, or parents followed by their child.
+    pub fn admit_any(&mut self, package: &[Arc<Candidate>]) -> Result<(), Rejection> {
+        match package {
+            [] => panic!("a package needs a transaction"),
+            [only] => self.send(only, Route::Relay),
+            [.., child] if !is_child_with_parents(package) => Err(child.reject(BAD_TOPOLOGY)),
+            _ => self.admit_package(package).verdict(&Vec::from_iter(package.iter().map(|tx| tx.txid))),
+        }
+    }
+
+    pub fn send(&mut self, candidate: &Arc<Candidate>, route: Route) -> Result<(), Rejection> {
+        if self.has_unspent_output(candidate) {
+            return Err(candidate.reject("Transaction outputs already in utxo set"));
+        }
+        if route == Route::Miner {
+            self.mempool.prioritise(candidate.txid);
+        }
+        self.admit(&Mined { candidate: candidate.clone(), route }, Occasion::Submission)
+    }
+
+    pub fn admit(&mut self, mined: &Mined, occasion: Occasion) -> Result<(), Rejection> {
         if self.mempool.get(mined.candidate.txid).is_some() {
             return Ok(());
         }
@@ -50,7 +77,7 @@ impl Chain {
 
     /// Core's `submitpackage`: each transaction is tried alone, and those that only lack a fee or a
     /// parent are then tried together. `package` must have passed [`is_child_with_parents`].
-    pub(crate) fn admit_package(&mut self, package: &[Arc<Candidate>]) -> PackageResult {
+    pub fn admit_package(&mut self, package: &[Arc<Candidate>]) -> PackageResult {
         let result = |message: &str, errors: Vec<Option<String>>| PackageResult {
             message: message.into(),
             members: (package.iter().zip(errors))
@@ -85,16 +112,6 @@ impl Chain {
         result(&message, rejections.into_iter().map(|rejection| rejection.map(|r| r.reason)).collect())
     }
 
-    /// The outputs that `candidate` spends, if all are confirmed, in the mempool or in `package`.
-    pub(crate) fn spent_by(&self, candidate: &Candidate, package: &[Arc<Candidate>]) -> Option<Vec<TxOut>> {
-        let find = |input: OutPoint| {
-            let confirmed = self.ledger.coins.get(&input).map(|coin| &coin.output);
-            let packaged = || package.iter().find_map(|member| member.output(input));
-            confirmed.or_else(|| self.mempool.output(input)).or_else(packaged).cloned()
-        };
-        candidate.inputs().map(find).collect()
-    }
-
     /// Admits all of `package` or none, judging its fees as one.
     fn admit_together(
         &mut self,
@@ -109,7 +126,7 @@ impl Chain {
             entries.push(entry);
             spends.push(spent);
         }
-        let change = Change::new(&self.mempool, &entries);
+        let change = Change::new(self.mempool, &entries);
         if route == Route::Relay && occasion == Occasion::Submission {
             let last = &package[package.len() - 1];
             self.check_floor(&entries).map_err(|reason| Failure::Member(last.reject(reason)))?;
@@ -128,7 +145,9 @@ impl Chain {
         for entry in entries {
             self.mempool.insert(entry);
         }
-        Ok(())
+        self.mempool.trim();
+        let last = &package[package.len() - 1];
+        self.mempool.get(last.txid).map(drop).ok_or_else(|| Failure::Member(last.reject("mempool full")))
     }
 
     /// The rules for one transaction that look at neither fees, rivals nor scripts.
@@ -144,7 +163,7 @@ impl Chain {
             check_standard(tx, candidate.weight)?;
         }
         require(self.ledger.is_final(tx), "non-final")?;
-        let Some(spent) = self.spent_by(candidate, earlier) else {
+        let Some(spent) = spent_by(self.ledger, self.mempool, candidate, earlier) else {
             let confirmed = self.has_unspent_output(candidate);
             return Err(if confirmed { "txn-already-known" } else { "bad-txns-inputs-missingorspent" });
         };
@@ -164,20 +183,21 @@ impl Chain {
             route,
             fee,
             arrival: self.mempool.next_arrival + earlier.len() as u64,
+            height: next - 1,
             parents: unconfirmed.map(|input| input.txid).collect(),
             children: BTreeSet::new(),
         };
         Ok((entry, spent))
     }
 
-    pub(crate) fn has_unspent_output(&self, candidate: &Candidate) -> bool {
+    fn has_unspent_output(&self, candidate: &Candidate) -> bool {
         candidate.outputs().any(|(outpoint, _)| self.ledger.coins.contains_key(&outpoint))
     }
 
     fn check_floor(&self, entries: &[Entry]) -> Result<(), String> {
         let fee = total_bid(entries).fee;
-        for (rate, reason) in [(self.floor, "mempool min fee not met"), (RELAY_RATE, "min relay fee not met")]
-        {
+        let floor = self.floor.max(self.mempool.risen_floor);
+        for (rate, reason) in [(floor, "mempool min fee not met"), (RELAY_RATE, "min relay fee not met")] {
             let least = fee_at(rate, entries);
             if fee < least {
                 return Err(format!("{reason}, {fee} < {least}"));
@@ -185,6 +205,21 @@ impl Chain {
         }
         Ok(())
     }
+}
+
+/// The outputs that `candidate` spends, if all are confirmed, in the mempool or in `package`.
+pub(crate) fn spent_by(
+    ledger: &Ledger,
+    mempool: &Mempool,
+    candidate: &Candidate,
+    package: &[Arc<Candidate>],
+) -> Option<Vec<TxOut>> {
+    let find = |input: OutPoint| {
+        let confirmed = ledger.coins.get(&input).map(|coin| &coin.output);
+        let packaged = || package.iter().find_map(|member| member.output(input));
+        confirmed.or_else(|| mempool.output(input)).or_else(packaged).cloned()
+    };
+    candidate.inputs().map(find).collect()
 }
 
 /// Whether the last transaction spends from each of the others, and they not from each other.

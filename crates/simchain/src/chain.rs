@@ -1,29 +1,34 @@
-//! The whole simulated node, with no I/O.
+//! The whole simulated network, with no I/O.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bitcoin::{Block, BlockHash, FeeRate, OutPoint, ScriptBuf, Transaction, TxOut, Txid};
 use bitcoind::{Header, MempoolEntry, MempoolInfo, Rejection, Scan, Spender, Tip};
 use rustc_hash::FxHashSet;
 
-use crate::admission::{BAD_TOPOLOGY, Occasion, is_child_with_parents};
+use crate::admission::{Gate, Occasion};
 use crate::candidate::Candidate;
-use crate::ledger::{Coin, Ledger, Mined, Route};
+use crate::ledger::{Coin, Ledger, Market, Mined, Route};
 use crate::mempool::Mempool;
-use crate::mining;
-use crate::replacement::RELAY_RATE;
+use crate::mining::{self, BlockRates, SECONDS_PER_BLOCK};
+use crate::node::Place;
+use crate::relay::Relay;
+
+const STARTING_BACKGROUND: FeeRate = FeeRate::from_sat_per_kwu(500);
 
 /// A new chain has this many empty blocks, so that looking or reorganising 100 back finds some.
 pub const START_HEIGHT: u32 = 200;
 
-/// A chain, its mempool, and other people's traffic competing for its blocks.
+/// A chain, its mempools, and other people's traffic competing for its blocks.
 #[derive(Clone, Debug)]
 pub struct Chain {
     pub(crate) ledger: Ledger,
-    pub(crate) mempool: Mempool,
+    pub(crate) mempools: BTreeMap<Place, Mempool>,
+    pub(crate) relay: Relay,
     pub(crate) floor: FeeRate,
     pub(crate) checks_scripts: bool,
-    background: FeeRate,
+    pub(crate) background: FeeRate,
     deposits: Vec<Mined>,
 }
 
@@ -52,16 +57,24 @@ impl Default for Chain {
 impl Chain {
     /// Starts at [`START_HEIGHT`], with other traffic at 2 sat/vB and a floor of 1.
     pub fn new() -> Self {
-        let mut ledger = Ledger::new();
-        for _ in 0..START_HEIGHT {
-            ledger.connect(Vec::new());
+        Self::dated(None)
+    }
+
+    /// With a `date` in Unix time, the newest block is from then.
+    pub(crate) fn dated(date: Option<u32>) -> Self {
+        let market = Market::quiet(STARTING_BACKGROUND);
+        let mut ledger = Ledger::new(market);
+        for later in (0..START_HEIGHT).rev() {
+            ledger.date = date.map(|date| date.saturating_sub(later * SECONDS_PER_BLOCK));
+            ledger.connect(Vec::new(), market);
         }
         Self {
             ledger,
-            mempool: Mempool::default(),
+            mempools: BTreeMap::from([(Place::Miner, Mempool::new())]),
+            relay: Relay::default(),
             floor: FeeRate::from_sat_per_kwu(250),
             checks_scripts: true,
-            background: FeeRate::from_sat_per_kwu(500),
+            background: STARTING_BACKGROUND,
             deposits: Vec::new(),
         }
     }
@@ -83,73 +96,92 @@ impl Chain {
     }
 
     /// Other traffic now fills every block at `background`, so only what pays more confirms, and
-    /// the mempool refuses what pays under `floor`. What is already in stays.
+    /// mempools refuse what pays under `floor`. The miner keeps what it has, and a replica's own node evicts it.
     pub fn set_feerate(&mut self, background: FeeRate, floor: FeeRate) {
         (self.background, self.floor) = (background, floor);
+        for mempool in self.mempools.values_mut().filter(|mempool| mempool.settings.is_some()) {
+            mempool.evict_under(floor);
+        }
     }
 
-    /// Relays one transaction, or parents followed by their child, with the outcome that
+    /// Gives the miner's node one transaction, or parents followed by their child, with the outcome that
     /// [`bitcoind::Client::broadcast`] would report.
     ///
     /// # Panics
     /// If `package` is empty.
     pub fn broadcast(&mut self, package: &[Transaction]) -> Result<(), Rejection> {
-        let package: Vec<_> = package.iter().map(|tx| Arc::new(Candidate::new(tx.clone()))).collect();
-        match package.as_slice() {
-            [] => panic!("a package needs a transaction"),
-            [only] => self.send(only, Route::Relay),
-            [.., child] if !is_child_with_parents(&package) => Err(child.reject(BAD_TOPOLOGY)),
-            _ => self.admit_package(&package).verdict(&Vec::from_iter(package.iter().map(|tx| tx.txid))),
-        }
+        self.broadcast_at(Place::Miner, package)
+    }
+
+    /// The same at any node. What it takes reaches the others after the relay delay, and they judge it anew.
+    pub fn broadcast_at(
+        &mut self,
+        place: impl Into<Place>,
+        package: &[Transaction],
+    ) -> Result<(), Rejection> {
+        let (place, package) = (place.into(), candidates(package));
+        let outcome = self.gate(place).admit_any(&package);
+        self.announce(place, &package);
+        outcome
+    }
+
+    /// The same, but it goes no further, as when an attacker has given the node's neighbours a conflict.
+    pub fn plant(&mut self, place: impl Into<Place>, package: &[Transaction]) -> Result<(), Rejection> {
+        self.gate(place.into()).admit_any(&candidates(package))
     }
 
     /// Hands a valid transaction to the miner: it evicts its conflicts from the mempool, no relayed
-    /// transaction can replace it, and it goes first in the next block whatever it pays.
+    /// transaction can replace it, and it goes first in the next block whatever it pays. No other
+    /// node hears of it before that.
     pub fn submit_to_miner(&mut self, tx: Transaction) -> Result<(), Rejection> {
-        self.send(&Arc::new(Candidate::new(tx)), Route::Miner)
+        self.gate(Place::Miner).send(&Arc::new(Candidate::new(tx)), Route::Miner)
     }
 
-    pub(crate) fn send(&mut self, candidate: &Arc<Candidate>, route: Route) -> Result<(), Rejection> {
-        if self.has_unspent_output(candidate) {
-            return Err(candidate.reject("Transaction outputs already in utxo set"));
-        }
-        if route == Route::Miner {
-            self.mempool.prioritise(candidate.txid);
-        }
-        self.admit(&Mined { candidate: candidate.clone(), route }, Occasion::Submission)
+    pub(crate) fn gate(&mut self, place: Place) -> Gate<'_> {
+        let place = self.resolve(place);
+        let mempool = self.mempools.get_mut(&place).expect("the miner has a mempool");
+        Gate { ledger: &self.ledger, mempool, floor: self.floor, checks_scripts: self.checks_scripts }
     }
 
-    /// Mines one block. Its first transaction is the coinbase.
+    /// Mines one block from the miner's mempool. Its first transaction is the coinbase.
     pub fn mine(&mut self) -> Arc<Block> {
-        let mut transactions = std::mem::take(&mut self.deposits);
-        for mined in mining::select(&self.mempool, self.background) {
-            self.mempool.remove(mined.candidate.txid);
-            transactions.push(mined);
-        }
-        self.ledger.connect(transactions)
+        let (background, height) = (self.background, self.tip().height + 1);
+        let chosen = mining::select(&self.mempools[&Place::Miner], background);
+        let rates = BlockRates::of(chosen.iter().copied(), background);
+        let mined = Vec::from_iter(chosen.iter().map(|entry| entry.mined()));
+        self.mempools.values_mut().for_each(|mempool| mempool.follow_block(height, &mined));
+        let transactions = [std::mem::take(&mut self.deposits), mined].concat();
+        self.ledger.connect(transactions, Market { background, rates })
     }
 
     /// Replaces the last `depth` blocks with `depth + 1` empty ones. Their transactions return to
-    /// the mempool, but for those that a lock or a missing parent now forbids.
+    /// every mempool, but for those that a lock or a missing parent now forbids.
     pub fn reorg(&mut self, depth: u32) -> Result<Reorg, BadReorg> {
         let height = self.tip().height;
         if depth > height {
             return Err(BadReorg { depth, height });
         }
         let (disconnected, undone): (Vec<_>, Vec<_>) = (0..depth).map(|_| self.ledger.disconnect()).unzip();
-        let connected = (0..=depth).map(|_| self.ledger.connect(Vec::new())).collect();
-        for mined in undone.into_iter().rev().flatten().chain(self.mempool.drain()) {
-            match mined.route {
-                Route::Deposit => self.deposits.push(mined),
+        let market = Market::quiet(self.background);
+        let connected = (0..=depth).map(|_| self.ledger.connect(Vec::new(), market)).collect();
+        let (deposits, undone): (Vec<_>, Vec<_>) =
+            undone.into_iter().rev().flatten().partition(|mined| mined.route == Route::Deposit);
+        self.deposits.extend(deposits);
+        for place in Vec::from_iter(self.mempools.keys().copied()) {
+            let waiting = self.mempool_mut(place).drain();
+            for mut mined in undone.iter().cloned().chain(waiting) {
+                if place != Place::Miner {
+                    mined.route = Route::Relay;
+                }
                 // A node drops what no longer fits without telling anyone.
-                _ => drop(self.admit(&mined, Occasion::Return)),
+                drop(self.gate(place).admit(&mined, Occasion::Return));
             }
         }
         Ok(Reorg { disconnected, connected })
     }
 }
 
-/// Reading the chain. These answer as the [`bitcoind::Client`] calls of the same name do.
+/// Reading the chain, and the miner's mempool. These answer as the [`bitcoind::Client`] calls of the same name do.
 impl Chain {
     pub fn tip(&self) -> Tip {
         self.ledger.tip()
@@ -171,27 +203,24 @@ impl Chain {
         self.block(self.block_hash(height)?)
     }
 
-    /// Just above other people's traffic, for any target. Like a real estimate, it does not foresee
-    /// a backlog of the caller's own making.
+    pub fn block_rates(&self, hash: BlockHash) -> Option<BlockRates> {
+        self.ledger.rates(hash)
+    }
+
     pub fn estimate_fee(&self) -> FeeRate {
-        let above = self.background.to_sat_per_kwu().saturating_add(RELAY_RATE.to_sat_per_kwu());
-        FeeRate::from_sat_per_kwu(above).max(self.floor)
+        self.node(Place::Miner).estimate_fee().expect("the miner's estimate is exact")
     }
 
     pub fn mempool_info(&self) -> MempoolInfo {
-        MempoolInfo {
-            transactions: self.mempool.entries().len() as u64,
-            floor: self.floor.max(RELAY_RATE),
-            replacement_increment: RELAY_RATE,
-        }
+        self.node(Place::Miner).mempool_info()
     }
 
     pub fn mempool_entry(&self, txid: Txid) -> Option<MempoolEntry> {
-        self.mempool.describe(txid)
+        self.node(Place::Miner).mempool_entry(txid)
     }
 
     pub fn mempool_spender(&self, outpoint: OutPoint) -> Option<Txid> {
-        self.mempool.spender(outpoint)
+        self.node(Place::Miner).mempool_spender(outpoint)
     }
 
     /// The transaction in the best chain that spends `outpoint`.
@@ -200,15 +229,12 @@ impl Chain {
     }
 
     pub fn spender(&self, outpoint: OutPoint) -> Option<Spender> {
-        let (candidate, block) = self.spending(outpoint)?;
-        Some(Spender { transaction: Arc::new(candidate.tx.clone()), block })
+        self.node(Place::Miner).spender(outpoint)
     }
 
-    pub(crate) fn spending(&self, outpoint: OutPoint) -> Option<(&Candidate, Option<BlockHash>)> {
-        match self.ledger.spenders.get(&outpoint) {
-            Some((candidate, height)) => Some((candidate, self.block_hash(*height))),
-            None => Some((&self.mempool.get(self.mempool.spender(outpoint)?)?.candidate, None)),
-        }
+    /// An output that the best chain has and does not spend, with the height of its block.
+    pub fn unspent_output(&self, outpoint: OutPoint) -> Option<(&TxOut, u32)> {
+        self.ledger.coins.get(&outpoint).map(|coin| (&coin.output, coin.height))
     }
 
     /// Whether the best chain has this output and no spend of it.
@@ -236,4 +262,8 @@ impl Chain {
         let Tip { height, hash } = self.tip();
         Scan { success: true, height, hash, coins }
     }
+}
+
+fn candidates(package: &[Transaction]) -> Vec<Arc<Candidate>> {
+    package.iter().map(|tx| Arc::new(Candidate::new(tx.clone()))).collect()
 }

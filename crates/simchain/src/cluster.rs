@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 use std::iter::Sum;
 use std::ops::Add;
 
+use bitcoin::FeeRate;
 use rustc_hash::FxHashMap;
 
 use crate::mempool::Entry;
@@ -22,6 +23,12 @@ pub(crate) struct Bid {
 impl Bid {
     pub fn compare_rate(self, other: Self) -> Ordering {
         (self.fee * other.weight).cmp(&(other.fee * self.weight))
+    }
+}
+
+impl From<FeeRate> for Bid {
+    fn from(rate: FeeRate) -> Self {
+        Self { fee: rate.to_sat_per_kwu().into(), weight: 1000 }
     }
 }
 

@@ -9,7 +9,7 @@ use bitcoind::{Client, Error, Rejection, RpcError, Tip};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
-use crate::Page;
+use crate::{NodeChange, Page};
 
 /// Mining hundreds of full blocks in one call takes a while on a small machine.
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -70,6 +70,16 @@ impl Control {
     /// See [`Chain::set_feerate`](crate::Chain::set_feerate).
     pub fn set_feerate(&self, background: FeeRate, floor: FeeRate) -> Result<(), Error> {
         self.call("sim_feerate", json!([background.to_sat_per_kwu(), floor.to_sat_per_kwu()]))
+    }
+
+    /// See [`Chain::set_node`](crate::Chain::set_node).
+    pub fn set_node(&self, change: NodeChange) -> Result<(), Error> {
+        self.call("sim_node", json!([change]))
+    }
+
+    /// See [`Chain::has_unconfirmed`](crate::Chain::has_unconfirmed).
+    pub fn has_unconfirmed(&self) -> Result<bool, Error> {
+        self.call("sim_unconfirmed", json!([]))
     }
 
     /// See [`Chain::reorg`](crate::Chain::reorg).

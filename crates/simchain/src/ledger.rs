@@ -1,14 +1,15 @@
 //! Blocks and the coins they leave.
 
+use std::iter;
 use std::sync::Arc;
 
 use bitcoin::constants::genesis_block;
-use bitcoin::{Block, BlockHash, Network, OutPoint, Transaction, TxOut, absolute, relative};
+use bitcoin::{Block, BlockHash, FeeRate, Network, OutPoint, Transaction, TxOut, absolute, relative};
 use bitcoind::{Header, Tip};
 use rustc_hash::FxHashMap;
 
 use crate::candidate::Candidate;
-use crate::mining::{SECONDS_PER_BLOCK, assemble};
+use crate::mining::{BlockRates, SECONDS_PER_BLOCK, assemble};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Coin {
@@ -41,24 +42,48 @@ struct Connected {
 }
 
 #[derive(Clone, Debug)]
+struct Stored {
+    height: u32,
+    block: Arc<Block>,
+    market: Market,
+}
+
+/// The fees when a block was mined.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Market {
+    pub background: FeeRate,
+    pub rates: BlockRates,
+}
+
+impl Market {
+    /// For a block with nothing in it but other people's traffic.
+    pub fn quiet(background: FeeRate) -> Self {
+        Self { background, rates: BlockRates::of([].into_iter(), background) }
+    }
+}
+
+#[derive(Clone, Debug)]
 pub(crate) struct Ledger {
     pub coins: FxHashMap<OutPoint, Coin>,
     /// The transaction that spent each output, and the height of its block.
     pub spenders: FxHashMap<OutPoint, (Arc<Candidate>, u32)>,
-    /// Every block ever made, with its height. A node keeps those that a reorg leaves behind too.
-    blocks: FxHashMap<BlockHash, (u32, Arc<Block>)>,
+    /// Every block ever made. A node keeps those that a reorg leaves behind too.
+    blocks: FxHashMap<BlockHash, Stored>,
     best: Vec<Connected>,
+    /// The Unix time that new blocks carry. Without it, each comes ten minutes after the last.
+    pub date: Option<u32>,
 }
 
 impl Ledger {
-    pub fn new() -> Self {
+    pub fn new(market: Market) -> Self {
         let genesis = genesis_block(Network::Regtest);
         let hash = genesis.block_hash();
         Self {
             coins: FxHashMap::default(),
             spenders: FxHashMap::default(),
-            blocks: FxHashMap::from_iter([(hash, (0, Arc::new(genesis)))]),
+            blocks: FxHashMap::from_iter([(hash, Stored { height: 0, block: Arc::new(genesis), market })]),
             best: vec![Connected { hash, transactions: Vec::new(), spent: Vec::new() }],
+            date: None,
         }
     }
 
@@ -72,11 +97,19 @@ impl Ledger {
     }
 
     pub fn block(&self, hash: BlockHash) -> Option<&Arc<Block>> {
-        self.blocks.get(&hash).map(|(_, block)| block)
+        self.blocks.get(&hash).map(|stored| &stored.block)
+    }
+
+    pub fn rates(&self, hash: BlockHash) -> Option<BlockRates> {
+        self.blocks.get(&hash).map(|stored| stored.market.rates)
+    }
+
+    pub fn background_at(&self, height: u32) -> FeeRate {
+        self.blocks[&self.best[height as usize].hash].market.background
     }
 
     pub fn header(&self, hash: BlockHash) -> Option<Header> {
-        let (height, block) = self.blocks.get(&hash)?;
+        let Stored { height, block, .. } = self.blocks.get(&hash)?;
         let on_best = self.hash_at(*height) == Some(hash);
         let confirmations = if on_best { i64::from(self.tip().height - height + 1) } else { -1 };
         let previous = (*height > 0).then_some(block.header.prev_blockhash);
@@ -84,7 +117,7 @@ impl Ledger {
     }
 
     /// Adds a block of transactions that are known to be valid in this order.
-    pub fn connect(&mut self, transactions: Vec<Mined>) -> Arc<Block> {
+    pub fn connect(&mut self, transactions: Vec<Mined>, market: Market) -> Arc<Block> {
         let previous = self.tip();
         let height = previous.height + 1;
         let mut spent = Vec::new();
@@ -99,10 +132,12 @@ impl Ledger {
                 }
             }
         }
-        let parent = &self.blocks[&previous.hash].1.header;
-        let block = Arc::new(assemble(parent, height, self.blocks.len(), &transactions));
+        let parent = &self.blocks[&previous.hash].block.header;
+        let earliest = || self.median_time_of(previous.hash) + 1;
+        let time = self.date.map_or(parent.time + SECONDS_PER_BLOCK, |date| date.max(earliest()));
+        let block = Arc::new(assemble(parent, height, time, self.blocks.len(), &transactions));
         let hash = block.block_hash();
-        self.blocks.insert(hash, (height, block.clone()));
+        self.blocks.insert(hash, Stored { height, block: block.clone(), market });
         self.best.push(Connected { hash, transactions, spent });
         block
     }
@@ -118,7 +153,7 @@ impl Ledger {
         for (outpoint, _) in transactions.iter().flat_map(|mined| mined.candidate.outputs()) {
             self.coins.remove(&outpoint);
         }
-        (self.blocks[&hash].1.clone(), transactions)
+        (self.blocks[&hash].block.clone(), transactions)
     }
 
     /// Whether the locktime allows `tx` in the next block.
@@ -146,8 +181,15 @@ impl Ledger {
             || inputs.all(|(input, at)| input.sequence.to_relative_lock_time().is_none_or(|l| passed(l, *at)))
     }
 
-    /// Blocks are evenly spaced, so the median of the last eleven is the time five blocks back.
     fn median_time(&self, height: u32) -> u32 {
-        self.blocks[&self.best[0].hash].1.header.time + height.saturating_sub(5) * SECONDS_PER_BLOCK
+        self.median_time_of(self.best[height as usize].hash)
+    }
+
+    /// The median time of a known block and the ten before it.
+    pub fn median_time_of(&self, hash: BlockHash) -> u32 {
+        let line = iter::successors(self.block(hash), |block| self.block(block.header.prev_blockhash));
+        let mut times = Vec::from_iter(line.take(11).map(|block| block.header.time));
+        times.sort_unstable();
+        times[times.len() / 2]
     }
 }

@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use bitcoin::{Amount, OutPoint, TxOut, Txid};
+use bitcoin::{Amount, FeeRate, OutPoint, TxOut, Txid};
 use bitcoind::MempoolEntry;
 use bitcoind::reply::EntryFees;
 use rustc_hash::FxHashMap;
+use trace::NodeSettings;
 
 use crate::candidate::Candidate;
 use crate::cluster::Bid;
@@ -19,6 +20,8 @@ pub(crate) struct Entry {
     pub fee: Amount,
     /// Counts up, so a parent's is below its child's.
     pub arrival: u64,
+    /// The tip when it came in.
+    pub height: u32,
     pub parents: BTreeSet<Txid>,
     pub children: BTreeSet<Txid>,
 }
@@ -36,15 +39,30 @@ impl Entry {
     }
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub(crate) struct Mempool {
     entries: FxHashMap<Txid, Entry>,
     spenders: FxHashMap<OutPoint, Txid>,
     pub weight: u64,
     pub next_arrival: u64,
+    /// The miner's has none, and is never trimmed.
+    pub settings: Option<NodeSettings>,
+    /// Above the last thing that was evicted for want of room.
+    pub risen_floor: FeeRate,
 }
 
 impl Mempool {
+    pub fn new() -> Self {
+        let (entries, spenders) = Default::default();
+        Self { entries, spenders, weight: 0, next_arrival: 0, settings: None, risen_floor: FeeRate::ZERO }
+    }
+
+    pub fn by_arrival(&self) -> Vec<&Entry> {
+        let mut entries: Vec<_> = self.entries.values().collect();
+        entries.sort_unstable_by_key(|entry| entry.arrival);
+        entries
+    }
+
     pub fn get(&self, txid: Txid) -> Option<&Entry> {
         self.entries.get(&txid)
     }
@@ -99,9 +117,9 @@ impl Mempool {
 
     /// Empties the mempool, and returns what it held in order of arrival.
     pub fn drain(&mut self) -> Vec<Mined> {
-        let mut entries: Vec<_> = std::mem::take(self).entries.into_values().collect();
-        entries.sort_unstable_by_key(|entry| entry.arrival);
-        entries.iter().map(Entry::mined).collect()
+        let drained = self.by_arrival().into_iter().map(Entry::mined).collect();
+        *self = Self { settings: self.settings, risen_floor: self.risen_floor, ..Self::new() };
+        drained
     }
 
     pub fn with_descendants(&self, txids: impl IntoIterator<Item = Txid>) -> BTreeSet<Txid> {

@@ -8,7 +8,7 @@ use bitcoin::{absolute, script, transaction};
 
 use crate::cluster::{Bid, chunks, clusters};
 use crate::ledger::Mined;
-use crate::mempool::Mempool;
+use crate::mempool::{Entry, Mempool};
 
 pub(crate) const SECONDS_PER_BLOCK: u32 = 600;
 /// 4,000,000 weight units, less what Core's miner keeps for the header and the coinbase.
@@ -16,8 +16,37 @@ pub(crate) const BLOCK_SPACE: u64 = 4_000_000 - 8_000;
 const WITNESS_COMMITMENT_TAG: [u8; 4] = [0xaa, 0x21, 0xa9, 0xed];
 const WITNESS_RESERVED_VALUE: [u8; 32] = [0; 32];
 
+/// What a block's space cost, counting the other people's traffic that fills the rest of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BlockRates {
+    pub least: FeeRate,
+    /// At 10, 25, 50, 75 and 90% of the weight, cheapest first.
+    pub percentiles: [FeeRate; 5],
+    pub weight: u64,
+}
+
+impl BlockRates {
+    /// As in Core, each transaction counts at its own rate, and not at its package's.
+    pub(crate) fn of<'a>(entries: impl Iterator<Item = &'a Entry>, background: FeeRate) -> Self {
+        let rate = |entry: &Entry| entry.fee.to_sat() * 1000 / entry.candidate.weight;
+        let mut parts = Vec::from_iter(entries.map(|entry| (rate(entry), entry.candidate.weight)));
+        let used: u64 = parts.iter().map(|(_, weight)| weight).sum();
+        parts.push((background.to_sat_per_kwu(), BLOCK_SPACE - used));
+        parts.sort_unstable();
+        let rate_at = |percent: u64| {
+            let mut below = 0;
+            let reached = parts.iter().find(|(_, weight)| {
+                below += weight;
+                below > BLOCK_SPACE * percent / 100
+            });
+            FeeRate::from_sat_per_kwu(reached.expect("the parts fill the block").0)
+        };
+        Self { least: rate_at(0), percentiles: [10, 25, 50, 75, 90].map(rate_at), weight: BLOCK_SPACE }
+    }
+}
+
 /// Takes the best-paying chunks that fit and that outbid other people's traffic.
-pub(crate) fn select(mempool: &Mempool, background: FeeRate) -> Vec<Mined> {
+pub(crate) fn select(mempool: &Mempool, background: FeeRate) -> Vec<&Entry> {
     let clusters = clusters(mempool.entries());
     let mut offers = Vec::new();
     for (index, cluster) in clusters.iter().enumerate() {
@@ -26,7 +55,7 @@ pub(crate) fn select(mempool: &Mempool, background: FeeRate) -> Vec<Mined> {
     // Stable, so that ties go to the older cluster and a cluster's chunks stay in order.
     offers.sort_by(|(_, a), (_, b)| b.bid.compare_rate(a.bid));
 
-    let to_beat = Bid { fee: background.to_sat_per_kwu().into(), weight: 1000 };
+    let to_beat = Bid::from(background);
     let mut skipped = vec![false; clusters.len()];
     let (mut chosen, mut space) = (Vec::new(), i128::from(BLOCK_SPACE));
     for (cluster, chunk) in
@@ -35,14 +64,20 @@ pub(crate) fn select(mempool: &Mempool, background: FeeRate) -> Vec<Mined> {
         skipped[cluster] |= chunk.bid.weight > space;
         if !skipped[cluster] {
             space -= chunk.bid.weight;
-            chosen.extend(chunk.entries.iter().map(|entry| entry.mined()));
+            chosen.extend(chunk.entries);
         }
     }
     chosen
 }
 
 /// Builds a valid regtest block whose coinbase pays nobody. `serial` tells rival blocks apart.
-pub(crate) fn assemble(parent: &Header, height: u32, serial: usize, transactions: &[Mined]) -> Block {
+pub(crate) fn assemble(
+    parent: &Header,
+    height: u32,
+    time: u32,
+    serial: usize,
+    transactions: &[Mined],
+) -> Block {
     let candidates = || transactions.iter().map(|mined| &mined.candidate);
     let wtxids = [Wtxid::all_zeros()].into_iter().chain(candidates().map(|candidate| candidate.wtxid));
     let witness_root = calculate_root(wtxids.map(Wtxid::to_raw_hash)).expect("there is a coinbase");
@@ -68,7 +103,7 @@ pub(crate) fn assemble(parent: &Header, height: u32, serial: usize, transactions
         merkle_root: calculate_root(txids.map(|txid| txid.to_raw_hash()))
             .expect("there is a coinbase")
             .into(),
-        time: parent.time + SECONDS_PER_BLOCK,
+        time,
         bits: parent.bits,
         nonce: 0,
     };

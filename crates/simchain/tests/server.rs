@@ -2,12 +2,17 @@
 
 mod common;
 
+use std::net::SocketAddr;
+use std::time::{SystemTime, UNIX_EPOCH};
+
 use bitcoin::consensus::encode::serialize_hex;
 use bitcoin::hashes::Hash;
 use bitcoin::{Amount, BlockHash, Network};
 use bitcoind::{Client, Error, RejectionKind, RpcError, Spender};
 use common::*;
-use quorumwatch_simchain::{Control, Event, Page, START_HEIGHT, serve};
+use lightning_block_sync::poll::{ChainPoller, ChainTip, Poll};
+use lightning_block_sync::{BlockData, http::HttpEndpoint, init::validate_best_block_header, rpc::RpcClient};
+use quorumwatch_simchain::{Control, Event, NodeChange, NodeSettings, Page, START_HEIGHT, serve};
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
@@ -16,17 +21,19 @@ struct Served {
     runtime: Runtime,
     control: Control,
     replica: Client,
+    address: SocketAddr,
     folder: tempfile::TempDir,
 }
 
 fn served() -> Served {
     let (runtime, folder) = (Runtime::new().unwrap(), tempfile::tempdir().unwrap());
     let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
-    let (url, record) = (format!("http://{}", listener.local_addr().unwrap()), folder.path().join("record"));
+    let address = listener.local_addr().unwrap();
+    let (url, record) = (format!("http://{address}"), folder.path().join("record"));
     runtime.spawn(async move { serve(listener, Some(&record)).await });
     let control = Control::new(&url).unwrap();
     control.fund(&Vec::from_iter((0..2000).map(coin))).unwrap();
-    Served { runtime, control, replica: Client::new(&url, "replica3", "").unwrap(), folder }
+    Served { runtime, control, replica: Client::new(&url, "replica3", "").unwrap(), address, folder }
 }
 
 #[test]
@@ -99,7 +106,7 @@ fn look_ups_tell_the_mempool_from_the_chain() {
 
 #[test]
 fn the_record_names_every_sender_and_outcome_in_order() {
-    let Served { runtime, control, replica, folder } = &served();
+    let Served { runtime, control, replica, folder, .. } = &served();
     let (parent, theirs) = (spend(coin(0), 1000), spend(coin(0), 0));
     let poor = child(&parent, 1);
     runtime.block_on(replica.broadcast(&[[parent.clone(), poor.clone()]])).unwrap();
@@ -155,4 +162,43 @@ fn bad_calls_get_cores_codes_and_spare_the_rest_of_their_batch() {
     let codes = Vec::from_iter(outcomes.into_iter().map(|outcome| outcome.unwrap_err().code));
     assert_eq!(codes, cases.map(|(_, _, code)| code));
     assert!(matches!(control.reorg(START_HEIGHT + 1), Err(Error::Rpc(_))));
+}
+
+#[test]
+fn ldks_own_client_validates_headers_and_blocks() {
+    let Served { runtime, control, address, .. } = &served();
+    let source = RpcClient::new("bWU6", HttpEndpoint::for_host("127.0.0.1".into()).with_port(address.port()));
+    let start = runtime.block_on(validate_best_block_header(&source)).unwrap();
+    control.submit(&[spend(coin(0), 1000)]).unwrap();
+    let tip = control.mine(1).unwrap();
+    runtime.block_on(async {
+        let poller = ChainPoller::new(&source, Network::Regtest);
+        let ChainTip::Better(header) = poller.poll_chain_tip(start).await.unwrap() else {
+            panic!("no new tip")
+        };
+        assert_eq!(header.header.block_hash(), tip.hash);
+        assert_eq!(poller.look_up_previous_header(&header).await.unwrap(), start);
+        let block = poller.fetch_block(&header).await.unwrap();
+        assert!(matches!(&*block, BlockData::FullBlock(block) if block.txdata.len() == 2));
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs();
+        assert!(now.abs_diff(header.header.time.into()) < 600);
+    });
+}
+
+#[test]
+fn each_user_reaches_its_own_node() {
+    let Served { runtime, control, replica, .. } = &served();
+    let settings = NodeSettings { relay_ms: 3_600_000, estimate_percent: 0, ..NodeSettings::default() };
+    control.set_node(NodeChange { replica: Some(3), settings }).unwrap();
+    let tx = spend(coin(0), 1000);
+    let call = |method, params| runtime.block_on(replica.rpc().call::<Value>(method, params)).unwrap();
+    call("sendrawtransaction", json!([serialize_hex(&tx)]));
+    assert_eq!(call("getrawmempool", json!([])), json!([tx.compute_txid()]));
+    assert_eq!(call("getrawtransaction", json!([tx.compute_txid()])), serialize_hex(&tx));
+    assert_eq!(call("gettxout", json!([coin(0).0.txid, 0])), Value::Null);
+    assert_eq!(call("gettxout", json!([coin(0).0.txid, 0, false]))["value"], 1.0);
+    assert_eq!(call("getblockstats", json!([START_HEIGHT]))["minfeerate"], 2);
+    assert_eq!(runtime.block_on(replica.estimate_fees(&[1])).unwrap(), [None]);
+    assert_eq!(control.node(async |miner| miner.mempool_info().await).unwrap().transactions, 0);
+    assert!(control.has_unconfirmed().unwrap());
 }

@@ -4,6 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::NodeChange;
+
 pub const REPLICAS: usize = 5;
 /// BOLT 2 allows 483 in each direction.
 pub const MAX_HTLCS: u16 = 966;
@@ -72,6 +74,7 @@ pub enum Op {
     Reorg {
         depth: u32,
     },
+    BitcoinNode(NodeChange),
 
     Kill {
         replica: u8,

@@ -154,6 +154,7 @@ fn fields_in_range(op: &Op) -> Result<(), String> {
         Op::Cheat { back: 0, .. } => Err("back is 0, but the newest revoked state is 1".into()),
         Op::Mine { blocks } => within("blocks", blocks, 0, MAX_BLOCKS),
         Op::Reorg { depth } => within("depth", depth, 0, MAX_BLOCKS),
+        Op::BitcoinNode(change) => change.validate(),
         Op::Feerate { sat_vb, floor } => {
             within("sat_vb", sat_vb, 0.0, 1e6).and(within("floor", floor, 0.0, 1e6))
         }

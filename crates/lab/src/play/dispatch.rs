@@ -101,6 +101,7 @@ impl Dispatcher<'_, '_> {
             Op::Mine { blocks } => traffic.tell_miner(Task::Mine { blocks }),
             Op::Feerate { sat_vb, floor } => traffic.tell_miner(Task::Feerate { sat_vb, floor }),
             Op::Reorg { depth } => traffic.tell_miner(Task::Reorg { depth }),
+            Op::BitcoinNode(change) => traffic.tell_miner(Task::BitcoinNode(change)),
             fault => self.hands.begin(fault),
         }
     }

@@ -8,7 +8,10 @@ use channel::CommitmentSignatures;
 use counterparty::State;
 use crossbeam_channel::Receiver;
 use rayon::prelude::*;
-use trace::record::{Feerate, Outcome, Request};
+use trace::{
+    NodeChange,
+    record::{Feerate, Outcome, Request},
+};
 
 use super::{stage::Stage, traffic::Traffic};
 
@@ -21,6 +24,7 @@ pub enum Task {
     Mine { blocks: u32 },
     Feerate { sat_vb: f64, floor: f64 },
     Reorg { depth: u32 },
+    BitcoinNode(NodeChange),
     Stop,
 }
 
@@ -69,6 +73,7 @@ pub fn run(stage: &Stage, traffic: &Arc<Traffic>, tasks: Receiver<Task>) {
             Task::Mine { blocks } => miner.mine(blocks),
             Task::Feerate { sat_vb, floor } => miner.set_feerate(sat_vb, floor),
             Task::Reorg { depth } => miner.reorg(depth),
+            Task::BitcoinNode(change) => stage.chain.set_node(change).map_err(Into::into),
             Task::Stop => return stage.tally.end(),
         });
         (0..count).for_each(|_| stage.tally.end());

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::Context;
+use simchain::NodeChange;
 use tokio::net::TcpListener;
 
 #[derive(clap::Args)]
@@ -14,11 +15,22 @@ pub struct Args {
     /// Write every submission and block to this file as JSON Lines, replacing it
     #[arg(long, value_name = "FILE")]
     record: Option<PathBuf>,
+    /// Give replicas Bitcoin nodes of their own, such as '{"settings": {"relay_ms": 2000}}' for all five or
+    /// '{"replica": 3, "settings": {"estimate_percent": 50}}' for one. May be repeated
+    #[arg(long, value_name = "JSON", value_parser = node_change)]
+    node: Vec<NodeChange>,
+}
+
+fn node_change(text: &str) -> Result<NodeChange, String> {
+    let change: NodeChange = serde_json::from_str(text).map_err(|cause| cause.to_string())?;
+    change.validate().map(|()| change)
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let listener =
         TcpListener::bind(args.listen).await.with_context(|| format!("cannot listen on {}", args.listen))?;
     tracing::info!(address = %listener.local_addr()?, "serving a simulated chain");
-    simchain::serve(listener, args.record.as_deref()).await.context("cannot write the chain's record")
+    simchain::serve_nodes(listener, args.record.as_deref(), &args.node)
+        .await
+        .context("cannot write the chain's record")
 }

@@ -54,3 +54,7 @@ pub(super) fn invalid_parameter(message: impl Into<String>) -> RpcError {
 pub(super) fn unknown_method() -> RpcError {
     RpcError::new(RpcError::METHOD_NOT_FOUND, "Method not found")
 }
+
+pub(super) fn not_found(message: &str) -> RpcError {
+    RpcError::new(RpcError::INVALID_ADDRESS_OR_KEY, message)
+}

@@ -1,21 +1,36 @@
 //! Bitcoin Core's calls that change nothing.
 
 use bitcoin::consensus::serialize;
-use bitcoin::{Network, OutPoint, ScriptBuf};
+use bitcoin::{FeeRate, OutPoint, ScriptBuf, Txid};
+use bitcoind::RpcError;
 use bitcoind::reply::{Estimate, Rate, Spending};
-use bitcoind::{ChainInfo, RpcError};
 use serde::Deserialize;
-use serde_json::json;
+use serde_json::{Value, json};
 
-use super::call::{Call, Outcome, invalid_parameter, unknown_method};
-use crate::Chain;
+use super::blocks::{self, no_block};
+use super::call::{Call, Outcome, invalid_parameter, not_found, unknown_method};
+use crate::Node;
+use crate::replacement::RELAY_RATE;
 
-pub(super) fn answer(chain: &Chain, call: &Call) -> Outcome {
-    let tip = chain.tip();
+/// The release whose rules the mempool follows.
+const CORE_VERSION: u32 = 310_000;
+
+pub(super) fn answer(node: Node, call: &Call) -> Outcome {
+    let (chain, tip) = (node.chain, node.chain.tip());
     Ok(match call.method.as_str() {
-        "getblockchaininfo" => {
-            json!(ChainInfo { network: Network::Regtest, height: tip.height, hash: tip.hash, syncing: false })
-        }
+        "getnetworkinfo" => json!({
+            "version": CORE_VERSION,
+            "subversion": "/quorumwatch-simchain/",
+            "localrelay": true,
+            "networkactive": true,
+            "connections": 10,
+            "relayfee": Rate(RELAY_RATE),
+            "incrementalfee": Rate(RELAY_RATE),
+            "warnings": [],
+        }),
+        "getindexinfo" => json!({"txospenderindex": {"synced": true, "best_block_height": tip.height}}),
+        "getblockchaininfo" => blocks::chain_info(chain)?,
+        "getbestblockhash" => json!(tip.hash),
         "getblockcount" => json!(tip.height),
         "getblockhash" => {
             let hash =
@@ -24,28 +39,36 @@ pub(super) fn answer(chain: &Chain, call: &Call) -> Outcome {
         }
         "getblockheader" => {
             only(call.optional(1)?.unwrap_or(true), "verbose = true")?;
-            json!(chain.header(call.required(0)?).ok_or_else(|| not_found("Block not found"))?)
+            blocks::header(chain, call.required(0)?)?
         }
         "getblock" => {
-            only(call.optional(1)? == Some(0), "verbosity = 0")?;
-            let block = chain.block(call.required(0)?).ok_or_else(|| not_found("Block not found"))?;
-            json!(hex::encode(serialize(&*block)))
-        }
-        "estimatesmartfee" => match call.required::<i64>(0)? {
-            blocks @ 1..=1008 => {
-                json!(Estimate { feerate: Some(Rate(chain.estimate_fee())), blocks: blocks.max(2) as u16 })
+            let verbosity = call.optional(1)?.unwrap_or(1u8);
+            only(verbosity <= 1, "verbosity 0 and 1")?;
+            let block = chain.block(call.required(0)?).ok_or_else(no_block)?;
+            match verbosity {
+                0 => json!(hex::encode(serialize(&*block))),
+                _ => blocks::summary(chain, &block)?,
             }
+        }
+        "getblockstats" => blocks::stats(node, call)?,
+        "gettxout" => blocks::unspent_output(node, call)?,
+        "estimatesmartfee" => match call.required::<i64>(0)? {
+            blocks @ 1..=1008 => estimate(node.estimate_fee(), blocks.max(2) as u16),
             _ => return Err(invalid_parameter("Invalid conf_target, must be between 1 and 1008")),
         },
-        "getmempoolinfo" => json!(chain.mempool_info()),
+        "getmempoolinfo" => json!(node.mempool_info()),
         "getmempoolentry" => {
             json!(
-                chain
-                    .mempool_entry(call.required(0)?)
+                node.mempool_entry(call.required(0)?)
                     .ok_or_else(|| not_found("Transaction not in mempool"))?
             )
         }
-        "gettxspendingprevout" => json!(spendings(chain, call)?),
+        "getrawmempool" => {
+            only(!call.optional(0)?.unwrap_or(false), "verbose = false")?;
+            json!(node.mempool_txids())
+        }
+        "getrawtransaction" => raw_transaction(node, call)?,
+        "gettxspendingprevout" => json!(spendings(node, call)?),
         "scantxoutset" => {
             only(call.required::<String>(0)? == "start", "the action \"start\"")?;
             let descriptors: Vec<String> = call.required(1)?;
@@ -56,6 +79,29 @@ pub(super) fn answer(chain: &Chain, call: &Call) -> Outcome {
     })
 }
 
+fn estimate(rate: Option<FeeRate>, blocks: u16) -> Value {
+    match rate {
+        Some(rate) => json!(Estimate { feerate: Some(Rate(rate)), blocks }),
+        None => json!({"errors": ["Insufficient data or no feerate found"], "blocks": 0}),
+    }
+}
+
+/// Answers as a node with no `-txindex`.
+fn raw_transaction(node: Node, call: &Call) -> Outcome {
+    let txid: Txid = call.required(0)?;
+    let verbosity = call.optional::<Value>(1)?;
+    only(verbosity.is_none_or(|verbosity| verbosity == 0 || verbosity == false), "verbosity = 0")?;
+    let bytes = match call.optional(2)? {
+        None => node.mempool_transaction(txid).map(serialize).ok_or("No such mempool transaction"),
+        Some(hash) => {
+            let block = node.chain.block(hash).ok_or_else(|| not_found("Block hash not found"))?;
+            let found = block.txdata.iter().find(|tx| tx.compute_txid() == txid);
+            found.map(serialize).ok_or("No such transaction found in the provided block")
+        }
+    };
+    Ok(json!(hex::encode(bytes.map_err(not_found)?)))
+}
+
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 struct SpendingOptions {
@@ -64,14 +110,14 @@ struct SpendingOptions {
 }
 
 /// Answers as a node that runs with `-txospenderindex`.
-fn spendings(chain: &Chain, call: &Call) -> Result<Vec<Spending>, RpcError> {
+fn spendings(node: Node, call: &Call) -> Result<Vec<Spending>, RpcError> {
     let mut outputs: Vec<Spending> = call.required(0)?;
     let options: SpendingOptions = call.optional(1)?.unwrap_or_default();
     if outputs.is_empty() {
         return Err(invalid_parameter("Invalid parameter, outputs are missing"));
     }
     for output in &mut outputs {
-        let found = chain.spending(OutPoint::new(output.txid, output.vout));
+        let found = node.spending(OutPoint::new(output.txid, output.vout));
         if let Some((candidate, block)) = found.filter(|(_, block)| block.is_none() || !options.mempool_only)
         {
             output.spender = Some(candidate.txid);
@@ -90,8 +136,4 @@ fn raw_descriptor(text: &str) -> Result<ScriptBuf, RpcError> {
 
 fn only(holds: bool, what: &str) -> Result<(), RpcError> {
     if holds { Ok(()) } else { Err(invalid_parameter(format!("The simulated chain supports only {what}"))) }
-}
-
-fn not_found(message: &str) -> RpcError {
-    RpcError::new(RpcError::INVALID_ADDRESS_OR_KEY, message)
 }

@@ -6,11 +6,11 @@ use bitcoind::{Rejection, RejectionKind, RpcError};
 use serde_json::json;
 
 use super::call::{Call, Outcome, decode_transaction, invalid_parameter};
-use super::{Node, record_failed};
-use crate::Chain;
-use crate::admission::{BAD_TOPOLOGY, MAX_PACKAGE_COUNT, is_child_with_parents};
+use super::{Server, place_of, record_failed};
+use crate::admission::{BAD_TOPOLOGY, MAX_PACKAGE_COUNT, is_child_with_parents, spent_by};
 use crate::candidate::Candidate;
 use crate::ledger::Route;
+use crate::{Chain, Place};
 
 #[derive(Clone, Copy)]
 enum Kind {
@@ -41,13 +41,14 @@ impl Submission {
     }
 
     /// Decodes a submitting call and runs its scripts ahead of time. `None` for any other call.
-    pub fn prepare(node: &Node, call: &Call) -> Option<Result<Self, RpcError>> {
+    pub fn prepare(server: &Server, place: Place, call: &Call) -> Option<Result<Self, RpcError>> {
         let submission = Self::decode(Kind::of(call)?, call);
         if let Ok(Self { members, .. }) = &submission {
             for member in members {
-                let chain = node.chain.read();
-                let is_new = chain.mempool.get(member.txid).is_none();
-                let spent = is_new.then(|| chain.spent_by(member, members)).flatten();
+                let chain = server.chain.read();
+                let mempool = chain.node(place).mempool;
+                let is_new = mempool.get(member.txid).is_none();
+                let spent = is_new.then(|| spent_by(&chain.ledger, mempool, member, members)).flatten();
                 drop(chain);
                 if let Some(spent) = spent {
                     // The verdict is kept in the candidate, and reported when its turn comes.
@@ -67,26 +68,35 @@ impl Submission {
         Ok(Self { kind, members: members.collect::<Result<_, RpcError>>()?, hexes })
     }
 
-    pub fn submit(self, node: &Node, sender: &str) -> Outcome {
-        let mut chain = node.chain.write();
-        let (outcome, reason) = match self.judge(&mut chain) {
+    pub fn submit(self, server: &Server, sender: &str) -> Outcome {
+        let mut chain = server.write();
+        let is_private = matches!(self.kind, Kind::Single(Route::Miner));
+        let place = if is_private { Place::Miner } else { place_of(sender) };
+        let (outcome, reason) = match self.judge(&mut chain, place) {
             Ok((result, rejection)) => (Ok(result), rejection.map(|rejection| rejection.reason)),
             Err(error) => (Err(error.clone()), Some(error.message)),
         };
-        let mut record = node.record.lock();
+        let mut record = server.record.lock();
         for (member, hex) in self.members.iter().zip(self.hexes) {
-            let is_in = chain.mempool.get(member.txid).is_some();
+            let is_in = chain.node(place).mempool.get(member.txid).is_some();
             record.submit(sender, hex, reason.clone().filter(|_| !is_in)).map_err(record_failed)?;
+        }
+        if !is_private {
+            chain.announce(place, &self.members);
         }
         outcome
     }
 
     /// The call's result, and the rejection that the result of a package may hold.
-    fn judge(&self, chain: &mut Chain) -> Result<(serde_json::Value, Option<Rejection>), RpcError> {
+    fn judge(
+        &self,
+        chain: &mut Chain,
+        place: Place,
+    ) -> Result<(serde_json::Value, Option<Rejection>), RpcError> {
         let members = self.members.as_slice();
         match self.kind {
             Kind::Single(route) => {
-                chain.send(&members[0], route).map_err(error_of)?;
+                chain.gate(place).send(&members[0], route).map_err(error_of)?;
                 Ok((json!(members[0].txid), None))
             }
             Kind::Package if !(1..=MAX_PACKAGE_COUNT).contains(&members.len()) => Err(invalid_parameter(
@@ -96,7 +106,7 @@ impl Submission {
                 Err(RpcError::new(RpcError::VERIFY_ERROR, BAD_TOPOLOGY))
             }
             Kind::Package => {
-                let result = chain.admit_package(members);
+                let result = chain.gate(place).admit_package(members);
                 let txids: Vec<_> = members.iter().map(|member| member.txid).collect();
                 Ok((json!(result), result.verdict(&txids).err()))
             }

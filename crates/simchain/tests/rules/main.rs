@@ -3,6 +3,7 @@
 mod blocks;
 #[path = "../common/mod.rs"]
 mod common;
+mod nodes;
 mod packages;
 mod random;
 mod validity;

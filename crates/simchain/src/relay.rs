@@ -1,0 +1,94 @@
+//! Nodes with mempools of their own, and transactions on their way between them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use trace::NodeSettings;
+
+use crate::candidate::Candidate;
+use crate::mempool::Mempool;
+use crate::{Chain, Node, Place};
+
+/// What one node has announced to another: a transaction, after its parent if it has just one that is unconfirmed.
+#[derive(Clone, Debug)]
+struct Parcel {
+    to: Place,
+    package: Vec<Arc<Candidate>>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Relay {
+    now: Duration,
+    sent: u64,
+    /// By time of arrival, and then in the order sent.
+    in_flight: BTreeMap<(Duration, u64), Parcel>,
+}
+
+impl Chain {
+    /// Gives the replica a node of its own, which starts with the miner's mempool, or changes its settings.
+    pub fn set_node(&mut self, replica: u8, settings: NodeSettings) {
+        let place = Place::Replica(replica);
+        if !self.mempools.contains_key(&place) {
+            self.mempools.insert(place, self.mempools[&Place::Miner].clone());
+        }
+        let mempool = self.mempool_mut(place);
+        mempool.settings = Some(settings);
+        mempool.trim();
+    }
+
+    pub fn node(&self, place: impl Into<Place>) -> Node<'_> {
+        Node { chain: self, mempool: &self.mempools[&self.resolve(place.into())] }
+    }
+
+    /// Moves the relay's clock to `now`, which counts from any fixed start, and delivers what is due.
+    pub fn pass_time(&mut self, now: Duration) {
+        self.relay.now = self.relay.now.max(now);
+        while self.has_arrivals(self.relay.now)
+            && let Some((_, Parcel { to, package })) = self.relay.in_flight.pop_first()
+        {
+            // A node tells nobody what it refused.
+            drop(self.gate(to).admit_any(&package));
+        }
+    }
+
+    pub(crate) fn has_arrivals(&self, now: Duration) -> bool {
+        self.relay.in_flight.first_key_value().is_some_and(|((due, _), _)| *due <= now)
+    }
+
+    /// Whether any mempool holds a transaction, or one is on its way to one.
+    pub fn has_unconfirmed(&self) -> bool {
+        !self.relay.in_flight.is_empty() || self.mempools.values().any(|mempool| mempool.weight > 0)
+    }
+
+    /// Announces those of `package` that the node holds, also if it held them before, as Core does.
+    pub(crate) fn announce(&mut self, from: Place, package: &[Arc<Candidate>]) {
+        let from = self.resolve(from);
+        let source = &self.mempools[&from];
+        for (to, mempool) in self.mempools.iter().filter(|(to, _)| **to != from) {
+            let due = self.relay.now + source.relay_delay().max(mempool.relay_delay());
+            for entry in package.iter().filter_map(|member| source.get(member.txid)) {
+                // Core's relay fetches a missing parent and judges the pair, but no larger package.
+                let parent = source.entries_of(&entry.parents).filter(|_| entry.parents.len() == 1);
+                let package = parent.chain([entry]).map(|entry| entry.candidate.clone()).collect();
+                self.relay.sent += 1;
+                self.relay.in_flight.insert((due, self.relay.sent), Parcel { to: *to, package });
+            }
+        }
+        self.pass_time(self.relay.now);
+    }
+
+    pub(crate) fn mempool_mut(&mut self, place: Place) -> &mut Mempool {
+        self.mempools.get_mut(&self.resolve(place)).expect("the miner has a mempool")
+    }
+
+    pub(crate) fn resolve(&self, place: Place) -> Place {
+        if self.mempools.contains_key(&place) { place } else { Place::Miner }
+    }
+}
+
+impl Mempool {
+    fn relay_delay(&self) -> Duration {
+        Duration::from_millis(self.settings.map_or(0, |settings| settings.relay_ms.into()))
+    }
+}
