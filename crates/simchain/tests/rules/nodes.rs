@@ -49,7 +49,7 @@ fn a_package_is_seen_and_mined_only_after_the_relay_delay() {
 fn nodes_disagree_about_equal_rivals_until_a_block_decides() {
     let (mut chain, first, second) = (delayed(100), spend(coin(0), 1000), spend(coin(0), 1001));
     chain.broadcast_at(0, from_ref(&first)).unwrap();
-    chain.broadcast_at(1, &[second.clone(), child(&second, 20)]).unwrap();
+    chain.broadcast_at(1, from_ref(&second)).unwrap();
     chain.plant(Place::Miner, from_ref(&second)).unwrap();
     chain.pass_time(Duration::from_secs(1));
     assert_eq!((holders(&chain, &first), holders(&chain, &second)), (vec![0, 2, 3, 4], vec![1]));
