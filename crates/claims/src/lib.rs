@@ -11,35 +11,22 @@
 //! A claim goes round one loop until a block ends it: *plan* its rate, sender and coins, *survey* the
 //! mempool, *look* at the channel on a majority, and *send*.
 
-mod bidding;
-mod case;
-mod claim;
+mod broadcaster;
 mod command;
-mod deadlines;
-mod docket;
 mod engine;
-mod follow;
-mod identify;
-mod index;
-mod market;
 mod node;
-mod plan;
-mod reserve;
-mod roster;
-mod send;
+mod resolver;
 #[cfg(feature = "simchain")]
 mod simulated;
-mod survey;
 mod task;
-mod wallet;
-mod withdrawal;
+mod tracker;
 
+pub use broadcaster::roster::Heartbeat;
 pub use command::Command;
 pub use engine::{Effects, Engine};
 pub use node::Node;
-pub use reserve::{Reserve, close_cost, closes_payable};
-pub use roster::Heartbeat;
+pub use resolver::reserve::{Reserve, close_cost, closes_payable};
+pub use resolver::withdrawal::{Withdrawal, WithdrawalError};
 #[cfg(feature = "simchain")]
 pub use simulated::SimulatedNode;
 pub use task::{Report, Task};
-pub use withdrawal::{Withdrawal, WithdrawalError};

@@ -8,15 +8,15 @@ use channel::{ChannelId, ChannelParams};
 use quorum::{Channel, History};
 use signer::Signer;
 
-use crate::case::Vetting;
-use crate::claim::Claim;
-use crate::follow::{self, Spend, Step};
-use crate::identify::{Closure, identify};
-use crate::market::Market;
+use crate::broadcaster::send::{Order, Verdict, send};
+use crate::broadcaster::survey::{Standing, survey};
 use crate::node::Node;
-use crate::send::{Order, Verdict, send};
-use crate::survey::{Standing, survey};
-use crate::withdrawal::leaving;
+use crate::resolver::case::Vetting;
+use crate::resolver::claim::Claim;
+use crate::resolver::market::Market;
+use crate::resolver::withdrawal::leaving;
+use crate::tracker::follow::{self, Spend, Step};
+use crate::tracker::identify::{Closure, identify};
 
 /// To be run off the engine's thread, in any order. Its [`Report`] must always go back to the engine.
 ///

@@ -1,11 +1,5 @@
-//! The engine, with a file for each of its concerns.
+//! What joins the tracker, the resolver and the broadcaster.
 
-mod attempts;
-mod blocks;
-mod channels;
-mod look_ups;
-mod orders;
-mod reviews;
 mod status;
 
 use std::collections::BTreeMap;
@@ -17,17 +11,17 @@ use channel::ChannelId;
 use quorum::{Channel, Notice, Time};
 use signer::Signer;
 
-use self::attempts::{Attempts, Cleared};
-use self::blocks::Follower;
-use self::channels::Channels;
-use self::look_ups::LookUps;
-use self::reviews::Reviews;
 use self::status::Reporter;
-use crate::case::Vetting;
-use crate::docket::Docket;
-use crate::roster::{Heartbeat, Roster};
+use crate::broadcaster::attempts::{Attempts, Cleared};
+use crate::broadcaster::roster::{Heartbeat, Roster};
+use crate::resolver::case::Vetting;
+use crate::resolver::docket::Docket;
+use crate::resolver::wallet::Wallet;
 use crate::task::{Finding, Work};
-use crate::wallet::Wallet;
+use crate::tracker::blocks::Follower;
+use crate::tracker::channels::Channels;
+use crate::tracker::look_ups::LookUps;
+use crate::tracker::reviews::Reviews;
 use crate::{Command, Report, Task};
 
 /// A replica answers every look, but a lost answer must not hold a place for ever.
@@ -35,22 +29,22 @@ const LOOK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Feed it events, call [`Engine::tick`], then carry out [`Engine::take_effects`].
 pub struct Engine {
-    now: Time,
-    sweep_script: ScriptBuf,
-    fee_script: ScriptBuf,
-    follower: Follower,
-    look_ups: LookUps,
-    channels: Channels,
-    reviews: Reviews,
-    wallet: Wallet,
-    docket: Docket,
-    attempts: Attempts,
-    roster: Roster,
+    pub(crate) now: Time,
+    pub(crate) sweep_script: ScriptBuf,
+    pub(crate) fee_script: ScriptBuf,
+    pub(crate) follower: Follower,
+    pub(crate) look_ups: LookUps,
+    pub(crate) channels: Channels,
+    pub(crate) reviews: Reviews,
+    pub(crate) wallet: Wallet,
+    pub(crate) docket: Docket,
+    pub(crate) attempts: Attempts,
+    pub(crate) roster: Roster,
     reporter: Reporter,
     /// By token, which is also the order in which they began.
     looks: BTreeMap<u64, Look>,
     next_token: u64,
-    effects: Effects,
+    pub(crate) effects: Effects,
 }
 
 #[derive(Default)]
@@ -60,17 +54,17 @@ pub struct Effects {
     pub tasks: Vec<Task>,
 }
 
-struct Look {
+pub(crate) struct Look {
     id: ChannelId,
     began: Time,
     /// What its view will show about the channel's close. Nothing, if it began before that was seen.
-    vetting: Vetting,
+    pub vetting: Vetting,
     /// The saved updates that the replica had written by then. They are flushed before a view comes.
-    stored: u64,
+    pub stored: u64,
     purpose: Purpose,
 }
 
-enum Purpose {
+pub(crate) enum Purpose {
     Review { trusted_only: bool },
     Send(Cleared),
 }
@@ -168,15 +162,15 @@ impl Engine {
         std::mem::take(&mut self.effects)
     }
 
-    fn command(&mut self, command: Command) {
+    pub(crate) fn command(&mut self, command: Command) {
         self.effects.commands.push(command);
     }
 
-    fn start(&mut self, work: Work) {
+    pub(crate) fn start(&mut self, work: Work) {
         self.effects.tasks.push(Task(work));
     }
 
-    fn look(&mut self, id: ChannelId, trusted_only: bool, purpose: Purpose) {
+    pub(crate) fn look(&mut self, id: ChannelId, trusted_only: bool, purpose: Purpose) {
         let token = self.next_token;
         self.next_token += 1;
         let vetting = match (self.channels.cases.contains_key(&id), trusted_only) {

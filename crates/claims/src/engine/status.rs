@@ -9,8 +9,8 @@ use quorum::{ChainStatus, Event, Time};
 
 use super::Engine;
 use crate::Command;
-use crate::case::Vetting;
-use crate::docket::Trouble;
+use crate::resolver::case::Vetting;
+use crate::resolver::docket::Trouble;
 
 const REPORT_EVERY: Duration = Duration::from_millis(250);
 const NEAR_DEADLINE: u32 = 2;

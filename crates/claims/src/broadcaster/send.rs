@@ -7,9 +7,9 @@ use bitcoind::{Error, Rejection, RejectionKind};
 use signer::Signer;
 use signer::onchain::{ClaimError, Payment};
 
-use crate::claim::{Claim, Recipe};
-use crate::identify::is_only_promised;
 use crate::node::Node;
+use crate::resolver::claim::{Claim, Recipe};
+use crate::tracker::identify::is_only_promised;
 
 /// A claim with its fee settled, cleared by a majority round.
 #[derive(Clone, Debug)]

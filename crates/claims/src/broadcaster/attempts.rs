@@ -7,20 +7,20 @@ use bitcoin::Weight;
 use bitcoind::Error;
 use quorum::Time;
 
-use super::{Engine, Purpose};
-use crate::bidding::Bid;
-use crate::claim::Claim;
-use crate::docket::Trouble;
-use crate::market::Market;
-use crate::plan::{Plan, Planner};
-use crate::reserve::Reserve;
-use crate::survey::Standing;
+use crate::broadcaster::survey::Standing;
+use crate::engine::{Engine, Purpose};
+use crate::resolver::bidding::Bid;
+use crate::resolver::claim::Claim;
+use crate::resolver::docket::Trouble;
+use crate::resolver::market::Market;
+use crate::resolver::plan::{Plan, Planner};
+use crate::resolver::reserve::Reserve;
 use crate::task::{MAX_SENDS, MAX_SURVEYS, Work};
 
 /// Enough to keep the node busy, and few enough that a penalty or a higher bid waits only briefly.
 const MAX_ATTEMPTS: usize = 192;
-pub(super) const BATCH_CLAIMS: usize = 32;
-pub(super) const BATCH_WEIGHT: Weight = Weight::from_wu(100_000);
+pub(crate) const BATCH_CLAIMS: usize = 32;
+pub(crate) const BATCH_WEIGHT: Weight = Weight::from_wu(100_000);
 /// A plan walks every claim and coin, so changes are gathered for this long.
 const MIN_PLAN_GAP: Duration = Duration::from_millis(20);
 /// Turns and retries fall due with no event to announce them.
@@ -31,7 +31,7 @@ const PAUSE_WITHOUT_MAJORITY: Duration = Duration::from_millis(100);
 const RIVAL_PATIENCE: u32 = 1;
 
 #[derive(Default)]
-pub(super) struct Attempts {
+pub(crate) struct Attempts {
     pub plan: Plan,
     planned: Option<Time>,
     is_outdated: bool,
@@ -52,7 +52,7 @@ pub(super) struct Attempts {
 }
 
 /// A claim that the mempool lacks at its bid.
-pub(super) struct Cleared {
+pub(crate) struct Cleared {
     pub claim: Arc<Claim>,
     pub standing: Standing,
     /// Fixed before the round, so that the round follows whatever called for it.
@@ -76,7 +76,7 @@ impl Attempts {
 
 impl Engine {
     /// `had_room` is false if the new blocks were full of our own claims, which a higher bid cannot mend.
-    pub(super) fn block_passed(&mut self, had_room: bool) {
+    pub(crate) fn block_passed(&mut self, had_room: bool) {
         let height = self.follower.height();
         for entry in self.docket.entries.values_mut().filter(|entry| had_room && entry.paid.is_some()) {
             entry.missed += u32::from(entry.claim.is_penalty || height >= entry.claim.deadline);
@@ -86,12 +86,12 @@ impl Engine {
         self.retry_claims();
     }
 
-    pub(super) fn retry_claims(&mut self) {
+    pub(crate) fn retry_claims(&mut self) {
         self.docket.entries.values_mut().for_each(|entry| entry.retry_now());
         self.attempts.replan();
     }
 
-    pub(super) fn advance_attempts(&mut self, market: &Market) {
+    pub(crate) fn advance_attempts(&mut self, market: &Market) {
         let gap = if self.attempts.is_outdated { MIN_PLAN_GAP } else { MAX_PLAN_GAP };
         if self.attempts.planned.is_none_or(|planned| self.now >= planned + gap) {
             self.make_plan(market);
@@ -144,7 +144,7 @@ impl Engine {
         true
     }
 
-    pub(super) fn surveyed(
+    pub(crate) fn surveyed(
         &mut self,
         claims: Vec<Arc<Claim>>,
         found: Result<(Market, Vec<Standing>), Error>,
@@ -217,7 +217,7 @@ impl Engine {
         true
     }
 
-    pub(super) fn cleared(&mut self, cleared: Cleared, by_majority: bool) {
+    pub(crate) fn cleared(&mut self, cleared: Cleared, by_majority: bool) {
         if by_majority {
             return self.attempts.cleared.push((cleared, self.now));
         }
@@ -231,7 +231,7 @@ impl Engine {
     }
 
     /// Ends an attempt, to be made again. Returns false, for "it does not go on".
-    pub(super) fn fail(&mut self, claim: &Arc<Claim>, trouble: Option<Trouble>) -> bool {
+    pub(crate) fn fail(&mut self, claim: &Arc<Claim>, trouble: Option<Trouble>) -> bool {
         if let Some(entry) = self.docket.current(claim) {
             entry.retry_later(self.now);
             entry.trouble = trouble;

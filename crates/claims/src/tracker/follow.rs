@@ -7,8 +7,8 @@ use std::sync::Arc;
 use bitcoin::{Block, OutPoint, Transaction, Txid};
 use bitcoind::{Error, Tip};
 
-use crate::market::Market;
 use crate::node::Node;
+use crate::resolver::market::Market;
 
 /// Bounds what one step holds in memory, unless a single block is larger.
 const MAX_STEP_TRANSACTIONS: usize = 20_000;

@@ -3,9 +3,9 @@
 
 use bitcoin::{Amount, FeeRate, Weight};
 
-use crate::claim::Claim;
-use crate::market::Market;
-use crate::survey::Standing;
+use crate::broadcaster::survey::Standing;
+use crate::resolver::claim::Claim;
+use crate::resolver::market::Market;
 
 // Premiums over the node's estimate, in thousandths.
 /// Paying exactly the going rate loses the tie.

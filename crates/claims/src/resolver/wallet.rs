@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use bitcoin::{Amount, OutPoint};
 use signer::onchain::FeeCoin;
 
-use crate::claim::Claim;
-use crate::deadlines::{BURIED, PROMPT};
-use crate::reserve::Reserve;
+use crate::resolver::claim::Claim;
+use crate::resolver::reserve::Reserve;
+use crate::tracker::deadlines::{BURIED, PROMPT};
 
 /// A smaller coin costs about as much to spend as it brings.
 pub(crate) const MIN_COIN: Amount = Amount::from_sat(1_000);

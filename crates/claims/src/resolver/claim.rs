@@ -9,7 +9,7 @@ use signer::onchain::{
 };
 use signer::{Certificate, Signer};
 
-use crate::reserve::Reserve;
+use crate::resolver::reserve::Reserve;
 
 /// An output of the fee wallet.
 pub(crate) const CHANGE_WEIGHT: Weight = Weight::from_wu(124);

@@ -7,10 +7,10 @@ use std::time::Duration;
 use channel::ChannelId;
 use quorum::{Channel, Intent, Spender, Time, doubled};
 
-use super::{Engine, Purpose};
 use crate::Command;
-use crate::case::Vetting;
-use crate::deadlines::{AFTER_REORG, PROMPT, forced_close_due};
+use crate::engine::{Engine, Purpose};
+use crate::resolver::case::Vetting;
+use crate::tracker::deadlines::{AFTER_REORG, PROMPT, forced_close_due};
 
 /// Bounds the rounds that compete with updates when thousands of channels fall due in one block.
 const MAX_REVIEWS: usize = 128;
@@ -22,7 +22,7 @@ const LONGEST_RETRY: Duration = Duration::from_secs(30);
 const LONGEST_RETRY_WITHOUT_MAJORITY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub(super) struct Reviews {
+pub(crate) struct Reviews {
     /// At most one for each channel.
     planned: BTreeMap<ChannelId, Review>,
     queue: BTreeSet<(Time, ChannelId)>,
@@ -84,7 +84,7 @@ impl Engine {
         }
     }
 
-    pub(super) fn schedule_review(&mut self, id: ChannelId) {
+    pub(crate) fn schedule_review(&mut self, id: ChannelId) {
         let Some(concern) = self.concern(id) else { return };
         let ahead =
             self.roster.senders(self.now).in_turn(id).take_while(|next| *next != self.roster.me).count();
@@ -95,12 +95,12 @@ impl Engine {
         }
     }
 
-    pub(super) fn review_incomplete_cases(&mut self) {
+    pub(crate) fn review_incomplete_cases(&mut self) {
         self.channels.incomplete.iter().for_each(|id| self.reviews.hasten(*id, self.now));
     }
 
     /// For when a peer returns with what it may know.
-    pub(super) fn review_doubtful_cases(&mut self) {
+    pub(crate) fn review_doubtful_cases(&mut self) {
         for (id, case) in &mut self.channels.cases {
             let spender = self.channels.index.get(*id).and_then(|record| case.spender(record));
             if spender == Some(Spender::Counterparty) {
@@ -111,7 +111,7 @@ impl Engine {
         self.review_incomplete_cases();
     }
 
-    pub(super) fn start_reviews(&mut self) {
+    pub(crate) fn start_reviews(&mut self) {
         while self.reviews.running < MAX_REVIEWS
             && let Some((at, id)) = self.reviews.queue.first().copied().filter(|(at, _)| *at <= self.now)
         {
@@ -136,7 +136,7 @@ impl Engine {
     }
 
     /// The view has been merged into the record.
-    pub(super) fn reviewed(&mut self, id: ChannelId, view: Option<&Channel>, trusted: bool) {
+    pub(crate) fn reviewed(&mut self, id: ChannelId, view: Option<&Channel>, trusted: bool) {
         self.reviews.running -= 1;
         let tries = self.reviews.planned.remove(&id).map_or(0, |review| review.tries);
         let Some(concern) = self.concern(id) else { return };

@@ -7,18 +7,18 @@ use bitcoin::{Block, OutPoint, Transaction, Weight};
 use bitcoind::{Error, Tip};
 use quorum::Time;
 
-use super::Engine;
-use crate::follow::{Spend, Step};
-use crate::market::Market;
+use crate::engine::Engine;
+use crate::resolver::market::Market;
+use crate::resolver::wallet::Wallet;
 use crate::task::Work;
-use crate::wallet::Wallet;
+use crate::tracker::follow::{Spend, Step};
 
 const POLL_EVERY: Duration = Duration::from_millis(40);
 /// Nothing is decided on a view of the chain that is older than this.
 const STALE_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
-pub(super) struct Follower {
+pub(crate) struct Follower {
     pub tip: Option<Tip>,
     /// Counts reorgs. An answer to a question from before one is void.
     pub era: u64,
@@ -53,14 +53,14 @@ impl Follower {
 }
 
 impl Engine {
-    pub(super) fn follow(&mut self) {
+    pub(crate) fn follow(&mut self) {
         if self.follower.polling_since.is_none() && self.now >= self.follower.next_poll {
             self.follower.polling_since = Some(self.now);
             self.start(Work::Follow { from: self.follower.tip });
         }
     }
 
-    pub(super) fn followed(&mut self, step: Result<Step, Error>) {
+    pub(crate) fn followed(&mut self, step: Result<Step, Error>) {
         let began = self.follower.polling_since.take();
         self.follower.next_poll = self.now + POLL_EVERY;
         let step = match step {

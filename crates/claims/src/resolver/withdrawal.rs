@@ -9,11 +9,11 @@ use quorum::{MAJORITY, Status, Trust};
 use signer::Signer;
 use signer::onchain::{BARE_WEIGHT, FeeCoin, Payment, output_weight};
 
-use crate::bidding::fee_at;
-use crate::market::Market;
 use crate::node::Node;
-use crate::reserve::Reserve;
-use crate::wallet::MIN_COIN;
+use crate::resolver::bidding::fee_at;
+use crate::resolver::market::Market;
+use crate::resolver::reserve::Reserve;
+use crate::resolver::wallet::MIN_COIN;
 
 const DEFAULT_TARGET: u32 = 6;
 

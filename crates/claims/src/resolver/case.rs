@@ -8,10 +8,10 @@ use channel::{ChannelParams, Direction, PastHtlc, PaymentHash, Preimage};
 use quorum::{Channel, Spender, Time};
 use signer::onchain::{Basis, Lock, Swept};
 
-use crate::claim::{Claim, Key, Recipe, Slot};
-use crate::deadlines::{BURIED, LEISURELY, PENALTY, PREIMAGE_MARGIN, PROMPT};
-use crate::follow::Spend;
-use crate::identify::{Closure, Kind, Output, Role};
+use crate::resolver::claim::{Claim, Key, Recipe, Slot};
+use crate::tracker::deadlines::{BURIED, LEISURELY, PENALTY, PREIMAGE_MARGIN, PROMPT};
+use crate::tracker::follow::Spend;
+use crate::tracker::identify::{Closure, Kind, Output, Role};
 
 /// A quarter of the largest standard transaction, so that little has to be signed again when the
 /// counterparty takes one of the inputs.

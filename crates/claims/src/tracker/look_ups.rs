@@ -6,9 +6,9 @@ use std::time::Duration;
 use bitcoind::{Coin, Error};
 use quorum::Time;
 
-use super::Engine;
-use crate::follow::Spend;
+use crate::engine::Engine;
 use crate::task::{MAX_LOOK_UPS, Question, Work};
+use crate::tracker::follow::Spend;
 
 const QUESTIONS_PER_TASK: usize = 500;
 /// A moment's outage fails every look-up that is running.
@@ -19,7 +19,7 @@ const SCAN_RETRY_AFTER: Duration = Duration::from_millis(500);
 
 /// Each watched output is asked about once, so the queues are no longer than what is watched.
 #[derive(Default)]
-pub(super) struct LookUps {
+pub(crate) struct LookUps {
     /// For closing channels and fee coins.
     pub urgent: VecDeque<Question>,
     /// The funding outputs of open channels: all of them, after a start.
@@ -58,7 +58,7 @@ impl LookUps {
 }
 
 impl Engine {
-    pub(super) fn start_look_ups(&mut self) {
+    pub(crate) fn start_look_ups(&mut self) {
         let Some(tip) = self.follower.tip.filter(|_| self.follower.is_reachable(self.now)) else { return };
         let era = self.follower.era;
         if !self.wallet.is_scanned() && !self.look_ups.scanning && self.now >= self.look_ups.scan_not_before {
@@ -80,7 +80,7 @@ impl Engine {
         }
     }
 
-    pub(super) fn looked_up(
+    pub(crate) fn looked_up(
         &mut self,
         era: u64,
         questions: Vec<Question>,
@@ -102,7 +102,7 @@ impl Engine {
         }
     }
 
-    pub(super) fn wallet_scanned(&mut self, era: u64, coins: Result<Vec<Coin>, Error>) {
+    pub(crate) fn wallet_scanned(&mut self, era: u64, coins: Result<Vec<Coin>, Error>) {
         self.look_ups.scanning = false;
         let failed_before = std::mem::replace(&mut self.look_ups.last_scan_failed, coins.is_err());
         self.look_ups.scan_failure = coins.as_ref().err().filter(|_| failed_before).map(Error::to_string);

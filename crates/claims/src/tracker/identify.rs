@@ -9,7 +9,7 @@ use quorum::{Channel, History};
 use rustc_hash::FxHashMap;
 use signer::Signer;
 
-use crate::follow::Spend;
+use crate::tracker::follow::Spend;
 
 /// How many HTLCs to read from the history at a time.
 const HISTORY_PAGE: usize = 1024;

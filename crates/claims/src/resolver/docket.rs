@@ -10,9 +10,9 @@ use channel::ChannelId;
 use quorum::{Time, doubled};
 use signer::onchain::FeeCoin;
 
-use crate::bidding::Bid;
-use crate::claim::{Claim, Key, Slot};
-use crate::deadlines::LEISURELY;
+use crate::resolver::bidding::Bid;
+use crate::resolver::claim::{Claim, Key, Slot};
+use crate::tracker::deadlines::LEISURELY;
 
 const FIRST_RETRY: Duration = Duration::from_millis(50);
 /// A new block also ends the wait.

@@ -8,15 +8,15 @@ use channel::{ChannelId, ChannelState, PaymentHash, Preimage, tx};
 use quorum::{Channel, Event};
 use rustc_hash::FxHashMap;
 
-use super::{Engine, Look};
 use crate::Command;
-use crate::case::{Case, Circumstances, Fate, Vetting};
-use crate::claim::Claim;
-use crate::deadlines::{PROMPT, RECONFIRM, forced_close_due, htlcs_due};
-use crate::follow::Spend;
-use crate::identify::Closure;
-use crate::index::{Index, funding, params};
+use crate::engine::{Engine, Look};
+use crate::resolver::case::{Case, Circumstances, Fate, Vetting};
+use crate::resolver::claim::Claim;
 use crate::task::{MAX_IDENTIFIES, Work};
+use crate::tracker::deadlines::{PROMPT, RECONFIRM, forced_close_due, htlcs_due};
+use crate::tracker::follow::Spend;
+use crate::tracker::identify::Closure;
+use crate::tracker::index::{Index, funding, params};
 
 /// In outputs, each of which takes a script to be built.
 const IDENTIFY_BATCH: usize = 256;
@@ -24,7 +24,7 @@ const IDENTIFY_BATCH: usize = 256;
 const SEARCH_BATCH: usize = 10_000;
 
 #[derive(Default)]
-pub(super) struct Channels {
+pub(crate) struct Channels {
     pub index: Index,
     pub cases: BTreeMap<ChannelId, Case>,
     /// The cases that lack data.
@@ -60,7 +60,7 @@ impl Channels {
 }
 
 impl Engine {
-    pub(super) fn take_record(&mut self, mut record: Arc<Channel>) {
+    pub(crate) fn take_record(&mut self, mut record: Arc<Channel>) {
         let id = record.id;
         let case = self.channels.cases.get_mut(&id);
         if let (Some(case), Some(held), false) = (case, self.channels.index.get(id), record.pruned) {
@@ -89,7 +89,7 @@ impl Engine {
     }
 
     /// Catches up to what a majority holds, before anything is decided on it.
-    pub(super) fn take_view(&mut self, look: &Look, view: &Arc<Channel>) {
+    pub(crate) fn take_view(&mut self, look: &Look, view: &Arc<Channel>) {
         let Some(held) = self.channels.index.get(view.id) else { return };
         let mut merged = Channel::clone(held);
         merged.merge(view);
@@ -109,7 +109,7 @@ impl Engine {
     }
 
     /// Records what a block or a look-up says of an output. `None` is older news than any spend.
-    pub(super) fn settle_output(&mut self, id: ChannelId, outpoint: OutPoint, spend: Option<Spend>) {
+    pub(crate) fn settle_output(&mut self, id: ChannelId, outpoint: OutPoint, spend: Option<Spend>) {
         let Channels { index, cases, stale, .. } = &mut self.channels;
         let Some(record) = index.get(id) else { return };
         let mut matters = record.is_closing() || spend.is_some();
@@ -132,14 +132,14 @@ impl Engine {
     }
 
     /// Takes outputs out of the claim that they share.
-    pub(super) fn set_apart(&mut self, id: ChannelId, outpoints: &[OutPoint]) {
+    pub(crate) fn set_apart(&mut self, id: ChannelId, outpoints: &[OutPoint]) {
         if let Some(case) = self.channels.cases.get_mut(&id) {
             case.apart.extend(outpoints);
             self.refresh(id);
         }
     }
 
-    pub(super) fn undo_cases_above(&mut self, fork: u32) {
+    pub(crate) fn undo_cases_above(&mut self, fork: u32) {
         let mut undone = Vec::new();
         for (id, case) in &mut self.channels.cases {
             undone.extend((case.spend.height > fork).then_some(*id));
@@ -157,7 +157,7 @@ impl Engine {
     }
 
     /// For a node that has never seen the chain we followed.
-    pub(super) fn forget_the_chain(&mut self) {
+    pub(crate) fn forget_the_chain(&mut self) {
         self.undo_cases_above(0);
         let records: Vec<_> = self.channels.index.records_from(ChannelId(0)).cloned().collect();
         for record in records {
@@ -166,7 +166,7 @@ impl Engine {
         }
     }
 
-    pub(super) fn tend_channels(&mut self) {
+    pub(crate) fn tend_channels(&mut self) {
         while let Some(id) = self.channels.index.take_woken(self.follower.height()) {
             self.channels.stale.insert(id);
         }
@@ -178,14 +178,14 @@ impl Engine {
     }
 
     /// Has a case read again, with whatever history has arrived since.
-    pub(super) fn identify_again(&mut self, id: ChannelId) {
+    pub(crate) fn identify_again(&mut self, id: ChannelId) {
         if let Some(case) = self.channels.cases.get_mut(&id) {
             case.outdated = true;
             self.channels.stale.insert(id);
         }
     }
 
-    pub(super) fn identified(&mut self, closures: Vec<(ChannelId, Spend, Closure, Vetting)>) {
+    pub(crate) fn identified(&mut self, closures: Vec<(ChannelId, Spend, Closure, Vetting)>) {
         self.channels.identifying -= 1;
         for (id, spend, closure, evidence) in closures {
             if let Some(case) = self.channels.cases.get_mut(&id).filter(|case| case.spend.txid == spend.txid)

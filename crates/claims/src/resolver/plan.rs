@@ -12,12 +12,12 @@ use quorum::{REPLICAS, Time};
 use rustc_hash::FxHashSet;
 use signer::onchain::FeeCoin;
 
-use crate::bidding::{Bid, Urgency};
-use crate::claim::Key;
-use crate::docket::{Docket, Entry};
-use crate::market::Market;
-use crate::roster::Roster;
-use crate::wallet::Wallet;
+use crate::broadcaster::roster::Roster;
+use crate::resolver::bidding::{Bid, Urgency};
+use crate::resolver::claim::Key;
+use crate::resolver::docket::{Docket, Entry};
+use crate::resolver::market::Market;
+use crate::resolver::wallet::Wallet;
 
 /// How long each replica waits for an idle sender, before it looks for the transaction itself.
 const PENALTY_PATIENCE: Duration = Duration::from_millis(200);

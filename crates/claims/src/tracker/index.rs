@@ -8,7 +8,7 @@ use bitcoin::OutPoint;
 use channel::{ChannelId, ChannelParams, tx};
 use quorum::Channel;
 
-use crate::roster::fingerprint;
+use crate::broadcaster::roster::fingerprint;
 
 struct Entry {
     record: Arc<Channel>,

@@ -8,9 +8,9 @@ use bitcoind::{Error, Spender};
 use channel::{ChannelState, Side, tx};
 use signer::Signer;
 
-use crate::claim::{Claim, Recipe};
-use crate::identify::holder_commitment;
 use crate::node::Node;
+use crate::resolver::claim::{Claim, Recipe};
+use crate::tracker::identify::holder_commitment;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Standing {

@@ -9,14 +9,14 @@ use quorum::Time;
 use rustc_hash::FxHashSet;
 use signer::onchain::{FeeCoin, Payment};
 
-use super::Engine;
 use super::attempts::{BATCH_CLAIMS, BATCH_WEIGHT, Cleared};
-use crate::bidding::{Bid, Offer};
-use crate::claim::Claim;
-use crate::docket::Trouble;
-use crate::market::Market;
-use crate::send::{Order, Verdict};
-use crate::survey::Standing;
+use crate::broadcaster::send::{Order, Verdict};
+use crate::broadcaster::survey::Standing;
+use crate::engine::Engine;
+use crate::resolver::bidding::{Bid, Offer};
+use crate::resolver::claim::Claim;
+use crate::resolver::docket::Trouble;
+use crate::resolver::market::Market;
 use crate::task::Work;
 
 /// A claim that has waited this long since its majority round needs a new one.
@@ -27,7 +27,7 @@ const MAX_COINS: usize = 100;
 const MIN_CHANGE: Amount = Amount::from_sat(330);
 
 impl Engine {
-    pub(super) fn start_send(&mut self, market: &Market) -> bool {
+    pub(crate) fn start_send(&mut self, market: &Market) -> bool {
         let urgency = |(cleared, _): &(Cleared, Time)| (!cleared.claim.is_penalty, cleared.claim.deadline);
         self.attempts.cleared.sort_by_key(urgency);
         let mut waiting = std::mem::take(&mut self.attempts.cleared).into_iter();
@@ -118,7 +118,7 @@ impl Engine {
         None
     }
 
-    pub(super) fn sent(&mut self, orders: Vec<Order>, verdicts: Result<Vec<Verdict>, Error>) {
+    pub(crate) fn sent(&mut self, orders: Vec<Order>, verdicts: Result<Vec<Verdict>, Error>) {
         self.attempts.sends -= 1;
         self.attempts.running -= orders.len();
         let refusal = Trouble::of(&verdicts);
@@ -163,7 +163,7 @@ impl Engine {
     }
 
     /// After taking over another replica's coins, finds in one call which of them it left in the mempool.
-    pub(super) fn start_coin_check(&mut self) {
+    pub(crate) fn start_coin_check(&mut self) {
         if self.attempts.checking_coins || !std::mem::take(&mut self.attempts.wants_coin_check) {
             return;
         }
@@ -172,7 +172,7 @@ impl Engine {
         self.start(Work::CheckCoins(free.chain(self.wallet.taken.iter().copied()).collect()));
     }
 
-    pub(super) fn coins_checked(&mut self, coins: Vec<OutPoint>, taken: Result<Vec<Option<Txid>>, Error>) {
+    pub(crate) fn coins_checked(&mut self, coins: Vec<OutPoint>, taken: Result<Vec<Option<Txid>>, Error>) {
         self.attempts.checking_coins = false;
         for (coin, spender) in coins.into_iter().zip(taken.into_iter().flatten()) {
             let is_taken = spender.is_some() && self.wallet.coin(coin).is_some();
@@ -187,7 +187,7 @@ impl Engine {
 
     /// A plan that counted a withdrawal's coins would see enough for all, and take none back for urgent claims.
     /// The search is a large call, so it is made only after a shortage, and once a block.
-    pub(super) fn start_withdrawal_search(&mut self) {
+    pub(crate) fn start_withdrawal_search(&mut self) {
         let (attempts, height) = (&mut self.attempts, Some(self.follower.height()));
         if attempts.checking_coins {
             return;
@@ -202,7 +202,7 @@ impl Engine {
         }
     }
 
-    pub(super) fn found_leaving(&mut self, coins: Result<Vec<OutPoint>, Error>) {
+    pub(crate) fn found_leaving(&mut self, coins: Result<Vec<OutPoint>, Error>) {
         self.attempts.checking_coins = false;
         // After a failure, the next shortage asks again.
         self.attempts.searched_at.take_if(|_| coins.is_err());

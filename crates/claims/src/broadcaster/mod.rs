@@ -1,0 +1,7 @@
+//! Getting claims mined.
+
+pub(crate) mod attempts;
+pub(crate) mod orders;
+pub(crate) mod roster;
+pub(crate) mod send;
+pub(crate) mod survey;

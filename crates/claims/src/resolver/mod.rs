@@ -1,0 +1,11 @@
+//! Deciding what is owed, and what each claim may pay.
+
+pub(crate) mod bidding;
+pub(crate) mod case;
+pub(crate) mod claim;
+pub(crate) mod docket;
+pub(crate) mod market;
+pub(crate) mod plan;
+pub(crate) mod reserve;
+pub(crate) mod wallet;
+pub(crate) mod withdrawal;
