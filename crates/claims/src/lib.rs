@@ -11,6 +11,7 @@
 //! A claim goes round one loop until a block ends it: *plan* its rate, sender and coins, *survey* the
 //! mempool, *look* at the channel on a majority, and *send*.
 
+mod alarm;
 mod broadcaster;
 mod command;
 mod engine;

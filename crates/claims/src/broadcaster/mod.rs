@@ -1,5 +1,6 @@
 //! Getting claims mined.
 
+mod alarms;
 pub(crate) mod attempts;
 pub(crate) mod orders;
 pub(crate) mod roster;

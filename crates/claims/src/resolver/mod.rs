@@ -1,5 +1,6 @@
 //! Deciding what is owed, and what each claim may pay.
 
+mod alarms;
 pub(crate) mod bidding;
 pub(crate) mod case;
 pub(crate) mod claim;

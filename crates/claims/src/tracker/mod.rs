@@ -1,5 +1,6 @@
 //! Following the chain: its blocks, and what they mean for each channel.
 
+mod alarms;
 pub(crate) mod blocks;
 pub(crate) mod channels;
 pub(crate) mod deadlines;

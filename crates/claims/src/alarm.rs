@@ -1,0 +1,69 @@
+//! What an operator has to be told.
+
+use std::fmt;
+use std::mem::{Discriminant, discriminant};
+
+use bitcoin::Txid;
+use channel::ChannelId;
+
+/// Each is announced when it begins, and listed while it lasts.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Alarm {
+    // The tracker's.
+    ChainUnreachable { cause: String },
+    LookUpsFail { cause: String },
+    ScanFails { cause: String },
+    Unexplained { channel: ChannelId, txid: Txid },
+    Unchecked { channel: ChannelId, txid: Txid },
+
+    // The resolver's.
+    TooFewCoins { claims: usize },
+    PricedOut { claims: usize },
+
+    // The broadcaster's.
+    Late { claims: usize },
+    Refused { cause: String },
+}
+
+/// What stays the same while an alarm's figures change.
+pub(crate) type Subject = (Discriminant<Alarm>, Option<ChannelId>);
+
+impl Alarm {
+    pub fn channel(&self) -> Option<ChannelId> {
+        match self {
+            Self::Unexplained { channel, .. } | Self::Unchecked { channel, .. } => Some(*channel),
+            _ => None,
+        }
+    }
+
+    pub fn subject(&self) -> Subject {
+        (discriminant(self), self.channel())
+    }
+}
+
+impl fmt::Display for Alarm {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::ChainUnreachable { cause } => write!(f, "not watching the chain: {cause}"),
+            Self::LookUpsFail { cause } => write!(f, "cannot look up spent outputs: {cause}"),
+            Self::ScanFails { cause } => write!(f, "cannot scan for the fee wallet's coins: {cause}"),
+            Self::Unexplained { channel, txid } => {
+                write!(f, "channel {channel} was closed by {txid}, which matches no known state in full")
+            }
+            Self::Unchecked { channel, txid } => write!(
+                f,
+                "channel {channel} was closed by {txid}, which cannot be explained without three trusted replicas"
+            ),
+
+            Self::TooFewCoins { claims } => {
+                write!(f, "{claims} claims are waiting for fee coins: add to the fee wallet")
+            }
+            Self::PricedOut { claims } => {
+                write!(f, "{claims} claims are not worth the going fee rate, and wait for it to fall")
+            }
+
+            Self::Late { claims } => write!(f, "{claims} claims have missed their deadline"),
+            Self::Refused { cause } => write!(f, "a claim cannot be sent: {cause}"),
+        }
+    }
+}

@@ -1,0 +1,25 @@
+//! What the broadcaster tells the operator.
+
+use crate::alarm::Alarm;
+use crate::engine::Engine;
+use crate::resolver::docket::Trouble;
+
+impl Engine {
+    pub(crate) fn broadcaster_alarms(&self) -> Vec<Alarm> {
+        let mut alarms = Vec::new();
+        let late = self
+            .docket
+            .of_channels()
+            .filter(|entry| !entry.is_provisional)
+            .filter(|entry| entry.missed > 0 && entry.claim.deadline <= self.follower.height())
+            .count();
+        if late > 0 {
+            alarms.push(Alarm::Late { claims: late });
+        }
+        alarms.extend(self.docket.entries.values().find_map(|entry| match &entry.trouble {
+            Some(Trouble::Refused(cause)) => Some(Alarm::Refused { cause: cause.clone() }),
+            _ => None,
+        }));
+        alarms
+    }
+}

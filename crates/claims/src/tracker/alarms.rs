@@ -1,0 +1,53 @@
+//! What the tracker tells the operator.
+
+use std::time::Duration;
+
+use channel::ChannelId;
+
+use crate::alarm::Alarm;
+use crate::engine::Engine;
+use crate::resolver::case::Vetting;
+
+/// Time for the first answers from the node, after a start or a pause.
+const START_GRACE: Duration = Duration::from_secs(3);
+/// Time for a rejoin, before the operator is told that a close waits for one.
+const TRUST_PATIENCE: Duration = Duration::from_secs(3);
+/// Keeps the status small, however many closes are strange.
+const MAX_LISTED: usize = 20;
+
+impl Engine {
+    pub(crate) fn tracker_alarms(&self, raised: &[Alarm]) -> Vec<Alarm> {
+        let closes = self.channels.incomplete.iter().filter_map(|id| self.close_alarm(*id));
+        self.node_alarm(raised).into_iter().chain(closes.take(MAX_LISTED)).collect()
+    }
+
+    fn node_alarm(&self, raised: &[Alarm]) -> Option<Alarm> {
+        let is_starting = self.now < self.roster.awake_since() + START_GRACE
+            && !raised.iter().any(|alarm| matches!(alarm, Alarm::ChainUnreachable { .. }));
+        if !self.follower.is_reachable(self.now) && !is_starting {
+            let cause = self.follower.failure.as_deref().unwrap_or("the Bitcoin node is not answering");
+            Some(Alarm::ChainUnreachable { cause: cause.into() })
+        } else if let Some((since, cause)) = &self.look_ups.failure
+            && self.follower.has_answered_since(*since)
+        {
+            Some(Alarm::LookUpsFail { cause: cause.clone() })
+        } else {
+            self.look_ups.scan_failure.clone().map(|cause| Alarm::ScanFails { cause })
+        }
+    }
+
+    /// For a close with outputs that are not understood.
+    fn close_alarm(&self, channel: ChannelId) -> Option<Alarm> {
+        let case = self.channels.cases.get(&channel)?;
+        let txid = case.spend.txid;
+        let is_overdue = self.now >= case.unexplained_since?.max(self.roster.awake_since()) + TRUST_PATIENCE;
+        match case.read_against {
+            Vetting::TrustedMajority => Some(Alarm::Unexplained { channel, txid }),
+            // With more history on its way, an explanation may be too.
+            _ if is_overdue && case.evidence(self.channels.index.get(channel)?) == Vetting::AnyMajority => {
+                Some(Alarm::Unchecked { channel, txid })
+            }
+            _ => None,
+        }
+    }
+}
