@@ -11,7 +11,7 @@ impl Engine {
             .docket
             .of_channels()
             .filter(|entry| !entry.is_provisional)
-            .filter(|entry| entry.missed > 0 && entry.claim.deadline <= self.follower.height())
+            .filter(|entry| entry.missed > 0 && entry.claim.deadline <= self.tracker.height())
             .count();
         if late > 0 {
             alarms.push(Alarm::Late { claims: late });

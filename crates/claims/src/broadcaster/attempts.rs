@@ -77,7 +77,7 @@ impl Attempts {
 impl Engine {
     /// `had_room` is false if the new blocks were full of our own claims, which a higher bid cannot mend.
     pub(crate) fn block_passed(&mut self, had_room: bool) {
-        let height = self.follower.height();
+        let height = self.tracker.height();
         for entry in self.docket.entries.values_mut().filter(|entry| had_room && entry.paid.is_some()) {
             entry.missed += u32::from(entry.claim.is_penalty || height >= entry.claim.deadline);
         }
@@ -105,10 +105,10 @@ impl Engine {
     fn make_plan(&mut self, market: &Market) {
         if std::mem::take(&mut self.attempts.wallet_changed) {
             let wanted = Reserve::recommended(self.channels.index.len()).coins;
-            let split = self.wallet.plan_split(wanted, self.follower.height());
+            let split = self.wallet.plan_split(wanted, self.tracker.height());
             self.docket.set(None, split.into_iter().collect());
         }
-        let (wallet, roster, height) = (&self.wallet, &self.roster, self.follower.height());
+        let (wallet, roster, height) = (&self.wallet, &self.roster, self.tracker.height());
         self.attempts.plan = Planner { wallet, roster, market, height, now: self.now }.plan(&mut self.docket);
         (self.attempts.planned, self.attempts.is_outdated) = (Some(self.now), false);
     }
@@ -150,7 +150,7 @@ impl Engine {
         found: Result<(Market, Vec<Standing>), Error>,
     ) {
         self.attempts.surveys -= 1;
-        let (market, refusal) = (self.follower.market(self.now), Trouble::of(&found));
+        let (market, refusal) = (self.tracker.market(self.now), Trouble::of(&found));
         // If fees have risen since the bids were set, what went out now would only have to be replaced.
         let found = found
             .ok()
@@ -167,7 +167,7 @@ impl Engine {
 
     /// Starts the majority round if the mempool lacks the claim. Returns whether it did.
     fn judge(&mut self, claim: &Arc<Claim>, standing: Standing, market: &Market) -> bool {
-        let (height, channel) = (self.follower.height(), claim.key.channel);
+        let (height, channel) = (self.tracker.height(), claim.key.channel);
         let Some(entry) = self.docket.current(claim) else { return false };
         let Some(bid) = entry.bid else { return false };
         let inputs = standing.coins.iter().filter(|_| claim.takes_coins());
@@ -177,7 +177,7 @@ impl Engine {
 
         if let Some(spent) = standing.spent.first() {
             // Usually a block that we are about to read. Asking also mends a spend that was ever missed.
-            self.look_ups.urgent.push_back((*spent, channel));
+            self.tracker.ask(*spent, channel);
             return self.fail(claim, None);
         }
         let coins_under = |bid: Bid| if bid.needs_coins(claim) { entry.coins.len().max(1) } else { 0 };

@@ -113,7 +113,7 @@ impl Engine {
                 });
             }
             _ if is_short && funded => entry.retry_later(self.now),
-            _ => entry.settle(bid.rate, self.follower.height()),
+            _ => entry.settle(bid.rate, self.tracker.height()),
         }
         None
     }
@@ -137,7 +137,7 @@ impl Engine {
                 // It is tried again with the next block.
                 Some(Verdict::NoFunding) => {
                     entry.coins.clear();
-                    entry.settle(rate, self.follower.height());
+                    entry.settle(rate, self.tracker.height());
                     continue;
                 }
                 Some(Verdict::Accepted) => {
@@ -146,7 +146,7 @@ impl Engine {
                     if entry.trouble == Some(Trouble::NoCoins) && entry.funded {
                         entry.retry_later(self.now);
                     } else {
-                        entry.settle(rate, self.follower.height());
+                        entry.settle(rate, self.tracker.height());
                         entry.trouble.take_if(|trouble| *trouble != Trouble::NoCoins);
                     }
                     continue;
@@ -188,7 +188,7 @@ impl Engine {
     /// A plan that counted a withdrawal's coins would see enough for all, and take none back for urgent claims.
     /// The search is a large call, so it is made only after a shortage, and once a block.
     pub(crate) fn start_withdrawal_search(&mut self) {
-        let (attempts, height) = (&mut self.attempts, Some(self.follower.height()));
+        let (attempts, height) = (&mut self.attempts, Some(self.tracker.height()));
         if attempts.checking_coins {
             return;
         }

@@ -18,10 +18,8 @@ use crate::resolver::case::Vetting;
 use crate::resolver::docket::Docket;
 use crate::resolver::wallet::Wallet;
 use crate::task::{Finding, Work};
-use crate::tracker::blocks::Follower;
+use crate::tracker::Tracker;
 use crate::tracker::channels::Channels;
-use crate::tracker::look_ups::LookUps;
-use crate::tracker::reviews::Reviews;
 use crate::{Command, Report, Task};
 
 /// A replica answers every look, but a lost answer must not hold a place for ever.
@@ -32,10 +30,8 @@ pub struct Engine {
     pub(crate) now: Time,
     pub(crate) sweep_script: ScriptBuf,
     pub(crate) fee_script: ScriptBuf,
-    pub(crate) follower: Follower,
-    pub(crate) look_ups: LookUps,
     pub(crate) channels: Channels,
-    pub(crate) reviews: Reviews,
+    pub(crate) tracker: Tracker,
     pub(crate) wallet: Wallet,
     pub(crate) docket: Docket,
     pub(crate) attempts: Attempts,
@@ -76,10 +72,8 @@ impl Engine {
             now,
             sweep_script: signer.sweep_script().to_owned(),
             fee_script: signer.fee_script().to_owned(),
-            follower: Follower::default(),
-            look_ups: LookUps::default(),
             channels: Channels::default(),
-            reviews: Reviews::default(),
+            tracker: Tracker::default(),
             wallet: Wallet::default(),
             docket: Docket::default(),
             attempts: Attempts::default(),
@@ -107,7 +101,7 @@ impl Engine {
                 }
             }
             Notice::Gossip { from, bytes } => {
-                if self.roster.hear(now, from, &bytes, self.follower.height()) {
+                if self.roster.hear(now, from, &bytes, self.tracker.height()) {
                     // It may hold what some claim lacks, or complete a majority.
                     self.review_doubtful_cases();
                     self.retry_claims();
@@ -136,8 +130,8 @@ impl Engine {
         if self.roster.take_beat(now) {
             let sending = self.attempts.take_sending();
             self.command(Command::Beat(Heartbeat {
-                height: self.follower.height(),
-                able: self.follower.is_reachable(now),
+                height: self.tracker.height(),
+                able: self.tracker.is_reachable(now),
                 has_wallet: self.wallet.is_ready(),
                 sending,
                 punishing: self.attempts.plan.is_punishing,
@@ -151,7 +145,7 @@ impl Engine {
         self.follow();
         self.tend_channels();
         self.start_look_ups();
-        if let Some(market) = self.follower.market(now).filter(|_| self.roster.is_settled(now)) {
+        if let Some(market) = self.tracker.market(now).filter(|_| self.roster.is_settled(now)) {
             self.start_reviews();
             self.advance_attempts(&market);
         }

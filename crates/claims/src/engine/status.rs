@@ -22,7 +22,7 @@ pub(super) struct Reporter {
 impl Engine {
     pub(super) fn report(&mut self) {
         // The replica turns "within so many blocks" into a height, so it learns of a block at once.
-        let height = self.follower.tip.map(|tip| tip.height);
+        let height = self.tracker.trusted_height();
         if height == self.reporter.last.height
             && self.reporter.at.is_some_and(|at| self.now < at + REPORT_EVERY)
         {
@@ -41,15 +41,15 @@ impl Engine {
         }
         self.reporter.raised = alarms;
 
-        let rate = self.follower.market(self.now).map(|market| market.estimate(1));
-        let deadlines = self.docket.of_channels().map(|entry| entry.deadline(self.follower.height()));
+        let rate = self.tracker.market(self.now).map(|market| market.estimate(1));
+        let deadlines = self.docket.of_channels().map(|entry| entry.deadline(self.tracker.height()));
         let waiting = self.channels.cases.values().filter(|case| case.waiting).count();
         // A peer may never fund its channel, and must not hold up withdrawals from the fee wallet for ever.
         let owed = self.docket.entries.values().filter(|entry| !entry.spends_nothing).count();
-        let near = self.follower.height() + NEAR_DEADLINE;
+        let near = self.tracker.height() + NEAR_DEADLINE;
         let status = ChainStatus {
             height,
-            reachable: self.follower.is_reachable(self.now),
+            reachable: self.tracker.is_reachable(self.now),
             feerate_sat_vb: rate.map_or(self.reporter.last.feerate_sat_vb, |rate| rate.to_sat_per_vb_floor()),
             fee_coins: self.wallet.unspent().count() as u64,
             fee_reserve_sat: self.wallet.unspent().map(|coin| coin.value).sum::<Amount>().to_sat(),

@@ -6,6 +6,7 @@ pub(crate) mod case;
 pub(crate) mod claim;
 pub(crate) mod docket;
 pub(crate) mod market;
+mod owed;
 pub(crate) mod plan;
 pub(crate) mod reserve;
 pub(crate) mod wallet;

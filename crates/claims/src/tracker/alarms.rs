@@ -24,15 +24,16 @@ impl Engine {
     fn node_alarm(&self, raised: &[Alarm]) -> Option<Alarm> {
         let is_starting = self.now < self.roster.awake_since() + START_GRACE
             && !raised.iter().any(|alarm| matches!(alarm, Alarm::ChainUnreachable { .. }));
-        if !self.follower.is_reachable(self.now) && !is_starting {
-            let cause = self.follower.failure.as_deref().unwrap_or("the Bitcoin node is not answering");
+        if !self.tracker.is_reachable(self.now) && !is_starting {
+            let cause =
+                self.tracker.follower.failure.as_deref().unwrap_or("the Bitcoin node is not answering");
             Some(Alarm::ChainUnreachable { cause: cause.into() })
-        } else if let Some((since, cause)) = &self.look_ups.failure
-            && self.follower.has_answered_since(*since)
+        } else if let Some((since, cause)) = &self.tracker.look_ups.failure
+            && self.tracker.follower.has_answered_since(*since)
         {
             Some(Alarm::LookUpsFail { cause: cause.clone() })
         } else {
-            self.look_ups.scan_failure.clone().map(|cause| Alarm::ScanFails { cause })
+            self.tracker.look_ups.scan_failure.clone().map(|cause| Alarm::ScanFails { cause })
         }
     }
 

@@ -54,41 +54,41 @@ impl Follower {
 
 impl Engine {
     pub(crate) fn follow(&mut self) {
-        if self.follower.polling_since.is_none() && self.now >= self.follower.next_poll {
-            self.follower.polling_since = Some(self.now);
-            self.start(Work::Follow { from: self.follower.tip });
+        if self.tracker.follower.polling_since.is_none() && self.now >= self.tracker.follower.next_poll {
+            self.tracker.follower.polling_since = Some(self.now);
+            self.start(Work::Follow { from: self.tracker.follower.tip });
         }
     }
 
     pub(crate) fn followed(&mut self, step: Result<Step, Error>) {
-        let began = self.follower.polling_since.take();
-        self.follower.next_poll = self.now + POLL_EVERY;
+        let began = self.tracker.follower.polling_since.take();
+        self.tracker.follower.next_poll = self.now + POLL_EVERY;
         let step = match step {
             Ok(step) => step,
             Err(error) => {
-                self.look_ups.excuse_failures();
-                return self.follower.failure = Some(error.to_string());
+                self.tracker.look_ups.excuse_failures();
+                return self.tracker.follower.failure = Some(error.to_string());
             }
         };
-        (self.follower.failure, self.follower.as_of) = (None, began);
+        (self.tracker.follower.failure, self.tracker.follower.as_of) = (None, began);
         if step.market.is_none() {
-            self.follower.next_poll = self.now;
+            self.tracker.follower.next_poll = self.now;
         }
-        if std::mem::replace(&mut self.follower.market, step.market) != step.market {
+        if std::mem::replace(&mut self.tracker.follower.market, step.market) != step.market {
             self.attempts.replan();
         }
-        if self.follower.tip == Some(step.tip) {
+        if self.tracker.follower.tip == Some(step.tip) {
             return;
         }
 
-        match (step.fork_height, self.follower.tip) {
+        match (step.fork_height, self.tracker.follower.tip) {
             (Some(fork), Some(tip)) if fork < tip.height => {
-                self.follower.era += 1;
+                self.tracker.follower.era += 1;
                 self.wallet.undo_above(fork);
                 self.undo_cases_above(fork);
             }
             (None, Some(_)) => {
-                self.follower.era += 1;
+                self.tracker.follower.era += 1;
                 self.wallet = Wallet::default();
                 self.forget_the_chain();
             }
@@ -99,7 +99,7 @@ impl Engine {
         for (height, block) in (first..).zip(&step.blocks) {
             had_room |= self.connect(height, block) < Weight::MAX_BLOCK / 2;
         }
-        self.follower.tip = Some(step.tip);
+        self.tracker.follower.tip = Some(step.tip);
         self.wallet.forget_buried(step.tip.height);
         self.block_passed(had_room);
         self.review_incomplete_cases();

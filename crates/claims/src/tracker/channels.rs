@@ -1,4 +1,4 @@
-//! Keeping each channel's claims in step with its record and with the chain.
+//! Keeping what is known of each channel in step with its record and with the chain.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -10,10 +10,9 @@ use rustc_hash::FxHashMap;
 
 use crate::Command;
 use crate::engine::{Engine, Look};
-use crate::resolver::case::{Case, Circumstances, Fate, Vetting};
-use crate::resolver::claim::Claim;
+use crate::resolver::case::{Case, Fate, Vetting};
 use crate::task::{MAX_IDENTIFIES, Work};
-use crate::tracker::deadlines::{PROMPT, RECONFIRM, forced_close_due, htlcs_due};
+use crate::tracker::deadlines::{RECONFIRM, forced_close_due};
 use crate::tracker::follow::Spend;
 use crate::tracker::identify::Closure;
 use crate::tracker::index::{Index, funding, params};
@@ -32,21 +31,21 @@ pub(crate) struct Channels {
     /// For channels whose close a reorg undid: the height up to which it is left to confirm again.
     pub undone: BTreeMap<ChannelId, u32>,
     /// The outputs that cases watch.
-    watched: FxHashMap<OutPoint, ChannelId>,
+    pub watched: FxHashMap<OutPoint, ChannelId>,
     /// Those whose claims have to be worked out again.
-    stale: BTreeSet<ChannelId>,
+    pub stale: BTreeSet<ChannelId>,
     /// Suspected cheats are at the front.
-    to_identify: VecDeque<ChannelId>,
+    pub to_identify: VecDeque<ChannelId>,
     identifying: usize,
     /// Seen on the chain, and kept as long as the channel that showed them.
-    preimages: BTreeMap<PaymentHash, Preimage>,
+    pub preimages: BTreeMap<PaymentHash, Preimage>,
     /// How far the search of all channels for those hashes has come, and whether another must follow.
     search: Option<ChannelId>,
-    search_again: bool,
+    pub search_again: bool,
 }
 
 /// Whether a close may be a cheat: it does not bear the number of the commitment that we froze at.
-fn is_suspect(record: &Channel, spend: &Spend) -> bool {
+pub(crate) fn is_suspect(record: &Channel, spend: &Spend) -> bool {
     let is_ours = |state: &ChannelState| {
         tx::commitment_number(&state.params, &spend.transaction) == state.holder_number()
     };
@@ -76,8 +75,11 @@ impl Engine {
             self.forget(id);
             let Some(outpoint) = funding(&record) else { return };
             self.channels.index.insert(record.clone(), outpoint);
-            let queue =
-                if record.is_closing() { &mut self.look_ups.urgent } else { &mut self.look_ups.routine };
+            let queue = if record.is_closing() {
+                &mut self.tracker.look_ups.urgent
+            } else {
+                &mut self.tracker.look_ups.routine
+            };
             queue.push_back((outpoint, Some(id)));
         }
         self.share_preimages(&record);
@@ -131,14 +133,6 @@ impl Engine {
         }
     }
 
-    /// Takes outputs out of the claim that they share.
-    pub(crate) fn set_apart(&mut self, id: ChannelId, outpoints: &[OutPoint]) {
-        if let Some(case) = self.channels.cases.get_mut(&id) {
-            case.apart.extend(outpoints);
-            self.refresh(id);
-        }
-    }
-
     pub(crate) fn undo_cases_above(&mut self, fork: u32) {
         let mut undone = Vec::new();
         for (id, case) in &mut self.channels.cases {
@@ -152,7 +146,7 @@ impl Engine {
         }
         for id in undone {
             self.drop_case(id);
-            self.channels.undone.insert(id, self.follower.height() + RECONFIRM);
+            self.channels.undone.insert(id, self.tracker.height() + RECONFIRM);
         }
     }
 
@@ -162,12 +156,15 @@ impl Engine {
         let records: Vec<_> = self.channels.index.records_from(ChannelId(0)).cloned().collect();
         for record in records {
             self.channels.index.set_looked_up(record.id, false);
-            self.look_ups.routine.extend(funding(&record).map(|outpoint| (outpoint, Some(record.id))));
+            self.tracker
+                .look_ups
+                .routine
+                .extend(funding(&record).map(|outpoint| (outpoint, Some(record.id))));
         }
     }
 
     pub(crate) fn tend_channels(&mut self) {
-        while let Some(id) = self.channels.index.take_woken(self.follower.height()) {
+        while let Some(id) = self.channels.index.take_woken(self.tracker.height()) {
             self.channels.stale.insert(id);
         }
         while let Some(id) = self.channels.stale.pop_first() {
@@ -201,100 +198,13 @@ impl Engine {
         }
     }
 
-    fn refresh(&mut self, id: ChannelId) {
-        let Some(record) = self.channels.index.get(id).cloned() else { return };
-        let claims = if self.channels.cases.contains_key(&id) {
-            self.assess_case(&record)
-        } else {
-            self.watch_deadlines(&record);
-            Some(self.commitment_claim(&record).into_iter().collect())
-        };
-        let mut changed = claims.is_some_and(|claims| self.docket.set(Some(id), claims));
-        if let Some(case) = self.channels.cases.get(&id) {
-            let is_guess =
-                case.vetting == Vetting::Own && (case.is_incomplete() || case.is_in_doubt(&record));
-            let is_spent = |outpoint| matches!(case.fates.get(outpoint), Some(Fate::Spent(_)));
-            for entry in self.docket.of_channel(id) {
-                let is_provisional = is_guess || entry.claim.outpoints.iter().any(is_spent);
-                changed |= std::mem::replace(&mut entry.is_provisional, is_provisional) != is_provisional;
-            }
-        }
-        if changed {
-            self.attempts.replan();
-        }
-    }
-
-    fn watch_deadlines(&mut self, record: &Channel) {
+    pub(crate) fn watch_deadlines(&mut self, record: &Channel) {
         let due = forced_close_due(record);
-        let is_due = due.is_some_and(|due| due <= self.follower.height());
+        let is_due = due.is_some_and(|due| due <= self.tracker.height());
         self.channels.index.set_wake(record.id, due.filter(|_| !is_due));
         if is_due {
             self.schedule_review(record.id);
         }
-    }
-
-    fn commitment_claim(&self, record: &Channel) -> Option<Claim> {
-        let (state, certificate) = record.frozen()?;
-        let intent = record.seal.as_ref()?.intent;
-        if intent.cooperative || !self.channels.index.is_looked_up(record.id) {
-            return None;
-        }
-        let for_htlcs = htlcs_due(record, state).map_or(u32::MAX, |due| due.saturating_add(PROMPT));
-        Claim::commitment(state, certificate, intent.deadline.min(for_htlcs))
-    }
-
-    /// `None` until every output is looked up: a claim on some of them would only get in the way.
-    fn assess_case(&mut self, record: &Channel) -> Option<Vec<Claim>> {
-        let id = record.id;
-        let Channels { index, cases, incomplete, watched, to_identify, preimages, search_again, .. } =
-            &mut self.channels;
-        let (case, params) = (cases.get_mut(&id)?, params(record)?);
-        if case.outdated && !case.identifying {
-            case.identifying = true;
-            if is_suspect(record, &case.spend) {
-                to_identify.push_front(id)
-            } else {
-                to_identify.push_back(id)
-            }
-        }
-        let (height, sweep_script) = (self.follower.height(), &*self.sweep_script);
-        let assessment = case.assess(&Circumstances { record, params, height, sweep_script, preimages });
-        index.set_wake(id, assessment.wake);
-        (case.resolved, case.waiting) = (assessment.resolved, assessment.waiting);
-        if case.is_incomplete() {
-            incomplete.insert(id)
-        } else {
-            incomplete.remove(&id)
-        };
-
-        for (outpoint, _) in case.fates.extract_if(.., |outpoint, _| !assessment.watched.contains(outpoint)) {
-            watched.remove(&outpoint);
-        }
-        for outpoint in assessment.watched {
-            case.fates.entry(outpoint).or_insert_with(|| {
-                watched.insert(outpoint, id);
-                self.look_ups.urgent.push_back((outpoint, Some(id)));
-                Fate::Unknown
-            });
-        }
-
-        let mut events = Vec::new();
-        let spender = case.spender(record).filter(|_| !case.is_in_doubt(record));
-        if let Some(by) = spender.filter(|_| spender != case.announced) {
-            case.announced = spender;
-            let txid = bitcoin::hashes::Hash::to_byte_array(case.spend.txid);
-            events.push(Event::FundingSpent { channel: id, txid, by });
-        }
-        for preimage in assessment.preimages {
-            let hash = preimage.hash();
-            if case.revealed.insert(hash) {
-                events.push(Event::Preimage { channel: id, preimage });
-                *search_again |= preimages.insert(hash, preimage).is_none();
-            }
-        }
-        self.effects.commands.extend(events.into_iter().map(Command::Publish));
-        self.schedule_review(id);
-        (!assessment.is_partial).then_some(assessment.claims)
     }
 
     fn start_identifying(&mut self) {

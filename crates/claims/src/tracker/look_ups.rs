@@ -59,14 +59,19 @@ impl LookUps {
 
 impl Engine {
     pub(crate) fn start_look_ups(&mut self) {
-        let Some(tip) = self.follower.tip.filter(|_| self.follower.is_reachable(self.now)) else { return };
-        let era = self.follower.era;
-        if !self.wallet.is_scanned() && !self.look_ups.scanning && self.now >= self.look_ups.scan_not_before {
-            self.look_ups.scanning = true;
+        let Some(tip) = self.tracker.follower.tip.filter(|_| self.tracker.is_reachable(self.now)) else {
+            return;
+        };
+        let era = self.tracker.follower.era;
+        if !self.wallet.is_scanned()
+            && !self.tracker.look_ups.scanning
+            && self.now >= self.tracker.look_ups.scan_not_before
+        {
+            self.tracker.look_ups.scanning = true;
             self.start(Work::ScanWallet { era });
         }
-        while self.look_ups.running < MAX_LOOK_UPS && self.now >= self.look_ups.not_before {
-            let LookUps { urgent, routine, running, .. } = &mut self.look_ups;
+        while self.tracker.look_ups.running < MAX_LOOK_UPS && self.now >= self.tracker.look_ups.not_before {
+            let LookUps { urgent, routine, running, .. } = &mut self.tracker.look_ups;
             // Routine questions leave room for urgent ones.
             let is_routine = urgent.is_empty() && *running == 0;
             let queue = if is_routine { routine } else { urgent };
@@ -86,10 +91,10 @@ impl Engine {
         questions: Vec<Question>,
         spends: Result<Vec<Option<Spend>>, Error>,
     ) {
-        self.look_ups.end(self.now, spends.as_ref().err());
-        let Some(spends) = spends.ok().filter(|_| era == self.follower.era) else {
-            self.look_ups.not_before = self.now + RETRY_AFTER;
-            return self.look_ups.urgent.extend(questions);
+        self.tracker.look_ups.end(self.now, spends.as_ref().err());
+        let Some(spends) = spends.ok().filter(|_| era == self.tracker.follower.era) else {
+            self.tracker.look_ups.not_before = self.now + RETRY_AFTER;
+            return self.tracker.look_ups.urgent.extend(questions);
         };
         for ((outpoint, channel), spend) in questions.into_iter().zip(spends) {
             match channel {
@@ -103,15 +108,16 @@ impl Engine {
     }
 
     pub(crate) fn wallet_scanned(&mut self, era: u64, coins: Result<Vec<Coin>, Error>) {
-        self.look_ups.scanning = false;
-        let failed_before = std::mem::replace(&mut self.look_ups.last_scan_failed, coins.is_err());
-        self.look_ups.scan_failure = coins.as_ref().err().filter(|_| failed_before).map(Error::to_string);
+        self.tracker.look_ups.scanning = false;
+        let failed_before = std::mem::replace(&mut self.tracker.look_ups.last_scan_failed, coins.is_err());
+        self.tracker.look_ups.scan_failure =
+            coins.as_ref().err().filter(|_| failed_before).map(Error::to_string);
         match coins {
-            Ok(coins) if era == self.follower.era => {
-                let unverified = self.wallet.add_scan(&coins, self.follower.height());
-                self.look_ups.urgent.extend(unverified.into_iter().map(|coin| (coin, None)));
+            Ok(coins) if era == self.tracker.follower.era => {
+                let unverified = self.wallet.add_scan(&coins, self.tracker.height());
+                self.tracker.look_ups.urgent.extend(unverified.into_iter().map(|coin| (coin, None)));
             }
-            _ => self.look_ups.scan_not_before = self.now + SCAN_RETRY_AFTER,
+            _ => self.tracker.look_ups.scan_not_before = self.now + SCAN_RETRY_AFTER,
         }
     }
 }

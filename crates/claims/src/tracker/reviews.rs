@@ -71,7 +71,7 @@ impl Engine {
         let record = self.channels.index.get(id)?;
         let Some(case) = self.channels.cases.get(&id) else {
             return forced_close_due(record)
-                .filter(|due| *due <= self.follower.height())
+                .filter(|due| *due <= self.tracker.height())
                 .map(|_| Concern::Due);
         };
         if case.is_incomplete() || case.is_in_doubt(record) {
@@ -89,14 +89,14 @@ impl Engine {
         let ahead =
             self.roster.senders(self.now).in_turn(id).take_while(|next| *next != self.roster.me).count();
         let at = self.now + if concern == Concern::Uninformed { Duration::ZERO } else { TURN * ahead as u32 };
-        let planned = self.reviews.planned.get(&id);
+        let planned = self.tracker.reviews.planned.get(&id);
         if planned.is_none_or(|review| review.tries == 0 && review.at.is_some_and(|planned| at < planned)) {
-            self.reviews.plan(id, at, 0);
+            self.tracker.reviews.plan(id, at, 0);
         }
     }
 
     pub(crate) fn review_incomplete_cases(&mut self) {
-        self.channels.incomplete.iter().for_each(|id| self.reviews.hasten(*id, self.now));
+        self.channels.incomplete.iter().for_each(|id| self.tracker.reviews.hasten(*id, self.now));
     }
 
     /// For when a peer returns with what it may know.
@@ -105,24 +105,25 @@ impl Engine {
             let spender = self.channels.index.get(*id).and_then(|record| case.spender(record));
             if spender == Some(Spender::Counterparty) {
                 case.vetting = Vetting::Own;
-                self.reviews.hasten(*id, self.now);
+                self.tracker.reviews.hasten(*id, self.now);
             }
         }
         self.review_incomplete_cases();
     }
 
     pub(crate) fn start_reviews(&mut self) {
-        while self.reviews.running < MAX_REVIEWS
-            && let Some((at, id)) = self.reviews.queue.first().copied().filter(|(at, _)| *at <= self.now)
+        while self.tracker.reviews.running < MAX_REVIEWS
+            && let Some((at, id)) =
+                self.tracker.reviews.queue.first().copied().filter(|(at, _)| *at <= self.now)
         {
-            self.reviews.queue.remove(&(at, id));
-            let confirms = self.reviews.to_confirm.remove(&id);
+            self.tracker.reviews.queue.remove(&(at, id));
+            let confirms = self.tracker.reviews.to_confirm.remove(&id);
             let Some(concern) = self.concern(id) else {
-                self.reviews.planned.remove(&id);
+                self.tracker.reviews.planned.remove(&id);
                 continue;
             };
-            self.reviews.planned.entry(id).and_modify(|review| review.at = None);
-            self.reviews.running += 1;
+            self.tracker.reviews.planned.entry(id).and_modify(|review| review.at = None);
+            self.tracker.reviews.running += 1;
             // Neither can be undone. An old disk may lack the revocation that makes a buried close a cheat.
             let trusted_only = matches!(concern, Concern::Due | Concern::Resolved)
                 || (confirms && concern == Concern::Uninformed);
@@ -137,20 +138,24 @@ impl Engine {
 
     /// The view has been merged into the record.
     pub(crate) fn reviewed(&mut self, id: ChannelId, view: Option<&Channel>, trusted: bool) {
-        self.reviews.running -= 1;
-        let tries = self.reviews.planned.remove(&id).map_or(0, |review| review.tries);
+        self.tracker.reviews.running -= 1;
+        let tries = self.tracker.reviews.planned.remove(&id).map_or(0, |review| review.tries);
         let Some(concern) = self.concern(id) else { return };
         let longest = if view.is_some() { LONGEST_RETRY } else { LONGEST_RETRY_WITHOUT_MAJORITY };
         let longest = if concern == Concern::Due { LONGEST_RETRY_WITHOUT_MAJORITY } else { longest };
         if concern == Concern::Uninformed && view.is_some() && !trusted && self.lacks_only_trust(id) {
-            self.reviews.to_confirm.insert(id);
-            self.reviews.plan(id, self.now, tries);
+            self.tracker.reviews.to_confirm.insert(id);
+            self.tracker.reviews.plan(id, self.now, tries);
         } else {
-            self.reviews.plan(id, self.now + doubled(FIRST_RETRY, tries, longest), tries.saturating_add(1));
+            self.tracker.reviews.plan(
+                id,
+                self.now + doubled(FIRST_RETRY, tries, longest),
+                tries.saturating_add(1),
+            );
         }
 
         let Some(view) = view else { return };
-        let height = self.follower.height();
+        let height = self.tracker.height();
         let forced = |blocks| Command::Freeze(id, Intent { cooperative: false, deadline: height + blocks });
         match concern {
             // The view alone decides: our own record may hold a tail that is junk.

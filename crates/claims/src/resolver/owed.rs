@@ -1,0 +1,110 @@
+//! Working out a channel's claims again, when its record or the chain has changed.
+
+use bitcoin::OutPoint;
+use channel::ChannelId;
+use quorum::{Channel, Event};
+
+use crate::Command;
+use crate::engine::Engine;
+use crate::resolver::case::{Circumstances, Fate, Vetting};
+use crate::resolver::claim::Claim;
+use crate::tracker::channels::{Channels, is_suspect};
+use crate::tracker::deadlines::{PROMPT, htlcs_due};
+use crate::tracker::index::params;
+
+impl Engine {
+    /// Takes outputs out of the claim that they share.
+    pub(crate) fn set_apart(&mut self, id: ChannelId, outpoints: &[OutPoint]) {
+        if let Some(case) = self.channels.cases.get_mut(&id) {
+            case.apart.extend(outpoints);
+            self.refresh(id);
+        }
+    }
+
+    pub(crate) fn refresh(&mut self, id: ChannelId) {
+        let Some(record) = self.channels.index.get(id).cloned() else { return };
+        let claims = if self.channels.cases.contains_key(&id) {
+            self.assess_case(&record)
+        } else {
+            self.watch_deadlines(&record);
+            Some(self.commitment_claim(&record).into_iter().collect())
+        };
+        let mut changed = claims.is_some_and(|claims| self.docket.set(Some(id), claims));
+        if let Some(case) = self.channels.cases.get(&id) {
+            let is_guess =
+                case.vetting == Vetting::Own && (case.is_incomplete() || case.is_in_doubt(&record));
+            let is_spent = |outpoint| matches!(case.fates.get(outpoint), Some(Fate::Spent(_)));
+            for entry in self.docket.of_channel(id) {
+                let is_provisional = is_guess || entry.claim.outpoints.iter().any(is_spent);
+                changed |= std::mem::replace(&mut entry.is_provisional, is_provisional) != is_provisional;
+            }
+        }
+        if changed {
+            self.attempts.replan();
+        }
+    }
+
+    fn commitment_claim(&self, record: &Channel) -> Option<Claim> {
+        let (state, certificate) = record.frozen()?;
+        let intent = record.seal.as_ref()?.intent;
+        if intent.cooperative || !self.channels.index.is_looked_up(record.id) {
+            return None;
+        }
+        let for_htlcs = htlcs_due(record, state).map_or(u32::MAX, |due| due.saturating_add(PROMPT));
+        Claim::commitment(state, certificate, intent.deadline.min(for_htlcs))
+    }
+
+    /// `None` until every output is looked up: a claim on some of them would only get in the way.
+    fn assess_case(&mut self, record: &Channel) -> Option<Vec<Claim>> {
+        let id = record.id;
+        let Channels { index, cases, incomplete, watched, to_identify, preimages, search_again, .. } =
+            &mut self.channels;
+        let (case, params) = (cases.get_mut(&id)?, params(record)?);
+        if case.outdated && !case.identifying {
+            case.identifying = true;
+            if is_suspect(record, &case.spend) {
+                to_identify.push_front(id)
+            } else {
+                to_identify.push_back(id)
+            }
+        }
+        let (height, sweep_script) = (self.tracker.height(), &*self.sweep_script);
+        let assessment = case.assess(&Circumstances { record, params, height, sweep_script, preimages });
+        index.set_wake(id, assessment.wake);
+        (case.resolved, case.waiting) = (assessment.resolved, assessment.waiting);
+        if case.is_incomplete() {
+            incomplete.insert(id)
+        } else {
+            incomplete.remove(&id)
+        };
+
+        for (outpoint, _) in case.fates.extract_if(.., |outpoint, _| !assessment.watched.contains(outpoint)) {
+            watched.remove(&outpoint);
+        }
+        for outpoint in assessment.watched {
+            case.fates.entry(outpoint).or_insert_with(|| {
+                watched.insert(outpoint, id);
+                self.tracker.ask(outpoint, Some(id));
+                Fate::Unknown
+            });
+        }
+
+        let mut events = Vec::new();
+        let spender = case.spender(record).filter(|_| !case.is_in_doubt(record));
+        if let Some(by) = spender.filter(|_| spender != case.announced) {
+            case.announced = spender;
+            let txid = bitcoin::hashes::Hash::to_byte_array(case.spend.txid);
+            events.push(Event::FundingSpent { channel: id, txid, by });
+        }
+        for preimage in assessment.preimages {
+            let hash = preimage.hash();
+            if case.revealed.insert(hash) {
+                events.push(Event::Preimage { channel: id, preimage });
+                *search_again |= preimages.insert(hash, preimage).is_none();
+            }
+        }
+        self.effects.commands.extend(events.into_iter().map(Command::Publish));
+        self.schedule_review(id);
+        (!assessment.is_partial).then_some(assessment.claims)
+    }
+}
