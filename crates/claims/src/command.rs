@@ -30,6 +30,7 @@ impl Command {
                 let status = replica.status(now);
                 let is_blank = matches!(status.trust, Trust::Doubted { blank: true, .. });
                 beat.able &= 1 + status.live_peers.len() >= MAJORITY && !is_blank;
+                beat.chain.is_trusted = status.trust == Trust::Trusted;
                 for peer in replicas().filter(|peer| *peer != status.replica) {
                     replica.gossip(peer, beat.encode());
                 }

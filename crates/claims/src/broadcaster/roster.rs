@@ -9,6 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use channel::ChannelId;
 use quorum::{REPLICAS, Time, replicas, turn};
 
+use crate::tracker::agreement::ChainView;
+
 const BEAT_EVERY: Duration = Duration::from_millis(100);
 /// Long enough that a busy machine is not taken for dead. Penalties do not wait for it.
 const SILENT_AFTER: Duration = Duration::from_millis(750);
@@ -24,17 +26,18 @@ pub struct Heartbeat {
     pub(crate) sending: bool,
     /// Penalties are among them.
     pub(crate) punishing: bool,
+    pub(crate) chain: ChainView,
 }
 
 impl Heartbeat {
-    const VERSION: u8 = 1;
+    const VERSION: u8 = 2;
 
     pub(crate) fn encode(&self) -> Vec<u8> {
         borsh::to_vec(&(Self::VERSION, self)).expect("encoding to memory cannot fail")
     }
 
     /// A peer of another version counts as silent, which costs only some doubled work.
-    fn decode(bytes: &[u8]) -> Option<Self> {
+    pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
         borsh::from_slice(bytes.strip_prefix(&[Self::VERSION])?).ok()
     }
 }

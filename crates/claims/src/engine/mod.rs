@@ -135,6 +135,7 @@ impl Engine {
                 has_wallet: self.wallet.is_ready(),
                 sending,
                 punishing: self.attempts.plan.is_punishing,
+                chain: Default::default(),
             }));
         }
         while let Some(late) = self.looks.first_entry().filter(|look| now >= look.get().began + LOOK_TIMEOUT)

@@ -47,7 +47,7 @@ impl Engine {
     fn commitment_claim(&self, record: &Channel) -> Option<Claim> {
         let (state, certificate) = record.frozen()?;
         let intent = record.seal.as_ref()?.intent;
-        if intent.cooperative || !self.channels.index.is_looked_up(record.id) {
+        if intent.cooperative || !self.channels.index.may_be_funded(record.id) {
             return None;
         }
         let for_htlcs = htlcs_due(record, state).map_or(u32::MAX, |due| due.saturating_add(PROMPT));
@@ -60,13 +60,10 @@ impl Engine {
         let Channels { index, cases, incomplete, watched, to_identify, preimages, search_again, .. } =
             &mut self.channels;
         let (case, params) = (cases.get_mut(&id)?, params(record)?);
+        let may_be_cheat = is_suspect(record, &case.spend);
         if case.outdated && !case.identifying {
             case.identifying = true;
-            if is_suspect(record, &case.spend) {
-                to_identify.push_front(id)
-            } else {
-                to_identify.push_back(id)
-            }
+            if may_be_cheat { to_identify.push_front(id) } else { to_identify.push_back(id) }
         }
         let (height, sweep_script) = (self.tracker.height(), &*self.sweep_script);
         let assessment = case.assess(&Circumstances { record, params, height, sweep_script, preimages });
@@ -84,7 +81,11 @@ impl Engine {
         for outpoint in assessment.watched {
             case.fates.entry(outpoint).or_insert_with(|| {
                 watched.insert(outpoint, id);
-                self.tracker.ask(outpoint, Some(id));
+                if may_be_cheat {
+                    self.tracker.ask_first(outpoint, id);
+                } else {
+                    self.tracker.ask(outpoint, Some(id));
+                }
                 Fate::Unknown
             });
         }

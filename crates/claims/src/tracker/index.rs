@@ -80,7 +80,7 @@ impl Index {
         self.channels.entry(id).and_modify(|entry| entry.stored = stored);
     }
 
-    pub fn is_looked_up(&self, id: ChannelId) -> bool {
+    pub fn may_be_funded(&self, id: ChannelId) -> bool {
         self.channels.get(&id).is_some_and(|entry| entry.looked_up)
     }
 

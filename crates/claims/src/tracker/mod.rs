@@ -1,5 +1,6 @@
 //! Following the chain: its blocks, and what they mean for each channel.
 
+pub(crate) mod agreement;
 mod alarms;
 pub(crate) mod blocks;
 pub(crate) mod channels;
@@ -44,6 +45,11 @@ impl Tracker {
     /// `None` while nothing may be sent.
     pub fn market(&self, now: Time) -> Option<Market> {
         self.follower.market(now)
+    }
+
+    /// As [`Tracker::ask`], for an output that a penalty may be waiting for.
+    pub fn ask_first(&mut self, outpoint: OutPoint, channel: ChannelId) {
+        self.look_ups.urgent.push_front((outpoint, Some(channel)));
     }
 
     /// Has the node asked what spent an output of a channel, or else of the fee wallet.
