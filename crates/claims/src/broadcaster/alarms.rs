@@ -1,8 +1,8 @@
 //! What the broadcaster tells the operator.
 
 use crate::alarm::Alarm;
+use crate::broadcaster::docket::Trouble;
 use crate::engine::Engine;
-use crate::resolver::docket::Trouble;
 
 impl Engine {
     pub(crate) fn broadcaster_alarms(&self) -> Vec<Alarm> {

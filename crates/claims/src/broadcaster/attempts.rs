@@ -7,11 +7,11 @@ use bitcoin::Weight;
 use bitcoind::Error;
 use quorum::Time;
 
+use crate::broadcaster::docket::Trouble;
 use crate::broadcaster::survey::Standing;
 use crate::engine::{Engine, Purpose};
 use crate::resolver::bidding::Bid;
 use crate::resolver::claim::Claim;
-use crate::resolver::docket::Trouble;
 use crate::resolver::market::Market;
 use crate::resolver::plan::{Plan, Planner};
 use crate::resolver::reserve::Reserve;

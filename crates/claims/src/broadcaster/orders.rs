@@ -10,12 +10,12 @@ use rustc_hash::FxHashSet;
 use signer::onchain::{FeeCoin, Payment};
 
 use super::attempts::{BATCH_CLAIMS, BATCH_WEIGHT, Cleared};
+use crate::broadcaster::docket::Trouble;
 use crate::broadcaster::send::{Order, Verdict};
 use crate::broadcaster::survey::Standing;
 use crate::engine::Engine;
 use crate::resolver::bidding::{Bid, Offer};
 use crate::resolver::claim::Claim;
-use crate::resolver::docket::Trouble;
 use crate::resolver::market::Market;
 use crate::task::Work;
 

@@ -13,9 +13,9 @@ use signer::Signer;
 
 use self::status::Reporter;
 use crate::broadcaster::attempts::{Attempts, Cleared};
+use crate::broadcaster::docket::Docket;
 use crate::broadcaster::roster::{Heartbeat, Roster};
 use crate::resolver::case::Vetting;
-use crate::resolver::docket::Docket;
 use crate::resolver::wallet::Wallet;
 use crate::task::{Finding, Work};
 use crate::tracker::Tracker;

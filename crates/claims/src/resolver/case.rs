@@ -8,6 +8,7 @@ use channel::{ChannelParams, Direction, PastHtlc, PaymentHash, Preimage};
 use quorum::{Channel, Spender, Time};
 use signer::onchain::{Basis, Lock, Swept};
 
+use crate::broadcaster::pools::Pool;
 use crate::resolver::claim::{Claim, Key, Recipe, Slot};
 use crate::tracker::deadlines::{BURIED, LEISURELY, PENALTY, PREIMAGE_MARGIN, PROMPT};
 use crate::tracker::follow::Spend;
@@ -26,8 +27,8 @@ pub(crate) struct Case {
     pub closure: Option<Closure>,
     /// The outputs being watched.
     pub fates: BTreeMap<OutPoint, Fate>,
-    /// Outputs that each get a claim of their own.
-    pub apart: BTreeSet<OutPoint>,
+    /// Outputs that are claimed apart from their usual group.
+    pub apart: BTreeMap<OutPoint, Pool>,
     /// The best view that was asked for after the spend was seen, and merged into the record.
     pub vetting: Vetting,
     /// The history of so many saved updates is known to be flushed, and so can be read.
@@ -96,7 +97,7 @@ impl Case {
             spend,
             closure: None,
             fates: BTreeMap::new(),
-            apart: BTreeSet::new(),
+            apart: BTreeMap::new(),
             vetting: Vetting::Own,
             readable: 0,
             read_against: Vetting::Own,
@@ -310,7 +311,7 @@ impl<'a> Assessor<'a> {
     }
 
     fn add(&mut self, slot: Slot, swept: Swept, deadline: u32) {
-        let slot = if self.case.apart.contains(&swept.outpoint) { Slot::Apart(swept.outpoint) } else { slot };
+        let slot = self.case.apart.get(&swept.outpoint).copied().map_or(slot, Slot::Apart);
         let (inputs, earliest) = self.groups.entry(slot).or_insert((Vec::new(), deadline));
         inputs.push(swept);
         *earliest = deadline.min(*earliest);

@@ -9,6 +9,7 @@ use signer::onchain::{
 };
 use signer::{Certificate, Signer};
 
+use crate::broadcaster::pools::Pool;
 use crate::resolver::reserve::Reserve;
 
 /// An output of the fee wallet.
@@ -42,8 +43,8 @@ pub(crate) enum Slot {
         expiry: u32,
         group: u32,
     },
-    /// An output that a mempool transaction holds. Apart, it cannot hold up the others.
-    Apart(OutPoint),
+    /// Outputs that a rival holds or has threatened. Apart, they cannot hold up the others.
+    Apart(Pool),
     Split,
 }
 

@@ -4,7 +4,6 @@ mod alarms;
 pub(crate) mod bidding;
 pub(crate) mod case;
 pub(crate) mod claim;
-pub(crate) mod docket;
 pub(crate) mod market;
 mod owed;
 pub(crate) mod plan;

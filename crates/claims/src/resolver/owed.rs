@@ -1,6 +1,5 @@
 //! Working out a channel's claims again, when its record or the chain has changed.
 
-use bitcoin::OutPoint;
 use channel::ChannelId;
 use quorum::{Channel, Event};
 
@@ -13,14 +12,6 @@ use crate::tracker::deadlines::{PROMPT, htlcs_due};
 use crate::tracker::index::params;
 
 impl Engine {
-    /// Takes outputs out of the claim that they share.
-    pub(crate) fn set_apart(&mut self, id: ChannelId, outpoints: &[OutPoint]) {
-        if let Some(case) = self.channels.cases.get_mut(&id) {
-            case.apart.extend(outpoints);
-            self.refresh(id);
-        }
-    }
-
     pub(crate) fn refresh(&mut self, id: ChannelId) {
         let Some(record) = self.channels.index.get(id).cloned() else { return };
         let claims = if self.channels.cases.contains_key(&id) {

@@ -4,7 +4,6 @@
 //! briefly do not, the mempool settles it: a sender looks there first.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use bitcoin::{Amount, FeeRate, OutPoint, Weight};
 use channel::ChannelId;
@@ -12,17 +11,13 @@ use quorum::{REPLICAS, Time};
 use rustc_hash::FxHashSet;
 use signer::onchain::FeeCoin;
 
+use crate::broadcaster::docket::{Docket, Entry};
 use crate::broadcaster::roster::Roster;
+use crate::broadcaster::turns::{PATIENCE, Turns};
 use crate::resolver::bidding::{Bid, Urgency};
 use crate::resolver::claim::Key;
-use crate::resolver::docket::{Docket, Entry};
 use crate::resolver::market::Market;
 use crate::resolver::wallet::Wallet;
-
-/// How long each replica waits for an idle sender, before it looks for the transaction itself.
-const PENALTY_PATIENCE: Duration = Duration::from_millis(200);
-/// The same for other claims.
-const PATIENCE: Duration = Duration::from_millis(1500);
 
 /// What this replica is to do, until the next plan.
 #[derive(Default)]
@@ -83,7 +78,8 @@ impl Planner<'_> {
         if ranked.iter().any(|entry| entry.claim.takes_coins()) {
             plan.free_coins = self.share_coins(&ranked, &mut shares);
         }
-        let (senders, spenders) = (self.roster.senders(self.now), self.roster.spenders(self.now));
+        let (turns, spenders) =
+            (Turns::new(self.roster, self.height, self.now), self.roster.spenders(self.now));
         for entry in ranked {
             let (claim, Some(bid)) = (&entry.claim, entry.bid) else { continue };
             let subject = claim.key.channel.unwrap_or(ChannelId(0));
@@ -92,8 +88,7 @@ impl Planner<'_> {
 
             // The first in turn that still has coins sends, so the most urgent claims get the last ones.
             let mut payer = None;
-            if bid.needs_coins(claim) {
-                let fee = bid.fee(claim, 1) - claim.own_means;
+            if let Some(fee) = entry.fee_from_coins(bid) {
                 let first_with = |enough: &dyn Fn(&Share) -> bool| {
                     spenders.in_turn(subject).find(|replica| enough(&shares[usize::from(*replica)]))
                 };
@@ -111,22 +106,10 @@ impl Planner<'_> {
                     None => plan.yielding.extend((!entry.coins.is_empty()).then_some(claim.key)),
                 }
             }
-            if payer.is_some() && !entry.funded {
-                entry.checked = None;
-            }
-            entry.funded = payer.is_some();
-
-            let mut order =
-                payer.into_iter().chain(senders.in_turn(subject).filter(|next| Some(*next) != payer));
-            let first = order.next().unwrap_or(self.roster.me);
-            let place = if first == self.roster.me {
-                0
-            } else {
-                1 + order.take_while(|next| *next != self.roster.me).count() as u32
-            };
-            entry.is_deputy = place > 0;
-            plan.is_punishing |= place == 0 && entry.claim.is_penalty && entry.is_under_way();
-            if self.is_due(entry, bid, first, place) {
+            entry.set_funded(payer.is_some());
+            let is_due = turns.is_due(entry, bid, payer);
+            plan.is_punishing |= entry.is_punishing();
+            if is_due {
                 plan.queue.push_back(entry.claim.key);
             }
         }
@@ -181,28 +164,5 @@ impl Planner<'_> {
         }
         free.sort_by_key(|coin| coin.value);
         free
-    }
-
-    /// Whether to look at the mempool for this claim now, being at `place` in line behind `first`.
-    fn is_due(&self, entry: &mut Entry, bid: Bid, first: u8, place: u32) -> bool {
-        if entry.checked.is_some_and(|(rate, height)| rate >= bid.rate && height == self.height) {
-            entry.unchecked_since = None;
-            return false;
-        }
-        let (since, since_height, _) = *entry.unchecked_since.get_or_insert((self.now, self.height, bid));
-        let blocks_waited = self.height.saturating_sub(since_height);
-        let is_our_turn = if place == 0 {
-            true
-        } else if entry.claim.is_penalty {
-            self.now >= since.max(self.roster.last_punishing(first)) + PENALTY_PATIENCE * place
-                || blocks_waited > 0
-        } else {
-            // A slow sender is busy for a long time, and must not be left the last block too.
-            let is_last_chance = blocks_waited > 0 && self.blocks_left(entry) <= 1;
-            self.now >= since.max(self.roster.last_sending(first)) + PATIENCE * place
-                || blocks_waited > place
-                || is_last_chance
-        };
-        is_our_turn && !entry.busy && self.now >= entry.retry_at
     }
 }

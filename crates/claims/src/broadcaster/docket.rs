@@ -107,9 +107,24 @@ impl Entry {
         (self.busy, self.checked) = (false, None);
     }
 
-    /// Owed, and not failing.
-    pub fn is_under_way(&self) -> bool {
-        self.failures == 0 && (self.checked.is_none() || self.unchecked_since.is_some())
+    /// What the fee wallet has to add for this bid, if it is needed at all.
+    pub fn fee_from_coins(&self, bid: Bid) -> Option<Amount> {
+        bid.needs_coins(&self.claim).then(|| bid.fee(&self.claim, 1) - self.claim.own_means)
+    }
+
+    pub fn set_funded(&mut self, funded: bool) {
+        if funded && !self.funded {
+            self.checked = None;
+        }
+        self.funded = funded;
+    }
+
+    /// A penalty that is this replica's to send, is not known to be out, and is not failing.
+    pub fn is_punishing(&self) -> bool {
+        self.claim.is_penalty
+            && !self.is_deputy
+            && self.failures == 0
+            && (self.checked.is_none() || self.unchecked_since.is_some())
     }
 
     pub fn retry_now(&mut self) {

@@ -1,0 +1,58 @@
+//! When a replica that is not a claim's sender looks for the transaction itself.
+
+use std::time::Duration;
+
+use channel::ChannelId;
+use quorum::Time;
+
+use crate::broadcaster::docket::Entry;
+use crate::broadcaster::roster::{Crew, Roster};
+use crate::resolver::bidding::Bid;
+
+/// How long each replica waits for an idle sender, before it looks for the transaction itself.
+const PENALTY_PATIENCE: Duration = Duration::from_millis(200);
+/// The same for other claims.
+pub(crate) const PATIENCE: Duration = Duration::from_millis(1500);
+
+pub(crate) struct Turns<'a> {
+    roster: &'a Roster,
+    senders: Crew,
+    height: u32,
+    now: Time,
+}
+
+impl<'a> Turns<'a> {
+    pub fn new(roster: &'a Roster, height: u32, now: Time) -> Self {
+        Self { roster, senders: roster.senders(now), height, now }
+    }
+
+    /// Whether to look at the mempool for this claim now. The replica whose coins are to pay goes first.
+    pub fn is_due(&self, entry: &mut Entry, bid: Bid, payer: Option<u8>) -> bool {
+        let subject = entry.claim.key.channel.unwrap_or(ChannelId(0));
+        let others = self.senders.in_turn(subject).filter(|next| Some(*next) != payer);
+        let mut order = payer.into_iter().chain(others).peekable();
+        let first = order.peek().copied().unwrap_or(self.roster.me);
+        let place = order.take_while(|next| *next != self.roster.me).count() as u32;
+        entry.is_deputy = place > 0;
+
+        if entry.checked.is_some_and(|(rate, height)| rate >= bid.rate && height == self.height) {
+            entry.unchecked_since = None;
+            return false;
+        }
+        let (since, since_height, _) = *entry.unchecked_since.get_or_insert((self.now, self.height, bid));
+        let blocks_waited = self.height.saturating_sub(since_height);
+        let is_our_turn = if place == 0 {
+            true
+        } else if entry.claim.is_penalty {
+            self.now >= since.max(self.roster.last_punishing(first)) + PENALTY_PATIENCE * place
+                || blocks_waited > 0
+        } else {
+            // A slow sender is busy for a long time, and must not be left the last block too.
+            let is_last_chance = blocks_waited > 0 && entry.deadline(self.height) <= self.height + 1;
+            self.now >= since.max(self.roster.last_sending(first)) + PATIENCE * place
+                || blocks_waited > place
+                || is_last_chance
+        };
+        is_our_turn && !entry.busy && self.now >= entry.retry_at
+    }
+}
