@@ -4,7 +4,8 @@ use quorum::Refusal;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    /// Nothing changed. [`Refusal::NoMajority`] and [`Refusal::Overloaded`] pass, and the rest do not.
+    /// Nothing changed. [`Refusal::NoMajority`], [`Refusal::Overloaded`] and [`Refusal::DisksFull`] pass, and
+    /// the rest do not.
     #[error("{}", quorum::Error::Refused(.0.clone()))]
     Refused(Refusal),
     /// It may or may not have taken effect. Send the same request again, and no other step before it.
@@ -27,7 +28,10 @@ pub enum Error {
 impl Error {
     /// Whether sending the same request again can succeed. Pause briefly first.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Unknown | Self::Refused(Refusal::NoMajority | Refusal::Overloaded))
+        matches!(
+            self,
+            Self::Unknown | Self::Refused(Refusal::NoMajority | Refusal::Overloaded | Refusal::DisksFull)
+        )
     }
 }
 

@@ -13,7 +13,7 @@ pub(crate) fn status(error: Error) -> Status {
     let (kind, code) = match &error {
         Error::Refused(Refusal::Invalid(_) | Refusal::BadRequest(_)) => ("refused", Code::InvalidArgument),
         Error::Refused(Refusal::NoMajority) => ("refused", Code::Unavailable),
-        Error::Refused(Refusal::Overloaded) => ("refused", Code::ResourceExhausted),
+        Error::Refused(Refusal::Overloaded | Refusal::DisksFull) => ("refused", Code::ResourceExhausted),
         Error::Refused(Refusal::Forbidden) => ("refused", Code::PermissionDenied),
         Error::Unknown => ("unknown", Code::DeadlineExceeded),
         Error::Stopped => ("unknown", Code::Unavailable),

@@ -90,18 +90,6 @@ pub struct Image {
     pub channels: Channels,
 }
 
-/// The HTLCs of the counterparty's past commitments, ordered by `(number, seq)`.
-///
-/// A reader must see every row whose write was flushed, and must stop the process rather than return
-/// too few: a missing row is an HTLC output that no penalty takes. Both calls return whole rows, and stop
-/// after the row that reaches `max_htlcs`.
-pub trait History {
-    /// The rows at or after `from`, oldest first.
-    fn rows_from(&self, channel: ChannelId, from: (u64, u64), max_htlcs: usize) -> Vec<HistoryRow>;
-    /// The rows at or before `through`, newest first.
-    fn rows_back(&self, channel: ChannelId, through: (u64, u64), max_htlcs: usize) -> Vec<HistoryRow>;
-}
-
 impl Change {
     /// False for what can be learned again, and so may wait for a flush that something else needs.
     pub fn needs_flush(&self) -> bool {

@@ -9,8 +9,8 @@ use channel::{Announcement, ChannelId, ChannelState, Closing, Digest, Invalid, U
 use signer::{Attempt, Signer};
 
 use crate::{
-    Address, Answer, Body, Channel, ChannelBrief, Fact, History, Message, Position, RecordCopy, Refusal,
-    Stamp, Standing, Vector,
+    Address, Answer, Body, Channel, ChannelBrief, Fact, Gap, History, Message, Place, Position, RecordCopy,
+    Refusal, Rows, Stamp, Standing, Vector,
 };
 
 /// Above this many signatures or points, a job would hold up its neighbours by a millisecond or more.
@@ -52,6 +52,20 @@ pub(crate) enum Work {
     Record {
         export: Export,
         accepts: Option<Stamp>,
+    },
+    /// Reads no history.
+    RecordAlone {
+        record: Arc<Channel>,
+        history_from: Option<Place>,
+    },
+    Rows {
+        wanted: Gap,
+        lacks_from: Place,
+    },
+    /// Tells the store, and answers nobody.
+    Mended {
+        era: u64,
+        gap: Gap,
     },
     /// A tail whose receipt was lost in a crash may be all that there is of a saved channel.
     List(Vec<Arc<Channel>>),
@@ -105,6 +119,7 @@ pub(crate) enum Finding {
     /// An answer with history in it, which the replica must approve.
     Copied(ReplyTo, Box<Answer>, Vec<Verdict>),
     Facts(ReplyTo, Vec<Offered>),
+    Rows(ReplyTo, ChannelId, Rows),
 }
 
 pub(crate) struct Verdict {
@@ -118,9 +133,10 @@ impl Job {
     pub fn is_heavy(&self) -> bool {
         match &self.work {
             Work::Check { state, .. } | Work::Sign(state) => is_large(state),
-            Work::Judge(record) | Work::Tip(record) | Work::Record { export: Export { record, .. }, .. } => {
-                has_large_tail(record)
-            }
+            Work::Judge(record)
+            | Work::Tip(record)
+            | Work::RecordAlone { record, .. }
+            | Work::Record { export: Export { record, .. }, .. } => has_large_tail(record),
             Work::List(page) => {
                 page.iter().filter(|record| record.unchecked_tail().is_some()).count() > HEAVY_SIGNATURES
                     || page.iter().any(|record| has_large_tail(record))
@@ -131,7 +147,11 @@ impl Job {
                 exports.len() > HEAVY_SIGNATURES
                     || exports.iter().any(|(_, export)| has_large_tail(&export.record))
             }
-            Work::CheckFacts(_) | Work::SignClosing { .. } | Work::SignAnnouncement { .. } => false,
+            Work::Rows { .. } => true,
+            Work::CheckFacts(_)
+            | Work::SignClosing { .. }
+            | Work::SignAnnouncement { .. }
+            | Work::Mended { .. } => false,
         }
     }
 
@@ -189,6 +209,20 @@ impl Job {
             }
             Work::Tip(record) => tip(signer, &runner.checked(record)),
             Work::Record { export, accepts } => Answer::Record { copy: Some(runner.copy(export)), accepts },
+            Work::RecordAlone { record, history_from } => {
+                let record = runner.checked(record);
+                let more_from = history_from.filter(|from| from.1 < record.saved_count());
+                let copy = RecordCopy { record, history: Vec::new(), more_from };
+                Answer::Record { copy: Some(copy), accepts: None }
+            }
+            Work::Rows { wanted, lacks_from } => {
+                let rows = Rows::read(history, wanted, lacks_from, HTLCS_PER_ANSWER);
+                return (None, Some(Outcome(Finding::Rows(self.reply, wanted.first.0, rows))));
+            }
+            Work::Mended { era, gap } => {
+                history.mended(era, gap);
+                return (None, None);
+            }
             Work::List(page) => runner.list(page),
             Work::Copies { exports, asked } => runner.copies(exports, asked),
             Work::Keys { channel, first, count } => Answer::Keys {
@@ -286,17 +320,20 @@ impl Runner<'_> {
     fn copy(&mut self, export: Export) -> RecordCopy {
         let record = self.checked(export.record);
         let saved_count = record.saved_count();
-        let mut history = match export.history_from {
+        let (mut history, gap) = match export.history_from {
             Some(from) if from.1 < saved_count => {
                 self.read_history = true;
-                self.history.rows_from(record.id, from, self.htlcs_left)
+                self.history.page_from(record.id, from, self.htlcs_left)
             }
-            _ => Vec::new(),
+            _ => (Vec::new(), None),
         };
         let htlcs: usize = history.iter().map(|row| row.htlcs.len()).sum();
         let cut_short = history.last().filter(|last| htlcs >= self.htlcs_left && last.seq + 1 < saved_count);
         let more_from = cut_short.map(|last| (last.number, last.seq + 1));
-        history.retain(|row| row.seq < saved_count);
+        // A copy stops at a gap, or the asker would hold the state with rows missing and not know.
+        let gap_at = gap.map(|gap| gap.first.1).filter(|place| *place < record.history_end());
+        let more_from = more_from.into_iter().chain(gap_at).min();
+        history.retain(|row| row.seq < saved_count && gap_at.is_none_or(|gap| (row.number, row.seq) < gap));
         let live: usize = record.states().map(|state| state.live_htlcs().count()).sum();
         self.htlcs_left = self.htlcs_left.saturating_sub(htlcs + live);
         RecordCopy { record, history, more_from }

@@ -9,6 +9,7 @@ mod channels;
 mod durable;
 mod effects;
 mod encoding;
+mod history;
 mod invariants;
 mod job;
 mod liveness;
@@ -24,8 +25,9 @@ mod writer;
 
 pub use cadence::Cadence;
 pub use channels::Channels;
-pub use durable::{Change, Condition, History, Image, Meta, Write};
+pub use durable::{Change, Condition, Image, Meta, Write};
 pub use effects::{Action, Effects, Notice};
+pub use history::{Gap, Gaps, History, Place, RowKey, Rows};
 pub use invariants::{Breach, BrokenInvariant};
 pub use job::{Job, Outcome};
 pub use message::{
@@ -37,7 +39,7 @@ pub use poll::doubled;
 pub use record::{Channel, Choice, Fact, Intent, Seal, Tail};
 pub use replica::{Replica, SCAN_CHANNELS};
 pub use replica_set::ReplicaSet;
-pub use report::{ChainStatus, ChannelBrief, Event, Spender, Status, Trust};
+pub use report::{ChainStatus, ChannelBrief, DiskStatus, Event, Spender, Status, Trust};
 pub use summary::Summary;
 pub use writer::{Error, Operation, Reply, Saved, Ticket, Writer};
 

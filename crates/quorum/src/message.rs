@@ -9,7 +9,9 @@ use channel::{
 };
 use signer::{Certificate, LockedRelease, LockedSignatures, Receipt, Share, Vote};
 
-use crate::{Ballot, Channel, ChannelBrief, Epoch, Event, Fact, Intent, Stamp, Status, Summary, Vector};
+use crate::{
+    Ballot, Channel, ChannelBrief, Epoch, Event, Fact, Gap, Intent, Rows, Stamp, Status, Summary, Vector,
+};
 
 /// A preimage for each HTLC, and the revocations, with room to spare.
 pub const MAX_FACTS: usize = 1024;
@@ -114,6 +116,14 @@ pub enum Request {
     },
     /// Which channels need a receipt to lift an HTLC's deadline. Not answered if none does.
     Unsettled,
+    /// One channel's history, for a replica that has a gap there.
+    Rows {
+        wanted: Gap,
+        /// With fewer saved updates, the answer cannot be whole.
+        least_saved: u64,
+        /// Proves that the asker's newest update is saved.
+        receipt: Option<Receipt>,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -135,6 +145,8 @@ pub enum Answer {
 
     Pong {
         serving: bool,
+        /// Its disk has room for new updates.
+        has_room: bool,
         height: u32,
         events: Cursor,
     },
@@ -185,6 +197,7 @@ pub enum Answer {
     Page(Page),
     AnnouncementSigned(Signature),
     Unsettled(Vec<ChannelId>),
+    Rows(Rows),
 }
 
 /// Why a request changed nothing.
@@ -200,6 +213,8 @@ pub enum Refusal {
     Forbidden,
     #[error("bad request: {0}")]
     BadRequest(String),
+    #[error("the replicas' disks are too full for new updates")]
+    DisksFull,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -262,7 +277,7 @@ pub struct RecordCopy {
     /// Its tail is checked.
     pub record: Arc<Channel>,
     pub history: Vec<HistoryRow>,
-    /// Where the history goes on, if it did not fit.
+    /// Where the history goes on, if it did not fit or the sender cannot read it.
     pub more_from: Option<(u64, u64)>,
 }
 
@@ -356,6 +371,7 @@ impl Request {
             | Self::Certify { .. }
             | Self::Changes(_)
             | Self::Fetch(_)
+            | Self::Rows { .. }
             | Self::Rejoin(_)
             | Self::Gossip(_) => role == Role::Replica,
         }

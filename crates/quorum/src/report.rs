@@ -79,6 +79,33 @@ pub struct Status {
     /// The other replicas that have answered it lately.
     pub live_peers: Vec<u8>,
     pub chain: ChainStatus,
+    pub disk: DiskStatus,
+}
+
+/// The store's part of [`Status`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct DiskStatus {
+    /// The log is not being flushed, so the replica gives no vote.
+    pub is_hung: bool,
+    /// What room is left is kept for freezes and facts.
+    pub is_full: bool,
+    /// The parts of the store with damage that is not mended yet.
+    pub damaged: Vec<String>,
+    /// How often damage has been found since the process started.
+    pub damage_found: u64,
+    /// How often every file has been verified since then.
+    pub scrubs: u64,
+    /// The witness is gone and cannot be written again, so a restart would take a rejoin.
+    pub lacks_witness: bool,
+    pub available_bytes: u64,
+    /// The size of the file system. Zero until it is known.
+    pub total_bytes: u64,
+}
+
+impl DiskStatus {
+    pub fn takes_updates(&self) -> bool {
+        !self.is_hung && !self.is_full
+    }
 }
 
 /// The chain watcher's part of [`Status`].

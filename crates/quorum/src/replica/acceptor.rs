@@ -145,6 +145,11 @@ fn hold(
                 Ok((tail.state.clone(), tail.checked))
             }
             Some(tail) if tail.stamp >= *stamp => Err(superseded(core).into()),
+            // Not a refusal that ends the update: replicas with room may hold it. A tail that is here
+            // already may have been saved, and a later writer must be able to save it again.
+            tail if core.disk.is_full && tail.as_ref().is_none_or(|tail| tail.state.digest != digest) => {
+                Err(Answer::Refused(Refusal::Overloaded).into())
+            }
             _ => {
                 let state =
                     next_state(record, update, digest).map_err(|why| Answer::Refused(Refusal::from(why)))?;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use channel::{ChannelId, ChannelState};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rustc_hash::FxHashMap;
 use signer::Signer;
 
 use super::{
@@ -12,8 +13,8 @@ use super::{
     unsettled::Unsettled,
 };
 use crate::{
-    Action, Address, Answer, Body, Change, Channel, Effects, Image, Job, Message, RecordCopy, Request,
-    Summary, Time, Vector,
+    Action, Address, Answer, Body, Change, Channel, DiskStatus, Effects, Image, Job, Message, RecordCopy,
+    Request, Summary, Time, Vector,
     job::{ReplyTo, Work},
     liveness::Liveness,
     replicas,
@@ -25,6 +26,7 @@ pub(super) struct Core {
     pub run: u64,
     pub now: Time,
     pub height: Height,
+    pub disk: DiskStatus,
     pub signer: Arc<Signer>,
     pub image: Image,
     pub effects: Effects,
@@ -37,6 +39,8 @@ pub(super) struct Core {
     pub seal_changes: Vec<(ChannelId, bool)>,
     /// Channels to fetch at once, with the peer to ask if it matters.
     pub lacking: Vec<(Option<u8>, Want)>,
+    /// For each copy under way, the count of updates whose history has come ahead of their state.
+    pub copied_ahead: FxHashMap<ChannelId, u64>,
     random: ChaCha8Rng,
     last_id: u64,
 }
@@ -60,6 +64,8 @@ impl Core {
             changes: ChangeLog::default(),
             seal_changes: Vec::new(),
             lacking: Vec::new(),
+            disk: DiskStatus::default(),
+            copied_ahead: FxHashMap::default(),
             // A late answer to an earlier run must match no request of this one.
             last_id: random.random(),
             random,
@@ -130,6 +136,9 @@ impl Core {
             let record = Arc::make_mut(&mut record);
             (record.saved, record.tail) = (None, None);
         }
+        let ahead = self.copied_ahead.remove(&record.id).max(history.last().map(|row| row.seq + 1));
+        let saved_count = record.saved_count().max(self.record(record.id).saved_count());
+        self.copied_ahead.extend(ahead.filter(|ahead| *ahead > saved_count).map(|ahead| (record.id, ahead)));
         self.commit(Change::Merge { record, history });
         more_from.map(|from| Want { summary, history_from: from })
     }

@@ -48,6 +48,7 @@ struct Source {
     queue: VecDeque<Want>,
     flight: Option<Flight>,
     timeouts: u8,
+    rests_until: Time,
 }
 
 #[derive(Default)]
@@ -97,8 +98,9 @@ impl Fetcher {
         // Those who were late go last, or they would get the same records again.
         for late in [false, true] {
             for peer in core.peers() {
-                let Source { flight, timeouts, .. } = &self.sources[usize::from(peer)];
-                if (*timeouts > 0) == late && flight.is_none() && core.liveness.is_live(peer, core.now) {
+                let Source { flight, timeouts, rests_until, .. } = &self.sources[usize::from(peer)];
+                let is_free = flight.is_none() && *rests_until <= core.now;
+                if (*timeouts > 0) == late && is_free && core.liveness.is_live(peer, core.now) {
                     self.send(core, peer);
                 }
             }
@@ -112,6 +114,11 @@ impl Fetcher {
         // A peer that is merely slow keeps its longer timeout, or it would do most batches twice.
         if core.now < flight.sent + first_timeout {
             source.timeouts = 0;
+        }
+        // Its history has a gap there, so the others go first while it mends.
+        if copies.iter().any(|copy| copy.more_from.is_some() && copy.history.is_empty()) {
+            source.timeouts = source.timeouts.max(1);
+            source.rests_until = core.now + first_timeout;
         }
         source.queue.extend(copies.into_iter().filter_map(|copy| core.take_copy(copy)));
         self.land(peer, flight, covered as usize);

@@ -10,6 +10,8 @@ mod facts;
 mod fetcher;
 mod freezer;
 mod height;
+mod hung;
+mod mender;
 mod orders;
 mod rejoin;
 mod rounds;
@@ -29,13 +31,14 @@ use self::{
     core::Core,
     event_log::EventLog,
     freezer::Freezer,
+    mender::Mender,
     orders::Order,
     rejoin::Rejoin,
     rounds::{Phase, Purpose, Rounds},
 };
 use crate::{
-    Action, Address, Answer, Body, ChainStatus, Change, Condition, Effects, Event, Fact, Image, Intent,
-    Message, Meta, Notice, Outcome, Request, Status, Time, Trust, Vector,
+    Action, Address, Answer, Body, ChainStatus, Change, Condition, DiskStatus, Effects, Event, Fact, Gaps,
+    Image, Intent, Message, Meta, Notice, Outcome, Refusal, Request, Status, Time, Trust, Vector,
     job::{Finding, ReplyTo},
     replicas,
 };
@@ -45,6 +48,8 @@ pub struct Replica {
     core: Core,
     rounds: Rounds,
     freezer: Freezer,
+    mender: Mender,
+    undelivered: hung::Undelivered,
     catch_up: CatchUp,
     rejoin: Option<Rejoin>,
     checked_facts: facts::Checked,
@@ -70,6 +75,8 @@ impl Replica {
             rounds: Rounds::default(),
             freezer: Freezer::default(),
             catch_up: CatchUp::default(),
+            mender: Mender::default(),
+            undelivered: hung::Undelivered::default(),
             rejoin: None,
             checked_facts: facts::Checked::default(),
             events: EventLog::new(core.run),
@@ -109,13 +116,18 @@ impl Replica {
         }
         self.checked_facts.write(core);
         self.rounds.tick(core);
+        if core.disk.is_hung {
+            return self.follow_up();
+        }
+        self.mender.tick(core);
         self.freezer.tick(core, &mut self.rounds);
         if let Some(rejoin) = &mut self.rejoin {
             rejoin.tick(core);
         }
         // A rejoin that is getting on copies everything anyway.
         let follow_peers = self.rejoin.as_ref().is_none_or(|rejoin| rejoin.is_stuck(now));
-        self.catch_up.tick(core, follow_peers);
+        // On a full disk, copies of updates would use up the room that is kept for freezes.
+        self.catch_up.tick(core, follow_peers && !core.disk.is_full);
         self.follow_up();
     }
 
@@ -128,6 +140,7 @@ impl Replica {
                 source::send_copies(&mut self.core, reply, *answer);
             }
             Finding::Facts(reply, offered) => self.checked_facts.push(reply, offered),
+            Finding::Rows(reply, channel, rows) => mender::send(&mut self.core, reply, channel, rows),
         }
         self.follow_up();
     }
@@ -188,6 +201,15 @@ impl Replica {
         self.chain = chain;
     }
 
+    /// To be called several times a second, and with the gaps of this store alone.
+    pub fn set_disk(&mut self, disk: DiskStatus, gaps: &Gaps) {
+        if disk.is_hung {
+            self.undelivered.fail(&mut self.core);
+        }
+        self.core.disk = disk;
+        self.mender.take_up(&mut self.core, gaps);
+    }
+
     /// What this replica holds now, some of which may not be flushed yet.
     pub fn image(&self) -> &Image {
         &self.core.image
@@ -212,6 +234,7 @@ impl Replica {
             lag_ms: self.catch_up.current_as_of().map(|at| now.saturating_sub(at).as_millis() as u64),
             live_peers: self.live_peers(now),
             chain: self.chain.clone(),
+            disk: core.disk.clone(),
         }
     }
 
@@ -236,6 +259,10 @@ impl Replica {
     fn serve(&mut self, reply: ReplyTo, request: Request) {
         let core = &mut self.core;
         match request {
+            _ if core.disk.is_hung && !hung::needs_no_disk(&request) => {
+                core.answer_now(reply, Answer::Refused(Refusal::Overloaded))
+            }
+            Request::Look { have, .. } if core.disk.is_hung => hung::look(core, reply, have),
             Request::Ping => self.pong(reply),
             Request::Status => {
                 let status = Box::new(self.status(self.core.now));
@@ -258,6 +285,9 @@ impl Replica {
             Request::List { from, limit } => source::list(core, reply, from, limit),
             Request::Changes(cursor) => source::changes(core, reply, cursor),
             Request::Fetch(haves) => source::copies(core, reply, haves),
+            Request::Rows { wanted, least_saved, receipt } => {
+                mender::serve(core, reply, wanted, least_saved, receipt)
+            }
             Request::Rejoin(scope) => source::page(core, reply, scope),
             Request::Promise(epoch) => acceptor::promise(core, reply, epoch, false),
             Request::Announce(epoch) => acceptor::promise(core, reply, epoch, true),
@@ -300,6 +330,11 @@ impl Replica {
                 }
                 _ => self.catch_up.copied(core, peer, id, copies, covered),
             },
+            Answer::Rows(rows) => {
+                if let Some(alarm) = self.mender.hear(core, peer, id, rows) {
+                    self.events.push(alarm);
+                }
+            }
             Answer::Page(page) => {
                 if let Some(rejoin) = &mut self.rejoin {
                     rejoin.listed(core, peer, id, vector, page);
@@ -316,11 +351,13 @@ impl Replica {
             match ended.purpose {
                 Purpose::Watch { token } => {
                     let view = ended.result.ok().map(|agreed| Arc::new(agreed.view));
-                    core.effects.after_flush.push(Action::Notify(Notice::Looked {
-                        token,
-                        id: ended.id,
-                        view,
-                    }));
+                    let notice = Action::Notify(Notice::Looked { token, id: ended.id, view });
+                    if core.disk.is_hung {
+                        core.effects.now.push(notice);
+                    } else {
+                        self.undelivered.note(token, ended.id);
+                        core.effects.after_flush.push(notice);
+                    }
                 }
                 Purpose::Freeze => self.freezer.advance(core, &mut self.rounds, ended),
             }
@@ -342,7 +379,8 @@ impl Replica {
 
     fn pong(&mut self, reply: ReplyTo) {
         let holds_back = self.rejoin.as_ref().is_some_and(|rejoin| rejoin.has_head_start(self.core.now));
-        let (serving, height) = (self.core.trusted.anything() && !holds_back, self.core.height.highest);
-        self.core.answer_now(reply, Answer::Pong { serving, height, events: self.events.end() });
+        let serving = self.core.trusted.anything() && !holds_back && !self.core.disk.is_hung;
+        let (has_room, height) = (!self.core.disk.is_full, self.core.height.highest);
+        self.core.answer_now(reply, Answer::Pong { serving, has_room, height, events: self.events.end() });
     }
 }

@@ -19,7 +19,7 @@ use super::{
     tips::Tips,
     window::Window,
 };
-use crate::{Answer, Epoch, Proposal, Refusal, ReplicaSet, Request, Stamp, Time, Vector};
+use crate::{Answer, Epoch, MAJORITY, Proposal, Refusal, ReplicaSet, Request, Stamp, Time, Vector, replicas};
 
 /// About a quarter of a second of the cluster's capacity. A longer queue would only add to every wait.
 const MAX_PENDING: usize = 8192;
@@ -110,6 +110,9 @@ impl Lanes {
         step: Step,
     ) -> Result<(), Error> {
         link.admit(self.pending.max(self.lanes.len()), MAX_PENDING)?;
+        if replicas().filter(|replica| link.takes_updates(*replica)).count() < MAJORITY {
+            return Err(Refusal::DisksFull.into());
+        }
         self.pending += 1;
         self.lanes.entry(channel).or_default().queue.push_back(Queued {
             ticket,

@@ -10,6 +10,8 @@ pub(super) struct Link {
     pub now: Time,
     pub vector: Vector,
     pub liveness: Liveness,
+    /// The replicas whose disks have no room for new updates.
+    pub full: ReplicaSet,
     pub distances: Distances,
     pub random: ChaCha8Rng,
     pub sends: Vec<(ReplicaSet, Message)>,
@@ -23,7 +25,17 @@ impl Link {
         // A late answer to an earlier writer must match no request of this one.
         let last_id = random.random::<u64>() / 2;
         let (vector, distances, sends, results) = Default::default();
-        Self { now, vector, liveness: Liveness::new(now), distances, random, sends, results, last_id }
+        Self {
+            now,
+            vector,
+            liveness: Liveness::new(now),
+            full: ReplicaSet::default(),
+            distances,
+            random,
+            sends,
+            results,
+            last_id,
+        }
     }
 
     pub fn next_id(&mut self) -> u64 {
@@ -51,6 +63,10 @@ impl Link {
 
     pub fn has_majority(&self) -> bool {
         self.liveness.majority_serving(self.now)
+    }
+
+    pub fn takes_updates(&self, replica: u8) -> bool {
+        self.liveness.is_serving(replica, self.now) && !self.full.contains(replica)
     }
 
     /// Refuses at once what could only wait.

@@ -91,7 +91,12 @@ impl Writer {
             self.takeover.superseded(link, promised, announced);
         }
         match answer {
-            Answer::Pong { serving, events, .. } => {
+            Answer::Pong { serving, has_room, events, .. } => {
+                if has_room {
+                    link.full.remove(from)
+                } else {
+                    link.full.insert(from)
+                }
                 link.liveness.set_serving(from, serving);
                 link.distances.hear_pong(from, id, now);
                 if serving {

@@ -18,7 +18,7 @@ pub(super) fn render(status: &Status, flushes: &Flushes, certificate_expires: Op
     registry.register("flush_seconds", "Time to flush one batch of the log", flushes.seconds.clone());
     registry.register("flushed_bytes", "Bytes flushed to the log", flushes.bytes.clone());
 
-    let chain = &status.chain;
+    let (chain, disk) = (&status.chain, &status.disk);
     let flag = |holds| f64::from(u8::from(holds));
     let lost = matches!(status.trust, Trust::Doubted { too_many_lost: true, .. });
     let rate = FeeRate::from_sat_per_vb(chain.feerate_sat_vb).unwrap_or(FeeRate::MAX);
@@ -35,6 +35,14 @@ pub(super) fn render(status: &Status, flushes: &Flushes, certificate_expires: Op
         ("channels_frozen", "Channels that are frozen and not yet buried", status.frozen as f64),
         ("channels_pruned", "Channels that are closed and buried", status.pruned as f64),
         ("updates_saved", "Saved updates of all unpruned channels", status.updates_saved as f64),
+        ("disk_hung", "1 if the log is not being flushed", flag(disk.is_hung)),
+        ("disk_full", "1 if the replica takes no new updates for want of room", flag(disk.is_full)),
+        ("disk_available_bytes", "Free space where the data folder is", disk.available_bytes as f64),
+        ("disk_size_bytes", "Size of the data folder's file system", disk.total_bytes as f64),
+        ("store_damaged", "1 while damage is not yet mended", flag(!disk.damaged.is_empty())),
+        ("store_damage_found", "Times that damage was found since the start", disk.damage_found as f64),
+        ("store_scrubs", "Times that every file was verified since the start", disk.scrubs as f64),
+        ("witness_missing", "1 if the witness is gone and cannot be written", flag(disk.lacks_witness)),
         ("chain_reachable", "1 if Bitcoin Core answers", flag(chain.reachable)),
         ("feerate_sat_per_vbyte", "The fee rate that a close would pay now", chain.feerate_sat_vb as f64),
         ("fee_coins", "Coins in the fee wallet", chain.fee_coins as f64),

@@ -17,6 +17,14 @@ pub enum Unready {
     Behind,
     #[error("cannot reach the chain")]
     NoChain,
+    #[error("has a disk that hangs")]
+    DiskHung,
+    #[error("has a full disk, and takes no new updates")]
+    DiskFull,
+    #[error("is mending damage to its store")]
+    Damaged,
+    #[error("cannot write its witness")]
+    NoWitness,
 }
 
 /// Every reason why the replica is not ready.
@@ -27,8 +35,12 @@ pub fn unready(status: &Status) -> Vec<Unready> {
     [
         (doubted, Unready::Doubted),
         (cut_off, Unready::CutOff),
-        (behind && !doubted && !cut_off, Unready::Behind),
+        (behind && !doubted && !cut_off && status.disk.takes_updates(), Unready::Behind),
         (!status.chain.reachable, Unready::NoChain),
+        (status.disk.is_hung, Unready::DiskHung),
+        (status.disk.is_full, Unready::DiskFull),
+        (!status.disk.damaged.is_empty(), Unready::Damaged),
+        (status.disk.lacks_witness, Unready::NoWitness),
     ]
     .into_iter()
     .filter_map(|(holds, reason)| holds.then_some(reason))

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{Address, FeeRate, Script};
 use claims::{Reserve, closes_payable};
-use quorum::{MAJORITY, REPLICAS, Status, Trust};
+use quorum::{DiskStatus, MAJORITY, REPLICAS, Status, Trust};
 use replica::metrics::unready;
 use serde::Serialize;
 use wire::ClusterFile;
 
+use super::disks;
 use crate::text::{count, grouped, named};
 
 /// Replicas see a new block at slightly different times, so one block apart is normal.
@@ -16,11 +17,11 @@ const MAX_BLOCKS_BEHIND: u32 = 1;
 
 #[derive(Debug, Serialize)]
 pub struct Assessment {
-    /// Three or more replicas answer and are trusted.
+    /// Three or more replicas answer, are trusted, and can save updates.
     pub serving: bool,
     /// All five are trusted, caught up and connected, so maintenance may go on.
     pub all_ready: bool,
-    /// How many more replicas may fail with the cluster still serving.
+    /// How many more replicas may fail with three sound ones left.
     pub failures_tolerated: usize,
     /// The zones whose loss would stop it.
     pub critical_zones: Vec<String>,
@@ -57,6 +58,7 @@ pub struct ReplicaView {
     pub state: State,
     pub lag_ms: Option<u64>,
     pub chain_height: Option<u32>,
+    pub disk: Option<DiskStatus>,
     /// Why it is not ready, each a phrase that follows its name.
     pub problems: Vec<String>,
 }
@@ -101,10 +103,10 @@ impl Assessment {
                 ReplicaView::new(cluster, index, heard, &answered)
             })
             .collect();
-        let trusted: Vec<_> = replicas.iter().filter(|view| view.state == State::Trusted).collect();
-        let serving = trusted.len() >= MAJORITY;
-        let zones: BTreeSet<_> = trusted.iter().map(|view| view.zone.to_lowercase()).collect();
-        let outside = |zone: &str| trusted.iter().filter(|view| view.zone.to_lowercase() != zone).count();
+        let serving = replicas.iter().filter(|view| view.saves_updates()).count() >= MAJORITY;
+        let sound: Vec<_> = replicas.iter().filter(|view| view.is_sound()).collect();
+        let zones: BTreeSet<_> = sound.iter().map(|view| view.zone.to_lowercase()).collect();
+        let outside = |zone: &str| sound.iter().filter(|view| view.zone.to_lowercase() != zone).count();
 
         let channels = Channels::new(&answered);
         let (open, closing) = channels.as_ref().map_or((0, 0), |channels| (channels.open, channels.closing));
@@ -114,15 +116,22 @@ impl Assessment {
             for alarm in &status.chain.alarms {
                 alarms.entry(alarm.clone()).or_default().push(status.replica);
             }
+            for alarm in disks::alarms(&status.disk) {
+                alarms.entry(alarm).or_default().push(status.replica);
+            }
         }
         Self {
             serving,
             all_ready: replicas.iter().all(|view| view.problems.is_empty()),
-            failures_tolerated: trusted.len().saturating_sub(MAJORITY),
+            failures_tolerated: sound.len().saturating_sub(MAJORITY),
             critical_zones: zones.into_iter().filter(|zone| serving && outside(zone) < MAJORITY).collect(),
             waiting: (!serving).then(|| Waiting::new(&replicas, &answered)),
             alarms,
-            warnings: chain.iter().flat_map(|chain| chain.warnings(open)).collect(),
+            warnings: chain
+                .iter()
+                .flat_map(|chain| chain.warnings(open))
+                .chain(answered.iter().flat_map(|status| disks::warnings(status)))
+                .collect(),
             replicas,
             channels,
             chain,
@@ -149,8 +158,18 @@ impl ReplicaView {
             state,
             lag_ms: status.and_then(|status| status.lag_ms),
             chain_height: status.and_then(|status| status.chain.height),
+            disk: status.map(|status| status.disk.clone()),
             problems,
         }
+    }
+
+    fn saves_updates(&self) -> bool {
+        self.state == State::Trusted && self.disk.as_ref().is_some_and(DiskStatus::takes_updates)
+    }
+
+    /// Whether the cluster can lean on it when another fails.
+    fn is_sound(&self) -> bool {
+        self.saves_updates() && self.disk.as_ref().is_some_and(|disk| disk.damaged.is_empty())
     }
 }
 
@@ -189,6 +208,8 @@ impl Waiting {
                 "Do not restore a backup, and keep the remaining stores as they are.",
             ];
             (answered.iter().filter(blank).map(|status| status.replica).collect(), advice)
+        } else if let Some(awaited) = disks::awaited(answered) {
+            awaited
         } else if absent.is_empty() {
             (
                 doubted,

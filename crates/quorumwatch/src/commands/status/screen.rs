@@ -2,11 +2,14 @@
 
 use console::style;
 
-use super::assessment::{Assessment, ReplicaView, State};
+use super::{
+    assessment::{Assessment, ReplicaView, State},
+    disks,
+};
 use crate::text::{count, grouped, inert, named, table};
 
 pub fn render(assessment: &Assessment) -> String {
-    let header = ["REPLICA", "ZONE", "ADDRESS", "STATE", "LAG", "HEIGHT"];
+    let header = ["REPLICA", "ZONE", "ADDRESS", "STATE", "LAG", "HEIGHT", "DISK"];
     let replicas = table(header, &[4, 5], assessment.replicas.iter().map(row));
     let sections = [headline(assessment), vec![replicas], totals(assessment), notices(assessment)];
     let shown = sections.iter().filter(|lines| !lines.is_empty());
@@ -16,7 +19,12 @@ pub fn render(assessment: &Assessment) -> String {
 fn headline(assessment: &Assessment) -> Vec<String> {
     if let Some(waiting) = &assessment.waiting {
         let whom = named("replica", &waiting.replicas);
-        let first = format!("{} for {whom}. Updates and closes are on hold.", style("WAITING").red().bold());
+        let votes = |view: &&ReplicaView| {
+            view.state == State::Trusted && view.disk.as_ref().is_some_and(|disk| !disk.is_hung)
+        };
+        let can_close = assessment.replicas.iter().filter(votes).count() >= quorum::MAJORITY;
+        let held = if can_close { "Updates are" } else { "Updates and closes are" };
+        let first = format!("{} for {whom}. {held} on hold.", style("WAITING").red().bold());
         return [first].into_iter().chain(waiting.advice.iter().cloned()).collect();
     }
     let word = style("SERVING").bold();
@@ -32,7 +40,7 @@ fn headline(assessment: &Assessment) -> Vec<String> {
     vec![format!("{word}. {margin}")]
 }
 
-fn row(view: &ReplicaView) -> [String; 6] {
+fn row(view: &ReplicaView) -> [String; 7] {
     let state = match view.state {
         State::Trusted => "trusted",
         State::Doubted => "doubted",
@@ -47,6 +55,7 @@ fn row(view: &ReplicaView) -> [String; 6] {
         state.to_owned(),
         or_dash(lag),
         or_dash(view.chain_height.map(|height| height.to_string())),
+        or_dash(view.disk.as_ref().and_then(disks::summary)),
     ]
 }
 

@@ -1,7 +1,7 @@
 use std::net::SocketAddr;
 
 use bitcoin::{Address, Network, Script};
-use quorum::{ChainStatus, Status, Trust};
+use quorum::{ChainStatus, DiskStatus, Status, Trust};
 use wire::ClusterFile;
 
 use super::{assessment::Assessment, screen};
@@ -39,6 +39,7 @@ fn statuses(states: &str) -> [Option<Status>; 5] {
             lag_ms: Some(20),
             live_peers: (0..5).filter(up).filter(|&peer| peer != replica).collect(),
             chain,
+            disk: DiskStatus::default(),
         })
     })
 }
@@ -121,4 +122,37 @@ fn a_trusted_replica_with_a_problem_is_not_ready() {
     ] {
         assert!(shown(&assessment).contains(line), "{}", shown(&assessment));
     }
+}
+
+fn with_disks(states: &str, replicas: &[usize], disk: DiskStatus) -> Assessment {
+    let mut statuses = statuses(states);
+    replicas.iter().for_each(|replica| statuses[*replica].as_mut().unwrap().disk = disk.clone());
+    assess(statuses, None)
+}
+
+#[test]
+fn a_hung_full_or_damaged_disk_is_no_spare() {
+    let hung = DiskStatus { is_hung: true, ..DiskStatus::default() };
+    let full = DiskStatus { is_full: true, ..DiskStatus::default() };
+    let damaged = DiskStatus { damaged: vec!["history".into()], ..DiskStatus::default() };
+    for (disk, with_a_third_away) in [
+        (hung, "WAITING for replicas 0 and 1. Updates and closes are on hold."),
+        (full, "WAITING for replicas 0 and 1. Updates are on hold."),
+        (damaged, "SERVING. One more failure will stop it."),
+    ] {
+        let two = with_disks("ttttt", &[0, 1], disk.clone());
+        assert_eq!((two.serving, two.all_ready, two.failures_tolerated), (true, false, 0));
+        assert_eq!(Vec::from_iter(two.alarms.into_values()), [[0, 1]]);
+        let three = shown(&with_disks("tttt-", &[0, 1], disk));
+        assert!(three.starts_with(with_a_third_away), "{three}");
+    }
+}
+
+#[test]
+fn a_disk_that_is_nearly_full_is_a_warning_while_it_still_serves() {
+    let disk =
+        |gib: u64| DiskStatus { available_bytes: gib << 30, total_bytes: 100 << 30, ..DiskStatus::default() };
+    assert!(with_disks("ttttt", &[3], disk(30)).warnings.is_empty());
+    let low = with_disks("ttttt", &[3], disk(4));
+    assert!(low.all_ready && shown(&low).contains("Replica 3 has only 4,096 MiB of disk left."));
 }

@@ -1,0 +1,146 @@
+//! The HTLCs of the counterparty's past commitments, and the gaps that damage leaves in them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use channel::{ChannelId, HistoryRow};
+
+/// A row's commitment number and `seq`, which is the order of a channel's rows.
+pub type Place = (u64, u64);
+
+/// A channel and a place in it, which is the order of all rows.
+pub type RowKey = (ChannelId, Place);
+
+/// A reader sees every row whose write was flushed, except in a gap.
+///
+/// Reads return whole rows, and stop after the row that reaches `max_htlcs`. A missing row is an HTLC output
+/// that no penalty takes, so whatever is copied to a peer must come from [`History::page_from`].
+pub trait History {
+    /// The rows at or after `from`, oldest first.
+    fn rows_from(&self, channel: ChannelId, from: Place, max_htlcs: usize) -> Vec<HistoryRow>;
+
+    /// The rows at or before `through`, newest first.
+    fn rows_back(&self, channel: ChannelId, through: Place, max_htlcs: usize) -> Vec<HistoryRow>;
+
+    /// As [`History::rows_from`], with the channel's first gap at or after `from`.
+    fn page_from(&self, channel: ChannelId, from: Place, max_htlcs: usize) -> (Vec<HistoryRow>, Option<Gap>) {
+        (self.rows_from(channel, from, max_htlcs), None)
+    }
+
+    /// Every row of `gap` has been written again, unless there has been more damage since `era`.
+    fn mended(&self, _era: u64, _gap: Gap) {}
+}
+
+/// Rows from `first` up to but not including `end` may be missing. No row has the highest key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Gap {
+    pub first: RowKey,
+    pub end: RowKey,
+}
+
+impl Gap {
+    pub const FIRST_PLACE: Place = (0, 0);
+    pub const END_PLACE: Place = (u64::MAX, u64::MAX);
+    pub const EVERYTHING: Self =
+        Self { first: (ChannelId(0), Self::FIRST_PLACE), end: (ChannelId(u64::MAX), Self::END_PLACE) };
+
+    /// A channel's rows, starting at `from`.
+    pub fn rest_of(channel: ChannelId, from: Place) -> Self {
+        Self { first: (channel, from), end: (channel, Self::END_PLACE) }
+    }
+
+    pub fn overlap(self, other: Self) -> Option<Self> {
+        Some(Self { first: self.first.max(other.first), end: self.end.min(other.end) }).filter(Self::is_open)
+    }
+
+    fn is_open(&self) -> bool {
+        self.first < self.end
+    }
+}
+
+/// A store's gaps, in order and apart.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Gaps {
+    /// Goes up with each new damage, which voids the mending that is under way.
+    pub era: u64,
+    list: Vec<Gap>,
+}
+
+impl Gaps {
+    pub fn list(&self) -> &[Gap] {
+        &self.list
+    }
+
+    pub fn open(&mut self, gaps: impl IntoIterator<Item = Gap>) {
+        self.era += 1;
+        self.list.extend(gaps.into_iter().filter(Gap::is_open));
+        self.list.sort_unstable();
+        self.list.dedup_by(|later, earlier| {
+            let touches = later.first <= earlier.end;
+            if touches {
+                earlier.end = earlier.end.max(later.end);
+            }
+            touches
+        });
+    }
+
+    pub fn close(&mut self, closed: Gap) {
+        let sides = |gap: &Gap| {
+            [Gap { end: gap.end.min(closed.first), ..*gap }, Gap { first: gap.first.max(closed.end), ..*gap }]
+        };
+        self.list = self.list.iter().flat_map(sides).filter(Gap::is_open).collect();
+    }
+
+    pub fn first_within(&self, range: Gap) -> Option<Gap> {
+        self.list.get(self.list.partition_point(|gap| gap.end <= range.first))?.overlap(range)
+    }
+}
+
+/// What a peer has of one channel's rows, from the place that was asked for.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Rows {
+    pub rows: Vec<HistoryRow>,
+    /// The first place that this answer does not speak for.
+    pub end: Place,
+    /// No row before `end` is missing.
+    pub is_whole: bool,
+}
+
+impl Rows {
+    /// Reads the rows of `wanted`, which lies in one channel, up to where they stop being all whole or all in
+    /// doubt. `lacks_from` is the place from which this replica is behind the asker.
+    pub(crate) fn read(history: &dyn History, wanted: Gap, lacks_from: Place, max_htlcs: usize) -> Self {
+        let (channel, from) = wanted.first;
+        let (mut rows, gap) = history.page_from(channel, from, max_htlcs);
+        let (is_whole, changes_at) = match gap {
+            _ if lacks_from <= from => (false, Gap::END_PLACE),
+            Some(gap) if gap.first.1 <= from => (false, gap.end.1),
+            Some(gap) => (true, gap.first.1.min(lacks_from)),
+            None => (true, lacks_from),
+        };
+        let is_full = rows.iter().map(|row| row.htlcs.len()).sum::<usize>() >= max_htlcs;
+        let page_end = rows.last().filter(|_| is_full).map(|last| (last.number, last.seq + 1));
+        let end = page_end.unwrap_or(Gap::END_PLACE).min(changes_at).min(wanted.end.1);
+        rows.retain(|row| (row.number, row.seq) < end);
+        Self { rows, end, is_whole }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn gap(first: u64, end: u64) -> Gap {
+        Gap { first: (ChannelId(1), (first, 0)), end: (ChannelId(1), (end, 0)) }
+    }
+
+    #[test]
+    fn gaps_join_when_they_touch_and_split_when_mended_in_the_middle() {
+        let mut gaps = Gaps::default();
+        gaps.open([gap(20, 30), gap(1, 5), gap(5, 9), gap(2, 3), gap(12, 12)]);
+        assert_eq!(gaps.list(), [gap(1, 9), gap(20, 30)]);
+        gaps.close(gap(3, 22));
+        gaps.close(gap(25, 26));
+        assert_eq!(gaps.list(), [gap(1, 3), gap(22, 25), gap(26, 30)]);
+        assert_eq!(gaps.first_within(gap(3, 24)), Some(gap(22, 24)));
+        assert_eq!(gaps.first_within(gap(3, 22)), None);
+    }
+}

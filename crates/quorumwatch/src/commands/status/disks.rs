@@ -1,0 +1,48 @@
+//! What to say of the replicas' disks.
+
+use quorum::{DiskStatus, MAJORITY, Status, Trust};
+
+use crate::text::{count, grouped};
+
+/// Most of a day of history at 3,000 updates a second. A small disk is warned of at a tenth of its size.
+const LOW_BYTES: u64 = 10 << 30;
+
+const HUNG: &str = "The log is not being flushed. Check the disk, or replace the machine.";
+const FULL: &str = "The disk is full. Closes and penalties go on, and updates resume once there is room.";
+
+pub fn summary(disk: &DiskStatus) -> Option<String> {
+    match disk {
+        DiskStatus { is_full: true, .. } => Some("full".to_owned()),
+        DiskStatus { is_hung: true, .. } => Some("hung".to_owned()),
+        _ if !disk.damaged.is_empty() => Some("damaged".to_owned()),
+        _ => (disk.available_bytes * 100).checked_div(disk.total_bytes).map(|free| format!("{free}% free")),
+    }
+}
+
+pub fn alarms(disk: &DiskStatus) -> impl Iterator<Item = String> {
+    let stops = [(disk.is_hung, HUNG), (disk.is_full, FULL)];
+    let damage =
+        disk.damaged.iter().map(|part| format!("Damage was found in the {part}, and is being mended."));
+    stops.into_iter().filter(|(holds, _)| *holds).map(|(_, text)| text.to_owned()).chain(damage)
+}
+
+pub fn warnings(Status { replica, disk, .. }: &Status) -> impl Iterator<Item = String> {
+    let is_low = !disk.is_full && disk.available_bytes < LOW_BYTES.min(disk.total_bytes / 10);
+    let low = is_low.then(|| {
+        format!("Replica {replica} has only {} MiB of disk left.", grouped(disk.available_bytes >> 20))
+    });
+    let mended = (disk.damage_found > 0 && disk.damaged.is_empty()).then(|| {
+        let times = count(disk.damage_found, "time");
+        format!("Replica {replica} has mended damage {times} since it started. Its disk may be failing.")
+    });
+    low.into_iter().chain(mended)
+}
+
+/// The replicas whose disks keep the cluster from serving, and what to do.
+pub fn awaited(answered: &[&Status]) -> Option<(Vec<u8>, &'static [&'static str])> {
+    let trusted: Vec<_> = answered.iter().filter(|status| status.trust == Trust::Trusted).collect();
+    let stopped = trusted.iter().filter(|status| !status.disk.takes_updates()).map(|status| status.replica);
+    let advice =
+        &["Their disks are full or hang. Updates resume by themselves once three replicas can write."];
+    (trusted.len() >= MAJORITY).then(|| (stopped.collect(), &advice[..]))
+}
