@@ -129,6 +129,12 @@ impl Client {
         Ok(found.into_iter().map(|spending| spending.spender).collect())
     }
 
+    /// The same, in full. It needs no index, and each answer is a copy: ask once for each transaction.
+    pub async fn mempool_transactions(&self, spent: &[OutPoint]) -> Result<Vec<Option<Transaction>>, Error> {
+        let found = self.spendings(spent, json!({"mempool_only": true, "return_spending_tx": true})).await?;
+        found.into_iter().map(|spending| spending.hex.map(decode).transpose()).collect()
+    }
+
     /// The transaction that spends each output, in the mempool or in a block. The node must run with
     /// `-txospenderindex`, and answers with an error while that index is catching up.
     pub async fn spenders(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<Spender>>, Error> {

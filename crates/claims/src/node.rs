@@ -19,6 +19,8 @@ pub trait Node {
     /// a node that answers from an unfinished index would hide a cheat.
     fn spenders(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<Spender>>, Error>;
     fn mempool_spenders(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<Txid>>, Error>;
+    /// The same, in full.
+    fn mempool_transactions(&self, spent: &[OutPoint]) -> Result<Vec<Option<Transaction>>, Error>;
     /// `None` for a transaction that has left the mempool.
     fn mempool_entries(&self, txids: &[Txid]) -> Result<Vec<Option<MempoolEntry>>, Error>;
     /// The confirmed, unspent outputs that pay `script`. May take minutes.

@@ -80,6 +80,13 @@ impl Node for SimulatedNode<'_> {
         self.each(outpoints, |chain, outpoint| chain.node(self.place).mempool_spender(*outpoint))
     }
 
+    fn mempool_transactions(&self, spent: &[OutPoint]) -> Result<Vec<Option<Transaction>>, Error> {
+        self.each(spent, |chain, outpoint| {
+            let waiting = chain.node(self.place).spender(*outpoint).filter(|spender| spender.block.is_none());
+            waiting.map(|spender| Arc::unwrap_or_clone(spender.transaction))
+        })
+    }
+
     fn mempool_entries(&self, txids: &[Txid]) -> Result<Vec<Option<MempoolEntry>>, Error> {
         self.each(txids, |chain, txid| chain.node(self.place).mempool_entry(*txid))
     }

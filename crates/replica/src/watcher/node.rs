@@ -78,6 +78,10 @@ impl Node for RpcNode {
         self.wait(self.large.mempool_spenders(outpoints))
     }
 
+    fn mempool_transactions(&self, spent: &[OutPoint]) -> Result<Vec<Option<Transaction>>, Error> {
+        self.wait(self.large.mempool_transactions(spent))
+    }
+
     fn mempool_entries(&self, txids: &[Txid]) -> Result<Vec<Option<MempoolEntry>>, Error> {
         self.wait(self.large.mempool_entries(txids))
     }

@@ -191,6 +191,7 @@ impl World {
     /// A task ends one step after it begins, so blocks and faults can fall between a claim's stages.
     pub fn step(&mut self) {
         self.now += STEP;
+        self.chain.pass_time(self.now);
         self.writers.iter_mut().for_each(|writer| writer.tick(self.now));
         for machine in &mut self.machines {
             let sent = machine.step(self.now, &mut self.chain);
