@@ -3,6 +3,8 @@
 use bitcoin::Network;
 use serde::{Deserialize, Serialize};
 
+use crate::Unfit;
+
 /// Why a call gave no usable answer.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -23,6 +25,8 @@ pub enum Error {
     WrongNetwork { found: Network, expected: Network },
     #[error("the Bitcoin node is still catching up with the chain, at height {height}")]
     Syncing { height: u32 },
+    #[error(transparent)]
+    Unfit(#[from] Unfit),
     /// Answers to several calls do not fit together, and nothing is wrong with the node.
     #[error("the best chain or the mempool changed between two calls")]
     Changed,

@@ -5,12 +5,16 @@
 
 mod client;
 mod error;
+mod fitness;
 mod rejection;
 pub mod reply;
 mod rpc;
+mod unspent;
 
 pub use client::Client;
 pub use error::{Error, RpcError};
+pub use fitness::Unfit;
 pub use rejection::{Rejection, RejectionKind};
 pub use reply::{ChainInfo, Coin, Header, MempoolEntry, MempoolInfo, Scan, Spender, Tip};
 pub use rpc::Rpc;
+pub use unspent::Unspent;

@@ -3,11 +3,15 @@
 use std::sync::Arc;
 
 use bitcoin::{Block, BlockHash, FeeRate, OutPoint, Script, Transaction, Txid};
-use bitcoind::{Coin, Error, Header, MempoolEntry, MempoolInfo, Rejection, Spender, Tip};
+use bitcoind::{Coin, Error, Header, MempoolEntry, MempoolInfo, Rejection, Spender, Tip, Unspent};
 
 /// A Bitcoin node with an index of spent outputs. Calls may block. Answers keep the order of the questions.
 pub trait Node {
     fn tip(&self) -> Result<Tip, Error>;
+    /// Fails if the node is too old, stuck or behind, or cannot look up spent outputs.
+    fn check_fitness(&self) -> Result<(), Error>;
+    /// `None` for an output that a block has spent, or that is in no block.
+    fn unspent_outputs(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<Unspent>>, Error>;
     /// Also knows blocks that a reorg left behind.
     fn header(&self, hash: BlockHash) -> Result<Option<Header>, Error>;
     /// The best chain's block at this height, or `None` above the tip.

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use bitcoin::{Block, BlockHash, FeeRate, OutPoint, Script, Transaction, Txid};
-use bitcoind::{Coin, Error, Header, MempoolEntry, MempoolInfo, Rejection, Spender, Tip};
+use bitcoind::{Coin, Error, Header, MempoolEntry, MempoolInfo, Rejection, Spender, Tip, Unspent};
 use simchain::{Chain, Place};
 
 use crate::Node;
@@ -54,6 +54,17 @@ impl<'a> SimulatedNode<'a> {
 impl Node for SimulatedNode<'_> {
     fn tip(&self) -> Result<Tip, Error> {
         self.with(|chain| chain.tip())
+    }
+
+    fn check_fitness(&self) -> Result<(), Error> {
+        self.with(|_| ())
+    }
+
+    fn unspent_outputs(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<Unspent>>, Error> {
+        self.each(outpoints, |chain, outpoint| {
+            let (output, height) = chain.unspent_output(*outpoint)?;
+            Some(Unspent { output: output.clone(), confirmations: chain.tip().height + 1 - height })
+        })
     }
 
     fn header(&self, hash: BlockHash) -> Result<Option<Header>, Error> {

@@ -1,9 +1,12 @@
 //! The Bitcoin node's RPC interface, as the engine's tasks call it.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use bitcoin::{Block, BlockHash, FeeRate, Network, OutPoint, Script, Transaction, Txid};
-use bitcoind::{Client, Coin, Error, Header, MempoolEntry, MempoolInfo, Rejection, Spender, Tip};
+use bitcoind::{Client, Coin, Error, Header, MempoolEntry, MempoolInfo, Rejection, Spender, Tip, Unspent};
 use claims::Node;
 use tokio::{runtime, sync::watch};
 use wire::ChainAccess;
@@ -51,6 +54,14 @@ impl RpcNode {
 impl Node for RpcNode {
     fn tip(&self) -> Result<Tip, Error> {
         self.wait(self.small.current_tip(self.network))
+    }
+
+    fn check_fitness(&self) -> Result<(), Error> {
+        self.wait(self.large.check_fitness(UNIX_EPOCH.elapsed().unwrap_or_default()))
+    }
+
+    fn unspent_outputs(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<Unspent>>, Error> {
+        self.wait(self.large.unspent_outputs(outpoints))
     }
 
     fn header(&self, hash: BlockHash) -> Result<Option<Header>, Error> {

@@ -12,7 +12,7 @@ use signer::Signer;
 use simchain::Chain;
 
 use super::Sent;
-use super::moving::{Move, MovingNode};
+use super::moving::{Ailments, Move, MovingNode};
 
 type Flying = VecDeque<(Address, Address, Message)>;
 
@@ -41,6 +41,7 @@ pub struct Machine {
     pub look_up_error: Option<fn() -> bitcoind::Error>,
     /// Tasks that no penalty waits for never end.
     pub is_slow: bool,
+    pub node: Ailments,
     pub next_move: Cell<Option<Move>>,
     pub writes: usize,
     /// How long its disk takes over a write.
@@ -83,6 +84,7 @@ impl Machine {
             is_scanning: false,
             look_up_error: None,
             is_slow: false,
+            node: Ailments::default(),
             next_move: Cell::default(),
             writes: 0,
             flush_time: Duration::ZERO,
@@ -105,13 +107,17 @@ impl Machine {
         };
         replica.tick(now);
         assert!(tasks.len() <= Task::MAX_AT_ONCE);
-        let chain = self.reaches_chain.then_some(chain).into();
+        let chain = self.reaches_chain.then_some(self.node.own_chain.as_mut().unwrap_or(chain)).into();
         let node = MovingNode {
             replica: self.index,
             chain,
             is_read_only: self.is_read_only,
             is_scanning: self.is_scanning,
             look_up_error: self.look_up_error,
+            unfit: self.node.unfit.clone(),
+            largest_look_up: self.node.largest_look_up,
+            has_empty_index: self.node.has_empty_index,
+            blocks_read: &self.node.blocks_read,
             next_move: &self.next_move,
             sent: Vec::new().into(),
         };
