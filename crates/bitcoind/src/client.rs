@@ -12,7 +12,8 @@ use serde_json::{Value, json};
 use crate::reply::{Estimate, PackageResult, Spending};
 use crate::rpc::parse;
 use crate::{
-    ChainInfo, Error, Header, MempoolEntry, MempoolInfo, Rejection, Rpc, RpcError, Scan, Spender, Tip,
+    BlockRates, ChainInfo, Error, Header, MempoolEntry, MempoolInfo, Rejection, Rpc, RpcError, Scan, Spender,
+    Tip,
 };
 
 /// Reading every unspent output of the real chain takes minutes.
@@ -109,6 +110,10 @@ impl Client {
         let read =
             |outcome: Result<Value, RpcError>| Ok(parse::<Estimate>(outcome?)?.feerate.map(|rate| rate.0));
         outcomes.into_iter().map(read).collect()
+    }
+
+    pub async fn block_rates(&self, hash: BlockHash) -> Result<BlockRates, Error> {
+        self.rpc.call("getblockstats", json!([hash, ["feerate_percentiles", "total_weight"]])).await
     }
 
     pub async fn mempool_info(&self) -> Result<MempoolInfo, Error> {

@@ -15,6 +15,6 @@ pub use client::Client;
 pub use error::{Error, RpcError};
 pub use fitness::Unfit;
 pub use rejection::{Rejection, RejectionKind};
-pub use reply::{ChainInfo, Coin, Header, MempoolEntry, MempoolInfo, Scan, Spender, Tip};
+pub use reply::{BlockRates, ChainInfo, Coin, Header, MempoolEntry, MempoolInfo, Scan, Spender, Tip};
 pub use rpc::Rpc;
 pub use unspent::Unspent;

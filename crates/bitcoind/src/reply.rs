@@ -116,6 +116,20 @@ impl Coin {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rate(#[serde(with = "btc_per_kvb")] pub FeeRate);
 
+/// What a block's transactions paid, each at its own rate and not at its package's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockRates {
+    /// At each of [`Self::PERCENTILES`] of the weight, in sat/vB rounded down.
+    #[serde(rename = "feerate_percentiles")]
+    pub sat_vb: [u32; 5],
+    #[serde(rename = "total_weight")]
+    pub weight: u64,
+}
+
+impl BlockRates {
+    pub const PERCENTILES: [u64; 5] = [10, 25, 50, 75, 90];
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Estimate {
     /// Absent while the node has seen too few blocks.

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use bitcoin::{Block, BlockHash, FeeRate, OutPoint, Script, Transaction, Txid};
-use bitcoind::{Coin, Error, Header, MempoolEntry, MempoolInfo, Rejection, Spender, Tip, Unspent};
+use bitcoind::{
+    BlockRates, Coin, Error, Header, MempoolEntry, MempoolInfo, Rejection, Spender, Tip, Unspent,
+};
 
 /// A Bitcoin node with an index of spent outputs. Calls may block. Answers keep the order of the questions.
 pub trait Node {
@@ -18,6 +20,7 @@ pub trait Node {
     fn block_at(&self, height: u32) -> Result<Option<Arc<Block>>, Error>;
     /// For each target, the rate likely to confirm within that many blocks.
     fn estimates(&self, targets: &[u32]) -> Result<Vec<Option<FeeRate>>, Error>;
+    fn block_rates(&self, hash: BlockHash) -> Result<BlockRates, Error>;
     fn mempool_info(&self) -> Result<MempoolInfo, Error>;
     /// What spends each output, in the mempool or on the best chain. `None` must mean that nothing does:
     /// a node that answers from an unfinished index would hide a cheat.

@@ -4,7 +4,9 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use bitcoin::{Block, BlockHash, FeeRate, OutPoint, Script, Transaction, Txid};
-use bitcoind::{Coin, Error, Header, MempoolEntry, MempoolInfo, Rejection, Spender, Tip, Unspent};
+use bitcoind::{
+    BlockRates, Coin, Error, Header, MempoolEntry, MempoolInfo, Rejection, Spender, Tip, Unspent,
+};
 use simchain::{Chain, Place};
 
 use crate::Node;
@@ -77,6 +79,12 @@ impl Node for SimulatedNode<'_> {
 
     fn estimates(&self, targets: &[u32]) -> Result<Vec<Option<FeeRate>>, Error> {
         self.each(targets, |chain, _| chain.node(self.place).estimate_fee())
+    }
+
+    fn block_rates(&self, hash: BlockHash) -> Result<BlockRates, Error> {
+        let rates = self.with(|chain| chain.node(self.place).block_rates(hash))?.ok_or(Error::Forbidden)?;
+        let sat_vb = rates.percentiles.map(|rate| rate.to_sat_per_vb_floor().try_into().unwrap_or(u32::MAX));
+        Ok(BlockRates { sat_vb, weight: rates.weight })
     }
 
     fn mempool_info(&self) -> Result<MempoolInfo, Error> {

@@ -9,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use channel::ChannelId;
 use quorum::{REPLICAS, Time, replicas, turn};
 
+use crate::resolver::market::Quote;
 use crate::tracker::agreement::ChainView;
 
 const BEAT_EVERY: Duration = Duration::from_millis(100);
@@ -27,6 +28,7 @@ pub struct Heartbeat {
     /// Penalties are among them.
     pub(crate) punishing: bool,
     pub(crate) chain: ChainView,
+    pub(crate) quote: Quote,
 }
 
 impl Heartbeat {
@@ -50,6 +52,7 @@ struct Peer {
     has_wallet: bool,
     sending: Time,
     punishing: Time,
+    quote: Quote,
 }
 
 /// A set of replicas.
@@ -90,13 +93,13 @@ impl Roster {
         Self { me, peers: Default::default(), beat: None, started: now }
     }
 
-    /// Whether to send a heartbeat now. A yes is taken as done.
-    pub fn take_beat(&mut self, now: Time) -> bool {
+    /// Whether to send a heartbeat now. News does not wait. A yes is taken as done.
+    pub fn take_beat(&mut self, now: Time, has_news: bool) -> bool {
         if self.beat.is_some_and(|beat| now > beat + SILENT_AFTER) {
             // It was this process that slept, so it knows as little as one that has just started.
             self.started = now;
         }
-        let due = self.beat.is_none_or(|beat| now >= beat + BEAT_EVERY);
+        let due = has_news || self.beat.is_none_or(|beat| now >= beat + BEAT_EVERY);
         if due {
             self.beat = Some(now);
         }
@@ -125,7 +128,7 @@ impl Roster {
         } else if beat.height >= our_height {
             peer.able = Some(now);
         }
-        peer.has_wallet = beat.has_wallet;
+        (peer.has_wallet, peer.quote) = (beat.has_wallet, beat.quote);
         if beat.sending {
             peer.sending = now;
         }
@@ -143,6 +146,11 @@ impl Roster {
     /// Those who can send and have found the fee coins.
     pub fn spenders(&self, now: Time) -> Crew {
         self.crew(|peer| is_recent(peer.able, now) && peer.has_wallet)
+    }
+
+    /// What the others that can send make of the fee market.
+    pub fn quotes(&self, now: Time) -> impl Iterator<Item = Quote> {
+        self.peers.iter().filter(move |peer| is_recent(peer.able, now)).map(|peer| peer.quote)
     }
 
     pub fn last_sending(&self, replica: u8) -> Time {

@@ -16,6 +16,7 @@ use crate::broadcaster::attempts::{Attempts, Cleared};
 use crate::broadcaster::docket::Docket;
 use crate::broadcaster::roster::{Heartbeat, Roster};
 use crate::resolver::case::Vetting;
+use crate::resolver::market::{Gauge, Market};
 use crate::resolver::wallet::Wallet;
 use crate::task::{Finding, Work};
 use crate::tracker::Tracker;
@@ -32,6 +33,7 @@ pub struct Engine {
     pub(crate) fee_script: ScriptBuf,
     pub(crate) channels: Channels,
     pub(crate) tracker: Tracker,
+    pub(crate) gauge: Gauge,
     pub(crate) wallet: Wallet,
     pub(crate) docket: Docket,
     pub(crate) attempts: Attempts,
@@ -74,6 +76,7 @@ impl Engine {
             fee_script: signer.fee_script().to_owned(),
             channels: Channels::default(),
             tracker: Tracker::default(),
+            gauge: Gauge::default(),
             wallet: Wallet::default(),
             docket: Docket::default(),
             attempts: Attempts::default(),
@@ -127,12 +130,14 @@ impl Engine {
     /// To be called after each batch of events, and at least every 20 ms.
     pub fn tick(&mut self, now: Time) {
         self.now = now;
-        if self.roster.take_beat(now) {
+        let has_news = self.gauge.read_node(self.tracker.market(now));
+        if self.roster.take_beat(now, has_news) {
             let sending = self.attempts.take_sending();
             self.command(Command::Beat(Heartbeat {
                 height: self.tracker.height(),
                 able: self.tracker.is_reachable(now),
                 has_wallet: self.wallet.is_ready(),
+                quote: self.gauge.quote,
                 sending,
                 punishing: self.attempts.plan.is_punishing,
                 chain: Default::default(),
@@ -146,15 +151,25 @@ impl Engine {
         self.follow();
         self.tend_channels();
         self.start_look_ups();
-        if let Some(market) = self.tracker.market(now).filter(|_| self.roster.is_settled(now)) {
+        if let Some(market) = self.market().filter(|_| self.roster.is_settled(now)) {
             self.start_reviews();
-            self.advance_attempts(&market);
+            if self.gauge.take_change(market) {
+                self.attempts.replan();
+            }
+            if self.gauge.is_settled(now, &market) {
+                self.advance_attempts(&market);
+            }
         }
         self.report();
     }
 
     pub fn take_effects(&mut self) -> Effects {
         std::mem::take(&mut self.effects)
+    }
+
+    /// What bids rest on. `None` while nothing may be sent.
+    pub(crate) fn market(&self) -> Option<Market> {
+        Some(self.gauge.agreed(&self.tracker.market(self.now)?, self.roster.quotes(self.now)))
     }
 
     pub(crate) fn command(&mut self, command: Command) {

@@ -41,7 +41,7 @@ impl Engine {
         }
         self.reporter.raised = alarms;
 
-        let rate = self.tracker.market(self.now).map(|market| market.estimate(1));
+        let rate = self.market().map(|market| market.going_rate(1));
         let deadlines = self.docket.of_channels().map(|entry| entry.deadline(self.tracker.height()));
         let waiting = self.channels.cases.values().filter(|case| case.waiting).count();
         // A peer may never fund its channel, and must not hold up withdrawals from the fee wallet for ever.

@@ -1,11 +1,11 @@
 //! What a claim pays. Replicas that see the same chain and the same claims work out the same fee, and none
 //! replaces a transaction that already pays it, so they never bid against each other.
 
-use bitcoin::{Amount, FeeRate, Weight};
+use bitcoin::{Amount, FeeRate};
 
 use crate::broadcaster::survey::Standing;
 use crate::resolver::claim::Claim;
-use crate::resolver::market::Market;
+use crate::resolver::market::{Market, fee_at};
 
 // Premiums over the node's estimate, in thousandths.
 /// Paying exactly the going rate loses the tie.
@@ -57,13 +57,6 @@ pub(crate) enum Offer {
     Unaffordable,
 }
 
-pub(crate) fn fee_at(rate: FeeRate, weight: Weight) -> Amount {
-    // Nodes round sizes up to whole virtual bytes, for each transaction of a package.
-    let weight = weight.to_vbytes_ceil() * 4;
-    let sat = rate.to_sat_per_kwu().saturating_mul(weight).div_ceil(1000);
-    Amount::from_sat(sat).min(Amount::MAX_MONEY)
-}
-
 fn scaled(rate: FeeRate, thousandths: u64) -> FeeRate {
     FeeRate::from_sat_per_kwu(rate.to_sat_per_kwu().saturating_mul(thousandths).div_ceil(1000))
 }
@@ -79,7 +72,7 @@ impl Bid {
         let backlog = urgency.slack.map_or(0, |slack| BACKLOG_PREMIUM / (slack.max(0).unsigned_abs() + 1));
         let premium = BASE_PREMIUM + DEADLINE_PREMIUM / (left + 1) + PREMIUM_PER_BLOCK_LATE * late + backlog;
         let target = urgency.slack.map_or(urgency.blocks_left, |slack| slack + 1);
-        let going_rate = market.estimate(target.try_into().unwrap_or(0));
+        let going_rate = market.going_rate(target.try_into().unwrap_or(0));
         Self {
             rate: grown(scaled(going_rate, 1000 + premium), LATE_GROWTH, urgency.missed),
             going_rate,
@@ -89,7 +82,7 @@ impl Bid {
 
     /// Aims at the next block, and stays a tenth above `others`, the most that any other claim of ours pays.
     pub fn penalty(market: &Market, missed: u32, others: FeeRate) -> Self {
-        let going_rate = market.estimate(1);
+        let going_rate = market.going_rate(1);
         let rate = grown(scaled(going_rate, 1000 + PENALTY_PREMIUM), PENALTY_GROWTH, missed);
         Self { rate: rate.max(scaled(others, 1100)), going_rate, relaxed: false }
     }

@@ -1,37 +1,156 @@
-//! What block space costs now.
+//! What block space costs now. A node's estimate may be missing, stale or wild, so it is one voice among the
+//! replicas', and the last block corrects them all.
 
-use bitcoin::FeeRate;
-use bitcoind::Error;
+use std::time::Duration;
+
+use bitcoin::{Amount, FeeRate, Weight};
+use bitcoind::{BlockRates, Error};
+use borsh::{BorshDeserialize, BorshSerialize};
+use quorum::Time;
 
 use crate::node::Node;
 
 /// The targets that the node is asked about. A deadline between two uses the nearer-term one.
 const TARGETS: [u32; 5] = [1, 3, 6, 24, 144];
+/// One block says little about the rates further ahead than this.
+const BLOCK_HORIZON: u32 = 6;
+/// Time for the others to see a rise that this replica saw first.
+const SETTLING: Duration = Duration::from_millis(150);
+/// A lighter block took whatever it was offered.
+const FULL_BLOCK: Weight = Weight::from_wu(3_000_000);
+
+pub(crate) fn fee_at(rate: FeeRate, weight: Weight) -> Amount {
+    // Nodes round sizes up to whole virtual bytes, for each transaction of a package.
+    let weight = weight.to_vbytes_ceil() * 4;
+    let sat = rate.to_sat_per_kwu().saturating_mul(weight).div_ceil(1000);
+    Amount::from_sat(sat).min(Amount::MAX_MONEY)
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Market {
     /// For each of [`TARGETS`]: never below the floor, and never below that of a later target.
     pub estimates: [FeeRate; TARGETS.len()],
-    /// The least that gets into the mempool.
+    /// If not, the estimates are only the floor.
+    pub has_estimate: bool,
+    /// The rate that would have got into the last block, or zero if the estimate would. `None` while blocks
+    /// tell nothing.
+    pub last_block: Option<FeeRate>,
+    /// The least that gets into this replica's mempool.
     pub floor: FeeRate,
     /// What a replacement pays on its own size, on top of the fees that it replaces.
     pub increment: FeeRate,
 }
 
 impl Market {
+    /// As one node sees it.
     pub fn read(node: &dyn Node) -> Result<Self, Error> {
-        let mempool = node.mempool_info()?;
-        // A young node has no estimates. Bids then start at the floor and climb as they miss blocks.
+        let (mempool, answers) = (node.mempool_info()?, node.estimates(&TARGETS)?);
         let mut least = mempool.floor.max(FeeRate::BROADCAST_MIN);
         let mut estimates = [least; TARGETS.len()];
-        for (slot, estimate) in estimates.iter_mut().zip(node.estimates(&TARGETS)?).rev() {
+        for (slot, estimate) in estimates.iter_mut().zip(&answers).rev() {
             least = least.max(estimate.unwrap_or(least));
             *slot = least;
         }
-        Ok(Self { estimates, floor: mempool.floor, increment: mempool.replacement_increment })
+        Ok(Self {
+            estimates,
+            has_estimate: answers.iter().any(Option::is_some),
+            last_block: None,
+            floor: mempool.floor,
+            increment: mempool.replacement_increment,
+        })
     }
 
     pub fn estimate(&self, blocks: u32) -> FeeRate {
         self.estimates[TARGETS.iter().rposition(|target| *target <= blocks).unwrap_or(0)]
+    }
+
+    /// The estimate, unless the last block showed it to be too low.
+    pub fn going_rate(&self, blocks: u32) -> FeeRate {
+        let shown = self.last_block.filter(|_| blocks <= BLOCK_HORIZON || !self.has_estimate);
+        self.estimate(blocks).max(shown.unwrap_or(FeeRate::ZERO))
+    }
+}
+
+/// One replica's view of the market, in sat for 1,000 weight units.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Quote {
+    estimates: Option<[u64; TARGETS.len()]>,
+    last_block: Option<u64>,
+}
+
+/// Makes one market out of this replica's node, the blocks and the other replicas.
+#[derive(Default)]
+pub(crate) struct Gauge {
+    last_block: Option<FeeRate>,
+    /// This replica's own view, which it tells the others.
+    pub quote: Quote,
+    /// The market that the claims were last planned for.
+    planned_for: Option<Market>,
+    /// Since when this replica has seen a higher rate than most.
+    ahead_since: Option<Time>,
+}
+
+/// The lower of two middles: a low rate is mended by the next block, and a high one is spent.
+fn median(rates: impl Iterator<Item = u64>) -> Option<FeeRate> {
+    let mut rates: Vec<_> = rates.collect();
+    rates.sort_unstable();
+    rates.get(rates.len().checked_sub(1)? / 2).copied().map(FeeRate::from_sat_per_kwu)
+}
+
+impl Gauge {
+    /// Takes what a new tip paid. `ours` is the weight of our own transactions in it.
+    pub fn read_block(&mut self, rates: Option<BlockRates>, ours: Weight, node: &Market) {
+        // Our commitments are the cheapest in a block, and our other claims the dearest. Neither is the market's
+        // rate, and following our own bid would raise it with every block.
+        let is_others = |percent: u64| {
+            (ours..Weight::MAX_BLOCK - ours.min(Weight::MAX_BLOCK))
+                .contains(&(Weight::MAX_BLOCK * percent / 100))
+        };
+        let cheapest = BlockRates::PERCENTILES.into_iter().position(is_others);
+        self.last_block = rates.map(|rates| match cheapest.map(|place| rates.sat_vb[place]) {
+            None => self.last_block.unwrap_or(FeeRate::ZERO),
+            Some(_) if rates.weight < FULL_BLOCK.to_wu() => FeeRate::ZERO,
+            Some(sat_vb) if FeeRate::from_sat_per_vb_u32(sat_vb) <= node.estimate(1) => FeeRate::ZERO,
+            // The node has rounded it down.
+            Some(sat_vb) => FeeRate::from_sat_per_vb_u32(sat_vb.saturating_add(1)),
+        });
+    }
+
+    /// Returns whether the quote has changed.
+    pub fn read_node(&mut self, node: Option<Market>) -> bool {
+        let quote = node.map_or(self.quote, |node| self.quote_of(&node));
+        std::mem::replace(&mut self.quote, quote) != quote
+    }
+
+    fn quote_of(&self, node: &Market) -> Quote {
+        Quote {
+            estimates: node.has_estimate.then(|| node.estimates.map(FeeRate::to_sat_per_kwu)),
+            last_block: self.last_block.map(FeeRate::to_sat_per_kwu),
+        }
+    }
+
+    /// The median of the replicas that have something to say.
+    pub fn agreed(&self, node: &Market, others: impl Iterator<Item = Quote>) -> Market {
+        let quotes: Vec<_> = others.chain([self.quote_of(node)]).collect();
+        let estimates = || quotes.iter().filter_map(|quote| quote.estimates);
+        let estimate = |target: usize| median(estimates().map(|rates| rates[target]));
+        Market {
+            estimates: std::array::from_fn(|target| estimate(target).unwrap_or(node.estimates[target])),
+            has_estimate: estimates().next().is_some(),
+            last_block: median(quotes.iter().filter_map(|quote| quote.last_block)),
+            ..*node
+        }
+    }
+
+    pub fn take_change(&mut self, agreed: Market) -> bool {
+        self.planned_for.replace(agreed) != Some(agreed)
+    }
+
+    /// False just after this replica has seen a rise: what it sent now would have to be replaced at once.
+    pub fn is_settled(&mut self, now: Time, agreed: &Market) -> bool {
+        let own = self.quote.estimates.map(|rates| rates[0]).max(self.quote.last_block);
+        let is_ahead = own > Some(agreed.going_rate(1).to_sat_per_kwu());
+        self.ahead_since = is_ahead.then(|| self.ahead_since.unwrap_or(now));
+        self.ahead_since.is_none_or(|since| now >= since + SETTLING)
     }
 }

@@ -36,7 +36,7 @@ impl Reserve {
 
 /// What one forced close without HTLCs costs at `rate`, the commitment's own fee included.
 pub fn close_cost(rate: FeeRate) -> Amount {
-    crate::resolver::bidding::fee_at(rate, commitment_weight(0) + CHILD_WEIGHT)
+    crate::resolver::market::fee_at(rate, commitment_weight(0) + CHILD_WEIGHT)
 }
 
 /// How many such closes a wallet of evenly split coins can have in the mempool at once.

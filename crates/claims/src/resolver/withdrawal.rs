@@ -10,8 +10,7 @@ use signer::Signer;
 use signer::onchain::{BARE_WEIGHT, FeeCoin, Payment, output_weight};
 
 use crate::node::Node;
-use crate::resolver::bidding::fee_at;
-use crate::resolver::market::Market;
+use crate::resolver::market::{Market, fee_at};
 use crate::resolver::reserve::Reserve;
 use crate::resolver::wallet::MIN_COIN;
 

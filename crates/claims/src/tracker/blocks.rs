@@ -95,9 +95,13 @@ impl Engine {
             _ => {}
         }
         let first = step.tip.height + 1 - step.blocks.len() as u32;
-        let mut had_room = false;
+        let (mut had_room, mut ours) = (false, Weight::ZERO);
         for (height, block) in (first..).zip(&step.blocks) {
-            had_room |= self.connect(height, block) < Weight::MAX_BLOCK / 2;
+            ours = self.connect(height, block);
+            had_room |= ours < Weight::MAX_BLOCK / 2;
+        }
+        if let Some(market) = &step.market {
+            self.gauge.read_block(step.rates, ours, market);
         }
         self.tracker.follower.tip = Some(step.tip);
         self.wallet.forget_buried(step.tip.height);

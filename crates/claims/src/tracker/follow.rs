@@ -5,7 +5,7 @@ use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use bitcoin::{Block, OutPoint, Transaction, Txid};
-use bitcoind::{Error, Tip};
+use bitcoind::{BlockRates, Error, Tip};
 
 use crate::node::Node;
 use crate::resolver::market::Market;
@@ -33,6 +33,8 @@ pub(crate) struct Step {
     pub tip: Tip,
     /// Absent while the node has more blocks.
     pub market: Option<Market>,
+    /// What the last of `blocks` paid, if it is the node's tip and the node says.
+    pub rates: Option<BlockRates>,
 }
 
 pub(crate) fn step(node: &dyn Node, from: Option<Tip>) -> Result<Step, Error> {
@@ -51,8 +53,10 @@ pub(crate) fn step(node: &dyn Node, from: Option<Tip>) -> Result<Step, Error> {
         transactions += block.txdata.len();
         blocks.push(block);
     }
+    // Bids do without these, so a node that refuses the call is still followed.
+    let rates = (tip == best && !blocks.is_empty()).then(|| node.block_rates(tip.hash).ok()).flatten();
     let market = (tip == best).then(|| Market::read(node)).transpose()?;
-    Ok(Step { fork_height: fork.map(|fork| fork.height), blocks, tip, market })
+    Ok(Step { fork_height: fork.map(|fork| fork.height), blocks, tip, market, rates })
 }
 
 fn last_shared_block(node: &dyn Node, from: Tip) -> Result<Option<Tip>, Error> {

@@ -6,7 +6,9 @@ use std::{
 };
 
 use bitcoin::{Block, BlockHash, FeeRate, Network, OutPoint, Script, Transaction, Txid};
-use bitcoind::{Client, Coin, Error, Header, MempoolEntry, MempoolInfo, Rejection, Spender, Tip, Unspent};
+use bitcoind::{
+    BlockRates, Client, Coin, Error, Header, MempoolEntry, MempoolInfo, Rejection, Spender, Tip, Unspent,
+};
 use claims::Node;
 use tokio::{runtime, sync::watch};
 use wire::ChainAccess;
@@ -75,6 +77,10 @@ impl Node for RpcNode {
 
     fn estimates(&self, targets: &[u32]) -> Result<Vec<Option<FeeRate>>, Error> {
         self.wait(self.small.estimate_fees(targets))
+    }
+
+    fn block_rates(&self, hash: BlockHash) -> Result<BlockRates, Error> {
+        self.wait(self.small.block_rates(hash))
     }
 
     fn mempool_info(&self) -> Result<MempoolInfo, Error> {
