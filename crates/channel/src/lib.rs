@@ -3,6 +3,7 @@
 //! The *holder* is the node that the cluster guards, and the *counterparty* is its peer.
 //! Commitment numbers count up from 0.
 
+mod admission;
 mod bytes;
 mod commitment;
 pub mod curve;
@@ -17,6 +18,7 @@ mod transition;
 pub mod tx;
 mod update;
 
+pub use admission::{Flag, Limits, OverLimit, Terms};
 pub use bytes::{Announcement, ChannelId, Digest, PaymentHash, Point, Preimage, Secret, Signature};
 pub use commitment::{
     ANCHOR_SAT, Closing, Commitment, CommitmentSignatures, CounterpartyCommitment, DUST_SAT, Direction,

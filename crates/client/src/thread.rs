@@ -44,6 +44,7 @@ impl Handle {
         let dialers: Vec<_> = (0..)
             .zip(&config.cluster.replicas)
             .map(|(replica, entry)| Dialer::new(credentials.clone(), replica, entry.address.clone()))
+            .map(|dialer| dialer.to_write(role == Role::Node))
             .collect();
         let (commands, inbox) = mpsc::channel(MAX_QUEUED);
         let (states, links) = watch::channel(Default::default());

@@ -11,7 +11,9 @@ pub const ERROR_TRAILER: &str = "quorumwatch-error";
 
 pub(crate) fn status(error: Error) -> Status {
     let (kind, code) = match &error {
-        Error::Refused(Refusal::Invalid(_) | Refusal::BadRequest(_)) => ("refused", Code::InvalidArgument),
+        Error::Refused(Refusal::Invalid(_) | Refusal::BadRequest(_) | Refusal::OverLimit(_)) => {
+            ("refused", Code::InvalidArgument)
+        }
         Error::Refused(Refusal::NoMajority) => ("refused", Code::Unavailable),
         Error::Refused(Refusal::Overloaded | Refusal::DisksFull) => ("refused", Code::ResourceExhausted),
         Error::Refused(Refusal::Forbidden) => ("refused", Code::PermissionDenied),

@@ -133,6 +133,7 @@ impl Change {
             Self::Settle(_) => {
                 if let Some(tail) = record.tail.take() {
                     rows.extend(tail.state.history_row(record.saved.as_deref()));
+                    record.past_htlcs += rows.iter().map(|row| row.htlcs.len() as u64).sum::<u64>();
                     record.saved = Some(tail.state.clone());
                     record.drop_spent_facts();
                 }

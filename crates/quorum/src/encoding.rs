@@ -8,7 +8,6 @@ use channel::fixed_encoding;
 
 use crate::{Birth, Channel, Choice, Intent, Meta, Seal, Stamp, Tail, Vector};
 
-fixed_encoding!(Channel { id, saved, tail, facts, seal, pruned });
 fixed_encoding!(Tail { update, state, stamp, checked });
 fixed_encoding!(Seal { ballot, intent, choice });
 fixed_encoding!(Intent { cooperative, deadline });
@@ -41,5 +40,34 @@ impl BorshDeserialize for Meta {
             }
         };
         Ok(Self { vector, promised, announced, trusted, blank, birth, rejoined })
+    }
+}
+
+/// Says that a count of HTLCs follows a [`Channel`]'s first fields. Version 1 ended there, in a bool, and still
+/// stands for a record with no count.
+const CHANNEL_VERSION_2: u8 = 2;
+
+impl BorshSerialize for Channel {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { id, saved, tail, facts, seal, pruned, past_htlcs } = self;
+        (id, saved, tail, facts, seal).serialize(writer)?;
+        match past_htlcs {
+            0 => pruned.serialize(writer),
+            _ => (CHANNEL_VERSION_2, pruned, past_htlcs).serialize(writer),
+        }
+    }
+}
+
+impl BorshDeserialize for Channel {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (id, saved, tail, facts, seal) = BorshDeserialize::deserialize_reader(reader)?;
+        let (pruned, past_htlcs) = match u8::deserialize_reader(reader)? {
+            pruned @ (0 | 1) => (pruned == 1, 0),
+            CHANNEL_VERSION_2 => BorshDeserialize::deserialize_reader(reader)?,
+            version => {
+                return Err(io::Error::other(format!("unknown version {version} of a channel's record")));
+            }
+        };
+        Ok(Self { id, saved, tail, facts, seal, pruned, past_htlcs })
     }
 }

@@ -31,15 +31,15 @@ pub use history::{Gap, Gaps, History, Place, RowKey, Rows};
 pub use invariants::{Breach, BrokenInvariant};
 pub use job::{Job, Outcome};
 pub use message::{
-    Address, Answer, Body, Cursor, Duties, FactSet, Have, Listing, MAX_FACTS, MAX_POINTS, Message, Page,
-    Position, Proposal, RecordCopy, Refusal, Request, Role, Scope, Standing,
+    Address, Advice, Answer, Body, Cursor, Duties, FactSet, Have, Listing, MAX_FACTS, MAX_POINTS, Message,
+    Page, Position, Proposal, RecordCopy, Refusal, Request, Role, Scope, Standing,
 };
 pub use order::{Ballot, Birth, Epoch, Incarnation, Stamp, Vector, turn};
 pub use poll::doubled;
 pub use record::{Channel, Choice, Fact, Intent, Seal, Tail};
 pub use replica::{Replica, SCAN_CHANNELS};
 pub use replica_set::ReplicaSet;
-pub use report::{ChainStatus, ChannelBrief, DiskStatus, Event, Spender, Status, Trust};
+pub use report::{ChainStatus, ChannelBrief, DiskStatus, Event, SettingsReport, Spender, Status, Trust};
 pub use summary::Summary;
 pub use writer::{Error, Operation, Reply, Saved, Ticket, Writer};
 

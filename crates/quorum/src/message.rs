@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{
-    Announcement, Basepoints, ChannelId, ChannelState, Closing, Digest, HistoryRow, Invalid, Point,
-    Signature, Update,
+    Announcement, Basepoints, ChannelId, ChannelState, Closing, Digest, Flag, HistoryRow, Invalid, Limits,
+    OverLimit, Point, Signature, Terms, Update,
 };
 use signer::{Certificate, LockedRelease, LockedSignatures, Receipt, Share, Vote};
 
@@ -149,6 +149,8 @@ pub enum Answer {
         has_room: bool,
         height: u32,
         events: Cursor,
+        /// For a client.
+        advice: Option<Box<Advice>>,
     },
     Status(Box<Status>),
     /// Answers a look or a seal.
@@ -215,6 +217,8 @@ pub enum Refusal {
     BadRequest(String),
     #[error("the replicas' disks are too full for new updates")]
     DisksFull,
+    #[error(transparent)]
+    OverLimit(#[from] OverLimit),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -223,6 +227,17 @@ pub struct Proposal {
     pub stamp: Stamp,
     /// Proves that the update before is saved.
     pub receipt: Option<Receipt>,
+    /// `None` for an update that may be saved already, which no limit may stop.
+    pub terms: Option<Terms>,
+}
+
+/// One replica's say in the [`Terms`] of new updates.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Advice {
+    pub limits: Limits,
+    pub unfunded_channels: u64,
+    /// Some of the channels that it has flagged. A flag stays for as long as the replica runs.
+    pub flagged: Vec<(ChannelId, Flag)>,
 }
 
 /// One channel's facts.

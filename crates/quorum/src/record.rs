@@ -20,6 +20,8 @@ pub struct Channel {
     pub seal: Option<Arc<Seal>>,
     /// The channel is closed and buried, and this record is its tombstone.
     pub pruned: bool,
+    /// The HTLCs in its history up to the saved state, but for those saved by a release that kept no count.
+    pub past_htlcs: u64,
 }
 
 /// The update after the saved state, whose fate this replica may not know.
@@ -98,7 +100,7 @@ impl Seal {
 
 impl Channel {
     pub fn empty(id: ChannelId) -> Self {
-        Self { id, saved: None, tail: None, facts: Vec::new(), seal: None, pruned: false }
+        Self { id, saved: None, tail: None, facts: Vec::new(), seal: None, pruned: false, past_htlcs: 0 }
     }
 
     pub fn tombstone(id: ChannelId) -> Self {
@@ -226,7 +228,10 @@ impl Channel {
         }
         let order = other.saved_count().cmp(&self.saved_count());
         match order {
-            Ordering::Greater => (self.saved, self.tail) = (other.saved.clone(), other.tail.clone()),
+            Ordering::Greater => {
+                (self.saved, self.tail, self.past_htlcs) =
+                    (other.saved.clone(), other.tail.clone(), other.past_htlcs);
+            }
             Ordering::Equal => {
                 let tails = other.tail.iter().chain(&self.tail);
                 self.tail = tails.max_by_key(|tail| (tail.stamp, tail.checked)).cloned();

@@ -80,6 +80,16 @@ pub struct Status {
     pub live_peers: Vec<u8>,
     pub chain: ChainStatus,
     pub disk: DiskStatus,
+    pub settings: SettingsReport,
+}
+
+/// What a replica makes of the settings that it and its peers name.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct SettingsReport {
+    /// The one that three replicas name, if it knows of any.
+    pub sweep_address: Option<String>,
+    /// For each setting that differs, a sentence that names the replicas. They are among the alarms too.
+    pub differences: Vec<String>,
 }
 
 /// The store's part of [`Status`].

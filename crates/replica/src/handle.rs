@@ -2,12 +2,12 @@
 
 use std::{sync::Arc, time::Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use quorum::{Action, Effects, Job, Replica, Status, Time};
 use signer::Signer;
 use store::{Flusher, HistoryReader};
 
-use crate::dispatch::Dispatcher;
+use crate::{dispatch::Dispatcher, settings::Agreement};
 
 /// Writes waiting for the flusher: about 150 ms of them at 30,000 updates a second.
 const BUSY_WRITES: usize = 1 << 14;
@@ -32,7 +32,8 @@ struct Shared {
     /// `None` once stopped.
     running: Mutex<Option<(Replica, Flusher<Vec<Action>>)>>,
     dispatcher: Arc<Dispatcher>,
-    signer: Arc<Signer>,
+    /// Replaced whenever a peer names its settings.
+    signer: RwLock<Arc<Signer>>,
     history: HistoryReader,
     started: Instant,
 }
@@ -47,7 +48,13 @@ impl Handle {
         history: HistoryReader,
     ) -> Self {
         let running = Mutex::new(Some((machine, flusher)));
-        Self(Arc::new(Shared { running, dispatcher, signer, history, started: Instant::now() }))
+        Self(Arc::new(Shared {
+            running,
+            dispatcher,
+            signer: RwLock::new(signer),
+            history,
+            started: Instant::now(),
+        }))
     }
 
     /// Runs `step` on the machine, then carries out its effects. `None` once the replica has stopped.
@@ -73,9 +80,19 @@ impl Handle {
         self.drive(|machine, now| machine.status(now))
     }
 
+    pub(crate) fn signer(&self) -> Arc<Signer> {
+        self.0.signer.read().clone()
+    }
+
+    pub(crate) fn follow(&self, agreement: &Agreement) {
+        let signer = Arc::new(agreement.signer());
+        *self.0.signer.write() = signer.clone();
+        self.drive(|machine, _| machine.set_settings(signer, agreement.report()));
+    }
+
     /// Returns the job's answer, to be sent.
     pub(crate) fn run(&self, job: Job) -> Option<Action> {
-        let (answer, outcome) = job.run(&self.0.signer, &self.0.history);
+        let (answer, outcome) = job.run(&self.signer(), &self.0.history);
         if let Some(outcome) = outcome {
             self.drive(|machine, now| machine.finished(now, outcome));
         }

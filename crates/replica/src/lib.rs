@@ -11,6 +11,7 @@ pub mod metrics;
 mod network;
 mod routes;
 mod server;
+mod settings;
 mod watcher;
 mod workers;
 

@@ -1,13 +1,14 @@
 //! The I/O thread's tasks: connections, the replica's messages to itself, and the clock.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use quorum::{Action, Address, Body, Message, Refusal, Request, Role, Trust, Vector};
 use tokio::{net::TcpListener, sync::mpsc, task::JoinSet, time::MissedTickBehavior};
 use tracing::{debug, error, info, warn};
-use wire::{Connection, Credentials, Deframer, Dialer, FrameError, Member, ReplicaConfig};
+use wire::{Connection, Credentials, Deframer, Dialer, FrameError, Member, Pace, Purpose, ReplicaConfig};
 
-use crate::{Handle, handle::Load, routes::Route};
+use crate::{Handle, handle::Load, routes::Route, settings::Agreement};
 
 const TICK: Duration = Duration::from_millis(5);
 const LOG_TRUST_EVERY: Duration = Duration::from_millis(250);
@@ -23,20 +24,15 @@ pub(crate) async fn serve(
     replica: &Handle,
 ) {
     let mut tasks = JoinSet::new();
+    let agreement = Arc::new(Mutex::new(Agreement::new(config)));
     for (peer, entry) in (0..).zip(&config.cluster.replicas).filter(|(peer, _)| *peer != config.index) {
-        let (mut dialer, replica) =
-            (Dialer::new(credentials.clone(), peer, entry.address.clone()), replica.clone());
-        tasks.spawn(async move {
-            loop {
-                if let Ok(connection) = dialer.dial().await {
-                    converse(&replica, connection, Route::Asking).await;
-                }
-            }
-        });
+        let dialer = Dialer::new(credentials.clone(), peer, entry.address.clone());
+        tasks.spawn(keep_asking(replica.clone(), peer, dialer, agreement.clone()));
     }
-    let answering = replica.clone();
-    tasks.spawn(wire::accept(listener, credentials, async move |connection| {
-        converse(&answering, connection, Route::Answering).await;
+    let (answering, observers) = (replica.clone(), Arc::new(Pace::default()));
+    tasks.spawn(wire::accept(listener, credentials, config.cluster.settings(), async move |connection| {
+        let pace = (connection.purpose() == Purpose::Observer).then_some(&*observers);
+        converse(&answering, connection, Route::Answering, pace).await;
     }));
     tasks.spawn(feed_back(replica.clone(), config.index, own_messages));
     tasks.spawn(tick(replica.clone()));
@@ -44,7 +40,35 @@ pub(crate) async fn serve(
     tasks.join_next().await;
 }
 
-async fn converse(replica: &Handle, connection: Connection, route: fn(Address) -> Route) {
+/// A peer's settings are known before any answer of its counts, so no majority's read can precede them.
+async fn keep_asking(replica: Handle, peer: u8, mut dialer: Dialer, agreement: Arc<Mutex<Agreement>>) {
+    loop {
+        let Ok(connection) = dialer.dial().await else { continue };
+        let shares_network = {
+            let mut agreement = agreement.lock();
+            let before = agreement.report().differences;
+            agreement.hear(peer, dialer.settings().clone());
+            replica.follow(&agreement);
+            for difference in agreement.report().differences.iter().filter(|line| !before.contains(line)) {
+                error!("{difference}");
+            }
+            agreement.shares_network_with(peer)
+        };
+        if shares_network {
+            converse(&replica, connection, Route::Asking, None).await;
+        } else {
+            // Nothing is asked, so the connection ends in a silence, and the peer is heard again.
+            connection.run(|frames| while frames.next_frame::<()>().is_some() {}).await;
+        }
+    }
+}
+
+async fn converse(
+    replica: &Handle,
+    connection: Connection,
+    route: fn(Address) -> Route,
+    pace: Option<&Pace>,
+) {
     // Random, so that a late answer cannot reach a later connection.
     let client = Address::Client(rand::random());
     let (peer, link) = (connection.peer(), connection.link());
@@ -59,7 +83,8 @@ async fn converse(replica: &Handle, connection: Connection, route: fn(Address) -
     }
     debug!(%peer, "connected");
     let answer_here = || routes.point(route(from), &link);
-    let cause = connection.run(|frames| take_frames(replica, from, role, frames, answer_here)).await;
+    let cause =
+        connection.run_paced(pace, |frames| take_frames(replica, from, role, frames, answer_here)).await;
     routes.remove(route(from), &link);
     if role == Role::Node {
         replica.dispatcher().perform(replica.dispatcher().lanes.forget(from));
@@ -174,8 +199,10 @@ mod tests {
     fn a_busy_disk_costs_updates_and_a_stalled_one_everything() {
         let channel = ChannelId(1);
         let update = Update { channel, seq: 0, previous: Digest::NONE, step: Default::default() }.into();
-        let update =
-            Request::Update(Proposal { update, stamp: Stamp::default(), receipt: None }, Duties::default());
+        let update = Request::Update(
+            Proposal { update, stamp: Stamp::default(), receipt: None, terms: None },
+            Duties::default(),
+        );
         let close = Request::Close { channel, within_blocks: 6, closing: None };
         let (passed, dropped, refused) = (Ok(true), Ok(false), Err(Refusal::Overloaded));
         for (body, role, expected) in [

@@ -9,7 +9,6 @@ use std::{
 };
 
 use quorum::{Replica, Time};
-use signer::{Seed, Signer};
 use store::{Flusher, Opened, Owner, Upkeep};
 use tokio::{
     net::TcpListener,
@@ -19,7 +18,9 @@ use tokio::{
 use tracing::{info, warn};
 use wire::{Credentials, ReplicaConfig};
 
-use crate::{Handle, dispatch::Dispatcher, metrics, network, watcher::Watcher, workers::Workers};
+use crate::{
+    Handle, dispatch::Dispatcher, metrics, network, settings::Agreement, watcher::Watcher, workers::Workers,
+};
 
 const INSPECTION_POLL: Duration = Duration::from_millis(5);
 
@@ -89,7 +90,7 @@ impl Server {
             "listening",
         );
 
-        let signer = Arc::new(Signer::new(&Seed(config.seed.0), config.index, config.cluster.sweep_script()));
+        let signer = Arc::new(Agreement::new(&config).signer());
         let (history, upkeep) = (store.history(), store.upkeep().clone());
         let (dispatcher, own_messages) = Dispatcher::new(config.index);
         let dispatcher = Arc::new(dispatcher);
@@ -99,11 +100,12 @@ impl Server {
         let flusher = Flusher::start(store, move |actions| after_flush.perform(actions), flushes.observer());
         let mut machine =
             Replica::new(config.index, signer.clone(), image, condition, rand::random(), Time::ZERO);
+        machine.set_limits(config.cluster.limits);
         machine.hold_rejoin(!upkeep.is_inspected());
         let (lanes, inbox) = (dispatcher.lanes.clone(), dispatcher.watcher.clone());
-        let replica = Handle::new(machine, flusher, dispatcher, signer.clone(), history.clone());
+        let replica = Handle::new(machine, flusher, dispatcher, signer, history.clone());
         let workers = Workers::start(lanes, &replica)?;
-        let watcher = Some(Watcher::start(&config, replica.clone(), inbox, (signer, history), records)?);
+        let watcher = Some(Watcher::start(&config, replica.clone(), inbox, history, records)?);
         let sources = metrics::Sources { replica: replica.clone(), flushes, bundle: config.bundle.clone() };
         let metrics =
             metrics_listener.map(|listener| metrics::Endpoint::start(listener, sources)).transpose()?;

@@ -65,6 +65,9 @@ impl Signer {
     ) -> Result<Signature, SignError> {
         self.verify_certificate(certificate, state)?;
         self.check_closing(state, closing)?;
+        if !self.is_sweep_agreed() {
+            return Err(SignError::WrongDestination);
+        }
         let sighash = tx::funding_sighash(&state.params, &tx::closing_tx(&state.params, closing));
         Ok(curve::sign(&sighash, &self.secrets(state.id).funding))
     }

@@ -9,6 +9,7 @@ use crate::{REPLICAS, Seed, onchain::FeeKey};
 pub struct Signer {
     pub(crate) replica: u8,
     pub(crate) sweep_script: ScriptBuf,
+    is_sweep_agreed: bool,
     channel_key: [u8; 32],
     pub(crate) share_key: [u8; 32],
     pub(crate) receipt_key: [u8; 32],
@@ -26,6 +27,7 @@ impl Signer {
         Self {
             replica,
             sweep_script,
+            is_sweep_agreed: true,
             // Changing the first of these labels loses the funds of every open channel.
             channel_key: blake3::derive_key("quorumwatch v1 channel keys", &seed.0),
             share_key: blake3::derive_key("quorumwatch v1 release shares", &seed.0),
@@ -37,6 +39,20 @@ impl Signer {
 
     pub fn sweep_script(&self) -> &Script {
         &self.sweep_script
+    }
+
+    /// For a replica that knows of no sweep address that three name. Nothing that it signs pays its own.
+    pub fn without_agreed_sweep(self) -> Self {
+        Self { is_sweep_agreed: false, ..self }
+    }
+
+    pub fn is_sweep_agreed(&self) -> bool {
+        self.is_sweep_agreed
+    }
+
+    /// Where claims pay. A penalty cannot wait for an agreement, and the fee wallet is ours by the seed alone.
+    pub fn payout_script(&self) -> &Script {
+        if self.is_sweep_agreed { &self.sweep_script } else { self.fee_script() }
     }
 
     pub fn basepoints(&self, channel: ChannelId) -> Basepoints {

@@ -8,6 +8,7 @@ use std::{
 };
 
 use bitcoin::{Address, Network, ScriptBuf, address::NetworkUnchecked};
+use channel::Limits;
 use serde::{Deserialize, Serialize};
 use toml::Spanned;
 
@@ -16,6 +17,7 @@ use crate::files::{ConfigError, InFile, read_text, write_private};
 pub const REPLICAS: usize = 5;
 const MAJORITY: usize = REPLICAS / 2 + 1;
 const VERSION: u32 = 1;
+const PENALTY_BLOCKS: u16 = 3;
 
 /// A cluster's layout. Every bundle has its own copy, and copies may differ in how they reach a replica.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,6 +25,7 @@ pub struct ClusterFile {
     pub network: Network,
     /// Where the holder's money goes when a channel closes.
     pub sweep_address: Address,
+    pub limits: Limits,
     pub chain: ChainEntry,
     pub replicas: [ReplicaEntry; REPLICAS],
 }
@@ -77,6 +80,7 @@ struct Written {
     version: Spanned<u32>,
     network: Network,
     sweep_address: Spanned<String>,
+    limits: Option<Spanned<Limits>>,
     chain: ChainEntry,
     replica: Vec<Spanned<ReplicaEntry>>,
 }
@@ -85,7 +89,8 @@ impl ClusterFile {
     /// A regtest cluster in zones a, a, b, b and c, with every option at its default.
     pub fn regtest(addresses: [SocketAddr; REPLICAS], chain_url: &str, sweep_address: Address) -> Self {
         let replicas = std::array::from_fn(|i| ReplicaEntry::new(addresses[i], ["a", "a", "b", "b", "c"][i]));
-        Self { network: Network::Regtest, sweep_address, chain: ChainEntry::new(chain_url), replicas }
+        let (limits, chain) = (Limits::default(), ChainEntry::new(chain_url));
+        Self { network: Network::Regtest, sweep_address, limits, chain, replicas }
     }
 
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
@@ -103,6 +108,7 @@ impl ClusterFile {
             version: Spanned::new(0..0, VERSION),
             network: self.network,
             sweep_address: Spanned::new(0..0, self.sweep_address.to_string()),
+            limits: (self.limits != Limits::default()).then(|| Spanned::new(0..0, self.limits)),
             chain: self.chain.clone(),
             replica: self.replicas.iter().map(|entry| Spanned::new(0..0, entry.clone())).collect(),
         };
@@ -134,6 +140,9 @@ impl FromStr for ClusterFile {
         let sweep_address = parse_sweep_address(written.sweep_address.get_ref(), written.network)
             .map_err(|cause| at(written.sweep_address.span().start, &cause))?;
 
+        let limits = written.limits.unwrap_or_else(|| Spanned::new(0..0, Limits::default()));
+        check_limits(limits.get_ref()).map_err(|cause| at(limits.span().start, cause))?;
+
         let mut replicas = Vec::new();
         for entry in &written.replica {
             let zone = entry.get_ref().zone.trim().to_owned();
@@ -145,7 +154,13 @@ impl FromStr for ClusterFile {
             let offset = written.replica.last().map_or(0, |entry| entry.span().start);
             at(offset, &format!("a cluster has {REPLICAS} [[replica]] tables, not {}", found.len()))
         })?;
-        Ok(Self { network: written.network, sweep_address, chain: written.chain, replicas })
+        Ok(Self {
+            network: written.network,
+            sweep_address,
+            limits: limits.into_inner(),
+            chain: written.chain,
+            replicas,
+        })
     }
 }
 
@@ -153,6 +168,19 @@ fn parse_sweep_address(text: &str, network: Network) -> Result<Address, String> 
     let address: Address<NetworkUnchecked> =
         text.trim().parse().map_err(|_| "sweep_address is not a Bitcoin address; check it for a typo")?;
     address.require_network(network).map_err(|_| format!("sweep_address is not an address on {network}"))
+}
+
+fn check_limits(limits: &Limits) -> Result<(), &'static str> {
+    if limits.max_fee_percent > 100 {
+        return Err("limits.max_fee_percent is over 100");
+    }
+    if limits.min_counterparty_delay <= PENALTY_BLOCKS {
+        return Err("limits.min_counterparty_delay must be over the 3 blocks that a penalty may take");
+    }
+    if limits.max_past_htlcs.max(limits.max_dust_sat).max(limits.max_unfunded_channels) > i64::MAX as u64 {
+        return Err("a limit is over 2^63 - 1, the largest whole number in TOML");
+    }
+    Ok(())
 }
 
 fn check_replica(replica: &ReplicaEntry, earlier: &[ReplicaEntry]) -> Result<(), String> {

@@ -13,7 +13,10 @@ use tokio::{
     time::sleep,
 };
 
-use crate::{Credentials, Deframer, Identity, Link, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, Member};
+use crate::{
+    Credentials, Deframer, Identity, Link, MAX_FRAME_BYTES, MAX_OBSERVERS, MAX_REQUEST_BYTES, Member, Pace,
+    Purpose,
+};
 
 /// Both ends ping several times a second, so this much silence means that packets vanish.
 pub const SILENCE_LIMIT: Duration = Duration::from_secs(2);
@@ -41,6 +44,8 @@ pub enum LinkError {
     Silent,
     #[error("the connection was closed")]
     Closed,
+    #[error("{MAX_OBSERVERS} operator commands are connected, which is the limit")]
+    Full,
     #[error(transparent)]
     Io(io::Error),
 }
@@ -52,15 +57,16 @@ impl From<io::Error> for LinkError {
 }
 
 impl LinkError {
-    /// Whether someone must change a file for this to go away, as opposed to waiting.
+    /// Whether someone must act for this to go away, as opposed to waiting.
     pub fn is_refusal(&self) -> bool {
-        matches!(self, Self::Tls(_) | Self::Config(_))
+        matches!(self, Self::Tls(_) | Self::Config(_) | Self::Full)
     }
 }
 
 /// Dropping it closes its [`Link`].
 pub struct Connection {
     peer: Identity,
+    purpose: Purpose,
     certificate: CertificateDer<'static>,
     credentials: Credentials,
     socket: OwnedReadHalf,
@@ -72,25 +78,26 @@ impl Connection {
         socket: TcpStream,
         tls: rustls::Connection,
         credentials: Credentials,
+        purpose: Purpose,
     ) -> Result<Self, LinkError> {
         if tls.alpn_protocol().is_none() {
             return Err(rustls::Error::NoApplicationProtocol.into());
         }
-        let certificate = tls.peer_certificates().and_then(<[_]>::first).cloned();
-        let certificate = certificate.ok_or(rustls::Error::NoCertificatesPresented)?;
-        let peer = Identity::of(&certificate).ok().filter(|peer| peer.cluster == credentials.cluster());
-        let peer =
-            peer.ok_or_else(|| rustls::Error::General("the peer is not of this cluster".to_owned()))?;
+        let (peer, certificate) = credentials.peer_of(&tls)?;
         #[cfg(target_os = "linux")]
         if let Err(error) = socket2::SockRef::from(&socket).set_tcp_notsent_lowat(KERNEL_UNSENT_BYTES) {
             tracing::debug!(%error, "small messages may wait behind more bulk data than usual");
         }
         let (socket, writer) = socket.into_split();
-        Ok(Self { peer, certificate, credentials, socket, link: Link::new(writer, tls) })
+        Ok(Self { peer, purpose, certificate, credentials, socket, link: Link::new(writer, tls, purpose) })
     }
 
     pub fn peer(&self) -> Member {
         self.peer.member
+    }
+
+    pub fn purpose(&self) -> Purpose {
+        self.purpose
     }
 
     pub fn link(&self) -> Link {
@@ -98,12 +105,17 @@ impl Connection {
     }
 
     /// Reads until the connection ends. After each read, `on_frames` must take every whole frame.
-    pub async fn run(mut self, on_frames: impl FnMut(&mut Deframer)) -> LinkError {
+    pub async fn run(self, on_frames: impl FnMut(&mut Deframer)) -> LinkError {
+        self.run_paced(None, on_frames).await
+    }
+
+    /// The same, taking turns with the other connections of `pace`.
+    pub async fn run_paced(mut self, pace: Option<&Pace>, on_frames: impl FnMut(&mut Deframer)) -> LinkError {
         let limit = if let Member::Replica(_) = self.peer() { MAX_FRAME_BYTES } else { MAX_REQUEST_BYTES };
         let heard = AtomicBool::new(false);
         tokio::select! {
             biased;
-            Err(error) = read(&mut self.socket, &self.link, limit, &heard, on_frames) => error,
+            Err(error) = read(&mut self.socket, &self.link, limit, &heard, pace, on_frames) => error,
             error = self.link.write_what_senders_leave() => error.into(),
             () = silence(&heard) => LinkError::Silent,
             error = distrust(&self.credentials, &self.certificate) => error.into(),
@@ -122,13 +134,20 @@ async fn read(
     link: &Link,
     limit: usize,
     heard: &AtomicBool,
+    pace: Option<&Pace>,
     mut on_frames: impl FnMut(&mut Deframer),
 ) -> Result<std::convert::Infallible, LinkError> {
     let (mut cipher, mut frames) = (Vec::with_capacity(READ_BYTES), Deframer::new(limit));
     loop {
         // The first pass takes what arrived along with the handshake.
-        decrypt(&mut link.tls().lock(), &cipher, &mut frames)?;
-        on_frames(&mut frames);
+        let mut take = || {
+            let decrypted = decrypt(&mut link.tls().lock(), &cipher, &mut frames);
+            decrypted.map(|()| on_frames(&mut frames))
+        };
+        match pace {
+            Some(pace) => pace.in_turn(take).await?,
+            None => take()?,
+        }
         if cipher.len() == cipher.capacity() {
             tokio::task::yield_now().await;
         }

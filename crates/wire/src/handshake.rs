@@ -6,39 +6,56 @@ use rustls::pki_types::ServerName;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
-    sync::Semaphore,
+    sync::OwnedSemaphorePermit,
     task::JoinSet,
     time::{sleep, timeout},
 };
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::TlsConnector;
 use tracing::{debug, info, warn};
 
-use crate::{Connection, Credentials, HostPort, LinkError, Member, SILENCE_LIMIT};
+use crate::{
+    ALPN, Connection, Credentials, HostPort, LinkError, Member, Newcomer, Purpose, SILENCE_LIMIT, Settings,
+    listen, seats::Seats,
+};
 
 const REDIAL_AFTER: Duration = Duration::from_millis(15);
 /// A refused certificate is not mended in milliseconds, and each try costs both sides a handshake.
 const REDIAL_AFTER_REFUSAL: Duration = Duration::from_millis(500);
 /// When the kernel would send its second SYN. Fresh attempts have replaced this one by then.
 const CONNECT_LIMIT: Duration = Duration::from_secs(1);
-/// Callers that have not yet shown a certificate. More wait in the kernel's backlog.
+/// Callers that have not yet shown a certificate.
 const MAX_HANDSHAKES: usize = 256;
-/// Four peers, a node or two and some operators need far fewer.
-const MAX_CONNECTIONS: usize = 128;
+/// A caller's first byte, if it is the node's writer. Any other sends 0.
+const TO_WRITE: u8 = 1;
 /// A TLS 1.3 client finishes before the server has judged its certificate, so the server says so.
 const ADMITTED: u8 = 1;
+const FULL: u8 = 2;
 
 /// Connects to one replica, and makes sure that it is that replica.
 pub struct Dialer {
     credentials: Credentials,
     replica: u8,
     address: HostPort,
+    to_write: bool,
+    settings: Settings,
     pause: Duration,
     last_failure: Option<String>,
 }
 
 impl Dialer {
     pub fn new(credentials: Credentials, replica: u8, address: HostPort) -> Self {
-        Self { credentials, replica, address, pause: Duration::ZERO, last_failure: None }
+        let (settings, pause) = Default::default();
+        Self { credentials, replica, address, to_write: false, settings, pause, last_failure: None }
+    }
+
+    /// Whether to ask for a writer's seat, which no number of observers can take.
+    pub fn to_write(self, to_write: bool) -> Self {
+        Self { to_write, ..self }
+    }
+
+    /// What the replica named in the last handshake.
+    pub fn settings(&self) -> &Settings {
+        &self.settings
     }
 
     /// Tries once. Meant to be called in a loop: it paces itself, and logs only when the outcome changes.
@@ -61,7 +78,7 @@ impl Dialer {
         result
     }
 
-    async fn connect(&self) -> Result<Connection, LinkError> {
+    async fn connect(&mut self) -> Result<Connection, LinkError> {
         let socket = connect_tcp(&self.address).await.map_err(LinkError::Unreachable)?;
         socket.set_nodelay(true)?;
         let name = self.credentials.cluster().dns_name(Member::Replica(self.replica));
@@ -69,10 +86,19 @@ impl Dialer {
         let connector = TlsConnector::from(Arc::new(self.credentials.client_config().await?));
         let handshake = async {
             let mut stream = connector.connect(name, socket).await?;
-            stream.read_u8().await.map(|_| stream.into_inner())
+            stream.write_u8(if self.to_write { TO_WRITE } else { 0 }).await?;
+            stream.flush().await?;
+            if stream.read_u8().await? != ADMITTED {
+                return Err(LinkError::Full);
+            }
+            let mut settings = vec![0; stream.read_u16_le().await?.into()];
+            stream.read_exact(&mut settings).await?;
+            Ok((stream.into_inner(), borsh::from_slice(&settings)?))
         };
-        let (socket, tls) = timeout(SILENCE_LIMIT, handshake).await.map_err(|_| LinkError::Silent)??;
-        Connection::new(socket, tls.into(), self.credentials.clone())
+        let ((socket, tls), settings) =
+            timeout(SILENCE_LIMIT, handshake).await.map_err(|_| LinkError::Silent)??;
+        self.settings = settings;
+        Connection::new(socket, tls.into(), self.credentials.clone(), Purpose::Peer(self.replica))
     }
 }
 
@@ -92,53 +118,61 @@ async fn connect_tcp(address: &HostPort) -> io::Result<TcpStream> {
     timeout(CONNECT_LIMIT, first_to_finish).await.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()))
 }
 
-/// Runs `serve` in a task of its own for each caller that shows a certificate of this cluster.
-/// Never returns, and ends those tasks when dropped.
+/// Runs `serve` in a task of its own for each caller that shows a certificate of this cluster, and tells each
+/// the replica's `settings`. Never returns, and ends those tasks when dropped.
 pub async fn accept<F>(
     listener: TcpListener,
     credentials: Credentials,
+    settings: Settings,
     serve: impl FnOnce(Connection) -> F + Clone + Send + 'static,
 ) where
     F: Future<Output = ()> + Send,
 {
-    let [handshakes, connections] =
-        [MAX_HANDSHAKES, MAX_CONNECTIONS].map(|limit| Arc::new(Semaphore::new(limit)));
-    let mut tasks = JoinSet::new();
-    while let Ok(handshaking) = handshakes.clone().acquire_owned().await {
-        while tasks.try_join_next().is_some() {}
-        let (socket, from) = match listener.accept().await {
-            Ok(accepted) => accepted,
-            Err(error) => {
-                warn!(%error, "cannot accept a connection");
-                sleep(REDIAL_AFTER).await;
-                continue;
-            }
-        };
-        let (credentials, connections, serve) = (credentials.clone(), connections.clone(), serve.clone());
-        tasks.spawn(async move {
-            let admitted = timeout(SILENCE_LIMIT, admit(socket, credentials)).await;
-            drop(handshaking);
+    let door = Arc::new(Door { credentials, settings, seats: Seats::new() });
+    listen(listener, MAX_HANDSHAKES, move |socket, from, newcomer| {
+        let (door, serve) = (door.clone(), serve.clone());
+        async move {
+            let admitted = timeout(SILENCE_LIMIT, door.admit(socket, newcomer)).await;
             match admitted.unwrap_or(Err(LinkError::Silent)) {
-                // Replicas pass whatever the count, so that clients cannot crowd out a freeze.
-                Ok(connection) => match (connection.peer(), connections.try_acquire()) {
-                    (Member::Replica(_), _held) | (_, _held @ Ok(_)) => serve(connection).await,
-                    (peer, Err(_)) => {
-                        warn!(%from, %peer, "refused a caller: {MAX_CONNECTIONS} are connected")
-                    }
-                },
+                Ok((connection, _seat)) => serve(connection).await,
                 Err(cause) if cause.is_refusal() => warn!(%from, %cause, "refused a caller"),
                 Err(cause) => debug!(%from, %cause, "a caller left during the handshake"),
             }
-        });
-    }
+        }
+    })
+    .await;
 }
 
-async fn admit(socket: TcpStream, credentials: Credentials) -> Result<Connection, LinkError> {
-    socket.set_nodelay(true)?;
-    let acceptor = TlsAcceptor::from(Arc::new(credentials.server_config().await?));
-    let mut stream = acceptor.accept(socket).await?;
-    stream.write_u8(ADMITTED).await?;
-    stream.flush().await?;
-    let (socket, tls) = stream.into_inner();
-    Connection::new(socket, tls.into(), credentials)
+struct Door {
+    credentials: Credentials,
+    settings: Settings,
+    seats: Seats,
+}
+
+impl Door {
+    async fn admit(
+        &self,
+        socket: TcpStream,
+        newcomer: Newcomer,
+    ) -> Result<(Connection, Option<OwnedSemaphorePermit>), LinkError> {
+        let mut stream = self.credentials.accept_tls(socket, ALPN, &newcomer).await?;
+        let (peer, _) = self.credentials.peer_of(stream.get_ref().1)?;
+        let purpose = Purpose::of(peer.member, stream.read_u8().await? == TO_WRITE);
+        let seat = match (purpose == Purpose::Observer).then(|| self.seats.seat_observer()) {
+            Some(None) => {
+                stream.write_u8(FULL).await?;
+                stream.shutdown().await?;
+                return Err(LinkError::Full);
+            }
+            seat => seat.flatten(),
+        };
+        let settings = borsh::to_vec(&self.settings)?;
+        let length = u16::try_from(settings.len()).map_err(io::Error::other)?;
+        stream.write_all(&[&[ADMITTED][..], &length.to_le_bytes(), &settings].concat()).await?;
+        stream.flush().await?;
+        let (socket, tls) = stream.into_inner();
+        let connection = Connection::new(socket, tls.into(), self.credentials.clone(), purpose)?;
+        self.seats.seat(purpose, connection.link());
+        Ok((connection, seat))
+    }
 }

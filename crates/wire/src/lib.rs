@@ -15,7 +15,11 @@ mod frame;
 mod handshake;
 mod identity;
 mod link;
+mod lobby;
 mod outbox;
+mod pace;
+mod seats;
+mod settings;
 mod tls;
 
 pub use authority::{RotationStep, renew_certificates, rotate_authority};
@@ -27,4 +31,8 @@ pub use frame::{Deframer, FrameError, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, encode
 pub use handshake::{Dialer, accept};
 pub use identity::{ClusterId, IDENTITY_FILE, Identity, Member, TRUSTED_FILE};
 pub use link::{Dropped, Link};
+pub use lobby::{Newcomer, listen};
+pub use pace::Pace;
+pub use seats::{MAX_OBSERVERS, Purpose};
+pub use settings::Settings;
 pub use tls::{ALPN, Credentials};

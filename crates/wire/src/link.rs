@@ -14,7 +14,7 @@ use borsh::BorshSerialize;
 use parking_lot::Mutex;
 use tokio::{net::tcp::OwnedWriteHalf, sync::Notify};
 
-use crate::{FrameError, MAX_FRAME_BYTES, encode_frame, outbox::Outbox};
+use crate::{FrameError, MAX_FRAME_BYTES, Purpose, encode_frame, outbox::Outbox};
 
 /// Encrypted at a time, which bounds how long the reader waits for the TLS state.
 const PIECE_BYTES: usize = 64 << 10;
@@ -62,9 +62,10 @@ struct Sending {
 }
 
 impl Link {
-    pub(crate) fn new(socket: OwnedWriteHalf, mut tls: rustls::Connection) -> Self {
+    pub(crate) fn new(socket: OwnedWriteHalf, mut tls: rustls::Connection, purpose: Purpose) -> Self {
         tls.set_buffer_limit(None);
-        let (tls, queue, sending) = (Mutex::new(tls), Mutex::default(), Mutex::default());
+        let queue = Queue { outbox: Outbox::new(purpose), ..Queue::default() };
+        let (tls, queue, sending) = (Mutex::new(tls), Mutex::new(queue), Mutex::default());
         Self(Arc::new(Shared { socket, tls, queue, sending, handed_over: Notify::new() }))
     }
 
@@ -109,6 +110,10 @@ impl Link {
     /// Whether both are handles to one connection.
     pub fn is_same(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.0, &other.0)
+    }
+
+    pub(crate) fn is_closed(&self) -> bool {
+        self.0.queue.lock().closed
     }
 
     pub(crate) fn tls(&self) -> &Mutex<rustls::Connection> {

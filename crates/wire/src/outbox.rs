@@ -2,29 +2,39 @@
 
 use std::collections::VecDeque;
 
+use crate::Purpose;
+
 /// Longer frames wait in a lane of their own, so that a small one is never behind more than one of them.
 const BULK_FRAME_BYTES: usize = 16 << 10;
 /// About 400 ms of updates at 30,000 a second. A peer further behind does better to copy state.
 const SMALL_LANE_BYTES: usize = 8 << 20;
 const BULK_LANE_BYTES: usize = 2 * crate::MAX_FRAME_BYTES;
+/// For each lane of an observer, since there may be hundreds that never read.
+const OBSERVER_LANE_BYTES: usize = 512 << 10;
 
 #[derive(Default)]
 pub(crate) struct Outbox {
     small: Vec<u8>,
     bulk: VecDeque<Vec<u8>>,
     bulk_bytes: usize,
+    is_observer: bool,
 }
 
 impl Outbox {
+    pub fn new(purpose: Purpose) -> Self {
+        Self { is_observer: purpose == Purpose::Observer, ..Self::default() }
+    }
+
     /// Says whether the frame's lane had room for it.
     pub fn push(&mut self, frame: &[u8]) -> bool {
+        let room = |usual| if self.is_observer { OBSERVER_LANE_BYTES } else { usual };
         if frame.len() < BULK_FRAME_BYTES {
-            if self.small.len() + frame.len() > SMALL_LANE_BYTES {
+            if self.small.len() + frame.len() > room(SMALL_LANE_BYTES) {
                 return false;
             }
             self.small.extend_from_slice(frame);
         } else {
-            if self.bulk_bytes + frame.len() > BULK_LANE_BYTES {
+            if !self.bulk.is_empty() && self.bulk_bytes + frame.len() > room(BULK_LANE_BYTES) {
                 return false;
             }
             self.bulk_bytes += frame.len();
@@ -72,5 +82,13 @@ mod tests {
         let mut fill = |frame: &[u8]| (0..).take_while(|_| outbox.push(frame)).count() * frame.len();
         assert_eq!(fill(&[0; BULK_FRAME_BYTES]), BULK_LANE_BYTES);
         assert_eq!(fill(&[0; 1024]), SMALL_LANE_BYTES);
+    }
+
+    #[test]
+    fn an_observer_has_little_room_but_gets_a_frame_of_any_size() {
+        let mut outbox = Outbox::new(Purpose::Observer);
+        let mut fill = |frame: &[u8]| (0..).take_while(|_| outbox.push(frame)).count() * frame.len();
+        assert_eq!(fill(&vec![0; 2 * OBSERVER_LANE_BYTES]), 2 * OBSERVER_LANE_BYTES);
+        assert_eq!(fill(&[0; 1024]), OBSERVER_LANE_BYTES);
     }
 }

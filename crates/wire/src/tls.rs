@@ -6,17 +6,19 @@ use std::{
 };
 
 use rustls::{
-    ClientConfig, RootCertStore, ServerConfig,
+    ClientConfig, CommonState, RootCertStore, ServerConfig,
     client::Resumption,
     crypto::{CryptoProvider, aws_lc_rs},
     pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem::PemObject},
-    server::{WebPkiClientVerifier, danger::ClientCertVerifier},
+    server::{Acceptor, WebPkiClientVerifier, danger::ClientCertVerifier},
     sign::{CertifiedKey, SingleCertAndKey},
     version::TLS13,
 };
+use tokio::net::TcpStream;
+use tokio_rustls::{LazyConfigAcceptor, server::TlsStream};
 
 use crate::{
-    ClusterId, IDENTITY_FILE, Identity, TRUSTED_FILE,
+    ClusterId, IDENTITY_FILE, Identity, LinkError, Newcomer, TRUSTED_FILE,
     files::{ConfigError, InFile},
 };
 
@@ -48,6 +50,31 @@ impl Credentials {
     /// Admits only holders of a certificate from a trusted authority.
     pub async fn server_config(&self) -> Result<ServerConfig, ConfigError> {
         self.read(server_config).await
+    }
+
+    /// Answers a caller's handshake. Until its first message is whole, it costs no file read and no signature.
+    pub async fn accept_tls(
+        &self,
+        socket: TcpStream,
+        alpn: &[u8],
+        newcomer: &Newcomer,
+    ) -> Result<TlsStream<TcpStream>, LinkError> {
+        socket.set_nodelay(true)?;
+        let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
+        newcomer.has_spoken();
+        let mut config = self.server_config().await?;
+        config.alpn_protocols = vec![alpn.to_vec()];
+        Ok(hello.into_stream(Arc::new(config)).await?)
+    }
+
+    /// Who is at the other end of a finished handshake, and the certificate that says so.
+    pub fn peer_of(&self, tls: &CommonState) -> Result<(Identity, CertificateDer<'static>), rustls::Error> {
+        let certificate = tls.peer_certificates().and_then(<[_]>::first).cloned();
+        let certificate = certificate.ok_or(rustls::Error::NoCertificatesPresented)?;
+        let peer = Identity::of(&certificate).ok().filter(|peer| peer.cluster == self.cluster);
+        let peer =
+            peer.ok_or_else(|| rustls::Error::General("the peer is not of this cluster".to_owned()))?;
+        Ok((peer, certificate))
     }
 
     /// Why a certificate that once passed would be refused now. A file that cannot be read is no reason.

@@ -18,16 +18,21 @@ fn provisioned() -> TempDir {
 async fn echo_server(bundle: &Path) -> HostPort {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().into();
-    tokio::spawn(accept(listener, Credentials::load(bundle).unwrap(), async |connection: Connection| {
-        let link = connection.link();
-        let echo = |frames: &mut Deframer| {
-            while let Some((id, body)) = frames.next_frame::<String>() {
-                link.queue(id, &body.unwrap_or_else(|error| error.to_string())).unwrap();
-            }
-            link.flush();
-        };
-        connection.run(echo).await;
-    }));
+    tokio::spawn(accept(
+        listener,
+        Credentials::load(bundle).unwrap(),
+        Settings::default(),
+        async |connection: Connection| {
+            let link = connection.link();
+            let echo = |frames: &mut Deframer| {
+                while let Some((id, body)) = frames.next_frame::<String>() {
+                    link.queue(id, &body.unwrap_or_else(|error| error.to_string())).unwrap();
+                }
+                link.flush();
+            };
+            connection.run(echo).await;
+        },
+    ));
     address
 }
 
@@ -97,7 +102,9 @@ async fn a_silent_connection_is_dropped() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().into();
     let credentials = Credentials::load(&dir.path().join("replica0")).unwrap();
-    tokio::spawn(accept(listener, credentials, async |_held: Connection| std::future::pending().await));
+    tokio::spawn(accept(listener, credentials, Settings::default(), async |_held: Connection| {
+        std::future::pending().await
+    }));
     let connection = dial(&dir.path().join("node"), 0, &address).await.unwrap();
     assert!(matches!(connection.run(|_| {}).await, LinkError::Silent));
 }

@@ -128,7 +128,7 @@ fn admit(core: &mut Core, reply: ReplyTo, id: ChannelId, epoch: Epoch) -> Option
 fn hold(
     core: &mut Core,
     record: &Channel,
-    Proposal { update, stamp, .. }: &Proposal,
+    Proposal { update, stamp, terms, .. }: &Proposal,
     digest: Digest,
 ) -> Result<(Arc<ChannelState>, bool), Box<Answer>> {
     match update.seq.cmp(&record.saved_count()) {
@@ -153,6 +153,10 @@ fn hold(
             _ => {
                 let state =
                     next_state(record, update, digest).map_err(|why| Answer::Refused(Refusal::from(why)))?;
+                if let Some(terms) = terms {
+                    let admitted = terms.admit(record.saved.as_deref(), &update.step, &state);
+                    admitted.map_err(|why| Answer::Refused(why.into()))?;
+                }
                 core.commit_with(
                     Change::Accept { update: update.clone(), stamp: *stamp },
                     Some(state.clone()),

@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use signer::Signer;
 
 use super::{
-    census::Census, change_log::ChangeLog, fetcher::Want, height::Height, trusted::Trusted,
+    advice::Adviser, census::Census, change_log::ChangeLog, fetcher::Want, height::Height, trusted::Trusted,
     unsettled::Unsettled,
 };
 use crate::{
@@ -33,6 +33,7 @@ pub(super) struct Core {
     pub trusted: Trusted,
     pub liveness: Liveness,
     pub census: Census,
+    pub adviser: Adviser,
     pub changes: ChangeLog,
     pub unsettled: Unsettled,
     /// Channels whose seal has changed, and whether each was frozen before.
@@ -58,6 +59,7 @@ impl Core {
             census: image.channels.values().map(Arc::as_ref).collect(),
             unsettled: image.channels.values().map(Arc::as_ref).collect(),
             image,
+            adviser: Adviser::default(),
             effects: Effects::default(),
             trusted: Trusted::all(),
             liveness: Liveness::new(now),
@@ -107,6 +109,7 @@ impl Core {
         if let (Some(before), Some(after)) = (before, &write.channel) {
             self.census.replace(&before, after);
             self.unsettled.note(after);
+            self.adviser.note(after);
             if before.seal.as_ref().map(Arc::as_ptr) != after.seal.as_ref().map(Arc::as_ptr) || after.pruned {
                 self.seal_changes.push((after.id, before.frozen().is_some()));
             }

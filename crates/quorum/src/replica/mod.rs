@@ -1,6 +1,7 @@
 //! One replica, with a file for each of its roles.
 
 mod acceptor;
+mod advice;
 mod catch_up;
 mod census;
 mod change_log;
@@ -22,7 +23,7 @@ mod voter;
 
 use std::{mem, sync::Arc};
 
-use channel::{ChannelId, Preimage};
+use channel::{ChannelId, Flag, Limits, Preimage};
 use signer::Signer;
 
 pub use self::source::SCAN_CHANNELS;
@@ -38,7 +39,8 @@ use self::{
 };
 use crate::{
     Action, Address, Answer, Body, ChainStatus, Change, Condition, DiskStatus, Effects, Event, Fact, Gaps,
-    Image, Intent, Message, Meta, Notice, Outcome, Refusal, Request, Status, Time, Trust, Vector,
+    Image, Intent, Message, Meta, Notice, Outcome, Refusal, Request, SettingsReport, Status, Time, Trust,
+    Vector,
     job::{Finding, ReplyTo},
     replicas,
 };
@@ -55,6 +57,7 @@ pub struct Replica {
     checked_facts: facts::Checked,
     events: EventLog,
     chain: ChainStatus,
+    settings: SettingsReport,
 }
 
 impl Replica {
@@ -81,6 +84,7 @@ impl Replica {
             checked_facts: facts::Checked::default(),
             events: EventLog::new(core.run),
             chain: ChainStatus::default(),
+            settings: SettingsReport::default(),
             core,
         };
         if !proven {
@@ -210,6 +214,28 @@ impl Replica {
         self.mender.take_up(&mut self.core, gaps);
     }
 
+    /// The limits that this replica names to the writer.
+    pub fn set_limits(&mut self, limits: Limits) {
+        self.core.adviser.limits = limits;
+        self.core.image.channels.values().for_each(|record| self.core.adviser.note(record));
+    }
+
+    /// The chain shows another output than the one that the channel names. Once three replicas have said so,
+    /// its new updates are refused.
+    pub fn flag_misfunded(&mut self, id: ChannelId) {
+        self.core.adviser.flag(&self.core.record(id), Flag::Misfunded);
+    }
+
+    /// How many channels that a counterparty funds were looked for on the chain, and not found.
+    pub fn set_unfunded(&mut self, channels: u64) {
+        self.core.adviser.unfunded_channels = channels;
+    }
+
+    /// `signer` differs from the last only in where it pays, and must be the one that runs the jobs.
+    pub fn set_settings(&mut self, signer: Arc<Signer>, settings: SettingsReport) {
+        (self.core.signer, self.settings) = (signer, settings);
+    }
+
     /// What this replica holds now, some of which may not be flushed yet.
     pub fn image(&self) -> &Image {
         &self.core.image
@@ -221,6 +247,8 @@ impl Replica {
 
     pub fn status(&self, now: Time) -> Status {
         let (core, census) = (&self.core, &self.core.census);
+        let mut chain = self.chain.clone();
+        chain.alarms.extend_from_slice(&self.settings.differences);
         Status {
             replica: core.index,
             trust: self.rejoin.as_ref().map_or(Trust::Trusted, |rejoin| rejoin.report(core)),
@@ -233,7 +261,8 @@ impl Replica {
             updates_saved: census.updates_saved,
             lag_ms: self.catch_up.current_as_of().map(|at| now.saturating_sub(at).as_millis() as u64),
             live_peers: self.live_peers(now),
-            chain: self.chain.clone(),
+            chain,
+            settings: self.settings.clone(),
             disk: core.disk.clone(),
         }
     }
@@ -381,6 +410,8 @@ impl Replica {
         let holds_back = self.rejoin.as_ref().is_some_and(|rejoin| rejoin.has_head_start(self.core.now));
         let serving = self.core.trusted.anything() && !holds_back && !self.core.disk.is_hung;
         let (has_room, height) = (!self.core.disk.is_full, self.core.height.highest);
-        self.core.answer_now(reply, Answer::Pong { serving, has_room, height, events: self.events.end() });
+        let advice = matches!(reply.to, Address::Client(_)).then(|| self.core.adviser.next_advice().into());
+        self.core
+            .answer_now(reply, Answer::Pong { serving, has_room, height, events: self.events.end(), advice });
     }
 }

@@ -39,6 +39,10 @@ impl Order {
 
     /// What to seal for, given the state that would be frozen. With `None` the client has been answered.
     pub fn intent(&self, core: &mut Core, state: Option<&ChannelState>) -> Option<Intent> {
+        if self.closing.is_some() && !core.signer.is_sweep_agreed() {
+            self.refuse(core, Refusal::NoMajority);
+            return None;
+        }
         let terms = state.zip(self.closing.as_ref());
         if let Some(why) = terms.and_then(|(state, closing)| core.signer.check_closing(state, closing).err())
         {

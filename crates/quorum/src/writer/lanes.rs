@@ -6,12 +6,13 @@
 
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
-use channel::{ChannelId, Step, Update};
+use channel::{ChannelId, Step, Terms, Update};
 use rustc_hash::FxHashMap;
 use signer::Receipt;
 
 use super::{
     Error, GIVE_UP, Reply, Saved, Ticket,
+    admission::Admission,
     call::{Call, Ending},
     duties::Roster,
     link::Link,
@@ -44,6 +45,8 @@ struct Queued {
     since: Time,
     /// It has gone out, so it may be saved whatever happens next.
     sent: bool,
+    /// Fixed when it first goes out, or a later attempt could refuse what an earlier one has stored.
+    terms: Option<Terms>,
 }
 
 enum Task {
@@ -66,6 +69,7 @@ struct Lane {
 
 #[derive(Default)]
 pub(super) struct Lanes {
+    pub admission: Admission,
     epoch: Option<Epoch>,
     attempts: u64,
     lanes: FxHashMap<ChannelId, Lane>,
@@ -119,6 +123,7 @@ impl Lanes {
             step,
             since: link.now,
             sent: false,
+            terms: None,
         });
         self.drive(link, channel);
         Ok(())
@@ -270,11 +275,12 @@ impl Lanes {
         epoch: Epoch,
         update: Arc<Update>,
         receipt: Option<Receipt>,
+        terms: Option<Terms>,
         for_caller: bool,
     ) {
         self.attempts += 1;
         let (channel, stamp) = (update.channel, Stamp { epoch, attempt: self.attempts });
-        let save = Box::new(Save::new(link, Proposal { update, stamp, receipt }, for_caller));
+        let save = Box::new(Save::new(link, Proposal { update, stamp, receipt, terms }, for_caller));
         self.begin_task(link, channel, Task::Save { save, for_caller });
     }
 
@@ -305,7 +311,9 @@ impl Lanes {
                 (None, Some(first), Some(epoch)) if self.tips.knows(channel) => {
                     first.sent = true;
                     let (update, receipt) = self.tips.place(channel, first.step.clone());
-                    self.begin_save(link, epoch, update, receipt, true);
+                    let terms = *first.terms.get_or_insert_with(|| self.admission.terms(channel));
+                    let terms = (!self.tips.is_saved(&update)).then_some(terms);
+                    self.begin_save(link, epoch, update, receipt, terms, true);
                 }
                 (None, Some(_), Some(epoch)) => self.begin_read(link, epoch, channel),
                 (Some((id, Task::Read(call))), _, Some(epoch)) => match call.ending(link) {
@@ -343,7 +351,14 @@ impl Lanes {
             tips.max_by_key(|(saved, tail)| (saved.as_ref().map(|at| at.seq), tail.as_ref().map(|t| t.0)));
         match highest {
             Some((saved, Some((_, update)))) => {
-                self.begin_save(link, epoch, update.clone(), saved.as_ref().map(|at| at.receipt), false);
+                self.begin_save(
+                    link,
+                    epoch,
+                    update.clone(),
+                    saved.as_ref().map(|at| at.receipt),
+                    None,
+                    false,
+                );
             }
             // The channel stays cold, so a tail that this majority lacked can still be found and saved.
             Some((saved, None)) if self.lanes[&channel].queue.is_empty() => {

@@ -1,5 +1,6 @@
 //! The client's side of the protocol: a node's writer, or an operator's read-and-close subset of it.
 
+mod admission;
 mod api;
 mod call;
 mod distances;
@@ -91,12 +92,13 @@ impl Writer {
             self.takeover.superseded(link, promised, announced);
         }
         match answer {
-            Answer::Pong { serving, has_room, events, .. } => {
+            Answer::Pong { serving, has_room, events, advice, .. } => {
                 if has_room {
                     link.full.remove(from)
                 } else {
                     link.full.insert(from)
                 }
+                advice.into_iter().for_each(|advice| self.lanes.admission.hear(from, events.run, *advice));
                 link.liveness.set_serving(from, serving);
                 link.distances.hear_pong(from, id, now);
                 if serving {

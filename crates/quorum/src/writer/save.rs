@@ -60,8 +60,10 @@ impl Save {
                     self.signatures = Some(signatures);
                 }
             }
-            // Validity is the same everywhere, so one replica's word is enough.
-            Answer::Refused(refusal @ Refusal::Invalid(_)) => self.invalid = Some(refusal),
+            // Validity and the terms are the same everywhere, so one replica's word is enough.
+            Answer::Refused(refusal @ (Refusal::Invalid(_) | Refusal::OverLimit(_))) => {
+                self.invalid = Some(refusal)
+            }
             answer => {
                 if !self.call.hear(link, from, vector, answer) {
                     self.duties().for_each(|duty| roster.declined(duty, from, link.now));

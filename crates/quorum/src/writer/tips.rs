@@ -66,6 +66,12 @@ impl Tips {
         (Arc::new(update), self.take_receipt(channel))
     }
 
+    /// Whether [`Tips::place`] found it to be a repeat.
+    pub fn is_saved(&self, update: &Update) -> bool {
+        let position = self.tips.get(&update.channel).and_then(|tip| tip.position.as_ref());
+        position.is_some_and(|saved| saved.seq == update.seq)
+    }
+
     pub fn take_receipt(&mut self, channel: ChannelId) -> Option<Receipt> {
         let tip = self.tips.get_mut(&channel)?;
         tip.untold = false;

@@ -61,7 +61,14 @@ pub fn run(Args { action: Action::Withdraw(args) }: Args) -> anyhow::Result<()> 
     let reserve = || {
         let height = node.tip().context("cannot ask the Bitcoin node")?.height;
         let statuses: Vec<_> = runtime.block_on(operator.status()).into_iter().flatten().collect();
-        anyhow::Ok(Withdrawal::reserve(&statuses, height)?)
+        let reserve = Withdrawal::reserve(&statuses, height)?;
+        let ours = address.to_string();
+        let agreeing = statuses.iter().filter(|status| status.settings.sweep_address.as_ref() == Some(&ours));
+        ensure!(
+            agreeing.count() >= quorum::MAJORITY,
+            "these bundles' sweep_address, {address}, is not the one that a majority of the replicas name"
+        );
+        anyhow::Ok(reserve)
     };
     // A refusal should not have to wait for the scan.
     reserve().context(NOTHING_SENT)?;

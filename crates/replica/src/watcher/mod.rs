@@ -15,7 +15,6 @@ use std::{
 
 use claims::{Command, Effects, Engine};
 use quorum::{Channel, Event};
-use signer::Signer;
 use store::HistoryReader;
 use tokio::{
     runtime::{self, Runtime},
@@ -40,7 +39,7 @@ pub(crate) struct Watcher {
 
 /// What tasks run against.
 struct Tools {
-    signer: Arc<Signer>,
+    replica: Handle,
     history: HistoryReader,
     node: RpcNode,
     inbox: Arc<Inbox>,
@@ -52,7 +51,7 @@ impl Watcher {
         config: &ReplicaConfig,
         replica: Handle,
         inbox: Arc<Inbox>,
-        (signer, history): (Arc<Signer>, HistoryReader),
+        history: HistoryReader,
         records: Vec<Arc<Channel>>,
     ) -> Result<Self, Error> {
         let urgent = runtime::Builder::new_multi_thread()
@@ -67,8 +66,8 @@ impl Watcher {
             .build()?;
         let (running, stopped) = watch::channel(());
         let node = RpcNode::new(&config.chain, config.cluster.network, urgent.handle().clone(), stopped)?;
-        let mut engine = Engine::new(config.index, &signer, Duration::ZERO);
-        let tools = Arc::new(Tools { signer, history, node, inbox: inbox.clone() });
+        let mut engine = Engine::new(config.index, &replica.signer(), Duration::ZERO);
+        let tools = Arc::new(Tools { replica: replica.clone(), history, node, inbox: inbox.clone() });
         let thread = thread::Builder::new().name("watcher".to_owned()).spawn(move || {
             records.into_iter().for_each(|record| engine.changed(record));
             watch(engine, &replica, [&urgent, &routine], &tools);
@@ -105,7 +104,7 @@ fn watch(mut engine: Engine, replica: &Handle, [urgent, routine]: [&Runtime; 2],
             let tools = tools.clone();
             let pool = if task.is_urgent() { urgent } else { routine };
             pool.spawn_blocking(move || {
-                let report = task.run(&tools.signer, &tools.history, &tools.node);
+                let report = task.run(&tools.replica.signer(), &tools.history, &tools.node);
                 tools.inbox.post(|mail| mail.reports.push(report));
             });
         }

@@ -71,7 +71,7 @@ impl Signer {
     /// Takes the coins out of the fee wallet. All but the fee goes to the sweep address.
     pub fn sign_withdrawal(&self, payment: &Payment) -> Result<Transaction, ClaimError> {
         let mut transaction = empty_transaction();
-        self.pay_with_change_to(self.sweep_script(), &mut transaction, Amount::ZERO, payment)?;
+        self.pay_with_change_to(self.payout_script(), &mut transaction, Amount::ZERO, payment)?;
         Ok(transaction)
     }
 

@@ -118,7 +118,7 @@ impl Signer {
             openings.push((script, key, path));
         }
         let (value, own_part) = (inputs.iter().map(|swept| swept.value).sum(), payment.fee.min(own_means));
-        sweep.output.push(remainder(value, own_part, &self.sweep_script)?);
+        sweep.output.push(remainder(value, own_part, self.payout_script())?);
         if own_part < payment.fee || !payment.coins.is_empty() {
             self.pay(&mut sweep, value, payment)?;
         }

@@ -40,6 +40,7 @@ fn statuses(states: &str) -> [Option<Status>; 5] {
             live_peers: (0..5).filter(up).filter(|&peer| peer != replica).collect(),
             chain,
             disk: DiskStatus::default(),
+            settings: Default::default(),
         })
     })
 }

@@ -1,0 +1,144 @@
+//! Which valid updates the cluster still declines to take.
+//!
+//! These rules depend on settings, so they are never applied to anything stored, nor to an update that may be
+//! saved already. Dropping such an update could bring back the revoked state before it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{ChannelParams, ChannelState, Commitment, Step, commitment_weight};
+
+/// The `[limits]` table of the cluster file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// The least time that a new channel must leave for a penalty.
+    pub min_counterparty_delay: u16,
+    /// The longest that a new channel may lock the holder's money after a forced close.
+    pub max_holder_delay: u16,
+    /// With `max_dust_sat`, bounds a commitment's fee by its size.
+    pub max_feerate_sat_vb: u32,
+    pub max_dust_sat: u64,
+    /// Bounds it by the funding, since the counterparty can pad a commitment with HTLCs.
+    pub max_fee_percent: u8,
+    /// The HTLCs that one channel may ever have had. Each is kept for a penalty until the channel is pruned.
+    pub max_past_htlcs: u64,
+    /// Channels whose funding a counterparty has promised and the chain does not show.
+    pub max_unfunded_channels: u64,
+}
+
+/// All that a verdict depends on, apart from the update and the state before it.
+///
+/// The writer sends every replica the same terms. So if one refuses the update, none has stored it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Terms {
+    pub limits: Limits,
+    pub unfunded_channels: u64,
+    pub flag: Option<Flag>,
+}
+
+/// What the replicas have found out about one channel, the mildest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Flag {
+    /// It has reached [`Limits::max_past_htlcs`].
+    Full,
+    /// The output that it names as its funding has another script or value.
+    Misfunded,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+pub enum OverLimit {
+    #[error(
+        "the counterparty's to_self_delay of {blocks} is too short to punish in: \
+         limits.min_counterparty_delay is {least}"
+    )]
+    DelayTooShort { blocks: u16, least: u16 },
+    #[error("the holder's to_self_delay of {blocks} is too long: limits.max_holder_delay is {most}")]
+    DelayTooLong { blocks: u16, most: u16 },
+    #[error("the commitment's fee and dust of {fee_sat} sat are over its limit of {limit_sat} sat")]
+    Fee { fee_sat: u64, limit_sat: u64 },
+    #[error("the channel has had {most} HTLCs (limits.max_past_htlcs), and may only resolve them and close")]
+    PastHtlcs { most: u64 },
+    #[error("{most} channels wait for their funding (limits.max_unfunded_channels)")]
+    UnfundedChannels { most: u64 },
+    #[error("the funding output on chain is not the one that the channel names")]
+    Misfunded,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            min_counterparty_delay: 72,
+            max_holder_delay: 2016,
+            max_feerate_sat_vb: 500,
+            max_dust_sat: 100_000,
+            max_fee_percent: 10,
+            max_past_htlcs: 16_000_000,
+            max_unfunded_channels: 10_000,
+        }
+    }
+}
+
+impl Limits {
+    /// The most that a commitment with this many HTLCs may leave to the miner.
+    pub fn fee_limit_sat(&self, funding_sat: u64, htlcs: usize) -> u64 {
+        let by_size = |htlcs| {
+            let fee = commitment_weight(htlcs).to_vbytes_ceil() * u64::from(self.max_feerate_sat_vb);
+            fee.saturating_add(self.max_dust_sat)
+        };
+        let by_funding = funding_sat.saturating_mul(self.max_fee_percent.into()) / 100;
+        // In a fee spike, even a bare commitment takes a large part of a small channel.
+        let for_small_channels = by_size(0).min(funding_sat / 3);
+        by_size(htlcs).min(by_funding.max(for_small_channels))
+    }
+}
+
+impl Terms {
+    /// Judges the valid `step` that makes `state` from `previous`.
+    pub fn admit(
+        &self,
+        previous: Option<&ChannelState>,
+        step: &Step,
+        state: &ChannelState,
+    ) -> Result<(), OverLimit> {
+        if let Some(params) = &step.open {
+            self.admit_opening(params)?;
+        }
+        // A channel that is over the limit has to shrink and close, at the fee that it pays already.
+        let paid_sat = previous.into_iter().flat_map(newest_commitments).map(|last| last.fee_sat).max();
+        let ours = step.holder.iter().map(|holder| &holder.commitment);
+        for Commitment { fee_sat, htlcs, .. } in ours.chain(step.counterparty.iter().map(|c| &c.commitment)) {
+            let limit_sat = self.limits.fee_limit_sat(state.params.funding.value_sat, htlcs.len());
+            if *fee_sat > limit_sat.max(paid_sat.unwrap_or(0)) {
+                return Err(OverLimit::Fee { fee_sat: *fee_sat, limit_sat });
+            }
+        }
+        match self.flag {
+            Some(Flag::Misfunded) => Err(OverLimit::Misfunded),
+            Some(Flag::Full) if state.history_row(previous).is_some() => {
+                Err(OverLimit::PastHtlcs { most: self.limits.max_past_htlcs })
+            }
+            Some(Flag::Full) | None => Ok(()),
+        }
+    }
+
+    fn admit_opening(&self, params: &ChannelParams) -> Result<(), OverLimit> {
+        let Limits { min_counterparty_delay: least, max_holder_delay: most, .. } = self.limits;
+        if params.counterparty.to_self_delay < least {
+            return Err(OverLimit::DelayTooShort { blocks: params.counterparty.to_self_delay, least });
+        }
+        if params.holder.to_self_delay > most {
+            return Err(OverLimit::DelayTooLong { blocks: params.holder.to_self_delay, most });
+        }
+        let most = self.limits.max_unfunded_channels;
+        if !params.holder_is_funder && self.unfunded_channels >= most {
+            return Err(OverLimit::UnfundedChannels { most });
+        }
+        Ok(())
+    }
+}
+
+fn newest_commitments(state: &ChannelState) -> impl Iterator<Item = &Commitment> {
+    let ours = state.holder.iter().map(|holder| &holder.commitment);
+    ours.chain(state.counterparty.last().map(|newest| &newest.commitment))
+}

@@ -1,0 +1,90 @@
+//! Comparing this replica's settings with those that its peers name in each handshake.
+
+use std::collections::BTreeMap;
+
+use bitcoin::{Address, Network, ScriptBuf};
+use quorum::{MAJORITY, REPLICAS, SettingsReport};
+use signer::{Seed, Signer};
+use wire::{ReplicaConfig, Settings};
+
+pub(crate) struct Agreement {
+    me: u8,
+    seed: Seed,
+    network: Network,
+    own_sweep: ScriptBuf,
+    /// A peer that is away keeps the vote that it last gave.
+    named: [Option<Settings>; REPLICAS],
+}
+
+impl Agreement {
+    pub fn new(config: &ReplicaConfig) -> Self {
+        let mut named: [_; REPLICAS] = Default::default();
+        named[usize::from(config.index)] = Some(config.cluster.settings());
+        let (network, own_sweep) = (config.cluster.network, config.cluster.sweep_script());
+        Self { me: config.index, seed: Seed(config.seed.0), network, own_sweep, named }
+    }
+
+    pub fn hear(&mut self, peer: u8, settings: Settings) {
+        self.named[usize::from(peer)] = Some(settings);
+    }
+
+    /// The heights of a peer on another network would make every HTLC seem due, or none.
+    pub fn shares_network_with(&self, peer: u8) -> bool {
+        self.value(peer, Settings::NETWORK) == self.value(self.me, Settings::NETWORK)
+    }
+
+    /// Pays the address that three replicas name, whether or not this one is among them.
+    pub fn signer(&self) -> Signer {
+        let agreed = self.agreed(Settings::SWEEP_ADDRESS).and_then(|text| {
+            Some(text.parse::<Address<_>>().ok()?.require_network(self.network).ok()?.script_pubkey())
+        });
+        match agreed {
+            Some(script) => Signer::new(&self.seed, self.me, script),
+            None => Signer::new(&self.seed, self.me, self.own_sweep.clone()).without_agreed_sweep(),
+        }
+    }
+
+    pub fn report(&self) -> SettingsReport {
+        let keys = self.named[usize::from(self.me)].iter().flat_map(|own| own.0.keys());
+        SettingsReport {
+            sweep_address: self.agreed(Settings::SWEEP_ADDRESS).map(str::to_owned),
+            differences: keys.filter_map(|key| self.difference(key)).collect(),
+        }
+    }
+
+    fn value(&self, replica: u8, key: &str) -> Option<&str> {
+        self.named[usize::from(replica)].as_ref()?.get(key)
+    }
+
+    /// Each value, with the replicas that name it.
+    fn votes(&self, key: &str) -> BTreeMap<&str, Vec<u8>> {
+        let mut votes = BTreeMap::<_, Vec<_>>::new();
+        for (replica, value) in quorum::replicas().filter_map(|one| Some((one, self.value(one, key)?))) {
+            votes.entry(value).or_default().push(replica);
+        }
+        votes
+    }
+
+    fn agreed(&self, key: &str) -> Option<&str> {
+        self.votes(key).into_iter().find(|(_, voters)| voters.len() >= MAJORITY).map(|(value, _)| value)
+    }
+
+    /// The same words on every replica that has heard the same, so that `status` shows them once.
+    fn difference(&self, key: &str) -> Option<String> {
+        let (votes, agreed) = (self.votes(key), self.agreed(key));
+        if votes.len() < 2 {
+            return None;
+        }
+        let dissent = votes.iter().filter(|(value, _)| Some(**value) != agreed);
+        let dissent = dissent.flat_map(|(value, voters)| voters.iter().map(move |voter| (voter, value)));
+        let named: Vec<_> = dissent.map(|(voter, value)| format!("replica {voter} names {value}")).collect();
+        let outcome = match (agreed, key) {
+            (Some(agreed), _) => format!("The majority's {agreed} is in force"),
+            (None, Settings::SWEEP_ADDRESS) => {
+                "No three agree, so claims pay the fee wallet, and cooperative closes wait".to_owned()
+            }
+            (None, _) => "No three agree".to_owned(),
+        };
+        Some(format!("{key} differs: {}. {outcome}. Mend cluster.toml there, and restart.", named.join(", ")))
+    }
+}
