@@ -48,6 +48,10 @@ fn version_1_still_reads() {
     let mut model = Model::default();
     // The first are in the checkpoint, and the rest in the log.
     changes(&mut model, 10);
+    // That release kept no count of HTLCs, so only those that the log replays are counted.
+    for id in (10..13).map(ChannelId) {
+        Arc::make_mut(model.image.channels.slot(id)).past_htlcs = 0;
+    }
     changes(&mut model, 20);
     model.image.meta.birth = Some(Birth::FIRST_RELEASE);
 
