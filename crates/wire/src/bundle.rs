@@ -18,12 +18,20 @@ const SEED_FILE: &str = "seed";
 ///
 /// Refuses a `dir` that already holds any of those, since replacing a seed loses every channel.
 pub fn provision(layout: &ClusterFile, dir: &Path) -> Result<ClusterId, ConfigError> {
+    provision_with_seed(layout, dir, SeedBytes(rand::random()))
+}
+
+/// The same around a seed that exists already.
+pub fn provision_with_seed(
+    layout: &ClusterFile,
+    dir: &Path,
+    SeedBytes(seed): SeedBytes,
+) -> Result<ClusterId, ConfigError> {
     let text = layout.to_toml().in_file(&dir.join(CLUSTER_FILE))?;
     let names = Member::all().map(|member| member.to_string()).chain(["authority".to_owned()]);
     if let Some(taken) = names.map(|name| dir.join(name)).find(|path| path.exists()) {
         return Err(ConfigError::new(&taken, "already exists; a new cluster needs a new folder"));
     }
-    let seed: [u8; 32] = rand::random();
     let cluster = ClusterId::of_seed(&seed);
     create_private_folder(dir)?;
     authority::create(dir, cluster)?;

@@ -23,7 +23,9 @@ mod settings;
 mod tls;
 
 pub use authority::{RotationStep, renew_certificates, rotate_authority};
-pub use bundle::{CLUSTER_FILE, ChainAccess, ClientConfig, ReplicaConfig, SeedBytes, provision};
+pub use bundle::{
+    CLUSTER_FILE, ChainAccess, ClientConfig, ReplicaConfig, SeedBytes, provision, provision_with_seed,
+};
 pub use cluster_file::{ChainEntry, ClusterFile, HostPort, REPLICAS, ReplicaEntry};
 pub use connection::{Connection, LinkError, SILENCE_LIMIT};
 pub use files::{ConfigError, read_text};

@@ -23,6 +23,10 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn provision() -> Self {
+        Self::provision_with(wire::SeedBytes(rand::random()))
+    }
+
+    pub fn provision_with(seed: wire::SeedBytes) -> Self {
         let ports = [(); 6].map(|()| {
             let socket = TcpSocket::new_v4().unwrap();
             socket.set_reuseaddr(true).unwrap();
@@ -37,7 +41,7 @@ impl Cluster {
         for (index, entry) in layout.replicas.iter_mut().enumerate() {
             entry.witness = Some(witnesses.path().join(index.to_string()));
         }
-        wire::provision(&layout, dir.path()).unwrap();
+        wire::provision_with_seed(&layout, dir.path(), seed).unwrap();
         Self { servers: Default::default(), layout, dir, _witnesses: witnesses, _ports: ports }
     }
 

@@ -6,3 +6,4 @@ mod connections;
 mod folders;
 mod rights;
 mod updates;
+mod upgrades;
