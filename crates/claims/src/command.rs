@@ -7,11 +7,17 @@ use crate::Heartbeat;
 
 #[derive(Clone, Debug)]
 pub enum Command {
-    Look { id: ChannelId, trusted_only: bool, token: u64 },
+    Look {
+        id: ChannelId,
+        trusted_only: bool,
+        token: u64,
+    },
     Freeze(ChannelId, Intent),
     LearnPreimage(ChannelId, Preimage),
     Prune(ChannelId),
     Beat(Heartbeat),
+    /// For the other replicas' engines.
+    Tell(Vec<u8>),
     Publish(Event),
     SetStatus(ChainStatus),
 }
@@ -25,16 +31,20 @@ impl Command {
             Self::Prune(id) => replica.prune(id),
             Self::Publish(event) => replica.publish(event),
             Self::SetStatus(status) => replica.set_chain(status),
+            Self::Tell(news) => tell_peers(replica, now, &news),
             Self::Beat(mut beat) => {
                 // Only the replica knows whether a majority answers it, and whether it has its channels.
                 let status = replica.status(now);
                 let is_blank = matches!(status.trust, Trust::Doubted { blank: true, .. });
                 beat.able &= 1 + status.live_peers.len() >= MAJORITY && !is_blank;
                 beat.chain.is_trusted = status.trust == Trust::Trusted;
-                for peer in replicas().filter(|peer| *peer != status.replica) {
-                    replica.gossip(peer, beat.encode());
-                }
+                tell_peers(replica, now, &beat.encode());
             }
         }
     }
+}
+
+fn tell_peers(replica: &mut Replica, now: Time, bytes: &[u8]) {
+    let me = replica.status(now).replica;
+    replicas().filter(|peer| *peer != me).for_each(|peer| replica.gossip(peer, bytes.to_vec()));
 }

@@ -8,11 +8,13 @@ use channel::{ChannelId, ChannelParams};
 use quorum::{Channel, History};
 use signer::Signer;
 
+use crate::broadcaster::patrol::{Changes, Probe, patrol};
+use crate::broadcaster::preimages::{Offered, Reading, read_spenders};
 use crate::broadcaster::send::{Order, Verdict, send};
-use crate::broadcaster::survey::{Standing, survey};
+use crate::broadcaster::survey::{Survey, survey};
 use crate::node::Node;
 use crate::resolver::case::Vetting;
-use crate::resolver::claim::Claim;
+use crate::resolver::claim::{Claim, Key};
 use crate::resolver::market::Market;
 use crate::resolver::withdrawal::leaving;
 use crate::tracker::follow::{self, Spend, Step};
@@ -38,6 +40,8 @@ pub(crate) enum Work {
     Identify { closes: Vec<(Arc<Channel>, Arc<ChannelParams>, Spend, Vetting)>, has_suspects: bool },
     Survey(Vec<Arc<Claim>>),
     Send(Vec<Order>),
+    Patrol(Vec<(Key, Probe)>),
+    ReadSpenders(Vec<Offered>),
 }
 
 pub(crate) enum Finding {
@@ -47,23 +51,26 @@ pub(crate) enum Finding {
     FoundLeaving(Result<Vec<OutPoint>, Error>),
     LookedUp { era: u64, questions: Vec<Question>, spends: Result<Vec<Option<Spend>>, Error> },
     Identified(Vec<(ChannelId, Spend, Closure, Vetting)>),
-    Surveyed(Vec<Arc<Claim>>, Result<(Market, Vec<Standing>), Error>),
+    Surveyed(Vec<Arc<Claim>>, Result<(Market, Survey), Error>),
+    Patrolled(Result<Option<Changes>, Error>),
+    SpendersRead(Result<Vec<Reading>, Error>),
     Sent(Vec<Order>, Result<Vec<Verdict>, Error>),
 }
 
-// How many tasks of each kind may be out. Following, scanning and checking coins have one each.
+// How many tasks of each kind may be out. Following, scanning, checking coins and the two watches of the
+// mempool have one each.
 pub(crate) const MAX_LOOK_UPS: usize = 2;
 pub(crate) const MAX_IDENTIFIES: usize = 2;
 pub(crate) const MAX_SURVEYS: usize = 2;
 pub(crate) const MAX_SENDS: usize = 3;
 
 impl Task {
-    pub const MAX_AT_ONCE: usize = 3 + MAX_LOOK_UPS + MAX_IDENTIFIES + MAX_SURVEYS + MAX_SENDS;
+    pub const MAX_AT_ONCE: usize = 5 + MAX_LOOK_UPS + MAX_IDENTIFIES + MAX_SURVEYS + MAX_SENDS;
 
     /// Whether a penalty may be waiting for it. The others can give way to updates.
     pub fn is_urgent(&self) -> bool {
         match &self.0 {
-            Work::Follow { .. } => true,
+            Work::Follow { .. } | Work::Patrol(_) | Work::ReadSpenders(_) => true,
             Work::ScanWallet { .. } | Work::CheckCoins(_) | Work::FindLeaving(_) => false,
             Work::LookUp { is_routine, .. } => !is_routine,
             Work::Identify { has_suspects, .. } => *has_suspects,
@@ -97,6 +104,8 @@ impl Task {
                     Market::read(node).and_then(|market| Ok((market, survey(node, signer, &claims)?)));
                 Finding::Surveyed(claims, standings)
             }
+            Work::Patrol(probes) => Finding::Patrolled(patrol(node, probes)),
+            Work::ReadSpenders(outputs) => Finding::SpendersRead(read_spenders(node, outputs)),
             Work::Send(orders) => {
                 let verdicts = send(node, signer, &orders);
                 Finding::Sent(orders, verdicts)

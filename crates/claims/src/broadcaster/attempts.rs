@@ -3,14 +3,20 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bitcoin::Weight;
-use bitcoind::Error;
+use bitcoin::{Amount, Weight};
+use bitcoind::{Error, Tip};
 use quorum::Time;
 
 use crate::broadcaster::docket::Trouble;
-use crate::broadcaster::survey::Standing;
+use crate::broadcaster::patrol::Patrol;
+use crate::broadcaster::pools::regrouped;
+use crate::broadcaster::preimages::PreimageWatch;
+use crate::broadcaster::shared::Shared;
+use crate::broadcaster::state::State;
+use crate::broadcaster::survey::{Sighting, Survey};
+use crate::broadcaster::tender::Tender;
 use crate::engine::{Engine, Purpose};
-use crate::resolver::bidding::Bid;
+
 use crate::resolver::claim::Claim;
 use crate::resolver::market::Market;
 use crate::resolver::plan::{Plan, Planner};
@@ -49,14 +55,15 @@ pub(crate) struct Attempts {
     pub ran_short: bool,
     /// The height at which the mempool was last searched for withdrawals.
     pub searched_at: Option<u32>,
+    pub patrol: Patrol,
+    pub preimage_watch: PreimageWatch,
+    pub shared: Shared,
 }
 
 /// A claim that the mempool lacks at its bid.
 pub(crate) struct Cleared {
     pub claim: Arc<Claim>,
-    pub standing: Standing,
-    /// Fixed before the round, so that the round follows whatever called for it.
-    pub bid: Bid,
+    pub tender: Tender,
 }
 
 impl Attempts {
@@ -78,9 +85,11 @@ impl Engine {
     /// `had_room` is false if the new blocks were full of our own claims, which a higher bid cannot mend.
     pub(crate) fn block_passed(&mut self, had_room: bool) {
         let height = self.tracker.height();
-        for entry in self.docket.entries.values_mut().filter(|entry| had_room && entry.paid.is_some()) {
+        for entry in self.docket.entries.values_mut().filter(|entry| had_room && entry.was_offered()) {
             entry.missed += u32::from(entry.claim.is_penalty || height >= entry.claim.deadline);
         }
+        self.docket.entries.values_mut().for_each(|entry| entry.block_passed());
+        self.attempts.shared.block_passed(height);
         self.attempts.wants_coin_check |= !self.wallet.taken.is_empty();
         self.attempts.wallet_changed();
         self.retry_claims();
@@ -96,6 +105,7 @@ impl Engine {
         if self.attempts.planned.is_none_or(|planned| self.now >= planned + gap) {
             self.make_plan(market);
         }
+        self.start_patrol();
         self.start_coin_check();
         self.start_withdrawal_search();
         while self.attempts.sends < MAX_SENDS && self.start_send(market) {}
@@ -123,13 +133,16 @@ impl Engine {
             && weight < BATCH_WEIGHT
             && let Some(key) = attempts.plan.queue.front()
         {
-            if let Some(entry) =
-                self.docket.entries.get_mut(key).filter(|entry| !entry.busy && entry.bid.is_some())
+            if let Some(entry) = self
+                .docket
+                .entries
+                .get_mut(key)
+                .filter(|entry| entry.progress.is_ready(self.now) && entry.bid.is_some())
             {
                 if !(has_room || entry.claim.is_penalty && has_room_for_penalties) {
                     break;
                 }
-                entry.busy = true;
+                entry.progress.enter(State::Surveying);
                 weight += entry.claim.weight_with(0);
                 batch.push(entry.claim.clone());
             }
@@ -144,77 +157,129 @@ impl Engine {
         true
     }
 
-    pub(crate) fn surveyed(
-        &mut self,
-        claims: Vec<Arc<Claim>>,
-        found: Result<(Market, Vec<Standing>), Error>,
-    ) {
+    pub(crate) fn surveyed(&mut self, claims: Vec<Arc<Claim>>, found: Result<(Market, Survey), Error>) {
         self.attempts.surveys -= 1;
-        let (market, refusal) = (self.tracker.market(self.now), Trouble::of(&found));
-        // If fees have risen since the bids were set, what went out now would only have to be replaced.
-        let found = found
-            .ok()
-            .filter(|(fresh, _)| market.is_some_and(|known| fresh.estimate(1) <= known.estimate(1)));
-        let mut standings = found.into_iter().flat_map(|(_, standings)| standings);
+        let refusal = Trouble::of(&found);
+        let is_current = found.as_ref().is_ok_and(|(fresh, survey)| {
+            // If fees have risen since the bids were set, what went out now would only have to be replaced.
+            self.tracker.market(self.now).is_some_and(|known| fresh.estimate(1) <= known.estimate(1))
+                && !self.has_unread_block(survey.tip)
+        });
+        let market = self.market().filter(|_| is_current);
+        let mut sightings = found.into_iter().flat_map(|(_, survey)| survey.sightings);
         for claim in claims {
-            let goes_on = match standings.next().zip(market) {
-                Some((standing, market)) => self.judge(&claim, standing, &market),
-                None => self.fail(&claim, refusal.clone()),
+            let sighting = sightings.next();
+            if let Some((id, sighting)) = claim.key.channel.zip(sighting.as_ref()) {
+                self.saw_preimages(id, &sighting.shown);
+            }
+            let tender = if let Some((sighting, market)) = sighting.zip(market) {
+                self.judge(&claim, &sighting, &market)
+            } else {
+                self.fail(&claim, refusal.clone());
+                None
             };
-            self.attempts.running -= usize::from(!goes_on);
+            self.attempts.running -= usize::from(tender.is_none());
+            if let Some(tender) = tender {
+                // The fee wallet belongs to no channel, and a round for any id shows that a majority is there.
+                let (id, cleared) =
+                    (claim.key.channel.unwrap_or_default(), Cleared { claim: claim.clone(), tender });
+                self.look(id, claim.is_commitment(), Purpose::Send(cleared));
+            }
         }
     }
 
-    /// Starts the majority round if the mempool lacks the claim. Returns whether it did.
-    fn judge(&mut self, claim: &Arc<Claim>, standing: Standing, market: &Market) -> bool {
-        let (height, channel) = (self.tracker.height(), claim.key.channel);
-        let Some(entry) = self.docket.current(claim) else { return false };
-        let Some(bid) = entry.bid else { return false };
-        let inputs = standing.coins.iter().filter(|_| claim.takes_coins());
-        entry.coins = inputs.filter_map(|input| self.wallet.coin(*input)).collect();
-        (entry.paid, entry.trouble) = (standing.paid, None);
-        entry.spends_nothing &= standing.covered.is_empty() && standing.contested.is_empty();
+    /// If so, what the node's mempool lacks may have confirmed.
+    pub(crate) fn has_unread_block(&self, node: Tip) -> bool {
+        node.height > self.tracker.height()
+    }
 
-        if let Some(spent) = standing.spent.first() {
-            // Usually a block that we are about to read. Asking also mends a spend that was ever missed.
-            self.tracker.ask(*spent, channel);
-            return self.fail(claim, None);
+    /// What is to be sent, once a majority round has cleared it. With `None` the attempt has ended.
+    fn judge(&mut self, claim: &Arc<Claim>, sighting: &Sighting, market: &Market) -> Option<Tender> {
+        let mut tender = self.take_sighting(claim, sighting, market)?;
+        if self.regroup(claim, sighting, &tender, market) {
+            self.fail(claim, None);
+            return None;
         }
-        let coins_under = |bid: Bid| if bid.needs_coins(claim) { entry.coins.len().max(1) } else { 0 };
-        let would_pay = |bid: Bid, coins| bid.would_pay(claim, &standing, market, coins, entry.refusals);
-        // What cannot be replaced must not hold up the rest.
-        let is_contested = !standing.contested.is_empty();
-        let is_blocked =
-            standing.paid.is_none() && !standing.covered.is_empty() && !would_pay(bid, coins_under(bid));
-        if let Some(id) = channel.filter(|_| (is_contested || is_blocked) && claim.outpoints.len() > 1) {
-            entry.retry_later(self.now);
-            self.set_apart(id, if is_contested { &standing.contested } else { &standing.covered });
-            return false;
+        let yields = self.yields(claim, sighting);
+        let entry = self.docket.current(claim)?;
+        if yields {
+            entry.rest(State::Blocked(tender.watch));
+            return None;
         }
         // A sender that met its bid as of when the wait began is alive, and is not raced for a newer one.
-        let overdue = entry.unchecked_since.filter(|_| entry.is_deputy);
-        if let Some((_, then, old)) = overdue.filter(|(_, _, old)| !would_pay(*old, coins_under(*old))) {
-            entry.settle(old.rate, then);
-            return false;
+        let overdue = entry.progress.owed.filter(|_| entry.is_deputy);
+        let as_met = |tender: &Tender| {
+            let earlier = overdue.map(|owed| tender.as_of(owed.bid, owed.height));
+            [Some(tender.clone()), earlier].into_iter().flatten().find(|bid| !bid.would_pay(entry, market))
+        };
+        if let Some(met) = as_met(&tender) {
+            entry.rest(met.into_rest());
+            return None;
         }
-        let was_confirmed =
-            channel.and_then(|id| self.channels.undone.get(&id)).is_some_and(|until| height < *until);
-        let yields = is_contested
-            && claim.is_commitment()
-            && (height + RIVAL_PATIENCE < claim.deadline || was_confirmed);
-        let wants_to_pay = !yields && would_pay(bid, coins_under(bid));
+        if let Some(latest) = self.attempts.shared.latest(claim, &self.wallet) {
+            if let Some(behind) = tender.behind(latest, market) {
+                tender = match as_met(&behind) {
+                    Some(met) => met.copying(latest.payment.clone()),
+                    None => behind,
+                };
+            }
+            if entry.coins.is_empty() || latest.payment.fee > entry.paid.unwrap_or(Amount::ZERO) {
+                entry.coins.clone_from(&latest.payment.coins);
+            }
+        }
+        entry.rival_price = tender.rival_price(market, entry.refusals);
         // With no coins, all that can be done is to send a commitment alone.
-        let lacks_coins =
-            coins_under(bid) > 0 && !entry.funded && entry.coins.is_empty() && !would_pay(bid, 0);
-        if !wants_to_pay || lacks_coins {
-            entry.settle(bid.rate, height);
-            entry.trouble = wants_to_pay.then_some(Trouble::NoCoins);
-            return false;
+        let has_coins = entry.funded || !entry.coins.is_empty();
+        if !has_coins && tender.copy.is_none() && !tender.would_pay_with(0, market, entry.refusals) {
+            entry.rest(tender.into_rest());
+            entry.trouble = Some(Trouble::NoCoins);
+            self.attempts.replan();
+            return None;
         }
-        // The fee wallet belongs to no channel, and a round for any id shows that a majority is there.
-        let cleared = Cleared { claim: claim.clone(), standing, bid };
-        self.look(channel.unwrap_or_default(), claim.is_commitment(), Purpose::Send(cleared));
-        true
+        entry.progress.enter(State::Clearing);
+        Some(tender)
+    }
+
+    /// Brings the claim's entry up to date with the mempool.
+    fn take_sighting(&mut self, claim: &Arc<Claim>, sighting: &Sighting, market: &Market) -> Option<Tender> {
+        let entry = self.docket.current(claim)?;
+        let mut tender = Tender::cheapest(entry, entry.bid?, sighting, market, self.tracker.height());
+        if entry.refusals > 0 && sighting.holders.is_empty() {
+            // Whatever outbid us has gone, or is out of sight. It may be there again when we send.
+            tender.standing.conflicts = tender.bid.fee(claim, entry.coins.len()).max(Amount::ONE_SAT);
+        }
+        let paid = tender.standing.paid;
+        let inputs = sighting.inputs.iter().filter(|_| claim.takes_coins());
+        entry.coins = inputs.filter_map(|input| self.wallet.coin(*input)).collect();
+        entry.evictions += u32::from(entry.paid.is_some() && paid.is_none());
+        (entry.paid, entry.trouble, entry.rival_price) = (paid, None, None);
+        entry.spends_nothing &= sighting.holders.is_empty();
+        if let Some(latest) = self.attempts.shared.latest(claim, &self.wallet) {
+            latest.has_arrived |= paid >= Some(latest.payment.fee);
+        }
+        Some(tender)
+    }
+
+    /// What cannot be replaced must not hold up the rest. Returns whether any output has moved.
+    fn regroup(&mut self, claim: &Arc<Claim>, sighting: &Sighting, tender: &Tender, market: &Market) -> bool {
+        let Some(id) = claim.key.channel.filter(|_| !claim.is_commitment()) else { return false };
+        let Some(entry) = self.docket.current(claim) else { return false };
+        let is_in_the_way = match sighting.holders.as_slice() {
+            [] => false,
+            [only] if only.is_ours => tender.standing.paid.is_none() && !tender.would_pay(entry, market),
+            // Several of our own were grouped so by a replica that saw a rival, or before a restart.
+            _ => true,
+        };
+        is_in_the_way && self.set_apart(id, regrouped(claim, tender.bid, &sighting.holders))
+    }
+
+    /// Whether another close in the mempool is left to confirm by itself.
+    fn yields(&self, claim: &Claim, sighting: &Sighting) -> bool {
+        let height = self.tracker.height();
+        let undone = claim.key.channel.and_then(|id| self.channels.undone.get(&id));
+        let has_time =
+            height + RIVAL_PATIENCE < claim.deadline || undone.is_some_and(|until| height < *until);
+        claim.is_commitment() && sighting.is_contested() && has_time
     }
 
     pub(crate) fn cleared(&mut self, cleared: Cleared, by_majority: bool) {
@@ -230,12 +295,11 @@ impl Engine {
         }
     }
 
-    /// Ends an attempt, to be made again. Returns false, for "it does not go on".
-    pub(crate) fn fail(&mut self, claim: &Arc<Claim>, trouble: Option<Trouble>) -> bool {
+    /// Ends an attempt, to be made again.
+    pub(crate) fn fail(&mut self, claim: &Arc<Claim>, trouble: Option<Trouble>) {
         if let Some(entry) = self.docket.current(claim) {
             entry.retry_later(self.now);
             entry.trouble = trouble;
         }
-        false
     }
 }

@@ -5,19 +5,20 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bitcoin::{Amount, FeeRate};
+use bitcoin::{Amount, OutPoint};
 use channel::ChannelId;
-use quorum::{Time, doubled};
+use quorum::Time;
 use signer::onchain::FeeCoin;
 
+use crate::broadcaster::state::{Progress, State};
 use crate::resolver::bidding::Bid;
 use crate::resolver::claim::{Claim, Key, Slot};
 use crate::tracker::deadlines::LEISURELY;
 
-const FIRST_RETRY: Duration = Duration::from_millis(50);
 /// A new block also ends the wait.
 const LONGEST_RETRY: Duration = Duration::from_secs(5);
-const LONGEST_PENALTY_RETRY: Duration = Duration::from_millis(400);
+/// For a penalty, and for any claim that has been evicted.
+const LONGEST_URGENT_RETRY: Duration = Duration::from_millis(400);
 
 pub(crate) struct Entry {
     pub claim: Arc<Claim>,
@@ -25,12 +26,7 @@ pub(crate) struct Entry {
     pub bid: Option<Bid>,
     /// Set by each plan: the wallet has coins for this claim once the more urgent ones have theirs.
     pub funded: bool,
-    /// An attempt is under way.
-    pub busy: bool,
-    /// The bid and height at which the mempool was last known to hold all that could be done.
-    pub checked: Option<(FeeRate, u32)>,
-    /// When that stopped being so, with the height and the bid of that moment.
-    pub unchecked_since: Option<(Time, u32, Bid)>,
+    pub progress: Progress,
     /// Set by each plan: another replica sends this claim, and this one only checks that it has.
     pub is_deputy: bool,
     /// What it was last known to pay in the mempool.
@@ -47,8 +43,12 @@ pub(crate) struct Entry {
     pub is_provisional: bool,
     /// A commitment whose funding output the node did not know. A peer may never publish it.
     pub spends_nothing: bool,
-    pub retry_at: Time,
-    failures: u32,
+    /// How often it has lost its place in the mempool since the last block.
+    pub evictions: u32,
+    /// What outbidding a rival, or paying for their commitment, would take from the fee wallet.
+    pub rival_price: Option<Amount>,
+    /// Our anchor on a commitment of theirs whose mempool cluster had no room for a child, since the last block.
+    pub full_cluster: Option<OutPoint>,
 }
 
 /// Why a claim is not in the mempool at its bid.
@@ -72,9 +72,7 @@ impl Entry {
             claim: Arc::new(claim),
             bid: None,
             funded: false,
-            busy: false,
-            checked: None,
-            unchecked_since: None,
+            progress: Progress::default(),
             is_deputy: false,
             paid: None,
             coins: Vec::new(),
@@ -84,8 +82,9 @@ impl Entry {
             ran_short: None,
             is_provisional: false,
             spends_nothing: false,
-            retry_at: Time::ZERO,
-            failures: 0,
+            evictions: 0,
+            rival_price: None,
+            full_cluster: None,
         }
     }
 
@@ -94,41 +93,49 @@ impl Entry {
         if self.spends_nothing { height + LEISURELY } else { self.claim.deadline }
     }
 
-    pub fn settle(&mut self, rate: FeeRate, height: u32) {
-        (self.checked, self.unchecked_since) = (Some((rate, height)), None);
-        (self.busy, self.failures, self.refusals, self.ran_short) = (false, 0, 0, None);
+    /// Ends an attempt that leaves nothing to do for now.
+    pub fn rest(&mut self, state: State) {
+        self.progress.enter(state);
+        (self.refusals, self.ran_short) = (0, None);
     }
 
     /// No failure is final: only a block ends a claim.
     pub fn retry_later(&mut self, now: Time) {
-        let longest = if self.claim.is_penalty { LONGEST_PENALTY_RETRY } else { LONGEST_RETRY };
-        self.retry_at = now + doubled(FIRST_RETRY, self.failures, longest);
-        self.failures = self.failures.saturating_add(1);
-        (self.busy, self.checked) = (false, None);
+        let is_urgent = self.claim.is_penalty || self.progress.is_disturbed;
+        self.progress.retry_later(now, if is_urgent { LONGEST_URGENT_RETRY } else { LONGEST_RETRY });
+    }
+
+    pub fn retry_now(&mut self) {
+        self.progress.end_pause();
+        self.refusals = 0;
+    }
+
+    /// Whether miners could have taken it since the last block, but for a rival.
+    pub fn was_offered(&self) -> bool {
+        self.paid.is_some() || self.evictions > 0
+    }
+
+    pub fn block_passed(&mut self) {
+        self.progress.wake();
+        (self.evictions, self.full_cluster) = (0, None);
     }
 
     /// What the fee wallet has to add for this bid, if it is needed at all.
     pub fn fee_from_coins(&self, bid: Bid) -> Option<Amount> {
-        bid.needs_coins(&self.claim).then(|| bid.fee(&self.claim, 1) - self.claim.own_means)
+        let usual = || bid.needs_coins(&self.claim).then(|| bid.fee(&self.claim, 1) - self.claim.own_means);
+        self.rival_price.or_else(usual)
     }
 
     pub fn set_funded(&mut self, funded: bool) {
-        if funded && !self.funded {
-            self.checked = None;
+        if funded && !self.funded && !self.progress.is_rejected() {
+            self.progress.wake();
         }
         self.funded = funded;
     }
 
     /// A penalty that is this replica's to send, is not known to be out, and is not failing.
     pub fn is_punishing(&self) -> bool {
-        self.claim.is_penalty
-            && !self.is_deputy
-            && self.failures == 0
-            && (self.checked.is_none() || self.unchecked_since.is_some())
-    }
-
-    pub fn retry_now(&mut self) {
-        (self.retry_at, self.failures, self.refusals) = (Time::ZERO, 0, 0);
+        self.claim.is_penalty && !self.is_deputy && self.progress.is_under_way()
     }
 }
 
@@ -145,14 +152,20 @@ impl Docket {
     /// Makes `claims` the channel's only ones. Returns whether anything changed.
     pub fn set(&mut self, channel: Option<ChannelId>, claims: Vec<Claim>) -> bool {
         let mut old: BTreeMap<_, _> = self.entries.extract_if(keys_of(channel), |_, _| true).collect();
+        // Regrouping outputs must not take their bid back to its start.
+        let late = old.values().filter(|entry| entry.missed > 0);
+        let missed: BTreeMap<_, _> = late
+            .flat_map(|entry| entry.claim.outpoints.iter().map(|outpoint| (*outpoint, entry.missed)))
+            .collect();
         let mut changed = false;
         for claim in claims {
             let entry = match old.remove(&claim.key) {
                 Some(entry) if *entry.claim == claim => entry,
                 earlier => {
                     changed = true;
-                    let (coins, missed) =
-                        earlier.map_or((Vec::new(), 0), |entry| (entry.coins, entry.missed));
+                    let coins = earlier.map_or(Vec::new(), |entry| entry.coins);
+                    let missed = claim.outpoints.iter().filter_map(|outpoint| missed.get(outpoint));
+                    let missed = missed.max().copied().unwrap_or(0);
                     Entry { coins, missed, ..Entry::new(claim) }
                 }
             };

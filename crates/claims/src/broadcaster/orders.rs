@@ -4,17 +4,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::{Amount, OutPoint, Txid, Weight};
-use bitcoind::{Error, RejectionKind};
+use bitcoind::Error;
 use quorum::Time;
 use rustc_hash::FxHashSet;
 use signer::onchain::{FeeCoin, Payment};
 
 use super::attempts::{BATCH_CLAIMS, BATCH_WEIGHT, Cleared};
 use crate::broadcaster::docket::Trouble;
-use crate::broadcaster::send::{Order, Verdict};
-use crate::broadcaster::survey::Standing;
+use crate::broadcaster::send::Order;
+use crate::broadcaster::state::State;
+use crate::broadcaster::tender::Tender;
 use crate::engine::Engine;
-use crate::resolver::bidding::{Bid, Offer};
+use crate::resolver::bidding::Offer;
 use crate::resolver::claim::Claim;
 use crate::resolver::market::Market;
 use crate::task::Work;
@@ -26,6 +27,18 @@ const MAX_COINS: usize = 100;
 /// Change stays large enough to relay.
 const MIN_CHANGE: Amount = Amount::from_sat(330);
 
+/// The most that a claim can pay with these coins.
+pub(crate) fn means(claim: &Claim, coins: &[FeeCoin]) -> Amount {
+    let total: Amount = coins.iter().map(|coin| coin.value).sum();
+    claim.own_means + total.checked_sub(MIN_CHANGE).unwrap_or(Amount::ZERO)
+}
+
+/// Nodes do not announce a transaction to a peer twice, so one that was evicted has to come back as another.
+fn varied(fee: Amount, most: Amount, evictions: u32) -> Amount {
+    let step = Amount::from_sat(u64::from(evictions) % 100);
+    if fee + step <= most { fee + step } else { fee.checked_sub(step).unwrap_or(fee) }
+}
+
 impl Engine {
     pub(crate) fn start_send(&mut self, market: &Market) -> bool {
         let urgency = |(cleared, _): &(Cleared, Time)| (!cleared.claim.is_penalty, cleared.claim.deadline);
@@ -34,10 +47,10 @@ impl Engine {
         let (mut orders, mut weight) = (Vec::new(), Weight::ZERO);
         while orders.len() < BATCH_CLAIMS
             && weight < BATCH_WEIGHT
-            && let Some((Cleared { claim, standing, bid }, at)) = waiting.next()
+            && let Some((Cleared { claim, tender }, at)) = waiting.next()
         {
             let order = if self.now < at + CLEARANCE {
-                self.make_order(&claim, standing, bid, market)
+                self.make_order(&claim, tender, market)
             } else {
                 self.fail(&claim, None);
                 None
@@ -56,26 +69,20 @@ impl Engine {
     }
 
     /// Settles the fee and takes the coins for it. With `None` the attempt has ended.
-    fn make_order(
-        &mut self,
-        claim: &Arc<Claim>,
-        mut standing: Standing,
-        bid: Bid,
-        market: &Market,
-    ) -> Option<Order> {
+    fn make_order(&mut self, claim: &Arc<Claim>, mut tender: Tender, market: &Market) -> Option<Order> {
         let entry = self.docket.current(claim)?;
+        if let Some(payment) = tender.copy.clone() {
+            entry.coins.clone_from(&payment.coins);
+            entry.progress.enter(State::Sending);
+            return Some(Order { claim: claim.clone(), tender, payment, new_coins: Vec::new() });
+        }
         let (funded, refusals) = (entry.funded, entry.refusals);
         let mut coins = entry.coins.clone();
         let mut new_coins = Vec::new();
-        let means = |coins: &[FeeCoin]| {
-            let total: Amount = coins.iter().map(|coin| coin.value).sum();
-            claim.own_means + total.checked_sub(MIN_CHANGE).unwrap_or(Amount::ZERO)
-        };
-        let mut is_short = false;
-        while bid.needs_coins(claim)
-            && let Offer::Pay(fee) =
-                bid.offer(claim, &standing, market, (coins.len().max(1), Amount::MAX_MONEY), refusals)
-            && (coins.is_empty() || fee > means(&coins))
+        let (needs_coins, mut is_short) = (tender.needs_coins(market, refusals), false);
+        while needs_coins
+            && let Offer::Pay(fee) = tender.offer(market, (coins.len().max(1), Amount::MAX_MONEY), refusals)
+            && (coins.is_empty() || fee > means(claim, &coins))
         {
             is_short = true;
             if !funded || coins.len() >= MAX_COINS {
@@ -85,11 +92,12 @@ impl Engine {
                 coins.push(coin);
             } else if let Some(key) = self.attempts.plan.yielding.pop() {
                 // Taking a less urgent claim's coins replaces its transaction.
-                let Some(other) = self.docket.entries.get_mut(&key).filter(|other| !other.busy) else {
+                let Some(other) = self.docket.entries.get_mut(&key).filter(|other| !other.progress.is_busy())
+                else {
                     continue;
                 };
                 coins.append(&mut other.coins);
-                standing.conflicts += other.paid.take().unwrap_or(Amount::ZERO);
+                tender.standing.conflicts += other.paid.take().unwrap_or(Amount::ZERO);
             } else {
                 break;
             }
@@ -97,7 +105,7 @@ impl Engine {
         }
 
         self.attempts.ran_short |= is_short && funded && !self.wallet.taken.is_empty();
-        let offer = bid.offer(claim, &standing, market, (coins.len(), means(&coins)), refusals);
+        let offer = tender.offer(market, (coins.len(), means(claim, &coins)), refusals);
         let entry = self.docket.current(claim)?;
         entry.trouble = is_short.then_some(Trouble::NoCoins);
         let since = entry.ran_short.map_or(self.now, |(since, _)| since);
@@ -105,61 +113,19 @@ impl Engine {
         match offer {
             Offer::Pay(fee) => {
                 entry.coins.clone_from(&coins);
+                entry.progress.enter(State::Sending);
+                let fee = varied(fee, means(claim, &coins).min(claim.budget), entry.evictions);
                 return Some(Order {
                     claim: claim.clone(),
+                    tender,
                     payment: Payment { fee, coins },
                     new_coins,
-                    rate: bid.rate,
                 });
             }
             _ if is_short && funded => entry.retry_later(self.now),
-            _ => entry.settle(bid.rate, self.tracker.height()),
+            _ => entry.rest(tender.into_rest()),
         }
         None
-    }
-
-    pub(crate) fn sent(&mut self, orders: Vec<Order>, verdicts: Result<Vec<Verdict>, Error>) {
-        self.attempts.sends -= 1;
-        self.attempts.running -= orders.len();
-        let refusal = Trouble::of(&verdicts);
-        let mut verdicts = verdicts.into_iter().flatten();
-        for Order { claim, payment, rate, .. } in orders {
-            let verdict = verdicts.next();
-            if let Some(Verdict::CoinsTaken(coins)) = &verdict {
-                self.wallet.taken.extend(coins);
-                self.attempts.wants_coin_check = true;
-            }
-            let Some(entry) = self.docket.current(&claim) else { continue };
-            if let Some(verdict) = &verdict {
-                entry.spends_nothing = matches!(verdict, Verdict::NoFunding);
-            }
-            let trouble = match verdict {
-                // It is tried again with the next block.
-                Some(Verdict::NoFunding) => {
-                    entry.coins.clear();
-                    entry.settle(rate, self.tracker.height());
-                    continue;
-                }
-                Some(Verdict::Accepted) => {
-                    self.attempts.has_sent = true;
-                    entry.paid = Some(payment.fee);
-                    if entry.trouble == Some(Trouble::NoCoins) && entry.funded {
-                        entry.retry_later(self.now);
-                    } else {
-                        entry.settle(rate, self.tracker.height());
-                        entry.trouble.take_if(|trouble| *trouble != Trouble::NoCoins);
-                    }
-                    continue;
-                }
-                Some(Verdict::Rejected(rejection)) => {
-                    entry.refusals += u32::from(rejection.kind() == RejectionKind::ReplacementUnderpaid);
-                    (rejection.kind() == RejectionKind::Invalid).then(|| rejection.to_string())
-                }
-                Some(Verdict::Unsignable(error)) => Some(error.to_string()),
-                Some(Verdict::CoinsTaken(_)) | None => None,
-            };
-            self.fail(&claim, trouble.map(Trouble::Refused).or_else(|| refusal.clone()));
-        }
     }
 
     /// After taking over another replica's coins, finds in one call which of them it left in the mempool.

@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
-use bitcoin::{FeeRate, OutPoint};
+use bitcoin::{OutPoint, Transaction};
 use bitcoind::{Error, Rejection, RejectionKind};
 use signer::Signer;
 use signer::onchain::{ClaimError, Payment};
 
+use crate::broadcaster::patrol::Probe;
+use crate::broadcaster::tender::Tender;
 use crate::node::Node;
 use crate::resolver::claim::{Claim, Recipe};
 use crate::tracker::identify::is_only_promised;
@@ -15,51 +17,84 @@ use crate::tracker::identify::is_only_promised;
 #[derive(Clone, Debug)]
 pub(crate) struct Order {
     pub claim: Arc<Claim>,
+    pub tender: Tender,
     pub payment: Payment,
-    /// The bid that the fee answers.
-    pub rate: FeeRate,
     /// The coins that are believed free. If another replica has just used one, nothing is sent.
     pub new_coins: Vec<OutPoint>,
 }
 
 #[derive(Debug)]
 pub(crate) enum Verdict {
-    Accepted,
+    /// The probe holds for as long as the mempool keeps it.
+    Accepted(Probe),
     CoinsTaken(Vec<OutPoint>),
+    /// Their commitment has left the mempool, so a child would pay for nothing.
+    ParentGone,
     /// The funding output of a commitment is neither in the mempool nor unspent on the chain, or is not the channel's.
     NoFunding,
     Rejected(Rejection),
     Unsignable(ClaimError),
 }
 
+impl Order {
+    /// Their commitment is never sent along with its child: it may be a revoked one.
+    fn sign(&self, signer: &Signer) -> Result<Vec<Transaction>, ClaimError> {
+        match (&self.claim.recipe, self.tender.their_anchor) {
+            (Recipe::Commitment { state, .. }, Some(anchor)) => {
+                Ok(vec![signer.sign_anchor_child(state, anchor, &self.payment)?])
+            }
+            _ => self.claim.sign(signer, &self.payment),
+        }
+    }
+
+    /// What must still be so when it is sent.
+    fn premises(&self) -> impl Iterator<Item = Probe> {
+        let outpoint = self.claim.outpoints[0];
+        let parent = self.tender.their_anchor.map(|anchor| Probe { outpoint, spender: Some(anchor.txid) });
+        self.new_coins.iter().map(|&outpoint| Probe { outpoint, spender: None }).chain(parent)
+    }
+
+    fn lacks_funding(&self, package: &[Transaction], rejection: &Rejection) -> bool {
+        let Recipe::Commitment { state, .. } = &self.claim.recipe else { return false };
+        self.tender.their_anchor.is_none()
+            && rejection.txid == package[0].compute_txid()
+            && match rejection.kind() {
+                RejectionKind::MissingInputs => true,
+                RejectionKind::Invalid => is_only_promised(state),
+                _ => false,
+            }
+    }
+}
+
 pub(crate) fn send(node: &dyn Node, signer: &Signer, orders: &[Order]) -> Result<Vec<Verdict>, Error> {
-    let coins: Vec<_> = orders.iter().flat_map(|order| &order.new_coins).copied().collect();
-    let mut in_use = node.mempool_spenders(&coins)?.into_iter();
+    let outpoints: Vec<_> = orders.iter().flat_map(Order::premises).map(|probe| probe.outpoint).collect();
+    let mut spenders = node.mempool_spenders(&outpoints)?.into_iter();
     let (mut verdicts, mut packages, mut places) = (Vec::new(), Vec::new(), Vec::new());
     for order in orders {
-        let flagged = order.new_coins.iter().zip(&mut in_use);
-        let taken: Vec<_> = flagged.filter_map(|(coin, in_use)| in_use.map(|_| *coin)).collect();
-        if !taken.is_empty() {
-            verdicts.push(Verdict::CoinsTaken(taken));
-            continue;
-        }
-        match order.claim.sign(signer, &order.payment) {
-            Ok(package) => {
-                packages.push(package);
-                places.push(verdicts.len());
-                verdicts.push(Verdict::Accepted);
+        let broken = order.premises().zip(&mut spenders).filter(|(probe, spender)| probe.spender != *spender);
+        let broken: Vec<_> = broken.map(|(probe, _)| probe.outpoint).collect();
+        let verdict = if broken.contains(&order.claim.outpoints[0]) {
+            Verdict::ParentGone
+        } else if !broken.is_empty() {
+            Verdict::CoinsTaken(broken)
+        } else {
+            match order.sign(signer) {
+                Ok(package) => {
+                    let last = &package[package.len() - 1];
+                    let probe =
+                        Probe { outpoint: last.input[0].previous_output, spender: Some(last.compute_txid()) };
+                    packages.push(package);
+                    places.push(verdicts.len());
+                    Verdict::Accepted(probe)
+                }
+                Err(error) => Verdict::Unsignable(error),
             }
-            Err(error) => verdicts.push(Verdict::Unsignable(error)),
-        }
+        };
+        verdicts.push(verdict);
     }
     for ((place, package), outcome) in places.into_iter().zip(&packages).zip(node.broadcast(&packages)?) {
         if let Err(rejection) = outcome {
-            let lacks_funding = rejection.txid == package[0].compute_txid()
-                && match (&orders[place].claim.recipe, rejection.kind()) {
-                    (Recipe::Commitment { .. }, RejectionKind::MissingInputs) => true,
-                    (Recipe::Commitment { state, .. }, RejectionKind::Invalid) => is_only_promised(state),
-                    _ => false,
-                };
+            let lacks_funding = orders[place].lacks_funding(package, &rejection);
             verdicts[place] = if lacks_funding { Verdict::NoFunding } else { Verdict::Rejected(rejection) };
         }
     }

@@ -1,18 +1,21 @@
-//! Reading a claim's standing from the mempool, which is how replicas learn what the others have sent.
+//! Reading what the mempool holds of a claim's outputs: our transactions, and their rivals.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bitcoin::{Amount, FeeRate, OutPoint, Transaction, Txid, Weight};
-use bitcoind::{Error, Spender};
-use channel::{ChannelState, Side, tx};
+use bitcoin::{Amount, FeeRate, OutPoint, Script, Transaction, Txid, Weight};
+use bitcoind::{Error, MempoolEntry, Tip};
+use channel::{ChannelState, Preimage, Side, tx};
 use signer::Signer;
 
+use crate::broadcaster::patrol::Probe;
+use crate::broadcaster::preimages::shown_by;
 use crate::node::Node;
-use crate::resolver::claim::{Claim, Recipe};
+use crate::resolver::claim::{Claim, Parent, Recipe};
 use crate::tracker::identify::holder_commitment;
 
-#[derive(Clone, Debug, Default)]
+/// What a new transaction is up against.
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Standing {
     /// If the mempool holds all of the claim: what it pays, not counting a parent.
     pub paid: Option<Amount>,
@@ -20,106 +23,177 @@ pub(crate) struct Standing {
     pub conflicts: Amount,
     /// The highest rate among those.
     pub top_rate: Option<FeeRate>,
-    /// The claim's outputs that our transactions are spending in the mempool.
-    pub covered: Vec<OutPoint>,
-    /// The further inputs of our transactions in the mempool. The fee coins among them stay with the claim.
-    pub coins: Vec<OutPoint>,
-    /// The claim's outputs that someone else is spending in the mempool.
-    pub contested: Vec<OutPoint>,
-    /// The claim's outputs that a block has spent.
-    pub spent: Vec<OutPoint>,
 }
 
-/// A standing, and the transactions whose fees it still lacks: each with whether it is ours.
-type Partial = (Standing, BTreeMap<Txid, bool>);
+/// A mempool transaction, and which of a claim's outputs it spends.
+#[derive(Clone, Debug)]
+pub(crate) struct Holder {
+    pub txid: Txid,
+    pub is_ours: bool,
+    pub outpoints: Vec<OutPoint>,
+}
 
-pub(crate) fn survey(
-    node: &dyn Node,
-    signer: &Signer,
-    claims: &[Arc<Claim>],
-) -> Result<Vec<Standing>, Error> {
-    let outpoints: Vec<_> = claims.iter().flat_map(|claim| &claim.outpoints).copied().collect();
-    let mut spenders = node.spenders(&outpoints)?.into_iter();
-    let mut partials: Vec<Partial> = Vec::with_capacity(claims.len());
-    let mut anchors = Vec::new();
-    for (index, claim) in claims.iter().enumerate() {
-        let mut partial = (Standing { paid: Some(Amount::ZERO), ..Standing::default() }, BTreeMap::new());
-        let mut last: Option<Arc<Transaction>> = None;
-        for (outpoint, spender) in claim.outpoints.iter().zip(&mut spenders) {
-            let Some(Spender { transaction, block }) = spender else {
-                partial.0.paid = None;
+/// A commitment of the counterparty in the mempool, which a child on our anchor can pay for.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct TheirCommitment {
+    pub anchor: OutPoint,
+    pub parent: Parent,
+    /// That of such a child.
+    pub standing: Standing,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Sighting {
+    pub standing: Standing,
+    pub holders: Vec<Holder>,
+    pub theirs: Option<TheirCommitment>,
+    /// The inputs of our transactions. The fee coins among them stay with the claim.
+    pub inputs: Vec<OutPoint>,
+    /// What rivals show that may be a preimage.
+    pub shown: Vec<Preimage>,
+    /// While these hold, so does the rest.
+    pub probes: Vec<Probe>,
+}
+
+pub(crate) struct Survey {
+    /// The node's, once the mempool had been read.
+    pub tip: Tip,
+    pub sightings: Vec<Sighting>,
+}
+
+/// The mempool's spenders of some outputs.
+#[derive(Default)]
+struct Spenders {
+    txids: BTreeMap<OutPoint, Txid>,
+    transactions: BTreeMap<Txid, (Transaction, MempoolEntry)>,
+}
+
+impl Spenders {
+    /// A transaction that leaves between the calls counts as gone, and spoils no other answer.
+    fn read(&mut self, node: &dyn Node, outpoints: &[OutPoint]) -> Result<(), Error> {
+        let mut samples = BTreeMap::new();
+        for (outpoint, txid) in outpoints.iter().zip(node.mempool_spenders(outpoints)?) {
+            self.txids.extend(txid.map(|txid| (*outpoint, txid)));
+            samples.extend(txid.map(|txid| (txid, *outpoint)));
+        }
+        let (txids, samples): (Vec<_>, Vec<_>) = samples.into_iter().unzip();
+        let (transactions, entries) = (node.mempool_transactions(&samples)?, node.mempool_entries(&txids)?);
+        for ((txid, transaction), entry) in txids.into_iter().zip(transactions).zip(entries) {
+            let transaction = transaction.filter(|transaction| transaction.compute_txid() == txid);
+            self.transactions.extend(transaction.zip(entry).map(|found| (txid, found)));
+        }
+        Ok(())
+    }
+
+    fn of(&self, outpoint: OutPoint) -> Option<(Txid, &Transaction, &MempoolEntry)> {
+        let txid = self.txids.get(&outpoint)?;
+        self.transactions.get(txid).map(|(transaction, entry)| (*txid, transaction, entry))
+    }
+
+    /// Our anchor on whichever commitment spends the claim's funding output.
+    fn anchor(&self, claim: &Claim) -> Option<OutPoint> {
+        let Recipe::Commitment { state, .. } = &claim.recipe else { return None };
+        let (txid, commitment, _) = self.of(claim.outpoints[0])?;
+        let script = tx::anchor_script(&state.params, Side::Holder).to_p2wsh();
+        let (vout, _) = (0..).zip(&commitment.output).find(|(_, output)| output.script_pubkey == script)?;
+        Some(OutPoint { txid, vout })
+    }
+}
+
+impl Standing {
+    const UNPAID: Self = Self { paid: Some(Amount::ZERO), conflicts: Amount::ZERO, top_rate: None };
+
+    fn add(&mut self, entry: &MempoolEntry, is_ours: bool) {
+        self.paid = self.paid.filter(|_| is_ours).map(|paid| paid + entry.fees.base);
+        self.conflicts += entry.fees.descendant;
+        self.top_rate = self.top_rate.max(Some(entry.fees.base / Weight::from_wu(entry.weight.max(1))));
+    }
+}
+
+impl Sighting {
+    pub fn is_contested(&self) -> bool {
+        self.holders.iter().any(|holder| !holder.is_ours)
+    }
+
+    fn add_inputs(&mut self, ours: &Transaction) {
+        self.inputs.extend(ours.input.iter().map(|input| input.previous_output));
+    }
+
+    fn of_commitment(signer: &Signer, claim: &Claim, state: &ChannelState, spenders: &Spenders) -> Self {
+        let funding = claim.outpoints[0];
+        let Some((txid, close, entry)) = spenders.of(funding) else {
+            return Self { probes: vec![Probe { outpoint: funding, spender: None }], ..Self::default() };
+        };
+        let is_ours = is_our_commitment(signer, state, close);
+        let mut sighting = Self {
+            holders: vec![Holder { txid, is_ours, outpoints: vec![funding] }],
+            probes: vec![Probe { outpoint: funding, spender: Some(txid) }],
+            ..Self::default()
+        };
+        let (anchor, mut on_anchor) = (spenders.anchor(claim), Standing::UNPAID);
+        if let Some((outpoint, (txid, child, entry))) = anchor.zip(anchor.and_then(|at| spenders.of(at))) {
+            on_anchor.add(entry, true);
+            sighting.add_inputs(child);
+            // A child leaves with its parent.
+            sighting.probes = vec![Probe { outpoint, spender: Some(txid) }];
+        }
+        if is_ours {
+            sighting.standing = on_anchor;
+        } else {
+            sighting.standing.add(entry, false);
+            let parent = Parent { weight: Weight::from_wu(entry.weight), fee: entry.fees.base };
+            sighting.theirs = anchor.map(|anchor| TheirCommitment { anchor, parent, standing: on_anchor });
+        }
+        sighting
+    }
+
+    fn of_outputs(signer: &Signer, claim: &Claim, spenders: &Spenders) -> Self {
+        let mut sighting = Self { standing: Standing::UNPAID, ..Self::default() };
+        for &outpoint in &claim.outpoints {
+            let Some((txid, transaction, entry)) = spenders.of(outpoint) else {
+                sighting.standing.paid = None;
                 continue;
             };
-            if block.is_some() {
-                partial.0.spent.push(*outpoint);
+            if let Some(holder) = sighting.holders.iter_mut().rfind(|holder| holder.txid == txid) {
+                holder.outpoints.push(outpoint);
                 continue;
             }
-            let is_ours = match &claim.recipe {
-                Recipe::Commitment { state, .. } => is_our_commitment(signer, state, &transaction),
-                Recipe::Htlcs { .. } => is_htlc_transaction(&transaction, *outpoint),
-                Recipe::Sweep { .. } | Recipe::Split { .. } => pays_only_us(signer, &transaction),
-            };
+            let is_ours = is_ours(claim, transaction, outpoint, [signer.sweep_script(), signer.fee_script()]);
+            sighting.standing.add(entry, is_ours);
+            sighting.holders.push(Holder { txid, is_ours, outpoints: vec![outpoint] });
+            sighting.probes.push(Probe { outpoint, spender: Some(txid) });
             if is_ours {
-                partial.0.covered.push(*outpoint);
+                sighting.add_inputs(transaction);
             } else {
-                partial.0.paid = None;
-                partial.0.contested.push(*outpoint);
+                sighting.shown.extend(shown_by(transaction));
             }
-            match &claim.recipe {
-                Recipe::Commitment { state, .. } if is_ours => {
-                    anchors.extend(our_anchor(state, &transaction).map(|anchor| (index, anchor)));
-                }
-                _ if last.as_ref() == Some(&transaction) => {}
-                _ => note(&mut partial, &transaction, is_ours),
-            }
-            last = Some(transaction);
         }
-        partials.push(partial);
-    }
-
-    let outpoints: Vec<_> = anchors.iter().map(|(_, anchor)| *anchor).collect();
-    for ((index, _), child) in anchors.iter().zip(node.spenders(&outpoints)?) {
-        if let Some(child) = child {
-            note(&mut partials[*index], &child.transaction, true);
-        }
-    }
-    add_fees(node, partials)
-}
-
-fn note((standing, unpriced): &mut Partial, transaction: &Transaction, is_ours: bool) {
-    if unpriced.insert(transaction.compute_txid(), is_ours).is_none() && is_ours {
-        standing.coins.extend(transaction.input.iter().map(|input| input.previous_output));
+        sighting
     }
 }
 
-fn add_fees(node: &dyn Node, partials: Vec<Partial>) -> Result<Vec<Standing>, Error> {
-    let txids: Vec<_> = partials.iter().flat_map(|(_, unpriced)| unpriced.keys()).copied().collect();
-    let mut entries = node.mempool_entries(&txids)?.into_iter();
-    let finish = |(mut standing, unpriced): Partial| {
-        for (is_ours, entry) in unpriced.into_values().zip(&mut entries) {
-            let Some(entry) = entry else {
-                standing.paid = None;
-                continue;
-            };
-            standing.paid = standing.paid.filter(|_| is_ours).map(|paid| paid + entry.fees.base);
-            standing.conflicts += entry.fees.descendant;
-            standing.top_rate =
-                standing.top_rate.max(Some(entry.fees.base / Weight::from_wu(entry.weight.max(1))));
-        }
-        standing
-    };
-    Ok(partials.into_iter().map(finish).collect())
+pub(crate) fn survey(node: &dyn Node, signer: &Signer, claims: &[Arc<Claim>]) -> Result<Survey, Error> {
+    let mut spenders = Spenders::default();
+    let outpoints: Vec<_> = claims.iter().flat_map(|claim| &claim.outpoints).copied().collect();
+    spenders.read(node, &outpoints)?;
+    let anchors: Vec<_> = claims.iter().filter_map(|claim| spenders.anchor(claim)).collect();
+    spenders.read(node, &anchors)?;
+    let sightings = claims.iter().map(|claim| match &claim.recipe {
+        Recipe::Commitment { state, .. } => Sighting::of_commitment(signer, claim, state, &spenders),
+        _ => Sighting::of_outputs(signer, claim, &spenders),
+    });
+    Ok(Survey { tip: node.tip()?, sightings: sightings.collect() })
 }
 
-/// On our commitment only we can complete the five-item witness of an HTLC transaction. Theirs has three.
-fn is_htlc_transaction(transaction: &Transaction, spent: OutPoint) -> bool {
-    transaction.input.iter().any(|input| input.previous_output == spent && input.witness.len() == 5)
-}
-
-/// One output would prove nothing, as the counterparty can add it to a claim that is meant to stall.
-fn pays_only_us(signer: &Signer, transaction: &Transaction) -> bool {
-    let ours = [signer.sweep_script(), signer.fee_script()];
-    transaction.output.iter().all(|output| ours.contains(&output.script_pubkey.as_script()))
+/// For a transaction that spends an output of any claim but a commitment.
+pub(crate) fn is_ours(claim: &Claim, spender: &Transaction, spent: OutPoint, scripts: [&Script; 2]) -> bool {
+    if matches!(claim.recipe, Recipe::Htlcs { .. }) {
+        // On our commitment only we can complete the five-item witness of an HTLC transaction. Theirs has three.
+        spender.input.iter().any(|input| input.previous_output == spent && input.witness.len() == 5)
+    } else {
+        // One output would prove nothing, as the counterparty can add it to a claim that is meant to stall.
+        spender.output.iter().all(|output| scripts.contains(&output.script_pubkey.as_script()))
+    }
 }
 
 fn is_our_commitment(signer: &Signer, state: &ChannelState, transaction: &Transaction) -> bool {
@@ -128,10 +202,4 @@ fn is_our_commitment(signer: &Signer, state: &ChannelState, transaction: &Transa
     tx::commitment_number(&state.params, transaction) == state.holder_number()
         && (transaction.output.iter().any(|output| output.script_pubkey == theirs)
             || holder_commitment(signer, state).is_some_and(|built| built.txid == transaction.compute_txid()))
-}
-
-fn our_anchor(state: &ChannelState, commitment: &Transaction) -> Option<OutPoint> {
-    let anchor = tx::anchor_script(&state.params, Side::Holder).to_p2wsh();
-    let (vout, _) = (0..).zip(&commitment.output).find(|(_, output)| output.script_pubkey == anchor)?;
-    Some(OutPoint::new(commitment.compute_txid(), vout))
 }

@@ -7,11 +7,12 @@ use quorum::Time;
 
 use crate::broadcaster::docket::Entry;
 use crate::broadcaster::roster::{Crew, Roster};
+use crate::broadcaster::state::Owed;
 use crate::resolver::bidding::Bid;
 
 /// How long each replica waits for an idle sender, before it looks for the transaction itself.
 const PENALTY_PATIENCE: Duration = Duration::from_millis(200);
-/// The same for other claims.
+/// The same for a claim that is no penalty, and has not been evicted.
 pub(crate) const PATIENCE: Duration = Duration::from_millis(1500);
 
 pub(crate) struct Turns<'a> {
@@ -35,24 +36,30 @@ impl<'a> Turns<'a> {
         let place = order.take_while(|next| *next != self.roster.me).count() as u32;
         entry.is_deputy = place > 0;
 
-        if entry.checked.is_some_and(|(rate, height)| rate >= bid.rate && height == self.height) {
-            entry.unchecked_since = None;
-            return false;
+        if let Some(watch) = entry.progress.watch() {
+            if watch.rate >= bid.rate && watch.height == self.height {
+                return false;
+            }
+            entry.progress.wake();
         }
-        let (since, since_height, _) = *entry.unchecked_since.get_or_insert((self.now, self.height, bid));
+        let Owed { since, height: since_height, .. } =
+            *entry.progress.owed.get_or_insert(Owed { since: self.now, height: self.height, bid });
         let blocks_waited = self.height.saturating_sub(since_height);
         let is_our_turn = if place == 0 {
             true
         } else if entry.claim.is_penalty {
             self.now >= since.max(self.roster.last_punishing(first)) + PENALTY_PATIENCE * place
                 || blocks_waited > 0
+        } else if entry.progress.is_disturbed {
+            // The sender's node may not have seen the rival.
+            self.now >= since + PENALTY_PATIENCE * place
         } else {
             // A slow sender is busy for a long time, and must not be left the last block too.
             let is_last_chance = blocks_waited > 0 && entry.deadline(self.height) <= self.height + 1;
             self.now >= since.max(self.roster.last_sending(first)) + PATIENCE * place
-                || blocks_waited > place
+                || blocks_waited > place && self.now >= since + PENALTY_PATIENCE * place
                 || is_last_chance
         };
-        is_our_turn && !entry.busy && self.now >= entry.retry_at
+        is_our_turn && entry.progress.is_ready(self.now)
     }
 }

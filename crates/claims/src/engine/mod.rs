@@ -15,6 +15,7 @@ use self::status::Reporter;
 use crate::broadcaster::attempts::{Attempts, Cleared};
 use crate::broadcaster::docket::Docket;
 use crate::broadcaster::roster::{Heartbeat, Roster};
+use crate::broadcaster::shared::News;
 use crate::resolver::case::Vetting;
 use crate::resolver::market::{Gauge, Market};
 use crate::resolver::wallet::Wallet;
@@ -104,6 +105,9 @@ impl Engine {
                 }
             }
             Notice::Gossip { from, bytes } => {
+                if let Some(news) = News::decode(&bytes) {
+                    return self.hear(news);
+                }
                 if self.roster.hear(now, from, &bytes, self.tracker.height()) {
                     // It may hold what some claim lacks, or complete a majority.
                     self.review_doubtful_cases();
@@ -123,6 +127,8 @@ impl Engine {
             Finding::LookedUp { era, questions, spends } => self.looked_up(era, questions, spends),
             Finding::Identified(closures) => self.identified(closures),
             Finding::Surveyed(claims, standings) => self.surveyed(claims, standings),
+            Finding::Patrolled(changes) => self.patrolled(changes),
+            Finding::SpendersRead(readings) => self.spenders_read(readings),
             Finding::Sent(orders, verdicts) => self.sent(orders, verdicts),
         }
     }
@@ -151,6 +157,7 @@ impl Engine {
         self.follow();
         self.tend_channels();
         self.start_look_ups();
+        self.start_preimage_watch();
         if let Some(market) = self.market().filter(|_| self.roster.is_settled(now)) {
             self.start_reviews();
             if self.gauge.take_change(market) {

@@ -1,6 +1,6 @@
 //! Working out a channel's claims again, when its record or the chain has changed.
 
-use channel::ChannelId;
+use channel::{ChannelId, Preimage};
 use quorum::{Channel, Event};
 
 use crate::Command;
@@ -12,8 +12,18 @@ use crate::tracker::deadlines::{PROMPT, htlcs_due};
 use crate::tracker::index::params;
 
 impl Engine {
+    /// Tells the node of a preimage that a closed channel has shown, and has it saved wherever it is of use.
+    pub(crate) fn reveal(&mut self, id: ChannelId, preimage: Preimage) {
+        let (channels, hash) = (&mut self.channels, preimage.hash());
+        if channels.cases.get_mut(&id).is_some_and(|case| case.revealed.insert(hash)) {
+            channels.search_again |= channels.preimages.insert(hash, preimage).is_none();
+            self.command(Command::Publish(Event::Preimage { channel: id, preimage }));
+        }
+    }
+
     pub(crate) fn refresh(&mut self, id: ChannelId) {
         let Some(record) = self.channels.index.get(id).cloned() else { return };
+        self.scatter_voided(id);
         let claims = if self.channels.cases.contains_key(&id) {
             self.assess_case(&record)
         } else {
@@ -48,8 +58,7 @@ impl Engine {
     /// `None` until every output is looked up: a claim on some of them would only get in the way.
     fn assess_case(&mut self, record: &Channel) -> Option<Vec<Claim>> {
         let id = record.id;
-        let Channels { index, cases, incomplete, watched, to_identify, preimages, search_again, .. } =
-            &mut self.channels;
+        let Channels { index, cases, incomplete, watched, to_identify, preimages, .. } = &mut self.channels;
         let (case, params) = (cases.get_mut(&id)?, params(record)?);
         let may_be_cheat = is_suspect(record, &case.spend);
         if case.outdated && !case.identifying {
@@ -88,14 +97,8 @@ impl Engine {
             let txid = bitcoin::hashes::Hash::to_byte_array(case.spend.txid);
             events.push(Event::FundingSpent { channel: id, txid, by });
         }
-        for preimage in assessment.preimages {
-            let hash = preimage.hash();
-            if case.revealed.insert(hash) {
-                events.push(Event::Preimage { channel: id, preimage });
-                *search_again |= preimages.insert(hash, preimage).is_none();
-            }
-        }
         self.effects.commands.extend(events.into_iter().map(Command::Publish));
+        assessment.preimages.into_iter().for_each(|preimage| self.reveal(id, preimage));
         self.schedule_review(id);
         (!assessment.is_partial).then_some(assessment.claims)
     }

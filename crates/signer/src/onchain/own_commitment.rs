@@ -34,12 +34,23 @@ impl Signer {
         payment: &Payment,
     ) -> Result<[Transaction; 2], ClaimError> {
         let parent = self.sign_holder_commitment(state, certificate)?;
-        let script = tx::anchor_script(&state.params, Side::Holder);
-        let anchor = script.to_p2wsh();
+        let anchor = tx::anchor_script(&state.params, Side::Holder).to_p2wsh();
         let found = (0..).zip(&parent.output).find(|(_, output)| output.script_pubkey == anchor);
         let outpoint = OutPoint::new(parent.compute_txid(), found.ok_or(ClaimError::NoPath)?.0);
 
-        let value = Amount::from_sat(ANCHOR_SAT);
+        Ok([parent, self.sign_anchor_child(state, outpoint, payment)?])
+    }
+
+    /// A child that pays for either side's commitment through the holder's anchor on it.
+    ///
+    /// This needs no certificate: it moves only the anchor and fee coins, and completes no commitment.
+    pub fn sign_anchor_child(
+        &self,
+        state: &ChannelState,
+        outpoint: OutPoint,
+        payment: &Payment,
+    ) -> Result<Transaction, ClaimError> {
+        let (script, value) = (tx::anchor_script(&state.params, Side::Holder), Amount::from_sat(ANCHOR_SAT));
         let mut child = empty_transaction();
         child.input.push(input(outpoint, Sequence::ENABLE_RBF_NO_LOCKTIME));
         self.pay(&mut child, value, payment)?;
@@ -47,7 +58,7 @@ impl Signer {
         let signature = sign_input(&mut SighashCache::new(&mut child), 0, &script, value, &key);
         child.input[0].witness =
             Witness::from_slice(&[for_witness(&signature).to_vec(), script.into_bytes()]);
-        Ok([parent, child])
+        Ok(child)
     }
 
     /// Merges HTLC transactions of the holder's commitment in `state`.

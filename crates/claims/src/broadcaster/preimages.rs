@@ -1,0 +1,138 @@
+//! Reading preimages from the mempool. A rival that shows one there may never let it reach a block.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use bitcoin::{OutPoint, Transaction, Txid};
+use bitcoind::Error;
+use channel::{ChannelId, Direction, PaymentHash, Preimage};
+use quorum::Time;
+
+use crate::broadcaster::patrol::{Laps, ROUND_EVERY};
+use crate::broadcaster::shared::News;
+use crate::engine::Engine;
+use crate::node::Node;
+use crate::resolver::case::{Case, Fate};
+use crate::task::Work;
+use crate::tracker::identify::Role;
+
+/// In each round. An output that one of our claims spends is also watched through that claim.
+const OUTPUTS_PER_ROUND: usize = 1_000;
+/// Each may be 100 kvB. The rest wait for the next lap.
+const TRANSACTIONS_PER_ROUND: usize = 32;
+
+/// An HTLC that we offered, on a confirmed commitment, whose preimage has not been seen.
+#[derive(Clone, Copy)]
+pub(crate) struct Offered {
+    channel: ChannelId,
+    outpoint: OutPoint,
+    /// The last spender that was read.
+    read: Option<Txid>,
+}
+
+#[derive(Default)]
+pub(crate) struct PreimageWatch {
+    laps: Laps<Offered>,
+    read: BTreeMap<OutPoint, Txid>,
+    is_out: bool,
+    next_round: Time,
+}
+
+/// A transaction that has been read.
+pub(crate) struct Reading {
+    txid: Txid,
+    spent: Vec<Offered>,
+    shown: Vec<Preimage>,
+}
+
+/// Everything in its witnesses that has a preimage's length.
+pub(crate) fn shown_by(transaction: &Transaction) -> impl Iterator<Item = Preimage> {
+    let items = transaction.input.iter().flat_map(|input| &input.witness);
+    items.filter_map(|item| item.try_into().ok().map(Preimage))
+}
+
+pub(crate) fn read_spenders(node: &dyn Node, outputs: Vec<Offered>) -> Result<Vec<Reading>, Error> {
+    let outpoints: Vec<_> = outputs.iter().map(|output| output.outpoint).collect();
+    let mut unread: BTreeMap<Txid, Vec<Offered>> = BTreeMap::new();
+    for (output, spender) in outputs.into_iter().zip(node.mempool_spenders(&outpoints)?) {
+        if let Some(txid) = spender.filter(|txid| Some(*txid) != output.read) {
+            unread.entry(txid).or_default().push(output);
+        }
+    }
+    let samples: Vec<_> =
+        unread.values().take(TRANSACTIONS_PER_ROUND).map(|outputs| outputs[0].outpoint).collect();
+    let found = unread.into_values().zip(node.mempool_transactions(&samples)?);
+    let readings = found.filter_map(|(spent, transaction)| {
+        let transaction = transaction?;
+        Some(Reading { txid: transaction.compute_txid(), spent, shown: shown_by(&transaction).collect() })
+    });
+    Ok(readings.collect())
+}
+
+fn unrevealed(case: &Case) -> impl Iterator<Item = (OutPoint, PaymentHash)> {
+    let outputs = case.closure.iter().flat_map(|closure| &closure.outputs);
+    outputs.filter_map(|output| match output.role {
+        Role::Htlc(htlc)
+            if htlc.direction == Direction::Offered && !case.revealed.contains(&htlc.payment_hash) =>
+        {
+            Some((OutPoint::new(case.spend.txid, output.vout), htlc.payment_hash))
+        }
+        _ => None,
+    })
+}
+
+impl Engine {
+    pub(crate) fn start_preimage_watch(&mut self) {
+        let PreimageWatch { laps, read, is_out, next_round } = &mut self.attempts.preimage_watch;
+        if *is_out || self.now < *next_round {
+            return;
+        }
+        *next_round = self.now + ROUND_EVERY;
+        let outputs = laps.take(self.now, OUTPUTS_PER_ROUND, || {
+            let mut outputs = VecDeque::new();
+            for (&channel, case) in &self.channels.cases {
+                let outpoints = unrevealed(case).map(|(outpoint, _)| outpoint);
+                let unspent = outpoints.filter(|at| !matches!(case.fates.get(at), Some(Fate::Spent(_))));
+                outputs.extend(unspent.map(|outpoint| Offered {
+                    channel,
+                    outpoint,
+                    read: read.get(&outpoint).copied(),
+                }));
+            }
+            *read = outputs.iter().filter_map(|output| Some((output.outpoint, output.read?))).collect();
+            outputs
+        });
+        if !outputs.is_empty() {
+            *is_out = true;
+            self.start(Work::ReadSpenders(outputs));
+        }
+    }
+
+    pub(crate) fn spenders_read(&mut self, readings: Result<Vec<Reading>, Error>) {
+        self.attempts.preimage_watch.is_out = false;
+        for Reading { txid, spent, shown } in readings.into_iter().flatten() {
+            self.attempts.preimage_watch.read.extend(spent.iter().map(|output| (output.outpoint, txid)));
+            for channel in spent.iter().map(|output| output.channel).collect::<BTreeSet<_>>() {
+                self.saw_preimages(channel, &shown);
+            }
+        }
+    }
+
+    /// The others are told at once, as their nodes may never see the transaction.
+    pub(crate) fn saw_preimages(&mut self, channel: ChannelId, shown: &[Preimage]) {
+        let preimages = self.take_preimages(channel, shown);
+        if !preimages.is_empty() {
+            self.tell(&News::Preimages(channel, preimages));
+        }
+    }
+
+    /// Returns those that were new, and open an HTLC that we offered on this channel.
+    pub(crate) fn take_preimages(&mut self, channel: ChannelId, shown: &[Preimage]) -> Vec<Preimage> {
+        let Some(case) = self.channels.cases.get(&channel).filter(|_| !shown.is_empty()) else {
+            return Vec::new();
+        };
+        let mut wanted: BTreeSet<_> = unrevealed(case).map(|(_, hash)| hash).collect();
+        let new: Vec<_> = shown.iter().copied().filter(|preimage| wanted.remove(&preimage.hash())).collect();
+        new.iter().for_each(|preimage| self.reveal(channel, *preimage));
+        new
+    }
+}

@@ -1,0 +1,168 @@
+//! Sharing signed transactions among the replicas, whose nodes may take seconds to hear of each other's.
+//!
+//! Signatures are deterministic, so a claim's fee and coins stand for its whole transaction. A replica that
+//! is told them signs the same bytes itself, from its own record and after its own majority round. So it never
+//! relays anything on another's word.
+
+use bitcoin::hashes::Hash;
+use bitcoin::{Amount, OutPoint, Txid};
+use borsh::{BorshDeserialize, BorshSerialize};
+use channel::{ChannelId, Preimage};
+use rustc_hash::FxHashMap;
+use signer::onchain::Payment;
+
+use crate::Command;
+use crate::broadcaster::pools::Pool;
+use crate::broadcaster::roster::fingerprint;
+use crate::broadcaster::send::Order;
+use crate::engine::Engine;
+use crate::resolver::claim::{Claim, Slot};
+use crate::resolver::wallet::Wallet;
+
+/// In blocks. By then a transaction has been relayed, or never will be.
+const KEPT_FOR: u32 = 2;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum News {
+    Sent(Vec<Sent>),
+    Preimages(ChannelId, Vec<Preimage>),
+}
+
+impl News {
+    /// Tells it from a heartbeat, which begins with a small version number.
+    const TAG: u8 = 0x80;
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        borsh::from_slice(bytes.strip_prefix(&[Self::TAG])?).ok()
+    }
+}
+
+/// A transaction that some replica's node has accepted.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Sent {
+    channel: Option<ChannelId>,
+    claim: ClaimPrint,
+    /// For outputs that the sender had set apart, so that the others group them alike.
+    pool: Option<(Pool, Vec<Spent>)>,
+    their_anchor: Option<Spent>,
+    fee_sat: u64,
+    coins: Vec<Spent>,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Spent([u8; 32], u32);
+
+impl From<&OutPoint> for Spent {
+    fn from(outpoint: &OutPoint) -> Self {
+        Self(outpoint.txid.to_byte_array(), outpoint.vout)
+    }
+}
+
+impl From<&Spent> for OutPoint {
+    fn from(&Spent(txid, vout): &Spent) -> Self {
+        Self { txid: Txid::from_byte_array(txid), vout }
+    }
+}
+
+/// Names a claim by its outputs. A collision could cost no more than a fee within the claim's budget.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+struct ClaimPrint(u64);
+
+impl ClaimPrint {
+    fn of(claim: &Claim) -> Self {
+        const FNV_PRIME: u64 = 0x100_0000_01b3;
+        let mix = |print: u64, outpoint: &OutPoint| (print ^ fingerprint(*outpoint)).wrapping_mul(FNV_PRIME);
+        Self(claim.outpoints.iter().fold(0, mix))
+    }
+}
+
+impl Sent {
+    pub fn of(Order { claim, payment, tender, .. }: &Order) -> Self {
+        Self {
+            channel: claim.key.channel,
+            claim: ClaimPrint::of(claim),
+            pool: match claim.key.slot {
+                Slot::Apart(pool) => Some((pool, claim.outpoints.iter().map(Spent::from).collect())),
+                _ => None,
+            },
+            their_anchor: tender.their_anchor.as_ref().map(Spent::from),
+            fee_sat: payment.fee.to_sat(),
+            coins: payment.coins.iter().map(|coin| Spent::from(&coin.outpoint)).collect(),
+        }
+    }
+}
+
+/// The last transaction that any replica sent for a claim.
+#[derive(Clone)]
+pub(crate) struct Latest {
+    pub payment: Payment,
+    pub their_anchor: Option<OutPoint>,
+    /// This replica's node has had it. If the node lacks it now, it was evicted.
+    pub has_arrived: bool,
+    height: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Shared {
+    latest: FxHashMap<ClaimPrint, Latest>,
+    /// A coin can pass from one claim to a more urgent one.
+    users: FxHashMap<OutPoint, ClaimPrint>,
+}
+
+impl Shared {
+    pub fn record(&mut self, sent: &Sent, wallet: &Wallet, height: u32, has_arrived: bool) {
+        let coins = sent.coins.iter().map(|coin| wallet.coin(coin.into()));
+        let Some(coins) = coins.collect::<Option<Vec<_>>>() else { return };
+        self.users.extend(coins.iter().map(|coin| (coin.outpoint, sent.claim)));
+        let payment = Payment { fee: Amount::from_sat(sent.fee_sat), coins };
+        let their_anchor = sent.their_anchor.as_ref().map(OutPoint::from);
+        self.latest.insert(sent.claim, Latest { payment, their_anchor, has_arrived, height });
+    }
+
+    /// `None` once one of its coins has been spent, or has gone to another claim.
+    pub fn latest(&mut self, claim: &Claim, wallet: &Wallet) -> Option<&mut Latest> {
+        let print = ClaimPrint::of(claim);
+        let is_its_own = |coin| wallet.coin(coin).is_some() && self.users.get(&coin) == Some(&print);
+        let latest = self.latest.get_mut(&print)?;
+        latest.payment.coins.iter().all(|coin| is_its_own(coin.outpoint)).then_some(latest)
+    }
+
+    pub fn forget(&mut self, claim: &Claim) {
+        self.latest.remove(&ClaimPrint::of(claim));
+    }
+
+    pub fn block_passed(&mut self, height: u32) {
+        self.latest.retain(|_, latest| height.abs_diff(latest.height) < KEPT_FOR);
+        self.users.retain(|_, print| self.latest.contains_key(print));
+    }
+}
+
+impl Engine {
+    pub(crate) fn tell(&mut self, news: &News) {
+        let bytes = borsh::to_vec(&(News::TAG, news)).expect("encoding to memory cannot fail");
+        self.command(Command::Tell(bytes));
+    }
+
+    pub(crate) fn hear(&mut self, news: News) {
+        match news {
+            News::Sent(sent) => sent.iter().for_each(|sent| self.hear_of(sent)),
+            News::Preimages(channel, preimages) => drop(self.take_preimages(channel, &preimages)),
+        }
+    }
+
+    fn hear_of(&mut self, sent: &Sent) {
+        self.attempts.shared.record(sent, &self.wallet, self.tracker.height(), false);
+        let Some(id) = sent.channel else { return };
+        if let Some((pool, outpoints)) = &sent.pool {
+            self.set_apart(id, outpoints.iter().map(|outpoint| (outpoint.into(), *pool)).collect());
+        }
+        // Should the sender fail, its coins pass to the others, who must not take these for free.
+        let mut entries = self.docket.of_channel(id);
+        if let Some(entry) = entries.find(|entry| ClaimPrint::of(&entry.claim) == sent.claim)
+            && !entry.progress.is_busy()
+            && let Some(latest) = self.attempts.shared.latest(&entry.claim, &self.wallet)
+        {
+            entry.coins.clone_from(&latest.payment.coins);
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! Deciding what to send for a claim, given what the mempool holds and what another replica has sent.
+
+use std::sync::Arc;
+
+use bitcoin::{Amount, OutPoint};
+use signer::onchain::Payment;
+
+use crate::broadcaster::docket::Entry;
+use crate::broadcaster::orders::means;
+use crate::broadcaster::shared::Latest;
+use crate::broadcaster::state::{State, Watch};
+use crate::broadcaster::survey::{Sighting, Standing};
+use crate::resolver::bidding::{Bid, Offer};
+use crate::resolver::claim::Claim;
+use crate::resolver::market::{Market, fee_at};
+
+/// One way to get a claim mined.
+#[derive(Clone, Debug)]
+pub(crate) struct Tender {
+    /// The claim, or the same with their commitment for its parent.
+    pub priced: Arc<Claim>,
+    /// Our anchor on their commitment, if the fee is to go through it.
+    pub their_anchor: Option<OutPoint>,
+    pub standing: Standing,
+    /// Fixed before the majority round, so that the round follows whatever called for it.
+    pub bid: Bid,
+    /// A rival has to be replaced.
+    is_outbidding: bool,
+    /// That of another replica's transaction, which is to be sent as it is.
+    pub copy: Option<Payment>,
+    pub watch: Watch,
+}
+
+impl Tender {
+    /// The cheaper of replacing what is there, and paying for their commitment.
+    pub fn cheapest(entry: &Entry, bid: Bid, sighting: &Sighting, market: &Market, height: u32) -> Self {
+        let replacing = Self {
+            priced: entry.claim.clone(),
+            their_anchor: None,
+            standing: sighting.standing,
+            bid,
+            is_outbidding: sighting.is_contested(),
+            copy: None,
+            watch: Watch { rate: bid.rate, height, probes: sighting.probes.clone() },
+        };
+        let Some(theirs) = sighting.theirs else { return replacing };
+        let anchored = Self {
+            priced: Arc::new(Claim { parent: theirs.parent, ..Claim::clone(&entry.claim) }),
+            their_anchor: Some(theirs.anchor),
+            standing: theirs.standing,
+            is_outbidding: false,
+            ..replacing.clone()
+        };
+        match replacing.offer(market, (1, Amount::MAX_MONEY), entry.refusals) {
+            _ if entry.full_cluster == Some(theirs.anchor) => replacing,
+            Offer::Pay(fee) if fee.max(replacing.full_price()) < anchored.full_price() => replacing,
+            _ => anchored,
+        }
+    }
+
+    /// What a child has to pay for the bid, whatever the budget.
+    fn full_price(&self) -> Amount {
+        let whole = fee_at(self.bid.rate, self.priced.weight_with(1));
+        whole.checked_sub(self.priced.parent.fee).unwrap_or(Amount::ZERO)
+    }
+
+    /// The same at an earlier bid and height.
+    pub fn as_of(&self, bid: Bid, height: u32) -> Self {
+        Self { bid, watch: Watch { rate: bid.rate, height, ..self.watch.clone() }, ..self.clone() }
+    }
+
+    pub fn copying(self, payment: Payment) -> Self {
+        Self { copy: Some(payment), ..self }
+    }
+
+    pub fn offer(&self, market: &Market, coins: (usize, Amount), refusals: u32) -> Offer {
+        self.bid.offer(&self.priced, &self.standing, market, coins, refusals)
+    }
+
+    pub fn would_pay_with(&self, coins: usize, market: &Market, refusals: u32) -> bool {
+        self.bid.would_pay(&self.priced, &self.standing, market, coins, refusals)
+    }
+
+    pub fn needs_coins(&self, market: &Market, refusals: u32) -> bool {
+        self.bid.needs_coins(&self.priced)
+            || self.is_outbidding && self.priced.takes_coins() && !self.would_pay_with(0, market, refusals)
+    }
+
+    /// Whether anything would be sent, were there coins enough.
+    pub fn would_pay(&self, entry: &Entry, market: &Market) -> bool {
+        let coins = if self.needs_coins(market, entry.refusals) { entry.coins.len().max(1) } else { 0 };
+        self.would_pay_with(coins, market, entry.refusals)
+    }
+
+    /// What the fee wallet would have to add because of a rival.
+    pub fn rival_price(&self, market: &Market, refusals: u32) -> Option<Amount> {
+        let has_rival = self.is_outbidding || self.their_anchor.is_some();
+        match self.offer(market, (1, Amount::MAX_MONEY), refusals) {
+            Offer::Pay(fee) if has_rival && self.needs_coins(market, refusals) => {
+                fee.checked_sub(self.priced.own_means)
+            }
+            _ => None,
+        }
+    }
+
+    /// As it would stand had `latest` reached our node. `None` if it has, or never could.
+    pub fn behind(&self, latest: &Latest, market: &Market) -> Option<Self> {
+        let (Payment { fee, coins }, claim) = (&latest.payment, &self.priced);
+        let to_enter = self.standing.conflicts + fee_at(market.increment, claim.weight_with(coins.len()));
+        let is_on_its_way = !latest.has_arrived
+            && latest.their_anchor == self.their_anchor
+            && *fee <= claim.budget.min(means(claim, coins))
+            && (self.standing.conflicts == Amount::ZERO || *fee >= to_enter);
+        let standing = Standing { paid: Some(*fee), conflicts: *fee, ..self.standing };
+        is_on_its_way.then(|| Self { standing, ..self.clone() })
+    }
+
+    /// The state of a claim for which nothing more is sent.
+    pub fn into_rest(self) -> State {
+        if self.standing.paid.is_some() { State::InMempool(self.watch) } else { State::Blocked(self.watch) }
+    }
+}

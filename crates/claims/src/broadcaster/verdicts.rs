@@ -1,0 +1,95 @@
+//! What follows from the node's answer to a broadcast.
+
+use bitcoind::{Error, Rejection, RejectionKind};
+
+use crate::broadcaster::docket::Trouble;
+use crate::broadcaster::patrol::Probe;
+use crate::broadcaster::send::{Order, Verdict};
+use crate::broadcaster::shared::{News, Sent};
+use crate::broadcaster::state::{State, Watch};
+use crate::engine::Engine;
+
+impl Engine {
+    pub(crate) fn sent(&mut self, orders: Vec<Order>, verdicts: Result<Vec<Verdict>, Error>) {
+        self.attempts.sends -= 1;
+        self.attempts.running -= orders.len();
+        let refusal = Trouble::of(&verdicts);
+        let (mut verdicts, mut news) = (verdicts.into_iter().flatten(), Vec::new());
+        for order in orders {
+            match verdicts.next() {
+                Some(Verdict::Accepted(probe)) => {
+                    let sent = Sent::of(&order);
+                    self.attempts.shared.record(&sent, &self.wallet, self.tracker.height(), true);
+                    news.extend(order.tender.copy.is_none().then_some(sent));
+                    self.accepted(order, probe);
+                }
+                Some(Verdict::Rejected(rejection)) => self.rejected(order, &rejection),
+                Some(Verdict::NoFunding) => self.lacks_funding(order),
+                Some(Verdict::CoinsTaken(coins)) => {
+                    self.wallet.taken.extend(coins);
+                    self.attempts.wants_coin_check = true;
+                    self.fail(&order.claim, None);
+                }
+                Some(Verdict::ParentGone) => self.fail(&order.claim, None),
+                Some(Verdict::Unsignable(error)) => {
+                    self.fail(&order.claim, Some(Trouble::Refused(error.to_string())));
+                }
+                None => self.fail(&order.claim, refusal.clone()),
+            }
+        }
+        if !news.is_empty() {
+            self.tell(&News::Sent(news));
+        }
+    }
+
+    fn accepted(&mut self, Order { claim, tender, payment, .. }: Order, probe: Probe) {
+        let Some(entry) = self.docket.current(&claim) else { return };
+        self.attempts.has_sent |= tender.copy.is_none();
+        (entry.paid, entry.spends_nothing) = (Some(payment.fee), false);
+        if entry.trouble == Some(Trouble::NoCoins) && entry.funded {
+            entry.retry_later(self.now);
+        } else {
+            entry.rest(State::InMempool(Watch { probes: vec![probe], ..tender.watch }));
+        }
+    }
+
+    /// It is tried again at once only if the next transaction will differ.
+    fn rejected(&mut self, Order { claim, tender, .. }: Order, rejection: &Rejection) {
+        self.attempts.shared.forget(&claim);
+        let Some(entry) = self.docket.current(&claim) else { return };
+        entry.spends_nothing = false;
+        match rejection.kind() {
+            RejectionKind::ReplacementUnderpaid => {
+                entry.refusals += 1;
+                entry.retry_later(self.now);
+            }
+            RejectionKind::ClusterTooLarge if tender.their_anchor.is_some() => {
+                entry.full_cluster = tender.their_anchor;
+                entry.retry_later(self.now);
+            }
+            RejectionKind::FeeTooLow if tender.copy.is_some() => entry.retry_later(self.now),
+            kind => {
+                entry.rest(State::Rejected(tender.watch));
+                entry.trouble =
+                    (kind == RejectionKind::Invalid).then(|| Trouble::Refused(rejection.to_string()));
+                if matches!(kind, RejectionKind::MissingInputs | RejectionKind::AlreadyConfirmed) {
+                    // Usually a block that we are about to read. Asking also mends a spend that was ever missed.
+                    claim
+                        .outpoints
+                        .iter()
+                        .for_each(|outpoint| self.tracker.ask(*outpoint, claim.key.channel));
+                }
+            }
+        }
+    }
+
+    fn lacks_funding(&mut self, Order { claim, tender, .. }: Order) {
+        self.attempts.shared.forget(&claim);
+        let Some(entry) = self.docket.current(&claim) else { return };
+        entry.coins.clear();
+        entry.rest(State::Rejected(tender.watch));
+        if !std::mem::replace(&mut entry.spends_nothing, true) {
+            self.tracker.ask(claim.outpoints[0], claim.key.channel);
+        }
+    }
+}
