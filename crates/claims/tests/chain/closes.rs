@@ -209,7 +209,7 @@ fn a_cooperative_close_that_a_reorg_undoes_past_its_deadline_is_left_to_confirm_
 }
 
 #[test]
-fn a_close_of_theirs_that_is_stuck_in_the_mempool_is_replaced_before_our_deadline() {
+fn a_close_of_theirs_that_is_stuck_in_the_mempool_is_paid_for_before_our_deadline() {
     let mut world = World::new();
     let id = world.open();
     world.set_fees(50, 1);
@@ -218,7 +218,8 @@ fn a_close_of_theirs_that_is_stuck_in_the_mempool_is_replaced_before_our_deadlin
     world.mine(2);
     assert!(world.sent.is_empty());
     world.mine(2);
-    assert!(told(&world, id, Spender::Holder));
+    assert!(told(&world, id, Spender::Counterparty));
+    assert!(world.sent[0].package.len() == 1 && world.fees_and_anchors().1 == 1, "a child alone");
     world.assert_coins_add_up(world.ours(id, &[]));
 }
 
