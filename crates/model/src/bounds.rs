@@ -1,5 +1,6 @@
 //! How far a search goes. No one search can hold everything at once, so each has a focus.
 
+use crate::disks::{MAX_BOOTSTRAPS, MAX_REBUILDS};
 use crate::record::{MAX_ATTEMPTS, MAX_EPOCHS, MAX_SEQ};
 use crate::state::{MAX_BALLOTS, MAX_RESTARTS};
 
@@ -30,6 +31,14 @@ pub struct Bounds {
     pub late_fetches: u8,
     /// Looks that settle a tail.
     pub looks: u8,
+    /// Disks are wiped and swapped without limit. Only `updates` and the bounds below apply.
+    pub is_past_fault_model: bool,
+    /// Lost stores that are rebuilt and trusted.
+    pub rebuilds: u8,
+    /// Disks put back to a copy of themselves.
+    pub rollbacks: u8,
+    /// Bootstraps by mistake.
+    pub bootstraps: u8,
 }
 
 impl Bounds {
@@ -48,6 +57,9 @@ impl Bounds {
             "retries" => (&mut self.retries, u8::MAX),
             "late_fetches" => (&mut self.late_fetches, u8::MAX),
             "looks" => (&mut self.looks, u8::MAX),
+            "rebuilds" => (&mut self.rebuilds, MAX_REBUILDS),
+            "rollbacks" => (&mut self.rollbacks, u8::MAX),
+            "bootstraps" => (&mut self.bootstraps, MAX_BOOTSTRAPS),
             _ => return Err(format!("there is no bound named {name}")),
         };
         *bound = value
@@ -89,6 +101,10 @@ pub enum Focus {
     RejoinAndLooks,
     /// A little of everything
     Mixed,
+    /// Any number of wiped and swapped disks, and a second bootstrap
+    Births,
+    /// Any number of wiped and swapped disks, among rebuilt and rolled-back ones
+    ReturningDisks,
 }
 
 const LEAST: Bounds = Bounds {
@@ -104,6 +120,10 @@ const LEAST: Bounds = Bounds {
     retries: 0,
     late_fetches: 0,
     looks: 0,
+    is_past_fault_model: false,
+    rebuilds: 0,
+    rollbacks: 0,
+    bootstraps: 0,
 };
 
 impl Focus {
@@ -124,6 +144,8 @@ impl Focus {
             Focus::RejoinAndOpenings => Bounds { is_unopened: true, ..Focus::RejoinAndFreezes.small() },
             Focus::RejoinAndLooks => Bounds { looks: 1, ..Focus::RejoinAndWriters.small() },
             Focus::Mixed => Bounds { epochs: 2, attempts: 2, ballots: 1, retries: 1, ..LEAST },
+            Focus::Births => Bounds { is_past_fault_model: true, bootstraps: 1, ..LEAST },
+            Focus::ReturningDisks => Bounds { is_past_fault_model: true, rebuilds: 1, ..LEAST },
         }
     }
 
@@ -145,6 +167,8 @@ impl Focus {
             Focus::RejoinAndOpenings => Bounds { ballots: 2, copies: 1, ..small },
             Focus::RejoinAndLooks => Bounds { copies: 2, reboots: 1, ..small },
             Focus::Mixed => Bounds { attempts: 1, invalid: 1, restarts: 1, reboots: 1, retries: 0, ..small },
+            Focus::Births => Bounds { rebuilds: 1, ..small },
+            Focus::ReturningDisks => Bounds { rebuilds: 2, rollbacks: 1, ..small },
         }
     }
 }

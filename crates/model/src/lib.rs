@@ -6,6 +6,7 @@
 
 pub mod acceptor;
 mod bounds;
+mod disks;
 mod freezing;
 mod looking;
 mod properties;

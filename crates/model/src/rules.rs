@@ -72,6 +72,20 @@ pub enum Rule {
     FetchFromSameLife,
     /// The assumption that at most two disks are bad at a time
     TwoBadDisks,
+    /// Five empty stores form no cluster by themselves
+    BornOnce,
+    /// Stores of different births never merge or vote together
+    BirthsApart,
+    /// A channel's keys depend on the birth
+    KeysOfBirth,
+    /// An empty store that the founding did not name counts as lost
+    OnlyFoundersAreWhole,
+    /// No rejoin ends while three stores are lost
+    StopAtThreeLost,
+    /// A disk counts as lost once another has been rebuilt in its place
+    ExposeReplacedDisk,
+    /// The assumption that no old disk looks good while two others are bad
+    NoSilentThirdDisk,
 }
 
 impl Rule {
@@ -93,6 +107,9 @@ impl Rule {
             }
             FetchFromSameLife => Bounds { late_fetches: 1, ..Focus::Rejoins.small() },
             TwoBadDisks => Bounds { restarts: 3, ..Focus::Rejoins.small() },
+            BornOnce | BirthsApart | KeysOfBirth => Focus::Births.small(),
+            OnlyFoundersAreWhole | StopAtThreeLost | ExposeReplacedDisk => Focus::ReturningDisks.small(),
+            NoSilentThirdDisk => Bounds { rollbacks: 1, ..Focus::ReturningDisks.small() },
             RejoinKeepsPromise => Focus::RejoinAndWriters.small(),
             RejoinKeepsSeal => Focus::RejoinAndFreezes.small(),
         }

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
+use crate::disks::Disks;
 use crate::state::State;
 use crate::steps::Steps;
 use crate::{Bounds, Property, Rules};
@@ -43,10 +44,54 @@ impl fmt::Display for Violation {
     }
 }
 
+pub(crate) trait Model: Sync {
+    type State: Copy + Eq + Hash + Send + Sync;
+
+    fn first(&self) -> Self::State;
+    /// Hands over each successor, with a description that costs nothing unless it is used.
+    fn successors(&self, state: &Self::State, visit: &mut dyn FnMut(Self::State, Arguments));
+    fn broken_property(&self, state: &Self::State) -> Option<Property>;
+    fn is_complete(&self, state: &Self::State) -> bool;
+}
+
+/// The protocol message by message, within the fault model.
+struct Messages<'a> {
+    bounds: &'a Bounds,
+    rules: Rules,
+}
+
+impl Model for Messages<'_> {
+    type State = State;
+
+    fn first(&self) -> State {
+        State::first(self.bounds)
+    }
+
+    fn successors(&self, state: &State, visit: &mut dyn FnMut(State, Arguments)) {
+        Steps { state, bounds: self.bounds, rules: self.rules, visit }.take_all();
+    }
+
+    fn broken_property(&self, state: &State) -> Option<Property> {
+        state.broken_property()
+    }
+
+    fn is_complete(&self, state: &State) -> bool {
+        state.is_complete(self.bounds)
+    }
+}
+
 /// Visits every state within `bounds`, or stops at the first depth that breaks a property.
 pub fn explore(bounds: &Bounds, rules: Rules) -> Outcome {
-    let search = Search { bounds, rules, parents: (0..SHARDS).map(|_| Mutex::default()).collect() };
-    let first = State::first(bounds);
+    if bounds.is_past_fault_model {
+        visit_all(&Disks { bounds, rules })
+    } else {
+        visit_all(&Messages { bounds, rules })
+    }
+}
+
+fn visit_all(model: &impl Model) -> Outcome {
+    let search = Search { model, parents: (0..SHARDS).map(|_| Mutex::default()).collect() };
+    let first = model.first();
     search.discover(fingerprint(&first), fingerprint(&first));
     let mut outcome = Outcome { states: 1, depth: 0, complete: 0, violation: None };
     let mut level = vec![vec![first]];
@@ -58,8 +103,8 @@ pub fn explore(bounds: &Bounds, rules: Rules) -> Outcome {
         let states = || level.par_iter().flat_map_iter(|states| states.iter());
         outcome.depth += 1;
         outcome.states += level.iter().map(|states| states.len() as u64).sum::<u64>();
-        outcome.complete += states().filter(|state| state.is_complete(bounds)).count() as u64;
-        let broken = states().filter_map(|state| Some((state.broken_property()?, fingerprint(state))));
+        outcome.complete += states().filter(|state| model.is_complete(state)).count() as u64;
+        let broken = states().filter_map(|state| Some((model.broken_property(state)?, fingerprint(state))));
         if let Some((property, last)) = broken.min() {
             outcome.violation = Some(Violation { property, steps: search.steps_to(last) });
             return outcome;
@@ -67,18 +112,13 @@ pub fn explore(bounds: &Bounds, rules: Rules) -> Outcome {
     }
 }
 
-struct Search<'a> {
-    bounds: &'a Bounds,
-    rules: Rules,
+struct Search<'a, M> {
+    model: &'a M,
     /// For each state seen, the one that it was first reached from.
     parents: Vec<Mutex<FxHashMap<Fingerprint, Fingerprint>>>,
 }
 
-impl Search<'_> {
-    fn successors(&self, state: &State, mut visit: impl FnMut(State, Arguments)) {
-        Steps { state, bounds: self.bounds, rules: self.rules, visit: &mut visit }.take_all();
-    }
-
+impl<M: Model> Search<'_, M> {
     fn shard(&self, state: Fingerprint) -> &Mutex<FxHashMap<Fingerprint, Fingerprint>> {
         &self.parents[state as usize % SHARDS]
     }
@@ -93,27 +133,27 @@ impl Search<'_> {
     }
 
     /// The new successors of `states`, in batches.
-    fn expand(&self, states: &[State]) -> Vec<Vec<State>> {
+    fn expand(&self, states: &[M::State]) -> Vec<Vec<M::State>> {
         let mut found = Vec::new();
         for state in states {
             let parent = fingerprint(state);
-            self.successors(state, |next, _| {
+            self.model.successors(state, &mut |next, _| {
                 if next != *state && self.discover(fingerprint(&next), parent) {
                     found.push(next);
                 }
             });
         }
-        found.chunks(STATES_PER_TASK).map(<[State]>::to_vec).collect()
+        found.chunks(STATES_PER_TASK).map(<[_]>::to_vec).collect()
     }
 
     fn steps_to(&self, last: Fingerprint) -> Vec<String> {
         let parent =
             |state: &Fingerprint| Some(self.shard(*state).lock()[state]).filter(|parent| parent != state);
         let path: Vec<_> = std::iter::successors(Some(last), parent).collect();
-        let mut state = State::first(self.bounds);
+        let mut state = self.model.first();
         let describe = |wanted: &Fingerprint| {
             let mut step = String::new();
-            self.successors(&{ state }, |next, what| {
+            self.model.successors(&{ state }, &mut |next, what| {
                 if fingerprint(&next) == *wanted {
                     (state, step) = (next, what.to_string());
                 }
@@ -124,7 +164,7 @@ impl Search<'_> {
     }
 }
 
-fn fingerprint(state: &State) -> Fingerprint {
+fn fingerprint(state: &impl Hash) -> Fingerprint {
     let mut bytes = Bytes { buffer: [0; 2 * size_of::<State>()], length: 0 };
     state.hash(&mut bytes);
     bytes.finish()
