@@ -46,6 +46,7 @@ class Site:
             self.install(name)
         for name in REPLICAS:
             self.start(name)
+        self.run("bootstrap", "--dir", self.hosts / "operator")
         self.wait_until_ready()
 
     def free_address(self) -> str:

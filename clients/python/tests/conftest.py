@@ -42,7 +42,8 @@ class Cluster:
         for index in range(5):
             self._start("replica", "--dir", folder / f"replica{index}")
         wait = ["--wait", f"{PATIENCE:.0f}"]
-        subprocess.run([BINARY, "status", "--dir", folder / "operator", *wait], check=True)
+        for command in ("bootstrap", "status"):
+            subprocess.run([BINARY, command, "--dir", folder / "operator", *wait], check=True)
 
     def _free_address(self) -> str:
         # Stays bound, so that nothing else takes the port. A listener with SO_REUSEADDR can share it.

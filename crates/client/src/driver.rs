@@ -3,7 +3,7 @@
 use std::{mem, time::Instant};
 
 use futures_channel::oneshot;
-use quorum::{Message, Operation, REPLICAS, Refusal, ReplicaSet, Role};
+use quorum::{Birth, Message, Operation, REPLICAS, Refusal, ReplicaSet, Role};
 use tokio::sync::mpsc;
 use wire::{Deframer, Link, MAX_REQUEST_BYTES, encode_frame};
 
@@ -32,9 +32,9 @@ pub(crate) struct Driver {
 }
 
 impl Driver {
-    pub fn new(role: Role, courier: Courier) -> Self {
+    pub fn new(role: Role, birth: Option<Birth>, courier: Courier) -> Self {
         Self {
-            machine: quorum::Writer::new(role, rand::random(), quorum::Time::ZERO),
+            machine: quorum::Writer::for_birth(birth, role, rand::random(), quorum::Time::ZERO),
             started: Instant::now(),
             links: Default::default(),
             callers: Callers::default(),
@@ -61,7 +61,7 @@ impl Driver {
         let now = self.started.elapsed();
         while let Some((id, frame)) = frames.next_frame() {
             match frame {
-                Ok((vector, body)) => self.machine.receive(now, replica, Message { id, vector, body }),
+                Ok((head, body)) => self.machine.receive(now, replica, Message { id, head, body }),
                 Err(cause) => tracing::warn!(replica, id, %cause, "dropped an answer"),
             }
         }
@@ -95,9 +95,9 @@ impl Driver {
     /// Returns the links used, in the machine's order, which puts the replicas with a duty first, and the bytes.
     fn queue(&mut self, now: quorum::Time, sends: Vec<(ReplicaSet, Message)>) -> (Vec<Link>, usize) {
         let (mut used, mut bytes) = (Vec::<Link>::new(), 0);
-        for (to, Message { id, vector, body }) in sends {
+        for (to, Message { id, head, body }) in sends {
             self.frame.clear();
-            let encoded = encode_frame(&mut self.frame, id, &(vector, body), MAX_REQUEST_BYTES);
+            let encoded = encode_frame(&mut self.frame, id, &(head, body), MAX_REQUEST_BYTES);
             for replica in to.iter() {
                 if let Err(cause) = &encoded {
                     // The replica would say the same, after the bytes had held up everything else.

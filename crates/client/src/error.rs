@@ -4,8 +4,8 @@ use quorum::Refusal;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    /// Nothing changed. [`Refusal::NoMajority`], [`Refusal::Overloaded`] and [`Refusal::DisksFull`] pass, and
-    /// the rest do not.
+    /// Nothing changed. [`Refusal::NoMajority`], [`Refusal::Overloaded`], [`Refusal::DisksFull`] and
+    /// [`Refusal::OtherBirth`] can pass, and the rest do not.
     #[error("{}", quorum::Error::Refused(.0.clone()))]
     Refused(Refusal),
     /// It may or may not have taken effect. Send the same request again, and no other step before it.
@@ -30,7 +30,10 @@ impl Error {
     pub fn is_transient(&self) -> bool {
         matches!(
             self,
-            Self::Unknown | Self::Refused(Refusal::NoMajority | Refusal::Overloaded | Refusal::DisksFull)
+            Self::Unknown
+                | Self::Refused(
+                    Refusal::NoMajority | Refusal::Overloaded | Refusal::DisksFull | Refusal::OtherBirth
+                )
         )
     }
 }
@@ -52,6 +55,8 @@ pub enum ConnectError {
     Config(#[from] wire::ConfigError),
     #[error("only the node's bundle may update channels, and this is the {0}'s")]
     NotNode(wire::Member),
+    #[error("cannot read the cluster's birth from {path:?}: {cause}")]
+    UnreadableBirth { path: std::path::PathBuf, cause: String },
     #[error("cannot start the client's thread: {0}")]
     Thread(#[from] std::io::Error),
     /// `links` says, for each replica that is not connected, why not.

@@ -21,6 +21,7 @@
 //! # }
 //! ```
 
+mod birth;
 mod callers;
 mod courier;
 mod driver;
@@ -31,11 +32,12 @@ mod pending;
 mod thread;
 mod writer;
 
+pub use birth::BootstrapError;
 pub use channel::{ChannelId, Closing, Invalid, Step};
 pub use error::{ConnectError, Error};
 pub use events::Events;
 pub use operator::{Frozen, Operator};
 pub use pending::Pending;
-pub use quorum::{Channel, ChannelBrief, Event, Fact, Refusal, Saved, Status};
+pub use quorum::{Birth, Channel, ChannelBrief, Event, Fact, Refusal, Saved, Status};
 pub use wire::ClientConfig;
 pub use writer::{ChannelKeys, Writer};

@@ -30,7 +30,7 @@ pub struct Frozen {
 impl Operator {
     /// Starts connecting, with the operator's bundle or the node's, and returns at once.
     pub fn start(config: &ClientConfig) -> Result<Self, ConnectError> {
-        Ok(Self { thread: Arc::new(Handle::start(config, Role::Operator)?) })
+        Ok(Self { thread: Arc::new(Handle::start(config, Role::Operator, None)?) })
     }
 
     /// Like [`start`](Self::start), but waits until a majority is connected or every replica has been tried.

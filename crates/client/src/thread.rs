@@ -3,7 +3,7 @@
 use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
 
 use futures_channel::oneshot;
-use quorum::{MAJORITY, Operation, REPLICAS, Refusal, Reply, Role};
+use quorum::{Birth, MAJORITY, Operation, REPLICAS, Refusal, Reply, Role};
 use tokio::{
     sync::{Notify, mpsc, watch},
     time::MissedTickBehavior,
@@ -39,7 +39,7 @@ pub(crate) struct Handle {
 }
 
 impl Handle {
-    pub fn start(config: &ClientConfig, role: Role) -> Result<Self, ConnectError> {
+    pub fn start(config: &ClientConfig, role: Role, birth: Option<Birth>) -> Result<Self, ConnectError> {
         let credentials = Credentials::load(&config.bundle)?;
         let dialers: Vec<_> = (0..)
             .zip(&config.cluster.replicas)
@@ -53,7 +53,7 @@ impl Handle {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (stopped, courier) = (stop.clone(), Courier::start()?);
         std::thread::Builder::new().name("quorum-client".to_owned()).spawn(move || {
-            let driver = Rc::new(RefCell::new(Driver::new(role, courier)));
+            let driver = Rc::new(RefCell::new(Driver::new(role, birth, courier)));
             let (tasks, heard) = (tokio::task::LocalSet::new(), Rc::new(Notify::new()));
             for (replica, dialer) in (0..).zip(dialers) {
                 tasks.spawn_local(keep_linked(

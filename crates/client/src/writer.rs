@@ -3,12 +3,12 @@
 use std::{ops::Deref, sync::Arc};
 
 use channel::{Announcement, Basepoints, Point, Secret, Signature};
-use quorum::{Operation, Reply, Role};
+use quorum::{Birth, Operation, Reply, Role};
 use wire::Member;
 
 use crate::{
     ChannelId, ClientConfig, Closing, ConnectError, Error, Fact, Operator, Pending, Refusal, Saved, Step,
-    thread::Handle,
+    birth, thread::Handle,
 };
 
 /// The routing node's client. It can also do all that an [`Operator`] can.
@@ -28,14 +28,27 @@ pub struct ChannelKeys {
 
 impl Writer {
     /// Connects with the node's bundle, and takes over from any earlier writer.
+    ///
+    /// The first connection writes the cluster's birth into the bundle, and later ones refuse any other.
     pub async fn connect(config: &ClientConfig) -> Result<Self, ConnectError> {
         if config.identity.member != Member::Node {
             return Err(ConnectError::NotNode(config.identity.member));
         }
-        let operator = Operator { thread: Arc::new(Handle::start(config, Role::Node)?) };
+        let memory = birth::path(&config.bundle);
+        let known = birth::recall(&memory)?;
+        let operator = Operator { thread: Arc::new(Handle::start(config, Role::Node, known)?) };
         operator.thread.dialled().await;
-        let connected = operator.thread.submit(Operation::Connect, |_| Some(Ok(()))).await;
-        connected.map_err(|cause| operator.connect_error(cause))?;
+        let connected = operator.thread.submit(Operation::Connect, |reply| match reply {
+            Reply::Connected(birth) => Some(Ok(birth)),
+            _ => None,
+        });
+        let birth: Birth = connected.await.map_err(|cause| operator.connect_error(cause))?;
+        // A node that forgets is still safe, since another birth has other keys. It only learns of it later.
+        if known.is_none()
+            && let Err(cause) = birth::remember(&memory, birth)
+        {
+            tracing::warn!(path = ?memory, %birth, %cause, "cannot remember the cluster's birth, so write it there");
+        }
         Ok(Self(operator))
     }
 
@@ -49,7 +62,7 @@ impl Writer {
         self.keys(ChannelId(rand::random()))
     }
 
-    /// A channel's keys, which depend on its id and the cluster's seed alone.
+    /// A channel's keys, which depend on its id and the cluster's seed and birth alone.
     pub fn keys(&self, id: ChannelId) -> Pending<ChannelKeys> {
         self.thread.submit(Operation::Keys { channel: id, first: 0, count: 2 }, move |reply| match reply {
             Reply::Keys { basepoints, points } => {

@@ -14,7 +14,7 @@ pub(crate) fn status(error: Error) -> Status {
         Error::Refused(Refusal::Invalid(_) | Refusal::BadRequest(_) | Refusal::OverLimit(_)) => {
             ("refused", Code::InvalidArgument)
         }
-        Error::Refused(Refusal::NoMajority) => ("refused", Code::Unavailable),
+        Error::Refused(Refusal::NoMajority | Refusal::OtherBirth) => ("refused", Code::Unavailable),
         Error::Refused(Refusal::Overloaded | Refusal::DisksFull) => ("refused", Code::ResourceExhausted),
         Error::Refused(Refusal::Forbidden) => ("refused", Code::PermissionDenied),
         Error::Unknown => ("unknown", Code::DeadlineExceeded),

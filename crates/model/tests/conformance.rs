@@ -166,6 +166,7 @@ impl Real {
 
     fn take(&self, acceptor: &mut Acceptor, input: Input) -> Output {
         let mut image = Image::default();
+        image.meta.birth = Some(quorum::Birth::FIRST_RELEASE);
         (image.meta.trusted, image.meta.promised) = (true, epoch(acceptor.promised));
         let mut channel = self.channel(&acceptor.record, false);
         let have = quorum::Have { summary: quorum::Summary::of(&Channel::empty(ID)), history_from: None };
@@ -229,7 +230,7 @@ impl Real {
         replica.receive(
             Time::ZERO,
             asker,
-            Message { id: 1, vector: Default::default(), body: Body::Request(request) },
+            Message { id: 1, head: Default::default(), body: Body::Request(request) },
         );
         let effects = replica.take_effects();
         let sent = effects.now.into_iter().chain(effects.after_flush).filter_map(|action| match action {

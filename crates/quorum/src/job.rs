@@ -9,8 +9,8 @@ use channel::{Announcement, ChannelId, ChannelState, Closing, Digest, Invalid, U
 use signer::{Attempt, Signer};
 
 use crate::{
-    Address, Answer, Body, Channel, ChannelBrief, Fact, Gap, History, Message, Place, Position, RecordCopy,
-    Refusal, Rows, Stamp, Standing, Vector,
+    Address, Answer, Birth, Body, Channel, ChannelBrief, Fact, Gap, Head, History, Message, Place, Position,
+    RecordCopy, Refusal, Rows, Stamp, Standing, Vector,
 };
 
 /// Above this many signatures or points, a job would hold up its neighbours by a millisecond or more.
@@ -23,12 +23,14 @@ const HTLCS_PER_ANSWER: usize = 16_384;
 pub(crate) struct ReplyTo {
     pub to: Address,
     pub id: u64,
+    pub birth: Option<Birth>,
     pub vector: Vector,
 }
 
 impl ReplyTo {
     pub fn with(self, answer: Answer) -> (Address, Message) {
-        (self.to, Message { id: self.id, vector: self.vector, body: Body::Answer(answer) })
+        let head = Head { birth: self.birth, writer: None, vector: self.vector };
+        (self.to, Message { id: self.id, head, body: Body::Answer(answer) })
     }
 }
 

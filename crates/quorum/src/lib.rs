@@ -4,6 +4,7 @@
 //! A [`Replica`] accepts updates, freezes channels, catches up and rejoins. A [`Writer`] is the client's
 //! side. Time only paces retries; no decision that keeps funds safe depends on it.
 
+mod birth;
 mod cadence;
 mod channels;
 mod durable;
@@ -23,6 +24,7 @@ mod report;
 mod summary;
 mod writer;
 
+pub use birth::{Bootstrap, FOUNDER, Lineage, NotEmpty};
 pub use cadence::Cadence;
 pub use channels::Channels;
 pub use durable::{Change, Condition, Image, Meta, Write};
@@ -31,8 +33,8 @@ pub use history::{Gap, Gaps, History, Place, RowKey, Rows};
 pub use invariants::{Breach, BrokenInvariant};
 pub use job::{Job, Outcome};
 pub use message::{
-    Address, Advice, Answer, Body, Cursor, Duties, FactSet, Have, Listing, MAX_FACTS, MAX_POINTS, Message,
-    Page, Position, Proposal, RecordCopy, Refusal, Request, Role, Scope, Standing,
+    Address, Advice, Answer, Body, Cursor, Duties, FactSet, Have, Head, Listing, MAX_FACTS, MAX_POINTS,
+    Message, Page, Position, Proposal, RecordCopy, Refusal, Request, Role, Scope, Standing,
 };
 pub use order::{Ballot, Birth, Epoch, Incarnation, Stamp, Vector, turn};
 pub use poll::doubled;

@@ -10,7 +10,8 @@ use channel::{
 use signer::{Certificate, LockedRelease, LockedSignatures, Receipt, Share, Vote};
 
 use crate::{
-    Ballot, Channel, ChannelBrief, Epoch, Event, Fact, Gap, Intent, Rows, Stamp, Status, Summary, Vector,
+    Ballot, Birth, Channel, ChannelBrief, Epoch, Event, Fact, Gap, Intent, Lineage, Rows, Stamp, Status,
+    Summary, Vector,
 };
 
 /// A preimage for each HTLC, and the revocations, with room to spare.
@@ -36,8 +37,18 @@ pub enum Role {
 pub struct Message {
     /// Chosen by the asker, and repeated in each answer. A request may get several answers, or none.
     pub id: u64,
-    pub vector: Vector,
+    pub head: Head,
     pub body: Body,
+}
+
+/// What every message says of its sender.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Head {
+    /// `None` from an empty store, or from a client that has yet to learn the birth.
+    pub birth: Option<Birth>,
+    /// The epoch of the node that asks.
+    pub writer: Option<Epoch>,
+    pub vector: Vector,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -107,7 +118,8 @@ pub enum Request {
     },
     Changes(Cursor),
     Fetch(Vec<Have>),
-    Rejoin(Scope),
+    /// With the asker's [`Meta::rejoined`](crate::Meta::rejoined).
+    Rejoin(Scope, Box<Vector>),
     /// Between chain watchers. Not answered.
     Gossip(Vec<u8>),
     SignAnnouncement {
@@ -116,6 +128,9 @@ pub enum Request {
     },
     /// Which channels need a receipt to lift an HTLC's deadline. Not answered if none does.
     Unsettled,
+    Lineage,
+    /// Founds a cluster on the five empty stores that have these names. Answered with the lineage.
+    Found(Box<Vector>),
     /// One channel's history, for a replica that has a gap there.
     Rows {
         wanted: Gap,
@@ -199,6 +214,7 @@ pub enum Answer {
     Page(Page),
     AnnouncementSigned(Signature),
     Unsettled(Vec<ChannelId>),
+    Lineage(Box<Lineage>),
     Rows(Rows),
 }
 
@@ -215,6 +231,8 @@ pub enum Refusal {
     Forbidden,
     #[error("bad request: {0}")]
     BadRequest(String),
+    #[error("the replicas run on stores of another birth, so this is not the cluster that this client knew")]
+    OtherBirth,
     #[error("the replicas' disks are too full for new updates")]
     DisksFull,
     #[error(transparent)]
@@ -330,12 +348,13 @@ pub struct Page {
     pub doubted: bool,
     pub blank: bool,
     pub holds_channels: bool,
+    pub rejoined: Box<Vector>,
 }
 
 impl Message {
     /// For a shell that turns a request away before the replica sees it.
     pub fn refusal(id: u64, refusal: Refusal) -> Self {
-        Self { id, vector: Vector::default(), body: Body::Answer(Answer::Refused(refusal)) }
+        Self { id, head: Head::default(), body: Body::Answer(Answer::Refused(refusal)) }
     }
 }
 
@@ -365,7 +384,8 @@ impl Have {
 impl Request {
     pub fn allowed_for(&self, role: Role) -> bool {
         match self {
-            Self::Ping | Self::Status | Self::Look { trusted_only: true, .. } => true,
+            Self::Ping | Self::Status | Self::Lineage | Self::Look { trusted_only: true, .. } => true,
+            Self::Found(_) => role == Role::Operator,
             Self::Close { closing: None, .. } | Self::List { .. } | Self::Events { .. } => {
                 role != Role::Replica
             }
@@ -387,7 +407,7 @@ impl Request {
             | Self::Changes(_)
             | Self::Fetch(_)
             | Self::Rows { .. }
-            | Self::Rejoin(_)
+            | Self::Rejoin(..)
             | Self::Gossip(_) => role == Role::Replica,
         }
     }

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{ChannelId, Funding, Preimage};
 use serde::{Deserialize, Serialize};
 
-use crate::Channel;
+use crate::{Birth, Channel};
 
 /// Something that a node should know. It may be told more than once.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -54,7 +54,7 @@ pub enum Trust {
         awaiting: Vec<u8>,
         /// The channels that are trusted again so far.
         channels_trusted: u64,
-        /// Three stores are empty or damaged while another holds channels, so no rejoin is safe.
+        /// Three stores are empty, damaged or known to be old, so no rejoin is safe.
         too_many_lost: bool,
     },
 }
@@ -63,6 +63,8 @@ pub enum Trust {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct Status {
     pub replica: u8,
+    /// `None` while its store is empty and has joined no cluster.
+    pub birth: Option<Birth>,
     pub trust: Trust,
     pub incarnation: u32,
     pub epoch: u32,

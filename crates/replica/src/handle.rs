@@ -85,7 +85,7 @@ impl Handle {
     }
 
     pub(crate) fn follow(&self, agreement: &Agreement) {
-        let signer = Arc::new(agreement.signer());
+        let signer = Arc::new(agreement.signer().with_birth_of(&self.signer()));
         *self.0.signer.write() = signer.clone();
         self.drive(|machine, _| machine.set_settings(signer, agreement.report()));
     }

@@ -151,7 +151,7 @@ impl Lane {
 mod tests {
     use bitcoin::{ScriptBuf, WPubkeyHash, hashes::Hash};
     use channel::ChannelId;
-    use quorum::{Body, Channel, Condition, Have, Image, Refusal, Replica, Request, Summary, Time, Vector};
+    use quorum::{Body, Channel, Condition, Have, Image, Refusal, Replica, Request, Summary, Time};
     use signer::{Seed, Signer};
 
     use super::*;
@@ -161,12 +161,18 @@ mod tests {
     /// What a replica with 100 tombstones makes of a request.
     fn job(from: Address, request: Request) -> Job {
         let signer = Signer::new(&Seed([7; 32]), 0, ScriptBuf::new_p2wpkh(&WPubkeyHash::all_zeros()));
-        let mut replica = Replica::new(0, signer.into(), Image::default(), Condition::Blank, 0, Time::ZERO);
+        let (mut image, birth) = (Image::default(), Some(quorum::Birth([1; 16])));
+        image.meta.birth = birth;
+        let mut replica = Replica::new(0, signer.into(), image, Condition::Blank, 0, Time::ZERO);
         (0..100).for_each(|id| replica.prune(ChannelId(id)));
         replica.receive(
             Time::ZERO,
             from,
-            Message { id: 1, vector: Vector::default(), body: Body::Request(request) },
+            Message {
+                id: 1,
+                head: quorum::Head { birth, ..Default::default() },
+                body: Body::Request(request),
+            },
         );
         let effects = replica.take_effects();
         let mut actions = effects.now.into_iter().chain(effects.after_flush);

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use quorum::{Action, Address, Body, Message, Refusal, Request, Role, Trust, Vector};
+use quorum::{Action, Address, Body, Head, Message, Refusal, Request, Role, Trust, Vector};
 use tokio::{net::TcpListener, sync::mpsc, task::JoinSet, time::MissedTickBehavior};
 use tracing::{debug, error, info, warn};
 use wire::{Connection, Credentials, Deframer, Dialer, FrameError, Member, Pace, Purpose, ReplicaConfig};
@@ -102,7 +102,7 @@ fn take_frames(replica: &Handle, from: Address, role: Role, frames: &mut Deframe
     let (mut admitted, mut refusals) = (Vec::new(), Vec::new());
     while let Some((id, frame)) = frames.next_frame() {
         match screen(frame, role, load) {
-            Ok(Some((vector, body))) => admitted.push(Message { id, vector, body }),
+            Ok(Some((head, body))) => admitted.push(Message { id, head, body }),
             Ok(None) => {}
             Err(refusal) => refusals.push(Action::Send(from, Message::refusal(id, refusal))),
         }
@@ -116,10 +116,10 @@ fn take_frames(replica: &Handle, from: Address, role: Role, frames: &mut Deframe
 
 /// Lets a frame through to the machine, drops it, or refuses it.
 fn screen(
-    frame: Result<(Vector, Body), FrameError>,
+    frame: Result<(Head, Body), FrameError>,
     role: Role,
     load: Load,
-) -> Result<Option<(Vector, Body)>, Refusal> {
+) -> Result<Option<(Head, Body)>, Refusal> {
     let frame = frame.map_err(|cause| Refusal::BadRequest(cause.to_string()))?;
     match (&frame.1, load) {
         (Body::Answer(_), _) if role != Role::Replica => Err(Refusal::Forbidden),
@@ -129,7 +129,7 @@ fn screen(
             Err(Refusal::Overloaded)
         }
         // A higher vector makes replicas doubt themselves, which is beyond an operator's rights.
-        _ if role == Role::Operator => Ok(Some((Vector::default(), frame.1))),
+        _ if role == Role::Operator => Ok(Some((Head { vector: Vector::default(), ..frame.0 }, frame.1))),
         _ => Ok(Some(frame)),
     }
 }
@@ -176,14 +176,19 @@ async fn log_trust(replica: Handle) {
             *channels_trusted = 0;
         }
         match &status.trust {
-            trust if Some(trust) == logged.as_ref() => {}
+            _ if logged == Some((status.birth, status.trust.clone())) => {}
             Trust::Trusted => info!(incarnation = status.incarnation, "trusted"),
             Trust::Doubted { too_many_lost: true, .. } => {
                 error!("three stores are empty or damaged, so no rejoin is safe")
             }
+            Trust::Doubted { .. } if status.birth.is_none() => {
+                warn!(
+                    "the store is empty: waiting for three peers of one birth, or for `quorumwatch bootstrap`"
+                )
+            }
             Trust::Doubted { blank, awaiting, .. } => info!(blank, ?awaiting, "doubted, and rejoining"),
         }
-        logged = Some(status.trust);
+        logged = Some((status.birth, status.trust));
         tokio::time::sleep(LOG_TRUST_EVERY).await;
     }
 }
@@ -211,7 +216,7 @@ mod tests {
             (Body::Answer(Answer::Behind), Role::Replica, [&passed, &passed, &dropped]),
         ] {
             let outcomes = [Load::Normal, Load::Busy, Load::Stalled].map(|load| {
-                screen(Ok((Vector::default(), body.clone())), role, load).map(|frame| frame.is_some())
+                screen(Ok((Head::default(), body.clone())), role, load).map(|frame| frame.is_some())
             });
             assert_eq!(outcomes.each_ref(), expected);
         }

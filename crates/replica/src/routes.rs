@@ -51,7 +51,7 @@ impl Batch<'_> {
             Body::Answer(_) => Route::Answering(to),
         };
         let Some(link) = self.link(route) else { return };
-        if let Err(Dropped::Frame(cause)) = link.queue(message.id, &(&message.vector, &message.body)) {
+        if let Err(Dropped::Frame(cause)) = link.queue(message.id, &(&message.head, &message.body)) {
             tracing::error!(?to, %cause, "cannot send a message");
         }
     }

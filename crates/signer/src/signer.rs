@@ -1,5 +1,7 @@
 //! The keys that derive from the seed.
 
+use std::sync::{Arc, OnceLock};
+
 use bitcoin::{Script, ScriptBuf};
 use channel::{Basepoints, ChannelId, Point, Side, SideSecrets};
 
@@ -11,6 +13,8 @@ pub struct Signer {
     pub(crate) sweep_script: ScriptBuf,
     is_sweep_agreed: bool,
     channel_key: [u8; 32],
+    /// Takes the place of `channel_key` in a cluster that drew a birth.
+    birth_key: Arc<OnceLock<[u8; 32]>>,
     pub(crate) share_key: [u8; 32],
     pub(crate) receipt_key: [u8; 32],
     pub(crate) vote_key: [u8; 32],
@@ -30,11 +34,29 @@ impl Signer {
             is_sweep_agreed: true,
             // Changing the first of these labels loses the funds of every open channel.
             channel_key: blake3::derive_key("quorumwatch v1 channel keys", &seed.0),
+            birth_key: Arc::default(),
             share_key: blake3::derive_key("quorumwatch v1 release shares", &seed.0),
             receipt_key: blake3::derive_key("quorumwatch v1 receipts", &seed.0),
             vote_key: blake3::derive_key("quorumwatch v1 freeze votes", &seed.0),
             fee_key: FeeKey::derive(seed),
         }
+    }
+
+    /// From now on every channel's keys depend on this birth too. It must come before any use of them.
+    ///
+    /// # Panics
+    /// If the signer is bound to another birth.
+    pub fn bind_to_birth(&self, birth: [u8; 16]) {
+        let key = blake3::derive_key(
+            "quorumwatch v1 channel keys of a birth",
+            &[&self.channel_key[..], &birth].concat(),
+        );
+        assert!(*self.birth_key.get_or_init(|| key) == key, "a signer serves one birth");
+    }
+
+    /// Makes a signer that takes another's place share its birth, even one that it is bound to later.
+    pub fn with_birth_of(self, other: &Self) -> Self {
+        Self { birth_key: other.birth_key.clone(), ..self }
     }
 
     pub fn sweep_script(&self) -> &Script {
@@ -64,8 +86,8 @@ impl Signer {
     }
 
     pub(crate) fn secrets(&self, channel: ChannelId) -> SideSecrets {
-        let output =
-            blake3::Hasher::new_keyed(&self.channel_key).update(&channel.0.to_le_bytes()).finalize_xof();
+        let key = self.birth_key.get().unwrap_or(&self.channel_key);
+        let output = blake3::Hasher::new_keyed(key).update(&channel.0.to_le_bytes()).finalize_xof();
         SideSecrets::from_hash(Side::Holder, output)
     }
 }

@@ -27,7 +27,10 @@ impl World {
         let number = self.clients_started;
         self.clients_started += 1;
         books.forget_requests();
-        let (writer, clock) = (Writer::new(role, self.dice.bits(), Time::ZERO), self.new_clock());
+        // A node that forgot the birth would use a second one, of which the oracle keeps no account.
+        let birth = self.oracle.birth().filter(|_| self.plan.past_fault_model || self.dice.percent(50));
+        let (writer, clock) =
+            (Writer::for_birth(birth, role, self.dice.bits(), Time::ZERO), self.new_clock());
         self.clients
             .insert(number, Client { role, books, fenced: false, waiting: BTreeMap::new(), writer, clock });
         self.after(Duration::ZERO, Event::ClientTick(number));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use channel::ChannelId;
-use quorum::{Address, Answer, Body, Message, ReplicaSet, Request, Role, Time, Vector, replicas};
+use quorum::{Address, Answer, Body, Head, Message, ReplicaSet, Request, Role, Time, replicas};
 use store::sim::Failure;
 
 use crate::{
@@ -64,6 +64,12 @@ weighted!(Fault {
     NodeOnOldBackup = 1,
     /// A second node gets some promises, and dies before it announces itself.
     StillbornNode = 2,
+    /// The disk is taken out, and the replica starts on an empty one. Only runs past the fault model have these four.
+    Unplug = 0,
+    /// A disk that was taken out comes back.
+    Replug = 0,
+    UnmountedStart = 0,
+    Bootstrap = 0,
 });
 
 /// The narrow windows, which faults at random times would seldom hit.
@@ -131,7 +137,7 @@ impl Moment {
 impl World {
     pub fn begin_storm(&mut self) {
         // Most runs let the cluster form first, so that the storm is spent on channels.
-        if self.plan.ballast > 0 || self.dice.percent(85) {
+        if self.plan.ballast > 0 || self.plan.past_fault_model || self.dice.percent(85) {
             self.form_cluster();
         }
         for _ in 0..self.plan.ballast {
@@ -200,7 +206,9 @@ impl World {
     pub fn strike(&mut self, fault: Fault, index: u8) {
         let until = self.fault_end();
         let needs_spare_disk = matches!(fault, Fault::Corruption | Fault::OldDisk | Fault::EmptyDisk);
-        if needs_spare_disk && !self.oracle.may_lose_disk(index) {
+        if needs_spare_disk
+            && !self.oracle.spoil_disk(index, fault != Fault::EmptyDisk, self.plan.past_fault_model)
+        {
             return;
         }
         note!(self.record, "FAULT {fault:?} r{index} until {:.6}", until.as_secs_f64());
@@ -259,10 +267,14 @@ impl World {
                     self.cut_power(index, until);
                 }
             }
+            Fault::Unplug => self.swap_disk(index, None, until),
+            Fault::Replug => self.replug(index, until),
+            Fault::UnmountedStart => self.start_unmounted(),
+            Fault::Bootstrap => self.bootstrap(),
             Fault::StillbornNode => {
                 let body = Body::Request(Request::Promise(self.oracle.epoch().next(self.dice.bits())));
                 for index in self.dice.replicas(1..6).iter() {
-                    let message = Message { id: 0, vector: Vector::default(), body: body.clone() };
+                    let message = Message { id: 0, head: Head::default(), body: body.clone() };
                     self.send(Address::Client(u64::MAX), Address::Replica(index), message);
                 }
             }
@@ -286,7 +298,7 @@ impl World {
     }
 
     /// A flush that is under way may reach the disk in any part.
-    fn cut_power(&mut self, index: u8, until: Time) {
+    pub fn cut_power(&mut self, index: u8, until: Time) {
         let host = self.host(index);
         host.power_failing = true;
         if let Some(process) = &mut host.process {
@@ -302,7 +314,6 @@ impl World {
         // A quick return is the dangerous one: the rounds that it voted in are still open.
         let until = self.dice.pick(&[self.now, until]);
         self.stop(index, until);
-        self.oracle.spoiled(index);
         let host = &self.hosts[usize::from(index)];
         match fault {
             Fault::OldDisk if !host.old_disks.is_empty() => {

@@ -2,17 +2,19 @@
 
 use std::{mem, sync::Arc, time::Duration};
 
+use bitcoin::{ScriptBuf, WPubkeyHash, hashes::Hash};
 use claims::Engine;
 use quorum::{
     Action, Address, Change, Condition, Effects, Job, Message, Notice, Outcome, Replica, Time, Trust, Write,
 };
-use signer::Signer;
+use signer::{Seed, Signer};
 use store::{
     Chore, Opened, Store,
     sim::{Machine, Snapshot},
 };
 
 use crate::{
+    births::Unplugged,
     chain::Watch,
     dice::{ms, us},
     faults::Moment,
@@ -28,6 +30,7 @@ pub struct Host {
     pub process: Option<Process>,
     /// The last is the newest.
     pub old_disks: Vec<Snapshot>,
+    pub unplugged: Vec<Unplugged>,
     pub down_until: Time,
     pub full_until: Time,
     pub slow_disk_until: Time,
@@ -62,13 +65,19 @@ pub enum Local {
     Watch(Watch),
 }
 
+/// A signer serves one birth, so each process has its own.
+pub fn new_signer(index: u8) -> Arc<Signer> {
+    Arc::new(Signer::new(&Seed([7; 32]), index, ScriptBuf::new_p2wpkh(&WPubkeyHash::all_zeros())))
+}
+
 impl Host {
-    pub fn new(seed: u64, index: u8, signer: Arc<Signer>) -> Self {
+    pub fn new(seed: u64, index: u8) -> Self {
         Self {
             machine: Machine::new(seed, index),
-            signer,
+            signer: new_signer(index),
             process: None,
             old_disks: Vec::new(),
+            unplugged: Vec::new(),
             down_until: Time::ZERO,
             full_until: Time::ZERO,
             slow_disk_until: Time::ZERO,
@@ -114,6 +123,7 @@ impl World {
             },
         );
         self.oracle.opened(index, &image, &store.history());
+        host.signer = new_signer(index);
         let mut engine = self.chain.as_ref().map(|_| Engine::new(index, &host.signer, Time::ZERO));
         if let Some(engine) = &mut engine {
             image.channels.values().for_each(|record| engine.changed(record.clone()));
@@ -203,7 +213,9 @@ impl World {
         {
             note!(self.record, "r{index} writes {}", describe_record(record));
         }
-        writes.iter().for_each(|write| self.oracle.written(index, write));
+        if !self.oracle.is_foreign(process.replica.image().meta.birth) {
+            writes.iter().for_each(|write| self.oracle.written(index, write));
+        }
         if let Some(engine) = &mut process.engine {
             writes.iter().filter_map(|write| write.channel.clone()).for_each(|record| engine.changed(record));
         }
@@ -297,7 +309,9 @@ impl World {
     }
 
     fn notify(&mut self, index: u8, notice: Notice) {
-        if let Notice::Looked { token, view, .. } = &notice {
+        if let Notice::Looked { token, view, .. } = &notice
+            && !self.is_foreign(index)
+        {
             self.oracle.looked(index, *token, view.as_deref());
         }
         self.locally(index, Duration::ZERO, Local::Watch(Watch::Notice(notice)));

@@ -8,6 +8,7 @@
 mod record;
 
 mod agenda;
+mod births;
 mod chain;
 mod client;
 mod dice;

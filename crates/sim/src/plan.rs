@@ -43,6 +43,8 @@ pub struct Plan {
     pub most_htlcs: usize,
     /// Tombstones that make a rejoin take several pages.
     pub ballast: usize,
+    /// Any number of disks may be bad at once, so the cluster may stop for good.
+    pub past_fault_model: bool,
     /// A chain costs several times as much as the rest, so most runs have none.
     pub chain: Option<ChainPlan>,
 }
@@ -51,8 +53,8 @@ impl Plan {
     pub fn draw(dice: &mut Dice) -> Self {
         let mut plan = Self::broad(dice);
         if plan.chain.is_none() {
-            let focus = dice.below(20);
-            if focus < 10 && dice.percent(60) {
+            let focus = dice.below(24);
+            if focus < 14 && dice.percent(60) {
                 // A long chain of rare turns needs a cluster that keeps working.
                 plan.faults.0.clear();
                 plan.deeds.0.retain(|(deed, _)| matches!(deed, Deed::Update | Deed::Facts | Deed::Look));
@@ -68,6 +70,7 @@ impl Plan {
                     plan.focus_on_disks(dice);
                     plan.ballast = if dice.percent(40) { SCAN_CHANNELS * 2 } else { 0 };
                 }
+                10..14 => plan.focus_past_fault_model(dice),
                 _ => {}
             }
         }
@@ -100,6 +103,7 @@ impl Plan {
             open_channels: dice.pick(&[1, 1, 2, 3]),
             most_htlcs: dice.pick(if chain.is_some() { &[1, 3, 4, 6] } else { &[0, 1, 2, 4] }),
             ballast: 0,
+            past_fault_model: false,
             chain,
         }
     }
@@ -139,6 +143,23 @@ impl Plan {
             &[Moment::Share, Moment::Page, Moment::Vote],
             &[Kind::Update, Kind::Facts, Kind::Epoch, Kind::Read],
         );
+    }
+
+    /// Disks come and go in any number, while some replicas lag and freezes are tried.
+    fn focus_past_fault_model(&mut self, dice: &mut Dice) {
+        let disks =
+            [(Fault::Unplug, 30), (Fault::UnmountedStart, 10), (Fault::EmptyDisk, 5), (Fault::OldDisk, 5)];
+        self.faults.0.extend(dice.swarm(&disks).0);
+        self.faults.0.extend([
+            (Fault::Unplug, 10),
+            (Fault::Replug, 60),
+            (Fault::Bootstrap, 5),
+            (Fault::Starve, 20),
+        ]);
+        self.deeds.0.extend([(Deed::RivalFreezes, 1), (Deed::Look, 3)]);
+        (self.past_fault_model, self.longest_fault) = (true, self.storm / dice.pick(&[8, 32]));
+        self.fault_gap = self.storm / dice.pick(&[10, 20, 40]);
+        self.focus(dice, &[Moment::Share, Moment::Trusted], &[Kind::Update]);
     }
 
     fn focus(&mut self, dice: &mut Dice, moments: &[Moment], patchy: &[Kind]) {

@@ -20,13 +20,19 @@ const CHECK_EVERY: Duration = ms(20);
 pub type Pending = Result<(), String>;
 
 impl World {
-    /// Waits in calm weather for the new cluster's first rejoin. The storm keeps its length.
+    /// Waits for the new cluster's first rejoin.
     pub fn form_cluster(&mut self) {
+        self.in_the_calm("a new cluster forms", |world| world.all_trusted());
+    }
+
+    /// Waits before the storm, which keeps its length.
+    pub fn in_the_calm(&mut self, rule: &'static str, check: impl FnMut(&mut Self) -> Pending) {
+        let began = self.now;
         let storm = mem::take(&mut self.plan.storm);
         self.network.weather = Weather::CALM;
-        self.wait_for("a new cluster forms", |world| world.all_trusted());
+        self.wait_for(rule, check);
         self.network.weather = self.plan.weather;
-        self.plan.storm = self.now + storm;
+        self.plan.storm = storm + (self.now - began);
     }
 
     pub fn settle(&mut self) {
@@ -35,6 +41,9 @@ impl World {
         for host in &mut self.hosts {
             host.machine.disarm();
             host.machine.set_full(false);
+        }
+        if self.plan.past_fault_model && !self.put_disks_right() {
+            return;
         }
         let mut away = self.dice.replicas(0..3);
         self.separate(parties(away), Time::MAX);

@@ -38,7 +38,9 @@ impl Kind {
     pub fn of(message: &Message) -> Self {
         use quorum::{Answer as A, Body::*, Request as R};
         match &message.body {
-            Request(R::Ping | R::Gossip(_)) | Answer(A::Pong { .. }) => Self::Ping,
+            Request(R::Ping | R::Gossip(_) | R::Lineage) | Answer(A::Pong { .. } | A::Lineage(_)) => {
+                Self::Ping
+            }
             Request(R::Promise(_) | R::Announce(_)) | Answer(A::Epochs { .. }) => Self::Epoch,
             Request(R::Read { .. }) | Answer(A::Tip { .. }) => Self::Read,
             Request(R::Update(..)) => Self::Update,
@@ -55,7 +57,7 @@ impl Kind {
             Request(R::Certify { .. }) => Self::Certify,
             Request(R::Changes(_)) | Answer(A::Changes(_)) => Self::Changes,
             Request(R::Fetch(_)) | Answer(A::Copies { .. }) => Self::Copies,
-            Request(R::Rejoin(_)) | Answer(A::Page(_)) => Self::Page,
+            Request(R::Rejoin(..)) | Answer(A::Page(_)) => Self::Page,
             _ => Self::Other,
         }
     }
@@ -81,7 +83,7 @@ pub fn rarity(message: &Message) -> Option<&'static str> {
         Body::Answer(Answer::Copies { copies, .. }) if copies.iter().any(|c| !c.history.is_empty()) => {
             "copy with history"
         }
-        Body::Request(Request::Rejoin(quorum::Scope::Only(_))) => "page of busy channels",
+        Body::Request(Request::Rejoin(quorum::Scope::Only(_), _)) => "page of busy channels",
         Body::Request(Request::Withdraw(_)) => "withdraw",
         _ => return None,
     })
@@ -118,7 +120,7 @@ pub fn describe(message: &Message) -> String {
         Body::Request(request) => format!("{request:?}"),
         Body::Answer(answer) => format!("{answer:?}"),
     };
-    let vector = message.vector.0.map(|incarnation| incarnation.counter);
+    let vector = message.head.vector.0.map(|incarnation| incarnation.counter);
     format!("#{:04x} {vector:?} {body:.200}", message.id as u16)
 }
 

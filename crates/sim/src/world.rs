@@ -2,10 +2,9 @@
 
 use std::{collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
 
-use bitcoin::{ScriptBuf, WPubkeyHash, hashes::Hash};
 use counterparty::State;
 use quorum::{Address, Message, REPLICAS, Role, Time, replicas};
-use signer::{Seed, Signer};
+use signer::Signer;
 
 use crate::{
     agenda::Agenda,
@@ -13,7 +12,7 @@ use crate::{
     client::Client,
     dice::Dice,
     faults::{Fault, Moment},
-    host::{Host, Local},
+    host::{Host, Local, new_signer},
     network::Network,
     oracle::Oracle,
     plan::Plan,
@@ -84,18 +83,15 @@ impl World {
         let (mut dice, record) = (Dice::new(seed), Rc::new(Record::new(verbose)));
         let mut plan = Plan::draw(&mut dice);
         note!(record, "{plan:?}");
-        let sweep = ScriptBuf::new_p2wpkh(&WPubkeyHash::all_zeros());
-        let signers =
-            [0, 1, 2, 3, 4].map(|index| Arc::new(Signer::new(&Seed([7; 32]), index, sweep.clone())));
+        let signer = new_signer(0);
         Self {
             now: Time::ZERO,
             agenda: Agenda::new(),
             network: Network::new(plan.weather),
-            oracle: Oracle::new(record.clone(), signers[0].clone()),
-            chain: plan.chain.take().map(|plan| OnChain::new(plan, signers[0].fee_script())),
-            signer: signers[0].clone(),
-            hosts: [0, 1, 2, 3, 4]
-                .map(|index| Host::new(dice.bits(), index, signers[usize::from(index)].clone())),
+            oracle: Oracle::new(record.clone(), signer.clone()),
+            chain: plan.chain.take().map(|plan| OnChain::new(plan, signer.fee_script())),
+            signer,
+            hosts: [0, 1, 2, 3, 4].map(|index| Host::new(dice.bits(), index)),
             clients: BTreeMap::new(),
             clients_started: 0,
             channels: Vec::new(),
@@ -109,6 +105,7 @@ impl World {
 
     pub fn run(&mut self) {
         replicas().for_each(|index| self.start(index));
+        self.in_the_calm("a cluster is born", Self::give_birth);
         self.start_client(Role::Operator, Books::default());
         self.start_client(Role::Node, Books::default());
         self.begin_storm();

@@ -134,6 +134,9 @@ impl Cluster {
         self.wait_for("the chain to answer", || self.chain.tip().is_ok())?;
         wallet::endow(&self.chain, &self.fee_script, self.options.channels)?;
         self.machines.iter().try_for_each(|machine| machine.lock().process.start())?;
+        self.wait_for("the cluster to be bootstrapped", || {
+            pollster::block_on(self.observer.bootstrap()).is_ok()
+        })?;
         self.wait_for("all five replicas to be trusted and to see their fee coins", || {
             (0..REPLICAS as u8).all(|replica| {
                 let status = self.observer.status_of(replica).wait();

@@ -13,8 +13,8 @@ use super::{
     unsettled::Unsettled,
 };
 use crate::{
-    Action, Address, Answer, Body, Change, Channel, DiskStatus, Effects, Image, Job, Message, RecordCopy,
-    Request, Summary, Time, Vector,
+    Action, Address, Answer, Body, Change, Channel, DiskStatus, Effects, Head, Image, Job, Message,
+    RecordCopy, Request, Summary, Time, Vector,
     job::{ReplyTo, Work},
     liveness::Liveness,
     replicas,
@@ -85,6 +85,10 @@ impl Core {
 
     pub fn vector(&self) -> Vector {
         self.image.meta.vector
+    }
+
+    pub fn reply_to(&self, to: Address, id: u64) -> ReplyTo {
+        ReplyTo { to, id, birth: self.image.meta.birth, vector: self.vector() }
     }
 
     pub fn peers(&self) -> impl Iterator<Item = u8> + Clone + use<> {
@@ -189,9 +193,7 @@ impl Core {
     }
 
     fn request(&self, replica: u8, id: u64, request: Request) -> Action {
-        Action::Send(
-            Address::Replica(replica),
-            Message { id, vector: self.vector(), body: Body::Request(request) },
-        )
+        let head = Head { birth: self.image.meta.birth, writer: None, vector: self.vector() };
+        Action::Send(Address::Replica(replica), Message { id, head, body: Body::Request(request) })
     }
 }

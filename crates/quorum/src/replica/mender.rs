@@ -124,7 +124,7 @@ impl Mender {
     /// The store hears of it after the flush, so the gap never closes ahead of its rows.
     fn close(&mut self, core: &mut Core, gap: Gap) {
         self.rests_until = core.now + REST;
-        let nobody = ReplyTo { to: Address::Replica(core.index), id: 0, vector: core.vector() };
+        let nobody = core.reply_to(Address::Replica(core.index), 0);
         core.work(nobody, Work::Mended { era: self.era, gap });
     }
 }

@@ -2,6 +2,7 @@
 
 mod acceptor;
 mod advice;
+mod birth;
 mod catch_up;
 mod census;
 mod change_log;
@@ -28,6 +29,7 @@ use signer::Signer;
 
 pub use self::source::SCAN_CHANNELS;
 use self::{
+    birth::Unborn,
     catch_up::CatchUp,
     core::Core,
     event_log::EventLog,
@@ -54,6 +56,7 @@ pub struct Replica {
     undelivered: hung::Undelivered,
     catch_up: CatchUp,
     rejoin: Option<Rejoin>,
+    unborn: Option<Unborn>,
     checked_facts: facts::Checked,
     events: EventLog,
     chain: ChainStatus,
@@ -81,14 +84,20 @@ impl Replica {
             mender: Mender::default(),
             undelivered: hung::Undelivered::default(),
             rejoin: None,
+            unborn: None,
             checked_facts: facts::Checked::default(),
             events: EventLog::new(core.run),
             chain: ChainStatus::default(),
             settings: SettingsReport::default(),
             core,
         };
-        if !proven {
-            replica.doubt(condition == Condition::Blank);
+        if let Some(birth) = replica.core.image.meta.birth {
+            birth::bind_keys(&replica.core, birth);
+            if !proven {
+                replica.doubt(condition == Condition::Blank);
+            }
+        } else {
+            replica.unborn = Some(Unborn::begin(&mut replica.core));
         }
         replica.core.seal_changes.extend(closing.into_iter().map(|record| (record.id, false)));
         replica.tick(now);
@@ -98,13 +107,17 @@ impl Replica {
     /// The shell must have checked [`Request::allowed_for`] the sender's role.
     pub fn receive(&mut self, now: Time, from: Address, message: Message) {
         self.core.now = now;
-        self.merge_vector(&message.vector);
+        if !self.shares_birth(from, message.head.birth) {
+            self.receive_from_stranger(from, message);
+            return self.follow_up();
+        }
+        self.merge_vector(&message.head.vector);
         match (message.body, from) {
             (Body::Request(request), _) => {
-                self.serve(ReplyTo { to: from, id: message.id, vector: self.core.vector() }, request);
+                self.serve(self.core.reply_to(from, message.id), request);
             }
             (Body::Answer(answer), Address::Replica(peer)) => {
-                self.hear(peer, message.id, &message.vector, answer)
+                self.hear(peer, message.id, &message.head.vector, answer)
             }
             (Body::Answer(_), Address::Client(_)) => {}
         }
@@ -117,6 +130,12 @@ impl Replica {
         core.now = now;
         if core.liveness.take_ping(now) {
             replicas().for_each(|peer| core.ask(peer, 0, Request::Ping));
+            if self.unborn.is_some() {
+                core.peers().for_each(|peer| core.ask(peer, 0, Request::Lineage));
+            }
+        }
+        if self.unborn.is_some() {
+            return;
         }
         self.checked_facts.write(core);
         self.rounds.tick(core);
@@ -231,7 +250,7 @@ impl Replica {
         self.core.adviser.unfunded_channels = channels;
     }
 
-    /// `signer` differs from the last only in where it pays, and must be the one that runs the jobs.
+    /// `signer` differs from the last only in where it pays. It must share its birth, and be the one that runs the jobs.
     pub fn set_settings(&mut self, signer: Arc<Signer>, settings: SettingsReport) {
         (self.core.signer, self.settings) = (signer, settings);
     }
@@ -251,7 +270,12 @@ impl Replica {
         chain.alarms.extend_from_slice(&self.settings.differences);
         Status {
             replica: core.index,
-            trust: self.rejoin.as_ref().map_or(Trust::Trusted, |rejoin| rejoin.report(core)),
+            birth: core.image.meta.birth,
+            trust: match (&self.unborn, &self.rejoin) {
+                (Some(unborn), _) => unborn.report(core),
+                (_, Some(rejoin)) => rejoin.report(core),
+                (None, None) => Trust::Trusted,
+            },
             incarnation: core.vector().of(core.index).counter,
             epoch: core.image.meta.announced.counter,
             open: census.open,
@@ -275,6 +299,18 @@ impl Replica {
             self.core.commit(Change::Meta(Meta { vector, ..self.core.image.meta }));
             if vector.of(me) != mine.of(me) {
                 self.doubt(false);
+            }
+        }
+    }
+
+    /// A store that knows nothing of its replica's last rejoin is an old one, and counts as lost.
+    fn merge_rejoined(&mut self, theirs: &Vector) {
+        let (meta, me) = (self.core.image.meta, self.core.index);
+        let rejoined = meta.rejoined.merged(theirs);
+        if rejoined != meta.rejoined {
+            self.core.commit(Change::Meta(Meta { rejoined, ..meta }));
+            if rejoined.of(me) != meta.rejoined.of(me) && !meta.blank {
+                self.doubt(true);
             }
         }
     }
@@ -317,7 +353,12 @@ impl Replica {
             Request::Rows { wanted, least_saved, receipt } => {
                 mender::serve(core, reply, wanted, least_saved, receipt)
             }
-            Request::Rejoin(scope) => source::page(core, reply, scope),
+            Request::Rejoin(scope, rejoined) => {
+                self.merge_rejoined(&rejoined);
+                source::page(&mut self.core, reply, scope);
+            }
+            Request::Lineage => self.tell_lineage(reply),
+            Request::Found(founders) => self.found(reply, *founders),
             Request::Promise(epoch) => acceptor::promise(core, reply, epoch, false),
             Request::Announce(epoch) => acceptor::promise(core, reply, epoch, true),
             Request::Read { channel, epoch } => acceptor::read(core, reply, channel, epoch),
@@ -365,8 +406,9 @@ impl Replica {
                 }
             }
             Answer::Page(page) => {
+                self.merge_rejoined(&page.rejoined);
                 if let Some(rejoin) = &mut self.rejoin {
-                    rejoin.listed(core, peer, id, vector, page);
+                    rejoin.listed(&mut self.core, peer, id, vector, page);
                 }
             }
             answer => self.rounds.hear(core, peer, id, vector, answer),
@@ -401,7 +443,7 @@ impl Replica {
         if core.trusted.everything() && self.rejoin.take().is_some() {
             // Until its next ping, a peer would go on refusing closes for want of a majority.
             for peer in replicas() {
-                self.pong(ReplyTo { to: Address::Replica(peer), id: 0, vector: self.core.vector() });
+                self.pong(self.core.reply_to(Address::Replica(peer), 0));
             }
         }
     }

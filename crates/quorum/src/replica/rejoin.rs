@@ -48,7 +48,7 @@ struct Copying {
 enum Step {
     Waiting,
     TooManyLost,
-    /// A peer that listed a record may no longer have it.
+    /// A peer that listed a record may no longer have it, or has yet to hear that this store is taking over.
     Void,
     Merged {
         end: Option<ChannelId>,
@@ -98,7 +98,11 @@ impl Rejoin {
             Step::Merged { .. } if self.held => {}
             Step::Merged { end: None, .. } => {
                 core.trusted.extend_to(None);
-                return core.commit(Change::Meta(Meta { trusted: true, blank: false, ..core.image.meta }));
+                return core.commit(Change::Meta(Meta {
+                    trusted: true,
+                    blank: false,
+                    ..with_this_rejoin(core)
+                }));
             }
             Step::Merged { end, channels } => {
                 core.trusted.extend_to(end);
@@ -188,7 +192,11 @@ impl Merge {
                 // So that it is asked the moment it is back.
                 self.poll.ask_again(peer);
             } else if self.poll.take_due(peer, core.now) {
-                core.ask_after_flush(peer, self.id, Request::Rejoin(self.scope.clone()));
+                core.ask_after_flush(
+                    peer,
+                    self.id,
+                    Request::Rejoin(self.scope.clone(), Box::new(core.image.meta.rejoined)),
+                );
             }
         }
     }
@@ -208,6 +216,13 @@ impl Merge {
             if self.shows_too_many_lost(core) {
                 return Step::TooManyLost;
             }
+            // Before a store votes in another's place, a quorum must be able to expose that one if it returns.
+            let (me, meta) = (core.index, with_this_rejoin(core));
+            if meta.blank && self.poll.answers().any(|(_, page)| page.rejoined.of(me) != meta.rejoined.of(me))
+            {
+                core.commit(Change::Meta(meta));
+                return Step::Void;
+            }
         }
         let copying = self.copying.get_or_insert_with(|| Copying::begin(core, &self.poll));
         copying.fetcher.pump(core);
@@ -223,13 +238,21 @@ impl Merge {
     }
 
     fn shows_too_many_lost(&self, core: &Core) -> bool {
-        let pages = || self.poll.answers().map(|(_, page)| page);
-        let blank =
-            usize::from(core.image.meta.blank) + pages().filter(|page| page.doubted && page.blank).count();
-        let in_use = core.census.channels() > 0 || pages().any(|page| page.holds_channels);
-        // A new cluster takes no channel until three are no longer blank, or it would look lost for good.
-        blank > BAD_DISKS && (in_use || matches!(self.scope, Scope::Only(_)))
+        let Meta { blank, rejoined, vector, .. } = core.image.meta;
+        // A rejoin in the life that gave the page may only have ended since.
+        let is_old = |peer: u8, page: &Page| {
+            page.rejoined.of(peer) < rejoined.of(peer) && rejoined.of(peer) != vector.of(peer)
+        };
+        let lost =
+            self.poll.answers().filter(|(peer, page)| page.doubted && (page.blank || is_old(*peer, page)));
+        usize::from(blank) + lost.count() > BAD_DISKS
     }
+}
+
+fn with_this_rejoin(core: &Core) -> Meta {
+    let mut meta = core.image.meta;
+    meta.rejoined.0[usize::from(core.index)] = meta.vector.of(core.index);
+    meta
 }
 
 impl Copying {

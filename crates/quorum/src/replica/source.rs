@@ -112,9 +112,18 @@ pub(super) fn page(core: &mut Core, reply: ReplyTo, scope: Scope) {
             (summaries, None, ids.iter().all(|id| core.trusted.channel(*id)))
         }
     };
-    let Meta { promised, announced, blank, .. } = core.image.meta;
+    let Meta { promised, announced, blank, rejoined, .. } = core.image.meta;
     let holds_channels = core.census.channels() > 0;
-    let page = Page { summaries, end, promised, announced, doubted: !trusted, blank, holds_channels };
+    let page = Page {
+        summaries,
+        end,
+        promised,
+        announced,
+        doubted: !trusted,
+        blank,
+        holds_channels,
+        rejoined: Box::new(rejoined),
+    };
     core.answer(reply, Answer::Page(page));
 }
 

@@ -6,7 +6,7 @@ use channel::{
     Announcement, Basepoints, ChannelId, Closing, CommitmentSignatures, Point, Secret, Signature, Step,
 };
 
-use crate::{Channel, ChannelBrief, Fact, Refusal, Status};
+use crate::{Birth, Channel, ChannelBrief, Fact, Lineage, Refusal, Status, Vector};
 
 /// Ties a result to its operation. Every ticket gets exactly one result.
 pub type Ticket = u64;
@@ -52,11 +52,16 @@ pub enum Operation {
     Status {
         replica: u8,
     },
+    Lineage {
+        replica: u8,
+    },
+    /// Carries out [`Bootstrap::Found`](crate::Bootstrap::Found). The founder's lineage says whether it did.
+    Found(Box<Vector>),
 }
 
 #[derive(Clone, Debug)]
 pub enum Reply {
-    Connected,
+    Connected(Birth),
     Keys { basepoints: Box<Basepoints>, points: Vec<Point> },
     AnnouncementSigned(Signature),
     Saved(Saved),
@@ -65,6 +70,7 @@ pub enum Reply {
     Frozen { holder_number: Option<u64>, signature: Option<Signature> },
     List(Vec<ChannelBrief>),
     Status(Box<Status>),
+    Lineage(Box<Lineage>),
 }
 
 /// An update that a majority has flushed.

@@ -166,7 +166,7 @@ mod tests {
 
     /// Replicas 1 and 3 share the writer's zone.
     fn zones() -> Link {
-        let mut link = Link::new(0, Time::ZERO);
+        let mut link = Link::new(None, 0, Time::ZERO);
         for replica in replicas() {
             link.distances.hear_pong(replica, 0, if replica % 2 == 1 { Duration::ZERO } else { FAR });
         }

@@ -65,6 +65,7 @@ impl Errands {
             Answer::AnnouncementSigned(signature) => Ok(Reply::AnnouncementSigned(signature)),
             Answer::List(briefs) => Ok(Reply::List(briefs)),
             Answer::Status(status) => Ok(Reply::Status(status)),
+            Answer::Lineage(lineage) => Ok(Reply::Lineage(lineage)),
             Answer::Sealed => Err(Error::Closing),
             Answer::Refused(refusal) if !matches!(refusal, Refusal::NoMajority | Refusal::Overloaded) => {
                 errand.declined(from);

@@ -4,10 +4,16 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::{Error, Reply, Ticket, distances::Distances};
-use crate::{Body, Message, Refusal, ReplicaSet, Request, Time, Vector, liveness::Liveness};
+use crate::{
+    Birth, Body, Head, Message, REPLICAS, Refusal, ReplicaSet, Request, Time, Vector, liveness::Liveness,
+};
 
 pub(super) struct Link {
     pub now: Time,
+    /// Only this birth's answers count. Unless it is given, it is the first that a majority shows.
+    pub birth: Option<Birth>,
+    /// What each replica showed last.
+    births: [Option<Birth>; REPLICAS],
     pub vector: Vector,
     pub liveness: Liveness,
     /// The replicas whose disks have no room for new updates.
@@ -20,13 +26,15 @@ pub(super) struct Link {
 }
 
 impl Link {
-    pub fn new(random_seed: u64, now: Time) -> Self {
+    pub fn new(birth: Option<Birth>, random_seed: u64, now: Time) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(random_seed);
         // A late answer to an earlier writer must match no request of this one.
         let last_id = random.random::<u64>() / 2;
-        let (vector, distances, sends, results) = Default::default();
+        let (births, vector, distances, sends, results) = Default::default();
         Self {
             now,
+            birth,
+            births,
             vector,
             liveness: Liveness::new(now),
             full: ReplicaSet::default(),
@@ -38,13 +46,22 @@ impl Link {
         }
     }
 
+    /// Returns whether this has settled the birth.
+    pub fn hear_birth(&mut self, from: u8, birth: Option<Birth>) -> bool {
+        self.births[usize::from(from)] = birth;
+        let was_unknown = self.birth.is_none();
+        self.birth = self.birth.or_else(|| Birth::of_majority(&self.births));
+        was_unknown && self.birth.is_some()
+    }
+
     pub fn next_id(&mut self) -> u64 {
         self.last_id += 1;
         self.last_id
     }
 
     pub fn send(&mut self, to: ReplicaSet, id: u64, request: Request) {
-        self.sends.push((to, Message { id, vector: self.vector, body: Body::Request(request) }));
+        let head = Head { birth: self.birth, writer: None, vector: self.vector };
+        self.sends.push((to, Message { id, head, body: Body::Request(request) }));
     }
 
     /// For a request that may be lost, and that a paused replica should not wake to.
@@ -58,6 +75,12 @@ impl Link {
     }
 
     pub fn finish(&mut self, ticket: Ticket, result: Result<Reply, Error>) {
+        let is_other_cluster =
+            || Birth::of_majority(&self.births).is_some_and(|birth| Some(birth) != self.birth);
+        let result = result.map_err(|error| match error {
+            Error::Refused(Refusal::NoMajority) if is_other_cluster() => Refusal::OtherBirth.into(),
+            error => error,
+        });
         self.results.push((ticket, result));
     }
 

@@ -28,8 +28,8 @@ use self::{
     takeover::{Takeover, Turn},
 };
 use crate::{
-    Answer, Body, Event, FactSet, MAJORITY, Message, Refusal, ReplicaSet, Request, Role, Time,
-    cadence::Cadence,
+    Answer, Birth, Body, Event, FOUNDER, FactSet, Head, MAJORITY, Message, Refusal, ReplicaSet, Request,
+    Role, Time, cadence::Cadence,
 };
 
 /// After this long an operation ends with an error, even if the replicas still answer pings.
@@ -55,7 +55,12 @@ pub struct Writer {
 impl Writer {
     /// A node starts taking over at once, which fences any earlier writer. `random_seed` must be new.
     pub fn new(role: Role, random_seed: u64, now: Time) -> Self {
-        let mut link = Link::new(random_seed, now);
+        Self::for_birth(None, role, random_seed, now)
+    }
+
+    /// A client that knew the cluster before, and takes no other for it.
+    pub fn for_birth(birth: Option<Birth>, role: Role, random_seed: u64, now: Time) -> Self {
+        let mut link = Link::new(birth, random_seed, now);
         let mut writer = Self {
             takeover: Takeover::new(&mut link, role == Role::Node),
             link,
@@ -72,6 +77,11 @@ impl Writer {
         writer
     }
 
+    /// Known once a majority has answered, and never changed after that.
+    pub fn birth(&self) -> Option<Birth> {
+        self.link.birth
+    }
+
     pub fn submit(&mut self, now: Time, operation: Operation) -> Ticket {
         self.link.now = now;
         let ticket = self.link.next_id();
@@ -82,11 +92,25 @@ impl Writer {
     }
 
     pub fn receive(&mut self, now: Time, from: u8, message: Message) {
-        let Message { id, vector, body: Body::Answer(answer) } = message else { return };
+        let Message { id, head: Head { birth, vector, .. }, body: Body::Answer(answer) } = message else {
+            return;
+        };
+        self.link.now = now;
+        self.link.liveness.heard(from, now);
+        // A shell that turns a request away does not know the birth.
+        if !matches!(answer, Answer::Refused(_)) && self.link.hear_birth(from, birth) {
+            ReplicaSet::ALL.iter().for_each(|replica| self.ask_again(replica));
+        }
         let link = &mut self.link;
-        link.now = now;
-        link.liveness.heard(from, now);
-        let merged = link.vector.merged(&vector);
+        let is_stranger = birth.is_none() || link.birth.is_some_and(|known| Some(known) != birth);
+        let answer = match answer {
+            Answer::Status(_) | Answer::Lineage(_) | Answer::Refused(_) => answer,
+            Answer::Pong { .. } if is_stranger => return link.liveness.set_serving(from, false),
+            _ if is_stranger => Answer::Doubted,
+            answer => answer,
+        };
+        let counts = !is_stranger && link.birth.is_some();
+        let merged = if counts { link.vector.merged(&vector) } else { link.vector };
         let vector_moved = mem::replace(&mut link.vector, merged) != merged;
         if let Answer::Superseded { promised, announced } = answer {
             self.takeover.superseded(link, promised, announced);
@@ -108,6 +132,7 @@ impl Writer {
             }
             Answer::Events { events, next } => self.subscription.collect(link, from, id, events, next),
             Answer::Unsettled(channels) => channels.into_iter().for_each(|id| self.lanes.settle(link, id)),
+            answer if link.birth.is_none() => self.errands.hear(link, from, id, answer),
             answer if self.lanes.awaits(id) => self.lanes.hear(link, from, id, &vector, answer),
             answer if self.takeover.awaits(id) => self.takeover.hear(link, from, &vector, answer),
             answer if self.queries.awaits(id) => self.queries.hear(link, from, id, &vector, answer),
@@ -139,10 +164,14 @@ impl Writer {
     /// A new stream to this replica is up, so whatever went on the old one may be lost.
     pub fn connected(&mut self, replica: u8) {
         self.link.ping(ReplicaSet::of(replica));
+        self.ask_again(replica);
+        self.errands.ask_again(replica);
+    }
+
+    fn ask_again(&mut self, replica: u8) {
         self.takeover.ask_again(replica);
         self.lanes.ask_again(replica);
         self.queries.ask_again(replica);
-        self.errands.ask_again(replica);
     }
 
     /// Whether the channel has had no step under this epoch, so that the next begins with a read and
@@ -218,6 +247,12 @@ impl Writer {
                 Request::Close { channel, within_blocks, closing }
             }
             Operation::List { from, limit } => Request::List { from, limit },
+            Operation::Lineage { replica } => {
+                return self.errands.submit_to(link, ticket, replica, Request::Lineage);
+            }
+            Operation::Found(founders) => {
+                return self.errands.submit_to(link, ticket, FOUNDER, Request::Found(founders));
+            }
             Operation::Status { replica } => {
                 return self.errands.submit_to(link, ticket, replica, Request::Status);
             }
@@ -241,9 +276,11 @@ impl Writer {
         }
         let ready =
             if self.role == Role::Node { self.lanes.has_epoch() } else { self.greeted.len() >= MAJORITY };
-        let now = link.now;
-        for (ticket, _) in self.connecting.extract_if(.., |(_, give_up)| ready || *give_up <= now) {
-            link.finish(ticket, if ready { Ok(Reply::Connected) } else { Err(Refusal::NoMajority.into()) });
+        let (now, connected) = (link.now, link.birth.filter(|_| ready));
+        for (ticket, _) in
+            self.connecting.extract_if(.., |(_, give_up)| connected.is_some() || *give_up <= now)
+        {
+            link.finish(ticket, connected.map(Reply::Connected).ok_or(Refusal::NoMajority.into()));
         }
     }
 }

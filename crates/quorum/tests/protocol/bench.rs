@@ -15,6 +15,12 @@ use signer::{Seed, Signer};
 pub const A: ChannelId = ChannelId(0xa);
 pub const B: ChannelId = ChannelId(0xb);
 pub const HEIGHT: u32 = 500;
+/// For a message that a test makes up, to a cluster from [`Bench::new`].
+pub const HEAD: Head = Head {
+    birth: Some(Birth::FIRST_RELEASE),
+    writer: None,
+    vector: Vector([Incarnation { counter: 0, random: 0 }; 5]),
+};
 
 #[derive(Clone, Default)]
 pub struct Disk {
@@ -38,6 +44,9 @@ impl History for Disk {
     }
 }
 
+/// A client that waits for no answer.
+const NOBODY: Address = Address::Client(u64::MAX);
+
 type Filter = Box<dyn Fn(Address, Address, &Message) -> bool>;
 
 pub struct Bench {
@@ -52,15 +61,35 @@ pub struct Bench {
     pub sheds: fn(&Job) -> bool,
     passes: Filter,
     pub signers: [Arc<Signer>; 5],
+    /// The keys of the newest birth.
+    pub keys: Arc<Signer>,
     flying: VecDeque<(Address, Address, Message)>,
     results: BTreeMap<Ticket, Result<Reply, Error>>,
     starts: u64,
 }
 
+fn new_signer(index: u8) -> Arc<Signer> {
+    Arc::new(Signer::new(&Seed([7; 32]), index, ScriptBuf::new_p2wpkh(&WPubkeyHash::all_zeros())))
+}
+
 impl Bench {
-    /// A new cluster with writer 0 connected, and channels `A` and `B` open.
+    /// A cluster of the first release's birth, with writer 0 connected, and channels `A` and `B` open.
     pub fn new() -> Self {
-        let sweep = ScriptBuf::new_p2wpkh(&WPubkeyHash::all_zeros());
+        let mut disk = Disk::default();
+        disk.image.meta.birth = Some(Birth::FIRST_RELEASE);
+        let mut bench = Self::on(disk);
+        bench.new_writer();
+        bench.open(A);
+        bench.open(B);
+        bench.wait(100);
+        bench
+    }
+
+    pub fn empty() -> Self {
+        Self::on(Disk::default())
+    }
+
+    fn on(disk: Disk) -> Self {
         let mut bench = Self {
             now: Time::ZERO,
             disks: Default::default(),
@@ -70,33 +99,50 @@ impl Bench {
             held: Vec::new(),
             sheds: |_| false,
             passes: Box::new(|_, _, _| true),
-            signers: [0, 1, 2, 3, 4].map(|index| Arc::new(Signer::new(&Seed([7; 32]), index, sweep.clone()))),
+            signers: [0, 1, 2, 3, 4].map(new_signer),
+            keys: new_signer(0),
             flying: VecDeque::new(),
             results: BTreeMap::new(),
             starts: 0,
         };
-        replicas().for_each(|index| bench.start(index, Condition::Blank));
+        replicas().for_each(|index| bench.restore(index, disk.clone()));
         replicas().for_each(|index| bench.show_chain(index, HEIGHT));
-        bench.new_writer();
-        bench.open(A);
-        bench.open(B);
-        bench.wait(100);
         bench
     }
 
+    pub fn lineages(&self) -> [Lineage; 5] {
+        self.replicas.each_ref().map(|replica| replica.as_ref().unwrap().lineage())
+    }
+
+    pub fn found(&mut self, founders: Vector) {
+        let message =
+            Message { id: 0, head: Head::default(), body: Body::Request(Request::Found(founders.into())) };
+        self.replicas[usize::from(FOUNDER)].as_mut().unwrap().receive(self.now, NOBODY, message);
+        self.deliver();
+    }
+
+    pub fn bootstrap(&mut self) -> Birth {
+        let Ok(Bootstrap::Found(founders)) = Bootstrap::of(&self.lineages()) else { panic!("not all empty") };
+        self.found(founders);
+        self.wait_until(|bench| replicas().all(|index| bench.status(index).trust == Trust::Trusted));
+        self.keys = self.signers[0].clone();
+        self.status(0).birth.unwrap()
+    }
+
     pub fn signer(&self) -> &Signer {
-        &self.signers[0]
+        &self.keys
     }
 
     pub fn start(&mut self, index: u8, condition: Condition) {
         self.starts += 1;
         let at = usize::from(index);
+        self.signers[at] = new_signer(index);
         let (signer, image) = (self.signers[at].clone(), self.disks[at].image.clone());
         self.replicas[at] = Some(Replica::new(index, signer, image, condition, self.starts, self.now));
     }
 
     pub fn restore(&mut self, index: u8, disk: Disk) {
-        let condition = if disk.image.channels.is_empty() { Condition::Blank } else { Condition::Unproven };
+        let condition = if disk.image == Image::default() { Condition::Blank } else { Condition::Unproven };
         self.disks[usize::from(index)] = disk;
         self.start(index, condition);
     }
@@ -245,6 +291,7 @@ impl Bench {
             }
             match self.flying.pop_front() {
                 None => return,
+                Some((_, NOBODY, _)) => {}
                 Some((from, to, message)) if !(self.passes)(from, to, &message) => {
                     self.held.push((from, to, message))
                 }

@@ -248,7 +248,7 @@ fn quick_refusals_do_not_lengthen_the_wait_for_a_close_that_is_then_lost() {
 
 /// Gives replica 0, which is cut off, a request from replica 1, and returns its answer if it has one.
 fn ask_alone(bench: &mut Bench, request: Request) -> Option<Answer> {
-    let message = Message { id: 7, vector: Vector::default(), body: Body::Request(request) };
+    let message = Message { id: 7, head: HEAD, body: Body::Request(request) };
     bench.replicas[0].as_mut().unwrap().receive(bench.now, Address::Replica(1), message);
     bench.deliver();
     bench.held.drain(..).find_map(|(.., message)| match message.body {
@@ -287,7 +287,7 @@ fn a_copy_that_pruning_overtakes_becomes_the_tombstone() {
     let replica = bench.replicas[0].as_mut().unwrap();
     let have = Have { summary: Summary::of(&Channel::empty(A)), history_from: Some((0, 0)) };
     let body = Body::Request(Request::Look { have, trusted_only: false });
-    replica.receive(now, Address::Replica(1), Message { id: 7, vector: Vector::default(), body });
+    replica.receive(now, Address::Replica(1), Message { id: 7, head: HEAD, body });
     let Some(Action::Run(export)) = replica.take_effects().after_flush.pop() else { panic!("no export") };
 
     replica.prune(A);

@@ -3,6 +3,7 @@
 mod backlog;
 mod batching;
 mod bench;
+mod births;
 mod closing;
 mod freezing;
 mod listing;

@@ -58,7 +58,8 @@ fn a_wiped_and_a_rolled_back_replica_rejoin_with_everything() {
         assert_eq!(bench.status(index).trust, Trust::Trusted);
         let (mine, theirs) = (&bench.disks[usize::from(index)], &bench.disks[2]);
         assert_eq!(mine.history, theirs.history);
-        assert_eq!(mine.image.meta, theirs.image.meta);
+        // Peers hear of the end of a rejoin only with a later one.
+        assert_eq!(Meta { rejoined: theirs.image.meta.rejoined, ..mine.image.meta }, theirs.image.meta);
         assert_eq!(bench.status(index).open, 8301);
         assert!(bench.record(index, B).frozen().is_some());
     }
@@ -101,26 +102,6 @@ fn three_lost_stores_raise_an_alarm_and_stay_doubted() {
 }
 
 #[test]
-fn a_new_cluster_takes_no_channel_while_three_stores_are_blank() {
-    let mut bench = Bench::new();
-    replicas().for_each(|index| bench.kill(index));
-    // Only 0 and 1 finish their first rejoin. The others could be trusted for one channel at a time.
-    let is_sweep = |message: &Message| is_request(message, |r| matches!(r, Request::Rejoin(Scope::From(_))));
-    bench.pass_only(move |from, _, message| !is_sweep(message) || matches!(from, Address::Replica(0 | 1)));
-    replicas().for_each(|index| bench.restore(index, Disk::default()));
-    bench.writers[0] = Writer::new(Role::Node, 99, bench.now);
-    let step = bench.peers[&A].state().step(bench.signer().commitment_point(A, 0));
-    let close = bench.submit(0, Operation::Close { channel: A, within_blocks: 6, closing: None });
-    bench.result(close).unwrap_err();
-    bench.wait(1000);
-    assert_eq!(bench.save(0, A, step.clone()), Err(Refusal::NoMajority.into()));
-    bench.heal();
-    bench.wait(3000);
-    assert!(replicas().all(|index| bench.status(index).trust == Trust::Trusted));
-    bench.save(0, A, step).unwrap();
-}
-
-#[test]
 fn a_true_fact_is_not_refused_for_what_a_doubted_disk_lacked() {
     let mut bench = Bench::new();
     bench.advance(0, A, 0);
@@ -136,7 +117,7 @@ fn a_true_fact_is_not_refused_for_what_a_doubted_disk_lacked() {
     let body =
         Body::Request(Request::Facts(vec![FactSet { channel: A, receipt: None, facts, least_saved: 0 }]));
     let replica = bench.replicas[0].as_mut().unwrap();
-    replica.receive(bench.now, Address::Client(0), Message { id: 7, vector: Vector::default(), body });
+    replica.receive(bench.now, Address::Client(0), Message { id: 7, head: HEAD, body });
     let Some(Action::Run(check)) = replica.take_effects().now.pop() else { panic!("no check was begun") };
 
     // The rejoin ends before the check does.
@@ -210,7 +191,8 @@ fn a_blackout_takes_one_page_of_many_channels() {
     {
         *bench.disks[disk].image.channels.slot(ChannelId(id)) = Channel::tombstone(ChannelId(id)).into();
     }
-    let is_later_page = |request: &Request| matches!(request, Request::Rejoin(Scope::From(id)) if id.0 > 0);
+    let is_later_page =
+        |request: &Request| matches!(request, Request::Rejoin(Scope::From(id), _) if id.0 > 0);
     bench.pass_only(move |_, _, message| !is_request(message, is_later_page));
     replicas().for_each(|index| bench.start(index, Condition::Unproven));
     bench.wait(200);

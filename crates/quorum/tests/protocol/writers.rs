@@ -6,7 +6,7 @@ fn promise_to_a_dead_rival(bench: &mut Bench) {
     let epoch = Epoch { counter: 50, random: 1 };
     for replica in bench.replicas.iter_mut().flatten() {
         let body = Body::Request(Request::Promise(epoch));
-        replica.receive(bench.now, Address::Client(0), Message { id: 1, vector: Vector::default(), body });
+        replica.receive(bench.now, Address::Client(0), Message { id: 1, head: HEAD, body });
     }
 }
 

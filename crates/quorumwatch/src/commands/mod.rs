@@ -1,5 +1,6 @@
 //! A file for each subcommand, holding its `Args` and its `run`.
 
+mod bootstrap;
 mod certificates;
 mod chain;
 mod channel;
@@ -28,6 +29,8 @@ pub enum Command {
     Init(init::Args),
     /// Run one replica until SIGTERM or SIGINT
     Replica(replica::Args),
+    /// Found a new cluster, once, when its five replicas first run
+    Bootstrap(bootstrap::Args),
     /// Serve the writer's API over gRPC, for a node in another language
     Gateway(gateway::Args),
     /// Show each replica, the fee reserve, and what the cluster is waiting for
@@ -55,8 +58,8 @@ impl Command {
     pub fn default_log(&self) -> &'static str {
         match self {
             Self::Replica(_) | Self::Gateway(_) | Self::Chain(_) => "warn,quorumwatch=info",
-            // It reports each failed connection itself.
-            Self::Status(_) => "error",
+            // They report each failed connection themselves.
+            Self::Status(_) | Self::Bootstrap(_) => "error",
             _ => "warn",
         }
     }
@@ -65,6 +68,7 @@ impl Command {
         match self {
             Self::Replica(args) => replica::run(args),
             Self::Init(args) => init::run(args),
+            Self::Bootstrap(args) => block_on(bootstrap::run(args)),
             Self::Gateway(args) => block_on(gateway::run(args)),
             Self::Status(args) => block_on(status::run(args)),
             Self::Channel(args) => block_on(channel::run(args)),

@@ -3,7 +3,7 @@ use std::{path::PathBuf, time::Duration};
 use channel::{ChannelId, Point};
 use client::{ClientConfig, Error, Pending, Saved, Step, Writer};
 use counterparty::Peer;
-use quorum::{Answer, Body, Trust, Vector};
+use quorum::{Answer, Body, Head, Trust};
 use quorumwatch_replica::Server;
 use tempfile::TempDir;
 use tokio::{net::TcpSocket, sync::mpsc};
@@ -48,6 +48,8 @@ impl Cluster {
     pub async fn running() -> Self {
         let mut cluster = Self::provision();
         (0..5).for_each(|index| cluster.start(index));
+        let operator = client::Operator::start(&cluster.client_config("operator")).unwrap();
+        until(async || operator.bootstrap().await.ok()).await;
         let trusted = |server: &Server| server.handle().status().unwrap().trust == Trust::Trusted;
         until(async || cluster.servers.iter().flatten().all(trusted).then_some(())).await;
         cluster
@@ -84,7 +86,7 @@ impl Cluster {
             Dialer::new(credentials, 0, self.layout.replicas[0].address.clone()).dial().await.unwrap();
         let (link, (sender, answers)) = (connection.link(), mpsc::unbounded_channel());
         tokio::spawn(connection.run(move |frames| {
-            while let Some((id, frame)) = frames.next_frame::<(Vector, Body)>() {
+            while let Some((id, frame)) = frames.next_frame::<(Head, Body)>() {
                 let Body::Answer(answer) = frame.unwrap().1 else { panic!("a request on an accepted link") };
                 let _ = sender.send((id, answer));
             }
@@ -100,7 +102,7 @@ pub struct Raw {
 
 impl Raw {
     pub fn queue(&self, id: u64, body: Body) {
-        self.link.queue(id, &(Vector::default(), body)).unwrap();
+        self.link.queue(id, &(Head::default(), body)).unwrap();
     }
 
     /// Sends what is queued, and returns the answers to ids 1 to `N`.

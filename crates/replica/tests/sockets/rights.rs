@@ -48,7 +48,8 @@ async fn an_operator_cannot_make_a_replica_doubt_itself() {
     let mut operator = cluster.raw("operator").await;
     let highest = vec![0xff; borsh::object_length(&Vector::default()).unwrap()];
     let highest: Vector = borsh::from_slice(&highest).unwrap();
-    operator.link.queue(1, &(highest, Body::Request(Request::Status))).unwrap();
+    let head = quorum::Head { vector: highest, ..Default::default() };
+    operator.link.queue(1, &(head, Body::Request(Request::Status))).unwrap();
     let [Answer::Status(status)] = operator.answers().await else { panic!("no status") };
     assert_eq!(status.trust, Trust::Trusted);
 }

@@ -4,40 +4,27 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use channel::{ChannelId, ChannelState};
-use quorum::{Change, Channel, History, Image, MAJORITY, Meta, REPLICAS, Vector, Write};
+use quorum::{Change, Channel, History, Image, MAJORITY, Meta, Vector, Write};
 
 use super::{Oracle, holds_fact, holds_state, results::Known};
 use crate::settle::Pending;
 
-#[derive(Default)]
-pub(super) struct Disk {
-    meta: Meta,
-    channels: BTreeMap<ChannelId, Arc<Channel>>,
+#[derive(Clone, Default)]
+pub struct Disk {
+    pub(super) meta: Meta,
+    pub(super) channels: BTreeMap<ChannelId, Arc<Channel>>,
     /// False for a new disk, and from a fault that may have lost data until the replica is trusted again.
-    sound: bool,
+    pub(super) sound: bool,
+    /// If it has lost data, it may not know.
+    pub(super) looks_whole: bool,
     /// What was true when the process started, all of which a rejoin must bring it.
-    owed: BTreeMap<ChannelId, Known>,
+    pub(super) owed: BTreeMap<ChannelId, Known>,
 }
 
 impl Oracle {
-    /// The promises hold while at most two disks at a time are old, empty or damaged.
-    pub fn may_lose_disk(&self, index: u8) -> bool {
-        let others =
-            self.disks.iter().enumerate().filter(|(at, disk)| *at != usize::from(index) && !disk.sound);
-        others.count() < REPLICAS - MAJORITY
-    }
-
-    pub fn is_sound(&self, index: u8) -> bool {
-        self.disks[usize::from(index)].sound
-    }
-
-    pub fn spoiled(&mut self, index: u8) {
-        self.disks[usize::from(index)].sound = false;
-        self.record.path(self.disks.iter().filter(|disk| !disk.sound).count() == 2, "two bad disks at once");
-    }
-
     pub fn trusted(&mut self, index: u8) {
-        self.disks[usize::from(index)].sound = true;
+        let disk = &mut self.disks[usize::from(index)];
+        disk.sound = disk.meta.birth == self.birth;
         self.check_all_held();
     }
 
@@ -46,6 +33,7 @@ impl Oracle {
         let disk = &mut self.disks[usize::from(index)];
         (disk.meta, disk.channels, disk.owed) =
             (image.meta, image.channels.values().map(|record| (record.id, record.clone())).collect(), owed);
+        self.note_lineage(index);
         self.looks.retain(|(looker, _), _| *looker != index);
         self.check_flushed_history(index, history);
         self.check_all_held();
@@ -106,7 +94,9 @@ impl Oracle {
             }
             disk.channels.extend(write.channel.clone().map(|record| (record.id, record)));
         }
-        if rejoined {
+        let is_ours = disk.meta.birth == self.birth;
+        self.note_lineage(index);
+        if rejoined && is_ours {
             self.trusted(index);
             let disk = &self.disks[usize::from(index)];
             for (id, before) in &disk.owed {

@@ -5,6 +5,7 @@
 
 mod disks;
 mod duties;
+mod losses;
 mod results;
 mod wire;
 
@@ -12,13 +13,12 @@ use std::{collections::BTreeMap, rc::Rc, sync::Arc};
 
 use channel::{ChannelId, ChannelState, Digest, HistoryRow, PaymentHash, Step, Update};
 use counterparty::State;
-use quorum::{Address, Channel, Epoch, Fact, REPLICAS, ReplicaSet, Stamp, Time, Vector};
+use quorum::{Address, Birth, Channel, Epoch, Fact, REPLICAS, ReplicaSet, Stamp, Time, Vector};
 use rustc_hash::{FxHashMap, FxHashSet};
 use signer::Signer;
 
-pub use self::results::Asked;
+pub use self::{disks::Disk, results::Asked};
 use self::{
-    disks::Disk,
     results::{Look, Node},
     wire::{Answers, Election},
 };
@@ -34,6 +34,9 @@ pub struct Oracle {
     false_facts: FxHashSet<Fact>,
     /// The highest that a writer has used.
     epoch: Epoch,
+    birth: Option<Birth>,
+    /// The newest rejoin that any store of each replica has flushed.
+    rejoined: Vector,
     disks: [Disk; REPLICAS],
     updates: FxHashMap<Digest, Answers>,
     /// The update that each request carried, by asker and request id.
@@ -99,6 +102,8 @@ impl Oracle {
             step_of: FxHashMap::default(),
             false_facts: FxHashSet::default(),
             epoch: Epoch::default(),
+            birth: None,
+            rejoined: Vector::default(),
             disks: Default::default(),
             updates: FxHashMap::default(),
             attempts: FxHashMap::default(),

@@ -17,7 +17,7 @@ pub struct Asked {
 }
 
 /// What was true of a channel when a request began, and so must show in its answer.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Known {
     state: Option<Arc<ChannelState>>,
     facts: Vec<Fact>,

@@ -53,9 +53,10 @@ impl Answers {
 impl Oracle {
     pub fn sent(&mut self, from: Address, to: Address, message: &Message) {
         match (&message.body, from) {
+            _ if self.is_foreign(message.head.birth) => {}
             (Body::Request(request), _) => self.requested((from, message.id), request),
             (Body::Answer(answer), Address::Replica(from)) => {
-                self.replied(from, (to, message.id), message.vector, answer);
+                self.replied(from, (to, message.id), message.head.vector, answer);
             }
             (Body::Answer(_), Address::Client(_)) => {}
         }

@@ -88,7 +88,11 @@ impl World {
                 TxOut { value: Amount::from_sat(*sat), script_pubkey: world.signer().fee_script().into() };
             world.mint(OutPoint { txid: Txid::hash(b"reserve"), vout }, coin);
         }
-        replicas().for_each(|index| world.start(index, Condition::Blank));
+        world
+            .machines
+            .iter_mut()
+            .for_each(|machine| machine.disk.image.meta.birth = Some(quorum::Birth::FIRST_RELEASE));
+        replicas().for_each(|index| world.start(index, Condition::Unproven));
         world.new_writer();
         world.wait(500);
         world

@@ -71,6 +71,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             say!("Put Bitcoin Core's RPC password in {file:?} in each replica's bundle.")?;
         }
         say!("Copy each bundle to {}/ on its host, and enable the unit in it.", systemd::BUNDLES)?;
+        say!("When all five run: quorumwatch bootstrap --dir {}", quoted(&args.dir.join("operator")))?;
     }
     Ok(())
 }
@@ -110,7 +111,7 @@ fn print_bundles(layout: &ClusterFile) -> anyhow::Result<()> {
         say!("  {member}/   for {} in zone {}; holds the seed", entry.address, entry.zone.escape_debug())?;
     }
     say!("  node/       for the routing node, or its gateway")?;
-    say!("  operator/   for status, channel and close")?;
+    say!("  operator/   for bootstrap, status, channel and close")?;
     say!("  authority/  for no host; keep it offline, to rotate certificates")?;
     Ok(())
 }
@@ -135,6 +136,7 @@ fn print_local_commands(dir: &Path) -> anyhow::Result<()> {
     say!("Then start the chain and each replica:\n")?;
     say!("  quorumwatch chain --listen {}", LOCAL_CHAIN.trim_start_matches("http://"))?;
     say!("  quorumwatch replica --dir {}   # and replica1 to replica4", bundle("replica0"))?;
+    say!("  quorumwatch bootstrap --dir {}   # once", bundle("operator"))?;
     say!("  quorumwatch status --dir {}", bundle("operator"))?;
     Ok(())
 }

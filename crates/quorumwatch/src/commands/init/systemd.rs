@@ -57,25 +57,34 @@ RuntimeDirectoryMode=0700
 # The witness proves that the disk is current. Without it, every restart would be a full rejoin.
 RuntimeDirectoryPreserve=yes
 ";
-    Ok(unit(&member.to_string(), "replica", member, &folders))
+    let mut mounts = String::new();
+    if let Some(data) = &entry.data {
+        mounts += "# A replica that started before its disk was mounted would find an empty store.\n";
+        mounts += &format!("RequiresMountsFor={}\n", plain(&bundle(member).join(data))?);
+    }
+    Ok(unit(&member.to_string(), "replica", member, &mounts, &folders))
 }
 
 pub fn gateway_unit() -> String {
-    unit("gateway", "gateway", Member::Node, "")
+    let folders = format!(
+        "# It writes the cluster's birth there.\nReadWritePaths={}\n",
+        bundle(Member::Node).display()
+    );
+    unit("gateway", "gateway", Member::Node, "", &folders)
 }
 
 fn bundle(member: Member) -> PathBuf {
     Path::new(BUNDLES).join(member.to_string())
 }
 
-fn unit(name: &str, subcommand: &str, member: Member, folders: &str) -> String {
+fn unit(name: &str, subcommand: &str, member: Member, mounts: &str, folders: &str) -> String {
     format!(
         "\
 [Unit]
 Description=quorumwatch {name}
 Wants=network-online.target
 After=network-online.target
-# Funds go unguarded while it is down, so never give up restarting.
+{mounts}# Funds go unguarded while it is down, so never give up restarting.
 StartLimitIntervalSec=0
 
 [Service]
@@ -95,13 +104,22 @@ fn writable(folder: &Path) -> anyhow::Result<String> {
         (_, Ok(rest)) => ("RuntimeDirectory", rest),
         _ => ("ReadWritePaths", folder),
     };
-    let path = path.to_string_lossy();
+    ensure!(
+        path != Path::new(""),
+        "a systemd unit cannot name the folder {folder:?}; use a folder of its own"
+    );
+    plain(folder)?;
+    Ok(format!("{setting}={}\n", path.display()))
+}
+
+fn plain(folder: &Path) -> anyhow::Result<String> {
+    let path = folder.to_string_lossy();
     // Spaces, quotes, colons, percent signs and line breaks all mean something in a unit file.
     let plain = |c: char| c.is_alphanumeric() || "/._-".contains(c);
     ensure!(
-        !path.is_empty() && path.chars().all(plain),
+        path.chars().all(plain),
         "a systemd unit cannot name the folder {folder:?}; use a folder of its own, \
          spelled with letters, digits and / . _ -"
     );
-    Ok(format!("{setting}={path}\n"))
+    Ok(path.into_owned())
 }

@@ -27,6 +27,7 @@ fn statuses(states: &str) -> [Option<Status>; 5] {
             ..ChainStatus::default()
         };
         Some(Status {
+            birth: Some(quorum::Birth([1; 16])),
             replica,
             trust,
             incarnation: 1,

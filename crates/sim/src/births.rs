@@ -1,0 +1,120 @@
+//! The cluster's birth, and faults past the fault model: any number of disks missing, swapped or returning,
+//! and bootstraps by mistake. The cluster may then stop, and must give no wrong answer.
+
+use std::time::Duration;
+
+use quorum::{Address, Body, Bootstrap, FOUNDER, Head, Message, Request, Time, replicas};
+use store::sim::Snapshot;
+
+use crate::{
+    dice::{ms, us},
+    faults::Fault,
+    oracle::Disk,
+    settle::Pending,
+    work::Deed,
+    world::{Event, World},
+};
+
+/// Long enough for every rejoin that could end to do so.
+const LAST_CHANCE: Duration = Duration::from_secs(2);
+
+/// A disk that is out of its machine, and what the oracle knows of it.
+pub struct Unplugged {
+    files: Snapshot,
+    known: Disk,
+}
+
+impl World {
+    /// Repeats `bootstrap` until the founder has flushed a birth. The others may hear of it only in the storm.
+    pub fn give_birth(&mut self) -> Pending {
+        let Some(birth) = self.oracle.birth() else {
+            self.bootstrap();
+            return Err("the founder has no birth".to_owned());
+        };
+        self.signer.bind_to_birth(birth.0);
+        Ok(())
+    }
+
+    pub fn bootstrap(&mut self) {
+        let lineages = self.hosts.iter().filter_map(|host| Some(host.process.as_ref()?.replica.lineage()));
+        let Ok(stores) = Vec::from_iter(lineages).try_into() else { return };
+        if let Ok(Bootstrap::Found(founders)) = Bootstrap::of(&stores) {
+            let body = Body::Request(Request::Found(Box::new(founders)));
+            let message = Message { id: 0, head: Head::default(), body };
+            self.send(Address::Client(u64::MAX), Address::Replica(FOUNDER), message);
+        }
+    }
+
+    /// Whether the replica runs on a store that a bootstrap by mistake gave another birth.
+    pub fn is_foreign(&self, index: u8) -> bool {
+        let process = self.hosts[usize::from(index)].process.as_ref();
+        process.is_some_and(|process| self.oracle.is_foreign(process.replica.image().meta.birth))
+    }
+
+    /// Three to five machines come back from a blackout without their disks, which then return one by one.
+    pub fn start_unmounted(&mut self) {
+        let (count, back) = (self.dice.pick(&[3, 4, 5, 5, 5]), self.now + self.dice.span(us(100), ms(20)));
+        let unmounted = self.dice.replicas(count..count + 1);
+        for index in replicas() {
+            self.cut_power(index, back);
+        }
+        let empty_for = back - self.now + self.dice.span(ms(20), ms(400));
+        for index in unmounted.iter() {
+            self.swap_disk(index, None, back);
+            let delay = empty_for + self.dice.up_to(ms(800));
+            self.after(delay, Event::Fault(Fault::Replug, index));
+        }
+        if self.dice.percent(60) {
+            self.after(back - self.now + ms(5), Event::Fault(Fault::Bootstrap, FOUNDER));
+        }
+    }
+
+    /// Mostly the disk that was taken out last.
+    pub fn replug(&mut self, index: u8, until: Time) {
+        let count = self.host(index).unplugged.len();
+        if count > 0 {
+            let place = if self.dice.percent(70) { count - 1 } else { self.dice.below(count) };
+            self.swap_disk(index, Some(place), until);
+        }
+    }
+
+    /// Takes the disk out, and puts in an earlier one or an empty one. The witness may stay.
+    pub fn swap_disk(&mut self, index: u8, place: Option<usize>, until: Time) {
+        let unplugged = &self.hosts[usize::from(index)].unplugged;
+        let next = place.map(|place| unplugged[place].known.clone()).unwrap_or_default();
+        let Some(known) = self.oracle.swap_disk(index, next) else { return };
+        self.host(index).power_failing |= self.dice.percent(30);
+        let until = self.dice.pick(&[self.now, until]);
+        self.stop(index, until);
+        let host = self.host(index);
+        let files = host.machine.snapshot();
+        match place {
+            Some(place) => host.machine.restore(&host.unplugged.remove(place).files),
+            None => host.machine.wipe(),
+        }
+        host.unplugged.push(Unplugged { files, known });
+    }
+
+    /// Does what the runbook says, and returns whether that leaves a cluster that must serve again.
+    pub fn put_disks_right(&mut self) -> bool {
+        self.network.cuts.clear();
+        self.run_for(ms(300));
+        for index in replicas() {
+            let unplugged = &self.hosts[usize::from(index)].unplugged;
+            let current = unplugged.iter().position(|disk| self.oracle.is_current_disk(index, &disk.known));
+            if (current.is_some() && !self.oracle.is_sound(index)) || self.is_foreign(index) {
+                self.swap_disk(index, current, self.now);
+            }
+        }
+        let may_serve = self.oracle.is_within_fault_model();
+        self.record.path(may_serve, "back within the fault model");
+        self.record.path(!may_serve, "stopped for good");
+        if !may_serve {
+            for _ in 0..4 {
+                self.run_for(LAST_CHANCE / 4);
+                (0..self.channels.len()).for_each(|place| self.perform(Deed::RivalFreezes, Some(place)));
+            }
+        }
+        may_serve
+    }
+}

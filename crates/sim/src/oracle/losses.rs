@@ -1,0 +1,84 @@
+//! Which disks have lost something, and which further losses a run may inflict.
+
+use std::mem;
+
+use quorum::{Birth, MAJORITY, REPLICAS, replicas};
+
+use super::{Disk, Oracle};
+
+impl Oracle {
+    /// The birth of the cluster that the node uses. Whatever another birth does is none of the oracle's business.
+    pub fn birth(&self) -> Option<Birth> {
+        self.birth
+    }
+
+    pub fn is_foreign(&self, birth: Option<Birth>) -> bool {
+        birth.zip(self.birth).is_some_and(|(theirs, ours)| theirs != ours)
+    }
+
+    pub fn is_sound(&self, index: u8) -> bool {
+        self.disks[usize::from(index)].sound
+    }
+
+    /// Every promise holds while at most two disks at a time are old, empty or damaged.
+    pub fn is_within_fault_model(&self) -> bool {
+        self.bad_disks() <= REPLICAS - MAJORITY
+    }
+
+    /// Whether no other store has rejoined in the place of this one since it was taken out.
+    pub fn is_current_disk(&self, index: u8, disk: &Disk) -> bool {
+        disk.sound && disk.meta.rejoined.of(index) >= self.rejoined.of(index)
+    }
+
+    /// Notes that a disk loses data, perhaps without a trace. False if this run must not go so far.
+    pub fn spoil_disk(&mut self, index: u8, is_silent: bool, past_fault_model: bool) -> bool {
+        let spoiled = Disk { sound: false, looks_whole: is_silent, ..self.disks[usize::from(index)].clone() };
+        self.replace_disk(index, spoiled, past_fault_model).is_some()
+    }
+
+    /// Returns the disk that was taken out, or `None` if no run may go so far.
+    pub fn swap_disk(&mut self, index: u8, mut disk: Disk) -> Option<Disk> {
+        if disk.sound && !self.is_current_disk(index, &disk) {
+            (disk.sound, disk.looks_whole) = (false, true);
+        }
+        self.replace_disk(index, disk, true)
+    }
+
+    /// For a store's own record, as it is on the disk.
+    pub(super) fn note_lineage(&mut self, index: u8) {
+        let disk = &mut self.disks[usize::from(index)];
+        self.birth = self.birth.or(disk.meta.birth);
+        self.record.path(disk.meta.birth.is_some() && disk.meta.birth != self.birth, "a second birth");
+        disk.looks_whole &= !disk.meta.blank;
+        if disk.meta.birth == self.birth {
+            let newest = &mut self.rejoined.0[usize::from(index)];
+            *newest = disk.meta.rejoined.of(index).max(*newest);
+        }
+    }
+
+    fn replace_disk(&mut self, index: u8, disk: Disk, past_fault_model: bool) -> Option<Disk> {
+        let before = mem::replace(&mut self.disks[usize::from(index)], disk);
+        if !self.is_within_fault_model()
+            && (!past_fault_model || replicas().any(|index| self.deceives(index)))
+        {
+            self.disks[usize::from(index)] = before;
+            return None;
+        }
+        self.record.path(self.bad_disks() == 2, "two bad disks at once");
+        self.record.path(self.bad_disks() > 2, "three or more bad disks at once");
+        let hides_loss = self.disks.iter().any(|disk| !disk.sound && disk.looks_whole);
+        self.record.path(self.bad_disks() > 2 && hides_loss, "only its peers can expose a third bad disk");
+        Some(before)
+    }
+
+    fn bad_disks(&self) -> usize {
+        self.disks.iter().filter(|disk| !disk.sound).count()
+    }
+
+    /// It is old, and neither it nor a sound peer can tell. Beside two other bad disks, no rule can meet that.
+    fn deceives(&self, index: u8) -> bool {
+        let disk = &self.disks[usize::from(index)];
+        let exposes = |peer: &Disk| peer.sound && peer.meta.rejoined.of(index) > disk.meta.rejoined.of(index);
+        !disk.sound && disk.looks_whole && !self.disks.iter().any(exposes)
+    }
+}
