@@ -44,6 +44,41 @@ not show what the lost overlap costs: one write of a monitor for each commitment
 The example had hidden this by telling LDK that a write was complete before it was, and holding back its messages instead.
 It now reports each write after the commit.
 
+## A peer can skip the signer
+
+That design took for granted that LDK asks for a secret before it acts on a commitment. A peer can prevent it. It hangs up while the monitor is
+being written, comes back during a later write, says that it has our `commitment_signed`, and revokes. LDK asks its signer for nothing, and
+forwards. In the example B paid 1,000,000 sat for an HTLC that the cluster never had.
+
+| option | verdict |
+| --- | --- |
+| Send our commitment when the revocation comes, and hold every signature until it is saved | It keeps a channel with a proven liar, and their commitment numbers then have a gap that the cluster refuses. Events for payments to the node would not wait. Not built. |
+| **Refuse a revocation unless the cluster has signed the commitment after it** | One comparison. LDK closes the channel before it acts, as it does for the lies that it can see itself. |
+
+## `Behind` was not exact
+
+It compared only our own commitment numbers. A store from just before a forward has the same, and B refunded 1,000,000 sat that C could
+still claim. The missing fact is the last commitment of theirs that LDK has built, and LDK shows it to the signer only after the monitor's write.
+
+| option | verdict |
+| --- | --- |
+| Write each request to the store, and refuse to start if the cluster is ahead | A store may defer its flush to the next monitor's, so a plain crash would look like a backup. |
+| Search the stored monitor for the commitment's txid | Exact, but only for the layouts of a store that we know, and any other would lock a healthy node out. Not built. |
+| Compare the manager's HTLCs with the cluster's | It needs no write, but says nothing of a channel that LDK closed as it loaded. |
+| **The first, as a suspicion that the third can clear** | One more write for each signature. |
+
+To recover we first meant to close the upstream channels too, so that no refund could be signed. That misses the opposite loss: the old manager still
+has the HTLC waiting, and forwards it again over another channel to the same peer. One check at signing covers both, and closes only where LDK does ask.
+
+## Cooperative closes
+
+LDK drops an agreed close from its manager and tells the monitor nothing. At the next start it finds a monitor with no channel, and asks to
+sign our commitment. With its own signer that loses a race in the mempool. Here it changed the intent to forced, so the request is now ignored.
+
+LDK also force-closes after two ticks of a fee negotiation, with an error that makes the peer do the same. Blocking in the signer would stop the
+timer, along with the whole node. Telling only the manager that the peer has gone makes the peer's next message fatal, and leaves the peer's timer
+running. So the node really hangs up, by handing the manager a `tx_remove_input`, to which its only reaction is a warning and a disconnect.
+
 ## A payment to the node itself
 
 `save_preimage` only sent the preimage. With the cluster out of reach and then a crash, LDK had reported the payment as

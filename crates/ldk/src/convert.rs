@@ -6,9 +6,12 @@ use channel::{
     Funding, HolderCommitment, Htlc, Invalid, Party, PaymentHash, Side, Signature, tx,
 };
 use lightning::{
-    ln::chan_utils::{
-        ChannelPublicKeys, ChannelTransactionParameters, ClosingTransaction, CommitmentTransaction,
-        HolderCommitmentTransaction,
+    ln::{
+        chan_utils::{
+            ChannelPublicKeys, ChannelTransactionParameters, ClosingTransaction, CommitmentTransaction,
+            HolderCommitmentTransaction,
+        },
+        channel_state::ChannelDetails,
     },
     types::features::ChannelTypeFeatures,
 };
@@ -43,6 +46,10 @@ pub(crate) fn ldk_name(params: &ChannelParams) -> LdkName {
         LdkChannelId::v1_from_funding_txid(&params.funding.txid, params.funding.vout),
         tx::funding_script(params),
     )
+}
+
+pub(crate) fn name_of(channel: &ChannelDetails) -> Option<LdkName> {
+    Some((channel.channel_id, channel.funding_redeem_script.clone()?))
 }
 
 pub(crate) fn public_keys(keys: &Basepoints) -> Result<ChannelPublicKeys, Invalid> {

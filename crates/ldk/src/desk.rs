@@ -9,17 +9,22 @@ use channel::ChannelId;
 use client::{Error, Event};
 use lightning::types::payment::PaymentPreimage;
 use parking_lot::Mutex;
-use tokio::{sync::Notify, task::AbortHandle};
+use tokio::{
+    sync::{Notify, watch},
+    task::AbortHandle,
+};
 
 use crate::{
     Notice,
     cluster::Cluster,
+    contested::Contested,
     facts::Barrier,
     inbound::Inbound,
     ledger::{Ledger, Stage},
     news::News,
     node_store::Store,
     outbox::Outbox,
+    recovery::IfBehind,
     worker,
 };
 
@@ -29,6 +34,10 @@ pub(crate) struct Desk {
     pub inbound: Mutex<Inbound>,
     pub barrier: Barrier,
     pub news: News,
+    pub if_behind: IfBehind,
+    /// False until LDK's channels have been compared with the cluster's, and for good if they are behind.
+    pub may_sign: watch::Sender<bool>,
+    pub contested: Mutex<Contested>,
     channels: Mutex<HashMap<ChannelId, Slot>>,
 }
 
@@ -53,16 +62,26 @@ pub(crate) struct Lease {
 
 impl Drop for Lease {
     fn drop(&mut self) {
-        if self.channel.ledger.lock().outbox.holder.is_none() {
+        if self.channel.ledger.lock().is_unfunded() {
             self.desk.remove(self.channel.id);
         }
     }
 }
 
 impl Desk {
-    pub fn new(cluster: Cluster, store: Store) -> Arc<Self> {
-        let (inbound, barrier, channels) = Default::default();
-        Arc::new(Self { cluster, store, inbound, barrier, news: News::new(), channels })
+    pub fn new(cluster: Cluster, store: Store, if_behind: IfBehind) -> Arc<Self> {
+        let (inbound, barrier, may_sign, contested, channels) = Default::default();
+        Arc::new(Self {
+            cluster,
+            store,
+            inbound,
+            barrier,
+            news: News::new(),
+            if_behind,
+            may_sign,
+            contested,
+            channels,
+        })
     }
 
     pub fn insert(self: &Arc<Self>, id: ChannelId, ledger: Ledger) {
@@ -89,6 +108,15 @@ impl Desk {
 
     pub fn any_channel(&self, test: impl Fn(&Ledger) -> bool) -> bool {
         self.channels.lock().values().any(|slot| test(&slot.channel.ledger.lock()))
+    }
+
+    /// Each channel, and whether LDK holds a signer for it.
+    pub fn all(&self) -> Vec<(Arc<Guarded>, bool)> {
+        self.channels
+            .lock()
+            .values()
+            .map(|slot| (slot.channel.clone(), slot.lease.strong_count() > 0))
+            .collect()
     }
 
     fn remove(&self, id: ChannelId) {
@@ -150,6 +178,7 @@ impl Desk {
                 Event::Resolved { channel } => {
                     self.remove(channel);
                     self.inbound.lock().follow(channel, None);
+                    self.contested.lock().remove(channel);
                     let store = self.store.clone();
                     tokio::task::spawn_blocking(move || Outbox::remove(&store, channel));
                 }

@@ -1,12 +1,19 @@
 //! The node's handle: LDK's signer provider, and the way back from the cluster to LDK.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Once},
+};
 
 use bitcoin::{ScriptBuf, Transaction, hashes::Hash, secp256k1::PublicKey};
 use channel::Preimage;
 use client::{ClientConfig, Writer};
 use lightning::{
-    ln::{channelmanager::AChannelManager, script::ShutdownScript},
+    ln::{
+        channelmanager::AChannelManager,
+        msgs::{ChannelMessageHandler, TxRemoveInput},
+        script::ShutdownScript,
+    },
     sign::SignerProvider,
     types::payment::PaymentPreimage,
     util::{persist::KVStoreSync, wakers::Future},
@@ -16,7 +23,7 @@ use tokio::runtime::Runtime;
 
 use crate::{
     GuardedSigner, Notice, StartError, claimed, cluster::Cluster, convert, desk::Desk, keys::KeyPool,
-    ledger::Ledger, node_store::Store, resume,
+    ledger::Ledger, node_store::Store, recovery::IfBehind, resume,
 };
 
 /// The `SignerProvider` of a node whose channels a cluster guards. Dropping it disconnects its signers.
@@ -26,12 +33,14 @@ pub struct Guard {
     sweep: ShutdownScript,
     /// Each channel's peer, which LDK wants to be told and never tells its signer.
     peers: Mutex<BTreeMap<convert::LdkName, PublicKey>>,
+    compared: Once,
     runtime: Option<Runtime>,
 }
 
 impl Guard {
     /// Connects with the node's bundle, fences any earlier node, and blocks until the node's channels are
-    /// read. Call [`process`](Self::process) once before any peer connects.
+    /// read. Call [`process`](Self::process) once before any peer connects. A node that is behind the
+    /// cluster gets [`StartError::Behind`] here, or [`Notice::Behind`] there.
     ///
     /// `store` is the one that holds the monitors. A write to it must be durable no later than any monitor
     /// or manager written after it, or a crash can leave a channel that has to be force-closed. As LDK requires,
@@ -40,6 +49,26 @@ impl Guard {
         config: &ClientConfig,
         store: Arc<dyn KVStoreSync + Send + Sync>,
     ) -> Result<Self, StartError> {
+        Self::start(config, store, IfBehind::Stop)
+    }
+
+    /// Like [`connect`](Self::connect), for a node whose newest state is lost. The cluster force-closes each
+    /// channel that the node is behind on, and the others go on. One of those is closed too if the node tries to
+    /// refund on it a payment that can still be claimed, or to forward one a second time.
+    ///
+    /// Later starts can use `connect`.
+    pub fn recover(
+        config: &ClientConfig,
+        store: Arc<dyn KVStoreSync + Send + Sync>,
+    ) -> Result<Self, StartError> {
+        Self::start(config, store, IfBehind::Recover)
+    }
+
+    fn start(
+        config: &ClientConfig,
+        store: Arc<dyn KVStoreSync + Send + Sync>,
+        if_behind: IfBehind,
+    ) -> Result<Self, StartError> {
         let sweep = config.cluster.sweep_script().try_into().map_err(|_| StartError::SweepAddress)?;
         let writer = Writer::connect_blocking(config)?;
         let mut builder = tokio::runtime::Builder::new_multi_thread();
@@ -47,9 +76,10 @@ impl Guard {
         let cluster = Cluster { writer, runtime: runtime.handle().clone() };
         let guard = Self {
             keys: KeyPool::start(cluster.clone()),
-            desk: Desk::new(cluster, Store(store)),
+            desk: Desk::new(cluster, Store(store), if_behind),
             sweep,
             peers: Mutex::default(),
+            compared: Once::new(),
             runtime: Some(runtime),
         };
         resume::resume(&guard.desk)?;
@@ -65,18 +95,31 @@ impl Guard {
     /// Resumes the channels that the cluster has answered for, and closes in LDK those that it has frozen or
     /// refused. It never waits for the network. Let the `PeerManager` process its events afterwards.
     pub fn process(&self, manager: &impl AChannelManager) -> Vec<Notice> {
+        let manager = manager.get_cm();
+        self.compared.call_once(|| {
+            self.desk.compare_with(&manager.list_channels());
+            manager.signer_unblocked(None);
+        });
         let unread = self.desk.news.take();
         let to_close = unread.notices.iter().filter_map(|(_, name)| name.as_ref());
-        let (mut peers, manager) = (self.peers.lock(), manager.get_cm());
-        if !unread.answered.iter().chain(to_close).all(|name| peers.contains_key(name)) {
-            let named = manager.list_channels().into_iter().filter_map(|channel| {
-                Some(((channel.channel_id, channel.funding_redeem_script?), channel.counterparty.node_id))
-            });
+        let mut peers = self.peers.lock();
+        if !unread.answered.iter().chain(&unread.stalled).chain(to_close).all(|name| peers.contains_key(name))
+        {
+            let named = manager
+                .list_channels()
+                .into_iter()
+                .filter_map(|channel| Some((convert::name_of(&channel)?, channel.counterparty.node_id)));
             *peers = named.collect();
         }
         for name in &unread.answered {
             if let Some(peer) = peers.get(name) {
                 manager.signer_unblocked(Some((*peer, name.0)));
+            }
+        }
+        for name in &unread.stalled {
+            if let Some(peer) = peers.get(name) {
+                // The manager has no call to hang up. It does so, and nothing else, on a message out of place.
+                manager.handle_tx_remove_input(*peer, &TxRemoveInput { channel_id: name.0, serial_id: 0 });
             }
         }
         let mut notices = Vec::with_capacity(unread.notices.len());

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use channel::{
-    Announcement, Basepoints, ChannelParams, Closing, CommitmentSignatures, CounterpartyCommitment,
-    HolderCommitment, Secret, Signature, Step,
+    Announcement, Basepoints, ChannelParams, ChannelState, Closing, CommitmentSignatures,
+    CounterpartyCommitment, HolderCommitment, Secret, Signature, Step,
 };
 use client::Saved;
 
 use crate::{
+    behind::Age,
     convert::{self, LdkName},
     keys::Points,
     outbox::Outbox,
@@ -68,6 +69,9 @@ pub(crate) struct Ledger {
     /// Known only for a channel that was created since the start, which is when LDK asks for them.
     pub basepoints: Option<Basepoints>,
     pub params: Option<Arc<ChannelParams>>,
+    /// What the cluster held at the start.
+    pub found: Option<Arc<ChannelState>>,
+    pub age: Age,
     pub points: Points,
     pub outbox: Outbox,
     /// The outbox's commitment has yet to be saved, or sent again for its secret.
@@ -76,7 +80,11 @@ pub(crate) struct Ledger {
     pub holder_is_persisted: bool,
     pub secret: Option<(u64, Secret)>,
     pub signing: Ask<Arc<CounterpartyCommitment>, CommitmentSignatures>,
+    /// The newest commitment of theirs that a majority has saved.
+    pub signed: Option<Arc<CounterpartyCommitment>>,
     pub closing: Ask<Closing, Signature>,
+    /// The signature on a close is waiting for a majority.
+    pub closing_is_stalled: bool,
     pub announcing: Ask<Announcement, Signature>,
     pub wants_force_close: bool,
 }
@@ -84,6 +92,15 @@ pub(crate) struct Ledger {
 impl Ledger {
     pub fn ldk_name(&self) -> Option<LdkName> {
         self.params.as_deref().map(convert::ldk_name)
+    }
+
+    pub fn newest_holder(&self) -> Option<&Arc<HolderCommitment>> {
+        let saved = self.found.as_ref().and_then(|state| state.holder.as_ref());
+        saved.filter(|saved| !self.outbox.covers_holder(saved)).or(self.outbox.holder.as_ref())
+    }
+
+    pub fn is_unfunded(&self) -> bool {
+        self.outbox.holder.is_none() && self.found.is_none()
     }
 
     pub fn reach(&mut self, stage: Stage) {
@@ -100,7 +117,9 @@ impl Ledger {
         let step = self.next_step().filter(|_| self.stage <= Stage::Open).map(Work::Save);
         step.or_else(|| match self.stage {
             Stage::New | Stage::Frozen => None,
-            _ if self.wants_force_close => Some(Work::ForceClose),
+            // Not while cooperating, when LDK asks at every start until the close confirms. No HTLC is at risk
+            // then, and the cluster force-closes at its own deadline.
+            Stage::Open | Stage::Refused if self.wants_force_close => Some(Work::ForceClose),
             Stage::Open | Stage::Cooperating => self.closing.unanswered().map(Work::SignClosing),
             Stage::Refused => None,
         })
@@ -129,7 +148,7 @@ impl Ledger {
     }
 
     /// The step's commitment of ours needs no more sending, unless LDK has shown another since.
-    pub fn holder_done(&mut self, step: &Step) {
+    fn holder_done(&mut self, step: &Step) {
         let signature = |holder: &Arc<HolderCommitment>| holder.counterparty_signatures.commitment;
         if step.holder.as_ref().map(signature) == self.outbox.holder.as_ref().map(signature) {
             self.holder_is_unsaved = false;
@@ -142,11 +161,29 @@ impl Ledger {
         self.secret = saved.secret;
         if let (Some(commitment), Some(signatures)) = (&step.counterparty, saved.signatures) {
             self.signing.answer(commitment, signatures);
+            self.signed = Some(commitment.clone());
         }
     }
 
-    /// A node whose disk went back may hold another commitment than the cluster does under one number. The
-    /// secret of the one before must wait until the cluster has the replacement.
+    /// LDK forwards and refunds on a revocation. That is safe only if the cluster has signed the commitment
+    /// that replaces the revoked one, for by then it also has the commitment of ours that led to it.
+    pub fn may_be_revoked(&self, number: u64) -> bool {
+        self.signed.as_ref().is_some_and(|signed| signed.commitment.number > number)
+    }
+
+    /// LDK shows each commitment of ours once, and the cluster gets it only once LDK has persisted it.
+    pub fn has_forgotten_holder(&self, shown: &HolderCommitment) -> bool {
+        self.found.as_ref().is_some_and(|state| Some(shown.commitment.number) <= state.holder_number())
+    }
+
+    /// LDK builds each commitment once, and persists it before it asks for a signature.
+    pub fn has_forgotten_theirs(&self, asked: &CounterpartyCommitment) -> bool {
+        let found = self.found.as_ref().and_then(|state| state.counterparty.last());
+        found.is_some_and(|signed| asked.commitment.number <= signed.commitment.number && *asked != **signed)
+    }
+
+    /// After a crash, the peer may send another commitment under the same number. The secret of the one before
+    /// must wait until the cluster has the replacement.
     pub fn ask_for_secret(&mut self, number: u64) -> Option<Secret> {
         let is_replaced_by_newest = self.outbox.holder_number() == Some(number + 1);
         self.holder_is_persisted |= is_replaced_by_newest;
@@ -158,40 +195,15 @@ impl Ledger {
 
 #[cfg(test)]
 mod tests {
-    use channel::{Commitment, Funding, Party, Point};
-
     use super::*;
-
-    const POINT: Point = Point([2; 33]);
+    use crate::samples::{POINT, holder, params, theirs};
 
     fn show_holder(ledger: &mut Ledger, number: u64, signature: u8) {
-        ledger.show_holder(Arc::new(HolderCommitment {
-            commitment: Commitment {
-                number,
-                to_holder_sat: 0,
-                to_counterparty_sat: 0,
-                fee_sat: 0,
-                htlcs: [].into(),
-            },
-            counterparty_signatures: CommitmentSignatures {
-                commitment: Signature([signature; 64]),
-                htlcs: vec![],
-            },
-        }));
+        ledger.show_holder(holder(number, signature));
     }
 
     fn open() -> Ledger {
-        let keys = Basepoints {
-            funding: POINT,
-            revocation: POINT,
-            payment: POINT,
-            delayed_payment: POINT,
-            htlc: POINT,
-        };
-        let party = Party { keys, to_self_delay: 144 };
-        let funding = Funding { txid: [0; 32], vout: 0, value_sat: 1000 };
-        let params = ChannelParams { funding, holder_is_funder: true, holder: party, counterparty: party };
-        Ledger { stage: Stage::Open, params: Some(Arc::new(params)), ..Ledger::default() }
+        Ledger { stage: Stage::Open, params: Some(params()), ..Ledger::default() }
     }
 
     fn revoking(number: u64) -> Saved {
@@ -237,6 +249,25 @@ mod tests {
         assert!(matches!(ledger.next_work(), Some(Work::ForceClose)));
         ledger.reach(Stage::Frozen);
         assert!(ledger.next_work().is_none());
+    }
+
+    #[test]
+    fn a_revocation_counts_only_once_the_commitment_after_it_is_signed() {
+        let mut ledger = Ledger { signed: Some(theirs(7, &[])), ..open() };
+        assert!(ledger.may_be_revoked(6));
+        ledger.signing.ask(theirs(8, &[]));
+        assert!(!ledger.may_be_revoked(7));
+        let signatures = Some(holder(0, 1).counterparty_signatures.clone());
+        ledger.saved(&ledger.next_step().unwrap(), Saved { signatures, ..revoking(4) });
+        assert!(ledger.may_be_revoked(7));
+    }
+
+    #[test]
+    fn ldk_cannot_force_a_cooperative_close_unless_the_cluster_has_refused_it() {
+        let mut ledger = Ledger { wants_force_close: true, stage: Stage::Cooperating, ..open() };
+        assert!(ledger.next_work().is_none());
+        ledger.reach(Stage::Refused);
+        assert!(matches!(ledger.next_work(), Some(Work::ForceClose)));
     }
 
     #[test]

@@ -25,8 +25,10 @@
 //! # }
 //! ```
 
+mod behind;
 mod claimed;
 mod cluster;
+mod contested;
 mod convert;
 mod desk;
 mod facts;
@@ -37,7 +39,10 @@ mod ledger;
 mod news;
 mod node_store;
 mod outbox;
+mod recovery;
 mod resume;
+#[cfg(test)]
+mod samples;
 mod signer;
 mod worker;
 

@@ -20,8 +20,8 @@ pub enum Notice {
     Frozen { channel: ChannelId },
     /// The cluster refused the channel for good. LDK has been told to close it.
     Refused { channel: ChannelId, cause: String },
-    /// The node's state is an old backup, and LDK may panic if the channel's peer connects.
-    /// Start from the right state, or force-close the channel first: the cluster closes at the newest.
+    /// The node's state is an old backup. It gets no signature on any channel, and must stop. Start from the
+    /// right state, or with [`Guard::recover`](crate::Guard::recover).
     Behind { channel: ChannelId },
     /// The peer claimed an HTLC on chain. The cluster uses the preimage on every other channel.
     Preimage { channel: ChannelId, preimage: PaymentPreimage },
@@ -48,6 +48,8 @@ impl fmt::Display for Notice {
 pub(crate) struct Unread {
     /// Channels for which LDK should ask its signer again.
     pub answered: HashSet<LdkName>,
+    /// Channels whose cooperative close is waiting for a majority.
+    pub stalled: HashSet<LdkName>,
     /// Each with the channel that LDK has to close for it.
     pub notices: VecDeque<(Notice, Option<LdkName>)>,
 }
@@ -63,7 +65,15 @@ impl News {
     }
 
     pub fn answered(&self, channel: LdkName) {
-        self.unread.lock().answered.insert(channel);
+        let mut unread = self.unread.lock();
+        unread.stalled.remove(&channel);
+        unread.answered.insert(channel);
+        drop(unread);
+        self.notifier.notify();
+    }
+
+    pub fn stalled(&self, channel: LdkName) {
+        self.unread.lock().stalled.insert(channel);
         self.notifier.notify();
     }
 

@@ -7,13 +7,13 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::{ChannelId, HolderCommitment, Preimage, Revocation};
+use channel::{ChannelId, CounterpartyCommitment, Digest, HolderCommitment, Preimage, Revocation};
 
 use crate::node_store::Store;
 
 /// The primary namespace of the node's store that holds one small record for each channel.
 pub const NAMESPACE: &str = "quorumwatch";
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// Only the newest of each is needed: the peer cannot send another until the cluster has saved this one.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -23,11 +23,36 @@ pub(crate) struct Outbox {
     /// Those that came with that commitment.
     pub preimages: Vec<Preimage>,
     pub revocation: Option<Revocation>,
+    /// Written before the cluster signs it, so that an old backup shows. Format 1 has none.
+    pub asked: Option<Asked>,
+    /// The node was behind on this channel, and has recovered by closing it.
+    pub is_given_up: bool,
+}
+
+/// The last commitment of theirs that LDK wanted signed.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Asked {
+    pub number: u64,
+    digest: Digest,
+}
+
+impl Asked {
+    pub fn of(theirs: &CounterpartyCommitment) -> Self {
+        Self { number: theirs.commitment.number, digest: Digest::of(theirs) }
+    }
 }
 
 impl Outbox {
     pub fn holder_number(&self) -> Option<u64> {
         self.holder.as_ref().map(|holder| holder.commitment.number)
+    }
+
+    /// Whether the node has that commitment of ours, or a later one.
+    pub fn covers_holder(&self, saved: &HolderCommitment) -> bool {
+        self.holder.as_ref().is_some_and(|holder| {
+            let name = |of: &HolderCommitment| (of.commitment.number, of.counterparty_signatures.commitment);
+            holder.commitment.number > saved.commitment.number || name(holder) == name(saved)
+        })
     }
 
     pub fn write(&self, store: &Store, id: ChannelId) {
@@ -51,7 +76,14 @@ impl Outbox {
     fn decode(bytes: &[u8]) -> Result<Self, String> {
         match bytes.split_first() {
             Some((&VERSION, record)) => borsh::from_slice(record).map_err(|cause| cause.to_string()),
-            Some((version, _)) => Err(format!("it has format {version}, and this build reads {VERSION}")),
+            Some((1, record)) => {
+                let (holder, preimages, revocation) =
+                    borsh::from_slice(record).map_err(|cause| cause.to_string())?;
+                Ok(Self { holder, preimages, revocation, ..Self::default() })
+            }
+            Some((version, _)) => {
+                Err(format!("it has format {version}, and this build reads up to {VERSION}"))
+            }
             None => Err("it is empty".to_owned()),
         }
     }
@@ -64,11 +96,13 @@ mod tests {
     #[test]
     fn a_record_reads_back_only_whole_and_in_its_own_format() {
         let revocation = Some(Revocation { number: 5, secret: channel::Secret([1; 32]) });
-        let outbox = Outbox { holder: None, preimages: vec![Preimage([2; 32])], revocation };
+        let outbox = Outbox { preimages: vec![Preimage([2; 32])], revocation, ..Outbox::default() };
         let mut bytes = outbox.encode();
-        assert_eq!(Outbox::decode(&bytes), Ok(outbox));
+        assert_eq!(Outbox::decode(&bytes), Ok(outbox.clone()));
+        let format_1 = [&[1, 0, 1, 0, 0, 0][..], &[2; 32], &[1, 5, 0, 0, 0, 0, 0, 0, 0], &[1; 32]].concat();
+        assert_eq!(Outbox::decode(&format_1), Ok(outbox));
         assert!((0..bytes.len()).all(|length| Outbox::decode(&bytes[..length]).is_err()));
-        bytes[0] = 2;
-        assert_eq!(Outbox::decode(&bytes), Err("it has format 2, and this build reads 1".to_owned()));
+        bytes[0] = 3;
+        assert_eq!(Outbox::decode(&bytes), Err("it has format 3, and this build reads up to 2".to_owned()));
     }
 }

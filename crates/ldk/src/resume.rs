@@ -1,19 +1,22 @@
 //! Picking up the node's channels after a restart.
 
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
 use channel::ChannelId;
 use client::{Channel, ConnectError, Error, Fact, Invalid, Refusal};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::{
-    Notice, claimed,
+    Notice,
+    behind::{self, Age},
+    claimed,
     cluster::Cluster,
     convert,
     desk::Desk,
     keys,
     ledger::{Ledger, Stage},
-    outbox::Outbox,
+    outbox::{Asked, Outbox},
+    recovery::IfBehind,
 };
 
 /// Channels read at once. Well under what one writer admits.
@@ -31,6 +34,11 @@ pub enum StartError {
     Cluster(#[from] Error),
     #[error("the node has channel {0} and the cluster does not: is this another cluster's bundle?")]
     UnknownChannel(ChannelId),
+    #[error(
+        "the node's store is older than the cluster's record of {} channels, such as {}: start from the newest \
+         state, or if that is lost, with Guard::recover", .0.len(), .0[0]
+    )]
+    Behind(Vec<convert::LdkChannelId>),
     #[error("the cluster's sweep address is not segwit, so LDK cannot close channels to it")]
     SweepAddress,
 }
@@ -39,11 +47,15 @@ pub(crate) fn resume(desk: &Arc<Desk>) -> Result<(), StartError> {
     let outboxes = Outbox::read_all(&desk.store).map_err(StartError::Store)?;
     let claimed = claimed::read_all(&desk.store).map_err(StartError::Store)?;
     let found: Vec<_> = desk.cluster.block_on(async |cluster| {
-        let looks = stream::iter(outboxes).map(|(id, outbox)| look_up(&cluster, id, outbox));
+        let in_store: HashSet<_> = outboxes.iter().map(|(id, _)| *id).collect();
+        let listed = cluster.insist(|_| cluster.writer.list_all()).await?;
+        let unknown = listed.into_iter().filter(|brief| !brief.pruned && !in_store.contains(&brief.id));
+        let all = outboxes.into_iter().chain(unknown.map(|brief| (brief.id, Outbox::default())));
+        let looks = stream::iter(all.collect::<Vec<_>>()).map(|(id, outbox)| look_up(&cluster, id, outbox));
         looks.buffer_unordered(AT_ONCE).try_collect().await
     })?;
 
-    let (mut ledgers, mut preimages) = (Vec::new(), Vec::new());
+    let (mut ledgers, mut behind) = (Vec::new(), Vec::new());
     for (record, mut ledger) in found {
         let id = record.id;
         let Some(state) = record.current() else {
@@ -54,26 +66,38 @@ pub(crate) fn resume(desk: &Arc<Desk>) -> Result<(), StartError> {
             Outbox::remove(&desk.store, id);
             continue;
         };
-        let name = convert::ldk_name(&state.params);
+        if ledger.outbox.holder.is_none() && behind::is_unused(state) {
+            continue;
+        }
         ledger.params = Some(state.params.clone());
         ledger.stage = match &record.seal {
             None => Stage::Open,
             Some(seal) if seal.intent.cooperative => Stage::Cooperating,
             Some(_) => Stage::Frozen,
         };
-        // The cluster gets only what the node has persisted, so no crash leaves it ahead.
-        if state.holder_number() > ledger.outbox.holder_number() {
-            desk.news.tell(Notice::Behind { channel: name.0 });
+        (ledger.found, ledger.signed) = (Some(state.clone()), state.counterparty.last().cloned());
+        ledger.age =
+            if ledger.outbox.is_given_up { Age::Behind } else { behind::age_of(&ledger.outbox, state) };
+        ledger.outbox.asked = ledger.outbox.asked.or(ledger.signed.as_deref().map(Asked::of));
+        if ledger.age == Age::Behind && !ledger.outbox.is_given_up {
+            behind.push(convert::ldk_name(&state.params).0);
         }
-        if ledger.stage == Stage::Frozen {
+        ledgers.push((id, ledger));
+    }
+    if !behind.is_empty() && desk.if_behind == IfBehind::Stop {
+        return Err(StartError::Behind(behind));
+    }
+
+    let mut preimages = Vec::new();
+    for (id, ledger) in &ledgers {
+        if let Some(name) = ledger.ldk_name().filter(|_| ledger.stage == Stage::Frozen) {
             desk.news.tell_ended(name, |channel| Notice::Frozen { channel });
         }
         if let Some(revocation) = ledger.outbox.revocation {
-            desk.send_facts(id, vec![Fact::Revocation(revocation)]);
+            desk.send_facts(*id, vec![Fact::Revocation(revocation)]);
         }
-        desk.inbound.lock().follow(id, ledger.outbox.holder.as_ref().map(|holder| &holder.commitment));
+        desk.inbound.lock().follow(*id, ledger.newest_holder().map(|holder| &holder.commitment));
         preimages.extend(&ledger.outbox.preimages);
-        ledgers.push((id, ledger));
     }
     // Every fact is on its way before the first step, which must wait for them all.
     desk.send_preimages(preimages);
@@ -83,10 +107,20 @@ pub(crate) fn resume(desk: &Arc<Desk>) -> Result<(), StartError> {
 }
 
 async fn look_up(cluster: &Cluster, id: ChannelId, outbox: Outbox) -> Result<(Arc<Channel>, Ledger), Error> {
-    let record = match cluster.insist(|writer| writer.read(id)).await {
+    let mut record = match cluster.insist(|writer| writer.read(id)).await {
         Err(Error::Refused(Refusal::Invalid(Invalid::UnknownChannel))) => Arc::new(Channel::empty(id)),
         record => record?,
     };
+    // A tail may be on one replica alone, and the node is about to rely on it.
+    if let Some(tail) = record.tail.as_ref().filter(|_| !record.is_closing()) {
+        match cluster.insist(|writer| writer.update(id, tail.update.step.clone())).await {
+            Ok(_) => {}
+            Err(Error::Closing | Error::Refused(_)) => {
+                record = cluster.insist(|writer| writer.read(id)).await?
+            }
+            Err(error) => return Err(error),
+        }
+    }
     let newest = outbox.holder_number().unwrap_or(0);
     let mut ledger = Ledger { outbox, holder_is_unsaved: true, ..Ledger::default() };
     if let Some(first) = ledger.points.slide_to(newest) {

@@ -25,7 +25,7 @@ use crate::{
     convert,
     desk::Lease,
     ledger::{Ledger, Stage},
-    outbox::Outbox,
+    outbox::{Asked, Outbox},
 };
 
 /// One channel's signer. It holds public keys only, and comes from a [`Guard`](crate::Guard).
@@ -90,6 +90,11 @@ impl ChannelSigner for GuardedSigner {
             return Err(());
         }
         let holder = Arc::new(convert::holder_commitment(tx));
+        if self.0.channel.ledger.lock().has_forgotten_holder(&holder) {
+            // An error would have LDK close the channel. It gets no secret for this commitment.
+            self.0.desk.is_behind_on(&self.0.channel, holder.commitment.htlcs.to_vec());
+            return Ok(());
+        }
         let preimages: Vec<_> = preimages(outbound_preimages).collect();
         self.0.desk.inbound.lock().follow(self.0.channel.id, Some(&holder.commitment));
         self.0.desk.send_preimages(preimages.iter().copied());
@@ -102,6 +107,9 @@ impl ChannelSigner for GuardedSigner {
 
     fn validate_counterparty_revocation(&self, index: u64, secret: &SecretKey) -> Result<(), ()> {
         let revocation = Revocation { number: convert::number(index), secret: Secret(secret.secret_bytes()) };
+        if !self.0.channel.ledger.lock().may_be_revoked(revocation.number) {
+            return self.refuse("the peer revoked a commitment before we had signed the next");
+        }
         // No call may ever follow, so it goes at once. The next step to sign carries it again.
         self.0.desk.send_facts(self.0.channel.id, vec![Fact::Revocation(revocation)]);
         self.record(|ledger| ledger.outbox.revocation = Some(revocation));
@@ -137,8 +145,16 @@ impl EcdsaChannelSigner for GuardedSigner {
         let commitment = convert::with_fee(convert::commitment(tx, Side::Counterparty), &params.funding);
         let commitment =
             Arc::new(CounterpartyCommitment { commitment, point: tx.per_commitment_point().into() });
-        self.0.desk.send_preimages(preimages(inbound_preimages).chain(preimages(outbound_preimages)));
-        let answer = self.change(|ledger| {
+        let (desk, collected): (_, Vec<_>) = (&self.0.desk, preimages(inbound_preimages).collect());
+        desk.send_preimages(collected.iter().copied().chain(preimages(outbound_preimages)));
+        if self.0.channel.ledger.lock().has_forgotten_theirs(&commitment) {
+            desk.is_behind_on(&self.0.channel, commitment.commitment.htlcs.to_vec());
+            return Err(());
+        }
+        if !*desk.may_sign.borrow() {
+            return Err(());
+        }
+        let to_write = self.change(|ledger| {
             ledger.params.get_or_insert_with(|| Arc::new(params));
             if !convert::is_supported(&ldk_params.channel_type_features) {
                 return Err("the channel has no anchors: set negotiate_anchors_zero_fee_htlc_tx");
@@ -146,9 +162,21 @@ impl EcdsaChannelSigner for GuardedSigner {
             if ldk_params.splice_parent_funding_txid.is_some() {
                 return Err("a guarded channel cannot be spliced");
             }
-            Ok(ledger.signing.ask(commitment).and_then(convert::signatures))
+            if let Some(signed) = &ledger.signed
+                && let Some(cause) =
+                    desk.contested.lock().objection(&signed.commitment, &commitment.commitment, &collected)
+            {
+                return Err(cause);
+            }
+            // The first commitment holds no payment, and its channel may never be funded.
+            let asked = Asked::of(&commitment);
+            let is_new = ledger.outbox.asked.replace(asked) != Some(asked) && asked.number > 0;
+            Ok(is_new.then(|| ledger.outbox.clone()))
         });
-        answer.or_else(|cause| self.refuse(cause))?.ok_or(())
+        if let Some(outbox) = to_write.or_else(|cause| self.refuse(cause))? {
+            outbox.write(&desk.store, self.0.channel.id);
+        }
+        self.change(|ledger| ledger.signing.ask(commitment).and_then(convert::signatures)).ok_or(())
     }
 
     /// The node's commitment may be stale, so it gets no signature. The cluster closes at its own state.
@@ -168,7 +196,13 @@ impl EcdsaChannelSigner for GuardedSigner {
         tx: &ClosingTransaction,
         _: &Secp256k1<All>,
     ) -> Result<Signature, ()> {
-        self.change(|ledger| ledger.closing.ask(convert::closing(tx))?.parse()).ok_or(())
+        let answer = self.change(|ledger| {
+            if let Some(name) = ledger.ldk_name().filter(|_| ledger.closing_is_stalled) {
+                self.0.desk.news.stalled(name);
+            }
+            ledger.closing.ask(convert::closing(tx))?.parse()
+        });
+        answer.ok_or(())
     }
 
     /// LDK cannot defer this one, so the first call for a channel waits for one round trip.

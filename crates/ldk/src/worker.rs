@@ -1,8 +1,8 @@
 //! The task that takes one channel's requests to the cluster, one at a time.
 
-use std::sync::Arc;
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use channel::{Closing, Invalid, Step};
+use channel::{Closing, Step};
 use client::{Error, Refusal};
 
 use crate::{
@@ -15,9 +15,14 @@ use crate::{
 const FORCE_CLOSE_BLOCKS: u32 = 6;
 /// A day for the fee to be agreed and the close to confirm, after which the cluster force-closes.
 const COOPERATIVE_CLOSE_BLOCKS: u32 = 144;
+/// How often a close that is waiting for its signature asks whether there is a majority.
+const MAJORITY_PROBE: Duration = Duration::from_millis(50);
+/// Past this a close counts as stalled, whatever the cause. LDK's ticks are a minute apart.
+const CLOSING_PATIENCE: Duration = Duration::from_secs(10);
 
 pub(crate) async fn run(desk: Arc<Desk>, channel: Arc<Guarded>) {
-    loop {
+    let mut may_sign = desk.may_sign.subscribe();
+    while may_sign.wait_for(|may| *may).await.is_ok() {
         let work = channel.ledger.lock().next_work();
         let is_force_close = matches!(work, Some(Work::ForceClose));
         let is_idle = work.is_none();
@@ -39,7 +44,14 @@ async fn carry_out(desk: &Desk, channel: &Guarded, work: Option<Work>) -> Result
     match work {
         None => return Ok(()),
         Some(Work::Save(step)) => save(desk, channel, step).await?,
-        Some(Work::SignClosing(closing)) => sign_closing(desk, channel, closing).await?,
+        Some(Work::SignClosing(closing)) => {
+            let outcome = tokio::select! {
+                outcome = sign_closing(desk, channel, closing) => outcome,
+                never = report_stall(desk, channel) => match never {},
+            };
+            channel.ledger.lock().closing_is_stalled = false;
+            outcome?;
+        }
         Some(Work::ForceClose) => {
             desk.cluster.insist(|writer| writer.close(channel.id, FORCE_CLOSE_BLOCKS)).await?;
             channel.ledger.lock().reach(Stage::Frozen);
@@ -52,17 +64,9 @@ async fn carry_out(desk: &Desk, channel: &Guarded, work: Option<Work>) -> Result
 
 async fn save(desk: &Desk, channel: &Guarded, step: Step) -> Result<(), Error> {
     let earlier_facts = desk.barrier.earlier_facts();
-    match desk.cluster.insist(|writer| writer.update(channel.id, step.clone())).await {
-        Ok(saved) => {
-            earlier_facts.await;
-            channel.ledger.lock().saved(&step, saved);
-        }
-        // The node's disk has gone back. If no secret had left, the peer sends the later commitment again.
-        Err(Error::Refused(Refusal::Invalid(Invalid::HolderNumber { got, next }))) if got < next => {
-            channel.ledger.lock().holder_done(&step);
-        }
-        Err(error) => return Err(error),
-    }
+    let saved = desk.cluster.insist(|writer| writer.update(channel.id, step.clone())).await?;
+    earlier_facts.await;
+    channel.ledger.lock().saved(&step, saved);
     Ok(())
 }
 
@@ -80,6 +84,28 @@ async fn sign_closing(desk: &Desk, channel: &Guarded, closing: Closing) -> Resul
         Err(error) => return Err(error),
     }
     Ok(())
+}
+
+/// LDK force-closes a channel whose closing fee is not agreed in two ticks of its timer, and so may the peer.
+/// Neither counts the ticks while they are disconnected, so the node hangs up on a close that has to wait.
+async fn report_stall(desk: &Desk, channel: &Guarded) -> Infallible {
+    let no_majority = async {
+        loop {
+            tokio::time::sleep(MAJORITY_PROBE).await;
+            let answer = tokio::time::timeout(MAJORITY_PROBE, desk.cluster.writer.read(channel.id)).await;
+            if let Ok(Err(Error::Refused(Refusal::NoMajority))) = answer {
+                return;
+            }
+        }
+    };
+    let _ = tokio::time::timeout(CLOSING_PATIENCE, no_majority).await;
+    let name = {
+        let mut ledger = channel.ledger.lock();
+        ledger.closing_is_stalled = true;
+        ledger.ldk_name()
+    };
+    name.into_iter().for_each(|name| desk.news.stalled(name));
+    std::future::pending().await
 }
 
 /// A failure here costs only a wait, if LDK ever asks for the point.

@@ -1,9 +1,6 @@
 //! Every way that B's channels end, and where the money goes.
 
-use std::{
-    ops::RangeInclusive,
-    time::{Duration, Instant},
-};
+use std::{ops::RangeInclusive, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bitcoin::Transaction;
@@ -25,7 +22,7 @@ use crate::{
 };
 
 /// The most that one close costs a node: the commitment with its anchors, and the sweeps.
-const FEES_SAT: u64 = 12_000;
+pub const FEES_SAT: u64 = 12_000;
 /// Far above that, so that no lost payment can hide among the fees.
 const LARGE_SAT: u64 = 200_000;
 /// Enough for an HTLC to expire and its output to wait out LDK's delay of 144 blocks.
@@ -232,22 +229,18 @@ fn close_from_backup(world: &mut World<Guard>, path: &mut Path, owed: &mut Owed)
     pay(world, path)?;
     pay(world, path)?;
     world.crash_b();
-    world.start_b(backup)?;
-    for hop in [&path.ab, &path.bc] {
-        ensure!(
-            world.b().notices.contains(&Notice::Behind { channel: hop.id }),
-            "B was not told it is behind"
-        );
-        force_close(world.b(), hop)?;
-    }
+    ensure!(!world.try_start_b(backup.clone())?, "B started from an old backup");
+    ensure!(!world.try_start_b(Image::new())?, "B started from an empty disk");
+    world.recover_b(backup)?;
+    ensure!(world.b().manager.list_channels().is_empty(), "B has kept a channel that it is behind on");
     owed.less_fees(A, CHANNEL_SAT - path.ab.paid_sat);
     owed.less_fees(B, path.ab.paid_sat);
     owed.less_fees(B, CHANNEL_SAT - path.bc.paid_sat);
     owed.exactly(C, path.bc.paid_sat);
-    owed.collect(world, "B, from an old backup, is told to close")
+    owed.collect(world, "B recovers from an old backup")
 }
 
-fn pay(world: &mut World<Guard>, path: &mut Path) -> Result<()> {
+pub fn pay(world: &mut World<Guard>, path: &mut Path) -> Result<()> {
     let payment = payments::send(world, path, LARGE_SAT)?;
     world.run_until("a payment", |world| world.books.sent.contains(&payment.hash))?;
     path.count(&payment);
@@ -255,7 +248,7 @@ fn pay(world: &mut World<Guard>, path: &mut Path) -> Result<()> {
 }
 
 /// Sends a payment that C does not claim until it is told to.
-fn send_held(world: &mut World<Guard>, path: &Path, sat: u64) -> Result<Payment> {
+pub fn send_held(world: &mut World<Guard>, path: &Path, sat: u64) -> Result<Payment> {
     let payment = payments::send(world, path, sat)?;
     hold(world, &payment)?;
     Ok(payment)
@@ -290,14 +283,13 @@ fn balances(world: &World<Guard>) -> Result<[u64; 3]> {
     Ok([world.coins_sat('A'), swept, world.coins_sat('C')])
 }
 
-fn mine_until(
+pub fn mine_until(
     world: &mut World<Guard>,
     what: &str,
     is_done: impl Fn(&World<Guard>) -> Result<bool>,
 ) -> Result<()> {
     for _ in 0..MOST_BLOCKS {
-        let started = Instant::now();
-        world.run_until("the next block", |_| started.elapsed() > BLOCK_INTERVAL)?;
+        world.run_for(BLOCK_INTERVAL)?;
         if is_done(world)? {
             return Ok(());
         }

@@ -19,7 +19,8 @@ const HEAD_START: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug)]
 pub enum Ahead {
-    /// The cluster saves the message, and B's disk goes back on having written it.
+    /// The cluster saves what the message led to, and B's disk goes back on having written it. B may refuse to
+    /// start from that, and is then given its newest state.
     Cluster,
     /// B takes the message in, and loses it before it is written.
     Neither,
@@ -61,8 +62,13 @@ fn pay_with_crash(world: &mut World<Guard>, path: &mut Path, mut spared: u32, ah
         world.nap_if_idle();
     };
     if is_due {
+        let disk = world.b().disk.clone();
         let image = crash(world, ahead)?;
-        world.restart_b(image)?;
+        if !world.try_start_b(image)? {
+            ensure!(matches!(ahead, Ahead::Cluster), "B took a plain crash for an old backup");
+            world.start_b(disk.image())?;
+        }
+        world.connect_b()?;
     }
     complete(world, path, &payment)?;
     Ok(is_due)

@@ -3,7 +3,10 @@
 use std::{
     hash::{Hash, Hasher},
     mem,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use lightning::ln::peer_handler::SocketDescriptor;
@@ -13,12 +16,18 @@ use parking_lot::Mutex;
 pub struct Socket {
     incoming: Arc<Mutex<Vec<u8>>>,
     outgoing: Arc<Mutex<Vec<u8>>>,
+    is_closed: Arc<AtomicBool>,
 }
 
 impl Socket {
     pub fn pair() -> (Self, Self) {
         let (there, back) = (Arc::new(Mutex::default()), Arc::new(Mutex::default()));
-        (Self { incoming: back.clone(), outgoing: there.clone() }, Self { incoming: there, outgoing: back })
+        let one = Self { incoming: back.clone(), outgoing: there.clone(), is_closed: Arc::default() };
+        (one.clone(), Self { incoming: there, outgoing: back, ..one })
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.is_closed.load(Ordering::Relaxed)
     }
 
     pub fn has_data(&self) -> bool {
@@ -36,7 +45,9 @@ impl SocketDescriptor for Socket {
         data.len()
     }
 
-    fn disconnect_socket(&mut self) {}
+    fn disconnect_socket(&mut self) {
+        self.is_closed.store(true, Ordering::Relaxed);
+    }
 }
 
 impl PartialEq for Socket {

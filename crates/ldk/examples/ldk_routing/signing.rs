@@ -10,12 +10,22 @@ use lightning::{
     sign::{KeysManager, SignerProvider},
     types::payment::PaymentPreimage,
 };
-use quorumwatch_ldk::{Guard, Notice};
+use quorumwatch_ldk::{Guard, Notice, StartError};
 
 use crate::disk::Disk;
 
+/// The guard has found the node to be behind the cluster.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct OldBackup(pub String);
+
 pub trait Signing: SignerProvider + Sized {
-    fn start(keys: &Arc<KeysManager>, disk: &Arc<Disk>, cluster: &Cluster) -> Result<Arc<Self>>;
+    fn start(
+        keys: &Arc<KeysManager>,
+        disk: &Arc<Disk>,
+        cluster: &Cluster,
+        recovers: bool,
+    ) -> Result<Arc<Self>>;
 
     fn process(&self, _: &impl AChannelManager) -> Vec<Notice> {
         Vec::new()
@@ -34,15 +44,19 @@ pub trait Signing: SignerProvider + Sized {
 }
 
 impl Signing for KeysManager {
-    fn start(keys: &Arc<KeysManager>, _: &Arc<Disk>, _: &Cluster) -> Result<Arc<Self>> {
+    fn start(keys: &Arc<KeysManager>, _: &Arc<Disk>, _: &Cluster, _: bool) -> Result<Arc<Self>> {
         Ok(keys.clone())
     }
 }
 
 /// The node keeps its `KeysManager` for its identity and its invoices, and for no channel.
 impl Signing for Guard {
-    fn start(_: &Arc<KeysManager>, disk: &Arc<Disk>, cluster: &Cluster) -> Result<Arc<Self>> {
-        Ok(Arc::new(Guard::connect(&cluster.node()?, disk.clone())?))
+    fn start(_: &Arc<KeysManager>, disk: &Arc<Disk>, cluster: &Cluster, recovers: bool) -> Result<Arc<Self>> {
+        let start = if recovers { Guard::recover } else { Guard::connect };
+        match start(&cluster.node()?, disk.clone()) {
+            Err(behind @ StartError::Behind(_)) => Err(OldBackup(behind.to_string()).into()),
+            started => Ok(Arc::new(started?)),
+        }
     }
 
     fn process(&self, manager: &impl AChannelManager) -> Vec<Notice> {

@@ -21,7 +21,7 @@ use crate::{
     disk::Image,
     node::{Identity, Node},
     payments::{Hop, Path},
-    signing::Signing,
+    signing::{OldBackup, Signing},
 };
 
 pub const CHANNEL_SAT: u64 = 16_000_000;
@@ -56,7 +56,7 @@ pub struct World<S: Signing> {
 
 impl<S: Signing> World<S> {
     pub fn start(cluster: &Arc<Cluster>, verbose: bool) -> Result<Self> {
-        let identity = |name| Identity { name, seed: rand::random(), verbose };
+        let identity = |name| Identity { name, seed: rand::random(), verbose, recovers: false };
         let mut world = Self {
             cluster: cluster.clone(),
             a: Node::start(identity('A'), Image::new(), cluster)?,
@@ -82,6 +82,19 @@ impl<S: Signing> World<S> {
 
     pub fn start_b(&mut self, image: Image) -> Result<()> {
         self.b.insert(Node::start(self.b_identity, image, &self.cluster)?).follow_chain(&self.cluster)
+    }
+
+    /// Returns false if the guard refuses the image for its age.
+    pub fn try_start_b(&mut self, image: Image) -> Result<bool> {
+        match self.start_b(image) {
+            Err(error) if error.is::<OldBackup>() => Ok(false),
+            started => started.map(|()| true),
+        }
+    }
+
+    pub fn recover_b(&mut self, image: Image) -> Result<()> {
+        let identity = Identity { recovers: true, ..self.b_identity };
+        self.b.insert(Node::start(identity, image, &self.cluster)?).follow_chain(&self.cluster)
     }
 
     pub fn connect_b(&mut self) -> Result<()> {
@@ -132,6 +145,20 @@ impl<S: Signing> World<S> {
             self.turn()?;
         }
         Ok(())
+    }
+
+    pub fn run_for(&mut self, time: Duration) -> Result<()> {
+        let started = Instant::now();
+        self.run_until("time to pass", |_| started.elapsed() > time)
+    }
+
+    /// In a plain turn B forwards only while every peer is connected. A real node does not wait for that.
+    pub fn forward_for(&mut self, time: Duration) -> Result<()> {
+        let started = Instant::now();
+        self.run_until("time to pass", |world| {
+            world.b().manager.process_pending_htlc_forwards();
+            started.elapsed() > time
+        })
     }
 
     /// Mines, and lets every node and replica that is on see the blocks.

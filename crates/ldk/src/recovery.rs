@@ -1,0 +1,79 @@
+//! What becomes of a node that is behind the cluster: it signs nothing, or gives those channels up.
+
+use std::collections::HashMap;
+
+use channel::Htlc;
+use lightning::ln::channel_state::ChannelDetails;
+
+use crate::{
+    Notice,
+    behind::{self, Age},
+    convert,
+    desk::{Desk, Guarded},
+    ledger::Stage,
+    outbox::Asked,
+};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum IfBehind {
+    Stop,
+    Recover,
+}
+
+impl Desk {
+    /// Compares the channels that LDK has open with what the cluster held at the start, and lets the signers go
+    /// ahead if nothing speaks against it.
+    pub fn compare_with(&self, open: &[ChannelDetails]) {
+        let open: HashMap<_, _> = open.iter().filter_map(|ldk| Some((convert::name_of(ldk)?, ldk))).collect();
+        let mut may_sign = true;
+        for (channel, is_loaded) in self.all() {
+            let mut ledger = channel.ledger.lock();
+            let Some(found) = ledger.found.clone() else { continue };
+            let known = open.get(&convert::ldk_name(&found.params)).map(|ldk| behind::known_to(ldk));
+            let is_behind = match &known {
+                _ if ledger.age == Age::Behind => true,
+                _ if behind::is_unused(&found) => false,
+                Some(known) => !behind::ldk_knows(known, &found),
+                None => ledger.age == Age::Unproven || !is_loaded && ledger.stage == Stage::Open,
+            };
+            if is_behind {
+                drop(ledger);
+                may_sign &=
+                    self.is_behind_on(&channel, known.iter().flatten().map(|known| known.htlc).collect());
+            } else if ledger.age == Age::Unproven {
+                // LDK could not vouch for it at a later start, once it has closed the channel.
+                ledger.outbox.asked = found.counterparty.last().map(|signed| Asked::of(signed));
+                ledger.outbox.write(&self.store, channel.id);
+            }
+        }
+        self.may_sign.send_replace(may_sign);
+    }
+
+    /// Returns whether the node may go on with its other channels.
+    pub fn is_behind_on(&self, channel: &Guarded, mut known_to_node: Vec<Htlc>) -> bool {
+        let mut ledger = channel.ledger.lock();
+        let (Some(name), Some(found)) = (ledger.ldk_name(), ledger.found.clone()) else { return true };
+        if !ledger.outbox.is_given_up {
+            if self.if_behind == IfBehind::Stop {
+                self.may_sign.send_replace(false);
+                self.news.tell(Notice::Behind { channel: name.0 });
+                return false;
+            }
+            ledger.outbox.is_given_up = true;
+            ledger.outbox.write(&self.store, channel.id);
+        }
+        known_to_node.extend(ledger.outbox.holder.iter().flat_map(|holder| holder.commitment.htlcs.iter()));
+        if ledger.stage == Stage::Open {
+            ledger.reach(Stage::Refused);
+            ledger.wants_force_close = true;
+            channel.changed.notify_one();
+        }
+        // The cluster's own freeze has been told already.
+        if ledger.stage != Stage::Frozen {
+            self.news.tell_ended(name, |channel| Notice::Frozen { channel });
+        }
+        drop(ledger);
+        self.contested.lock().insert(&found, &known_to_node);
+        true
+    }
+}
