@@ -11,10 +11,13 @@ use channel::ChannelId;
 pub(crate) enum Alarm {
     // The tracker's.
     ChainUnreachable { cause: String },
+    NodeUnfit { cause: String },
     LookUpsFail { cause: String },
     ScanFails { cause: String },
     Unexplained { channel: ChannelId, txid: Txid },
     Unchecked { channel: ChannelId, txid: Txid },
+    Unfunded { channel: ChannelId, cause: String },
+    CannotFreeze { channels: u64, sat: u64, blocks_left: i64 },
 
     // The resolver's.
     TooFewCoins { claims: usize },
@@ -31,7 +34,9 @@ pub(crate) type Subject = (Discriminant<Alarm>, Option<ChannelId>);
 impl Alarm {
     pub fn channel(&self) -> Option<ChannelId> {
         match self {
-            Self::Unexplained { channel, .. } | Self::Unchecked { channel, .. } => Some(*channel),
+            Self::Unexplained { channel, .. }
+            | Self::Unchecked { channel, .. }
+            | Self::Unfunded { channel, .. } => Some(*channel),
             _ => None,
         }
     }
@@ -45,6 +50,7 @@ impl fmt::Display for Alarm {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::ChainUnreachable { cause } => write!(f, "not watching the chain: {cause}"),
+            Self::NodeUnfit { cause } => write!(f, "the Bitcoin node is unfit: {cause}"),
             Self::LookUpsFail { cause } => write!(f, "cannot look up spent outputs: {cause}"),
             Self::ScanFails { cause } => write!(f, "cannot scan for the fee wallet's coins: {cause}"),
             Self::Unexplained { channel, txid } => {
@@ -53,6 +59,15 @@ impl fmt::Display for Alarm {
             Self::Unchecked { channel, txid } => write!(
                 f,
                 "channel {channel} was closed by {txid}, which cannot be explained without three trusted replicas"
+            ),
+            Self::Unfunded { channel, cause } => {
+                write!(f, "channel {channel} is not funded: its funding output {cause}")
+            }
+            Self::CannotFreeze { channels, sat, blocks_left } => write!(
+                f,
+                "cannot freeze {channels} channels with HTLCs near their deadline: {sat} sat at risk, {} blocks {}",
+                blocks_left.unsigned_abs(),
+                if *blocks_left < 0 { "overdue" } else { "left" }
             ),
 
             Self::TooFewCoins { claims } => {

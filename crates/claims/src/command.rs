@@ -15,6 +15,8 @@ pub enum Command {
     Freeze(ChannelId, Intent),
     LearnPreimage(ChannelId, Preimage),
     Prune(ChannelId),
+    FlagMisfunded(ChannelId),
+    SetUnfunded(u64),
     Beat(Heartbeat),
     /// For the other replicas' engines.
     Tell(Vec<u8>),
@@ -29,6 +31,8 @@ impl Command {
             Self::Freeze(id, intent) => replica.freeze(now, id, intent),
             Self::LearnPreimage(id, preimage) => replica.learn_preimage(id, preimage),
             Self::Prune(id) => replica.prune(id),
+            Self::FlagMisfunded(id) => replica.flag_misfunded(id),
+            Self::SetUnfunded(channels) => replica.set_unfunded(channels),
             Self::Publish(event) => replica.publish(event),
             Self::SetStatus(status) => replica.set_chain(status),
             Self::Tell(news) => tell_peers(replica, now, &news),

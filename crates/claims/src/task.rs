@@ -17,8 +17,11 @@ use crate::resolver::case::Vetting;
 use crate::resolver::claim::{Claim, Key};
 use crate::resolver::market::Market;
 use crate::resolver::withdrawal::leaving;
+use crate::tracker::fitness::{self, Checkup};
 use crate::tracker::follow::{self, Spend, Step};
 use crate::tracker::identify::{Closure, identify};
+use crate::tracker::look_ups::{Batch, Lane};
+use crate::tracker::past::{Answers, look_up};
 
 /// To be run off the engine's thread, in any order. Its [`Report`] must always go back to the engine.
 ///
@@ -28,15 +31,13 @@ pub struct Task(pub(crate) Work);
 /// What a [`Task`] found.
 pub struct Report(pub(crate) Finding);
 
-/// An output whose past has to be looked up, and whom it concerns: a channel, or else the fee wallet.
-pub(crate) type Question = (OutPoint, Option<ChannelId>);
-
 pub(crate) enum Work {
     Follow { from: Option<Tip> },
     ScanWallet { era: u64 },
     CheckCoins(Vec<OutPoint>),
     FindLeaving(Vec<OutPoint>),
-    LookUp { era: u64, tip: Tip, questions: Vec<Question>, is_routine: bool },
+    Check { era: u64, tips: Vec<Tip> },
+    LookUp { era: u64, tip: Tip, batch: Batch },
     Identify { closes: Vec<(Arc<Channel>, Arc<ChannelParams>, Spend, Vetting)>, has_suspects: bool },
     Survey(Vec<Arc<Claim>>),
     Send(Vec<Order>),
@@ -49,7 +50,8 @@ pub(crate) enum Finding {
     WalletScanned { era: u64, coins: Result<Vec<Coin>, Error> },
     CoinsChecked(Vec<OutPoint>, Result<Vec<Option<Txid>>, Error>),
     FoundLeaving(Result<Vec<OutPoint>, Error>),
-    LookedUp { era: u64, questions: Vec<Question>, spends: Result<Vec<Option<Spend>>, Error> },
+    Checked(Checkup),
+    LookedUp { era: u64, tip: Tip, batch: Batch, answers: Answers },
     Identified(Vec<(ChannelId, Spend, Closure, Vetting)>),
     Surveyed(Vec<Arc<Claim>>, Result<(Market, Survey), Error>),
     Patrolled(Result<Option<Changes>, Error>),
@@ -57,22 +59,22 @@ pub(crate) enum Finding {
     Sent(Vec<Order>, Result<Vec<Verdict>, Error>),
 }
 
-// How many tasks of each kind may be out. Following, scanning, checking coins and the two watches of the
-// mempool have one each.
-pub(crate) const MAX_LOOK_UPS: usize = 2;
+// How many tasks of each kind may be out. Following, scanning, checking the node, checking coins and the two
+// watches of the mempool have one each.
+pub(crate) const MAX_LOOK_UPS: usize = 4;
 pub(crate) const MAX_IDENTIFIES: usize = 2;
 pub(crate) const MAX_SURVEYS: usize = 2;
 pub(crate) const MAX_SENDS: usize = 3;
 
 impl Task {
-    pub const MAX_AT_ONCE: usize = 5 + MAX_LOOK_UPS + MAX_IDENTIFIES + MAX_SURVEYS + MAX_SENDS;
+    pub const MAX_AT_ONCE: usize = 6 + MAX_LOOK_UPS + MAX_IDENTIFIES + MAX_SURVEYS + MAX_SENDS;
 
     /// Whether a penalty may be waiting for it. The others can give way to updates.
     pub fn is_urgent(&self) -> bool {
         match &self.0 {
-            Work::Follow { .. } | Work::Patrol(_) | Work::ReadSpenders(_) => true,
+            Work::Follow { .. } | Work::Check { .. } | Work::Patrol(_) | Work::ReadSpenders(_) => true,
             Work::ScanWallet { .. } | Work::CheckCoins(_) | Work::FindLeaving(_) => false,
-            Work::LookUp { is_routine, .. } => !is_routine,
+            Work::LookUp { batch, .. } => batch.lane != Lane::Routine,
             Work::Identify { has_suspects, .. } => *has_suspects,
             Work::Survey(claims) => claims.iter().any(|claim| claim.is_penalty),
             Work::Send(orders) => orders.iter().any(|order| order.claim.is_penalty),
@@ -88,9 +90,10 @@ impl Task {
                 Finding::CoinsChecked(coins, taken)
             }
             Work::FindLeaving(coins) => Finding::FoundLeaving(leaving(node, signer, coins)),
-            Work::LookUp { era, tip, questions, .. } => {
-                let outpoints: Vec<_> = questions.iter().map(|(outpoint, _)| *outpoint).collect();
-                Finding::LookedUp { era, questions, spends: follow::spends(node, tip, &outpoints) }
+            Work::Check { era, tips } => Finding::Checked(fitness::check(node, era, tips)),
+            Work::LookUp { era, tip, batch } => {
+                let outpoints: Vec<_> = batch.questions.iter().map(|(outpoint, _)| *outpoint).collect();
+                Finding::LookedUp { era, tip, batch, answers: look_up(node, tip, &outpoints) }
             }
             Work::Identify { closes, .. } => {
                 let identified = closes.into_iter().map(|(record, params, spend, evidence)| {

@@ -64,7 +64,11 @@ pub(crate) struct Look {
 }
 
 pub(crate) enum Purpose {
-    Review { trusted_only: bool },
+    Review {
+        trusted_only: bool,
+    },
+    /// Only to learn whether three trusted replicas answer.
+    Probe,
     Send(Cleared),
 }
 
@@ -108,6 +112,9 @@ impl Engine {
                 if let Some(news) = News::decode(&bytes) {
                     return self.hear(news);
                 }
+                if let Some(beat) = Heartbeat::decode(&bytes) {
+                    self.tracker.hear(now, from, beat.chain);
+                }
                 if self.roster.hear(now, from, &bytes, self.tracker.height()) {
                     // It may hold what some claim lacks, or complete a majority.
                     self.review_doubtful_cases();
@@ -124,7 +131,8 @@ impl Engine {
             Finding::WalletScanned { era, coins } => self.wallet_scanned(era, coins),
             Finding::CoinsChecked(coins, taken) => self.coins_checked(coins, taken),
             Finding::FoundLeaving(coins) => self.found_leaving(coins),
-            Finding::LookedUp { era, questions, spends } => self.looked_up(era, questions, spends),
+            Finding::Checked(checkup) => self.checked(checkup),
+            Finding::LookedUp { era, tip, batch, answers } => self.looked_up(era, tip, batch, answers),
             Finding::Identified(closures) => self.identified(closures),
             Finding::Surveyed(claims, standings) => self.surveyed(claims, standings),
             Finding::Patrolled(changes) => self.patrolled(changes),
@@ -137,16 +145,17 @@ impl Engine {
     pub fn tick(&mut self, now: Time) {
         self.now = now;
         let has_news = self.gauge.read_node(self.tracker.market(now));
-        if self.roster.take_beat(now, has_news) {
+        let (chain, chain_changed) = self.tracker.take_view(now);
+        if self.roster.take_beat(now, has_news || chain_changed) {
             let sending = self.attempts.take_sending();
             self.command(Command::Beat(Heartbeat {
                 height: self.tracker.height(),
-                able: self.tracker.is_reachable(now),
+                able: self.tracker.takes_turns(now),
                 has_wallet: self.wallet.is_ready(),
                 quote: self.gauge.quote,
                 sending,
                 punishing: self.attempts.plan.is_punishing,
-                chain: Default::default(),
+                chain,
             }));
         }
         while let Some(late) = self.looks.first_entry().filter(|look| now >= look.get().began + LOOK_TIMEOUT)
@@ -154,9 +163,7 @@ impl Engine {
             let look = late.remove();
             self.looked(look, None);
         }
-        self.follow();
-        self.tend_channels();
-        self.start_look_ups();
+        self.track();
         self.start_preimage_watch();
         if let Some(market) = self.market().filter(|_| self.roster.is_settled(now)) {
             self.start_reviews();
@@ -206,6 +213,7 @@ impl Engine {
         }
         match look.purpose {
             Purpose::Review { trusted_only } => self.reviewed(look.id, view.as_deref(), trusted_only),
+            Purpose::Probe => self.probed(view.is_some()),
             Purpose::Send(cleared) => self.cleared(cleared, view.is_some()),
         }
     }

@@ -16,19 +16,26 @@ const NEAR_DEADLINE: u32 = 2;
 pub(super) struct Reporter {
     last: ChainStatus,
     at: Option<Time>,
+    is_height_doubted: bool,
+    unfunded: u64,
     raised: Vec<Alarm>,
 }
 
 impl Engine {
     pub(super) fn report(&mut self) {
         // The replica turns "within so many blocks" into a height, so it learns of a block at once.
-        let height = self.tracker.trusted_height();
-        if height == self.reporter.last.height
+        let height = self.tracker.shown_height(self.now);
+        let is_height_doubted = self.tracker.believed_height(self.now).is_none();
+        if (height, is_height_doubted) == (self.reporter.last.height, self.reporter.is_height_doubted)
             && self.reporter.at.is_some_and(|at| self.now < at + REPORT_EVERY)
         {
             return;
         }
-        self.reporter.at = Some(self.now);
+        (self.reporter.at, self.reporter.is_height_doubted) = (Some(self.now), is_height_doubted);
+        let unfunded = self.unfunded();
+        if std::mem::replace(&mut self.reporter.unfunded, unfunded) != unfunded {
+            self.command(Command::SetUnfunded(unfunded));
+        }
 
         let raised = std::mem::take(&mut self.reporter.raised);
         let alarms =
@@ -47,16 +54,18 @@ impl Engine {
         // A peer may never fund its channel, and must not hold up withdrawals from the fee wallet for ever.
         let owed = self.docket.entries.values().filter(|entry| !entry.spends_nothing).count();
         let near = self.tracker.height() + NEAR_DEADLINE;
+        let at_risk = self.htlcs_at_risk();
         let status = ChainStatus {
             height,
-            reachable: self.tracker.is_reachable(self.now),
+            reachable: self.tracker.is_ready(self.now),
             feerate_sat_vb: rate.map_or(self.reporter.last.feerate_sat_vb, |rate| rate.to_sat_per_vb_floor()),
             fee_coins: self.wallet.unspent().count() as u64,
             fee_reserve_sat: self.wallet.unspent().map(|coin| coin.value).sum::<Amount>().to_sat(),
             fee_script: self.fee_script.to_bytes(),
             claims_pending: (owed + waiting) as u64,
-            nearest_deadline: deadlines.clone().min(),
-            claims_near_deadline: deadlines.filter(|deadline| *deadline <= near).count() as u64,
+            nearest_deadline: deadlines.clone().chain(at_risk.map(|htlcs| htlcs.due)).min(),
+            claims_near_deadline: deadlines.filter(|deadline| *deadline <= near).count() as u64
+                + at_risk.map_or(0, |htlcs| htlcs.channels),
             alarms: self.reporter.raised.iter().map(Alarm::to_string).collect(),
         };
         if status != self.reporter.last {

@@ -7,6 +7,7 @@ use channel::ChannelId;
 use crate::alarm::Alarm;
 use crate::engine::Engine;
 use crate::resolver::case::Vetting;
+use crate::tracker::follower::Contact;
 
 /// Time for the first answers from the node, after a start or a pause.
 const START_GRACE: Duration = Duration::from_secs(3);
@@ -18,16 +19,21 @@ const MAX_LISTED: usize = 20;
 impl Engine {
     pub(crate) fn tracker_alarms(&self, raised: &[Alarm]) -> Vec<Alarm> {
         let closes = self.channels.incomplete.iter().filter_map(|id| self.close_alarm(*id));
-        self.node_alarm(raised).into_iter().chain(closes.take(MAX_LISTED)).collect()
+        let general = self.node_alarm(raised).into_iter().chain(self.expiry_alarm());
+        general.chain(closes.take(MAX_LISTED)).chain(self.funding_alarms().take(MAX_LISTED)).collect()
     }
 
     fn node_alarm(&self, raised: &[Alarm]) -> Option<Alarm> {
         let is_starting = self.now < self.roster.awake_since() + START_GRACE
             && !raised.iter().any(|alarm| matches!(alarm, Alarm::ChainUnreachable { .. }));
         if !self.tracker.is_reachable(self.now) && !is_starting {
-            let cause =
-                self.tracker.follower.failure.as_deref().unwrap_or("the Bitcoin node is not answering");
+            let cause = match &self.tracker.follower.contact {
+                Contact::Failed { cause } => cause,
+                _ => "the Bitcoin node is not answering",
+            };
             Some(Alarm::ChainUnreachable { cause: cause.into() })
+        } else if let Some(cause) = self.tracker.unfitness(self.now) {
+            Some(Alarm::NodeUnfit { cause })
         } else if let Some((since, cause)) = &self.tracker.look_ups.failure
             && self.tracker.follower.has_answered_since(*since)
         {

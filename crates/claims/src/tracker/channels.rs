@@ -12,10 +12,11 @@ use crate::Command;
 use crate::engine::{Engine, Look};
 use crate::resolver::case::{Case, Fate, Vetting};
 use crate::task::{MAX_IDENTIFIES, Work};
-use crate::tracker::deadlines::{RECONFIRM, forced_close_due};
+use crate::tracker::deadlines::RECONFIRM;
 use crate::tracker::follow::Spend;
 use crate::tracker::identify::Closure;
 use crate::tracker::index::{Index, funding, params};
+use crate::tracker::look_ups::Lane;
 
 /// In outputs, each of which takes a script to be built.
 const IDENTIFY_BATCH: usize = 256;
@@ -75,13 +76,9 @@ impl Engine {
             self.forget(id);
             let Some(outpoint) = funding(&record) else { return };
             self.channels.index.insert(record.clone(), outpoint);
-            let queue = if record.is_closing() {
-                &mut self.tracker.look_ups.urgent
-            } else {
-                &mut self.tracker.look_ups.routine
-            };
-            queue.push_back((outpoint, Some(id)));
+            self.look_up_funding(&record);
         }
+        self.channels.index.set_arrival(id, self.tracker.arrival(self.now));
         self.share_preimages(&record);
         if record.is_closing() || self.channels.cases.contains_key(&id) {
             self.channels.stale.insert(id);
@@ -116,9 +113,10 @@ impl Engine {
         let Some(record) = index.get(id) else { return };
         let mut matters = record.is_closing() || spend.is_some();
         if funding(record) == Some(outpoint) {
-            index.set_looked_up(id, true);
+            index.set_may_be_funded(id, true);
             if let Some(spend) = spend {
                 cases.entry(id).or_insert_with(|| Case::new(spend));
+                self.tracker.expiries.forget(id);
             }
         } else if let Some(fate) = cases.get_mut(&id).and_then(|case| case.fates.get_mut(&outpoint)) {
             matters = true;
@@ -130,6 +128,9 @@ impl Engine {
         }
         if matters {
             stale.insert(id);
+        }
+        if cases.contains_key(&id) {
+            self.clear_funding_fault(id);
         }
     }
 
@@ -150,20 +151,31 @@ impl Engine {
         }
     }
 
-    /// For a node that has never seen the chain we followed.
-    pub(crate) fn forget_the_chain(&mut self) {
-        self.undo_cases_above(0);
+    /// For when blocks have gone by unread.
+    pub(super) fn look_up_everything(&mut self) {
         let records: Vec<_> = self.channels.index.records_from(ChannelId(0)).cloned().collect();
         for record in records {
-            self.channels.index.set_looked_up(record.id, false);
-            self.tracker
-                .look_ups
-                .routine
-                .extend(funding(&record).map(|outpoint| (outpoint, Some(record.id))));
+            let Some(case) = self.channels.cases.get_mut(&record.id) else {
+                self.look_up_funding(&record);
+                continue;
+            };
+            let lane = if is_suspect(&record, &case.spend) { Lane::Suspect } else { Lane::Urgent };
+            for (outpoint, fate) in case.fates.iter_mut().filter(|(_, fate)| matches!(fate, Fate::Unspent)) {
+                *fate = Fate::Unknown;
+                self.tracker.look_ups.ask(lane, (*outpoint, Some(record.id)));
+            }
+            self.channels.stale.insert(record.id);
         }
     }
 
-    pub(crate) fn tend_channels(&mut self) {
+    fn look_up_funding(&mut self, record: &Channel) {
+        let Some(outpoint) = funding(record) else { return };
+        self.channels.index.set_may_be_funded(record.id, false);
+        let lane = if record.is_closing() { Lane::Urgent } else { Lane::Routine };
+        self.tracker.look_ups.ask(lane, (outpoint, Some(record.id)));
+    }
+
+    pub(super) fn tend_channels(&mut self) {
         while let Some(id) = self.channels.index.take_woken(self.tracker.height()) {
             self.channels.stale.insert(id);
         }
@@ -195,15 +207,6 @@ impl Engine {
                 (case.closure, case.identifying) = (Some(closure), false);
                 self.channels.stale.insert(id);
             }
-        }
-    }
-
-    pub(crate) fn watch_deadlines(&mut self, record: &Channel) {
-        let due = forced_close_due(record);
-        let is_due = due.is_some_and(|due| due <= self.tracker.height());
-        self.channels.index.set_wake(record.id, due.filter(|_| !is_due));
-        if is_due {
-            self.schedule_review(record.id);
         }
     }
 
@@ -282,6 +285,8 @@ impl Engine {
         self.drop_case(id);
         self.channels.undone.remove(&id);
         self.channels.index.remove(id);
+        self.tracker.expiries.forget(id);
+        self.clear_funding_fault(id);
         if self.docket.set(Some(id), Vec::new()) {
             self.attempts.replan();
         }

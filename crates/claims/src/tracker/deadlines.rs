@@ -1,6 +1,6 @@
 //! When a channel has to close, and how long each kind of claim may take. All in blocks.
 
-use channel::{ChannelState, Direction, PaymentHash};
+use channel::{ChannelState, Direction, Htlc, PaymentHash};
 use quorum::Channel;
 use rustc_hash::FxHashSet;
 
@@ -21,35 +21,53 @@ pub(crate) const AFTER_REORG: u32 = 12;
 pub(crate) const RECONFIRM: u32 = 4;
 /// No reorg is expected to reach this deep.
 pub(crate) const BURIED: u32 = 100;
+/// An HTLC is watched, and may raise an alarm, from this long before it calls for a close.
+pub(crate) const NEAR: u32 = 6;
+/// A funding output is checked until it is this deep, and a channel in use may lack it for as long.
+pub(crate) const FUNDING_DEPTH: u32 = 6;
+/// BOLT 2's wait for a funding that the peer has promised.
+pub(crate) const ABANDONED: u32 = 2016;
 
 /// The height from which an HTLC in `state` demands that the channel close.
 pub(crate) fn htlcs_due(record: &Channel, state: &ChannelState) -> Option<u32> {
+    with_due_heights(record, state).map(|(due, _)| due).min()
+}
+
+/// Each HTLC that may yet demand a close, with the height from which it does. One may be listed many times.
+pub(super) fn closing_htlcs(record: &Channel) -> impl Iterator<Item = (u32, &Htlc)> {
+    let frozen = record.frozen().map(|(state, _)| state);
+    // A tail may be junk, or give way to a rival on a replica that is away, so it never lifts a deadline.
+    let open = record.states().filter(move |_| frozen.is_none());
+    open.chain(frozen.filter(|_| !is_forced(record))).flat_map(|state| with_due_heights(record, state))
+}
+
+/// The height from which a cooperative close gives way to a forced one.
+pub(super) fn fallback_due(record: &Channel) -> Option<u32> {
+    let intent = record.seal.as_ref()?.intent;
+    intent.cooperative.then_some(intent.deadline)
+}
+
+pub(super) fn is_forced(record: &Channel) -> bool {
+    record.seal.as_ref().is_some_and(|seal| !seal.intent.cooperative)
+}
+
+fn with_due_heights<'a>(
+    record: &'a Channel,
+    state: &'a ChannelState,
+) -> impl Iterator<Item = (u32, &'a Htlc)> {
     let known: FxHashSet<PaymentHash> = record.preimages().map(|preimage| preimage.hash()).collect();
     let ours = state.holder.iter().map(|holder| &holder.commitment);
     let theirs = state.counterparty.iter().map(|version| &version.commitment);
     // The state goes on listing a commitment whose revocation came as a fact.
     let current = ours.chain(theirs.filter(|commitment| record.revocation_fact(commitment.number).is_none()));
-    let due =
-        current.flat_map(|commitment| commitment.htlcs.iter()).filter_map(|htlc| match htlc.direction {
+    current.flat_map(|commitment| commitment.htlcs.iter()).filter_map(move |htlc| {
+        let due = match htlc.direction {
             Direction::Offered => Some(htlc.cltv_expiry.saturating_add(OFFERED_GRACE)),
             Direction::Received if known.contains(&htlc.payment_hash) => {
                 Some(htlc.cltv_expiry.saturating_sub(RECEIVED_LEAD))
             }
             Direction::Received => None,
-        });
-    due.min()
-}
-
-/// The height from which a forced close is called for, or `None` if one has begun or none ever is.
-pub(crate) fn forced_close_due(record: &Channel) -> Option<u32> {
-    let fallback = match &record.seal {
-        Some(seal) if !seal.intent.cooperative => return None,
-        seal => seal.as_ref().map(|seal| seal.intent.deadline),
-    };
-    // A tail may be junk, or give way to a rival on a replica that is away, so it never lifts a deadline.
-    let for_htlcs = match record.frozen() {
-        Some((state, _)) => htlcs_due(record, state),
-        None => record.states().filter_map(|state| htlcs_due(record, state)).min(),
-    };
-    for_htlcs.into_iter().chain(fallback).min()
+        };
+        Some((due?, htlc))
+    })
 }

@@ -1,10 +1,8 @@
-//! Reading the chain: new blocks, reorgs, and the past of outputs that we learn of late.
+//! Reading the chain: new blocks and reorgs.
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
-use bitcoin::{Block, OutPoint, Transaction, Txid};
+use bitcoin::{Block, Transaction, Txid};
 use bitcoind::{BlockRates, Error, Tip};
 
 use crate::node::Node;
@@ -12,7 +10,8 @@ use crate::resolver::market::Market;
 
 /// Bounds what one step holds in memory, unless a single block is larger.
 const MAX_STEP_TRANSACTIONS: usize = 20_000;
-const MAX_STEP_BLOCKS: usize = 200;
+/// Past this, looking up what is watched finds a cheat sooner than reading every block would.
+const MAX_BLOCKS_READ: u32 = 200;
 
 /// A confirmed transaction.
 #[derive(Clone, Debug)]
@@ -28,6 +27,8 @@ pub(crate) struct Step {
     /// The last block that both chains share. `None` if the node knows nothing of ours, so that all has
     /// to be looked up afresh.
     pub fork_height: Option<u32>,
+    /// There were too many blocks after the fork, so none was read.
+    pub has_skipped: bool,
     /// The blocks after the fork, in order.
     pub blocks: Vec<Arc<Block>>,
     pub tip: Tip,
@@ -39,13 +40,20 @@ pub(crate) struct Step {
 
 pub(crate) fn step(node: &dyn Node, from: Option<Tip>) -> Result<Step, Error> {
     let best = node.tip()?;
+    if from != Some(best) && node.header(best.hash)?.is_none_or(|header| header.height != best.height) {
+        return Err(Error::Malformed(format!(
+            "its newest block is not at height {}, as it says",
+            best.height
+        )));
+    }
     let fork = match from {
         Some(from) if from != best => last_shared_block(node, from)?,
         same_or_none => same_or_none,
     };
-    let mut tip = fork.unwrap_or(best);
+    let has_skipped = fork.is_some_and(|fork| best.height.saturating_sub(fork.height) > MAX_BLOCKS_READ);
+    let mut tip = fork.filter(|_| !has_skipped).unwrap_or(best);
     let (mut blocks, mut transactions) = (Vec::new(), 0);
-    while tip.height < best.height && blocks.len() < MAX_STEP_BLOCKS && transactions < MAX_STEP_TRANSACTIONS {
+    while tip.height < best.height && transactions < MAX_STEP_TRANSACTIONS {
         // A reorg under our feet ends the step, and the next one finds the fork.
         let next = node.block_at(tip.height + 1)?.filter(|block| block.header.prev_blockhash == tip.hash);
         let Some(block) = next else { break };
@@ -56,7 +64,7 @@ pub(crate) fn step(node: &dyn Node, from: Option<Tip>) -> Result<Step, Error> {
     // Bids do without these, so a node that refuses the call is still followed.
     let rates = (tip == best && !blocks.is_empty()).then(|| node.block_rates(tip.hash).ok()).flatten();
     let market = (tip == best).then(|| Market::read(node)).transpose()?;
-    Ok(Step { fork_height: fork.map(|fork| fork.height), blocks, tip, market, rates })
+    Ok(Step { fork_height: fork.map(|fork| fork.height), has_skipped, blocks, tip, market, rates })
 }
 
 fn last_shared_block(node: &dyn Node, from: Tip) -> Result<Option<Tip>, Error> {
@@ -69,32 +77,4 @@ fn last_shared_block(node: &dyn Node, from: Tip) -> Result<Option<Tip>, Error> {
         next = header.previous;
     }
     Ok(None)
-}
-
-/// The confirmed spend of each output as of `tip`. Later spends are left to the blocks that bring them.
-pub(crate) fn spends(node: &dyn Node, tip: Tip, outpoints: &[OutPoint]) -> Result<Vec<Option<Spend>>, Error> {
-    let height_of = |hash| -> Result<u32, Error> {
-        let header = node.header(hash)?.filter(|header| header.is_on_best_chain());
-        Ok(header.ok_or(Error::Changed)?.height)
-    };
-    let mut heights = BTreeMap::new();
-    // Hundreds of outputs often share one large spender.
-    let mut last: Option<Spend> = None;
-    let mut found = Vec::with_capacity(outpoints.len());
-    for spender in node.spenders(outpoints)? {
-        let Some((transaction, block)) = spender.and_then(|s| Some((s.transaction, s.block?))) else {
-            found.push(None);
-            continue;
-        };
-        let height = match heights.entry(block) {
-            Entry::Occupied(known) => *known.get(),
-            Entry::Vacant(unknown) => *unknown.insert(height_of(block)?),
-        };
-        let same = last.take().filter(|last| last.transaction == transaction);
-        let spend = same.unwrap_or_else(|| Spend { txid: transaction.compute_txid(), transaction, height });
-        last = Some(spend.clone());
-        found.push((height <= tip.height).then_some(spend));
-    }
-    height_of(tip.hash)?;
-    Ok(found)
 }

@@ -10,13 +10,23 @@ use quorum::Channel;
 
 use crate::broadcaster::roster::fingerprint;
 
+/// When a record came.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Arrival {
+    BeforeStart,
+    /// While this replica was not level with its node.
+    OffChain,
+    AtHeight(u32),
+}
+
 struct Entry {
     record: Arc<Channel>,
     /// The saved updates in the replica's own record. `record` may have more, from a look.
     stored: u64,
     wake: Option<u32>,
-    /// The chain has been asked whether the funding output was spent before we knew of it.
-    looked_up: bool,
+    /// The funding output has been looked up, and is not known to be wrong.
+    may_be_funded: bool,
+    arrival: Arrival,
 }
 
 #[derive(Default)]
@@ -47,16 +57,18 @@ impl Index {
         self.channels.range(first..).map(|(_, entry)| &entry.record)
     }
 
-    /// Replaces the record of a channel, unless the channel or its funding output is new.
+    /// Replaces the record of a channel, unless the channel or its parameters are new.
     pub fn update(&mut self, record: &Arc<Channel>) -> bool {
-        let entry =
-            self.channels.get_mut(&record.id).filter(|entry| funding(&entry.record) == funding(record));
+        let entry = self.channels.get_mut(&record.id).filter(|entry| params(&entry.record) == params(record));
         entry.map(|entry| entry.record = record.clone()).is_some()
     }
 
     pub fn insert(&mut self, record: Arc<Channel>, funding: OutPoint) {
         self.by_funding.insert((fingerprint(funding), record.id));
-        self.channels.insert(record.id, Entry { record, stored: 0, wake: None, looked_up: false });
+        self.channels.insert(
+            record.id,
+            Entry { record, stored: 0, wake: None, may_be_funded: false, arrival: Arrival::OffChain },
+        );
     }
 
     pub fn remove(&mut self, id: ChannelId) {
@@ -81,11 +93,19 @@ impl Index {
     }
 
     pub fn may_be_funded(&self, id: ChannelId) -> bool {
-        self.channels.get(&id).is_some_and(|entry| entry.looked_up)
+        self.channels.get(&id).is_some_and(|entry| entry.may_be_funded)
     }
 
-    pub fn set_looked_up(&mut self, id: ChannelId, looked_up: bool) {
-        self.channels.entry(id).and_modify(|entry| entry.looked_up = looked_up);
+    pub fn set_may_be_funded(&mut self, id: ChannelId, may_be_funded: bool) {
+        self.channels.entry(id).and_modify(|entry| entry.may_be_funded = may_be_funded);
+    }
+
+    pub fn arrival(&self, id: ChannelId) -> Arrival {
+        self.channels.get(&id).map_or(Arrival::OffChain, |entry| entry.arrival)
+    }
+
+    pub fn set_arrival(&mut self, id: ChannelId, arrival: Arrival) {
+        self.channels.entry(id).and_modify(|entry| entry.arrival = arrival);
     }
 
     pub fn set_wake(&mut self, id: ChannelId, wake: Option<u32>) {

@@ -1,123 +1,206 @@
 //! Asking the node about what happened before this replica was watching.
+//!
+//! Each lane has one task, so none waits for another. What fails steps aside into a further task.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use bitcoind::{Coin, Error};
-use quorum::Time;
+use bitcoin::OutPoint;
+use bitcoind::{Coin, Error, Tip};
+use channel::ChannelId;
+use quorum::{Time, doubled};
 
 use crate::engine::Engine;
-use crate::task::{MAX_LOOK_UPS, Question, Work};
-use crate::tracker::follow::Spend;
+use crate::task::{MAX_LOOK_UPS, Work};
+use crate::tracker::past::{Answers, Past};
 
-const QUESTIONS_PER_TASK: usize = 500;
+const FIRST_BATCH: usize = 64;
+const LARGEST_BATCH: usize = 512;
+/// A batch that takes longer is halved, well before it would time out.
+const SLOW: Duration = Duration::from_secs(1);
 /// A moment's outage fails every look-up that is running.
-const PASSING_FAILURES: usize = 3 * MAX_LOOK_UPS;
-const RETRY_AFTER: Duration = Duration::from_millis(100);
+const PASSING_FAILURE: Duration = Duration::from_secs(2);
+const FIRST_RETRY: Duration = Duration::from_millis(50);
+const LONGEST_RETRY: Duration = Duration::from_millis(500);
 /// A node runs one scan at a time, so replicas that share one take turns.
 const SCAN_RETRY_AFTER: Duration = Duration::from_millis(500);
 
-/// Each watched output is asked about once, so the queues are no longer than what is watched.
-#[derive(Default)]
-pub(crate) struct LookUps {
-    /// For closing channels and fee coins.
-    pub urgent: VecDeque<Question>,
+/// An output whose past has to be looked up, and whom it concerns: a channel, or else the fee wallet.
+pub(crate) type Question = (OutPoint, Option<ChannelId>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Lane {
+    /// The outputs of what may be a cheat.
+    Suspect,
+    /// Closing channels and fee coins.
+    Urgent,
     /// The funding outputs of open channels: all of them, after a start.
-    pub routine: VecDeque<Question>,
+    Routine,
+}
+
+const LANES: [Lane; MAX_LOOK_UPS - 1] = [Lane::Suspect, Lane::Urgent, Lane::Routine];
+
+pub(crate) struct Batch {
+    pub lane: Lane,
+    pub questions: Vec<Question>,
+    failures: u32,
+    /// The earliest time for its next try, or when its task began.
+    at: Time,
+}
+
+/// Each watched output is asked about once, so a queue is no longer than what is watched.
+struct Queue {
+    questions: VecDeque<Question>,
+    batch_size: usize,
+    is_running: bool,
+}
+
+#[derive(Default)]
+pub(super) struct LookUps {
+    queues: [Queue; LANES.len()],
+    aside: Vec<Batch>,
+    is_retrying: bool,
     /// Since when and why look-ups are failing, if an operator should know.
     pub failure: Option<(Time, String)>,
-    failures_in_a_row: usize,
+    /// When the last unbroken run of failures began.
+    failing_since: Option<Time>,
     /// Why scans are failing. The first failure may be a pause's or an outage's, and a retry may take minutes.
     pub scan_failure: Option<String>,
     last_scan_failed: bool,
-    running: usize,
-    not_before: Time,
     scanning: bool,
     scan_not_before: Time,
 }
 
+impl Default for Queue {
+    fn default() -> Self {
+        Self { questions: VecDeque::new(), batch_size: FIRST_BATCH, is_running: false }
+    }
+}
+
 impl LookUps {
+    pub fn ask(&mut self, lane: Lane, question: Question) {
+        self.queues[lane as usize].questions.push_back(question);
+    }
+
     /// For when the node itself is away, which has an alarm of its own.
     pub fn excuse_failures(&mut self) {
-        (self.failure, self.failures_in_a_row) = (None, 0);
+        (self.failure, self.failing_since) = (None, None);
         (self.scan_failure, self.last_scan_failed) = (None, false);
     }
 
-    fn end(&mut self, now: Time, error: Option<&Error>) {
-        self.running -= 1;
+    fn next_batch(&mut self, now: Time) -> Option<Batch> {
+        for (lane, queue) in LANES.into_iter().zip(&mut self.queues) {
+            if queue.questions.is_empty() {
+                // After a start it held every channel.
+                queue.questions.shrink_to(LARGEST_BATCH);
+            } else if !std::mem::replace(&mut queue.is_running, true) {
+                let questions = queue.questions.drain(..queue.batch_size.min(queue.questions.len()));
+                return Some(Batch { lane, questions: questions.collect(), failures: 0, at: now });
+            }
+        }
+        if self.is_retrying {
+            return None;
+        }
+        // What keeps failing sinks behind everything else.
+        let ready = self.aside.iter().enumerate().filter(|(_, batch)| batch.at <= now);
+        let (place, _) = ready.min_by_key(|(_, batch)| (batch.failures, batch.lane))?;
+        self.is_retrying = true;
+        Some(Batch { at: now, ..self.aside.swap_remove(place) })
+    }
+
+    fn end(&mut self, now: Time, batch: &Batch, timed_out: bool) {
+        if batch.failures > 0 {
+            return self.is_retrying = false;
+        }
+        let queue = &mut self.queues[batch.lane as usize];
+        queue.is_running = false;
+        if timed_out || now > batch.at + SLOW {
+            queue.batch_size = batch.questions.len().div_ceil(2);
+        } else if now < batch.at + SLOW / 2 {
+            queue.batch_size = queue.batch_size.max(2 * batch.questions.len()).min(LARGEST_BATCH);
+        }
+    }
+
+    /// Halving what timed out finds the size that the node can manage, or the one question that it cannot.
+    fn set_aside(&mut self, now: Time, batch: &Batch, timed_out: bool) {
+        let size = batch.questions.len().div_ceil(if timed_out { 2 } else { 1 }).max(1);
+        let at = now + doubled(FIRST_RETRY, batch.failures, LONGEST_RETRY);
+        for part in batch.questions.chunks(size) {
+            let failures = batch.failures.saturating_add(1);
+            self.aside.push(Batch { lane: batch.lane, questions: part.to_vec(), failures, at });
+        }
+    }
+
+    fn count_failure(&mut self, now: Time, error: Option<&Error>, index_lags: bool) {
         // A chain that moves under a look-up is no fault of the node's, however often.
         let error = error.filter(|error| !matches!(error, Error::Changed));
-        self.failures_in_a_row = error.map_or(0, |_| self.failures_in_a_row + 1);
-        let cause = error.and_then(|error| match error {
-            Error::Rpc(_) => Some(format!("{error}. It needs -txospenderindex")),
-            _ => (self.failures_in_a_row > PASSING_FAILURES).then(|| error.to_string()),
-        });
+        self.failing_since = (error.is_some() || index_lags).then(|| self.failing_since.unwrap_or(now));
+        let cause = match error {
+            Some(error @ Error::Rpc(_)) => Some(format!("{error}. It needs -txospenderindex")),
+            _ if self.failing_since.is_none_or(|since| now < since + PASSING_FAILURE) => None,
+            Some(error) => Some(error.to_string()),
+            None => Some("the Bitcoin node's -txospenderindex lacks a spend".to_owned()),
+        };
         let since = self.failure.as_ref().map_or(now, |(since, _)| *since);
         self.failure = cause.map(|cause| (since, cause));
     }
 }
 
 impl Engine {
-    pub(crate) fn start_look_ups(&mut self) {
+    pub(super) fn start_look_ups(&mut self) {
         let Some(tip) = self.tracker.follower.tip.filter(|_| self.tracker.is_reachable(self.now)) else {
             return;
         };
-        let era = self.tracker.follower.era;
-        if !self.wallet.is_scanned()
-            && !self.tracker.look_ups.scanning
-            && self.now >= self.tracker.look_ups.scan_not_before
-        {
-            self.tracker.look_ups.scanning = true;
+        let (era, look_ups) = (self.tracker.follower.era, &mut self.tracker.look_ups);
+        if !self.wallet.is_scanned() && !look_ups.scanning && self.now >= look_ups.scan_not_before {
+            look_ups.scanning = true;
             self.start(Work::ScanWallet { era });
         }
-        while self.tracker.look_ups.running < MAX_LOOK_UPS && self.now >= self.tracker.look_ups.not_before {
-            let LookUps { urgent, routine, running, .. } = &mut self.tracker.look_ups;
-            // Routine questions leave room for urgent ones.
-            let is_routine = urgent.is_empty() && *running == 0;
-            let queue = if is_routine { routine } else { urgent };
-            if queue.is_empty() {
-                // After a start it held every channel.
-                return queue.shrink_to(QUESTIONS_PER_TASK);
-            }
-            let questions = queue.drain(..queue.len().min(QUESTIONS_PER_TASK)).collect();
-            *running += 1;
-            self.start(Work::LookUp { era, tip, questions, is_routine });
+        while let Some(batch) = self.tracker.look_ups.next_batch(self.now) {
+            self.start(Work::LookUp { era, tip, batch });
         }
     }
 
-    pub(crate) fn looked_up(
-        &mut self,
-        era: u64,
-        questions: Vec<Question>,
-        spends: Result<Vec<Option<Spend>>, Error>,
-    ) {
-        self.tracker.look_ups.end(self.now, spends.as_ref().err());
-        let Some(spends) = spends.ok().filter(|_| era == self.tracker.follower.era) else {
-            self.tracker.look_ups.not_before = self.now + RETRY_AFTER;
-            return self.tracker.look_ups.urgent.extend(questions);
-        };
-        for ((outpoint, channel), spend) in questions.into_iter().zip(spends) {
-            match channel {
-                Some(id) => self.settle_output(id, outpoint, spend),
-                None => {
-                    self.wallet.settle(outpoint, spend.map(|spend| spend.height));
+    pub(crate) fn looked_up(&mut self, era: u64, tip: Tip, mut batch: Batch, answers: Answers) {
+        let timed_out = matches!(answers.failure, Some(Error::Timeout));
+        self.tracker.look_ups.end(self.now, &batch, timed_out);
+        let mut index_lags = false;
+        for ((outpoint, channel), past) in std::mem::take(&mut batch.questions).into_iter().zip(answers.pasts)
+        {
+            match (past.filter(|_| era == self.tracker.follower.era), channel) {
+                (None, _) => batch.questions.push((outpoint, channel)),
+                // A confirmed transaction made it, so something has spent it.
+                (Some(Past::Missing), Some(_)) if self.channels.watched.contains_key(&outpoint) => {
+                    index_lags = true;
+                    batch.questions.push((outpoint, channel));
+                }
+                (Some(past), Some(id)) => {
+                    self.settle_output(id, outpoint, past.clone().into_spend());
+                    self.check_funding(id, outpoint, &past, tip.height);
+                }
+                (Some(past), None) => {
+                    let gone_at = matches!(past, Past::Missing).then_some(tip.height);
+                    self.wallet.settle(outpoint, past.into_spend().map(|spend| spend.height).or(gone_at));
                     self.attempts.wallet_changed();
                 }
             }
         }
+        self.tracker.look_ups.count_failure(self.now, answers.failure.as_ref(), index_lags);
+        self.tracker.look_ups.set_aside(self.now, &batch, timed_out);
     }
 
     pub(crate) fn wallet_scanned(&mut self, era: u64, coins: Result<Vec<Coin>, Error>) {
-        self.tracker.look_ups.scanning = false;
-        let failed_before = std::mem::replace(&mut self.tracker.look_ups.last_scan_failed, coins.is_err());
-        self.tracker.look_ups.scan_failure =
-            coins.as_ref().err().filter(|_| failed_before).map(Error::to_string);
+        let look_ups = &mut self.tracker.look_ups;
+        look_ups.scanning = false;
+        let failed_before = std::mem::replace(&mut look_ups.last_scan_failed, coins.is_err());
+        look_ups.scan_failure = coins.as_ref().err().filter(|_| failed_before).map(Error::to_string);
         match coins {
             Ok(coins) if era == self.tracker.follower.era => {
-                let unverified = self.wallet.add_scan(&coins, self.tracker.height());
-                self.tracker.look_ups.urgent.extend(unverified.into_iter().map(|coin| (coin, None)));
+                for coin in self.wallet.add_scan(&coins, self.tracker.height()) {
+                    self.tracker.ask(coin, None);
+                }
             }
-            _ => self.tracker.look_ups.scan_not_before = self.now + SCAN_RETRY_AFTER,
+            _ => look_ups.scan_not_before = self.now + SCAN_RETRY_AFTER,
         }
     }
 }

@@ -1,45 +1,86 @@
 //! Following the chain: its blocks, and what they mean for each channel.
+//!
+//! How far the node is believed rests on three states: its `Contact`, its `Fitness`, and the `Verdict` of
+//! the other replicas. Claims need only contact, so that no doubt holds up a penalty.
 
 pub(crate) mod agreement;
 mod alarms;
-pub(crate) mod blocks;
+mod blocks;
 pub(crate) mod channels;
 pub(crate) mod deadlines;
+mod expiries;
+pub(crate) mod fitness;
 pub(crate) mod follow;
+mod follower;
+mod funding;
 pub(crate) mod identify;
 pub(crate) mod index;
 pub(crate) mod look_ups;
-pub(crate) mod reviews;
+pub(crate) mod past;
+mod reviews;
 
 use bitcoin::OutPoint;
 use channel::ChannelId;
 use quorum::Time;
 
-use self::blocks::Follower;
-use self::look_ups::LookUps;
+use self::agreement::{Agreement, ChainView, Verdict};
+use self::expiries::{Expiries, GRACE};
+use self::fitness::{Checker, Fitness};
+use self::follower::Follower;
+use self::funding::Fundings;
+use self::index::Arrival;
+use self::look_ups::{Lane, LookUps};
 use self::reviews::Reviews;
+use crate::engine::Engine;
 use crate::resolver::market::Market;
 
 #[derive(Default)]
 pub(crate) struct Tracker {
     follower: Follower,
+    checker: Checker,
+    agreement: Agreement,
     look_ups: LookUps,
+    fundings: Fundings,
+    expiries: Expiries,
     reviews: Reviews,
+    /// The first tick.
+    started: Option<Time>,
+    /// What the last heartbeat said.
+    told: ChainView,
 }
 
 impl Tracker {
     /// Of the last block that has been read.
     pub fn height(&self) -> u32 {
-        self.follower.height()
+        self.follower.tip.map_or(0, |tip| tip.height)
+    }
+
+    /// The same for an operator, who must not be given a height from a false chain.
+    pub fn shown_height(&self, now: Time) -> Option<u32> {
+        let is_false =
+            matches!(self.agreement.dispute(now), Some(Verdict::Ahead { .. } | Verdict::OtherChain));
+        self.follower.tip.filter(|_| !is_false).map(|tip| tip.height)
     }
 
     /// The height that deadlines may be counted from.
-    pub fn trusted_height(&self) -> Option<u32> {
-        self.follower.tip.map(|tip| tip.height)
+    pub fn believed_height(&self, now: Time) -> Option<u32> {
+        self.level_height(now).filter(|_| self.checker.fitness == Fitness::Fit && self.is_agreed())
     }
 
     pub fn is_reachable(&self, now: Time) -> bool {
         self.follower.is_reachable(now)
+    }
+
+    /// Whether the node answers, and nothing is known against it.
+    pub fn is_ready(&self, now: Time) -> bool {
+        self.is_reachable(now)
+            && self.checker.fitness == Fitness::Fit
+            && self.agreement.dispute(now).is_none()
+    }
+
+    /// Whether the others should wait for this replica's turn to send.
+    pub fn takes_turns(&self, now: Time) -> bool {
+        self.is_reachable(now) && (self.unfitness(now).is_none() || !self.agreement.has_peer_with_a_say(now))
     }
 
     /// `None` while nothing may be sent.
@@ -49,11 +90,66 @@ impl Tracker {
 
     /// As [`Tracker::ask`], for an output that a penalty may be waiting for.
     pub fn ask_first(&mut self, outpoint: OutPoint, channel: ChannelId) {
-        self.look_ups.urgent.push_front((outpoint, Some(channel)));
+        self.look_ups.ask(Lane::Suspect, (outpoint, Some(channel)));
     }
 
     /// Has the node asked what spent an output of a channel, or else of the fee wallet.
     pub fn ask(&mut self, outpoint: OutPoint, channel: Option<ChannelId>) {
-        self.look_ups.urgent.push_back((outpoint, channel));
+        self.look_ups.ask(Lane::Urgent, (outpoint, channel));
+    }
+
+    pub fn hear(&mut self, now: Time, from: u8, view: ChainView) {
+        self.agreement.hear(now, from, view);
+    }
+
+    /// What to tell the others, and whether it has changed since the last call.
+    pub fn take_view(&mut self, now: Time) -> (ChainView, bool) {
+        let own = self.follower.level_tip(now).filter(|_| self.checker.fitness == Fitness::Fit);
+        let mut view = self.agreement.view(now, own);
+        view.is_new = self.started.is_none_or(|started| now < started + GRACE);
+        (view, std::mem::replace(&mut self.told, view) != view)
+    }
+
+    fn arrival(&self, now: Time) -> Arrival {
+        match (self.started, self.level_height(now)) {
+            (None, _) => Arrival::BeforeStart,
+            (_, None) => Arrival::OffChain,
+            (_, Some(height)) => Arrival::AtHeight(height),
+        }
+    }
+
+    fn level_height(&self, now: Time) -> Option<u32> {
+        self.follower.level_tip(now).map(|tip| tip.height)
+    }
+
+    fn is_agreed(&self) -> bool {
+        self.agreement.verdict == Verdict::Agreed
+    }
+
+    fn unfitness(&self, now: Time) -> Option<String> {
+        match &self.checker.fitness {
+            Fitness::Unfit { cause } => Some(cause.clone()),
+            Fitness::Unchecked | Fitness::Fit => {
+                self.agreement.dispute(now).map(|verdict| verdict.to_string())
+            }
+        }
+    }
+}
+
+impl Engine {
+    /// The tracker's part of a tick.
+    pub(crate) fn track(&mut self) {
+        self.tracker.started.get_or_insert(self.now);
+        self.follow();
+        self.start_checkup();
+        self.judge_chain();
+        self.tend_expiries();
+        self.tend_channels();
+        self.recheck_fundings();
+        self.start_look_ups();
+    }
+
+    fn judge_chain(&mut self) {
+        self.tracker.agreement.judge(self.now, self.roster.me, self.tracker.follower.level_tip(self.now));
     }
 }

@@ -10,7 +10,8 @@ use quorum::{Channel, Intent, Spender, Time, doubled};
 use crate::Command;
 use crate::engine::{Engine, Purpose};
 use crate::resolver::case::Vetting;
-use crate::tracker::deadlines::{AFTER_REORG, PROMPT, forced_close_due};
+use crate::tracker::deadlines::{AFTER_REORG, LEISURELY, PROMPT, is_forced};
+use crate::tracker::funding::holds_nothing_of_ours;
 
 /// Bounds the rounds that compete with updates when thousands of channels fall due in one block.
 const MAX_REVIEWS: usize = 128;
@@ -47,7 +48,14 @@ enum Concern {
     Uninformed,
     /// The funding output is spent, and the channel still takes updates.
     Unsealed,
+    /// The peer never funded it, and it still takes updates or can be forgotten.
+    Abandoned,
     Resolved,
+}
+
+/// A funding may confirm at any time. What it would bring us keeps the record, and so does an unfinished freeze.
+fn is_empty_for_good(record: &Channel) -> bool {
+    record.frozen().is_some_and(|(state, _)| holds_nothing_of_ours(state))
 }
 
 impl Reviews {
@@ -70,9 +78,11 @@ impl Engine {
     fn concern(&self, id: ChannelId) -> Option<Concern> {
         let record = self.channels.index.get(id)?;
         let Some(case) = self.channels.cases.get(&id) else {
-            return forced_close_due(record)
-                .filter(|due| *due <= self.tracker.height())
-                .map(|_| Concern::Due);
+            if self.tracker.fundings.is_abandoned(record) && (!is_forced(record) || is_empty_for_good(record))
+            {
+                return Some(Concern::Abandoned);
+            }
+            return self.is_close_due(record).then_some(Concern::Due);
         };
         if case.is_incomplete() || case.is_in_doubt(record) {
             Some(Concern::Uninformed)
@@ -122,12 +132,27 @@ impl Engine {
                 self.tracker.reviews.planned.remove(&id);
                 continue;
             };
+            if concern != Concern::Uninformed && !self.may_act_on(concern) {
+                let tries = self.tracker.reviews.planned.get(&id).map_or(0, |review| review.tries);
+                let at = self.now + doubled(FIRST_RETRY, tries, LONGEST_RETRY_WITHOUT_MAJORITY);
+                self.tracker.reviews.plan(id, at, tries.saturating_add(1));
+                continue;
+            }
             self.tracker.reviews.planned.entry(id).and_modify(|review| review.at = None);
             self.tracker.reviews.running += 1;
-            // Neither can be undone. An old disk may lack the revocation that makes a buried close a cheat.
-            let trusted_only = matches!(concern, Concern::Due | Concern::Resolved)
+            // None can be undone. An old disk may lack the revocation that makes a buried close a cheat.
+            let trusted_only = matches!(concern, Concern::Due | Concern::Abandoned | Concern::Resolved)
                 || (confirms && concern == Concern::Uninformed);
             self.look(id, trusted_only, Purpose::Review { trusted_only });
+        }
+    }
+
+    /// Nothing is frozen or pruned on a chain that the others contradict. A node that is merely unfit still
+    /// shows that a height has been reached.
+    fn may_act_on(&self, concern: Concern) -> bool {
+        match concern {
+            Concern::Due | Concern::Uninformed | Concern::Unsealed => self.tracker.is_agreed(),
+            Concern::Abandoned | Concern::Resolved => self.tracker.believed_height(self.now).is_some(),
         }
     }
 
@@ -155,24 +180,25 @@ impl Engine {
         }
 
         let Some(view) = view else { return };
+        if self.channels.incomplete.contains(&id) {
+            self.identify_again(id);
+        }
+        if !self.may_act_on(concern) {
+            return;
+        }
         let height = self.tracker.height();
         let forced = |blocks| Command::Freeze(id, Intent { cooperative: false, deadline: height + blocks });
         match concern {
             // The view alone decides: our own record may hold a tail that is junk.
-            Concern::Due if trusted && forced_close_due(view).is_some_and(|due| due <= height) => {
-                self.command(forced(PROMPT));
+            Concern::Due if trusted && self.is_close_due(view) => self.command(forced(PROMPT)),
+            Concern::Uninformed | Concern::Unsealed if view.seal.is_none() => {
+                self.command(forced(AFTER_REORG))
             }
-            Concern::Due => {}
-            Concern::Uninformed | Concern::Unsealed => {
-                if view.seal.is_none() {
-                    self.command(forced(AFTER_REORG));
-                }
-                if self.channels.incomplete.contains(&id) {
-                    self.identify_again(id);
-                }
+            Concern::Abandoned if trusted && self.tracker.fundings.is_abandoned(view) => {
+                self.command(if is_empty_for_good(view) { Command::Prune(id) } else { forced(LEISURELY) });
             }
             Concern::Resolved if trusted => self.command(Command::Prune(id)),
-            Concern::Resolved => {}
+            _ => {}
         }
     }
 }

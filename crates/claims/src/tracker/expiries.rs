@@ -1,0 +1,184 @@
+//! The HTLCs that are about to call for a close: when they really do, and whether the cluster can make it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use channel::{ChannelId, Htlc, PastHtlc};
+use quorum::{Channel, MAJORITY, Time};
+
+use crate::alarm::Alarm;
+use crate::engine::{Engine, Purpose};
+use crate::tracker::agreement::PATIENCE;
+use crate::tracker::deadlines::{NEAR, closing_htlcs, fallback_due, is_forced};
+use crate::tracker::index::Arrival;
+
+/// A payer chooses an HTLC's expiry, so it may be due as it arrives. The node gets this long to resolve it.
+pub(super) const GRACE: Duration = Duration::from_secs(10);
+/// Or this many blocks. One would not do: a payer can keep some HTLC pending until a block comes.
+const GRACE_BLOCKS: u32 = 2;
+const PROBE_EVERY: Duration = Duration::from_secs(1);
+/// Ample for ten thousand freezes.
+const FREEZE_PATIENCE: Duration = Duration::from_secs(20);
+
+/// An HTLC with its amount. Commitments give it no id.
+type Key = (PastHtlc, u64);
+
+fn key(htlc: &Htlc) -> Key {
+    (htlc.past(), htlc.amount_sat())
+}
+
+#[derive(Clone, Copy)]
+struct Sighting {
+    due: u32,
+    at: Time,
+    /// A height at which it was already there. `None` until this replica is level with its node.
+    height: Option<u32>,
+    was_stored: bool,
+}
+
+#[derive(Default)]
+struct Near {
+    htlcs: BTreeMap<Key, Sighting>,
+    close_due_since: Option<Time>,
+}
+
+#[derive(Default)]
+pub(super) struct Expiries {
+    near: BTreeMap<ChannelId, Near>,
+    /// When each grace ends, in order.
+    graces: VecDeque<(Time, ChannelId)>,
+    probing_since: Option<Time>,
+    next_probe: Time,
+    /// Since when no look has found three trusted replicas.
+    untrusted_since: Option<Time>,
+}
+
+/// The HTLCs that the cluster is failing to close for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct AtRisk {
+    pub channels: u64,
+    pub sat: u64,
+    /// The height at which the first of them calls for a close.
+    pub due: u32,
+}
+
+impl Expiries {
+    pub fn forget(&mut self, id: ChannelId) {
+        self.near.remove(&id);
+    }
+}
+
+impl Engine {
+    pub(crate) fn watch_deadlines(&mut self, record: &Channel) {
+        let (id, height) = (record.id, self.tracker.height());
+        let first_near = closing_htlcs(record).map(|(due, _)| due.saturating_sub(NEAR)).min();
+        if first_near.is_some_and(|near| near <= height) {
+            self.sight_htlcs(record);
+        } else {
+            self.tracker.expiries.forget(id);
+        }
+        let for_htlcs = first_near.map(|near| near.max(height.saturating_add(1)));
+        let for_fallback = fallback_due(record).filter(|due| *due > height);
+        self.channels.index.set_wake(id, for_htlcs.into_iter().chain(for_fallback).min());
+
+        let is_due = (first_near.is_some_and(|near| near <= height) || record.seal.is_some())
+            && self.is_close_due(record);
+        if let Some(near) = self.tracker.expiries.near.get_mut(&id) {
+            let is_waiting = is_due || is_forced(record);
+            near.close_due_since = is_waiting.then(|| near.close_due_since.unwrap_or(self.now));
+        }
+        if is_due {
+            self.schedule_review(id);
+        }
+    }
+
+    fn sight_htlcs(&mut self, record: &Channel) {
+        let horizon = self.tracker.height().saturating_add(NEAR);
+        let arrival = self.channels.index.arrival(record.id);
+        let height = match arrival {
+            Arrival::AtHeight(height) => Some(height),
+            Arrival::BeforeStart | Arrival::OffChain => self.tracker.level_height(self.now),
+        };
+        let was_stored = arrival == Arrival::BeforeStart;
+        let Expiries { near, graces, .. } = &mut self.tracker.expiries;
+        let sighted = &mut near.entry(record.id).or_default().htlcs;
+        let earlier = std::mem::take(sighted);
+        for (due, htlc) in closing_htlcs(record).filter(|(due, _)| *due <= horizon) {
+            let first = earlier.get(&key(htlc)).copied().unwrap_or(Sighting {
+                due,
+                at: self.now,
+                height,
+                was_stored,
+            });
+            sighted.insert(key(htlc), Sighting { height: first.height.or(height), ..first });
+        }
+        if sighted.keys().any(|key| !earlier.contains_key(key)) {
+            graces.push_back((self.now + GRACE, record.id));
+        }
+    }
+
+    /// Whether this record or view calls for a forced close that has not begun.
+    pub(super) fn is_close_due(&self, record: &Channel) -> bool {
+        let (height, near) = (self.tracker.height(), self.tracker.expiries.near.get(&record.id));
+        // What has outlived a blackout waits no longer. One replica's restart proves nothing.
+        let all_restarted = self.tracker.agreement.are_all_new(self.now);
+        let has_had_its_grace = |htlc: &Htlc| {
+            near.and_then(|near| near.htlcs.get(&key(htlc))).is_some_and(|first| {
+                self.now >= first.at + GRACE
+                    || (first.was_stored && all_restarted)
+                    || first.height.is_some_and(|then| height.saturating_sub(then) >= GRACE_BLOCKS)
+            })
+        };
+        let for_htlcs = closing_htlcs(record).any(|(due, htlc)| due <= height && has_had_its_grace(htlc));
+        !is_forced(record) && (for_htlcs || fallback_due(record).is_some_and(|due| due <= height))
+    }
+
+    pub(super) fn tend_expiries(&mut self) {
+        let expiries = &mut self.tracker.expiries;
+        while let Some((_, id)) = expiries.graces.pop_front_if(|(end, _)| *end <= self.now) {
+            self.channels.stale.extend(expiries.near.contains_key(&id).then_some(id));
+        }
+        // With three trusted peers there is no need to ask.
+        let is_in_doubt = self.tracker.agreement.trusted_peers(self.now) < MAJORITY;
+        let Some(id) = expiries.near.keys().next().copied().filter(|_| is_in_doubt) else {
+            return expiries.untrusted_since = None;
+        };
+        if expiries.probing_since.is_none() && self.now >= expiries.next_probe {
+            (expiries.probing_since, expiries.next_probe) = (Some(self.now), self.now + PROBE_EVERY);
+            self.look(id, true, Purpose::Probe);
+        }
+    }
+
+    pub(crate) fn probed(&mut self, found_majority: bool) {
+        let expiries = &mut self.tracker.expiries;
+        let began = expiries.probing_since.take();
+        expiries.untrusted_since = if found_majority { None } else { expiries.untrusted_since.or(began) };
+    }
+
+    pub(crate) fn htlcs_at_risk(&self) -> Option<AtRisk> {
+        // A height that the others contradict says nothing about deadlines.
+        self.tracker.shown_height(self.now)?;
+        let expiries = &self.tracker.expiries;
+        let has_lasted = |since: Option<Time>, patience| {
+            since.is_some_and(|since| self.now >= since.max(self.roster.awake_since()) + patience)
+        };
+        let cannot_freeze = has_lasted(expiries.untrusted_since, PATIENCE);
+        let is_stuck = |near: &&Near| cannot_freeze || has_lasted(near.close_due_since, FREEZE_PATIENCE);
+        let stuck = expiries.near.values().filter(is_stuck);
+        let htlcs = stuck.clone().flat_map(|near| &near.htlcs);
+        Some(AtRisk {
+            due: htlcs.clone().map(|(_, sighting)| sighting.due).min()?,
+            sat: htlcs.map(|((_, sat), _)| sat).sum(),
+            channels: stuck.count() as u64,
+        })
+    }
+
+    pub(super) fn expiry_alarm(&self) -> Option<Alarm> {
+        let AtRisk { channels, sat, due } = self.htlcs_at_risk()?;
+        Some(Alarm::CannotFreeze {
+            channels,
+            sat,
+            blocks_left: i64::from(due) - i64::from(self.tracker.height()),
+        })
+    }
+}

@@ -1,0 +1,151 @@
+//! Checking that each channel's funding output is on the chain, with its amount and script.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bitcoin::{Amount, OutPoint, TxOut};
+use channel::{ChannelId, ChannelState, tx};
+use quorum::Channel;
+
+use crate::Command;
+use crate::alarm::Alarm;
+use crate::engine::Engine;
+use crate::tracker::deadlines::{ABANDONED, FUNDING_DEPTH};
+use crate::tracker::identify::is_only_promised;
+use crate::tracker::index::{funding, params};
+use crate::tracker::look_ups::Lane;
+use crate::tracker::past::Past;
+
+#[derive(Default)]
+pub(super) struct Fundings {
+    lacking: BTreeMap<ChannelId, Lack>,
+    /// What is to be looked up again once the chain has passed this height.
+    to_recheck: BTreeSet<(u32, ChannelId)>,
+}
+
+struct Lack {
+    fault: Fault,
+    /// The first and the last height at which a node that is believed said so.
+    seen: Option<(u32, u32)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Fault {
+    Missing,
+    WrongScript,
+    WrongAmount(Amount),
+}
+
+impl Lack {
+    fn blocks(&self) -> u32 {
+        self.seen.map_or(0, |(first, last)| last.saturating_sub(first))
+    }
+}
+
+impl Fundings {
+    /// Whether the peer promised a funding long ago, and the channel has neither that nor any use.
+    pub fn is_abandoned(&self, record: &Channel) -> bool {
+        self.lacking.get(&record.id).is_some_and(|lack| lack.blocks() >= ABANDONED)
+            && record.states().all(|state| is_only_promised(state))
+    }
+}
+
+/// Whether no funding, however late, could bring us anything.
+pub(super) fn holds_nothing_of_ours(state: &ChannelState) -> bool {
+    let ours = state.holder.iter().map(|holder| &holder.commitment);
+    let theirs = state.counterparty.iter().map(|version| &version.commitment);
+    ours.chain(theirs).all(|commitment| commitment.to_holder_sat == 0 && commitment.htlcs.is_empty())
+}
+
+impl Engine {
+    /// Takes the answer to a look-up that was made at height `as_of`.
+    pub(super) fn check_funding(&mut self, id: ChannelId, outpoint: OutPoint, past: &Past, as_of: u32) {
+        let record = self.channels.index.get(id).filter(|record| funding(record) == Some(outpoint));
+        let Some(params) = record.and_then(|record| params(record)) else { return };
+        let (fault, is_final) = match past {
+            _ if self.channels.cases.contains_key(&id) => (None, true),
+            Past::Spent(_) => (None, true),
+            Past::SpentLater => (None, false),
+            Past::Missing => (Some(Fault::Missing), false),
+            Past::Unspent(found) => {
+                let TxOut { value, script_pubkey } = &found.output;
+                if *script_pubkey != tx::funding_script(params).to_p2wsh() {
+                    (Some(Fault::WrongScript), false)
+                } else if value.to_sat() != params.funding.value_sat {
+                    (Some(Fault::WrongAmount(*value)), false)
+                } else {
+                    (None, found.confirmations >= FUNDING_DEPTH)
+                }
+            }
+        };
+        let believed = self.tracker.believed_height(self.now).map(|_| as_of);
+        let fundings = &mut self.tracker.fundings;
+        if !is_final {
+            // What a doubtful node said is asked again as soon as it is believed.
+            fundings.to_recheck.insert((believed.unwrap_or(0), id));
+        }
+        let Some(fault) = fault else { return self.clear_funding_fault(id) };
+        let lack = fundings.lacking.entry(id).or_insert(Lack { fault, seen: None });
+        lack.fault = fault;
+        if let Some(height) = believed {
+            lack.seen = Some((lack.seen.map_or(height, |(first, _)| first), height));
+        }
+        // No commitment can spend a wrong output.
+        self.channels.index.set_may_be_funded(id, fault == Fault::Missing);
+        if fault != Fault::Missing {
+            self.command(Command::FlagMisfunded(id));
+        }
+        self.schedule_review(id);
+    }
+
+    pub(super) fn clear_funding_fault(&mut self, id: ChannelId) {
+        self.tracker.fundings.lacking.remove(&id);
+    }
+
+    pub(super) fn recheck_fundings(&mut self) {
+        let Some(height) = self.tracker.believed_height(self.now) else { return };
+        let mut due = BTreeSet::new();
+        while let Some((as_of, id)) = self.tracker.fundings.to_recheck.first().copied()
+            && as_of < height
+        {
+            self.tracker.fundings.to_recheck.remove(&(as_of, id));
+            due.insert(id);
+        }
+        for id in due {
+            if let Some(outpoint) = self.channels.index.get(id).and_then(|record| funding(record)) {
+                self.tracker.look_ups.ask(Lane::Routine, (outpoint, Some(id)));
+            }
+        }
+    }
+
+    /// The open channels whose funding is lacking.
+    fn lacking_funding(&self) -> impl Iterator<Item = (&Lack, &ChannelState)> {
+        self.tracker.fundings.lacking.iter().filter_map(|(id, lack)| {
+            let record = self.channels.index.get(*id).filter(|record| !record.is_closing())?;
+            Some((lack, &**record.newest()?))
+        })
+    }
+
+    /// How many of them a peer was to fund.
+    pub(crate) fn unfunded(&self) -> u64 {
+        let confirmed = self.lacking_funding().filter(|(lack, _)| lack.seen.is_some());
+        confirmed.filter(|(_, state)| !state.params.holder_is_funder).count() as u64
+    }
+
+    /// A mere promise raises none: any peer could then raise as many as it liked.
+    pub(super) fn funding_alarms(&self) -> impl Iterator<Item = Alarm> {
+        self.lacking_funding().filter(|(_, state)| !is_only_promised(state)).filter_map(|(lack, state)| {
+            let is_in_use = state.holder_number().max(state.counterparty_number()) > Some(0);
+            let cause = match lack.fault {
+                Fault::Missing if is_in_use && lack.blocks() >= FUNDING_DEPTH => {
+                    format!("has been in no block for {} blocks", lack.blocks())
+                }
+                Fault::Missing => return None,
+                Fault::WrongScript => "pays another script".to_owned(),
+                Fault::WrongAmount(found) => {
+                    format!("holds {} sat, not {}", found.to_sat(), state.params.funding.value_sat)
+                }
+            };
+            Some(Alarm::Unfunded { channel: state.id, cause })
+        })
+    }
+}

@@ -1,0 +1,83 @@
+//! Finding what became of outputs that we learn of late.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+use bitcoin::{BlockHash, OutPoint};
+use bitcoind::{Error, Tip, Unspent};
+
+use crate::node::Node;
+use crate::tracker::follow::Spend;
+
+/// An output's past, as of the engine's tip.
+#[derive(Clone, Debug)]
+pub(crate) enum Past {
+    Unspent(Unspent),
+    Spent(Spend),
+    /// By a block that the engine has yet to read.
+    SpentLater,
+    /// It is in no block, or else the index lags and hides its spend.
+    Missing,
+}
+
+pub(crate) struct Answers {
+    /// `None` where `failure` got in the way.
+    pub pasts: Vec<Option<Past>>,
+    pub failure: Option<Error>,
+}
+
+/// Only the set of unspent outputs can say "unspent". The index may lag or be slow, and gets just the rest.
+pub(crate) fn look_up(node: &dyn Node, tip: Tip, outpoints: &[OutPoint]) -> Answers {
+    answer(node, tip, outpoints)
+        .unwrap_or_else(|error| Answers { pasts: vec![None; outpoints.len()], failure: Some(error) })
+}
+
+fn answer(node: &dyn Node, tip: Tip, outpoints: &[OutPoint]) -> Result<Answers, Error> {
+    let unspent = node.unspent_outputs(outpoints)?;
+    let gone = outpoints.iter().zip(&unspent).filter(|(_, found)| found.is_none());
+    let (spends, failure) = match spends(node, tip, &Vec::from_iter(gone.map(|(outpoint, _)| *outpoint))) {
+        Ok(spends) => (spends, None),
+        Err(error) => (Vec::new(), Some(error)),
+    };
+    // Answers from another chain are void.
+    height_of(node, tip.hash)?;
+    let mut spends = spends.into_iter();
+    let pasts = unspent.into_iter().map(|found| found.map(Past::Unspent).or_else(|| spends.next()));
+    Ok(Answers { pasts: pasts.collect(), failure })
+}
+
+fn spends(node: &dyn Node, tip: Tip, outpoints: &[OutPoint]) -> Result<Vec<Past>, Error> {
+    let mut heights = BTreeMap::new();
+    // Hundreds of outputs often share one large spender.
+    let mut last: Option<Spend> = None;
+    let mut found = Vec::with_capacity(outpoints.len());
+    for spender in node.spenders(outpoints)? {
+        let Some((transaction, block)) = spender.and_then(|s| Some((s.transaction, s.block?))) else {
+            found.push(Past::Missing);
+            continue;
+        };
+        let height = match heights.entry(block) {
+            Entry::Occupied(known) => *known.get(),
+            Entry::Vacant(unknown) => *unknown.insert(height_of(node, block)?),
+        };
+        let same = last.take().filter(|last| last.transaction == transaction);
+        let spend = same.unwrap_or_else(|| Spend { txid: transaction.compute_txid(), transaction, height });
+        last = Some(spend.clone());
+        found.push(if height <= tip.height { Past::Spent(spend) } else { Past::SpentLater });
+    }
+    Ok(found)
+}
+
+fn height_of(node: &dyn Node, block: BlockHash) -> Result<u32, Error> {
+    let header = node.header(block)?.filter(|header| header.is_on_best_chain());
+    Ok(header.ok_or(Error::Changed)?.height)
+}
+
+impl Past {
+    pub fn into_spend(self) -> Option<Spend> {
+        match self {
+            Self::Spent(spend) => Some(spend),
+            Self::Unspent(_) | Self::SpentLater | Self::Missing => None,
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! HTLCs that are due as they arrive, and ones that fall due while the cluster cannot freeze.
+
+use channel::Direction::{self, Offered, Received};
+use channel::{ChannelId, Commitment, Htlc, Preimage};
+use quorum::{Condition, Fact, replicas};
+
+use crate::world::World;
+
+const CANNOT_FREEZE: &str = "cannot freeze";
+
+/// Saves a state whose only HTLC is of 30,000 sat, and its preimage if it pays us.
+fn add(world: &mut World, id: ChannelId, direction: Direction, tag: u8, blocks: u32) -> Commitment {
+    let (preimage, cltv_expiry) = (Preimage([tag; 32]), world.height() + blocks);
+    let htlc = Htlc { direction, amount_msat: 30_000_000, payment_hash: preimage.hash(), cltv_expiry };
+    let commitment = world.update_with(id, 0, 0, |commitment| {
+        commitment.to_counterparty_sat -= htlc.amount_sat();
+        commitment.htlcs = [htlc].into();
+    });
+    if direction == Received {
+        world.save_facts(id, vec![Fact::Preimage(preimage)]);
+    }
+    commitment
+}
+
+/// Replicas 3 and 4 are away, and replica 2 has rebooted.
+fn lose_trust(world: &mut World) {
+    (3..5).for_each(|replica| world.kill(replica));
+    world.start(2, Condition::Unproven);
+}
+
+#[test]
+fn short_htlcs_that_the_node_resolves_close_nothing_though_one_is_always_pending() {
+    let mut world = World::new();
+    let id = world.open();
+    world.wait(10_000);
+    for tag in 0..40 {
+        add(&mut world, id, Received, tag, [1, 10, 18, 19][usize::from(tag % 4)]);
+        world.wait(100);
+        match tag {
+            3 | 13 | 22 => drop(world.chain.mine()),
+            30 => world.start(0, Condition::Witnessed),
+            _ => {}
+        }
+        world.wait(1500);
+    }
+    assert!(!world.is_sealed_anywhere(id));
+}
+
+#[test]
+fn a_short_htlc_that_stays_is_claimed_after_ten_seconds_or_two_blocks() {
+    for blocks_come in [false, true] {
+        let mut world = World::new();
+        let id = world.open();
+        let commitment = add(&mut world, id, Received, 1, 6);
+        if blocks_come {
+            world.mine(2);
+        } else {
+            world.wait(11_000);
+        }
+        world.mine(1);
+        assert!(world.is_closed(id));
+        world.assert_coins_add_up(commitment.to_holder_sat + 30_000);
+    }
+}
+
+#[test]
+fn htlcs_that_near_their_deadline_while_the_cluster_waits_for_trust_raise_an_alarm() {
+    let mut world = World::new();
+    let ids = world.open_many(3);
+    add(&mut world, ids[0], Offered, 1, 10);
+    add(&mut world, ids[1], Received, 2, 31);
+    add(&mut world, ids[2], Offered, 3, 500);
+    lose_trust(&mut world);
+    world.leap(5);
+    world.wait(10_000);
+    assert!(!world.has_alarm(CANNOT_FREEZE));
+
+    let alarm =
+        |sum, blocks| format!("cannot freeze 2 channels with HTLCs near their deadline: {sum}, {blocks}");
+    for (blocks, left) in [(2, "5 blocks left"), (8, "3 blocks overdue")] {
+        world.leap(blocks);
+        world.wait(4000);
+        for status in (0..3).map(|replica| world.status(replica)) {
+            assert_eq!(status.alarms, [alarm("60000 sat at risk", left)]);
+            assert_eq!(status.claims_near_deadline, 2);
+        }
+    }
+
+    (3..5).for_each(|replica| world.start(replica, Condition::Witnessed));
+    world.mine(4);
+    assert!(world.is_closed(ids[0]) && world.is_closed(ids[1]));
+    assert!(replicas().all(|replica| !world.status(replica).alarms.concat().contains(CANNOT_FREEZE)));
+}
+
+#[test]
+fn three_trusted_replicas_raise_no_alarm_for_an_htlc_near_its_deadline() {
+    let mut world = World::new();
+    let id = world.open();
+    add(&mut world, id, Offered, 1, 2);
+    (3..5).for_each(|replica| world.kill(replica));
+    world.wait(30_000);
+    assert!(!world.has_alarm(""));
+}

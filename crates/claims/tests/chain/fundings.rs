@@ -1,0 +1,134 @@
+//! Funding outputs that are wrong, late or never come.
+
+use bitcoin::{Amount, ScriptBuf, TxOut};
+use channel::{ChannelId, Commitment, CounterpartyCommitment};
+use counterparty::Peer;
+use quorum::{Error, replicas};
+
+use crate::world::{Remote, World};
+
+const UNFUNDED: &str = "is not funded";
+
+fn peer(world: &World) -> Peer {
+    let id = ChannelId(world.remotes.len() as u64 + 1);
+    Peer::new(id.0, id, world.signer().basepoints(id), false)
+}
+
+/// The peer promises a channel, and gives us nothing in it.
+fn promise_with_no_gift(world: &mut World) -> (ChannelId, TxOut) {
+    let peer = peer(world);
+    let (id, state, output) = (peer.id(), peer.state(), peer.funding_output());
+    let mut step = world.step_to(&state);
+    let gift = state.commitment();
+    let to_counterparty_sat = gift.to_counterparty_sat + gift.to_holder_sat + channel::ANCHOR_SAT;
+    let commitment = Commitment { to_holder_sat: 0, to_counterparty_sat, ..gift };
+    step.holder = Some(state.sign(world.signer().commitment_point(id, 0), commitment.clone()));
+    let point = step.counterparty.unwrap().point;
+    step.counterparty = Some(CounterpartyCommitment { commitment, point }.into());
+    world.remotes.insert(id, Remote { peer, signatures: Vec::new() });
+    world.save(id, step).unwrap();
+    (id, output)
+}
+
+fn wrong_outputs(right: &TxOut) -> [TxOut; 2] {
+    let script_pubkey = ScriptBuf::new().to_p2wsh();
+    [TxOut { value: Amount::from_sat(10_000), ..right.clone() }, TxOut { script_pubkey, ..right.clone() }]
+}
+
+fn pruned(world: &World) -> Vec<u64> {
+    replicas().map(|replica| world.full_status(replica).pruned).collect()
+}
+
+#[test]
+fn a_channel_whose_funding_has_another_amount_or_script_takes_no_update() {
+    for kind in 0..2 {
+        let mut world = World::new();
+        let (peer, honest) = (peer(&world), ChannelId(2));
+        let wrong = wrong_outputs(&peer.funding_output())[kind].clone();
+        let id = world.open_unfunded(peer);
+        assert_eq!(world.open(), honest);
+        world.mine(1);
+        world.mint(world.funding(id), wrong);
+        world.mine(1);
+        let step = world.next_step(id, 0, 500);
+        let refusal = world.save(id, step);
+        assert!(matches!(refusal, Err(Error::Refused(_))), "{refusal:?}");
+        world.update(honest, 0, 500);
+        assert!(!world.has_alarm(""));
+    }
+}
+
+#[test]
+fn a_channel_in_use_raises_an_alarm_if_its_funding_is_wrong_and_its_close_is_not_sent() {
+    let mut world = World::new();
+    let peer = peer(&world);
+    let [wrong, _] = wrong_outputs(&peer.funding_output());
+    let id = world.open_unfunded(peer);
+    world.update(id, 0, 500);
+    world.mint(world.funding(id), wrong);
+    world.mine(1);
+    assert!(world.has_alarm("its funding output holds 10000 sat, not 100000000"));
+    world.close(&[id], 6);
+    world.mine(3);
+    assert!(world.sent.is_empty());
+}
+
+#[test]
+fn a_channel_in_use_raises_an_alarm_while_its_funding_stays_unconfirmed() {
+    let mut world = World::new();
+    let peer = peer(&world);
+    let funding = peer.funding_tx();
+    let id = world.open_unfunded(peer);
+    world.update(id, 0, 500);
+    world.mine(5);
+    assert!(!world.has_alarm(""));
+    world.mine(1);
+    assert!(world.has_alarm(UNFUNDED));
+    world.chain.deposit(funding);
+    world.mine(1);
+    assert_eq!(world.status(0).alarms, [""; 0]);
+}
+
+#[test]
+fn a_promise_that_is_never_kept_is_pruned_after_two_weeks() {
+    let mut world = World::new();
+    let (abandoned, _) = promise_with_no_gift(&mut world);
+    let (late, output) = promise_with_no_gift(&mut world);
+    world.wait(100);
+    world.leap(2015);
+    assert!(!world.is_sealed_anywhere(abandoned));
+    world.mint(world.funding(late), output);
+    world.mine(4);
+    assert_eq!(pruned(&world), [1; 5]);
+    assert!(!world.is_sealed_anywhere(late) && !world.has_alarm(""));
+}
+
+#[test]
+fn a_promise_with_a_gift_is_closed_but_kept_so_that_a_late_funding_pays_it() {
+    let mut world = World::new();
+    let peer = peer(&world);
+    let output = peer.funding_output();
+    let id = world.open_unfunded(peer);
+    world.wait(100);
+    world.leap(2016);
+    world.leap(3000);
+    assert!(world.is_sealed_anywhere(id));
+    assert_eq!(pruned(&world), [0; 5]);
+    world.mint(world.funding(id), output);
+    world.mine(2);
+    world.assert_coins_add_up(world.ours(id, &[]));
+}
+
+#[test]
+fn a_node_that_catches_up_does_not_take_a_new_promise_for_an_old_one() {
+    let mut world = World::new();
+    world.machine(0).node.own_chain = Some(world.chain.clone());
+    world.machine(0).node.unfit = Some(bitcoind::Unfit::Behind { blocks: 3000 });
+    world.wait(1500);
+    world.leap(3000);
+    let (id, _) = promise_with_no_gift(&mut world);
+    world.wait(1000);
+    world.machine(0).node = Default::default();
+    world.mine(5);
+    assert!(!world.is_sealed_anywhere(id));
+}

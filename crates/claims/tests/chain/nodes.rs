@@ -1,0 +1,117 @@
+//! Bitcoin nodes that answer, and are wrong.
+
+use bitcoind::Unfit;
+use channel::ChannelId;
+use quorum::{Condition, replicas};
+use simchain::Chain;
+
+use crate::cheats::revoked;
+use crate::world::World;
+
+/// A chain that shares the world's blocks so far, and then has so many of its own.
+fn fork(world: &World, blocks: u32) -> Chain {
+    let mut chain = world.chain.clone();
+    (0..blocks).for_each(|_| drop(chain.mine()));
+    chain
+}
+
+fn unready(world: &World) -> Vec<u8> {
+    replicas().filter(|replica| !world.status(*replica).reachable).collect()
+}
+
+fn with_htlcs(world: &mut World, expiry: u32) -> ChannelId {
+    let id = world.open();
+    world.update(id, 4, expiry);
+    id
+}
+
+#[test]
+fn a_node_that_fails_its_check_is_not_ready_until_it_passes() {
+    let mut world = World::new();
+    world.machine(1).node.unfit = Some(Unfit::NoIndex);
+    world.wait(1500);
+    assert_eq!(unready(&world), [1]);
+    assert!(world.has_alarm("the Bitcoin node is unfit: it has no index"));
+    world.machine(1).node.unfit = None;
+    world.wait(1500);
+    assert_eq!((unready(&world), world.status(1).alarms), (Vec::new(), Vec::new()));
+}
+
+#[test]
+fn a_wrong_clock_on_every_machine_holds_up_no_penalty_and_no_close() {
+    let mut world = World::new();
+    let (cheated, expiring) = (revoked(&mut world, 2), with_htlcs(&mut world, 6));
+    world.machines.iter_mut().for_each(|machine| machine.node.unfit = Some(Unfit::Stuck { hours: 9 }));
+    world.wait(5000);
+    let cheat = world.publish(cheated, 1).tx;
+    world.mine(2);
+    assert!(world.is_punished(&cheat));
+    world.mine(7);
+    assert!(world.is_closed(expiring));
+}
+
+#[test]
+fn nodes_that_are_wildly_ahead_close_nothing_and_blame_nobody() {
+    for (wild, restarts) in [(&[2][..], false), (&[2], true), (&[0, 3], false)] {
+        let mut world = World::new();
+        let id = with_htlcs(&mut world, 100);
+        for replica in wild {
+            world.machine(*replica).node.own_chain = Some(fork(&world, 1000));
+        }
+        if restarts {
+            world.restart_all();
+        }
+        world.wait(30_000);
+        assert!(!world.is_sealed_anywhere(id));
+        assert_eq!(unready(&world), wild);
+        assert!(world.has_alarm("1000 blocks ahead") && !world.has_alarm("cannot freeze"));
+        assert_eq!(world.status(wild[0]).height, None);
+    }
+}
+
+#[test]
+fn a_node_on_another_chain_of_the_same_name_is_outvoted_and_freezes_nothing() {
+    for own_blocks in [1, 3, 10] {
+        let mut world = World::new();
+        let id = revoked(&mut world, 0);
+        let mut other = fork(&world, 0);
+        other.submit_to_miner(world.theirs(id, 1).tx).unwrap();
+        (0..own_blocks).for_each(|_| drop(other.mine()));
+        world.mine(3);
+        world.machine(4).node.own_chain = Some(other);
+        world.start(4, Condition::Witnessed);
+        world.wait(6000);
+        assert_eq!(unready(&world), [4], "{own_blocks}");
+        assert!(world.has_alarm("follows another chain"));
+        assert!(!world.is_sealed_anywhere(id));
+    }
+}
+
+#[test]
+fn stuck_nodes_are_not_ready_and_do_not_keep_the_last_good_one_from_closing() {
+    let mut world = World::new();
+    let id = with_htlcs(&mut world, 40);
+    for replica in 1..5 {
+        world.machine(replica).node.own_chain = Some(fork(&world, 0));
+    }
+    world.mine(10);
+    assert_eq!(unready(&world), [1, 2, 3, 4]);
+    assert!(world.has_alarm("blocks behind"));
+    world.mine(34);
+    assert!(world.is_closed(id));
+}
+
+#[test]
+fn blocks_and_reorgs_that_reach_the_nodes_a_moment_apart_are_no_fault() {
+    let mut world = World::new();
+    for change in [|chain: &mut Chain| drop(chain.mine()), |chain: &mut Chain| drop(chain.reorg(1).unwrap())]
+    {
+        world.machine(0).node.own_chain = Some(fork(&world, 0));
+        change(&mut world.chain);
+        world.wait(2000);
+        assert_eq!(unready(&world), [0; 0]);
+        world.machine(0).node.own_chain = None;
+        world.wait(2000);
+    }
+    assert!(!world.has_alarm(""));
+}
