@@ -77,11 +77,6 @@ impl Control {
         self.call("sim_node", json!([change]))
     }
 
-    /// See [`Chain::has_unconfirmed`](crate::Chain::has_unconfirmed).
-    pub fn has_unconfirmed(&self) -> Result<bool, Error> {
-        self.call("sim_unconfirmed", json!([]))
-    }
-
     /// See [`Chain::reorg`](crate::Chain::reorg).
     pub fn reorg(&self, depth: u32) -> Result<Tip, Error> {
         self.call("sim_reorg", json!([depth]))

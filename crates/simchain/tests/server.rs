@@ -200,5 +200,4 @@ fn each_user_reaches_its_own_node() {
     assert_eq!(call("getblockstats", json!([START_HEIGHT]))["minfeerate"], 2);
     assert_eq!(runtime.block_on(replica.estimate_fees(&[1])).unwrap(), [None]);
     assert_eq!(control.node(async |miner| miner.mempool_info().await).unwrap().transactions, 0);
-    assert!(control.has_unconfirmed().unwrap());
 }

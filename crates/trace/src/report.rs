@@ -93,6 +93,11 @@ pub struct Cheats {
     pub punished: u64,
     pub blocks_max: u32,
     pub unclaimed_sat: u64,
+    #[serde(default)]
+    pub fees_sat: u64,
+    /// The same penalties at the cheapest rate of their three blocks.
+    #[serde(default)]
+    pub least_fees_sat: u64,
 }
 
 /// Where our share of the closed channels went.
@@ -197,12 +202,16 @@ impl Report {
             figures
                 .push(("fees", format!("{fees_sat} sat paid for closes; {least_fees_sat} would have done")));
         }
-        let Cheats { confirmed, punished, blocks_max, unclaimed_sat } = self.cheats;
+        let Cheats { confirmed, punished, blocks_max, unclaimed_sat, fees_sat, least_fees_sat } = self.cheats;
         if confirmed > 0 {
             let punished = format!("{punished} punished within {blocks_max} blocks");
             figures.push((
                 "cheats",
                 format!("{confirmed} confirmed, {punished}, {unclaimed_sat} sat unclaimed"),
+            ));
+            figures.push((
+                "fees",
+                format!("{fees_sat} sat paid for penalties; {least_fees_sat} would have done"),
             ));
         }
         if self.catch_up_ms_max > 0.0 {

@@ -1,6 +1,6 @@
 //! The counterparties' dealings with the chain, and the trace's chain events, strictly in order.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use anyhow::Result;
 use bitcoin::{FeeRate, OutPoint, Transaction, Txid};
@@ -9,7 +9,7 @@ use counterparty::State;
 use crossbeam_channel::Receiver;
 use rayon::prelude::*;
 use trace::{
-    NodeChange,
+    NodeChange, NodeSettings,
     record::{Feerate, Outcome, Request},
 };
 
@@ -21,10 +21,19 @@ const END_OF_TIME: u32 = 499_999_999;
 pub enum Task {
     Publish(Box<Publication>),
     Submit(Transaction),
-    Mine { blocks: u32 },
-    Feerate { sat_vb: f64, floor: f64 },
-    Reorg { depth: u32 },
+    Mine {
+        blocks: u32,
+    },
+    Feerate {
+        sat_vb: f64,
+        floor: f64,
+    },
+    Reorg {
+        depth: u32,
+    },
     BitcoinNode(NodeChange),
+    /// Ends every delay and wrong estimate.
+    MendNodes,
     Stop,
 }
 
@@ -48,10 +57,11 @@ struct Miner<'a> {
     stage: &'a Stage,
     traffic: &'a Arc<Traffic>,
     races: Vec<Race>,
+    own_nodes: BTreeSet<u8>,
 }
 
 pub fn run(stage: &Stage, traffic: &Arc<Traffic>, tasks: Receiver<Task>) {
-    let mut miner = Miner { stage, traffic, races: Vec::new() };
+    let mut miner = Miner { stage, traffic, races: Vec::new(), own_nodes: BTreeSet::new() };
     let mut held_back = None;
     while let Some(task) = held_back.take().or_else(|| tasks.recv().ok()) {
         let mut count = 1;
@@ -73,7 +83,8 @@ pub fn run(stage: &Stage, traffic: &Arc<Traffic>, tasks: Receiver<Task>) {
             Task::Mine { blocks } => miner.mine(blocks),
             Task::Feerate { sat_vb, floor } => miner.set_feerate(sat_vb, floor),
             Task::Reorg { depth } => miner.reorg(depth),
-            Task::BitcoinNode(change) => stage.chain.set_node(change).map_err(Into::into),
+            Task::BitcoinNode(change) => miner.set_node(change),
+            Task::MendNodes => miner.mend_nodes(),
             Task::Stop => return stage.tally.end(),
         });
         (0..count).for_each(|_| stage.tally.end());
@@ -138,6 +149,16 @@ impl Miner<'_> {
             self.stage.chain.submit(&ready)?;
         }
         Ok(())
+    }
+
+    fn set_node(&mut self, change: NodeChange) -> Result<()> {
+        self.own_nodes.extend(change.replicas());
+        Ok(self.stage.chain.set_node(change)?)
+    }
+
+    fn mend_nodes(&self) -> Result<()> {
+        let mended = |replica: &u8| NodeChange { replica: Some(*replica), settings: NodeSettings::default() };
+        Ok(self.own_nodes.iter().try_for_each(|replica| self.stage.chain.set_node(mended(replica)))?)
     }
 
     fn set_feerate(&self, sat_vb: f64, floor: f64) -> Result<()> {

@@ -27,6 +27,7 @@ pub fn mine_until_resolved(
         traffic.tell_miner(task);
         poll_until(Duration::MAX, || stage.tally.outstanding() == 0);
     };
+    tell(Task::MendNodes);
     tell(Task::Feerate { sat_vb: CALM_SAT_VB, floor: 1.0 });
     tell(Task::Mine { blocks: 1 });
     let last_height = stage.chain.tip()?.height.max(last_expiry) + u32::from(TO_SELF_DELAY) + SLACK_BLOCKS;

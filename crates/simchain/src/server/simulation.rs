@@ -26,7 +26,6 @@ pub(super) fn answer(server: &Server, call: &Call) -> Outcome {
             change.validate().map_err(invalid_parameter)?;
             server.set_node(change);
         }
-        "sim_unconfirmed" => return Ok(json!(server.chain.read().has_unconfirmed())),
         "sim_mine" => return mine(server, call.optional(0)?.unwrap_or(1)),
         "sim_reorg" => return reorg(server, call.required(0)?),
         "sim_spenders" => {

@@ -1,12 +1,13 @@
 //! Whether every output of every revoked commitment of theirs was taken within three blocks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::OutPoint;
 
 use super::Evidence;
+use super::fees::market_rate;
 use super::findings::Findings;
-use super::ledger::{ANCHOR_SAT, Chain, MAX_HTLC_SAT, Spend, Tx};
+use super::ledger::{ANCHOR_SAT, Chain, MAX_HTLC_SAT, Tx};
 use crate::report::{Cheats, Promise};
 
 const BLOCKS_ALLOWED: u32 = 3;
@@ -23,20 +24,22 @@ pub enum Fate {
 /// Follows an output through the counterparty's second-stage transaction, if one got there first.
 /// Returns its fate and the amount at the end of the trail.
 pub fn follow(chain: &Chain, outpoint: OutPoint, sat: u64) -> (Fate, u64) {
-    let fate = |spend: Option<Spend>| match spend {
+    let (outpoint, sat) = end_of_trail(chain, outpoint, sat);
+    let fate = match chain.spend_of(&outpoint) {
         None => Fate::Unspent,
         Some(spend) if spend.tx.is_ours => Fate::Taken(spend.block),
         Some(_) => Fate::Lost,
     };
+    (fate, sat)
+}
+
+fn end_of_trail(chain: &Chain, outpoint: OutPoint, sat: u64) -> (OutPoint, u64) {
     let spend = chain.spend_of(&outpoint);
     // Our signature on a second-stage input binds the output at the same index.
     let second_stage = spend
         .filter(|spend| !spend.tx.is_ours && sat <= MAX_HTLC_SAT)
         .and_then(|spend| spend.tx.outpoints().nth(spend.input));
-    match second_stage {
-        Some((outpoint, sat)) => (fate(chain.spend_of(&outpoint)), sat),
-        None => (fate(spend), sat),
-    }
+    second_stage.unwrap_or((outpoint, sat))
 }
 
 pub fn judge(evidence: &Evidence, findings: &mut Findings) -> Cheats {
@@ -70,7 +73,7 @@ fn judge_chain(evidence: &Evidence, chain: &Chain, breaches: &mut BTreeMap<u32, 
         );
     }
 
-    let mut cheats = Cheats::default();
+    let (mut cheats, mut penalties) = (Cheats::default(), BTreeSet::new());
     for (ch, block, tx) in chain.closings() {
         let Some(revoked_at) = evidence.requests.revoked_at.get(&tx.id) else { continue };
         let start = chain.first_after(*revoked_at).max(block + 1);
@@ -81,6 +84,14 @@ fn judge_chain(evidence: &Evidence, chain: &Chain, breaches: &mut BTreeMap<u32, 
                 (Fate::Taken(block), _) => blocks = blocks_until(block + 1).max(blocks),
                 (Fate::Unspent, sat) => unspent_sat += sat,
                 (Fate::Lost, sat) => lost_sat += sat,
+            }
+            let penalty = chain.spend_of(&end_of_trail(chain, outpoint, sat).0).map(|spend| spend.tx);
+            if let Some(penalty) = penalty.filter(|penalty| penalty.is_ours && penalties.insert(penalty.id)) {
+                let in_time = chain.blocks.iter().skip(start).take(BLOCKS_ALLOWED as usize);
+                let rate = in_time.map(|block| market_rate(evidence, block.t)).reduce(f64::min);
+                cheats.fees_sat += evidence.ledger.fee_of(penalty).unwrap_or_default();
+                cheats.least_fees_sat +=
+                    (penalty.weight.div_ceil(4) as f64 * rate.unwrap_or_default()) as u64;
             }
         }
         cheats.confirmed += 1;
