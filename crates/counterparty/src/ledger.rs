@@ -2,7 +2,9 @@
 
 use std::ops::RangeInclusive;
 
-use channel::{ANCHOR_SAT, Commitment, Direction, Htlc, MAX_HTLCS, Side, commitment_weight};
+use channel::{
+    ANCHOR_SAT, ChannelId, Commitment, Direction, Htlc, MAX_HTLCS, Preimage, Side, commitment_weight,
+};
 
 use crate::{FUNDING_SAT, identity::Identity};
 
@@ -13,6 +15,9 @@ const LOW_BALANCE_SAT: u64 = FUNDING_SAT / 4;
 
 /// 2.5 sat/vB.
 const FEE_SAT_PER_1000_WEIGHT: u64 = 625;
+
+/// Where the preimages of routed payments come from.
+const ROUTE: Identity = Identity { seed: u64::MAX, id: ChannelId(u64::MAX) };
 
 /// What one update asks for.
 #[derive(Clone, Copy, Debug)]
@@ -30,10 +35,32 @@ impl Change {
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Payment {
-    pub serial: u32,
+    serial: u32,
+    is_routed: bool,
     amount_sat: u32,
     expiry: u32,
     direction: Direction,
+}
+
+impl Payment {
+    pub fn preimage(&self, identity: &Identity) -> Preimage {
+        if self.is_routed { ROUTE } else { *identity }.preimage(self.serial)
+    }
+}
+
+/// An HTLC on the caller's terms. Those with the same `payment` have the same hash on every channel.
+#[derive(Clone, Copy, Debug)]
+pub struct Routed {
+    pub payment: u32,
+    pub direction: Direction,
+    pub amount_sat: u32,
+    pub expiry: u32,
+}
+
+impl Routed {
+    pub fn preimage(&self) -> Preimage {
+        ROUTE.preimage(self.payment)
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -81,6 +108,16 @@ impl Ledger {
         }
     }
 
+    pub fn replace_pending(&mut self, htlcs: &[Routed]) {
+        self.number += 1;
+        self.resolve_oldest(self.pending.len());
+        for &Routed { payment, direction, amount_sat, expiry } in htlcs {
+            let balance = &mut self.balances_sat[direction.payer() as usize];
+            *balance = balance.checked_sub(amount_sat.into()).expect("the payer can afford its HTLCs");
+            self.pending.push(Payment { serial: payment, is_routed: true, amount_sat, expiry, direction });
+        }
+    }
+
     /// Adds an HTLC, from a random side unless `payer` names one, and returns the side.
     fn offer(&mut self, identity: &Identity, expiry: u32, payer: Option<Side>) -> Side {
         let serial = self.payments_made;
@@ -90,7 +127,13 @@ impl Ledger {
         let direction = if payer == Side::Holder { Direction::Offered } else { Direction::Received };
         let amount_sat = PAYMENT_SAT.start() + (bits >> 1) % (PAYMENT_SAT.end() - PAYMENT_SAT.start() + 1);
         self.balances_sat[payer as usize] -= amount_sat;
-        self.pending.push(Payment { serial, amount_sat: amount_sat as u32, expiry, direction });
+        self.pending.push(Payment {
+            serial,
+            is_routed: false,
+            amount_sat: amount_sat as u32,
+            expiry,
+            direction,
+        });
         payer
     }
 
@@ -111,7 +154,7 @@ impl Ledger {
         let htlcs = self.pending.iter().map(|payment| Htlc {
             direction: payment.direction,
             amount_msat: u64::from(payment.amount_sat) * 1000,
-            payment_hash: identity.preimage(payment.serial).hash(),
+            payment_hash: payment.preimage(identity).hash(),
             cltv_expiry: payment.expiry,
         });
         Commitment {

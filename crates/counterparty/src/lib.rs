@@ -4,6 +4,7 @@
 //! A [`Peer`] plans one channel's states in order, with no curve arithmetic. Each [`State`] stands alone,
 //! so the costly signing can run on any thread, ahead of time and in any order.
 
+mod attacks;
 mod identity;
 mod ledger;
 mod onchain;
@@ -11,6 +12,8 @@ mod peer;
 mod shortcuts;
 mod state;
 
+pub use attacks::Target;
+pub use ledger::Routed;
 pub use onchain::Published;
 pub use peer::Peer;
 pub use shortcuts::point_of;

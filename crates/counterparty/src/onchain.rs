@@ -22,9 +22,9 @@ const FEE_SAT: u64 = 450;
 #[derive(Clone, Debug)]
 pub struct Published {
     pub tx: Transaction,
-    state: State,
-    built: CommitmentTx,
-    holders_htlc_signatures: Vec<Signature>,
+    pub(crate) state: State,
+    pub(crate) built: CommitmentTx,
+    pub(crate) holders_htlc_signatures: Vec<Signature>,
 }
 
 impl State {

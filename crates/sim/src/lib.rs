@@ -25,6 +25,7 @@ mod world;
 use std::panic::{self, AssertUnwindSafe};
 
 pub use record::{Coverage, Violation};
+use world::World;
 
 /// What one seed did.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -38,8 +39,17 @@ pub struct Outcome {
 
 /// Runs one seed. With `verbose`, prints every event but pings.
 pub fn run(seed: u64, verbose: bool) -> Outcome {
-    let mut world = world::World::new(seed, verbose);
-    if let Err(panic) = panic::catch_unwind(AssertUnwindSafe(|| world.run())) {
+    play(seed, verbose, World::run)
+}
+
+/// The same, as a siege: the channel peer attacks us through five mempools, and losses and fees are judged.
+pub fn besiege(seed: u64, verbose: bool) -> Outcome {
+    play(seed, verbose, World::besiege)
+}
+
+fn play(seed: u64, verbose: bool, story: fn(&mut World)) -> Outcome {
+    let mut world = World::new(seed, verbose);
+    if let Err(panic) = panic::catch_unwind(AssertUnwindSafe(|| story(&mut world))) {
         let text = panic.downcast_ref::<String>().map(String::as_str);
         world.record.fail("no panic", text.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default());
     }

@@ -12,7 +12,7 @@ use std::{
 };
 
 use clap::Parser;
-use quorumwatch_sim::{Outcome, run};
+use quorumwatch_sim::{Outcome, besiege, run};
 use rustix::time::{ClockId, clock_gettime};
 
 /// Runs the real replicas under seeded faults, and checks every promise. Exits with 1 if a seed fails.
@@ -33,6 +33,9 @@ struct Args {
     /// Print how often each fault and rare path was met.
     #[arg(long)]
     coverage: bool,
+    /// Run every seed as a siege by a hostile channel peer.
+    #[arg(long)]
+    sieges: bool,
     /// Run only this seed, and print its events.
     #[arg(long, value_name = "SEED", conflicts_with_all = ["from", "seeds"])]
     replay: Option<u64>,
@@ -65,6 +68,7 @@ fn main() -> ExitCode {
     let (started, totals) = (Instant::now(), Mutex::new(Totals::default()));
     let (from, seeds) = args.replay.map_or((args.from, args.seeds), |seed| (seed, 1));
     let taken = AtomicU64::new(0);
+    let run = if args.sieges { besiege } else { run };
     let work = || {
         while let Some(seed) = Some(taken.fetch_add(1, Ordering::Relaxed)).filter(|taken| *taken < seeds) {
             let seed = from.wrapping_add(seed);
@@ -81,9 +85,9 @@ fn main() -> ExitCode {
 
     let totals = totals.into_inner().expect("no thread panics with the lock");
     if args.coverage {
-        println!("{:<56}{:>12}{:>10}", "coverage", "times", "seeds");
+        println!("{:<56}{:>16}{:>10}", "coverage", "times", "seeds");
         for ((group, name), (times, seeds)) in &totals.coverage {
-            println!("{group:<8}{name:<48}{times:>12}{seeds:>10}");
+            println!("{group:<8}{name:<48}{times:>16}{seeds:>10}");
         }
     }
     let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();

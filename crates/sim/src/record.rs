@@ -72,7 +72,13 @@ impl Record {
     }
 
     pub fn hit(&self, group: &'static str, name: &'static str) {
-        *self.coverage.borrow_mut().entry((group, name)).or_default() += 1;
+        self.add(group, name, 1);
+    }
+
+    pub fn add(&self, group: &'static str, name: &'static str, amount: u64) {
+        if amount > 0 {
+            *self.coverage.borrow_mut().entry((group, name)).or_default() += amount;
+        }
     }
 
     /// Counts a rare path, if it was taken.

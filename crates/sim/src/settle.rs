@@ -126,7 +126,7 @@ impl World {
         doubted.map_or(Ok(()), |index| Err(format!("replica {index} is not trusted")))
     }
 
-    fn all_answered(&self) -> Pending {
+    pub fn all_answered(&self) -> Pending {
         let waiting = self.clients.values().find_map(|client| client.waiting.values().next());
         waiting.map_or(Ok(()), |asked| Err(format!("no result for {asked}")))
     }

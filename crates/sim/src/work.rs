@@ -47,8 +47,8 @@ pub struct Books(BTreeMap<ChannelId, Book>);
 pub struct Book {
     pub saved: Option<State>,
     /// Steps that are not known to be saved, with the state that each completes.
-    planned: VecDeque<(Step, Option<State>)>,
-    in_flight: usize,
+    pub planned: VecDeque<(Step, Option<State>)>,
+    pub in_flight: usize,
     pub closing: bool,
     pub saves: u64,
 }
@@ -167,7 +167,7 @@ impl World {
         last.map_or(first, |last| last.next(htlcs, expiry))
     }
 
-    fn step_to(&self, state: &State) -> Step {
+    pub fn step_to(&self, state: &State) -> Step {
         state.step(self.signer.commitment_point(state.id(), state.number()))
     }
 

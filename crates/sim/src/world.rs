@@ -103,11 +103,15 @@ impl World {
         }
     }
 
-    pub fn run(&mut self) {
+    pub fn start_all(&mut self) {
         replicas().for_each(|index| self.start(index));
         self.in_the_calm("a cluster is born", Self::give_birth);
         self.start_client(Role::Operator, Books::default());
         self.start_client(Role::Node, Books::default());
+    }
+
+    pub fn run(&mut self) {
+        self.start_all();
         self.begin_storm();
         self.run_for(self.plan.storm - self.now.min(self.plan.storm));
         self.settle();

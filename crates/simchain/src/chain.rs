@@ -203,6 +203,12 @@ impl Chain {
         self.block(self.block_hash(height)?)
     }
 
+    /// What a block would confirm now, but for deposits.
+    pub fn next_block(&self) -> Vec<Txid> {
+        let chosen = mining::select(&self.mempools[&Place::Miner], self.background);
+        chosen.iter().map(|entry| entry.candidate.txid).collect()
+    }
+
     pub fn block_rates(&self, hash: BlockHash) -> Option<BlockRates> {
         self.ledger.rates(hash)
     }

@@ -2,6 +2,8 @@
 
 mod aftermath;
 mod debts;
+mod nodes;
+mod siege;
 mod watcher;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -11,8 +13,9 @@ use channel::{ChannelId, CommitmentSignatures};
 use claims::Reserve;
 use counterparty::{Published, State};
 use quorum::Time;
-use simchain::Chain;
+use simchain::{Chain, Place};
 
+use self::nodes::Nodes;
 pub use self::watcher::Watch;
 use crate::{
     dice::{Dice, Mix, ms},
@@ -44,6 +47,8 @@ pub struct ChainPlan {
     pub expiries: u32,
     /// The wallet starts as one large coin, which the replicas must split.
     pub lump_sum: bool,
+    /// Without them, the replicas share the miner's mempool and exact estimate.
+    nodes: Option<Nodes>,
 }
 
 impl ChainPlan {
@@ -51,8 +56,16 @@ impl ChainPlan {
         let mut twists = dice.swarm(Twist::WEIGHTS);
         twists.0.push((Twist::Cheat, 1));
         let (block_gap, expiries) = (ms(dice.pick(&[200, 500, 1500])), dice.pick(&[4, 25, 60]));
-        Self { twists, block_gap, expiries, lump_sum: dice.percent(20) }
+        Self { twists, block_gap, expiries, lump_sum: dice.percent(20), nodes: None }
     }
+}
+
+/// A package that a replica gave its node.
+struct Sent {
+    package: Vec<Transaction>,
+    /// The outputs that its last transaction spends, if they all exist.
+    spent: Option<Vec<TxOut>>,
+    is_accepted: bool,
 }
 
 pub struct OnChain {
@@ -67,6 +80,8 @@ pub struct OnChain {
     confirmed_at: BTreeMap<Txid, Time>,
     /// The height from which each debt is timed.
     owed_since: BTreeMap<OutPoint, u32>,
+    /// Not yet judged.
+    sent: Vec<Sent>,
 }
 
 impl OnChain {
@@ -78,14 +93,29 @@ impl OnChain {
         chain.fund(
             (0..coins).map(|n| (OutPoint::new(Txid::hash(&(n as u64).to_le_bytes()), 0), coin.clone())),
         );
+        for (index, settings) in (0..).zip(plan.nodes.iter().flat_map(|nodes| nodes.settings)) {
+            chain.set_node(index, settings);
+        }
         let fee_coins =
             chain.coins().filter(|(_, out)| **out == coin).map(|(at, out)| (at, out.value)).collect();
-        let (signed, published, confirmed_at, owed_since) = Default::default();
-        Self { plan, chain, signed, published, fee_coins, confirmed_at, owed_since }
+        let (signed, published, confirmed_at, owed_since, sent) = Default::default();
+        Self { plan, chain, signed, published, fee_coins, confirmed_at, owed_since, sent }
     }
 
     pub fn height(&self) -> u32 {
         self.chain.tip().height
+    }
+
+    fn note_sent(&mut self, package: Vec<Transaction>, is_accepted: bool) {
+        let output = |at: OutPoint| {
+            let parent = || package.iter().find(|parent| parent.compute_txid() == at.txid);
+            let waiting = || parent().or(self.chain.node(Place::Miner).mempool_transaction(at.txid));
+            let confirmed = self.chain.unspent_output(at).map(|(output, _)| output);
+            confirmed.or_else(|| waiting()?.output.get(at.vout as usize)).cloned()
+        };
+        let spent =
+            package[package.len() - 1].input.iter().map(|input| output(input.previous_output)).collect();
+        self.sent.push(Sent { package, spent, is_accepted });
     }
 
     pub fn we_signed(&mut self, state: &State, signatures: CommitmentSignatures) {
@@ -99,7 +129,9 @@ pub fn funding(first: &State) -> OutPoint {
 
 impl World {
     pub fn on_chain(&mut self) -> &mut OnChain {
-        self.chain.as_mut().expect("only a run with a chain does this")
+        let on_chain = self.chain.as_mut().expect("only a run with a chain does this");
+        on_chain.chain.pass_time(self.now);
+        on_chain
     }
 
     pub fn next_block(&mut self) {
@@ -114,6 +146,7 @@ impl World {
 
     fn mine(&mut self) {
         let Some(on_chain) = &mut self.chain else { return };
+        on_chain.chain.pass_time(self.now);
         let block = on_chain.chain.mine();
         for transaction in &block.txdata[1..] {
             let txid = transaction.compute_txid();

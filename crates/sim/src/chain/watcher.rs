@@ -50,7 +50,9 @@ impl World {
     fn run_task(&mut self, index: u8, task: Task) {
         let host = &self.hosts[usize::from(index)];
         let (Some(process), Some(on_chain)) = (&host.process, &mut self.chain) else { return };
-        let node = SimulatedNode::new((self.now >= host.off_chain_until).then_some(&mut on_chain.chain));
+        on_chain.chain.pass_time(self.now);
+        let reached = (self.now >= host.off_chain_until).then_some(&mut on_chain.chain);
+        let node = SimulatedNode::new(reached).of_replica(index);
         let report = task.run(&host.signer, &process.store.history(), &node);
         for (package, outcome) in node.into_submitted() {
             let spent =
@@ -58,13 +60,14 @@ impl World {
             note!(self.record, "r{index} broadcasts {} of {spent:?}: {outcome:?}", package[0].compute_txid());
             self.record
                 .hit("chain", if outcome.is_ok() { "broadcast accepted" } else { "broadcast rejected" });
-            if let Err(rejection) = outcome {
+            if let Err(rejection) = &outcome {
                 let is_valid = rejection.kind() != RejectionKind::Invalid;
                 require!(self.record, is_valid, "every broadcast is valid", "replica {index}: {rejection}");
             }
             package
                 .iter()
                 .for_each(|transaction| self.check_broadcast(index, transaction, package[0].compute_txid()));
+            self.on_chain().note_sent(package, outcome.is_ok());
             self.moment(Moment::Broadcast, Address::Replica(index), Address::Replica(index));
         }
         let delay = self.job_delay(index);

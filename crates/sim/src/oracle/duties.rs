@@ -19,6 +19,10 @@ impl Oracle {
         self.shown_preimages.insert(preimage.hash());
     }
 
+    pub fn was_shown(&self, preimage: Preimage) -> bool {
+        self.shown_preimages.contains(&preimage.hash())
+    }
+
     /// The channel may now be pruned.
     pub fn finished(&mut self, id: ChannelId) {
         self.truth(id).finished = true;

@@ -1,0 +1,198 @@
+//! What we and the peer pay, and whether each transaction of ours keeps to the budget of docs/on-chain.md.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bitcoin::{FeeRate, OutPoint, Transaction, TxOut, Txid};
+use channel::{ANCHOR_SAT, Side};
+
+use super::{Siege, stakes::Kind, vsize};
+use crate::chain::{Sent, nodes::Estimates};
+
+/// The most that is paid for no reason but the rate, in halves of the going rate: a penalty's four times, and
+/// the rounding and increments of its replacements.
+const MOST_HALVES: u64 = 9;
+/// What may be taken for the going rate when no node gives one, in sat/vB.
+const BLIND_RATE: u64 = 1_000;
+/// 1% of the most that our balance can be.
+const BALANCE_SHARE_SAT: u64 = 600_000;
+const SUBSIDY_SAT: u64 = 250_000;
+
+/// The most that rivals on one channel have offered.
+#[derive(Clone, Copy, Default)]
+struct Rivalry {
+    sat: u64,
+    sat_per_vb: u64,
+}
+
+#[derive(Default)]
+pub struct Spending {
+    ours: BTreeSet<Txid>,
+    /// Inputs of what a node of ours has accepted, and whether a block has come since.
+    accepted: BTreeMap<OutPoint, bool>,
+    rivalries: BTreeMap<usize, Rivalry>,
+    /// The highest so far, in sat/vB, since a bid is never lowered.
+    going_rate: u64,
+}
+
+impl Spending {
+    pub fn is_ours(&self, txid: Txid) -> bool {
+        self.ours.contains(&txid)
+    }
+
+    pub fn was_accepted(&self, outpoint: OutPoint) -> bool {
+        self.accepted.contains_key(&outpoint)
+    }
+
+    pub fn block_mined(&mut self) {
+        self.accepted.values_mut().for_each(|is_passed_over| *is_passed_over = true);
+    }
+}
+
+/// What one input of ours adds to its transaction's budget, in satoshis.
+#[derive(Clone, Copy, Debug, Default)]
+struct Allowance {
+    /// At any rate, for any reason.
+    ever: u64,
+    /// Beyond the going rate, against a rival.
+    contested: u64,
+    /// Beyond the going rate, since blocks have passed it over.
+    passed_over: u64,
+}
+
+impl Siege<'_> {
+    pub(super) fn note_market(&mut self) {
+        let mut estimates = Vec::from_iter(self.our_nodes().filter_map(|node| node.estimate_fee()));
+        estimates.sort();
+        let median = estimates.get(estimates.len() / 2).copied().map_or(0, FeeRate::to_sat_per_vb_ceil);
+        let blind = if self.nodes.estimates == Estimates::Blind { BLIND_RATE / 4 } else { 0 };
+        self.spending.going_rate = self.spending.going_rate.max(median).max(blind).max(self.clearing_rate());
+    }
+
+    /// Called after each transaction of the peer's, since some are gone again at once.
+    pub(super) fn note_rivals(&mut self) {
+        let mut seen = Vec::new();
+        for (index, front) in self.fronts.iter().enumerate() {
+            let htlcs = [&front.ours.built, &front.theirs.built]
+                .into_iter()
+                .flat_map(|built| built.htlcs.iter().map(|output| OutPoint::new(built.txid, output.vout)));
+            let spenders = htlcs.chain([front.funding]).filter_map(|out| self.chain().mempool_spender(out));
+            let entries =
+                BTreeSet::from_iter(spenders).into_iter().filter_map(|txid| self.chain().mempool_entry(txid));
+            let entries =
+                Vec::from_iter(entries.map(|entry| (entry.fees.descendant.to_sat(), entry.weight / 4)));
+            let sat_per_vb = entries.iter().map(|(sat, size)| sat / size + 1).max().unwrap_or(0);
+            seen.push((index, Rivalry { sat: entries.iter().map(|(sat, _)| sat).sum(), sat_per_vb }));
+        }
+        for (index, now) in seen {
+            let most = self.spending.rivalries.entry(index).or_default();
+            *most = Rivalry { sat: most.sat.max(now.sat), sat_per_vb: most.sat_per_vb.max(now.sat_per_vb) };
+        }
+    }
+
+    /// Judges it as sent, whether or not it confirms: it could have.
+    pub(super) fn judge_fee(&mut self, Sent { package, spent, is_accepted }: &Sent) {
+        let last = package.last().expect("a package has a transaction");
+        let inputs = || package.iter().flat_map(|tx| &tx.input).map(|input| input.previous_output);
+        if let Some(spent) = spent {
+            self.check_budget(last, spent);
+        }
+        self.spending.ours.extend(package.iter().map(Transaction::compute_txid));
+        self.spending.ours.retain(|txid| self.fronts.iter().all(|front| front.theirs.built.txid != *txid));
+        for input in inputs().filter(|_| *is_accepted) {
+            self.spending.accepted.entry(input).or_default();
+        }
+    }
+
+    fn check_budget(&self, tx: &Transaction, spent: &[TxOut]) {
+        let total = |outputs: &[TxOut]| outputs.iter().map(|output| output.value.to_sat()).sum::<u64>();
+        let (fee, mut size) = (total(spent).saturating_sub(total(&tx.output)), vsize(tx));
+        let (mut sum, mut rivalry) = (Allowance::default(), Rivalry::default());
+        for (input, output) in tx.input.iter().zip(spent) {
+            let (outpoint, sat) = (input.previous_output, output.value.to_sat());
+            if output.script_pubkey == *self.world.signer.fee_script() {
+                continue;
+            }
+            // A commitment's own fee was agreed, and not bid.
+            let Some(front) = self.front_of(outpoint) else { return };
+            let is_anchor = sat == ANCHOR_SAT;
+            size += if is_anchor { vsize(&self.fronts[front].published.tx) } else { 0 };
+            let bid_for = if is_anchor { self.fronts[front].funding } else { outpoint };
+            let has_waited =
+                [outpoint, bid_for].iter().any(|any| self.spending.accepted.get(any) == Some(&true));
+            let allowance = self.allowance(front, outpoint, sat);
+            sum.ever += allowance.ever;
+            sum.contested += allowance.contested;
+            sum.passed_over += if has_waited { allowance.passed_over } else { 0 };
+            rivalry = self.spending.rivalries.get(&front).copied().unwrap_or(rivalry);
+        }
+        let at_rate = self.spending.going_rate * size * MOST_HALVES / 2;
+        let to_outbid = sum.contested.min(2 * rivalry.sat.max(rivalry.sat_per_vb * size));
+        let allowed = sum.ever.min(at_rate + to_outbid.max(sum.passed_over));
+        let is_split = sum.ever == 0;
+        require!(
+            self.world.record,
+            fee <= allowed || (is_split && fee <= at_rate),
+            "nothing is burnt",
+            "{} pays {fee} for {size} vB, and {allowed} is allowed: {at_rate} for the rate, {to_outbid} to outbid, {sum:?}",
+            tx.compute_txid(),
+        );
+    }
+
+    /// The channel whose commitment or second stage made this output.
+    fn front_of(&self, outpoint: OutPoint) -> Option<usize> {
+        self.fronts.iter().position(|front| {
+            let built = &front.theirs.built;
+            let mut htlcs = built.htlcs.iter().map(|output| OutPoint::new(built.txid, output.vout));
+            front.target(outpoint.txid).is_some()
+                || htlcs.any(|htlc| self.chain().confirmed_spender(htlc) == Some(outpoint.txid))
+        })
+    }
+
+    fn allowance(&self, index: usize, outpoint: OutPoint, sat: u64) -> Allowance {
+        let front = &self.fronts[index];
+        let built = front.target(outpoint.txid).map(|target| &target.built);
+        let is_htlc = built.is_none_or(|built| built.htlcs.iter().any(|output| output.vout == outpoint.vout));
+        let is_on_ours = built.is_some_and(|built| built.owner == Side::Holder);
+        let at_risk = |ever, beyond| Allowance { ever, contested: beyond, passed_over: beyond };
+        match sat {
+            ANCHOR_SAT => at_risk(u64::MAX / 4, BALANCE_SHARE_SAT + self.our_htlcs_sat(index) * 40 / 100),
+            // Their delay has long to run, so only a rival is a reason to pay more.
+            _ if front.is_revoked => {
+                let ever = sat * 90 / 100 + if is_htlc { 2 * SUBSIDY_SAT } else { 0 };
+                Allowance { ever, contested: ever, passed_over: 0 }
+            }
+            _ if is_htlc => at_risk(sat * 90 / 100, sat * if is_on_ours { 50 } else { 90 } / 100),
+            _ => at_risk(BALANCE_SHARE_SAT, BALANCE_SHARE_SAT),
+        }
+    }
+
+    /// Those that we offered, and those whose preimage a replica has. The rest is the peer's own money.
+    fn our_htlcs_sat(&self, front: usize) -> u64 {
+        let ours = self.stakes.iter().filter_map(|stake| match stake.kind {
+            Kind::Payment(htlc) | Kind::Forward { outgoing: htlc, .. } if stake.front == front => Some(htlc),
+            Kind::Forward { upstream, incoming, .. } if upstream == front => {
+                self.world.oracle.was_shown(incoming.preimage()).then_some(incoming)
+            }
+            _ => None,
+        });
+        ours.map(|htlc| u64::from(htlc.amount_sat)).sum()
+    }
+
+    /// Adds up what the next block takes from each side.
+    pub(super) fn count_fees(&self) {
+        let record = &self.world.record;
+        for txid in self.chain().next_block() {
+            let entry = self.chain().mempool_entry(txid).expect("blocks are made from the mempool");
+            if self.spending.is_ours(txid) {
+                record.add("sat", "our fees", entry.fees.base.to_sat());
+                record.add(
+                    "sat",
+                    "our weight at the block's rate",
+                    entry.weight / 4 * u64::from(self.sat_per_vb),
+                );
+            } else {
+                record.add("sat", "the peer's fees", entry.fees.base.to_sat());
+            }
+        }
+    }
+}

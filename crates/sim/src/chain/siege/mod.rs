@@ -1,0 +1,199 @@
+//! A run in which the cluster is mostly well, and the channel peer is out for our money.
+//!
+//! [`plots`] sets the channels up, [`peer`] attacks between blocks, [`stakes`] judges what we keep and when,
+//! and [`fees`] judges what we pay. The judges know the stated budget, and nothing of the claims engine.
+
+mod fees;
+mod peer;
+mod plots;
+mod stakes;
+
+use std::{mem, time::Duration};
+
+use bitcoin::{FeeRate, Transaction};
+use quorum::{ReplicaSet, Time, replicas};
+use simchain::{Chain, Node};
+
+use self::{
+    fees::Spending,
+    peer::Attacker,
+    plots::Front,
+    stakes::{Claim, Stake},
+};
+use super::{ChainPlan, Nodes, OnChain};
+use crate::{
+    dice::ms,
+    network::{Weather, parties},
+    world::World,
+};
+
+const SAT_PER_VB: [u32; 6] = [2, 3, 8, 20, 50, 150];
+/// Small enough for the peer to flood.
+const SMALL_MEMPOOL_VB: u64 = 30_000;
+const STEP: Duration = ms(100);
+/// Between blocks, once the peer is done: time for a sender to see what happened and answer.
+const USUAL_PATIENCE: Duration = ms(1_200);
+/// The same while a claim that we can afford is due and losing: time for every stand-in too.
+const LONGEST_PATIENCE: Duration = Duration::from_secs(8);
+/// Until a replica that has restarted is surely at work again, or passed over.
+const RESTART: Duration = Duration::from_secs(3);
+/// Past every expiry of a plot.
+const MOST_BLOCKS: u32 = 40;
+
+struct Siege<'w> {
+    world: &'w mut World,
+    nodes: Nodes,
+    away: ReplicaSet,
+    fronts: Vec<Front>,
+    stakes: Vec<Stake>,
+    attacker: Attacker,
+    spending: Spending,
+    sat_per_vb: u32,
+    /// The last block, move of the peer's or restart.
+    disturbed_at: Time,
+}
+
+impl World {
+    /// Takes the place of [`World::run`]. Of the seed's plan it keeps only the speed of the machines.
+    pub fn besiege(&mut self) {
+        let mut nodes = Nodes::draw(&mut self.dice);
+        let mempool_vb = self.dice.percent(40).then_some(SMALL_MEMPOOL_VB);
+        nodes.settings.iter_mut().for_each(|node| node.mempool_vb = mempool_vb);
+        note!(self.record, "SIEGE {nodes:?}");
+        let plan = ChainPlan { nodes: Some(nodes), lump_sum: false, ..ChainPlan::draw(&mut self.dice) };
+        self.chain = Some(OnChain::new(plan, self.signer.fee_script()));
+        (self.plan.weather, self.plan.clocks_drift, self.plan.tick) = (Weather::CALM, false, ms(20));
+        self.start_all();
+        self.form_cluster();
+        self.wait_for("every request ends", |world| world.all_answered());
+        self.plan.storm = Duration::ZERO;
+        let mut siege = Siege {
+            nodes,
+            away: ReplicaSet::default(),
+            fronts: Vec::new(),
+            stakes: Vec::new(),
+            attacker: Attacker::draw(&mut self.dice),
+            spending: Spending::default(),
+            sat_per_vb: 0,
+            disturbed_at: self.now,
+            world: self,
+        };
+        siege.run();
+    }
+}
+
+impl Siege<'_> {
+    fn run(&mut self) {
+        self.world.record.hit("siege", self.nodes.estimates.name());
+        self.change_fees();
+        self.world.mine();
+        self.lay_plots();
+        if self.world.dice.percent(30) {
+            self.away = self.world.dice.replicas(1..3);
+            self.world.separate(parties(self.away), Time::MAX);
+            self.world.record.hit("siege", "replicas away");
+            self.world.run_for(USUAL_PATIENCE);
+        }
+        // Our transactions stay in our nodes' mempools, and no miner takes them.
+        let mut deaf_blocks = if self.world.dice.percent(8) { self.world.dice.within(3..13) } else { 0 };
+        for round in 0..MOST_BLOCKS {
+            self.skip_to_first_claim();
+            if self.world.record.has_failed() || self.is_over() {
+                break;
+            }
+            let is_deaf = deaf_blocks > 0 && round > 0;
+            deaf_blocks -= u32::from(is_deaf);
+            self.block(round, is_deaf);
+        }
+        self.count_stakes();
+    }
+
+    fn block(&mut self, round: u32, is_deaf: bool) {
+        self.disturbed_at = self.disturbed_at.max(self.world.now);
+        let has_risen = self.world.dice.percent(12) && self.change_fees();
+        if self.world.dice.percent(5) {
+            self.restart_a_replica();
+        }
+        self.attacker.plan_block(&mut self.world.dice, round, self.world.now);
+        let claims = self.wait_for_block(is_deaf);
+        let is_fair = !is_deaf && (!has_risen || self.nodes.foresee_a_rise());
+        if is_deaf {
+            self.world.record.hit("siege", "a block ignores us");
+            note!(self.world.record, "BLOCK that ignores us");
+            self.chain_mut().reorg(0).expect("no block is replaced");
+        } else {
+            self.count_fees();
+            self.world.mine();
+        }
+        self.spending.block_mined();
+        self.judge_block(&claims, is_fair);
+    }
+
+    /// Lets the peer make its moves, and the replicas answer the last. Returns what is then left to claim.
+    fn wait_for_block(&mut self, is_deaf: bool) -> Vec<Claim> {
+        loop {
+            self.peer_acts();
+            self.world.run_for(STEP);
+            let sent = mem::take(&mut self.world.on_chain().sent);
+            self.note_market();
+            sent.iter().for_each(|sent| self.judge_fee(sent));
+            let claims = self.claims();
+            self.check_evictions(&claims);
+            let losing = || claims.iter().filter(|claim| claim.is_worth_it && !claim.is_winning);
+            let patience = match losing().next() {
+                None => STEP * 2,
+                Some(_) if !is_deaf && losing().any(Claim::is_owed) => {
+                    LONGEST_PATIENCE + self.nodes.round_trip()
+                }
+                Some(_) => USUAL_PATIENCE + self.nodes.round_trip(),
+            };
+            let has_rested = self.attacker.is_done() && self.world.now >= self.disturbed_at + patience;
+            if has_rested || self.world.record.has_failed() {
+                return claims;
+            }
+        }
+    }
+
+    /// Returns whether they rose.
+    fn change_fees(&mut self) -> bool {
+        let rate = self.world.dice.pick(&SAT_PER_VB);
+        let floor = self.world.dice.pick(&[1, 1, rate / 2]);
+        self.world.set_fees(rate, floor);
+        rate > mem::replace(&mut self.sat_per_vb, rate)
+    }
+
+    fn restart_a_replica(&mut self) {
+        let (index, until) = (self.world.dice.replica(), self.world.now + self.world.dice.up_to(ms(500)));
+        note!(self.world.record, "FAULT Crash r{index}");
+        self.world.record.hit("siege", "a replica restarts");
+        self.world.stop(index, until);
+        self.disturbed_at = until + RESTART;
+    }
+
+    fn chain(&self) -> &Chain {
+        &self.world.chain.as_ref().expect("a siege has a chain").chain
+    }
+
+    fn chain_mut(&mut self) -> &mut Chain {
+        &mut self.world.on_chain().chain
+    }
+
+    fn height(&self) -> u32 {
+        self.chain().tip().height
+    }
+
+    /// The nodes of the replicas that can act.
+    fn our_nodes(&self) -> impl Iterator<Item = Node<'_>> {
+        replicas().filter(|index| !self.away.contains(*index)).map(|index| self.chain().node(index))
+    }
+
+    /// What gets through every node of ours and into a block, in sat/vB.
+    fn clearing_rate(&self) -> u64 {
+        let floors = self.our_nodes().map(|node| node.mempool_info().floor).map(FeeRate::to_sat_per_vb_ceil);
+        floors.fold(self.sat_per_vb.into(), u64::max) + 1
+    }
+}
+
+fn vsize(transaction: &Transaction) -> u64 {
+    transaction.weight().to_vbytes_ceil()
+}

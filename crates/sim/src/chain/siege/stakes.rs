@@ -1,0 +1,344 @@
+//! What we stand to lose, and whether each block was a chance to keep it.
+//!
+//! A block is a *chance* for a claim if the claim is due, the replicas could see all that stood in its way,
+//! they had time to answer, and getting into that block cost less than the budget surely allows.
+
+use std::time::Duration;
+
+use bitcoin::{OutPoint, Txid};
+use counterparty::{Routed, Target};
+use quorum::Time;
+
+use super::{Siege, vsize};
+use crate::dice::ms;
+
+/// The promise for a penalty. Other claims get as many from their deadline on, to find an unknown rate.
+const CHANCES: u32 = 3;
+/// Blocks in a row in which to outbid a rival that only the miner has, by raising a bid that keeps failing.
+const BLIND_CHANCES: u32 = 10;
+/// A second, and time for the majority round before a broadcast.
+const BACK_WITHIN: Duration = ms(1_200);
+/// Of an output, in percent: under every share of the budget, so that no rounding or estimate can matter.
+const SURE_PERCENT: u64 = 30;
+/// Under 1% of our balance.
+const SURE_FOR_A_CLOSE_SAT: u64 = 350_000;
+/// More than any one claim takes, or a commitment's child, with a few fee coins.
+const CLAIM_VB: u64 = 450;
+
+// The deadlines of docs/on-chain.md, in blocks.
+const OFFERED_GRACE: u32 = 2;
+const RECEIVED_LEAD: u32 = 18;
+const PROMPT: u32 = 6;
+const PREIMAGE_MARGIN: u32 = 3;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Kind {
+    /// An HTLC of a revoked commitment, or the cheater's balance.
+    Penalty(Option<Routed>),
+    /// Kept by timing `outgoing` out, or by claiming `incoming` with its preimage.
+    Forward {
+        outgoing: Routed,
+        upstream: usize,
+        incoming: Routed,
+    },
+    Payment(Routed),
+    Order {
+        deadline: u32,
+    },
+}
+
+#[derive(Debug)]
+pub struct Stake {
+    pub front: usize,
+    pub kind: Kind,
+    is_lost: bool,
+    /// The height from which we have, or should have, a forward's preimage.
+    preimage_since: Option<u32>,
+    /// The rival that all of our nodes held at the last block.
+    rival: Option<Txid>,
+    /// What the counts below are about.
+    outpoint: OutPoint,
+    chances: u32,
+    blind_chances: u32,
+    evicted_at: Option<Time>,
+}
+
+/// Where a stake stands, by the blocks alone.
+#[derive(Clone, Copy, Debug)]
+enum Standing {
+    Kept,
+    /// Nothing can be done about it until the next block.
+    Blocked,
+    /// The output is to be spent from the block after `from`, and by block `deadline`.
+    Open {
+        front: usize,
+        outpoint: OutPoint,
+        from: u32,
+        deadline: u32,
+    },
+}
+
+/// A stake that needs a transaction of ours now.
+#[derive(Clone, Copy, Debug)]
+pub struct Claim {
+    stake: usize,
+    pub front: usize,
+    outpoint: OutPoint,
+    /// The budget surely covers the next block's rate.
+    pub is_worth_it: bool,
+    /// It surely covers the rival too.
+    is_affordable: bool,
+    /// Our nodes hold whatever rival the miner does.
+    is_in_view: bool,
+    is_due: bool,
+    /// The next block would spend the output.
+    pub is_winning: bool,
+}
+
+impl Claim {
+    pub fn is_owed(&self) -> bool {
+        self.is_due && self.is_affordable && self.is_in_view
+    }
+}
+
+impl Stake {
+    pub fn new(front: usize, kind: Kind) -> Self {
+        let (is_lost, preimage_since, rival, chances, blind_chances, evicted_at) = Default::default();
+        let outpoint = OutPoint::null();
+        Self { front, kind, is_lost, preimage_since, rival, outpoint, chances, blind_chances, evicted_at }
+    }
+
+    fn sat(&self) -> u64 {
+        match self.kind {
+            Kind::Penalty(Some(htlc)) | Kind::Forward { outgoing: htlc, .. } | Kind::Payment(htlc) => {
+                htlc.amount_sat.into()
+            }
+            Kind::Penalty(None) | Kind::Order { .. } => 0,
+        }
+    }
+
+    fn sure_budget(&self) -> u64 {
+        if self.sat() == 0 { SURE_FOR_A_CLOSE_SAT } else { self.sat() * SURE_PERCENT / 100 }
+    }
+
+    /// Once the chain is this high, the peer can take it in the next block.
+    fn expiry(&self) -> Option<u32> {
+        match self.kind {
+            Kind::Forward { incoming: htlc, .. } | Kind::Payment(htlc) => Some(htlc.expiry),
+            Kind::Penalty(_) | Kind::Order { .. } => None,
+        }
+    }
+}
+
+fn output_of(target: &Target, htlc: Routed) -> Option<OutPoint> {
+    let hash = htlc.preimage().hash();
+    let output = target.built.htlcs.iter().find(|output| output.htlc.payment_hash == hash)?;
+    Some(OutPoint::new(target.built.txid, output.vout))
+}
+
+impl Siege<'_> {
+    fn standing(&self, stake: &Stake) -> Standing {
+        let front = stake.front;
+        match stake.kind {
+            Kind::Penalty(htlc) => self.penalty(front, htlc),
+            Kind::Payment(htlc) => self.by_preimage(front, htlc, 0),
+            Kind::Order { deadline } => match self.close_of(front) {
+                Some(_) => Standing::Kept,
+                None => Standing::Open { front, outpoint: self.fronts[front].funding, from: 0, deadline },
+            },
+            Kind::Forward { outgoing, upstream, incoming } => {
+                let due = outgoing.expiry + OFFERED_GRACE;
+                let claim = (outgoing.expiry, outgoing.expiry + PROMPT);
+                match (self.htlc_standing(front, outgoing, (due, due + PROMPT), claim), stake.preimage_since)
+                {
+                    (by_timeout @ Standing::Kept, _) | (by_timeout, None) => by_timeout,
+                    (_, Some(since)) => self.by_preimage(upstream, incoming, since),
+                }
+            }
+        }
+    }
+
+    fn close_of(&self, front: usize) -> Option<&Target> {
+        self.fronts[front].target(self.chain().confirmed_spender(self.fronts[front].funding)?)
+    }
+
+    fn by_preimage(&self, front: usize, htlc: Routed, known_since: u32) -> Standing {
+        let (due, deadline) = (known_since.max(htlc.expiry - RECEIVED_LEAD), htlc.expiry - PREIMAGE_MARGIN);
+        self.htlc_standing(front, htlc, (due, deadline.min(due + PROMPT)), (known_since, deadline))
+    }
+
+    /// `close` and `claim` are each stage's `from` and `deadline`.
+    fn htlc_standing(&self, front: usize, htlc: Routed, close: (u32, u32), claim: (u32, u32)) -> Standing {
+        let open = |outpoint, (from, deadline)| Standing::Open { front, outpoint, from, deadline };
+        let Some(target) = self.close_of(front) else { return open(self.fronts[front].funding, close) };
+        let Some(outpoint) = output_of(target, htlc) else { return Standing::Kept };
+        match self.chain().confirmed_spender(outpoint) {
+            None => open(outpoint, claim),
+            Some(txid) if self.spending.is_ours(txid) => Standing::Kept,
+            Some(_) => Standing::Blocked,
+        }
+    }
+
+    fn penalty(&self, front: usize, htlc: Option<Routed>) -> Standing {
+        let Some(target) = self.close_of(front) else { return Standing::Blocked };
+        let balance =
+            || Some(OutPoint::new(target.built.txid, target.built.find(&target.built.to_local_script)?));
+        let mut outpoint = htlc.map_or_else(balance, |htlc| output_of(target, htlc)).expect("it was planned");
+        while let Some(txid) = self.chain().confirmed_spender(outpoint) {
+            if self.spending.is_ours(txid) {
+                return Standing::Kept;
+            }
+            let second_stage = self.chain().spender(outpoint).expect("it has confirmed").transaction;
+            let place = second_stage.input.iter().position(|input| input.previous_output == outpoint);
+            outpoint = OutPoint::new(txid, place.expect("it spends the output") as u32);
+        }
+        Standing::Open { front, outpoint, from: 0, deadline: 0 }
+    }
+
+    fn unsettled(&self) -> impl Iterator<Item = (usize, Standing)> {
+        let alive = self.stakes.iter().enumerate().filter(|(_, stake)| !stake.is_lost);
+        let standings = alive.map(|(index, stake)| (index, self.standing(stake)));
+        standings.filter(|(_, standing)| !matches!(standing, Standing::Kept))
+    }
+
+    pub(super) fn skip_to_first_claim(&mut self) {
+        let from = |(_, standing)| if let Standing::Open { from, .. } = standing { from } else { 0 };
+        for _ in self.height()..self.unsettled().map(from).min().unwrap_or(0) {
+            self.count_fees();
+            self.world.mine();
+            self.spending.block_mined();
+        }
+    }
+
+    /// Whether all that is left is too small to be surely worth claiming.
+    pub(super) fn is_over(&self) -> bool {
+        let least = self.clearing_rate() * CLAIM_VB;
+        self.unsettled().all(|(index, _)| self.stakes[index].sure_budget() < least)
+    }
+
+    pub(super) fn claims(&self) -> Vec<Claim> {
+        let (height, rate, next_block) = (self.height(), self.clearing_rate(), self.chain().next_block());
+        let open = Vec::from_iter(self.unsettled().filter_map(|(index, standing)| match standing {
+            Standing::Open { front, outpoint, from, deadline } if from <= height => {
+                Some((index, front, outpoint, deadline, self.chain().mempool_spender(outpoint)))
+            }
+            _ => None,
+        }));
+        let claim =
+            |&(stake, front, outpoint, deadline, spender): &(usize, usize, OutPoint, u32, Option<Txid>)| {
+                let is_close = outpoint == self.fronts[front].funding;
+                let size = CLAIM_VB + if is_close { vsize(&self.fronts[front].published.tx) } else { 0 };
+                let budget = self.stakes[stake].sure_budget();
+                let rival = spender.filter(|txid| !self.spending.is_ours(*txid));
+                let is_in_view = rival.is_none_or(|txid| self.is_in_view(txid));
+                // A commitment that we can see is paid for through our anchor, whatever hangs on theirs.
+                let to_replace = rival
+                    .filter(|_| !(is_close && is_in_view))
+                    .and_then(|txid| self.chain().mempool_entry(txid));
+                let beats_rival = to_replace.is_none_or(|entry| {
+                    let held = open
+                        .iter()
+                        .filter(|other| other.4 == spender)
+                        .map(|other| self.stakes[other.0].sure_budget());
+                    let pooled: u64 = held.map(|budget| budget.saturating_sub(rate * size)).sum();
+                    let by_rate = entry.fees.descendant.to_sat() * size / entry.descendant_vsize;
+                    entry.fees.descendant.to_sat() <= pooled && by_rate <= budget
+                });
+                Claim {
+                    stake,
+                    front,
+                    outpoint,
+                    is_worth_it: rate * size <= budget,
+                    is_affordable: rate * size <= budget && beats_rival,
+                    is_in_view,
+                    is_due: height + 1 >= deadline,
+                    is_winning: spender.is_some_and(|txid| next_block.contains(&txid)),
+                }
+            };
+        open.iter().map(claim).collect()
+    }
+
+    /// Whether each node of ours has it, with all that the miner has hanging on it.
+    fn is_in_view(&self, rival: Txid) -> bool {
+        let at_miner = self.chain().mempool_entry(rival).map(|entry| entry.fees.descendant);
+        self.our_nodes().all(|node| node.mempool_entry(rival).map(|entry| entry.fees.descendant) >= at_miner)
+    }
+
+    pub(super) fn check_evictions(&mut self, claims: &[Claim]) {
+        let now = self.world.now;
+        for claim in claims {
+            let is_gone = self.our_nodes().all(|node| node.mempool_spender(claim.outpoint).is_none());
+            let is_evicted = is_gone && claim.is_worth_it && self.spending.was_accepted(claim.outpoint);
+            let stake = &mut self.stakes[claim.stake];
+            self.world.record.path(!is_gone && stake.evicted_at.is_some(), "an evicted claim is back");
+            stake.evicted_at = is_evicted.then(|| stake.evicted_at.unwrap_or(now).max(self.disturbed_at));
+            let is_prompt =
+                stake.evicted_at.is_none_or(|at| now <= at + BACK_WITHIN + self.nodes.round_trip());
+            require!(
+                self.world.record,
+                is_prompt,
+                "an evicted claim is back in a second",
+                "{claim:?} of {stake:?}"
+            );
+        }
+    }
+
+    /// `claims` are those from just before the block. It is fair if its rate could be known.
+    pub(super) fn judge_block(&mut self, claims: &[Claim], is_fair: bool) {
+        for claim in claims {
+            let is_spent = self.chain().confirmed_spender(claim.outpoint).is_some();
+            let (stake, record) = (&mut self.stakes[claim.stake], &self.world.record);
+            if stake.outpoint != claim.outpoint || !is_fair {
+                (stake.outpoint, stake.chances, stake.blind_chances) = (claim.outpoint, 0, 0);
+            }
+            if is_fair && claim.is_owed() {
+                record.hit("stake", if is_spent { "a chance is taken" } else { "a chance is missed" });
+                stake.chances += u32::from(!is_spent);
+            }
+            record.path(claim.is_worth_it && !claim.is_affordable, "a rival costs more than is sure");
+            record.path(!claim.is_in_view, "only the miner has the rival");
+            let could_climb = is_fair && claim.is_due && claim.is_affordable && !is_spent;
+            stake.blind_chances = if could_climb { stake.blind_chances + 1 } else { 0 };
+            match stake.kind {
+                Kind::Penalty(_) => {
+                    require!(record, stake.chances < CHANCES, "penalties in time", "{stake:?}")
+                }
+                _ => require!(record, stake.chances < CHANCES, "claims in time", "{stake:?}"),
+            }
+        }
+        for index in Vec::from_iter(self.unsettled().map(|(index, _)| index)) {
+            self.follow_preimage(index);
+            let height = self.height();
+            let stake = &mut self.stakes[index];
+            stake.is_lost = stake.expiry().is_some_and(|expiry| expiry <= height);
+            let was_hopeless = !stake.is_lost || stake.blind_chances < BLIND_CHANCES;
+            require!(self.world.record, was_hopeless, "nothing is lost within the budget", "{stake:?}");
+        }
+    }
+
+    /// A preimage is ours once a replica has read it, a block has it, or our nodes have shown it for a whole block.
+    fn follow_preimage(&mut self, index: usize) {
+        let stake = &self.stakes[index];
+        let (Kind::Forward { outgoing, .. }, None) = (stake.kind, stake.preimage_since) else { return };
+        let outpoint = self.close_of(stake.front).and_then(|target| output_of(target, outgoing));
+        let waiting = outpoint.and_then(|outpoint| self.chain().mempool_spender(outpoint));
+        let rival = waiting.filter(|txid| !self.spending.is_ours(*txid) && self.is_in_view(*txid));
+        let is_mined = matches!(self.standing(stake), Standing::Blocked);
+        let has_lingered = rival.is_some() && rival == stake.rival && self.height() > outgoing.expiry;
+        let is_known = is_mined || has_lingered || self.world.oracle.was_shown(outgoing.preimage());
+        self.world.record.path(is_known && !is_mined, "a preimage is had from a mempool");
+        let since = is_known.then(|| self.height());
+        (self.stakes[index].rival, self.stakes[index].preimage_since) = (rival, since);
+    }
+
+    pub(super) fn count_stakes(&self) {
+        for stake in &self.stakes {
+            let fate = match self.standing(stake) {
+                _ if stake.is_lost => "HTLCs lost, with no chance",
+                Standing::Kept => "HTLCs kept",
+                _ => "HTLCs still open at the end",
+            };
+            self.world.record.add("sat", fate, stake.sat());
+        }
+    }
+}
