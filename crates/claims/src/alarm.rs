@@ -3,7 +3,7 @@
 use std::fmt;
 use std::mem::{Discriminant, discriminant};
 
-use bitcoin::Txid;
+use bitcoin::{Amount, Txid};
 use channel::ChannelId;
 
 /// Each is announced when it begins, and listed while it lasts.
@@ -20,12 +20,32 @@ pub(crate) enum Alarm {
     CannotFreeze { channels: u64, sat: u64, blocks_left: i64 },
 
     // The resolver's.
-    TooFewCoins { claims: usize },
-    PricedOut { claims: usize },
+    TooFewCoins(Tally),
+    PricedOut(Tally),
+    ReserveShort { htlcs: u64, missing: Amount },
 
     // The broadcaster's.
     Late { claims: usize },
     Refused { cause: String },
+}
+
+/// Some claims, a sum that concerns them, and the first of their deadlines.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Tally {
+    claims: usize,
+    sat: u64,
+    deadline: u32,
+}
+
+impl Tally {
+    pub fn add(tally: &mut Option<Self>, sum: Amount, deadline: u32) {
+        let so_far = tally.unwrap_or(Self { claims: 0, sat: 0, deadline });
+        *tally = Some(Self {
+            claims: so_far.claims + 1,
+            sat: so_far.sat + sum.to_sat(),
+            deadline: so_far.deadline.min(deadline),
+        });
+    }
 }
 
 /// What stays the same while an alarm's figures change.
@@ -70,12 +90,22 @@ impl fmt::Display for Alarm {
                 if *blocks_left < 0 { "overdue" } else { "left" }
             ),
 
-            Self::TooFewCoins { claims } => {
-                write!(f, "{claims} claims are waiting for fee coins: add to the fee wallet")
-            }
-            Self::PricedOut { claims } => {
-                write!(f, "{claims} claims are not worth the going fee rate, and wait for it to fall")
-            }
+            Self::TooFewCoins(Tally { claims, sat, deadline }) => write!(
+                f,
+                "{claims} claims are waiting for fee coins: they need {sat} sat, and the first is due at height \
+                 {deadline}. Add to the fee wallet"
+            ),
+            Self::PricedOut(Tally { claims, sat, deadline }) => write!(
+                f,
+                "{claims} claims are not worth the going fee rate, and wait for it to fall: they are for {sat} \
+                 sat, and the first is due at height {deadline}"
+            ),
+            Self::ReserveShort { htlcs, missing } => write!(
+                f,
+                "the fee wallet cannot pay for the pending HTLCs: at the going rate, claiming all {htlcs} takes \
+                 {} sat more than it holds",
+                missing.to_sat()
+            ),
 
             Self::Late { claims } => write!(f, "{claims} claims have missed their deadline"),
             Self::Refused { cause } => write!(f, "a claim cannot be sent: {cause}"),

@@ -26,7 +26,7 @@ pub use broadcaster::roster::Heartbeat;
 pub use command::Command;
 pub use engine::{Effects, Engine};
 pub use node::Node;
-pub use resolver::reserve::{Reserve, close_cost, closes_payable};
+pub use resolver::reserve::{Reserve, close_cost, closes_payable, closes_payable_by};
 pub use resolver::withdrawal::{Withdrawal, WithdrawalError};
 #[cfg(feature = "simchain")]
 pub use simulated::SimulatedNode;

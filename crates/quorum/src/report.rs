@@ -129,6 +129,12 @@ pub struct ChainStatus {
     pub feerate_sat_vb: u64,
     pub fee_coins: u64,
     pub fee_reserve_sat: u64,
+    /// The number and the sum of the fee coins in each power of two.
+    pub fee_coin_sizes: Vec<(u64, u64)>,
+    /// What the pending claims, and closing every channel that has HTLCs and claiming those, cost at today's rate.
+    pub fee_reserve_needed_sat: u64,
+    /// Those of the open channels.
+    pub pending_htlcs: u64,
     /// The output script of the fee wallet's address.
     pub fee_script: Vec<u8>,
     /// Transactions yet to confirm, and closed channels with an output of ours that is still locked.

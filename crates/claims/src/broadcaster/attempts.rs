@@ -20,7 +20,6 @@ use crate::engine::{Engine, Purpose};
 use crate::resolver::claim::Claim;
 use crate::resolver::market::Market;
 use crate::resolver::plan::{Plan, Planner};
-use crate::resolver::reserve::Reserve;
 use crate::task::{MAX_SENDS, MAX_SURVEYS, Work};
 
 /// Enough to keep the node busy, and few enough that a penalty or a higher bid waits only briefly.
@@ -85,8 +84,8 @@ impl Engine {
     /// `had_room` is false if the new blocks were full of our own claims, which a higher bid cannot mend.
     pub(crate) fn block_passed(&mut self, had_room: bool) {
         let height = self.tracker.height();
-        for entry in self.docket.entries.values_mut().filter(|entry| had_room && entry.was_offered()) {
-            entry.missed += u32::from(entry.claim.is_penalty || height >= entry.claim.deadline);
+        for entry in self.docket.entries.values_mut() {
+            entry.missed = if had_room { entry.missed + u32::from(entry.was_offered()) } else { 0 };
         }
         self.docket.entries.values_mut().for_each(|entry| entry.block_passed());
         self.attempts.shared.block_passed(height);
@@ -114,7 +113,7 @@ impl Engine {
 
     fn make_plan(&mut self, market: &Market) {
         if std::mem::take(&mut self.attempts.wallet_changed) {
-            let wanted = Reserve::recommended(self.channels.index.len()).coins;
+            let wanted = self.coins_wanted();
             let split = self.wallet.plan_split(wanted, self.tracker.height());
             self.docket.set(None, split.into_iter().collect());
         }

@@ -114,7 +114,7 @@ impl Engine {
             Offer::Pay(fee) => {
                 entry.coins.clone_from(&coins);
                 entry.progress.enter(State::Sending);
-                let fee = varied(fee, means(claim, &coins).min(claim.budget), entry.evictions);
+                let fee = varied(fee, means(claim, &coins).min(tender.bid.limit), entry.evictions);
                 return Some(Order {
                     claim: claim.clone(),
                     tender,

@@ -17,6 +17,7 @@ use crate::broadcaster::docket::Docket;
 use crate::broadcaster::roster::{Heartbeat, Roster};
 use crate::broadcaster::shared::News;
 use crate::resolver::case::Vetting;
+use crate::resolver::forecast::Forecast;
 use crate::resolver::market::{Gauge, Market};
 use crate::resolver::wallet::Wallet;
 use crate::task::{Finding, Work};
@@ -34,6 +35,7 @@ pub struct Engine {
     pub(crate) fee_script: ScriptBuf,
     pub(crate) channels: Channels,
     pub(crate) tracker: Tracker,
+    pub(crate) forecast: Forecast,
     pub(crate) gauge: Gauge,
     pub(crate) wallet: Wallet,
     pub(crate) docket: Docket,
@@ -81,6 +83,7 @@ impl Engine {
             fee_script: signer.fee_script().to_owned(),
             channels: Channels::default(),
             tracker: Tracker::default(),
+            forecast: Forecast::default(),
             gauge: Gauge::default(),
             wallet: Wallet::default(),
             docket: Docket::default(),
@@ -167,6 +170,7 @@ impl Engine {
         self.start_preimage_watch();
         if let Some(market) = self.market().filter(|_| self.roster.is_settled(now)) {
             self.start_reviews();
+            self.advance_forecast(&market);
             if self.gauge.take_change(market) {
                 self.attempts.replan();
             }

@@ -1,13 +1,14 @@
-//! What a claim pays. Replicas that see the same chain and the same claims work out the same fee, and none
+//! What a claim pays. Replicas that see the same market and the same claims work out the same fee, and none
 //! replaces a transaction that already pays it, so they never bid against each other.
 
 use bitcoin::{Amount, FeeRate};
 
 use crate::broadcaster::survey::Standing;
-use crate::resolver::claim::Claim;
-use crate::resolver::market::{Market, fee_at};
+use crate::resolver::claim::{Claim, Slot};
+use crate::resolver::market::{HIGHEST_BELIEVED, Market, fee_at};
+use crate::tracker::deadlines::LEISURELY;
 
-// Premiums over the node's estimate, in thousandths.
+// Premiums over the going rate, in thousandths.
 /// Paying exactly the going rate loses the tie.
 const BASE_PREMIUM: u64 = 20;
 /// Reached at the deadline, and shared out as 1/(blocks left + 1) before it. Since it falls with every
@@ -19,30 +20,51 @@ const MAX_BLOCKS_LATE: u64 = 50;
 /// Reached when our own claims need every block that is left: then a rise in fees must not cost a block.
 const BACKLOG_PREMIUM: u64 = 300;
 const PENALTY_PREMIUM: u64 = 1000;
+/// A wallet with nothing to spare still pays this many thousandths of each premium, which keeps the order.
+const LEAST_HEADROOM: u64 = 30;
 
-// Growth for each block that passed a claim over, in thousandths. It shows that the estimate is too low.
-const LATE_GROWTH: u64 = 1250;
-const PENALTY_GROWTH: u64 = 1500;
+// How far a claim climbs when blocks pass it over, while nothing is at risk.
+/// Times the going rate. Blocks have shown their price, so this only allows for a further rise.
+const REACH: u64 = 4;
+/// With only estimates to go by, which may be far too low: so many times the estimate, and this much more.
+const BLIND_REACH: (u64, FeeRate) = (12, FeeRate::from_sat_per_vb_u32(50));
+/// With no estimate either.
+const UNGUIDED_REACH: FeeRate = FeeRate::from_sat_per_vb_u32(500);
+/// A penalty has a promise to keep: up to this rate, while that is under so many thousandths of what it takes.
+const BLIND_PENALTY_REACH: (FeeRate, u64) = (FeeRate::from_sat_per_vb_u32(1_000), 8);
+// The most that one block multiplies a bid by.
+const STEP: f64 = 2.0;
+const BLIND_STEP: f64 = 24.0;
+
 /// Far past any budget, and far from overflow.
-const MAX_MISSES: u32 = 40;
+const MAX_REFUSALS: u32 = 40;
 
 /// How pressed a claim is.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Urgency {
+    pub height: u32,
     /// Negative once the deadline has passed.
     pub blocks_left: i64,
     /// The blocks that can be lost before this claim, or one behind it, is late. `None` while all of our
     /// claims fit in one block.
     pub slack: Option<i64>,
-    /// The blocks that left it in the mempool when it was due, and were not full of our own claims.
+    /// The blocks in a row that left it in the mempool, and were not full of our own claims.
     pub missed: u32,
+    /// The premium that the fee wallet could pay on all claims at once, in thousandths.
+    pub headroom: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Bid {
     pub rate: FeeRate,
-    /// The estimate that `rate` rests on.
+    /// What `rate` would be, had no block passed the claim over.
+    pub opening_rate: FeeRate,
+    /// The market's rate that both rest on.
     pub going_rate: FeeRate,
+    /// The most that the claim may pay now, on top of what a parent does.
+    pub limit: Amount,
+    /// The limit does not reach what blocks ask.
+    pub is_priced_out: bool,
     /// There is time and room, so a commitment that beats the going rate needs no child.
     pub relaxed: bool,
 }
@@ -61,35 +83,107 @@ fn scaled(rate: FeeRate, thousandths: u64) -> FeeRate {
     FeeRate::from_sat_per_kwu(rate.to_sat_per_kwu().saturating_mul(thousandths).div_ceil(1000))
 }
 
-fn grown(rate: FeeRate, growth: u64, missed: u32) -> FeeRate {
-    (0..missed.min(MAX_MISSES)).fold(rate, |rate, _| scaled(rate, growth))
+impl Urgency {
+    /// The blocks that the claim can count on.
+    fn target(&self, claim: &Claim) -> u32 {
+        let blocks = self.slack.map_or(self.blocks_left, |slack| slack + 1);
+        if claim.is_penalty { 1 } else { blocks.try_into().unwrap_or(0) }
+    }
+
+    fn premium(&self, claim: &Claim) -> u64 {
+        if claim.is_penalty {
+            return PENALTY_PREMIUM;
+        }
+        let left = self.blocks_left.max(0).unsigned_abs();
+        let late = self.blocks_left.min(0).unsigned_abs().min(MAX_BLOCKS_LATE);
+        let backlog = self.slack.map_or(0, |slack| BACKLOG_PREMIUM / (slack.max(0).unsigned_abs() + 1));
+        BASE_PREMIUM + DEADLINE_PREMIUM / (left + 1) + PREMIUM_PER_BLOCK_LATE * late + backlog
+    }
+
+    fn opening_rate(&self, claim: &Claim, going_rate: FeeRate) -> FeeRate {
+        let premium = self.premium(claim);
+        let in_full = scaled(going_rate, 1000 + premium);
+        if !claim.takes_coins() {
+            return in_full;
+        }
+        // Premiums for the first claims must not leave the last ones without coins.
+        let affordable = (premium * self.headroom.max(LEAST_HEADROOM)).div_ceil(1000);
+        scaled(going_rate, 1000 + affordable).max(claim.own_means / claim.usual_weight()).min(in_full)
+    }
+
+    /// From `opening` towards `top` by equal or growing factors, to be there for the last block in time.
+    fn climb(&self, claim: &Claim, opening: FeeRate, top: FeeRate, is_blind: bool) -> FeeRate {
+        let blocks_left = match self.slack {
+            _ if claim.key.slot == Slot::Split => LEISURELY.into(),
+            Some(slack) if is_blind => slack + 1,
+            _ => self.blocks_left,
+        };
+        let missed = f64::from(self.missed);
+        let progress = missed / (missed + (blocks_left - 1).max(0) as f64);
+        // An estimate for several blocks is expected to miss the first few. A penalty's is for the next.
+        let progress = if claim.is_penalty { progress } else { progress * progress };
+        let (opening, top) = (opening.to_sat_per_kwu() as f64, top.to_sat_per_kwu() as f64);
+        let steepest = if is_blind { BLIND_STEP } else { STEP }.powf(missed);
+        let factor = (top / opening).powf(progress).clamp(1.0, steepest);
+        FeeRate::from_sat_per_kwu((opening * factor).round() as u64)
+    }
+}
+
+/// How high a claim climbs while nothing is at risk.
+fn reach(claim: &Claim, market: &Market, going_rate: FeeRate) -> FeeRate {
+    if market.last_block.is_some() {
+        return scaled(going_rate, 1000 * REACH);
+    }
+    let (times, more) = BLIND_REACH;
+    let blind =
+        FeeRate::from_sat_per_kwu(scaled(going_rate, 1000 * times).to_sat_per_kwu() + more.to_sat_per_kwu());
+    let blind = if market.has_estimate { blind } else { blind.max(UNGUIDED_REACH) };
+    let (most, thousandths) = BLIND_PENALTY_REACH;
+    let promised = (claim.stake.value() / 1000 * thousandths / claim.usual_weight()).min(most);
+    if claim.is_penalty { blind.max(promised) } else { blind }
 }
 
 impl Bid {
-    pub fn ordinary(market: &Market, urgency: Urgency) -> Self {
-        let left = urgency.blocks_left.max(0).unsigned_abs();
-        let late = urgency.blocks_left.min(0).unsigned_abs().min(MAX_BLOCKS_LATE);
-        let backlog = urgency.slack.map_or(0, |slack| BACKLOG_PREMIUM / (slack.max(0).unsigned_abs() + 1));
-        let premium = BASE_PREMIUM + DEADLINE_PREMIUM / (left + 1) + PREMIUM_PER_BLOCK_LATE * late + backlog;
-        let target = urgency.slack.map_or(urgency.blocks_left, |slack| slack + 1);
-        let going_rate = market.going_rate(target.try_into().unwrap_or(0));
+    /// A penalty stays a tenth above `others`, the highest opening rate of our other claims.
+    pub fn new(claim: &Claim, market: &Market, urgency: Urgency, others: FeeRate) -> Self {
+        let Urgency { height, blocks_left, slack, missed, .. } = urgency;
+        let (weight, target) = (claim.usual_weight(), urgency.target(claim));
+        let at_risk = |going_rate| claim.stake.at_risk(height, going_rate) / weight;
+        let believed = |rate: FeeRate, going_rate| match rate <= HIGHEST_BELIEVED {
+            true => rate,
+            false => rate.min(at_risk(going_rate)).max(HIGHEST_BELIEVED),
+        };
+        let affords = |rate| {
+            believed(rate, rate) == rate
+                && claim.limit(height, rate, rate) + claim.parent.fee >= fee_at(rate, weight)
+        };
+        let is_priced_out = !affords(market.going_rate(target));
+        // A bid that follows the blocks and still falls short gains nothing, and is paid when rates fall.
+        let going_rate =
+            |blocks| if is_priced_out { market.estimate(blocks) } else { market.going_rate(blocks) };
+        let (going_rate, next_block) = (going_rate(target), going_rate(1));
+
+        let above = if claim.is_penalty { scaled(others, 1100) } else { FeeRate::ZERO };
+        let opening_rate = believed(urgency.opening_rate(claim, going_rate).max(above), going_rate);
+        let rate = if missed == 0 {
+            opening_rate
+        } else {
+            let top = reach(claim, market, next_block).min(HIGHEST_BELIEVED).max(at_risk(going_rate));
+            urgency.climb(claim, opening_rate, top, market.last_block.is_none())
+        };
         Self {
-            rate: grown(scaled(going_rate, 1000 + premium), LATE_GROWTH, urgency.missed),
+            rate,
+            opening_rate,
             going_rate,
-            relaxed: urgency.slack.is_none() && urgency.blocks_left > 0,
+            limit: claim.limit(height, opening_rate, going_rate),
+            is_priced_out: is_priced_out && claim.budget > Amount::ZERO,
+            relaxed: slack.is_none() && blocks_left > 0 && missed == 0 && !claim.is_penalty,
         }
     }
 
-    /// Aims at the next block, and stays a tenth above `others`, the most that any other claim of ours pays.
-    pub fn penalty(market: &Market, missed: u32, others: FeeRate) -> Self {
-        let going_rate = market.going_rate(1);
-        let rate = grown(scaled(going_rate, 1000 + PENALTY_PREMIUM), PENALTY_GROWTH, missed);
-        Self { rate: rate.max(scaled(others, 1100)), going_rate, relaxed: false }
-    }
-
-    /// The rate once the claim's budget has capped it.
+    /// The rate once the claim's limit has capped it.
     pub fn capped_rate(&self, claim: &Claim) -> FeeRate {
-        self.rate.min((claim.budget + claim.parent.fee) / claim.usual_weight())
+        self.rate.min((self.limit + claim.parent.fee) / claim.usual_weight())
     }
 
     /// Whether the claim has to draw on the fee wallet.
@@ -105,7 +199,7 @@ impl Bid {
     /// The fee that reaches this bid, not counting a parent's.
     pub fn fee(&self, claim: &Claim, coins: usize) -> Amount {
         let whole = fee_at(self.rate, claim.weight_with(coins));
-        whole.checked_sub(claim.parent.fee).unwrap_or(Amount::ZERO).min(claim.budget)
+        whole.checked_sub(claim.parent.fee).unwrap_or(Amount::ZERO).min(self.limit)
     }
 
     /// Whether anything would be sent, given so many coins of any size.
@@ -131,7 +225,7 @@ impl Bid {
         (coins, limit): (usize, Amount),
         refusals: u32,
     ) -> Offer {
-        let (weight, limit) = (claim.weight_with(coins), limit.min(claim.budget));
+        let (weight, limit) = (claim.weight_with(coins), limit.min(self.limit));
         let wanted = self.fee(claim, coins).min(limit);
         // A commitment with no coins goes out alone.
         let relayed = if claim.is_commitment() && coins == 0 { claim.parent.weight } else { weight };
@@ -142,7 +236,7 @@ impl Bid {
             if let Some(rate) = standing.top_rate.filter(|_| standing.paid.is_none()) {
                 replacing = replacing.max(fee_at(rate, weight));
             }
-            least = least.max((0..refusals.min(MAX_MISSES)).fold(replacing, |fee, _| fee + fee / 4));
+            least = least.max((0..refusals.min(MAX_REFUSALS)).fold(replacing, |fee, _| fee + fee / 4));
         }
         if let Some(paid) = standing.paid {
             let competes = paid + claim.parent.fee > fee_at(self.going_rate, weight);

@@ -9,7 +9,8 @@ use quorum::{Channel, Spender, Time};
 use signer::onchain::{Basis, Lock, Swept};
 
 use crate::broadcaster::pools::Pool;
-use crate::resolver::claim::{Claim, Key, Recipe, Slot};
+use crate::resolver::budget::{Contested, Stake, size_class};
+use crate::resolver::claim::{Claim, Group, Key, Recipe, Slot};
 use crate::tracker::deadlines::{BURIED, LEISURELY, PENALTY, PREIMAGE_MARGIN, PROMPT};
 use crate::tracker::follow::Spend;
 use crate::tracker::identify::{Closure, Kind, Output, Role};
@@ -21,6 +22,11 @@ const SWEEP_GROUP: u32 = 240;
 const HTLC_GROUP: u32 = 60;
 /// Takes one HTLC's penalty past 2,000 sat/vB.
 const MAX_SUBSIDY: Amount = Amount::from_sat(250_000);
+
+/// A penalty counts as at risk from this long before the cheater's delay ends.
+const DELAY_MARGIN: u32 = 18;
+/// So long after an HTLC that we forwarded expires, its payer may be about to take a refund.
+const REFUND_MARGIN: u32 = 18;
 
 pub(crate) struct Case {
     pub spend: Spend,
@@ -160,6 +166,7 @@ impl Case {
             basis,
             facts: circumstances.record.preimages().map(|preimage| (preimage.hash(), preimage)).collect(),
             groups: BTreeMap::new(),
+            subsidy_per_htlc: subsidy_per_htlc(closure, basis),
             buried_at: self.spend.height + BURIED,
             result: Assessment::default(),
         };
@@ -171,14 +178,25 @@ impl Case {
     }
 }
 
+/// A cheater must not keep an HTLC just because fees are high. So each HTLC's penalty may also spend an
+/// equal share of the cheater's balance, which we take too. The fee wallet advances it.
+fn subsidy_per_htlc(closure: &Closure, basis: Basis) -> Amount {
+    let outputs = || closure.outputs.iter().filter(|_| matches!(basis, Basis::Revoked { .. }));
+    let balance: Amount =
+        outputs().filter(|output| matches!(output.role, Role::ToLocal)).map(|output| output.value).sum();
+    let htlcs = outputs().filter(|output| matches!(output.role, Role::Htlc(_))).count();
+    (balance / htlcs.max(1) as u64).min(MAX_SUBSIDY)
+}
+
 struct Assessor<'a> {
     case: &'a Case,
     closure: &'a Closure,
     circumstances: &'a Circumstances<'a>,
     basis: Basis,
     facts: BTreeMap<PaymentHash, Preimage>,
-    /// For each claim, its inputs and their earliest deadline.
-    groups: BTreeMap<Slot, (Vec<Swept>, u32)>,
+    /// For each claim, its inputs, what they are worth, and their earliest deadline.
+    groups: BTreeMap<Slot, (Vec<Swept>, Stake, u32)>,
+    subsidy_per_htlc: Amount,
     buried_at: u32,
     result: Assessment,
 }
@@ -198,6 +216,7 @@ impl<'a> Assessor<'a> {
                     slot,
                     Swept { outpoint, value: output.value, lock: Lock::ToRemote },
                     confirmed + allowed,
+                    None,
                 );
             }
             Role::ToLocal => {
@@ -228,8 +247,24 @@ impl<'a> Assessor<'a> {
             Basis::Counterparty { .. } | Basis::Unknown => return,
         };
         if matches!(self.watch(outpoint), Some(Fate::Unspent)) && self.has_reached(from) {
-            self.add(slot, Swept { outpoint, value, lock: Lock::ToLocal }, from + allowed);
+            self.add(
+                slot,
+                Swept { outpoint, value, lock: Lock::ToLocal },
+                from + allowed,
+                self.penalty_due(confirmed),
+            );
         }
+    }
+
+    /// For a revoked output that confirmed at this height. Even an HTLC reaches the cheater only after the delay.
+    fn penalty_due(&self, confirmed: u32) -> Option<u32> {
+        let delay = u32::from(self.circumstances.params.counterparty.to_self_delay);
+        let is_revoked = matches!(self.basis, Basis::Revoked { .. });
+        is_revoked.then_some(confirmed + delay.saturating_sub(DELAY_MARGIN).max(PENALTY))
+    }
+
+    fn group(&self, vout: u32, value: Amount, length: u32) -> Group {
+        Group { size_class: size_class(value + self.subsidy_per_htlc), position: vout / length }
     }
 
     /// Whether we have signed a later commitment of theirs than the one that confirmed.
@@ -241,16 +276,26 @@ impl<'a> Assessor<'a> {
     fn unspent_htlc(&mut self, outpoint: OutPoint, value: Amount, htlc: PastHtlc) {
         let (confirmed, expiry) = (self.case.spend.height, htlc.cltv_expiry);
         let is_ours = matches!(self.basis, Basis::Holder { .. });
-        let group = outpoint.vout / if is_ours { HTLC_GROUP } else { SWEEP_GROUP };
+        let group = self.group(outpoint.vout, value, if is_ours { HTLC_GROUP } else { SWEEP_GROUP });
         let swept = |preimage| Swept { outpoint, value, lock: Lock::Htlc(htlc, preimage) };
         if matches!(self.basis, Basis::Revoked { .. }) {
-            return self.add(Slot::RevokedHtlcs { group }, swept(None), confirmed + PENALTY);
+            return self.add(
+                Slot::RevokedHtlcs { group },
+                swept(None),
+                confirmed + PENALTY,
+                self.penalty_due(confirmed),
+            );
         }
         let hash = &htlc.payment_hash;
         match (htlc.direction, self.facts.get(hash).or(self.circumstances.preimages.get(hash)).copied()) {
             (Direction::Received, Some(preimage)) => {
-                let deadline = expiry.saturating_sub(PREIMAGE_MARGIN).min(confirmed + LEISURELY);
-                self.add(Slot::ByPreimage { group }, swept(Some(preimage)), deadline);
+                let due = expiry.saturating_sub(PREIMAGE_MARGIN);
+                self.add(
+                    Slot::ByPreimage { group },
+                    swept(Some(preimage)),
+                    due.min(confirmed + LEISURELY),
+                    Some(due),
+                );
             }
             // Its preimage may yet come, and it is ours until they time it out.
             (Direction::Received, None) => {
@@ -259,7 +304,8 @@ impl<'a> Assessor<'a> {
             (Direction::Offered, _) if self.has_reached(expiry) => {
                 // Our own HTLC-timeouts are signed for their lock times, so only equal ones merge.
                 let slot = Slot::ByTimeout { expiry: if is_ours { expiry } else { 0 }, group };
-                self.add(slot, swept(None), expiry.max(confirmed) + PROMPT);
+                let deadline = expiry.max(confirmed) + PROMPT;
+                self.add(slot, swept(None), deadline, Some(deadline.max(expiry + REFUND_MARGIN)));
             }
             (Direction::Offered, _) => {}
         }
@@ -285,7 +331,7 @@ impl<'a> Assessor<'a> {
         // many of them one transaction merges.
         let Some(output) = spend.transaction.output.get(index) else { return };
         if output.script_pubkey == self.closure.delayed_script {
-            let slot = Slot::SecondStage { group: outpoint.vout / SWEEP_GROUP };
+            let slot = Slot::SecondStage { group: self.group(outpoint.vout, output.value, SWEEP_GROUP) };
             self.delayed_output(slot, OutPoint::new(spend.txid, index as u32), output.value, spend.height);
         }
     }
@@ -310,31 +356,27 @@ impl<'a> Assessor<'a> {
         reached
     }
 
-    fn add(&mut self, slot: Slot, swept: Swept, deadline: u32) {
+    /// `due` is for an output that the counterparty can also take.
+    fn add(&mut self, slot: Slot, swept: Swept, deadline: u32, due: Option<u32>) {
         let slot = self.case.apart.get(&swept.outpoint).copied().map_or(slot, Slot::Apart);
-        let (inputs, earliest) = self.groups.entry(slot).or_insert((Vec::new(), deadline));
+        let (inputs, stake, earliest) =
+            self.groups.entry(slot).or_insert((Vec::new(), Stake::NONE, deadline));
+        match due {
+            Some(due) => stake.contested.push(Contested { value: swept.value, due }),
+            None => stake.balances.push(swept.value),
+        }
         inputs.push(swept);
         *earliest = deadline.min(*earliest);
     }
 
-    /// A cheater must not keep an HTLC just because fees are high. So each HTLC's penalty may also spend an
-    /// equal share of the cheater's balance, which we take too. The fee wallet advances it.
-    fn subsidy_per_htlc(&self) -> Amount {
-        let outputs = || self.closure.outputs.iter().filter(|_| matches!(self.basis, Basis::Revoked { .. }));
-        let balance: Amount =
-            outputs().filter(|output| matches!(output.role, Role::ToLocal)).map(|output| output.value).sum();
-        let htlcs = outputs().filter(|output| matches!(output.role, Role::Htlc(_))).count();
-        (balance / htlcs.max(1) as u64).min(MAX_SUBSIDY)
-    }
-
     fn finish(mut self) -> Assessment {
         let &Circumstances { record, params, sweep_script, .. } = self.circumstances;
-        let subsidy = self.subsidy_per_htlc();
-        for (slot, (inputs, deadline)) in std::mem::take(&mut self.groups) {
+        let subsidy = self.subsidy_per_htlc;
+        for (slot, (inputs, stake, deadline)) in std::mem::take(&mut self.groups) {
             let key = Key { channel: Some(record.id), slot };
             self.result.claims.extend(match &self.closure.kind {
                 Kind::Holder(state) if matches!(inputs[0].lock, Lock::Htlc(..)) => {
-                    Claim::htlcs(key, state, &inputs, deadline)
+                    Claim::htlcs(key, state, &inputs, stake, deadline)
                 }
                 _ => {
                     let of_htlcs = |swept: &&Swept| {
@@ -349,7 +391,8 @@ impl<'a> Assessor<'a> {
                         basis: self.basis,
                         inputs,
                     };
-                    Claim::sweep(key, recipe, sweep_script, deadline).map(|claim| claim.subsidised(subsidy))
+                    Claim::sweep(key, recipe, sweep_script, stake, deadline)
+                        .map(|claim| claim.subsidised(subsidy))
                 }
             });
         }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bitcoin::{Amount, OutPoint, Script, Transaction, Weight};
+use bitcoin::{Amount, FeeRate, OutPoint, Script, Transaction, Weight};
 use channel::{ChannelId, ChannelParams, ChannelState, Side, commitment_weight, tx};
 use signer::onchain::{
     ANCHOR_INPUT_WEIGHT, BARE_WEIGHT, Basis, ClaimError, FeeCoin, HtlcClaim, Lock, Payment, Swept,
@@ -10,6 +10,8 @@ use signer::onchain::{
 use signer::{Certificate, Signer};
 
 use crate::broadcaster::pools::Pool;
+use crate::resolver::budget::{Stage, Stake};
+use crate::resolver::market::fee_at;
 use crate::resolver::reserve::Reserve;
 
 /// An output of the fee wallet.
@@ -23,25 +25,32 @@ pub(crate) struct Key {
     pub slot: Slot,
 }
 
-/// The outputs of a channel that share a transaction. Groups go by position in the commitment, so one
-/// output's fate never moves another into a different transaction.
+/// Groups go by size and by position in the commitment, so neither the market nor one output's fate ever moves
+/// another into a different transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Group {
+    pub size_class: u32,
+    pub position: u32,
+}
+
+/// The outputs of a channel that share a transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Slot {
     Commitment,
     HolderBalance,
     CounterpartyBalance,
     RevokedHtlcs {
-        group: u32,
+        group: Group,
     },
     SecondStage {
-        group: u32,
+        group: Group,
     },
     ByPreimage {
-        group: u32,
+        group: Group,
     },
     ByTimeout {
         expiry: u32,
-        group: u32,
+        group: Group,
     },
     /// Outputs that a rival holds or has threatened. Apart, they cannot hold up the others.
     Apart(Pool),
@@ -65,7 +74,8 @@ pub(crate) struct Claim {
     /// Without fee coins and without a parent.
     pub weight: Weight,
     pub parent: Parent,
-    /// The most that it may pay, on top of what a parent does.
+    pub stake: Stake,
+    /// The most that it may ever pay, on top of what a parent does.
     pub budget: Amount,
     /// The part of the budget that comes out of what it claims. The rest has to come from fee coins.
     pub own_means: Amount,
@@ -85,24 +95,15 @@ impl Parent {
     pub const NONE: Self = Self { weight: Weight::ZERO, fee: Amount::ZERO };
 }
 
-/// An output that the counterparty can also take is worth nearly all of its value in fees.
-pub(crate) fn contested_budget(value: Amount) -> Amount {
-    value / 10 * 9
-}
-
-/// An output that only we can take is worth 1% in fees, or for a small one, up to half.
-pub(crate) fn balance_budget(value: Amount) -> Amount {
-    const SMALL_BUDGET: Amount = Amount::from_sat(100_000);
-    (value / 100).max((value / 2).min(SMALL_BUDGET))
-}
-
 impl Claim {
     /// `None` if the counterparty never signed a commitment for us.
-    pub fn commitment(state: &Arc<ChannelState>, certificate: &Certificate, deadline: u32) -> Option<Self> {
+    pub fn commitment(
+        state: &Arc<ChannelState>,
+        certificate: &Certificate,
+        stake: Stake,
+        deadline: u32,
+    ) -> Option<Self> {
         let commitment = &state.holder.as_ref()?.commitment;
-        let in_htlcs = Amount::from_sat(commitment.htlcs.iter().map(|htlc| htlc.amount_sat()).sum());
-        let at_stake =
-            balance_budget(Amount::from_sat(commitment.to_holder_sat)) + contested_budget(in_htlcs);
         Some(Self {
             key: Key { channel: Some(state.id), slot: Slot::Commitment },
             recipe: Recipe::Commitment { state: state.clone(), certificate: Box::new(certificate.clone()) },
@@ -112,7 +113,8 @@ impl Claim {
                 weight: commitment_weight(commitment.htlcs.len()),
                 fee: Amount::from_sat(commitment.fee_sat),
             },
-            budget: if commitment.has_anchor(Side::Holder) { at_stake } else { Amount::ZERO },
+            budget: if commitment.has_anchor(Side::Holder) { stake.budget() } else { Amount::ZERO },
+            stake,
             own_means: Amount::ZERO,
             deadline,
             is_penalty: false,
@@ -120,17 +122,16 @@ impl Claim {
     }
 
     /// `None` if the outputs are dust: not worth their transaction at the lowest rate.
-    pub fn sweep(key: Key, recipe: Recipe, destination: &Script, deadline: u32) -> Option<Self> {
+    pub fn sweep(
+        key: Key,
+        recipe: Recipe,
+        destination: &Script,
+        stake: Stake,
+        deadline: u32,
+    ) -> Option<Self> {
         let Recipe::Sweep { basis, inputs, .. } = &recipe else { return None };
-        let is_contested = |swept: &Swept| match swept.lock {
-            Lock::ToRemote => false,
-            Lock::ToLocal => matches!(basis, Basis::Revoked { .. }),
-            Lock::Htlc(..) => true,
-        };
-        let share =
-            |swept: &Swept| if is_contested(swept) { contested_budget } else { balance_budget }(swept.value);
         let value: Amount = inputs.iter().map(|swept| swept.value).sum();
-        let budget = value.checked_sub(destination.minimal_non_dust())?.min(inputs.iter().map(share).sum());
+        let budget = value.checked_sub(destination.minimal_non_dust())?.min(stake.budget());
         let weight = BARE_WEIGHT
             + signer::onchain::output_weight(destination)
             + inputs.iter().map(|swept| swept.lock.input_weight()).sum();
@@ -142,6 +143,7 @@ impl Claim {
             outpoints,
             weight,
             parent: Parent::NONE,
+            stake,
             budget,
             own_means: budget,
             deadline,
@@ -151,7 +153,13 @@ impl Claim {
     }
 
     /// HTLC transactions of our own commitment, merged. `None` if they are dust.
-    pub fn htlcs(key: Key, state: &Arc<ChannelState>, inputs: &[Swept], deadline: u32) -> Option<Self> {
+    pub fn htlcs(
+        key: Key,
+        state: &Arc<ChannelState>,
+        inputs: &[Swept],
+        stake: Stake,
+        deadline: u32,
+    ) -> Option<Self> {
         let claim_of = |swept: &Swept| match swept.lock {
             Lock::Htlc(_, preimage) => Some(HtlcClaim { vout: swept.outpoint.vout, preimage }),
             _ => None,
@@ -163,7 +171,8 @@ impl Claim {
             weight: BARE_WEIGHT + CHANGE_WEIGHT + claims.iter().map(HtlcClaim::weight).sum(),
             recipe: Recipe::Htlcs { state: state.clone(), claims },
             parent: Parent::NONE,
-            budget: contested_budget(inputs.iter().map(|swept| swept.value).sum()),
+            budget: stake.budget(),
+            stake: Stake { stage: Stage::Second, ..stake },
             own_means: Amount::ZERO,
             deadline,
             is_penalty: false,
@@ -178,6 +187,7 @@ impl Claim {
             outpoints: vec![coin.outpoint],
             weight: BARE_WEIGHT + FeeCoin::INPUT_WEIGHT + CHANGE_WEIGHT * (pieces as u64 + 1),
             parent: Parent::NONE,
+            stake: Stake::NONE,
             budget,
             own_means: budget,
             deadline,
@@ -193,6 +203,27 @@ impl Claim {
     fn unless_dust(self) -> Option<Self> {
         let weight = self.usual_weight();
         (self.budget.to_sat() >= weight.to_vbytes_ceil()).then_some(self)
+    }
+
+    /// The part of the budget that it may pay now, if its bid opens at this rate.
+    pub fn limit(&self, height: u32, opening_rate: FeeRate, going_rate: FeeRate) -> Amount {
+        // A penalty's subsidy and a split's fee are no part of a stake.
+        if self.is_penalty || self.key.slot == Slot::Split {
+            return self.budget;
+        }
+        self.stake.limit(height, (opening_rate, self.usual_weight()), going_rate).min(self.budget)
+    }
+
+    /// What it and its later stages take from the fee wallet at `rate`, and at twice that. Nothing, if it is not
+    /// worth the first.
+    pub fn costs_to_wallet(&self, height: u32, rate: FeeRate) -> [Amount; 2] {
+        let less = |fee: Amount, part| fee.checked_sub(part).unwrap_or(Amount::ZERO);
+        let whole = fee_at(rate, self.weight_with(0));
+        if !self.takes_coins() || less(whole, self.parent.fee) > self.limit(height, rate, rate) {
+            return [Amount::ZERO; 2];
+        }
+        let later = self.stake.later_cost(rate);
+        [1, 2].map(|times| less(whole * times, self.parent.fee + self.own_means) + later * times)
     }
 
     pub fn is_commitment(&self) -> bool {

@@ -10,6 +10,8 @@ use quorum::Time;
 
 use crate::node::Node;
 
+/// About the highest rate that blocks have ever asked. No more is believed while nothing is at risk.
+pub(crate) const HIGHEST_BELIEVED: FeeRate = FeeRate::from_sat_per_vb_u32(2_000);
 /// The targets that the node is asked about. A deadline between two uses the nearer-term one.
 const TARGETS: [u32; 5] = [1, 3, 6, 24, 144];
 /// One block says little about the rates further ahead than this.
@@ -68,6 +70,12 @@ impl Market {
     pub fn going_rate(&self, blocks: u32) -> FeeRate {
         let shown = self.last_block.filter(|_| blocks <= BLOCK_HORIZON || !self.has_estimate);
         self.estimate(blocks).max(shown.unwrap_or(FeeRate::ZERO))
+    }
+
+    /// The next block's rate for sizing up the fee wallet, which a wild figure must not make look worthless.
+    pub fn planning_rate(&self) -> FeeRate {
+        let rate = self.going_rate(1);
+        if rate <= HIGHEST_BELIEVED { rate } else { self.estimate(1).min(HIGHEST_BELIEVED) }
     }
 }
 

@@ -2,11 +2,14 @@
 
 mod alarms;
 pub(crate) mod bidding;
+pub(crate) mod budget;
 pub(crate) mod case;
 pub(crate) mod claim;
+pub(crate) mod forecast;
 pub(crate) mod market;
 mod owed;
 pub(crate) mod plan;
 pub(crate) mod reserve;
+mod shares;
 pub(crate) mod wallet;
 pub(crate) mod withdrawal;

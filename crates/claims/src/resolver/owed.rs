@@ -5,6 +5,7 @@ use quorum::{Channel, Event};
 
 use crate::Command;
 use crate::engine::Engine;
+use crate::resolver::budget::Stake;
 use crate::resolver::case::{Circumstances, Fate, Vetting};
 use crate::resolver::claim::Claim;
 use crate::tracker::channels::{Channels, is_suspect};
@@ -52,7 +53,12 @@ impl Engine {
             return None;
         }
         let for_htlcs = htlcs_due(record, state).map_or(u32::MAX, |due| due.saturating_add(PROMPT));
-        Claim::commitment(state, certificate, intent.deadline.min(for_htlcs))
+        Claim::commitment(
+            state,
+            certificate,
+            Stake::of_channel(record, state),
+            intent.deadline.min(for_htlcs),
+        )
     }
 
     /// `None` until every output is looked up: a claim on some of them would only get in the way.

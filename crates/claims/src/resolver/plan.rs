@@ -5,33 +5,36 @@
 
 use std::collections::VecDeque;
 
-use bitcoin::{Amount, FeeRate, OutPoint, Weight};
+use bitcoin::{Amount, FeeRate, Weight};
 use channel::ChannelId;
 use quorum::{REPLICAS, Time};
-use rustc_hash::FxHashSet;
 use signer::onchain::FeeCoin;
 
+use crate::alarm::Tally;
 use crate::broadcaster::docket::{Docket, Entry};
 use crate::broadcaster::roster::Roster;
 use crate::broadcaster::turns::{PATIENCE, Turns};
 use crate::resolver::bidding::{Bid, Urgency};
 use crate::resolver::claim::Key;
 use crate::resolver::market::Market;
-use crate::resolver::wallet::Wallet;
+use crate::resolver::shares::{Funding, Shares};
+use crate::resolver::wallet::{Wallet, worth};
 
 /// What this replica is to do, until the next plan.
 #[derive(Default)]
 pub(crate) struct Plan {
     /// The claims to attempt, most urgent first.
     pub queue: VecDeque<Key>,
-    /// Our share of the coins that nothing uses, largest last.
+    /// The coins that we may take, from the end.
     pub free_coins: Vec<FeeCoin>,
     /// Claims that hold coins which more urgent ones need, least urgent last.
     pub yielding: Vec<Key>,
-    /// Claims that the wallet is known to have too few coins for.
-    pub short_of_coins: usize,
-    /// Claims whose budget is below the going rate.
-    pub priced_out: usize,
+    /// What all claims will take from the wallet at the going rate, their later stages included.
+    pub cost: Amount,
+    /// Claims that the wallet is known to have too few coins for, and the fees that they need.
+    pub short_of_coins: Option<Tally>,
+    /// Claims whose limit is below the going rate, and what they would bring.
+    pub priced_out: Option<Tally>,
     /// Some penalty is this replica's to send, and is not known to be out.
     pub is_punishing: bool,
 }
@@ -44,66 +47,60 @@ pub(crate) struct Planner<'a> {
     pub now: Time,
 }
 
-/// A replica's share of the coins, as every replica counts it.
-#[derive(Clone, Copy, Default)]
-struct Share {
-    coins: u64,
-    sat: u64,
-}
-
-impl Share {
-    fn coins_for(&self, fee: Amount) -> u64 {
-        fee.to_sat().div_ceil((self.sat / self.coins.max(1)).max(1)).max(1)
-    }
-
-    fn covers(&self, fee: Amount) -> bool {
-        self.coins >= self.coins_for(fee)
-    }
-
-    fn take(&mut self, fee: Amount) {
-        let taken = self.coins_for(fee).min(self.coins);
-        self.sat -= self.sat / self.coins * taken;
-        self.coins -= taken;
-    }
+/// How far `held` gets from `cost` to `doubled`, in thousandths. The steps are coarse, so that replicas whose
+/// counts differ a little still make the same bids.
+fn headroom(held: Amount, cost: Amount, doubled: Amount) -> u64 {
+    const STEPS: u64 = 8;
+    let spare = held.to_sat().saturating_sub(cost.to_sat());
+    (spare * STEPS).checked_div((doubled - cost).to_sat()).unwrap_or(STEPS).min(STEPS) * 1000 / STEPS
 }
 
 impl Planner<'_> {
     pub fn plan(&self, docket: &mut Docket) -> Plan {
         let mut ranked: Vec<&mut Entry> = docket.entries.values_mut().collect();
         ranked.sort_by_cached_key(|entry| (!entry.claim.is_penalty, entry.deadline(self.height)));
-        self.set_bids(&mut ranked);
-
-        let mut plan = Plan::default();
-        let mut shares = [Share::default(); REPLICAS];
+        let (going_rate, spenders) = (self.market.planning_rate(), self.roster.spenders(self.now));
+        let owed = ranked.iter().filter(|entry| !entry.spends_nothing);
+        let costs = owed.map(|entry| entry.claim.costs_to_wallet(self.height, going_rate));
+        let [cost, doubled] = costs.fold([Amount::ZERO; 2], |sum, each| [sum[0] + each[0], sum[1] + each[1]]);
+        let mut plan = Plan { cost, ..Plan::default() };
+        let mut shares = Shares::default();
         if ranked.iter().any(|entry| entry.claim.takes_coins()) {
-            plan.free_coins = self.share_coins(&ranked, &mut shares);
+            let held = ranked.iter().flat_map(|entry| &entry.coins).map(|coin| coin.outpoint).collect();
+            shares = Shares::deal(self.wallet, &held, spenders, going_rate);
         }
-        let (turns, spenders) =
-            (Turns::new(self.roster, self.height, self.now), self.roster.spenders(self.now));
+        self.set_bids(&mut ranked, headroom(shares.worth(), cost, doubled));
+        // What cannot reach the going rate gets only the coins that are left.
+        ranked.sort_by_key(|entry| entry.bid.is_some_and(|bid| bid.is_priced_out));
+
+        let turns = Turns::new(self.roster, self.height, self.now);
         for entry in ranked {
             let (claim, Some(bid)) = (&entry.claim, entry.bid) else { continue };
-            let subject = claim.key.channel.unwrap_or(ChannelId(0));
-            let is_priced_out = claim.budget > Amount::ZERO && bid.capped_rate(claim) < bid.going_rate;
-            plan.priced_out += usize::from(is_priced_out && !entry.is_provisional);
-
-            // The first in turn that still has coins sends, so the most urgent claims get the last ones.
+            let deadline = entry.deadline(self.height);
+            if bid.is_priced_out && !entry.is_provisional {
+                Tally::add(&mut plan.priced_out, claim.stake.value(), deadline);
+            }
             let mut payer = None;
             if let Some(fee) = entry.fee_from_coins(bid) {
-                let first_with = |enough: &dyn Fn(&Share) -> bool| {
-                    spenders.in_turn(subject).find(|replica| enough(&shares[usize::from(*replica)]))
-                };
-                let in_full = first_with(&|share| share.covers(fee));
-                payer = in_full.or_else(|| first_with(&|share| share.coins > 0));
+                // The fee includes one coin's input, which a coin's worth has already paid for.
+                let beyond_coins = worth(fee, going_rate);
+                let funding =
+                    shares.take(spenders.in_turn(claim.key.channel.unwrap_or(ChannelId(0))), beyond_coins);
+                payer = funding.map(|funding| funding.payer);
                 // One replica's shortage is the wallet's only if no other can step in, or none has.
-                let is_unhelped = |(since, last): (Time, Time)| {
-                    in_full.is_none() || last >= since + PATIENCE * REPLICAS as u32
+                let is_unhelped = |(since, last): (Time, Time)| last >= since + PATIENCE * REPLICAS as u32;
+                let is_short = match funding {
+                    Some(Funding { is_enough: true, .. }) => entry.ran_short.is_some_and(is_unhelped),
+                    Some(_) => entry.ran_short.is_some(),
+                    None => true,
                 };
-                let is_short = payer.is_none() || entry.ran_short.is_some_and(is_unhelped);
-                plan.short_of_coins +=
-                    usize::from(is_short && self.wallet.is_ready() && !entry.is_provisional);
-                match payer {
-                    Some(payer) => shares[usize::from(payer)].take(fee),
-                    None => plan.yielding.extend((!entry.coins.is_empty()).then_some(claim.key)),
+                if is_short && self.wallet.is_ready() && !entry.is_provisional {
+                    // A quarter more allows for splitting a top-up, and for premiums that rise meanwhile.
+                    let needed = (fee + claim.stake.later_cost(going_rate)) * 5 / 4;
+                    Tally::add(&mut plan.short_of_coins, needed, deadline);
+                }
+                if payer.is_none() && !entry.coins.is_empty() {
+                    plan.yielding.push(claim.key);
                 }
             }
             entry.set_funded(payer.is_some());
@@ -113,10 +110,11 @@ impl Planner<'_> {
                 plan.queue.push_back(entry.claim.key);
             }
         }
+        plan.free_coins = shares.into_free_coins(self.roster.me);
         plan
     }
 
-    fn set_bids(&self, ranked: &mut [&mut Entry]) {
+    fn set_bids(&self, ranked: &mut [&mut Entry], headroom: u64) {
         let mut backlog = Weight::ZERO;
         let mut slacks = Vec::with_capacity(ranked.len());
         for entry in ranked.iter() {
@@ -128,41 +126,22 @@ impl Planner<'_> {
         let (mut slack, mut highest) = (i64::MAX, FeeRate::ZERO);
         for (entry, own_slack) in ranked.iter_mut().zip(slacks).rev() {
             slack = slack.min(own_slack);
-            let bid = if entry.claim.is_penalty {
-                Bid::penalty(self.market, entry.missed, highest)
-            } else {
-                let slack = (backlog > Weight::MAX_BLOCK).then_some(slack);
-                let urgency = Urgency { blocks_left: self.blocks_left(entry), slack, missed: entry.missed };
-                let bid = Bid::ordinary(self.market, urgency);
-                highest = highest.max(bid.capped_rate(&entry.claim));
-                bid
+            let urgency = Urgency {
+                height: self.height,
+                blocks_left: self.blocks_left(entry),
+                slack: (backlog > Weight::MAX_BLOCK && !entry.claim.is_penalty).then_some(slack),
+                missed: entry.missed,
+                headroom,
             };
+            let bid = Bid::new(&entry.claim, self.market, urgency, highest);
+            if !entry.claim.is_penalty {
+                highest = highest.max(bid.capped_rate(&entry.claim).min(bid.opening_rate));
+            }
             entry.bid = Some(bid);
         }
     }
 
     fn blocks_left(&self, entry: &Entry) -> i64 {
         i64::from(entry.deadline(self.height)) - i64::from(self.height)
-    }
-
-    /// Counts each replica's share, and returns what is free of ours.
-    fn share_coins(&self, ranked: &[&mut Entry], shares: &mut [Share; REPLICAS]) -> Vec<FeeCoin> {
-        let held: FxHashSet<OutPoint> =
-            ranked.iter().flat_map(|entry| &entry.coins).map(|coin| coin.outpoint).collect();
-        let spenders = self.roster.spenders(self.now);
-        let mut free = Vec::new();
-        for coin in self.wallet.usable() {
-            let Some(user) = spenders.user_of(coin.outpoint) else { continue };
-            let share = &mut shares[usize::from(user)];
-            (share.coins, share.sat) = (share.coins + 1, share.sat + coin.value.to_sat());
-            if user == self.roster.me
-                && !held.contains(&coin.outpoint)
-                && !self.wallet.taken.contains(&coin.outpoint)
-            {
-                free.push(coin);
-            }
-        }
-        free.sort_by_key(|coin| coin.value);
-        free
     }
 }

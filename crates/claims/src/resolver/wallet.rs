@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bitcoin::{Amount, OutPoint};
+use bitcoin::{Amount, FeeRate, OutPoint};
 use signer::onchain::FeeCoin;
 
 use crate::resolver::claim::Claim;
+use crate::resolver::market::fee_at;
 use crate::resolver::reserve::Reserve;
 use crate::tracker::deadlines::{BURIED, PROMPT};
 
@@ -17,6 +18,11 @@ const MAX_PIECES: u64 = 2_000;
 const SPLIT_BUDGET_PER_PIECE: u64 = Reserve::COIN_SAT / 10;
 /// Enough for two coins and their share of the fee.
 const SPLITTABLE: Amount = Amount::from_sat(3 * Reserve::COIN_SAT);
+
+/// What a coin brings to a fee at `rate`, after paying for its own input.
+pub(crate) fn worth(value: Amount, rate: FeeRate) -> Amount {
+    value.checked_sub(fee_at(rate, FeeCoin::INPUT_WEIGHT)).unwrap_or(Amount::ZERO)
+}
 
 #[derive(Clone, Copy)]
 struct Coin {
@@ -126,10 +132,22 @@ impl Wallet {
             .filter(|coin| Some(coin.outpoint) != self.splitting && !self.leaving.contains(&coin.outpoint))
     }
 
-    /// Splits the largest coin while the wallet has fewer than `wanted`.
+    /// The number and the sum of the coins in each power of two.
+    pub fn sizes(&self) -> Vec<(u64, u64)> {
+        let mut sizes = BTreeMap::new();
+        for sat in self.unspent().map(|coin| coin.value.to_sat()) {
+            let (coins, sum) = sizes.entry(sat.ilog2()).or_insert((0, 0));
+            (*coins, *sum) = (*coins + 1, *sum + sat);
+        }
+        sizes.into_values().collect()
+    }
+
+    /// Splits the largest coin while the wallet has fewer than `wanted`. A worn coin counts for what is left of it.
     pub fn plan_split(&mut self, wanted: usize, height: u32) -> Option<Claim> {
         self.splitting = None;
-        let missing = wanted.checked_sub(self.unspent().count()).filter(|missing| *missing > 0)?;
+        let held: u64 = self.unspent().map(|coin| coin.value.to_sat().min(Reserve::COIN_SAT)).sum();
+        let missing =
+            wanted.checked_sub((held / Reserve::COIN_SAT) as usize).filter(|missing| *missing > 0)?;
         let largest = self.unspent().max().filter(|coin| coin.value >= SPLITTABLE && self.is_ready())?;
         // The change is a coin too, and pays the fee.
         let affordable =

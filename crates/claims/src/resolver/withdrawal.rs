@@ -55,7 +55,11 @@ impl Withdrawal {
         }
         Ok(match statuses.iter().map(|status| status.open + status.sealed + status.frozen).max() {
             None | Some(0) => Amount::ZERO,
-            Some(channels) => Amount::from_sat(Reserve::recommended(channels as usize).total_sat()),
+            Some(channels) => {
+                let reserve =
+                    |status: &Status| Reserve::recommended_now(channels as usize, &status.chain).total_sat();
+                Amount::from_sat(statuses.iter().map(reserve).max().unwrap_or(0))
+            }
         })
     }
 

@@ -18,8 +18,11 @@ pub struct HtlcClaim {
 }
 
 impl HtlcClaim {
+    /// That of a claim by preimage.
+    pub const MAX_WEIGHT: Weight = Self { vout: 0, preimage: Some(Preimage([0; 32])) }.weight();
+
     /// Its input and its output.
-    pub fn weight(&self) -> Weight {
+    pub const fn weight(&self) -> Weight {
         let witness = if self.preimage.is_some() { 327 } else { 288 };
         Weight::from_wu(INPUT_WEIGHT + witness + 172)
     }

@@ -1,0 +1,81 @@
+//! What the HTLCs of open channels would cost the fee wallet, if every peer fell silent now.
+
+use std::time::Duration;
+
+use bitcoin::{Amount, FeeRate};
+use channel::{ChannelId, Commitment, commitment_weight};
+use quorum::Time;
+
+use crate::engine::Engine;
+use crate::resolver::budget::second_stage_cost;
+use crate::resolver::market::{Market, fee_at};
+use crate::resolver::reserve::{CHILD_WEIGHT, Reserve};
+
+/// The channels are walked in the background, since a running total would cost every update.
+const WALK_EVERY: Duration = Duration::from_millis(500);
+const CHANNELS_PER_STEP: usize = 500;
+const STEP_EVERY: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Exposure {
+    pub htlcs: u64,
+    /// Of closing the channels that have HTLCs, and of claiming each HTLC that is worth it.
+    pub cost: Amount,
+}
+
+#[derive(Default)]
+pub(crate) struct Forecast {
+    /// As of the last whole walk.
+    pub exposure: Exposure,
+    /// The next channel of the walk under way, and its sum so far.
+    walk: (ChannelId, Exposure),
+    next_step: Time,
+}
+
+impl Exposure {
+    /// Every HTLC counts, since a preimage may yet make it ours.
+    fn add(&mut self, commitment: &Commitment, rate: FeeRate) {
+        if commitment.htlcs.is_empty() {
+            return;
+        }
+        let close = fee_at(rate, commitment_weight(commitment.htlcs.len()) + CHILD_WEIGHT);
+        let claims =
+            commitment.htlcs.iter().map(|htlc| second_stage_cost(Amount::from_sat(htlc.amount_sat()), rate));
+        self.htlcs += commitment.htlcs.len() as u64;
+        self.cost +=
+            close.checked_sub(Amount::from_sat(commitment.fee_sat)).unwrap_or(Amount::ZERO) + claims.sum();
+    }
+}
+
+impl Engine {
+    pub(crate) fn advance_forecast(&mut self, market: &Market) {
+        if self.now < self.forecast.next_step {
+            return;
+        }
+        let (first, mut exposure) = std::mem::take(&mut self.forecast.walk);
+        let mut records = self.channels.index.records_from(first);
+        for record in records.by_ref().take(CHANNELS_PER_STEP) {
+            // The plan counts what a channel owes once it has claims.
+            let is_open = record.frozen().is_none() && !self.channels.cases.contains_key(&record.id);
+            if let Some(holder) = record.newest().and_then(|state| state.holder.as_ref()).filter(|_| is_open)
+            {
+                exposure.add(&holder.commitment, market.planning_rate());
+            }
+        }
+        if let Some(next) = records.next() {
+            (self.forecast.walk, self.forecast.next_step) = ((next.id, exposure), self.now + STEP_EVERY);
+        } else {
+            (self.forecast.exposure, self.forecast.next_step) = (exposure, self.now + WALK_EVERY);
+        }
+    }
+
+    /// What the pending claims and HTLCs cost at the going rate.
+    pub(crate) fn reserve_needed(&self) -> Amount {
+        self.attempts.plan.cost + self.forecast.exposure.cost
+    }
+
+    pub(crate) fn coins_wanted(&self) -> usize {
+        let (channels, htlcs) = (self.channels.index.len(), self.forecast.exposure.htlcs);
+        Reserve::covering(channels, htlcs, self.reserve_needed().to_sat()).coins
+    }
+}

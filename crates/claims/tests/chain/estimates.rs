@@ -1,0 +1,147 @@
+//! Bids when the nodes' fee estimates are missing, stale, too low or wild.
+
+use bitcoin::{FeeRate, OutPoint, Transaction};
+use channel::Direction::Received;
+use quorum::{Fact, replicas};
+use quorumwatch_claims::close_cost;
+use simchain::NodeSettings;
+
+use crate::budgets::{holding, htlc, preimage};
+use crate::cheats::{in_turn, revoked};
+use crate::world::{World, without_anchors};
+
+fn node(estimate_percent: u32, estimate_lag: u32, block_stats: bool) -> NodeSettings {
+    NodeSettings { estimate_percent, estimate_lag, block_stats, ..NodeSettings::default() }
+}
+
+fn world_of(nodes: NodeSettings) -> World {
+    let mut world = World::new();
+    replicas().for_each(|replica| world.chain.set_node(replica, nodes));
+    world
+}
+
+/// No estimate, half the truth, and one that is a day old: each with and without the blocks' rates.
+fn bad_nodes() -> impl Iterator<Item = NodeSettings> {
+    [true, false].into_iter().flat_map(|stats| [node(0, 0, stats), node(50, 0, stats), node(100, 144, stats)])
+}
+
+fn cost_of_closes(count: u64, sat_vb: u32) -> u64 {
+    count * close_cost(FeeRate::from_sat_per_vb_u32(sat_vb)).to_sat()
+}
+
+#[test]
+fn a_penalty_is_in_three_blocks_whatever_the_estimate() {
+    for (nodes, sat_vb) in bad_nodes().flat_map(|nodes| [(nodes, 50), (nodes, 400)]) {
+        let mut world = world_of(nodes);
+        let id = revoked(&mut world, 2);
+        let cheat = world.publish(id, 1).tx;
+        world.mine(1);
+        world.set_fees(sat_vb, 1);
+        world.mine(3);
+        assert!(world.is_punished(&cheat), "{sat_vb} sat/vB, {nodes:?}");
+        assert!(world.fees_and_anchors().0 < without_anchors(&cheat) / 100);
+    }
+}
+
+#[test]
+fn an_htlc_is_claimed_before_it_expires_whatever_the_estimate() {
+    for (nodes, sat_vb) in bad_nodes().flat_map(|nodes| [(nodes, 50), (nodes, 400)]) {
+        let mut world = world_of(nodes);
+        let (id, expiry) = (world.open(), world.height() + 21);
+        world.update_with(id, 0, 0, holding(4_000_000, &[htlc(Received, 0, 1_000_000, expiry)]));
+        world.save_facts(id, vec![Fact::Preimage(preimage(0))]);
+        world.set_fees(sat_vb, 1);
+        world.mine(20);
+        assert!(world.is_closed(id), "{sat_vb} sat/vB, {nodes:?}");
+        let close = world.chain.spender(world.funding(id)).unwrap().transaction;
+        let vout = close.output.iter().position(|output| output.value.to_sat() == 1_000_000).unwrap();
+        let claim = world.chain.confirmed_spender(OutPoint::new(close.compute_txid(), vout as u32));
+        assert!(claim.is_some(), "{sat_vb} sat/vB, {nodes:?}");
+    }
+}
+
+#[test]
+fn one_block_corrects_a_low_estimate_at_no_great_cost() {
+    for nodes in bad_nodes().filter(|nodes| nodes.block_stats) {
+        let mut world = world_of(nodes);
+        let ids = world.open_many(10);
+        world.set_fees(50, 1);
+        world.close(&ids, 6);
+        world.wait(500);
+        world.mine(2);
+        assert!(ids.iter().all(|id| world.is_closed(*id)), "{nodes:?}");
+        assert!(world.fees_and_anchors().0 < cost_of_closes(10, 50) * 12 / 10, "{nodes:?}");
+    }
+}
+
+#[test]
+fn a_sender_whose_node_is_wrong_bids_what_the_others_estimate() {
+    for wrong_percent in [0, 10, 10_000] {
+        let mut world = World::new();
+        let id = world.open();
+        in_turn(id)[..2]
+            .iter()
+            .for_each(|replica| world.chain.set_node(*replica, node(wrong_percent, 0, true)));
+        world.set_fees(50, 1);
+        world.close(&[id], 6);
+        world.wait(500);
+        world.mine(1);
+        assert!(world.is_closed(id), "{wrong_percent}%");
+        assert!(world.fees_and_anchors().0 < cost_of_closes(1, 50) * 112 / 100, "{wrong_percent}%");
+    }
+}
+
+#[test]
+fn a_wild_estimate_on_every_node_takes_under_a_hundredth_of_a_penalty() {
+    let mut world = world_of(node(10_000_000, 0, true));
+    let id = revoked(&mut world, 0);
+    let cheat = world.publish(id, 1).tx;
+    world.mine(2);
+    assert!(world.is_punished(&cheat) && world.fees_and_anchors().0 < without_anchors(&cheat) / 100);
+}
+
+/// No miner takes our transactions for so many blocks, while the estimate stays at 2 sat/vB.
+fn fees_after_going_unmined(
+    blocks: u32,
+    block_stats: bool,
+    order: impl Fn(&mut World) -> Option<Transaction>,
+) -> u64 {
+    let mut world = world_of(node(100, 1000, block_stats));
+    let cheat = order(&mut world);
+    world.set_fees(5_000_000, 1);
+    world.mine(blocks);
+    world.set_fees(2, 1);
+    world.mine(1);
+    assert!(cheat.is_none_or(|cheat| world.is_punished(&cheat)));
+    world.fees_and_anchors().0
+}
+
+fn cheat(world: &mut World) -> Option<Transaction> {
+    let id = revoked(world, 0);
+    Some(world.publish(id, 1).tx)
+}
+
+#[test]
+fn nothing_is_burnt_while_nothing_is_at_risk() {
+    let close = |world: &mut World| {
+        let id = world.open();
+        world.close(&[id], 6);
+        None
+    };
+    for (block_stats, most_for_penalty, most_for_close) in [(true, 3_000, 4_000), (false, 250_000, 35_000)] {
+        let fees = [
+            fees_after_going_unmined(31, block_stats, cheat),
+            fees_after_going_unmined(31, block_stats, close),
+        ];
+        assert!(
+            (1..most_for_penalty).contains(&fees[0]) && (1..most_for_close).contains(&fees[1]),
+            "{fees:?}"
+        );
+    }
+}
+
+#[test]
+fn a_penalty_pays_nearly_all_before_the_cheaters_delay_ends() {
+    let fees = fees_after_going_unmined(u32::from(counterparty::TO_SELF_DELAY) - 10, true, cheat);
+    assert!((40_000_000..46_000_000).contains(&fees), "{fees}");
+}

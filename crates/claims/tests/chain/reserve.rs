@@ -1,0 +1,122 @@
+//! What the fee wallet is worth, what it should hold, and what it says when it is short.
+
+use bitcoin::{Amount, FeeRate, OutPoint, Transaction, TxIn, TxOut, Txid};
+use bitcoin::{absolute::LockTime, hashes::Hash, transaction::Version};
+use channel::ChannelId;
+use channel::Direction::Received;
+use quorum::Fact;
+use quorumwatch_claims::{Reserve, Withdrawal, closes_payable_by};
+use simchain::Chain;
+
+use crate::budgets::{holding, htlc, preimage};
+use crate::world::World;
+
+const SHORT: &str = "cannot pay for the pending HTLCs";
+
+/// Orders 100 closes. Returns how many of them `status` said the wallet pays for, and how many confirmed in time.
+fn mass_close(coins: &[u64], sat_vb: u32, blocks: u32) -> (u64, u64) {
+    let mut world = World::with_wallet(coins);
+    let ids = world.open_many(100);
+    ids.iter().for_each(|id| drop(world.update_with(*id, 0, 0, holding(5_000_000, &[]))));
+    world.mine(10);
+    let promised = closes_payable_by(&world.status(0), FeeRate::from_sat_per_vb_u32(sat_vb));
+    world.set_fees(sat_vb, 1);
+    world.wait(500);
+    world.close(&ids, blocks);
+    world.wait(1_000);
+    world.mine(blocks);
+    (promised.min(100), ids.iter().filter(|id| world.is_closed(**id)).count() as u64)
+}
+
+#[test]
+fn a_top_up_alone_is_split() {
+    assert_eq!(mass_close(&[50_000_000], 100, 3), (100, 100));
+}
+
+#[test]
+fn a_top_up_is_split_though_the_worn_coins_are_many() {
+    assert_eq!(mass_close(&[vec![5_000; 200], vec![50_000_000]].concat(), 100, 3), (100, 100));
+}
+
+#[test]
+fn the_closes_that_status_counts_at_a_rate_are_paid_for_at_that_rate() {
+    assert_eq!(mass_close(&[250_000; 200], 250, 6), (100, 100));
+    assert_eq!(mass_close(&[250_000; 100], 500, 1), (100, 100));
+    let (promised, closed) = mass_close(&[250_000; 200], 1_200, 6);
+    assert!(promised > 50 && closed >= promised, "{closed} of {promised}");
+}
+
+#[test]
+fn status_counts_no_close_for_coins_that_cost_more_than_they_bring() {
+    assert_eq!(mass_close(&[vec![5_000; 200], vec![250_000; 20]].concat(), 100, 1), (20, 20));
+}
+
+/// Each channel has 483 HTLCs of 100,000 sat whose preimages we hold, and which expire in 20 blocks.
+pub fn flooded(coins: usize, channels: usize) -> (World, Vec<ChannelId>) {
+    let mut world = World::on(Chain::without_script_checks(), &vec![Reserve::COIN_SAT; coins]);
+    let (ids, expiry) = (world.open_many(channels), world.height() + 20);
+    world.set_fees(50, 1);
+    ids.iter().for_each(|id| flood(&mut world, *id, expiry));
+    world.wait(1_000);
+    (world, ids)
+}
+
+pub fn flood(world: &mut World, id: ChannelId, expiry: u32) {
+    let htlcs: Vec<_> = (0..483).map(|number| htlc(Received, number, 100_000, expiry)).collect();
+    world.update_with(id, 0, 0, holding(4_000_000, &htlcs));
+    world.save_facts(id, (0..483).map(|number| Fact::Preimage(preimage(number))).collect());
+}
+
+pub fn unclaimed(world: &World, ids: &[ChannelId]) -> usize {
+    let left = |id: &ChannelId| {
+        let Some(close) = world.chain.spender(world.funding(*id)) else { return 483 };
+        let txid = close.transaction.compute_txid();
+        let htlcs =
+            (0..).zip(&close.transaction.output).filter(|(_, output)| output.value.to_sat() == 100_000);
+        htlcs.filter(|(vout, _)| world.chain.confirmed_spender(OutPoint::new(txid, *vout)).is_none()).count()
+    };
+    ids.iter().map(left).sum()
+}
+
+/// At 50 sat/vB a channel takes 5,030,000 sat before any premium, so this wallet has 4% to spare.
+#[test]
+fn a_flood_that_the_wallet_can_only_just_pay_for_is_claimed_in_full() {
+    let (mut world, ids) = flooded(42, 2);
+    assert!(Reserve::is_nearly_short(&world.status(0)) && !world.has_alarm(SHORT));
+    world.mine(19);
+    assert_eq!(unclaimed(&world, &ids), 0);
+}
+
+#[test]
+fn a_flood_that_the_wallet_cannot_pay_for_is_announced_before_any_claim() {
+    let (mut world, ids) = flooded(30, 2);
+    let status = world.status(0);
+    assert!(world.sent.is_empty() && world.has_alarm(SHORT) && status.pending_htlcs == 966, "{status:?}");
+    assert!((10_000_000..10_200_000).contains(&status.fee_reserve_needed_sat), "{status:?}");
+    let recommended = Reserve::recommended_now(2, &status);
+    let statuses = [0, 1, 2].map(|replica| world.full_status(replica));
+    assert_eq!(Withdrawal::reserve(&statuses, world.height()).unwrap().to_sat(), recommended.total_sat());
+    assert!(recommended.total_sat() > Reserve::recommended(2).total_sat() + status.fee_reserve_needed_sat);
+
+    // The sum that the alarm names is enough to mend it.
+    let due = world.height() + 17;
+    world.mine(10);
+    let alarms = world.status(0).alarms.concat();
+    let (sat, rest) = alarms.split_once("they need ").unwrap().1.split_once(' ').unwrap();
+    assert!(rest.starts_with(&format!("sat, and the first is due at height {due}")), "{alarms}");
+    assert!(unclaimed(&world, &ids) > 0);
+    world.top_up(sat.parse().unwrap());
+    world.mine(9);
+    assert_eq!(unclaimed(&world, &ids), 0);
+}
+
+impl World {
+    fn top_up(&mut self, sat: u64) {
+        let coin = TxOut { value: Amount::from_sat(sat), script_pubkey: self.signer().fee_script().into() };
+        let input =
+            vec![TxIn { previous_output: OutPoint::new(Txid::hash(b"top-up"), 0), ..TxIn::default() }];
+        let deposit =
+            Transaction { version: Version::TWO, lock_time: LockTime::ZERO, input, output: vec![coin] };
+        self.chain.deposit(deposit);
+    }
+}
