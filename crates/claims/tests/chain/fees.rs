@@ -150,9 +150,19 @@ fn a_large_commitment_draws_on_many_coins() {
 
 #[test]
 fn a_bid_rises_with_each_block_and_stops_at_its_share_of_the_stake() {
+    bid_rises_and_stops_at(300, |ours| ours / 100);
+}
+
+#[test]
+fn with_nothing_at_risk_a_bid_stops_at_four_times_the_going_rate() {
+    // 531 vB with two coins at 800.4 sat/vB, less the commitment's own fee.
+    bid_rises_and_stops_at(200, |_| 424_311);
+}
+
+fn bid_rises_and_stops_at(sat_vb: u32, cap_for_balance: fn(u64) -> u64) {
     let mut world = World::new();
     let id = world.open();
-    world.set_fees(200, 10);
+    world.set_fees(sat_vb, 10);
     world.close(&[id], 4);
     let mut fees = Vec::new();
     for _ in 0..14 {
@@ -162,9 +172,9 @@ fn a_bid_rises_with_each_block_and_stops_at_its_share_of_the_stake() {
         // Each block is dearer than any estimate let on.
         world.set_fees(5_000, 10);
         world.chain.mine();
-        world.set_fees(200, 10);
+        world.set_fees(sat_vb, 10);
     }
-    let cap = Amount::from_sat(world.ours(id, &[]) / 100);
+    let cap = Amount::from_sat(cap_for_balance(world.ours(id, &[])));
     assert!(fees.windows(2).all(|pair| pair[0] < pair[1] || pair == [cap, cap]), "{fees:?}");
     assert_eq!(fees.last(), Some(&cap));
     assert!(world.has_alarm("missed their deadline"));
