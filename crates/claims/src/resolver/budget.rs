@@ -64,11 +64,6 @@ pub(crate) fn second_stage_cost(value: Amount, rate: FeeRate) -> Amount {
     if cost <= value * WHOLE / 100 { cost } else { Amount::ZERO }
 }
 
-/// Each further fee coin adds weight, and worn coins add much.
-fn with_room_for_coins(bid: FeeRate) -> FeeRate {
-    FeeRate::from_sat_per_kwu(bid.to_sat_per_kwu().saturating_mul(5) / 4)
-}
-
 impl Stake {
     pub const NONE: Self = Self { stage: Stage::Only, balances: Vec::new(), contested: Vec::new() };
 
@@ -113,27 +108,23 @@ impl Stake {
 
     /// The most that the claim pays at any height and any rate.
     pub fn budget(&self) -> Amount {
-        let bid = with_room_for_coins(HIGHEST_BELIEVED);
-        self.for_going_rate(bid, FeeRate::ZERO).max(self.for_outbidding(u32::MAX, FeeRate::ZERO))
+        self.limit(u32::MAX, (HIGHEST_BELIEVED, Weight::ZERO), FeeRate::ZERO).max(self.for_going_rate(FeeRate::ZERO))
     }
 
     /// The most that it pays now. `bid` is the going rate with its premium, for a claim of this weight.
     pub fn limit(&self, height: u32, (bid, weight): (FeeRate, Weight), going_rate: FeeRate) -> Amount {
-        let bid = with_room_for_coins(bid);
-        self.for_going_rate(bid, going_rate)
-            .min(fee_at(bid, weight))
-            .max(self.for_outbidding(height, going_rate))
+        // Further fee coins add weight: a little to a large transaction, and as much again to a small one.
+        let for_bid = (fee_at(bid, weight) * 5 / 4).min(self.for_going_rate(going_rate));
+        // Whatever is in the channel, `status` has counted on a bare close.
+        let promised = if self.stage == Stage::Commitment { close_cost(bid) * 2 } else { Amount::ZERO };
+        for_bid.max(promised).max(self.for_outbidding(height, going_rate))
     }
 
     /// The most that it pays for what block space costs anyway.
-    fn for_going_rate(&self, bid: FeeRate, going_rate: FeeRate) -> Amount {
+    fn for_going_rate(&self, going_rate: FeeRate) -> Amount {
         let contested: Amount = self.contested.iter().map(|output| self.gain(output, going_rate)).sum();
         match self.stage {
-            // Whatever is in the channel, `status` has counted on a bare close.
-            Stage::Commitment => {
-                let ours = self.balances.iter().copied().sum::<Amount>() + contested;
-                (ours / 2).max(close_cost(bid))
-            }
+            Stage::Commitment => (self.balances.iter().copied().sum::<Amount>() + contested) / 2,
             Stage::Second | Stage::Only => self.balance_shares() + contested * WHOLE / 100,
         }
     }

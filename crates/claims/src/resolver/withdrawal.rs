@@ -128,10 +128,10 @@ pub(crate) fn leaving(
     signer: &Signer,
     coins: Vec<OutPoint>,
 ) -> Result<Vec<OutPoint>, bitcoind::Error> {
-    let spenders = node.spenders(&coins)?;
+    let spenders = node.mempool_transactions(&coins)?;
     let spent = coins.into_iter().zip(spenders).filter_map(|(coin, spender)| Some((coin, spender?)));
     Ok(spent
-        .filter(|(_, spender)| is_withdrawal(signer, &spender.transaction))
+        .filter(|(_, spender)| is_withdrawal(signer, spender))
         .map(|(coin, _)| coin)
         .collect())
 }
