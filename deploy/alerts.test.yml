@@ -104,6 +104,12 @@ tests:
       - {series: 'quorumwatch_channels_open{instance="r2"}', values: 100x40}
       - {series: 'quorumwatch_channels_open{instance="r3"}', values: 100x40}
       - {series: 'quorumwatch_channels_open{instance="r4"}', values: 100x40}
+      - {series: 'quorumwatch_fee_reserve_sat{instance="r2"}', values: 1000x40}
+      - {series: 'quorumwatch_fee_reserve_sat{instance="r3"}', values: 1000x40}
+      - {series: 'quorumwatch_fee_reserve_sat{instance="r4"}', values: 1000x40}
+      - {series: 'quorumwatch_fee_reserve_needed_sat{instance="r2"}', values: 600x20 700x20}
+      - {series: 'quorumwatch_fee_reserve_needed_sat{instance="r3"}', values: 600x20 700x20}
+      - {series: 'quorumwatch_fee_reserve_needed_sat{instance="r4"}', values: 600x20 700x20}
       - {series: 'quorumwatch_claims_near_deadline{instance="r2"}', values: 0x25 7x15}
       - {series: 'quorumwatch_alarms{instance="r2"}', values: 0x25 1x15}
       - {series: 'quorumwatch_chain_reachable{instance="r2"}', values: 1x40}
@@ -114,6 +120,7 @@ tests:
         exp_samples:
           - *no_spare
           - {labels: '{alertname="QuorumwatchFeeReserveLow"}', value: 1}
+          - {labels: '{alertname="QuorumwatchFeeReserveNearlyShort"}', value: 1}
           - {labels: '{alertname="QuorumwatchClaimNearDeadline"}', value: 1}
           - {labels: '{alertname="QuorumwatchAlarm"}', value: 1}
 

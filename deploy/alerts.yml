@@ -106,6 +106,14 @@ groups:
           summary: At today's fee rate, the fee reserve pays for under half of a mass close.
           action: Send coins to the fee address that `quorumwatch status` shows.
 
+      - alert: QuorumwatchFeeReserveNearlyShort
+        expr: count(quorumwatch_fee_reserve_sat < 1.5 * quorumwatch_fee_reserve_needed_sat) >= 3
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: If fees rose by half, the fee reserve could not pay for the pending HTLCs and claims.
+          action: Send coins to the fee address that `quorumwatch status` shows.
+
       # Losing the chain is an alarm too, but on one replica it need not wake anyone.
       - alert: QuorumwatchAlarm
         expr: max(quorumwatch_alarms and quorumwatch_chain_reachable == 1) > 0

@@ -28,6 +28,8 @@ impl Engine {
                 Some(Verdict::CoinsTaken(coins)) => {
                     self.wallet.taken.extend(coins);
                     self.attempts.wants_coin_check = true;
+                    // A penalty's premium is large, and must not count on coins that are leaving.
+                    self.attempts.ran_short |= order.claim.is_penalty;
                     self.fail(&order.claim, None);
                 }
                 Some(Verdict::ParentGone) => self.fail(&order.claim, None),

@@ -108,7 +108,8 @@ impl Stake {
 
     /// The most that the claim pays at any height and any rate.
     pub fn budget(&self) -> Amount {
-        self.limit(u32::MAX, (HIGHEST_BELIEVED, Weight::ZERO), FeeRate::ZERO).max(self.for_going_rate(FeeRate::ZERO))
+        self.limit(u32::MAX, (HIGHEST_BELIEVED, Weight::ZERO), FeeRate::ZERO)
+            .max(self.for_going_rate(FeeRate::ZERO))
     }
 
     /// The most that it pays now. `bid` is the going rate with its premium, for a claim of this weight.

@@ -130,10 +130,7 @@ pub(crate) fn leaving(
 ) -> Result<Vec<OutPoint>, bitcoind::Error> {
     let spenders = node.mempool_transactions(&coins)?;
     let spent = coins.into_iter().zip(spenders).filter_map(|(coin, spender)| Some((coin, spender?)));
-    Ok(spent
-        .filter(|(_, spender)| is_withdrawal(signer, spender))
-        .map(|(coin, _)| coin)
-        .collect())
+    Ok(spent.filter(|(_, spender)| is_withdrawal(signer, spender)).map(|(coin, _)| coin).collect())
 }
 
 /// The coins that nothing spends, and the withdrawals that are in the mempool.

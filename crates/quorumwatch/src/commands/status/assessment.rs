@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{Address, FeeRate, Script};
-use claims::{Reserve, closes_payable};
+use claims::{Reserve, closes_payable_by};
 use quorum::{DiskStatus, MAJORITY, REPLICAS, Status, Trust};
 use replica::metrics::unready;
 use serde::Serialize;
@@ -78,6 +78,10 @@ pub struct Chain {
     pub fee_coins: u64,
     pub fee_reserve_sat: u64,
     pub recommended_reserve_sat: u64,
+    pub pending_htlcs: u64,
+    /// What those and the pending claims cost at today's rate.
+    pub needed_reserve_sat: u64,
+    pub reserve_nearly_short: bool,
     /// The rate behind `closes_payable`.
     pub feerate_sat_vb: u64,
     /// How many forced closes the wallet can pay for at the same time.
@@ -258,9 +262,12 @@ impl Chain {
             fee_address: address.to_string(),
             fee_coins: chain.fee_coins,
             fee_reserve_sat: chain.fee_reserve_sat,
-            recommended_reserve_sat: Reserve::recommended(channels as usize).total_sat(),
+            recommended_reserve_sat: Reserve::recommended_now(channels as usize, chain).total_sat(),
+            pending_htlcs: chain.pending_htlcs,
+            needed_reserve_sat: chain.fee_reserve_needed_sat,
+            reserve_nearly_short: Reserve::is_nearly_short(chain),
             feerate_sat_vb,
-            closes_payable: closes_payable(chain.fee_coins, chain.fee_reserve_sat, rate),
+            closes_payable: closes_payable_by(chain, rate),
             claims_pending: chain.claims_pending,
             nearest_deadline: chain.nearest_deadline,
             claims_near_deadline: chain.claims_near_deadline,
@@ -279,10 +286,18 @@ impl Chain {
                 self.fee_address
             )
         });
+        let nearly_short = self.reserve_nearly_short.then(|| {
+            format!(
+                "Pending HTLCs and claims need {} sat at today's rate, and the fee reserve has {}. Send coins to {}.",
+                grouped(self.needed_reserve_sat),
+                grouped(self.fee_reserve_sat),
+                self.fee_address
+            )
+        });
         let late = (self.claims_near_deadline > 0).then(|| {
             let claims = count(self.claims_near_deadline, "claim");
             format!("{claims} near the deadline. Check the fee reserve and each replica's Bitcoin Core.")
         });
-        short.into_iter().chain(late)
+        short.into_iter().chain(nearly_short).chain(late)
     }
 }

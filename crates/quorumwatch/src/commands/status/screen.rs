@@ -70,12 +70,14 @@ fn totals(assessment: &Assessment) -> Vec<String> {
         let [reserve, recommended, rate] =
             [chain.fee_reserve_sat, chain.recommended_reserve_sat, chain.feerate_sat_vb].map(grouped);
         let [pending, near] = [chain.claims_pending, chain.claims_near_deadline].map(grouped);
+        let (htlcs, needed) = (count(chain.pending_htlcs, "HTLC"), grouped(chain.needed_reserve_sat));
         let (coins, closes) = (count(chain.fee_coins, "coin"), count(chain.closes_payable, "close"));
         let next = chain.nearest_deadline.map(|height| format!("; the first is due at height {height}"));
         lines.extend([
             format!("Claims       {pending} pending, {near} near the deadline{}", next.unwrap_or_default()),
             format!("Fee reserve  {reserve} sat in {coins} ({recommended} sat recommended)"),
             format!("             pays for {closes} at once, at {rate} sat/vB"),
+            format!("             {htlcs} pending; they and the claims need {needed} sat at today's rate"),
             format!("Fee address  {}", chain.fee_address),
         ]);
     }
