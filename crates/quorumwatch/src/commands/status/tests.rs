@@ -24,6 +24,7 @@ fn statuses(states: &str) -> [Option<Status>; 5] {
             fee_coins: 12_000,
             fee_script: Script::new().to_p2wsh().into_bytes(),
             fee_reserve_sat: 46_100_000,
+            fee_coin_sizes: vec![(12_000, 46_100_000)],
             ..ChainStatus::default()
         };
         Some(Status {
@@ -90,9 +91,23 @@ fn the_advice_fits_the_reason_for_waiting() {
 #[test]
 fn the_reserve_is_counted_in_closes_at_the_rate_asked_for() {
     let today = assess(statuses("ttttt"), None);
-    assert_eq!((today.chain.unwrap().closes_payable, today.warnings.len()), (10_000, 0));
+    assert_eq!((today.chain.unwrap().closes_payable, today.warnings.len()), (6_000, 0));
+    let spike = shown(&assess(statuses("ttttt"), Some(40)));
+    assert!(spike.contains("At 40 sat/vB the fee reserve closes only 800 of 2,000 channels"), "{spike}");
+    // Each coin then costs more to spend than it brings.
     let spike = shown(&assess(statuses("ttttt"), Some(200)));
-    assert!(spike.contains("At 200 sat/vB the fee reserve closes only 500 of 2,000 channels"), "{spike}");
+    assert!(spike.contains("At 200 sat/vB the fee reserve closes only 0 of 2,000 channels"), "{spike}");
+}
+
+#[test]
+fn a_reserve_that_only_just_covers_the_pending_htlcs_is_warned_of() {
+    let mut statuses = statuses("ttttt");
+    statuses.iter_mut().flatten().for_each(|status| status.chain.fee_reserve_needed_sat = 40_000_000);
+    let screen = shown(&assess(statuses, None));
+    assert!(
+        screen.contains("need 40,000,000 sat at today's rate, and the fee reserve has 46,100,000"),
+        "{screen}"
+    );
 }
 
 #[test]
