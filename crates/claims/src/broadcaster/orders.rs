@@ -162,7 +162,8 @@ impl Engine {
         if is_called_for && attempts.searched_at != height {
             (attempts.checking_coins, attempts.searched_at) = (true, height);
             let held = self.docket.entries.values().flat_map(|entry| &entry.coins);
-            let held: FxHashSet<_> = held.map(|coin| coin.outpoint).collect();
+            let held: FxHashSet<_> =
+                held.map(|coin| coin.outpoint).filter(|coin| !self.wallet.taken.contains(coin)).collect();
             let coins = self.wallet.unspent().map(|coin| coin.outpoint).filter(|coin| !held.contains(coin));
             self.start(Work::FindLeaving(coins.collect()));
         }
