@@ -118,7 +118,9 @@ impl Engine {
             self.docket.set(None, split.into_iter().collect());
         }
         let (wallet, roster, height) = (&self.wallet, &self.roster, self.tracker.height());
-        self.attempts.plan = Planner { wallet, roster, market, height, now: self.now }.plan(&mut self.docket);
+        let coming_cost = self.cost_of_unread_closes(market.planning_rate());
+        self.attempts.plan =
+            Planner { wallet, roster, market, coming_cost, height, now: self.now }.plan(&mut self.docket);
         (self.attempts.planned, self.attempts.is_outdated) = (Some(self.now), false);
     }
 

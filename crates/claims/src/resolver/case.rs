@@ -54,6 +54,8 @@ pub(crate) struct Case {
     pub resolved: bool,
     /// Something of ours cannot be claimed yet.
     pub waiting: bool,
+    /// Its claims have never been worked out.
+    pub is_unread: bool,
 }
 
 /// Whose records a view of a channel holds.
@@ -114,6 +116,7 @@ impl Case {
             revealed: BTreeSet::new(),
             resolved: false,
             waiting: true,
+            is_unread: true,
         }
     }
 

@@ -7,7 +7,7 @@ use channel::{ChannelId, Commitment, commitment_weight};
 use quorum::Time;
 
 use crate::engine::Engine;
-use crate::resolver::budget::second_stage_cost;
+use crate::resolver::budget::{Stake, second_stage_cost};
 use crate::resolver::market::{Market, fee_at};
 use crate::resolver::reserve::{CHILD_WEIGHT, Reserve};
 
@@ -67,6 +67,15 @@ impl Engine {
         } else {
             (self.forecast.exposure, self.forecast.next_step) = (exposure, self.now + WALK_EVERY);
         }
+    }
+
+    /// For the HTLCs of closes that have just confirmed. They have no claims until their outputs are looked up.
+    pub(crate) fn cost_of_unread_closes(&self, rate: FeeRate) -> Amount {
+        let unread = self.channels.cases.iter().filter(|(_, case)| case.is_unread);
+        let records = unread.filter_map(|(id, _)| self.channels.index.get(*id));
+        records
+            .filter_map(|record| Some(Stake::of_channel(record, record.frozen()?.0).later_cost(rate)))
+            .sum()
     }
 
     /// What the pending claims and HTLCs cost at the going rate.

@@ -75,6 +75,7 @@ impl Engine {
         let assessment = case.assess(&Circumstances { record, params, height, sweep_script, preimages });
         index.set_wake(id, assessment.wake);
         (case.resolved, case.waiting) = (assessment.resolved, assessment.waiting);
+        case.is_unread &= case.closure.is_none() || assessment.is_partial;
         if case.is_incomplete() {
             incomplete.insert(id)
         } else {

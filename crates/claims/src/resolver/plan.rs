@@ -43,6 +43,8 @@ pub(crate) struct Planner<'a> {
     pub wallet: &'a Wallet,
     pub roster: &'a Roster,
     pub market: &'a Market,
+    /// What claims that are not in the docket yet will take from the wallet.
+    pub coming_cost: Amount,
     pub height: u32,
     pub now: Time,
 }
@@ -62,7 +64,8 @@ impl Planner<'_> {
         let (going_rate, spenders) = (self.market.planning_rate(), self.roster.spenders(self.now));
         let owed = ranked.iter().filter(|entry| !entry.spends_nothing);
         let costs = owed.map(|entry| entry.claim.costs_to_wallet(self.height, going_rate));
-        let [cost, doubled] = costs.fold([Amount::ZERO; 2], |sum, each| [sum[0] + each[0], sum[1] + each[1]]);
+        let [cost, doubled] = costs
+            .fold([self.coming_cost, self.coming_cost * 2], |sum, each| [sum[0] + each[0], sum[1] + each[1]]);
         let mut plan = Plan { cost, ..Plan::default() };
         let mut shares = Shares::default();
         if ranked.iter().any(|entry| entry.claim.takes_coins()) {
