@@ -184,7 +184,7 @@ impl Engine {
                 // The fee wallet belongs to no channel, and a round for any id shows that a majority is there.
                 let (id, cleared) =
                     (claim.key.channel.unwrap_or_default(), Cleared { claim: claim.clone(), tender });
-                self.look(id, claim.is_commitment(), Purpose::Send(cleared));
+                self.look(id, claim.is_commitment(), Purpose::Send(Box::new(cleared)));
             }
         }
     }

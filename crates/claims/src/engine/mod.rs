@@ -71,7 +71,7 @@ pub(crate) enum Purpose {
     },
     /// Only to learn whether three trusted replicas answer.
     Probe,
-    Send(Cleared),
+    Send(Box<Cleared>),
 }
 
 impl Engine {
@@ -218,7 +218,7 @@ impl Engine {
         match look.purpose {
             Purpose::Review { trusted_only } => self.reviewed(look.id, view.as_deref(), trusted_only),
             Purpose::Probe => self.probed(view.is_some()),
-            Purpose::Send(cleared) => self.cleared(cleared, view.is_some()),
+            Purpose::Send(cleared) => self.cleared(*cleared, view.is_some()),
         }
     }
 }
