@@ -23,7 +23,15 @@ pub(crate) fn status(error: Error) -> Status {
         Error::Closing => ("closing", Code::FailedPrecondition),
         Error::Fenced => ("fenced", Code::Aborted),
     };
-    let mut status = Status::new(code, error.to_string());
+    with_trailer(Status::new(code, error.to_string()), kind)
+}
+
+/// A refusal by one of the gateway's own limits.
+pub(crate) fn busy(cause: &str) -> Status {
+    with_trailer(Status::resource_exhausted(format!("refused, and nothing changed: {cause}")), "refused")
+}
+
+fn with_trailer(mut status: Status, kind: &'static str) -> Status {
     status.metadata_mut().insert(ERROR_TRAILER, MetadataValue::from_static(kind));
     status
 }

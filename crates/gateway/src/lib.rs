@@ -1,11 +1,13 @@
 //! The writer's API over gRPC, with health checks and reflection. `proto/` documents the calls.
 
+mod calls;
 mod convert;
 mod errors;
 mod health;
 mod listener;
 mod replies;
 mod service;
+mod turns;
 
 use std::{
     sync::{Arc, OnceLock},
@@ -40,6 +42,8 @@ pub mod pb {
 const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");
 /// Three times the largest update, which has 966 HTLCs on each side.
 const MAX_REQUEST_BYTES: usize = 512 << 10;
+/// Such a request holds one name.
+const MAX_REFLECTION_BYTES: usize = 4 << 10;
 const CONNECT_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
 /// Becomes the cluster's writer, fencing any earlier one, and serves callers that hold the node's
@@ -54,12 +58,12 @@ pub async fn serve(listener: TcpListener, config: &ClientConfig) -> anyhow::Resu
             .register_encoded_file_descriptor_set(DESCRIPTORS)
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
-    let gateway = pb::gateway_server::GatewayServer::new(service::Service(writer.clone()));
+    let gateway = pb::gateway_server::GatewayServer::new(service::Service::new(writer.clone()));
     let routes = Routes::new(gateway.max_decoding_message_size(MAX_REQUEST_BYTES))
         .add_service(health)
-        .add_service(reflection().build_v1()?)
+        .add_service(reflection().build_v1()?.max_decoding_message_size(MAX_REFLECTION_BYTES))
         // Python's reflection client, among others, knows only this version.
-        .add_service(reflection().build_v1alpha()?)
+        .add_service(reflection().build_v1alpha()?.max_decoding_message_size(MAX_REFLECTION_BYTES))
         .prepare();
 
     let write = async {

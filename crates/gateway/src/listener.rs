@@ -1,98 +1,109 @@
 //! Admits callers by mutual TLS, and serves each connection for as long as its certificate stays good.
 
-use std::{convert::Infallible, net::SocketAddr, sync::Arc, time::Duration};
-
-use anyhow::{Context, anyhow};
-use hyper::{server::conn::http2, service::service_fn};
-use hyper_util::{
-    rt::{TokioExecutor, TokioIo, TokioTimer},
-    service::TowerToHyperService,
+use std::{
+    convert::Infallible,
+    net::SocketAddr,
+    sync::{Arc, Mutex},
+    time::Duration,
 };
-use quorum::Refusal;
+
+use client::Refusal;
+use hyper::{server::conn::http2, service::service_fn};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use tokio::{
     net::{TcpListener, TcpStream},
-    sync::{OwnedSemaphorePermit, Semaphore},
-    task::JoinSet,
+    sync::oneshot,
     time::{sleep, timeout},
 };
-use tokio_rustls::{TlsAcceptor, server::TlsStream};
+use tokio_rustls::server::TlsStream;
 use tonic::{body::Body, service::Routes};
 use tracing::{debug, warn};
-use wire::{Credentials, Identity, Member};
+use wire::{Credentials, LinkError, Member, Newcomer};
 
-use crate::errors;
+use crate::{
+    calls::{Caller, Pool},
+    errors,
+};
 
-/// Connections and handshakes together. A node needs one or a few, and more wait in the kernel's backlog.
-const MAX_CONNECTIONS: usize = 256;
+/// Callers that have not shown the node's certificate.
+const MAX_NEWCOMERS: usize = 256;
+/// Of the node, which needs one or a few.
+const MAX_CONNECTIONS: usize = 32;
 /// Calls in flight on one connection: over a second of peak load.
 const MAX_CALLS: u32 = 4096;
-/// Flow control lets a burst of the largest updates (160 kB each) through without a round trip.
+/// Flow control lets a dozen of the largest updates (160 kB each) through without a round trip.
 const CALL_WINDOW_BYTES: u32 = 1 << 20;
-const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
+const CONNECTION_WINDOW_BYTES: u32 = 2 << 20;
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(5);
 /// How soon a caller that has vanished, or whose authority was retired, loses its connection.
 const RECHECK_EVERY: Duration = Duration::from_secs(5);
-/// Accepting fails when files run out, which takes a moment to mend.
-const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
-pub(crate) async fn serve(listener: TcpListener, credentials: Credentials, routes: Routes) {
-    let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    let mut connections = JoinSet::new();
-    while let Ok(place) = places.clone().acquire_owned().await {
-        while connections.try_join_next().is_some() {}
-        match listener.accept().await {
-            Ok((socket, from)) => {
-                connections.spawn(serve_caller(socket, from, credentials.clone(), routes.clone(), place));
-            }
-            Err(error) => {
-                warn!(%error, "cannot accept a connection");
-                sleep(ACCEPT_AGAIN_AFTER).await;
-            }
-        }
-    }
-}
-
-async fn serve_caller(
-    socket: TcpStream,
-    from: SocketAddr,
+struct Door {
     credentials: Credentials,
     routes: Routes,
-    _place: OwnedSemaphorePermit,
-) {
-    let (stream, member) = match admit(socket, &credentials).await {
-        Ok(admitted) => admitted,
-        Err(cause) => return warn!(%from, cause = format!("{cause:#}"), "refused a caller"),
-    };
-    let certificate = stream.get_ref().1.peer_certificates().map(|chain| chain[0].clone());
-    let distrusted = async {
-        loop {
-            sleep(RECHECK_EVERY).await;
-            if let Some(objection) = credentials.objection_to(certificate.clone()?).await {
-                return Some(objection);
+    pool: Pool,
+    /// Oldest first. Dropping a sender ends its connection.
+    seated: Mutex<Vec<(Arc<Caller>, oneshot::Sender<Infallible>)>>,
+}
+
+pub(crate) async fn serve(listener: TcpListener, credentials: Credentials, routes: Routes) {
+    let door = Arc::new(Door { credentials, routes, pool: Pool::new(), seated: Mutex::default() });
+    let serve = move |socket, from: SocketAddr, newcomer| {
+        let door = door.clone();
+        async move {
+            match door.serve(socket, from, newcomer).await {
+                Err(cause) if cause.is_refusal() => warn!(%from, %cause, "refused a caller"),
+                ended => debug!(%from, ?ended, "a caller left"),
             }
         }
     };
-    tokio::select! {
-        ended = serve_calls(stream, member, routes) => debug!(%from, ?ended, "a caller left"),
-        cause = distrusted => warn!(%from, ?cause, "dropped a caller whose certificate is no longer good"),
+    wire::listen(listener, MAX_NEWCOMERS, serve).await;
+}
+
+impl Door {
+    async fn serve(&self, socket: TcpStream, from: SocketAddr, newcomer: Newcomer) -> Result<(), LinkError> {
+        let handshake = timeout(HANDSHAKE_LIMIT, self.credentials.accept_tls(socket, b"h2", &newcomer));
+        let stream = handshake.await.map_err(|_| LinkError::Silent)??;
+        let (peer, certificate) = self.credentials.peer_of(stream.get_ref().1)?;
+        if peer.member != Member::Node {
+            warn!(%from, member = %peer.member, "refused a caller: the gateway serves only the node");
+            let _ = timeout(HANDSHAKE_LIMIT, forbid_calls(stream)).await;
+            return Ok(());
+        }
+        drop(newcomer);
+        let caller = Arc::new(Caller::new(self.pool.clone()));
+        let unseated = self.seat(caller.clone());
+        let distrusted = async {
+            loop {
+                sleep(RECHECK_EVERY).await;
+                if let Some(objection) = self.credentials.objection_to(certificate.clone()).await {
+                    return objection;
+                }
+            }
+        };
+        tokio::select! {
+            ended = serve_calls(stream, caller, self.routes.clone()) => debug!(%from, ?ended, "its calls ended"),
+            _ = unseated => warn!(%from, "dropped a connection: the node has more than {MAX_CONNECTIONS}"),
+            objection = distrusted => return Err(objection.into()),
+        }
+        Ok(())
+    }
+
+    /// A new connection always gets in, at the cost of the one that has gone longest without a saved update.
+    fn seat(&self, caller: Arc<Caller>) -> oneshot::Receiver<Infallible> {
+        let mut seated = self.seated.lock().expect("no holder panics");
+        seated.retain(|(_, seat)| !seat.is_closed());
+        let idlest = (0..seated.len()).min_by_key(|at| seated[*at].0.last_saved());
+        if let Some(idlest) = idlest.filter(|_| seated.len() == MAX_CONNECTIONS) {
+            seated.remove(idlest);
+        }
+        let (seat, unseated) = oneshot::channel();
+        seated.push((caller, seat));
+        unseated
     }
 }
 
-async fn admit(
-    socket: TcpStream,
-    credentials: &Credentials,
-) -> anyhow::Result<(TlsStream<TcpStream>, Member)> {
-    socket.set_nodelay(true)?;
-    let mut config = credentials.server_config().await?;
-    config.alpn_protocols = vec![b"h2".to_vec()];
-    let stream = timeout(HANDSHAKE_LIMIT, TlsAcceptor::from(Arc::new(config)).accept(socket)).await??;
-    let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-    let identity = Identity::of(certificate.context("no certificate")?).map_err(|cause| anyhow!(cause))?;
-    anyhow::ensure!(identity.cluster == credentials.cluster(), "the certificate is another cluster's");
-    Ok((stream, identity.member))
-}
-
-async fn serve_calls(stream: TlsStream<TcpStream>, member: Member, routes: Routes) -> hyper::Result<()> {
+async fn serve_calls(stream: TlsStream<TcpStream>, caller: Arc<Caller>, routes: Routes) -> hyper::Result<()> {
     let mut http = http2::Builder::new(TokioExecutor::new());
     http.timer(TokioTimer::new())
         .keep_alive_interval(RECHECK_EVERY)
@@ -100,12 +111,15 @@ async fn serve_calls(stream: TlsStream<TcpStream>, member: Member, routes: Route
         .max_pending_accept_reset_streams(MAX_CALLS as usize)
         .initial_stream_window_size(CALL_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
-    let stream = TokioIo::new(stream);
-    if member == Member::Node {
-        return http.serve_connection(stream, TowerToHyperService::new(routes)).await;
-    }
-    // Answering, instead of hanging up, tells whoever picked the wrong bundle what went wrong.
-    warn!(%member, "refused a caller: the gateway serves only the node");
+    let serve = move |request| {
+        let response = caller.clone().serve(routes.clone(), request);
+        async { Ok::<_, Infallible>(response.await) }
+    };
+    http.serve_connection(TokioIo::new(stream), service_fn(serve)).await
+}
+
+/// Answering, instead of hanging up, tells whoever picked the wrong bundle what went wrong.
+async fn forbid_calls(stream: TlsStream<TcpStream>) -> hyper::Result<()> {
     let forbid = |_| async { Ok::<_, Infallible>(errors::refused(Refusal::Forbidden).into_http::<Body>()) };
-    http.serve_connection(stream, service_fn(forbid)).await
+    http2::Builder::new(TokioExecutor::new()).serve_connection(TokioIo::new(stream), service_fn(forbid)).await
 }

@@ -1,29 +1,39 @@
 //! Each call, passed to the writer.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use client::{ChannelId, ChannelKeys, Closing, Fact, Refusal, Step, Writer};
 use futures_util::{
-    StreamExt,
+    StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
 use tonic::{Request, Response, Status};
 
-use crate::{
-    Proto,
-    convert::field,
-    errors::{refused, status},
-    pb, replies,
-};
+use crate::{Proto, calls::Call, convert::field, errors::refused, pb, replies, turns::Turns};
 
 type Answer<T> = Result<Response<T>, Status>;
 
+/// All that an unread list holds.
+const LIST_PAGE: u32 = 512;
+/// Each subscription makes the replicas send their events again, so a cancelled one keeps its place this long.
+const SHORTEST_SUBSCRIPTION: Duration = Duration::from_secs(1);
+
 /// Holds the writer from when it has first reached a majority.
-pub(crate) struct Service(pub Arc<OnceLock<Writer>>);
+pub(crate) struct Service {
+    writer: Arc<OnceLock<Writer>>,
+    turns: Arc<Turns>,
+}
 
 impl Service {
+    pub fn new(writer: Arc<OnceLock<Writer>>) -> Self {
+        Self { writer, turns: Arc::new(Turns::new()) }
+    }
+
     fn writer(&self) -> Result<&Writer, Status> {
-        self.0.get().ok_or_else(|| refused(Refusal::NoMajority))
+        self.writer.get().ok_or_else(|| refused(Refusal::NoMajority))
     }
 }
 
@@ -35,28 +45,41 @@ fn within(blocks: u32) -> Result<u32, Status> {
     Ok(blocks)
 }
 
+/// For an answer that is larger than its request, and that changed nothing.
+fn read_out<T: prost::Message>(call: &Call, answer: T) -> Answer<T> {
+    call.hold_bytes(answer.encoded_len())?;
+    Ok(answer.into())
+}
+
 #[tonic::async_trait]
 impl pb::gateway_server::Gateway for Service {
     type ListStream = BoxStream<'static, Result<pb::ChannelBrief, Status>>;
     type EventsStream = BoxStream<'static, Result<pb::Event, Status>>;
 
     async fn new_channel(&self, _: Request<pb::NewChannelRequest>) -> Answer<pb::Keys> {
-        let ChannelKeys { id, basepoints, points } = self.writer()?.new_channel().await.map_err(status)?;
+        let writer = self.writer()?;
+        let ChannelKeys { id, basepoints, points } =
+            self.turns.points(2).pass(|| writer.new_channel()).await?;
         Ok(replies::keys(id, &basepoints, &points).into())
     }
 
     async fn get_keys(&self, request: Request<pb::GetKeysRequest>) -> Answer<pb::Keys> {
+        let call = Call::of(&request);
         let pb::GetKeysRequest { channel, first_point, point_count } = request.into_inner();
         let (writer, id) = (self.writer()?, ChannelId(channel));
-        let (keys, points) =
-            tokio::try_join!(writer.keys(id), writer.points(id, first_point, point_count)).map_err(status)?;
-        Ok(replies::keys(id, &keys.basepoints, &points).into())
+        let both =
+            || async { tokio::try_join!(writer.keys(id), writer.points(id, first_point, point_count)) };
+        let (keys, points) = self.turns.points(point_count).pass(both).await?;
+        read_out(&call, replies::keys(id, &keys.basepoints, &points))
     }
 
     async fn update(&self, request: Request<pb::UpdateRequest>) -> Answer<pb::Saved> {
-        let request = request.into_inner();
+        let (call, request) = (Call::of(&request), request.into_inner());
         let step: Step = field("step", request.step)?;
-        let saved = self.writer()?.update(ChannelId(request.channel), step).await.map_err(status)?;
+        let (writer, id) = (self.writer()?, ChannelId(request.channel));
+        let _updating = self.turns.updating(id)?;
+        let saved = self.turns.updates.pass(|| writer.update(id, step)).await?;
+        call.note_saved();
         Ok(replies::saved(&saved).into())
     }
 
@@ -66,24 +89,35 @@ impl pb::gateway_server::Gateway for Service {
         let revocations: Vec<_> = field("revocations", request.revocations)?;
         let facts =
             preimages.into_iter().map(Fact::Preimage).chain(revocations.into_iter().map(Fact::Revocation));
-        self.writer()?.save_facts(ChannelId(request.channel), facts.collect()).await.map_err(status)?;
+        let (writer, id) = (self.writer()?, ChannelId(request.channel));
+        self.turns.facts.pass(|| writer.save_facts(id, facts.collect())).await?;
         Ok(pb::SaveFactsResponse {}.into())
     }
 
     async fn read(&self, request: Request<pb::ReadRequest>) -> Answer<pb::Channel> {
-        let record = self.writer()?.read(ChannelId(request.get_ref().channel)).await.map_err(status)?;
-        Ok(replies::channel(&record).into())
+        let (writer, id) = (self.writer()?, ChannelId(request.get_ref().channel));
+        let record = self.turns.reads.pass(|| writer.read(id)).await?;
+        read_out(&Call::of(&request), replies::channel(&record))
     }
 
     async fn list(&self, _: Request<pb::ListRequest>) -> Answer<Self::ListStream> {
-        let channels = self.writer()?.list_all().await.map_err(status)?;
-        Ok(stream::iter(channels).map(|brief| Ok(replies::brief(&brief))).boxed().into())
+        let (writer, turns) = (self.writer()?.clone(), self.turns.clone());
+        let pages = stream::try_unfold(Some(0), move |from| {
+            let (writer, turns) = (writer.clone(), turns.clone());
+            async move {
+                let Some(from) = from else { return Ok::<_, Status>(None) };
+                let page = turns.pages.pass(|| writer.list(ChannelId(from), LIST_PAGE)).await?;
+                let next = page.last().and_then(|last| last.id.0.checked_add(1));
+                Ok(Some((stream::iter(page).map(|brief| Ok(replies::brief(&brief))), next)))
+            }
+        });
+        Ok(pages.try_flatten().boxed().into())
     }
 
     async fn close(&self, request: Request<pb::CloseRequest>) -> Answer<pb::CloseResponse> {
         let pb::CloseRequest { channel, within_blocks } = request.into_inner();
-        let frozen =
-            self.writer()?.close(ChannelId(channel), within(within_blocks)?).await.map_err(status)?;
+        let (writer, within_blocks) = (self.writer()?, within(within_blocks)?);
+        let frozen = self.turns.closes.pass(|| writer.close(ChannelId(channel), within_blocks)).await?;
         Ok(pb::CloseResponse { holder_number: frozen.holder_number }.into())
     }
 
@@ -99,17 +133,27 @@ impl pb::gateway_server::Gateway for Service {
             counterparty_script: request.counterparty_script,
         };
         let (id, within_blocks) = (ChannelId(request.channel), within(request.within_blocks)?);
+        let writer = self.writer()?;
         let signature =
-            self.writer()?.close_cooperatively(id, closing, within_blocks).await.map_err(status)?;
+            self.turns.closes.pass(|| writer.close_cooperatively(id, closing, within_blocks)).await?;
         Ok(pb::CloseCooperativelyResponse { signature: signature.to_proto() }.into())
     }
 
-    async fn get_status(&self, _: Request<pb::GetStatusRequest>) -> Answer<pb::ClusterStatus> {
-        let statuses = self.writer()?.status().await;
-        Ok(pb::ClusterStatus { replicas: statuses.iter().flatten().map(replies::replica).collect() }.into())
+    async fn get_status(&self, request: Request<pb::GetStatusRequest>) -> Answer<pb::ClusterStatus> {
+        let writer = self.writer()?;
+        let statuses = self.turns.reads.pass(|| async { Ok(writer.status().await) }).await?;
+        read_out(
+            &Call::of(&request),
+            pb::ClusterStatus { replicas: statuses.iter().flatten().map(replies::replica).collect() },
+        )
     }
 
-    async fn events(&self, _: Request<pb::EventsRequest>) -> Answer<Self::EventsStream> {
+    async fn events(&self, request: Request<pb::EventsRequest>) -> Answer<Self::EventsStream> {
+        let call = Call::of(&request);
+        tokio::spawn(async move {
+            tokio::time::sleep(SHORTEST_SUBSCRIPTION).await;
+            drop(call);
+        });
         let events = self.writer()?.events().map(|event| Ok(replies::event(event)));
         // The stream ends only for a reader too far behind, who must not take that for "no more events".
         let overflow = stream::once(async { Err(refused(Refusal::Overloaded)) });

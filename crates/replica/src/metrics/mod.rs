@@ -19,23 +19,17 @@ use prometheus_client::metrics::{
     histogram::{Histogram, exponential_buckets},
 };
 use store::FlushReport;
-use tokio::{
-    net::TcpListener,
-    sync::oneshot,
-    task::JoinSet,
-    time::{sleep, timeout},
-};
-use tracing::warn;
+use tokio::{net::TcpListener, sync::oneshot, time::timeout};
+use wire::Newcomer;
 
 use crate::Handle;
 pub use readiness::{Unready, unready};
 
-/// A few scrapers and probes. More wait in the kernel's backlog.
-const MAX_CONNECTIONS: usize = 32;
+/// One more pushes out an idle one.
+const MAX_CONNECTIONS: usize = 128;
+const MAX_REQUEST_BYTES: usize = 16 << 10;
 /// Each connection carries one request, so an idle caller cannot keep its place.
 const CONNECTION_LIMIT: Duration = Duration::from_secs(5);
-/// Accepting fails when files run out, which takes a moment to mend.
-const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 const TEXT: &str = "text/plain; charset=utf-8";
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -101,27 +95,21 @@ impl Drop for Endpoint {
 }
 
 async fn serve(listener: TcpListener, sources: Arc<Sources>) {
-    let mut connections = JoinSet::new();
-    loop {
-        if connections.len() >= MAX_CONNECTIONS {
-            connections.join_next().await;
-        }
-        match listener.accept().await {
-            Ok((socket, _)) => {
-                let sources = sources.clone();
-                let answer = service_fn(move |request| {
-                    std::future::ready(Ok::<_, Infallible>(sources.answer(request.uri().path())))
-                });
-                let exchange =
-                    http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(socket), answer);
-                connections.spawn(timeout(CONNECTION_LIMIT, exchange));
-            }
-            Err(error) => {
-                warn!(%error, "cannot accept a connection for metrics");
-                sleep(ACCEPT_AGAIN_AFTER).await;
-            }
-        }
-    }
+    let serve = move |socket, _, newcomer: Newcomer| {
+        let sources = sources.clone();
+        // It keeps its place among the newcomers to the end, so those bound all connections.
+        let answer = service_fn(move |request| {
+            newcomer.has_spoken();
+            std::future::ready(Ok::<_, Infallible>(sources.answer(request.uri().path())))
+        });
+        let mut http = http1::Builder::new();
+        let exchange = http
+            .keep_alive(false)
+            .max_buf_size(MAX_REQUEST_BYTES)
+            .serve_connection(TokioIo::new(socket), answer);
+        async { _ = timeout(CONNECTION_LIMIT, exchange).await }
+    };
+    wire::listen(listener, MAX_CONNECTIONS, serve).await;
 }
 
 impl Sources {

@@ -1,0 +1,84 @@
+//! How many calls of each kind are with the cluster at once, so that a flood of one kind delays no other.
+
+use std::{collections::HashMap, sync::Mutex, time::Duration};
+
+use client::{ChannelId, Error};
+use tokio::{sync::Semaphore, time::timeout};
+use tonic::Status;
+
+use crate::errors::{busy, status};
+
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
+/// A channel takes one step at a time, so the rest are retries.
+const MAX_UPDATES_OF_A_CHANNEL: usize = 16;
+/// More points than this take a replica's worker over a millisecond.
+const FEW_POINTS: u32 = 30;
+
+/// Each line is well inside the writer's own limit, at which it would refuse everyone alike.
+pub(crate) struct Turns {
+    pub updates: Line,
+    pub facts: Line,
+    pub closes: Line,
+    pub reads: Line,
+    pub pages: Line,
+    few_points: Line,
+    many_points: Line,
+    updating: Mutex<HashMap<ChannelId, usize>>,
+}
+
+/// First come, first served.
+pub(crate) struct Line(Semaphore);
+
+/// One of a channel's updates that wait or are in flight.
+pub(crate) struct Updating<'a>(&'a Turns, ChannelId);
+
+impl Turns {
+    pub fn new() -> Self {
+        let line = |at_once| Line(Semaphore::new(at_once));
+        Self {
+            updates: line(4096),
+            facts: line(1024),
+            closes: line(4096),
+            reads: line(128),
+            pages: line(2),
+            few_points: line(32),
+            many_points: line(2),
+            updating: Mutex::default(),
+        }
+    }
+
+    pub fn points(&self, count: u32) -> &Line {
+        if count <= FEW_POINTS { &self.few_points } else { &self.many_points }
+    }
+
+    pub fn updating(&self, channel: ChannelId) -> Result<Updating<'_>, Status> {
+        let mut updating = self.updating.lock().expect("no holder panics");
+        let count = updating.entry(channel).or_default();
+        if *count == MAX_UPDATES_OF_A_CHANNEL {
+            return Err(busy("too many updates of this channel are waiting"));
+        }
+        *count += 1;
+        Ok(Updating(self, channel))
+    }
+}
+
+impl Line {
+    /// Begins the request when its turn has come.
+    pub async fn pass<T, F>(&self, request: impl FnOnce() -> F) -> Result<T, Status>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let turn = timeout(LONGEST_WAIT, self.0.acquire()).await;
+        let _turn = turn.map_err(|_| busy("too many calls of this kind are waiting"))?;
+        request().await.map_err(status)
+    }
+}
+
+impl Drop for Updating<'_> {
+    fn drop(&mut self) {
+        let mut updating = self.0.updating.lock().expect("no holder panics");
+        if let Some(count @ 2..) = updating.remove(&self.1) {
+            updating.insert(self.1, count - 1);
+        }
+    }
+}
