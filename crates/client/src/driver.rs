@@ -76,6 +76,7 @@ impl Driver {
                     self.callers.submit(&mut self.machine, now, operation, caller)
                 }
                 Command::Subscribe(subscriber) => {
+                    self.subscribers.retain(|earlier| !earlier.is_closed());
                     self.subscribers.push(subscriber);
                     self.machine.subscribe();
                 }

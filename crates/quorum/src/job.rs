@@ -167,6 +167,10 @@ impl Job {
         matches!(&self.work, Work::Copies { exports, .. } if !exports.iter().any(|(_, export)| has_large_tail(&export.record)))
     }
 
+    pub fn asker(&self) -> Address {
+        self.reply.to
+    }
+
     /// Whether its only use is an answer to this asker.
     pub fn only_serves(&self, asker: Address) -> bool {
         self.reply.to == asker && matches!(self.work, Work::Check { .. } | Work::Sign(_) | Work::Keys { .. })

@@ -8,11 +8,16 @@ use std::{
 
 use parking_lot::{Mutex, MutexGuard};
 use quorum::{Action, Address, Cadence, Job, Message};
+use wire::Purpose;
 
 /// Room to check the tail of every channel in a mass close.
 const MAX_LIGHT_JOBS: usize = 16_384;
 /// Each may take 60 ms and hold 150 KiB.
 const MAX_HEAVY_JOBS: usize = 512;
+/// Enough for every observer to have a few reads waiting.
+const MAX_OBSERVER_JOBS: usize = 1024;
+/// Marks an observer's address.
+const OBSERVER: u64 = 1 << 63;
 /// Jobs come this fast at about 12,000 updates a second. Below that, a packet for each answer is no burden.
 const RUSH_GAP: Duration = Duration::from_micros(150);
 /// About half a millisecond of a busy replica's work.
@@ -26,19 +31,35 @@ const STALE_AFTER: Duration = Duration::from_secs(2);
 pub(crate) struct Lanes {
     pub light: Lane,
     pub heavy: Lane,
+    /// So that no number of operators' lists and reads can hold up anything else.
+    pub observers: Lane,
+}
+
+/// Random, so that a late answer cannot reach a later connection.
+pub(crate) fn new_client(purpose: Purpose) -> Address {
+    let number = rand::random::<u64>() & !OBSERVER;
+    Address::Client(if purpose == Purpose::Observer { number | OBSERVER } else { number })
 }
 
 impl Lanes {
     pub fn new() -> Self {
-        Self { light: Lane::new(MAX_LIGHT_JOBS, MAX_HELD_ANSWERS), heavy: Lane::new(MAX_HEAVY_JOBS, 0) }
+        Self {
+            light: Lane::new(MAX_LIGHT_JOBS, MAX_HELD_ANSWERS),
+            heavy: Lane::new(MAX_HEAVY_JOBS, 0),
+            observers: Lane::new(MAX_OBSERVER_JOBS, 0),
+        }
     }
 
-    /// With no room, returns the refusal that sends an update's writer elsewhere. Other askers ask again.
+    /// With no room, returns the refusal that sends a client elsewhere. Replicas ask again.
     pub fn push(&self, job: Job) -> Option<(Address, Message)> {
         // A backlog leaves the heavy threads almost no time, just when a peer must rejoin or catch up.
         let is_heavy = job.is_heavy() && !(job.is_plain_copying() && self.light.has_backlog());
-        let lane = if is_heavy { &self.heavy } else { &self.light };
-        lane.push(job).filter(Job::is_for_update).map(Job::shed)
+        let lane = match job.asker() {
+            Address::Client(number) if number & OBSERVER != 0 => &self.observers,
+            _ if is_heavy => &self.heavy,
+            _ => &self.light,
+        };
+        lane.push(job).filter(|job| matches!(job.asker(), Address::Client(_))).map(Job::shed)
     }
 
     /// Drops the work of a client that has gone, which its successor would have to wait behind. Returns the
@@ -68,6 +89,8 @@ pub(crate) struct Lane {
 #[derive(Default)]
 struct Queues {
     first: VecDeque<(Instant, Job)>,
+    /// The node's other work, of which an update may be waiting for some.
+    reads: VecDeque<(Instant, Job)>,
     updates: VecDeque<(Instant, Job)>,
     /// The last to go idle is woken first, because its core still has the curve's tables in cache.
     idle: Vec<Thread>,
@@ -92,7 +115,11 @@ impl Lane {
     fn push(&self, job: Job) -> Option<Job> {
         let mut guard = self.queues.lock();
         let queues = guard.as_mut()?;
-        let queue = if job.is_for_update() { &mut queues.updates } else { &mut queues.first };
+        let queue = match job.asker() {
+            _ if job.is_for_update() => &mut queues.updates,
+            Address::Client(_) => &mut queues.reads,
+            Address::Replica(_) => &mut queues.first,
+        };
         if queue.len() >= self.limit {
             return Some(job);
         }
@@ -112,7 +139,10 @@ impl Lane {
             let queues = guard.as_mut()?;
             // A thread can wake unasked, and must then not be counted as idle.
             queues.idle.retain(|thread| thread.id() != me.id());
-            match queues.first.pop_front().or_else(|| queues.updates.pop_front()) {
+            let next = [&mut queues.first, &mut queues.reads, &mut queues.updates]
+                .into_iter()
+                .find_map(VecDeque::pop_front);
+            match next {
                 Some((queued, job)) if queued.elapsed() < STALE_AFTER => {
                     queues.running += 1;
                     return Some(job);
@@ -207,6 +237,18 @@ mod tests {
         assert_eq!(lanes.forget(Address::Client(1)).len(), 1);
         assert_eq!(waiting(&lanes.light), (0, 1));
         assert!(lanes.light.pop().unwrap().only_serves(Address::Client(2)));
+    }
+
+    #[test]
+    fn no_flood_of_lists_takes_a_peers_place() {
+        let (lanes, list) = (Lanes::new(), Request::List { from: ChannelId(0), limit: 1 });
+        let observer = new_client(Purpose::Observer);
+        let refused = (0..=MAX_OBSERVER_JOBS).filter_map(|_| lanes.push(job(observer, list.clone())));
+        assert_eq!(refused.count(), 1);
+        lanes.push(job(new_client(Purpose::Writer), list));
+        let have = Have { summary: Summary::of(&Channel::empty(ChannelId(0))), history_from: None };
+        lanes.push(job(Address::Replica(1), Request::Fetch(vec![have])));
+        assert_eq!(lanes.light.pop().unwrap().asker(), Address::Replica(1));
     }
 
     /// How many answers leave as each of these running jobs ends.

@@ -8,12 +8,17 @@ use tokio::{net::TcpListener, sync::mpsc, task::JoinSet, time::MissedTickBehavio
 use tracing::{debug, error, info, warn};
 use wire::{Connection, Credentials, Deframer, Dialer, FrameError, Member, Pace, Purpose, ReplicaConfig};
 
-use crate::{Handle, handle::Load, routes::Route, settings::Agreement};
+use crate::{Handle, handle::Load, lanes::new_client, routes::Route, settings::Agreement};
 
 const TICK: Duration = Duration::from_millis(5);
 const LOG_TRUST_EVERY: Duration = Duration::from_millis(250);
 /// Own messages fed back at a time, about as many as one read from a socket gives.
 const OWN_BATCH: usize = 128;
+/// Pages of channels or events for one read from a socket, which could hold hundreds of such requests. Each page
+/// is made under the lock.
+const PAGES_PER_READ: usize = 8;
+/// No standard output script is longer. An order keeps its scripts until the channel is frozen.
+const MAX_SCRIPT_BYTES: usize = 128;
 
 /// Serves until it is dropped.
 pub(crate) async fn serve(
@@ -69,8 +74,7 @@ async fn converse(
     route: fn(Address) -> Route,
     pace: Option<&Pace>,
 ) {
-    // Random, so that a late answer cannot reach a later connection.
-    let client = Address::Client(rand::random());
+    let client = new_client(connection.purpose());
     let (peer, link) = (connection.peer(), connection.link());
     let (from, role) = match peer {
         Member::Replica(index) => (Address::Replica(index), Role::Replica),
@@ -100,8 +104,16 @@ async fn converse(
 fn take_frames(replica: &Handle, from: Address, role: Role, frames: &mut Deframer, if_any: impl Fn()) {
     let load = replica.load();
     let (mut admitted, mut refusals) = (Vec::new(), Vec::new());
+    let mut pages = 0;
     while let Some((id, frame)) = frames.next_frame() {
-        match screen(frame, role, load) {
+        let is_page = matches!(frame, Ok((_, Body::Request(Request::List { .. } | Request::Events { .. }))));
+        pages += usize::from(is_page);
+        let screened = if is_page && pages > PAGES_PER_READ {
+            Err(Refusal::Overloaded)
+        } else {
+            screen(frame, role, load)
+        };
+        match screened {
             Ok(Some((head, body))) => admitted.push(Message { id, head, body }),
             Ok(None) => {}
             Err(refusal) => refusals.push(Action::Send(from, Message::refusal(id, refusal))),
@@ -124,6 +136,11 @@ fn screen(
     match (&frame.1, load) {
         (Body::Answer(_), _) if role != Role::Replica => Err(Refusal::Forbidden),
         (Body::Request(request), _) if !request.allowed_for(role) => Err(Refusal::Forbidden),
+        (Body::Request(Request::Close { closing: Some(closing), .. }), _)
+            if closing.holder_script.len().max(closing.counterparty_script.len()) > MAX_SCRIPT_BYTES =>
+        {
+            Err(Refusal::BadRequest(format!("a closing script may have up to {MAX_SCRIPT_BYTES} bytes")))
+        }
         (Body::Answer(_), Load::Stalled) => Ok(None),
         (Body::Request(_), Load::Stalled) | (Body::Request(Request::Update(..)), Load::Busy) => {
             Err(Refusal::Overloaded)

@@ -1,16 +1,21 @@
 //! Threads for the work that must stay out of the replica's lock: signatures, and reading history.
 
 use std::{
-    io,
+    io, iter, ptr,
     sync::Arc,
     thread::{self, JoinHandle},
 };
 
-use crate::{Handle, lanes::Lanes};
+use crate::{
+    Handle,
+    lanes::{Lane, Lanes},
+};
 
 /// On a full machine, heavy work gets about a tenth of the time that anything else does.
 #[cfg(target_os = "linux")]
 const HEAVY_NICENESS: i32 = 10;
+
+type LaneOf = fn(&Lanes) -> &Lane;
 
 /// Dropping this discards the waiting jobs and joins the threads.
 pub(crate) struct Workers {
@@ -24,11 +29,16 @@ impl Workers {
         let cores = thread::available_parallelism()?.get();
         let (light, heavy) = (cores.saturating_sub(2).clamp(2, 8), (cores / 2).clamp(2, 4));
         let mut workers = Self { lanes, threads: Vec::new() };
-        for is_heavy in (0..light + heavy).map(|number| number >= light) {
+        let crews: [(&str, usize, LaneOf); 3] = [
+            ("worker", light, |lanes| &lanes.light),
+            ("heavy-worker", heavy, |lanes| &lanes.heavy),
+            ("observer-worker", 1, |lanes| &lanes.observers),
+        ];
+        for (name, _, lane_of) in crews.into_iter().flat_map(|crew| iter::repeat_n(crew, crew.1)) {
             let (lanes, replica) = (workers.lanes.clone(), replica.clone());
             let work = move || {
-                let lane = if is_heavy { &lanes.heavy } else { &lanes.light };
-                if is_heavy {
+                let lane = lane_of(&lanes);
+                if !ptr::eq(lane, &lanes.light) {
                     lower_priority();
                 }
                 while let Some(job) = lane.pop() {
@@ -36,7 +46,6 @@ impl Workers {
                     replica.dispatcher().perform(lane.finish(answer));
                 }
             };
-            let name = if is_heavy { "heavy-worker" } else { "worker" };
             workers.threads.push(thread::Builder::new().name(name.to_owned()).spawn(work)?);
         }
         Ok(workers)
@@ -47,6 +56,7 @@ impl Drop for Workers {
     fn drop(&mut self) {
         self.lanes.light.close();
         self.lanes.heavy.close();
+        self.lanes.observers.close();
         self.threads.drain(..).for_each(|thread| thread.join().expect("a worker panicked"));
     }
 }

@@ -37,3 +37,17 @@ impl Pace {
         result
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn work_takes_at_most_its_share_of_the_time() {
+        let (pace, began, work) = (Pace::default(), Instant::now(), Duration::from_millis(2));
+        for _ in 0..11 {
+            pace.in_turn(|| std::thread::sleep(work)).await;
+        }
+        assert!(began.elapsed() >= 10 * work * PARTS - BURST);
+    }
+}

@@ -195,3 +195,45 @@ async fn the_authority_rotates_one_host_at_a_time_with_no_restart() {
     assert!(!matches!(old_connection.await.unwrap(), LinkError::Silent));
     pinging.await.unwrap();
 }
+
+/// A server that keeps every connection, however silent.
+async fn holding_server(bundle: &Path) -> HostPort {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, credentials) = (listener.local_addr().unwrap().into(), Credentials::load(bundle).unwrap());
+    let hold = async |_held: Connection| std::future::pending().await;
+    tokio::spawn(accept(listener, credentials, Settings::default(), hold));
+    address
+}
+
+#[tokio::test]
+async fn observers_and_old_writers_leave_a_seat_for_the_newest_writer_and_for_peers() {
+    let dir = provisioned();
+    let (address, node) = (holding_server(&dir.path().join("replica0")).await, dir.path().join("node"));
+    let mut held = Vec::new();
+    for member in ["operator", "node"].iter().cycle().take(MAX_OBSERVERS) {
+        held.push(dial(&dir.path().join(member), 0, &address).await.unwrap());
+    }
+    assert!(matches!(dial(&dir.path().join("operator"), 0, &address).await, Err(LinkError::Full)));
+
+    let mut writers = Vec::new();
+    for _ in 0..20 {
+        let mut dialer = Dialer::new(Credentials::load(&node).unwrap(), 0, address.clone()).to_write(true);
+        writers.push(dialer.dial().await.unwrap());
+    }
+    dial(&dir.path().join("replica1"), 0, &address).await.unwrap();
+    assert!(matches!(writers.remove(0).run(|_| {}).await, LinkError::Closed));
+}
+
+#[tokio::test]
+async fn sockets_that_say_nothing_are_pushed_out_and_keep_nobody_waiting() {
+    let dir = provisioned();
+    let address = holding_server(&dir.path().join("replica0")).await;
+    let mut idle = Vec::new();
+    for _ in 0..300 {
+        idle.push(tokio::net::TcpStream::connect(address.as_str()).await.unwrap());
+    }
+    dial(&dir.path().join("node"), 0, &address).await.unwrap();
+    assert!(idle[0].read_u8().await.is_err());
+    // Had the caller waited for places to time out, this one would be closed too.
+    assert_eq!(idle[200].try_read(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
+}

@@ -1,10 +1,12 @@
 //! Chosen orders of events, each played through five replicas and their writers in memory.
 
+mod admission;
 mod backlog;
 mod batching;
 mod bench;
 mod births;
 mod closing;
+mod extremes;
 mod freezing;
 mod listing;
 mod mangled;

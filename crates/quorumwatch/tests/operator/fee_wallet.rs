@@ -1,26 +1,17 @@
 use std::{
     io::{BufRead, BufReader, Write},
     process::{Command, Stdio},
-    time::{Duration, Instant},
 };
 
-use bitcoin::{FeeRate, OutPoint, Script};
+use bitcoin::{FeeRate, OutPoint};
 use channel::tx::funding_outpoint;
 use claims::Reserve;
 use quorum::ChainStatus;
 use trace::Op;
 
-use crate::support::{BINARY, Ran, Site, open, run_in};
+use crate::support::{BINARY, Ran, Site, open, run_in, wait_until};
 
 const WITHDRAW: &str = "fee-wallet withdraw --replica cluster/replica4";
-
-fn wait_until(what: &str, mut is_so: impl FnMut() -> bool) {
-    let deadline = Instant::now() + Duration::from_secs(120);
-    while !is_so() {
-        assert!(Instant::now() < deadline, "gave up waiting for {what}");
-        std::thread::sleep(Duration::from_millis(20));
-    }
-}
 
 impl Site {
     fn withdraw(&self, options: &str) -> Ran {
@@ -44,15 +35,6 @@ impl Site {
             .set_feerate(FeeRate::from_sat_per_vb_u32(sat_vb), FeeRate::BROADCAST_MIN)
             .unwrap();
         self.wait_for_all("the fee rate", |chain| chain.feerate_sat_vb >= sat_vb.into());
-    }
-
-    fn coins(&self, script: &Script) -> Vec<u64> {
-        let scan = self.cluster.chain().node(async |node| node.scan(&[script.to_owned()]).await).unwrap();
-        scan.coins.iter().map(|coin| coin.value.to_sat()).collect()
-    }
-
-    fn in_mempool(&self) -> u64 {
-        self.cluster.chain().node(async |node| node.mempool_info().await).unwrap().transactions
     }
 }
 

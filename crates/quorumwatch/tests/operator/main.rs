@@ -2,7 +2,9 @@
 
 mod commands;
 mod fee_wallet;
+mod floods;
 mod gateway;
 mod init;
 mod pipes;
+mod settings;
 mod support;

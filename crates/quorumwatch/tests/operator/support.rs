@@ -5,8 +5,10 @@ use std::{
     path::Path,
     process::{Child, Command, Stdio},
     sync::Arc,
+    time::{Duration, Instant},
 };
 
+use bitcoin::Script;
 use client::Writer;
 use counterparty::Peer;
 use hyper_util::rt::TokioIo;
@@ -45,6 +47,14 @@ pub fn run_in(folder: &Path, arguments: impl IntoIterator<Item = impl AsRef<OsSt
     Ran { succeeded: output.status.success(), stdout, stderr }
 }
 
+pub fn wait_until(what: &str, mut is_so: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while !is_so() {
+        assert!(Instant::now() < deadline, "gave up waiting for {what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
 /// A running cluster, with its bundles where the commands look by default.
 pub struct Site {
     pub cluster: Cluster,
@@ -68,6 +78,15 @@ impl Site {
 
     pub fn writer(&self) -> Writer {
         Writer::connect_blocking(&self.cluster.node().unwrap()).unwrap()
+    }
+
+    pub fn coins(&self, script: &Script) -> Vec<u64> {
+        let scan = self.cluster.chain().node(async |node| node.scan(&[script.to_owned()]).await).unwrap();
+        scan.coins.iter().map(|coin| coin.value.to_sat()).collect()
+    }
+
+    pub fn in_mempool(&self) -> u64 {
+        self.cluster.chain().node(async |node| node.mempool_info().await).unwrap().transactions
     }
 
     pub fn gateway(&self) -> Gateway {

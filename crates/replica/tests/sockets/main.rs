@@ -3,6 +3,7 @@
 mod bad_input;
 mod cluster;
 mod connections;
+mod crowds;
 mod folders;
 mod rights;
 mod updates;

@@ -1,0 +1,220 @@
+//! Limits refuse new updates, and touch nothing that may be saved.
+
+use std::sync::Arc;
+
+use channel::{ChannelId, Commitment, Limits, OverLimit, Step};
+use counterparty::Peer;
+use quorumwatch_quorum::*;
+
+use crate::bench::{A, B, Bench, is_request};
+
+const NEW: ChannelId = ChannelId(0xc);
+
+/// Every commitment of the scripted peer pays more than this allows.
+fn strict() -> Limits {
+    Limits { max_feerate_sat_vb: 1, max_dust_sat: 0, ..Limits::default() }
+}
+
+fn lax() -> Limits {
+    Limits { max_dust_sat: u64::MAX, max_fee_percent: 100, ..Limits::default() }
+}
+
+impl Bench {
+    fn tell(&mut self, replicas: &[usize], tell: impl Fn(&mut Replica)) {
+        replicas.iter().for_each(|index| tell(self.replicas[*index].as_mut().unwrap()));
+        self.wait(100);
+    }
+
+    fn limit_all(&mut self, limits: Limits) {
+        self.tell(&[0, 1, 2, 3, 4], |replica| replica.set_limits(limits));
+    }
+
+    /// A step to `A`'s next state with the holder's money going to the miner. The peer does not move on.
+    fn with_fee(&self, fee_sat: u64, htlcs: usize) -> Step {
+        let state = self.peers[&A].state().next(htlcs, 1000);
+        let (point, usual) = (self.signer().commitment_point(A, state.number()), state.commitment());
+        let to_holder_sat = usual.to_holder_sat + usual.fee_sat - fee_sat;
+        let commitment = Commitment { fee_sat, to_holder_sat, ..usual };
+        let mut step = state.step(point);
+        step.holder = Some(state.sign(point, commitment.clone()));
+        Arc::make_mut(step.counterparty.as_mut().unwrap()).commitment = commitment;
+        step
+    }
+
+    #[track_caller]
+    fn refusal(&mut self, writer: usize, id: ChannelId, step: Step) -> OverLimit {
+        let stored = |bench: &Self| bench.disks.each_ref().map(|disk| disk.image.channels.get(&id).cloned());
+        self.wait(20);
+        let before = stored(self);
+        let result = self.save(writer, id, step);
+        self.wait(20);
+        assert_eq!(stored(self), before, "a refusal changes nothing");
+        let Err(Error::Refused(Refusal::OverLimit(why))) = result else { panic!("{result:?}") };
+        why
+    }
+}
+
+#[test]
+fn a_fee_that_no_penalty_could_bring_back_is_refused_on_either_side() {
+    let mut bench = Bench::new();
+    let ruinous = bench.with_fee(240_501, 0);
+    for step in [Step { holder: None, ..ruinous.clone() }, Step { counterparty: None, ..ruinous }] {
+        assert_eq!(bench.refusal(0, A, step), OverLimit::Fee { fee_sat: 240_501, limit_sat: 240_500 });
+    }
+    // Padding raises the limit only up to a tenth of the funding.
+    let padded = Step { holder: None, ..bench.with_fee(10_000_001, 966) };
+    assert_eq!(bench.refusal(0, A, padded), OverLimit::Fee { fee_sat: 10_000_001, limit_sat: 10_000_000 });
+    bench.save(0, A, bench.with_fee(240_500, 0)).unwrap();
+}
+
+#[test]
+fn the_default_limits_let_an_honest_fee_spike_pass() {
+    for (funding_sat, htlcs, sat_vb, dust_sat) in [
+        (100_000, 0, 100, 1_000),
+        (1_000_000, 5, 300, 50_000),
+        (10_000_000, 30, 500, 100_000),
+        (100_000_000, 966, 200, 0),
+    ] {
+        let fee_sat = channel::commitment_weight(htlcs).to_vbytes_ceil() * sat_vb + dust_sat;
+        assert!(fee_sat <= Limits::default().fee_limit_sat(funding_sat, htlcs), "{funding_sat}");
+    }
+    assert_eq!(Limits::default().fee_limit_sat(90_000, 966), 30_000);
+}
+
+#[test]
+fn an_opening_needs_time_to_punish_in() {
+    let mut bench = Bench::new();
+    let opening = bench.opening(NEW);
+    let with_delays = |theirs, ours| {
+        let mut step = Step { holder: None, ..opening.clone() };
+        let params = Arc::make_mut(step.open.as_mut().unwrap());
+        (params.counterparty.to_self_delay, params.holder.to_self_delay) = (theirs, ours);
+        step
+    };
+    assert_eq!(
+        bench.refusal(0, NEW, with_delays(71, 144)),
+        OverLimit::DelayTooShort { blocks: 71, least: 72 }
+    );
+    assert_eq!(
+        bench.refusal(0, NEW, with_delays(72, 2017)),
+        OverLimit::DelayTooLong { blocks: 2017, most: 2016 }
+    );
+    bench.save(0, NEW, with_delays(72, 2016)).unwrap();
+}
+
+#[test]
+fn a_minority_neither_loosens_nor_tightens_a_limit_and_stores_nothing_that_is_refused() {
+    let mut bench = Bench::new();
+    bench.tell(&[0, 1], |replica| replica.set_limits(lax()));
+    bench.tell(&[3, 4], |replica| replica.set_limits(strict()));
+    bench.refusal(0, A, bench.with_fee(5_000_000, 0));
+    bench.advance(0, A, 3);
+
+    bench.connect_only(&[0, 1, 2]);
+    bench.refusal(0, A, bench.with_fee(5_000_000, 0));
+    assert_eq!(bench.close(0, A), Ok(1));
+}
+
+#[test]
+fn a_later_writer_saves_a_tail_again_under_any_limits() {
+    let mut bench = Bench::new();
+    bench.limit_all(lax());
+    let costly = bench.with_fee(5_000_000, 0);
+    bench.pass_only(|_, to, message| {
+        let is_update = is_request(message, |request| matches!(request, Request::Update(..)));
+        !is_request(message, |request| matches!(request, Request::Settle(_)))
+            && (!is_update || matches!(to, Address::Replica(0..3)))
+    });
+    let saved = bench.save(0, A, costly.clone()).unwrap();
+    assert!(saved.secret.is_some() && bench.record(2, A).tail.is_some() && bench.record(3, A).tail.is_none());
+
+    // Only replica 2 is left to show that commitment 0 is revoked.
+    bench.pass_only(|_, to, message| {
+        !matches!(to, Address::Replica(0..2) | Address::Client(0))
+            && !is_request(message, |request| matches!(request, Request::Changes(_)))
+    });
+    bench.limit_all(strict());
+    let writer = bench.new_writer();
+    bench.wait(100);
+    assert_eq!(bench.save(writer, A, costly).unwrap().secret, saved.secret);
+    assert_eq!(bench.close(writer, A), Ok(1));
+}
+
+#[test]
+fn the_newest_step_gets_its_answer_again_from_a_replica_that_missed_it() {
+    let mut bench = Bench::new();
+    bench.limit_all(lax());
+    let costly = bench.with_fee(5_000_000, 0);
+    bench.pass_only(|_, to, message| {
+        to != Address::Replica(0) && !is_request(message, |request| matches!(request, Request::Changes(_)))
+            || is_request(message, |request| matches!(request, Request::Ping))
+    });
+    let saved = bench.save(0, A, costly.clone()).unwrap();
+    bench.limit_all(strict());
+    assert!(bench.record(0, A).tail.is_none());
+    bench.heal();
+    assert_eq!(bench.save(0, A, costly).unwrap().secret, saved.secret);
+}
+
+#[test]
+fn a_channel_over_the_fee_limit_shrinks_and_closes() {
+    let mut bench = Bench::new();
+    bench.advance(0, A, 10);
+    bench.limit_all(strict());
+    let grown = bench.peers[&A].state().next(11, 1000).step(bench.signer().commitment_point(A, 2));
+    assert!(matches!(bench.refusal(0, A, grown), OverLimit::Fee { .. }));
+    [10, 4, 0].into_iter().for_each(|htlcs| bench.advance(0, A, htlcs));
+    let closing = Some(Arc::new(bench.peers[&A].state().closing(bench.signer().sweep_script())));
+    let closed = bench.run(0, Operation::Close { channel: A, within_blocks: 6, closing });
+    assert!(matches!(closed, Ok(Reply::Frozen { signature: Some(_), .. })), "{closed:?}");
+}
+
+#[test]
+fn a_full_history_takes_no_new_htlc_even_after_every_restart() {
+    let mut bench = Bench::new();
+    let limits = Limits { max_past_htlcs: 20, ..Limits::default() };
+    bench.limit_all(limits);
+    [10, 0, 10].into_iter().for_each(|htlcs| bench.advance(0, A, htlcs));
+    bench.wait(100);
+    let replaced = bench.peers[&A].state().next(10, 1000).step(bench.signer().commitment_point(A, 4));
+    assert_eq!(bench.refusal(0, A, replaced.clone()), OverLimit::PastHtlcs { most: 20 });
+
+    let stored = borsh::to_vec(bench.record(0, A)).unwrap();
+    assert_eq!(borsh::from_slice::<Channel>(&stored).unwrap().past_htlcs, 20);
+    replicas().for_each(|index| bench.start(index, Condition::Witnessed));
+    bench.limit_all(limits);
+    let writer = bench.new_writer();
+    assert_eq!(bench.refusal(writer, A, replaced), OverLimit::PastHtlcs { most: 20 });
+    bench.advance(writer, B, 10);
+    bench.advance(writer, A, 0);
+
+    replicas().for_each(|index| bench.start(index, Condition::Witnessed));
+    bench.wait(100);
+    bench.advance(writer, A, 10);
+}
+
+#[test]
+fn unfunded_channels_stop_only_more_of_the_counterpartys_and_only_on_a_majoritys_word() {
+    let mut bench = Bench::new();
+    let signer = bench.signers[0].clone();
+    let inbound =
+        |id| Peer::new(1, id, signer.basepoints(id), false).state().step(signer.commitment_point(id, 0));
+    bench.tell(&[0, 1], |replica| replica.set_unfunded(10_000));
+    bench.save(0, ChannelId(1), inbound(ChannelId(1))).unwrap();
+    bench.tell(&[2], |replica| replica.set_unfunded(10_000));
+    assert_eq!(bench.refusal(0, NEW, inbound(NEW)), OverLimit::UnfundedChannels { most: 10_000 });
+    bench.open(ChannelId(2));
+    bench.advance(0, A, 1);
+}
+
+#[test]
+fn a_misfunded_channel_stops_on_a_majoritys_word() {
+    let mut bench = Bench::new();
+    bench.tell(&[0, 1], |replica| replica.flag_misfunded(A));
+    bench.advance(0, A, 0);
+    bench.tell(&[4], |replica| replica.flag_misfunded(A));
+    let step = bench.next_step(A, 0);
+    assert_eq!(bench.refusal(0, A, step), OverLimit::Misfunded);
+    bench.advance(0, B, 0);
+    assert_eq!(bench.close(0, A), Ok(1));
+}
