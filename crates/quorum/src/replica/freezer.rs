@@ -25,6 +25,9 @@ const REASON_KEEPS: Duration = Duration::from_secs(3);
 const MAX_ORDERS: usize = 8;
 /// Channels that clients may have ordered closed at one time.
 const MAX_CHANNELS: usize = 1 << 17;
+/// With this many, a channel that this replica does not hold is left to another. A flood of made-up ids would
+/// otherwise queue its looks ahead of every real close and penalty.
+const MAX_CHANNELS_FOR_UNKNOWN: usize = 1024;
 
 #[derive(Default)]
 struct Task {
@@ -49,7 +52,8 @@ impl Freezer {
         if !core.vouches_for(order.reply, id) {
             return;
         }
-        if self.tasks.len() >= MAX_CHANNELS {
+        let most = if core.record(id).exists() { MAX_CHANNELS } else { MAX_CHANNELS_FOR_UNKNOWN };
+        if self.tasks.len() >= most {
             return core.answer_now(order.reply, Answer::Refused(Refusal::Overloaded));
         }
         let task = self.task(id, core.now);
