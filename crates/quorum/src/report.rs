@@ -125,6 +125,9 @@ impl DiskStatus {
 pub struct ChainStatus {
     /// The last block processed. `None` until the chain first answers.
     pub height: Option<u32>,
+    /// No deadline may be counted from that height.
+    pub is_height_doubted: bool,
+    /// The Bitcoin node answers, and is fit.
     pub reachable: bool,
     pub feerate_sat_vb: u64,
     pub fee_coins: u64,

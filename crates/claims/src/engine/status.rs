@@ -16,7 +16,6 @@ const NEAR_DEADLINE: u32 = 2;
 pub(super) struct Reporter {
     last: ChainStatus,
     at: Option<Time>,
-    is_height_doubted: bool,
     unfunded: u64,
     raised: Vec<Alarm>,
 }
@@ -26,12 +25,12 @@ impl Engine {
         // The replica turns "within so many blocks" into a height, so it learns of a block at once.
         let height = self.tracker.shown_height(self.now);
         let is_height_doubted = self.tracker.believed_height(self.now).is_none();
-        if (height, is_height_doubted) == (self.reporter.last.height, self.reporter.is_height_doubted)
+        if (height, is_height_doubted) == (self.reporter.last.height, self.reporter.last.is_height_doubted)
             && self.reporter.at.is_some_and(|at| self.now < at + REPORT_EVERY)
         {
             return;
         }
-        (self.reporter.at, self.reporter.is_height_doubted) = (Some(self.now), is_height_doubted);
+        self.reporter.at = Some(self.now);
         let unfunded = self.unfunded();
         if std::mem::replace(&mut self.reporter.unfunded, unfunded) != unfunded {
             self.command(Command::SetUnfunded(unfunded));
@@ -57,6 +56,7 @@ impl Engine {
         let at_risk = self.htlcs_at_risk();
         let status = ChainStatus {
             height,
+            is_height_doubted,
             reachable: self.tracker.is_ready(self.now),
             feerate_sat_vb: rate.map_or(self.reporter.last.feerate_sat_vb, |rate| rate.to_sat_per_vb_floor()),
             fee_coins: self.wallet.unspent().count() as u64,
