@@ -240,14 +240,14 @@ mod tests {
     }
 
     #[test]
-    fn no_flood_of_lists_takes_a_peers_place() {
-        let (lanes, list) = (Lanes::new(), Request::List { from: ChannelId(0), limit: 1 });
-        let observer = new_client(Purpose::Observer);
-        let refused = (0..=MAX_OBSERVER_JOBS).filter_map(|_| lanes.push(job(observer, list.clone())));
-        assert_eq!(refused.count(), 1);
-        lanes.push(job(new_client(Purpose::Writer), list));
+    fn no_flood_of_reads_takes_a_peers_place() {
         let have = Have { summary: Summary::of(&Channel::empty(ChannelId(0))), history_from: None };
-        lanes.push(job(Address::Replica(1), Request::Fetch(vec![have])));
+        let (lanes, read) = (Lanes::new(), Request::Look { have, trusted_only: false });
+        let observer = new_client(Purpose::Observer);
+        let refused = (0..=MAX_OBSERVER_JOBS).filter_map(|_| lanes.push(job(observer, read.clone())));
+        assert_eq!(refused.count(), 1);
+        lanes.push(job(new_client(Purpose::Writer), read.clone()));
+        lanes.push(job(Address::Replica(1), read));
         assert_eq!(lanes.light.pop().unwrap().asker(), Address::Replica(1));
     }
 
