@@ -96,6 +96,11 @@ impl Engine {
         }
     }
 
+    /// For a replica that the others have outvoted, so that its claims are weighed with the output they will have.
+    pub fn follow_sweep_address(&mut self, signer: &Signer) {
+        signer.sweep_script().clone_into(&mut self.sweep_script);
+    }
+
     /// Takes the replica's newest record of a channel. Earlier ones may be skipped.
     pub fn changed(&mut self, record: Arc<Channel>) {
         let (id, stored) = (record.id, record.saved_count());
