@@ -40,7 +40,11 @@ fn each_bundle_holds_only_what_its_host_needs() {
     let witness =
         wire::ClusterFile::load(&cluster.join("replica3/cluster.toml")).unwrap().replicas[3].witness.clone();
     assert_eq!(witness.unwrap(), Path::new("/run/quorumwatch/replica3"));
-    for line in ["RuntimeDirectory=quorumwatch/replica3", "RuntimeDirectoryPreserve=yes"] {
+    for line in [
+        "RuntimeDirectory=quorumwatch/replica3",
+        "RuntimeDirectoryPreserve=yes",
+        "RequiresMountsFor=/var/lib/quorumwatch/replica3",
+    ] {
         assert!(unit.lines().any(|written| written == line), "{unit}");
     }
 }

@@ -9,6 +9,8 @@ const MAX_LAG: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unready {
+    #[error("has an empty store, which has joined no cluster yet")]
+    Unborn,
     #[error("is doubted until it has rejoined")]
     Doubted,
     #[error("cannot reach a majority")]
@@ -33,6 +35,7 @@ pub fn unready(status: &Status) -> Vec<Unready> {
     let cut_off = status.live_peers.len() + 1 < MAJORITY;
     let behind = status.lag_ms.is_none_or(|lag| Duration::from_millis(lag) > MAX_LAG);
     [
+        (status.birth.is_none(), Unready::Unborn),
         (doubted, Unready::Doubted),
         (cut_off, Unready::CutOff),
         (behind && !doubted && !cut_off && status.disk.takes_updates(), Unready::Behind),

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{Address, FeeRate, Script};
 use claims::{Reserve, closes_payable_by};
-use quorum::{DiskStatus, MAJORITY, REPLICAS, Status, Trust};
-use replica::metrics::unready;
+use quorum::{Birth, DiskStatus, MAJORITY, REPLICAS, Status, Trust};
+use replica::metrics::{Unready, unready};
 use serde::Serialize;
 use wire::ClusterFile;
 
-use super::disks;
+use super::{births, disks};
 use crate::text::{count, grouped, named};
 
 /// Replicas see a new block at slightly different times, so one block apart is normal.
@@ -25,6 +25,8 @@ pub struct Assessment {
     pub failures_tolerated: usize,
     /// The zones whose loss would stop it.
     pub critical_zones: Vec<String>,
+    /// Absent until the cluster is bootstrapped.
+    pub birth: Option<Birth>,
     pub waiting: Option<Waiting>,
     pub replicas: Vec<ReplicaView>,
     /// Absent while no replica is trusted.
@@ -47,6 +49,9 @@ pub struct Waiting {
 pub enum State {
     Trusted,
     Doubted,
+    /// Its store belongs to no cluster yet.
+    Empty,
+    OtherBirth,
     Unreachable,
 }
 
@@ -56,6 +61,7 @@ pub struct ReplicaView {
     pub zone: String,
     pub address: String,
     pub state: State,
+    pub birth: Option<Birth>,
     pub lag_ms: Option<u64>,
     pub chain_height: Option<u32>,
     pub disk: Option<DiskStatus>,
@@ -112,7 +118,9 @@ impl Assessment {
         let zones: BTreeSet<_> = sound.iter().map(|view| view.zone.to_lowercase()).collect();
         let outside = |zone: &str| sound.iter().filter(|view| view.zone.to_lowercase() != zone).count();
 
-        let channels = Channels::new(&answered);
+        let birth = births::prevailing(&answered);
+        let kin: Vec<_> = answered.iter().copied().filter(|status| status.birth == birth).collect();
+        let channels = Channels::new(&kin);
         let (open, closing) = channels.as_ref().map_or((0, 0), |channels| (channels.open, channels.closing));
         let chain = Chain::new(cluster, &answered, open + closing, feerate);
         let mut alarms = BTreeMap::<_, Vec<_>>::new();
@@ -129,12 +137,14 @@ impl Assessment {
             all_ready: replicas.iter().all(|view| view.problems.is_empty()),
             failures_tolerated: sound.len().saturating_sub(MAJORITY),
             critical_zones: zones.into_iter().filter(|zone| serving && outside(zone) < MAJORITY).collect(),
+            birth,
             waiting: (!serving).then(|| Waiting::new(&replicas, &answered)),
             alarms,
             warnings: chain
                 .iter()
                 .flat_map(|chain| chain.warnings(open))
                 .chain(answered.iter().flat_map(|status| disks::warnings(status)))
+                .chain(births::warnings(&answered))
                 .collect(),
             replicas,
             channels,
@@ -147,6 +157,10 @@ impl ReplicaView {
     fn new(cluster: &ClusterFile, replica: u8, heard: Result<&Status, &str>, answered: &[&Status]) -> Self {
         let entry = &cluster.replicas[usize::from(replica)];
         let (state, problems) = match heard {
+            Ok(Status { birth: None, .. }) => (State::Empty, vec![Unready::Unborn.to_string()]),
+            Ok(status) if status.birth != births::prevailing(answered) => {
+                (State::OtherBirth, vec!["is of another birth, and takes no part".to_owned()])
+            }
             Ok(status) if status.trust == Trust::Trusted => (State::Trusted, problems(status, answered)),
             Ok(status) => (State::Doubted, problems(status, answered)),
             Err(cause) if answered.iter().any(|other| other.live_peers.contains(&replica)) => {
@@ -160,6 +174,7 @@ impl ReplicaView {
             zone: entry.zone.clone(),
             address: entry.address.to_string(),
             state,
+            birth: status.and_then(|status| status.birth),
             lag_ms: status.and_then(|status| status.lag_ms),
             chain_height: status.and_then(|status| status.chain.height),
             disk: status.map(|status| status.disk.clone()),
@@ -182,7 +197,8 @@ fn problems(status: &Status, answered: &[&Status]) -> Vec<String> {
     if let Trust::Doubted { channels_trusted: done @ 1.., .. } = status.trust {
         problems.push(format!("has {} back", count(done, "channel")));
     }
-    let others = answered.iter().map(|other| other.replica).filter(|&other| other != status.replica);
+    let kin = answered.iter().filter(|other| other.birth == status.birth);
+    let others = kin.map(|other| other.replica).filter(|&other| other != status.replica);
     let unheard: Vec<_> = others.filter(|other| !status.live_peers.contains(other)).collect();
     if !unheard.is_empty() {
         problems.push(format!("cannot reach {}", named("replica", &unheard)));
@@ -201,13 +217,16 @@ impl Waiting {
         let in_state = |state| -> Vec<u8> {
             views.iter().filter(|view| view.state == state).map(|view| view.replica).collect()
         };
-        let (absent, doubted) = (in_state(State::Unreachable), in_state(State::Doubted));
+        let (absent, doubted) =
+            (in_state(State::Unreachable), [in_state(State::Doubted), in_state(State::Empty)].concat());
         let lost = |status: &&Status| matches!(status.trust, Trust::Doubted { too_many_lost: true, .. });
         let blank = |status: &&&Status| matches!(status.trust, Trust::Doubted { blank: true, .. });
 
-        let (replicas, advice): (_, &[&str]) = if answered.iter().any(lost) {
+        let (replicas, advice): (_, &[&str]) = if let Some(awaited) = births::awaited(answered) {
+            awaited
+        } else if answered.iter().any(lost) {
             let advice = &[
-                "Three stores are empty or damaged, so a saved update may be missing from all the others.",
+                "Three stores are empty, damaged or old, so a saved update may be missing from all the others.",
                 "If one of them is only unmounted or misplaced, start that replica on its own disk again.",
                 "Do not restore a backup, and keep the remaining stores as they are.",
             ];

@@ -1,6 +1,7 @@
 //! Shows how the cluster is, and what to do about it.
 
 mod assessment;
+mod births;
 mod disks;
 mod screen;
 #[cfg(test)]

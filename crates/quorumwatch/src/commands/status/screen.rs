@@ -25,6 +25,13 @@ fn headline(assessment: &Assessment) -> Vec<String> {
         let can_close = assessment.replicas.iter().filter(votes).count() >= quorum::MAJORITY;
         let held = if can_close { "Updates are" } else { "Updates and closes are" };
         let first = format!("{} for {whom}. {held} on hold.", style("WAITING").red().bold());
+        let is_unborn =
+            assessment.birth.is_none() && assessment.replicas.iter().any(|view| view.state == State::Empty);
+        let first = if is_unborn {
+            format!("{}. The cluster is not bootstrapped.", style("WAITING").red().bold())
+        } else {
+            first
+        };
         return [first].into_iter().chain(waiting.advice.iter().cloned()).collect();
     }
     let word = style("SERVING").bold();
@@ -44,6 +51,8 @@ fn row(view: &ReplicaView) -> [String; 7] {
     let state = match view.state {
         State::Trusted => "trusted",
         State::Doubted => "doubted",
+        State::Empty => "empty",
+        State::OtherBirth => "other birth",
         State::Unreachable => "unreachable",
     };
     let lag = view.lag_ms.map(|ms| if ms < 10_000 { format!("{ms} ms") } else { format!("{} s", ms / 1000) });
@@ -60,7 +69,7 @@ fn row(view: &ReplicaView) -> [String; 7] {
 }
 
 fn totals(assessment: &Assessment) -> Vec<String> {
-    let mut lines = Vec::new();
+    let mut lines = Vec::from_iter(assessment.birth.map(|birth| format!("Birth        {birth}")));
     if let Some(channels) = &assessment.channels {
         let [open, closing, closed] = [channels.open, channels.closing, channels.closed].map(grouped);
         let updates = count(channels.updates_saved, "update");

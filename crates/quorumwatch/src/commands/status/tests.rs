@@ -63,6 +63,20 @@ fn shown(assessment: &Assessment) -> String {
 }
 
 #[test]
+fn a_second_birth_with_no_channel_does_not_pass_for_the_cluster() {
+    let mut statuses = statuses("ttttt");
+    for status in statuses[..3].iter_mut().flatten() {
+        (status.birth, status.open, status.updates_saved) = (Some(quorum::Birth([2; 16])), 0, 0);
+    }
+    let screen = shown(&assess(statuses, None));
+    assert!(screen.starts_with("WAITING for replicas 0, 1 and 2."), "{screen}");
+    for part in ["bootstrapped twice", "Replica 1 is of another birth", "2,000 channels on replicas 3 and 4"]
+    {
+        assert!(screen.contains(part), "{screen}");
+    }
+}
+
+#[test]
 fn the_headline_gives_the_margin_or_whom_the_cluster_waits_for() {
     for (states, headline) in [
         ("ttttt", "SERVING. It can take 2 more failures, or the loss of any zone."),
