@@ -110,6 +110,22 @@ impl Handle {
         }
     }
 
+    /// Whether a disk that hangs under load must be given up before every request is refused.
+    pub(crate) fn is_about_to_stall(&self) -> bool {
+        self.0.running.lock().as_ref().is_some_and(|(_, flusher)| flusher.pending() >= STALLED_WRITES / 4 * 3)
+    }
+
+    /// `None` once the replica has stopped.
+    pub(crate) fn flush_progress(&self) -> Option<u64> {
+        self.0.running.lock().as_ref().map(|(_, flusher)| flusher.progress())
+    }
+
+    pub(crate) fn rewrite_records(&self) {
+        if let Some((machine, flusher)) = &*self.0.running.lock() {
+            flusher.rewrite(machine.image().channels.values().cloned().collect());
+        }
+    }
+
     pub(crate) fn dispatcher(&self) -> &Dispatcher {
         &self.0.dispatcher
     }

@@ -19,7 +19,8 @@ use tracing::{info, warn};
 use wire::{Credentials, ReplicaConfig};
 
 use crate::{
-    Handle, dispatch::Dispatcher, metrics, network, settings::Agreement, watcher::Watcher, workers::Workers,
+    Handle, disk, dispatch::Dispatcher, metrics, network, settings::Agreement, watcher::Watcher,
+    workers::Workers,
 };
 
 const INSPECTION_POLL: Duration = Duration::from_millis(5);
@@ -117,6 +118,7 @@ impl Server {
         };
         let ((stop, stopped), served) = (oneshot::channel(), replica.clone());
         let thread = thread::Builder::new().name("io".to_owned()).spawn(move || {
+            runtime.spawn(disk::watch(upkeep.clone(), served.clone()));
             runtime.spawn(release_rejoin(upkeep, served.clone()));
             runtime.block_on(async {
                 tokio::select! {

@@ -54,6 +54,9 @@ weighted!(Fault {
     FlushError = 1,
     FullDisk = 1,
     Corruption = 2,
+    /// Rows of history become unreadable under running replicas.
+    Rot = 2,
+    WitnessDeleted = 1,
     OldDisk = 4,
     EmptyDisk = 3,
     Blackout = 1,
@@ -260,6 +263,8 @@ impl World {
             }
             Fault::PowerLoss => self.cut_power(index, until),
             Fault::FullDisk => self.host(index).full_until = until,
+            Fault::Rot => self.rot(),
+            Fault::WitnessDeleted => self.host(index).machine.delete_witness(),
             Fault::Corruption | Fault::OldDisk | Fault::EmptyDisk => self.spoil_disk(fault, index, until),
             Fault::Blackout => {
                 for index in replicas() {

@@ -53,10 +53,26 @@ pub struct Process {
     unflushed: Vec<Write>,
     /// Set while a flush is under way.
     awaiting_flush: Option<Vec<Action>>,
+    pub flushing_since: Option<Time>,
+}
+
+impl Process {
+    pub fn tend_store(&mut self) -> store::Result<()> {
+        if self.flushing_since.is_some() {
+            return Ok(());
+        }
+        if self.store.upkeep().wants_every_record() {
+            self.store.rewrite(self.replica.image().channels.values().cloned());
+        }
+        self.store.tend()?;
+        self.queued.extend(self.store.needs_flush().then(Default::default));
+        Ok(())
+    }
 }
 
 pub enum Local {
     Tick,
+    CheckDisk,
     Own(Message),
     Flush,
     Chore(Chore),
@@ -133,13 +149,25 @@ impl World {
             // A cooperative close needs a height.
             replica.set_chain(quorum::ChainStatus { height: Some(1), ..Default::default() });
         }
-        let (queued, unflushed, awaiting_flush) = Default::default();
-        host.process = Some(Process { replica, engine, store, clock, queued, unflushed, awaiting_flush });
+        let (unflushed, awaiting_flush, flushing_since) = Default::default();
+        // A start on a full disk may have left its own flush to do.
+        let queued = vec![Default::default()];
+        host.process = Some(Process {
+            replica,
+            engine,
+            store,
+            clock,
+            queued,
+            unflushed,
+            awaiting_flush,
+            flushing_since,
+        });
         host.runs += 1;
         if host.is_trusted(now) {
             self.oracle.trusted(index);
         }
         self.locally(index, Duration::ZERO, Local::Tick);
+        self.locally(index, Duration::ZERO, Local::CheckDisk);
         self.locally(index, Duration::ZERO, Local::Watch(Watch::Tick));
         for number in Vec::from_iter(self.clients.keys().copied()) {
             if self.wakes_at(Address::Client(number)).is_none() {
@@ -161,7 +189,7 @@ impl World {
         self.agenda.at(host.down_until, Event::Start(index));
     }
 
-    fn die_of(&mut self, index: u8, error: &store::Error) {
+    pub fn die_of(&mut self, index: u8, error: &store::Error) {
         note!(self.record, "r{index} dies: {error}");
         self.record.path(true, "death by a failed write");
         require!(self.record, self.now <= self.plan.storm, "a sound disk works", "replica {index}: {error}");
@@ -187,6 +215,7 @@ impl World {
             Local::Own(message) => self.deliver(me, me, message),
             Local::Watch(what) => self.watch(index, what),
             Local::Flush => self.flush(index),
+            Local::CheckDisk => self.check_disk(index),
             Local::Chore(chore) => {
                 if let Err(error) = process.store.upkeep().run(chore) {
                     self.die_of(index, &error);
@@ -245,7 +274,7 @@ impl World {
             if process.store.needs_flush() { &mut waiting } else { &mut ready }.extend(actions);
         }
         if process.store.needs_flush() {
-            process.awaiting_flush = Some(waiting);
+            (process.awaiting_flush, process.flushing_since) = (Some(waiting), Some(self.now));
             let stall = host.slow_disk_until.saturating_sub(self.now);
             let delay = us(10) + self.dice.up_to(self.plan.flush) + self.dice.up_to(stall);
             self.locally(index, delay, Local::Flush);
@@ -263,8 +292,10 @@ impl World {
             }
             host.old_disks.push(host.machine.snapshot());
         }
-        if let Err(error) = process.store.flush() {
-            return self.die_of(index, &error);
+        match process.store.flush() {
+            Ok(()) => process.flushing_since = None,
+            Err(error) if error.is_no_room() => return self.locally(index, ms(20), Local::Flush),
+            Err(error) => return self.die_of(index, &error),
         }
         let (writes, actions) = (mem::take(&mut process.unflushed), process.awaiting_flush.take());
         let chores = Chore::ALL.map(|chore| process.store.upkeep().is_due(chore).then_some(chore));

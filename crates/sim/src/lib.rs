@@ -12,6 +12,7 @@ mod births;
 mod chain;
 mod client;
 mod dice;
+mod disk_health;
 mod faults;
 mod host;
 mod network;

@@ -77,6 +77,7 @@ impl World {
             world.no_freeze_unfinished(ReplicaSet::default())?;
             replicas().try_for_each(|index| world.oracle.is_current(index, world.image(index)?))
         });
+        self.wait_for("all damage is mended", |world| world.all_mended());
         // A store hides a channel's history as soon as it is pruned, which the oracle learns at the flush.
         self.wait_for("every pruning is flushed", |world| {
             replicas().try_for_each(|index| world.oracle.has_flushed_prunings(index, world.image(index)?))

@@ -18,10 +18,10 @@ use crate::{
     medium::{Disk, Edit, Order, Table, TableKind},
     rows::{self, FIRST, LAST},
     sealed::encode,
+    stored_history::{self, StoredHistory},
 };
 
-/// The first byte of a key in the records table, which says what kind of value it has, and in which version. The
-/// head has the same key in both tables.
+/// The first byte of a key in the records table, which says what kind of value it has, and in which version.
 const HEAD: u8 = 0;
 const CHANNEL: u8 = 1;
 
@@ -37,11 +37,14 @@ pub(crate) struct Checkpoint {
     pub meta: Meta,
     pub dirty: Dirty,
     pub history: Arc<RecentRows>,
+    pub has_every_record: bool,
+    /// How often the log had been found damaged. No start will read that part again.
+    pub log_damage_found: u64,
 }
 
-pub(crate) struct Tables {
-    pub records: Arc<dyn Table>,
-    pub history: Arc<dyn Table>,
+pub(crate) struct Tables<'a> {
+    pub records: &'a dyn Table,
+    pub history: &'a StoredHistory,
 }
 
 fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T> {
@@ -50,6 +53,9 @@ fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T> {
 
 /// The image in the records table, and the log position that it reflects.
 pub(crate) fn load(records: &dyn Table) -> Result<(Image, Position)> {
+    if let Some(flaw) = records.flaws().first() {
+        return damaged(format!("the records table fails its checksums: {flaw:?}"));
+    }
     let (mut head, mut channels) = (None, Vec::new());
     records.scan(&[HEAD], &[u8::MAX], Order::Ascending, &mut |key, value| {
         match key[0] {
@@ -63,34 +69,31 @@ pub(crate) fn load(records: &dyn Table) -> Result<(Image, Position)> {
     Ok((Image { meta, channels: channels.into_iter().collect() }, position))
 }
 
-/// Where the history table stands. The log must pass through it.
-pub(crate) fn history_link(history: &dyn Table) -> Result<Link> {
-    let mut link = None;
-    history.scan(&[HEAD], &[HEAD], Order::Ascending, &mut |_, value| {
-        link = Some(decode(value)?);
-        Ok(false)
-    })?;
-    link.map_or_else(|| damaged("the history table has no checkpoint"), Ok)
+/// Gives a new store its first checkpoint, of nothing.
+pub(crate) fn create(disk: &dyn Disk) -> Result<()> {
+    let history = disk.open_table(TableKind::History)?;
+    history.commit(&mut iter::once(Ok(stored_history::head(Link::default(), &[]))))?;
+    commit_records(&*disk.open_table(TableKind::Records)?, &Checkpoint::default())
 }
 
-impl Tables {
-    pub fn open(disk: &dyn Disk) -> Result<Self> {
-        Ok(Self {
-            records: disk.open_table(TableKind::Records)?,
-            history: disk.open_table(TableKind::History)?,
-        })
-    }
+fn commit_records(records: &dyn Table, checkpoint: &Checkpoint) -> Result<()> {
+    let Checkpoint { position, meta, dirty, has_every_record, .. } = checkpoint;
+    // Only the files that are older than these records can be done without.
+    let replaced = if *has_every_record { records.flaws() } else { Vec::new() };
+    let head = (vec![HEAD], Some(encode(&(position, meta))));
+    let channels = dirty.iter().map(|(id, record)| (channel_key(*id), Some(encode(record))));
+    records.commit(&mut iter::once(head).chain(channels).map(Ok))?;
+    records.discard(&replaced)
+}
 
+impl Tables<'_> {
+    /// May be called again after it has failed.
     pub fn commit(&self, checkpoint: &Checkpoint) -> Result<()> {
-        let Checkpoint { position, meta, dirty, history } = checkpoint;
-        self.history.commit(&mut self.history_edits(position.link, history))?;
-
-        let head = (vec![HEAD], Some(encode(&(position, meta))));
-        let channels = dirty.iter().map(|(id, record)| (channel_key(*id), Some(encode(record))));
-        self.records.commit(&mut iter::once(head).chain(channels).map(Ok))
+        self.history.commit(checkpoint.position.link, self.history_edits(&checkpoint.history))?;
+        commit_records(self.records, checkpoint)
     }
 
-    fn history_edits(&self, link: Link, recent: &RecentRows) -> impl Iterator<Item = Result<Edit>> {
+    fn history_edits(&self, recent: &RecentRows) -> impl Iterator<Item = Result<Edit>> {
         let added = recent.rows.iter();
         let added =
             added.map(|(&(channel, place), htlcs)| Ok((rows::key(channel, place), Some(rows::value(htlcs)))));
@@ -101,7 +104,7 @@ impl Tables {
                 (Ok(a), Ok(b)) => a.0 < b.0,
                 _ => false,
             });
-        iter::once(Ok((vec![HEAD], Some(encode(&link))))).chain(edits.map(|edit| edit.into_inner()))
+        edits.map(|edit| edit.into_inner())
     }
 
     /// An edit for each stored row of a channel.
@@ -109,7 +112,7 @@ impl Tables {
         let (mut from, last) = (Some(rows::key(channel, FIRST)), rows::key(channel, LAST));
         let next_keys = move || {
             let mut keys = Vec::new();
-            let scanned = self.history.scan(&from.take()?, &last, Order::Ascending, &mut |key, _| {
+            let scanned = self.history.table.scan(&from.take()?, &last, Order::Ascending, &mut |key, _| {
                 if keys.len() == KEYS_AT_A_TIME {
                     from = Some(key.to_vec());
                     return Ok(false);
@@ -117,7 +120,8 @@ impl Tables {
                 keys.push(Ok((key.to_vec(), None)));
                 Ok(true)
             });
-            keys.extend(scanned.err().map(Err));
+            // Rows left behind damage cost only space.
+            keys.extend(scanned.err().filter(|error| !matches!(error, Error::Damaged(_))).map(Err));
             Some(keys)
         };
         iter::from_fn(next_keys).flatten()

@@ -2,11 +2,14 @@
 
 use std::{io, path::PathBuf};
 
-/// After an error from an open store the process must end: what the disk holds is no longer known.
+/// After an error from an open store the process must end, unless the disk was only full: what it holds is no
+/// longer known.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("the folder {} is in use by another replica process", .0.display())]
     InUse(PathBuf),
+    #[error("the folder {} was removed or replaced while the replica was running", .0.display())]
+    Replaced(PathBuf),
     #[error("the data folder belongs to another cluster")]
     OtherCluster,
     #[error("the data folder belongs to replica {found}, and this is replica {expected}")]
@@ -35,6 +38,14 @@ pub enum Error {
 }
 
 pub type Result<T> = std::result::Result<T, Error>;
+
+impl Error {
+    /// The one failure after which the store may go on: nothing that was written before is in doubt.
+    pub fn is_no_room(&self) -> bool {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        matches!(self, Self::Io { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded))
+    }
+}
 
 pub(crate) fn damaged<T>(what: impl Into<String>) -> Result<T> {
     Err(Error::Damaged(what.into()))

@@ -1,25 +1,27 @@
-//! The store's threads: one that flushes whatever is waiting, and one for each chore.
+//! The thread that flushes whatever is waiting.
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
-    thread::{self, JoinHandle, Thread},
+    sync::Arc,
+    thread::JoinHandle,
     time::{Duration, Instant},
 };
 
 use parking_lot::{Condvar, Mutex};
-use quorum::Write;
+use quorum::{Channel, Write};
 
-use crate::{Chore, Result, Store, Upkeep, error::end_process};
+use crate::{
+    Result, Store,
+    chores::{Chores, spawn},
+};
 
 /// About a second of the heaviest load. A caller that must not block sheds work well before this.
 const MOST_QUEUED: usize = 1 << 17;
 
-/// After a start with no witness, chores leave the disk to rejoins for half as long as opening took, up to
-/// this.
-const CHORES_HELD_BACK: Duration = Duration::from_millis(500);
+/// Also the longest that a deleted witness stays away, and the wait before a full disk is tried again.
+const TEND_EVERY: Duration = Duration::from_millis(200);
+
+/// An idle disk is written to this often, so that a hang shows.
+const PROBE_EVERY: Duration = Duration::from_secs(1);
 
 /// What one flush did.
 #[derive(Clone, Copy, Debug)]
@@ -49,6 +51,9 @@ struct Queue<T> {
     /// Items and their writes, counting those that the thread has taken and not yet handed back.
     pending: usize,
     closing: bool,
+    every_record: Option<Vec<Arc<Channel>>>,
+    /// How often the thread has come back for more.
+    rounds: u64,
 }
 
 impl<T: Send + 'static> Flusher<T> {
@@ -59,8 +64,16 @@ impl<T: Send + 'static> Flusher<T> {
         done: impl Fn(T) + Send + Sync + 'static,
         observe: impl FnMut(FlushReport) + Send + 'static,
     ) -> Self {
+        // A store that started on a full disk has a flush to make before any answer.
+        let unflushed = usize::from(store.needs_flush());
         let shared = Arc::new(Shared {
-            queue: Mutex::new(Queue { items: Vec::new(), pending: 0, closing: false }),
+            queue: Mutex::new(Queue {
+                items: Vec::new(),
+                pending: unflushed,
+                closing: false,
+                every_record: None,
+                rounds: 0,
+            }),
             filled: Condvar::new(),
             drained: Condvar::new(),
             done: Box::new(done),
@@ -85,6 +98,16 @@ impl<T: Send + 'static> Flusher<T> {
         self.shared.filled.notify_one();
     }
 
+    /// See [`Store::rewrite`]. The records must reflect exactly what has been submitted.
+    pub fn rewrite(&self, records: Vec<Arc<Channel>>) {
+        self.shared.queue.lock().every_record = Some(records);
+    }
+
+    /// Goes up several times a second, busy or idle, unless the disk hangs or has no room for the log.
+    pub fn progress(&self) -> u64 {
+        self.shared.queue.lock().rounds
+    }
+
     /// How many submissions and writes are waiting, for a caller that sheds load.
     pub fn pending(&self) -> usize {
         self.shared.queue.lock().pending
@@ -105,15 +128,17 @@ impl<T> Shared<T> {
     fn flush_until_closed(&self, mut store: Store, mut observe: impl FnMut(FlushReport)) -> Result<()> {
         let chores = Chores::start(store.upkeep());
         let (mut items, mut waiting, mut taken) = (Vec::new(), Vec::new(), 0);
+        let (mut tend_at, mut probe_at) = (Instant::now(), Instant::now() + PROBE_EVERY);
         loop {
             let mut queue = self.queue.lock();
-            queue.pending -= taken;
+            (queue.pending, queue.rounds) = (queue.pending - taken, queue.rounds + 1);
             self.drained.notify_all();
-            self.filled.wait_while(&mut queue, |queue| queue.items.is_empty() && !queue.closing);
-            if queue.items.is_empty() {
+            self.filled.wait_while_until(&mut queue, |queue| queue.pending == 0 && !queue.closing, tend_at);
+            if queue.pending == 0 && queue.closing {
                 break;
             }
             std::mem::swap(&mut items, &mut queue.items);
+            let every_record = queue.every_record.take();
             taken = queue.pending;
             drop(queue);
 
@@ -121,62 +146,47 @@ impl<T> Shared<T> {
                 store.append(writes)?;
                 if store.needs_flush() { waiting.push(then) } else { (self.done)(then) }
             }
+            every_record.into_iter().for_each(|records| store.rewrite(records));
             if store.needs_flush() {
                 let (start, bytes) = (Instant::now(), store.unflushed_bytes());
-                store.flush()?;
+                if !self.flush_when_there_is_room(&mut store, &chores)? {
+                    break;
+                }
                 let took = start.elapsed();
                 waiting.drain(..).for_each(&self.done);
                 observe(FlushReport { took, bytes });
-                chores.wake();
+                probe_at = start + PROBE_EVERY;
             }
+            let now = Instant::now();
+            if now >= tend_at {
+                store.tend()?;
+                tend_at = now + TEND_EVERY;
+            }
+            if now >= probe_at {
+                store.probe()?;
+                probe_at = now + PROBE_EVERY;
+            }
+            chores.wake();
         }
-        store.flush()?;
+        self.flush_when_there_is_room(&mut store, &chores)?;
+        store.tend()?;
         chores.stop();
         Ok(())
     }
-}
 
-struct Chores {
-    upkeep: Arc<Upkeep>,
-    stopping: Arc<AtomicBool>,
-    threads: [(Chore, JoinHandle<()>); 3],
-}
-
-impl Chores {
-    fn start(upkeep: &Arc<Upkeep>) -> Self {
-        let stopping = Arc::new(AtomicBool::new(false));
-        let threads = Chore::ALL.map(|chore| {
-            let (upkeep, stopping) = (upkeep.clone(), stopping.clone());
-            let work = move || {
-                if !upkeep.is_inspected() {
-                    thread::sleep((upkeep.disk.open_for() / 2).min(CHORES_HELD_BACK));
-                }
-                while !stopping.load(Ordering::Acquire) {
-                    if upkeep.is_due(chore) { upkeep.run(chore)? } else { thread::park() }
-                }
-                Ok(())
-            };
-            (chore, spawn("store-upkeep", work))
-        });
-        Self { upkeep: upkeep.clone(), stopping, threads }
-    }
-
-    fn wake(&self) {
-        let due = self.threads.iter().filter(|(chore, _)| self.upkeep.is_due(*chore));
-        due.map(|(_, handle)| handle.thread()).for_each(Thread::unpark);
-    }
-
-    fn stop(self) {
-        self.stopping.store(true, Ordering::Release);
-        self.upkeep.disk.hurry(true);
-        for (_, handle) in self.threads {
-            handle.thread().unpark();
-            handle.join().expect("an upkeep thread panicked");
+    /// False if the flusher is closed first.
+    fn flush_when_there_is_room(&self, store: &mut Store, chores: &Chores) -> Result<bool> {
+        loop {
+            match store.flush() {
+                Err(error) if error.is_no_room() => store.tend()?,
+                flushed => return flushed.map(|()| true),
+            }
+            chores.wake();
+            let mut queue = self.queue.lock();
+            self.filled.wait_while_for(&mut queue, |queue| !queue.closing, TEND_EVERY);
+            if queue.closing {
+                return Ok(false);
+            }
         }
     }
-}
-
-fn spawn(name: &str, work: impl FnOnce() -> Result<()> + Send + 'static) -> JoinHandle<()> {
-    let run = move || work().unwrap_or_else(|error| end_process(&error));
-    thread::Builder::new().name(name.to_owned()).spawn(run).expect("cannot start a thread")
 }

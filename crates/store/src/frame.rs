@@ -59,8 +59,12 @@ pub(crate) fn finish(buffer: &mut Vec<u8>, salt: &Salt, previous: &Link) -> Link
     let check = header_check(salt, &header[..16]);
     header[16..24].copy_from_slice(&check);
     header[24..].copy_from_slice(&link.hash);
-    buffer.resize(buffer.len().next_multiple_of(ALIGNMENT), 0);
+    buffer.resize(padded(buffer.len()), 0);
     link
+}
+
+pub(crate) fn padded(len: usize) -> usize {
+    len.next_multiple_of(ALIGNMENT)
 }
 
 /// The number in the header that `bytes` start with, if they do.

@@ -7,10 +7,10 @@ use std::{
 
 use channel::{ChannelId, HistoryRow, PastHtlc};
 use parking_lot::RwLock;
-use quorum::History;
+use quorum::{Gap, History};
 
 use crate::{
-    Result,
+    Error, Result,
     error::end_process,
     inspection::Inspection,
     medium::Order,
@@ -43,7 +43,10 @@ struct Recent {
     frozen: Option<Arc<RecentRows>>,
 }
 
-/// Reads history from any thread. An error ends the process, since a short answer would lose funds.
+/// A read that meets damage salvages the file and starts again, this many times.
+const SALVAGES_FOR_A_READ: usize = 3;
+
+/// Reads history from any thread. An error other than damage ends the process.
 #[derive(Clone)]
 pub struct HistoryReader {
     recent: Arc<RwLock<Recent>>,
@@ -94,6 +97,7 @@ impl HistoryReader {
 
     /// The rows for a checkpoint. They stay readable here until `forget_frozen`.
     pub(crate) fn freeze(&self) -> Arc<RecentRows> {
+        self.inspection.history_if_checked().inspect(|stored| stored.freeze());
         let mut recent = self.recent.write();
         let frozen = Arc::new(std::mem::take(&mut recent.growing));
         recent.frozen = Some(frozen.clone());
@@ -102,6 +106,30 @@ impl HistoryReader {
 
     pub(crate) fn forget_frozen(&self) {
         self.recent.write().frozen = None;
+    }
+
+    /// The rows that can be read, and the first gap among those asked for.
+    fn read_around_damage(
+        &self,
+        channel: ChannelId,
+        (first, last): (Place, Place),
+        order: Order,
+        max: usize,
+    ) -> Result<(Vec<HistoryRow>, Option<Gap>)> {
+        let (stored, asked) = (self.inspection.history()?, Gap::rest_of(channel, first));
+        for _ in 0..=SALVAGES_FOR_A_READ {
+            // Before the rows: a gap that closes meanwhile may have been read while it was still open.
+            let (era, gap) = stored.with_gaps(|gaps| (gaps.era, gaps.first_within(asked)));
+            match self.read(channel, first, last, order, max) {
+                Ok(rows) if stored.with_gaps(|gaps| gaps.era) == era => return Ok((rows, gap)),
+                Ok(_) => {}
+                // The flaw stays noted, so the chore meets any failure again and deals with it.
+                Err(Error::Damaged(_)) if stored.salvage().is_err() => break,
+                Err(Error::Damaged(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok((Vec::new(), Some(asked)))
     }
 
     fn read(
@@ -128,6 +156,7 @@ impl HistoryReader {
         let (first, last) = (rows::key(channel, first), rows::key(channel, last));
         self.inspection
             .history()?
+            .table
             .scan(&first, &last, order, &mut |key, value| Ok(stored.push(rows::decode(key, value)?)))?;
         found.append(&mut stored.rows);
 
@@ -143,12 +172,20 @@ impl HistoryReader {
 
 impl History for HistoryReader {
     fn rows_from(&self, channel: ChannelId, from: Place, max_htlcs: usize) -> Vec<HistoryRow> {
-        self.read(channel, from, LAST, Order::Ascending, max_htlcs)
-            .unwrap_or_else(|error| end_process(&error))
+        self.page_from(channel, from, max_htlcs).0
     }
 
     fn rows_back(&self, channel: ChannelId, through: Place, max_htlcs: usize) -> Vec<HistoryRow> {
-        self.read(channel, FIRST, through, Order::Descending, max_htlcs)
+        let page = self.read_around_damage(channel, (FIRST, through), Order::Descending, max_htlcs);
+        page.unwrap_or_else(|error| end_process(&error)).0
+    }
+
+    fn page_from(&self, channel: ChannelId, from: Place, max_htlcs: usize) -> (Vec<HistoryRow>, Option<Gap>) {
+        self.read_around_damage(channel, (from, LAST), Order::Ascending, max_htlcs)
             .unwrap_or_else(|error| end_process(&error))
+    }
+
+    fn mended(&self, era: u64, gap: Gap) {
+        self.inspection.history_if_checked().inspect(|stored| stored.close(era, gap));
     }
 }

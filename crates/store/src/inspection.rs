@@ -9,19 +9,19 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 
 use crate::{
-    Error, Result, checkpoint,
-    error::damaged,
+    Error, Result,
     frame::{self, HEADER_LEN, Link},
     identity::Salt,
     log::{Log, check_nothing_follows},
-    medium::{Disk, Table, TableKind},
+    medium::{Disk, TableKind},
     segments::Segments,
+    stored_history::StoredHistory,
 };
 
 #[derive(Default)]
 pub(crate) struct Inspection {
     /// First and apart, since a penalty or a peer's rejoin may be waiting to read it.
-    history: Check<Arc<dyn Table>>,
+    history: Check<StoredHistory>,
     spares: Check<()>,
 }
 
@@ -68,12 +68,9 @@ impl Pending {
         Ok(())
     }
 
-    fn check_history(&self) -> Result<Arc<dyn Table>> {
-        let history = self.disk.open_table(TableKind::History)?;
-        if !self.chain.contains(&checkpoint::history_link(&*history)?) {
-            return damaged("the history table does not belong with the log");
-        }
-        Ok(history)
+    /// Damage here costs only the rows that it hits.
+    fn check_history(&self) -> Result<StoredHistory> {
+        StoredHistory::open(self.disk.open_table(TableKind::History)?, &self.chain)
     }
 }
 
@@ -89,8 +86,13 @@ impl Inspection {
     }
 
     /// There is no other way to the history table.
-    pub fn history(&self) -> Result<&Arc<dyn Table>> {
+    pub fn history(&self) -> Result<&StoredHistory> {
         self.history.make(Pending::check_history)
+    }
+
+    /// Never waits.
+    pub fn history_if_checked(&self) -> Option<&StoredHistory> {
+        self.history.passed.get()
     }
 
     pub fn finish(&self) -> Result<()> {

@@ -5,9 +5,11 @@
 //! [`Flusher`], which does. With the `sim` feature, `sim::Machine` runs the same store on a fake disk.
 
 mod checkpoint;
+mod chores;
 mod error;
 mod flusher;
 mod frame;
+mod health;
 mod history;
 mod identity;
 mod inspection;
@@ -16,11 +18,13 @@ mod machine;
 mod medium;
 mod recovery;
 mod rows;
+mod scrub;
 mod sealed;
 mod segments;
 #[cfg(feature = "sim")]
 pub mod sim;
 mod store;
+mod stored_history;
 mod upkeep;
 mod witness;
 

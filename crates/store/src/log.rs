@@ -12,7 +12,7 @@ use crate::{
     error::damaged,
     frame::{self, HEADER_LEN, Link},
     identity::Salt,
-    medium::Disk,
+    medium::{Disk, Pacer},
     segments::Segments,
 };
 
@@ -30,10 +30,14 @@ pub(crate) struct Position {
 pub(crate) struct Log {
     disk: Arc<dyn Disk>,
     pub segments: Arc<Segments>,
-    salt: Salt,
+    pub salt: Salt,
     end: Position,
     /// The next frame: room for its header, then the records so far.
     buffer: Vec<u8>,
+    /// A frame that found no room, and where it ends. It may be whole on the disk, so no other can take its place.
+    unwritten: Option<(Vec<u8>, Position)>,
+    /// The last bytes of the newest frame that this process wrote.
+    last_word: Option<[u8; 8]>,
 }
 
 /// Whether the frame after `last` can pass for a torn end, as far as `bytes` show.
@@ -43,6 +47,31 @@ pub(crate) fn check_nothing_follows(bytes: &[u8], salt: &Salt, last: &Link) -> R
         Some(later) => damaged(format!("log frame {torn} is unreadable, yet frame {later} was written")),
         None => Ok(()),
     }
+}
+
+/// Whether the disk still holds every frame from `start` to `end`, which lie in the segments `live`.
+pub(crate) fn is_whole(
+    disk: &dyn Disk,
+    salt: &Salt,
+    live: &[u32],
+    (start, end): (Position, Position),
+    pace: &mut Pacer<'_>,
+) -> Result<bool> {
+    let (mut link, mut offset) = (start.link, start.offset as usize);
+    for &segment in live.iter().skip_while(|segment| **segment != start.segment) {
+        let bytes = disk.reread_segment(segment, pace)?;
+        let Some(mut rest) = bytes.as_ref().and_then(|bytes| bytes.get(offset..)) else { return Ok(false) };
+        while link != end.link
+            && let Some(frame) = frame::parse(rest, salt, &link)
+        {
+            (link, rest) = (frame.link, &rest[frame.bytes.len()..]);
+        }
+        if link == end.link {
+            return Ok(true);
+        }
+        offset = 0;
+    }
+    Ok(false)
 }
 
 impl Log {
@@ -96,7 +125,7 @@ impl Log {
             disk.write_segment(end.segment, newest.start as u64, &bytes[newest])?;
         }
         let segments = Arc::new(Segments::new(segment_len, count, live));
-        Ok(Self { disk, segments, salt, end, buffer: vec![0; HEADER_LEN] })
+        Ok(Self { disk, segments, salt, end, buffer: vec![0; HEADER_LEN], unwritten: None, last_word: None })
     }
 
     pub fn push(&mut self, record: &impl BorshSerialize) {
@@ -104,7 +133,7 @@ impl Log {
     }
 
     pub fn unflushed_bytes(&self) -> usize {
-        self.buffer.len() - HEADER_LEN
+        self.buffer.len() - HEADER_LEN + self.unwritten.as_ref().map_or(0, |(frame, _)| frame.len())
     }
 
     /// The end of what is durable.
@@ -112,22 +141,48 @@ impl Log {
         self.end
     }
 
-    /// Writes what was pushed as one frame, and returns its length.
+    /// Writes what was pushed as one frame, and returns its length. On a full disk it may be called again.
     pub fn flush(&mut self) -> Result<u64> {
-        let link = frame::finish(&mut self.buffer, &self.salt, &self.end.link);
-        let len = self.buffer.len() as u64;
+        let mut written = 0;
+        while self.unflushed_bytes() > 0 {
+            let (mut frame, end) = match self.unwritten.take() {
+                Some(unwritten) => unwritten,
+                None => self.finish_frame()?,
+            };
+            if let Err(error) = self.disk.write_segment(end.segment, end.offset - frame.len() as u64, &frame)
+            {
+                self.unwritten = Some((frame, end));
+                return Err(error);
+            }
+            (self.end, self.last_word) = (end, frame.last_chunk().copied());
+            written += frame.len() as u64;
+            if self.buffer.len() == HEADER_LEN {
+                frame.truncate(HEADER_LEN);
+                frame.shrink_to(KEPT_BUFFER);
+                self.buffer = frame;
+            }
+        }
+        Ok(written)
+    }
+
+    fn finish_frame(&mut self) -> Result<(Vec<u8>, Position)> {
+        let len = frame::padded(self.buffer.len()) as u64;
         let Position { mut segment, mut offset, .. } = self.end;
-        // With no spare ready the segment grows instead, which is slower but far quicker than waiting.
+        // With no other ready the segment grows instead, which is slower but far quicker than waiting.
         if offset > 0
             && offset + len > self.segments.len
-            && let Some(spare) = self.segments.advance()
+            && let Some(next) = self.segments.advance(&*self.disk)?
         {
-            (segment, offset) = (spare, 0);
+            (segment, offset) = (next, 0);
         }
-        self.disk.write_segment(segment, offset, &self.buffer)?;
-        self.end = Position { link, segment, offset: offset + len };
-        self.buffer.truncate(HEADER_LEN);
-        self.buffer.shrink_to(KEPT_BUFFER);
-        Ok(len)
+        let mut frame = std::mem::replace(&mut self.buffer, vec![0; HEADER_LEN]);
+        let link = frame::finish(&mut frame, &self.salt, &self.end.link);
+        Ok((frame, Position { link, segment, offset: offset + len }))
+    }
+
+    /// Flushes bytes that are there already, to see that the disk still takes writes.
+    pub fn probe(&self) -> Result<()> {
+        let Some(word) = self.last_word else { return Ok(()) };
+        self.disk.write_segment(self.end.segment, self.end.offset - word.len() as u64, &word)
     }
 }

@@ -1,8 +1,18 @@
 //! What the store needs from a machine. The real ones are in `machine`, and the simulator's in `sim`.
 
-use std::{sync::Arc, time::Duration};
+use std::{io, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use crate::Result;
+
+/// Hears how many bytes each read of a scrub took. It may sleep, or fail to end the scrub.
+pub type Pacer<'a> = dyn FnMut(usize) -> io::Result<()> + 'a;
+
+/// In bytes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Space {
+    pub available: u64,
+    pub total: u64,
+}
 
 /// A replica's data folder.
 pub trait Disk: Send + Sync {
@@ -10,6 +20,9 @@ pub trait Disk: Send + Sync {
 
     /// Atomic, and durable on return.
     fn write_identity(&self, bytes: &[u8]) -> Result<()>;
+
+    /// Writes the identity that was last read or written, if the file no longer holds it. Says whether it did.
+    fn restore_identity(&self) -> Result<bool>;
 
     /// Moves whatever the store has written out of the way, the identity first.
     fn set_aside(&self) -> Result<()>;
@@ -20,6 +33,23 @@ pub trait Disk: Send + Sync {
     /// Reads up to `limit` bytes from the start of a segment.
     fn read_segment(&self, segment: u32, limit: usize) -> Result<Vec<u8>>;
 
+    /// Reads a whole segment from beneath any cache. `None` if the disk cannot.
+    fn reread_segment(&self, segment: u32, pace: &mut Pacer<'_>) -> Result<Option<Vec<u8>>>;
+
+    fn has_segment(&self, segment: u32) -> Result<bool>;
+
+    /// How many files of zeros are set by to become segments.
+    fn reserve_count(&self) -> Result<u32>;
+
+    /// One that is not `prewritten` only holds its space, and is slower to flush. It must not hold up
+    /// `draw_reserve`.
+    fn add_reserve(&self, len: u64, prewritten: bool) -> Result<()>;
+
+    /// Makes a segment of the file last added, durably, with no need for space. Says whether there was one.
+    fn draw_reserve(&self, segment: u32) -> Result<bool>;
+
+    fn space(&self) -> Result<Space>;
+
     /// Adds a segment of `len` zeros, durably. It must not hold up `write_segment`.
     fn create_segment(&self, segment: u32, len: u64) -> Result<()>;
 
@@ -27,7 +57,7 @@ pub trait Disk: Send + Sync {
     /// grows if it must.
     fn write_segment(&self, segment: u32, offset: u64, bytes: &[u8]) -> Result<()>;
 
-    /// Verifies every checksum of a table, or makes an empty one.
+    /// Verifies every checksum of a table and notes its flaws, or makes an empty one.
     fn open_table(&self, kind: TableKind) -> Result<Arc<dyn Table>>;
 
     /// The time since the folder was locked.
@@ -71,13 +101,51 @@ pub type Edit = (Vec<u8>, Option<Vec<u8>>);
 /// Sees a key and its value, and says whether to go on.
 pub type Visitor<'a> = dyn FnMut(&[u8], &[u8]) -> Result<bool> + 'a;
 
+/// Damage that a table has found in itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Flaw {
+    /// The list of files, which the next commit writes afresh.
+    Manifest,
+    /// Files are gone, and nothing says which keys they held.
+    LostFiles,
+    File(u64),
+}
+
+/// What is left of the part of a table that has a flaw.
+#[derive(Default)]
+pub struct Salvage {
+    /// In order.
+    pub entries: Vec<Edit>,
+    pub lost: Vec<RangeInclusive<Vec<u8>>>,
+}
+
 /// A sorted map on disk.
 pub trait Table: Send + Sync {
     /// Applies all the edits or none, durably. Their keys strictly ascend.
     fn commit(&self, edits: &mut dyn Iterator<Item = Result<Edit>>) -> Result<()>;
 
-    /// Visits the keys from `first` through `last` as of one instant.
+    /// Visits the keys from `first` through `last` as of one instant. It fails as damaged rather than skip one.
     fn scan(&self, first: &[u8], last: &[u8], order: Order, visit: &mut Visitor<'_>) -> Result<()>;
+
+    /// Reads every file from beneath any cache, and notes the flaws.
+    fn verify(&self, pace: &mut Pacer<'_>) -> Result<()>;
+
+    /// Those that opening, scans and `verify` have noted. It never waits for the disk.
+    fn flaws(&self) -> Vec<Flaw>;
+
+    fn has_flaws(&self) -> bool {
+        !self.flaws().is_empty()
+    }
+
+    /// How many flaws have ever been noted.
+    fn flaws_found(&self) -> u64;
+
+    fn salvage(&self, flaw: Flaw) -> Salvage;
+
+    /// Drops the damaged parts, durably. Whatever is wanted of them must have been committed again.
+    fn discard(&self, flaws: &[Flaw]) -> Result<()>;
+
+    fn bytes(&self) -> u64;
 
     /// Reclaims space, if that is due.
     fn compact(&self) -> Result<()> {
@@ -92,4 +160,6 @@ pub trait WitnessMemory: Send {
     /// Every write has the same length.
     fn write(&mut self, bytes: &[u8]) -> Result<()>;
     fn remove(&mut self) -> Result<()>;
+    /// Makes sure that the next process would read `bytes`, whatever has been done to the file or its folder.
+    fn restore(&mut self, bytes: &[u8]) -> Result<()>;
 }

@@ -7,11 +7,11 @@ use quorum::{Change, Condition, Image};
 
 use crate::{
     Error, HistoryReader, Owner, Result, Sizes, Store, Upkeep,
-    checkpoint::{self, Checkpoint, Dirty, Tables},
+    checkpoint::{self, Dirty},
     frame::HEADER_LEN,
     identity::{self, Salt},
     inspection::{Inspection, Pending},
-    log::Log,
+    log::{Log, Position},
     medium::{Disk, Table, TableKind, WitnessMemory},
     store::{Backlog, CHANGE, OPENED},
     witness::{Testimony, Witness},
@@ -27,6 +27,7 @@ pub struct Opened {
 
 struct Recovered {
     image: Image,
+    checkpoint: Position,
     log: Log,
     backlog: Backlog,
     records: Arc<dyn Table>,
@@ -67,7 +68,7 @@ pub(crate) fn open(
         Some(Err(refusal)) => return Err(refusal),
         None => (create(&disk, owner, sizes, random)?, None),
     };
-    let Recovered { image, log, backlog, records, inspection, passes_witness } = recovered;
+    let Recovered { image, checkpoint, log, backlog, records, inspection, passes_witness } = recovered;
 
     let incarnation = image.meta.vector.of(owner.replica);
     let proven =
@@ -80,7 +81,8 @@ pub(crate) fn open(
     if !proven {
         witness.remove()?;
     }
-    let upkeep = Upkeep::new(disk, log.segments.clone(), records, inspection, backlog.history.clone());
+    let history = backlog.history.clone();
+    let upkeep = Upkeep::new(disk, (&log, checkpoint), records, inspection, history, sizes.checkpoint_bytes);
     let trust = (owner.replica, proven.then_some(incarnation));
     let store = Store::start(log, witness, backlog, upkeep, trust, sizes, random)?;
     Ok(Opened { store, image, condition, damage })
@@ -91,7 +93,7 @@ fn create(disk: &Arc<dyn Disk>, owner: Owner, sizes: Sizes, random: [u8; 32]) ->
     let salt = blake3::derive_key("quorumwatch store salt", &random);
     disk.set_aside()?;
     disk.create_segment(0, sizes.segment_bytes)?;
-    Tables::open(&**disk)?.commit(&Checkpoint::default())?;
+    checkpoint::create(&**disk)?;
     disk.write_identity(&identity::encode(owner, salt))?;
     let created = recover(disk, salt, sizes, None)?;
     created.inspection.finish()?;
@@ -108,7 +110,8 @@ fn recover(
     let (mut image, position) = checkpoint::load(&*records)?;
     let inspection = Arc::new(Inspection::default());
     let history = HistoryReader::new(inspection.clone());
-    let mut backlog = Backlog { meta: image.meta, dirty: Dirty::default(), log_bytes: 0, history };
+    let mut backlog =
+        Backlog { meta: image.meta, dirty: Dirty::default(), has_every_record: false, log_bytes: 0, history };
 
     let mut chain = vec![position.link];
     let log = Log::recover(disk.clone(), salt, sizes.segment_bytes, position, |link, payload| {
@@ -119,7 +122,7 @@ fn recover(
     })?;
     let passes_witness = testimony.is_some_and(|testimony| chain.contains(&testimony.link));
     inspection.begin(Pending::new(disk.clone(), salt, &log, chain)?);
-    Ok(Recovered { image, log, backlog, records, inspection, passes_witness })
+    Ok(Recovered { image, checkpoint: position, log, backlog, records, inspection, passes_witness })
 }
 
 fn replay(mut payload: &[u8], image: &mut Image, backlog: &mut Backlog) -> std::io::Result<()> {

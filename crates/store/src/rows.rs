@@ -1,7 +1,11 @@
 //! History rows as keys and values. Every byte counts: most rows hold one HTLC of 37 bytes.
 
+use std::ops::RangeInclusive;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{ChannelId, HistoryRow, PastHtlc};
+
+use quorum::Gap;
 
 use crate::{Result, error::damaged};
 
@@ -32,6 +36,21 @@ pub(crate) fn value(htlcs: &[PastHtlc]) -> Vec<u8> {
 fn take_number(bytes: &mut &[u8]) -> Option<u64> {
     let len = usize::from(*bytes.split_off_first()?);
     Some(bytes.split_off(..len)?.iter().fold(0, |number, byte| number << 8 | u64::from(*byte)))
+}
+
+/// The rows among these keys. The head's key lies before them all, and a key that is no row's after them.
+pub(crate) fn gap(keys: &RangeInclusive<Vec<u8>>) -> Option<Gap> {
+    let row = |key: &[u8]| {
+        let (channel, mut place) = key.split_first_chunk()?;
+        Some((ChannelId(u64::from_be_bytes(*channel)), (take_number(&mut place)?, take_number(&mut place)?)))
+    };
+    let first = row(keys.start()).unwrap_or(Gap::EVERYTHING.first);
+    let end = match row(keys.end()) {
+        Some((channel, (number, seq))) => (channel, (number, seq + 1)),
+        None if keys.end().len() == 1 => return None,
+        None => Gap::EVERYTHING.end,
+    };
+    Some(Gap { first, end })
 }
 
 pub(crate) fn decode(key: &[u8], mut value: &[u8]) -> Result<HistoryRow> {

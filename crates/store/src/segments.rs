@@ -1,6 +1,6 @@
 //! Which segment files hold log that is still needed, and which may be written over.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::RangeInclusive};
 
 use parking_lot::Mutex;
 
@@ -9,10 +9,14 @@ use crate::{Result, medium::Disk};
 /// One to move into, and one more to cover the time that making the next takes.
 const SPARES_WANTED: usize = 2;
 
+/// The reserve is log that a full disk cannot take away. Freezing a channel logs its state about twice.
+const RESERVE_FOR_EACH_RECORD_BYTE: u64 = 2;
+const RESERVE_SEGMENTS: RangeInclusive<u64> = 2..=32;
+
 pub(crate) struct Segments {
     pub len: u64,
     lists: Mutex<Lists>,
-    /// How many files exist. Held while one is made, which is why it is not among the lists.
+    /// How many files exist. Held while one is added, which is why it is not among the lists.
     count: Mutex<u32>,
 }
 
@@ -20,12 +24,15 @@ struct Lists {
     /// Oldest first. The last is being written.
     live: VecDeque<u32>,
     spare: Vec<u32>,
+    /// Counted by the last `make_spares`, less those drawn since.
+    reserve: u32,
+    reserve_wanted: u32,
 }
 
 impl Segments {
     /// The other segments are not written over until they have been checked, and added as spares.
     pub fn new(len: u64, count: u32, live: Vec<u32>) -> Self {
-        let lists = Lists { live: live.into(), spare: Vec::new() };
+        let lists = Lists { live: live.into(), spare: Vec::new(), reserve: 0, reserve_wanted: 0 };
         Self { len, lists: Mutex::new(lists), count: Mutex::new(count) }
     }
 
@@ -38,12 +45,47 @@ impl Segments {
         self.lists.lock().spare.extend(spares.iter().rev());
     }
 
-    /// Makes a spare the newest live segment. Never waits for one.
-    pub fn advance(&self) -> Option<u32> {
+    pub fn live(&self) -> Vec<u32> {
+        self.lists.lock().live.iter().copied().collect()
+    }
+
+    /// Makes a spare the newest live segment, or else a file of the reserve. Never waits for one to be written.
+    pub fn advance(&self, disk: &dyn Disk) -> Result<Option<u32>> {
+        if self.lists.lock().spare.is_empty() {
+            self.draw_reserve(disk)?;
+        }
         let mut lists = self.lists.lock();
-        let segment = lists.spare.pop()?;
-        lists.live.push_back(segment);
-        Some(segment)
+        let segment = lists.spare.pop();
+        lists.live.extend(segment);
+        Ok(segment)
+    }
+
+    fn draw_reserve(&self, disk: &dyn Disk) -> Result<()> {
+        let mut count = self.count.lock();
+        if disk.draw_reserve(*count)? {
+            let mut lists = self.lists.lock();
+            lists.spare.push(*count);
+            lists.reserve = lists.reserve.saturating_sub(1);
+            *count += 1;
+        }
+        Ok(())
+    }
+
+    pub fn size_reserve(&self, record_bytes: u64) {
+        let wanted = RESERVE_SEGMENTS.start() + RESERVE_FOR_EACH_RECORD_BYTE * record_bytes / self.len;
+        self.lists.lock().reserve_wanted = wanted.min(*RESERVE_SEGMENTS.end()) as u32;
+    }
+
+    /// Puts zeros in the place of any file that is gone, and says whether one was.
+    pub fn restore_missing(&self, disk: &dyn Disk) -> Result<bool> {
+        let (count, mut was_missing) = (*self.count.lock(), false);
+        for segment in 0..count {
+            if !disk.has_segment(segment)? {
+                disk.create_segment(segment, self.len)?;
+                was_missing = true;
+            }
+        }
+        Ok(was_missing)
     }
 
     /// Call only once a checkpoint that lies in `segment` is durable.
@@ -55,16 +97,26 @@ impl Segments {
     }
 
     pub fn wants_spares(&self) -> bool {
-        self.lists.lock().spare.len() < SPARES_WANTED
+        let lists = self.lists.lock();
+        lists.spare.len() < SPARES_WANTED || lists.reserve < lists.reserve_wanted
     }
 
     pub fn make_spares(&self, disk: &dyn Disk) -> Result<()> {
-        let mut count = self.count.lock();
-        while self.wants_spares() {
-            disk.create_segment(*count, self.len)?;
-            self.lists.lock().spare.push(*count);
-            *count += 1;
+        loop {
+            let reserve = disk.reserve_count()?;
+            let mut lists = self.lists.lock();
+            lists.reserve = reserve;
+            let (lacks_spare, lacks_reserve) =
+                (lists.spare.len() < SPARES_WANTED, reserve < lists.reserve_wanted);
+            drop(lists);
+            if lacks_spare {
+                disk.add_reserve(self.len, true)?;
+                self.draw_reserve(disk)?;
+            } else if lacks_reserve {
+                disk.add_reserve(self.len, false)?;
+            } else {
+                return Ok(());
+            }
         }
-        Ok(())
     }
 }

@@ -1,12 +1,13 @@
 //! Appending and flushing.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use quorum::{Change, Incarnation, Meta, Write};
+use quorum::{Change, Channel, Incarnation, Meta, Write};
 
 use crate::{
-    Chore, HistoryReader, Result, Upkeep,
+    Chore, Error, HistoryReader, Result, Upkeep,
     checkpoint::{Checkpoint, Dirty},
+    health::Writer,
     log::Log,
     witness::Witness,
 };
@@ -39,6 +40,7 @@ impl Default for Sizes {
 pub(crate) struct Backlog {
     pub meta: Meta,
     pub dirty: Dirty,
+    pub has_every_record: bool,
     pub log_bytes: u64,
     pub history: HistoryReader,
 }
@@ -71,7 +73,8 @@ fn is_a_vote(change: &Change) -> bool {
     }
 }
 
-/// After any error it refuses all further work, and the process must end.
+/// A flush that finds no room may be tried again. After any other error it refuses all further work, and the
+/// process must end.
 pub struct Store {
     log: Log,
     witness: Witness,
@@ -102,8 +105,12 @@ impl Store {
         let mut store =
             Self { log, witness, backlog, upkeep, replica, witnessing, checkpoint_bytes, urgent: true };
         store.log.push(&(OPENED, random));
-        store.flush()?;
-        Ok(store)
+        store.upkeep.guarded(|| store.measure_space())?;
+        match store.flush() {
+            // Nothing that needs a flush is answered before this one has succeeded.
+            Err(error) if !error.is_no_room() => Err(error),
+            _ => Ok(store),
+        }
     }
 
     /// Adds writes to the next flush. Their history rows can be read at once.
@@ -111,7 +118,7 @@ impl Store {
     /// If checkpoints have fallen far behind, this waits for one rather than let memory and the log grow. The
     /// first vote waits until every file has been checked.
     pub fn append(&mut self, writes: impl IntoIterator<Item = Write>) -> Result<()> {
-        if self.backlog.weight() >= 2 * self.checkpoint_bytes {
+        if self.backlog.weight() >= 2 * self.checkpoint_bytes && !self.upkeep.health.any_out_of_room() {
             self.upkeep.run(Chore::Checkpoint)?;
         }
         for write in writes {
@@ -136,30 +143,91 @@ impl Store {
     /// Makes everything appended durable, and brings the witness up to it. Only then may the replica answer.
     pub fn flush(&mut self) -> Result<()> {
         let Self { log, witness, witnessing, backlog, upkeep, .. } = self;
+        let (has_frame, log_damage_found) = (log.unflushed_bytes() > 0, upkeep.health.log_damage_found());
         upkeep.guarded(|| {
-            if log.unflushed_bytes() == 0 {
+            if !has_frame {
                 return Ok(());
             }
-            backlog.log_bytes += log.flush()?;
+            let flushed = log.flush();
+            upkeep.health.set_out_of_room(Writer::Log, flushed.as_ref().is_err_and(Error::is_no_room));
+            backlog.log_bytes += flushed?;
+            upkeep.log_span.lock().1 = log.end();
             match witnessing {
                 Some(incarnation) => witness.record(*incarnation, log.end().link),
                 None => witness.remove(),
             }
         })?;
         self.urgent = false;
-        self.begin_checkpoint_if_due();
+        // A checkpoint that is to pass damage must stand on a frame that was written since.
+        if has_frame {
+            self.begin_checkpoint_if_due(log_damage_found);
+        }
         Ok(())
     }
 
+    /// To be called a few times a second. It writes a lost witness again and measures the free space. If
+    /// damage calls for a checkpoint, it makes a flush due.
+    pub fn tend(&mut self) -> Result<()> {
+        let lacked_witness = self.upkeep.health.lacks_witness.load(Relaxed);
+        let restored = self.witness.restore();
+        if let (Err(error), false) = (&restored, lacked_witness) {
+            tracing::error!(%error, "the witness cannot be written again");
+        }
+        self.upkeep.health.lacks_witness.store(restored.is_err(), Relaxed);
+        if self.owes_checkpoint() && !self.upkeep.is_due(Chore::Checkpoint) && !self.urgent {
+            // The checkpoint's own frame must be a sound one.
+            self.log.push(&(OPENED, [0u8; 32]));
+            self.urgent = true;
+        }
+        self.upkeep.guarded(|| self.measure_space())
+    }
+
+    /// A write that changes nothing, for an idle store to notice a disk that hangs or has failed.
+    pub fn probe(&self) -> Result<()> {
+        let probed = self.upkeep.guarded(|| self.log.probe());
+        let has_no_room = probed.as_ref().is_err_and(Error::is_no_room);
+        self.upkeep.health.set_out_of_room(Writer::Log, has_no_room);
+        if has_no_room { Ok(()) } else { probed }
+    }
+
+    /// Has the next checkpoint replace a damaged records table. `records` are all that there were at some
+    /// point since the last flush.
+    pub fn rewrite(&mut self, records: impl IntoIterator<Item = Arc<Channel>>) {
+        records.into_iter().for_each(|record| _ = self.backlog.dirty.entry(record.id).or_insert(record));
+        self.backlog.has_every_record = true;
+    }
+
+    fn measure_space(&self) -> Result<()> {
+        let space = self.upkeep.disk.space()?;
+        *self.upkeep.health.space.lock() = space;
+        Ok(())
+    }
+
+    fn owes_checkpoint(&self) -> bool {
+        let history = self.upkeep.inspection.history_if_checked();
+        self.backlog.has_every_record
+            || self.upkeep.health.log_is_damaged()
+            || history.is_some_and(|history| history.head_is_outdated())
+    }
+
     /// Only just after a flush, so that a checkpoint holds nothing that the log and the witness lack.
-    fn begin_checkpoint_if_due(&mut self) {
+    fn begin_checkpoint_if_due(&mut self, log_damage_found: u64) {
+        let is_owed = self.owes_checkpoint();
         let Self { backlog, upkeep, log, .. } = self;
         let interval = self.checkpoint_bytes / if upkeep.disk.is_slow() { 2 } else { 1 };
-        if backlog.weight() >= interval {
+        if is_owed || backlog.weight() >= interval {
             upkeep.offer(|| {
                 backlog.log_bytes = 0;
                 let (dirty, history) = (std::mem::take(&mut backlog.dirty), backlog.history.freeze());
-                Checkpoint { position: log.end(), meta: backlog.meta, dirty, history }
+                let has_every_record = std::mem::take(&mut backlog.has_every_record);
+                Checkpoint {
+                    position: log.end(),
+                    meta: backlog.meta,
+                    dirty,
+                    history,
+                    has_every_record,
+                    log_damage_found,
+                }
             });
         }
         upkeep.disk.hurry(upkeep.is_due(Chore::Checkpoint) && backlog.weight() >= self.checkpoint_bytes);

@@ -6,11 +6,15 @@ use std::sync::{
 };
 
 use parking_lot::Mutex;
+use quorum::{DiskStatus, Gaps};
 
 use crate::{
     Error, HistoryReader, Result,
     checkpoint::{Checkpoint, Tables},
+    health::{Health, Writer},
+    identity::Salt,
     inspection::Inspection,
+    log::{Log, Position},
     medium::{Disk, Table},
     segments::Segments,
 };
@@ -24,19 +28,27 @@ pub enum Chore {
     Checkpoint,
     /// Merges the tables' files.
     Compaction,
+    /// Saves what is left of damaged history files, and leaves gaps for peers to fill.
+    Salvage,
 }
 
 impl Chore {
-    pub const ALL: [Self; 3] = [Self::Segments, Self::Checkpoint, Self::Compaction];
+    pub const ALL: [Self; 4] = [Self::Segments, Self::Checkpoint, Self::Compaction, Self::Salvage];
 }
 
 /// Left undone, upkeep makes the store slower but never wrong.
 pub struct Upkeep {
     pub(crate) disk: Arc<dyn Disk>,
     history: HistoryReader,
-    segments: Arc<Segments>,
-    records: Arc<dyn Table>,
-    inspection: Arc<Inspection>,
+    pub(crate) segments: Arc<Segments>,
+    pub(crate) records: Arc<dyn Table>,
+    pub(crate) inspection: Arc<Inspection>,
+    pub(crate) health: Health,
+    pub(crate) salt: Salt,
+    /// The log that a start would replay: from the checkpoint to the newest flush.
+    pub(crate) log_span: Mutex<(Position, Position)>,
+    /// With less free than this, the disk counts as full.
+    least_free: u64,
     /// Held while the checkpoint is committed.
     waiting: Mutex<Option<Checkpoint>>,
     checkpoint_due: AtomicBool,
@@ -47,15 +59,21 @@ pub struct Upkeep {
 impl Upkeep {
     pub(crate) fn new(
         disk: Arc<dyn Disk>,
-        segments: Arc<Segments>,
+        (log, checkpoint): (&Log, Position),
         records: Arc<dyn Table>,
         inspection: Arc<Inspection>,
         history: HistoryReader,
+        least_free: u64,
     ) -> Self {
+        log.segments.size_reserve(records.bytes());
         Self {
             disk,
             history,
-            segments,
+            segments: log.segments.clone(),
+            health: Health::default(),
+            salt: log.salt,
+            log_span: Mutex::new((checkpoint, log.end())),
+            least_free,
             records,
             inspection,
             waiting: Mutex::new(None),
@@ -70,24 +88,94 @@ impl Upkeep {
             Chore::Segments => self.segments.wants_spares(),
             Chore::Checkpoint => self.checkpoint_due.load(Ordering::Acquire),
             Chore::Compaction => self.compaction_due.load(Ordering::Acquire),
+            Chore::Salvage => {
+                self.inspection.history_if_checked().is_some_and(|stored| stored.table.has_flaws())
+            }
         }
     }
 
-    /// Does whatever is due of a chore. After an error the whole store refuses to go on.
+    /// Does whatever is due of a chore. If a full disk or damage is in the way, the chore is put off. After an
+    /// error the whole store refuses to go on.
     pub fn run(&self, chore: Chore) -> Result<()> {
+        self.try_to(chore).map(drop)
+    }
+
+    /// Says whether the chore was done.
+    pub(crate) fn try_to(&self, chore: Chore) -> Result<bool> {
         self.inspect()?;
+        let mut is_done = true;
+        self.guarded(|| {
+            let outcome = self.attempt(chore);
+            let has_no_room = outcome.as_ref().is_err_and(Error::is_no_room);
+            match chore {
+                Chore::Segments => self.health.set_out_of_room(Writer::Segments, has_no_room),
+                Chore::Checkpoint => self.health.set_out_of_room(Writer::Checkpoint, has_no_room),
+                Chore::Compaction | Chore::Salvage => {}
+            }
+            is_done = outcome.is_ok();
+            match outcome {
+                Err(Error::Damaged(what)) => {
+                    tracing::warn!(?chore, "put off by damage: {what}");
+                    self.health.suspects_damage.store(true, Ordering::Relaxed);
+                    Ok(())
+                }
+                _ if has_no_room => Ok(()),
+                outcome => outcome,
+            }
+        })?;
+        Ok(is_done)
+    }
+
+    fn attempt(&self, chore: Chore) -> Result<()> {
         match chore {
-            Chore::Segments => self.guarded(|| self.segments.make_spares(&*self.disk)),
+            Chore::Segments => self.segments.make_spares(&*self.disk),
             Chore::Checkpoint => {
                 let mut waiting = self.waiting.lock();
-                self.guarded(|| waiting.take().map_or(Ok(()), |checkpoint| self.commit(&checkpoint)))
+                waiting.as_ref().map_or(Ok(()), |checkpoint| self.commit(checkpoint))?;
+                *waiting = None;
+                Ok(())
             }
-            Chore::Compaction => self.guarded(|| {
+            Chore::Compaction => {
                 self.compaction_due.store(false, Ordering::Release);
-                self.inspection.history()?.compact()?;
+                self.inspection.history()?.table.compact()?;
                 self.records.compact()
-            }),
+            }
+            Chore::Salvage => self.inspection.history()?.salvage(),
         }
+    }
+
+    /// Whether so little is free that a write which has failed would fail again.
+    pub(crate) fn has_little_room(&self) -> bool {
+        self.health.has_less_than(self.least_free)
+    }
+
+    /// Never waits for the disk. Only a caller with a clock can tell whether that hangs.
+    pub fn status(&self) -> (DiskStatus, Gaps) {
+        let (health, history) = (&self.health, self.inspection.history_if_checked());
+        let parts = [
+            ("log", health.log_is_damaged()),
+            ("records", self.records.has_flaws()),
+            ("history", history.is_some_and(|history| history.is_damaged())),
+        ];
+        let space = *health.space.lock();
+        let status = DiskStatus {
+            is_hung: false,
+            is_full: health.any_out_of_room() || self.has_little_room(),
+            damaged: parts.into_iter().filter(|(_, is)| *is).map(|(part, _)| part.to_owned()).collect(),
+            damage_found: health.damage_found.load(Ordering::Relaxed)
+                + self.records.flaws_found()
+                + history.map_or(0, |history| history.table.flaws_found()),
+            scrubs: health.scrubs.load(Ordering::Relaxed),
+            lacks_witness: health.lacks_witness.load(Ordering::Relaxed),
+            available_bytes: space.available,
+            total_bytes: space.total,
+        };
+        (status, history.map(|history| history.with_gaps(Gaps::clone)).unwrap_or_default())
+    }
+
+    /// Whether the records table is damaged, and waits for [`Store::rewrite`](crate::Store::rewrite).
+    pub fn wants_every_record(&self) -> bool {
+        !self.is_due(Chore::Checkpoint) && self.records.has_flaws()
     }
 
     /// Whether every file has been checked. If not, the first chore or vote does it.
@@ -101,8 +189,10 @@ impl Upkeep {
     }
 
     fn commit(&self, checkpoint: &Checkpoint) -> Result<()> {
-        let history = self.inspection.history()?.clone();
-        Tables { records: self.records.clone(), history }.commit(checkpoint)?;
+        Tables { records: &*self.records, history: self.inspection.history()? }.commit(checkpoint)?;
+        self.log_span.lock().0 = checkpoint.position;
+        self.health.pass_log_damage(checkpoint.log_damage_found);
+        self.segments.size_reserve(self.records.bytes());
         self.history.forget_frozen();
         self.segments.release_before(checkpoint.position.segment);
         self.compaction_due.store(true, Ordering::Release);
@@ -120,11 +210,15 @@ impl Upkeep {
         }
     }
 
-    /// Runs `work` unless something has failed. A retry could succeed while the first write stays lost.
+    /// Runs `work` unless something has failed for more than want of room. A retry could succeed while the first write stays lost.
     pub(crate) fn guarded(&self, work: impl FnOnce() -> Result<()>) -> Result<()> {
         if let Some(failure) = self.failure.get() {
             return Err(Error::Stopped(failure.clone()));
         }
-        work().inspect_err(|error| _ = self.failure.set(error.to_string()))
+        work().inspect_err(|error| {
+            if !error.is_no_room() {
+                _ = self.failure.set(error.to_string());
+            }
+        })
     }
 }

@@ -25,11 +25,13 @@ pub(crate) struct Witness {
     memory: Box<dyn WitnessMemory>,
     /// False once it is known to be absent, which saves removing it at every flush.
     may_exist: bool,
+    /// What this process last recorded.
+    recorded: Option<Vec<u8>>,
 }
 
 impl Witness {
     pub fn new(memory: Box<dyn WitnessMemory>) -> Self {
-        Self { memory, may_exist: true }
+        Self { memory, may_exist: true, recorded: None }
     }
 
     /// What was recorded during this boot, if anything.
@@ -43,10 +45,17 @@ impl Witness {
     pub fn record(&mut self, incarnation: Incarnation, link: Link) -> Result<()> {
         self.may_exist = true;
         let boot_id = self.memory.boot_id();
-        self.memory.write(&seal(&Testimony { version: WITNESS_VERSION, boot_id, incarnation, link }))
+        let testimony = Testimony { version: WITNESS_VERSION, boot_id, incarnation, link };
+        self.memory.write(self.recorded.insert(seal(&testimony)))
+    }
+
+    /// Writes the last testimony again, if something has removed or changed it.
+    pub fn restore(&mut self) -> Result<()> {
+        self.recorded.as_ref().map_or(Ok(()), |bytes| self.memory.restore(bytes))
     }
 
     pub fn remove(&mut self) -> Result<()> {
+        self.recorded = None;
         if self.may_exist {
             self.memory.remove()?;
             self.may_exist = false;

@@ -81,6 +81,11 @@ impl Mender {
             if repair.poll.answers().count() < REPLICAS - 1 {
                 return None;
             }
+            if !core.liveness.majority_serving(core.now) {
+                // The answers may be those of empty disks, while the real ones are only unmounted.
+                repair.poll.ask_again_where(Time::MAX, |_| true);
+                return None;
+            }
             repair.wanted.first.1 = repair.poll.answers().map(|(_, end)| *end).min()?;
             repair.is_whole = false;
         }

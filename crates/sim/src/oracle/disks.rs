@@ -3,8 +3,8 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use channel::{ChannelId, ChannelState};
-use quorum::{Change, Channel, History, Image, MAJORITY, Meta, Vector, Write};
+use channel::{ChannelId, ChannelState, HistoryRow};
+use quorum::{Change, Channel, History, Image, MAJORITY, Meta, Place, Vector, Write};
 
 use super::{Oracle, holds_fact, holds_state, results::Known};
 use crate::settle::Pending;
@@ -17,6 +17,8 @@ pub struct Disk {
     pub(super) sound: bool,
     /// If it has lost data, it may not know.
     pub(super) looks_whole: bool,
+    /// From a fault until the store has found no gap in its history, or filled them all.
+    pub(super) may_lack_rows: bool,
     /// What was true when the process started, all of which a rejoin must bring it.
     pub(super) owed: BTreeMap<ChannelId, Known>,
 }
@@ -131,7 +133,14 @@ impl Oracle {
         let Some(truth) = self.channels.get(&record.id).filter(|_| !record.pruned) else { return };
         let rows = history.rows_from(record.id, (0, 0), usize::MAX);
         let needed = truth.history.partition_point(|row| row.seq < record.saved_count());
-        let is_whole = rows.len() >= needed && truth.history.starts_with(&rows);
+        let is_accounted_for = |row: &HistoryRow| {
+            let place = (row.number, row.seq);
+            rows.contains(row)
+                || history.page_from(record.id, place, 1).1.is_some_and(|gap| gap.first.1 == place)
+        };
+        let is_whole = (rows.len() >= needed && truth.history.starts_with(&rows))
+            || (rows.iter().all(|row| truth.history.contains(row))
+                && (self.rows_may_be_lost || truth.history[..needed].iter().all(is_accounted_for)));
         let (id, held) = (record.id, rows.len());
         require!(
             self.record,
@@ -139,6 +148,20 @@ impl Oracle {
             "history is whole",
             "replica {index} has {held} of {needed} rows of {id}"
         );
+    }
+
+    pub fn rows_on_every_disk(&self) -> Vec<(ChannelId, Place)> {
+        let held =
+            |disk: &Disk, id| disk.channels.get(id).filter(|_| disk.sound).map_or(0, |r| r.saved_count());
+        let rows = self.channels.iter().flat_map(|(id, truth)| {
+            let everywhere = self.disks.iter().map(|disk| held(disk, id)).min().unwrap_or(0);
+            truth
+                .history
+                .iter()
+                .filter(move |row| row.seq < everywhere)
+                .map(|row| (*id, (row.number, row.seq)))
+        });
+        rows.collect()
     }
 
     /// Whether the image holds all that is true.

@@ -32,7 +32,12 @@ impl Oracle {
 
     /// Notes that a disk loses data, perhaps without a trace. False if this run must not go so far.
     pub fn spoil_disk(&mut self, index: u8, is_silent: bool, past_fault_model: bool) -> bool {
-        let spoiled = Disk { sound: false, looks_whole: is_silent, ..self.disks[usize::from(index)].clone() };
+        let spoiled = Disk {
+            sound: false,
+            may_lack_rows: true,
+            looks_whole: is_silent,
+            ..self.disks[usize::from(index)].clone()
+        };
         self.replace_disk(index, spoiled, past_fault_model).is_some()
     }
 
@@ -42,6 +47,10 @@ impl Oracle {
             (disk.sound, disk.looks_whole) = (false, true);
         }
         self.replace_disk(index, disk, true)
+    }
+
+    pub fn has_no_gap(&mut self, index: u8) {
+        self.disks[usize::from(index)].may_lack_rows = false;
     }
 
     /// For a store's own record, as it is on the disk.
@@ -64,6 +73,8 @@ impl Oracle {
             self.disks[usize::from(index)] = before;
             return None;
         }
+        let lacking = self.disks.iter().filter(|disk| !disk.sound || disk.may_lack_rows);
+        self.rows_may_be_lost |= lacking.count() > REPLICAS - MAJORITY;
         self.record.path(self.bad_disks() == 2, "two bad disks at once");
         self.record.path(self.bad_disks() > 2, "three or more bad disks at once");
         let hides_loss = self.disks.iter().any(|disk| !disk.sound && disk.looks_whole);

@@ -38,6 +38,8 @@ pub struct Oracle {
     /// The newest rejoin that any store of each replica has flushed.
     rejoined: Vector,
     disks: [Disk; REPLICAS],
+    /// Three disks have lacked history at once.
+    rows_may_be_lost: bool,
     updates: FxHashMap<Digest, Answers>,
     /// The update that each request carried, by asker and request id.
     attempts: FxHashMap<(Address, u64), (Digest, Stamp)>,
@@ -95,6 +97,7 @@ struct KnownStep {
 impl Oracle {
     pub fn new(record: Rc<Record>, signer: Arc<Signer>) -> Self {
         Self {
+            rows_may_be_lost: false,
             record,
             signer,
             channels: BTreeMap::new(),

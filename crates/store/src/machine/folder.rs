@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File, OpenOptions},
-    io::{Read, Write},
+    io::{self, Read, Write},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::Arc,
@@ -10,14 +10,20 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use rustix::{
+    fs::{FallocateFlags, fallocate, fstatvfs},
+    io::Errno,
+};
 
 use super::{
-    FolderLock, create_folder, lock_folder, lsm::LsmTable, pace::Pace, read_if_present, sync_folder,
+    FolderLock, create_folder, create_whole, direct, is_at, lock_folder, lsm::LsmTable, pace::Pace,
+    read_if_present, sync_folder,
 };
 use crate::{
-    Result,
+    Error, Result,
     error::{Doing, damaged},
-    medium::{Disk, Table, TableKind},
+    medium::{Disk, Pacer, Space, Table, TableKind},
+    sealed::unseal,
 };
 
 const IDENTITY: &str = "identity";
@@ -26,8 +32,11 @@ const RECORDS: &str = "records";
 const HISTORY: &str = "history";
 
 pub(crate) struct Folder {
-    _lock: FolderLock,
+    lock: FolderLock,
     path: PathBuf,
+    identity: Mutex<Option<Vec<u8>>>,
+    /// Held while a reserve file is renamed.
+    reserve: Mutex<()>,
     /// The segment last written, kept open.
     writing: Mutex<Option<(u32, File)>>,
     pace: Pace,
@@ -38,7 +47,9 @@ impl Folder {
     pub fn open(path: &Path) -> Result<Self> {
         create_folder(path)?;
         Ok(Self {
-            _lock: lock_folder(path)?,
+            lock: lock_folder(path)?,
+            identity: Mutex::default(),
+            reserve: Mutex::default(),
             path: path.to_owned(),
             writing: Mutex::new(None),
             pace: Pace::default(),
@@ -50,34 +61,10 @@ impl Folder {
         self.path.join(LOG).join(format!("{segment:06}"))
     }
 
-    /// Fills a file under another name first, so that `path` is never seen half made.
-    fn create_whole(&self, path: &Path, fill: impl FnOnce(&mut File) -> std::io::Result<()>) -> Result<()> {
-        let draft = path.with_extension("new");
-        let mut file = File::create(&draft).doing("create", &draft)?;
-        fill(&mut file).and_then(|()| file.sync_all()).doing("write", &draft)?;
-        fs::rename(&draft, path).doing("rename", &draft)?;
-        sync_folder(path.parent().expect("it lies in the data folder"))
-    }
-}
-
-impl Disk for Folder {
-    fn read_identity(&self) -> Result<Option<Vec<u8>>> {
-        // Whatever the last process renamed is durable before this one relies on it.
-        sync_folder(&self.path)?;
-        read_if_present(&self.path.join(IDENTITY))
-    }
-
-    fn write_identity(&self, bytes: &[u8]) -> Result<()> {
-        sync_folder(&self.path)?;
-        sync_folder(&self.path.join(".."))?;
-        self.create_whole(&self.path.join(IDENTITY), |file| file.write_all(bytes))
-    }
-
-    fn set_aside(&self) -> Result<()> {
-        *self.writing.lock() = None;
+    fn move_aside(&self, names: &[&str]) -> Result<()> {
         let mut unused = (1..).map(|n| self.path.join(format!("damaged-{n}"))).filter(|path| !path.exists());
         let aside = unused.next().expect("the range has no end");
-        for name in [IDENTITY, LOG, RECORDS, HISTORY] {
+        for name in names {
             let path = self.path.join(name);
             if path.try_exists().doing("inspect", &path)? {
                 create_folder(&aside)?;
@@ -87,6 +74,67 @@ impl Disk for Folder {
             }
         }
         Ok(())
+    }
+
+    fn reserve_path(&self, number: u32) -> PathBuf {
+        self.path.join(LOG).join(format!("reserve-{number}"))
+    }
+
+    fn reserves(&self) -> u32 {
+        (0..).take_while(|number| self.reserve_path(*number).exists()).count() as u32
+    }
+
+    /// Real zeros, not fallocate: the first write to an unwritten extent would have metadata to flush.
+    fn write_zeros(&self, file: &mut File, len: u64) -> io::Result<()> {
+        let mut left = len as usize;
+        while left > 0 {
+            let zeros = vec![0; self.pace.chunk().min(left)];
+            file.write_all(&zeros)?;
+            self.pace.flush(|| file.sync_data())?;
+            left -= zeros.len();
+        }
+        Ok(())
+    }
+}
+
+impl Disk for Folder {
+    fn read_identity(&self) -> Result<Option<Vec<u8>>> {
+        // Whatever the last process renamed is durable before this one relies on it.
+        sync_folder(&self.path)?;
+        let found = read_if_present(&self.path.join(IDENTITY))?;
+        self.identity.lock().clone_from(&found);
+        Ok(found)
+    }
+
+    fn write_identity(&self, bytes: &[u8]) -> Result<()> {
+        sync_folder(&self.path)?;
+        sync_folder(&self.path.join(".."))?;
+        let mut identity = self.identity.lock();
+        create_whole(&self.path.join(IDENTITY), |file| file.write_all(bytes))?;
+        *identity = Some(bytes.to_vec());
+        Ok(())
+    }
+
+    fn restore_identity(&self) -> Result<bool> {
+        let (identity, path) = (self.identity.lock(), self.path.join(IDENTITY));
+        let Some(expected) = &*identity else { return Ok(false) };
+        let found = match direct::read_whole(&path) {
+            Err(cause) if direct::shows_damage(&cause) => Vec::new(),
+            read => read.doing("read", &path)?,
+        };
+        // Another store's files are not damage, and must not be written over.
+        if !is_at(&self.lock.0, &self.path) || (found != *expected && unseal(&found).is_some()) {
+            return Err(Error::Replaced(self.path.clone()));
+        }
+        if found != *expected {
+            create_whole(&path, |file| file.write_all(expected))?;
+        }
+        Ok(found != *expected)
+    }
+
+    fn set_aside(&self) -> Result<()> {
+        (*self.writing.lock(), *self.identity.lock()) = (None, None);
+        self.move_aside(&[IDENTITY, LOG, RECORDS, HISTORY])
     }
 
     fn segment_count(&self) -> Result<u32> {
@@ -115,17 +163,54 @@ impl Disk for Folder {
 
     fn create_segment(&self, segment: u32, len: u64) -> Result<()> {
         create_folder(&self.path.join(LOG))?;
-        // Real zeros, not fallocate: the first write to an unwritten extent would have metadata to flush.
-        self.create_whole(&self.segment_path(segment), |file| {
-            let mut left = len as usize;
-            while left > 0 {
-                let zeros = vec![0; self.pace.chunk().min(left)];
-                file.write_all(&zeros)?;
-                self.pace.flush(|| file.sync_data())?;
-                left -= zeros.len();
+        create_whole(&self.segment_path(segment), |file| self.write_zeros(file, len))?;
+        // If this replaces a file that was deleted, the log must stop writing to that one.
+        *self.writing.lock() = None;
+        Ok(())
+    }
+
+    fn reread_segment(&self, segment: u32, pace: &mut Pacer<'_>) -> Result<Option<Vec<u8>>> {
+        let (path, mut bytes) = (self.segment_path(segment), Vec::new());
+        match direct::open(&path).and_then(|file| direct::read(file, pace, |piece| bytes.extend(piece))) {
+            Err(cause) if direct::shows_damage(&cause) => Ok(None),
+            read => read.map(|()| Some(bytes)).doing("read", &path),
+        }
+    }
+
+    fn has_segment(&self, segment: u32) -> Result<bool> {
+        self.segment_path(segment).try_exists().doing("inspect the log in", &self.path)
+    }
+
+    fn reserve_count(&self) -> Result<u32> {
+        Ok(self.reserves())
+    }
+
+    fn add_reserve(&self, len: u64, prewritten: bool) -> Result<()> {
+        let next = self.path.join(LOG).join("reserve-next");
+        create_whole(&next, |file| {
+            let allocated = (!prewritten).then(|| fallocate(&*file, FallocateFlags::empty(), 0, len));
+            match allocated {
+                None | Some(Err(Errno::OPNOTSUPP)) => self.write_zeros(file, len),
+                Some(allocated) => Ok(allocated?),
             }
-            Ok(())
-        })
+        })?;
+        let _turn = self.reserve.lock();
+        fs::rename(&next, self.reserve_path(self.reserves())).doing("rename", &next)
+    }
+
+    fn draw_reserve(&self, segment: u32) -> Result<bool> {
+        let turn = self.reserve.lock();
+        let Some(last) = self.reserves().checked_sub(1).map(|last| self.reserve_path(last)) else {
+            return Ok(false);
+        };
+        fs::rename(&last, self.segment_path(segment)).doing("rename", &last)?;
+        drop(turn);
+        sync_folder(&self.path.join(LOG)).map(|()| true)
+    }
+
+    fn space(&self) -> Result<Space> {
+        let found = fstatvfs(&self.lock.0).doing("inspect", &self.path)?;
+        Ok(Space { available: found.f_bavail * found.f_frsize, total: found.f_blocks * found.f_frsize })
     }
 
     fn write_segment(&self, segment: u32, offset: u64, bytes: &[u8]) -> Result<()> {
@@ -148,7 +233,16 @@ impl Disk for Folder {
             TableKind::Records => RECORDS,
             TableKind::History => HISTORY,
         };
-        Ok(Arc::new(LsmTable::open(&self.path.join(name), kind, self.pace.clone())?))
+        let open = || LsmTable::open(&self.path.join(name), kind, self.pace.clone());
+        match open() {
+            // An empty history has no head, so all of it counts as a gap.
+            Err(Error::Damaged(what)) if kind == TableKind::History => {
+                tracing::error!("the history cannot be opened: {what}");
+                self.move_aside(&[HISTORY])?;
+                Ok(Arc::new(open()?))
+            }
+            opened => Ok(Arc::new(opened?)),
+        }
     }
 
     fn open_for(&self) -> Duration {

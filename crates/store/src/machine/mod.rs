@@ -1,14 +1,18 @@
 //! The real medium: a folder on a disk, and a folder in memory.
 
+mod direct;
+mod flaws;
 mod folder;
 mod lsm;
+mod manifest;
 mod pace;
 mod tmpfs;
 mod writeback;
 
 use std::{
-    fs::{DirBuilder, File, TryLockError},
-    os::unix::fs::DirBuilderExt,
+    fs::{self, DirBuilder, File, TryLockError},
+    io,
+    os::unix::fs::{DirBuilderExt, MetadataExt},
     path::Path,
 };
 
@@ -43,6 +47,23 @@ fn lock_folder(path: &Path) -> Result<FolderLock> {
 
 fn sync_folder(path: &Path) -> Result<()> {
     File::open(path).and_then(|folder| folder.sync_all()).doing("flush", path)
+}
+
+/// Fills a file under another name first, so that `path` is never seen half made.
+fn create_whole(path: &Path, fill: impl FnOnce(&mut File) -> io::Result<()>) -> Result<File> {
+    let draft = path.with_extension("new");
+    let mut file = File::create(&draft).doing("create", &draft)?;
+    // On a full disk, a failed draft must not keep the last of the room.
+    let filled = fill(&mut file).and_then(|()| file.sync_all()).inspect_err(|_| _ = fs::remove_file(&draft));
+    filled.doing("write", &draft)?;
+    fs::rename(&draft, path).doing("rename", &draft)?;
+    sync_folder(path.parent().expect("a file lies in a folder")).map(|()| file)
+}
+
+/// Whether `path` still leads to this open file or folder.
+fn is_at(file: &File, path: &Path) -> bool {
+    let identity = |found: fs::Metadata| (found.dev(), found.ino());
+    file.metadata().is_ok_and(|open| fs::metadata(path).map(identity).ok() == Some(identity(open)))
 }
 
 fn read_if_present(path: &Path) -> Result<Option<Vec<u8>>> {

@@ -2,12 +2,12 @@
 
 use std::{
     fs::{File, OpenOptions},
-    io::{self, ErrorKind},
+    io::{self, ErrorKind, Write},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
-use super::{FolderLock, create_folder, lock_folder, read_if_present};
+use super::{FolderLock, create_folder, create_whole, is_at, lock_folder, read_if_present};
 use crate::{Error, Result, error::Doing, medium::WitnessMemory};
 
 /// `TMPFS_MAGIC` and `RAMFS_MAGIC` of statfs(2).
@@ -16,7 +16,8 @@ const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
 pub(crate) struct Tmpfs {
-    _lock: FolderLock,
+    lock: FolderLock,
+    folder: PathBuf,
     path: PathBuf,
     file: Option<File>,
     boot_id: [u8; 16],
@@ -24,14 +25,19 @@ pub(crate) struct Tmpfs {
 
 impl Tmpfs {
     pub fn open(folder: &Path) -> Result<Self> {
-        create_folder(folder)?;
-        let file_system = rustix::fs::statfs(folder).doing("inspect", folder)?;
-        if !MEMORY_FILE_SYSTEMS.contains(&(file_system.f_type as u32)) {
-            return Err(Error::WitnessOnDisk(folder.to_owned()));
-        }
+        let lock = take_folder(folder)?;
         let boot_id = read_boot_id().doing("read", Path::new(BOOT_ID))?;
-        Ok(Self { _lock: lock_folder(folder)?, path: folder.join("witness"), file: None, boot_id })
+        Ok(Self { lock, folder: folder.to_owned(), path: folder.join("witness"), file: None, boot_id })
     }
+}
+
+fn take_folder(folder: &Path) -> Result<FolderLock> {
+    create_folder(folder)?;
+    let file_system = rustix::fs::statfs(folder).doing("inspect", folder)?;
+    if !MEMORY_FILE_SYSTEMS.contains(&(file_system.f_type as u32)) {
+        return Err(Error::WitnessOnDisk(folder.to_owned()));
+    }
+    lock_folder(folder)
 }
 
 fn read_boot_id() -> io::Result<[u8; 16]> {
@@ -58,6 +64,20 @@ impl WitnessMemory for Tmpfs {
             }
         };
         file.write_all_at(bytes, 0).doing("write", &self.path)
+    }
+
+    fn restore(&mut self, bytes: &[u8]) -> Result<()> {
+        let is_ours = self.file.as_ref().is_some_and(|file| is_at(file, &self.path));
+        if is_ours && self.read()?.is_some_and(|found| found == bytes) {
+            return Ok(());
+        }
+        if !is_at(&self.lock.0, &self.folder) {
+            self.lock = take_folder(&self.folder)?;
+        }
+        // Until this succeeds, flushes go on writing to the old file, which vouches for nothing.
+        self.file = Some(create_whole(&self.path, |file| file.write_all(bytes))?);
+        tracing::warn!("{} had been removed or changed, and is written again", self.path.display());
+        Ok(())
     }
 
     fn remove(&mut self) -> Result<()> {

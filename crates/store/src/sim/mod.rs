@@ -10,14 +10,16 @@ mod state;
 
 use std::sync::Arc;
 
+use channel::ChannelId;
 use parking_lot::Mutex;
+use quorum::Place;
 use rand::Rng;
 
 use self::{
     parts::FakeParts,
     state::{Files, State},
 };
-use crate::{Error, Opened, Owner, Result, Sizes, recovery};
+use crate::{Error, Opened, Owner, Result, Sizes, medium::TableKind, recovery, rows};
 
 /// How a write goes wrong. Any part of it may have happened, and what did may not be durable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,7 +53,7 @@ impl Machine {
 
     /// Starts a process. Drop the last one's store first. An armed failure or a full disk can make it fail.
     ///
-    /// Damage that a reader of history met would end the real process. So files that have been tampered with
+    /// Damage that a later check met would end the real process. So files that have been tampered with
     /// are all checked at once, and if that fails, the next process is started in its place.
     pub fn open(&self) -> Result<Opened> {
         let opened = self.open_and_check_later()?;
@@ -106,6 +108,24 @@ impl Machine {
     /// Flips a bit of some file, cuts a segment short or removes one. The next `open` meets it.
     pub fn corrupt(&self) {
         self.state.lock().corrupt();
+    }
+
+    /// Makes a row of the history table unreadable, under a running process too. Says whether it was there.
+    pub fn rot(&self, channel: ChannelId, place: Place) -> bool {
+        let (key, table) =
+            (rows::key(channel, place), &mut self.state.lock().files.tables[TableKind::History as usize]);
+        table.entries.contains_key(&key) && table.unreadable.insert(key)
+    }
+
+    /// Other threads' writes to the log wait until `meanwhile` has returned.
+    pub fn hang<T>(&self, meanwhile: impl FnOnce() -> T) -> T {
+        let gate = self.state.lock().log_gate.clone();
+        let _shut = gate.lock();
+        meanwhile()
+    }
+
+    pub fn delete_witness(&self) {
+        self.state.lock().witness = None;
     }
 
     pub fn snapshot(&self) -> Snapshot {

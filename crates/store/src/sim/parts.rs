@@ -1,15 +1,15 @@
 //! The store's view of a fake machine.
 
-use std::{io::ErrorKind, ops::Bound::Included, sync::Arc};
+use std::{collections::BTreeSet, io::ErrorKind, ops::Bound::Included, sync::Arc};
 
 use parking_lot::Mutex;
 use rand::Rng;
 
-use super::state::{Files, State, failed};
+use super::state::{FakeTable, Files, State, failed};
 use crate::{
     Result,
     error::damaged,
-    medium::{Disk, Edit, Order, Table, TableKind, Visitor, WitnessMemory},
+    medium::{Disk, Edit, Flaw, Order, Pacer, Salvage, Space, Table, TableKind, Visitor, WitnessMemory},
 };
 
 #[derive(Clone)]
@@ -17,11 +17,25 @@ pub(super) struct FakeParts(pub Arc<Mutex<State>>);
 
 impl Disk for FakeParts {
     fn read_identity(&self) -> Result<Option<Vec<u8>>> {
-        Ok(self.0.lock().files.identity.clone())
+        let state = &mut *self.0.lock();
+        state.known_identity.clone_from(&state.files.identity);
+        Ok(state.files.identity.clone())
     }
 
     fn write_identity(&self, bytes: &[u8]) -> Result<()> {
-        self.0.lock().atomically(true, |state| state.files.identity = Some(bytes.to_vec()))
+        let mut state = self.0.lock();
+        state.atomically(true, |state| state.files.identity = Some(bytes.to_vec()))?;
+        state.known_identity = Some(bytes.to_vec());
+        Ok(())
+    }
+
+    fn restore_identity(&self) -> Result<bool> {
+        let mut state = self.0.lock();
+        let is_damaged = state.files.identity != state.known_identity;
+        if is_damaged {
+            state.atomically(true, |state| state.files.identity.clone_from(&state.known_identity))?;
+        }
+        Ok(is_damaged)
     }
 
     fn set_aside(&self) -> Result<()> {
@@ -42,13 +56,43 @@ impl Disk for FakeParts {
     }
 
     fn create_segment(&self, segment: u32, len: u64) -> Result<()> {
-        self.0.lock().atomically(true, |state| {
-            state.files.segments.resize(segment as usize, Vec::new());
-            state.files.segments.push(vec![0; len as usize]);
-        })
+        self.0.lock().atomically(true, |state| state.files.put_zeros(segment, len))
+    }
+
+    fn reread_segment(&self, segment: u32, _: &mut Pacer<'_>) -> Result<Option<Vec<u8>>> {
+        Ok(self.0.lock().files.segments.get(segment as usize).cloned())
+    }
+
+    fn has_segment(&self, segment: u32) -> Result<bool> {
+        Ok((segment as usize) < self.0.lock().files.segments.len())
+    }
+
+    fn reserve_count(&self) -> Result<u32> {
+        Ok(self.0.lock().files.reserve.len() as u32)
+    }
+
+    fn add_reserve(&self, len: u64, _: bool) -> Result<()> {
+        self.0.lock().atomically(true, |state| state.files.reserve.push(len))
+    }
+
+    fn draw_reserve(&self, segment: u32) -> Result<bool> {
+        let mut state = self.0.lock();
+        let Some(&len) = state.files.reserve.last() else { return Ok(false) };
+        state.atomically(false, |state| {
+            state.files.reserve.pop();
+            state.files.put_zeros(segment, len);
+        })?;
+        Ok(true)
+    }
+
+    /// As with a quota, only a write shows that the disk is full.
+    fn space(&self) -> Result<Space> {
+        Ok(Space::default())
     }
 
     fn write_segment(&self, segment: u32, offset: u64, bytes: &[u8]) -> Result<()> {
+        let gate = self.0.lock().log_gate.clone();
+        drop(gate.lock());
         let state = &mut *self.0.lock();
         let (segment, start) = (segment as usize, offset as usize);
         let Some(old_len) = state.files.segments.get(segment).map(Vec::len) else {
@@ -80,16 +124,25 @@ impl Disk for FakeParts {
         let state = &mut *self.0.lock();
         let table = &state.files.tables[kind as usize];
         state.bytes_read += table.entries.iter().map(|(key, value)| key.len() + value.len()).sum::<usize>();
-        if table.damaged {
-            return damaged("a simulated table fails its checksum");
-        }
-        Ok(Arc::new(TableHandle { state: self.0.clone(), index: kind as usize }))
+        let noted = Mutex::new((table.unreadable.clone(), u64::from(!table.unreadable.is_empty())));
+        Ok(Arc::new(TableHandle { state: self.0.clone(), index: kind as usize, noted }))
     }
 }
 
 struct TableHandle {
     state: Arc<Mutex<State>>,
     index: usize,
+    /// The unreadable keys that this process knows of, which count as one file, and how often it has found some.
+    noted: Mutex<(BTreeSet<Vec<u8>>, u64)>,
+}
+
+impl TableHandle {
+    fn note_flaws(&self) {
+        let unreadable = self.state.lock().files.tables[self.index].unreadable.clone();
+        let (noted, found) = &mut *self.noted.lock();
+        *found += u64::from(!unreadable.is_subset(noted));
+        noted.extend(unreadable);
+    }
 }
 
 impl Table for TableHandle {
@@ -97,8 +150,10 @@ impl Table for TableHandle {
         let edits = edits.collect::<Result<Vec<_>>>()?;
         assert!(edits.is_sorted_by(|a, b| a.0 < b.0), "the real engine needs ascending keys");
         self.state.lock().atomically(true, |state| {
-            let entries = Arc::make_mut(&mut state.files.tables[self.index].entries);
+            let FakeTable { entries, unreadable } = &mut state.files.tables[self.index];
+            let entries = Arc::make_mut(entries);
             for (key, value) in edits {
+                unreadable.remove(&key);
                 match value {
                     Some(value) => entries.insert(key, value),
                     None => entries.remove(&key),
@@ -108,12 +163,57 @@ impl Table for TableHandle {
     }
 
     fn scan(&self, first: &[u8], last: &[u8], order: Order, visit: &mut Visitor<'_>) -> Result<()> {
-        let entries = self.state.lock().files.tables[self.index].entries.clone();
+        let FakeTable { entries, unreadable } = self.state.lock().files.tables[self.index].clone();
         let mut range = entries.range::<[u8], _>((Included(first), Included(last)));
-        while let Some((key, value)) = order.next(&mut range)
-            && visit(key, value)?
-        {}
+        while let Some((key, value)) = order.next(&mut range) {
+            if unreadable.contains(key) {
+                self.note_flaws();
+                return damaged("a simulated table fails its checksum");
+            }
+            if !visit(key, value)? {
+                break;
+            }
+        }
         Ok(())
+    }
+
+    fn verify(&self, _: &mut Pacer<'_>) -> Result<()> {
+        self.note_flaws();
+        Ok(())
+    }
+
+    fn flaws(&self) -> Vec<Flaw> {
+        Vec::from_iter((!self.noted.lock().0.is_empty()).then_some(Flaw::File(0)))
+    }
+
+    fn flaws_found(&self) -> u64 {
+        self.noted.lock().1
+    }
+
+    fn salvage(&self, _: Flaw) -> Salvage {
+        Salvage {
+            entries: Vec::new(),
+            lost: self.noted.lock().0.iter().map(|key| key.clone()..=key.clone()).collect(),
+        }
+    }
+
+    fn discard(&self, flaws: &[Flaw]) -> Result<()> {
+        if flaws.is_empty() {
+            return Ok(());
+        }
+        let noted = &mut self.noted.lock().0;
+        self.state.lock().atomically(true, |state| {
+            let FakeTable { entries, unreadable } = &mut state.files.tables[self.index];
+            for key in noted.iter().filter(|key| unreadable.remove(*key)) {
+                Arc::make_mut(entries).remove(key);
+            }
+        })?;
+        noted.clear();
+        Ok(())
+    }
+
+    fn bytes(&self) -> u64 {
+        self.state.lock().files.tables[self.index].entries.values().map(|value| value.len() as u64).sum()
     }
 }
 
@@ -128,6 +228,14 @@ impl WitnessMemory for FakeParts {
 
     fn write(&mut self, bytes: &[u8]) -> Result<()> {
         self.0.lock().atomically(false, |state| state.witness = Some(bytes.to_vec()))
+    }
+
+    fn restore(&mut self, bytes: &[u8]) -> Result<()> {
+        let state = &mut *self.0.lock();
+        if !state.dead {
+            state.witness = Some(bytes.to_vec());
+        }
+        Ok(())
     }
 
     fn remove(&mut self) -> Result<()> {

@@ -1,7 +1,12 @@
 //! What a fake machine holds, and what goes wrong with it.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+};
 
+use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -15,15 +20,24 @@ const SECTOR: usize = 16;
 pub(super) struct FakeTable {
     /// Shared, so that a snapshot is cheap.
     pub entries: Arc<BTreeMap<Vec<u8>, Vec<u8>>>,
-    /// Stands for a checksum that the engine would find wrong.
-    pub damaged: bool,
+    /// The keys whose blocks the engine would find to fail their checksums.
+    pub unreadable: BTreeSet<Vec<u8>>,
 }
 
 #[derive(Clone, Default)]
 pub(super) struct Files {
     pub identity: Option<Vec<u8>>,
     pub segments: Vec<Vec<u8>>,
+    /// The length of each file.
+    pub reserve: Vec<u64>,
     pub tables: [FakeTable; 2],
+}
+
+impl Files {
+    pub fn put_zeros(&mut self, segment: u32, len: u64) {
+        self.segments.resize(self.segments.len().max(segment as usize + 1), Vec::new());
+        self.segments[segment as usize] = vec![0; len as usize];
+    }
 }
 
 pub(super) struct State {
@@ -32,11 +46,14 @@ pub(super) struct State {
     pub files: Files,
     /// What the platter holds at each (segment, offset) where it differs. Only writing there again mends it.
     pub unflushed: BTreeMap<(usize, usize), u8>,
+    /// What the running process last read or wrote as the identity.
+    pub known_identity: Option<Vec<u8>>,
     pub witness: Option<Vec<u8>>,
     pub boot_id: [u8; 16],
     pub armed: Option<(u32, Failure)>,
     pub full: bool,
     pub slow: bool,
+    pub log_gate: Arc<Mutex<()>>,
     /// The files may be damaged, and no process has checked them all since.
     pub tampered: bool,
     pub bytes_read: usize,
@@ -54,7 +71,21 @@ impl State {
         let boot_id = rng.random();
         let (files, unflushed) = Default::default();
         let (witness, armed, full, slow, tampered, bytes_read, dead) = Default::default();
-        Self { rng, files, unflushed, witness, boot_id, armed, full, slow, tampered, bytes_read, dead }
+        Self {
+            rng,
+            files,
+            unflushed,
+            known_identity: None,
+            log_gate: Arc::default(),
+            witness,
+            boot_id,
+            armed,
+            full,
+            slow,
+            tampered,
+            bytes_read,
+            dead,
+        }
     }
 
     /// Counts a write. An error means that it does not start, and `Some` that it fails midway.
@@ -117,7 +148,11 @@ impl State {
         let segment = rng.random_range(0..files.segments.len().max(1));
         let kind = rng.random_range(0..10);
         let bytes = match kind {
-            0 => return files.tables[rng.random_range(0..2)].damaged = true,
+            0 => {
+                let FakeTable { entries, unreadable } = &mut files.tables[rng.random_range(0..2)];
+                let keys = entries.keys().skip(rng.random_range(0..entries.len().max(1)));
+                return unreadable.extend(keys.take(rng.random_range(1..20)).cloned());
+            }
             1 => return drop(files.segments.pop()),
             2 => files.identity.as_mut(),
             _ => files.segments.get_mut(segment),

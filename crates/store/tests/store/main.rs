@@ -1,10 +1,12 @@
 mod crashes;
 mod files;
+mod full;
 mod golden;
 mod inspection;
 mod log;
 mod model;
 mod processes;
+mod scrub;
 mod threads;
 mod traffic;
 mod witness;

@@ -1,0 +1,41 @@
+//! Telling the protocol how the disk is.
+
+use std::{sync::Arc, time::Duration};
+
+use store::Upkeep;
+use tracing::{error, info};
+
+use crate::Handle;
+
+const CHECK_EVERY: Duration = Duration::from_millis(100);
+/// Three seconds. Checks are counted, not timed, so that a pause of the whole process is no hang.
+const CHECKS_UNTIL_HUNG: u32 = 30;
+/// Copying every record's pointer holds up updates, and the store needs a moment to act on them.
+const CHECKS_BETWEEN_REWRITES: u32 = 20;
+
+/// Runs until the replica stops.
+pub(crate) async fn watch(upkeep: Arc<Upkeep>, replica: Handle) {
+    let (mut last_progress, mut checks_stuck, mut was_hung, mut rewrite_in) = (0, 0, false, 0u32);
+    while let Some(progress) = replica.flush_progress() {
+        checks_stuck = if progress == last_progress { checks_stuck + 1 } else { 0 };
+        last_progress = progress;
+        let (mut disk, gaps) = upkeep.status();
+        disk.is_hung = checks_stuck >= CHECKS_UNTIL_HUNG || replica.is_about_to_stall();
+        match (std::mem::replace(&mut was_hung, disk.is_hung), disk.is_hung) {
+            (false, true) => {
+                error!("the log is not being flushed, so this replica takes part only in penalties")
+            }
+            (true, false) => info!("the log is being flushed again"),
+            _ => {}
+        }
+        replica.drive(|machine, _| machine.set_disk(disk, &gaps));
+
+        rewrite_in = rewrite_in.saturating_sub(1);
+        if rewrite_in == 0 && upkeep.wants_every_record() {
+            error!("the records table is damaged, and will be written again from memory");
+            replica.rewrite_records();
+            rewrite_in = CHECKS_BETWEEN_REWRITES;
+        }
+        tokio::time::sleep(CHECK_EVERY).await;
+    }
+}

@@ -1,0 +1,71 @@
+//! What the store knows of its disk. Reading it never touches the disk, which may hang.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+
+use crate::medium::Space;
+
+/// The writers that can each run out of room, and each have to succeed again.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Writer {
+    Log,
+    Segments,
+    Checkpoint,
+}
+
+#[derive(Default)]
+pub(crate) struct Health {
+    pub space: Mutex<Space>,
+    out_of_room: [AtomicBool; 3],
+    pub lacks_witness: AtomicBool,
+    /// A merge has met damage, in a file that it cannot name.
+    pub suspects_damage: AtomicBool,
+    pub scrubs: AtomicU64,
+    /// Not counting the tables', which keep their own count.
+    pub damage_found: AtomicU64,
+    log_damage_found: AtomicU64,
+    /// How much of that the newest checkpoint has left behind.
+    log_damage_passed: AtomicU64,
+}
+
+impl Health {
+    pub fn set_out_of_room(&self, writer: Writer, is_out: bool) {
+        match (self.out_of_room[writer as usize].swap(is_out, Relaxed), is_out) {
+            (false, true) => tracing::error!(?writer, "the disk is full, so new updates are refused"),
+            (true, false) => tracing::info!(?writer, "the disk has room again"),
+            _ => {}
+        }
+    }
+
+    /// Whether less is free than `wanted`, or than a tenth of a small disk.
+    pub fn has_less_than(&self, wanted: u64) -> bool {
+        let Space { available, total } = *self.space.lock();
+        available < wanted.min(total / 10)
+    }
+
+    pub fn any_out_of_room(&self) -> bool {
+        self.out_of_room.iter().any(|is_out| is_out.load(Relaxed))
+    }
+
+    pub fn found_damage(&self) {
+        self.damage_found.fetch_add(1, Relaxed);
+    }
+
+    pub fn found_log_damage(&self) {
+        self.found_damage();
+        self.log_damage_found.fetch_add(1, Relaxed);
+    }
+
+    pub fn log_damage_found(&self) -> u64 {
+        self.log_damage_found.load(Relaxed)
+    }
+
+    pub fn pass_log_damage(&self, found: u64) {
+        self.log_damage_passed.store(found, Relaxed);
+    }
+
+    pub fn log_is_damaged(&self) -> bool {
+        self.log_damage_passed.load(Relaxed) < self.log_damage_found()
+    }
+}

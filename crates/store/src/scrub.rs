@@ -1,0 +1,42 @@
+//! Verifying every file while the store runs, so that damage is mended before the copy is needed.
+//!
+//! Memory still holds all that the log, the records and the identity say, so those are simply written again.
+//! Only history has to come from peers.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use tracing::warn;
+
+use crate::{Result, Upkeep, log, medium::Pacer};
+
+impl Upkeep {
+    /// One pass. `pace` hears of each read, and may sleep, or fail to end the pass.
+    pub fn scrub(&self, pace: &mut Pacer<'_>) -> Result<()> {
+        self.inspect()?;
+        if self.disk.restore_identity()? {
+            warn!("the identity file was damaged, and has been written again");
+            self.health.found_damage();
+        }
+        self.scrub_log(pace)?;
+        self.records.verify(pace)?;
+        self.inspection.history()?.table.verify(pace)?;
+        self.health.scrubs.fetch_add(1, Relaxed);
+        self.health.suspects_damage.store(false, Relaxed);
+        Ok(())
+    }
+
+    fn scrub_log(&self, pace: &mut Pacer<'_>) -> Result<()> {
+        let was_missing = self.segments.restore_missing(&*self.disk)?;
+        let (start, end) = *self.log_span.lock();
+        let live = self.segments.live();
+        // A checkpoint meanwhile may have let the segments be written over.
+        let is_damaged = !self.health.log_is_damaged()
+            && !log::is_whole(&*self.disk, &self.salt, &live, (start, end), pace)?
+            && self.log_span.lock().0 == start;
+        if is_damaged || was_missing {
+            warn!("the log is damaged, and a checkpoint will take its place");
+            self.health.found_log_damage();
+        }
+        Ok(())
+    }
+}

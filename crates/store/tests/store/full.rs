@@ -1,0 +1,93 @@
+//! A disk that fills, and one that hangs.
+
+use std::{sync::mpsc, thread::sleep, time::Duration};
+
+use channel::ChannelId;
+use quorum::Condition;
+use quorumwatch_store::{Chore, Flusher, Store, sim::Machine};
+
+use crate::{
+    model::Model,
+    traffic,
+    witness::{save, trusted_replica},
+};
+
+fn do_chores(store: &Store) -> bool {
+    Chore::ALL.into_iter().for_each(|chore| store.upkeep().run(chore).unwrap());
+    store.upkeep().status().0.is_full
+}
+
+/// Flushes facts, and returns how many went in before the log had no room.
+fn use_up_the_log(store: &mut Store, model: &mut Model) -> usize {
+    let no_room = |_: &usize| {
+        store.append([model.apply(traffic::fact(&model.image, ChannelId(1)))]).unwrap();
+        store.flush().inspect_err(|error| assert!(error.is_no_room())).is_err()
+    };
+    (0..10_000).find(no_room).unwrap()
+}
+
+fn full_machine(seed: u64) -> (Machine, Store, Model) {
+    let (machine, store, model) = trusted_replica(seed);
+    assert!(!do_chores(&store));
+    machine.set_full(true);
+    (machine, store, model)
+}
+
+fn until(mut holds: impl FnMut() -> bool) {
+    assert!((0..4000).inspect(|_| sleep(Duration::from_millis(10))).any(|_| holds()), "it never happened");
+}
+
+#[test]
+fn a_store_says_that_it_is_full_while_its_reserve_is_left_and_goes_on_once_there_is_room() {
+    for seed in 0..50 {
+        let (machine, mut store, mut model) = full_machine(seed);
+        while !do_chores(&store) {
+            store.append([model.apply(traffic::fact(&model.image, ChannelId(1)))]).unwrap();
+            store.flush().unwrap();
+        }
+        let segments = |machine: &Machine| machine.edit_segments(|segments| segments.len());
+        let before = segments(&machine);
+        assert!(use_up_the_log(&mut store, &mut model) >= 6);
+        assert!(segments(&machine) >= before + 2, "the reserve was not drawn on");
+
+        machine.set_full(false);
+        save(&mut store, &mut model);
+        assert!(!do_chores(&store));
+        drop(store);
+        let opened = machine.open().unwrap();
+        assert_eq!((opened.condition, opened.image), (Condition::Witnessed, model.image));
+    }
+}
+
+#[test]
+fn a_store_starts_with_no_room_at_all_and_answers_only_once_there_is_some() {
+    let (machine, mut store, mut model) = full_machine(1);
+    use_up_the_log(&mut store, &mut model);
+    drop(store);
+    // Each start logs a little, until even that finds no room.
+    let opened = (0..100).map(|_| machine.open().unwrap()).find(|opened| opened.store.needs_flush()).unwrap();
+    assert_eq!(opened.condition, Condition::Witnessed);
+    let (upkeep, (sender, answers)) = (opened.store.upkeep().clone(), mpsc::channel());
+    let flusher = Flusher::start(opened.store, move |()| sender.send(()).unwrap(), |_| {});
+    flusher.submit(Vec::new(), ());
+    assert!(answers.recv_timeout(Duration::from_millis(300)).is_err() && upkeep.status().0.is_full);
+    machine.set_full(false);
+    answers.recv().unwrap();
+    until(|| !upkeep.status().0.is_full);
+}
+
+#[test]
+fn an_idle_flusher_makes_progress_until_its_disk_hangs() {
+    let (machine, store, _) = trusted_replica(1);
+    let flusher = Flusher::start(store, |()| {}, |_| {});
+    until(|| flusher.progress() > 2);
+    let stuck_at = machine.hang(|| {
+        until(|| {
+            let before = flusher.progress();
+            sleep(Duration::from_millis(700));
+            flusher.progress() == before
+        });
+        flusher.progress()
+    });
+    until(|| flusher.progress() > stuck_at);
+}
