@@ -10,7 +10,10 @@ use quorumwatch_store::{
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{model::Model, traffic};
+use crate::{
+    model::{Model, mend},
+    traffic,
+};
 
 struct World {
     rng: ChaCha8Rng,
@@ -26,6 +29,8 @@ struct World {
     provable: bool,
     tampered: bool,
     rebooted: bool,
+    /// A gap stays listed until a checkpoint, and old copies of the disk may bring it back.
+    history_was_hit: bool,
     lives: u32,
 }
 
@@ -58,7 +63,7 @@ impl World {
     }
 
     /// Returns the model that the store turned out to hold.
-    fn judge(&mut self, opened: &Opened) -> Model {
+    fn judge(&mut self, opened: &mut Opened) -> Model {
         let current = self.in_doubt.iter().chain([&self.answered]).find(|model| model.image == opened.image);
         let witnessed = opened.condition == Condition::Witnessed;
         assert!(current.is_some() || !witnessed, "an old disk passed for a current one");
@@ -69,6 +74,8 @@ impl World {
         assert_eq!(self.machine.has_witness(), witnessed);
         let model = current.or_else(|| self.past.iter().find(|model| model.image == opened.image));
         let model = model.expect("the store holds an image that it never had").clone();
+        self.history_was_hit |= self.tampered;
+        assert!(mend(&mut opened.store, &model) == 0 || self.history_was_hit, "rows were lost to a crash");
         model.assert_history(&opened.store.history());
         (self.answered, self.in_doubt) = (model.clone(), None);
         (self.provable, self.tampered, self.rebooted) = (witnessed, false, false);
@@ -115,16 +122,20 @@ impl World {
 
     fn live_once(&mut self) -> (Condition, bool) {
         let mut opened = self.reopen();
-        let mut model = self.judge(&opened);
+        let mut model = self.judge(&mut opened);
         match self.rng.random_range(0..10) {
             0 => self.machine.set_full(true),
             1..7 => self.arm_failure(30),
             _ => {}
         }
-        if self.work(&mut opened.store, &mut model, opened.condition == Condition::Witnessed).is_err() {
+        if let Err(error) = self.work(&mut opened.store, &mut model, opened.condition == Condition::Witnessed)
+        {
             self.machine.disarm();
             self.machine.set_full(false);
-            assert!(opened.store.flush().is_err(), "a store that failed went on");
+            match error.is_no_room() {
+                true => self.flush(&mut opened.store, &model, model.image.meta.trusted).unwrap(),
+                false => assert!(opened.store.flush().is_err(), "a store that failed went on"),
+            }
         }
         drop(opened.store);
 
@@ -158,6 +169,7 @@ fn no_fault_loses_an_answered_write_or_passes_an_old_disk() {
             provable: false,
             tampered: false,
             rebooted: false,
+            history_was_hit: false,
             lives: 0,
         };
         let _named = NameOnPanic(seed);

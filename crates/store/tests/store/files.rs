@@ -11,7 +11,10 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
 
-use crate::{model::Model, traffic};
+use crate::{
+    model::{Model, mend},
+    traffic,
+};
 
 /// With sizes that a few updates turn over.
 pub fn config(data: PathBuf, witness: PathBuf) -> Config {
@@ -33,7 +36,7 @@ impl Folders {
     }
 
     /// A trusted store that has been through checkpoints.
-    fn filled(flushes: usize) -> (Self, Store, Model) {
+    pub fn filled(flushes: usize) -> (Self, Store, Model) {
         let (folders, mut model) = (Self::new(), Model::default());
         let mut store = open(&folders.config).unwrap().store;
         store.append([model.apply(traffic::meta(1, true))]).unwrap();
@@ -42,7 +45,7 @@ impl Folders {
     }
 }
 
-fn work(store: &mut Store, model: &mut Model, flushes: usize) {
+pub fn work(store: &mut Store, model: &mut Model, flushes: usize) {
     let mut rng = ChaCha8Rng::seed_from_u64(flushes as u64);
     for _ in 0..flushes {
         store.append(model.random_writes(&mut rng)).unwrap();
@@ -82,7 +85,10 @@ fn everything_survives_checkpoints_merges_and_restarts() {
         model.assert_history(&opened.store.history());
         store = opened.store;
     }
-    let files = files_in(&folders.config.data).len();
+    let is_reserve = |file: &PathBuf| file.to_str().unwrap().contains("reserve-");
+    let (reserve, files): (Vec<_>, Vec<_>) = files_in(&folders.config.data).into_iter().partition(is_reserve);
+    let files = files.len();
+    assert!(reserve.len() <= 32);
     assert!(files < 60, "{files} files: old ones are not being removed");
 }
 
@@ -153,9 +159,15 @@ fn damage_to_any_file_is_noticed_or_harmless() {
         }
         if kind == 4 { fs::remove_file(file) } else { fs::write(file, bytes) }.unwrap();
 
-        let opened = open(&folders.config).unwrap();
-        if file.parent().unwrap().ends_with("tables") {
+        let mut opened = open(&folders.config).unwrap();
+        if file.starts_with(data.join("records/tables")) {
             assert_eq!(opened.condition, Condition::Blank, "{}", file.display());
+        }
+        if file.starts_with(data.join("history")) {
+            assert_eq!(opened.condition, Condition::Witnessed, "{}", file.display());
+            let is_noticed = opened.store.upkeep().status().0.damaged == ["history"];
+            assert!(is_noticed || !file.starts_with(data.join("history/tables")), "{}", file.display());
+            mend(&mut opened.store, &model);
         }
         match opened.condition {
             Condition::Witnessed => {
@@ -169,7 +181,7 @@ fn damage_to_any_file_is_noticed_or_harmless() {
 }
 
 #[test]
-fn damaged_history_after_a_reboot_is_set_aside_before_any_vote() {
+fn damaged_history_after_a_reboot_is_noticed_before_any_vote_and_costs_no_record() {
     let (folders, store, model) = Folders::filled(40);
     drop(store);
     let Config { data, witness, .. } = &folders.config;
@@ -182,11 +194,12 @@ fn damaged_history_after_a_reboot_is_set_aside_before_any_vote() {
         bytes[40] ^= 1;
         fs::write(&file, bytes).unwrap();
 
-        let mut store = open(&folders.config).unwrap().store;
-        assert!(matches!(store.append(model.clone().update(100)), Err(Error::Damaged(_))));
-        assert!(data.join("damaged-1/history").exists());
-        drop(store);
-        assert_eq!(open(&folders.config).unwrap().condition, Condition::Blank);
+        let (mut opened, mut model) = (open(&folders.config).unwrap(), model.clone());
+        assert_eq!((opened.condition, &opened.image), (Condition::Unproven, &model.image));
+        opened.store.append(model.update(100)).unwrap();
+        assert_eq!(opened.store.upkeep().status().0.damaged, ["history"]);
+        mend(&mut opened.store, &model);
+        model.assert_history(&opened.store.history());
     }
 }
 

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use channel::{ChannelId, HistoryRow, Preimage};
 use quorum::{Change, Channel, Fact, History, Image, Write};
+use quorumwatch_store::{Chore, Store};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
@@ -64,6 +65,34 @@ impl Model {
             }
         }
     }
+}
+
+/// Checks that every row is either read or in a gap, and then fills the gaps as peers would. Returns how many
+/// rows were missing.
+pub fn mend(store: &mut Store, model: &Model) -> usize {
+    store.upkeep().run(Chore::Salvage).unwrap();
+    let ((_, gaps), history, mut missing) = (store.upkeep().status(), store.history(), 0);
+    for (&id, rows) in &model.rows {
+        let held = history.rows_from(id, (0, 0), usize::MAX);
+        let lost: Vec<_> = rows.iter().filter(|row| !held.contains(row)).cloned().collect();
+        for row in &lost {
+            let gap = history.page_from(id, (row.number, row.seq), 1).1;
+            assert_eq!(
+                gap.map(|gap| gap.first.1),
+                Some((row.number, row.seq)),
+                "a row of {id} is silently lost"
+            );
+        }
+        missing += lost.len();
+        if !gaps.list().is_empty() {
+            let record = model.image.channels[&id].clone();
+            let change = Change::Merge { record: record.clone(), history: lost.clone() };
+            store.append([Write { change, channel: Some(record), history: lost }]).unwrap();
+        }
+    }
+    store.flush().unwrap();
+    gaps.list().iter().for_each(|gap| history.mended(gaps.era, *gap));
+    missing
 }
 
 fn page<'a>(rows: impl Iterator<Item = &'a HistoryRow>, max_htlcs: usize) -> Vec<HistoryRow> {

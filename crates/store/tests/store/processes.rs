@@ -13,7 +13,7 @@ use quorumwatch_store::{Config, Flusher, open};
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 
 use crate::{
-    files::{Folders, config, copy_folder, files_in},
+    files::{Folders, config, copy_folder},
     model::Model,
     traffic,
 };
@@ -126,15 +126,5 @@ fn a_log_that_cannot_be_written_ends_the_process() {
     let mut running = Running::start(&folders.config);
     running.counts().nth(10).unwrap();
     running.while_paused(|| fs::remove_dir_all(folders.config.data.join("log")).unwrap());
-    assert_eq!(running.exit_code(), Some(1));
-}
-
-#[test]
-fn history_that_cannot_be_read_ends_the_process() {
-    let folders = Folders::new();
-    let mut running = Running::start(&folders.config);
-    running.counts().nth(200).unwrap();
-    let tables = folders.config.data.join("history/tables");
-    running.while_paused(|| files_in(&tables).iter().for_each(|file| fs::write(file, [0; 99]).unwrap()));
     assert_eq!(running.exit_code(), Some(1));
 }
