@@ -1,4 +1,4 @@
-//! What the HTLCs of open channels would cost the fee wallet, if every peer fell silent now.
+//! What the pending HTLCs would take of the fee wallet and of blocks, if every peer fell silent now.
 
 use std::time::Duration;
 
@@ -10,6 +10,7 @@ use crate::engine::Engine;
 use crate::resolver::budget::{Stake, second_stage_cost};
 use crate::resolver::market::{Market, fee_at};
 use crate::resolver::reserve::{CHILD_WEIGHT, Reserve};
+use crate::resolver::rush::{Crowd, Rush};
 
 /// The channels are walked in the background, since a running total would cost every update.
 const WALK_EVERY: Duration = Duration::from_millis(500);
@@ -27,17 +28,23 @@ pub(crate) struct Exposure {
 pub(crate) struct Forecast {
     /// As of the last whole walk.
     pub exposure: Exposure,
-    /// The next channel of the walk under way, and its sum so far.
-    walk: (ChannelId, Exposure),
+    pub rush: Option<Rush>,
+    walk: Walk,
     next_step: Time,
+}
+
+#[derive(Default)]
+struct Walk {
+    next: ChannelId,
+    exposure: Exposure,
+    crowd: Crowd,
+    /// The open channels that have both HTLCs and preimages.
+    in_crowd: Vec<ChannelId>,
 }
 
 impl Exposure {
     /// Every HTLC counts, since a preimage may yet make it ours.
     fn add(&mut self, commitment: &Commitment, rate: FeeRate) {
-        if commitment.htlcs.is_empty() {
-            return;
-        }
         let close = fee_at(rate, commitment_weight(commitment.htlcs.len()) + CHILD_WEIGHT);
         let claims =
             commitment.htlcs.iter().map(|htlc| second_stage_cost(Amount::from_sat(htlc.amount_sat()), rate));
@@ -52,21 +59,34 @@ impl Engine {
         if self.now < self.forecast.next_step {
             return;
         }
-        let (first, mut exposure) = std::mem::take(&mut self.forecast.walk);
-        let mut records = self.channels.index.records_from(first);
+        let mut walk = std::mem::take(&mut self.forecast.walk);
+        let mut records = self.channels.index.records_from(walk.next);
         for record in records.by_ref().take(CHANNELS_PER_STEP) {
-            // The plan counts what a channel owes once it has claims.
-            let is_open = record.frozen().is_none() && !self.channels.cases.contains_key(&record.id);
-            if let Some(holder) = record.newest().and_then(|state| state.holder.as_ref()).filter(|_| is_open)
-            {
-                exposure.add(&holder.commitment, market.planning_rate());
+            let Some(holder) = record.current().and_then(|state| state.holder.as_ref()) else { continue };
+            if holder.commitment.htlcs.is_empty() || self.channels.cases.contains_key(&record.id) {
+                continue;
+            }
+            let (is_open, has_preimages) = (record.frozen().is_none(), record.preimages().next().is_some());
+            // The plan counts the cost of a channel that has claims.
+            if is_open {
+                walk.exposure.add(&holder.commitment, market.planning_rate());
+            }
+            if has_preimages {
+                walk.crowd.add(record, &holder.commitment);
+                walk.in_crowd.extend(is_open.then_some(record.id));
             }
         }
-        if let Some(next) = records.next() {
-            (self.forecast.walk, self.forecast.next_step) = ((next.id, exposure), self.now + STEP_EVERY);
-        } else {
-            (self.forecast.exposure, self.forecast.next_step) = (exposure, self.now + WALK_EVERY);
+        let next = records.next().map(|record| record.id);
+        drop(records);
+        if let Some(next) = next {
+            (self.forecast.walk, self.forecast.next_step) = (Walk { next, ..walk }, self.now + STEP_EVERY);
+            return;
         }
+        let rush = walk.crowd.rush(self.tracker.height());
+        if std::mem::replace(&mut self.forecast.rush, rush) != rush {
+            self.channels.stale.extend(walk.in_crowd);
+        }
+        (self.forecast.exposure, self.forecast.next_step) = (walk.exposure, self.now + WALK_EVERY);
     }
 
     /// For the HTLCs of closes that have just confirmed. They have no claims until their outputs are looked up.

@@ -10,6 +10,7 @@ pub(crate) mod market;
 mod owed;
 pub(crate) mod plan;
 pub(crate) mod reserve;
+pub(crate) mod rush;
 mod shares;
 pub(crate) mod wallet;
 pub(crate) mod withdrawal;

@@ -4,10 +4,12 @@ use channel::{ChannelState, Direction, Htlc, PaymentHash};
 use quorum::Channel;
 use rustc_hash::FxHashSet;
 
+use crate::resolver::rush::Rush;
+
 /// BOLT 2's grace period: the counterparty gets this long past an expiry to fail the HTLC off chain.
 const OFFERED_GRACE: u32 = 2;
 /// BOLT 2's allowance for confirming a commitment and an HTLC-success before the counterparty's timeout.
-const RECEIVED_LEAD: u32 = 18;
+pub(crate) const RECEIVED_LEAD: u32 = 18;
 /// For a close that nobody asked for, and for an HTLC that has expired.
 pub(crate) const PROMPT: u32 = 6;
 pub(crate) const PENALTY: u32 = 3;
@@ -34,11 +36,13 @@ pub(crate) fn htlcs_due(record: &Channel, state: &ChannelState) -> Option<u32> {
 }
 
 /// Each HTLC that may yet demand a close, with the height from which it does. One may be listed many times.
-pub(super) fn closing_htlcs(record: &Channel) -> impl Iterator<Item = (u32, &Htlc)> {
+pub(super) fn closing_htlcs(record: &Channel, rush: Option<Rush>) -> impl Iterator<Item = (u32, &Htlc)> {
     let frozen = record.frozen().map(|(state, _)| state);
     // A tail may be junk, or give way to a rival on a replica that is away, so it never lifts a deadline.
     let open = record.states().filter(move |_| frozen.is_none());
-    open.chain(frozen.filter(|_| !is_forced(record))).flat_map(|state| with_due_heights(record, state))
+    let htlcs =
+        open.chain(frozen.filter(|_| !is_forced(record))).flat_map(|state| with_due_heights(record, state));
+    htlcs.map(move |(due, htlc)| (rush.map_or(due, |rush| rush.hasten(due, htlc)), htlc))
 }
 
 /// The height from which a cooperative close gives way to a forced one.

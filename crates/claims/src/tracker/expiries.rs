@@ -71,7 +71,8 @@ impl Expiries {
 impl Engine {
     pub(crate) fn watch_deadlines(&mut self, record: &Channel) {
         let (id, height) = (record.id, self.tracker.height());
-        let first_near = closing_htlcs(record).map(|(due, _)| due.saturating_sub(NEAR)).min();
+        let first_near =
+            closing_htlcs(record, self.forecast.rush).map(|(due, _)| due.saturating_sub(NEAR)).min();
         if first_near.is_some_and(|near| near <= height) {
             self.sight_htlcs(record);
         } else {
@@ -103,7 +104,7 @@ impl Engine {
         let Expiries { near, graces, .. } = &mut self.tracker.expiries;
         let sighted = &mut near.entry(record.id).or_default().htlcs;
         let earlier = std::mem::take(sighted);
-        for (due, htlc) in closing_htlcs(record).filter(|(due, _)| *due <= horizon) {
+        for (due, htlc) in closing_htlcs(record, self.forecast.rush).filter(|(due, _)| *due <= horizon) {
             let first = earlier.get(&key(htlc)).copied().unwrap_or(Sighting {
                 due,
                 at: self.now,
@@ -129,7 +130,8 @@ impl Engine {
                     || first.height.is_some_and(|then| height.saturating_sub(then) >= GRACE_BLOCKS)
             })
         };
-        let for_htlcs = closing_htlcs(record).any(|(due, htlc)| due <= height && has_had_its_grace(htlc));
+        let for_htlcs = closing_htlcs(record, self.forecast.rush)
+            .any(|(due, htlc)| due <= height && has_had_its_grace(htlc));
         !is_forced(record) && (for_htlcs || fallback_due(record).is_some_and(|due| due <= height))
     }
 

@@ -52,16 +52,20 @@ fn status_counts_no_close_for_coins_that_cost_more_than_they_bring() {
 }
 
 /// Each channel has 483 HTLCs of 100,000 sat whose preimages we hold, and which expire in 20 blocks.
-pub fn flooded(coins: usize, channels: usize) -> (World, Vec<ChannelId>) {
+fn flooded(coins: usize, channels: usize) -> (World, Vec<ChannelId>) {
+    flooded_until(coins, channels, 20)
+}
+
+pub fn flooded_until(coins: usize, channels: usize, blocks: u32) -> (World, Vec<ChannelId>) {
     let mut world = World::on(Chain::without_script_checks(), &vec![Reserve::COIN_SAT; coins]);
-    let (ids, expiry) = (world.open_many(channels), world.height() + 20);
+    let (ids, expiry) = (world.open_many(channels), world.height() + blocks);
     world.set_fees(50, 1);
     ids.iter().for_each(|id| flood(&mut world, *id, expiry));
     world.wait(1_000);
     (world, ids)
 }
 
-pub fn flood(world: &mut World, id: ChannelId, expiry: u32) {
+fn flood(world: &mut World, id: ChannelId, expiry: u32) {
     let htlcs: Vec<_> = (0..483).map(|number| htlc(Received, number, 100_000, expiry)).collect();
     world.update_with(id, 0, 0, holding(4_000_000, &htlcs));
     world.save_facts(id, (0..483).map(|number| Fact::Preimage(preimage(number))).collect());
@@ -108,6 +112,22 @@ fn a_flood_that_the_wallet_cannot_pay_for_is_announced_before_any_claim() {
     world.top_up(sat.parse().unwrap());
     world.mine(9);
     assert_eq!(unclaimed(&world, &ids), 0);
+}
+
+/// Each channel takes a fifth of what we count on in a block, and three blocks fit in the usual lead of 18.
+#[test]
+fn a_flood_too_large_for_the_usual_lead_goes_on_chain_early() {
+    let lead_for = |channels| {
+        let (mut world, ids) = flooded_until(0, channels, 30);
+        let expiry = world.height() + 30;
+        world.leap(5);
+        while !ids.iter().any(|id| world.is_sealed_anywhere(*id)) {
+            world.mine(1);
+        }
+        assert!(ids.iter().all(|id| world.is_sealed_anywhere(*id)));
+        expiry - world.height()
+    };
+    assert_eq!([2, 20].map(lead_for), [18, 20]);
 }
 
 impl World {

@@ -9,8 +9,9 @@ use bitcoin::FeeRate;
 use channel::{ChannelId, ChannelState, Digest};
 use quorum::Channel;
 use quorumwatch_claims::{Engine, Reserve, close_cost};
-use simchain::Chain;
+use simchain::{Chain, NodeSettings};
 
+use crate::reserve::{flooded_until, unclaimed};
 use crate::world::World;
 
 const BLOCK_GAP_MS: u64 = 5000;
@@ -27,6 +28,8 @@ struct Study {
     /// Each rise comes at the instant of its block, and not halfway to it.
     unannounced: bool,
     down: &'static [u8],
+    /// Each replica has a node of its own, whose estimate is three blocks old. Does it say what blocks paid?
+    lagging_with_stats: Option<bool>,
 }
 
 const MASS_CLOSE: Study = Study {
@@ -36,6 +39,7 @@ const MASS_CLOSE: Study = Study {
     rates: &[50, 50, 65, 65, 80],
     unannounced: false,
     down: &[],
+    lagging_with_stats: None,
 };
 
 impl Study {
@@ -43,6 +47,12 @@ impl Study {
         let mut world = World::on(Chain::without_script_checks(), &vec![self.coin_sat; self.coins]);
         let groups: Vec<_> = self.closes.iter().map(|(count, _)| world.open_many(*count)).collect();
         self.down.iter().for_each(|replica| world.kill(*replica));
+        if let Some(block_stats) = self.lagging_with_stats {
+            let node =
+                NodeSettings { estimate_lag: 3, relay_ms: 500, block_stats, ..NodeSettings::default() };
+            quorum::replicas().for_each(|replica| world.chain.set_node(replica, node));
+            world.mine(1);
+        }
         world.set_fees(self.rates[0], 10);
         world.wait(1000);
         for (group, (_, within)) in groups.iter().zip(self.closes) {
@@ -95,11 +105,29 @@ studies! {
     bids_for_a_mass_close: MASS_CLOSE,
     bids_under_unannounced_rises: Study { rates: &[50, 60, 60, 72, 72, 86], unannounced: true, ..MASS_CLOSE },
     bids_when_the_urgent_come_last: Study { closes: &[(6000, 6), (4000, 2)], ..MASS_CLOSE },
+    bids_with_a_lagging_estimate: Study { lagging_with_stats: Some(true), ..MASS_CLOSE },
+    bids_with_a_lagging_estimate_and_no_block_stats: Study { lagging_with_stats: Some(false), ..MASS_CLOSE },
+    bids_for_a_few_with_a_lagging_estimate: Study { coins: 200, closes: &[(100, 6)], lagging_with_stats: Some(true), ..MASS_CLOSE },
+    bids_for_a_few_with_no_block_stats: Study { coins: 200, closes: &[(100, 6)], lagging_with_stats: Some(false), ..MASS_CLOSE },
     coins_with_a_zone_down: Study { coins: 11_000, down: &[0, 1], ..MASS_CLOSE },
     coins_for_one_block: Study { coins: 2500, ..MASS_CLOSE },
     coins_for_one_block_with_a_zone_down: Study { coins: 2500, down: &[0, 1], ..MASS_CLOSE },
     coins_for_half_a_block: Study { coins: 1000, coin_sat: 1_000_000, ..MASS_CLOSE },
     coins_when_the_urgent_come_last: Study { coins: 100, closes: &[(200, 6), (100, 1)], ..MASS_CLOSE },
+}
+
+/// 200 channels with 483 HTLCs each fill 20 blocks.
+#[test]
+#[ignore = "a measurement that takes minutes"]
+fn flood_of_two_hundred_channels() {
+    let (mut world, ids) = flooded_until(9_000, 200, 70);
+    world.mine(69);
+    let least = 200 * (21_050 + 483 * 166) * 50;
+    let ratio = world.fees_and_anchors().0 as f64 / f64::from(least);
+    println!(
+        "\nflood: {} HTLCs unclaimed at their expiry, {ratio:.2} times the least fee",
+        unclaimed(&world, &ids)
+    );
 }
 
 /// In real time, unlike the others.
