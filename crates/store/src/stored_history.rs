@@ -12,13 +12,16 @@ use crate::{
     Error, Result,
     error::damaged,
     frame::Link,
-    medium::{Edit, Flaw, Order, Table},
+    medium::{Edit, Order, Table},
     rows,
     sealed::encode,
 };
 
 /// The key of the head, which names the log frame that the table reflects and then any gaps.
 const HEAD: &[u8] = &[0];
+
+/// Each adds a run to the table, which has room for only so many.
+const FLAWS_AT_A_TIME: usize = 64;
 
 pub(crate) struct StoredHistory {
     pub table: Arc<dyn Table>,
@@ -119,10 +122,8 @@ impl StoredHistory {
     /// Writes again what can be read of each damaged file, and leaves gaps for the rest.
     pub fn salvage(&self) -> Result<()> {
         let link = self.link.lock();
-        let mut flaws = self.table.flaws();
-        // Discarding a file starts from the manifest on the disk, which any commit writes afresh.
-        flaws.sort_by_key(|flaw| matches!(flaw, Flaw::File(_)));
-        for flaw in flaws {
+        let flaws = Vec::from_iter(self.table.flaws().into_iter().take(FLAWS_AT_A_TIME));
+        for &flaw in &flaws {
             let salvage = self.table.salvage(flaw);
             let lost: Vec<_> = salvage.lost.iter().filter_map(rows::gap).collect();
             tracing::warn!(?flaw, kept = salvage.entries.len(), gaps = lost.len(), "the history is damaged");
@@ -133,8 +134,8 @@ impl StoredHistory {
             };
             let rows = salvage.entries.into_iter().filter(|(key, _)| key != HEAD);
             self.table.commit(&mut iter::once(head).chain(rows).map(Ok))?;
-            self.table.discard(&[flaw])?;
         }
-        Ok(())
+        // Together and last: this opens the other files again, and one with a damaged index is then lost whole.
+        self.table.discard(&flaws)
     }
 }

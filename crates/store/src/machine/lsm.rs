@@ -298,7 +298,6 @@ impl Table for LsmTable {
             match flaw {
                 Flaw::Manifest => {}
                 Flaw::LostFiles => {
-                    let _no_opening = self.tree.read_recursive();
                     fs::remove_file(self.path.join(LOST_FILES)).doing("tidy", &self.path)?;
                 }
                 Flaw::File(id) => files.push(*id),
