@@ -3,6 +3,7 @@
 use std::{
     io,
     path::PathBuf,
+    pin::pin,
     sync::Arc,
     thread::{self, JoinHandle},
     time::Duration,
@@ -23,6 +24,8 @@ use crate::{
     workers::Workers,
 };
 
+/// Making a store or upgrading one takes room. A store that exists starts with none.
+const WAIT_FOR_ROOM: Duration = Duration::from_secs(2);
 const INSPECTION_POLL: Duration = Duration::from_millis(5);
 
 /// Why a replica does not start.
@@ -42,19 +45,29 @@ pub enum Error {
 
 /// Runs a replica until SIGTERM or SIGINT.
 pub fn run(config: ReplicaConfig) -> Result<(), Error> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
-    // From before the start, so that a replica that has said it listens always stops cleanly.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?; // From before the start, so that a replica that has said it listens always stops cleanly.
     let (mut terminate, mut interrupt) = {
         let _inside = runtime.enter();
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?)
     };
-    let server = Server::start(config)?;
-    runtime.block_on(async {
+    let mut stop = pin!(async {
         tokio::select! {
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
         }
     });
+    let server = loop {
+        match Server::start(config.clone()) {
+            Err(Error::Store { cause, .. }) if cause.is_no_room() => {
+                warn!(%cause, "waiting for room on the disk")
+            }
+            started => break started?,
+        }
+        if runtime.block_on(async { tokio::time::timeout(WAIT_FOR_ROOM, &mut stop).await }).is_ok() {
+            return Ok(());
+        }
+    };
+    runtime.block_on(stop);
     info!("stopping");
     drop(server);
     info!("stopped");

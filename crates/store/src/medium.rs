@@ -50,6 +50,11 @@ pub trait Disk: Send + Sync {
 
     fn space(&self) -> Result<Space>;
 
+    /// Fails as a write of this many bytes would, and leaves nothing behind.
+    fn check_room(&self, _bytes: u64) -> Result<()> {
+        Ok(())
+    }
+
     /// Adds a segment of `len` zeros, durably. It must not hold up `write_segment`.
     fn create_segment(&self, segment: u32, len: u64) -> Result<()>;
 

@@ -91,6 +91,8 @@ pub(crate) fn open(
 /// The identity comes last, so a folder that has one has everything else.
 fn create(disk: &Arc<dyn Disk>, owner: Owner, sizes: Sizes, random: [u8; 32]) -> Result<Recovered> {
     let salt = blake3::derive_key("quorumwatch store salt", &random);
+    // Or each try on a full disk would set aside what the last one had begun.
+    disk.check_room(2 * sizes.segment_bytes)?;
     disk.set_aside()?;
     disk.create_segment(0, sizes.segment_bytes)?;
     checkpoint::create(&**disk)?;

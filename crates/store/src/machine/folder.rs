@@ -208,6 +208,16 @@ impl Disk for Folder {
         sync_folder(&self.path.join(LOG)).map(|()| true)
     }
 
+    fn check_room(&self, bytes: u64) -> Result<()> {
+        let path = self.path.join("room");
+        // One real write too, since a quota does not show as free space.
+        create_whole(&path, |file| match self.space().is_ok_and(|space| space.available < bytes) {
+            true => Err(io::ErrorKind::StorageFull.into()),
+            false => file.write_all(&[0; 8192]),
+        })?;
+        fs::remove_file(&path).doing("remove", &path)
+    }
+
     fn space(&self) -> Result<Space> {
         let found = fstatvfs(&self.lock.0).doing("inspect", &self.path)?;
         Ok(Space { available: found.f_bavail * found.f_frsize, total: found.f_blocks * found.f_frsize })
