@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use quorum::{MAJORITY, ReplicaSet, replicas};
 
-use super::debts::{Debt, Duty};
+use super::{
+    OnChain,
+    debts::{Debt, Duty},
+};
 use crate::{dice::ms, world::World};
 
 /// Blocks wait for a claim that is owed, as real ones mostly would, but no longer than this.
@@ -31,6 +34,9 @@ impl World {
         if replicas().any(|index| !away.contains(index) && !self.oracle.is_sound(index)) {
             self.bring_back(away);
         }
+        // How soon a claim confirms on wrong estimates is for the sieges to judge.
+        let OnChain { plan, chain, .. } = self.on_chain();
+        plan.nodes.inspect(|nodes| nodes.with_exact_estimates().install(chain));
         for _ in 0..self.dice.within(2..8) {
             (0..self.dice.below(3)).for_each(|_| self.twist());
             self.timed_block(*away);
@@ -57,7 +63,7 @@ impl World {
         require!(self.record, debts.is_empty(), "the coins add up", "still owed: {debts:?}");
         self.wait_for("a buried channel is pruned", |world| {
             // A replica may rightly claim more than is owed, with a secret that was never acknowledged.
-            if world.on_chain().chain.mempool_info().transactions > 0 {
+            if world.on_chain().chain.has_unconfirmed() {
                 (0..JUMPS[3]).for_each(|_| world.mine());
             }
             let mut finished = world.channels.iter().filter(|first| world.is_finished(first));
@@ -88,7 +94,8 @@ impl World {
         let (give_up, debts) = (self.now + LONGEST_BLOCK_GAP, self.payable(away));
         let is_unsent =
             |world: &mut Self, debt: &Debt| world.on_chain().chain.spender(debt.outpoint).is_none();
-        self.run_for(SHORTEST_BLOCK_GAP);
+        let relay = self.on_chain().plan.nodes.map_or(Duration::ZERO, |nodes| nodes.round_trip());
+        self.run_for(SHORTEST_BLOCK_GAP + relay);
         while self.now < give_up && debts.iter().any(|debt| debt.duty != Duty::Sweep && is_unsent(self, debt))
         {
             self.run_for(ms(100));

@@ -56,7 +56,8 @@ impl ChainPlan {
         let mut twists = dice.swarm(Twist::WEIGHTS);
         twists.0.push((Twist::Cheat, 1));
         let (block_gap, expiries) = (ms(dice.pick(&[200, 500, 1500])), dice.pick(&[4, 25, 60]));
-        Self { twists, block_gap, expiries, lump_sum: dice.percent(20), nodes: None }
+        let nodes = dice.percent(60).then(|| Nodes::draw(dice));
+        Self { twists, block_gap, expiries, lump_sum: dice.percent(20), nodes }
     }
 }
 
@@ -93,9 +94,7 @@ impl OnChain {
         chain.fund(
             (0..coins).map(|n| (OutPoint::new(Txid::hash(&(n as u64).to_le_bytes()), 0), coin.clone())),
         );
-        for (index, settings) in (0..).zip(plan.nodes.iter().flat_map(|nodes| nodes.settings)) {
-            chain.set_node(index, settings);
-        }
+        plan.nodes.inspect(|nodes| nodes.install(&mut chain));
         let fee_coins =
             chain.coins().filter(|(_, out)| **out == coin).map(|(at, out)| (at, out.value)).collect();
         let (signed, published, confirmed_at, owed_since, sent) = Default::default();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quorum::REPLICAS;
-use simchain::NodeSettings;
+use simchain::{Chain, NodeSettings};
 
 use crate::{
     dice::{Dice, Mix, ms},
@@ -51,6 +51,15 @@ impl Nodes {
             node
         });
         Self { estimates, settings }
+    }
+
+    pub fn with_exact_estimates(self) -> Self {
+        let exact = |node| NodeSettings { estimate_lag: 0, estimate_percent: 100, block_stats: true, ..node };
+        Self { estimates: Estimates::Exact, settings: self.settings.map(exact) }
+    }
+
+    pub fn install(&self, chain: &mut Chain) {
+        (0..).zip(self.settings).for_each(|(index, settings)| chain.set_node(index, settings));
     }
 
     /// The longest that a rival takes to reach a replica, and its answer to reach the miner.

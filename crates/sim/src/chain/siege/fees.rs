@@ -128,6 +128,7 @@ impl Siege<'_> {
         let at_rate = self.spending.going_rate * size * MOST_HALVES / 2;
         let to_outbid = sum.contested.min(2 * rivalry.sat.max(rivalry.sat_per_vb * size));
         let allowed = sum.ever.min(at_rate + to_outbid.max(sum.passed_over));
+        note!(self.world.record, "{:.8} pays {fee} for {size} vB, {} sat/vB", tx.compute_txid(), fee / size);
         let is_split = sum.ever == 0;
         require!(
             self.world.record,

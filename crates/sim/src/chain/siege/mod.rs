@@ -159,7 +159,9 @@ impl Siege<'_> {
         let rate = self.world.dice.pick(&SAT_PER_VB);
         let floor = self.world.dice.pick(&[1, 1, rate / 2]);
         self.world.set_fees(rate, floor);
-        rate > mem::replace(&mut self.sat_per_vb, rate)
+        let has_risen = rate > mem::replace(&mut self.sat_per_vb, rate);
+        self.note_market();
+        has_risen
     }
 
     fn restart_a_replica(&mut self) {

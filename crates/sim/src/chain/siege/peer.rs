@@ -7,7 +7,7 @@ use bitcoin::{
     Amount, OutPoint, ScriptBuf, Sequence, Transaction, TxIn, TxOut, Txid, Witness, absolute::LockTime,
     hashes::Hash, opcodes::OP_TRUE, script::PushBytesBuf, transaction::Version,
 };
-use channel::{Direction, Revocation, Secret};
+use channel::{Direction, Revocation, Secret, Step};
 use quorum::{Fact, Operation, Role, Time, replicas};
 use simchain::Place;
 
@@ -32,7 +32,7 @@ weighted!(Move {
     Pad = 3,
     /// Fills our nodes' mempools with what pays more than we do.
     Flood = 2,
-    /// At a reconnect, has our node believe in another last state, and in a revocation.
+    /// At a reconnect, denies having its commitment, to get it signed again with no HTLCs, and fakes its revocation.
     Lie = 1,
 });
 
@@ -55,6 +55,10 @@ pub struct Attacker {
     withdrawal: Option<(Time, Transaction)>,
     /// The change of its last transaction, to hang a child on.
     change: Option<(OutPoint, u64)>,
+    /// What it has knocked out of the miner's mempool since the last block.
+    pub displaced: Vec<Txid>,
+    /// The last transaction of its last flood.
+    pub junk: Option<Txid>,
 }
 
 impl Attacker {
@@ -69,10 +73,12 @@ impl Attacker {
             Reach::MinerOnly,
         ]);
         let rounds = dice.pick(&[3, 6, 6, 12, u32::MAX]);
-        Self { moves, reach, rounds, planned: Vec::new(), withdrawal: None, change: None }
+        let (planned, withdrawal, change, displaced, junk) = Default::default();
+        Self { moves, reach, rounds, planned, withdrawal, change, displaced, junk }
     }
 
     pub fn plan_block(&mut self, dice: &mut Dice, round: u32, now: Time) {
+        self.displaced.clear();
         let mut at = now;
         for _ in 0..if round < self.rounds { dice.pick(&[1, 1, 2, 3]) } else { 0 } {
             at += dice.pick(&[Duration::ZERO, ms(200), ms(400), ms(1_200)]);
@@ -179,6 +185,7 @@ impl Siege<'_> {
         });
         let fee = (outbid.sum::<u64>() + 2 * size).min(COIN_SAT / 2);
         self.send(&self.package(front, grab, pay(coin, fee, 0)))?;
+        self.attacker.displaced.extend(conflicts);
         Some(pay(coin, fee + 2 * size, 0))
     }
 
@@ -224,6 +231,7 @@ impl Siege<'_> {
         for _ in 0..2 {
             let coin = self.coin();
             let junk = pay(coin, (rate * size).min(COIN_SAT / 2), size - vsize(&pay(coin, 0, 1)) - 5);
+            self.attacker.junk = Some(junk.compute_txid());
             self.send_to(Reach::Everyone, &[junk]);
         }
         self.our_nodes().all(|node| node.mempool_entry(ours).is_none()).then_some(())
@@ -234,7 +242,7 @@ impl Siege<'_> {
         let books = self.world.clients.remove(&old_node)?.books;
         self.world.start_client(Role::Node, books);
         let (node, other) = (self.node(), self.fronts[front].before.next(0, 0));
-        let step = self.world.step_to(&other);
+        let step = Step { holder: None, ..self.world.step_to(&other) };
         self.world.oracle.introduce(&step, &other, true);
         self.world.book(node, channel).in_flight += 1;
         self.world.submit(node, Operation::Update { channel, step });

@@ -10,7 +10,7 @@ use counterparty::{Routed, Target};
 use quorum::Time;
 
 use super::{Siege, vsize};
-use crate::dice::ms;
+use crate::{chain::nodes::Estimates, dice::ms};
 
 /// The promise for a penalty. Other claims get as many from their deadline on, to find an unknown rate.
 const CHANCES: u32 = 3;
@@ -88,7 +88,7 @@ pub struct Claim {
     pub is_worth_it: bool,
     /// It surely covers the rival too.
     is_affordable: bool,
-    /// Our nodes hold whatever rival the miner does.
+    /// Our nodes hold whatever rival the miner does, and have lost whatever it has.
     is_in_view: bool,
     is_due: bool,
     /// The next block would spend the output.
@@ -148,7 +148,12 @@ impl Siege<'_> {
             },
             Kind::Forward { outgoing, upstream, incoming } => {
                 let due = outgoing.expiry + OFFERED_GRACE;
-                let claim = (outgoing.expiry, outgoing.expiry + PROMPT);
+                // With nothing to go by, a claim needs its own blocks to find the rate.
+                let is_blind = self.nodes.estimates == Estimates::Blind;
+                let closed_at = self.close_of(front).and_then(|target| output_of(target, outgoing));
+                let closed_at = closed_at.and_then(|output| Some(self.chain().unspent_output(output)?.1));
+                let start = outgoing.expiry.max(closed_at.filter(|_| is_blind).unwrap_or(0));
+                let claim = (outgoing.expiry, start + PROMPT);
                 match (self.htlc_standing(front, outgoing, (due, due + PROMPT), claim), stake.preimage_since)
                 {
                     (by_timeout @ Standing::Kept, _) | (by_timeout, None) => by_timeout,
@@ -230,7 +235,8 @@ impl Siege<'_> {
                 let size = CLAIM_VB + if is_close { vsize(&self.fronts[front].published.tx) } else { 0 };
                 let budget = self.stakes[stake].sure_budget();
                 let rival = spender.filter(|txid| !self.spending.is_ours(*txid));
-                let is_in_view = rival.is_none_or(|txid| self.is_in_view(txid));
+                let is_in_view =
+                    rival.is_none_or(|txid| self.is_in_view(txid)) && !self.is_displaced_unseen(outpoint);
                 // A commitment that we can see is paid for through our anchor, whatever hangs on theirs.
                 let to_replace = rival
                     .filter(|_| !(is_close && is_in_view))
@@ -264,11 +270,19 @@ impl Siege<'_> {
         self.our_nodes().all(|node| node.mempool_entry(rival).map(|entry| entry.fees.descendant) >= at_miner)
     }
 
+    fn is_displaced_unseen(&self, outpoint: OutPoint) -> bool {
+        let mut held = self.our_nodes().filter_map(|node| node.mempool_spender(outpoint));
+        held.any(|txid| self.attacker.displaced.contains(&txid) && self.chain().mempool_entry(txid).is_none())
+    }
+
     pub(super) fn check_evictions(&mut self, claims: &[Claim]) {
         let now = self.world.now;
+        // A full mempool does not say what it takes to get in, so finding out may take longer.
+        let is_flooded = self.attacker.junk.is_some_and(|txid| self.chain().mempool_entry(txid).is_some());
         for claim in claims {
             let is_gone = self.our_nodes().all(|node| node.mempool_spender(claim.outpoint).is_none());
-            let is_evicted = is_gone && claim.is_worth_it && self.spending.was_accepted(claim.outpoint);
+            let is_evicted =
+                is_gone && !is_flooded && claim.is_worth_it && self.spending.was_accepted(claim.outpoint);
             let stake = &mut self.stakes[claim.stake];
             self.world.record.path(!is_gone && stake.evicted_at.is_some(), "an evicted claim is back");
             stake.evicted_at = is_evicted.then(|| stake.evicted_at.unwrap_or(now).max(self.disturbed_at));
@@ -288,6 +302,7 @@ impl Siege<'_> {
         for claim in claims {
             let is_spent = self.chain().confirmed_spender(claim.outpoint).is_some();
             let (stake, record) = (&mut self.stakes[claim.stake], &self.world.record);
+            note!(record, "{} sat, fair: {is_fair}, spent: {is_spent}, {claim:?}", stake.sat());
             if stake.outpoint != claim.outpoint || !is_fair {
                 (stake.outpoint, stake.chances, stake.blind_chances) = (claim.outpoint, 0, 0);
             }
