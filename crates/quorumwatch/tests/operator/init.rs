@@ -64,7 +64,7 @@ fn a_bad_layout_creates_nothing() {
     let folder = tempfile::tempdir().unwrap();
     for (from, to, cause) in [
         ("zone = \"c\"", "zone = \"a\"", "a majority"),
-        (ADDRESS, "YOUR ADDRESS", "line 9: sweep_address"),
+        (ADDRESS, "YOUR ADDRESS", "line 10: sweep_address"),
         ("zone = \"c\"", "zone = \"c\"\ndata = \"/srv/x\\nUser=root\"", "a systemd unit cannot name"),
     ] {
         init(folder.path(), |layout| layout.replace(from, to)).fails_with(cause);
