@@ -63,6 +63,9 @@ A disk that was replaced and comes back is an old copy, and it gets there by an 
 - **Mark the replica when an empty store starts in its place.** Rejected on paper. A replacement that never voted would condemn the real disk.
 - **Mark it once the replacement has a quorum of pages, and before it votes.** Kept. It costs a lost store one more round of pages. A plain reboot pays nothing.
 
+A witness is evidence too: a store that stops short of the witness of its own incarnation is old for certain, and now counts as lost. A witness of any other
+incarnation proves nothing. After a bootstrap by mistake, all five real disks come back under the second birth's witnesses.
+
 ### Empty stores and penalties
 
 An empty store that ignores everyone until it has a birth would have broken a promise: two replicas and an empty one can punish a cheat, and two peers are too few

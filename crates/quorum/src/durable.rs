@@ -17,7 +17,7 @@ pub struct Meta {
     pub announced: Epoch,
     /// Trusted for every channel. The store keeps a witness only while this holds.
     pub trusted: bool,
-    /// The store was found empty or damaged, and has not been rebuilt yet.
+    /// The store was found empty, damaged or old, and has not been rebuilt yet.
     pub blank: bool,
     /// `None` until the store belongs to a cluster.
     pub birth: Option<Birth>,
@@ -32,7 +32,7 @@ pub enum Condition {
     Witnessed,
     /// It is whole, but may be an old copy.
     Unproven,
-    /// It was empty or damaged.
+    /// It was empty or damaged, or its witness shows that it is old.
     Blank,
 }
 

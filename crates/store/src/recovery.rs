@@ -33,6 +33,7 @@ struct Recovered {
     records: Arc<dyn Table>,
     inspection: Arc<Inspection>,
     passes_witness: bool,
+    last_frame: u64,
 }
 
 pub(crate) fn open(
@@ -68,14 +69,17 @@ pub(crate) fn open(
         Some(Err(refusal)) => return Err(refusal),
         None => (create(&disk, owner, sizes, random)?, None),
     };
-    let Recovered { image, checkpoint, log, backlog, records, inspection, passes_witness } = recovered;
+    let Recovered { image, checkpoint, log, backlog, records, inspection, passes_witness, last_frame } =
+        recovered;
 
     let incarnation = image.meta.vector.of(owner.replica);
     let proven =
         passes_witness && image.meta.trusted && testimony.is_some_and(|t| t.incarnation == incarnation);
+    // The witness of another incarnation may be that of another store, even of another birth.
+    let is_known_old = testimony.is_some_and(|t| t.incarnation == incarnation && t.link.number > last_frame);
     let condition = match proven {
         true => Condition::Witnessed,
-        false if image == Image::default() => Condition::Blank,
+        false if is_known_old || image == Image::default() => Condition::Blank,
         false => Condition::Unproven,
     };
     if !proven {
@@ -123,8 +127,18 @@ fn recover(
             .map_err(|cause| Error::Unreadable(format!("log frame {}: {cause}", link.number)))
     })?;
     let passes_witness = testimony.is_some_and(|testimony| chain.contains(&testimony.link));
+    let last_frame = chain[chain.len() - 1].number;
     inspection.begin(Pending::new(disk.clone(), salt, &log, chain)?);
-    Ok(Recovered { image, checkpoint: position, log, backlog, records, inspection, passes_witness })
+    Ok(Recovered {
+        image,
+        checkpoint: position,
+        log,
+        backlog,
+        records,
+        inspection,
+        passes_witness,
+        last_frame,
+    })
 }
 
 fn replay(mut payload: &[u8], image: &mut Image, backlog: &mut Backlog) -> std::io::Result<()> {
