@@ -125,7 +125,7 @@ fn history_takes_under_64_bytes_an_htlc_and_goes_with_its_channel() {
 }
 
 #[test]
-fn an_old_copy_opens_unproven() {
+fn an_old_copy_under_its_witness_opens_as_lost() {
     let (folders, mut store, mut model) = Folders::filled(60);
     let (backup, old) = (folders.config.data.with_extension("old"), model.clone());
     copy_folder(&folders.config.data, &backup);
@@ -133,7 +133,7 @@ fn an_old_copy_opens_unproven() {
     drop(store);
     copy_folder(&backup, &folders.config.data);
     let opened = open(&folders.config).unwrap();
-    assert_eq!((opened.condition, opened.image), (Condition::Unproven, old.image));
+    assert_eq!((opened.condition, opened.image), (Condition::Blank, old.image));
     assert!(files_in(&folders.config.witness).is_empty());
 }
 
@@ -175,6 +175,9 @@ fn damage_to_any_file_is_noticed_or_harmless() {
                 model.assert_history(&opened.store.history());
             }
             Condition::Unproven => assert!(file.starts_with(data.join("log"))),
+            Condition::Blank if opened.image != Default::default() => {
+                assert!(file.starts_with(data.join("log")))
+            }
             Condition::Blank => assert!(data.join("damaged-1/log").exists()),
         }
     }

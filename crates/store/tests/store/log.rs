@@ -37,7 +37,7 @@ fn a_bad_last_frame_is_cut_and_a_bad_earlier_one_is_damage() {
 
         flip_marker(&machine, &LATEST);
         let opened = machine.open().unwrap();
-        assert_eq!((opened.condition, opened.damage), (Condition::Unproven, None));
+        assert_eq!((opened.condition, opened.damage), (Condition::Blank, None));
         assert_eq!(opened.image, before_last);
 
         machine.restore(&whole);

@@ -40,7 +40,7 @@ fn an_old_disk_cannot_vouch_for_itself_by_flushing_and_restarting() {
     save(&mut store, &mut model);
     machine.restore(&old);
     let mut opened = machine.open().unwrap();
-    assert_eq!(opened.condition, Condition::Unproven);
+    assert_eq!(opened.condition, Condition::Blank);
     assert!(opened.image.meta.trusted);
     save(&mut opened.store, &mut old_model);
     assert_eq!(condition(&machine), Condition::Unproven);
@@ -57,6 +57,18 @@ fn a_copy_as_long_as_the_log_but_from_another_life_is_unproven() {
     machine.restore(&before);
     assert_eq!(condition(&machine), Condition::Witnessed);
     machine.restore(&rival);
+    assert_eq!(condition(&machine), Condition::Unproven);
+}
+
+#[test]
+fn the_witness_of_another_store_does_not_make_this_one_old() {
+    let (machine, ..) = trusted_replica(1);
+    let real = machine.snapshot();
+    machine.wipe();
+    let (mut store, mut model) = (machine.open().unwrap().store, Model::default());
+    store.append([model.apply(traffic::meta(2, true))]).unwrap();
+    (0..5).for_each(|_| save(&mut store, &mut model));
+    machine.restore(&real);
     assert_eq!(condition(&machine), Condition::Unproven);
 }
 
