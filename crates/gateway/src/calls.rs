@@ -1,15 +1,17 @@
 //! What calls may hold of the gateway's memory, from their first byte until their answer has been read.
 
 use std::{
+    pin::pin,
     sync::{Arc, Mutex},
     time::Duration,
 };
 
 use client::Refusal;
+use futures_util::{future::maybe_done, poll};
 use http_body_util::{BodyExt, Full};
 use hyper::{
     Request, Response,
-    body::{Bytes, Incoming},
+    body::{Body as _, Bytes, Incoming},
     service::Service,
 };
 use hyper_util::service::TowerToHyperService;
@@ -32,6 +34,9 @@ const SHARED_BYTES: usize = 160 << 20;
 const CALL_BYTES: usize = 16 << 10;
 /// gRPC puts a flag and a length before each message.
 const PREFIX_BYTES: usize = 5;
+/// Decoding a larger request can take 15 ms and 30 times its size, so only this many are decoded at once.
+const LARGE_BYTES: u64 = 16 << 10;
+const MAX_DECODING: usize = 2;
 const REQUEST_LIMIT: Duration = Duration::from_secs(10);
 /// Streams of lists, health and reflection on one connection.
 const MAX_STREAMS: usize = 16;
@@ -44,6 +49,7 @@ const MAX_SUBSCRIPTIONS: usize = 16;
 pub(crate) struct Pool {
     bytes: Arc<Semaphore>,
     subscriptions: Arc<Semaphore>,
+    decoding: Arc<Semaphore>,
 }
 
 /// One connection's allowance.
@@ -69,7 +75,11 @@ struct Unread {
 
 impl Pool {
     pub fn new() -> Self {
-        Self { bytes: permits(SHARED_BYTES), subscriptions: permits(MAX_SUBSCRIPTIONS) }
+        Self {
+            bytes: permits(SHARED_BYTES),
+            subscriptions: permits(MAX_SUBSCRIPTIONS),
+            decoding: permits(MAX_DECODING),
+        }
     }
 }
 
@@ -91,7 +101,15 @@ impl Caller {
         };
         // A cancelled call goes on in the writer, so it has to keep what it holds until then.
         let answering = tokio::spawn(async move {
-            let Ok(response) = TowerToHyperService::new(routes).call(request).await;
+            let is_large = request.body().size_hint().lower() > LARGE_BYTES;
+            let mut answer = pin!(maybe_done(TowerToHyperService::new(routes).call(request)));
+            if is_large {
+                // The request is whole, so its first poll decodes it.
+                let _turn = call.caller.pool.decoding.acquire().await;
+                let _ = poll!(answer.as_mut());
+            }
+            answer.as_mut().await;
+            let Ok(response) = answer.take_output().expect("it has just ended");
             let hold = move |bytes| Bytes::from_owner(Unread { bytes, _call: call.clone() });
             response.map(|body| Body::new(body.map_frame(move |frame| frame.map_data(&hold))))
         });

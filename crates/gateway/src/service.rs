@@ -10,6 +10,7 @@ use futures_util::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
+use quorum::MAX_FACTS;
 use tonic::{Request, Response, Status};
 
 use crate::{Proto, calls::Call, convert::field, errors::refused, pb, replies, turns::Turns};
@@ -85,6 +86,10 @@ impl pb::gateway_server::Gateway for Service {
 
     async fn save_facts(&self, request: Request<pb::SaveFactsRequest>) -> Answer<pb::SaveFactsResponse> {
         let request = request.into_inner();
+        // The replicas would say the same, after the bytes had held up every update behind them.
+        if request.preimages.len() + request.revocations.len() > MAX_FACTS {
+            return Err(refused(Refusal::BadRequest(format!("a call may have up to {MAX_FACTS} facts"))));
+        }
         let preimages: Vec<_> = field("preimages", request.preimages)?;
         let revocations: Vec<_> = field("revocations", request.revocations)?;
         let facts =

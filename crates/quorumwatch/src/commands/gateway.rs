@@ -5,11 +5,15 @@ use std::{net::SocketAddr, path::PathBuf};
 use anyhow::Context;
 use tokio::{
     net::TcpListener,
+    runtime::Builder,
     signal::unix::{SignalKind, signal},
 };
 use wire::ClientConfig;
 
 use crate::output::say;
+
+/// The allocator keeps freed memory for each thread, so the gateway's bound must not follow the number of cores.
+const MAX_THREADS: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -21,7 +25,12 @@ pub struct Args {
     listen: SocketAddr,
 }
 
-pub async fn run(args: Args) -> anyhow::Result<()> {
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let threads = std::thread::available_parallelism()?.get().min(MAX_THREADS);
+    Builder::new_multi_thread().worker_threads(threads).enable_all().build()?.block_on(serve(args))
+}
+
+async fn serve(args: Args) -> anyhow::Result<()> {
     let config = ClientConfig::load(&args.dir).context("cannot read the bundle that --dir names")?;
     // Bound first, so that a second gateway started by mistake fails before it fences the first.
     let listener =

@@ -69,7 +69,7 @@ impl Command {
             Self::Replica(args) => replica::run(args),
             Self::Init(args) => init::run(args),
             Self::Bootstrap(args) => block_on(bootstrap::run(args)),
-            Self::Gateway(args) => block_on(gateway::run(args)),
+            Self::Gateway(args) => gateway::run(args),
             Self::Status(args) => block_on(status::run(args)),
             Self::Channel(args) => block_on(channel::run(args)),
             Self::Close(args) => block_on(close::run(args)),
