@@ -33,6 +33,9 @@ Unread lists took the gateway past 6 GiB.
 
 No number in a call, at any of seven extremes, caused a panic.
 
+Counting bytes was not enough. Twelve connections of 500 kB requests, each with 250,000 empty HTLCs, took the gateway to 795 MiB: every one of
+32 threads was decoding one, at many times its size. Large requests are now decoded two at a time, on at most 8 threads.
+
 ## Result
 
 Fourteen floods on the gateway, for 6 to 15 s each, beside one channel's updates: five replicas with 50,000 channels on one shared 32-core
