@@ -29,7 +29,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations:
-              summary: Only 0 of 5 replicas are up and trusted, so updates and closes are waiting.
+              summary: Only 0 of 5 replicas are up, trusted and able to write, so updates are waiting.
               action: Run `quorumwatch status`. It names the replicas to bring back.
 
   - name: one replica down and one doubted leave no spare
@@ -136,3 +136,43 @@ tests:
           - {labels: '{alertname="QuorumwatchNoMajority"}', value: 1}
           - {labels: '{alertname="QuorumwatchWritersDuel"}', value: 1}
           - {labels: '{alertname="QuorumwatchStoresLost"}', value: 1}
+
+  - name: disks that fill are a ticket days ahead, and then a page
+    interval: 1h
+    input_series:
+      - {series: 'quorumwatch_disk_size_bytes{instance="r2"}', values: 1000x100}
+      - {series: 'quorumwatch_disk_available_bytes{instance="r2"}', values: 1000-10x100}
+      - {series: 'quorumwatch_disk_size_bytes{instance="r3"}', values: 1000x100}
+      - {series: 'quorumwatch_disk_available_bytes{instance="r3"}', values: 500x100}
+    promql_expr_test:
+      - {expr: &disks 'count by (alertname, instance) (ALERTS{alertstate="firing",alertname=~".*Disk.*"})', eval_time: 20h, exp_samples: []}
+      - expr: *disks
+        eval_time: 40h
+        exp_samples: [&filling {labels: '{alertname="QuorumwatchDiskFilling",instance="r2"}', value: 1}]
+      - expr: *disks
+        eval_time: 97h2m
+        exp_samples: [*filling, {labels: '{alertname="QuorumwatchDiskNearlyFull",instance="r2"}', value: 1}]
+
+  - name: a trusted replica whose disk is damaged, hung or full is not counted
+    interval: 1m
+    input_series:
+      - {series: 'quorumwatch_trusted{instance="r1"}', values: 1x40}
+      - *r2
+      - *r3
+      - *r4
+      - {series: 'quorumwatch_store_damaged{instance="r1"}', values: 0x9 1x9 0x20}
+      - {series: 'quorumwatch_disk_hung{instance="r2"}', values: 0x19 1x20}
+      - {series: 'quorumwatch_disk_full{instance="r3"}', values: 0x19 1x20}
+      - {series: 'quorumwatch_witness_missing{instance="r4"}', values: 0x19 1x20}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 9m, exp_samples: []}
+      - expr: *firing
+        eval_time: 18m
+        exp_samples: [*no_spare, {labels: '{alertname="QuorumwatchStoreDamaged",instance="r1"}', value: 1}]
+      - expr: *firing
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="QuorumwatchNoMajority"}', value: 1}
+          - {labels: '{alertname="QuorumwatchDiskHung",instance="r2"}', value: 1}
+          - {labels: '{alertname="QuorumwatchDiskNearlyFull",instance="r3"}', value: 1}
+          - {labels: '{alertname="QuorumwatchWitnessMissing",instance="r4"}', value: 1}

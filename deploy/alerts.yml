@@ -3,20 +3,22 @@
 groups:
   - name: quorumwatch
     rules:
-      # A replica that cannot be scraped has no series, so it counts as not trusted.
+      # A replica that cannot be scraped has no series, so it counts as not trusted. Nor does one that cannot write.
       - record: quorumwatch:trusted_replicas
-        expr: sum(quorumwatch_trusted) or vector(0)
+        expr: sum(quorumwatch_trusted unless quorumwatch_disk_hung == 1 unless quorumwatch_disk_full == 1) or vector(0)
 
       - alert: QuorumwatchNoMajority
         expr: quorumwatch:trusted_replicas < 3
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: Only {{ $value }} of 5 replicas are up and trusted, so updates and closes are waiting.
+          summary: Only {{ $value }} of 5 replicas are up, trusted and able to write, so updates are waiting.
           action: Run `quorumwatch status`. It names the replicas to bring back.
 
       - alert: QuorumwatchNoSpareReplica
-        expr: quorumwatch:trusted_replicas == 3
+        expr: >
+          quorumwatch:trusted_replicas >= 3
+          and quorumwatch:trusted_replicas - (sum(quorumwatch_store_damaged) or vector(0)) <= 3
         for: 5m
         labels: {severity: page}
         annotations:
@@ -61,6 +63,48 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} takes over 50 ms for one flush in a hundred."
           action: Updates will wait for this disk if two others fail. Replace it.
+
+      - alert: QuorumwatchDiskHung
+        expr: quorumwatch_disk_hung == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot flush its log."
+          action: Check its disk, or replace the machine.
+
+      - alert: QuorumwatchDiskFilling
+        expr: >
+          quorumwatch_disk_available_bytes < quorumwatch_disk_size_bytes / 5
+          or predict_linear(quorumwatch_disk_available_bytes[6h], 3 * 86400) < 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is over 80% full, or will fill within three days."
+          action: Enlarge all five disks, since they hold the same data.
+
+      # The others hold the same data, so they are about to follow.
+      - alert: QuorumwatchDiskNearlyFull
+        expr: quorumwatch_disk_full == 1 or quorumwatch_disk_available_bytes < quorumwatch_disk_size_bytes / 20
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is over 95% full. Updates stop when three are full."
+          action: Make room or enlarge the disks. Delete nothing in the store but its damaged-* folders.
+
+      - alert: QuorumwatchStoreDamaged
+        expr: quorumwatch_store_damaged == 1 or increase(quorumwatch_store_damage_found[1d]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has found damage in its store."
+          action: It mends itself, which `quorumwatch status` shows. Replace a disk that does this again.
+
+      - alert: QuorumwatchWitnessMissing
+        expr: quorumwatch_witness_missing == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its witness, so a restart would take a rejoin."
+          action: Create its witness folder again, owned by the service's user.
 
       - alert: QuorumwatchChainUnreachable
         expr: quorumwatch_chain_reachable == 0

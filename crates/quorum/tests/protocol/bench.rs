@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::Arc,
+    sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
 
@@ -26,9 +26,34 @@ pub const HEAD: Head = Head {
 pub struct Disk {
     pub image: Image,
     pub history: BTreeMap<(ChannelId, u64, u64), HistoryRow>,
+    pub gaps: GapList,
+}
+
+/// Jobs close gaps through a shared reference.
+#[derive(Default)]
+pub struct GapList(Mutex<Gaps>);
+
+impl GapList {
+    pub fn lock(&self) -> MutexGuard<'_, Gaps> {
+        self.0.lock().unwrap()
+    }
+}
+
+impl Clone for GapList {
+    fn clone(&self) -> Self {
+        Self(Mutex::new(self.lock().clone()))
+    }
 }
 
 impl History for Disk {
+    fn page_from(&self, id: ChannelId, from: Place, max_htlcs: usize) -> (Vec<HistoryRow>, Option<Gap>) {
+        (self.rows_from(id, from, max_htlcs), self.gaps.lock().first_within(Gap::rest_of(id, from)))
+    }
+
+    fn mended(&self, _: u64, gap: Gap) {
+        self.gaps.lock().close(gap);
+    }
+
     fn rows_from(&self, id: ChannelId, from: (u64, u64), mut max_htlcs: usize) -> Vec<HistoryRow> {
         let rows = self.history.range((id, from.0, from.1)..=(id, u64::MAX, u64::MAX)).map(|(_, row)| row);
         let fits = |row: &&HistoryRow| {

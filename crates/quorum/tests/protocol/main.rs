@@ -6,6 +6,7 @@ mod batching;
 mod bench;
 mod births;
 mod closing;
+mod disks;
 mod extremes;
 mod freezing;
 mod listing;

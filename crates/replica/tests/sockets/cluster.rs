@@ -71,6 +71,10 @@ impl Cluster {
         self.servers[index] = Some(Server::start(self.config(index)).unwrap());
     }
 
+    pub fn status(&self, index: usize) -> quorum::Status {
+        self.servers[index].as_ref().unwrap().handle().status().unwrap()
+    }
+
     pub fn stop(&mut self, index: usize) {
         self.servers[index] = None;
     }

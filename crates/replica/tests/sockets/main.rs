@@ -4,6 +4,7 @@ mod bad_input;
 mod cluster;
 mod connections;
 mod crowds;
+mod disks;
 mod folders;
 mod rights;
 mod updates;

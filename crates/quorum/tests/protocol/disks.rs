@@ -1,0 +1,172 @@
+//! Disks that are damaged, full or hung.
+
+use std::ops::Range;
+
+use quorumwatch_quorum::*;
+
+use crate::bench::*;
+
+/// Channel `A` with a row for each of 20 updates, on all five.
+fn with_history() -> Bench {
+    let mut bench = Bench::new();
+    (1..=20).for_each(|htlcs| bench.advance(0, A, htlcs));
+    bench.wait(200);
+    assert!(bench.disks.iter().all(|disk| disk.history.len() == 20));
+    bench
+}
+
+fn lose_rows(bench: &mut Bench, index: usize, seqs: Range<u64>) {
+    let disk = &mut bench.disks[index];
+    disk.history.retain(|(_, _, seq), _| !seqs.contains(seq));
+    doubt_rows(bench, index, seqs);
+}
+
+fn doubt_rows(bench: &mut Bench, index: usize, seqs: Range<u64>) {
+    let key = |seq| (A, (seq, seq));
+    bench.disks[index].gaps.lock().open([Gap { first: key(seqs.start), end: key(seqs.end) }]);
+}
+
+fn set_disk(bench: &mut Bench, index: usize, status: &DiskStatus) {
+    let gaps = bench.disks[index].gaps.lock().clone();
+    bench.replicas[index].iter_mut().for_each(|replica| replica.set_disk(status.clone(), &gaps));
+}
+
+fn mend_for_two_seconds(bench: &mut Bench) {
+    for _ in 0..20 {
+        (0..5).for_each(|index| set_disk(bench, index, &DiskStatus::default()));
+        bench.wait(100);
+    }
+}
+
+fn has_gaps(disk: &Disk) -> bool {
+    !disk.gaps.lock().list().is_empty()
+}
+
+#[test]
+fn gaps_on_four_replicas_are_filled_and_a_fifth_is_rebuilt_through_them() {
+    let mut bench = with_history();
+    let whole = bench.disks[0].history.clone();
+    for (index, seqs) in [1..9, 5..15, 12..21, 3..4].into_iter().enumerate() {
+        lose_rows(&mut bench, index, seqs);
+    }
+    bench.restore(4, Disk::default());
+    // Until a peer is mended, no copy of the channel is whole.
+    bench.wait(1000);
+    assert_eq!(bench.record(4, A).saved_count(), 0);
+    mend_for_two_seconds(&mut bench);
+    assert!(bench.disks.iter().all(|disk| disk.history == whole && !has_gaps(disk)));
+    assert_eq!(bench.status(4).trust, Trust::Trusted);
+}
+
+#[test]
+fn a_rebuild_goes_round_a_peer_with_a_gap() {
+    for damaged in 0..4 {
+        let mut bench = with_history();
+        let whole = bench.disks[0].history.clone();
+        lose_rows(&mut bench, damaged, 1..5);
+        bench.restore(4, Disk::default());
+        bench.wait_until(|bench| bench.status(4).trust == Trust::Trusted);
+        assert_eq!(bench.disks[4].history, whole);
+    }
+}
+
+#[test]
+fn a_peer_that_is_behind_does_not_close_a_gap() {
+    let mut bench = Bench::new();
+    bench.connect_only(&[0, 1, 2]);
+    (1..=5).for_each(|htlcs| bench.advance(0, A, htlcs));
+    bench.wait(200);
+    let whole = bench.disks[0].history.clone();
+    lose_rows(&mut bench, 0, 2..4);
+    bench.connect_only(&[0, 3, 4]);
+    mend_for_two_seconds(&mut bench);
+    assert!(has_gaps(&bench.disks[0]));
+    bench.heal();
+    mend_for_two_seconds(&mut bench);
+    assert!(bench.disks.iter().all(|disk| disk.history == whole && !has_gaps(disk)));
+}
+
+#[test]
+fn a_stretch_that_is_whole_nowhere_is_put_together_from_all_five() {
+    let mut bench = with_history();
+    let whole = bench.disks[0].history.clone();
+    for index in 0..5 {
+        bench.disks[index].history.retain(|(_, _, seq), _| seq % 5 == index as u64);
+        doubt_rows(&mut bench, index, 0..30);
+    }
+    mend_for_two_seconds(&mut bench);
+    assert!(bench.disks.iter().all(|disk| disk.history == whole && !has_gaps(disk)));
+}
+
+#[test]
+fn four_empty_disks_do_not_close_a_gap() {
+    let mut bench = with_history();
+    lose_rows(&mut bench, 0, 5..9);
+    let mut empty = Disk::default();
+    (empty.image.meta.birth, empty.image.meta.blank) = (HEAD.birth, true);
+    (1..5).for_each(|index| bench.restore(index, empty.clone()));
+    bench.wait(100);
+    mend_for_two_seconds(&mut bench);
+    assert!(has_gaps(&bench.disks[0]));
+}
+
+#[test]
+fn full_disks_refuse_updates_at_once_and_still_take_facts_and_closes() {
+    let mut bench = Bench::new();
+    bench.advance(0, A, 1);
+    let full = DiskStatus { is_full: true, ..DiskStatus::default() };
+    (0..2).for_each(|index| set_disk(&mut bench, index, &full));
+    bench.advance(0, A, 2);
+    bench.wait(200);
+    assert!(
+        (0..2)
+            .all(|index| bench.record(index, A).saved_count() == 2 && bench.record(index, A).tail.is_none())
+    );
+
+    (2..5).for_each(|index| set_disk(&mut bench, index, &full));
+    bench.wait(100);
+    let (step, before) = (bench.next_step(B, 1), bench.now);
+    assert_eq!(bench.save(0, B, step.clone()).unwrap_err(), Refusal::DisksFull.into());
+    assert_eq!(bench.now, before);
+    let facts = vec![Fact::Revocation(bench.peers[&A].state_at(1).unwrap().revocation())];
+    bench.run(0, Operation::Facts { channel: A, facts }).unwrap();
+    assert_eq!(bench.close(0, A), Ok(2));
+
+    (0..3).for_each(|index| set_disk(&mut bench, index, &DiskStatus::default()));
+    bench.wait(100);
+    let saved = bench.save(0, B, step).unwrap();
+    bench.check(B, &saved);
+}
+
+#[test]
+fn three_hung_replicas_complete_a_penalty_s_look_with_nothing_flushed() {
+    let mut bench = Bench::new();
+    bench.connect_only(&[0, 1, 2]);
+    bench.advance(0, A, 1);
+    bench.wait(200);
+    (2..5).for_each(|index| {
+        set_disk(&mut bench, index, &DiskStatus { is_hung: true, ..DiskStatus::default() })
+    });
+    let now = bench.now;
+    let replicas = bench.replicas.each_mut().map(|replica| replica.as_mut().unwrap());
+    replicas[4].look(now, A, false, 7);
+    let mut views = Vec::new();
+    for index in (2..5).cycle().take(30) {
+        for action in replicas[index].take_effects().now {
+            let sent = match action {
+                Action::Send(to, message) => Some((to, message)),
+                Action::Run(job) => job.run(&bench.signers[index], &Disk::default()).0,
+                Action::Notify(Notice::Looked { token: 7, view, .. }) => {
+                    views.extend(view);
+                    None
+                }
+                Action::Notify(_) => None,
+            };
+            if let Some((Address::Replica(to @ 2..), message)) = sent {
+                replicas[usize::from(to)].receive(now, Address::Replica(index as u8), message);
+            }
+        }
+    }
+    assert_eq!(Vec::from_iter(views.iter().map(|view| view.saved_count())), [2]);
+    assert_eq!(replicas[4].image().channels[&A].saved_count(), 1, "a state was taken without its history");
+}
