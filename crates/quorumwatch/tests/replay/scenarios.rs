@@ -110,8 +110,10 @@ scenarios! {
     lost_disks: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];
     lost_receipts: [], |report| report.closes.unasked == 0 && report.updates.refused_closing == 0;
     mass_cheat: [Punished, CoinsAddUp];
+    mass_cheat_five_nodes: [Punished, CoinsAddUp];
     mass_cheat_two_down: [Punished, CoinsAddUp];
     mass_close: [NeverRevoked, ClosesInTime, CoinsAddUp], |report| report.closes.did_not_fit == 0;
+    mass_close_five_nodes: [NeverRevoked, ClosesInTime, CoinsAddUp], |report| report.closes.did_not_fit == 0;
     mass_close_zone_down: [NeverRevoked, ClosesInTime, CoinsAddUp], |report| report.closes.did_not_fit == 0;
     neighbours: [], |report| report.updates.refused_closing == 0;
     old_disk: [NeverRevoked, ClosesInTime, CoinsAddUp], |played| played.answered_without([0, 1]).all(|line| played.was_due_before_the_kills(line));
