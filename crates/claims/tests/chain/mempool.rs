@@ -1,0 +1,341 @@
+//! Eviction, cycling, pinning and padding, of each kind of claim.
+
+use std::collections::BTreeSet;
+
+use bitcoin::{OutPoint, Transaction};
+use channel::Direction::{Offered, Received};
+use channel::{ChannelId, Commitment, Direction, Htlc};
+use quorum::Event;
+
+use crate::budgets::{holding, htlc, preimage};
+use crate::rival::{self, Target};
+use crate::world::World;
+
+/// So long after a forwarded HTLC expires, its payer takes a refund. It is LDK's default.
+const REFUND_AFTER: u32 = 72;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Close {
+    Ours,
+    Theirs,
+    Revoked,
+}
+
+/// A closed channel, and its HTLC outputs in the order of `sats`.
+pub struct Closed {
+    pub id: ChannelId,
+    pub targets: Vec<Target>,
+    pub expiry: u32,
+}
+
+/// The values must differ. The close is in the tip, and no replica has seen it yet.
+pub fn closed(world: &mut World, close: Close, direction: Direction, sats: &[u64]) -> Closed {
+    let (id, expiry) = (world.open(), world.height() + 30);
+    let htlcs: Vec<_> = sats.iter().enumerate().map(|(n, sat)| htlc(direction, n, *sat, expiry)).collect();
+    let commitment = world.update_with(id, 0, 0, holding(1_000_000, &htlcs));
+    if close == Close::Revoked {
+        world.update(id, 0, 0);
+    }
+    if close == Close::Ours {
+        world.close(&[id], 1);
+        world.wait(500);
+    } else {
+        world.publish_edited(id, &commitment);
+    }
+    world.chain.mine();
+    let parent = world.chain.spender(world.funding(id)).unwrap().transaction;
+    let target = |(n, sat): (usize, &u64)| {
+        let vout = parent.output.iter().position(|output| output.value.to_sat() == *sat).unwrap() as u32;
+        let preimage = (direction == Offered).then(|| preimage(n));
+        Target { outpoint: OutPoint::new(parent.compute_txid(), vout), sat: *sat, preimage }
+    };
+    Closed { id, targets: sats.iter().enumerate().map(target).collect(), expiry }
+}
+
+/// The same once our claim on the HTLCs is in the mempool.
+fn claimed(world: &mut World, close: Close, direction: Direction, sats: &[u64]) -> Closed {
+    let closed = closed(world, close, direction, sats);
+    world.wait(1000);
+    match (close, direction) {
+        (Close::Revoked, _) => {}
+        (_, Offered) => world.leap(closed.expiry - world.height()),
+        (_, Received) => {
+            world.save_facts(
+                closed.id,
+                (0..sats.len()).map(|n| quorum::Fact::Preimage(preimage(n))).collect(),
+            );
+        }
+    }
+    world.wait(7000);
+    closed
+}
+
+/// The channel that pays us for the first so many HTLCs.
+pub fn upstream(world: &mut World, sats: &[u64], expiry: u32) -> ChannelId {
+    let htlcs: Vec<Htlc> = sats.iter().enumerate().map(|(n, sat)| htlc(Received, n, *sat, expiry)).collect();
+    let id = world.open();
+    world.update_with(id, 0, 0, holding(1_000_000, &htlcs));
+    id
+}
+
+pub fn is_saved_everywhere(world: &World, id: ChannelId, preimages: usize) -> bool {
+    world.machines.iter().all(|machine| machine.disk.image.channels[&id].preimages().count() == preimages)
+}
+
+fn is_sent(world: &World, txid: Option<bitcoin::Txid>) -> bool {
+    let mut sent = world.sent.iter().flat_map(|sent| &sent.package);
+    sent.any(|transaction| Some(transaction.compute_txid()) == txid)
+}
+
+fn is_waiting(world: &World, outpoint: OutPoint) -> bool {
+    is_sent(world, world.chain.mempool_spender(outpoint))
+}
+
+pub fn is_taken(world: &World, outpoint: OutPoint) -> bool {
+    is_sent(world, world.chain.confirmed_spender(outpoint))
+}
+
+fn alike(count: u64, sat: u64) -> Vec<u64> {
+    (0..count).map(|n| sat + n).collect()
+}
+
+const CLAIMS: [(Close, Direction); 5] = [
+    (Close::Ours, Offered),
+    (Close::Ours, Received),
+    (Close::Theirs, Offered),
+    (Close::Theirs, Received),
+    (Close::Revoked, Offered),
+];
+
+#[test]
+fn a_claim_that_is_cycled_out_is_back_within_a_second_and_never_as_the_same_transaction() {
+    for (close, direction) in CLAIMS {
+        let mut world = rival::world();
+        let target = claimed(&mut world, close, direction, &[3_000_000]).targets[0];
+        let mut txids = BTreeSet::from([world.chain.mempool_spender(target.outpoint)]);
+        for _ in 0..10 {
+            rival::cycle(&mut world, target, 0);
+            world.wait(500);
+            assert!(is_waiting(&world, target.outpoint), "{close:?} {direction:?}");
+            assert!(
+                txids.insert(world.chain.mempool_spender(target.outpoint)),
+                "no peer would be told of it"
+            );
+        }
+        world.mine(1);
+        assert!(is_taken(&world, target.outpoint));
+    }
+}
+
+#[test]
+fn a_penalty_on_a_second_stage_is_back_within_a_second() {
+    let mut world = rival::world();
+    let id = crate::cheats::revoked(&mut world, 4);
+    let cheat = world.publish(id, 1);
+    world.mine(1);
+    let second_stage = cheat.second_stage(world.height(), true).remove(0);
+    world.give_to_miner([second_stage.clone()]);
+    world.mine(1);
+    let outpoint = OutPoint::new(second_stage.compute_txid(), 0);
+    rival::cycle(
+        &mut world,
+        Target { outpoint, sat: second_stage.output[0].value.to_sat(), preimage: None },
+        0,
+    );
+    world.wait(500);
+    world.chain.mine();
+    assert!(world.is_punished(&cheat.tx));
+}
+
+#[test]
+fn a_pinned_output_holds_up_no_other() {
+    for (close, direction) in CLAIMS {
+        let mut world = rival::world();
+        let targets = claimed(&mut world, close, direction, &alike(8, 200_000)).targets;
+        // More than any claim may pay, at less than the going rate.
+        world.set_fees(40, 1);
+        let pin = rival::claim(&mut world, &targets[..1], 3_000_000, 2_200);
+        world.chain.broadcast(&[pin]).unwrap();
+        world.wait(1000);
+        world.chain.mine();
+        assert!(
+            targets[1..].iter().all(|target| is_taken(&world, target.outpoint)),
+            "{close:?} {direction:?}"
+        );
+    }
+}
+
+/// No replica can answer a rival that goes straight to the miner.
+#[test]
+fn rivals_that_void_a_claim_in_every_block_keep_no_output_past_the_third() {
+    for (close, direction) in CLAIMS {
+        let mut world = rival::world();
+        let mut left = claimed(&mut world, close, direction, &alike(40, 100_000)).targets;
+        let last = left.pop().unwrap();
+        for _ in 0..3 {
+            let holder = world.chain.mempool_spender(last.outpoint);
+            let beside = left
+                .iter()
+                .find(|target| holder.is_some() && world.chain.mempool_spender(target.outpoint) == holder);
+            let rival = beside.copied().map(|target| rival::claim(&mut world, &[target], 500, 1));
+            world.give_to_miner(rival);
+            world.mine(1);
+        }
+        assert!(is_taken(&world, last.outpoint), "{close:?} {direction:?}");
+    }
+}
+
+/// The rival pays more than any one of the outputs is worth, and more than either of our two claims may.
+#[test]
+fn the_outputs_that_one_rival_holds_outbid_it_together() {
+    let mut world = rival::world();
+    let targets = claimed(&mut world, Close::Theirs, Received, &alike(470, 8_000)).targets;
+    world.set_fees(30, 1);
+    let pin = rival::claim(&mut world, &targets, 2_000_000, 1_400);
+    world.chain.broadcast(&[pin]).unwrap();
+    world.mine(30);
+    assert!(targets.iter().all(|target| is_taken(&world, target.outpoint)));
+}
+
+#[test]
+fn preimages_in_a_rival_that_is_too_dear_to_replace_are_used_upstream() {
+    for close in [Close::Ours, Close::Theirs, Close::Revoked] {
+        let (mut world, sats) = (rival::world(), alike(20, 100_000));
+        let refund = world.height() + 30 + REFUND_AFTER;
+        let incoming = upstream(&mut world, &sats, refund);
+        let Closed { id, targets, .. } = closed(&mut world, close, Offered, &sats);
+        world.set_fees(200, 1);
+        let pin = rival::claim(&mut world, &targets, 9_000_000, 2_000);
+        world.chain.broadcast(std::slice::from_ref(&pin)).unwrap();
+        world.wait(1000);
+        assert!(is_saved_everywhere(&world, incoming, 20), "{close:?}");
+        let is_told = |n| world.events.contains(&Event::Preimage { channel: id, preimage: preimage(n) });
+        assert!((0..20).all(is_told));
+
+        // The node never settles them, and the replicas forget all that they have not saved.
+        world.restart_all();
+        world.mine(refund - 1 - world.height());
+        assert_eq!(world.chain.mempool_spender(targets[0].outpoint), Some(pin.compute_txid()));
+        let close = world.chain.spender(world.funding(incoming)).unwrap().transaction;
+        let htlcs = (0..).zip(&close.output).filter(|(_, output)| sats.contains(&output.value.to_sat()));
+        let taken = htlcs.filter(|(vout, _)| is_taken(&world, OutPoint::new(close.compute_txid(), *vout)));
+        assert_eq!(taken.count(), 20);
+    }
+}
+
+#[test]
+fn a_preimage_is_read_from_a_rival_that_stays_for_half_a_second() {
+    for has_expired in [false, true] {
+        let mut world = rival::world();
+        let incoming = upstream(&mut world, &[3_000_000], 500);
+        let Closed { targets, expiry, .. } = closed(&mut world, Close::Ours, Offered, &[3_000_000]);
+        world.leap(if has_expired { expiry - world.height() } else { 1 });
+        let rival = rival::claim(&mut world, &targets, 5_000_000, 1);
+        world.chain.broadcast(std::slice::from_ref(&rival)).unwrap();
+        world.wait(500);
+        let coin = Target { outpoint: rival.input[1].previous_output, sat: 50_000_000, preimage: None };
+        let withdrawal = rival::claim(&mut world, &[coin], 6_000_000, 1);
+        world.chain.broadcast(&[withdrawal]).unwrap();
+        world.mine(1);
+        assert!(is_saved_everywhere(&world, incoming, 1), "expired: {has_expired}");
+    }
+}
+
+/// A channel that has to close in the next block, for an HTLC of 3,000,000 sat.
+fn due_to_close(world: &mut World) -> (ChannelId, Commitment) {
+    let (id, expiry) = (world.open(), world.height() + 1);
+    (id, world.update_with(id, 0, 0, holding(1_000_000, &[htlc(Offered, 0, 3_000_000, expiry)])))
+}
+
+fn pin_their_commitment(world: &mut World, vb: u64, fee_sat: u64) -> (ChannelId, Transaction) {
+    let (id, commitment) = due_to_close(world);
+    world.set_fees(50, 1);
+    let theirs = rival::commitment(world, id, &commitment);
+    let children = rival::children(world, id, &theirs, vb, fee_sat);
+    for transaction in [&theirs].into_iter().chain(&children) {
+        world.chain.broadcast(std::slice::from_ref(transaction)).unwrap();
+    }
+    world.close(&[id], 1);
+    world.wait(1000);
+    (id, theirs)
+}
+
+#[test]
+fn their_pinned_commitment_is_paid_for_through_our_anchor() {
+    // Dear to replace, and then past any budget.
+    for fee_sat in [200_000, 4_000_000] {
+        let mut world = rival::world();
+        let (id, theirs) = pin_their_commitment(&mut world, 96_000, fee_sat);
+        world.chain.mine();
+        assert_eq!(world.chain.confirmed_spender(world.funding(id)), Some(theirs.compute_txid()));
+        assert!(world.fees_and_anchors().0 < 40_000 && world.sent.len() == 1);
+    }
+}
+
+#[test]
+fn their_commitment_is_replaced_if_its_cluster_has_no_room_for_our_child() {
+    let mut world = rival::world();
+    let (id, _) = pin_their_commitment(&mut world, 100_650, 200_000);
+    world.chain.mine();
+    assert!(is_taken(&world, world.funding(id)));
+    assert_eq!(world.sent.iter().map(|sent| sent.outcome.is_ok()).collect::<Vec<_>>(), [false, true]);
+}
+
+#[test]
+fn their_commitment_is_replaced_if_that_is_cheaper() {
+    let mut world = rival::world();
+    let id = crate::cheats::revoked(&mut world, 100);
+    world.set_fees(50, 1);
+    world.chain.broadcast(&[world.theirs(id, 1).tx]).unwrap();
+    world.close(&[id], 1);
+    world.wait(1000);
+    world.chain.mine();
+    assert!(is_taken(&world, world.funding(id)) && world.fees_and_anchors().0 < 40_000);
+}
+
+#[test]
+fn a_commitment_of_theirs_that_evicts_our_close_is_paid_for_within_a_second() {
+    let mut world = rival::world();
+    let (id, commitment) = due_to_close(&mut world);
+    world.set_fees(50, 1);
+    world.close(&[id], 1);
+    world.wait(7000);
+    let theirs = rival::commitment(&world, id, &commitment);
+    let [child, _] = rival::children(&mut world, id, &theirs, 400, 200_000);
+    world.chain.broadcast(&[theirs, child.clone()]).unwrap();
+    let coin = Target { outpoint: child.input[1].previous_output, sat: 50_000_000, preimage: None };
+    let withdrawal = rival::claim(&mut world, &[coin], 110_000, 1);
+    world.chain.broadcast(&[withdrawal]).unwrap();
+    world.wait(500);
+    world.chain.mine();
+    assert!(world.is_closed(id));
+}
+
+/// The rival pays more than the HTLC is worth, so only the cheater's balance justifies outbidding it.
+#[test]
+fn a_rival_is_outbid_from_the_fee_wallet_though_the_going_rate_needs_no_coin() {
+    let mut world = rival::world();
+    let target = closed(&mut world, Close::Revoked, Received, &[20_000]).targets[0];
+    let pin = rival::claim(&mut world, &[target], 50_000, 1_000);
+    world.chain.broadcast(&[pin]).unwrap();
+    world.mine(1);
+    world.wait(1000);
+    assert!(is_waiting(&world, target.outpoint) || is_taken(&world, target.outpoint));
+}
+
+#[test]
+fn a_rejected_transaction_is_not_sent_again_until_something_changes() {
+    let mut world = rival::world();
+    let id = world.open();
+    world.close(&[id], 1);
+    world.wait(1000);
+    let ours = world.sent[0].package[0].clone();
+    for child in rival::children(&mut world, id, &ours, 100_700, 110_000) {
+        world.chain.broadcast(&[child]).unwrap();
+    }
+    world.set_fees(50, 1);
+    world.wait(60_000);
+    let rejected = Vec::from_iter(world.sent.iter().filter(|sent| sent.outcome.is_err()));
+    let attempts = BTreeSet::from_iter(rejected.iter().map(|sent| sent.by));
+    assert!(!rejected.is_empty() && rejected.len() == attempts.len(), "{} were rejected", rejected.len());
+}
