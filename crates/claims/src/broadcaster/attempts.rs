@@ -210,7 +210,7 @@ impl Engine {
         // A sender that met its bid as of when the wait began is alive, and is not raced for a newer one.
         let overdue = entry.progress.owed.filter(|_| entry.is_deputy);
         let as_met = |tender: &Tender| {
-            let earlier = overdue.map(|owed| tender.as_of(owed.bid, owed.height));
+            let earlier = tender.standing.paid.and(overdue).map(|owed| tender.as_of(owed.bid, owed.height));
             [Some(tender.clone()), earlier].into_iter().flatten().find(|bid| !bid.would_pay(entry, market))
         };
         if let Some(met) = as_met(&tender) {
@@ -252,11 +252,13 @@ impl Engine {
         let paid = tender.standing.paid;
         let inputs = sighting.inputs.iter().filter(|_| claim.takes_coins());
         entry.coins = inputs.filter_map(|input| self.wallet.coin(*input)).collect();
-        entry.evictions += u32::from(entry.paid.is_some() && paid.is_none());
+        entry.was_evicted |= entry.paid.is_some() && paid.is_none();
         (entry.paid, entry.trouble, entry.rival_price) = (paid, None, None);
         entry.spends_nothing &= sighting.holders.is_empty();
         if let Some(latest) = self.attempts.shared.latest(claim, &self.wallet) {
             latest.has_arrived |= paid >= Some(latest.payment.fee);
+            tender.evicted_fee =
+                (latest.has_arrived && sighting.holders.is_empty()).then_some(latest.payment.fee);
         }
         Some(tender)
     }

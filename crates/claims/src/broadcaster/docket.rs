@@ -43,8 +43,8 @@ pub(crate) struct Entry {
     pub is_provisional: bool,
     /// A commitment whose funding output the node did not know. A peer may never publish it.
     pub spends_nothing: bool,
-    /// How often it has lost its place in the mempool since the last block.
-    pub evictions: u32,
+    /// It has lost its place in the mempool since the last block.
+    pub was_evicted: bool,
     /// What outbidding a rival, or paying for their commitment, would take from the fee wallet.
     pub rival_price: Option<Amount>,
     /// Our anchor on a commitment of theirs whose mempool cluster had no room for a child, since the last block.
@@ -82,7 +82,7 @@ impl Entry {
             ran_short: None,
             is_provisional: false,
             spends_nothing: false,
-            evictions: 0,
+            was_evicted: false,
             rival_price: None,
             full_cluster: None,
         }
@@ -112,12 +112,12 @@ impl Entry {
 
     /// Whether miners could have taken it since the last block, but for a rival.
     pub fn was_offered(&self) -> bool {
-        self.paid.is_some() || self.evictions > 0
+        self.paid.is_some() || self.was_evicted
     }
 
     pub fn block_passed(&mut self) {
         self.progress.wake();
-        (self.evictions, self.full_cluster) = (0, None);
+        (self.was_evicted, self.full_cluster) = (false, None);
     }
 
     /// What the fee wallet has to add for this bid, if it is needed at all.

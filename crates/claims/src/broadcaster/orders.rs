@@ -34,9 +34,15 @@ pub(crate) fn means(claim: &Claim, coins: &[FeeCoin]) -> Amount {
 }
 
 /// Nodes do not announce a transaction to a peer twice, so one that was evicted has to come back as another.
-fn varied(fee: Amount, most: Amount, evictions: u32) -> Amount {
-    let step = Amount::from_sat(u64::from(evictions) % 100);
-    if fee + step <= most { fee + step } else { fee.checked_sub(step).unwrap_or(fee) }
+fn varied(fee: Amount, most: Amount, last: Option<Amount>) -> Amount {
+    const SPAN: Amount = Amount::from_sat(100);
+    match last {
+        Some(last) if (fee..fee + SPAN).contains(&last) && fee + SPAN <= most => last + Amount::ONE_SAT,
+        Some(last) if (last..last + SPAN).contains(&fee) && fee + SPAN > most => {
+            last.checked_sub(Amount::ONE_SAT).unwrap_or(fee)
+        }
+        _ => fee,
+    }
 }
 
 impl Engine {
@@ -114,7 +120,7 @@ impl Engine {
             Offer::Pay(fee) => {
                 entry.coins.clone_from(&coins);
                 entry.progress.enter(State::Sending);
-                let fee = varied(fee, means(claim, &coins).min(tender.bid.limit), entry.evictions);
+                let fee = varied(fee, means(claim, &coins).min(tender.bid.limit), tender.evicted_fee);
                 return Some(Order {
                     claim: claim.clone(),
                     tender,

@@ -28,6 +28,8 @@ pub(crate) struct Tender {
     is_outbidding: bool,
     /// That of another replica's transaction, which is to be sent as it is.
     pub copy: Option<Payment>,
+    /// What the claim paid when it was last in this mempool, if it has been evicted since.
+    pub evicted_fee: Option<Amount>,
     pub watch: Watch,
 }
 
@@ -41,6 +43,7 @@ impl Tender {
             bid,
             is_outbidding: sighting.is_contested(),
             copy: None,
+            evicted_fee: None,
             watch: Watch { rate: bid.rate, height, probes: sighting.probes.clone() },
         };
         let Some(theirs) = sighting.theirs else { return replacing };

@@ -121,6 +121,7 @@ fn a_claim_that_is_cycled_out_is_back_within_a_second_and_never_as_the_same_tran
                 txids.insert(world.chain.mempool_spender(target.outpoint)),
                 "no peer would be told of it"
             );
+            world.wait(1000);
         }
         world.mine(1);
         assert!(is_taken(&world, target.outpoint));
