@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use bitcoin::FeeRate;
 use channel::Direction::Offered;
 use quorum::replicas;
-use quorumwatch_claims::Reserve;
+use quorumwatch_claims::{Reserve, close_cost};
 use simchain::{Chain, NodeSettings, Place};
 
 use crate::cheats::in_turn;
@@ -118,4 +119,61 @@ fn a_pin_that_only_the_miner_has_is_outbid_before_the_refund() {
     world.leap(closed.expiry - world.height());
     world.mine(34);
     assert!(is_taken(&world, closed.targets[0].outpoint));
+}
+
+/// `cargo test --release -p quorumwatch-claims --test chain relay::study -- --ignored --nocapture`
+#[test]
+#[ignore = "prints figures"]
+fn study_of_a_mass_close() {
+    const RATES: [u32; 6] = [50, 50, 65, 65, 80, 80];
+    for (relay_ms, estimate_lag) in [(0, 0), (RELAY_MS, 0), (RELAY_MS, 2)] {
+        let mut world = world_with(15_000);
+        let settings = NodeSettings { relay_ms, estimate_lag, ..NodeSettings::default() };
+        replicas().for_each(|replica| world.chain.set_node(replica, settings));
+        let ids = world.open_many(10_000);
+        world.set_fees(RATES[0], 10);
+        world.wait(1000);
+        world.close(&ids, 6);
+        let (mut closed, mut least) = (vec![0], 0);
+        for rate in RATES {
+            world.set_fees(rate, 10);
+            world.wait(25_000);
+            world.chain.mine();
+            let (before, now) =
+                (closed[closed.len() - 1], ids.iter().filter(|id| world.is_closed(**id)).count());
+            least += (now - before) as u64 * close_cost(FeeRate::from_sat_per_vb_u32(rate)).to_sat();
+            closed.push(now);
+        }
+        let rejected = world.sent.iter().filter(|sent| sent.outcome.is_err()).count();
+        println!(
+            "relay {relay_ms} ms, lag {estimate_lag}: closed {closed:?}, fees {:.2} of the least, {} sent, {} distinct, {rejected} rejected",
+            world.fees_and_anchors().0 as f64 / least as f64,
+            world.sent.len(),
+            distinct_transactions(&world),
+        );
+    }
+}
+
+#[test]
+#[ignore = "prints figures"]
+fn study_of_evictions_among_many_claims() {
+    let mut world = World::on(Chain::without_script_checks(), &vec![Reserve::COIN_SAT; 60]);
+    let ids = world.open_many(30_000);
+    world.set_fees(1, 1);
+    world.close(&ids, 100);
+    let closed = closed(&mut world, Close::Revoked, Offered, &[3_000_000]);
+    world.wait(30_000);
+    let (target, mut waits) = (closed.targets[0], Vec::new());
+    for round in 0..20 {
+        world.wait(2_000 + 35 * round);
+        rival::cycle(&mut world, target, 0);
+        let evicted = world.now;
+        while world.chain.mempool_spender(target.outpoint).is_none() {
+            world.step();
+        }
+        waits.push(world.now - evicted);
+    }
+    waits.sort();
+    let waiting = world.chain.mempool_info().transactions;
+    println!("among {waiting} transactions: back in {:?} at the median, {:?} at most", waits[10], waits[19]);
 }
