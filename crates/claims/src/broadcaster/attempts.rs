@@ -6,10 +6,11 @@ use std::time::Duration;
 use bitcoin::{Amount, Weight};
 use bitcoind::{Error, Tip};
 use quorum::Time;
+use signer::onchain::Payment;
 
-use crate::broadcaster::docket::Trouble;
+use crate::broadcaster::docket::{Entry, Trouble};
 use crate::broadcaster::patrol::Patrol;
-use crate::broadcaster::pools::regrouped;
+
 use crate::broadcaster::preimages::PreimageWatch;
 use crate::broadcaster::shared::Shared;
 use crate::broadcaster::state::State;
@@ -201,9 +202,14 @@ impl Engine {
             self.fail(claim, None);
             return None;
         }
-        let yields = self.yields(claim, sighting);
+        if self.breaks_up(claim, sighting) {
+            tender.standing.paid = None;
+        }
+        let yields = self.yields(claim, sighting, &tender);
         let entry = self.docket.current(claim)?;
         if yields {
+            // Blocks that pass over their close say nothing of our bid.
+            entry.paid.take_if(|paid| *paid == Amount::ZERO);
             entry.rest(State::Blocked(tender.watch));
             return None;
         }
@@ -214,8 +220,7 @@ impl Engine {
             [Some(tender.clone()), earlier].into_iter().flatten().find(|bid| !bid.would_pay(entry, market))
         };
         if let Some(met) = as_met(&tender) {
-            entry.rest(met.into_rest());
-            return None;
+            return Self::leave_or_announce(entry, sighting, met);
         }
         if let Some(latest) = self.attempts.shared.latest(claim, &self.wallet) {
             if let Some(behind) = tender.behind(latest, market) {
@@ -241,6 +246,19 @@ impl Engine {
         Some(tender)
     }
 
+    /// For a claim that can or need pay no more. A node announces what it is sent, even if it has it already.
+    fn leave_or_announce(entry: &mut Entry, sighting: &Sighting, tender: Tender) -> Option<Tender> {
+        let is_one_transaction = sighting.holders.len() == 1
+            && sighting.inputs.len() <= entry.claim.outpoints.len() + entry.coins.len()
+            && !(sighting.is_contested() && entry.coins.is_empty());
+        let Some(fee) = tender.standing.paid.filter(|_| tender.was_skipped && is_one_transaction) else {
+            entry.rest(tender.into_rest());
+            return None;
+        };
+        entry.progress.enter(State::Clearing);
+        Some(tender.copying(Payment { fee, coins: entry.coins.clone() }))
+    }
+
     /// Brings the claim's entry up to date with the mempool.
     fn take_sighting(&mut self, claim: &Arc<Claim>, sighting: &Sighting, market: &Market) -> Option<Tender> {
         let entry = self.docket.current(claim)?;
@@ -249,6 +267,7 @@ impl Engine {
             // Whatever outbid us has gone, or is out of sight. It may be there again when we send.
             tender.standing.conflicts = tender.bid.fee(claim, entry.coins.len()).max(Amount::ONE_SAT);
         }
+        tender.was_skipped = entry.passed_over_at.take() > Some(market.going_rate(1));
         let paid = tender.standing.paid;
         let inputs = sighting.inputs.iter().filter(|_| claim.takes_coins());
         entry.coins = inputs.filter_map(|input| self.wallet.coin(*input)).collect();
@@ -263,25 +282,14 @@ impl Engine {
         Some(tender)
     }
 
-    /// What cannot be replaced must not hold up the rest. Returns whether any output has moved.
-    fn regroup(&mut self, claim: &Arc<Claim>, sighting: &Sighting, tender: &Tender, market: &Market) -> bool {
-        let Some(id) = claim.key.channel.filter(|_| !claim.is_commitment()) else { return false };
-        let Some(entry) = self.docket.current(claim) else { return false };
-        let is_in_the_way = match sighting.holders.as_slice() {
-            [] => false,
-            [only] if only.is_ours => tender.standing.paid.is_none() && !tender.would_pay(entry, market),
-            // Several of our own were grouped so by a replica that saw a rival, or before a restart.
-            _ => true,
-        };
-        is_in_the_way && self.set_apart(id, regrouped(claim, tender.bid, &sighting.holders))
-    }
-
     /// Whether another close in the mempool is left to confirm by itself.
-    fn yields(&self, claim: &Claim, sighting: &Sighting) -> bool {
+    fn yields(&self, claim: &Claim, sighting: &Sighting, tender: &Tender) -> bool {
         let height = self.tracker.height();
         let undone = claim.key.channel.and_then(|id| self.channels.undone.get(&id));
-        let has_time =
-            height + RIVAL_PATIENCE < claim.deadline || undone.is_some_and(|until| height < *until);
+        // With HTLCs at stake, a child at the going rate is cheap beside the blocks that waiting would use up.
+        let can_wait = tender.their_anchor.is_none() || claim.stake.contested.is_empty();
+        let has_time = can_wait && height + RIVAL_PATIENCE < claim.deadline
+            || undone.is_some_and(|until| height < *until);
         claim.is_commitment() && sighting.is_contested() && has_time
     }
 

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bitcoin::{Amount, OutPoint};
+use bitcoin::{Amount, FeeRate, OutPoint};
 use channel::ChannelId;
 use quorum::Time;
 use signer::onchain::FeeCoin;
@@ -43,6 +43,8 @@ pub(crate) struct Entry {
     pub is_provisional: bool,
     /// A commitment whose funding output the node did not know. A peer may never publish it.
     pub spends_nothing: bool,
+    /// What it paid for its weight when the last block passed it over.
+    pub passed_over_at: Option<FeeRate>,
     /// It has lost its place in the mempool since the last block.
     pub was_evicted: bool,
     /// What outbidding a rival, or paying for their commitment, would take from the fee wallet.
@@ -82,6 +84,7 @@ impl Entry {
             ran_short: None,
             is_provisional: false,
             spends_nothing: false,
+            passed_over_at: None,
             was_evicted: false,
             rival_price: None,
             full_cluster: None,
@@ -116,6 +119,9 @@ impl Entry {
     }
 
     pub fn block_passed(&mut self) {
+        let paid = self.paid.filter(|_| self.missed > 0);
+        self.passed_over_at =
+            paid.map(|paid| (paid + self.claim.parent.fee) / self.claim.weight_with(self.coins.len()));
         self.progress.wake();
         (self.was_evicted, self.full_cluster) = (false, None);
     }

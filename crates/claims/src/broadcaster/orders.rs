@@ -94,6 +94,10 @@ impl Engine {
             if !funded || coins.len() >= MAX_COINS {
                 break;
             } else if let Some(coin) = self.attempts.plan.free_coins.pop() {
+                // The claim may have been told of it since the plan was made.
+                if coins.contains(&coin) {
+                    continue;
+                }
                 new_coins.push(coin.outpoint);
                 coins.push(coin);
             } else if let Some(key) = self.attempts.plan.yielding.pop() {
@@ -102,6 +106,7 @@ impl Engine {
                 else {
                     continue;
                 };
+                other.coins.retain(|coin| !coins.contains(coin));
                 coins.append(&mut other.coins);
                 tender.standing.conflicts += other.paid.take().unwrap_or(Amount::ZERO);
             } else {

@@ -4,18 +4,21 @@
 //! are scattered, or the rival could void their transaction again in each block, at the price of one output.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use bitcoin::{OutPoint, Txid, Weight};
+use bitcoin::{Amount, OutPoint, Txid, Weight};
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::ChannelId;
 
 use crate::broadcaster::roster::fingerprint;
-use crate::broadcaster::survey::{Holder, is_ours};
+use crate::broadcaster::shared::News;
+use crate::broadcaster::survey::{Holder, Sighting, is_ours};
+use crate::broadcaster::tender::Tender;
 use crate::engine::Engine;
 use crate::resolver::bidding::Bid;
 use crate::resolver::case::Fate;
 use crate::resolver::claim::{Claim, Slot};
-use crate::resolver::market::fee_at;
+use crate::resolver::market::{Market, fee_at};
 
 /// Two rounds leave each output of the largest group alone, in time for a penalty's third block.
 const MAX_PARTS: u64 = 16;
@@ -23,6 +26,7 @@ const MAX_PARTS: u64 = 16;
 const PART_WEIGHT: Weight = Weight::from_wu(570);
 /// Scattering may cost a quarter of what the bid leaves of the budget.
 const SPARE_PER_OVERHEAD: u64 = 4;
+const BLIND_MISSES: u32 = 3;
 /// A pool lies within so many outputs of a commitment, which keeps its transaction standard.
 const POOL_SPAN: u32 = 485;
 
@@ -51,22 +55,28 @@ impl Pool {
 }
 
 /// Where a claim's outputs belong, given who holds them in the mempool.
-pub(crate) fn regrouped(claim: &Claim, bid: Bid, holders: &[Holder]) -> Vec<(OutPoint, Pool)> {
+fn regrouped(claim: &Claim, bid: Bid, holders: &[Holder]) -> Vec<(OutPoint, Pool)> {
     let mut moves = Vec::new();
     for Holder { txid, outpoints, .. } in holders {
         moves.extend(outpoints.iter().map(|outpoint| (*outpoint, Pool::held_by(claim, *txid, *outpoint))));
     }
     if holders.iter().any(|holder| !holder.is_ours) {
         let held: BTreeSet<_> = moves.iter().map(|(outpoint, _)| *outpoint).collect();
-        moves.extend(scattered(claim, bid, |outpoint| !held.contains(outpoint)));
+        moves.extend(scattered(claim, bid, Amount::ZERO, |outpoint| !held.contains(outpoint)));
     }
     moves
 }
 
-fn scattered(claim: &Claim, bid: Bid, is_left: impl Fn(&OutPoint) -> bool) -> Vec<(OutPoint, Pool)> {
+/// One part must be able to pay twice `to_replace`, the fee of our own transaction on the whole.
+fn scattered(
+    claim: &Claim,
+    bid: Bid,
+    to_replace: Amount,
+    is_left: impl Fn(&OutPoint) -> bool,
+) -> Vec<(OutPoint, Pool)> {
     let left: Vec<_> = claim.outpoints.iter().copied().filter(is_left).collect();
-    let overhead = fee_at(bid.rate, PART_WEIGHT).to_sat().max(1);
-    let spare = claim.budget - bid.fee(claim, 0);
+    let overhead = fee_at(bid.rate, PART_WEIGHT).max(to_replace / 2).to_sat().max(1);
+    let spare = claim.budget.checked_sub(bid.fee(claim, 0)).unwrap_or(Amount::ZERO);
     let parts = (spare.to_sat() / SPARE_PER_OVERHEAD / overhead).min(MAX_PARTS);
     if parts < 2 || left.len() < 2 {
         return Vec::new();
@@ -76,6 +86,57 @@ fn scattered(claim: &Claim, bid: Bid, is_left: impl Fn(&OutPoint) -> bool) -> Ve
 }
 
 impl Engine {
+    /// What cannot be replaced must not hold up the rest. Returns whether any output has moved.
+    pub(crate) fn regroup(
+        &mut self,
+        claim: &Arc<Claim>,
+        sighting: &Sighting,
+        tender: &Tender,
+        market: &Market,
+    ) -> bool {
+        let Some(id) = claim.key.channel.filter(|_| !claim.is_commitment()) else { return false };
+        let Some(entry) = self.docket.current(claim) else { return false };
+        match (sighting.holders.as_slice(), tender.standing.paid) {
+            ([], _) => false,
+            ([_], Some(paid)) => {
+                // Where blocks do not say what they took, a low estimate is the likelier cause at first.
+                let is_pinned =
+                    tender.was_skipped && (market.last_block.is_some() || entry.missed >= BLIND_MISSES);
+                is_pinned
+                    && !claim.stake.contested.is_empty()
+                    && self.scatter_pinned(id, claim, tender.bid, paid)
+            }
+            ([only], None) if only.is_ours && tender.would_pay(entry, market) => false,
+            // Several of our own were grouped so by a replica that saw a rival, or before a restart.
+            (holders, _) => self.set_apart(id, regrouped(claim, tender.bid, holders)),
+        }
+    }
+
+    fn scatter_pinned(&mut self, id: ChannelId, claim: &Claim, bid: Bid, paid: Amount) -> bool {
+        let moves = scattered(claim, bid, paid, |_| true);
+        let news =
+            News::Scattered(id, moves.iter().map(|(outpoint, pool)| (outpoint.into(), *pool)).collect());
+        let has_moved = self.set_apart(id, moves);
+        if has_moved {
+            self.tell(&news);
+        }
+        has_moved
+    }
+
+    /// Whether this claim is to replace a transaction of ours that blocks have passed over, and whose outputs are now
+    /// several claims. The richest does, and the others follow once it is gone, so that its fee is paid only once.
+    pub(crate) fn breaks_up(&mut self, claim: &Claim, sighting: &Sighting) -> bool {
+        let (Some(id), [Holder { is_ours: true, .. }]) = (claim.key.channel, sighting.holders.as_slice())
+        else {
+            return false;
+        };
+        let spent: BTreeSet<_> = sighting.inputs.iter().collect();
+        let parts: Vec<_> =
+            self.docket.of_channel(id).filter(|part| spent.contains(&part.claim.outpoints[0])).collect();
+        let richest = parts.iter().max_by_key(|part| part.claim.budget);
+        parts.len() > 1 && richest.is_some_and(|part| part.claim.key == claim.key && part.missed > 0)
+    }
+
     /// Returns whether any output has moved.
     pub(crate) fn set_apart(&mut self, id: ChannelId, moves: Vec<(OutPoint, Pool)>) -> bool {
         let Some(case) = self.channels.cases.get_mut(&id) else { return false };
@@ -101,7 +162,7 @@ impl Engine {
             };
             if claim.outpoints.iter().any(is_lost) {
                 let is_left = |outpoint: &OutPoint| !matches!(case.fates.get(outpoint), Some(Fate::Spent(_)));
-                let moves = scattered(claim, bid, is_left);
+                let moves = scattered(claim, bid, Amount::ZERO, is_left);
                 case.apart.extend(moves);
             }
         }

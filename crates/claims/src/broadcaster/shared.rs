@@ -26,6 +26,8 @@ const KEPT_FOR: u32 = 2;
 pub(crate) enum News {
     Sent(Vec<Sent>),
     Preimages(ChannelId, Vec<Preimage>),
+    /// For a reason that the others cannot see in their mempools.
+    Scattered(ChannelId, Vec<(Spent, Pool)>),
 }
 
 impl News {
@@ -50,7 +52,7 @@ pub(crate) struct Sent {
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct Spent([u8; 32], u32);
+pub(crate) struct Spent([u8; 32], u32);
 
 impl From<&OutPoint> for Spent {
     fn from(outpoint: &OutPoint) -> Self {
@@ -146,6 +148,12 @@ impl Engine {
     pub(crate) fn hear(&mut self, news: News) {
         match news {
             News::Sent(sent) => sent.iter().for_each(|sent| self.hear_of(sent)),
+            News::Scattered(channel, moves) => {
+                self.set_apart(
+                    channel,
+                    moves.iter().map(|(outpoint, pool)| (outpoint.into(), *pool)).collect(),
+                );
+            }
             News::Preimages(channel, preimages) => drop(self.take_preimages(channel, &preimages)),
         }
     }

@@ -26,10 +26,12 @@ pub(crate) struct Tender {
     pub bid: Bid,
     /// A rival has to be replaced.
     is_outbidding: bool,
-    /// That of another replica's transaction, which is to be sent as it is.
+    /// That of a transaction which has been sent before, and is to be sent as it is.
     pub copy: Option<Payment>,
     /// What the claim paid when it was last in this mempool, if it has been evicted since.
     pub evicted_fee: Option<Amount>,
+    /// The last block took less than the claim paid, so miners may lack it or hold a rival.
+    pub was_skipped: bool,
     pub watch: Watch,
 }
 
@@ -43,6 +45,7 @@ impl Tender {
             bid,
             is_outbidding: sighting.is_contested(),
             copy: None,
+            was_skipped: false,
             evicted_fee: None,
             watch: Watch { rate: bid.rate, height, probes: sighting.probes.clone() },
         };

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use bitcoin::{OutPoint, Transaction};
+use bitcoin::{FeeRate, OutPoint, Transaction};
 use channel::Direction::{Offered, Received};
 use channel::{ChannelId, Commitment, Direction, Htlc};
 use quorum::Event;
+use quorumwatch_claims::close_cost;
 
 use crate::budgets::{holding, htlc, preimage};
 use crate::rival::{self, Target};
@@ -234,9 +235,7 @@ fn a_preimage_is_read_from_a_rival_that_stays_for_half_a_second() {
         let rival = rival::claim(&mut world, &targets, 5_000_000, 1);
         world.chain.broadcast(std::slice::from_ref(&rival)).unwrap();
         world.wait(500);
-        let coin = Target { outpoint: rival.input[1].previous_output, sat: 50_000_000, preimage: None };
-        let withdrawal = rival::claim(&mut world, &[coin], 6_000_000, 1);
-        world.chain.broadcast(&[withdrawal]).unwrap();
+        world.chain.broadcast(&[rival::withdrawal(&rival, 6_000_000)]).unwrap();
         world.mine(1);
         assert!(is_saved_everywhere(&world, incoming, 1), "expired: {has_expired}");
     }
@@ -277,9 +276,10 @@ fn their_pinned_commitment_is_paid_for_through_our_anchor() {
 fn their_commitment_is_replaced_if_its_cluster_has_no_room_for_our_child() {
     let mut world = rival::world();
     let (id, _) = pin_their_commitment(&mut world, 100_650, 200_000);
-    world.chain.mine();
+    // What a close may pay to outbid a rival grows until 6 blocks after its HTLC expires.
+    world.mine(7);
     assert!(is_taken(&world, world.funding(id)));
-    assert_eq!(world.sent.iter().map(|sent| sent.outcome.is_ok()).collect::<Vec<_>>(), [false, true]);
+    assert!(world.sent[0].outcome.is_err(), "the child was tried first");
 }
 
 #[test]
@@ -304,9 +304,7 @@ fn a_commitment_of_theirs_that_evicts_our_close_is_paid_for_within_a_second() {
     let theirs = rival::commitment(&world, id, &commitment);
     let [child, _] = rival::children(&mut world, id, &theirs, 400, 200_000);
     world.chain.broadcast(&[theirs, child.clone()]).unwrap();
-    let coin = Target { outpoint: child.input[1].previous_output, sat: 50_000_000, preimage: None };
-    let withdrawal = rival::claim(&mut world, &[coin], 110_000, 1);
-    world.chain.broadcast(&[withdrawal]).unwrap();
+    world.chain.broadcast(&[rival::withdrawal(&child, 110_000)]).unwrap();
     world.wait(500);
     world.chain.mine();
     assert!(world.is_closed(id));
@@ -322,6 +320,18 @@ fn a_rival_is_outbid_from_the_fee_wallet_though_the_going_rate_needs_no_coin() {
     world.mine(1);
     world.wait(1000);
     assert!(is_waiting(&world, target.outpoint) || is_taken(&world, target.outpoint));
+}
+
+#[test]
+fn blocks_that_we_left_to_their_close_do_not_raise_our_bid() {
+    let mut world = rival::world();
+    let id = world.open();
+    world.set_fees(50, 1);
+    world.chain.broadcast(&[world.theirs(id, 0).tx]).unwrap();
+    world.close(&[id], 8);
+    world.mine(8);
+    let least = close_cost(FeeRate::from_sat_per_vb_u32(50)).to_sat();
+    assert!(world.is_closed(id) && world.fees_and_anchors().0 < least * 3 / 2);
 }
 
 #[test]

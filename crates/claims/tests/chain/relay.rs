@@ -121,6 +121,42 @@ fn a_pin_that_only_the_miner_has_is_outbid_before_the_refund() {
     assert!(is_taken(&world, closed.targets[0].outpoint));
 }
 
+#[test]
+fn a_pin_that_only_the_miner_has_holds_up_no_other_output_past_the_third_block() {
+    for (close, count) in [(Close::Revoked, 3), (Close::Revoked, 40), (Close::Theirs, 40), (Close::Ours, 40)]
+    {
+        let mut world = world_with(100);
+        replicas().for_each(|replica| delay_relay(&mut world, replica, 100));
+        let sats = Vec::from_iter((0..count).map(|n| 100_000 + n));
+        let closed = closed(&mut world, close, Offered, &sats);
+        world.set_fees(20, 1);
+        let pin = rival::claim(&mut world, &closed.targets[1..2], 1_500_000, 2_200);
+        world.chain.plant(Place::Miner, &[pin]).unwrap();
+        world.wait(1000);
+        if close != Close::Revoked {
+            world.leap(closed.expiry - world.height());
+        }
+        world.mine(3);
+        let left = closed.targets.iter().filter(|target| !is_taken(&world, target.outpoint));
+        assert_eq!(left.count(), 1, "{close:?}, {count}");
+    }
+}
+
+#[test]
+fn a_claim_at_its_limit_that_only_the_miner_has_lost_is_announced_again() {
+    let mut world = world_with(60);
+    replicas().for_each(|replica| delay_relay(&mut world, replica, 100));
+    let closed = closed(&mut world, Close::Theirs, Offered, &[10_000]);
+    world.set_fees(60, 1);
+    world.leap(closed.expiry - world.height());
+    let rival = rival::claim(&mut world, &closed.targets, 20_000, 1);
+    let withdrawal = rival::withdrawal(&rival, 30_000);
+    [rival, withdrawal].into_iter().for_each(|sent| world.chain.plant(Place::Miner, &[sent]).unwrap());
+    world.set_fees(40, 1);
+    world.mine(3);
+    assert!(is_taken(&world, closed.targets[0].outpoint));
+}
+
 /// `cargo test --release -p quorumwatch-claims --test chain relay::study -- --ignored --nocapture`
 #[test]
 #[ignore = "prints figures"]

@@ -69,8 +69,13 @@ pub fn cycle(world: &mut World, target: Target, milliseconds: u64) {
     let rival = claim(world, &[target], fee_sat, 1);
     world.chain.broadcast(std::slice::from_ref(&rival)).unwrap();
     world.wait(milliseconds);
-    let coin = Target { outpoint: rival.input[1].previous_output, sat: COIN_SAT, preimage: None };
-    world.chain.broadcast(&[spending(&[coin], fee_sat + 200, 1)]).unwrap();
+    world.chain.broadcast(&[withdrawal(&rival, fee_sat + 200)]).unwrap();
+}
+
+/// Replaces a [`claim`], and leaves its targets unspent.
+pub fn withdrawal(claim: &Transaction, fee_sat: u64) -> Transaction {
+    let outpoint = claim.input.last().unwrap().previous_output;
+    spending(&[Target { outpoint, sat: COIN_SAT, preimage: None }], fee_sat, 1)
 }
 
 /// Their commitment with these contents, which must be the last that we signed.
