@@ -267,7 +267,8 @@ impl Engine {
             // Whatever outbid us has gone, or is out of sight. It may be there again when we send.
             tender.standing.conflicts = tender.bid.fee(claim, entry.coins.len()).max(Amount::ONE_SAT);
         }
-        tender.was_skipped = entry.passed_over_at.take() > Some(market.going_rate(1));
+        let is_pressing = !claim.stake.contested.is_empty() || claim.deadline <= self.tracker.height() + 1;
+        tender.was_skipped = entry.passed_over_at.take() > Some(market.going_rate(1)) && is_pressing;
         let paid = tender.standing.paid;
         let inputs = sighting.inputs.iter().filter(|_| claim.takes_coins());
         entry.coins = inputs.filter_map(|input| self.wallet.coin(*input)).collect();

@@ -30,7 +30,7 @@ pub(crate) struct Tender {
     pub copy: Option<Payment>,
     /// What the claim paid when it was last in this mempool, if it has been evicted since.
     pub evicted_fee: Option<Amount>,
-    /// The last block took less than the claim paid, so miners may lack it or hold a rival.
+    /// The claim cannot wait, and the last block took less than it paid, so miners may lack it or hold a rival.
     pub was_skipped: bool,
     pub watch: Watch,
 }
