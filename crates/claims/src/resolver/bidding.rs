@@ -19,6 +19,8 @@ const PREMIUM_PER_BLOCK_LATE: u64 = 10;
 const MAX_BLOCKS_LATE: u64 = 50;
 /// Reached when our own claims need every block that is left: then a rise in fees must not cost a block.
 const BACKLOG_PREMIUM: u64 = 300;
+/// The same once a block has proved the estimate wrong. Blocks full of our claims will not show a further rise.
+const UNWARNED_BACKLOG_PREMIUM: u64 = 600;
 const PENALTY_PREMIUM: u64 = 1000;
 /// A wallet with nothing to spare still pays this many thousandths of each premium, which keeps the order.
 const LEAST_HEADROOM: u64 = 30;
@@ -90,18 +92,19 @@ impl Urgency {
         if claim.is_penalty { 1 } else { blocks.try_into().unwrap_or(0) }
     }
 
-    fn premium(&self, claim: &Claim) -> u64 {
+    fn premium(&self, claim: &Claim, market: &Market) -> u64 {
         if claim.is_penalty {
             return PENALTY_PREMIUM;
         }
         let left = self.blocks_left.max(0).unsigned_abs();
         let late = self.blocks_left.min(0).unsigned_abs().min(MAX_BLOCKS_LATE);
-        let backlog = self.slack.map_or(0, |slack| BACKLOG_PREMIUM / (slack.max(0).unsigned_abs() + 1));
+        let most = if market.is_corrected() { UNWARNED_BACKLOG_PREMIUM } else { BACKLOG_PREMIUM };
+        let backlog = self.slack.map_or(0, |slack| most / (slack.max(0).unsigned_abs() + 1));
         BASE_PREMIUM + DEADLINE_PREMIUM / (left + 1) + PREMIUM_PER_BLOCK_LATE * late + backlog
     }
 
-    fn opening_rate(&self, claim: &Claim, going_rate: FeeRate) -> FeeRate {
-        let premium = self.premium(claim);
+    fn opening_rate(&self, claim: &Claim, market: &Market, going_rate: FeeRate) -> FeeRate {
+        let premium = self.premium(claim, market);
         let in_full = scaled(going_rate, 1000 + premium);
         if !claim.takes_coins() {
             return in_full;
@@ -164,12 +167,19 @@ impl Bid {
         let (going_rate, next_block) = (going_rate(target), going_rate(1));
 
         let above = if claim.is_penalty { scaled(others, 1100) } else { FeeRate::ZERO };
-        let opening_rate = believed(urgency.opening_rate(claim, going_rate).max(above), going_rate);
-        let rate = if missed == 0 {
+        let opening_rate = believed(urgency.opening_rate(claim, market, going_rate).max(above), going_rate);
+        // A miss that the block's own rate explains is mended by following that rate.
+        let unexplained = missed.saturating_sub((market.is_corrected() && !is_priced_out).into());
+        let rate = if unexplained == 0 {
             opening_rate
         } else {
             let top = reach(claim, market, next_block).min(HIGHEST_BELIEVED).max(at_risk(going_rate));
-            urgency.climb(claim, opening_rate, top, market.last_block.is_none())
+            Urgency { missed: unexplained, ..urgency }.climb(
+                claim,
+                opening_rate,
+                top,
+                market.last_block.is_none(),
+            )
         };
         Self {
             rate,

@@ -72,6 +72,11 @@ impl Market {
         self.estimate(blocks).max(shown.unwrap_or(FeeRate::ZERO))
     }
 
+    /// Whether the last block asked more than the estimate.
+    pub fn is_corrected(&self) -> bool {
+        self.last_block > Some(FeeRate::ZERO)
+    }
+
     /// The next block's rate for sizing up the fee wallet, which a wild figure must not make look worthless.
     pub fn planning_rate(&self) -> FeeRate {
         let rate = self.going_rate(1);
