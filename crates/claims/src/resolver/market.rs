@@ -94,6 +94,7 @@ pub(crate) struct Quote {
 /// Makes one market out of this replica's node, the blocks and the other replicas.
 #[derive(Default)]
 pub(crate) struct Gauge {
+    /// What others paid at the cheap end of the last block that had room for them.
     last_block: Option<FeeRate>,
     /// This replica's own view, which it tells the others.
     pub quote: Quote,
@@ -112,7 +113,7 @@ fn median(rates: impl Iterator<Item = u64>) -> Option<FeeRate> {
 
 impl Gauge {
     /// Takes what a new tip paid. `ours` is the weight of our own transactions in it.
-    pub fn read_block(&mut self, rates: Option<BlockRates>, ours: Weight, node: &Market) {
+    pub fn read_block(&mut self, rates: Option<BlockRates>, ours: Weight) {
         // Our commitments are the cheapest in a block, and our other claims the dearest. Neither is the market's
         // rate, and following our own bid would raise it with every block.
         let is_others = |percent: u64| {
@@ -123,9 +124,7 @@ impl Gauge {
         self.last_block = rates.map(|rates| match cheapest.map(|place| rates.sat_vb[place]) {
             None => self.last_block.unwrap_or(FeeRate::ZERO),
             Some(_) if rates.weight < FULL_BLOCK.to_wu() => FeeRate::ZERO,
-            Some(sat_vb) if FeeRate::from_sat_per_vb_u32(sat_vb) <= node.estimate(1) => FeeRate::ZERO,
-            // The node has rounded it down.
-            Some(sat_vb) => FeeRate::from_sat_per_vb_u32(sat_vb.saturating_add(1)),
+            Some(sat_vb) => FeeRate::from_sat_per_vb_u32(sat_vb),
         });
     }
 
@@ -145,14 +144,16 @@ impl Gauge {
     /// The median of the replicas that have something to say.
     pub fn agreed(&self, node: &Market, others: impl Iterator<Item = Quote>) -> Market {
         let quotes: Vec<_> = others.chain([self.quote_of(node)]).collect();
-        let estimates = || quotes.iter().filter_map(|quote| quote.estimates);
-        let estimate = |target: usize| median(estimates().map(|rates| rates[target]));
-        Market {
-            estimates: std::array::from_fn(|target| estimate(target).unwrap_or(node.estimates[target])),
-            has_estimate: estimates().next().is_some(),
-            last_block: median(quotes.iter().filter_map(|quote| quote.last_block)),
-            ..*node
-        }
+        let known = || quotes.iter().filter_map(|quote| quote.estimates);
+        let estimates: [_; TARGETS.len()] = std::array::from_fn(|target| {
+            median(known().map(|rates| rates[target])).unwrap_or(node.estimates[target])
+        });
+        // Nodes round a block's rates down to whole sat/vB.
+        let rounded_up = |rate: FeeRate| FeeRate::from_sat_per_kwu(rate.to_sat_per_kwu().saturating_add(250));
+        let last_block = median(quotes.iter().filter_map(|quote| quote.last_block));
+        let last_block =
+            last_block.map(|rate| if rate > estimates[0] { rounded_up(rate) } else { FeeRate::ZERO });
+        Market { estimates, has_estimate: known().next().is_some(), last_block, ..*node }
     }
 
     pub fn take_change(&mut self, agreed: Market) -> bool {

@@ -60,8 +60,8 @@ impl Engine {
             ours = self.connect(height, block);
             had_room |= ours < Weight::MAX_BLOCK / 2;
         }
-        if let Some(market) = &step.market {
-            self.gauge.read_block(step.rates, ours, market);
+        if step.market.is_some() {
+            self.gauge.read_block(step.rates, ours);
         }
         self.tracker.follower.tip = Some(step.tip);
         self.tracker.agreement.add_block(step.tip);

@@ -74,6 +74,20 @@ fn one_block_corrects_a_low_estimate_at_no_great_cost() {
     }
 }
 
+/// Those whose estimate is right when a block comes must still say what the block paid.
+#[test]
+fn a_block_corrects_the_median_though_some_nodes_estimated_it_well() {
+    let mut world = World::new();
+    let nodes =
+        [node(100, 0, true), node(100, 0, true), node(10, 0, true), node(10, 0, false), node(10, 0, false)];
+    replicas().zip(nodes).for_each(|(replica, node)| world.chain.set_node(replica, node));
+    let id = revoked(&mut world, 0);
+    world.set_fees(100, 1);
+    let cheat = world.publish(id, 1).tx;
+    world.mine(2);
+    assert!(world.is_punished(&cheat));
+}
+
 #[test]
 fn a_sender_whose_node_is_wrong_bids_what_the_others_estimate() {
     for wrong_percent in [0, 10, 10_000] {
