@@ -93,11 +93,11 @@ impl Urgency {
     }
 
     fn premium(&self, claim: &Claim, market: &Market) -> u64 {
-        if claim.is_penalty {
-            return PENALTY_PREMIUM;
-        }
         let left = self.blocks_left.max(0).unsigned_abs();
         let late = self.blocks_left.min(0).unsigned_abs().min(MAX_BLOCKS_LATE);
+        if claim.is_penalty {
+            return PENALTY_PREMIUM + PREMIUM_PER_BLOCK_LATE * late;
+        }
         let most = if market.is_corrected() { UNWARNED_BACKLOG_PREMIUM } else { BACKLOG_PREMIUM };
         let backlog = self.slack.map_or(0, |slack| most / (slack.max(0).unsigned_abs() + 1));
         BASE_PREMIUM + DEADLINE_PREMIUM / (left + 1) + PREMIUM_PER_BLOCK_LATE * late + backlog

@@ -212,6 +212,30 @@ fn penalties_outbid_closes_and_closes_go_by_deadline() {
     world.assert_coins_add_up(without_anchors(&cheat) + world.balances(&ids));
 }
 
+/// For when a blackout has let more cheats confirm than three blocks can punish.
+#[test]
+fn the_oldest_of_the_late_penalties_bids_most() {
+    let mut world = World::new();
+    let ids = [(); 2].map(|()| revoked(&mut world, 0));
+    world.machines.iter_mut().for_each(|machine| machine.reaches_chain = false);
+    let cheats = ids.map(|id| {
+        let cheat = world.publish(id, 1).tx.compute_txid();
+        world.leap(10);
+        cheat
+    });
+    world.set_fees(50, 1);
+    world.machines.iter_mut().for_each(|machine| machine.reaches_chain = true);
+    world.wait(2000);
+    let [older, newer] = cheats.map(|cheat| {
+        let penalties = world.sent.iter().map(|sent| &sent.package[0]);
+        let penalties = penalties.filter(|penalty| penalty.input[0].previous_output.txid == cheat);
+        penalties
+            .map(|penalty| world.chain.mempool_entry(penalty.compute_txid()).unwrap().fees.base)
+            .sum::<Amount>()
+    });
+    assert!(older > newer * 103 / 100 && newer > Amount::ZERO, "{older} and {newer}");
+}
+
 #[test]
 fn a_sender_that_lost_the_chain_is_replaced_within_a_block() {
     let mut world = World::new();
