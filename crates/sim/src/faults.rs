@@ -67,12 +67,16 @@ weighted!(Fault {
     NodeOnOldBackup = 1,
     /// A second node gets some promises, and dies before it announces itself.
     StillbornNode = 2,
-    /// The disk is taken out, and the replica starts on an empty one. Only runs past the fault model have these four.
+    /// The disk is taken out, and the replica starts on an empty one. Only runs past the fault model have this fault
+    /// and those below.
     Unplug = 0,
     /// A disk that was taken out comes back.
     Replug = 0,
     UnmountedStart = 0,
     Bootstrap = 0,
+    /// The disk is replaced, and `ReturnBesideTwoEmpty` follows.
+    Replace = 0,
+    ReturnBesideTwoEmpty = 0,
 });
 
 /// The narrow windows, which faults at random times would seldom hit.
@@ -275,6 +279,11 @@ impl World {
             Fault::Unplug => self.swap_disk(index, None, until),
             Fault::Replug => self.replug(index, until),
             Fault::UnmountedStart => self.start_unmounted(),
+            Fault::Replace => {
+                self.swap_disk(index, None, self.now);
+                self.after(ms(300), Event::Fault(Fault::ReturnBesideTwoEmpty, index));
+            }
+            Fault::ReturnBesideTwoEmpty => self.return_beside_two_empty(index),
             Fault::Bootstrap => self.bootstrap(),
             Fault::StillbornNode => {
                 let body = Body::Request(Request::Promise(self.oracle.epoch().next(self.dice.bits())));

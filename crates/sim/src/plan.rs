@@ -160,6 +160,11 @@ impl Plan {
         (self.past_fault_model, self.longest_fault) = (true, self.storm / dice.pick(&[8, 32]));
         self.fault_gap = self.storm / dice.pick(&[10, 20, 40]);
         self.focus(dice, &[Moment::Share, Moment::Trusted], &[Kind::Update]);
+        if dice.percent(20) {
+            // This takes half a second, in which any other loss would spoil it.
+            (self.faults, self.fault_gap, self.aimed_faults) =
+                (Mix(vec![(Fault::Replace, 1)]), self.storm / 2, 0);
+        }
     }
 
     fn focus(&mut self, dice: &mut Dice, moments: &[Moment], patchy: &[Kind]) {
