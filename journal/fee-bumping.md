@@ -42,8 +42,8 @@ that took them.
 - The backlog premium costs 12 to 17 points in a calm mass close, and nothing for a few closes. It is what
   keeps the deadline through rises of 20% that come with no notice. A larger jump still costs that block.
 
-The constants were set once by reasoning and checked by these studies, not tuned. The simulated estimate is
-exact, which a real one is not; growth after a missed block is what covers that.
+The constants were set once by reasoning and checked by these studies, not tuned. Here the estimate is exact.
+[budgets.md](budgets.md) covers the one that is not.
 
 ## What failed
 
