@@ -67,6 +67,26 @@ fn a_wiped_replica_finds_closes_from_before_it_knew_their_channels() {
 }
 
 #[test]
+fn empty_stores_make_up_the_majority_for_a_penalty() {
+    // The places in the channel's turn that are empty, and those that are away.
+    for (empty, away) in [(0..1, 1..3), (0..3, 0..0), (0..4, 0..0)] {
+        let mut world = World::new();
+        let id = revoked(&mut world, 2);
+        let order = in_turn(id);
+        world.wait(200);
+        order[away].iter().for_each(|replica| world.kill(*replica));
+        for replica in &order[empty.clone()] {
+            world.machine(*replica).disk = Disk::default();
+            world.start(*replica, Condition::Blank);
+        }
+        let cheat = world.publish(id, 1).tx;
+        world.mine(4);
+        assert!(world.is_punished(&cheat), "{empty:?}");
+        assert_eq!(world.full_status(order[0]).birth, None);
+    }
+}
+
+#[test]
 fn a_doubted_replica_does_not_send_our_commitment() {
     let mut world = World::new();
     let id = world.open();
