@@ -129,13 +129,15 @@ fn a_later_writer_saves_a_tail_again_under_any_limits() {
     assert!(saved.secret.is_some() && bench.record(2, A).tail.is_some() && bench.record(3, A).tail.is_none());
 
     // Only replica 2 is left to show that commitment 0 is revoked.
-    bench.pass_only(|_, to, message| {
-        !matches!(to, Address::Replica(0..2) | Address::Client(0))
+    bench.pass_only(|from, to, message| {
+        from != Address::Client(0)
+            && !matches!(to, Address::Replica(0..2))
             && !is_request(message, |request| matches!(request, Request::Changes(_)))
     });
     bench.limit_all(strict());
     let writer = bench.new_writer();
     bench.wait(100);
+    assert_eq!(bench.record(2, A).saved_count(), 1, "it is still only a tail");
     assert_eq!(bench.save(writer, A, costly).unwrap().secret, saved.secret);
     assert_eq!(bench.close(writer, A), Ok(1));
 }
