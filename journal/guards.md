@@ -39,5 +39,7 @@ Counting bytes was not enough. Twelve connections of 500 kB requests, each with 
 ## Result
 
 Fourteen floods on the gateway, for 6 to 15 s each, beside one channel's updates: five replicas with 50,000 channels on one shared 32-core
-machine, in the dev profile. No honest update failed. The gateway's peak was 341 MiB and the longest update 651 ms, both under 64 requests of
-500 kB at a time. In every other flood they were at most 126 MiB and 42 ms.
+machine, in the dev profile. The machine was overloaded by other work. No honest update failed, the gateway's peak was 119 MiB, and the longest
+update took 85 ms. With five floods from twelve connections each, on 500 channels, those were 241 MiB and 224 ms.
+
+Beside 1,000 half-open sockets on each replica, a restarted node's longest wait was 68 ms. Beside 140 `status --watch` it was 396 ms.

@@ -318,6 +318,7 @@ impl Bench {
                 None => return,
                 Some((_, NOBODY, _)) => {}
                 Some((from, to, message)) if !(self.passes)(from, to, &message) => {
+                    assert!(self.held.len() < 1 << 20, "messages go round without end");
                     self.held.push((from, to, message))
                 }
                 Some((from, Address::Replica(to), message)) => {
