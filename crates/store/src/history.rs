@@ -117,20 +117,24 @@ impl HistoryReader {
         max: usize,
     ) -> Result<(Vec<HistoryRow>, Option<Gap>)> {
         let (stored, asked) = (self.inspection.history()?, Gap::rest_of(channel, first));
+        let mut readable = Vec::new();
         for _ in 0..=SALVAGES_FOR_A_READ {
             // Before the rows: a gap that closes meanwhile may have been read while it was still open.
             let (era, gap) = stored.with_gaps(|gaps| (gaps.era, gaps.first_within(asked)));
-            match self.read(channel, first, last, order, max) {
-                Ok(rows) if stored.with_gaps(|gaps| gaps.era) == era => return Ok((rows, gap)),
-                Ok(_) => {}
-                // The flaw stays noted, so the chore meets any failure again and deals with it.
-                Err(Error::Damaged(_)) if stored.salvage().is_err() => break,
-                Err(Error::Damaged(_)) => {}
-                Err(error) => return Err(error),
+            let (rows, met_damage) = self.read(channel, first, last, order, max)?;
+            if !met_damage && stored.with_gaps(|gaps| gaps.era) == era {
+                return Ok((rows, gap));
+            }
+            readable = rows;
+            // The flaw stays noted, so the chore meets any failure again and deals with it.
+            if met_damage && stored.salvage().is_err() {
+                break;
             }
         }
-        Ok((Vec::new(), Some(asked)))
+        Ok((readable, Some(asked)))
     }
+
+    /// Also says whether damage cut the table's part short.
 
     fn read(
         &self,
@@ -139,13 +143,13 @@ impl HistoryReader {
         last: Place,
         order: Order,
         max: usize,
-    ) -> Result<Vec<HistoryRow>> {
+    ) -> Result<(Vec<HistoryRow>, bool)> {
         // Memory first: a row leaves it only after reaching the table, so none can slip between the two.
         let mut found = Vec::new();
         let recent = self.recent.read();
         for layer in recent.frozen.as_deref().into_iter().chain([&recent.growing]) {
             if layer.pruned.contains(&channel) {
-                return Ok(Vec::new());
+                return Ok((Vec::new(), false));
             }
             let mut rows = layer.of(channel, first, last);
             found.extend(Page::new(max).fill(std::iter::from_fn(|| order.next(&mut rows))));
@@ -154,10 +158,13 @@ impl HistoryReader {
 
         let mut stored = Page::new(max);
         let (first, last) = (rows::key(channel, first), rows::key(channel, last));
-        self.inspection
-            .history()?
-            .table
-            .scan(&first, &last, order, &mut |key, value| Ok(stored.push(rows::decode(key, value)?)))?;
+        let table = &self.inspection.history()?.table;
+        let met_damage = match table
+            .scan(&first, &last, order, &mut |key, value| Ok(stored.push(rows::decode(key, value)?)))
+        {
+            Err(Error::Damaged(_)) => true,
+            scanned => scanned.map(|()| false)?,
+        };
         found.append(&mut stored.rows);
 
         // Each source gave a full page or all it had, so their union has no gap before a page is full.
@@ -166,7 +173,7 @@ impl HistoryReader {
         if order == Order::Descending {
             found.reverse();
         }
-        Ok(Page::new(max).fill(found.into_iter()))
+        Ok((Page::new(max).fill(found.into_iter()), met_damage))
     }
 }
 

@@ -135,8 +135,9 @@ impl Oracle {
         let needed = truth.history.partition_point(|row| row.seq < record.saved_count());
         let is_accounted_for = |row: &HistoryRow| {
             let place = (row.number, row.seq);
-            rows.contains(row)
-                || history.page_from(record.id, place, 1).1.is_some_and(|gap| gap.first.1 == place)
+            // A read stops at damage that cannot be salvaged yet, so each row is asked for alone.
+            let (found, gap) = history.page_from(record.id, place, 1);
+            found.first() == Some(row) || gap.is_some_and(|gap| gap.first.1 == place)
         };
         let is_whole = (rows.len() >= needed && truth.history.starts_with(&rows))
             || (rows.iter().all(|row| truth.history.contains(row))

@@ -3,7 +3,7 @@
 use std::{sync::mpsc, thread::sleep, time::Duration};
 
 use channel::ChannelId;
-use quorum::Condition;
+use quorum::{Condition, History};
 use quorumwatch_store::{Chore, Flusher, Store, sim::Machine};
 
 use crate::{
@@ -90,4 +90,17 @@ fn an_idle_flusher_makes_progress_until_its_disk_hangs() {
         flusher.progress()
     });
     until(|| flusher.progress() > stuck_at);
+}
+
+#[test]
+fn damage_that_a_full_disk_keeps_from_being_salvaged_hides_no_newer_row_from_a_penalty() {
+    let (machine, mut store, mut model) = trusted_replica(1);
+    while !machine.rot(ChannelId(1), (2, 2)) {
+        save(&mut store, &mut model);
+        do_chores(&store);
+    }
+    machine.set_full(true);
+    let newest_first = store.history().rows_back(ChannelId(1), (u64::MAX, u64::MAX), usize::MAX);
+    assert!(model.rows[&ChannelId(1)][3..].iter().all(|row| newest_first.contains(row)));
+    assert!(!newest_first.is_empty() && store.history().page_from(ChannelId(1), (0, 0), 99).1.is_some());
 }
