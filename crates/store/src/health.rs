@@ -38,6 +38,10 @@ impl Health {
         }
     }
 
+    pub fn is_out_of_room(&self, writer: Writer) -> bool {
+        self.out_of_room[writer as usize].load(Relaxed)
+    }
+
     /// Whether less is free than `wanted`, or than a tenth of a small disk.
     pub fn has_less_than(&self, wanted: u64) -> bool {
         let Space { available, total } = *self.space.lock();

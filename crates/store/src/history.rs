@@ -135,7 +135,6 @@ impl HistoryReader {
     }
 
     /// Also says whether damage cut the table's part short.
-
     fn read(
         &self,
         channel: ChannelId,

@@ -85,7 +85,8 @@ impl Upkeep {
 
     pub fn is_due(&self, chore: Chore) -> bool {
         match chore {
-            Chore::Segments => self.segments.wants_spares(),
+            // A checkpoint may have freed spares since it failed, and only another run can say that there is room.
+            Chore::Segments => self.segments.wants_spares() || self.health.is_out_of_room(Writer::Segments),
             Chore::Checkpoint => self.checkpoint_due.load(Ordering::Acquire),
             Chore::Compaction => self.compaction_due.load(Ordering::Acquire),
             Chore::Salvage => {

@@ -104,3 +104,27 @@ fn damage_that_a_full_disk_keeps_from_being_salvaged_hides_no_newer_row_from_a_p
     assert!(model.rows[&ChannelId(1)][3..].iter().all(|row| newest_first.contains(row)));
     assert!(!newest_first.is_empty() && store.history().page_from(ChannelId(1), (0, 0), 99).1.is_some());
 }
+
+#[test]
+fn a_store_is_no_longer_full_when_a_checkpoint_has_made_new_segments_needless() {
+    let mut came_about = false;
+    for seed in 0..50 {
+        let (machine, mut store, mut model) = trusted_replica(seed);
+        for _ in 0..20 {
+            machine.set_full(false);
+            store.upkeep().run(Chore::Segments).unwrap();
+            save(&mut store, &mut model);
+            machine.set_full(true);
+            store.upkeep().run(Chore::Segments).unwrap();
+            machine.set_full(false);
+            came_about |= store.upkeep().status().0.is_full && store.upkeep().is_due(Chore::Checkpoint);
+            for chore in [Chore::Checkpoint, Chore::Segments] {
+                if store.upkeep().is_due(chore) {
+                    store.upkeep().run(chore).unwrap();
+                }
+            }
+            assert!(!store.upkeep().status().0.is_full, "seed {seed}");
+        }
+    }
+    assert!(came_about);
+}
