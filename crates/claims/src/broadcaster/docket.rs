@@ -51,6 +51,8 @@ pub(crate) struct Entry {
     pub rival_price: Option<Amount>,
     /// Our anchor on a commitment of theirs whose mempool cluster had no room for a child, since the last block.
     pub full_cluster: Option<OutPoint>,
+    /// Our child's cluster had no room for a further coin, since the last block.
+    pub cannot_grow: bool,
 }
 
 /// Why a claim is not in the mempool at its bid.
@@ -88,6 +90,7 @@ impl Entry {
             was_evicted: false,
             rival_price: None,
             full_cluster: None,
+            cannot_grow: false,
         }
     }
 
@@ -123,7 +126,7 @@ impl Entry {
         self.passed_over_at =
             paid.map(|paid| (paid + self.claim.parent.fee) / self.claim.weight_with(self.coins.len()));
         self.progress.wake();
-        (self.was_evicted, self.full_cluster) = (false, None);
+        (self.was_evicted, self.full_cluster, self.cannot_grow) = (false, None, false);
     }
 
     /// What the fee wallet has to add for this bid, if it is needed at all.

@@ -84,8 +84,9 @@ impl Engine {
         }
         let (funded, refusals) = (entry.funded, entry.refusals);
         let mut coins = entry.coins.clone();
+        let may_grow = coins.is_empty() || !entry.cannot_grow;
         let mut new_coins = Vec::new();
-        let (needs_coins, mut is_short) = (tender.needs_coins(market, refusals), false);
+        let (needs_coins, mut is_short) = (may_grow && tender.needs_coins(market, refusals), false);
         while needs_coins
             && let Offer::Pay(fee) = tender.offer(market, (coins.len().max(1), Amount::MAX_MONEY), refusals)
             && (coins.is_empty() || fee > means(claim, &coins))

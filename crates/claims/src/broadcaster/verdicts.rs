@@ -56,7 +56,7 @@ impl Engine {
     }
 
     /// It is tried again at once only if the next transaction will differ.
-    fn rejected(&mut self, Order { claim, tender, .. }: Order, rejection: &Rejection) {
+    fn rejected(&mut self, Order { claim, tender, payment, new_coins }: Order, rejection: &Rejection) {
         self.attempts.shared.forget(&claim);
         let Some(entry) = self.docket.current(&claim) else { return };
         entry.spends_nothing = false;
@@ -67,6 +67,10 @@ impl Engine {
             }
             RejectionKind::ClusterTooLarge if tender.their_anchor.is_some() => {
                 entry.full_cluster = tender.their_anchor;
+                entry.retry_later(self.now);
+            }
+            RejectionKind::ClusterTooLarge if (1..payment.coins.len()).contains(&new_coins.len()) => {
+                entry.cannot_grow = true;
                 entry.retry_later(self.now);
             }
             RejectionKind::FeeTooLow if tender.copy.is_some() => entry.retry_later(self.now),

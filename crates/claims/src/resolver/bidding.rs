@@ -203,13 +203,25 @@ impl Bid {
         }
         let parent_beats = |rate| claim.parent.fee > fee_at(rate, claim.parent.weight);
         let child_helps = self.capped_rate(claim) > claim.parent.fee / claim.parent.weight;
-        child_helps && !parent_beats(if self.relaxed { self.going_rate } else { self.rate })
+        self.place_in_cluster(claim).is_some()
+            || child_helps && !parent_beats(if self.relaxed { self.going_rate } else { self.rate })
+    }
+
+    /// The fee of a child that is sent only so that it can be replaced later. Without one, the counterparty could
+    /// fill the commitment's mempool cluster, and no fee could be added before its HTLCs were lost.
+    fn place_in_cluster(&self, claim: &Claim) -> Option<Amount> {
+        let fee = fee_at(self.rate, claim.weight_with(1) - claim.parent.weight);
+        (claim.is_commitment() && !claim.stake.contested.is_empty() && fee <= self.limit).then_some(fee)
     }
 
     /// The fee that reaches this bid, not counting a parent's.
     pub fn fee(&self, claim: &Claim, coins: usize) -> Amount {
         let whole = fee_at(self.rate, claim.weight_with(coins));
-        whole.checked_sub(claim.parent.fee).unwrap_or(Amount::ZERO).min(self.limit)
+        whole
+            .checked_sub(claim.parent.fee)
+            .max(self.place_in_cluster(claim))
+            .unwrap_or(Amount::ZERO)
+            .min(self.limit)
     }
 
     /// Whether anything would be sent, given so many coins of any size.

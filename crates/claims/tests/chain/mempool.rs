@@ -334,6 +334,28 @@ fn blocks_that_we_left_to_their_close_do_not_raise_our_bid() {
     assert!(world.is_closed(id) && world.fees_and_anchors().0 < least * 3 / 2);
 }
 
+/// The commitment pays the going rate when it is sent. At the higher rate, one fee coin is too few for the bid.
+#[test]
+fn a_commitment_with_htlcs_can_be_bumped_though_the_peer_fills_its_cluster() {
+    for sat_vb in [50, 450] {
+        let mut world = rival::world();
+        let (id, _) = due_to_close(&mut world);
+        world.close(&[id], 6);
+        world.wait(1000);
+        let ours = world.sent[0].package[0].clone();
+        let fills = |vb: &u64| {
+            // Each try replaces what got in of the one before.
+            let children = rival::children(&mut world, id, &ours, *vb, 110_000 + 140 * (101_000 - vb));
+            children.into_iter().all(|child| world.chain.broadcast(&[child]).is_ok())
+        };
+        (100_000..101_000).rev().step_by(86).find(fills).unwrap();
+        world.set_fees(sat_vb, 1);
+        world.wait(1000);
+        world.mine(6);
+        assert!(world.is_closed(id), "at {sat_vb} sat/vB");
+    }
+}
+
 #[test]
 fn a_rejected_transaction_is_not_sent_again_until_something_changes() {
     let mut world = rival::world();
