@@ -4,7 +4,7 @@ use std::{mem, time::Instant};
 
 use futures_channel::oneshot;
 use quorum::{Birth, Message, Operation, REPLICAS, Refusal, ReplicaSet, Role};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use wire::{Deframer, Link, MAX_REQUEST_BYTES, encode_frame};
 
 use crate::{
@@ -29,10 +29,11 @@ pub(crate) struct Driver {
     frame: Vec<u8>,
     /// Since the last turn.
     has_ticked: bool,
+    fenced: watch::Sender<bool>,
 }
 
 impl Driver {
-    pub fn new(role: Role, birth: Option<Birth>, courier: Courier) -> Self {
+    pub fn new(role: Role, birth: Option<Birth>, courier: Courier, fenced: watch::Sender<bool>) -> Self {
         Self {
             machine: quorum::Writer::for_birth(birth, role, rand::random(), quorum::Time::ZERO),
             started: Instant::now(),
@@ -42,6 +43,7 @@ impl Driver {
             courier,
             frame: Vec::new(),
             has_ticked: false,
+            fenced,
         }
     }
 
@@ -88,6 +90,9 @@ impl Driver {
         let messages = sends.len();
         let (links, bytes) = self.queue(now, sends);
         self.courier.take(Round { links, messages, bytes, results });
+        if self.machine.is_fenced() {
+            self.fenced.send_if_modified(|fenced| !mem::replace(fenced, true));
+        }
         for event in self.machine.take_events() {
             self.subscribers.retain(|subscriber| subscriber.try_send(event.clone()).is_ok());
         }

@@ -35,6 +35,7 @@ enum LinkState {
 pub(crate) struct Handle {
     commands: mpsc::Sender<Command>,
     links: watch::Receiver<[LinkState; REPLICAS]>,
+    fenced: watch::Receiver<bool>,
     stop: Arc<Notify>,
 }
 
@@ -48,12 +49,13 @@ impl Handle {
             .collect();
         let (commands, inbox) = mpsc::channel(MAX_QUEUED);
         let (states, links) = watch::channel(Default::default());
+        let (fence, fenced) = watch::channel(false);
         let stop = Arc::new(Notify::new());
 
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (stopped, courier) = (stop.clone(), Courier::start()?);
         std::thread::Builder::new().name("quorum-client".to_owned()).spawn(move || {
-            let driver = Rc::new(RefCell::new(Driver::new(role, birth, courier)));
+            let driver = Rc::new(RefCell::new(Driver::new(role, birth, courier, fence)));
             let (tasks, heard) = (tokio::task::LocalSet::new(), Rc::new(Notify::new()));
             for (replica, dialer) in (0..).zip(dialers) {
                 tasks.spawn_local(keep_linked(
@@ -72,7 +74,7 @@ impl Handle {
             });
             tasks.block_on(&runtime, serving).expect("the client's task panicked");
         })?;
-        Ok(Self { commands, links, stop })
+        Ok(Self { commands, links, fenced, stop })
     }
 
     /// Queues an operation. `finish` picks its kind of reply.
@@ -108,6 +110,11 @@ impl Handle {
     /// Waits until each link has been tried once.
     pub async fn all_tried(&self) {
         let _ = self.links.clone().wait_for(|links| !links.contains(&LinkState::Untried)).await;
+    }
+
+    /// Waits until another node has taken over, or the thread has ended.
+    pub async fn finished(&self) -> Error {
+        self.fenced.clone().wait_for(|fenced| *fenced).await.map_or(Error::Stopped, |_| Error::Fenced)
     }
 
     pub fn link_errors(&self) -> [Option<String>; REPLICAS] {

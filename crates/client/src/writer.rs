@@ -57,6 +57,17 @@ impl Writer {
         pollster::block_on(tokio::task::unconstrained(Self::connect(config)))
     }
 
+    /// Waits until this writer can do nothing more: [`Error::Fenced`] or [`Error::Stopped`]. An idle writer
+    /// learns that it is fenced about 50 ms after any replica that it reaches does. Cancel-safe.
+    pub async fn finished(&self) -> Error {
+        self.thread.finished().await
+    }
+
+    /// Asks a majority, and succeeds only if no later writer had connected when it was called.
+    pub fn confirm(&self) -> Pending<()> {
+        self.thread.submit(Operation::Confirm, |_| Some(Ok(())))
+    }
+
     /// Keys under a random id. The cluster stores nothing until the channel is opened.
     pub fn new_channel(&self) -> Pending<ChannelKeys> {
         self.keys(ChannelId(rand::random()))

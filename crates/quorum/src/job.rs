@@ -9,8 +9,8 @@ use channel::{Announcement, ChannelId, ChannelState, Closing, Digest, Invalid, U
 use signer::{Attempt, Signer};
 
 use crate::{
-    Address, Answer, Birth, Body, Channel, ChannelBrief, Fact, Gap, Head, History, Message, Place, Position,
-    RecordCopy, Refusal, Rows, Stamp, Standing, Vector,
+    Address, Answer, Birth, Body, Channel, ChannelBrief, Epoch, Fact, Gap, Head, History, Message, Place,
+    Position, RecordCopy, Refusal, Rows, Stamp, Standing, Vector,
 };
 
 /// Above this many signatures or points, a job would hold up its neighbours by a millisecond or more.
@@ -24,12 +24,13 @@ pub(crate) struct ReplyTo {
     pub to: Address,
     pub id: u64,
     pub birth: Option<Birth>,
+    pub writer: Epoch,
     pub vector: Vector,
 }
 
 impl ReplyTo {
     pub fn with(self, answer: Answer) -> (Address, Message) {
-        let head = Head { birth: self.birth, writer: None, vector: self.vector };
+        let head = Head { birth: self.birth, writer: Some(self.writer), vector: self.vector };
         (self.to, Message { id: self.id, head, body: Body::Answer(answer) })
     }
 }
@@ -99,8 +100,10 @@ pub(crate) struct Unchecked {
 /// One channel's facts on their way in.
 pub(crate) struct Offered {
     pub channel: ChannelId,
-    /// Whether the replica was trusted for the channel when it took them. If not, its verdict is void.
+    /// Whether the replica was trusted for the channel when it took them. If not, a refusal is void.
     pub trusted: bool,
+    /// False for a preimage that it keeps, but might drop too early: nobody can tell how old its record is.
+    pub counts: bool,
     /// The state to check revocations against, if there are any.
     pub against: Option<Arc<ChannelState>>,
     pub facts: Result<Vec<Fact>, Invalid>,

@@ -46,8 +46,9 @@ pub struct Message {
 pub struct Head {
     /// `None` from an empty store, or from a client that has yet to learn the birth.
     pub birth: Option<Birth>,
-    /// The epoch of the node that asks.
+    /// From a node, its epoch. From a replica, the newest that it knows to have been announced.
     pub writer: Option<Epoch>,
+    /// A replica ignores a client's.
     pub vector: Vector,
 }
 
@@ -139,6 +140,8 @@ pub enum Request {
         /// Proves that the asker's newest update is saved.
         receipt: Option<Receipt>,
     },
+    /// Another replica's vector, with that replica's endorsement. Not answered.
+    Relay(Box<(Vector, Vote)>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -164,6 +167,9 @@ pub enum Answer {
         has_room: bool,
         height: u32,
         events: Cursor,
+        promised: Epoch,
+        /// Of the vector in this message's head.
+        endorsement: Vote,
         /// For a client.
         advice: Option<Box<Advice>>,
     },
@@ -267,6 +273,8 @@ pub struct FactSet {
     pub facts: Vec<Fact>,
     /// A replica with fewer saved updates must catch up before it answers.
     pub least_saved: u64,
+    /// The `seq` after the newest update that the writer knows is saved, if it has read the channel.
+    pub next_seq: Option<u64>,
 }
 
 /// How far a replica had come in a channel when it took a preimage.
@@ -277,7 +285,8 @@ pub struct FactSet {
 pub struct Standing {
     /// The `seq` of the next update that it can learn is saved.
     pub saved_count: u64,
-    /// The `seq` of the newest update that it held: saved, a tail or a freeze's choice.
+    /// The `seq` of the newest update that it held: saved, a tail or a freeze's choice. A doubted replica may
+    /// have forgotten some, and gives at least the writer's [`FactSet::next_seq`].
     pub newest: u64,
 }
 
@@ -386,7 +395,7 @@ impl Request {
         match self {
             Self::Ping | Self::Status | Self::Lineage | Self::Look { trusted_only: true, .. } => true,
             Self::Found(_) => role == Role::Operator,
-            Self::Close { closing: None, .. } | Self::List { .. } | Self::Events { .. } => {
+            Self::Close { closing: None, .. } | Self::List { .. } | Self::Events { .. } | Self::Relay(_) => {
                 role != Role::Replica
             }
             Self::Close { .. }

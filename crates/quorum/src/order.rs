@@ -39,6 +39,13 @@ unique_number!(
     Incarnation
 );
 
+impl Epoch {
+    /// Whether `announced` is a later writer's. All of one writer's epochs have the same random half.
+    pub fn is_fenced_by(self, announced: Self) -> bool {
+        announced > self && announced.random != self.random
+    }
+}
+
 /// Drawn when a cluster is bootstrapped, and held by each of its stores.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Birth(pub [u8; 16]);

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use quorum::{Action, Address, Body, Head, Message, Refusal, Request, Role, Trust, Vector};
+use quorum::{Action, Address, Body, Head, Message, Refusal, Request, Role, Trust};
 use tokio::{net::TcpListener, sync::mpsc, task::JoinSet, time::MissedTickBehavior};
 use tracing::{debug, error, info, warn};
 use wire::{Connection, Credentials, Deframer, Dialer, FrameError, Member, Pace, Purpose, ReplicaConfig};
@@ -145,8 +145,6 @@ fn screen(
         (Body::Request(_), Load::Stalled) | (Body::Request(Request::Update(..)), Load::Busy) => {
             Err(Refusal::Overloaded)
         }
-        // A higher vector makes replicas doubt themselves, which is beyond an operator's rights.
-        _ if role == Role::Operator => Ok(Some((Head { vector: Vector::default(), ..frame.0 }, frame.1))),
         _ => Ok(Some(frame)),
     }
 }

@@ -44,6 +44,12 @@ impl Signer {
         Ok(())
     }
 
+    /// Shows another replica that a replica of this cluster said what has this digest.
+    pub fn endorse(&self, statement: &Digest) -> Vote {
+        // No vote's input has this length.
+        Vote(blake3::keyed_hash(&self.vote_key, &statement.0).into())
+    }
+
     fn vote_of(&self, replica: u8, motion: &Motion) -> Vote {
         let mut hasher = blake3::Hasher::new_keyed(&self.vote_key);
         Vote(hasher.update(&[replica]).update(&motion.state.0).update(&motion.context.0).finalize().into())

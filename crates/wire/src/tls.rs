@@ -23,7 +23,7 @@ use crate::{
 };
 
 /// The wire version. Peers that share none fail the handshake and never misread each other.
-pub const ALPN: &[u8] = b"quorumwatch/2";
+pub const ALPN: &[u8] = b"quorumwatch/3";
 
 /// A member's key and trusted authorities. Each handshake reads the files afresh, so renewed certificates
 /// need no restart.

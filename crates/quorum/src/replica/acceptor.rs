@@ -7,10 +7,20 @@ use signer::{Attempt, Receipt};
 
 use super::{core::Core, fetcher::Want};
 use crate::{
-    Answer, Change, Channel, Duties, Epoch, Fact, Meta, Proposal, Refusal, Stamp,
+    Answer, Change, Channel, Duties, Epoch, Fact, Meta, Proposal, Refusal, Request, Stamp,
     durable::next_state,
     job::{self, ReplyTo, Unchecked, Verdict, Work},
 };
+
+/// False if the request names an epoch that is too far ahead for now.
+pub(super) fn may_raise_promise(core: &mut Core, request: &Request) -> bool {
+    let epoch = match request {
+        Request::Promise(epoch) | Request::Announce(epoch) | Request::Read { epoch, .. } => *epoch,
+        Request::Update(proposal, _) => proposal.stamp.epoch,
+        _ => return true,
+    };
+    core.epochs.take(core.image.meta.promised, epoch, core.now)
+}
 
 pub(super) fn promise(core: &mut Core, reply: ReplyTo, epoch: Epoch, announce: bool) {
     if !core.trusted.anything() {
@@ -101,17 +111,13 @@ fn raise_promise(core: &mut Core, epoch: Epoch) -> bool {
     epoch == core.image.meta.promised
 }
 
-fn superseded(core: &Core) -> Answer {
-    Answer::Superseded { promised: core.image.meta.promised, announced: core.image.meta.announced }
-}
-
 /// The channel's record, if this writer may touch it. Otherwise the writer is told why not.
 fn admit(core: &mut Core, reply: ReplyTo, id: ChannelId, epoch: Epoch) -> Option<Arc<Channel>> {
     if !core.vouches_for(reply, id) {
         return None;
     }
     if !raise_promise(core, epoch) {
-        core.answer(reply, superseded(core));
+        core.answer(reply, core.superseded());
         return None;
     }
     let record = core.record(id);
@@ -138,13 +144,13 @@ fn hold(
         }
         Ordering::Less => match &record.saved {
             Some(saved) if saved.digest == digest => Ok((saved.clone(), true)),
-            _ => Err(superseded(core).into()),
+            _ => Err(core.superseded().into()),
         },
         Ordering::Equal => match &record.tail {
             Some(tail) if tail.stamp == *stamp && tail.state.digest == digest => {
                 Ok((tail.state.clone(), tail.checked))
             }
-            Some(tail) if tail.stamp >= *stamp => Err(superseded(core).into()),
+            Some(tail) if tail.stamp >= *stamp => Err(core.superseded().into()),
             // Not a refusal that ends the update: replicas with room may hold it. A tail that is here
             // already may have been saved, and a later writer must be able to save it again.
             tail if core.disk.is_full && tail.as_ref().is_none_or(|tail| tail.state.digest != digest) => {

@@ -59,7 +59,7 @@ impl Replica {
                 ),
                 _,
             ) => {
-                self.serve(reply, request);
+                self.serve(reply, None, request);
             }
             // Holding nothing is the oldest of old data, which such a look allows. So two replicas and an empty
             // one can punish a cheat.

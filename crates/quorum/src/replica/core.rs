@@ -2,18 +2,18 @@
 
 use std::sync::Arc;
 
-use channel::{ChannelId, ChannelState};
+use channel::{ChannelId, ChannelState, Digest};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustc_hash::FxHashMap;
-use signer::Signer;
+use signer::{Signer, Vote};
 
 use super::{
-    advice::Adviser, census::Census, change_log::ChangeLog, fetcher::Want, height::Height, trusted::Trusted,
-    unsettled::Unsettled,
+    advice::Adviser, census::Census, change_log::ChangeLog, epochs::EpochAllowance, fetcher::Want,
+    height::Height, trusted::Trusted, unsettled::Unsettled,
 };
 use crate::{
-    Action, Address, Answer, Body, Change, Channel, DiskStatus, Effects, Head, Image, Job, Message,
+    Action, Address, Answer, Body, Change, Channel, DiskStatus, Effects, Epoch, Head, Image, Job, Message,
     RecordCopy, Request, Summary, Time, Vector,
     job::{ReplyTo, Work},
     liveness::Liveness,
@@ -31,6 +31,8 @@ pub(super) struct Core {
     pub image: Image,
     pub effects: Effects,
     pub trusted: Trusted,
+    pub announced_to_peers: Epoch,
+    pub epochs: EpochAllowance,
     pub liveness: Liveness,
     pub census: Census,
     pub adviser: Adviser,
@@ -62,6 +64,8 @@ impl Core {
             adviser: Adviser::default(),
             effects: Effects::default(),
             trusted: Trusted::all(),
+            announced_to_peers: Epoch::default(),
+            epochs: EpochAllowance::default(),
             liveness: Liveness::new(now),
             changes: ChangeLog::default(),
             seal_changes: Vec::new(),
@@ -88,7 +92,25 @@ impl Core {
     }
 
     pub fn reply_to(&self, to: Address, id: u64) -> ReplyTo {
-        ReplyTo { to, id, birth: self.image.meta.birth, vector: self.vector() }
+        ReplyTo { to, id, birth: self.image.meta.birth, writer: self.newest_writer(), vector: self.vector() }
+    }
+
+    pub fn newest_writer(&self) -> Epoch {
+        self.image.meta.announced.max(self.announced_to_peers)
+    }
+
+    /// Whether another node has announced itself since this one did.
+    pub fn is_fenced(&self, writer: Option<Epoch>) -> bool {
+        writer.is_some_and(|writer| writer.is_fenced_by(self.newest_writer()))
+    }
+
+    pub fn superseded(&self) -> Answer {
+        Answer::Superseded { promised: self.image.meta.promised, announced: self.newest_writer() }
+    }
+
+    /// Lets a client carry this vector to a peer.
+    pub fn endorse(&self, vector: &Vector) -> Vote {
+        self.signer.endorse(&Digest::of(&(self.image.meta.birth, vector)))
     }
 
     pub fn peers(&self) -> impl Iterator<Item = u8> + Clone + use<> {
@@ -193,7 +215,8 @@ impl Core {
     }
 
     fn request(&self, replica: u8, id: u64, request: Request) -> Action {
-        let head = Head { birth: self.image.meta.birth, writer: None, vector: self.vector() };
+        let head =
+            Head { birth: self.image.meta.birth, writer: Some(self.newest_writer()), vector: self.vector() };
         Action::Send(Address::Replica(replica), Message { id, head, body: Body::Request(request) })
     }
 }

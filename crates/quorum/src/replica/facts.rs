@@ -1,4 +1,6 @@
 //! Taking preimages and revocations. They need no epoch, and a sealed channel takes them too.
+//!
+//! So does a doubted replica. Its record may be old, but whatever passes a check against it is true.
 
 use std::mem;
 
@@ -76,7 +78,12 @@ pub(super) fn keep(core: &mut Core, channel: ChannelId, mut facts: Vec<Fact>) {
 /// Makes every check that needs no curve arithmetic.
 fn screen(core: &Core, set: FactSet) -> Offered {
     let record = core.record(set.channel);
+    let trusted = core.trusted.channel(set.channel);
     let standing = set.has_preimage().then(|| Standing::of(&record));
+    let least_newest = if trusted { Some(0) } else { set.next_seq };
+    let counts = standing.is_none() || least_newest.is_some();
+    let standing =
+        standing.zip(least_newest).map(|(own, least)| Standing { newest: own.newest.max(least), ..own });
     let FactSet { channel, mut facts, .. } = set;
     facts.retain(|fact| is_new(&record, fact));
     let needs_curve = facts.iter().any(|fact| matches!(fact, Fact::Revocation(_)));
@@ -87,7 +94,7 @@ fn screen(core: &Core, set: FactSet) -> Offered {
         _ if needs_curve && against.is_none() => Err(Invalid::UnknownCommitment),
         _ => check_preimages(&record, &facts).map(|()| facts),
     };
-    Offered { channel, trusted: core.trusted.channel(channel), against, facts, standing }
+    Offered { channel, trusted, counts, against, facts, standing }
 }
 
 fn conclude(core: &mut Core, reply: ReplyTo, offered: Vec<Offered>) {
@@ -98,17 +105,18 @@ fn conclude(core: &mut Core, reply: ReplyTo, offered: Vec<Offered>) {
     }
     let standings = offered.iter().filter_map(|offered| offered.standing).collect();
     let mut objection = None;
-    for Offered { channel, trusted, facts, .. } in offered {
-        match facts {
-            _ if !trusted => {
+    for Offered { channel, trusted, counts, facts, .. } in offered {
+        let refusal = facts.map(|facts| keep(core, channel, facts)).err();
+        if refusal.is_some() {
+            // This replica may just be behind, which is why a writer needs three refusals.
+            core.lacking.push((None, Want::reaching(channel, core.record(channel).saved_count() + 1)));
+        }
+        match refusal {
+            None if counts => {}
+            Some(invalid) if trusted => _ = objection.get_or_insert(Answer::Refused(invalid.into())),
+            _ => {
                 core.trusted.want_soon(channel);
                 objection = Some(Answer::Doubted);
-            }
-            Ok(facts) => keep(core, channel, facts),
-            Err(invalid) => {
-                // This replica may just be behind, which is why a writer needs three refusals.
-                core.lacking.push((None, Want::reaching(channel, core.record(channel).saved_count() + 1)));
-                objection.get_or_insert(Answer::Refused(invalid.into()));
             }
         }
     }

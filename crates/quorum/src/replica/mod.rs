@@ -7,6 +7,7 @@ mod catch_up;
 mod census;
 mod change_log;
 mod core;
+mod epochs;
 mod event_log;
 mod facts;
 mod fetcher;
@@ -40,9 +41,9 @@ use self::{
     rounds::{Phase, Purpose, Rounds},
 };
 use crate::{
-    Action, Address, Answer, Body, ChainStatus, Change, Condition, DiskStatus, Effects, Event, Fact, Gaps,
-    Image, Intent, Message, Meta, Notice, Outcome, Refusal, Request, SettingsReport, Status, Time, Trust,
-    Vector,
+    Action, Address, Answer, Body, ChainStatus, Change, Condition, DiskStatus, Effects, Epoch, Event, Fact,
+    Gaps, Image, Intent, Message, Meta, Notice, Outcome, Refusal, Request, SettingsReport, Status, Time,
+    Trust, Vector,
     job::{Finding, ReplyTo},
     replicas,
 };
@@ -111,11 +112,14 @@ impl Replica {
             self.receive_from_stranger(from, message);
             return self.follow_up();
         }
-        self.merge_vector(&message.head.vector);
+        let mut writer = message.head.writer;
+        if let Address::Replica(_) = from {
+            self.merge_vector(&message.head.vector);
+            self.core.announced_to_peers =
+                self.core.announced_to_peers.max(writer.take().unwrap_or_default());
+        }
         match (message.body, from) {
-            (Body::Request(request), _) => {
-                self.serve(self.core.reply_to(from, message.id), request);
-            }
+            (Body::Request(request), _) => self.serve(self.core.reply_to(from, message.id), writer, request),
             (Body::Answer(answer), Address::Replica(peer)) => {
                 self.hear(peer, message.id, &message.head.vector, answer)
             }
@@ -321,9 +325,23 @@ impl Replica {
         self.hold_rejoin(held);
     }
 
-    fn serve(&mut self, reply: ReplyTo, request: Request) {
+    /// `writer` is the epoch of a node that asks.
+    fn serve(&mut self, reply: ReplyTo, writer: Option<Epoch>, request: Request) {
         let core = &mut self.core;
         match request {
+            // A fact is true whoever brings it.
+            _ if core.is_fenced(writer) && !matches!(request, Request::Facts(_)) => {
+                core.answer_now(reply, core.superseded())
+            }
+            _ if !acceptor::may_raise_promise(core, &request) => {
+                core.answer_now(reply, Answer::Refused(Refusal::Overloaded))
+            }
+            Request::Relay(relayed) => {
+                let (vector, endorsement) = *relayed;
+                if core.endorse(&vector) == endorsement {
+                    self.merge_vector(&vector);
+                }
+            }
             _ if core.disk.is_hung && !hung::needs_no_disk(&request) => {
                 core.answer_now(reply, Answer::Refused(Refusal::Overloaded))
             }
@@ -339,7 +357,7 @@ impl Replica {
                     core,
                     &mut self.rounds,
                     channel,
-                    Order::new(reply, within_blocks, closing),
+                    Order::new(reply, writer, within_blocks, closing),
                 );
             }
             Request::SignAnnouncement { channel, announcement } => {
@@ -389,7 +407,8 @@ impl Replica {
         let core = &mut self.core;
         core.liveness.heard(peer, core.now);
         match answer {
-            Answer::Pong { serving, height, .. } => {
+            Answer::Pong { serving, height, promised, .. } => {
+                core.epochs.hear_peer(promised);
                 core.liveness.set_serving(peer, serving);
                 core.height.reported(peer, height, core.now);
             }
@@ -453,7 +472,11 @@ impl Replica {
         let serving = self.core.trusted.anything() && !holds_back && !self.core.disk.is_hung;
         let (has_room, height) = (!self.core.disk.is_full, self.core.height.highest);
         let advice = matches!(reply.to, Address::Client(_)).then(|| self.core.adviser.next_advice().into());
-        self.core
-            .answer_now(reply, Answer::Pong { serving, has_room, height, events: self.events.end(), advice });
+        let (events, promised) = (self.events.end(), self.core.image.meta.promised);
+        let endorsement = self.core.endorse(&reply.vector);
+        self.core.answer_now(
+            reply,
+            Answer::Pong { serving, has_room, height, events, promised, endorsement, advice },
+        );
     }
 }

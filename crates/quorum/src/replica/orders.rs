@@ -6,7 +6,7 @@ use channel::{ChannelState, Closing};
 
 use super::core::Core;
 use crate::{
-    Answer, Channel, Intent, Refusal,
+    Answer, Channel, Epoch, Intent, Refusal,
     job::{ReplyTo, Work},
 };
 
@@ -24,13 +24,20 @@ pub(super) enum Stage {
 pub(super) struct Order {
     pub reply: ReplyTo,
     pub stage: Stage,
+    /// `None` for an operator's.
+    writer: Option<Epoch>,
     within_blocks: u32,
     closing: Option<Arc<Closing>>,
 }
 
 impl Order {
-    pub fn new(reply: ReplyTo, within_blocks: u32, closing: Option<Arc<Closing>>) -> Self {
-        Self { reply, stage: Stage::New, within_blocks, closing }
+    pub fn new(
+        reply: ReplyTo,
+        writer: Option<Epoch>,
+        within_blocks: u32,
+        closing: Option<Arc<Closing>>,
+    ) -> Self {
+        Self { reply, stage: Stage::New, writer, within_blocks, closing }
     }
 
     pub fn reach(&mut self, stage: Stage) {
@@ -41,6 +48,11 @@ impl Order {
     pub fn intent(&self, core: &mut Core, state: Option<&ChannelState>) -> Option<Intent> {
         if self.closing.is_some() && !core.signer.is_sweep_agreed() {
             self.refuse(core, Refusal::NoMajority);
+            return None;
+        }
+        // One of the majority that was just read has heard of any node that had taken over by then.
+        if core.is_fenced(self.writer) {
+            core.answer_now(self.reply, core.superseded());
             return None;
         }
         let terms = state.zip(self.closing.as_ref());

@@ -15,6 +15,8 @@ pub type Ticket = u64;
 pub enum Operation {
     /// Ends when a majority answers and, for a node, has heard its epoch announced.
     Connect,
+    /// Succeeds only if no later node had connected when it began.
+    Confirm,
     /// A channel's basepoints, and `count` of our per-commitment points from number `first` on.
     Keys {
         channel: ChannelId,
@@ -66,6 +68,7 @@ pub enum Reply {
     AnnouncementSigned(Signature),
     Saved(Saved),
     FactsSaved,
+    Confirmed,
     Channel(Arc<Channel>),
     Frozen { holder_number: Option<u64>, signature: Option<Signature> },
     List(Vec<ChannelBrief>),

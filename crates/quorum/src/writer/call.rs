@@ -45,6 +45,11 @@ impl Call {
                 self.refused_by.insert(from);
                 self.refusal = Some(refusal);
             }
+            // The replica has yet to hear of the newer vector, from a peer or by a relay.
+            _ if *vector != link.vector => {
+                self.poll.ask_later(from, link.now);
+                return true;
+            }
             answer => {
                 self.poll.count(from, vector, answer);
                 return true;
@@ -73,7 +78,9 @@ impl Call {
     }
 
     pub fn is_hopeless(&self, link: &Link) -> bool {
-        !link.has_majority() || link.now >= self.started + GIVE_UP
+        let is_facts = matches!(self.request, Request::Facts(_));
+        let has_majority = if is_facts { link.has_majority_for_facts() } else { link.has_majority() };
+        !has_majority || link.now >= self.started + GIVE_UP
     }
 
     /// The replicas to send the request to now. A silent one gets nothing, so it wakes to little backlog.

@@ -93,6 +93,12 @@ impl Errands {
         }
     }
 
+    pub fn fence(&mut self, link: &mut Link) {
+        std::mem::take(&mut self.errands)
+            .into_keys()
+            .for_each(|ticket| link.finish(ticket, Err(Error::Fenced)));
+    }
+
     pub fn ask_again(&mut self, replica: u8) {
         for errand in self.errands.values_mut().filter(|errand| errand.waiting_for == Some(replica)) {
             errand.tried.remove(replica);

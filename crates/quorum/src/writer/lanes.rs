@@ -102,6 +102,10 @@ impl Lanes {
         !self.window.has_room(self.lanes.len())
     }
 
+    pub fn next_seq(&self, channel: ChannelId) -> Option<u64> {
+        self.tips.next_seq(channel)
+    }
+
     pub fn take_receipt(&mut self, channel: ChannelId) -> Option<Receipt> {
         self.tips.take_receipt(channel)
     }
@@ -113,7 +117,7 @@ impl Lanes {
         channel: ChannelId,
         step: Step,
     ) -> Result<(), Error> {
-        link.admit(self.pending.max(self.lanes.len()), MAX_PENDING)?;
+        super::link::admit(link.has_majority(), self.pending.max(self.lanes.len()), MAX_PENDING)?;
         if replicas().filter(|replica| link.takes_updates(*replica)).count() < MAJORITY {
             return Err(Refusal::DisksFull.into());
         }

@@ -5,7 +5,8 @@ use rand_chacha::ChaCha8Rng;
 
 use super::{Error, Reply, Ticket, distances::Distances};
 use crate::{
-    Birth, Body, Head, Message, REPLICAS, Refusal, ReplicaSet, Request, Time, Vector, liveness::Liveness,
+    Birth, Body, Epoch, Head, Message, REPLICAS, Refusal, ReplicaSet, Request, Time, Vector,
+    liveness::Liveness,
 };
 
 pub(super) struct Link {
@@ -14,6 +15,8 @@ pub(super) struct Link {
     pub birth: Option<Birth>,
     /// What each replica showed last.
     births: [Option<Birth>; REPLICAS],
+    /// The newest epoch of this writer that a majority has heard announced.
+    pub epoch: Option<Epoch>,
     pub vector: Vector,
     pub liveness: Liveness,
     /// The replicas whose disks have no room for new updates.
@@ -35,6 +38,7 @@ impl Link {
             now,
             birth,
             births,
+            epoch: None,
             vector,
             liveness: Liveness::new(now),
             full: ReplicaSet::default(),
@@ -60,7 +64,7 @@ impl Link {
     }
 
     pub fn send(&mut self, to: ReplicaSet, id: u64, request: Request) {
-        let head = Head { birth: self.birth, writer: None, vector: self.vector };
+        let head = Head { birth: self.birth, writer: self.epoch, vector: self.vector };
         self.sends.push((to, Message { id, head, body: Body::Request(request) }));
     }
 
@@ -92,12 +96,17 @@ impl Link {
         self.liveness.is_serving(replica, self.now) && !self.full.contains(replica)
     }
 
-    /// Refuses at once what could only wait.
-    pub fn admit(&self, pending: usize, limit: usize) -> Result<(), Refusal> {
-        match self.has_majority() {
-            false => Err(Refusal::NoMajority),
-            true if pending >= limit => Err(Refusal::Overloaded),
-            true => Ok(()),
-        }
+    /// Doubted replicas take facts too.
+    pub fn has_majority_for_facts(&self) -> bool {
+        self.liveness.majority_live(self.now)
+    }
+}
+
+/// Refuses at once what could only wait.
+pub(super) fn admit(has_majority: bool, pending: usize, limit: usize) -> Result<(), Refusal> {
+    match has_majority {
+        false => Err(Refusal::NoMajority),
+        true if pending >= limit => Err(Refusal::Overloaded),
+        true => Ok(()),
     }
 }

@@ -13,6 +13,7 @@ mod save;
 mod subscription;
 mod takeover;
 mod tips;
+mod vectors;
 mod window;
 
 use std::{mem, time::Duration};
@@ -26,6 +27,7 @@ use self::{
     queries::Queries,
     subscription::Subscription,
     takeover::{Takeover, Turn},
+    vectors::Vectors,
 };
 use crate::{
     Answer, Birth, Body, Event, FOUNDER, FactSet, Head, MAJORITY, Message, Refusal, ReplicaSet, Request,
@@ -46,6 +48,7 @@ pub struct Writer {
     updates: Cadence,
     queries: Queries,
     errands: Errands,
+    vectors: Vectors,
     subscription: Subscription,
     connecting: Vec<(Ticket, Time)>,
     /// The replicas that have said they are serving.
@@ -69,6 +72,7 @@ impl Writer {
             updates: Cadence::default(),
             queries: Queries::default(),
             errands: Errands::default(),
+            vectors: Vectors::default(),
             subscription: Subscription::default(),
             connecting: Vec::new(),
             greeted: ReplicaSet::default(),
@@ -82,6 +86,11 @@ impl Writer {
         self.link.birth
     }
 
+    /// Another node has taken over. An idle writer learns it with the next answer to a ping.
+    pub fn is_fenced(&self) -> bool {
+        self.takeover.is_fenced()
+    }
+
     pub fn submit(&mut self, now: Time, operation: Operation) -> Ticket {
         self.link.now = now;
         let ticket = self.link.next_id();
@@ -92,7 +101,7 @@ impl Writer {
     }
 
     pub fn receive(&mut self, now: Time, from: u8, message: Message) {
-        let Message { id, head: Head { birth, vector, .. }, body: Body::Answer(answer) } = message else {
+        let Message { id, head: Head { birth, writer, vector }, body: Body::Answer(answer) } = message else {
             return;
         };
         self.link.now = now;
@@ -110,13 +119,19 @@ impl Writer {
             answer => answer,
         };
         let counts = !is_stranger && link.birth.is_some();
-        let merged = if counts { link.vector.merged(&vector) } else { link.vector };
-        let vector_moved = mem::replace(&mut link.vector, merged) != merged;
+        let vector_before = link.vector;
+        if counts {
+            self.vectors.hear(link, from, vector);
+        }
         if let Answer::Superseded { promised, announced } = answer {
             self.takeover.superseded(link, promised, announced);
         }
+        if let Some(announced) = writer.filter(|_| counts) {
+            self.takeover.hear_of_writer(link, announced);
+        }
         match answer {
-            Answer::Pong { serving, has_room, events, advice, .. } => {
+            _ if self.takeover.is_fenced() => {}
+            Answer::Pong { endorsement, serving, has_room, events, advice, .. } => {
                 if has_room {
                     link.full.remove(from)
                 } else {
@@ -125,6 +140,9 @@ impl Writer {
                 advice.into_iter().for_each(|advice| self.lanes.admission.hear(from, events.run, *advice));
                 link.liveness.set_serving(from, serving);
                 link.distances.hear_pong(from, id, now);
+                if counts {
+                    self.vectors.hear_pong(link, from, vector, endorsement);
+                }
                 if serving {
                     self.greeted.insert(from);
                 }
@@ -138,7 +156,7 @@ impl Writer {
             answer if self.queries.awaits(id) => self.queries.hear(link, from, id, &vector, answer),
             answer => self.errands.hear(link, from, id, answer),
         }
-        if vector_moved {
+        if link.vector != vector_before {
             // Every answer so far is void, and waiting for the tick would add to each wait.
             self.lanes.wake_all();
             self.tick(now);
@@ -151,7 +169,7 @@ impl Writer {
     pub fn tick(&mut self, now: Time) {
         let link = &mut self.link;
         link.now = now;
-        if link.liveness.take_ping(now) {
+        if link.liveness.take_ping(now) && !self.takeover.is_fenced() {
             link.ping(ReplicaSet::ALL);
         }
         self.takeover.tick(link);
@@ -163,6 +181,7 @@ impl Writer {
 
     /// A new stream to this replica is up, so whatever went on the old one may be lost.
     pub fn connected(&mut self, replica: u8) {
+        self.link.liveness.heard(replica, self.link.now);
         self.link.ping(ReplicaSet::of(replica));
         self.ask_again(replica);
         self.errands.ask_again(replica);
@@ -226,16 +245,26 @@ impl Writer {
                 self.connecting.push((ticket, link.now + GIVE_UP));
                 return Ok(());
             }
-            Operation::Update { .. } | Operation::Facts { .. } if self.role != Role::Node => {
+            Operation::Update { .. } | Operation::Facts { .. } | Operation::Confirm
+                if self.role != Role::Node =>
+            {
                 return Err(Refusal::Forbidden.into());
+            }
+            // With no epoch in it, the replicas would take a node's order for an operator's.
+            Operation::Close { .. } if self.role == Role::Node && link.epoch.is_none() => {
+                return Err(Refusal::NoMajority.into());
+            }
+            Operation::Confirm => {
+                let epoch = link.epoch.ok_or(Refusal::NoMajority)?;
+                return self.queries.confirm(link, ticket, epoch);
             }
             Operation::Update { channel, step } => {
                 self.updates.beat(link.now);
                 return self.lanes.submit(link, ticket, channel, step);
             }
             Operation::Facts { channel, facts } => {
-                let set =
-                    FactSet { channel, receipt: self.lanes.take_receipt(channel), facts, least_saved: 0 };
+                let (receipt, next_seq) = (self.lanes.take_receipt(channel), self.lanes.next_seq(channel));
+                let set = FactSet { channel, receipt, facts, least_saved: 0, next_seq };
                 return self.queries.save_facts(link, ticket, set);
             }
             Operation::Read { channel } => return self.queries.read(link, ticket, channel),
@@ -268,7 +297,12 @@ impl Writer {
         match self.takeover.take_turn() {
             Some(Turn::Began(epoch)) => self.lanes.change_epoch(link, Some(epoch)),
             Some(Turn::Lapsed) => self.lanes.change_epoch(link, None),
-            Some(Turn::Fenced) => self.lanes.fence(link),
+            Some(Turn::Fenced) => {
+                self.lanes.fence(link);
+                self.queries.fence(link);
+                self.errands.fence(link);
+                self.connecting.drain(..).for_each(|(ticket, _)| link.finish(ticket, Err(Error::Fenced)));
+            }
             None => {}
         }
         if self.connecting.is_empty() {

@@ -1,4 +1,4 @@
-//! Majority calls that need no epoch and no order: facts and reads.
+//! Majority calls that need no epoch and no order: facts, reads, and asking whether this is still the writer.
 //!
 //! A revocation follows every update, so facts would be half of all messages. Under load they go in batches
 //! instead, together with the next update, and share its packet and its flush.
@@ -10,11 +10,11 @@ use channel::{ChannelId, Invalid};
 use super::{
     Error, Reply, Ticket,
     call::{Call, Ending},
-    link::Link,
+    link::{Link, admit},
 };
 use crate::{
-    Answer, Channel, FactSet, Have, MAJORITY, MAX_FACTS, Refusal, ReplicaSet, Request, Summary, Time, Vector,
-    poll::Poll, replicas,
+    Answer, Channel, Epoch, FactSet, Have, MAJORITY, MAX_FACTS, Refusal, ReplicaSet, Request, Summary, Time,
+    Vector, poll::Poll, replicas,
 };
 
 const MAX_PENDING: usize = 16_384;
@@ -54,15 +54,28 @@ pub(super) struct Queries {
 
 impl Queries {
     pub fn read(&mut self, link: &mut Link, ticket: Ticket, channel: ChannelId) -> Result<(), Error> {
-        self.admit(link)?;
+        self.admit(link.has_majority())?;
         let have = Have { summary: Summary::reaching(channel, 0), history_from: None };
         self.begin(link, vec![ticket], Request::Look { have, trusted_only: true });
         Ok(())
     }
 
+    /// Asking for the epoch held changes nothing, and any majority has one that knows of a later writer.
+    pub fn confirm(&mut self, link: &mut Link, ticket: Ticket, epoch: Epoch) -> Result<(), Error> {
+        self.admit(link.has_majority())?;
+        self.begin(link, vec![ticket], Request::Promise(epoch));
+        Ok(())
+    }
+
+    pub fn fence(&mut self, link: &mut Link) {
+        let Self { queries, unsent, .. } = mem::take(self);
+        let tickets = queries.into_values().flat_map(|query| query.tickets).chain(unsent.0);
+        tickets.for_each(|ticket| link.finish(ticket, Err(Error::Fenced)));
+    }
+
     /// The facts wait for [`Queries::send_facts`].
     pub fn save_facts(&mut self, link: &mut Link, ticket: Ticket, set: FactSet) -> Result<(), Error> {
-        self.admit(link)?;
+        self.admit(link.has_majority_for_facts())?;
         if set.facts.len() > MAX_FACTS / SETS_PER_BATCH {
             self.begin(link, vec![ticket], Request::Facts(vec![set]));
             return Ok(());
@@ -112,8 +125,8 @@ impl Queries {
         self.queries.values_mut().for_each(|query| query.call.ask_again(replica));
     }
 
-    fn admit(&mut self, link: &Link) -> Result<(), Refusal> {
-        link.admit(self.pending, MAX_PENDING)?;
+    fn admit(&mut self, has_majority: bool) -> Result<(), Refusal> {
+        admit(has_majority, self.pending, MAX_PENDING)?;
         self.pending += 1;
         Ok(())
     }
@@ -130,11 +143,14 @@ impl Queries {
         let (is_held_up, Query { tickets, call, .. }) = (query.is_held_up(link), query);
         let result = match (call.ending(link), &call.request) {
             (Some(Ending::Agreed), Request::Look { have, .. }) => merge_records(have.summary.id, call),
+            (Some(Ending::Agreed), Request::Promise(_)) => Ok(Reply::Confirmed),
             (Some(Ending::Agreed), _) => return self.facts_taken(link, id),
             (Some(_), _) if tickets.len() > 1 => return self.split(link, id),
             (Some(Ending::Refused(refusal)), _) => Err(refusal.into()),
             (Some(Ending::Sealed), _) => Err(Error::Closing),
-            (None, Request::Look { .. }) if call.is_hopeless(link) => Err(Refusal::NoMajority.into()),
+            (None, Request::Look { .. } | Request::Promise(_)) if call.is_hopeless(link) => {
+                Err(Refusal::NoMajority.into())
+            }
             (None, _) if call.is_hopeless(link) => Err(Error::Unknown),
             (None, _) if is_held_up => return self.split(link, id),
             (None, _) => return call.ask(link, id),

@@ -33,8 +33,6 @@ pub(super) struct Takeover {
     stage: Stage,
     /// The epoch held or being taken. Its random half is the same in all of this writer's epochs.
     epoch: Epoch,
-    /// The newest epoch of this writer that a majority has heard announced.
-    established: Option<Epoch>,
     highest_seen: Epoch,
     turn: Option<Turn>,
 }
@@ -43,7 +41,7 @@ impl Takeover {
     pub fn new(link: &mut Link, wanted: bool) -> Self {
         let epoch = Epoch { counter: 0, random: link.random.random() };
         let stage = if wanted { Stage::Pausing(link.now) } else { Stage::Idle };
-        Self { stage, epoch, established: None, highest_seen: epoch, turn: None }
+        Self { stage, epoch, highest_seen: epoch, turn: None }
     }
 
     pub fn is_fenced(&self) -> bool {
@@ -64,9 +62,15 @@ impl Takeover {
         }
     }
 
+    pub fn hear_of_writer(&mut self, link: &Link, announced: Epoch) {
+        if !self.is_fenced() && link.epoch.is_some_and(|mine| mine.is_fenced_by(announced)) {
+            (self.stage, self.turn) = (Stage::Fenced, Some(Turn::Fenced));
+        }
+    }
+
     pub fn superseded(&mut self, link: &mut Link, promised: Epoch, announced: Epoch) {
-        self.observe(promised, announced);
-        if matches!(self.stage, Stage::Idle) && self.established.is_some() {
+        self.observe(link, promised, announced);
+        if matches!(self.stage, Stage::Idle) && link.epoch.is_some() {
             self.pause(link);
         }
     }
@@ -74,7 +78,7 @@ impl Takeover {
     pub fn hear(&mut self, link: &mut Link, from: u8, vector: &Vector, answer: Answer) {
         if let Answer::Epochs { promised, announced } = answer {
             link.liveness.set_serving(from, true);
-            self.observe(promised, announced);
+            self.observe(link, promised, announced);
         }
         if let Stage::Asking(_, call) = &mut self.stage {
             call.hear(link, from, vector, answer);
@@ -85,7 +89,7 @@ impl Takeover {
     pub fn tick(&mut self, link: &mut Link) {
         match &mut self.stage {
             // Asking again for the epoch held changes nothing, and shows what a majority has heard.
-            Stage::Pausing(until) if *until <= link.now && self.established == Some(self.epoch) => {
+            Stage::Pausing(until) if *until <= link.now && link.epoch == Some(self.epoch) => {
                 self.ask(link, Request::Promise(self.epoch));
             }
             Stage::Pausing(until) if *until <= link.now => self.outbid(link),
@@ -100,15 +104,13 @@ impl Takeover {
         }
     }
 
-    fn observe(&mut self, promised: Epoch, announced: Epoch) {
+    fn observe(&mut self, link: &Link, promised: Epoch, announced: Epoch) {
         self.highest_seen = self.highest_seen.max(promised);
-        if announced.random != self.epoch.random && self.established.is_some_and(|mine| announced > mine) {
-            (self.stage, self.turn) = (Stage::Fenced, Some(Turn::Fenced));
-        }
+        self.hear_of_writer(link, announced);
     }
 
     fn agreed(&mut self, link: &mut Link, announcing: bool) {
-        let held = self.established == Some(self.epoch);
+        let held = link.epoch == Some(self.epoch);
         // With no higher promise seen, each of the majority has promised exactly this epoch.
         match (self.highest_seen > self.epoch, held) {
             (true, true) => {
@@ -120,7 +122,7 @@ impl Takeover {
             (true, false) => self.pause(link),
             (false, true) => self.stage = Stage::Idle,
             (false, false) if announcing => {
-                (self.stage, self.established, self.turn) =
+                (self.stage, link.epoch, self.turn) =
                     (Stage::Idle, Some(self.epoch), Some(Turn::Began(self.epoch)));
             }
             (false, false) => self.ask(link, Request::Announce(self.epoch)),

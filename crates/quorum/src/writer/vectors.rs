@@ -1,0 +1,39 @@
+//! The vector under which the writer counts answers, and carrying it to replicas that do not hear their peers.
+//!
+//! A higher vector makes a replica doubt itself, so it takes one from a client only with a peer's endorsement.
+//! The writer must therefore forget an incarnation that no replica holds any more. That is safe: a quorum needs
+//! only that its answers have the same vector.
+
+use signer::Vote;
+
+use super::link::Link;
+use crate::{REPLICAS, ReplicaSet, Request, Vector, replicas};
+
+#[derive(Default)]
+pub(super) struct Vectors {
+    /// Each replica's, from its last pong on.
+    shown: [Option<Vector>; REPLICAS],
+}
+
+impl Vectors {
+    pub fn hear(&mut self, link: &mut Link, from: u8, vector: Vector) {
+        let shown = self.shown[usize::from(from)].get_or_insert_default();
+        *shown = shown.merged(&vector);
+        link.vector = link.vector.merged(&vector);
+    }
+
+    pub fn hear_pong(&mut self, link: &mut Link, from: u8, vector: Vector, endorsement: Vote) {
+        self.shown[usize::from(from)] = Some(vector);
+        let answering = || {
+            let shown =
+                replicas().zip(self.shown).filter(|(replica, _)| !link.liveness.has_stopped(*replica));
+            shown.filter_map(|(replica, theirs)| Some((replica, theirs?)))
+        };
+        let behind = answering().filter(|(_, theirs)| theirs.merged(&vector) != *theirs);
+        let behind: ReplicaSet = behind.map(|(replica, _)| replica).collect();
+        link.vector = answering().fold(vector, |merged, (_, theirs)| merged.merged(&theirs));
+        if !behind.is_empty() {
+            link.send(behind, 0, Request::Relay(Box::new((vector, endorsement))));
+        }
+    }
+}
