@@ -78,11 +78,19 @@ fn a_replica_that_stops_in_a_backlog_does_not_keep_its_duties() {
 #[test]
 fn a_rejoining_replica_does_not_break_up_the_batches_that_the_others_will_save() {
     let mut bench = Bench::new();
+    let before_b =
+        Disk { image: Image { meta: bench.disks[4].image.meta, ..Image::default() }, ..Disk::default() };
     bench.advance(0, B, 1);
-    bench.start(4, Condition::Unproven);
+    // It lacks the channel and cannot fetch it, so it objects.
+    let copies_nothing =
+        |message: &Message| !is_request(message, |request| matches!(request, Request::Fetch(_)));
+    bench.pass_only(move |_, _, message| copies_nothing(message));
+    bench.restore(4, before_b);
     bench.replicas[4].as_mut().unwrap().hold_rejoin(true);
     bench.wait(100);
-    bench.pass_only(|_, _, message| !matches!(message.body, Body::Answer(Answer::FactsSaved(_))));
+    bench.pass_only(move |_, _, message| {
+        copies_nothing(message) && !matches!(message.body, Body::Answer(Answer::FactsSaved(_)))
+    });
     revoke_twice(&mut bench, [B, B]);
     bench.wait(200);
     assert_eq!(count_held(&bench, |answer| matches!(answer, Answer::FactsSaved(_))), 4);

@@ -19,6 +19,8 @@ pub struct Disk {
     pub(super) looks_whole: bool,
     /// From a fault until the store has found no gap in its history, or filled them all.
     pub(super) may_lack_rows: bool,
+    /// How many of the replica's answers that facts are saved rest on this disk.
+    pub(super) fact_answers: u64,
     /// What was true when the process started, all of which a rejoin must bring it.
     pub(super) owed: BTreeMap<ChannelId, Known>,
 }
@@ -27,6 +29,7 @@ impl Oracle {
     pub fn trusted(&mut self, index: u8) {
         let disk = &mut self.disks[usize::from(index)];
         disk.sound = disk.meta.birth == self.birth;
+        disk.fact_answers = self.fact_answers[usize::from(index)];
         self.check_all_held();
     }
 

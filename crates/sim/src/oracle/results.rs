@@ -87,6 +87,10 @@ impl Oracle {
     }
 
     pub fn answered(&mut self, asked: &Asked, result: &Result<Reply, Error>) {
+        let is_served = asked.superseded && result.is_ok();
+        if let Operation::Close { .. } | Operation::Read { .. } = asked.operation {
+            require!(self.record, !is_served, "one writer at a time", "{asked} was served");
+        }
         match (&asked.operation, result) {
             (Operation::Connect, Ok(_)) => self.connected(asked.client),
             (Operation::Update { channel, step }, Ok(Reply::Saved(saved))) => {
