@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{FeeRate, OutPoint, Transaction, TxOut, Txid};
-use channel::{ANCHOR_SAT, Side};
+use channel::{ANCHOR_SAT, Direction, Side};
+use counterparty::Routed;
 
 use super::{Siege, stakes::Kind, vsize};
 use crate::chain::{Sent, nodes::Estimates};
@@ -15,6 +16,8 @@ const MOST_HALVES: u64 = 9;
 const BLIND_RATE: u64 = 1_000;
 /// 1% of the most that our balance can be.
 const BALANCE_SHARE_SAT: u64 = 600_000;
+/// Half of the most that can be ours.
+const OUR_HALF_SAT: u64 = 30_000_000;
 const SUBSIDY_SAT: u64 = 250_000;
 
 /// The most that rivals on one channel have offered.
@@ -152,31 +155,48 @@ impl Siege<'_> {
     fn allowance(&self, index: usize, outpoint: OutPoint, sat: u64) -> Allowance {
         let front = &self.fronts[index];
         let built = front.target(outpoint.txid).map(|target| &target.built);
-        let is_htlc = built.is_none_or(|built| built.htlcs.iter().any(|output| output.vout == outpoint.vout));
-        let is_on_ours = built.is_some_and(|built| built.owner == Side::Holder);
-        let at_risk = |ever, beyond| Allowance { ever, contested: beyond, passed_over: beyond };
-        match sat {
-            ANCHOR_SAT => at_risk(u64::MAX / 4, BALANCE_SHARE_SAT + self.our_htlcs_sat(index) * 40 / 100),
+        let htlc = built.and_then(|built| built.htlcs.iter().find(|output| output.vout == outpoint.vout));
+        if front.is_revoked && sat != ANCHOR_SAT {
+            let ever = sat * 90 / 100 + if built.is_none() || htlc.is_some() { 2 * SUBSIDY_SAT } else { 0 };
             // Their delay has long to run, so only a rival is a reason to pay more.
-            _ if front.is_revoked => {
-                let ever = sat * 90 / 100 + if is_htlc { 2 * SUBSIDY_SAT } else { 0 };
-                Allowance { ever, contested: ever, passed_over: 0 }
+            return Allowance { ever, contested: ever, passed_over: 0 };
+        }
+        match htlc.map(|output| &output.htlc) {
+            None if sat == ANCHOR_SAT => {
+                let parts = self.our_htlcs(index).map(|htlc| match htlc.direction {
+                    Direction::Offered => self.at_risk(htlc.amount_sat.into(), htlc.expiry + 6),
+                    Direction::Received => self.at_risk(htlc.amount_sat.into(), htlc.expiry - 9),
+                });
+                let passed_over = parts.sum::<u64>() * 40 / 100;
+                Allowance { ever: OUR_HALF_SAT, contested: BALANCE_SHARE_SAT + passed_over, passed_over }
             }
-            _ if is_htlc => at_risk(sat * 90 / 100, sat * if is_on_ours { 50 } else { 90 } / 100),
-            _ => at_risk(BALANCE_SHARE_SAT, BALANCE_SHARE_SAT),
+            None => Allowance { ever: BALANCE_SHARE_SAT, contested: BALANCE_SHARE_SAT, passed_over: 0 },
+            Some(htlc) => {
+                let is_on_ours = built.is_some_and(|built| built.owner == Side::Holder);
+                let contested = sat * if is_on_ours { 50 } else { 90 } / 100;
+                let due = match htlc.direction {
+                    Direction::Offered => htlc.cltv_expiry + 18,
+                    Direction::Received => htlc.cltv_expiry - 3,
+                };
+                Allowance { ever: sat * 90 / 100, contested, passed_over: self.at_risk(contested, due) }
+            }
         }
     }
 
+    /// Whole for the last block before `due`, and half as much for each block earlier.
+    fn at_risk(&self, sat: u64, due: u32) -> u64 {
+        sat.checked_shr(due.saturating_sub(self.height() + 1)).unwrap_or(0)
+    }
+
     /// Those that we offered, and those whose preimage a replica has. The rest is the peer's own money.
-    fn our_htlcs_sat(&self, front: usize) -> u64 {
-        let ours = self.stakes.iter().filter_map(|stake| match stake.kind {
+    fn our_htlcs(&self, front: usize) -> impl Iterator<Item = Routed> {
+        self.stakes.iter().filter_map(move |stake| match stake.kind {
             Kind::Payment(htlc) | Kind::Forward { outgoing: htlc, .. } if stake.front == front => Some(htlc),
             Kind::Forward { upstream, incoming, .. } if upstream == front => {
                 self.world.oracle.was_shown(incoming.preimage()).then_some(incoming)
             }
             _ => None,
-        });
-        ours.map(|htlc| u64::from(htlc.amount_sat)).sum()
+        })
     }
 
     /// Adds up what the next block takes from each side.

@@ -353,6 +353,7 @@ impl Siege<'_> {
                 Standing::Kept => "HTLCs kept",
                 _ => "HTLCs still open at the end",
             };
+            note!(self.world.record, "{fate}: {stake:?}");
             self.world.record.add("sat", fate, stake.sat());
         }
     }
