@@ -18,6 +18,8 @@ const BLIND_RATE: u64 = 1_000;
 const BALANCE_SHARE_SAT: u64 = 600_000;
 /// Half of the most that can be ours.
 const OUR_HALF_SAT: u64 = 30_000_000;
+/// What is at risk sets a rate, and the fee coins that pay it can make a claim this many times as large.
+const COINS_GROWTH: u64 = 4;
 const SUBSIDY_SAT: u64 = 250_000;
 
 /// The most that rivals on one channel have offered.
@@ -32,6 +34,8 @@ pub struct Spending {
     ours: BTreeSet<Txid>,
     /// Inputs of what a node of ours has accepted, and whether a block has come since.
     accepted: BTreeMap<OutPoint, bool>,
+    /// For each input, the last transaction that a node of ours accepted, and its fee.
+    last_paid: BTreeMap<OutPoint, (Txid, u64)>,
     rivalries: BTreeMap<usize, Rivalry>,
     /// The highest so far, in sat/vB, since a bid is never lowered.
     going_rate: u64,
@@ -97,7 +101,12 @@ impl Siege<'_> {
         let last = package.last().expect("a package has a transaction");
         let inputs = || package.iter().flat_map(|tx| &tx.input).map(|input| input.previous_output);
         if let Some(spent) = spent {
-            self.check_budget(last, spent);
+            let total = |outputs: &[TxOut]| outputs.iter().map(|output| output.value.to_sat()).sum::<u64>();
+            let (txid, fee) = (last.compute_txid(), total(spent).saturating_sub(total(&last.output)));
+            self.check_budget(last, spent, fee);
+            for input in last.input.iter().filter(|_| *is_accepted) {
+                self.spending.last_paid.insert(input.previous_output, (txid, fee));
+            }
         }
         self.spending.ours.extend(package.iter().map(Transaction::compute_txid));
         self.spending.ours.retain(|txid| self.fronts.iter().all(|front| front.theirs.built.txid != *txid));
@@ -106,9 +115,8 @@ impl Siege<'_> {
         }
     }
 
-    fn check_budget(&self, tx: &Transaction, spent: &[TxOut]) {
-        let total = |outputs: &[TxOut]| outputs.iter().map(|output| output.value.to_sat()).sum::<u64>();
-        let (fee, mut size) = (total(spent).saturating_sub(total(&tx.output)), vsize(tx));
+    fn check_budget(&self, tx: &Transaction, spent: &[TxOut], fee: u64) {
+        let mut size = vsize(tx);
         let (mut sum, mut rivalry) = (Allowance::default(), Rivalry::default());
         for (input, output) in tx.input.iter().zip(spent) {
             let (outpoint, sat) = (input.previous_output, output.value.to_sat());
@@ -125,19 +133,25 @@ impl Siege<'_> {
             let allowance = self.allowance(front, outpoint, sat);
             sum.ever += allowance.ever;
             sum.contested += allowance.contested;
-            sum.passed_over += if has_waited { allowance.passed_over } else { 0 };
+            sum.passed_over +=
+                if has_waited { allowance.contested.min(allowance.passed_over * COINS_GROWTH) } else { 0 };
             rivalry = self.spending.rivalries.get(&front).copied().unwrap_or(rivalry);
         }
         let at_rate = self.spending.going_rate * size * MOST_HALVES / 2;
         let to_outbid = sum.contested.min(2 * rivalry.sat.max(rivalry.sat_per_vb * size));
-        let allowed = sum.ever.min(at_rate + to_outbid.max(sum.passed_over));
+        // To split a batch of ours, one part must pay what the whole did.
+        let replaced =
+            tx.input.iter().filter_map(|input| self.spending.last_paid.get(&input.previous_output));
+        let to_replace =
+            BTreeSet::from_iter(replaced).into_iter().map(|(_, fee)| fee).sum::<u64>() + 2 * size;
+        let allowed = sum.ever.min(to_replace.max(at_rate + to_outbid.max(sum.passed_over)));
         note!(self.world.record, "{:.8} pays {fee} for {size} vB, {} sat/vB", tx.compute_txid(), fee / size);
         let is_split = sum.ever == 0;
         require!(
             self.world.record,
             fee <= allowed || (is_split && fee <= at_rate),
             "nothing is burnt",
-            "{} pays {fee} for {size} vB, and {allowed} is allowed: {at_rate} for the rate, {to_outbid} to outbid, {sum:?}",
+            "{} pays {fee} for {size} vB, and {allowed} is allowed: {at_rate} for the rate, {to_outbid} to outbid, {to_replace} to replace, {sum:?}",
             tx.compute_txid(),
         );
     }
