@@ -38,12 +38,17 @@ pub struct Outcome {
     pub fingerprint: u64,
 }
 
-/// Runs one seed. With `verbose`, prints every event but pings.
+/// Runs one seed, as a siege if it ends in 9. With `verbose`, prints every event but pings.
 pub fn run(seed: u64, verbose: bool) -> Outcome {
+    if seed % 10 == 9 { besiege(seed, verbose) } else { storm(seed, verbose) }
+}
+
+/// Runs any seed as a storm of faults, and then a calm.
+pub fn storm(seed: u64, verbose: bool) -> Outcome {
     play(seed, verbose, World::run)
 }
 
-/// The same, as a siege: the channel peer attacks us through five mempools, and losses and fees are judged.
+/// Runs any seed as a siege: the channel peer attacks us through five mempools, and losses and fees are judged.
 pub fn besiege(seed: u64, verbose: bool) -> Outcome {
     play(seed, verbose, World::besiege)
 }

@@ -33,7 +33,7 @@ struct Args {
     /// Print how often each fault and rare path was met.
     #[arg(long)]
     coverage: bool,
-    /// Run every seed as a siege by a hostile channel peer.
+    /// Run every seed as a siege by a hostile channel peer, and not only those that end in 9.
     #[arg(long)]
     sieges: bool,
     /// Run only this seed, and print its events.

@@ -1,10 +1,10 @@
-use quorumwatch_sim::{Coverage, run};
+use quorumwatch_sim::{Coverage, besiege, run, storm};
 
 #[test]
 fn the_first_seeds_break_no_rule_and_meet_every_kind_of_trouble() {
     let mut met = Coverage::new();
     for seed in 0..200 {
-        let outcome = run(seed, false);
+        let outcome = storm(seed, false);
         assert_eq!(outcome.violation, None, "seed {seed}");
         met.extend(outcome.coverage);
     }
@@ -31,6 +31,27 @@ fn the_first_seeds_break_no_rule_and_meet_every_kind_of_trouble() {
         ("result", "unknown"),
     ] {
         assert!(met.contains_key(&wanted), "no seed met {wanted:?}");
+    }
+}
+
+#[test]
+fn the_first_sieges_lose_and_burn_nothing_and_meet_every_move() {
+    let mut met = Coverage::new();
+    for seed in 0..150 {
+        let outcome = besiege(seed, false);
+        assert_eq!(outcome.violation, None, "siege {seed}");
+        met.extend(outcome.coverage);
+    }
+    let moves = ["Evict", "Cycle", "Pin", "Pad", "Flood", "Lie"].map(|name| ("move", name));
+    let estimates = ["Lagging", "Half", "Missing", "Blind", "OneWild"].map(|name| ("siege", name));
+    let outcomes = [
+        ("stake", "a chance is taken"),
+        ("path", "an evicted claim is back"),
+        ("path", "a preimage is had from a mempool"),
+        ("path", "only the miner has the rival"),
+    ];
+    for wanted in moves.iter().chain(&estimates).chain(&outcomes) {
+        assert!(met.contains_key(wanted), "no siege met {wanted:?}");
     }
 }
 
