@@ -53,6 +53,11 @@ pub fn besiege(seed: u64, verbose: bool) -> Outcome {
     play(seed, verbose, World::besiege)
 }
 
+/// Whether the seed's storm has enough channels for a rejoin of several pages. About one in a hundred does.
+pub fn has_ballast(seed: u64) -> bool {
+    plan::Plan::draw(&mut dice::Dice::new(seed)).ballast > 0
+}
+
 fn play(seed: u64, verbose: bool, story: fn(&mut World)) -> Outcome {
     let mut world = World::new(seed, verbose);
     if let Err(panic) = panic::catch_unwind(AssertUnwindSafe(|| story(&mut world))) {

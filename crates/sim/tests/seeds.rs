@@ -1,9 +1,9 @@
-use quorumwatch_sim::{Coverage, besiege, run, storm};
+use quorumwatch_sim::{Coverage, besiege, has_ballast, run, storm};
 
 #[test]
 fn the_first_seeds_break_no_rule_and_meet_every_kind_of_trouble() {
     let mut met = Coverage::new();
-    for seed in 0..200 {
+    for seed in (0..200).chain((200..).filter(|seed| has_ballast(*seed)).take(5)) {
         let outcome = storm(seed, false);
         assert_eq!(outcome.violation, None, "seed {seed}");
         met.extend(outcome.coverage);
