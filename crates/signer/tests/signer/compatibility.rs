@@ -2,7 +2,7 @@
 //! versions must agree on the rest. The expected digests were recorded from the first version.
 
 use channel::{ChannelId, Digest};
-use quorumwatch_signer::{Attempt, Motion};
+use quorumwatch_signer::{Attempt, Motion, Signer};
 
 use crate::fixture::signers;
 
@@ -23,5 +23,20 @@ fn keys_shares_receipts_and_votes_are_those_of_the_first_version() {
             "71c39f4ab84e444061a6f63d22f22a4e1dc5526affa305ff000a1601e776c074",
             "65973bbfee372c38aa18d7d1756db2d537cc29a045e7679ffc7e6a6db86092a3"
         ]
+    );
+}
+
+#[test]
+fn each_birth_has_its_own_keys_and_a_replacement_signer_shares_them() {
+    let keys = |signer: &Signer| Digest::of(&signer.basepoints(ChannelId(7)));
+    let [first, second, unbound, replacement, _] = signers(1);
+    let replacement = replacement.with_birth_of(&first);
+    first.bind_to_birth([1; 16]);
+    second.bind_to_birth([2; 16]);
+    assert!(keys(&first) != keys(&second) && keys(&first) != keys(&unbound));
+    assert_eq!(keys(&replacement), keys(&first));
+    assert_eq!(
+        format!("{:?}", keys(&first)),
+        "e5af325e3e2f4bf56cb74f6a0843f49438508079363e81365f1e74c0114b1118"
     );
 }
