@@ -356,7 +356,6 @@ pub struct Page {
     /// The sender is not trusted for all of the page.
     pub doubted: bool,
     pub blank: bool,
-    pub holds_channels: bool,
     pub rejoined: Box<Vector>,
 }
 

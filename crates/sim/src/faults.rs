@@ -118,7 +118,7 @@ impl Moment {
             Body::Answer(Answer::Tip { .. }) => Self::Tip,
             Body::Answer(Answer::FactsSaved(_)) => Self::Fact,
             Body::Answer(Answer::Vote(_)) => Self::Vote,
-            Body::Answer(Answer::Page(page)) if page.holds_channels => Self::Page,
+            Body::Answer(Answer::Page(page)) if !page.summaries.is_empty() => Self::Page,
             Body::Answer(Answer::Copies { .. }) => Self::Copies,
             _ => return None,
         })

@@ -76,7 +76,9 @@ pub fn rarity(message: &Message) -> Option<&'static str> {
         Body::Answer(Answer::Refused(Refusal::Overloaded)) => "overloaded",
         Body::Answer(Answer::Tip { tail: Some(_), .. }) => "tip with a tail",
         Body::Answer(Answer::Page(page)) if page.end.is_some() => "page of several",
-        Body::Answer(Answer::Page(page)) if page.doubted && page.holds_channels => "page from a doubted peer",
+        Body::Answer(Answer::Page(page)) if page.doubted && !page.summaries.is_empty() => {
+            "page from a doubted peer"
+        }
         Body::Answer(Answer::Copies { copies, .. }) if copies.iter().any(|c| c.more_from.is_some()) => {
             "history in parts"
         }

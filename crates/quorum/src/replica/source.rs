@@ -113,17 +113,8 @@ pub(super) fn page(core: &mut Core, reply: ReplyTo, scope: Scope) {
         }
     };
     let Meta { promised, announced, blank, rejoined, .. } = core.image.meta;
-    let holds_channels = core.census.channels() > 0;
-    let page = Page {
-        summaries,
-        end,
-        promised,
-        announced,
-        doubted: !trusted,
-        blank,
-        holds_channels,
-        rejoined: Box::new(rejoined),
-    };
+    let page =
+        Page { summaries, end, promised, announced, doubted: !trusted, blank, rejoined: Box::new(rejoined) };
     core.answer(reply, Answer::Page(page));
 }
 
