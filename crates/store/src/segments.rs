@@ -71,9 +71,11 @@ impl Segments {
         Ok(())
     }
 
+    /// It only grows.
     pub fn size_reserve(&self, record_bytes: u64) {
         let wanted = RESERVE_SEGMENTS.start() + RESERVE_FOR_EACH_RECORD_BYTE * record_bytes / self.len;
-        self.lists.lock().reserve_wanted = wanted.min(*RESERVE_SEGMENTS.end()) as u32;
+        let mut lists = self.lists.lock();
+        lists.reserve_wanted = lists.reserve_wanted.max(wanted.min(*RESERVE_SEGMENTS.end()) as u32);
     }
 
     /// Puts zeros in the place of any file that is gone, and says whether one was.

@@ -20,6 +20,9 @@ pub(crate) const CHANGE: u8 = 1;
 /// add up to a huge one.
 const DIRTY_CHANNEL_BYTES: u64 = 256;
 
+/// With two HTLCs.
+const USUAL_RECORD_BYTES: u64 = 1200;
+
 /// Writes that could wait for another's flush get their own beyond this.
 const MOST_UNFLUSHED_BYTES: usize = 64 << 10;
 
@@ -179,6 +182,8 @@ impl Store {
             self.log.push(&(OPENED, [0u8; 32]));
             self.urgent = true;
         }
+        // Channels that no checkpoint has reached yet need room to be frozen too.
+        self.upkeep.segments.size_reserve(self.backlog.dirty.len() as u64 * USUAL_RECORD_BYTES);
         self.upkeep.guarded(|| self.measure_space())
     }
 
