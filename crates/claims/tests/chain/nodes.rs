@@ -2,7 +2,7 @@
 
 use bitcoind::Unfit;
 use channel::ChannelId;
-use quorum::{Condition, replicas};
+use quorum::{Condition, Operation, replicas};
 use simchain::Chain;
 
 use crate::cheats::revoked;
@@ -114,4 +114,49 @@ fn blocks_and_reorgs_that_reach_the_nodes_a_moment_apart_are_no_fault() {
         world.wait(2000);
     }
     assert!(!world.has_alarm(""));
+}
+
+fn deadline(world: &World, id: ChannelId) -> u32 {
+    world.machines[0].disk.image.channels[&id].seal.as_ref().unwrap().intent.deadline
+}
+
+#[test]
+fn a_node_that_is_wildly_ahead_sets_no_deadline_then_or_later() {
+    let mut world = World::new();
+    let ids = world.open_many(3);
+    world.machine(2).node.own_chain = Some(fork(&world, 1000));
+    for (id, wait_ms) in [(ids[0], 300), (ids[1], 5000)] {
+        world.wait(wait_ms);
+        world.close(&[id], 6);
+        world.wait(100);
+        assert_eq!(deadline(&world, id), world.height() + 6);
+    }
+    world.machine(2).node.own_chain = None;
+    world.mine(1);
+    world.close(&ids[2..], 6);
+    world.wait(100);
+    assert_eq!((deadline(&world, ids[2]), unready(&world)), (world.height() + 6, Vec::new()));
+}
+
+#[test]
+fn while_every_node_is_behind_a_cooperative_close_waits_and_a_forced_one_goes_ahead() {
+    let mut world = World::new();
+    let (forced, agreed, old_height) = (world.open(), world.open(), world.height());
+    for replica in replicas() {
+        world.machine(replica).node.own_chain = Some(fork(&world, 0));
+        world.machine(replica).node.unfit = Some(Unfit::Behind { blocks: 1000 });
+    }
+    world.leap(1000);
+    world.wait(500);
+    let closing = Some(world.state(agreed).closing(world.signer().sweep_script()).into());
+    let order = world.submit(Operation::Close { channel: agreed, within_blocks: 144, closing });
+    world.close(&[forced], 6);
+    world.wait(1000);
+    assert_eq!(deadline(&world, forced), old_height + 6);
+    assert!(!world.is_sealed_anywhere(agreed));
+
+    world.machines.iter_mut().for_each(|machine| machine.node = Default::default());
+    world.result(order).unwrap();
+    world.wait(100);
+    assert_eq!(deadline(&world, agreed), world.height() + 144);
 }

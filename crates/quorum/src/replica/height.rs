@@ -2,31 +2,49 @@
 
 use std::time::Duration;
 
-use crate::{MAJORITY, REPLICAS, Time};
+use crate::{ChainStatus, MAJORITY, REPLICAS, Time};
 
 /// Ten pings.
 const REPORT_KEEPS: Duration = Duration::from_millis(500);
+/// Every height is doubted for a moment after a reorg or a burst of blocks.
+const PASSING_DOUBT: Duration = Duration::from_secs(1);
 
+/// Each replica reports only its own node's height, so a wrong one is forgotten once it is withdrawn.
 #[derive(Default)]
 pub(super) struct Height {
-    /// The highest block that this replica or a peer has seen, or 0 if none has reached its Bitcoin node.
-    pub highest: u32,
-    reported_at: [Option<Time>; REPLICAS],
+    /// 0 while this replica has no node that it believes.
+    pub own: u32,
+    reports: [Option<(u32, Time)>; REPLICAS],
+    /// The last height that any replica stood by, and when.
+    last_known: Option<(u32, Time)>,
 }
 
 impl Height {
-    pub fn raise(&mut self, height: u32) {
-        self.highest = self.highest.max(height);
+    pub fn set_own(&mut self, chain: &ChainStatus) {
+        self.own = chain.height.filter(|_| !chain.is_height_doubted).unwrap_or(0);
     }
 
     pub fn reported(&mut self, replica: u8, height: u32, now: Time) {
-        self.raise(height);
-        self.reported_at[usize::from(replica)] = Some(now);
+        self.reports[usize::from(replica)] = Some((height, now));
+        if let Some(highest @ 1..) = self.highest(now) {
+            self.last_known = Some((highest, now));
+        }
+    }
+
+    /// `None` if the order has to wait. A deadline counted from an old height comes early, which hurries a
+    /// forced close and undoes a cooperative one.
+    pub fn for_deadline(&self, now: Time, cooperative: bool) -> Option<u32> {
+        match (self.highest(now)?, self.last_known) {
+            (0, _) if cooperative => None,
+            (0, Some((height, at))) => (now >= at + PASSING_DOUBT).then_some(height),
+            (height, _) => Some(height),
+        }
     }
 
     /// `None` unless a majority has just reported. A replica that was away may be any number of blocks behind.
-    pub fn current(&self, now: Time) -> Option<u32> {
-        let recent = self.reported_at.iter().flatten().filter(|at| now < **at + REPORT_KEEPS);
-        (recent.count() >= MAJORITY).then_some(self.highest)
+    fn highest(&self, now: Time) -> Option<u32> {
+        let recent = self.reports.iter().flatten().filter(|(_, at)| now < *at + REPORT_KEEPS);
+        let heights = recent.map(|(height, _)| *height);
+        (heights.clone().count() >= MAJORITY).then(|| heights.fold(self.own, u32::max))
     }
 }

@@ -224,7 +224,7 @@ impl Replica {
     }
 
     pub fn set_chain(&mut self, chain: ChainStatus) {
-        self.core.height.raise(chain.height.unwrap_or(0));
+        self.core.height.set_own(&chain);
         self.chain = chain;
     }
 
@@ -470,7 +470,7 @@ impl Replica {
     fn pong(&mut self, reply: ReplyTo) {
         let holds_back = self.rejoin.as_ref().is_some_and(|rejoin| rejoin.has_head_start(self.core.now));
         let serving = self.core.trusted.anything() && !holds_back && !self.core.disk.is_hung;
-        let (has_room, height) = (!self.core.disk.is_full, self.core.height.highest);
+        let (has_room, height) = (!self.core.disk.is_full, self.core.height.own);
         let advice = matches!(reply.to, Address::Client(_)).then(|| self.core.adviser.next_advice().into());
         let (events, promised) = (self.events.end(), self.core.image.meta.promised);
         let endorsement = self.core.endorse(&reply.vector);

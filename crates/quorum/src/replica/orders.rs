@@ -62,8 +62,7 @@ impl Order {
             return None;
         }
         let cooperative = self.closing.is_some();
-        // A deadline counted from 0 is long past, which hurries a forced close and undoes a cooperative one.
-        let Some(height) = core.height.current(core.now).filter(|height| *height > 0 || !cooperative) else {
+        let Some(height) = core.height.for_deadline(core.now, cooperative) else {
             core.answer_now(self.reply, Answer::Behind);
             return None;
         };
