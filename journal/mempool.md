@@ -58,13 +58,14 @@ made a penalty late under an estimate that was far too low, so there it waits fo
 | send the bytes | the receiver would broadcast a commitment on another's word, or need a second way to check one |
 | **send the fee and the coins** | chosen: signatures are deterministic, so the receiver's usual path makes the same bytes |
 
-The price is that each replica signs. 10,000 closes with 6 blocks, at 50 to 80 sat/vB and 25 s a block, measured before
-the present budget rule:
+The price is that each replica signs. 10,000 closes with 6 blocks, at 50 to 80 sat/vB and 25 s a block, in simulated time.
+The first two rows are from before the present budget rule.
 
 | relay delay | closed after each block | fees, over the least | distinct transactions | sent | rejected |
 | --- | --- | --- | --- | --- | --- |
 | none | 2,184, 4,368, 6,552, 8,735, 10,000 | 1.26 | 28,161 | 28,161 | 0 |
 | 10 s | the same | 1.26 | 28,161 | 140,805 | 0 |
+| 10 s, with estimates 2 blocks old | 0, 2,184, 4,367, 6,550, 8,733, 10,000 | 1.35 | 23,450 | 117,250 | 0 |
 
 ```sh
 cargo test --release -p quorumwatch-claims --test chain relay::study -- --ignored --nocapture
