@@ -39,8 +39,9 @@ pub(crate) enum Stage {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Stake {
     pub stage: Stage,
-    /// Outputs that only we can take.
-    pub balances: Vec<Amount>,
+    /// What only we can take, and the part of it that may go on fees.
+    pub balance: Amount,
+    pub balance_share: Amount,
     pub contested: Vec<Contested>,
 }
 
@@ -65,7 +66,12 @@ pub(crate) fn second_stage_cost(value: Amount, rate: FeeRate) -> Amount {
 }
 
 impl Stake {
-    pub const NONE: Self = Self { stage: Stage::Only, balances: Vec::new(), contested: Vec::new() };
+    pub const NONE: Self = Self {
+        stage: Stage::Only,
+        balance: Amount::ZERO,
+        balance_share: Amount::ZERO,
+        contested: Vec::new(),
+    };
 
     /// Our balance, and our HTLCs in whichever unrevoked commitment has them.
     pub fn of_channel(record: &Channel, state: &ChannelState) -> Self {
@@ -95,15 +101,18 @@ impl Stake {
         let contested = counts.into_iter().flat_map(|((due, sat, _), count)| {
             std::iter::repeat_n(Contested { value: Amount::from_sat(sat), due }, count)
         });
-        Self {
-            stage: Stage::Commitment,
-            balances: ours.map(|commitment| Amount::from_sat(commitment.to_holder_sat)).collect(),
-            contested: contested.collect(),
-        }
+        let mut stake = Self { stage: Stage::Commitment, contested: contested.collect(), ..Self::NONE };
+        ours.for_each(|commitment| stake.add_balance(Amount::from_sat(commitment.to_holder_sat)));
+        stake
+    }
+
+    pub fn add_balance(&mut self, value: Amount) {
+        self.balance += value;
+        self.balance_share += balance_share(value);
     }
 
     pub fn value(&self) -> Amount {
-        self.balances.iter().copied().chain(self.contested.iter().map(|output| output.value)).sum()
+        self.balance + self.contested.iter().map(|output| output.value).sum()
     }
 
     /// The most that the claim pays at any height and any rate.
@@ -125,8 +134,8 @@ impl Stake {
     fn for_going_rate(&self, going_rate: FeeRate) -> Amount {
         let contested: Amount = self.contested.iter().map(|output| self.gain(output, going_rate)).sum();
         match self.stage {
-            Stage::Commitment => (self.balances.iter().copied().sum::<Amount>() + contested) / 2,
-            Stage::Second | Stage::Only => self.balance_shares() + contested * WHOLE / 100,
+            Stage::Commitment => (self.balance + contested) / 2,
+            Stage::Second | Stage::Only => self.balance_share + contested * WHOLE / 100,
         }
     }
 
@@ -134,7 +143,7 @@ impl Stake {
     fn for_outbidding(&self, height: u32, going_rate: FeeRate) -> Amount {
         // A rival for an output is about to take it. One for the funding output only costs time.
         let height = if self.stage == Stage::Commitment { height } else { u32::MAX };
-        self.balance_shares() + self.at_risk(height, going_rate)
+        self.balance_share + self.at_risk(height, going_rate)
     }
 
     /// An output's part is whole for the last block before it is due, and halves for each block earlier.
@@ -155,10 +164,6 @@ impl Stake {
     pub fn later_cost(&self, rate: FeeRate) -> Amount {
         let htlcs = self.contested.iter().filter(|_| self.stage == Stage::Commitment);
         htlcs.map(|output| second_stage_cost(output.value, rate)).sum()
-    }
-
-    fn balance_shares(&self) -> Amount {
-        self.balances.iter().copied().map(balance_share).sum()
     }
 
     /// What is left of an output after the stages that follow this claim.

@@ -366,7 +366,7 @@ impl<'a> Assessor<'a> {
             self.groups.entry(slot).or_insert((Vec::new(), Stake::NONE, deadline));
         match due {
             Some(due) => stake.contested.push(Contested { value: swept.value, due }),
-            None => stake.balances.push(swept.value),
+            None => stake.add_balance(swept.value),
         }
         inputs.push(swept);
         *earliest = deadline.min(*earliest);
