@@ -16,7 +16,7 @@ use crate::broadcaster::roster::Roster;
 use crate::broadcaster::turns::{PATIENCE, Turns};
 use crate::resolver::bidding::{Bid, Urgency};
 use crate::resolver::claim::Key;
-use crate::resolver::market::Market;
+use crate::resolver::market::{Market, fee_at};
 use crate::resolver::shares::{Funding, Shares};
 use crate::resolver::wallet::{Wallet, worth};
 
@@ -97,7 +97,12 @@ impl Planner<'_> {
                     Some(_) => entry.ran_short.is_some(),
                     None => true,
                 };
-                if is_short && self.wallet.is_ready() && !entry.is_provisional {
+                // What already pays the going rate in the mempool lacks only a premium.
+                let competes = |paid| {
+                    paid + claim.parent.fee > fee_at(bid.going_rate, claim.weight_with(entry.coins.len()))
+                };
+                let is_waiting = is_short && !entry.paid.is_some_and(competes);
+                if is_waiting && self.wallet.is_ready() && !entry.is_provisional {
                     // A quarter more allows for splitting a top-up, and for premiums that rise meanwhile.
                     let needed = (fee + claim.stake.later_cost(going_rate)) * 5 / 4;
                     Tally::add(&mut plan.short_of_coins, needed, deadline);
