@@ -27,7 +27,7 @@ pub(crate) struct Plan {
     pub queue: VecDeque<Key>,
     /// The coins that we may take, from the end.
     pub free_coins: Vec<FeeCoin>,
-    /// Claims that hold coins which more urgent ones need, least urgent last.
+    /// Claims that hold coins which more urgent ones need, to be taken from the end.
     pub yielding: Vec<Key>,
     /// What all claims will take from the wallet at the going rate, their later stages included.
     pub cost: Amount,
@@ -76,6 +76,8 @@ impl Planner<'_> {
         // What cannot reach the going rate gets only the coins that are left.
         ranked.sort_by_key(|entry| entry.bid.is_some_and(|bid| bid.is_priced_out));
 
+        // Each replica takes back its own share first, or they would all reach for the same coins.
+        let mut yielding = [Vec::new(), Vec::new()];
         let turns = Turns::new(self.roster, self.height, self.now);
         for entry in ranked {
             let (claim, Some(bid)) = (&entry.claim, entry.bid) else { continue };
@@ -107,8 +109,9 @@ impl Planner<'_> {
                     let needed = (fee + claim.stake.later_cost(going_rate)) * 5 / 4;
                     Tally::add(&mut plan.short_of_coins, needed, deadline);
                 }
-                if payer.is_none() && !entry.coins.is_empty() {
-                    plan.yielding.push(claim.key);
+                if let Some(coin) = entry.coins.first().filter(|_| payer.is_none()) {
+                    let is_ours = spenders.user_of(coin.outpoint) == Some(self.roster.me);
+                    yielding[usize::from(is_ours)].push(claim.key);
                 }
             }
             entry.set_funded(payer.is_some());
@@ -118,6 +121,7 @@ impl Planner<'_> {
                 plan.queue.push_back(entry.claim.key);
             }
         }
+        plan.yielding = yielding.concat();
         plan.free_coins = shares.into_free_coins(self.roster.me);
         plan
     }

@@ -51,6 +51,20 @@ fn status_counts_no_close_for_coins_that_cost_more_than_they_bring() {
     assert_eq!(mass_close(&[vec![5_000; 200], vec![250_000; 20]].concat(), 100, 1), (20, 20));
 }
 
+#[test]
+fn replicas_do_not_fight_over_the_coins_that_they_take_back_for_urgent_closes() {
+    let mut world = World::with_wallet(&[Reserve::COIN_SAT; 30]);
+    let (relaxed, urgent) = (world.open_many(30), world.open_many(30));
+    world.set_fees(50, 10);
+    world.close(&relaxed, 6);
+    world.wait(1_000);
+    world.close(&urgent, 1);
+    world.wait(1_000);
+    world.mine(1);
+    assert!(urgent.iter().all(|id| world.is_closed(*id)));
+    assert_eq!(world.sent.iter().filter(|sent| sent.outcome.is_err()).count(), 0);
+}
+
 /// Each channel has 483 HTLCs of 100,000 sat whose preimages we hold, and which expire in 20 blocks.
 fn flooded(coins: usize, channels: usize) -> (World, Vec<ChannelId>) {
     flooded_until(coins, channels, 20)
