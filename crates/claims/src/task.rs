@@ -19,7 +19,7 @@ use crate::resolver::market::Market;
 use crate::resolver::withdrawal::leaving;
 use crate::tracker::fitness::{self, Checkup};
 use crate::tracker::follow::{self, Spend, Step};
-use crate::tracker::identify::{Closure, identify};
+use crate::tracker::identify::{Closure, identify_around_gaps};
 use crate::tracker::look_ups::{Batch, Lane};
 use crate::tracker::past::{Answers, look_up};
 
@@ -97,8 +97,9 @@ impl Task {
             }
             Work::Identify { closes, .. } => {
                 let identified = closes.into_iter().map(|(record, params, spend, evidence)| {
-                    let closure = identify(signer, history, (&record, &params), &spend);
-                    (record.id, spend, closure, evidence)
+                    let (closure, has_gap) =
+                        identify_around_gaps(signer, history, (&record, &params), &spend);
+                    (record.id, spend, closure, if has_gap { Vetting::Own } else { evidence })
                 });
                 Finding::Identified(identified.collect())
             }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bitcoin::{Amount, Script, ScriptBuf, Transaction};
 use channel::tx::{self, CommitmentTx, Scripts};
 use channel::{ChannelId, ChannelParams, ChannelState, Closing, PastHtlc, Point, Side};
-use quorum::{Channel, History};
+use quorum::{Channel, Gap, History};
 use rustc_hash::FxHashMap;
 use signer::Signer;
 
@@ -61,9 +61,27 @@ impl Closure {
     }
 }
 
+/// Also says whether damage to this replica's history may be why outputs are unexplained.
+pub(crate) fn identify_around_gaps(
+    signer: &Signer,
+    history: &dyn History,
+    (record, params): (&Channel, &ChannelParams),
+    spend: &Spend,
+) -> (Closure, bool) {
+    let closure = identify(signer, history, (record, params), spend);
+    if closure.is_complete() {
+        return (closure, false);
+    }
+    if history.page_from(record.id, Gap::FIRST_PLACE, 1).1.is_some() {
+        return (closure, true);
+    }
+    // A gap may have been mended just after the first reading.
+    (identify(signer, history, (record, params), spend), false)
+}
+
 /// Every match is against the transaction itself, so a stale record or a junk tail can leave the result
 /// incomplete, but never wrong.
-pub(crate) fn identify(
+fn identify(
     signer: &Signer,
     history: &dyn History,
     (record, params): (&Channel, &ChannelParams),
