@@ -42,10 +42,11 @@ fn lenient_world() -> World {
     World::on(Chain::without_script_checks(), &[Reserve::COIN_SAT; 60])
 }
 
-/// Puts their commitment in the mempool with a child of 96 kvB on their anchor. It is dear to replace, and leaves
-/// little room for a child of ours.
+/// Puts their commitment in the mempool with descendants on their anchor that leave no room for a child of ours.
+/// So only a replacement of them all closes the channel.
 fn pin_their_commitment(world: &mut World, id: ChannelId, commitment: &Commitment, fee_sat: u64) {
     const COIN_SAT: u64 = 10_000_000;
+    const CLUSTER_VB: usize = 101_000;
     const OUTPUTS: u64 = 3_100;
     let state = world.state(id);
     let point = state.revocation().secret.point().unwrap();
@@ -66,7 +67,14 @@ fn pin_their_commitment(world: &mut World, id: ChannelId, commitment: &Commitmen
         ..TxIn::default()
     });
     let child = Transaction { version: Version::TWO, lock_time: LockTime::ZERO, input: input.into(), output };
-    world.chain.broadcast(&[parent.unwrap(), child]).unwrap();
+    let parent = parent.unwrap();
+    let padding = (CLUSTER_VB - parent.vsize() - child.vsize() - 100) / 31;
+    let mut output = vec![pay(330); padding];
+    output[0] = pay(child.output[0].value.to_sat() - 330 * padding as u64 - 5_000);
+    let input = vec![TxIn { previous_output: OutPoint::new(child.compute_txid(), 0), ..TxIn::default() }];
+    let grandchild = Transaction { input, output, ..child.clone() };
+    world.chain.broadcast(&[parent, child]).unwrap();
+    world.chain.broadcast(&[grandchild]).unwrap();
 }
 
 /// We offer 5,000,000 sat and sign their commitment. They sign ours in return, or never do.
