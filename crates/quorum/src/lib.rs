@@ -10,6 +10,7 @@ mod channels;
 mod durable;
 mod effects;
 mod encoding;
+mod extensible;
 mod history;
 mod invariants;
 mod job;

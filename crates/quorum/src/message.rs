@@ -1,4 +1,7 @@
-//! Everything that crosses the wire. Changing a type here changes the wire format.
+//! Everything that crosses the wire.
+//!
+//! Within one wire version a release may only add: a request or an answer after the last, fields after a
+//! message's last if it can do without them, and what [`extensible`] allows.
 
 use std::sync::Arc;
 
@@ -11,7 +14,7 @@ use signer::{Certificate, LockedRelease, LockedSignatures, Receipt, Share, Vote}
 
 use crate::{
     Ballot, Birth, Channel, ChannelBrief, Epoch, Event, Fact, Gap, Intent, Lineage, Rows, Stamp, Status,
-    Summary, Vector,
+    Summary, Vector, extensible,
 };
 
 /// A preimage for each HTLC, and the revocations, with room to spare.
@@ -146,7 +149,13 @@ pub enum Request {
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Answer {
-    Refused(Refusal),
+    Refused(
+        #[borsh(
+            serialize_with = "extensible::refusal::write",
+            deserialize_with = "extensible::refusal::read"
+        )]
+        Refusal,
+    ),
     /// The replica cannot vouch for its disk yet.
     Doubted,
     /// Ask again: the replica is fetching the update before, or a freeze is under way.
@@ -173,7 +182,10 @@ pub enum Answer {
         /// For a client.
         advice: Option<Box<Advice>>,
     },
-    Status(Box<Status>),
+    Status(
+        #[borsh(serialize_with = "extensible::json::write", deserialize_with = "extensible::json::read")]
+        Box<Status>,
+    ),
     /// Answers a look or a seal.
     Record {
         /// `None`: the asker has it all.
@@ -183,6 +195,7 @@ pub enum Answer {
     },
     List(Vec<ChannelBrief>),
     Events {
+        #[borsh(serialize_with = "extensible::list::write", deserialize_with = "extensible::list::read")]
         events: Vec<Event>,
         next: Cursor,
     },

@@ -72,7 +72,8 @@ impl Deframer {
             self.to_skip = bytes - arrived;
             return Some((id, Err(FrameError::Oversized { bytes, limit: self.limit })));
         }
-        let body = borsh::from_slice(rest.get(..bytes)?);
+        // A later release may add fields at the end.
+        let body = T::deserialize(&mut rest.get(..bytes)?);
         self.consumed += HEADER_BYTES + bytes;
         Some((id, body.map_err(|error| FrameError::Malformed(error.to_string()))))
     }
@@ -89,7 +90,7 @@ mod tests {
         encode_frame(&mut stream, 2, &"x".repeat(60), 99).unwrap();
         encode_frame(&mut stream, 3, &[0xff_u8; 6], 99).unwrap();
         encode_frame(&mut stream, 4, &(), 99).unwrap();
-        encode_frame(&mut stream, 5, &"last", 99).unwrap();
+        encode_frame(&mut stream, 5, &("last", "added"), 99).unwrap();
 
         for piece in 1..=stream.len() {
             let (mut deframer, mut frames) = (Deframer::new(20), Vec::new());

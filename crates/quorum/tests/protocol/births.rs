@@ -48,7 +48,7 @@ fn return_one_by_one(bench: &mut Bench, real: &[Disk; 5]) {
 fn five_empty_stores_do_not_serve_and_the_real_ones_go_on() {
     let mut bench = with_two_stale();
     let real = start_empty(&mut bench);
-    assert_eq!(trusted(&bench), []);
+    assert_eq!(trusted(&bench), [0_u8; 0]);
     return_one_by_one(&mut bench, &real);
 }
 
@@ -109,7 +109,7 @@ fn three_empty_stores_and_two_stale_ones_wait_for_a_real_one() {
         bench.restore(index, Disk { image, ..Disk::default() });
     }
     bench.wait(3000);
-    assert_eq!(trusted(&bench), []);
+    assert_eq!(trusted(&bench), [0_u8; 0]);
     assert!(matches!(bench.status(0).trust, Trust::Doubted { too_many_lost: true, .. }));
     assert_eq!(Bootstrap::of(&bench.lineages()), Err(NotEmpty::Remnant(3)));
     bench.restore(1, real[1].clone());
@@ -131,7 +131,7 @@ fn a_disk_that_returns_after_its_replacement_counts_as_lost() {
     [1, 2].into_iter().for_each(|index| bench.restore(index, Disk::default()));
     [3, 4].into_iter().for_each(|index| bench.start(index, Condition::Unproven));
     bench.wait(3000);
-    assert_eq!(trusted(&bench), []);
+    assert_eq!(trusted(&bench), [0_u8; 0]);
     bench.restore(1, current);
     bench.wait(3000);
     assert_eq!(bench.close(0, A), Ok(1));

@@ -6,6 +6,7 @@ mod inspection;
 mod log;
 mod model;
 mod processes;
+mod releases;
 mod scrub;
 mod threads;
 mod traffic;
