@@ -71,6 +71,14 @@ incarnation proves nothing. After a bootstrap by mistake, all five real disks co
 An empty store that ignores everyone until it has a birth would have broken a promise: two replicas and an empty one can punish a cheat, and two peers are too few
 to give it a birth. So it answers pings, and the look that doubted replicas may join.
 
+## The wider simulator
+
+An eighth of the seeds now leave the fault model. With the old rule put back as a mutant (`born-by-themselves`), seed 20 fails: a rejoin ends
+without what was saved. With the new rules, 20,000 seeds passed at babe93c.
+
+I expected random swaps to reach a replaced disk that returns beside two empty ones. Its mutant survived 400 seeds, since two replicas must
+also miss the same update. With that sequence as a fault of its own, seed 26 catches it. Four mutants are caught only by directed tests.
+
 ## What cannot be had
 
 The aim was: no revoked signature unless *three* disks are silently rolled back. The model refutes that in five steps (`no-silent-third-disk`). An update is
