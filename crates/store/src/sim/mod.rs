@@ -142,6 +142,11 @@ impl Machine {
         self.state.lock().replace_files(Files::default());
     }
 
+    /// Whether an armed crash has struck. A reader of history that meets it tells nobody.
+    pub fn has_crashed(&self) -> bool {
+        self.state.lock().dead
+    }
+
     pub fn has_witness(&self) -> bool {
         self.state.lock().witness.is_some()
     }
