@@ -1,6 +1,10 @@
 //! A disk that fills, and one that hangs.
 
-use std::{sync::mpsc, thread::sleep, time::Duration};
+use std::{
+    sync::mpsc,
+    thread::sleep,
+    time::{Duration, Instant},
+};
 
 use channel::ChannelId;
 use quorum::{Condition, History};
@@ -34,7 +38,11 @@ fn full_machine(seed: u64) -> (Machine, Store, Model) {
 }
 
 fn until(mut holds: impl FnMut() -> bool) {
-    assert!((0..4000).inspect(|_| sleep(Duration::from_millis(10))).any(|_| holds()), "it never happened");
+    let give_up = Instant::now() + Duration::from_secs(40);
+    while !holds() {
+        assert!(Instant::now() < give_up, "it never happened");
+        sleep(Duration::from_millis(10));
+    }
 }
 
 #[test]
