@@ -12,7 +12,7 @@ use crate::chain::{Sent, nodes::Estimates};
 /// The most that is paid for no reason but the rate, in halves of the going rate: a penalty's four times, and
 /// the rounding and increments of its replacements.
 const MOST_HALVES: u64 = 9;
-/// What may be taken for the going rate when no node gives one, in sat/vB.
+/// With no rate to go by, a bid may climb to this many sat/vB, or to twelve times the floor and 50 more.
 const BLIND_RATE: u64 = 1_000;
 /// 1% of the most that our balance can be.
 const BALANCE_SHARE_SAT: u64 = 600_000;
@@ -34,8 +34,8 @@ pub struct Spending {
     ours: BTreeSet<Txid>,
     /// Inputs of what a node of ours has accepted, and whether a block has come since.
     accepted: BTreeMap<OutPoint, bool>,
-    /// For each input, the last transaction that a node of ours accepted, and its fee.
-    last_paid: BTreeMap<OutPoint, (Txid, u64)>,
+    /// For each input, the highest fee that a node of ours accepted, and the transaction.
+    most_paid: BTreeMap<OutPoint, (u64, Txid)>,
     rivalries: BTreeMap<usize, Rivalry>,
     /// The highest so far, in sat/vB, since a bid is never lowered.
     going_rate: u64,
@@ -71,7 +71,11 @@ impl Siege<'_> {
         let mut estimates = Vec::from_iter(self.our_nodes().filter_map(|node| node.estimate_fee()));
         estimates.sort();
         let median = estimates.get(estimates.len() / 2).copied().map_or(0, FeeRate::to_sat_per_vb_ceil);
-        let blind = if self.nodes.estimates == Estimates::Blind { BLIND_RATE / 4 } else { 0 };
+        let blind = if self.nodes.estimates == Estimates::Blind {
+            (BLIND_RATE / 4).max(self.clearing_rate() * 3 + 12)
+        } else {
+            0
+        };
         self.spending.going_rate = self.spending.going_rate.max(median).max(blind).max(self.clearing_rate());
     }
 
@@ -105,7 +109,8 @@ impl Siege<'_> {
             let (txid, fee) = (last.compute_txid(), total(spent).saturating_sub(total(&last.output)));
             self.check_budget(last, spent, fee);
             for input in last.input.iter().filter(|_| *is_accepted) {
-                self.spending.last_paid.insert(input.previous_output, (txid, fee));
+                let most = self.spending.most_paid.entry(input.previous_output).or_insert((fee, txid));
+                *most = (fee, txid).max(*most);
             }
         }
         self.spending.ours.extend(package.iter().map(Transaction::compute_txid));
@@ -141,9 +146,9 @@ impl Siege<'_> {
         let to_outbid = sum.contested.min(2 * rivalry.sat.max(rivalry.sat_per_vb * size));
         // To split a batch of ours, one part must pay what the whole did.
         let replaced =
-            tx.input.iter().filter_map(|input| self.spending.last_paid.get(&input.previous_output));
+            tx.input.iter().filter_map(|input| self.spending.most_paid.get(&input.previous_output));
         let to_replace =
-            BTreeSet::from_iter(replaced).into_iter().map(|(_, fee)| fee).sum::<u64>() + 2 * size;
+            BTreeSet::from_iter(replaced).into_iter().map(|(fee, _)| fee).sum::<u64>() + 2 * size;
         let allowed = sum.ever.min(to_replace.max(at_rate + to_outbid.max(sum.passed_over)));
         note!(self.world.record, "{:.8} pays {fee} for {size} vB, {} sat/vB", tx.compute_txid(), fee / size);
         let is_split = sum.ever == 0;

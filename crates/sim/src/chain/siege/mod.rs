@@ -141,6 +141,7 @@ impl Siege<'_> {
             self.check_evictions(&claims);
             let losing = || claims.iter().filter(|claim| claim.is_worth_it && !claim.is_winning);
             let patience = match losing().next() {
+                None if is_deaf => STEP * 2 + self.nodes.round_trip(),
                 None => STEP * 2,
                 Some(_) if !is_deaf && losing().any(Claim::is_owed) => {
                     LONGEST_PATIENCE + self.nodes.round_trip()

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use bitcoin::{OutPoint, Txid};
+use bitcoin::{OutPoint, TxIn, Txid};
 use counterparty::{Routed, Target};
 use quorum::Time;
 
@@ -255,7 +255,9 @@ impl Siege<'_> {
                     front,
                     outpoint,
                     is_worth_it: rate * size <= budget,
-                    is_affordable: rate * size <= budget && beats_rival,
+                    is_affordable: rate * size <= budget
+                        && beats_rival
+                        && self.can_leave_batch(outpoint, budget),
                     is_in_view,
                     is_due: height + 1 >= deadline,
                     is_winning: spender.is_some_and(|txid| next_block.contains(&txid)),
@@ -268,6 +270,21 @@ impl Siege<'_> {
     fn is_in_view(&self, rival: Txid) -> bool {
         let at_miner = self.chain().mempool_entry(rival).map(|entry| entry.fees.descendant);
         self.our_nodes().all(|node| node.mempool_entry(rival).map(|entry| entry.fees.descendant) >= at_miner)
+    }
+
+    /// An output that shares a transaction of ours with a pinned one must first outbid that transaction.
+    fn can_leave_batch(&self, outpoint: OutPoint, budget: u64) -> bool {
+        let is_pinned = |input: &TxIn| {
+            let rival = self.chain().mempool_spender(input.previous_output);
+            input.previous_output != outpoint && rival.is_some_and(|txid| !self.spending.is_ours(txid))
+        };
+        self.our_nodes().all(|node| {
+            let batch = node.mempool_spender(outpoint).filter(|txid| self.spending.is_ours(*txid));
+            let batch = batch.and_then(|txid| node.mempool_transaction(txid).zip(node.mempool_entry(txid)));
+            batch.is_none_or(|(tx, entry)| {
+                entry.fees.base.to_sat() <= budget || !tx.input.iter().any(is_pinned)
+            })
+        })
     }
 
     fn is_displaced_unseen(&self, outpoint: OutPoint) -> bool {
