@@ -34,6 +34,8 @@ pub enum Notice {
         token: u64,
         id: ChannelId,
         view: Option<Arc<Channel>>,
+        /// All that was written before the look began can be read. A hung disk does not wait for that.
+        is_flushed: bool,
     },
     Gossip {
         from: u8,

@@ -111,9 +111,10 @@ impl Engine {
     pub fn notice(&mut self, now: Time, notice: Notice) {
         self.now = now;
         match notice {
-            Notice::Looked { token, view, .. } => {
+            Notice::Looked { token, view, is_flushed, .. } => {
                 if let Some(look) = self.looks.remove(&token) {
-                    self.looked(look, view);
+                    let stored = if is_flushed { look.stored } else { 0 };
+                    self.looked(Look { stored, ..look }, view);
                 }
             }
             Notice::Gossip { from, bytes } => {

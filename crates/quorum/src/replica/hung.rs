@@ -46,7 +46,8 @@ impl Undelivered {
 
     /// Has the watcher look again. It ignores the end of a look that has ended already.
     pub fn fail(&mut self, core: &mut Core) {
-        let failed = self.0.drain(..).map(|(token, id)| Notice::Looked { token, id, view: None });
+        let failed =
+            self.0.drain(..).map(|(token, id)| Notice::Looked { token, id, view: None, is_flushed: false });
         core.effects.now.extend(failed.map(Action::Notify));
     }
 }

@@ -183,7 +183,8 @@ impl Replica {
         self.core.now = now;
         // A doubted replica makes only the round that doubted ones may join, and only if it has its store.
         if !self.core.trusted.channel(id) && (trusted_only || self.core.image.meta.blank) {
-            return self.core.effects.now.push(Action::Notify(Notice::Looked { token, id, view: None }));
+            let refused = Notice::Looked { token, id, view: None, is_flushed: false };
+            return self.core.effects.now.push(Action::Notify(refused));
         }
         self.rounds.queue(id, Purpose::Watch { token }, Phase::Look { trusted_only });
         self.follow_up();
@@ -441,7 +442,12 @@ impl Replica {
             match ended.purpose {
                 Purpose::Watch { token } => {
                     let view = ended.result.ok().map(|agreed| Arc::new(agreed.view));
-                    let notice = Action::Notify(Notice::Looked { token, id: ended.id, view });
+                    let notice = Action::Notify(Notice::Looked {
+                        token,
+                        id: ended.id,
+                        view,
+                        is_flushed: !core.disk.is_hung,
+                    });
                     if core.disk.is_hung {
                         core.effects.now.push(notice);
                     } else {
