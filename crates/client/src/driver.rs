@@ -3,7 +3,7 @@
 use std::{mem, time::Instant};
 
 use futures_channel::oneshot;
-use quorum::{Birth, Message, Operation, REPLICAS, Refusal, ReplicaSet, Role};
+use quorum::{Birth, Body, Message, Operation, REPLICAS, Refusal, ReplicaSet, Request, Role};
 use tokio::sync::{mpsc, watch};
 use wire::{Deframer, Link, MAX_REQUEST_BYTES, encode_frame};
 
@@ -102,6 +102,8 @@ impl Driver {
     fn queue(&mut self, now: quorum::Time, sends: Vec<(ReplicaSet, Message)>) -> (Vec<Link>, usize) {
         let (mut used, mut bytes) = (Vec::<Link>::new(), 0);
         for (to, Message { id, head, body }) in sends {
+            // A node saves its own state just before the update that follows from it.
+            let keeps_order = matches!(body, Body::Request(Request::PutValues { .. }));
             self.frame.clear();
             let encoded = encode_frame(&mut self.frame, id, &(head, body), MAX_REQUEST_BYTES);
             for replica in to.iter() {
@@ -111,7 +113,11 @@ impl Driver {
                     self.machine.receive(now, replica, refusal);
                 } else if let Some(link) = &self.links[usize::from(replica)] {
                     // The machine sends again what a slow replica missed, if it is still needed.
-                    let _ = link.queue_frame(&self.frame);
+                    let _ = if keeps_order {
+                        link.queue_frame_in_order(&self.frame)
+                    } else {
+                        link.queue_frame(&self.frame)
+                    };
                     bytes += self.frame.len();
                     if !used.iter().any(|used| used.is_same(link)) {
                         used.push(link.clone());

@@ -38,6 +38,9 @@ pub use error::{ConnectError, Error};
 pub use events::Events;
 pub use operator::{Frozen, Operator};
 pub use pending::Pending;
-pub use quorum::{Birth, Channel, ChannelBrief, Event, Fact, Refusal, Saved, Status};
+pub use quorum::{
+    Birth, Channel, ChannelBrief, Event, Fact, MAX_TOTAL_VALUE_BYTES, MAX_VALUE_BYTES, MAX_VALUES, Refusal,
+    Saved, Status, ValueId, Values,
+};
 pub use wire::ClientConfig;
 pub use writer::{ChannelKeys, Writer};

@@ -8,7 +8,7 @@ use wire::Member;
 
 use crate::{
     ChannelId, ClientConfig, Closing, ConnectError, Error, Fact, Operator, Pending, Refusal, Saved, Step,
-    birth, thread::Handle,
+    ValueId, Values, birth, thread::Handle,
 };
 
 /// The routing node's client. It can also do all that an [`Operator`] can.
@@ -124,6 +124,23 @@ impl Writer {
     /// Saves preimages and the counterparty's revocations on a majority. A closing channel takes them too.
     pub fn save_facts(&self, channel: ChannelId, facts: Vec<Fact>) -> Pending<()> {
         self.thread.submit(Operation::Facts { channel, facts }, |_| Some(Ok(())))
+    }
+
+    /// Replaces a value, and succeeds once a majority has flushed it. Empty bytes free it.
+    ///
+    /// Puts to one id take effect in the order of these calls. One that ends as [`Error::Unknown`] may show up
+    /// in any later read, until the id is written again.
+    pub fn put_value(&self, id: ValueId, bytes: Arc<[u8]>) -> Pending<()> {
+        self.thread.submit(Operation::PutValue { id, bytes }, |_| Some(Ok(())))
+    }
+
+    /// Every value that is not empty, with every put that has succeeded or ever will for an earlier writer.
+    /// It takes as long as the values need, and fails only after 10 s without progress or with no majority.
+    pub fn read_values(&self) -> Pending<Values> {
+        self.thread.submit(Operation::ReadValues, |reply| match reply {
+            Reply::Values(values) => Some(Ok(values)),
+            _ => None,
+        })
     }
 
     /// Freezes a channel that has no HTLCs, and returns our signature on its closing transaction.

@@ -15,7 +15,9 @@ pub(crate) fn status(error: Error) -> Status {
             ("refused", Code::InvalidArgument)
         }
         Error::Refused(Refusal::NoMajority | Refusal::OtherBirth) => ("refused", Code::Unavailable),
-        Error::Refused(Refusal::Overloaded | Refusal::DisksFull) => ("refused", Code::ResourceExhausted),
+        Error::Refused(Refusal::Overloaded | Refusal::DisksFull | Refusal::ValuesFull) => {
+            ("refused", Code::ResourceExhausted)
+        }
         Error::Refused(Refusal::Forbidden) => ("refused", Code::PermissionDenied),
         Error::Unknown => ("unknown", Code::DeadlineExceeded),
         Error::Stopped => ("unknown", Code::Unavailable),

@@ -7,7 +7,8 @@ use channel::{ChannelId, ChannelState, Digest, HistoryRow, Update};
 use signer::Certificate;
 
 use crate::{
-    Birth, Breach, BrokenInvariant, Channel, Channels, Epoch, Fact, Seal, Stamp, Tail, Vector, invariants,
+    Birth, Breach, BrokenInvariant, Channel, Channels, Epoch, Fact, Record, Registers, Seal, Stamp, Tail,
+    Value, Vector, invariants,
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -72,6 +73,10 @@ pub enum Change {
         record: Arc<Channel>,
         history: Vec<HistoryRow>,
     } = 7,
+    /// From the writer.
+    PutValue(Value) = 8,
+    /// From a peer, which is no vote.
+    CopyValue(Value) = 9,
 }
 
 /// A change, with what it did to the image.
@@ -82,12 +87,15 @@ pub struct Write {
     pub channel: Option<Arc<Channel>>,
     /// New rows of that channel's history. A row may be written more than once, always with the same contents.
     pub history: Vec<HistoryRow>,
+    /// The value after the change.
+    pub value: Option<Value>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Image {
     pub meta: Meta,
     pub channels: Channels,
+    pub values: Registers,
 }
 
 impl Change {
@@ -98,7 +106,7 @@ impl Change {
 
     pub fn channel(&self) -> Option<ChannelId> {
         match self {
-            Self::Meta(_) => None,
+            Self::Meta(_) | Self::PutValue(_) | Self::CopyValue(_) => None,
             Self::Accept { update, .. } => Some(update.channel),
             Self::Merge { record, .. } => Some(record.id),
             Self::Settle(channel)
@@ -117,7 +125,7 @@ impl Change {
     ) -> Result<(Channel, Vec<HistoryRow>), Breach> {
         let mut rows = Vec::new();
         match self {
-            Self::Meta(_) => {}
+            Self::Meta(_) | Self::PutValue(_) | Self::CopyValue(_) => {}
             _ if record.pruned => {}
             Self::Accept { update, stamp } => {
                 // The update was judged when it was taken, perhaps by a release with other rules.
@@ -166,6 +174,11 @@ pub(crate) fn next_state(
 }
 
 impl Image {
+    pub fn records(&self) -> impl Iterator<Item = Record> {
+        let channels = self.channels.values().cloned().map(Record::Channel);
+        channels.chain(self.values.iter().cloned().map(Record::Value))
+    }
+
     /// Applies a change. Changes must be applied exactly once and in order.
     ///
     /// # Panics
@@ -196,14 +209,20 @@ impl Image {
         if let Change::Meta(meta) = change {
             self.meta = meta;
         }
+        let value = match &change {
+            Change::PutValue(value) | Change::CopyValue(value) => {
+                Some(self.values.merge(value.clone()).clone())
+            }
+            _ => None,
+        };
         let Some(id) = change.channel() else {
-            return Ok((Write { change, channel: None, history: Vec::new() }, None));
+            return Ok((Write { change, channel: None, history: Vec::new(), value }, None));
         };
         let broken = |what| BrokenInvariant { channel: id, what };
         let slot = self.channels.slot(id);
         let (record, history) = change.applied_to(Channel::clone(slot), state).map_err(broken)?;
         invariants::check(slot, &record).map_err(broken)?;
         let before = mem::replace(slot, Arc::new(record));
-        Ok((Write { change, channel: Some(slot.clone()), history }, Some(before)))
+        Ok((Write { change, channel: Some(slot.clone()), history, value }, Some(before)))
     }
 }

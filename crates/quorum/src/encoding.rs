@@ -6,13 +6,14 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::fixed_encoding;
 
-use crate::{Birth, Channel, Choice, Intent, Meta, Seal, Stamp, Tail, Vector};
+use crate::{Birth, Channel, Choice, Intent, Meta, Seal, Stamp, Tail, Value, Vector};
 
 fixed_encoding!(Tail { update, state, stamp, checked });
 fixed_encoding!(Seal { ballot, intent, choice });
 fixed_encoding!(Intent { cooperative, deadline });
 fixed_encoding!(Choice { ballot, state, certificate });
 fixed_encoding!(Stamp { epoch, attempt });
+fixed_encoding!(Value { id, stamp, bytes });
 
 /// Says which version of [`Meta`] follows its first fields. Version 1 ended there, in a bool.
 const META_VERSION_2: u8 = 2;

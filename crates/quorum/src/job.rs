@@ -352,10 +352,10 @@ impl Runner<'_> {
         let mut copies = Vec::with_capacity(exports.len());
         for (place, export) in exports {
             if self.htlcs_left == 0 {
-                return Answer::Copies { copies, covered: place };
+                return Answer::Copies { copies, values: Vec::new(), covered: place };
             }
             copies.push(self.copy(export));
         }
-        Answer::Copies { copies, covered: asked }
+        Answer::Copies { copies, values: Vec::new(), covered: asked }
     }
 }

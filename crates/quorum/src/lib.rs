@@ -4,6 +4,7 @@
 //! A [`Replica`] accepts updates, freezes channels, catches up and rejoins. A [`Writer`] is the client's
 //! side. Time only paces retries; no decision that keeps funds safe depends on it.
 
+mod any_record;
 mod birth;
 mod cadence;
 mod channels;
@@ -23,8 +24,10 @@ mod replica;
 mod replica_set;
 mod report;
 mod summary;
+mod value;
 mod writer;
 
+pub use any_record::{Record, RecordId, RecordSummary};
 pub use birth::{Bootstrap, FOUNDER, Lineage, NotEmpty};
 pub use cadence::Cadence;
 pub use channels::Channels;
@@ -44,7 +47,10 @@ pub use replica::{Replica, SCAN_CHANNELS};
 pub use replica_set::ReplicaSet;
 pub use report::{ChainStatus, ChannelBrief, DiskStatus, Event, SettingsReport, Spender, Status, Trust};
 pub use summary::Summary;
-pub use writer::{Error, Operation, Reply, Saved, Ticket, Writer};
+pub use value::{
+    MAX_TOTAL_VALUE_BYTES, MAX_VALUE_BYTES, MAX_VALUES, Registers, Value, ValueId, ValueSummary,
+};
+pub use writer::{Error, Operation, Reply, Saved, Ticket, Values, Writer};
 
 /// The time since any fixed start. It must never go back.
 pub type Time = std::time::Duration;

@@ -13,8 +13,8 @@ use channel::{
 use signer::{Certificate, LockedRelease, LockedSignatures, Receipt, Share, Vote};
 
 use crate::{
-    Ballot, Birth, Channel, ChannelBrief, Epoch, Event, Fact, Gap, Intent, Lineage, Rows, Stamp, Status,
-    Summary, Vector, extensible,
+    Ballot, Birth, Channel, ChannelBrief, Epoch, Event, Fact, Gap, Intent, Lineage, RecordId, RecordSummary,
+    Rows, Stamp, Status, Summary, Value, ValueId, ValueSummary, Vector, extensible,
 };
 
 /// A preimage for each HTLC, and the revocations, with room to spare.
@@ -145,6 +145,18 @@ pub enum Request {
     },
     /// Another replica's vector, with that replica's endorsement. Not answered.
     Relay(Box<(Vector, Vote)>),
+
+    /// A value that is written back has an earlier epoch in its stamp.
+    PutValues {
+        epoch: Epoch,
+        values: Vec<Value>,
+    },
+    ListValues {
+        epoch: Epoch,
+        from: ValueId,
+    },
+    /// Answered with copies.
+    FetchValues(Vec<ValueId>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -225,9 +237,10 @@ pub enum Answer {
 
     Vote(Vote),
     Changes(Listing),
-    /// Answers the first `covered` channels of a fetch, leaving out those with nothing to add.
+    /// Answers the first `covered` records of a fetch, leaving out those with nothing to add.
     Copies {
         copies: Vec<RecordCopy>,
+        values: Vec<Value>,
         covered: u32,
     },
     Page(Page),
@@ -235,6 +248,14 @@ pub enum Answer {
     Unsettled(Vec<ChannelId>),
     Lineage(Box<Lineage>),
     Rows(Rows),
+
+    /// Each value, or a later one for its id, is flushed here.
+    ValuesSaved,
+    ValuePage {
+        summaries: Vec<ValueSummary>,
+        /// The first value that did not fit.
+        end: Option<ValueId>,
+    },
 }
 
 /// Why a request changed nothing.
@@ -256,6 +277,8 @@ pub enum Refusal {
     DisksFull,
     #[error(transparent)]
     OverLimit(#[from] OverLimit),
+    #[error("the node's values add up to the limit of {} GiB, so none may grow", crate::MAX_TOTAL_VALUE_BYTES >> 30)]
+    ValuesFull,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -273,6 +296,7 @@ pub struct Proposal {
 pub struct Advice {
     pub limits: Limits,
     pub unfunded_channels: u64,
+    pub value_bytes: u64,
     /// Some of the channels that it has flagged. A flag stays for as long as the replica runs.
     pub flagged: Vec<(ChannelId, Flag)>,
 }
@@ -341,29 +365,29 @@ pub struct RecordCopy {
 pub struct Cursor {
     pub run: u64,
     pub index: u64,
-    /// For an asker too far behind: the channels from this one on must be listed first.
-    pub scan_from: Option<ChannelId>,
+    /// For an asker too far behind: the records from this one on must be listed first.
+    pub scan_from: Option<RecordId>,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Listing {
-    pub summaries: Vec<Summary>,
+    pub summaries: Vec<RecordSummary>,
     pub next: Cursor,
     pub complete: bool,
 }
 
-/// The channels that a page of a rejoin covers.
+/// The records that a page of a rejoin covers.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Scope {
-    From(ChannelId),
+    From(RecordId),
     Only(Vec<ChannelId>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Page {
-    pub summaries: Vec<Summary>,
-    /// The first channel that did not fit.
-    pub end: Option<ChannelId>,
+    pub summaries: Vec<RecordSummary>,
+    /// The first record that did not fit.
+    pub end: Option<RecordId>,
     pub promised: Epoch,
     pub announced: Epoch,
     /// The sender is not trusted for all of the page.
@@ -406,6 +430,7 @@ impl Request {
     pub fn allowed_for(&self, role: Role) -> bool {
         match self {
             Self::Ping | Self::Status | Self::Lineage | Self::Look { trusted_only: true, .. } => true,
+            Self::FetchValues(_) => role != Role::Operator,
             Self::Found(_) => role == Role::Operator,
             Self::Close { closing: None, .. } | Self::List { .. } | Self::Events { .. } | Self::Relay(_) => {
                 role != Role::Replica
@@ -420,6 +445,8 @@ impl Request {
             | Self::Facts(_)
             | Self::Settle(_)
             | Self::Unsettled
+            | Self::PutValues { .. }
+            | Self::ListValues { .. }
             | Self::Withdraw(_) => role == Role::Node,
             Self::Look { .. }
             | Self::Seal { .. }

@@ -76,6 +76,11 @@ pub struct Status {
     pub pruned: u64,
     /// The saved updates of all unpruned channels, added up.
     pub updates_saved: u64,
+    /// The node's values that are not empty.
+    #[serde(default)]
+    pub values: u64,
+    #[serde(default)]
+    pub value_bytes: u64,
     /// The replica holds everything that was saved until this long ago. `None` until it first knows.
     pub lag_ms: Option<u64>,
     /// The other replicas that have answered it lately.

@@ -122,7 +122,7 @@ impl Handle {
 
     pub(crate) fn rewrite_records(&self) {
         if let Some((machine, flusher)) = &*self.0.running.lock() {
-            flusher.rewrite(machine.image().channels.values().cloned().collect());
+            flusher.rewrite(machine.image().records().collect());
         }
     }
 

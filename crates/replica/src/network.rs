@@ -142,7 +142,8 @@ fn screen(
             Err(Refusal::BadRequest(format!("a closing script may have up to {MAX_SCRIPT_BYTES} bytes")))
         }
         (Body::Answer(_), Load::Stalled) => Ok(None),
-        (Body::Request(_), Load::Stalled) | (Body::Request(Request::Update(..)), Load::Busy) => {
+        (Body::Request(_), Load::Stalled)
+        | (Body::Request(Request::Update(..) | Request::PutValues { .. }), Load::Busy) => {
             Err(Refusal::Overloaded)
         }
         _ => Ok(Some(frame)),

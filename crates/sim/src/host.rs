@@ -62,7 +62,7 @@ impl Process {
             return Ok(());
         }
         if self.store.upkeep().wants_every_record() {
-            self.store.rewrite(self.replica.image().channels.values().cloned());
+            self.store.rewrite(self.replica.image().records());
         }
         self.store.tend()?;
         self.queued.extend(self.store.needs_flush().then(Default::default));

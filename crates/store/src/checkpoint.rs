@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, iter, sync::Arc};
 
 use borsh::BorshDeserialize;
 use channel::ChannelId;
-use quorum::{Channel, Image, Meta};
+use quorum::{Channel, Image, Meta, Record, RecordId, Registers};
 
 use crate::{
     Error, Result,
@@ -24,12 +24,13 @@ use crate::{
 /// The first byte of a key in the records table, which says what kind of value it has, and in which version.
 const HEAD: u8 = 0;
 const CHANNEL: u8 = 1;
+const VALUE: u8 = 2;
 
 /// How many of a pruned channel's keys are held in memory at once.
 const KEYS_AT_A_TIME: usize = 4096;
 
 /// The records that have changed since a checkpoint. They are shared with the replica, not copied.
-pub(crate) type Dirty = BTreeMap<ChannelId, Arc<Channel>>;
+pub(crate) type Dirty = BTreeMap<RecordId, Record>;
 
 #[derive(Default)]
 pub(crate) struct Checkpoint {
@@ -56,17 +57,18 @@ pub(crate) fn load(records: &dyn Table) -> Result<(Image, Position)> {
     if let Some(flaw) = records.flaws().first() {
         return damaged(format!("the records table fails its checksums: {flaw:?}"));
     }
-    let (mut head, mut channels) = (None, Vec::new());
+    let (mut head, mut channels, mut values) = (None, Vec::new(), Registers::default());
     records.scan(&[HEAD], &[u8::MAX], Order::Ascending, &mut |key, value| {
         match key[0] {
             HEAD => head = Some(decode::<(Position, Meta)>(value)?),
             CHANNEL => channels.push(decode::<Arc<Channel>>(value).map(|record| (record.id, record))?),
+            VALUE => _ = values.merge(decode(value)?),
             other => return Err(Error::Unreadable(format!("a checkpoint record of the kind {other}"))),
         }
         Ok(true)
     })?;
     let Some((position, meta)) = head else { return damaged("the records table has no checkpoint") };
-    Ok((Image { meta, channels: channels.into_iter().collect() }, position))
+    Ok((Image { meta, channels: channels.into_iter().collect(), values }, position))
 }
 
 /// Gives a new store its first checkpoint, of nothing.
@@ -81,8 +83,7 @@ fn commit_records(records: &dyn Table, checkpoint: &Checkpoint) -> Result<()> {
     // Only the files that are older than these records can be done without.
     let replaced = if *has_every_record { records.flaws() } else { Vec::new() };
     let head = (vec![HEAD], Some(encode(&(position, meta))));
-    let channels = dirty.iter().map(|(id, record)| (channel_key(*id), Some(encode(record))));
-    records.commit(&mut iter::once(head).chain(channels).map(Ok))?;
+    records.commit(&mut iter::once(head).chain(dirty.values().map(edit_for)).map(Ok))?;
     records.discard(&replaced)
 }
 
@@ -128,6 +129,12 @@ impl Tables<'_> {
     }
 }
 
-fn channel_key(id: ChannelId) -> Vec<u8> {
-    [&[CHANNEL][..], &id.0.to_be_bytes()].concat()
+/// Keys sort as [`RecordId`]s do.
+fn edit_for(record: &Record) -> Edit {
+    match record {
+        Record::Channel(channel) => {
+            ([&[CHANNEL][..], &channel.id.0.to_be_bytes()].concat(), Some(encode(channel)))
+        }
+        Record::Value(value) => ([&[VALUE][..], &value.id.0.to_be_bytes()].concat(), Some(encode(value))),
+    }
 }

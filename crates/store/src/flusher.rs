@@ -7,7 +7,7 @@ use std::{
 };
 
 use parking_lot::{Condvar, Mutex};
-use quorum::{Channel, Write};
+use quorum::{Record, Write};
 
 use crate::{
     Result, Store,
@@ -22,6 +22,13 @@ const TEND_EVERY: Duration = Duration::from_millis(200);
 
 /// An idle disk is written to this often, so that a hang shows.
 const PROBE_EVERY: Duration = Duration::from_secs(1);
+
+/// A value counts as one more write for each this many bytes, so the queue's limits bound its memory too.
+const VALUE_BYTES_PER_WRITE: usize = 2 << 10;
+
+fn weight(write: &Write) -> usize {
+    1 + write.value.as_ref().map_or(0, |value| value.bytes.len() / VALUE_BYTES_PER_WRITE)
+}
 
 /// What one flush did.
 #[derive(Clone, Copy, Debug)]
@@ -51,7 +58,7 @@ struct Queue<T> {
     /// Items and their writes, counting those that the thread has taken and not yet handed back.
     pending: usize,
     closing: bool,
-    every_record: Option<Vec<Arc<Channel>>>,
+    every_record: Option<Vec<Record>>,
     /// How often the thread has come back for more.
     rounds: u64,
 }
@@ -92,14 +99,14 @@ impl<T: Send + 'static> Flusher<T> {
             return (self.shared.done)(then);
         }
         self.shared.drained.wait_while(&mut queue, |queue| queue.pending >= MOST_QUEUED);
-        queue.pending += 1 + writes.len();
+        queue.pending += 1 + writes.iter().map(weight).sum::<usize>();
         queue.items.push((writes, then));
         drop(queue);
         self.shared.filled.notify_one();
     }
 
     /// See [`Store::rewrite`]. The records must reflect exactly what has been submitted.
-    pub fn rewrite(&self, records: Vec<Arc<Channel>>) {
+    pub fn rewrite(&self, records: Vec<Record>) {
         self.shared.queue.lock().every_record = Some(records);
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use quorum::{Change, Channel, Incarnation, Meta, Write};
+use quorum::{Change, Incarnation, Meta, Record, RecordId, Write};
 
 use crate::{
     Chore, Error, HistoryReader, Result, Upkeep,
@@ -53,13 +53,14 @@ impl Backlog {
         if let Change::Meta(meta) = write.change {
             self.meta = meta;
         }
+        self.dirty.extend(write.value.map(|value| (RecordId::Value(value.id), Record::Value(value))));
         let Some(record) = write.channel else { return };
         if record.pruned {
             self.history.prune(record.id);
         } else {
             self.history.add(record.id, write.history);
         }
-        self.dirty.insert(record.id, record);
+        self.dirty.insert(RecordId::Channel(record.id), Record::Channel(record));
     }
 
     fn weight(&self) -> u64 {
@@ -70,9 +71,13 @@ impl Backlog {
 /// A doubted replica makes the other changes too, and they must not hold up its answers to a peer's rejoin.
 fn is_a_vote(change: &Change) -> bool {
     match change {
-        Change::Accept { .. } | Change::Facts { .. } | Change::Seal { .. } => true,
+        Change::Accept { .. } | Change::Facts { .. } | Change::Seal { .. } | Change::PutValue(_) => true,
         Change::Meta(meta) => meta.trusted,
-        Change::Settle(_) | Change::Judge { .. } | Change::Certify { .. } | Change::Merge { .. } => false,
+        Change::Settle(_)
+        | Change::Judge { .. }
+        | Change::Certify { .. }
+        | Change::Merge { .. }
+        | Change::CopyValue(_) => false,
     }
 }
 
@@ -197,8 +202,8 @@ impl Store {
 
     /// Has the next checkpoint replace a damaged records table. `records` are all that there were at some
     /// point since the last flush.
-    pub fn rewrite(&mut self, records: impl IntoIterator<Item = Arc<Channel>>) {
-        records.into_iter().for_each(|record| _ = self.backlog.dirty.entry(record.id).or_insert(record));
+    pub fn rewrite(&mut self, records: impl IntoIterator<Item = Record>) {
+        records.into_iter().for_each(|record| _ = self.backlog.dirty.entry(record.id()).or_insert(record));
         self.backlog.has_every_record = true;
     }
 

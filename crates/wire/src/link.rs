@@ -82,11 +82,20 @@ impl Link {
 
     /// Queues what [`encode_frame`] made, so that a message for several peers is encoded once.
     pub fn queue_frame(&self, frame: &[u8]) -> Result<(), Dropped> {
+        self.queue_with(|outbox| outbox.push(frame))
+    }
+
+    /// The same, but no later frame overtakes this one, however long it is.
+    pub fn queue_frame_in_order(&self, frame: &[u8]) -> Result<(), Dropped> {
+        self.queue_with(|outbox| outbox.push_in_order(frame))
+    }
+
+    fn queue_with(&self, push: impl FnOnce(&mut Outbox) -> bool) -> Result<(), Dropped> {
         let mut queue = self.0.queue.lock();
         if queue.closed {
             return Err(Dropped::Closed);
         }
-        queue.outbox.push(frame).then_some(()).ok_or(Dropped::Full)
+        push(&mut queue.outbox).then_some(()).ok_or(Dropped::Full)
     }
 
     /// Writes whatever is queued, or leaves it to the thread that is already writing.

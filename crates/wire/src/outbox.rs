@@ -27,20 +27,28 @@ impl Outbox {
 
     /// Says whether the frame's lane had room for it.
     pub fn push(&mut self, frame: &[u8]) -> bool {
-        let room = |usual| if self.is_observer { OBSERVER_LANE_BYTES } else { usual };
         if frame.len() < BULK_FRAME_BYTES {
-            if self.small.len() + frame.len() > room(SMALL_LANE_BYTES) {
-                return false;
-            }
-            self.small.extend_from_slice(frame);
-        } else {
-            if !self.bulk.is_empty() && self.bulk_bytes + frame.len() > room(BULK_LANE_BYTES) {
-                return false;
-            }
+            return self.push_in_order(frame);
+        }
+        let fits = self.bulk.is_empty() || self.bulk_bytes + frame.len() <= self.room(BULK_LANE_BYTES);
+        if fits {
             self.bulk_bytes += frame.len();
             self.bulk.push_back(frame.to_vec());
         }
-        true
+        fits
+    }
+
+    /// Puts a frame of any length among the small ones, so that none overtakes it.
+    pub fn push_in_order(&mut self, frame: &[u8]) -> bool {
+        let fits = self.small.len() + frame.len() <= self.room(SMALL_LANE_BYTES);
+        if fits {
+            self.small.extend_from_slice(frame);
+        }
+        fits
+    }
+
+    fn room(&self, usual: usize) -> usize {
+        if self.is_observer { OBSERVER_LANE_BYTES } else { usual }
     }
 
     pub fn is_empty(&self) -> bool {

@@ -16,6 +16,7 @@ use crate::{
 pub(super) fn may_raise_promise(core: &mut Core, request: &Request) -> bool {
     let epoch = match request {
         Request::Promise(epoch) | Request::Announce(epoch) | Request::Read { epoch, .. } => *epoch,
+        Request::PutValues { epoch, .. } | Request::ListValues { epoch, .. } => *epoch,
         Request::Update(proposal, _) => proposal.stamp.epoch,
         _ => return true,
     };
@@ -23,8 +24,8 @@ pub(super) fn may_raise_promise(core: &mut Core, request: &Request) -> bool {
 }
 
 pub(super) fn promise(core: &mut Core, reply: ReplyTo, epoch: Epoch, announce: bool) {
-    if !core.trusted.anything() {
-        return core.answer_now(reply, Answer::Doubted);
+    if !vouches_for_promise(core, reply) {
+        return;
     }
     if raise_promise(core, epoch) && announce && core.image.meta.announced != epoch {
         core.commit(Change::Meta(Meta { announced: epoch, ..core.image.meta }));
@@ -111,13 +112,27 @@ fn raise_promise(core: &mut Core, epoch: Epoch) -> bool {
     epoch == core.image.meta.promised
 }
 
-/// The channel's record, if this writer may touch it. Otherwise the writer is told why not.
-fn admit(core: &mut Core, reply: ReplyTo, id: ChannelId, epoch: Epoch) -> Option<Arc<Channel>> {
-    if !core.vouches_for(reply, id) {
-        return None;
+/// Answers `Doubted` if this replica may have forgotten a promise.
+pub(super) fn vouches_for_promise(core: &mut Core, reply: ReplyTo) -> bool {
+    if !core.trusted.anything() {
+        core.answer_now(reply, Answer::Doubted);
+        return false;
     }
+    true
+}
+
+/// Promises the epoch, or tells the writer that a higher one is promised.
+pub(super) fn follows_writer(core: &mut Core, reply: ReplyTo, epoch: Epoch) -> bool {
     if !raise_promise(core, epoch) {
         core.answer(reply, core.superseded());
+        return false;
+    }
+    true
+}
+
+/// The channel's record, if this writer may touch it. Otherwise the writer is told why not.
+fn admit(core: &mut Core, reply: ReplyTo, id: ChannelId, epoch: Epoch) -> Option<Arc<Channel>> {
+    if !core.vouches_for(reply, id) || !follows_writer(core, reply, epoch) {
         return None;
     }
     let record = core.record(id);

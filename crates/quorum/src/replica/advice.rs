@@ -34,11 +34,11 @@ impl Adviser {
         }
     }
 
-    pub fn next_advice(&mut self) -> Advice {
+    pub fn next_advice(&mut self, value_bytes: u64) -> Advice {
         let from = self.listed_up_to.unwrap_or((ChannelId::default(), Flag::Full));
         let page = self.flagged.range(from..).chain(self.flagged.range(..from)).take(PAGE);
         let flagged: Vec<_> = page.copied().collect();
         self.listed_up_to = flagged.last().copied();
-        Advice { limits: self.limits, unfunded_channels: self.unfunded_channels, flagged }
+        Advice { limits: self.limits, unfunded_channels: self.unfunded_channels, value_bytes, flagged }
     }
 }

@@ -5,9 +5,9 @@ use std::{mem, time::Duration};
 use super::{
     change_log::HELD_BACK,
     core::Core,
-    fetcher::{FORGIVEN_TIMEOUTS, Fetcher},
+    fetcher::{FORGIVEN_TIMEOUTS, Fetched, Fetcher},
 };
-use crate::{Cursor, Listing, MAJORITY, REPLICAS, RecordCopy, Request, Time, poll::doubled};
+use crate::{Cursor, Listing, MAJORITY, REPLICAS, Request, Time, poll::doubled};
 
 /// With this replica they are a majority, so between them they hold everything saved.
 const FOLLOWED: usize = MAJORITY - 1;
@@ -75,11 +75,11 @@ impl CatchUp {
         self.list(core);
     }
 
-    pub fn copied(&mut self, core: &mut Core, from: u8, id: u64, copies: Vec<RecordCopy>, covered: u32) {
+    pub fn copied(&mut self, core: &mut Core, from: u8, id: u64, fetched: Fetched) {
         if self.urgent.awaits(from, id) {
-            return self.urgent.copied(core, from, id, copies, covered);
+            return self.urgent.copied(core, from, id, fetched);
         }
-        self.listed.copied(core, from, id, copies, covered);
+        self.listed.copied(core, from, id, fetched);
         self.list(core);
     }
 

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use rustc_hash::FxHashSet;
 
-use crate::{Summary, Time};
+use crate::{RecordSummary, Time};
 
 /// About 40 s of a busy node's changes. A peer further behind lists every channel once.
 const KEPT: usize = 1 << 18;
@@ -13,7 +13,7 @@ const EXAMINED_PER_LISTING: usize = 2048;
 pub(super) const HELD_BACK: Duration = Duration::from_millis(25);
 
 pub(super) struct ChangeLog {
-    entries: VecDeque<(Time, Summary)>,
+    entries: VecDeque<(Time, RecordSummary)>,
     dropped: u64,
 }
 
@@ -25,7 +25,7 @@ impl Default for ChangeLog {
 }
 
 impl ChangeLog {
-    pub fn push(&mut self, now: Time, summary: Summary) {
+    pub fn push(&mut self, now: Time, summary: RecordSummary) {
         if self.entries.len() == KEPT {
             self.entries.pop_front();
             self.dropped += 1;
@@ -37,16 +37,16 @@ impl ChangeLog {
         self.dropped + self.entries.len() as u64
     }
 
-    /// The newest summary of each channel changed from `index` on, where to go on, and whether that was
+    /// The newest summary of each record changed from `index` on, where to go on, and whether that was
     /// all. `None` if the log no longer reaches back that far.
-    pub fn since(&self, index: u64, now: Time) -> Option<(Vec<Summary>, u64, bool)> {
+    pub fn since(&self, index: u64, now: Time) -> Option<(Vec<RecordSummary>, u64, bool)> {
         let start =
             usize::try_from(index.checked_sub(self.dropped)?).ok().filter(|at| *at <= self.entries.len())?;
         let ripe = self.entries.partition_point(|(at, _)| *at + HELD_BACK <= now).max(start);
         let end = ripe.min(start + EXAMINED_PER_LISTING);
         let mut seen = FxHashSet::default();
         let newest_first = self.entries.range(start..end).rev().map(|(_, summary)| summary);
-        let summaries = newest_first.filter(|summary| seen.insert(summary.id)).cloned().collect();
+        let summaries = newest_first.filter(|summary| seen.insert(summary.id())).cloned().collect();
         Some((summaries, self.dropped + end as u64, end == ripe))
     }
 }
@@ -59,7 +59,7 @@ mod tests {
     fn it_fills_and_wraps_without_growing() {
         let mut log = ChangeLog::default();
         let capacity = log.entries.capacity();
-        (0..KEPT + 1).for_each(|_| log.push(Time::ZERO, Summary::default()));
+        (0..KEPT + 1).for_each(|_| log.push(Time::ZERO, RecordSummary::Channel(Default::default())));
         assert_eq!((log.entries.capacity(), log.end()), (capacity, KEPT as u64 + 1));
         assert!(log.since(0, HELD_BACK).is_none() && log.since(1, HELD_BACK).is_some());
     }

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     Action, Address, Answer, Body, Change, Channel, DiskStatus, Effects, Epoch, Head, Image, Job, Message,
-    RecordCopy, Request, Summary, Time, Vector,
+    RecordCopy, RecordSummary, Request, Summary, Time, Vector,
     job::{ReplyTo, Work},
     liveness::Liveness,
     replicas,
@@ -122,7 +122,14 @@ impl Core {
         self.image.channels.get(&id).cloned().unwrap_or_else(|| Arc::new(Channel::empty(id)))
     }
 
-    pub fn lacks(&self, theirs: &Summary) -> bool {
+    pub fn lacks(&self, theirs: &RecordSummary) -> bool {
+        match theirs {
+            RecordSummary::Channel(theirs) => self.lacks_of_channel(theirs),
+            RecordSummary::Value(theirs) => self.image.values.lacks(theirs),
+        }
+    }
+
+    fn lacks_of_channel(&self, theirs: &Summary) -> bool {
         theirs.adds_to(&self.image.channels.get(&theirs.id).map(|mine| Summary::of(mine)).unwrap_or_default())
     }
 
@@ -140,8 +147,11 @@ impl Core {
                 self.seal_changes.push((after.id, before.frozen().is_some()));
             }
             if write.change.needs_flush() {
-                self.changes.push(self.now, Summary::of(after));
+                self.changes.push(self.now, RecordSummary::Channel(Summary::of(after)));
             }
+        }
+        if let Some(value) = &write.value {
+            self.changes.push(self.now, RecordSummary::Value(value.summary()));
         }
         self.effects.writes.push(write);
     }
@@ -157,7 +167,7 @@ impl Core {
     pub fn take_copy(&mut self, copy: RecordCopy) -> Option<Want> {
         let RecordCopy { mut record, history, more_from } = copy;
         let summary = Summary::of(&record);
-        if !self.lacks(&summary) {
+        if !self.lacks_of_channel(&summary) {
             return None;
         }
         if more_from.is_some() {
@@ -169,7 +179,7 @@ impl Core {
         let saved_count = record.saved_count().max(self.record(record.id).saved_count());
         self.copied_ahead.extend(ahead.filter(|ahead| *ahead > saved_count).map(|ahead| (record.id, ahead)));
         self.commit(Change::Merge { record, history });
-        more_from.map(|from| Want { summary, history_from: from })
+        more_from.map(|from| Want { summary: RecordSummary::Channel(summary), history_from: from })
     }
 
     /// Answers `Doubted` unless this replica may vote on the channel.

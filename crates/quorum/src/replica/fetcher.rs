@@ -5,8 +5,10 @@ use std::{collections::VecDeque, time::Duration};
 use channel::ChannelId;
 use rustc_hash::FxHashSet;
 
-use super::core::Core;
-use crate::{Have, REPLICAS, RecordCopy, Request, Summary, Time, poll::doubled};
+use super::{core::Core, values};
+use crate::{
+    Have, REPLICAS, RecordCopy, RecordId, RecordSummary, Request, Summary, Time, Value, poll::doubled,
+};
 
 const BATCH: usize = 256;
 const FIRST_TIMEOUT: Duration = Duration::from_millis(250);
@@ -18,27 +20,34 @@ pub(super) const FORGIVEN_TIMEOUTS: u8 = 1;
 
 /// A record to copy, unless this replica has caught up with it by then.
 pub(super) struct Want {
-    pub summary: Summary,
+    pub summary: RecordSummary,
     /// The history before this row has been copied already.
     pub history_from: (u64, u64),
 }
 
 impl Want {
     pub fn reaching(id: ChannelId, saved_count: u64) -> Self {
-        Summary::reaching(id, saved_count).into()
+        RecordSummary::Channel(Summary::reaching(id, saved_count)).into()
     }
 }
 
-impl From<Summary> for Want {
-    fn from(summary: Summary) -> Self {
+impl From<RecordSummary> for Want {
+    fn from(summary: RecordSummary) -> Self {
         Self { summary, history_from: (0, 0) }
     }
+}
+
+/// The answer to a fetch.
+pub(super) struct Fetched {
+    pub copies: Vec<RecordCopy>,
+    pub values: Vec<Value>,
+    pub covered: u32,
 }
 
 struct Flight {
     id: u64,
     wants: Vec<Want>,
-    channels: FxHashSet<ChannelId>,
+    records: FxHashSet<RecordId>,
     sent: Time,
     expires: Time,
 }
@@ -107,7 +116,8 @@ impl Fetcher {
         }
     }
 
-    pub fn copied(&mut self, core: &mut Core, peer: u8, id: u64, copies: Vec<RecordCopy>, covered: u32) {
+    pub fn copied(&mut self, core: &mut Core, peer: u8, id: u64, fetched: Fetched) {
+        let Fetched { copies, values, covered } = fetched;
         let first_timeout = self.first_timeout();
         let source = &mut self.sources[usize::from(peer)];
         let Some(flight) = source.flight.take_if(|flight| flight.id == id) else { return };
@@ -121,6 +131,7 @@ impl Fetcher {
             source.rests_until = core.now + first_timeout;
         }
         source.queue.extend(copies.into_iter().filter_map(|copy| core.take_copy(copy)));
+        values.into_iter().for_each(|value| values::take_copy(core, value));
         self.land(peer, flight, covered as usize);
         self.pump(core);
     }
@@ -130,10 +141,10 @@ impl Fetcher {
     }
 
     /// Whether a copy is on its way, and worth waiting for.
-    fn waits_for(&self, channel: ChannelId) -> bool {
+    fn waits_for(&self, record: RecordId) -> bool {
         let sound = self.sources.iter().filter(|source| source.timeouts <= FORGIVEN_TIMEOUTS);
         !self.is_urgent
-            && sound.flat_map(|source| &source.flight).any(|flight| flight.channels.contains(&channel))
+            && sound.flat_map(|source| &source.flight).any(|flight| flight.records.contains(&record))
     }
 
     /// Ends a flight, and queues again what it did not cover.
@@ -143,14 +154,17 @@ impl Fetcher {
 
     fn send(&mut self, core: &mut Core, peer: u8) {
         let (at, first_timeout) = (usize::from(peer), self.first_timeout());
-        let (mut wants, mut channels) = (Vec::new(), FxHashSet::default());
+        let (mut wants, mut records) = (Vec::<Want>::new(), FxHashSet::default());
         for _ in 0..self.queued(peer) {
             let Some(want) = self.sources[at].queue.pop_front().filter(|want| core.lacks(&want.summary))
             else {
                 continue;
             };
-            if self.waits_for(want.summary.id) || !channels.insert(want.summary.id) {
-                // That copy will most likely make this one needless.
+            let id = want.summary.id();
+            let is_other_kind =
+                wants.first().is_some_and(|first| first.summary.id().is_value() != id.is_value());
+            // A copy that is on its way will most likely make this one needless.
+            if is_other_kind || self.waits_for(id) || !records.insert(id) {
                 self.sources[at].queue.push_back(want);
                 continue;
             }
@@ -162,14 +176,25 @@ impl Fetcher {
         if wants.is_empty() {
             return;
         }
-        let haves = wants.iter().map(|want| {
-            let have = Have::of(&core.record(want.summary.id));
-            Have { history_from: have.history_from.max(Some(want.history_from)), ..have }
-        });
-        let (request, id) = (Request::Fetch(haves.collect()), core.next_id());
+        let (request, id) = (request_for(core, &wants), core.next_id());
         core.ask_after_flush(peer, id, request);
         let source = &mut self.sources[at];
         let expires = core.now + doubled(first_timeout, source.timeouts, LONGEST_TIMEOUT);
-        source.flight = Some(Flight { id, wants, channels, sent: core.now, expires });
+        source.flight = Some(Flight { id, wants, records, sent: core.now, expires });
     }
+}
+
+/// The wants must be all channels or all values.
+fn request_for(core: &Core, wants: &[Want]) -> Request {
+    let (mut haves, mut values) = (Vec::new(), Vec::new());
+    for want in wants {
+        match want.summary.id() {
+            RecordId::Channel(id) => {
+                let have = Have::of(&core.record(id));
+                haves.push(Have { history_from: have.history_from.max(Some(want.history_from)), ..have });
+            }
+            RecordId::Value(id) => values.push(id),
+        }
+    }
+    if values.is_empty() { Request::Fetch(haves) } else { Request::FetchValues(values) }
 }

@@ -21,6 +21,7 @@ mod rounds;
 mod source;
 mod trusted;
 mod unsettled;
+mod values;
 mod voter;
 
 use std::{mem, sync::Arc};
@@ -29,11 +30,13 @@ use channel::{ChannelId, Flag, Limits, Preimage};
 use signer::Signer;
 
 pub use self::source::SCAN_CHANNELS;
+pub(crate) use self::values::VALUE_BYTES_PER_ANSWER;
 use self::{
     birth::Unborn,
     catch_up::CatchUp,
     core::Core,
     event_log::EventLog,
+    fetcher::Fetched,
     freezer::Freezer,
     mender::Mender,
     orders::Order,
@@ -288,6 +291,8 @@ impl Replica {
             frozen: census.frozen,
             pruned: census.pruned,
             updates_saved: census.updates_saved,
+            values: core.image.values.in_use(),
+            value_bytes: core.image.values.bytes(),
             lag_ms: self.catch_up.current_as_of().map(|at| now.saturating_sub(at).as_millis() as u64),
             live_peers: self.live_peers(now),
             chain,
@@ -390,6 +395,9 @@ impl Replica {
             }
             Request::Unsettled => source::unsettled(core, reply),
             Request::Withdraw(channel) => acceptor::withdraw(core, reply, channel),
+            Request::PutValues { epoch, values } => values::put(core, reply, epoch, values),
+            Request::ListValues { epoch, from } => values::list(core, reply, epoch, from),
+            Request::FetchValues(ids) => values::copies(core, reply, &ids),
             Request::Facts(sets) => facts::take(core, reply, sets),
             Request::Seal { have, ballot, intent } => voter::seal(core, reply, have, ballot, intent),
             Request::Choose { channel, state, ballot, intent } => {
@@ -414,11 +422,11 @@ impl Replica {
                 core.height.reported(peer, height, core.now);
             }
             Answer::Changes(listing) => self.catch_up.listed(core, peer, id, listing),
-            Answer::Copies { copies, covered } => match &mut self.rejoin {
+            Answer::Copies { copies, values, covered } => match &mut self.rejoin {
                 Some(rejoin) if rejoin.awaits_copies(peer, id) => {
-                    rejoin.copied(core, peer, id, vector, copies, covered);
+                    rejoin.copied(core, peer, id, vector, Fetched { copies, values, covered });
                 }
-                _ => self.catch_up.copied(core, peer, id, copies, covered),
+                _ => self.catch_up.copied(core, peer, id, Fetched { copies, values, covered }),
             },
             Answer::Rows(rows) => {
                 if let Some(alarm) = self.mender.hear(core, peer, id, rows) {
@@ -474,10 +482,12 @@ impl Replica {
     }
 
     fn pong(&mut self, reply: ReplyTo) {
-        let holds_back = self.rejoin.as_ref().is_some_and(|rejoin| rejoin.has_head_start(self.core.now));
+        let holds_back = !self.core.trusted.every_channel()
+            && self.rejoin.as_ref().is_some_and(|rejoin| rejoin.has_head_start(self.core.now));
         let serving = self.core.trusted.anything() && !holds_back && !self.core.disk.is_hung;
         let (has_room, height) = (!self.core.disk.is_full, self.core.height.own);
-        let advice = matches!(reply.to, Address::Client(_)).then(|| self.core.adviser.next_advice().into());
+        let advice = matches!(reply.to, Address::Client(_))
+            .then(|| self.core.adviser.next_advice(self.core.image.values.bytes()).into());
         let (events, promised) = (self.events.end(), self.core.image.meta.promised);
         let endorsement = self.core.endorse(&reply.vector);
         self.core.answer_now(

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use channel::ChannelId;
-
-use super::{core::Core, fetcher::Fetcher, trusted::Trusted};
+use super::{
+    core::Core,
+    fetcher::{Fetched, Fetcher},
+    trusted::Trusted,
+};
 use crate::{
-    Change, MAJORITY, Meta, Page, REPLICAS, RecordCopy, ReplicaSet, Request, Scope, Time, Trust, Vector,
+    Change, MAJORITY, Meta, Page, REPLICAS, RecordId, ReplicaSet, Request, Scope, Time, Trust, Vector,
     poll::Poll,
 };
 
@@ -41,7 +43,7 @@ struct Merge {
 struct Copying {
     fetcher: Fetcher,
     vector: Vector,
-    end: Option<ChannelId>,
+    end: Option<RecordId>,
     channels: u64,
 }
 
@@ -51,7 +53,7 @@ enum Step {
     /// A peer that listed a record may no longer have it, or has yet to hear that this store is taking over.
     Void,
     Merged {
-        end: Option<ChannelId>,
+        end: Option<RecordId>,
         channels: u64,
     },
 }
@@ -63,7 +65,7 @@ impl Rejoin {
         meta.vector.0[usize::from(core.index)] = meta.vector.of(core.index).next(core.random());
         core.commit(Change::Meta(Meta { trusted: false, blank: blank || meta.blank, ..meta }));
         core.trusted = Trusted::default();
-        let sweep = Merge::new(core, Scope::From(ChannelId::default()));
+        let sweep = Merge::new(core, Scope::From(RecordId::default()));
         Self {
             sweep,
             busy: None,
@@ -138,20 +140,12 @@ impl Rejoin {
         merges.any(|merge| merge.copying.as_ref().is_some_and(|copying| copying.fetcher.awaits(peer, id)))
     }
 
-    pub fn copied(
-        &mut self,
-        core: &mut Core,
-        peer: u8,
-        id: u64,
-        vector: &Vector,
-        copies: Vec<RecordCopy>,
-        covered: u32,
-    ) {
+    pub fn copied(&mut self, core: &mut Core, peer: u8, id: u64, vector: &Vector, fetched: Fetched) {
         let mut copyings = self.merges().filter_map(|merge| merge.copying.as_mut());
         // A copy from a later life of the peer may lack what its page listed.
         let copying = copyings.find(|c| c.fetcher.awaits(peer, id) && c.vector.of(peer) == vector.of(peer));
         if let Some(copying) = copying {
-            copying.fetcher.copied(core, peer, id, copies, covered);
+            copying.fetcher.copied(core, peer, id, fetched);
         }
         drop(copyings);
         self.tick(core);
@@ -263,8 +257,9 @@ impl Copying {
         for (peer, page) in poll.answers() {
             (meta.promised, meta.announced) =
                 (meta.promised.max(page.promised), meta.announced.max(page.announced));
-            let covered = page.summaries.iter().filter(|summary| end.is_none_or(|end| summary.id < end));
-            copying.channels = copying.channels.max(covered.clone().count() as u64);
+            let covered = page.summaries.iter().filter(|summary| end.is_none_or(|end| summary.id() < end));
+            let channels = covered.clone().filter(|summary| !summary.id().is_value());
+            copying.channels = copying.channels.max(channels.count() as u64);
             copying.fetcher.add(peer, covered.cloned().map(Into::into));
         }
         if meta != core.image.meta {

@@ -4,7 +4,8 @@ use channel::ChannelId;
 
 use super::{acceptor, core::Core};
 use crate::{
-    Answer, Cursor, Have, Listing, MAX_POINTS, Meta, Page, RecordCopy, Refusal, Scope, Summary,
+    Answer, Cursor, Have, Image, Listing, MAX_POINTS, Meta, Page, RecordCopy, RecordId, RecordSummary,
+    Refusal, Scope, Summary,
     job::{Export, ReplyTo, Work},
 };
 
@@ -66,7 +67,7 @@ pub(super) fn send_copies(core: &mut Core, reply: ReplyTo, mut answer: Answer) {
 }
 
 pub(super) fn list(core: &mut Core, reply: ReplyTo, from: ChannelId, limit: u32) {
-    if !core.trusted.everything() {
+    if !core.trusted.every_channel() {
         return core.answer_now(reply, Answer::Doubted);
     }
     let records = core.image.channels.starting_at(from);
@@ -83,7 +84,7 @@ pub(super) fn unsettled(core: &mut Core, reply: ReplyTo) {
 }
 
 pub(super) fn changes(core: &mut Core, reply: ReplyTo, cursor: Cursor) {
-    let restart = Cursor { run: core.run, index: core.changes.end(), scan_from: Some(ChannelId::default()) };
+    let restart = Cursor { run: core.run, index: core.changes.end(), scan_from: Some(RecordId::default()) };
     let cursor = if cursor.run == core.run { cursor } else { restart };
     let listing = match cursor.scan_from {
         Some(from) => {
@@ -108,7 +109,8 @@ pub(super) fn page(core: &mut Core, reply: ReplyTo, scope: Scope) {
             (summaries, end, core.trusted.all_before(end))
         }
         Scope::Only(ids) => {
-            let summaries = ids.iter().map(|id| Summary::of(&core.record(*id))).collect();
+            let summaries =
+                ids.iter().map(|id| RecordSummary::Channel(Summary::of(&core.record(*id)))).collect();
             (summaries, None, ids.iter().all(|id| core.trusted.channel(*id)))
         }
     };
@@ -124,9 +126,21 @@ fn export(core: &Core, have: &Have) -> Option<Export> {
     adds.then(|| Export { record: record.clone(), history_from: have.history_from })
 }
 
-/// One page of summaries, and the first channel that did not fit.
-fn scan(core: &Core, from: ChannelId, most: usize) -> (Vec<Summary>, Option<ChannelId>) {
-    let mut records = core.image.channels.starting_at(from);
-    let summaries = records.by_ref().take(most).map(|record| Summary::of(record)).collect();
-    (summaries, records.next().map(|record| record.id))
+/// One page of summaries, and the first record that did not fit. Channels and values never share a page.
+fn scan(core: &Core, from: RecordId, most: usize) -> (Vec<RecordSummary>, Option<RecordId>) {
+    let Image { channels, values, .. } = &core.image;
+    match from {
+        RecordId::Channel(from) => {
+            let mut records = channels.starting_at(from);
+            let page = records.by_ref().take(most).map(|record| RecordSummary::Channel(Summary::of(record)));
+            let (summaries, next) =
+                (page.collect(), records.next().map(|record| RecordId::Channel(record.id)));
+            (summaries, next.or_else(|| values.iter().next().map(|value| RecordId::Value(value.id))))
+        }
+        RecordId::Value(from) => {
+            let mut records = values.starting_at(from);
+            let page = records.by_ref().take(most).map(|value| RecordSummary::Value(value.summary()));
+            (page.collect(), records.next().map(|value| RecordId::Value(value.id)))
+        }
+    }
 }

@@ -1,8 +1,10 @@
-//! The channels that this replica may vote on.
+//! The records that this replica may vote on.
 
 use std::{collections::BTreeSet, mem};
 
 use channel::ChannelId;
+
+use crate::RecordId;
 
 /// As many as one page lists.
 const MAX_WANTED: usize = super::source::PAGE_CHANNELS;
@@ -10,7 +12,7 @@ const MAX_WANTED: usize = super::source::PAGE_CHANNELS;
 #[derive(Default)]
 pub(super) struct Trusted {
     everything: bool,
-    below: ChannelId,
+    below: RecordId,
     others: BTreeSet<ChannelId>,
     /// Doubted channels that somebody has asked for.
     wanted: BTreeSet<ChannelId>,
@@ -32,24 +34,28 @@ impl Trusted {
 
     /// Whether the first page in the order of ids is finished.
     pub fn has_a_page(&self) -> bool {
-        self.everything || self.below > ChannelId::default()
+        self.everything || self.below > RecordId::default()
     }
 
     pub fn channel(&self, id: ChannelId) -> bool {
-        self.everything || id < self.below || self.others.contains(&id)
+        self.everything || RecordId::Channel(id) < self.below || self.others.contains(&id)
     }
 
-    /// Whether every channel before `end` is trusted. `None` is past the last.
-    pub fn all_before(&self, end: Option<ChannelId>) -> bool {
+    pub fn every_channel(&self) -> bool {
+        self.everything || self.below.is_value()
+    }
+
+    /// Whether every record before `end` is trusted. `None` is past the last.
+    pub fn all_before(&self, end: Option<RecordId>) -> bool {
         self.everything || end.is_some_and(|end| end <= self.below)
     }
 
-    /// The first channel that the rejoin's pages have not reached.
-    pub fn frontier(&self) -> ChannelId {
+    /// The first record that the rejoin's pages have not reached.
+    pub fn frontier(&self) -> RecordId {
         self.below
     }
 
-    pub fn extend_to(&mut self, end: Option<ChannelId>) {
+    pub fn extend_to(&mut self, end: Option<RecordId>) {
         match end {
             Some(end) => self.below = end,
             None => *self = Self::all(),

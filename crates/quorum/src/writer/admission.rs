@@ -15,6 +15,7 @@ struct Heard {
     run: u64,
     limits: Limits,
     unfunded_channels: u64,
+    value_bytes: u64,
     flags: FxHashMap<ChannelId, Flag>,
 }
 
@@ -24,18 +25,27 @@ struct Heard {
 pub(super) struct Admission([Option<Heard>; REPLICAS]);
 
 impl Admission {
-    pub fn hear(&mut self, from: u8, run: u64, Advice { limits, unfunded_channels, flagged }: Advice) {
+    pub fn hear(
+        &mut self,
+        from: u8,
+        run: u64,
+        Advice { limits, unfunded_channels, value_bytes, flagged }: Advice,
+    ) {
         let heard = &mut self.0[usize::from(from)];
         let mut flags =
             heard.take().filter(|last| last.run == run).map(|last| last.flags).unwrap_or_default();
         for (channel, flag) in flagged {
             flags.entry(channel).and_modify(|known| *known = flag.max(*known)).or_insert(flag);
         }
-        *heard = Some(Heard { run, limits, unfunded_channels, flags });
+        *heard = Some(Heard { run, limits, unfunded_channels, value_bytes, flags });
     }
 
     pub fn terms(&self, channel: ChannelId) -> Terms {
         self.agreed(channel).unwrap_or_default()
+    }
+
+    pub fn value_bytes(&self) -> u64 {
+        self.third_lowest(|one| one.value_bytes).unwrap_or(0)
     }
 
     fn agreed(&self, channel: ChannelId) -> Option<Terms> {

@@ -1,12 +1,12 @@
 //! What a caller asks of the writer, and what it gets back.
 
-use std::sync::Arc;
+use std::{fmt, sync::Arc};
 
 use channel::{
     Announcement, Basepoints, ChannelId, Closing, CommitmentSignatures, Point, Secret, Signature, Step,
 };
 
-use crate::{Birth, Channel, ChannelBrief, Fact, Lineage, Refusal, Status, Vector};
+use crate::{Birth, Channel, ChannelBrief, Fact, Lineage, Refusal, Status, ValueId, Vector};
 
 /// Ties a result to its operation. Every ticket gets exactly one result.
 pub type Ticket = u64;
@@ -59,6 +59,12 @@ pub enum Operation {
     },
     /// Carries out [`Bootstrap::Found`](crate::Bootstrap::Found). The founder's lineage says whether it did.
     Found(Box<Vector>),
+    /// Replaces a value. Empty bytes free it.
+    PutValue {
+        id: ValueId,
+        bytes: Arc<[u8]>,
+    },
+    ReadValues,
 }
 
 #[derive(Clone, Debug)]
@@ -74,6 +80,24 @@ pub enum Reply {
     List(Vec<ChannelBrief>),
     Status(Box<Status>),
     Lineage(Box<Lineage>),
+    ValueSaved,
+    Values(Values),
+}
+
+/// Every value that is not empty. Each is on a majority.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Values {
+    /// The writer's epoch as one number, above that of any earlier writer.
+    pub epoch: u64,
+    /// In the order of their ids.
+    pub values: Vec<(ValueId, Arc<[u8]>)>,
+}
+
+/// The bytes may hold the node's secrets.
+impl fmt::Debug for Values {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} values under epoch {:x}", self.values.len(), self.epoch)
+    }
 }
 
 /// An update that a majority has flushed.

@@ -13,12 +13,13 @@ mod save;
 mod subscription;
 mod takeover;
 mod tips;
+mod values;
 mod vectors;
 mod window;
 
 use std::{mem, time::Duration};
 
-pub use api::{Error, Operation, Reply, Saved, Ticket};
+pub use api::{Error, Operation, Reply, Saved, Ticket, Values};
 
 use self::{
     errands::Errands,
@@ -27,11 +28,12 @@ use self::{
     queries::Queries,
     subscription::Subscription,
     takeover::{Takeover, Turn},
+    values::ValueCalls,
     vectors::Vectors,
 };
 use crate::{
-    Answer, Birth, Body, Event, FOUNDER, FactSet, Head, MAJORITY, Message, Refusal, ReplicaSet, Request,
-    Role, Time, cadence::Cadence,
+    Answer, Birth, Body, Epoch, Event, FOUNDER, FactSet, Head, MAJORITY, Message, Refusal, ReplicaSet,
+    Request, Role, Time, cadence::Cadence,
 };
 
 /// After this long an operation ends with an error, even if the replicas still answer pings.
@@ -47,6 +49,7 @@ pub struct Writer {
     lanes: Lanes,
     updates: Cadence,
     queries: Queries,
+    values: ValueCalls,
     errands: Errands,
     vectors: Vectors,
     subscription: Subscription,
@@ -71,6 +74,7 @@ impl Writer {
             lanes: Lanes::default(),
             updates: Cadence::default(),
             queries: Queries::default(),
+            values: ValueCalls::default(),
             errands: Errands::default(),
             vectors: Vectors::default(),
             subscription: Subscription::default(),
@@ -153,6 +157,7 @@ impl Writer {
             answer if link.birth.is_none() => self.errands.hear(link, from, id, answer),
             answer if self.lanes.awaits(id) => self.lanes.hear(link, from, id, &vector, answer),
             answer if self.takeover.awaits(id) => self.takeover.hear(link, from, &vector, answer),
+            answer if self.values.awaits(id) => self.values.hear(link, from, id, &vector, answer),
             answer if self.queries.awaits(id) => self.queries.hear(link, from, id, &vector, answer),
             answer => self.errands.hear(link, from, id, answer),
         }
@@ -173,6 +178,7 @@ impl Writer {
             link.ping(ReplicaSet::ALL);
         }
         self.takeover.tick(link);
+        self.values.tick(link);
         self.lanes.tick(link);
         self.errands.tick(link);
         self.queries.tick(link);
@@ -189,6 +195,7 @@ impl Writer {
 
     fn ask_again(&mut self, replica: u8) {
         self.takeover.ask_again(replica);
+        self.values.ask_again(replica);
         self.lanes.ask_again(replica);
         self.queries.ask_again(replica);
     }
@@ -245,7 +252,11 @@ impl Writer {
                 self.connecting.push((ticket, link.now + GIVE_UP));
                 return Ok(());
             }
-            Operation::Update { .. } | Operation::Facts { .. } | Operation::Confirm
+            Operation::Update { .. }
+            | Operation::Facts { .. }
+            | Operation::Confirm
+            | Operation::PutValue { .. }
+            | Operation::ReadValues
                 if self.role != Role::Node =>
             {
                 return Err(Refusal::Forbidden.into());
@@ -267,6 +278,10 @@ impl Writer {
                 let set = FactSet { channel, receipt, facts, least_saved: 0, next_seq };
                 return self.queries.save_facts(link, ticket, set);
             }
+            Operation::PutValue { id, bytes } => {
+                return self.values.put(link, ticket, id, bytes, self.lanes.admission.value_bytes());
+            }
+            Operation::ReadValues => return self.values.read(link, ticket),
             Operation::Read { channel } => return self.queries.read(link, ticket, channel),
             Operation::SignAnnouncement { channel, announcement } => {
                 Request::SignAnnouncement { channel, announcement }
@@ -292,12 +307,18 @@ impl Writer {
         self.errands.submit(link, ticket, request)
     }
 
+    fn change_epoch(&mut self, epoch: Option<Epoch>) {
+        self.values.change_epoch(&mut self.link, epoch);
+        self.lanes.change_epoch(&mut self.link, epoch);
+    }
+
     fn follow_takeover(&mut self) {
         let link = &mut self.link;
         match self.takeover.take_turn() {
-            Some(Turn::Began(epoch)) => self.lanes.change_epoch(link, Some(epoch)),
-            Some(Turn::Lapsed) => self.lanes.change_epoch(link, None),
+            Some(Turn::Began(epoch)) => self.change_epoch(Some(epoch)),
+            Some(Turn::Lapsed) => self.change_epoch(None),
             Some(Turn::Fenced) => {
+                self.values.fence(link);
                 self.lanes.fence(link);
                 self.queries.fence(link);
                 self.errands.fence(link);
@@ -308,6 +329,7 @@ impl Writer {
         if self.connecting.is_empty() {
             return;
         }
+        let link = &mut self.link;
         let ready =
             if self.role == Role::Node { self.lanes.has_epoch() } else { self.greeted.len() >= MAJORITY };
         let (now, connected) = (link.now, link.birth.filter(|_| ready));

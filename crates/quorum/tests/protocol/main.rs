@@ -18,4 +18,5 @@ mod recording;
 mod rejoining;
 mod stalls;
 mod updates;
+mod values;
 mod writers;

@@ -35,6 +35,8 @@ pub(super) fn render(status: &Status, flushes: &Flushes, certificate_expires: Op
         ("channels_frozen", "Channels that are frozen and not yet buried", status.frozen as f64),
         ("channels_pruned", "Channels that are closed and buried", status.pruned as f64),
         ("updates_saved", "Saved updates of all unpruned channels", status.updates_saved as f64),
+        ("values", "The node's values that are not empty", status.values as f64),
+        ("value_bytes", "What the node's values add up to", status.value_bytes as f64),
         ("disk_hung", "1 if the log is not being flushed", flag(disk.is_hung)),
         ("disk_full", "1 if the replica takes no new updates for want of room", flag(disk.is_full)),
         ("disk_available_bytes", "Free space where the data folder is", disk.available_bytes as f64),

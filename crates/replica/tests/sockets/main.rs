@@ -9,3 +9,4 @@ mod folders;
 mod rights;
 mod updates;
 mod upgrades;
+mod values;

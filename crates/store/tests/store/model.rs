@@ -87,7 +87,7 @@ pub fn mend(store: &mut Store, model: &Model) -> usize {
         if !gaps.list().is_empty() {
             let record = model.image.channels[&id].clone();
             let change = Change::Merge { record: record.clone(), history: lost.clone() };
-            store.append([Write { change, channel: Some(record), history: lost }]).unwrap();
+            store.append([Write { change, channel: Some(record), history: lost, value: None }]).unwrap();
         }
     }
     store.flush().unwrap();

@@ -34,7 +34,7 @@ fn an_update_that_todays_rules_would_refuse_is_replayed_all_the_same() {
 fn a_change_that_cannot_be_replayed_stops_the_start_and_sets_nothing_aside() {
     let (folders, mut store, model) = Folders::filled(0);
     let change = changed_update(&model.image, |update| update.previous = Digest([1; 32]));
-    store.append([Write { change, channel: None, history: Vec::new() }]).unwrap();
+    store.append([Write { change, channel: None, history: Vec::new(), value: None }]).unwrap();
     store.flush().unwrap();
     drop(store);
     let entries = || fs::read_dir(&folders.config.data).unwrap().count();

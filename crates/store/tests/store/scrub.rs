@@ -41,7 +41,7 @@ fn assert_mends(folders: &Folders, mut store: Store, model: &Model) {
     mend(&mut store, model);
     store.upkeep().run(Chore::Checkpoint).unwrap();
     if store.upkeep().wants_every_record() {
-        store.rewrite(model.image.channels.values().cloned());
+        store.rewrite(model.image.records());
     }
     store.tend().unwrap();
     store.flush().unwrap();

@@ -38,6 +38,8 @@ fn statuses(states: &str) -> [Option<Status>; 5] {
             frozen: 0,
             pruned: 0,
             updates_saved: 5_000,
+            values: 0,
+            value_bytes: 0,
             lag_ms: Some(20),
             live_peers: (0..5).filter(up).filter(|&peer| peer != replica).collect(),
             chain,

@@ -1,0 +1,169 @@
+//! The node's values. A put is blind: its stamp alone puts it after every earlier one.
+
+mod read;
+
+use std::{collections::BTreeMap, mem, sync::Arc};
+
+use rustc_hash::FxHashMap;
+
+use self::read::Read;
+use super::{
+    Error, GIVE_UP, Reply, Ticket,
+    call::{Call, Ending},
+    link::{Link, admit},
+};
+use crate::{
+    Answer, Epoch, MAJORITY, MAX_TOTAL_VALUE_BYTES, Refusal, Request, Stamp, Time, Value, ValueId, Vector,
+    replicas, value,
+};
+
+const MAX_PUTS: usize = 4096;
+/// What the queue of one link holds. More would be dropped there, and wait to be sent again.
+const MAX_BYTES_IN_FLIGHT: usize = 8 << 20;
+const MAX_READS: usize = 4;
+
+struct Put {
+    id: ValueId,
+    bytes: Arc<[u8]>,
+    /// Its own, and those of the puts that it replaced in flight.
+    tickets: Vec<Ticket>,
+    since: Time,
+    /// `None` while the writer has no epoch.
+    call: Option<Call>,
+}
+
+#[derive(Default)]
+pub(super) struct ValueCalls {
+    epoch: Option<Epoch>,
+    /// By request id, which is also the attempt in the stamp. A writer's request ids only rise.
+    puts: BTreeMap<u64, Put>,
+    /// One put at most is in flight for an id, or a new epoch could stamp an old one above a newer.
+    put_of: FxHashMap<ValueId, u64>,
+    bytes_in_flight: usize,
+    /// The lengths that this writer has read or put.
+    lengths: FxHashMap<ValueId, usize>,
+    reads: Vec<(Ticket, Read)>,
+}
+
+impl ValueCalls {
+    /// `bytes_held` is what three replicas say that all values add up to.
+    pub fn put(
+        &mut self,
+        link: &mut Link,
+        ticket: Ticket,
+        id: ValueId,
+        bytes: Arc<[u8]>,
+        bytes_held: u64,
+    ) -> Result<(), Error> {
+        value::check_size(id, bytes.len())?;
+        admit(link.has_majority(), self.puts.len(), MAX_PUTS)?;
+        let waiting = self.put_of.get(&id).map_or(0, |request| self.puts[request].tickets.len());
+        if self.bytes_in_flight + bytes.len() > MAX_BYTES_IN_FLIGHT || waiting >= MAX_PUTS {
+            return Err(Refusal::Overloaded.into());
+        }
+        if !bytes.is_empty() && replicas().filter(|replica| link.takes_updates(*replica)).count() < MAJORITY {
+            return Err(Refusal::DisksFull.into());
+        }
+        if bytes_held >= MAX_TOTAL_VALUE_BYTES && bytes.len() > self.lengths.get(&id).copied().unwrap_or(0) {
+            return Err(Refusal::ValuesFull.into());
+        }
+        let replaced = self.put_of.get(&id).copied().and_then(|request| self.remove(request));
+        let (mut tickets, since) = replaced.map_or((Vec::new(), link.now), |put| (put.tickets, put.since));
+        tickets.push(ticket);
+        self.lengths.insert(id, bytes.len());
+        self.begin(link, Put { id, bytes, tickets, since, call: None });
+        Ok(())
+    }
+
+    pub fn read(&mut self, link: &mut Link, ticket: Ticket) -> Result<(), Error> {
+        admit(link.has_majority(), self.reads.len(), MAX_READS)?;
+        self.reads.push((ticket, Read::new(link)));
+        self.drive_reads(link);
+        Ok(())
+    }
+
+    pub fn awaits(&self, request: u64) -> bool {
+        self.puts.contains_key(&request) || self.reads.iter().any(|(_, read)| read.awaits(request))
+    }
+
+    pub fn hear(&mut self, link: &mut Link, from: u8, request: u64, vector: &Vector, answer: Answer) {
+        if let Some(call) = self.puts.get_mut(&request).and_then(|put| put.call.as_mut()) {
+            call.hear(link, from, vector, answer);
+            self.drive_put(link, request);
+        } else if let Some((_, read)) = self.reads.iter_mut().find(|(_, read)| read.awaits(request)) {
+            read.hear(link, from, request, vector, answer);
+            self.drive_reads(link);
+        }
+    }
+
+    pub fn tick(&mut self, link: &mut Link) {
+        for request in self.puts.keys().copied().collect::<Vec<_>>() {
+            self.drive_put(link, request);
+        }
+        self.drive_reads(link);
+    }
+
+    pub fn ask_again(&mut self, replica: u8) {
+        self.puts.values_mut().flat_map(|put| &mut put.call).for_each(|call| call.ask_again(replica));
+        self.reads.iter_mut().for_each(|(_, read)| read.ask_again(replica));
+    }
+
+    /// Whatever is under way starts again, and puts keep their order.
+    pub fn change_epoch(&mut self, link: &mut Link, epoch: Option<Epoch>) {
+        (self.epoch, self.bytes_in_flight) = (epoch, 0);
+        mem::take(&mut self.puts).into_values().for_each(|put| self.begin(link, put));
+        self.reads.iter_mut().for_each(|(_, read)| *read = Read::new(link));
+    }
+
+    pub fn fence(&mut self, link: &mut Link) {
+        let Self { puts, reads, .. } = mem::take(self);
+        let tickets = puts.into_values().flat_map(|put| put.tickets).chain(reads.iter().map(|read| read.0));
+        tickets.for_each(|ticket| link.finish(ticket, Err(Error::Fenced)));
+    }
+
+    fn begin(&mut self, link: &mut Link, mut put: Put) {
+        let request = link.next_id();
+        put.call = self.epoch.map(|epoch| {
+            let value =
+                Value { id: put.id, stamp: Stamp { epoch, attempt: request }, bytes: put.bytes.clone() };
+            Call::new(link, Request::PutValues { epoch, values: vec![value] })
+        });
+        self.bytes_in_flight += put.bytes.len();
+        self.put_of.insert(put.id, request);
+        self.puts.insert(request, put);
+        self.drive_put(link, request);
+    }
+
+    fn remove(&mut self, request: u64) -> Option<Put> {
+        let put = self.puts.remove(&request)?;
+        self.put_of.remove(&put.id);
+        self.bytes_in_flight -= put.bytes.len();
+        Some(put)
+    }
+
+    fn drive_put(&mut self, link: &mut Link, request: u64) {
+        let Some(put) = self.puts.get_mut(&request) else { return };
+        let result = match put.call.as_mut().and_then(|call| call.ending(link)) {
+            Some(Ending::Agreed) => Ok(Reply::ValueSaved),
+            None if link.has_majority() && link.now < put.since + GIVE_UP => {
+                return put.call.iter_mut().for_each(|call| call.ask(link, request));
+            }
+            // Even if three have refused it, the others may hold it.
+            _ => Err(Error::Unknown),
+        };
+        for ticket in self.remove(request).into_iter().flat_map(|put| put.tickets) {
+            link.finish(ticket, result.clone());
+        }
+    }
+
+    fn drive_reads(&mut self, link: &mut Link) {
+        self.reads.retain_mut(|(ticket, read)| {
+            let Some(result) = read.drive(link, self.epoch) else { return true };
+            for (id, bytes) in result.iter().flat_map(|read| &read.values) {
+                self.lengths.entry(*id).or_insert(bytes.len());
+            }
+            link.finish(*ticket, result.map(Reply::Values));
+            false
+        });
+    }
+}
