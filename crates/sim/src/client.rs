@@ -87,6 +87,8 @@ impl World {
 fn name_of(result: &Result<Reply, Error>) -> &'static str {
     match result {
         Ok(Reply::Saved(_)) => "update saved",
+        Ok(Reply::ValueSaved) => "value saved",
+        Ok(Reply::Values(_)) => "values read",
         Ok(Reply::FactsSaved) => "facts saved",
         Ok(Reply::Channel(_)) => "channel read",
         Ok(Reply::Frozen { signature: None, .. }) => "frozen",

@@ -110,12 +110,12 @@ impl Moment {
 
     pub fn of(message: &Message) -> Option<Self> {
         Some(match &message.body {
-            Body::Request(Request::Update(..)) => Self::Update,
+            Body::Request(Request::Update(..) | Request::PutValues { .. }) => Self::Update,
             Body::Request(Request::Seal { .. }) => Self::Seal,
             Body::Request(Request::Choose { .. }) => Self::Choose,
-            Body::Answer(Answer::Accepted(_)) => Self::Share,
+            Body::Answer(Answer::Accepted(_) | Answer::ValuesSaved) => Self::Share,
             Body::Answer(Answer::Epochs { .. }) => Self::Promise,
-            Body::Answer(Answer::Tip { .. }) => Self::Tip,
+            Body::Answer(Answer::Tip { .. } | Answer::ValuePage { .. }) => Self::Tip,
             Body::Answer(Answer::FactsSaved(_)) => Self::Fact,
             Body::Answer(Answer::Vote(_)) => Self::Vote,
             Body::Answer(Answer::Page(page)) if !page.summaries.is_empty() => Self::Page,
@@ -146,6 +146,10 @@ impl World {
         // Most runs let the cluster form first, so that the storm is spent on channels.
         if self.plan.ballast > 0 || self.plan.past_fault_model || self.dice.percent(85) {
             self.form_cluster();
+        }
+        if self.plan.values.as_ref().is_some_and(|values| values.has_large_values) {
+            self.form_cluster();
+            self.in_the_calm("large values are saved", Self::has_large_values);
         }
         for _ in 0..self.plan.ballast {
             // Unevenly, so that the replicas' pages end at different channels.

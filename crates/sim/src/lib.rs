@@ -20,6 +20,7 @@ mod oracle;
 mod plan;
 mod settle;
 mod traffic;
+mod values;
 mod work;
 mod world;
 

@@ -10,6 +10,7 @@ use crate::{
     faults::{Fault, Moment},
     network::Weather,
     traffic::Kind,
+    values::ValuePlan,
     work::Deed,
 };
 
@@ -47,6 +48,7 @@ pub struct Plan {
     pub past_fault_model: bool,
     /// A chain costs several times as much as the rest, so most runs have none.
     pub chain: Option<ChainPlan>,
+    pub values: Option<ValuePlan>,
 }
 
 impl Plan {
@@ -73,6 +75,7 @@ impl Plan {
                 10..14 => plan.focus_past_fault_model(dice),
                 _ => {}
             }
+            plan.values = dice.percent(50).then(|| ValuePlan::draw(dice));
         }
         plan
     }
@@ -105,6 +108,7 @@ impl Plan {
             ballast: 0,
             past_fault_model: false,
             chain,
+            values: None,
         }
     }
 

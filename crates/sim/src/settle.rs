@@ -66,6 +66,14 @@ impl World {
                 world.moves_on(place, &mut saves)
             });
         }
+        if self.plan.values.is_some() {
+            let mut before = None;
+            self.wait_for("a majority puts and reads values", |world| {
+                world.keep_a_majority(&mut away);
+                world.has_a_node()?;
+                world.values_move_on(&mut before)
+            });
+        }
         self.wait_for("a majority finishes every freeze", |world| {
             world.keep_a_majority(&mut away);
             world.no_freeze_unfinished(away)

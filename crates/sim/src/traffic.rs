@@ -42,9 +42,11 @@ impl Kind {
                 Self::Ping
             }
             Request(R::Promise(_) | R::Announce(_)) | Answer(A::Epochs { .. }) => Self::Epoch,
-            Request(R::Read { .. }) | Answer(A::Tip { .. }) => Self::Read,
-            Request(R::Update(..)) => Self::Update,
-            Answer(A::Accepted(_)) => Self::Share,
+            Request(R::Read { .. } | R::ListValues { .. }) | Answer(A::Tip { .. } | A::ValuePage { .. }) => {
+                Self::Read
+            }
+            Request(R::Update(..) | R::PutValues { .. }) => Self::Update,
+            Answer(A::Accepted(_) | A::ValuesSaved) => Self::Share,
             Answer(A::Checked(_) | A::Signed(_)) => Self::Duty,
             Request(R::Settle(_) | R::Withdraw(_) | R::Unsettled) | Answer(A::Unsettled(_)) => Self::Settle,
             Request(R::Facts(_)) | Answer(A::FactsSaved(_)) => Self::Facts,
@@ -56,7 +58,7 @@ impl Kind {
             Answer(A::Vote(_)) => Self::Vote,
             Request(R::Certify { .. }) => Self::Certify,
             Request(R::Changes(_)) | Answer(A::Changes(_)) => Self::Changes,
-            Request(R::Fetch(_)) | Answer(A::Copies { .. }) => Self::Copies,
+            Request(R::Fetch(_) | R::FetchValues(_)) | Answer(A::Copies { .. }) => Self::Copies,
             Request(R::Rejoin(..)) | Answer(A::Page(_)) => Self::Page,
             _ => Self::Other,
         }
@@ -75,7 +77,8 @@ pub fn rarity(message: &Message) -> Option<&'static str> {
         Body::Answer(Answer::Refused(Refusal::NoMajority)) => "no majority",
         Body::Answer(Answer::Refused(Refusal::Overloaded)) => "overloaded",
         Body::Answer(Answer::Tip { tail: Some(_), .. }) => "tip with a tail",
-        Body::Answer(Answer::Page(page)) if page.end.is_some() => "page of several",
+        Body::Answer(Answer::Page(page)) if page.end.is_some_and(|end| !end.is_value()) => "page of several",
+        Body::Answer(Answer::ValuePage { end: Some(_), .. }) => "values in several pages",
         Body::Answer(Answer::Page(page)) if page.doubted && !page.summaries.is_empty() => {
             "page from a doubted peer"
         }
@@ -116,7 +119,7 @@ pub fn describe(message: &Message) -> String {
         Body::Answer(Answer::Record { copy: Some(copy), .. }) => {
             format!("Record {}", describe_record(&copy.record))
         }
-        Body::Answer(Answer::Copies { copies, .. }) => {
+        Body::Answer(Answer::Copies { copies, values, .. }) if values.is_empty() => {
             format!("Copies {:?}", Vec::from_iter(copies.iter().take(4).map(|c| describe_record(&c.record))))
         }
         Body::Request(request) => format!("{request:?}"),

@@ -74,11 +74,19 @@ impl World {
         if let Some(deed) = self.plan.deeds.draw(&mut self.dice) {
             self.perform(deed, None);
         }
+        if self.plan.values.is_some() {
+            let node = self.pick_node();
+            self.use_values(node);
+        }
+    }
+
+    fn pick_node(&mut self) -> u64 {
+        let nodes = Vec::from_iter(self.clients.keys().copied().filter(|number| *number != OPERATOR));
+        self.dice.pick(&nodes)
     }
 
     pub fn perform(&mut self, deed: Deed, channel: Option<usize>) {
-        let nodes = Vec::from_iter(self.clients.keys().copied().filter(|number| *number != OPERATOR));
-        let node = self.dice.pick(&nodes);
+        let node = self.pick_node();
         if self.wakes_at(Address::Client(node)).is_some() {
             return;
         }
@@ -248,6 +256,9 @@ impl World {
 
     pub fn react(&mut self, node: u64, operation: Operation, result: Result<Reply, Error>) {
         self.tell_counterparty(&operation, &result);
+        if let Ok(Reply::Connected(_)) = result {
+            self.take_over_values(node);
+        }
         let Operation::Update { channel, step } = operation else { return };
         let place = self.channels.iter().position(|first| first.id() == channel);
         let book = self.clients.get_mut(&node).expect("the node is running").books.of(channel);

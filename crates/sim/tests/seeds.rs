@@ -26,6 +26,8 @@ fn the_first_seeds_break_no_rule_and_meet_every_kind_of_trouble() {
         ("chain", "their second stage sent"),
         ("chain", "Reorg"),
         ("message", "page of several"),
+        ("path", "a value is written back"),
+        ("result", "values read"),
         ("result", "fenced"),
         ("result", "frozen"),
         ("result", "unknown"),

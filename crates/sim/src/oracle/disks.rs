@@ -4,15 +4,16 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use channel::{ChannelId, ChannelState, HistoryRow};
-use quorum::{Change, Channel, History, Image, MAJORITY, Meta, Place, Vector, Write};
+use quorum::{Change, Channel, History, Image, MAJORITY, Meta, Place, Registers, Vector, Write};
 
-use super::{Oracle, holds_fact, holds_state, results::Known};
+use super::{Oracle, holds_fact, holds_state, results::Known, values::first_lacking};
 use crate::settle::Pending;
 
 #[derive(Clone, Default)]
 pub struct Disk {
     pub(super) meta: Meta,
     pub(super) channels: BTreeMap<ChannelId, Arc<Channel>>,
+    pub(super) values: Registers,
     /// False for a new disk, and from a fault that may have lost data until the replica is trusted again.
     pub(super) sound: bool,
     /// If it has lost data, it may not know.
@@ -23,6 +24,7 @@ pub struct Disk {
     pub(super) fact_answers: u64,
     /// What was true when the process started, all of which a rejoin must bring it.
     pub(super) owed: BTreeMap<ChannelId, Known>,
+    pub(super) values_owed: Registers,
 }
 
 impl Oracle {
@@ -38,6 +40,7 @@ impl Oracle {
         let disk = &mut self.disks[usize::from(index)];
         (disk.meta, disk.channels, disk.owed) =
             (image.meta, image.channels.values().map(|record| (record.id, record.clone())).collect(), owed);
+        (disk.values, disk.values_owed) = (image.values.clone(), self.values.newest.clone());
         self.note_lineage(index);
         self.looks.retain(|(looker, _), _| *looker != index);
         self.check_flushed_history(index, history);
@@ -98,12 +101,20 @@ impl Oracle {
                 disk.meta = meta;
             }
             disk.channels.extend(write.channel.clone().map(|record| (record.id, record)));
+            write.value.iter().for_each(|value| _ = disk.values.merge(value.clone()));
         }
         let is_ours = disk.meta.birth == self.birth;
         self.note_lineage(index);
         if rejoined && is_ours {
             self.trusted(index);
             let disk = &self.disks[usize::from(index)];
+            let lacking = first_lacking(&disk.values, &disk.values_owed);
+            require!(
+                self.record,
+                lacking.is_none(),
+                "a rejoin copies everything",
+                "replica {index}, {lacking:?}"
+            );
             for (id, before) in &disk.owed {
                 let record = disk.channels.get(id).cloned().unwrap_or_else(|| Arc::new(Channel::empty(*id)));
                 require!(
@@ -170,6 +181,9 @@ impl Oracle {
 
     /// Whether the image holds all that is true.
     pub fn is_current(&self, index: u8, image: &Image) -> Pending {
+        if let Some(value) = first_lacking(&image.values, &self.values.newest) {
+            return Err(format!("replica {index} lacks {value:?}"));
+        }
         for (id, truth) in &self.channels {
             let record = image.channels.get(id).cloned().unwrap_or_else(|| Arc::new(Channel::empty(*id)));
             let is_current = truth.saved.last().is_none_or(|state| holds_state(&record, state))
@@ -240,9 +254,10 @@ impl Oracle {
     fn check_all_held(&self) {
         self.channels.keys().for_each(|id| self.check_held(*id));
         self.check_epoch_held();
+        self.check_values_held();
     }
 
-    fn on_a_majority(&self, holds: impl Fn(&Disk) -> bool) -> bool {
+    pub(super) fn on_a_majority(&self, holds: impl Fn(&Disk) -> bool) -> bool {
         self.disks.iter().filter(|disk| !disk.sound || holds(disk)).count() >= MAJORITY
     }
 }

@@ -7,6 +7,7 @@ mod disks;
 mod duties;
 mod losses;
 mod results;
+mod values;
 mod wire;
 
 use std::{collections::BTreeMap, rc::Rc, sync::Arc};
@@ -20,6 +21,7 @@ use signer::Signer;
 pub use self::{disks::Disk, results::Asked};
 use self::{
     results::{Look, Node},
+    values::ValueTruth,
     wire::{Answers, Election},
 };
 use crate::record::Record;
@@ -28,6 +30,7 @@ pub struct Oracle {
     record: Rc<Record>,
     signer: Arc<Signer>,
     channels: BTreeMap<ChannelId, Truth>,
+    values: ValueTruth,
     steps: FxHashMap<Digest, KnownStep>,
     /// The step of each update that has been sent.
     step_of: FxHashMap<Digest, Digest>,
@@ -102,6 +105,7 @@ impl Oracle {
             record,
             signer,
             channels: BTreeMap::new(),
+            values: ValueTruth::default(),
             steps: FxHashMap::default(),
             step_of: FxHashMap::default(),
             false_facts: FxHashSet::default(),

@@ -3,7 +3,7 @@
 use std::{fmt, sync::Arc};
 
 use channel::{ChannelId, ChannelState, Closing, Digest, Signature, Step};
-use quorum::{Channel, Epoch, Error, Fact, Operation, Refusal, Reply, Saved};
+use quorum::{Channel, Epoch, Error, Fact, Operation, Refusal, Registers, Reply, Saved};
 
 use super::{Oracle, holds_fact, holds_state, is_of_use};
 use crate::traffic::describe_record;
@@ -14,6 +14,7 @@ pub struct Asked {
     /// A later node had already taken over.
     superseded: bool,
     before: Known,
+    values_before: Registers,
 }
 
 /// What was true of a channel when a request began, and so must show in its answer.
@@ -49,6 +50,7 @@ impl fmt::Display for Asked {
                 let theirs = step.counterparty.as_ref().map(|theirs| theirs.commitment.number);
                 write!(f, "update of {channel} to {ours:?} and {theirs:?}")
             }
+            Operation::PutValue { id, bytes } => write!(f, "put of {} bytes to {id:?}", bytes.len()),
             other => write!(f, "{:.200}", format!("{other:?}")),
         }
     }
@@ -62,12 +64,14 @@ impl Oracle {
     }
 
     pub fn asked(&mut self, client: u64, operation: Operation) -> Asked {
-        let mut before = Known::default();
+        let (mut before, mut values_before) = Default::default();
         match &operation {
             Operation::Update { step, .. } => {
                 self.steps.get_mut(&Digest::of(step)).expect("every step is introduced").wanted += 1;
             }
             Operation::Close { channel, .. } => self.close_ordered(*channel),
+            Operation::PutValue { id, bytes } => self.put_asked(client, *id, bytes.clone()),
+            Operation::ReadValues => values_before = self.values.newest.clone(),
             Operation::Read { channel } | Operation::Facts { channel, .. } => before = self.known(*channel),
             _ => {}
         }
@@ -83,15 +87,23 @@ impl Oracle {
         }
         let superseded = self.nodes.get(&client).is_some_and(|node| node.superseded);
         self.record.path(superseded, "a superseded node asks");
-        Asked { operation, client, superseded, before }
+        Asked { operation, client, superseded, before, values_before }
     }
 
     pub fn answered(&mut self, asked: &Asked, result: &Result<Reply, Error>) {
         let is_served = asked.superseded && result.is_ok();
-        if let Operation::Close { .. } | Operation::Read { .. } = asked.operation {
+        if let Operation::Close { .. }
+        | Operation::Read { .. }
+        | Operation::PutValue { .. }
+        | Operation::ReadValues = asked.operation
+        {
             require!(self.record, !is_served, "one writer at a time", "{asked} was served");
         }
         match (&asked.operation, result) {
+            (Operation::PutValue { bytes, .. }, _) => self.put_answered(bytes, result),
+            (Operation::ReadValues, Ok(Reply::Values(read))) => {
+                self.values_read(asked.client, read, &asked.values_before)
+            }
             (Operation::Connect, Ok(_)) => self.connected(asked.client),
             (Operation::Update { channel, step }, Ok(Reply::Saved(saved))) => {
                 require!(self.record, !asked.superseded, "one writer at a time", "{asked} was saved");

@@ -78,7 +78,11 @@ impl Oracle {
 
     fn requested(&mut self, key: (Address, u64), request: &Request) {
         match request {
-            Request::Read { epoch, .. } => self.epoch_used(key.0, *epoch),
+            Request::Read { epoch, .. } | Request::ListValues { epoch, .. } => self.epoch_used(key.0, *epoch),
+            Request::PutValues { epoch, values } => {
+                self.epoch_used(key.0, *epoch);
+                self.values_sent(key, *epoch, values);
+            }
             Request::Update(proposal, _) if !self.attempts.contains_key(&key) => {
                 self.epoch_used(key.0, proposal.stamp.epoch);
                 let (update, digest) = (proposal.update.clone(), proposal.update.digest());
@@ -148,6 +152,7 @@ impl Oracle {
                 disk.fact_answers += 1;
                 self.fact_answers[usize::from(from)] += 1;
             }
+            Answer::ValuesSaved => self.values_flushed(from, key, vector),
             Answer::Copies { copies, .. } => copies.iter().for_each(|copy| self.check_shown(&copy.record)),
             _ => {}
         }

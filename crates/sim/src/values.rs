@@ -1,0 +1,85 @@
+//! The node's puts and reads of values, which run beside its other work.
+
+use std::sync::Arc;
+
+use quorum::{Address, MAX_VALUE_BYTES, Operation, ValueId};
+
+use crate::{client::OPERATOR, dice::Dice, settle::Pending, world::World};
+
+/// Enough of the largest values for a read to take more than one page.
+const LARGE_VALUES: u32 = 40;
+
+#[derive(Debug)]
+pub struct ValuePlan {
+    /// The chance that a deed comes with a put or a read.
+    percent: u32,
+    reads_percent: u32,
+    ids: u32,
+    pub has_large_values: bool,
+}
+
+impl ValuePlan {
+    pub fn draw(dice: &mut Dice) -> Self {
+        let has_large_values = dice.percent(1);
+        Self {
+            percent: dice.pick(&[20, 100]),
+            reads_percent: dice.pick(&[10, 40]),
+            ids: if has_large_values { LARGE_VALUES } else { dice.pick(&[1, 2, 6]) },
+            has_large_values,
+        }
+    }
+}
+
+impl World {
+    pub fn use_values(&mut self, node: u64) {
+        let Some(ValuePlan { percent, reads_percent, ids, .. }) = self.plan.values else { return };
+        if !self.dice.percent(percent) || self.wakes_at(Address::Client(node)).is_some() {
+            return;
+        }
+        if self.dice.percent(reads_percent) {
+            let reader = if self.dice.percent(3) { OPERATOR } else { node };
+            return self.submit(reader, Operation::ReadValues);
+        }
+        let (id, len) = (ValueId(self.dice.within(0..ids)), self.dice.pick(&[0, 8, 8, 8, 300]));
+        self.put_value(node, id, len);
+    }
+
+    /// A node that has taken over reads at once, while the last one's puts may still be on their way.
+    pub fn take_over_values(&mut self, node: u64) {
+        if self.plan.values.is_some() && self.dice.percent(70) {
+            self.submit(node, Operation::ReadValues);
+        }
+    }
+
+    /// Has the first node put the next large value. They go one at a time, as the writer's queue is short.
+    pub fn has_large_values(&mut self) -> Pending {
+        let (node, saved) = (self.clients_started - 1, self.oracle.values_saved());
+        if saved >= LARGE_VALUES {
+            return Ok(());
+        }
+        if self.all_answered().is_ok() {
+            self.put_value(node, ValueId(saved), MAX_VALUE_BYTES);
+        }
+        Err(format!("only {saved} values are saved"))
+    }
+
+    /// Has the newest node save one more value, and read them all.
+    pub fn values_move_on(&mut self, before: &mut Option<(usize, usize)>) -> Pending {
+        let (node, (puts, reads)) = (self.clients_started - 1, self.oracle.value_successes());
+        let (puts_before, reads_before) = *before.get_or_insert((puts, reads));
+        if puts > puts_before && reads > reads_before {
+            return Ok(());
+        }
+        if self.all_answered().is_ok() {
+            self.put_value(node, ValueId(LARGE_VALUES), 8);
+            self.submit(node, Operation::ReadValues);
+        }
+        Err("values are not put and read".to_owned())
+    }
+
+    /// Unless they are empty, no two puts have the same bytes.
+    fn put_value(&mut self, node: u64, id: ValueId, len: usize) {
+        let bytes: Arc<[u8]> = self.dice.bits().to_le_bytes().into_iter().cycle().take(len).collect();
+        self.submit(node, Operation::PutValue { id, bytes });
+    }
+}
