@@ -241,7 +241,10 @@ impl<'a> Assessor<'a> {
             Basis::Holder { .. } => {
                 (confirmed + u32::from(self.circumstances.params.holder.to_self_delay.max(1)) - 1, LEISURELY)
             }
-            Basis::Revoked { .. } => (confirmed, PENALTY),
+            // The three blocks count from the cheat, also for the outputs of its HTLC transactions.
+            Basis::Revoked { .. } => {
+                (confirmed, (self.case.spend.height + PENALTY).saturating_sub(confirmed).max(1))
+            }
             // Its revocation may yet come from a node that was down, and is of use until they can sweep.
             Basis::Counterparty { .. } if self.is_superseded() => {
                 let delay = self.circumstances.params.counterparty.to_self_delay;

@@ -78,6 +78,7 @@ impl Planner<'_> {
 
         // Each replica takes back its own share first, or they would all reach for the same coins.
         let mut yielding = [Vec::new(), Vec::new()];
+        let mut due = Vec::new();
         let turns = Turns::new(self.roster, self.height, self.now);
         for entry in ranked {
             let (claim, Some(bid)) = (&entry.claim, entry.bid) else { continue };
@@ -85,6 +86,9 @@ impl Planner<'_> {
             if bid.is_priced_out && !entry.is_provisional {
                 Tally::add(&mut plan.priced_out, claim.stake.value(), deadline);
             }
+            // What already pays the going rate in the mempool lacks only a premium.
+            let going_fee = fee_at(bid.going_rate, claim.weight_with(entry.coins.len()));
+            let competes = entry.paid.is_some_and(|paid| paid + claim.parent.fee > going_fee);
             let mut payer = None;
             if let Some(fee) = entry.fee_from_coins(bid) {
                 // The fee includes one coin's input, which a coin's worth has already paid for.
@@ -99,12 +103,7 @@ impl Planner<'_> {
                     Some(_) => entry.ran_short.is_some(),
                     None => true,
                 };
-                // What already pays the going rate in the mempool lacks only a premium.
-                let competes = |paid| {
-                    paid + claim.parent.fee > fee_at(bid.going_rate, claim.weight_with(entry.coins.len()))
-                };
-                let is_waiting = is_short && !entry.paid.is_some_and(competes);
-                if is_waiting && self.wallet.is_ready() && !entry.is_provisional {
+                if is_short && !competes && self.wallet.is_ready() && !entry.is_provisional {
                     // A quarter more allows for splitting a top-up, and for premiums that rise meanwhile.
                     let needed = (fee + claim.stake.later_cost(going_rate)) * 5 / 4;
                     Tally::add(&mut plan.short_of_coins, needed, deadline);
@@ -118,9 +117,14 @@ impl Planner<'_> {
             let is_due = turns.is_due(entry, bid, payer);
             plan.is_punishing |= entry.is_punishing();
             if is_due {
-                plan.queue.push_back(entry.claim.key);
+                // Every replica checks every penalty after a block, and most are already on their way.
+                let can_wait = competes || entry.claim.is_penalty && entry.is_deputy;
+                due.push(((!entry.claim.is_penalty, can_wait), entry.claim.key));
             }
         }
+        // Signing thousands of claims takes seconds, so those that the next block would not take go first.
+        due.sort_by_key(|(rank, _)| *rank);
+        plan.queue = due.into_iter().map(|(_, key)| key).collect();
         plan.yielding = yielding.concat();
         plan.free_coins = shares.into_free_coins(self.roster.me);
         plan

@@ -157,6 +157,21 @@ fn htlc_transactions_that_void_the_penalty_are_punished_in_turn() {
 }
 
 #[test]
+fn the_three_blocks_for_a_second_stage_count_from_the_cheat() {
+    let mut world = World::new();
+    let id = revoked(&mut world, 12);
+    let cheat = world.publish(id, 1);
+    world.mine(1);
+    let due = world.height() + 3;
+    world.give_to_miner(cheat.second_stage(world.height(), true));
+    world.mine(1);
+    assert!(!world.is_punished(&cheat.tx));
+    // The rest has then confirmed, and only the second stage is left to take.
+    let status = world.status(0);
+    assert_eq!((status.nearest_deadline, status.claims_near_deadline), (Some(due), status.claims_pending));
+}
+
+#[test]
 fn a_small_dear_penalty_in_the_mempool_does_not_hold_up_the_other_outputs() {
     // One that can be outbid, and one whose rate no claim on all the outputs could afford.
     for fee_sat in [5_000, 36_000] {
