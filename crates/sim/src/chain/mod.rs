@@ -12,7 +12,7 @@ use bitcoin::{Amount, FeeRate, OutPoint, Script, Transaction, TxOut, Txid, hashe
 use channel::{ChannelId, CommitmentSignatures};
 use claims::Reserve;
 use counterparty::{Published, State};
-use quorum::Time;
+use quorum::{REPLICAS, Time, replicas};
 use simchain::{Chain, Place};
 
 use self::nodes::Nodes;
@@ -103,6 +103,13 @@ impl OnChain {
 
     pub fn height(&self) -> u32 {
         self.chain.tip().height
+    }
+
+    fn has_ample_wallet(&self) -> bool {
+        let is_held =
+            |coin: &&OutPoint| replicas().any(|at| self.chain.node(at).mempool_spender(**coin).is_some());
+        let held = self.fee_coins.keys().filter(is_held).count();
+        !self.plan.lump_sum && held < Reserve::recommended(0).coins as usize / REPLICAS
     }
 
     fn note_sent(&mut self, package: Vec<Transaction>, is_accepted: bool) {

@@ -7,7 +7,7 @@ use bitcoind::RejectionKind;
 use claims::{Command, Effects, Report, SimulatedNode, Task};
 use quorum::{Address, Event, Notice, Spender};
 
-use super::funding;
+use super::{OnChain, funding};
 use crate::{dice::ms, faults::Moment, host::Local, world::World};
 
 const TICK: Duration = ms(20);
@@ -139,14 +139,16 @@ impl World {
         }
     }
 
-    /// No run leaks the seed or has a node that refuses a call, and a wallet of split coins is ample.
+    /// No run leaks the seed or has a node that refuses a call, and a wallet of split coins is ample until
+    /// claims hold a whole replica's share of it.
     fn is_false(&self, event: &Event) -> bool {
         const NEVER: [&str; 4] = ["no known state", "cannot look up", "cannot scan", "cannot be sent"];
-        let is_split = self.chain.as_ref().is_some_and(|on_chain| !on_chain.plan.lump_sum);
+        let is_ample = || self.chain.as_ref().is_some_and(OnChain::has_ample_wallet);
         match event {
             Event::FundingSpent { by, .. } => *by == Spender::Unknown,
             Event::Alarm { text, .. } => {
-                NEVER.iter().any(|words| text.contains(words)) || (is_split && text.contains("for fee coins"))
+                NEVER.iter().any(|words| text.contains(words))
+                    || (text.contains("for fee coins") && is_ample())
             }
             _ => false,
         }

@@ -6,8 +6,9 @@
 use std::time::Duration;
 
 use bitcoin::{OutPoint, TxIn, Txid};
+use channel::Preimage;
 use counterparty::{Routed, Target};
-use quorum::Time;
+use quorum::{MAJORITY, Time};
 
 use super::{Siege, vsize};
 use crate::{chain::nodes::Estimates, dice::ms};
@@ -348,19 +349,28 @@ impl Siege<'_> {
         }
     }
 
-    /// A preimage is ours once a replica has read it, a block has it, or our nodes have shown it for a whole block.
+    /// A preimage is ours once a majority has saved it, a block has it, or our nodes have shown it for a whole block.
     fn follow_preimage(&mut self, index: usize) {
         let stake = &self.stakes[index];
-        let (Kind::Forward { outgoing, .. }, None) = (stake.kind, stake.preimage_since) else { return };
+        let (Kind::Forward { outgoing, upstream, .. }, None) = (stake.kind, stake.preimage_since) else {
+            return;
+        };
         let outpoint = self.close_of(stake.front).and_then(|target| output_of(target, outgoing));
         let waiting = outpoint.and_then(|outpoint| self.chain().mempool_spender(outpoint));
         let rival = waiting.filter(|txid| !self.spending.is_ours(*txid) && self.is_in_view(*txid));
         let is_mined = matches!(self.standing(stake), Standing::Blocked);
         let has_lingered = rival.is_some() && rival == stake.rival && self.height() > outgoing.expiry;
-        let is_known = is_mined || has_lingered || self.world.oracle.was_shown(outgoing.preimage());
+        let is_known = is_mined || has_lingered || self.is_saved(upstream, outgoing.preimage());
         self.world.record.path(is_known && !is_mined, "a preimage is had from a mempool");
         let since = is_known.then(|| self.height());
         (self.stakes[index].rival, self.stakes[index].preimage_since) = (rival, since);
+    }
+
+    fn is_saved(&self, front: usize, preimage: Preimage) -> bool {
+        let running = self.world.hosts.iter().filter_map(|host| host.process.as_ref());
+        let records =
+            running.filter_map(|process| process.replica.image().channels.get(&self.fronts[front].id));
+        records.filter(|record| record.preimages().any(|known| known == preimage)).count() >= MAJORITY
     }
 
     pub(super) fn count_stakes(&self) {
