@@ -18,7 +18,7 @@ use crate::broadcaster::survey::{Sighting, Survey};
 use crate::broadcaster::tender::Tender;
 use crate::engine::{Engine, Purpose};
 
-use crate::resolver::claim::Claim;
+use crate::resolver::claim::{Claim, Slot};
 use crate::resolver::market::Market;
 use crate::resolver::plan::{Plan, Planner};
 use crate::task::{MAX_SENDS, MAX_SURVEYS, Work};
@@ -270,7 +270,10 @@ impl Engine {
         let is_pressing = !claim.stake.contested.is_empty() || claim.deadline <= self.tracker.height() + 1;
         tender.was_skipped = entry.passed_over_at.take() > Some(market.going_rate(1)) && is_pressing;
         let paid = tender.standing.paid;
-        let inputs = sighting.inputs.iter().filter(|_| claim.takes_coins());
+        // The coins of a transaction that is being split stay with one part, or the parts would conflict.
+        let is_heir = !matches!(claim.key.slot, Slot::Apart(_))
+            || sighting.inputs.first().is_some_and(|first| claim.outpoints.contains(first));
+        let inputs = sighting.inputs.iter().filter(|_| claim.takes_coins() && is_heir);
         entry.coins = inputs.filter_map(|input| self.wallet.coin(*input)).collect();
         entry.was_evicted |= entry.paid.is_some() && paid.is_none();
         (entry.paid, entry.trouble, entry.rival_price) = (paid, None, None);

@@ -11,7 +11,7 @@ use quorum::Time;
 use signer::onchain::FeeCoin;
 
 use crate::broadcaster::state::{Progress, State};
-use crate::resolver::bidding::Bid;
+use crate::resolver::bidding::{Bid, promised_reach};
 use crate::resolver::claim::{Claim, Key, Slot};
 use crate::tracker::deadlines::LEISURELY;
 
@@ -161,20 +161,27 @@ impl Docket {
     /// Makes `claims` the channel's only ones. Returns whether anything changed.
     pub fn set(&mut self, channel: Option<ChannelId>, claims: Vec<Claim>) -> bool {
         let mut old: BTreeMap<_, _> = self.entries.extract_if(keys_of(channel), |_, _| true).collect();
-        // Regrouping outputs must not take their bid back to its start.
+        // Regrouping outputs must not take their bid back to its start, or lower its end.
         let late = old.values().filter(|entry| entry.missed > 0);
-        let missed: BTreeMap<_, _> = late
-            .flat_map(|entry| entry.claim.outpoints.iter().map(|outpoint| (*outpoint, entry.missed)))
+        let climbs: BTreeMap<_, _> = late
+            .flat_map(|entry| {
+                let climb = (entry.missed, promised_reach(&entry.claim));
+                entry.claim.outpoints.iter().map(move |outpoint| (*outpoint, climb))
+            })
             .collect();
         let mut changed = false;
-        for claim in claims {
+        for mut claim in claims {
+            let climb = claim.outpoints.iter().filter_map(|outpoint| climbs.get(outpoint)).max();
+            let (missed, reach) = climb.copied().unwrap_or((0, FeeRate::ZERO));
+            if claim.is_penalty && matches!(claim.key.slot, Slot::Apart(_)) {
+                claim.inherited_reach =
+                    old.get(&claim.key).map_or(reach, |entry| entry.claim.inherited_reach);
+            }
             let entry = match old.remove(&claim.key) {
                 Some(entry) if *entry.claim == claim => entry,
                 earlier => {
                     changed = true;
                     let coins = earlier.map_or(Vec::new(), |entry| entry.coins);
-                    let missed = claim.outpoints.iter().filter_map(|outpoint| missed.get(outpoint));
-                    let missed = missed.max().copied().unwrap_or(0);
                     Entry { coins, missed, ..Entry::new(claim) }
                 }
             };

@@ -100,8 +100,9 @@ impl Engine {
             ([], _) => false,
             ([_], Some(paid)) => {
                 // Where blocks do not say what they took, a low estimate is the likelier cause at first.
-                let is_pinned =
-                    tender.was_skipped && (market.last_block.is_some() || entry.missed >= BLIND_MISSES);
+                // A penalty has too few blocks to find out.
+                let is_pinned = tender.was_skipped
+                    && (market.last_block.is_some() || claim.is_penalty || entry.missed >= BLIND_MISSES);
                 is_pinned
                     && !claim.stake.contested.is_empty()
                     && self.scatter_pinned(id, claim, tender.bid, paid)

@@ -141,9 +141,13 @@ fn reach(claim: &Claim, market: &Market, going_rate: FeeRate) -> FeeRate {
     let blind =
         FeeRate::from_sat_per_kwu(scaled(going_rate, 1000 * times).to_sat_per_kwu() + more.to_sat_per_kwu());
     let blind = if market.has_estimate { blind } else { blind.max(UNGUIDED_REACH) };
+    if claim.is_penalty { blind.max(promised_reach(claim)) } else { blind }
+}
+
+/// How high a penalty climbs for its promise, where blocks do not say what they took.
+pub(crate) fn promised_reach(claim: &Claim) -> FeeRate {
     let (most, thousandths) = BLIND_PENALTY_REACH;
-    let promised = (claim.stake.value() / 1000 * thousandths / claim.usual_weight()).min(most);
-    if claim.is_penalty { blind.max(promised) } else { blind }
+    (claim.stake.value() / 1000 * thousandths / claim.usual_weight()).min(most).max(claim.inherited_reach)
 }
 
 impl Bid {

@@ -82,6 +82,8 @@ pub(crate) struct Claim {
     /// The height by which it should confirm.
     pub deadline: u32,
     pub is_penalty: bool,
+    /// How far the penalty that this one was split from could climb with no blocks to go by.
+    pub inherited_reach: FeeRate,
 }
 
 /// The commitment that a child pays for. Zero for every other claim.
@@ -118,6 +120,7 @@ impl Claim {
             own_means: Amount::ZERO,
             deadline,
             is_penalty: false,
+            inherited_reach: FeeRate::ZERO,
         })
     }
 
@@ -148,6 +151,7 @@ impl Claim {
             own_means: budget,
             deadline,
             is_penalty,
+            inherited_reach: FeeRate::ZERO,
         }
         .unless_dust()
     }
@@ -176,6 +180,7 @@ impl Claim {
             own_means: Amount::ZERO,
             deadline,
             is_penalty: false,
+            inherited_reach: FeeRate::ZERO,
         }
         .unless_dust()
     }
@@ -192,6 +197,7 @@ impl Claim {
             own_means: budget,
             deadline,
             is_penalty: false,
+            inherited_reach: FeeRate::ZERO,
         }
     }
 

@@ -143,6 +143,20 @@ fn a_pin_that_only_the_miner_has_holds_up_no_other_output_past_the_third_block()
 }
 
 #[test]
+fn such_a_pin_holds_up_no_penalty_where_nodes_know_no_rate() {
+    let mut world = world_with(100);
+    let blind = NodeSettings { estimate_percent: 0, block_stats: false, ..NodeSettings::default() };
+    replicas().for_each(|replica| world.chain.set_node(replica, blind));
+    world.set_fees(20, 1);
+    let closed = closed(&mut world, Close::Revoked, Offered, &[100_000, 100_001, 100_002]);
+    let pin = rival::claim(&mut world, &closed.targets[1..2], 1_500_000, 2_200);
+    world.chain.plant(Place::Miner, &[pin]).unwrap();
+    world.wait(1000);
+    world.mine(3);
+    assert_eq!(closed.targets.iter().filter(|target| !is_taken(&world, target.outpoint)).count(), 1);
+}
+
+#[test]
 fn a_claim_at_its_limit_that_only_the_miner_has_lost_is_announced_again() {
     let mut world = world_with(60);
     replicas().for_each(|replica| delay_relay(&mut world, replica, 100));
