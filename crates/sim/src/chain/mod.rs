@@ -109,7 +109,7 @@ impl OnChain {
         let is_held =
             |coin: &&OutPoint| replicas().any(|at| self.chain.node(at).mempool_spender(**coin).is_some());
         let held = self.fee_coins.keys().filter(is_held).count();
-        !self.plan.lump_sum && held < Reserve::recommended(0).coins as usize / REPLICAS
+        !self.plan.lump_sum && held < Reserve::recommended(0).coins / REPLICAS
     }
 
     fn note_sent(&mut self, package: Vec<Transaction>, is_accepted: bool) {
