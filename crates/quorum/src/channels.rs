@@ -32,6 +32,11 @@ impl Channels {
         self.starting_at(ChannelId::default())
     }
 
+    /// Several times quicker than [`Channels::values`] over a million.
+    pub fn unordered(&self) -> impl Iterator<Item = &Arc<Channel>> {
+        self.records.values()
+    }
+
     pub fn starting_at(&self, first: ChannelId) -> impl Iterator<Item = &Arc<Channel>> {
         self.order.range(first..).map(|id| &self[id])
     }

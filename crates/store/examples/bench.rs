@@ -5,6 +5,7 @@
 mod traffic;
 
 use std::{
+    collections::BTreeSet,
     path::{Path, PathBuf},
     sync::{Barrier, mpsc},
     thread,
@@ -32,6 +33,9 @@ struct Args {
     rate: u64,
     #[arg(long, default_value_t = 60)]
     seconds: u64,
+    /// Print when a write waits longer than this, and when files come and go.
+    #[arg(long, value_name = "MS")]
+    spikes: Option<u64>,
     /// Where the data goes. It is removed afterwards.
     #[arg(long, default_value_os_t = std::env::temp_dir())]
     dir: PathBuf,
@@ -94,8 +98,46 @@ fn bytes_in(path: &Path) -> u64 {
     }
 }
 
+/// Ties long waits to what the first store's tables were doing, a tenth of a second at a time.
+struct Spikes {
+    data: PathBuf,
+    threshold: Duration,
+    began: Instant,
+    tenths: u128,
+    longest: Duration,
+    files: BTreeSet<String>,
+}
+
+impl Spikes {
+    fn new(data: &Path, threshold: Duration) -> Self {
+        let (tenths, longest, files) = Default::default();
+        Self { data: data.to_owned(), threshold, began: Instant::now(), tenths, longest, files }
+    }
+
+    fn note(&mut self, wait: Duration) {
+        self.longest = self.longest.max(wait);
+        let tenths = self.began.elapsed().as_millis() / 100;
+        if std::mem::replace(&mut self.tenths, tenths) == tenths {
+            return;
+        }
+        let names = |part: &'static str| {
+            let entries = std::fs::read_dir(self.data.join(part)).unwrap();
+            entries.map(move |entry| format!("{}{}", &part[..1], entry.unwrap().file_name().display()))
+        };
+        let files: BTreeSet<_> =
+            ["log", "records/tables", "history/tables"].into_iter().flat_map(names).collect();
+        let (longest, before) =
+            (std::mem::take(&mut self.longest), std::mem::replace(&mut self.files, files));
+        let (came, went) = (&self.files - &before, &before - &self.files);
+        if longest > self.threshold || !came.is_empty() || !went.is_empty() {
+            println!("{:5.1} s: {longest:6.1?}  came {came:?}  went {went:?}", tenths as f64 / 10.0);
+        }
+    }
+}
+
 /// Prints a line for each sixth of the run.
-fn report_waits(args: &Args, waits: &mpsc::Receiver<Duration>) {
+fn report_waits(args: &Args, data: &Path, waits: &mpsc::Receiver<Duration>) {
+    let mut spikes = args.spikes.map(|ms| Spikes::new(data, Duration::from_millis(ms)));
     let replicas = u64::from(args.replicas);
     let count = args.rate * args.seconds * replicas / 6;
     for _ in 0..6 {
@@ -104,6 +146,7 @@ fn report_waits(args: &Args, waits: &mpsc::Receiver<Duration>) {
         for wait in waits.iter().take(count as usize) {
             counts[(wait.div_duration_f64(STEP) as usize).min(STEPS - 1)] += 1;
             longest = longest.max(wait);
+            spikes.iter_mut().for_each(|spikes| spikes.note(wait));
         }
         let [p50, p99, p999] = [500, 990, 999].map(|thousandths| {
             let mut sums = counts.iter().scan(0, |sum, count| Some(*sum + count).inspect(|new| *sum = *new));
@@ -161,7 +204,7 @@ fn main() {
             scope.spawn(move || drive(args, &config, together, sender));
         }
         together.wait();
-        report_waits(&args, &waits);
+        report_waits(&args, &config(0).data, &waits);
         together.wait();
         println!("peak memory {} MiB", proc_field("/proc/self/status", "VmHWM:") / 1024);
         together.wait();

@@ -3,11 +3,14 @@
 //! Each table has a head that names the position it reflects. History is committed first, and may be ahead
 //! after a crash: replaying the log writes the same rows again.
 
-use std::{collections::BTreeMap, iter, sync::Arc};
+use std::{iter, sync::Arc};
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use channel::ChannelId;
+use itertools::Itertools;
 use quorum::{Channel, Image, Meta, Record, RecordId, Registers};
+
+use rustc_hash::FxHashMap;
 
 use crate::{
     Error, Result,
@@ -16,6 +19,7 @@ use crate::{
     history::RecentRows,
     log::Position,
     medium::{Disk, Edit, Order, Table, TableKind},
+    parallel,
     rows::{self, FIRST, LAST},
     sealed::encode,
     stored_history::{self, StoredHistory},
@@ -30,7 +34,12 @@ const VALUE: u8 = 2;
 const KEYS_AT_A_TIME: usize = 4096;
 
 /// The records that have changed since a checkpoint. They are shared with the replica, not copied.
-pub(crate) type Dirty = BTreeMap<RecordId, Record>;
+pub(crate) type Dirty = FxHashMap<RecordId, Record>;
+
+/// An empty map for the next checkpoint's entries. One that grew would hold up a flush each time it doubled.
+pub(crate) fn with_room_of<K, V>(last: &FxHashMap<K, V>) -> FxHashMap<K, V> {
+    FxHashMap::with_capacity_and_hasher(last.len() + last.len() / 4, Default::default())
+}
 
 #[derive(Default)]
 pub(crate) struct Checkpoint {
@@ -52,23 +61,43 @@ fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T> {
     T::try_from_slice(bytes).map_err(|cause| Error::Unreadable(format!("a checkpoint record: {cause}")))
 }
 
-/// The image in the records table, and the log position that it reflects.
-pub(crate) fn load(records: &dyn Table) -> Result<(Image, Position)> {
+/// The log position that the records table reflects.
+pub(crate) fn head(records: &dyn Table) -> Result<(Position, Meta)> {
     if let Some(flaw) = records.flaws().first() {
         return damaged(format!("the records table fails its checksums: {flaw:?}"));
     }
-    let (mut head, mut channels, mut values) = (None, Vec::new(), Registers::default());
-    records.scan(&[HEAD], &[u8::MAX], Order::Ascending, &mut |key, value| {
-        match key[0] {
-            HEAD => head = Some(decode::<(Position, Meta)>(value)?),
-            CHANNEL => channels.push(decode::<Arc<Channel>>(value).map(|record| (record.id, record))?),
-            VALUE => _ = values.merge(decode(value)?),
-            other => return Err(Error::Unreadable(format!("a checkpoint record of the kind {other}"))),
-        }
-        Ok(true)
+    let mut head = None;
+    records.scan(&[HEAD], &[HEAD], Order::Ascending, &mut |_, value| {
+        head = Some(decode(value)?);
+        Ok(false)
     })?;
-    let Some((position, meta)) = head else { return damaged("the records table has no checkpoint") };
-    Ok((Image { meta, channels: channels.into_iter().collect(), values }, position))
+    head.map_or_else(|| damaged("the records table has no checkpoint"), Ok)
+}
+
+/// The image in the records table. Ids are random, so each thread reads as many.
+pub(crate) fn load(records: &dyn Table, meta: Meta, threads: usize) -> Result<Image> {
+    // No key is as short as a border between two shares.
+    let border = |share: usize| match share {
+        0 => vec![CHANNEL],
+        _ if share == threads => vec![u8::MAX],
+        _ => vec![CHANNEL, (256 * share / threads) as u8],
+    };
+    let shares = parallel::map(threads, &Vec::from_iter(0..threads), |&share| {
+        let (mut channels, mut values) = (Vec::new(), Vec::new());
+        records.scan(&border(share), &border(share + 1), Order::Ascending, &mut |key, value| {
+            match key[0] {
+                CHANNEL => channels.push(decode::<Arc<Channel>>(value).map(|record| (record.id, record))?),
+                VALUE => values.push(decode(value)?),
+                other => return Err(Error::Unreadable(format!("a checkpoint record of the kind {other}"))),
+            }
+            Ok(true)
+        })?;
+        Ok((channels, values))
+    })?;
+    let (channels, stored): (Vec<_>, Vec<_>) = shares.into_iter().unzip();
+    let mut values = Registers::default();
+    stored.into_iter().flatten().for_each(|value| _ = values.merge(value));
+    Ok(Image { meta, channels: channels.into_iter().flatten().collect(), values })
 }
 
 /// Gives a new store its first checkpoint, of nothing.
@@ -83,7 +112,8 @@ fn commit_records(records: &dyn Table, checkpoint: &Checkpoint) -> Result<()> {
     // Only the files that are older than these records can be done without.
     let replaced = if *has_every_record { records.flaws() } else { Vec::new() };
     let head = (vec![HEAD], Some(encode(&(position, meta))));
-    records.commit(&mut iter::once(head).chain(dirty.values().map(edit_for)).map(Ok))?;
+    let edits = dirty.iter().sorted_unstable_by_key(|(id, _)| **id).map(|(_, record)| edit_for(record));
+    records.commit(&mut iter::once(head).chain(edits).map(Ok))?;
     records.discard(&replaced)
 }
 
@@ -95,9 +125,12 @@ impl Tables<'_> {
     }
 
     fn history_edits(&self, recent: &RecentRows) -> impl Iterator<Item = Result<Edit>> {
-        let added = recent.rows.iter();
-        let added =
-            added.map(|(&(channel, place), htlcs)| Ok((rows::key(channel, place), Some(rows::value(htlcs)))));
+        let added = recent.rows.iter().sorted_unstable_by_key(|(channel, _)| **channel).flat_map(
+            |(channel, rows)| {
+                rows.iter()
+                    .map(|row| Ok((rows::key(*channel, rows::place(row)), Some(rows::value(&row.htlcs)))))
+            },
+        );
         let deleted = recent.pruned.iter().flat_map(|channel| self.deletions(*channel));
         // Only a deletion can be an error, and it goes first.
         let edits =
@@ -133,7 +166,10 @@ impl Tables<'_> {
 fn edit_for(record: &Record) -> Edit {
     match record {
         Record::Channel(channel) => {
-            ([&[CHANNEL][..], &channel.id.0.to_be_bytes()].concat(), Some(encode(channel)))
+            // Room for most, since growing from less would copy it.
+            let mut bytes = Vec::with_capacity(2048);
+            channel.serialize(&mut bytes).expect("encoding to memory cannot fail");
+            ([&[CHANNEL][..], &channel.id.0.to_be_bytes()].concat(), Some(bytes))
         }
         Record::Value(value) => ([&[VALUE][..], &value.id.0.to_be_bytes()].concat(), Some(encode(value))),
     }

@@ -1,16 +1,15 @@
 //! Reads history: the table, under the rows that no checkpoint has reached yet.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, sync::Arc};
 
-use channel::{ChannelId, HistoryRow, PastHtlc};
+use channel::{ChannelId, HistoryRow};
 use parking_lot::RwLock;
 use quorum::{Gap, History};
+use rustc_hash::FxHashMap;
 
 use crate::{
     Error, Result,
+    checkpoint::with_room_of,
     error::end_process,
     inspection::Inspection,
     medium::Order,
@@ -20,7 +19,8 @@ use crate::{
 /// What has happened to history since a checkpoint.
 #[derive(Default)]
 pub(crate) struct RecentRows {
-    pub rows: BTreeMap<(ChannelId, Place), Box<[PastHtlc]>>,
+    /// Each channel's are in order.
+    pub rows: FxHashMap<ChannelId, Vec<HistoryRow>>,
     pub pruned: BTreeSet<ChannelId>,
 }
 
@@ -31,8 +31,9 @@ impl RecentRows {
         first: Place,
         last: Place,
     ) -> impl DoubleEndedIterator<Item = HistoryRow> {
-        let rows = self.rows.range((channel, first)..=(channel, last));
-        rows.map(|(&(_, (number, seq)), htlcs)| HistoryRow { number, seq, htlcs: htlcs.to_vec() })
+        let held = self.rows.get(&channel).map_or(&[][..], Vec::as_slice);
+        let held = &held[held.partition_point(|row| rows::place(row) < first)..];
+        held[..held.partition_point(|row| rows::place(row) <= last)].iter().cloned()
     }
 }
 
@@ -83,15 +84,24 @@ impl HistoryReader {
     }
 
     pub(crate) fn add(&self, channel: ChannelId, rows: Vec<HistoryRow>) {
-        if !rows.is_empty() {
-            let entries = rows.into_iter().map(|row| ((channel, (row.number, row.seq)), row.htlcs.into()));
-            self.recent.write().growing.rows.extend(entries);
+        if rows.is_empty() {
+            return;
+        }
+        let mut recent = self.recent.write();
+        let held = recent.growing.rows.entry(channel).or_default();
+        let is_before = |earlier: &HistoryRow, later: &HistoryRow| rows::place(earlier) < rows::place(later);
+        // Only copying and mending bring rows again, or out of order.
+        let is_in_order = held.last().into_iter().chain(&rows).is_sorted_by(|a, b| is_before(a, b));
+        held.extend(rows);
+        if !is_in_order {
+            held.sort_by_key(rows::place);
+            held.dedup_by_key(|row| rows::place(row));
         }
     }
 
     pub(crate) fn prune(&self, channel: ChannelId) {
         let growing = &mut self.recent.write().growing;
-        growing.rows.extract_if((channel, FIRST)..=(channel, LAST), |_, _| true).for_each(drop);
+        growing.rows.remove(&channel);
         growing.pruned.insert(channel);
     }
 
@@ -99,7 +109,8 @@ impl HistoryReader {
     pub(crate) fn freeze(&self) -> Arc<RecentRows> {
         self.inspection.history_if_checked().inspect(|stored| stored.freeze());
         let mut recent = self.recent.write();
-        let frozen = Arc::new(std::mem::take(&mut recent.growing));
+        let next = RecentRows { rows: with_room_of(&recent.growing.rows), pruned: BTreeSet::new() };
+        let frozen = Arc::new(std::mem::replace(&mut recent.growing, next));
         recent.frozen = Some(frozen.clone());
         frozen
     }

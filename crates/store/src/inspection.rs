@@ -14,6 +14,7 @@ use crate::{
     identity::Salt,
     log::{Log, check_nothing_follows},
     medium::{Disk, TableKind},
+    parallel,
     segments::Segments,
     stored_history::StoredHistory,
 };
@@ -63,7 +64,7 @@ impl Pending {
     }
 
     fn check_spares(&self) -> Result<()> {
-        self.spares.iter().try_for_each(|spare| self.check_spare(*spare))?;
+        parallel::map(self.disk.threads(), &self.spares, |spare| self.check_spare(*spare))?;
         self.segments.add_spares(&self.spares);
         Ok(())
     }

@@ -16,6 +16,7 @@ mod inspection;
 mod log;
 mod machine;
 mod medium;
+mod parallel;
 mod recovery;
 mod rows;
 mod scrub;

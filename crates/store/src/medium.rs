@@ -62,8 +62,13 @@ pub trait Disk: Send + Sync {
     /// grows if it must.
     fn write_segment(&self, segment: u32, offset: u64, bytes: &[u8]) -> Result<()>;
 
-    /// Verifies every checksum of a table and notes its flaws, or makes an empty one.
+    /// Opens a table and notes the flaws that a quick check finds, or makes an empty one.
     fn open_table(&self, kind: TableKind) -> Result<Arc<dyn Table>>;
+
+    /// How many threads a start may use.
+    fn threads(&self) -> usize {
+        1
+    }
 
     /// The time since the folder was locked.
     fn open_for(&self) -> Duration {

@@ -1,6 +1,6 @@
 //! Opening: load the checkpoint, replay the log, and see what the witness proves.
 
-use std::sync::Arc;
+use std::{fmt::Display, sync::Arc};
 
 use borsh::BorshDeserialize;
 use quorum::{Change, Condition, Image};
@@ -13,6 +13,7 @@ use crate::{
     inspection::{Inspection, Pending},
     log::{Log, Position},
     medium::{Disk, Table, TableKind, WitnessMemory},
+    parallel,
     store::{Backlog, CHANGE, OPENED},
     witness::{Testimony, Witness},
 };
@@ -113,19 +114,29 @@ fn recover(
     testimony: Option<Testimony>,
 ) -> Result<Recovered> {
     let records = disk.open_table(TableKind::Records)?;
-    let (mut image, position) = checkpoint::load(&*records)?;
+    let (position, meta) = checkpoint::head(&*records)?;
+    let (mut chain, mut frames, mut log_bytes) = (vec![position.link], Vec::new(), 0);
+    let unreadable = |number, cause: &dyn Display| Error::Unreadable(format!("log frame {number}: {cause}"));
+    let read_log = || {
+        Log::recover(disk.clone(), salt, sizes.segment_bytes, position, |link, payload| {
+            chain.push(link);
+            log_bytes += (HEADER_LEN + payload.len()) as u64;
+            frames.push((link.number, changes_in(payload).map_err(|cause| unreadable(link.number, &cause))?));
+            Ok(())
+        })
+    };
+    let load = || checkpoint::load(&*records, meta, disk.threads());
+    let (mut image, log) = parallel::join(disk.threads(), load, read_log)?;
+
     let inspection = Arc::new(Inspection::default());
     let history = HistoryReader::new(inspection.clone());
     let mut backlog =
-        Backlog { meta: image.meta, dirty: Dirty::default(), has_every_record: false, log_bytes: 0, history };
-
-    let mut chain = vec![position.link];
-    let log = Log::recover(disk.clone(), salt, sizes.segment_bytes, position, |link, payload| {
-        chain.push(link);
-        backlog.log_bytes += (HEADER_LEN + payload.len()) as u64;
-        replay(payload, &mut image, &mut backlog)
-            .map_err(|cause| Error::Unreadable(format!("log frame {}: {cause}", link.number)))
-    })?;
+        Backlog { meta: image.meta, dirty: Dirty::default(), has_every_record: false, log_bytes, history };
+    for (number, changes) in frames {
+        for change in changes {
+            backlog.add(image.replay(change).map_err(|cause| unreadable(number, &cause))?);
+        }
+    }
     let passes_witness = testimony.is_some_and(|testimony| chain.contains(&testimony.link));
     let last_frame = chain[chain.len() - 1].number;
     inspection.begin(Pending::new(disk.clone(), salt, &log, chain)?);
@@ -141,15 +152,14 @@ fn recover(
     })
 }
 
-fn replay(mut payload: &[u8], image: &mut Image, backlog: &mut Backlog) -> std::io::Result<()> {
+fn changes_in(mut payload: &[u8]) -> std::io::Result<Vec<Change>> {
+    let mut changes = Vec::new();
     while let Some(&kind) = payload.split_off_first() {
         match kind {
             OPENED => _ = <[u8; 32]>::deserialize(&mut payload)?,
-            CHANGE => {
-                backlog.add(image.replay(Change::deserialize(&mut payload)?).map_err(std::io::Error::other)?)
-            }
+            CHANGE => changes.push(Change::deserialize(&mut payload)?),
             other => return Err(std::io::Error::other(format!("unknown kind of record {other}"))),
         }
     }
-    Ok(())
+    Ok(changes)
 }

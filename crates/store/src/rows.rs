@@ -15,6 +15,10 @@ pub(crate) type Place = (u64, u64);
 pub(crate) const FIRST: Place = (0, 0);
 pub(crate) const LAST: Place = (u64::MAX, u64::MAX);
 
+pub(crate) fn place(row: &HistoryRow) -> Place {
+    (row.number, row.seq)
+}
+
 /// Sorts as the values do. Each number is its count of significant bytes, and then those bytes.
 pub(crate) fn key(channel: ChannelId, (number, seq): Place) -> Vec<u8> {
     let mut key = Vec::with_capacity(26);

@@ -6,7 +6,7 @@ use quorum::{Change, Incarnation, Meta, Record, RecordId, Write};
 
 use crate::{
     Chore, Error, HistoryReader, Result, Upkeep,
-    checkpoint::{Checkpoint, Dirty},
+    checkpoint::{Checkpoint, Dirty, with_room_of},
     health::Writer,
     log::Log,
     witness::Witness,
@@ -228,7 +228,9 @@ impl Store {
         if is_owed || backlog.weight() >= interval {
             upkeep.offer(|| {
                 backlog.log_bytes = 0;
-                let (dirty, history) = (std::mem::take(&mut backlog.dirty), backlog.history.freeze());
+                let next = with_room_of(&backlog.dirty);
+                let (dirty, history) =
+                    (std::mem::replace(&mut backlog.dirty, next), backlog.history.freeze());
                 let has_every_record = std::mem::take(&mut backlog.has_every_record);
                 Checkpoint {
                     position: log.end(),

@@ -79,7 +79,7 @@ impl Replica {
     ) -> Self {
         let proven = condition == Condition::Witnessed && image.meta.trusted;
         let closing: Vec<_> =
-            image.channels.values().filter(|record| record.seal.is_some()).cloned().collect();
+            image.channels.unordered().filter(|record| record.seal.is_some()).cloned().collect();
         let core = Core::new(index, signer, image, random_seed, now);
         let mut replica = Self {
             rounds: Rounds::default(),

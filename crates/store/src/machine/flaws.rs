@@ -10,7 +10,11 @@ use crate::{
     Result,
     error::Doing,
     medium::{Pacer, Salvage},
+    parallel,
 };
+
+/// So that a start does not take longer as history grows. The scrub verifies the rest, and every read its blocks.
+const BYTES_VERIFIED_AT_OPEN: u64 = 256 << 20;
 
 pub(super) fn is_sound(
     open: fn(&Path) -> io::Result<File>,
@@ -25,24 +29,19 @@ pub(super) fn is_sound(
     }
 }
 
-/// The files that fail their checksums. A few readers at once keep a disk busy.
+/// The newest files that fail their checksums.
 pub(super) fn unsound(folder: &Path, files: &[Listed]) -> Result<Vec<u64>> {
-    let verify = |share: &[Listed]| {
-        let mut failed = Vec::new();
-        for file in share {
-            let path = folder.join(file.id.to_string());
-            if !is_sound(|path| File::open(path), &path, file.checksum, &mut |_| Ok(()))? {
-                failed.push(file.id);
-            }
-        }
-        Ok(failed)
+    let (path, mut bytes) = (|file: &Listed| folder.join(file.id.to_string()), 0);
+    let is_within_limit = |file: &&Listed| {
+        bytes += path(file).metadata().map_or(0, |found| found.len());
+        bytes <= BYTES_VERIFIED_AT_OPEN
     };
-    std::thread::scope(|scope| {
-        let shares = files.chunks(files.len().div_ceil(4).max(1));
-        let readers: Vec<_> = shares.map(|share| scope.spawn(|| verify(share))).collect();
-        let failed = readers.into_iter().map(|reader| reader.join().expect("a reader panicked"));
-        Ok(failed.collect::<Result<Vec<_>>>()?.concat())
-    })
+    let newest: Vec<_> = files.iter().take_while(is_within_limit).collect();
+    let failed = parallel::map(super::threads(), &newest, |file| {
+        let is_sound = is_sound(|path| File::open(path), &path(file), file.checksum, &mut |_| Ok(()))?;
+        Ok((!is_sound).then_some(file.id))
+    })?;
+    Ok(failed.into_iter().flatten().collect())
 }
 
 /// The engine opens no table in which it cannot read some file's index.

@@ -170,7 +170,8 @@ impl Disk for Folder {
     }
 
     fn reread_segment(&self, segment: u32, pace: &mut Pacer<'_>) -> Result<Option<Vec<u8>>> {
-        let (path, mut bytes) = (self.segment_path(segment), Vec::new());
+        let path = self.segment_path(segment);
+        let mut bytes = Vec::with_capacity(path.metadata().map_or(0, |found| found.len() as usize));
         match direct::open(&path).and_then(|file| direct::read(file, pace, |piece| bytes.extend(piece))) {
             Err(cause) if direct::shows_damage(&cause) => Ok(None),
             read => read.map(|()| Some(bytes)).doing("read", &path),
@@ -253,6 +254,10 @@ impl Disk for Folder {
             }
             opened => Ok(Arc::new(opened?)),
         }
+    }
+
+    fn threads(&self) -> usize {
+        super::threads()
     }
 
     fn open_for(&self) -> Duration {

@@ -67,9 +67,9 @@ pub(super) struct LsmTable {
 }
 
 /// Opens the engine with none of the files that it could not open.
-fn open_engine(path: &Path, kind: TableKind, writeback: &Writeback, suspects: &[Listed]) -> Result<AnyTree> {
+fn open_engine(path: &Path, kind: TableKind, writeback: &Writeback, files: &[Listed]) -> Result<AnyTree> {
     let mut lost = Vec::new();
-    for file in suspects {
+    for file in files {
         lost.extend((!flaws::can_be_opened(&writeback.folder, file)?).then_some(file.id));
     }
     if !lost.is_empty() {
@@ -104,17 +104,16 @@ fn damaged_manifest<T>(path: &Path) -> Result<T> {
 }
 
 impl LsmTable {
-    /// The engine checks a block only when it reads it, and a penalty is too late to learn of damage.
     pub fn open(path: &Path, kind: TableKind, pace: Pace) -> Result<Self> {
         let writeback = Writeback { folder: path.join("tables"), pace };
-        let mut files = match Manifest::read(path)? {
+        let files = match Manifest::read(path)? {
             Some(manifest) => manifest.files().collect(),
             // The engine would start afresh over the files. An empty table is caught as lacking a head.
             None if path.exists() => return damaged_manifest(path),
             None => Vec::new(),
         };
         let unsound = flaws::unsound(&writeback.folder, &files)?;
-        files.retain(|file| unsound.contains(&file.id));
+
         let tree = RwLock::new(open_engine(path, kind, &writeback, &files)?);
         let (merging, flaws) = Default::default();
         let table = Self { tree, kind, path: path.to_owned(), writeback, merging, flaws };

@@ -45,6 +45,11 @@ fn lock_folder(path: &Path) -> Result<FolderLock> {
     }
 }
 
+/// At least a few, to keep a disk busy.
+fn threads() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from).clamp(4, 16)
+}
+
 fn sync_folder(path: &Path) -> Result<()> {
     File::open(path).and_then(|folder| folder.sync_all()).doing("flush", path)
 }
