@@ -137,6 +137,16 @@ tests:
           - {labels: '{alertname="QuorumwatchWritersDuel"}', value: 1}
           - {labels: '{alertname="QuorumwatchStoresLost"}', value: 1}
 
+  - name: the node's values near their limit
+    interval: 1m
+    input_series:
+      - {series: 'quorumwatch_value_bytes{instance="r2"}', values: 3000000000x20 3300000000x20}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="QuorumwatchValuesNearLimit"})', eval_time: 20m, exp_samples: []}
+      - expr: 'count(ALERTS{alertname="QuorumwatchValuesNearLimit", alertstate="firing"})'
+        eval_time: 35m
+        exp_samples: [{labels: '{}', value: 1}]
+
   - name: disks that fill are a ticket days ahead, and then a page
     interval: 1h
     input_series:

@@ -167,6 +167,14 @@ groups:
           summary: A replica has raised an alarm.
           action: Run `quorumwatch status` to read it.
 
+      - alert: QuorumwatchValuesNearLimit
+        expr: max(quorumwatch_value_bytes) > 3 * 2^30
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: The node's own state in the cluster is over 3 GiB. At 4 GiB it can save nothing more.
+          action: Have the node remove what it no longer needs, such as old payments and closed channels.
+
       - alert: QuorumwatchWritersDuel
         expr: max(changes(quorumwatch_writer_epoch[10m])) > 3
         labels: {severity: page}

@@ -85,6 +85,14 @@ mod tests {
     }
 
     #[test]
+    fn nothing_overtakes_a_long_frame_that_keeps_its_order() {
+        let (mut outbox, mut batch) = (Outbox::default(), Vec::new());
+        assert!(outbox.push_in_order(&[1; BULK_FRAME_BYTES]) && outbox.push(&[2]));
+        outbox.take_into(&mut batch);
+        assert_eq!((batch[0], &batch[BULK_FRAME_BYTES..]), (1, &[2][..]));
+    }
+
+    #[test]
     fn a_full_lane_drops_and_leaves_the_other_open() {
         let mut outbox = Outbox::default();
         let mut fill = |frame: &[u8]| (0..).take_while(|_| outbox.push(frame)).count() * frame.len();

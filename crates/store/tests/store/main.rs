@@ -10,4 +10,5 @@ mod releases;
 mod scrub;
 mod threads;
 mod traffic;
+mod values;
 mod witness;

@@ -75,6 +75,9 @@ pub struct Channels {
     pub closing: u64,
     pub closed: u64,
     pub updates_saved: u64,
+    /// The node's own, which are no channels.
+    pub values: u64,
+    pub value_bytes: u64,
 }
 
 #[derive(Debug, Serialize)]
@@ -262,6 +265,8 @@ impl Channels {
             closing: newest.sealed + newest.frozen,
             closed: newest.pruned,
             updates_saved: newest.updates_saved,
+            values: newest.values,
+            value_bytes: newest.value_bytes,
         })
     }
 }

@@ -74,6 +74,10 @@ fn totals(assessment: &Assessment) -> Vec<String> {
         let [open, closing, closed] = [channels.open, channels.closing, channels.closed].map(grouped);
         let updates = count(channels.updates_saved, "update");
         lines.push(format!("Channels     {open} open, {closing} closing, {closed} closed; {updates} saved"));
+        if channels.values > 0 {
+            let (values, bytes) = (count(channels.values, "value"), count(channels.value_bytes, "byte"));
+            lines.push(format!("Node's store {values}, {bytes}"));
+        }
     }
     if let Some(chain) = &assessment.chain {
         let [reserve, recommended, rate] =

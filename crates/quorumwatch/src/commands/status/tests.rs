@@ -79,6 +79,14 @@ fn a_second_birth_with_no_channel_does_not_pass_for_the_cluster() {
 }
 
 #[test]
+fn the_nodes_values_are_shown_only_if_it_has_any() {
+    let mut statuses = statuses("ttttt");
+    assert!(!shown(&assess(statuses.clone(), None)).contains("Node's store"));
+    statuses.iter_mut().flatten().for_each(|status| (status.values, status.value_bytes) = (3, 9_000));
+    assert!(shown(&assess(statuses, None)).contains("Node's store 3 values, 9,000 bytes"));
+}
+
+#[test]
 fn the_headline_gives_the_margin_or_whom_the_cluster_waits_for() {
     for (states, headline) in [
         ("ttttt", "SERVING. It can take 2 more failures, or the loss of any zone."),

@@ -1,0 +1,52 @@
+//! The node's values in the log and in checkpoints.
+
+use quorum::{Change, Epoch, Record, Stamp, Value, ValueId};
+use quorumwatch_store::{Chore, Sizes, open};
+
+use crate::{files::Folders, model::Model};
+
+fn value(id: u32, attempt: u64, bytes: &[u8]) -> Value {
+    let stamp = Stamp { epoch: Epoch { counter: 2, random: 3 }, attempt };
+    Value { id: ValueId(id), stamp, bytes: bytes.into() }
+}
+
+#[test]
+fn a_value_is_stored_as_these_bytes_for_ever() {
+    let fields: [&[u8]; 6] = [
+        &[1, 0, 0, 0],
+        &[2, 0, 0, 0],
+        &[3, 0, 0, 0, 0, 0, 0, 0],
+        &[4, 0, 0, 0, 0, 0, 0, 0],
+        &[2, 0, 0, 0],
+        b"hi",
+    ];
+    for (number, change) in
+        [(8, Change::PutValue(value(1, 4, b"hi"))), (9, Change::CopyValue(value(1, 4, b"hi")))]
+    {
+        assert_eq!(borsh::to_vec(&change).unwrap(), [vec![number], fields.concat()].concat());
+    }
+}
+
+#[test]
+fn the_newest_of_each_value_comes_back_from_checkpoints_and_the_log() {
+    let (mut folders, mut model) = (Folders::new(), Model::default());
+    folders.config.sizes = Sizes { segment_bytes: 1 << 16, checkpoint_bytes: 1 << 16 };
+    let mut store = open(&folders.config).unwrap().store;
+    let large = vec![7; 100_000];
+    for values in [
+        [value(1, 5, &large), value(256, 1, b"freed")],
+        [value(1, 4, &large[1..]), value(256, 2, b"")],
+        [value(2, 6, b"in the log"), value(256, 1, b"freed")],
+    ] {
+        store.append(model.update(1)).unwrap();
+        store.append(values.map(|value| model.apply(Change::PutValue(value)))).unwrap();
+        store.flush().unwrap();
+        store.upkeep().run(Chore::Checkpoint).unwrap();
+    }
+    drop(store);
+    let image = open(&folders.config).unwrap().image;
+    let expected = [value(1, 5, &large), value(2, 6, b"in the log"), value(256, 2, b"")];
+    assert_eq!(Vec::from_iter(image.records().skip(1)), expected.map(Record::Value));
+    assert_eq!((image.values.in_use(), image.values.bytes()), (2, 100_010));
+    assert_eq!(image, model.image);
+}
