@@ -6,8 +6,8 @@
 use bitcoin::Amount;
 
 use crate::{
-    ChannelParams, ChannelState, CounterpartyCommitment, Digest, HolderCommitment, Invalid, Revocation,
-    Update,
+    ChannelParams, ChannelState, CounterpartyCommitment, Digest, HolderCommitment, Invalid, Point,
+    Revocation, Update,
 };
 
 /// How many different contents one commitment of the counterparty's may be signed with. Each new one takes
@@ -44,13 +44,22 @@ impl ChannelState {
 
     /// Checks a revocation on its own. One that is not known yet costs a curve multiplication.
     pub fn check_revocation(&self, revocation: &Revocation) -> Result<(), Invalid> {
+        self.check_revocation_by(revocation, |point| revocation.secret.point() == Some(*point))
+    }
+
+    /// The same, for a caller that has another way to tell whether a point is the secret's.
+    pub fn check_revocation_by(
+        &self,
+        revocation: &Revocation,
+        is_its_point: impl FnOnce(&Point) -> bool,
+    ) -> Result<(), Invalid> {
         self.revocations.check_fit(revocation)?;
         if revocation.number < self.revocations.count() {
             return Ok(());
         }
         let revoked = self.counterparty.iter().find(|version| version.commitment.number == revocation.number);
         let point = revoked.ok_or(Invalid::UnknownCommitment)?.point;
-        if revocation.secret.point() == Some(point) { Ok(()) } else { Err(Invalid::SecretOffPoint) }
+        if is_its_point(&point) { Ok(()) } else { Err(Invalid::SecretOffPoint) }
     }
 
     fn check_holder(&self, newest_before: Option<u64>, holder: &HolderCommitment) -> Result<(), Invalid> {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use rustc_hash::FxHashSet;
 
 use crate::{
-    ChannelId, ChannelParams, CounterpartyCommitment, Digest, Direction, HolderCommitment, Htlc, PaymentHash,
-    Revocations,
+    ChannelId, ChannelParams, Commitment, CounterpartyCommitment, Digest, Direction, HolderCommitment, Htlc,
+    PaymentHash, Revocations,
 };
 
 /// A function of the channel's updates alone, so replicas that hold the same digest hold the same state.
@@ -53,9 +53,16 @@ impl ChannelState {
 
     /// The HTLCs of every commitment that may still be published. One that is in several comes repeatedly.
     pub fn live_htlcs(&self) -> impl Iterator<Item = &Htlc> {
+        self.live_commitments().flat_map(|commitment| commitment.htlcs.iter())
+    }
+
+    pub fn live_htlc_count(&self) -> usize {
+        self.live_commitments().map(|commitment| commitment.htlcs.len()).sum()
+    }
+
+    fn live_commitments(&self) -> impl Iterator<Item = &Commitment> {
         let ours = self.holder.iter().map(|holder| &holder.commitment);
-        let theirs = self.counterparty.iter().map(|version| &version.commitment);
-        ours.chain(theirs).flat_map(|commitment| commitment.htlcs.iter())
+        ours.chain(self.counterparty.iter().map(|version| &version.commitment))
     }
 
     /// At rest both sides have the same HTLCs, which are then held once.

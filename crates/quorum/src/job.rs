@@ -5,12 +5,12 @@
 
 use std::sync::Arc;
 
-use channel::{Announcement, ChannelId, ChannelState, Closing, Digest, Invalid, Update};
+use channel::{Announcement, ChannelId, ChannelState, Closing, Digest, Invalid, Secret, Update};
 use signer::{Attempt, Signer};
 
 use crate::{
-    Address, Answer, Birth, Body, Channel, ChannelBrief, Epoch, Fact, Gap, Head, History, Message, Place,
-    Position, RecordCopy, Refusal, Rows, Stamp, Standing, Vector,
+    Address, Answer, Birth, Body, Channel, ChannelBrief, Epoch, Gap, Head, History, Message, Place, Position,
+    RecordCopy, Refusal, Rows, Stamp, Vector, offered::Offered,
 };
 
 /// Above this many signatures or points, a job would hold up its neighbours by a millisecond or more.
@@ -49,6 +49,7 @@ pub(crate) enum Work {
     },
     Sign(Arc<ChannelState>),
     CheckFacts(Vec<Offered>),
+    Vouch(Vec<Secret>),
     /// Checks a record's tail, and answers nobody.
     Judge(Arc<Channel>),
     Tip(Arc<Channel>),
@@ -97,20 +98,6 @@ pub(crate) struct Unchecked {
     pub update: Arc<Update>,
 }
 
-/// One channel's facts on their way in.
-pub(crate) struct Offered {
-    pub channel: ChannelId,
-    /// Whether the replica was trusted for the channel when it took them. If not, a refusal is void.
-    pub trusted: bool,
-    /// False for a preimage that it keeps, but might drop too early: nobody can tell how old its record is.
-    pub counts: bool,
-    /// The state to check revocations against, if there are any.
-    pub against: Option<Arc<ChannelState>>,
-    pub facts: Result<Vec<Fact>, Invalid>,
-    /// For a set with a preimage.
-    pub standing: Option<Standing>,
-}
-
 pub(crate) struct Export {
     pub record: Arc<Channel>,
     pub history_from: Option<(u64, u64)>,
@@ -154,6 +141,7 @@ impl Job {
             }
             Work::Rows { .. } => true,
             Work::CheckFacts(_)
+            | Work::Vouch(_)
             | Work::SignClosing { .. }
             | Work::SignAnnouncement { .. }
             | Work::Mended { .. } => false,
@@ -162,7 +150,10 @@ impl Job {
 
     /// Whether this is an update's work, which an overloaded replica may drop in favour of closes.
     pub fn is_for_update(&self) -> bool {
-        matches!(self.work, Work::Check { .. } | Work::Sign(_) | Work::CheckFacts(_) | Work::Keys { .. })
+        matches!(
+            self.work,
+            Work::Check { .. } | Work::Sign(_) | Work::CheckFacts(_) | Work::Vouch(_) | Work::Keys { .. }
+        )
     }
 
     /// Whether it copies records for a peer, and none of them has a large tail to check.
@@ -176,7 +167,8 @@ impl Job {
 
     /// Whether its only use is an answer to this asker.
     pub fn only_serves(&self, asker: Address) -> bool {
-        self.reply.to == asker && matches!(self.work, Work::Check { .. } | Work::Sign(_) | Work::Keys { .. })
+        self.reply.to == asker
+            && matches!(self.work, Work::Check { .. } | Work::Sign(_) | Work::Vouch(_) | Work::Keys { .. })
     }
 
     /// Drops the job, and gives the answer that sends its asker elsewhere at once.
@@ -208,9 +200,12 @@ impl Job {
                 answer_or_refusal(checked.map(|()| Answer::Checked(signer.lock_release(&attempt, &state))))
             }
             Work::Sign(state) => answer_or_refusal(signer.lock_signatures(&state).map(Answer::Signed)),
-            Work::CheckFacts(offered) => {
-                let checked = offered.into_iter().map(check_revocations).collect();
-                return (None, Some(Outcome(Finding::Facts(self.reply, checked))));
+            Work::CheckFacts(mut offered) => {
+                offered.iter_mut().for_each(Offered::check);
+                return (None, Some(Outcome(Finding::Facts(self.reply, offered))));
+            }
+            Work::Vouch(secrets) => {
+                Answer::Vouchers(secrets.iter().map(|secret| signer.vouch(secret)).collect())
             }
             Work::Judge(record) => {
                 runner.checked(record);
@@ -260,19 +255,6 @@ fn has_large_tail(record: &Channel) -> bool {
 
 fn answer_or_refusal(result: Result<Answer, Invalid>) -> Answer {
     result.unwrap_or_else(|invalid| Answer::Refused(invalid.into()))
-}
-
-fn check_revocations(mut offered: Offered) -> Offered {
-    let against = offered.against.take();
-    let facts = offered.facts.and_then(|facts| {
-        for fact in &facts {
-            if let (Fact::Revocation(revocation), Some(state)) = (fact, &against) {
-                state.check_revocation(revocation)?;
-            }
-        }
-        Ok(facts)
-    });
-    Offered { facts, ..offered }
 }
 
 /// The record's tail must be checked.

@@ -17,6 +17,7 @@ mod invariants;
 mod job;
 mod liveness;
 mod message;
+mod offered;
 mod order;
 mod poll;
 mod record;

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{
     Announcement, Basepoints, ChannelId, ChannelState, Closing, Digest, Flag, HistoryRow, Invalid, Limits,
-    OverLimit, Point, Signature, Terms, Update,
+    OverLimit, Point, Secret, Signature, Terms, Update,
 };
-use signer::{Certificate, LockedRelease, LockedSignatures, Receipt, Share, Vote};
+use signer::{Certificate, LockedRelease, LockedSignatures, Receipt, Share, Vote, Voucher};
 
 use crate::{
     Ballot, Birth, Channel, ChannelBrief, Epoch, Event, Fact, Gap, Intent, Lineage, RecordId, RecordSummary,
@@ -157,6 +157,8 @@ pub enum Request {
     },
     /// Answered with copies.
     FetchValues(Vec<ValueId>),
+    /// Has one replica do the curve arithmetic for these revocation secrets. It changes nothing.
+    Vouch(Vec<Secret>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -256,6 +258,8 @@ pub enum Answer {
         /// The first value that did not fit.
         end: Option<ValueId>,
     },
+    /// One for each secret.
+    Vouchers(Vec<Voucher>),
 }
 
 /// Why a request changed nothing.
@@ -312,6 +316,8 @@ pub struct FactSet {
     pub least_saved: u64,
     /// The `seq` after the newest update that the writer knows is saved, if it has read the channel.
     pub next_seq: Option<u64>,
+    /// For its revocation. With none that fits, the replica does the curve arithmetic itself.
+    pub voucher: Option<Voucher>,
 }
 
 /// How far a replica had come in a channel when it took a preimage.
@@ -443,6 +449,7 @@ impl Request {
             | Self::Read { .. }
             | Self::Update(..)
             | Self::Facts(_)
+            | Self::Vouch(_)
             | Self::Settle(_)
             | Self::Unsettled
             | Self::PutValues { .. }

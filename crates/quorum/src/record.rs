@@ -178,7 +178,12 @@ impl Channel {
         })
     }
 
-    pub(crate) fn live_hashes(&self) -> FxHashSet<PaymentHash> {
+    pub(crate) fn has_htlc_for(&self, preimage: &Preimage) -> bool {
+        let hash = preimage.hash();
+        self.states().flat_map(|state| state.live_htlcs()).any(|htlc| htlc.payment_hash == hash)
+    }
+
+    fn live_hashes(&self) -> FxHashSet<PaymentHash> {
         self.states().flat_map(|state| state.live_htlcs()).map(|htlc| htlc.payment_hash).collect()
     }
 
@@ -207,7 +212,8 @@ impl Channel {
     pub(crate) fn add_facts(&mut self, facts: &[Fact]) {
         self.facts.reserve_exact(facts.len());
         self.facts.extend(facts);
-        self.facts.sort_unstable();
+        // This sort merges the two runs in one pass.
+        self.facts.sort();
         self.facts.dedup();
     }
 

@@ -18,11 +18,12 @@ mod release;
 mod secret_bytes;
 mod shamir;
 mod signer;
+mod voucher;
 
 pub use certificate::{Certificate, Motion};
 pub use close::{MAX_CLOSING_FEE_SAT, SignError};
 pub use release::{Attempt, LockedRelease, LockedSignatures, Release};
-pub use secret_bytes::{Receipt, Seed, Share, Vote};
+pub use secret_bytes::{Receipt, Seed, Share, Vote, Voucher};
 pub use signer::Signer;
 
 /// Replicas are numbered from 0 up to this.

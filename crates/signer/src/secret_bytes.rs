@@ -50,3 +50,7 @@ secret_bytes!(
     /// One replica's authenticated acceptance of a [`Motion`](crate::Motion).
     Vote
 );
+secret_bytes!(
+    /// Proof that a signer has found a revocation secret to belong to a point.
+    Voucher
+);

@@ -18,6 +18,7 @@ pub struct Signer {
     pub(crate) share_key: [u8; 32],
     pub(crate) receipt_key: [u8; 32],
     pub(crate) vote_key: [u8; 32],
+    pub(crate) voucher_key: [u8; 32],
     pub(crate) fee_key: FeeKey,
 }
 
@@ -38,6 +39,7 @@ impl Signer {
             share_key: blake3::derive_key("quorumwatch v1 release shares", &seed.0),
             receipt_key: blake3::derive_key("quorumwatch v1 receipts", &seed.0),
             vote_key: blake3::derive_key("quorumwatch v1 freeze votes", &seed.0),
+            voucher_key: blake3::derive_key("quorumwatch v1 revocation vouchers", &seed.0),
             fee_key: FeeKey::derive(seed),
         }
     }

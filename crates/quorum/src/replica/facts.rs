@@ -2,16 +2,20 @@
 //!
 //! So does a doubted replica. Its record may be old, but whatever passes a check against it is true.
 
-use std::mem;
+use std::{collections::BTreeMap, mem};
 
-use channel::{ChannelId, Invalid};
+use channel::{ChannelId, Invalid, Secret};
 
 use super::{acceptor, core::Core, fetcher::Want};
 use crate::{
     Answer, Change, Channel, Fact, FactSet, MAX_FACTS, Refusal, Standing,
     cadence::Cadence,
-    job::{Offered, ReplyTo, Work},
+    job::{ReplyTo, Work},
+    offered::Offered,
 };
+
+/// About 30 µs of searching for preimages' HTLCs. More would hold up every update, and goes to a worker.
+const MAX_HTLCS_SEARCHED_IN_PLACE: usize = 16_384;
 
 /// Facts that have passed their checks, and may wait for a flush that something else needs.
 #[derive(Default)]
@@ -20,12 +24,16 @@ pub(super) struct Checked {
     pub updates: Cadence,
 }
 
+pub(super) fn vouch(core: &mut Core, reply: ReplyTo, secrets: Vec<Secret>) {
+    if is_within_limit(core, reply, secrets.len()) {
+        core.work_now(reply, Work::Vouch(secrets));
+    }
+}
+
 /// The answer is yes only if every set is good. Good sets are kept either way.
-pub(super) fn take(core: &mut Core, reply: ReplyTo, sets: Vec<FactSet>) {
-    let count: usize = sets.iter().map(|set| set.facts.len().max(1)).sum();
-    if count > MAX_FACTS {
-        let why = format!("{count} facts in one request, and the limit is {MAX_FACTS}");
-        return core.answer_now(reply, Answer::Refused(Refusal::BadRequest(why)));
+pub(super) fn take(core: &mut Core, checked: &mut Checked, reply: ReplyTo, sets: Vec<FactSet>) {
+    if !is_within_limit(core, reply, sets.iter().map(|set| set.facts.len().max(1)).sum()) {
+        return;
     }
     let mut is_behind = false;
     for FactSet { channel, receipt, least_saved, .. } in &sets {
@@ -38,12 +46,22 @@ pub(super) fn take(core: &mut Core, reply: ReplyTo, sets: Vec<FactSet>) {
     if is_behind {
         return core.answer_now(reply, Answer::Behind);
     }
-    let offered: Vec<_> = sets.into_iter().map(|set| screen(core, set)).collect();
-    if offered.iter().any(|offered| offered.against.is_some()) {
-        core.work_now(reply, Work::CheckFacts(offered));
-    } else {
-        conclude(core, reply, offered);
+    let mut offered: Vec<_> = sets.into_iter().map(|set| screen(core, set)).collect();
+    let htlcs: usize = offered.iter().map(Offered::htlcs_to_search).sum();
+    if htlcs > MAX_HTLCS_SEARCHED_IN_PLACE || offered.iter().any(Offered::needs_curve) {
+        return core.work_now(reply, Work::CheckFacts(offered));
     }
+    let may_wait = offered.iter().any(Offered::has_revocation);
+    offered.iter_mut().for_each(Offered::check);
+    if may_wait { checked.push(reply, offered) } else { conclude(core, reply, offered) }
+}
+
+fn is_within_limit(core: &mut Core, reply: ReplyTo, count: usize) -> bool {
+    if count > MAX_FACTS {
+        let why = format!("{count} facts in one request, and the limit is {MAX_FACTS}");
+        core.answer_now(reply, Answer::Refused(Refusal::BadRequest(why)));
+    }
+    count <= MAX_FACTS
 }
 
 impl Checked {
@@ -75,7 +93,7 @@ pub(super) fn keep(core: &mut Core, channel: ChannelId, mut facts: Vec<Fact>) {
     }
 }
 
-/// Makes every check that needs no curve arithmetic.
+/// Notes how things stand now, since the facts may be checked and kept later.
 fn screen(core: &Core, set: FactSet) -> Offered {
     let record = core.record(set.channel);
     let trusted = core.trusted.channel(set.channel);
@@ -84,17 +102,20 @@ fn screen(core: &Core, set: FactSet) -> Offered {
     let counts = standing.is_none() || least_newest.is_some();
     let standing =
         standing.zip(least_newest).map(|(own, least)| Standing { newest: own.newest.max(least), ..own });
-    let FactSet { channel, mut facts, .. } = set;
+    let FactSet { channel, mut facts, voucher, .. } = set;
     facts.retain(|fact| is_new(&record, fact));
-    let needs_curve = facts.iter().any(|fact| matches!(fact, Fact::Revocation(_)));
-    // Only a saved commitment can be revoked. A tail may be junk, with any point in it.
-    let against = record.saved.clone().filter(|_| needs_curve);
-    let facts = match record.states().next() {
-        None if !record.pruned => Err(Invalid::UnknownChannel),
-        _ if needs_curve && against.is_none() => Err(Invalid::UnknownCommitment),
-        _ => check_preimages(&record, &facts).map(|()| facts),
+    let passes_by_voucher = |fact: &Fact| match (fact, &record.saved, &voucher) {
+        (Fact::Preimage(_), ..) => true,
+        (Fact::Revocation(revocation), Some(saved), Some(voucher)) => {
+            let is_its_point = |point: &_| core.signer.is_vouched_for(&revocation.secret, point, voucher);
+            saved.check_revocation_by(revocation, is_its_point).is_ok()
+        }
+        (Fact::Revocation(_), ..) => false,
     };
-    Offered { channel, trusted, counts, against, facts, standing }
+    let is_vouched_for = facts.iter().all(passes_by_voucher);
+    let is_known = record.states().next().is_some() || record.pruned;
+    let facts = if is_known { Ok(facts) } else { Err(Invalid::UnknownChannel) };
+    Offered { channel, trusted, counts, against: Some(record), is_vouched_for, facts, standing }
 }
 
 fn conclude(core: &mut Core, reply: ReplyTo, offered: Vec<Offered>) {
@@ -105,8 +126,10 @@ fn conclude(core: &mut Core, reply: ReplyTo, offered: Vec<Offered>) {
     }
     let standings = offered.iter().filter_map(|offered| offered.standing).collect();
     let mut objection = None;
+    // Keeping facts copies those already kept, so a channel's sets are kept together.
+    let mut good: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for Offered { channel, trusted, counts, facts, .. } in offered {
-        let refusal = facts.map(|facts| keep(core, channel, facts)).err();
+        let refusal = facts.map(|facts| good.entry(channel).or_default().extend(facts)).err();
         if refusal.is_some() {
             // This replica may just be behind, which is why a writer needs three refusals.
             core.lacking.push((None, Want::reaching(channel, core.record(channel).saved_count() + 1)));
@@ -120,6 +143,7 @@ fn conclude(core: &mut Core, reply: ReplyTo, offered: Vec<Offered>) {
             }
         }
     }
+    good.into_iter().for_each(|(channel, facts)| keep(core, channel, facts));
     match objection {
         Some(objection) => core.answer_now(reply, objection),
         None => core.answer(reply, Answer::FactsSaved(standings)),
@@ -134,17 +158,5 @@ fn is_new(record: &Channel, fact: &Fact) -> bool {
         }
         _ => false,
     };
-    !record.pruned && !in_saved_state && !record.facts.contains(fact)
-}
-
-fn check_preimages(record: &Channel, facts: &[Fact]) -> Result<(), Invalid> {
-    let mut live = None;
-    for fact in facts {
-        if let Fact::Preimage(preimage) = fact
-            && !live.get_or_insert_with(|| record.live_hashes()).contains(&preimage.hash())
-        {
-            return Err(Invalid::UnknownPaymentHash);
-        }
-    }
-    Ok(())
+    !record.pruned && !in_saved_state && record.facts.binary_search(fact).is_err()
 }

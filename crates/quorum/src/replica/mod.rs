@@ -209,7 +209,7 @@ impl Replica {
 
     /// Keeps a preimage, if the channel has an HTLC for it.
     pub fn learn_preimage(&mut self, id: ChannelId, preimage: Preimage) {
-        if self.core.record(id).live_hashes().contains(&preimage.hash()) {
+        if self.core.record(id).has_htlc_for(&preimage) {
             facts::keep(&mut self.core, id, vec![Fact::Preimage(preimage)]);
         }
     }
@@ -398,7 +398,8 @@ impl Replica {
             Request::PutValues { epoch, values } => values::put(core, reply, epoch, values),
             Request::ListValues { epoch, from } => values::list(core, reply, epoch, from),
             Request::FetchValues(ids) => values::copies(core, reply, &ids),
-            Request::Facts(sets) => facts::take(core, reply, sets),
+            Request::Facts(sets) => facts::take(core, &mut self.checked_facts, reply, sets),
+            Request::Vouch(secrets) => facts::vouch(core, reply, secrets),
             Request::Seal { have, ballot, intent } => voter::seal(core, reply, have, ballot, intent),
             Request::Choose { channel, state, ballot, intent } => {
                 voter::choose(core, reply, channel, state, ballot, intent)

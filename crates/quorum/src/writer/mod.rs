@@ -275,7 +275,7 @@ impl Writer {
             }
             Operation::Facts { channel, facts } => {
                 let (receipt, next_seq) = (self.lanes.take_receipt(channel), self.lanes.next_seq(channel));
-                let set = FactSet { channel, receipt, facts, least_saved: 0, next_seq };
+                let set = FactSet { channel, receipt, facts, least_saved: 0, next_seq, voucher: None };
                 return self.queries.save_facts(link, ticket, set);
             }
             Operation::PutValue { id, bytes } => {

@@ -93,7 +93,7 @@ pub struct Bench {
     starts: u64,
 }
 
-fn new_signer(index: u8) -> Arc<Signer> {
+pub fn new_signer(index: u8) -> Arc<Signer> {
     Arc::new(Signer::new(&Seed([7; 32]), index, ScriptBuf::new_p2wpkh(&WPubkeyHash::all_zeros())))
 }
 

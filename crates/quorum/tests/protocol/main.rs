@@ -19,4 +19,5 @@ mod rejoining;
 mod stalls;
 mod updates;
 mod values;
+mod vouchers;
 mod writers;

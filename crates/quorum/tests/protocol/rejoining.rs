@@ -115,6 +115,7 @@ fn a_true_fact_is_not_refused_for_what_a_doubted_disk_lacked() {
     let facts =
         vec![Fact::Revocation(state.revocation_of(1)), Fact::Preimage(state.preimages().next().unwrap())];
     let body = Body::Request(Request::Facts(vec![FactSet {
+        voucher: None,
         channel: A,
         receipt: None,
         facts,
