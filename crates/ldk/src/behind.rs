@@ -2,9 +2,9 @@
 //!
 //! LDK takes a commitment that it does not know for one with no HTLCs, and refunds them all upstream.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, sync::Arc};
 
-use channel::{ChannelState, Direction, Htlc, PaymentHash};
+use channel::{ChannelState, CounterpartyCommitment, Direction, Htlc, PaymentHash};
 use lightning::ln::channel_state::{ChannelDetails, InboundHTLCStateDetails, OutboundHTLCStateDetails};
 
 use crate::outbox::{Asked, Outbox};
@@ -36,6 +36,21 @@ pub(crate) fn age_of(outbox: &Outbox, state: &ChannelState) -> Age {
         }
         _ => Age::Current,
     }
+}
+
+/// A step sets out beside the commit that covers it, and so can outlive it. Nobody has had its answer then, so
+/// nothing has followed it.
+pub(crate) fn is_at_most_a_step_ahead(outbox: &Outbox, state: &ChannelState) -> bool {
+    state.holder_number() <= outbox.holder_number().map(|number| number + 1)
+        && outbox.asked.is_none_or(|asked| state.counterparty_number() <= Some(asked.number + 1))
+}
+
+/// The newest commitment of theirs that both LDK and the cluster have.
+pub(crate) fn last_signed(outbox: &Outbox, state: &ChannelState) -> Option<Arc<CounterpartyCommitment>> {
+    let is_known = |signed: &CounterpartyCommitment| {
+        outbox.asked.is_none_or(|asked| signed.commitment.number < asked.number || asked == Asked::of(signed))
+    };
+    state.counterparty.iter().rfind(|signed| is_known(signed)).cloned()
 }
 
 /// An opening that nothing has followed can be lost in a crash, and holds no payment.
@@ -110,6 +125,17 @@ mod tests {
         assert_eq!(age_of(&outbox(5, 5, 7), &saved), Age::Behind);
         assert_eq!(age_of(&outbox(5, 6, 7), &saved), Age::Unproven);
         assert_eq!(age_of(&Outbox::default(), &saved), Age::Behind);
+    }
+
+    #[test]
+    fn a_step_that_outlived_its_commit_is_tolerated_and_justifies_no_revocation() {
+        let lost = theirs(8, &[htlc(Direction::Offered, 1)]);
+        let saved = state(holder(5, 1), &[theirs(7, &[]), lost]);
+        assert!(is_at_most_a_step_ahead(&outbox(4, 5, 7), &saved));
+        assert!(!is_at_most_a_step_ahead(&outbox(3, 5, 7), &saved));
+        assert!(!is_at_most_a_step_ahead(&outbox(4, 5, 6), &saved));
+        assert_eq!(last_signed(&outbox(4, 5, 7), &saved), Some(theirs(7, &[])));
+        assert_eq!(last_signed(&outbox(5, 6, 8), &saved), Some(theirs(7, &[])));
     }
 
     #[test]

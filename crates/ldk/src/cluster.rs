@@ -2,8 +2,10 @@
 
 use std::{sync::mpsc, time::Duration};
 
-use client::{Error, Writer};
-use tokio::runtime::Handle;
+use client::{ClientConfig, Error, Writer};
+use tokio::runtime::{Handle, Runtime};
+
+use crate::StartError;
 
 /// Short beside the 500 ms in which a replica counts as away, and long enough not to spin.
 const RETRY_AFTER: Duration = Duration::from_millis(20);
@@ -12,6 +14,31 @@ const RETRY_AFTER: Duration = Duration::from_millis(20);
 pub(crate) struct Cluster {
     pub writer: Writer,
     pub runtime: Handle,
+}
+
+/// Owns the writer and the thread that works with it. Both stop when this is dropped.
+pub(crate) struct Connection {
+    pub cluster: Cluster,
+    runtime: Option<Runtime>,
+}
+
+impl Connection {
+    /// Fences any earlier node.
+    pub fn open(config: &ClientConfig) -> Result<Self, StartError> {
+        let writer = Writer::connect_blocking(config)?;
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let runtime = builder.worker_threads(1).thread_name("quorum-ldk").enable_time().build()?;
+        Ok(Self { cluster: Cluster { writer, runtime: runtime.handle().clone() }, runtime: Some(runtime) })
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.cluster.writer.shutdown();
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
 }
 
 impl Cluster {
@@ -38,5 +65,15 @@ impl Cluster {
         let work = work(self.clone());
         self.runtime.spawn(async move { sender.send(work.await).is_ok() });
         outcome.recv().unwrap_or(Err(Error::Stopped))
+    }
+
+    pub fn block_on_within(
+        &self,
+        patience: Duration,
+        work: impl Future<Output = Result<(), Error>> + Send + 'static,
+    ) -> Result<(), Error> {
+        self.block_on(async move |_| {
+            tokio::time::timeout(patience, work).await.unwrap_or(Err(Error::Unknown))
+        })
     }
 }

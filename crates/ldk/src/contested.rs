@@ -9,9 +9,9 @@ pub(crate) struct Contested(HashMap<ChannelId, Payments>);
 
 struct Payments {
     /// The peer can still claim these.
-    offered: HashSet<PaymentHash>,
+    claimable: HashSet<PaymentHash>,
     /// LDK may take these for waiting, though they have been forwarded or refunded since.
-    received: HashSet<PaymentHash>,
+    handled: HashSet<PaymentHash>,
 }
 
 fn hashes<'a>(htlcs: impl Iterator<Item = &'a Htlc>, direction: Direction) -> HashSet<PaymentHash> {
@@ -20,11 +20,19 @@ fn hashes<'a>(htlcs: impl Iterator<Item = &'a Htlc>, direction: Direction) -> Ha
 
 impl Contested {
     pub fn insert(&mut self, saved: &ChannelState, known_to_node: &[Htlc]) {
-        let offered = hashes(saved.live_htlcs(), Direction::Offered);
-        self.0.insert(
-            saved.id,
-            Payments { offered, received: hashes(known_to_node.iter(), Direction::Received) },
-        );
+        let claimable = hashes(saved.live_htlcs(), Direction::Offered);
+        let handled = &claimable | &hashes(known_to_node.iter(), Direction::Received);
+        self.0.insert(saved.id, Payments { claimable, handled });
+    }
+
+    /// The cluster would close at a commitment of ours that LDK has lost, and LDK would then fail all its HTLCs.
+    pub fn insert_unknown_holder(&mut self, id: ChannelId, ours: &Commitment) {
+        let claimable = hashes(ours.htlcs.iter(), Direction::Offered);
+        self.0.insert(id, Payments { claimable, handled: HashSet::new() });
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     pub fn remove(&mut self, id: ChannelId) {
@@ -38,19 +46,19 @@ impl Contested {
         next: &Commitment,
         preimages: &[Preimage],
     ) -> Option<&'static str> {
-        self.0.values().find_map(|Payments { offered, received }| {
+        self.0.values().find_map(|Payments { claimable, handled }| {
             let count = |commitment: &Commitment, htlc| {
                 commitment.htlcs.iter().filter(|other| **other == htlc).count()
             };
             let is_refunded = |htlc: &Htlc| {
                 htlc.direction == Direction::Received
-                    && offered.contains(&htlc.payment_hash)
+                    && claimable.contains(&htlc.payment_hash)
                     && count(next, *htlc) < count(signed, *htlc)
                     && !preimages.iter().any(|preimage| preimage.hash() == htlc.payment_hash)
             };
             let is_sent_again = |htlc: &Htlc| {
                 htlc.direction == Direction::Offered
-                    && (offered.contains(&htlc.payment_hash) || received.contains(&htlc.payment_hash))
+                    && handled.contains(&htlc.payment_hash)
                     && count(next, *htlc) > count(signed, *htlc)
             };
             if signed.htlcs.iter().any(is_refunded) {

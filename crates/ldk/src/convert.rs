@@ -1,9 +1,12 @@
 //! LDK's types as the cluster's, and back.
 
+use std::sync::Arc;
+
 use bitcoin::{ScriptBuf, hashes::Hash, secp256k1::ecdsa};
 use channel::{
-    ANCHOR_SAT, Basepoints, ChannelId, ChannelParams, Closing, Commitment, CommitmentSignatures, Direction,
-    Funding, HolderCommitment, Htlc, Invalid, Party, PaymentHash, Side, Signature, tx,
+    ANCHOR_SAT, Basepoints, ChannelId, ChannelParams, Closing, Commitment, CommitmentSignatures,
+    CounterpartyCommitment, Direction, Funding, HolderCommitment, Htlc, Invalid, Party, PaymentHash, Side,
+    Signature, tx,
 };
 use lightning::{
     ln::{
@@ -119,6 +122,14 @@ pub(crate) fn with_fee(commitment: Commitment, funding: &Funding) -> Commitment 
     let htlcs_sat: u64 = commitment.htlcs.iter().map(Htlc::amount_sat).sum();
     let outputs_sat = of_side(Side::Holder) + of_side(Side::Counterparty) + htlcs_sat;
     Commitment { fee_sat: funding.value_sat.saturating_sub(outputs_sat), ..commitment }
+}
+
+pub(crate) fn counterparty_commitment(
+    tx: &CommitmentTransaction,
+    funding: &Funding,
+) -> Arc<CounterpartyCommitment> {
+    let commitment = with_fee(commitment(tx, Side::Counterparty), funding);
+    Arc::new(CounterpartyCommitment { commitment, point: tx.per_commitment_point().into() })
 }
 
 pub(crate) fn holder_commitment(tx: &HolderCommitmentTransaction) -> HolderCommitment {

@@ -1,11 +1,12 @@
 //! What the node's signers and the background tasks share.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     sync::{Arc, Weak},
 };
 
-use channel::ChannelId;
+use bitcoin::ScriptBuf;
+use channel::{ChannelId, ChannelParams, tx};
 use client::{Error, Event};
 use lightning::types::payment::PaymentPreimage;
 use parking_lot::Mutex;
@@ -18,6 +19,7 @@ use crate::{
     Notice,
     cluster::Cluster,
     contested::Contested,
+    convert::LdkChannelId,
     facts::Barrier,
     inbound::Inbound,
     ledger::{Ledger, Stage},
@@ -33,12 +35,16 @@ pub(crate) struct Desk {
     pub store: Store,
     pub inbound: Mutex<Inbound>,
     pub barrier: Barrier,
-    pub news: News,
+    pub news: Arc<News>,
     pub if_behind: IfBehind,
     /// False until LDK's channels have been compared with the cluster's, and for good if they are behind.
     pub may_sign: watch::Sender<bool>,
     pub contested: Mutex<Contested>,
+    /// The channels whose keys are in the node.
+    pub adopted: Mutex<HashSet<LdkChannelId>>,
     channels: Mutex<HashMap<ChannelId, Slot>>,
+    /// By the scripts of their funding outputs, which is how a monitor names its channel.
+    by_funding: Mutex<HashMap<ScriptBuf, ChannelId>>,
 }
 
 pub(crate) struct Guarded {
@@ -69,18 +75,20 @@ impl Drop for Lease {
 }
 
 impl Desk {
-    pub fn new(cluster: Cluster, store: Store, if_behind: IfBehind) -> Arc<Self> {
-        let (inbound, barrier, may_sign, contested, channels) = Default::default();
+    pub fn new(cluster: Cluster, news: Arc<News>, store: Store, if_behind: IfBehind) -> Arc<Self> {
+        let (inbound, barrier, may_sign, contested, adopted, channels, by_funding) = Default::default();
         Arc::new(Self {
             cluster,
             store,
             inbound,
             barrier,
-            news: News::new(),
+            news,
             if_behind,
             may_sign,
             contested,
+            adopted,
             channels,
+            by_funding,
         })
     }
 
@@ -106,8 +114,13 @@ impl Desk {
         })
     }
 
-    pub fn any_channel(&self, test: impl Fn(&Ledger) -> bool) -> bool {
-        self.channels.lock().values().any(|slot| test(&slot.channel.ledger.lock()))
+    pub fn note_funding(&self, id: ChannelId, params: &ChannelParams) {
+        self.by_funding.lock().insert(tx::funding_script(params).to_p2wsh(), id);
+    }
+
+    pub fn funded_by(&self, output_script: &ScriptBuf) -> Option<Arc<Guarded>> {
+        let id = *self.by_funding.lock().get(output_script)?;
+        self.channels.lock().get(&id).map(|slot| slot.channel.clone())
     }
 
     /// Each channel, and whether LDK holds a signer for it.
@@ -122,6 +135,10 @@ impl Desk {
     fn remove(&self, id: ChannelId) {
         if let Some(slot) = self.channels.lock().remove(&id) {
             slot.worker.abort();
+            let params = slot.channel.ledger.lock().params.clone();
+            if let Some(params) = params {
+                self.by_funding.lock().remove(&tx::funding_script(&params).to_p2wsh());
+            }
         }
     }
 
@@ -134,8 +151,8 @@ impl Desk {
     /// Deals with a failure that sending again will not mend.
     pub fn report(&self, id: ChannelId, error: Error) {
         match error {
-            Error::Fenced => self.news.tell(Notice::Fenced),
-            Error::Stopped => {}
+            // `await_successor` tells the node.
+            Error::Fenced | Error::Stopped => {}
             Error::Closing => self.end(id, Stage::Frozen, |channel| Notice::Frozen { channel }),
             error => self.refuse(id, error.to_string()),
         }
@@ -145,7 +162,7 @@ impl Desk {
         self.end(id, Stage::Refused, |channel| Notice::Refused { channel, cause });
     }
 
-    fn end(&self, id: ChannelId, stage: Stage, notice: impl FnOnce(crate::convert::LdkChannelId) -> Notice) {
+    fn end(&self, id: ChannelId, stage: Stage, notice: impl FnOnce(LdkChannelId) -> Notice) {
         let ended = self.with_ledger(id, |ledger| {
             let is_news = ledger.stage < stage;
             ledger.reach(stage);
@@ -153,6 +170,12 @@ impl Desk {
         });
         if let Some(name) = ended {
             self.news.tell_ended(name, notice);
+        }
+    }
+
+    pub async fn await_successor(self: Arc<Self>) {
+        if self.cluster.writer.finished().await == Error::Fenced {
+            self.news.tell(Notice::Fenced);
         }
     }
 

@@ -7,7 +7,7 @@ use std::{
 
 use bitcoin::{ScriptBuf, Transaction, hashes::Hash, secp256k1::PublicKey};
 use channel::Preimage;
-use client::{ClientConfig, Writer};
+use client::ClientConfig;
 use lightning::{
     ln::{
         channelmanager::AChannelManager,
@@ -16,40 +16,78 @@ use lightning::{
     },
     sign::SignerProvider,
     types::payment::PaymentPreimage,
-    util::{persist::KVStoreSync, wakers::Future},
+    util::{
+        persist::{KVStoreSync, MigratableKVStore},
+        wakers::Future,
+    },
 };
 use parking_lot::Mutex;
-use tokio::runtime::Runtime;
 
 use crate::{
-    GuardedSigner, Notice, StartError, claimed, cluster::Cluster, convert, desk::Desk, keys::KeyPool,
-    ledger::Ledger, node_store::Store, recovery::IfBehind, resume,
+    ClusterStore, EarlierSigner, GuardedSigner, Notice, PeerGate, StartError,
+    adopted::{Adoption, Keeper},
+    claimed,
+    cluster::Connection,
+    convert::{self, LdkChannelId, LdkName},
+    desk::Desk,
+    keys::KeyPool,
+    ledger::Ledger,
+    news::{News, Unread},
+    node_store::Store,
+    recovery::IfBehind,
+    resume,
+    signer::ClusterSigner,
+    store::{self, Commits, Staging},
 };
 
-/// The `SignerProvider` of a node whose channels a cluster guards. Dropping it disconnects its signers.
+type OwnStore = Arc<dyn KVStoreSync + Send + Sync>;
+
+/// The `SignerProvider` of a node whose channels a cluster guards. Dropping it disconnects its signers and its store.
 pub struct Guard {
     desk: Arc<Desk>,
     keys: KeyPool,
     sweep: ShutdownScript,
     /// Each channel's peer, which LDK wants to be told and never tells its signer.
-    peers: Mutex<BTreeMap<convert::LdkName, PublicKey>>,
+    peers: Mutex<BTreeMap<LdkName, PublicKey>>,
     compared: Once,
-    runtime: Option<Runtime>,
+    /// Neither is there if the node has a store of its own.
+    commits: Option<Arc<Commits>>,
+    adoption: Option<Arc<Adoption>>,
+    _connection: Connection,
 }
 
 impl Guard {
-    /// Connects with the node's bundle, fences any earlier node, and blocks until the node's channels are
-    /// read. Call [`process`](Self::process) once before any peer connects. A node that is behind the
-    /// cluster gets [`StartError::Behind`] here, or [`Notice::Behind`] there.
+    /// Connects with the node's bundle, fences any earlier node, and blocks until the node's store and channels
+    /// are read from the cluster. Call [`process`](Self::process) once before any peer connects.
+    ///
+    /// `earlier` goes on signing for any channel that it opened. Every new one is guarded.
+    pub fn open(config: &ClientConfig, earlier: EarlierSigner) -> Result<(Self, ClusterStore), StartError> {
+        Self::with_cluster_store(config, earlier, IfBehind::Stop)
+    }
+
+    /// [`recover`](Self::recover), for an old backup that has been [moved in](Self::move_in).
+    pub fn open_to_recover(
+        config: &ClientConfig,
+        earlier: EarlierSigner,
+    ) -> Result<(Self, ClusterStore), StartError> {
+        Self::with_cluster_store(config, earlier, IfBehind::Recover)
+    }
+
+    /// Copies a stopped node's whole store into the cluster, all at once or not at all, and returns the number of
+    /// keys. It can be repeated until the node has run on the copy, and from then on fails with [`StartError::Moved`].
+    pub fn move_in(config: &ClientConfig, source: &impl MigratableKVStore) -> Result<usize, StartError> {
+        let connection = Connection::open(config)?;
+        store::move_in(&*store::load(&connection.cluster, &Arc::new(News::new()))?, source)
+    }
+
+    /// Like [`open`](Self::open), for a node that keeps its own store. One that is behind the cluster gets
+    /// [`StartError::Behind`] here, or [`Notice::Behind`] from its first [`process`](Self::process).
     ///
     /// `store` is the one that holds the monitors. A write to it must be durable no later than any monitor
     /// or manager written after it, or a crash can leave a channel that has to be force-closed. As LDK requires,
     /// a monitor update must not be reported complete before it is durable, or a crash can lose an HTLC.
-    pub fn connect(
-        config: &ClientConfig,
-        store: Arc<dyn KVStoreSync + Send + Sync>,
-    ) -> Result<Self, StartError> {
-        Self::start(config, store, IfBehind::Stop)
+    pub fn connect(config: &ClientConfig, store: OwnStore) -> Result<Self, StartError> {
+        Self::with_own_store(config, store, IfBehind::Stop)
     }
 
     /// Like [`connect`](Self::connect), for a node whose newest state is lost. The cluster force-closes each
@@ -57,34 +95,66 @@ impl Guard {
     /// refund on it a payment that can still be claimed, or to forward one a second time.
     ///
     /// Later starts can use `connect`.
-    pub fn recover(
+    pub fn recover(config: &ClientConfig, store: OwnStore) -> Result<Self, StartError> {
+        Self::with_own_store(config, store, IfBehind::Recover)
+    }
+
+    fn with_cluster_store(
         config: &ClientConfig,
-        store: Arc<dyn KVStoreSync + Send + Sync>,
+        earlier: EarlierSigner,
+        if_behind: IfBehind,
+    ) -> Result<(Self, ClusterStore), StartError> {
+        let (connection, news) = (Connection::open(config)?, Arc::new(News::new()));
+        let commits = store::load(&connection.cluster, &news)?;
+        let desk =
+            Desk::new(connection.cluster.clone(), news, Store(Arc::new(Staging(commits.clone()))), if_behind);
+        let guard = Self::start(config, connection, desk.clone(), commits.has_run())?;
+        let store = ClusterStore { desk, commits: commits.clone() };
+        Ok((
+            Self { commits: Some(commits), adoption: Some(Adoption::new(earlier, store.clone())?), ..guard },
+            store,
+        ))
+    }
+
+    fn with_own_store(
+        config: &ClientConfig,
+        store: OwnStore,
+        if_behind: IfBehind,
     ) -> Result<Self, StartError> {
-        Self::start(config, store, IfBehind::Recover)
+        let (connection, news) = (Connection::open(config)?, Arc::new(News::new()));
+        if store::load(&connection.cluster, &news)?.has_run() {
+            return Err(StartError::Moved);
+        }
+        let desk = Desk::new(connection.cluster.clone(), news, Store(store), if_behind);
+        Self::start(config, connection, desk, false)
     }
 
     fn start(
         config: &ClientConfig,
-        store: Arc<dyn KVStoreSync + Send + Sync>,
-        if_behind: IfBehind,
+        connection: Connection,
+        desk: Arc<Desk>,
+        is_current: bool,
     ) -> Result<Self, StartError> {
         let sweep = config.cluster.sweep_script().try_into().map_err(|_| StartError::SweepAddress)?;
-        let writer = Writer::connect_blocking(config)?;
-        let mut builder = tokio::runtime::Builder::new_multi_thread();
-        let runtime = builder.worker_threads(1).thread_name("quorum-ldk").enable_time().build()?;
-        let cluster = Cluster { writer, runtime: runtime.handle().clone() };
-        let guard = Self {
-            keys: KeyPool::start(cluster.clone()),
-            desk: Desk::new(cluster, Store(store), if_behind),
+        resume::resume(&desk, is_current)?;
+        desk.cluster.runtime.spawn(desk.clone().follow_events());
+        desk.cluster.runtime.spawn(desk.clone().await_successor());
+        let (keys, peers) = (KeyPool::start(desk.cluster.clone()), Mutex::default());
+        Ok(Self {
+            desk,
+            keys,
             sweep,
-            peers: Mutex::default(),
+            peers,
             compared: Once::new(),
-            runtime: Some(runtime),
-        };
-        resume::resume(&guard.desk)?;
-        guard.desk.cluster.runtime.spawn(guard.desk.clone().follow_events());
-        Ok(guard)
+            commits: None,
+            adoption: None,
+            _connection: connection,
+        })
+    }
+
+    /// For the node's `PeerManager`.
+    pub fn peer_gate(&self) -> PeerGate {
+        PeerGate(self.desk.clone())
     }
 
     /// Completes when [`process`](Self::process) has something to do. Await it, or wait on it.
@@ -92,18 +162,35 @@ impl Guard {
         self.desk.news.notifier.get_future()
     }
 
-    /// Resumes the channels that the cluster has answered for, and closes in LDK those that it has frozen or
-    /// refused. It never waits for the network. Let the `PeerManager` process its events afterwards.
+    /// Resumes the channels that the cluster has answered for, closes in LDK those that it has frozen or refused,
+    /// and sends it what has changed in the monitors and the manager. It never waits for the network. Let the `PeerManager` process its events afterwards.
     pub fn process(&self, manager: &impl AChannelManager) -> Vec<Notice> {
-        let manager = manager.get_cm();
+        let cm = manager.get_cm();
         self.compared.call_once(|| {
-            self.desk.compare_with(&manager.list_channels());
-            manager.signer_unblocked(None);
+            self.desk.compare_with(&cm.list_channels());
+            cm.signer_unblocked(None);
         });
-        let unread = self.desk.news.take();
+        let notices = self.pass_on(self.desk.news.take(), manager);
+        if let Some(commits) = self.commits.as_ref().filter(|_| *self.desk.may_sign.borrow()) {
+            if cm.get_and_clear_needs_persistence() {
+                commits.commit_soon();
+            }
+            commits.commit_if_due(&self.desk, cm);
+        }
+        notices
+    }
+
+    fn pass_on(&self, unread: Unread, manager: &impl AChannelManager) -> Vec<Notice> {
+        let manager = manager.get_cm();
         let to_close = unread.notices.iter().filter_map(|(_, name)| name.as_ref());
         let mut peers = self.peers.lock();
-        if !unread.answered.iter().chain(&unread.stalled).chain(to_close).all(|name| peers.contains_key(name))
+        if !unread
+            .answered
+            .iter()
+            .chain(&unread.stalled)
+            .chain(&unread.closed)
+            .chain(to_close)
+            .all(|name| peers.contains_key(name))
         {
             let named = manager
                 .list_channels()
@@ -122,12 +209,18 @@ impl Guard {
                 manager.handle_tx_remove_input(*peer, &TxRemoveInput { channel_id: name.0, serial_id: 0 });
             }
         }
+        // It fails only if LDK has closed the channel already.
+        let close = |id, peer| {
+            drop(manager.force_close_broadcasting_latest_txn(&id, peer, "closed by signer".into()))
+        };
+        for name in &unread.closed {
+            peers.get(name).into_iter().for_each(|peer| close(name.0, peer));
+        }
         let mut notices = Vec::with_capacity(unread.notices.len());
         for (notice, to_close) in unread.notices {
             if let Some(name @ (id, _)) = &to_close {
                 if let Some(peer) = peers.get(name) {
-                    // It fails only if LDK has closed the channel already.
-                    let _ = manager.force_close_broadcasting_latest_txn(id, peer, "closed by signer".into());
+                    close(*id, peer);
                 } else if peers
                     .range((*id, ScriptBuf::new())..)
                     .next()
@@ -151,24 +244,22 @@ impl Guard {
         self.desk.send_claimed(Preimage(preimage.0));
     }
 
+    /// Whether the channel's keys are in the node, which must then handle its `BumpTransaction` and
+    /// `SpendableOutputs` events as it did before it had the guard.
+    pub fn is_adopted(&self, channel: LdkChannelId) -> bool {
+        self.desk.adopted.lock().contains(&channel)
+    }
+
     /// False while `tx` funds a channel whose first commitment the cluster has not saved. LDK does not wait
     /// for that, so the broadcaster must hold `tx` and ask again after [`process`](Self::process).
     pub fn may_broadcast(&self, tx: &Transaction) -> bool {
         let txid = tx.compute_txid().to_byte_array();
-        !self.desk.any_channel(|ledger| {
+        !tx.output.iter().filter_map(|output| self.desk.funded_by(&output.script_pubkey)).any(|channel| {
+            let ledger = channel.ledger.lock();
             let is_funded_by_it = ledger.params.as_ref().is_some_and(|params| params.funding.txid == txid);
             let number = ledger.outbox.holder_number();
             is_funded_by_it && (number.is_none() || number == Some(0) && ledger.holder_is_unsaved)
         })
-    }
-}
-
-impl Drop for Guard {
-    fn drop(&mut self) {
-        self.desk.cluster.writer.shutdown();
-        if let Some(runtime) = self.runtime.take() {
-            runtime.shutdown_background();
-        }
     }
 }
 
@@ -186,15 +277,24 @@ impl SignerProvider for Guard {
     }
 
     /// # Panics
-    /// If another signer made the channel.
-    fn derive_channel_signer(&self, channel_keys_id: [u8; 32]) -> GuardedSigner {
-        let id = convert::channel_of(&channel_keys_id)
-            .expect("this channel was opened with another signer: close it with that one first");
-        GuardedSigner::new(self.desk.lease(id))
+    /// If another signer made the channel, and the node has a store of its own.
+    fn derive_channel_signer(&self, keys_id: [u8; 32]) -> GuardedSigner {
+        GuardedSigner(match (convert::channel_of(&keys_id), &self.adoption) {
+            (Some(id), _) => Keeper::Cluster(ClusterSigner::new(self.desk.lease(id))),
+            (None, Some(adoption)) => {
+                Keeper::Node(Arc::new(adoption.provider.derive_channel_signer(keys_id)), adoption.clone())
+            }
+            (None, None) => {
+                panic!("another signer opened this channel: use Guard::move_in, and then Guard::open")
+            }
+        })
     }
 
-    fn get_destination_script(&self, _channel_keys_id: [u8; 32]) -> Result<ScriptBuf, ()> {
-        Ok(self.sweep.clone().into_inner())
+    fn get_destination_script(&self, keys_id: [u8; 32]) -> Result<ScriptBuf, ()> {
+        match (convert::channel_of(&keys_id), &self.adoption) {
+            (None, Some(adoption)) => adoption.provider.get_destination_script(keys_id),
+            _ => Ok(self.sweep.clone().into_inner()),
+        }
     }
 
     fn get_shutdown_scriptpubkey(&self) -> Result<ShutdownScript, ()> {

@@ -17,6 +17,8 @@ const POINTS_PER_FETCH: u32 = 32;
 const POINTS_AHEAD: u64 = 16;
 /// A reconnecting peer proves one of our last two secrets, and the node may have lost one commitment.
 const POINTS_BEHIND: u64 = 3;
+/// Up to the one that LDK asks for with our next commitment.
+const POINTS_AT_START: u32 = POINTS_BEHIND as u32 + 4;
 
 pub(crate) struct KeyPool(Mutex<mpsc::Receiver<ChannelKeys>>);
 
@@ -57,6 +59,12 @@ impl Points {
         self.0.retain(|number, _| *number >= oldest);
         (oldest..newest + POINTS_AHEAD).find(|number| !self.0.contains_key(number))
     }
+}
+
+pub(crate) async fn points_at_start(cluster: &Cluster, id: ChannelId, newest: u64) -> Result<Points, Error> {
+    let (mut points, first) = (Points::default(), newest.saturating_sub(POINTS_BEHIND));
+    points.insert(first, cluster.insist(|writer| writer.points(id, first, POINTS_AT_START)).await?);
+    Ok(points)
 }
 
 pub(crate) async fn fetch_points(cluster: &Cluster, id: ChannelId, first: u64) -> Result<Vec<Point>, Error> {

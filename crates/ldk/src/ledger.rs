@@ -69,10 +69,11 @@ pub(crate) struct Ledger {
     /// Known only for a channel that was created since the start, which is when LDK asks for them.
     pub basepoints: Option<Basepoints>,
     pub params: Option<Arc<ChannelParams>>,
-    /// What the cluster held at the start.
+    /// What the cluster held at the start, unless the store is known to be current.
     pub found: Option<Arc<ChannelState>>,
     pub age: Age,
     pub points: Points,
+    pub withholds_next_point: bool,
     pub outbox: Outbox,
     /// The outbox's commitment has yet to be saved, or sent again for its secret.
     pub holder_is_unsaved: bool,
@@ -110,6 +111,14 @@ impl Ledger {
     pub fn show_holder(&mut self, holder: Arc<HolderCommitment>) {
         self.outbox.holder = Some(holder);
         (self.holder_is_unsaved, self.holder_is_persisted) = (true, false);
+    }
+
+    /// Starts on what LDK will ask for when a monitor update is saved. Their commitment never goes without ours.
+    pub fn send_ahead(&mut self, holder_number: Option<u64>, theirs: Option<Arc<CounterpartyCommitment>>) {
+        self.holder_is_persisted |= holder_number.is_some() && holder_number == self.outbox.holder_number();
+        if let Some(theirs) = theirs.filter(|_| self.holder_is_persisted || !self.holder_is_unsaved) {
+            self.signing.ask(theirs);
+        }
     }
 
     pub fn next_work(&self) -> Option<Work> {
@@ -260,6 +269,16 @@ mod tests {
         let signatures = Some(holder(0, 1).counterparty_signatures.clone());
         ledger.saved(&ledger.next_step().unwrap(), Saved { signatures, ..revoking(4) });
         assert!(ledger.may_be_revoked(7));
+    }
+
+    #[test]
+    fn their_commitment_is_not_sent_ahead_of_ours() {
+        let mut ledger = open();
+        show_holder(&mut ledger, 5, 1);
+        ledger.send_ahead(None, Some(theirs(8, &[])));
+        assert!(ledger.next_step().is_none());
+        ledger.send_ahead(Some(5), Some(theirs(8, &[])));
+        assert!(ledger.next_step().is_some_and(|step| step.holder.is_some() && step.counterparty.is_some()));
     }
 
     #[test]

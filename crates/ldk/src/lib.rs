@@ -1,19 +1,20 @@
-//! LDK's signer traits over a quorumwatch cluster. The node holds no channel key.
+//! LDK's signer and store in a quorumwatch cluster. The node holds no channel key, and needs no disk.
 //!
-//! A [`Guard`] is the node's `SignerProvider`. Its signers answer "later" while the cluster saves a step,
-//! and [`Guard::process`] resumes the channels whose answers have come.
+//! A [`Guard`] is the node's `SignerProvider`, and a [`ClusterStore`] its `KVStore`. Both answer "later" while the
+//! cluster saves a step, and [`Guard::process`] keeps them going.
 //!
 //! ```no_run
 //! # use std::sync::Arc;
-//! # use lightning::{ln::channelmanager::AChannelManager, util::persist::KVStoreSync};
+//! # use lightning::{ln::channelmanager::AChannelManager, sign::KeysManager};
 //! use quorumwatch_ldk::{ClientConfig, Guard, Notice};
 //!
 //! # async fn example(
-//! #     store: Arc<dyn KVStoreSync + Send + Sync>,
+//! #     keys: Arc<KeysManager>,
 //! #     manager: impl AChannelManager,
 //! # ) -> Result<(), Box<dyn std::error::Error>> {
-//! let guard = Arc::new(Guard::connect(&ClientConfig::load("cluster/node".as_ref())?, store)?);
-//! // Build or read the `ChannelManager` and the monitors with `guard` as their signer provider. Then:
+//! let (guard, store) = Guard::open(&ClientConfig::load("cluster/node".as_ref())?, keys)?;
+//! // Build or read the `ChannelManager` with `guard` as its signer provider, and give the `ChainMonitor`
+//! // `store.persister()`. Then:
 //! loop {
 //!     for notice in guard.process(&manager) {
 //!         if let Notice::Fenced | Notice::Behind { .. } = notice {
@@ -25,6 +26,7 @@
 //! # }
 //! ```
 
+mod adopted;
 mod behind;
 mod claimed;
 mod cluster;
@@ -32,6 +34,7 @@ mod contested;
 mod convert;
 mod desk;
 mod facts;
+mod gate;
 mod guard;
 mod inbound;
 mod keys;
@@ -44,12 +47,15 @@ mod resume;
 #[cfg(test)]
 mod samples;
 mod signer;
+mod store;
 mod worker;
 
+pub use adopted::{EarlierSigner, GuardedSigner};
 pub use claimed::PREIMAGE_NAMESPACE;
 pub use client::ClientConfig;
+pub use gate::PeerGate;
 pub use guard::Guard;
 pub use news::Notice;
 pub use outbox::NAMESPACE;
 pub use resume::StartError;
-pub use signer::GuardedSigner;
+pub use store::{ClusterStore, MonitorPersister};

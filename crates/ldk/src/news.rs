@@ -50,6 +50,8 @@ pub(crate) struct Unread {
     pub answered: HashSet<LdkName>,
     /// Channels whose cooperative close is waiting for a majority.
     pub stalled: HashSet<LdkName>,
+    /// Channels that LDK has to close, if it has not yet.
+    pub closed: Vec<LdkName>,
     /// Each with the channel that LDK has to close for it.
     pub notices: VecDeque<(Notice, Option<LdkName>)>,
 }
@@ -75,6 +77,10 @@ impl News {
     pub fn stalled(&self, channel: LdkName) {
         self.unread.lock().stalled.insert(channel);
         self.notifier.notify();
+    }
+
+    pub fn close_quietly(&self, channel: LdkName) {
+        self.unread.lock().closed.push(channel);
     }
 
     pub fn tell(&self, notice: Notice) {

@@ -36,14 +36,17 @@ pub enum StartError {
     UnknownChannel(ChannelId),
     #[error(
         "the node's store is older than the cluster's record of {} channels, such as {}: start from the newest \
-         state, or if that is lost, with Guard::recover", .0.len(), .0[0]
+         state, or if that is lost, ask the guard to recover", .0.len(), .0[0]
     )]
     Behind(Vec<convert::LdkChannelId>),
+    #[error("the node's store is in the cluster: start with Guard::open")]
+    Moved,
     #[error("the cluster's sweep address is not segwit, so LDK cannot close channels to it")]
     SweepAddress,
 }
 
-pub(crate) fn resume(desk: &Arc<Desk>) -> Result<(), StartError> {
+/// `is_current` if the store is the cluster's own, and has been checked before.
+pub(crate) fn resume(desk: &Arc<Desk>, is_current: bool) -> Result<(), StartError> {
     let outboxes = Outbox::read_all(&desk.store).map_err(StartError::Store)?;
     let claimed = claimed::read_all(&desk.store).map_err(StartError::Store)?;
     let found: Vec<_> = desk.cluster.block_on(async |cluster| {
@@ -75,13 +78,22 @@ pub(crate) fn resume(desk: &Arc<Desk>) -> Result<(), StartError> {
             Some(seal) if seal.intent.cooperative => Stage::Cooperating,
             Some(_) => Stage::Frozen,
         };
-        (ledger.found, ledger.signed) = (Some(state.clone()), state.counterparty.last().cloned());
-        ledger.age =
-            if ledger.outbox.is_given_up { Age::Behind } else { behind::age_of(&ledger.outbox, state) };
+        let outbox = &ledger.outbox;
+        if is_current && !outbox.is_given_up && behind::is_at_most_a_step_ahead(outbox, state) {
+            ledger.signed = behind::last_signed(outbox, state);
+            if let Some(lost) = state.holder.as_ref().filter(|saved| !outbox.covers_holder(saved)) {
+                ledger.holder_is_unsaved = outbox.holder_number() == state.holder_number();
+                desk.contested.lock().insert_unknown_holder(id, &lost.commitment);
+            }
+        } else {
+            (ledger.found, ledger.signed) = (Some(state.clone()), state.counterparty.last().cloned());
+            ledger.age = if outbox.is_given_up { Age::Behind } else { behind::age_of(outbox, state) };
+        }
         ledger.outbox.asked = ledger.outbox.asked.or(ledger.signed.as_deref().map(Asked::of));
         if ledger.age == Age::Behind && !ledger.outbox.is_given_up {
             behind.push(convert::ldk_name(&state.params).0);
         }
+        desk.note_funding(id, &state.params);
         ledgers.push((id, ledger));
     }
     if !behind.is_empty() && desk.if_behind == IfBehind::Stop {
@@ -107,7 +119,9 @@ pub(crate) fn resume(desk: &Arc<Desk>) -> Result<(), StartError> {
 }
 
 async fn look_up(cluster: &Cluster, id: ChannelId, outbox: Outbox) -> Result<(Arc<Channel>, Ledger), Error> {
-    let mut record = match cluster.insist(|writer| writer.read(id)).await {
+    let points = keys::points_at_start(cluster, id, outbox.holder_number().unwrap_or(0));
+    let (record, points) = tokio::join!(cluster.insist(|writer| writer.read(id)), points);
+    let mut record = match record {
         Err(Error::Refused(Refusal::Invalid(Invalid::UnknownChannel))) => Arc::new(Channel::empty(id)),
         record => record?,
     };
@@ -121,10 +135,5 @@ async fn look_up(cluster: &Cluster, id: ChannelId, outbox: Outbox) -> Result<(Ar
             Err(error) => return Err(error),
         }
     }
-    let newest = outbox.holder_number().unwrap_or(0);
-    let mut ledger = Ledger { outbox, holder_is_unsaved: true, ..Ledger::default() };
-    if let Some(first) = ledger.points.slide_to(newest) {
-        ledger.points.insert(first, keys::fetch_points(cluster, id, first).await?);
-    }
-    Ok((record, ledger))
+    Ok((record, Ledger { outbox, points: points?, holder_is_unsaved: true, ..Ledger::default() }))
 }

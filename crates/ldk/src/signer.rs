@@ -1,12 +1,12 @@
 //! LDK's two signer traits. In the deferred calls, `Err` means "ask again later".
 
-use std::sync::Arc;
+use std::{mem, sync::Arc};
 
 use bitcoin::{
     Transaction, Txid,
     secp256k1::{All, PublicKey, Secp256k1, SecretKey, ecdsa::Signature},
 };
-use channel::{CounterpartyCommitment, Preimage, Revocation, Secret, Side};
+use channel::{Preimage, Revocation, Secret};
 use client::Fact;
 use lightning::{
     ln::{
@@ -28,11 +28,11 @@ use crate::{
     outbox::{Asked, Outbox},
 };
 
-/// One channel's signer. It holds public keys only, and comes from a [`Guard`](crate::Guard).
+/// A guarded channel's signer. It holds public keys only.
 #[derive(Clone)]
-pub struct GuardedSigner(Arc<Lease>);
+pub(crate) struct ClusterSigner(Arc<Lease>);
 
-impl GuardedSigner {
+impl ClusterSigner {
     pub(crate) fn new(lease: Arc<Lease>) -> Self {
         Self(lease)
     }
@@ -62,11 +62,19 @@ fn preimages(ldk: Vec<PaymentPreimage>) -> impl Iterator<Item = Preimage> {
     ldk.into_iter().map(|preimage| Preimage(preimage.0))
 }
 
-impl ChannelSigner for GuardedSigner {
+impl ChannelSigner for ClusterSigner {
     /// LDK panics on an error when a peer reconnects, and the peer picks the index. So a miss blocks.
     fn get_per_commitment_point(&self, index: u64, _: &Secp256k1<All>) -> Result<PublicKey, ()> {
         let (id, number) = (self.0.channel.id, convert::number(index));
-        let cached = self.0.channel.ledger.lock().points.get(number);
+        let cached = {
+            let mut ledger = self.0.channel.ledger.lock();
+            // LDK sends `channel_ready` as soon as it has this point. On a zero-conf channel that would be before
+            // `funding_signed`. It asks right after showing the first commitment, and again when that is saved.
+            if mem::take(&mut ledger.withholds_next_point) {
+                return Err(());
+            }
+            ledger.points.get(number)
+        };
         let fetch = || {
             tracing::debug!(%id, number, "waiting for a point that was not fetched ahead");
             let cluster = &self.0.desk.cluster;
@@ -99,6 +107,7 @@ impl ChannelSigner for GuardedSigner {
         self.0.desk.inbound.lock().follow(self.0.channel.id, Some(&holder.commitment));
         self.0.desk.send_preimages(preimages.iter().copied());
         self.record(|ledger| {
+            ledger.withholds_next_point = holder.commitment.number == 0;
             ledger.show_holder(holder);
             ledger.outbox.preimages = preimages;
         });
@@ -132,7 +141,7 @@ impl ChannelSigner for GuardedSigner {
     }
 }
 
-impl EcdsaChannelSigner for GuardedSigner {
+impl EcdsaChannelSigner for ClusterSigner {
     fn sign_counterparty_commitment(
         &self,
         ldk_params: &ChannelTransactionParameters,
@@ -142,9 +151,7 @@ impl EcdsaChannelSigner for GuardedSigner {
         _: &Secp256k1<All>,
     ) -> Result<(Signature, Vec<Signature>), ()> {
         let params = convert::params(ldk_params).ok_or(())?;
-        let commitment = convert::with_fee(convert::commitment(tx, Side::Counterparty), &params.funding);
-        let commitment =
-            Arc::new(CounterpartyCommitment { commitment, point: tx.per_commitment_point().into() });
+        let commitment = convert::counterparty_commitment(tx, &params.funding);
         let (desk, collected): (_, Vec<_>) = (&self.0.desk, preimages(inbound_preimages).collect());
         desk.send_preimages(collected.iter().copied().chain(preimages(outbound_preimages)));
         if self.0.channel.ledger.lock().has_forgotten_theirs(&commitment) {
@@ -153,6 +160,9 @@ impl EcdsaChannelSigner for GuardedSigner {
         }
         if !*desk.may_sign.borrow() {
             return Err(());
+        }
+        if commitment.commitment.number == 0 {
+            desk.note_funding(self.0.channel.id, &params);
         }
         let to_write = self.change(|ledger| {
             ledger.params.get_or_insert_with(|| Arc::new(params));
@@ -168,9 +178,13 @@ impl EcdsaChannelSigner for GuardedSigner {
             {
                 return Err(cause);
             }
-            // The first commitment holds no payment, and its channel may never be funded.
             let asked = Asked::of(&commitment);
-            let is_new = ledger.outbox.asked.replace(asked) != Some(asked) && asked.number > 0;
+            let is_new = ledger.outbox.asked.replace(asked) != Some(asked);
+            // The first needs no write, and must be in the step that opens the channel.
+            if asked.number == 0 {
+                ledger.signing.ask(commitment.clone());
+                return Ok(None);
+            }
             Ok(is_new.then(|| ledger.outbox.clone()))
         });
         if let Some(outbox) = to_write.or_else(|cause| self.refuse(cause))? {

@@ -66,7 +66,11 @@ async fn save(desk: &Desk, channel: &Guarded, step: Step) -> Result<(), Error> {
     let earlier_facts = desk.barrier.earlier_facts();
     let saved = desk.cluster.insist(|writer| writer.update(channel.id, step.clone())).await?;
     earlier_facts.await;
-    channel.ledger.lock().saved(&step, saved);
+    let mut ledger = channel.ledger.lock();
+    ledger.saved(&step, saved);
+    if step.holder.is_some() && !ledger.outbox.is_given_up {
+        desk.contested.lock().remove(channel.id);
+    }
     Ok(())
 }
 
@@ -113,7 +117,9 @@ async fn top_up_points(desk: &Desk, channel: &Guarded) {
     let first = {
         let mut ledger = channel.ledger.lock();
         let newest = ledger.outbox.holder_number().unwrap_or(0);
-        ledger.points.slide_to(newest).filter(|_| ledger.stage < Stage::Refused)
+        // A start has fetched enough for the first step, and idle channels must not slow a takeover.
+        let is_in_use = ledger.stage == Stage::New || ledger.secret.is_some();
+        ledger.points.slide_to(newest).filter(|_| is_in_use && ledger.stage < Stage::Refused)
     };
     if let Some(first) = first
         && let Ok(points) = keys::fetch_points(&desk.cluster, channel.id, first).await

@@ -1,0 +1,98 @@
+//! What the check and a node say to each other, as lines of JSON on the node's standard input and output.
+
+use std::{net::SocketAddr, path::PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+pub type Hash = [u8; 32];
+/// A node is named by the byte that its seed repeats.
+pub type Name = u8;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Settings {
+    pub name: Name,
+    pub storage: Storage,
+    pub chain_url: String,
+    /// Those that it keeps connecting to.
+    pub peers: Vec<(Name, SocketAddr)>,
+    pub verbose: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Storage {
+    /// LDK's own signer, in a peer that is never restarted.
+    None,
+    /// LDK's own signer and `FilesystemStore`.
+    Files(PathBuf),
+    /// The guard, with the node's bundle.
+    Cluster(PathBuf),
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Invoice {
+    pub hash: Hash,
+    pub secret: [u8; 32],
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Hop {
+    pub to: Name,
+    pub short_id: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Command {
+    Open {
+        peer: Name,
+        channels: usize,
+    },
+    ListChannels,
+    MakeInvoices(usize),
+    Pay {
+        invoice: Invoice,
+        sat: u64,
+        hops: [Hop; 2],
+    },
+    /// As after a ping that got no answer.
+    DropConnections,
+    /// Force-closes an adopted channel.
+    CloseAdopted,
+    /// Keeps writing values of this size to the store.
+    WriteLargeValues {
+        bytes: usize,
+    },
+    Stop,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Channel {
+    /// For paying over it from this end, and to this end.
+    pub short_ids: [u64; 2],
+    pub is_usable: bool,
+    pub is_confirmed: bool,
+    pub htlcs: usize,
+    /// What this end holds, less a constant.
+    pub balance_msat: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Report {
+    Listening(SocketAddr),
+    /// With how many milliseconds each stage of the start took.
+    Routing(Vec<(String, u128)>),
+    Channels(Vec<Channel>),
+    Invoices(Vec<Invoice>),
+    Sent(Hash),
+    Failed(Hash),
+    Claimed(Hash),
+    Closed(String),
+    Fenced,
+    /// Its output has ended.
+    Gone,
+}
+
+impl Report {
+    pub fn send(&self) {
+        println!("{}", serde_json::to_string(self).expect("a report is plain data"));
+    }
+}

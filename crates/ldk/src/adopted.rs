@@ -1,0 +1,175 @@
+//! Channels that the node opened before it had the guard. Their keys stay in the node.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use bitcoin::{
+    ScriptBuf, Transaction, Txid,
+    hex::DisplayHex,
+    secp256k1::{All, PublicKey, Secp256k1, SecretKey, ecdsa::Signature},
+};
+use channel::Preimage;
+use lightning::{
+    ln::{
+        chan_utils::{
+            ChannelPublicKeys, ChannelTransactionParameters as Params, ClosingTransaction,
+            CommitmentTransaction, HTLCOutputInCommitment, HolderCommitmentTransaction,
+        },
+        msgs::UnsignedChannelAnnouncement,
+    },
+    sign::{ChannelSigner, HTLCDescriptor, InMemorySigner, SignerProvider, ecdsa::EcdsaChannelSigner},
+    types::payment::PaymentPreimage,
+};
+use parking_lot::Mutex;
+
+use crate::{
+    ClusterStore, StartError,
+    convert::{self, LdkChannelId},
+    signer::ClusterSigner,
+    store::Ticket,
+};
+
+/// The adopted channels whose commitment has been signed, by the ids of their keys.
+const CLOSING_NAMESPACE: &str = "quorumwatch_closing";
+/// After this LDK gets no signature for now. It asks again at each block, and twice a minute.
+const CLOSING_PATIENCE: Duration = Duration::from_secs(1);
+
+type Secp = Secp256k1<All>;
+/// What made the node's earlier channels, which is usually its `KeysManager`.
+pub type EarlierSigner = Arc<dyn SignerProvider<EcdsaSigner = InMemorySigner> + Send + Sync>;
+
+pub(crate) struct Adoption {
+    pub provider: EarlierSigner,
+    store: ClusterStore,
+    closing: Mutex<HashMap<String, Ticket>>,
+}
+
+impl Adoption {
+    pub fn new(provider: EarlierSigner, store: ClusterStore) -> Result<Arc<Self>, StartError> {
+        let decode = |key: &str, bytes: &[u8]| {
+            let (id, script) = bytes.split_first_chunk().ok_or("it is too short")?;
+            Ok((key.to_owned(), (LdkChannelId::from_bytes(*id), ScriptBuf::from(script.to_vec()))))
+        };
+        let mut closing = HashMap::new();
+        for (key, name) in store.desk.store.read_all(CLOSING_NAMESPACE, decode).map_err(StartError::Store)? {
+            closing.insert(key, Ticket::default());
+            store.desk.news.close_quietly(name);
+        }
+        Ok(Arc::new(Self { provider, store, closing: Mutex::new(closing) }))
+    }
+
+    /// A node may have been replaced without knowing it, and its commitment revoked since. So it signs only once
+    /// the store has a note that stops every later node from revoking anything on the channel.
+    fn may_close(&self, keys_id: [u8; 32], params: &Params) -> Option<()> {
+        let (key, name) = (keys_id.to_lower_hex_string(), convert::ldk_name(&convert::params(params)?));
+        let mut patience = Duration::ZERO;
+        let ticket = *self.closing.lock().entry(key.clone()).or_insert_with(|| {
+            patience = CLOSING_PATIENCE;
+            self.store.append(CLOSING_NAMESPACE, &key, [&name.0.0, name.1.as_bytes()].concat())
+        });
+        (*self.store.desk.may_sign.borrow() && self.store.is_saved_within(ticket, patience)).then_some(())
+    }
+}
+
+/// One channel's signer, from a [`Guard`](crate::Guard). It holds public keys only, unless the channel is adopted.
+#[derive(Clone)]
+pub struct GuardedSigner(pub(crate) Keeper);
+
+#[derive(Clone)]
+pub(crate) enum Keeper {
+    Cluster(ClusterSigner),
+    Node(Arc<InMemorySigner>, Arc<Adoption>),
+}
+
+/// Passes each method to whichever signer keeps the channel's keys.
+macro_rules! delegate {
+    ($(fn $method:ident($($argument:ident: $type:ty),*) -> $result:ty;)*) => {
+        $(fn $method(&self, $($argument: $type),*) -> $result {
+            match &self.0 {
+                Keeper::Cluster(signer) => signer.$method($($argument),*),
+                Keeper::Node(signer, _) => signer.$method($($argument),*),
+            }
+        })*
+    };
+}
+
+impl ChannelSigner for GuardedSigner {
+    fn release_commitment_secret(&self, index: u64) -> Result<[u8; 32], ()> {
+        match &self.0 {
+            Keeper::Cluster(signer) => signer.release_commitment_secret(index),
+            Keeper::Node(signer, adoption) => {
+                let is_closing =
+                    adoption.closing.lock().contains_key(&signer.channel_keys_id().to_lower_hex_string());
+                if is_closing { Err(()) } else { signer.release_commitment_secret(index) }
+            }
+        }
+    }
+
+    fn validate_holder_commitment(
+        &self,
+        tx: &HolderCommitmentTransaction,
+        preimages: Vec<PaymentPreimage>,
+    ) -> Result<(), ()> {
+        match &self.0 {
+            Keeper::Cluster(signer) => signer.validate_holder_commitment(tx, preimages),
+            Keeper::Node(signer, adoption) => {
+                // The payment may have come in over a guarded channel.
+                adoption.store.desk.send_preimages(preimages.iter().map(|preimage| Preimage(preimage.0)));
+                signer.validate_holder_commitment(tx, preimages)
+            }
+        }
+    }
+
+    delegate! {
+        fn get_per_commitment_point(index: u64, secp: &Secp) -> Result<PublicKey, ()>;
+        fn validate_counterparty_revocation(index: u64, secret: &SecretKey) -> Result<(), ()>;
+        fn pubkeys(secp: &Secp) -> ChannelPublicKeys;
+        fn new_funding_pubkey(parent: Txid, secp: &Secp) -> PublicKey;
+        fn channel_keys_id() -> [u8; 32];
+    }
+}
+
+impl EcdsaChannelSigner for GuardedSigner {
+    fn sign_holder_commitment(
+        &self,
+        params: &Params,
+        tx: &HolderCommitmentTransaction,
+        secp: &Secp,
+    ) -> Result<Signature, ()> {
+        match &self.0 {
+            Keeper::Cluster(signer) => signer.sign_holder_commitment(params, tx, secp),
+            Keeper::Node(signer, adoption) => {
+                adoption.may_close(signer.channel_keys_id(), params).ok_or(())?;
+                signer.sign_holder_commitment(params, tx, secp)
+            }
+        }
+    }
+
+    delegate! {
+        fn sign_counterparty_commitment(
+            params: &Params, tx: &CommitmentTransaction, inbound: Vec<PaymentPreimage>,
+            outbound: Vec<PaymentPreimage>, secp: &Secp
+        ) -> Result<(Signature, Vec<Signature>), ()>;
+        fn sign_closing_transaction(params: &Params, tx: &ClosingTransaction, secp: &Secp) -> Result<Signature, ()>;
+        fn sign_channel_announcement_with_funding_key(
+            params: &Params, announcement: &UnsignedChannelAnnouncement, secp: &Secp
+        ) -> Result<Signature, ()>;
+        fn sign_splice_shared_input(params: &Params, tx: &Transaction, input: usize, secp: &Secp) -> Signature;
+        fn sign_justice_revoked_output(
+            params: &Params, tx: &Transaction, input: usize, amount: u64, key: &SecretKey, secp: &Secp
+        ) -> Result<Signature, ()>;
+        fn sign_justice_revoked_htlc(
+            params: &Params, tx: &Transaction, input: usize, amount: u64, key: &SecretKey,
+            htlc: &HTLCOutputInCommitment, secp: &Secp
+        ) -> Result<Signature, ()>;
+        fn sign_holder_htlc_transaction(
+            tx: &Transaction, input: usize, htlc: &HTLCDescriptor, secp: &Secp
+        ) -> Result<Signature, ()>;
+        fn sign_counterparty_htlc_transaction(
+            params: &Params, tx: &Transaction, input: usize, amount: u64, point: &PublicKey,
+            htlc: &HTLCOutputInCommitment, secp: &Secp
+        ) -> Result<Signature, ()>;
+        fn sign_holder_keyed_anchor_input(
+            params: &Params, tx: &Transaction, input: usize, secp: &Secp
+        ) -> Result<Signature, ()>;
+    }
+}

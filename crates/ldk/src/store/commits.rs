@@ -1,0 +1,150 @@
+//! Saving the monitors' updates, the guard's records and the manager as they were at one instant.
+//!
+//! LDK closes a channel whose monitor is newer than the manager. A manager that is newer would hold commitments
+//! that the guard's records lack.
+
+use std::{
+    collections::BTreeMap,
+    mem,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use lightning::{
+    io,
+    util::ser::{Writeable, Writer},
+};
+use parking_lot::Mutex;
+
+use super::{
+    appender::Appender,
+    delta::{Bytes, Chunked},
+    keys,
+    log::{Change, Key},
+    monitors::Prepared,
+};
+use crate::{convert::LdkChannelId, desk::Desk};
+
+/// How long a change of the manager alone waits for a monitor's, which would otherwise have to wait for it.
+const MANAGER_ALONE_AFTER: Duration = Duration::from_millis(100);
+
+/// What goes into the next commit.
+#[derive(Default)]
+pub(crate) struct Staged {
+    /// `None` removes the key.
+    pub writes: BTreeMap<Key, Option<Bytes>>,
+    /// Whole monitors that follow the commit at their own pace, each with the updates that it replaces.
+    pub large: Vec<(Key, Bytes, Vec<Key>)>,
+    /// The updates that LDK is waiting for.
+    pub updates: Vec<(LdkChannelId, u64)>,
+    pub steps: Vec<Prepared>,
+    /// Something here holds a channel up.
+    pub is_urgent: bool,
+    has_timer: bool,
+}
+
+pub(crate) struct Commits {
+    pub appender: Arc<Appender>,
+    pub staged: Mutex<Staged>,
+    /// Updates that are saved, until LDK collects them.
+    pub completed: Mutex<Vec<(LdkChannelId, u64)>>,
+    manager: Mutex<Chunked>,
+    is_in_flight: AtomicBool,
+    /// The store says that the node has run on it.
+    has_run: AtomicBool,
+}
+
+impl Commits {
+    pub fn new(appender: Arc<Appender>) -> Self {
+        let manager = Mutex::new(Chunked::of(appender.log().get(&keys::manager()).unwrap_or_default()));
+        let has_run = AtomicBool::new(appender.log().get(keys::HAS_RUN).is_some());
+        let (staged, completed, is_in_flight) = Default::default();
+        Self { appender, staged, completed, manager, is_in_flight, has_run }
+    }
+
+    pub fn has_run(&self) -> bool {
+        self.has_run.load(Ordering::Relaxed)
+    }
+
+    /// Sees to it that a commit follows before long.
+    pub fn commit_soon(self: &Arc<Self>) {
+        if !mem::replace(&mut self.staged.lock().has_timer, true) {
+            let commits = self.clone();
+            self.appender.cluster.runtime.spawn(async move {
+                tokio::time::sleep(MANAGER_ALONE_AFTER).await;
+                let mut staged = commits.staged.lock();
+                // A commit since then has taken the timer with it.
+                staged.is_urgent |= staged.has_timer;
+                commits.appender.news.notifier.notify();
+            });
+        }
+    }
+
+    /// One is in flight at a time, so a busy node's commits grow and do not multiply.
+    pub fn commit_if_due(self: &Arc<Self>, desk: &Arc<Desk>, manager: &impl Writeable) {
+        if !self.staged.lock().is_urgent || self.is_in_flight.swap(true, Ordering::Acquire) {
+            return;
+        }
+        let mut last = self.manager.lock();
+        let mut cut =
+            Cut { staged: &self.staged, taken: None, manager: Vec::with_capacity(last.len() * 9 / 8) };
+        manager.write(&mut cut).expect("encoding to memory cannot fail");
+        let (staged, manager) = (cut.taken.unwrap_or_default(), Arc::new(cut.manager));
+
+        let mut changes = vec![Change::Patch(keys::manager(), manager.clone(), last.replace(manager))];
+        changes.extend(staged.writes.into_iter().map(|(key, bytes)| match bytes {
+            Some(bytes) => Change::Put(key, bytes),
+            None => Change::Remove(key),
+        }));
+        let is_first = !self.has_run.swap(true, Ordering::Relaxed);
+        if is_first {
+            changes.push(Change::Put(keys::HAS_RUN.into(), Bytes::default()));
+        }
+        let ticket = self.appender.append(changes);
+        for (key, monitor, updates) in staged.large {
+            self.appender.append_large(key, monitor, updates.into_iter().map(Change::Remove).collect());
+        }
+
+        // No signature stands between a guarded channel's revocation and a forward on an adopted one.
+        let facts = (!desk.adopted.lock().is_empty()).then(|| desk.barrier.earlier_facts());
+        let commits = self.clone();
+        desk.cluster.runtime.spawn(async move {
+            let appender = &commits.appender;
+            // Until the store says that it has run, a step that outlived its commit would look like an old backup.
+            if is_first {
+                appender.saved(ticket).await?
+            } else {
+                appender.sent(ticket).await?
+            };
+            staged.steps.into_iter().for_each(Prepared::send);
+            appender.saved(ticket).await?;
+            if let Some(facts) = facts {
+                facts.await;
+            }
+            commits.completed.lock().extend(staged.updates);
+            commits.is_in_flight.store(false, Ordering::Release);
+            appender.news.notifier.notify();
+            Ok::<_, client::Error>(())
+        });
+    }
+}
+
+/// LDK writes the manager under the lock that every change of a channel takes. So at its first byte, exactly the
+/// monitor updates and records that it has led to are staged.
+struct Cut<'a> {
+    staged: &'a Mutex<Staged>,
+    taken: Option<Staged>,
+    manager: Vec<u8>,
+}
+
+impl Writer for Cut<'_> {
+    #[inline]
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.taken.get_or_insert_with(|| mem::take(&mut self.staged.lock()));
+        self.manager.extend_from_slice(bytes);
+        Ok(())
+    }
+}

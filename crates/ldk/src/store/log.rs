@@ -1,0 +1,251 @@
+//! Keys and atomic writes, as a log in the cluster's values. It does no I/O.
+//!
+//! Each entry names the one before it, and a snapshot that the log starts from. The store is whatever the newest
+//! whole entry leads to. A dead writer's last entry may turn up late, but by then a later writer's is newer.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    sync::Arc,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use client::ValueId;
+
+use super::{
+    delta::{Bytes, Patchwork, Piece},
+    pages::{Blob, Found, Kind, Name, Page, Space},
+};
+
+/// Replaying an entry costs as much as reading this many bytes more.
+const ENTRY_WEIGHT: usize = 4 << 10;
+/// A shorter log is not worth a snapshot.
+const SHORT_LOG_BYTES: usize = if cfg!(test) { 64 << 10 } else { 4 << 20 };
+
+/// Both namespaces and the key, with a slash after each namespace.
+pub(crate) type Key = Arc<str>;
+
+pub(crate) enum Change {
+    Put(Key, Bytes),
+    /// The blob has been saved.
+    PutLarge(Key, Bytes, Blob),
+    /// The value, and how to make it from the one before.
+    Patch(Key, Bytes, Vec<Piece>),
+    Remove(Key),
+    /// The blob has been saved, and holds the store as of that entry.
+    Rebase(Blob, Name),
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Op {
+    Put(Key, Bytes),
+    PutLarge(Key, Name),
+    Patch(Key, Vec<Piece>),
+    Remove(Key),
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Base {
+    snapshot: Name,
+    as_of: Name,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Entry {
+    previous: Option<Name>,
+    base: Option<Base>,
+    ops: Vec<Op>,
+}
+
+struct Value {
+    bytes: Bytes,
+    /// Where it is, if not in the log or the snapshot.
+    blob: Option<Blob>,
+}
+
+pub(crate) struct Log {
+    pub space: Space,
+    values: BTreeMap<Key, Value>,
+    /// Of the values that a snapshot would hold.
+    small_bytes: usize,
+    base: Option<(Base, Blob)>,
+    /// Those after the snapshot, each with its weight.
+    entries: VecDeque<(Blob, usize)>,
+    weight: usize,
+    /// What no entry from the next on refers to.
+    obsolete: Vec<ValueId>,
+}
+
+/// An entry to write. The next must not be written, nor `obsolete` erased, until this one is saved.
+pub(crate) struct NextEntry {
+    pub blob: Blob,
+    pub bytes: Vec<u8>,
+    pub obsolete: Vec<ValueId>,
+}
+
+pub(crate) struct Snapshot {
+    pub as_of: Name,
+    ops: Vec<Op>,
+}
+
+impl Snapshot {
+    pub fn encode(&self) -> Vec<u8> {
+        borsh::to_vec(&self.ops).expect("encoding to memory cannot fail")
+    }
+}
+
+impl Log {
+    pub fn load(pages: Vec<Page>, epoch: u64) -> Result<Self, String> {
+        let space = Space::around(&pages, epoch);
+        let (values, entries, obsolete) = Default::default();
+        let mut log = Self { space, values, small_bytes: 0, base: None, entries, weight: 0, obsolete };
+        let mut found = Found::sort(pages)?;
+
+        let (mut next, mut base, mut newest_first) = (found.newest_entry(), None::<Base>, Vec::new());
+        while let Some(name) = next.filter(|name| base.is_none_or(|base| base.as_of != *name)) {
+            let (blob, bytes) = found.take(name)?;
+            let entry: Entry = decode(&bytes)?;
+            (next, base) = (entry.previous, base.or(entry.base));
+            newest_first.push(entry.ops);
+            log.weight += bytes.len() + ENTRY_WEIGHT;
+            log.entries.push_front((blob, bytes.len() + ENTRY_WEIGHT));
+        }
+        if let Some(base) = base {
+            let (blob, bytes) = found.take(base.snapshot)?;
+            newest_first.push(decode(&bytes)?);
+            log.base = Some((base, blob));
+        }
+        for (key, replayed) in replay(newest_first.into_iter().rev().flatten())? {
+            let value = match replayed {
+                Replayed::Whole(bytes) => Value { bytes, blob: None },
+                Replayed::Patched(patchwork) => Value { bytes: patchwork.join(), blob: None },
+                Replayed::Large(name) => found
+                    .take(name)
+                    .map(|(blob, bytes)| Value { bytes: Arc::new(bytes), blob: Some(blob) })?,
+            };
+            log.set(key, Some(value));
+        }
+        log.obsolete = found.rest();
+        Ok(log)
+    }
+
+    pub fn get(&self, key: &str) -> Option<Bytes> {
+        self.values.get(key).map(|value| value.bytes.clone())
+    }
+
+    pub fn keys_under<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = &'a str> {
+        self.values.range(Key::from(prefix)..).map_while(move |(key, _)| key.strip_prefix(prefix))
+    }
+
+    /// Makes the changes, all in one entry.
+    pub fn append(&mut self, changes: Vec<Change>) -> NextEntry {
+        let previous = self.entries.back().map(|(blob, _)| blob.name);
+        let ops = changes.into_iter().filter_map(|change| self.make(change)).collect();
+        let entry = Entry { previous, base: self.base.as_ref().map(|(base, _)| *base), ops };
+        let bytes = borsh::to_vec(&entry).expect("encoding to memory cannot fail");
+        let blob = self.space.place(Kind::Entry, bytes.len());
+        self.weight += bytes.len() + ENTRY_WEIGHT;
+        self.entries.push_back((blob.clone(), bytes.len() + ENTRY_WEIGHT));
+        NextEntry { blob, bytes, obsolete: mem::take(&mut self.obsolete) }
+    }
+
+    /// The store as of the last entry, if the log has grown to half its size.
+    pub fn snapshot_if_due(&self) -> Option<Snapshot> {
+        let (last, _) =
+            self.entries.back().filter(|_| self.weight > SHORT_LOG_BYTES.max(self.small_bytes / 2))?;
+        let ops = self.values.iter().map(|(key, value)| match &value.blob {
+            Some(blob) => Op::PutLarge(key.clone(), blob.name),
+            None => Op::Put(key.clone(), value.bytes.clone()),
+        });
+        Some(Snapshot { as_of: last.name, ops: ops.collect() })
+    }
+
+    pub fn discard(&mut self, blob: Blob) {
+        self.obsolete.extend(blob.ids);
+    }
+
+    fn make(&mut self, change: Change) -> Option<Op> {
+        let (key, value, op) = match change {
+            Change::Put(key, bytes) => (key.clone(), Some((bytes.clone(), None)), Op::Put(key, bytes)),
+            Change::PutLarge(key, bytes, blob) => {
+                let op = Op::PutLarge(key.clone(), blob.name);
+                (key, Some((bytes, Some(blob))), op)
+            }
+            Change::Patch(key, bytes, delta) => {
+                // Replay has no large value at hand to patch, since the one that it would need may be erased.
+                let can_patch = self.values.get(&key).is_some_and(|old| old.blob.is_none());
+                let op = if can_patch {
+                    Op::Patch(key.clone(), delta)
+                } else {
+                    Op::Put(key.clone(), bytes.clone())
+                };
+                (key, Some((bytes, None)), op)
+            }
+            Change::Remove(key) => (key.clone(), None, Op::Remove(key)),
+            Change::Rebase(snapshot, as_of) => {
+                self.rebase(snapshot, as_of);
+                return None;
+            }
+        };
+        self.set(key, value.map(|(bytes, blob)| Value { bytes, blob }));
+        Some(op)
+    }
+
+    fn set(&mut self, key: Key, value: Option<Value>) {
+        let small_bytes = |value: &Value| if value.blob.is_none() { value.bytes.len() } else { 0 };
+        self.small_bytes += value.as_ref().map_or(0, small_bytes);
+        let old = match value {
+            Some(value) => self.values.insert(key, value),
+            None => self.values.remove(&key),
+        };
+        self.small_bytes -= old.as_ref().map_or(0, small_bytes);
+        old.and_then(|old| old.blob).into_iter().for_each(|blob| self.discard(blob));
+    }
+
+    fn rebase(&mut self, snapshot: Blob, as_of: Name) {
+        while let Some((blob, weight)) = self.entries.pop_front_if(|(blob, _)| blob.name <= as_of) {
+            self.weight -= weight;
+            self.discard(blob);
+        }
+        if let Some((_, old)) = self.base.replace((Base { snapshot: snapshot.name, as_of }, snapshot)) {
+            self.discard(old);
+        }
+    }
+}
+
+enum Replayed {
+    Whole(Bytes),
+    Patched(Patchwork),
+    Large(Name),
+}
+
+fn replay(ops: impl Iterator<Item = Op>) -> Result<BTreeMap<Key, Replayed>, String> {
+    let mut values = BTreeMap::new();
+    for op in ops {
+        match op {
+            Op::Put(key, bytes) => values.insert(key, Replayed::Whole(bytes)),
+            Op::PutLarge(key, name) => values.insert(key, Replayed::Large(name)),
+            Op::Remove(key) => values.remove(&key),
+            Op::Patch(key, delta) => {
+                let mut patchwork = match values.remove(&key) {
+                    Some(Replayed::Whole(bytes)) => Patchwork::of(bytes),
+                    Some(Replayed::Patched(patchwork)) => patchwork,
+                    Some(Replayed::Large(_)) | None => {
+                        return Err(format!("{key} has a change and no value"));
+                    }
+                };
+                patchwork.apply(delta).ok_or_else(|| format!("a change of {key} does not fit it"))?;
+                values.insert(key, Replayed::Patched(patchwork))
+            }
+        };
+    }
+    Ok(values)
+}
+
+fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, String> {
+    borsh::from_slice(bytes).map_err(|cause| cause.to_string())
+}
+
+#[cfg(test)]
+#[path = "log_tests.rs"]
+mod tests;

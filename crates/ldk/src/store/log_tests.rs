@@ -1,0 +1,131 @@
+//! Writer after writer dies at a random page, over values that keep only what the cluster promises.
+
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use super::*;
+use crate::store::delta::Chunked;
+
+type Contents = BTreeMap<Key, Bytes>;
+
+struct Registers {
+    rng: StdRng,
+    saved: BTreeMap<ValueId, Arc<[u8]>>,
+    /// Puts that reached only a minority. Any later reader may find one, until its id is written again.
+    lingering: BTreeMap<ValueId, Arc<[u8]>>,
+}
+
+impl Registers {
+    /// `None` if the writer dies with them in flight.
+    fn put(&mut self, pages: impl Iterator<Item = Page>) -> Option<()> {
+        let dies = self.rng.random_ratio(1, 12);
+        for (id, bytes) in pages {
+            if dies && self.rng.random() {
+                self.lingering.insert(id, bytes);
+            } else {
+                self.lingering.remove(&id);
+                self.saved.insert(id, bytes);
+            }
+        }
+        (!dies).then_some(())
+    }
+
+    fn read(&mut self) -> Vec<Page> {
+        self.saved.extend(self.lingering.extract_if(.., |_, _| self.rng.random_ratio(1, 3)));
+        self.saved
+            .iter()
+            .filter(|(_, bytes)| !bytes.is_empty())
+            .map(|(id, bytes)| (*id, bytes.clone()))
+            .collect()
+    }
+
+    fn put_bulk(&mut self, log: &mut Log, bytes: &[u8]) -> Option<Blob> {
+        let blob = log.space.place(Kind::Bulk, bytes.len());
+        self.put(blob.pages(bytes)).map(|()| blob)
+    }
+
+    fn bytes(&mut self, length: usize) -> Bytes {
+        let mut bytes = vec![0; length];
+        self.rng.fill(&mut bytes[..]);
+        Arc::new(bytes)
+    }
+
+    fn change(&mut self, log: &mut Log, key: Key) -> Option<Change> {
+        Some(match self.rng.random_range(0..20) {
+            0 => Change::Put(key, self.bytes(300_000)),
+            1 | 2 => {
+                let bytes = self.bytes(70_000);
+                Change::PutLarge(key, bytes.clone(), self.put_bulk(log, &bytes)?)
+            }
+            3..6 => Change::Remove(key),
+            6..12 => {
+                let old = log.get(&key).unwrap_or_default();
+                let new = Arc::new([&self.bytes(100)[..], &old[..old.len().min(5000)]].concat());
+                Change::Patch(key, new.clone(), Chunked::of(old).replace(new))
+            }
+            _ => Change::Put(key, self.bytes(2000)),
+        })
+    }
+
+    /// Writes until it dies. `allowed` is the last acknowledged store, and then each that was sent since.
+    fn live(&mut self, log: &mut Log, allowed: &mut Vec<Contents>) -> Option<()> {
+        let mut snapshot: Option<Snapshot> = None;
+        loop {
+            let (mut contents, mut changes) = (contents(log), Vec::new());
+            let first = self.rng.random_range(0..6);
+            for key in (first..first + 2).map(|number| Key::from(number.to_string())) {
+                let change = self.change(log, key.clone())?;
+                match &change {
+                    Change::Put(_, bytes) | Change::PutLarge(_, bytes, _) | Change::Patch(_, bytes, _) => {
+                        contents.insert(key, bytes.clone())
+                    }
+                    _ => contents.remove(&key),
+                };
+                changes.push(change);
+            }
+            if let Some(snapshot) = snapshot.take_if(|_| self.rng.random()) {
+                changes.push(Change::Rebase(self.put_bulk(log, &snapshot.encode())?, snapshot.as_of));
+            }
+            let entry = log.append(changes);
+            allowed.push(contents.clone());
+            self.put(entry.blob.pages(&entry.bytes))?;
+            *allowed = vec![contents];
+            self.put(entry.obsolete.iter().map(|id| (*id, Arc::from([]))))?;
+            log.space.free(entry.obsolete);
+            snapshot = snapshot.or_else(|| log.snapshot_if_due());
+        }
+    }
+}
+
+fn contents(log: &Log) -> Contents {
+    log.values.iter().map(|(key, value)| (key.clone(), value.bytes.clone())).collect()
+}
+
+#[test]
+fn a_writer_finds_every_acknowledged_entry_and_no_part_of_another() {
+    for seed in 0..40 {
+        let (saved, lingering) = Default::default();
+        let mut registers = Registers { rng: StdRng::seed_from_u64(seed), saved, lingering };
+        let mut allowed = vec![Contents::new()];
+        for epoch in 0..60 {
+            let mut log =
+                Log::load(registers.read(), epoch).unwrap_or_else(|cause| panic!("seed {seed}: {cause}"));
+            assert!(allowed.contains(&contents(&log)), "seed {seed}, writer {epoch}");
+            registers.live(&mut log, &mut allowed);
+        }
+        assert!(registers.saved.len() < 150, "seed {seed} has used {} ids", registers.saved.len());
+    }
+}
+
+#[test]
+fn format_1_is_read_and_a_later_one_is_refused() {
+    let header = [&[1][..], &7u64.to_le_bytes(), &1u64.to_le_bytes(), &[0, 0, 0, 0, 0, 1, 0, 0, 0]].concat();
+    let put = [0, 0, 1, 0, 0, 0, 0, 3, 0, 0, 0, b'/', b'/', b'k', 1, 0, 0, 0, 9];
+    let mut page = [&header[..], &put].concat();
+    assert_eq!(
+        Log::load(vec![(ValueId(0), page[..].into())], 8).unwrap().get("//k"),
+        Some(Arc::new(vec![9]))
+    );
+    page[0] = 2;
+    let refusal = Log::load(vec![(ValueId(0), page.into())], 8).err();
+    assert_eq!(refusal.as_deref(), Some("value 0: this build reads only format 1"));
+}

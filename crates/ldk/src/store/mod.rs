@@ -1,0 +1,257 @@
+//! The node's store, kept in the cluster.
+
+mod appender;
+mod commits;
+mod delta;
+mod keys;
+mod log;
+mod monitors;
+mod pages;
+
+use std::{ops::Deref, pin::Pin, sync::Arc, time::Duration};
+
+use bitcoin::BlockHash;
+use lightning::{
+    chain::{
+        chaininterface::{BroadcasterInterface, FeeEstimator},
+        channelmonitor::ChannelMonitor,
+    },
+    io,
+    sign::EntropySource,
+    util::{
+        logger::Logger,
+        persist::{
+            CHANNEL_MONITOR_PERSISTENCE_PRIMARY_NAMESPACE as MONITORS,
+            CHANNEL_MONITOR_UPDATE_PERSISTENCE_PRIMARY_NAMESPACE as UPDATES, KVStore, KVStoreSync,
+            MigratableKVStore, MonitorUpdatingPersister,
+        },
+    },
+};
+use rayon::prelude::*;
+
+pub use self::monitors::MonitorPersister;
+pub(crate) use self::{appender::Ticket, commits::Commits};
+use self::{
+    appender::{Appender, LARGE_BYTES},
+    log::{Change, Log},
+};
+use crate::{Guard, GuardedSigner, StartError, cluster::Cluster, desk::Desk, news::News};
+
+type Eventually<T> = Pin<Box<dyn Future<Output = io::Result<T>> + Send>>;
+
+/// LDK's `KVStore` and `KVStoreSync` in the cluster, from [`Guard::open`]. It reads from the node's memory. A write
+/// returns once a majority has flushed it, and fails once another node has taken over.
+///
+/// The manager is the exception. It is saved only together with the monitors, by [`Guard::process`], so a write of it
+/// just asks for that. Monitors are written through the [`persister`](Self::persister) alone.
+#[derive(Clone)]
+pub struct ClusterStore {
+    pub(crate) desk: Arc<Desk>,
+    pub(crate) commits: Arc<Commits>,
+}
+
+impl ClusterStore {
+    /// For the node's one `ChainMonitor`.
+    pub fn persister(&self) -> MonitorPersister {
+        MonitorPersister { desk: self.desk.clone(), commits: self.commits.clone(), stored: <_>::default() }
+    }
+
+    /// Reads every monitor and replays its updates, on all cores.
+    pub fn read_monitors<ES, B, F, L>(
+        &self,
+        guard: &Guard,
+        entropy: ES,
+        broadcaster: B,
+        fees: F,
+        logger: L,
+    ) -> io::Result<Vec<(BlockHash, ChannelMonitor<GuardedSigner>)>>
+    where
+        ES: Deref<Target: EntropySource + Sized> + Send + Sync,
+        B: Deref<Target: BroadcasterInterface> + Send + Sync,
+        F: Deref<Target: FeeEstimator> + Send + Sync,
+        L: Deref<Target: Logger> + Send + Sync,
+    {
+        let reader = MonitorUpdatingPersister::new(self, logger, 0, entropy, guard, broadcaster, fees);
+        let names = KVStoreSync::list(self, MONITORS, "")?;
+        let monitors: Vec<_> = names
+            .par_iter()
+            .map(|name| reader.read_channel_monitor_with_updates(name))
+            .collect::<Result<_, _>>()?;
+        let adopted = monitors
+            .iter()
+            .filter(|(_, monitor)| self.desk.funded_by(&monitor.get_funding_script()).is_none());
+        *self.desk.adopted.lock() = adopted.map(|(_, monitor)| monitor.channel_id()).collect();
+        Ok(monitors)
+    }
+
+    pub(crate) fn append(&self, namespace: &str, key: &str, value: Vec<u8>) -> Ticket {
+        self.commits.appender.append(vec![Change::Put(keys::join(namespace, "", key), Arc::new(value))])
+    }
+
+    pub(crate) fn is_saved_within(&self, ticket: Ticket, patience: Duration) -> bool {
+        let appender = self.commits.appender.clone();
+        self.desk.cluster.block_on_within(patience, async move { appender.saved(ticket).await }).is_ok()
+    }
+
+    /// The write takes its place among the others in this call, not when the result is first polled.
+    fn change(
+        &self,
+        primary: &str,
+        secondary: &str,
+        key: &str,
+        value: Option<Vec<u8>>,
+    ) -> io::Result<Eventually<()>> {
+        let (key, appender) = (keys::checked(primary, secondary, key)?, self.commits.appender.clone());
+        if [MONITORS, UPDATES, crate::NAMESPACE].contains(&primary)
+            || key == keys::manager() && value.is_none()
+        {
+            return Err(keys::invalid(format!(
+                "{key} is the guard's to write: give the ChainMonitor store.persister()"
+            )));
+        }
+        let ticket = match value.map(Arc::new) {
+            Some(_) if key == keys::manager() => {
+                self.commits.commit_soon();
+                return Ok(Box::pin(async { Ok(()) }));
+            }
+            Some(bytes) if bytes.len() > LARGE_BYTES => Err(appender.append_large(key, bytes, Vec::new())),
+            Some(bytes) => Ok(appender.append(vec![Change::Put(key, bytes)])),
+            None => Ok(appender.append(vec![Change::Remove(key)])),
+        };
+        Ok(Box::pin(async move {
+            let saved = async {
+                let ticket = match ticket {
+                    Ok(ticket) => ticket,
+                    Err(upload) => upload.await.map_err(|_| client::Error::Stopped)?,
+                };
+                appender.saved(ticket).await
+            };
+            saved.await.map_err(|cause| io::Error::new(io::ErrorKind::Other, cause))
+        }))
+    }
+}
+
+/// Blocks in any thread, also one of an async runtime.
+fn wait<T>(outcome: impl Future<Output = T>) -> T {
+    pollster::block_on(tokio::task::unconstrained(outcome))
+}
+
+impl Commits {
+    fn read(&self, primary: &str, secondary: &str, key: &str) -> io::Result<Vec<u8>> {
+        let bytes = self.appender.log().get(&keys::checked(primary, secondary, key)?);
+        bytes.map(|bytes| bytes.to_vec()).ok_or_else(|| io::ErrorKind::NotFound.into())
+    }
+
+    fn list(&self, primary: &str, secondary: &str) -> io::Result<Vec<String>> {
+        let prefix = keys::prefix(primary, secondary)?;
+        Ok(self.appender.log().keys_under(&prefix).map(str::to_owned).collect())
+    }
+}
+
+impl KVStoreSync for ClusterStore {
+    fn read(&self, primary: &str, secondary: &str, key: &str) -> io::Result<Vec<u8>> {
+        self.commits.read(primary, secondary, key)
+    }
+
+    fn write(&self, primary: &str, secondary: &str, key: &str, value: Vec<u8>) -> io::Result<()> {
+        wait(self.change(primary, secondary, key, Some(value))?)
+    }
+
+    fn remove(&self, primary: &str, secondary: &str, key: &str, _lazy: bool) -> io::Result<()> {
+        wait(self.change(primary, secondary, key, None)?)
+    }
+
+    fn list(&self, primary: &str, secondary: &str) -> io::Result<Vec<String>> {
+        self.commits.list(primary, secondary)
+    }
+}
+
+impl KVStore for ClusterStore {
+    fn read(&self, primary: &str, secondary: &str, key: &str) -> Eventually<Vec<u8>> {
+        Box::pin(std::future::ready(self.commits.read(primary, secondary, key)))
+    }
+
+    fn write(&self, primary: &str, secondary: &str, key: &str, value: Vec<u8>) -> Eventually<()> {
+        let change = self.change(primary, secondary, key, Some(value));
+        Box::pin(async { change?.await })
+    }
+
+    fn remove(&self, primary: &str, secondary: &str, key: &str, _lazy: bool) -> Eventually<()> {
+        let change = self.change(primary, secondary, key, None);
+        Box::pin(async { change?.await })
+    }
+
+    fn list(&self, primary: &str, secondary: &str) -> Eventually<Vec<String>> {
+        Box::pin(std::future::ready(self.commits.list(primary, secondary)))
+    }
+}
+
+impl MigratableKVStore for ClusterStore {
+    fn list_all_keys(&self) -> io::Result<Vec<(String, String, String)>> {
+        let split = |key: &str| {
+            let (primary, rest) = key.split_once('/')?;
+            let (secondary, key) = rest.split_once('/')?;
+            Some((primary.to_owned(), secondary.to_owned(), key.to_owned()))
+        };
+        Ok(self.commits.appender.log().keys_under("").filter_map(split).collect())
+    }
+}
+
+/// The store as the guard's own records see it: a write joins the next commit, and nothing waits for it.
+pub(crate) struct Staging(pub Arc<Commits>);
+
+impl Staging {
+    fn stage(&self, primary: &str, secondary: &str, key: &str, value: Option<Vec<u8>>) -> io::Result<()> {
+        self.0.staged.lock().writes.insert(keys::join(primary, secondary, key), value.map(Arc::new));
+        self.0.commit_soon();
+        Ok(())
+    }
+}
+
+impl KVStoreSync for Staging {
+    fn read(&self, primary: &str, secondary: &str, key: &str) -> io::Result<Vec<u8>> {
+        self.0.read(primary, secondary, key)
+    }
+
+    fn write(&self, primary: &str, secondary: &str, key: &str, value: Vec<u8>) -> io::Result<()> {
+        self.stage(primary, secondary, key, Some(value))
+    }
+
+    fn remove(&self, primary: &str, secondary: &str, key: &str, _: bool) -> io::Result<()> {
+        self.stage(primary, secondary, key, None)
+    }
+
+    fn list(&self, primary: &str, secondary: &str) -> io::Result<Vec<String>> {
+        self.0.list(primary, secondary)
+    }
+}
+
+/// Reads the whole store. It may be written for as long as the cluster's runtime lasts.
+pub(crate) fn load(cluster: &Cluster, news: &Arc<News>) -> Result<Arc<Commits>, StartError> {
+    let found = cluster.block_on(async |cluster| cluster.insist(client::Writer::read_values).await)?;
+    let log = Log::load(found.values, found.epoch).map_err(StartError::Store)?;
+    Ok(Arc::new(Commits::new(Appender::start(cluster.clone(), news.clone(), log))))
+}
+
+/// Replaces the store with all of `source`, in one entry. Returns how many keys that is.
+pub(crate) fn move_in(commits: &Commits, source: &impl MigratableKVStore) -> Result<usize, StartError> {
+    if commits.has_run() {
+        return Err(StartError::Moved);
+    }
+    let unreadable = |cause: io::Error| StartError::Store(cause.to_string());
+    let names = source.list_all_keys().map_err(unreadable)?;
+    let mut changes: Vec<_> =
+        commits.appender.log().keys_under("").map(|key| Change::Remove(key.into())).collect();
+    let mut has_manager = false;
+    for (primary, secondary, key) in &names {
+        let value = source.read(primary, secondary, key).map_err(unreadable)?;
+        let key = keys::checked(primary, secondary, key).map_err(unreadable)?;
+        has_manager |= key == keys::manager();
+        changes.push(Change::Put(key, Arc::new(value)));
+    }
+    if !has_manager {
+        return Err(StartError::Store("it has no manager under the key that LDK gives it".to_owned()));
+    }
+    wait(commits.appender.saved(commits.appender.append(changes)))?;
+    Ok(names.len())
+}

@@ -1,0 +1,196 @@
+//! LDK's monitors in the cluster's store, laid out as its `MonitorUpdatingPersister` has them.
+
+use std::{collections::HashMap, sync::Arc};
+
+use channel::{CounterpartyCommitment, Preimage};
+use lightning::{
+    chain::{
+        ChannelMonitorUpdateStatus,
+        chainmonitor::Persist,
+        channelmonitor::{Balance, ChannelMonitor, ChannelMonitorUpdate},
+    },
+    util::{
+        persist::{
+            ARCHIVED_CHANNEL_MONITOR_PERSISTENCE_PRIMARY_NAMESPACE as ARCHIVE,
+            CHANNEL_MONITOR_PERSISTENCE_PRIMARY_NAMESPACE as MONITORS,
+            CHANNEL_MONITOR_UPDATE_PERSISTENCE_PRIMARY_NAMESPACE as UPDATES,
+            MONITOR_UPDATING_PERSISTER_PREPEND_SENTINEL, MonitorName,
+        },
+        ser::Writeable,
+    },
+};
+use parking_lot::Mutex;
+
+use super::{appender::LARGE_BYTES, commits::Commits, keys, log::Key};
+use crate::{
+    GuardedSigner,
+    convert::{self, LdkChannelId},
+    desk::{Desk, Guarded},
+    outbox::Asked,
+};
+
+type Monitor = ChannelMonitor<GuardedSigner>;
+
+/// The `ChainMonitor`'s persister, from [`ClusterStore::persister`](crate::ClusterStore::persister).
+///
+/// It never blocks. [`Guard::process`](crate::Guard::process) saves each update with a manager that covers it.
+pub struct MonitorPersister {
+    pub(super) desk: Arc<Desk>,
+    pub(super) commits: Arc<Commits>,
+    pub(super) stored: Mutex<HashMap<MonitorName, Stored>>,
+}
+
+/// What the store holds of a monitor.
+#[derive(Default)]
+pub(super) struct Stored {
+    whole_bytes: usize,
+    /// Those since then.
+    updates: Vec<Key>,
+    update_bytes: usize,
+}
+
+/// What LDK will ask its signer for once an update is saved. The cluster starts on it as soon as the update is
+/// on its way, and LDK gets the answers no sooner than it would have asked.
+pub(crate) struct Prepared {
+    channel: Arc<Guarded>,
+    holder_number: Option<u64>,
+    theirs: Option<Arc<CounterpartyCommitment>>,
+}
+
+impl Prepared {
+    pub fn send(self) {
+        self.channel.ledger.lock().send_ahead(self.holder_number, self.theirs);
+        self.channel.changed.notify_one();
+    }
+}
+
+impl MonitorPersister {
+    fn take_stored(&self, name: MonitorName) -> Stored {
+        let known = self.stored.lock().remove(&name);
+        known.unwrap_or_else(|| {
+            let (log, name) = (self.commits.appender.log(), name.to_string());
+            let length = |key: &Key| log.get(key).map_or(0, |bytes| bytes.len());
+            let prefix = keys::join(UPDATES, &name, "");
+            let updates: Vec<_> = log.keys_under(&prefix).map(|id| keys::join(UPDATES, &name, id)).collect();
+            let whole_bytes = length(&keys::join(MONITORS, "", &name));
+            Stored { whole_bytes, update_bytes: updates.iter().map(length).sum(), updates }
+        })
+    }
+
+    fn persist(
+        &self,
+        name: MonitorName,
+        monitor: &Monitor,
+        update: Option<&ChannelMonitorUpdate>,
+        awaited: Option<u64>,
+    ) {
+        let (mut stored, text) = (self.take_stored(name), name.to_string());
+        let encoded = update.map(Writeable::encode);
+        let step = update
+            .zip(encoded.as_deref())
+            .and_then(|(update, encoded)| self.prepare(monitor, update, encoded));
+        stored.update_bytes += encoded.as_ref().map_or(0, Vec::len);
+        // So the updates to replay at a start are few, and a large monitor is written seldom.
+        let is_whole_due = update.is_none() || stored.update_bytes > stored.whole_bytes;
+        let whole =
+            is_whole_due.then(|| [MONITOR_UPDATING_PERSISTER_PREPEND_SENTINEL, &monitor.encode()].concat());
+
+        let mut staged = self.commits.staged.lock();
+        if let Some((update, encoded)) = update.zip(encoded) {
+            let key = keys::join(UPDATES, &text, &update.update_id.to_string());
+            staged.writes.insert(key.clone(), Some(Arc::new(encoded)));
+            stored.updates.push(key);
+        }
+        if let Some(whole) = whole {
+            let replaced =
+                std::mem::replace(&mut stored, Stored { whole_bytes: whole.len(), ..Stored::default() });
+            let key = keys::join(MONITORS, "", &text);
+            staged.large.retain(|(other, ..)| *other != key || whole.len() > LARGE_BYTES);
+            if whole.len() > LARGE_BYTES && (update.is_some() || awaited.is_none()) {
+                staged.large.push((key, Arc::new(whole), replaced.updates));
+            } else {
+                staged.writes.insert(key, Some(Arc::new(whole)));
+                staged.writes.extend(replaced.updates.into_iter().map(|key| (key, None)));
+            }
+        }
+        staged.updates.extend(awaited.map(|id| (monitor.channel_id(), id)));
+        staged.steps.extend(step);
+        staged.is_urgent = true;
+        drop(staged);
+        self.stored.lock().insert(name, stored);
+        self.desk.news.notifier.notify();
+    }
+
+    fn prepare(&self, monitor: &Monitor, update: &ChannelMonitorUpdate, encoded: &[u8]) -> Option<Prepared> {
+        let channel = self.desk.funded_by(&monitor.get_funding_script())?;
+        // Whether a commitment refunds a contested payment shows only when LDK asks for it.
+        let theirs = monitor.counterparty_commitment_txs_from_update(update).pop();
+        let theirs = theirs.filter(|_| self.desk.contested.lock().is_empty());
+        let mut ledger = channel.ledger.lock();
+        let funding = ledger.params.as_ref()?.funding;
+        let theirs = theirs.map(|tx| convert::counterparty_commitment(&tx, &funding));
+        let theirs = theirs.filter(|theirs| !ledger.has_forgotten_theirs(theirs));
+        if let Some(theirs) = &theirs {
+            ledger.outbox.asked = Some(Asked::of(theirs));
+            ledger.outbox.write(&self.desk.store, channel.id);
+        }
+        // LDK can hold back the update with our commitment, and let another pass it. Only the bytes tell which this is.
+        let holder = ledger.outbox.holder.as_ref().filter(|holder| {
+            let signature = holder.counterparty_signatures.commitment.0;
+            ledger.holder_is_unsaved && encoded.windows(signature.len()).any(|bytes| bytes == signature)
+        });
+        let holder_number = holder.map(|holder| holder.commitment.number);
+        drop(ledger);
+        Some(Prepared { channel, holder_number, theirs })
+    }
+
+    /// A preimage that an adopted channel learns on chain reaches no signer, and the cluster does not watch there.
+    fn pass_on_preimages(&self, monitor: &Monitor) {
+        if monitor.has_pending_claims() {
+            self.desk.send_preimages(monitor.get_claimable_balances().into_iter().filter_map(|balance| {
+                match balance {
+                    Balance::ContentiousClaimable { payment_preimage, .. } => {
+                        Some(Preimage(payment_preimage.0))
+                    }
+                    _ => None,
+                }
+            }));
+        }
+    }
+}
+
+impl Persist<GuardedSigner> for MonitorPersister {
+    fn persist_new_channel(&self, name: MonitorName, monitor: &Monitor) -> ChannelMonitorUpdateStatus {
+        self.persist(name, monitor, None, Some(monitor.get_latest_update_id()));
+        ChannelMonitorUpdateStatus::InProgress
+    }
+
+    fn update_persisted_channel(
+        &self,
+        name: MonitorName,
+        update: Option<&ChannelMonitorUpdate>,
+        monitor: &Monitor,
+    ) -> ChannelMonitorUpdateStatus {
+        self.pass_on_preimages(monitor);
+        // Before version 0.1, LDK gave this id to every update of a closed channel, and it replays none of those.
+        let replayable = update.filter(|update| update.update_id != u64::MAX);
+        self.persist(name, monitor, replayable, update.map(|update| update.update_id));
+        ChannelMonitorUpdateStatus::InProgress
+    }
+
+    fn archive_persisted_channel(&self, name: MonitorName) {
+        let (stored, name) = (self.take_stored(name), name.to_string());
+        let key = keys::join(MONITORS, "", &name);
+        let whole = self.commits.appender.log().get(&key);
+        let mut staged = self.commits.staged.lock();
+        staged.large.retain(|(other, ..)| *other != key);
+        staged.writes.insert(keys::join(ARCHIVE, "", &name), whole);
+        staged.writes.extend(stored.updates.into_iter().chain([key]).map(|key| (key, None)));
+        drop(staged);
+        self.commits.commit_soon();
+    }
+
+    fn get_and_clear_completed_updates(&self) -> Vec<(LdkChannelId, u64)> {
+        std::mem::take(&mut self.commits.completed.lock())
+    }
+}

@@ -1,0 +1,149 @@
+//! Byte strings of any length, spread over the cluster's values. Each page says what it is part of.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use client::{MAX_VALUE_BYTES, ValueId};
+
+const VERSION: u8 = 1;
+const HEADER_BYTES: usize = 26;
+/// Small enough that a few of them on a link or in a flush do not delay an update.
+const BULK_PAGE_BYTES: usize = 64 << 10;
+
+pub(crate) type Page = (ValueId, Arc<[u8]>);
+
+/// Later ones are greater, also from writer to writer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Name {
+    pub epoch: u64,
+    pub serial: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Kind {
+    /// An entry of the log, which channels are waiting for.
+    Entry,
+    /// A large value or a snapshot, which counts only once an entry names it.
+    Bulk,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Header {
+    name: Name,
+    kind: Kind,
+    part: u32,
+    parts: u32,
+}
+
+/// Where one byte string is.
+#[derive(Clone, Debug)]
+pub(crate) struct Blob {
+    pub name: Name,
+    pub kind: Kind,
+    pub ids: Vec<ValueId>,
+}
+
+impl Kind {
+    fn page_bytes(self) -> usize {
+        match self {
+            Self::Entry => MAX_VALUE_BYTES - HEADER_BYTES,
+            Self::Bulk => BULK_PAGE_BYTES,
+        }
+    }
+}
+
+impl Blob {
+    pub fn pages<'a>(&'a self, bytes: &'a [u8]) -> impl Iterator<Item = Page> + 'a {
+        let (name, kind, parts) = (self.name, self.kind, self.ids.len() as u32);
+        self.ids.iter().zip(bytes.chunks(kind.page_bytes())).zip(0..).map(move |((id, body), part)| {
+            let header = borsh::to_vec(&(VERSION, Header { name, kind, part, parts }));
+            (*id, [&header.expect("encoding to memory cannot fail"), body].concat().into())
+        })
+    }
+}
+
+/// Hands out names, and the lowest ids that hold nothing.
+pub(crate) struct Space {
+    next_name: Name,
+    free: BTreeSet<ValueId>,
+    first_unused: u32,
+}
+
+impl Space {
+    pub fn around(pages: &[Page], epoch: u64) -> Self {
+        let taken: BTreeSet<_> = pages.iter().map(|(id, _)| *id).collect();
+        let first_unused = taken.last().map_or(0, |id| id.0 + 1);
+        let free = (0..first_unused).map(ValueId).filter(|id| !taken.contains(id)).collect();
+        Self { next_name: Name { epoch, serial: 0 }, free, first_unused }
+    }
+
+    pub fn place(&mut self, kind: Kind, length: usize) -> Blob {
+        self.next_name.serial += 1;
+        let ids = (0..length.div_ceil(kind.page_bytes())).map(|_| {
+            self.free.pop_first().unwrap_or_else(|| {
+                self.first_unused += 1;
+                ValueId(self.first_unused - 1)
+            })
+        });
+        Blob { ids: ids.collect(), name: self.next_name, kind }
+    }
+
+    pub fn free(&mut self, ids: impl IntoIterator<Item = ValueId>) {
+        self.free.extend(ids);
+    }
+}
+
+/// The pages that a writer found, by what they are part of.
+pub(crate) struct Found(BTreeMap<Name, Parts>);
+
+struct Parts {
+    kind: Kind,
+    count: u32,
+    pages: BTreeMap<u32, Page>,
+}
+
+impl Parts {
+    fn is_whole(&self) -> bool {
+        self.pages.keys().copied().eq(0..self.count)
+    }
+}
+
+impl Found {
+    pub fn sort(pages: Vec<Page>) -> Result<Self, String> {
+        let mut found = BTreeMap::new();
+        for (id, bytes) in pages {
+            let header = match bytes.split_first() {
+                Some((&VERSION, mut rest)) => {
+                    Header::deserialize(&mut rest).map_err(|cause| cause.to_string())
+                }
+                _ => Err(format!("this build reads only format {VERSION}")),
+            };
+            let Header { name, kind, part, parts } =
+                header.map_err(|cause| format!("value {}: {cause}", id.0))?;
+            let parts = found.entry(name).or_insert(Parts { kind, count: parts, pages: BTreeMap::new() });
+            parts.pages.insert(part, (id, bytes));
+        }
+        Ok(Self(found))
+    }
+
+    /// One that lacks a page was never acknowledged.
+    pub fn newest_entry(&self) -> Option<Name> {
+        let is_it = |parts: &Parts| parts.kind == Kind::Entry && parts.is_whole();
+        self.0.iter().rev().find(|(_, parts)| is_it(parts)).map(|(name, _)| *name)
+    }
+
+    pub fn take(&mut self, name: Name) -> Result<(Blob, Vec<u8>), String> {
+        let parts = self.0.remove(&name).filter(Parts::is_whole);
+        let parts = parts.ok_or_else(|| format!("a page of {}.{} is missing", name.epoch, name.serial))?;
+        let (ids, bodies): (_, Vec<_>) =
+            parts.pages.values().map(|(id, page)| (*id, &page[HEADER_BYTES..])).unzip();
+        Ok((Blob { name, kind: parts.kind, ids }, bodies.concat()))
+    }
+
+    pub fn rest(self) -> Vec<ValueId> {
+        self.0.into_values().flat_map(|parts| parts.pages.into_values().map(|(id, _)| id)).collect()
+    }
+}
