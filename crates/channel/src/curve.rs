@@ -6,6 +6,7 @@
 use std::sync::LazyLock;
 
 use bitcoin::secp256k1::{Message, PublicKey, Scalar, Secp256k1, SecretKey, VerifyOnly};
+use quick_cache::sync::Cache;
 
 use crate::{Point, Signature};
 
@@ -14,6 +15,12 @@ static CONTEXT: LazyLock<Secp256k1<VerifyOnly>> = LazyLock::new(Secp256k1::verif
 /// The `rand` feature blinds it against side channels when it is made.
 static SECRET_CONTEXT: LazyLock<secp256k1::Secp256k1<secp256k1::SignOnly>> =
     LazyLock::new(secp256k1::Secp256k1::signing_only);
+
+/// About 16 MiB. A check needs three of the counterparty's basepoints, and signing two.
+const MAX_PARSED_BASEPOINTS: usize = 1 << 17;
+
+static PARSED_BASEPOINTS: LazyLock<Cache<Point, PublicKey>> =
+    LazyLock::new(|| Cache::new(MAX_PARSED_BASEPOINTS));
 
 /// `key * G`, in constant time.
 pub fn public_key(key: &SecretKey) -> PublicKey {
@@ -36,9 +43,16 @@ pub(crate) fn parse(point: &Point) -> Option<PublicKey> {
     PublicKey::from_slice(&point.0).ok()
 }
 
+/// For a point that every commitment of a channel uses. Parsing takes a square root.
+pub(crate) fn parse_basepoint(point: &Point) -> Option<PublicKey> {
+    PARSED_BASEPOINTS
+        .get(point)
+        .or_else(|| parse(point).inspect(|key| PARSED_BASEPOINTS.insert(*point, *key)))
+}
+
 /// `factor * point`. The time depends on the factor, which must be public.
-pub(crate) fn multiply(point: &Point, factor: &Scalar) -> Option<PublicKey> {
-    parse(point)?.mul_tweak(&CONTEXT, factor).ok()
+pub(crate) fn multiply(point: PublicKey, factor: &Scalar) -> Option<PublicKey> {
+    point.mul_tweak(&CONTEXT, factor).ok()
 }
 
 /// A way to work out `base + factor * G`, which is most of deriving a commitment's keys.

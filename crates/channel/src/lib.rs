@@ -6,6 +6,7 @@
 mod admission;
 mod bytes;
 mod commitment;
+mod cores;
 pub mod curve;
 mod encoding;
 mod invalid;
@@ -24,6 +25,7 @@ pub use commitment::{
     ANCHOR_SAT, Closing, Commitment, CommitmentSignatures, CounterpartyCommitment, DUST_SAT, Direction,
     HolderCommitment, Htlc, MAX_HTLCS, commitment_weight,
 };
+pub use cores::{Cores, MAX_HTLCS_ON_ONE_THREAD};
 pub use invalid::Invalid;
 pub use params::{Basepoints, ChannelParams, Funding, Party, Side};
 pub use revocations::{Revocation, Revocations};

@@ -4,7 +4,7 @@ use bitcoin::secp256k1::SecretKey;
 use lightning::ln::chan_utils::build_commitment_secret;
 
 use crate::{
-    Basepoints, ChannelParams, Commitment, CommitmentSignatures, Invalid, Point, Secret, Side, curve,
+    Basepoints, ChannelParams, Commitment, CommitmentSignatures, Cores, Invalid, Point, Secret, Side, curve,
     tx::{
         CommitmentTx,
         keys::{Derivation, Known, derived_secret, revocation_share},
@@ -86,10 +86,17 @@ impl SideSecrets {
         params: &ChannelParams,
         commitment: &Commitment,
     ) -> Result<CommitmentTx, Invalid> {
-        let secret = hash_as_key(&self.commitment_secret(commitment.number).0);
-        let point = curve::public_key(&secret).into();
-        let keys = Derivation::new(params, self.side, point, Known::Owner(self, secret));
-        CommitmentTx::with_keys(&keys, commitment)
+        let number = commitment.number;
+        CommitmentTx::with_keys(&self.own_keys(params, number, self.commitment_point(number)), commitment)
+    }
+
+    /// `point` must be that of this side's commitment `number`.
+    pub fn own_keys<'a>(&'a self, params: &'a ChannelParams, number: u64, point: Point) -> Derivation<'a> {
+        Derivation::new(params, self.side, point, Known::Owner(self, number))
+    }
+
+    pub fn other_keys<'a>(&'a self, params: &'a ChannelParams, point: Point) -> Derivation<'a> {
+        Derivation::new(params, self.side.other(), point, Known::Other(self))
     }
 
     /// Builds the other side's commitment transaction.
@@ -99,8 +106,7 @@ impl SideSecrets {
         point: Point,
         commitment: &Commitment,
     ) -> Result<CommitmentTx, Invalid> {
-        let keys = Derivation::new(params, self.side.other(), point, Known::Other(self));
-        CommitmentTx::with_keys(&keys, commitment)
+        CommitmentTx::with_keys(&self.other_keys(params, point), commitment)
     }
 
     /// Signs the other side's commitment and its HTLC transactions.
@@ -110,12 +116,7 @@ impl SideSecrets {
         point: Point,
         commitment: &Commitment,
     ) -> Result<CommitmentSignatures, Invalid> {
-        let built = self.other_commitment(params, point, commitment)?;
-        let htlc_key = self.htlc_key(params, &point);
-        Ok(CommitmentSignatures {
-            commitment: curve::sign(&built.sighash(params), &self.funding),
-            htlcs: built.htlc_sighashes().map(|sighash| curve::sign(&sighash, &htlc_key)).collect(),
-        })
+        Ok(self.other_commitment(params, point, commitment)?.sign(params, self, &Cores::default()))
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use channel::{Announcement, ChannelId, ChannelState, Closing, Digest, Invalid, Secret, Update};
+use channel::{Announcement, ChannelId, ChannelState, Closing, Commitment, Digest, Invalid, Secret, Update};
 use signer::{Attempt, Signer};
 
 use crate::{
@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// Above this many signatures or points, a job would hold up its neighbours by a millisecond or more.
-pub(crate) const HEAVY_SIGNATURES: usize = 30;
+pub(crate) const HEAVY_SIGNATURES: usize = channel::MAX_HTLCS_ON_ONE_THREAD;
 /// Keeps an answer to a fetch near a megabyte, so that it does not block its stream for long.
 const HTLCS_PER_ANSWER: usize = 16_384;
 
@@ -124,7 +124,8 @@ impl Job {
     /// Heavy jobs belong in a lane of their own.
     pub fn is_heavy(&self) -> bool {
         match &self.work {
-            Work::Check { state, .. } | Work::Sign(state) => is_large(state),
+            Work::Check { unchecked, .. } => unchecked.as_ref().is_some_and(|u| is_long_to_check(&u.update)),
+            Work::Sign(state) => state.counterparty.last().is_some_and(|newest| is_large(&newest.commitment)),
             Work::Judge(record)
             | Work::Tip(record)
             | Work::RecordAlone { record, .. }
@@ -159,6 +160,11 @@ impl Job {
     /// Whether it copies records for a peer, and none of them has a large tail to check.
     pub fn is_plain_copying(&self) -> bool {
         matches!(&self.work, Work::Copies { exports, .. } if !exports.iter().any(|(_, export)| has_large_tail(&export.record)))
+    }
+
+    /// The channel whose next keys are worth [deriving ahead](Signer::derive_ahead) once this job has answered.
+    pub fn checked_channel(&self) -> Option<ChannelId> {
+        if let Work::Check { state, .. } = &self.work { Some(state.id) } else { None }
     }
 
     pub fn asker(&self) -> Address {
@@ -245,12 +251,16 @@ impl Job {
     }
 }
 
-fn is_large(state: &ChannelState) -> bool {
-    state.live_htlcs().count() > 3 * HEAVY_SIGNATURES
+fn is_large(commitment: &Commitment) -> bool {
+    commitment.htlcs.len() > HEAVY_SIGNATURES
+}
+
+fn is_long_to_check(update: &Update) -> bool {
+    update.step.holder.as_ref().is_some_and(|holder| is_large(&holder.commitment))
 }
 
 fn has_large_tail(record: &Channel) -> bool {
-    record.unchecked_tail().is_some_and(|tail| is_large(&tail.state))
+    record.unchecked_tail().is_some_and(|tail| is_long_to_check(&tail.update))
 }
 
 fn answer_or_refusal(result: Result<Answer, Invalid>) -> Answer {

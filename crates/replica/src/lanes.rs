@@ -111,6 +111,11 @@ impl Lane {
         self.queues.lock().as_ref().is_some_and(|queues| is_long(&queues.updates) && !is_long(&queues.first))
     }
 
+    /// Whether a job that came now would start at once.
+    pub fn has_idle_worker(&self) -> bool {
+        self.queues.lock().as_ref().is_some_and(|queues| !queues.idle.is_empty())
+    }
+
     /// Gives the job back if there is no room.
     fn push(&self, job: Job) -> Option<Job> {
         let mut guard = self.queues.lock();

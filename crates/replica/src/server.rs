@@ -20,8 +20,12 @@ use tracing::{info, warn};
 use wire::{Credentials, ReplicaConfig};
 
 use crate::{
-    Handle, disk, dispatch::Dispatcher, metrics, network, settings::Agreement, watcher::Watcher,
-    workers::Workers,
+    Handle, disk,
+    dispatch::Dispatcher,
+    metrics, network,
+    settings::Agreement,
+    watcher::Watcher,
+    workers::{self, Workers},
 };
 
 /// Making a store or upgrading one takes room. A store that exists starts with none.
@@ -104,7 +108,7 @@ impl Server {
             "listening",
         );
 
-        let signer = Arc::new(Agreement::new(&config).signer());
+        let signer = Arc::new(Agreement::new(&config).signer().with_cores(workers::spare_cores()?));
         let (history, upkeep) = (store.history(), store.upkeep().clone());
         let (dispatcher, own_messages) = Dispatcher::new(config.index);
         let dispatcher = Arc::new(dispatcher);

@@ -6,6 +6,8 @@ use std::{
     thread::{self, JoinHandle},
 };
 
+use channel::Cores;
+
 use crate::{
     Handle,
     lanes::{Lane, Lanes},
@@ -14,6 +16,9 @@ use crate::{
 /// On a full machine, heavy work gets about a tenth of the time that anything else does.
 #[cfg(target_os = "linux")]
 const HEAVY_NICENESS: i32 = 10;
+
+/// More would only wait for the part of a large update that one thread must do.
+const MAX_SPARE_CORES: usize = 16;
 
 type LaneOf = fn(&Lanes) -> &Lane;
 
@@ -27,7 +32,7 @@ impl Workers {
     pub fn start(lanes: Arc<Lanes>, replica: &Handle) -> io::Result<Self> {
         // The I/O thread and the flusher each want a core. Past 8 workers, the I/O thread is the limit.
         let cores = thread::available_parallelism()?.get();
-        let (light, heavy) = (cores.saturating_sub(2).clamp(2, 8), (cores / 2).clamp(2, 4));
+        let (light, heavy) = (cores.saturating_sub(2).clamp(2, 8), cores.clamp(2, 8));
         let mut workers = Self { lanes, threads: Vec::new() };
         let crews: [(&str, usize, LaneOf); 3] = [
             ("worker", light, |lanes| &lanes.light),
@@ -42,8 +47,12 @@ impl Workers {
                     lower_priority();
                 }
                 while let Some(job) = lane.pop() {
+                    let checked = job.checked_channel();
                     let answer = replica.run(job);
                     replica.dispatcher().perform(lane.finish(answer));
+                    if let Some(channel) = checked.filter(|_| lane.has_idle_worker()) {
+                        replica.signer().derive_ahead(channel);
+                    }
                 }
             };
             workers.threads.push(thread::Builder::new().name(name.to_owned()).spawn(work)?);
@@ -59,6 +68,15 @@ impl Drop for Workers {
         self.lanes.observers.close();
         self.threads.drain(..).for_each(|thread| thread.join().expect("a worker panicked"));
     }
+}
+
+/// Threads that share a large commitment's signatures, in the time that other work leaves.
+pub(crate) fn spare_cores() -> io::Result<Cores> {
+    let pool = rayon::ThreadPoolBuilder::new()
+        .num_threads(thread::available_parallelism()?.get().min(MAX_SPARE_CORES))
+        .thread_name(|_| "htlc-worker".to_owned())
+        .start_handler(|_| lower_priority());
+    pool.build().map(Cores::new).map_err(io::Error::other)
 }
 
 /// Only Linux gives each thread a niceness of its own.

@@ -1,6 +1,6 @@
 //! The checks of an update that need curve arithmetic.
 
-use channel::{ChannelState, Invalid, Update};
+use channel::{ChannelState, Invalid, Update, tx::CommitmentTx};
 
 use crate::Signer;
 
@@ -29,8 +29,14 @@ impl Signer {
             previous.ok_or(Invalid::UnknownCommitment)?.check_revocation(revocation)?;
         }
         if let Some(holder) = &step.holder {
-            let built = secrets.own_commitment(&state.params, &holder.commitment)?;
-            built.verify(&state.params, &holder.counterparty_signatures)?;
+            let number = holder.commitment.number;
+            let (point, scripts) = match self.upcoming.get(state, number) {
+                Some(upcoming) => (upcoming.point, upcoming.scripts),
+                None => (secrets.commitment_point(number), None),
+            };
+            let keys = secrets.own_keys(&state.params, number, point);
+            let built = CommitmentTx::assemble(&keys, scripts.as_deref(), &holder.commitment, &self.cores)?;
+            built.verify_on(&state.params, &holder.counterparty_signatures, &self.cores)?;
         }
         Ok(())
     }

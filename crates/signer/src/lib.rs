@@ -1,6 +1,6 @@
 //! The only code that sees the seed: shares, locked answers, freeze certificates and signatures.
 //!
-//! A signer keeps no state. What it gives out for an update is locked, in a chain of two:
+//! No answer of a signer depends on an earlier call. What it gives out for an update is locked, in a chain of two:
 //!
 //! 1. Three [`Share`]s of one [`Attempt`] open the [`LockedRelease`], which a signer makes only for an update
 //!    that it has checked. Inside are the revocation secret and the [`Receipt`].
@@ -18,6 +18,7 @@ mod release;
 mod secret_bytes;
 mod shamir;
 mod signer;
+mod upcoming;
 mod voucher;
 
 pub use certificate::{Certificate, Motion};

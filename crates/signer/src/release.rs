@@ -1,7 +1,9 @@
 //! What a signer gives out for an update, and how the writer opens it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::{ChannelId, ChannelState, CommitmentSignatures, Digest, Invalid, Point, Secret};
+use channel::{
+    ChannelId, ChannelState, CommitmentSignatures, Digest, Invalid, Point, Secret, tx::CommitmentTx,
+};
 
 use crate::{
     Receipt, Share, Signer, lock,
@@ -47,12 +49,11 @@ impl Signer {
     /// Funds are lost if `state` has not passed [`Signer::check`].
     pub fn lock_release(&self, attempt: &Attempt, state: &ChannelState) -> LockedRelease {
         let secrets = self.secrets(state.id);
-        let newest = state.holder_number();
-        let revoked = newest.and_then(|number| number.checked_sub(1));
+        let revoked = state.holder_number().and_then(|number| number.checked_sub(1));
         let release = Release {
             receipt: self.receipt(&state.digest),
             secret: revoked.map(|number| (number, secrets.commitment_secret(number))),
-            next_point: secrets.commitment_point(newest.map_or(0, |number| number.saturating_add(1))),
+            next_point: self.upcoming.next_point(&secrets, state),
         };
         // The state names the key, so a caller's mix-up cannot put its secret under another update's shares.
         let attempt = Attempt { channel: state.id, update: state.digest, context: attempt.context };
@@ -63,8 +64,10 @@ impl Signer {
     /// the answer comes only out of a check.
     pub fn lock_signatures(&self, state: &ChannelState) -> Result<LockedSignatures, Invalid> {
         let newest = state.counterparty.last().ok_or(Invalid::NothingToSign)?;
-        let signatures =
-            self.secrets(state.id).sign_other_commitment(&state.params, newest.point, &newest.commitment)?;
+        let secrets = self.secrets(state.id);
+        let keys = secrets.other_keys(&state.params, newest.point);
+        let built = CommitmentTx::assemble(&keys, None, &newest.commitment, &self.cores)?;
+        let signatures = built.sign(&state.params, &secrets, &self.cores);
         Ok(LockedSignatures(lock::lock(&self.receipt(&state.digest).0, &signatures)))
     }
 

@@ -3,9 +3,9 @@
 use std::sync::{Arc, OnceLock};
 
 use bitcoin::{Script, ScriptBuf};
-use channel::{Basepoints, ChannelId, Point, Side, SideSecrets};
+use channel::{Basepoints, ChannelId, Cores, Point, Side, SideSecrets};
 
-use crate::{REPLICAS, Seed, onchain::FeeKey};
+use crate::{REPLICAS, Seed, onchain::FeeKey, upcoming::UpcomingByChannel};
 
 /// One replica's signer. Each use of the seed has its own key, so that no output can stand in for another.
 pub struct Signer {
@@ -20,6 +20,8 @@ pub struct Signer {
     pub(crate) vote_key: [u8; 32],
     pub(crate) voucher_key: [u8; 32],
     pub(crate) fee_key: FeeKey,
+    pub(crate) upcoming: UpcomingByChannel,
+    pub(crate) cores: Cores,
 }
 
 impl Signer {
@@ -41,6 +43,8 @@ impl Signer {
             vote_key: blake3::derive_key("quorumwatch v1 freeze votes", &seed.0),
             voucher_key: blake3::derive_key("quorumwatch v1 revocation vouchers", &seed.0),
             fee_key: FeeKey::derive(seed),
+            upcoming: UpcomingByChannel::default(),
+            cores: Cores::default(),
         }
     }
 
@@ -56,9 +60,13 @@ impl Signer {
         assert!(*self.birth_key.get_or_init(|| key) == key, "a signer serves one birth");
     }
 
-    /// Makes a signer that takes another's place share its birth, even one that it is bound to later.
+    /// Makes a signer that takes another's place share its threads and its birth, even one that it is bound to later.
     pub fn with_birth_of(self, other: &Self) -> Self {
-        Self { birth_key: other.birth_key.clone(), ..self }
+        Self { birth_key: other.birth_key.clone(), cores: other.cores.clone(), ..self }
+    }
+
+    pub fn with_cores(self, cores: Cores) -> Self {
+        Self { cores, ..self }
     }
 
     pub fn sweep_script(&self) -> &Script {

@@ -15,12 +15,19 @@ use super::{
     scripts::ToLocal,
     to_remote_script,
 };
-use crate::{ANCHOR_SAT, ChannelParams, Commitment, CommitmentSignatures, Htlc, Invalid, Point, Side, curve};
+use crate::{
+    ANCHOR_SAT, ChannelParams, Commitment, CommitmentSignatures, Cores, Htlc, Invalid, Point, Side,
+    SideSecrets, curve,
+};
 
 // The obscured commitment number is split over the low 24 bits of the sequence and of the lock time.
 const SEQUENCE_TAG: u32 = 0x80 << 24;
 const LOCK_TIME_TAG: u32 = 0x20 << 24;
 const LOW_24_BITS: u32 = (1 << 24) - 1;
+
+// Each is about 150 µs of work, which is worth waking a thread for.
+const SCRIPTS_PER_THREAD: usize = 100;
+const SIGNATURES_PER_THREAD: usize = 5;
 
 /// An unsigned commitment transaction, and where its outputs are.
 #[derive(Clone, Debug)]
@@ -33,7 +40,7 @@ pub struct CommitmentTx {
     pub to_local_script: ScriptBuf,
     /// In output order, which is also the order of the HTLC signatures.
     pub htlcs: Vec<HtlcOutput>,
-    /// The key behind the other side's HTLC signatures. It is derived only if there are HTLCs.
+    /// The key behind the other side's HTLC signatures. With no HTLCs it may not be derived.
     others_htlc_key: Option<PublicKey>,
 }
 
@@ -56,9 +63,24 @@ impl CommitmentTx {
     }
 
     pub fn with_keys(keys: &Derivation, commitment: &Commitment) -> Result<Self, Invalid> {
+        Self::assemble(keys, None, commitment, &Cores::default())
+    }
+
+    /// `derived` must come from the same `keys`.
+    pub fn assemble(
+        keys: &Derivation,
+        derived: Option<&Scripts>,
+        commitment: &Commitment,
+        cores: &Cores,
+    ) -> Result<Self, Invalid> {
         let &Derivation { params, owner, point, .. } = keys;
-        let to_local = ToLocal::derive(keys)?;
-        let to_local_script = to_local.script.clone();
+        let needs_htlc_keys = derived.is_none() && !commitment.htlcs.is_empty();
+        let derived_now = needs_htlc_keys.then(|| Scripts::with_keys(keys)).transpose()?;
+        let scripts = derived.or(derived_now.as_ref());
+        let to_local_script = match scripts {
+            Some(scripts) => scripts.to_local.clone(),
+            None => ToLocal::derive(keys)?.script,
+        };
 
         let mut outputs = Vec::with_capacity(commitment.htlcs.len() + 4);
         let balances = [(owner, &to_local_script), (owner.other(), &to_remote_script(params, owner.other()))];
@@ -70,18 +92,16 @@ impl CommitmentTx {
                 outputs.push((pay(ANCHOR_SAT, &anchor_script(params, side)), None));
             }
         }
-        let mut others_htlc_key = None;
-        if !commitment.htlcs.is_empty() {
-            let scripts = Scripts::with_htlc_keys(keys, to_local)?;
-            others_htlc_key = Some(scripts.htlc_key(owner.other()));
-            outputs.extend(commitment.htlcs.iter().map(|htlc| {
+        let others_htlc_key = scripts.map(|scripts| scripts.htlc_key(owner.other()));
+        if let Some(scripts) = scripts {
+            outputs.extend(cores.map(&commitment.htlcs, SCRIPTS_PER_THREAD, |_, htlc| {
                 let script = scripts.htlc(&htlc.past());
-                (pay(htlc.amount_sat(), &script), Some((htlc, script)))
+                (pay(htlc.amount_sat(), &script), Some((*htlc, script)))
             }));
         }
         // Outputs order by value and then by script. The expiry settles ties between offered HTLCs.
         outputs.sort_by(|(a, a_htlc), (b, b_htlc)| {
-            let expiry = |htlc: &Option<(&Htlc, _)>| htlc.as_ref().map(|(htlc, _)| htlc.cltv_expiry);
+            let expiry = |htlc: &Option<(Htlc, _)>| htlc.as_ref().map(|(htlc, _)| htlc.cltv_expiry);
             (a.value, &a.script_pubkey, expiry(a_htlc)).cmp(&(b.value, &b.script_pubkey, expiry(b_htlc)))
         });
 
@@ -89,7 +109,7 @@ impl CommitmentTx {
         let mut htlcs = Vec::with_capacity(commitment.htlcs.len());
         for (vout, (output, htlc)) in (0..).zip(outputs) {
             tx.output.push(output);
-            htlcs.extend(htlc.map(|(&htlc, script)| HtlcOutput { htlc, vout, script }));
+            htlcs.extend(htlc.map(|(htlc, script)| HtlcOutput { htlc, vout, script }));
         }
         Ok(Self { owner, point, txid: tx.compute_txid(), tx, to_local_script, htlcs, others_htlc_key })
     }
@@ -119,31 +139,54 @@ impl CommitmentTx {
 
     /// What the other side signs for each HTLC transaction.
     pub fn htlc_sighashes(&self) -> impl Iterator<Item = Message> {
-        self.htlcs.iter().map(|output| {
-            let value = Amount::from_sat(output.htlc.amount_sat());
-            SighashCache::new(self.htlc_tx(output))
-                .p2wsh_signature_hash(0, &output.script, value, EcdsaSighashType::SinglePlusAnyoneCanPay)
-                .expect("an HTLC transaction has an input")
-                .into()
-        })
+        self.htlcs.iter().map(|output| self.htlc_sighash(output))
+    }
+
+    fn htlc_sighash(&self, output: &HtlcOutput) -> Message {
+        let value = Amount::from_sat(output.htlc.amount_sat());
+        SighashCache::new(self.htlc_tx(output))
+            .p2wsh_signature_hash(0, &output.script, value, EcdsaSighashType::SinglePlusAnyoneCanPay)
+            .expect("an HTLC transaction has an input")
+            .into()
+    }
+
+    /// Signs it and its HTLC transactions, with the secrets of the side that does not own it.
+    pub fn sign(&self, params: &ChannelParams, others: &SideSecrets, cores: &Cores) -> CommitmentSignatures {
+        let htlc_key = others.htlc_key(params, &self.point);
+        let sign_htlc = |_, output: &_| curve::sign(&self.htlc_sighash(output), &htlc_key);
+        CommitmentSignatures {
+            commitment: curve::sign(&self.sighash(params), &others.funding),
+            htlcs: cores.map(&self.htlcs, SIGNATURES_PER_THREAD, sign_htlc),
+        }
     }
 
     /// Checks the other side's signatures.
     pub fn verify(&self, params: &ChannelParams, signatures: &CommitmentSignatures) -> Result<(), Invalid> {
+        self.verify_on(params, signatures, &Cores::default())
+    }
+
+    pub fn verify_on(
+        &self,
+        params: &ChannelParams,
+        signatures: &CommitmentSignatures,
+        cores: &Cores,
+    ) -> Result<(), Invalid> {
         if signatures.htlcs.len() != self.htlcs.len() {
             return Err(Invalid::SignatureCount);
         }
-        let funding_key = params.party(self.owner.other()).keys.funding.parse()?;
+        let funding_key = curve::parse_basepoint(&params.party(self.owner.other()).keys.funding)
+            .ok_or(Invalid::BadPoint)?;
         if !curve::verify(&self.sighash(params), &signatures.commitment, &funding_key) {
             return Err(Invalid::BadCommitmentSignature);
         }
         let Some(htlc_key) = &self.others_htlc_key else { return Ok(()) };
-        for (index, (sighash, signature)) in (0..).zip(self.htlc_sighashes().zip(&signatures.htlcs)) {
-            if !curve::verify(&sighash, signature, htlc_key) {
-                return Err(Invalid::BadHtlcSignature { index });
-            }
+        let passed = cores.map(&self.htlcs, SIGNATURES_PER_THREAD, |index, output| {
+            curve::verify(&self.htlc_sighash(output), &signatures.htlcs[index], htlc_key)
+        });
+        match (0..).zip(passed).find(|(_, passed)| !passed) {
+            Some((index, _)) => Err(Invalid::BadHtlcSignature { index }),
+            None => Ok(()),
         }
-        Ok(())
     }
 }
 

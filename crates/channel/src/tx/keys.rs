@@ -12,8 +12,8 @@ use crate::{ChannelParams, Invalid, Point, Side, SideSecrets, curve, secrets::ha
 
 pub enum Known<'a> {
     Nothing,
-    /// The owner's secrets, and the commitment's own.
-    Owner(&'a SideSecrets, SecretKey),
+    /// The owner's secrets, and the commitment's number.
+    Owner(&'a SideSecrets, u64),
     /// The secrets of the side that does not own the commitment.
     Other(&'a SideSecrets),
 }
@@ -42,17 +42,24 @@ impl<'a> Derivation<'a> {
 
     pub fn revocation(&self) -> Result<PublicKey, Invalid> {
         let base = &self.params.party(self.owner.other()).keys.revocation;
-        let multiple = |point, other| curve::multiply(point, &hash_pair(point, other).into());
-        let plus_share = |term: Option<PublicKey>, secret, point, other| {
+        let point = &self.point;
+        let multiple_of_base =
+            || curve::multiply(curve::parse_basepoint(base)?, &hash_pair(base, point).into());
+        let multiple_of_point = || curve::multiply(curve::parse(point)?, &hash_pair(point, base).into());
+        let plus_share = |term: Option<PublicKey>, secret: &SecretKey, point, other| {
             (self.add_multiple)(Some(term?), &revocation_share(secret, point, other))
         };
-        let point = &self.point;
         match &self.known {
             Known::Nothing => {
-                multiple(base, point).zip(multiple(point, base)).and_then(|(a, b)| a.combine(&b).ok())
+                multiple_of_base().zip(multiple_of_point()).and_then(|(a, b)| a.combine(&b).ok())
             }
-            Known::Owner(_, secret) => plus_share(multiple(base, point), secret, point, base),
-            Known::Other(secrets) => plus_share(multiple(point, base), &secrets.revocation, base, point),
+            Known::Owner(secrets, number) => plus_share(
+                multiple_of_base(),
+                &hash_as_key(&secrets.commitment_secret(*number).0),
+                point,
+                base,
+            ),
+            Known::Other(secrets) => plus_share(multiple_of_point(), &secrets.revocation, base, point),
         }
         .ok_or(Invalid::BadPoint)
     }
@@ -67,7 +74,8 @@ impl<'a> Derivation<'a> {
     fn derive(&self, base: &Point, base_secret: Option<&SecretKey>) -> Result<PublicKey, Invalid> {
         match base_secret {
             Some(secret) => (self.add_multiple)(None, &derived_secret(secret, base, &self.point)),
-            None => (self.add_multiple)(Some(base.parse()?), &hash_pair(&self.point, base)),
+            None => curve::parse_basepoint(base)
+                .and_then(|key| (self.add_multiple)(Some(key), &hash_pair(&self.point, base))),
         }
         .ok_or(Invalid::BadPoint)
     }

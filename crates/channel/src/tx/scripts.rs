@@ -39,11 +39,11 @@ pub struct Scripts {
 
 impl Scripts {
     pub fn derive(params: &ChannelParams, owner: Side, point: Point) -> Result<Self, Invalid> {
-        let keys = Derivation::new(params, owner, point, Known::Nothing);
-        Self::with_htlc_keys(&keys, ToLocal::derive(&keys)?)
+        Self::with_keys(&Derivation::new(params, owner, point, Known::Nothing))
     }
 
-    pub(super) fn with_htlc_keys(keys: &Derivation, to_local: ToLocal) -> Result<Self, Invalid> {
+    pub fn with_keys(keys: &Derivation) -> Result<Self, Invalid> {
+        let to_local = ToLocal::derive(keys)?;
         Ok(Self {
             owner: keys.owner,
             to_local: to_local.script,

@@ -1,5 +1,6 @@
 //! Five signers and a real counterparty, with every rule of a channel tried from both sides.
 
+mod ahead;
 mod certificates;
 mod closes;
 mod compatibility;
