@@ -1,12 +1,14 @@
 //! The test vectors of BOLT 3's appendices D, E and F, as JSON in `shared/vectors/bolt3` beside the
-//! repository. Without that folder these tests are skipped; `ldk_oracle.rs` covers the same code.
+//! repository, or in `$BOLT3_VECTORS`. Without that folder they show as ignored, and
+//! `ldk_oracle.rs` covers the same code.
 
-use std::{fs, io::Write, path::Path, sync::Arc};
+use std::{env, fs, path::PathBuf, process::ExitCode, sync::Arc};
 
 use bitcoin::{
     Amount, EcdsaSighashType, Txid, consensus::encode::serialize_hex, hashes::Hash, secp256k1::SecretKey,
     sighash::SighashCache,
 };
+use libtest_mimic::{Arguments, Trial};
 use quorumwatch_channel::{
     ANCHOR_SAT, ChannelParams, Commitment, Direction, Funding, Htlc, Party, Point, Preimage, Revocation,
     Revocations, Secret, Side, SideSecrets, curve,
@@ -16,14 +18,24 @@ use serde_json::Value;
 
 const FIRST_INDEX: u64 = (1 << 48) - 1;
 
-#[expect(clippy::explicit_write, reason = "the test harness would swallow `eprintln!`")]
-fn load(name: &str) -> Option<Value> {
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/vectors/bolt3");
-    if !folder.is_dir() {
-        writeln!(std::io::stderr(), "skipped: no BOLT 3 vectors in {}", folder.display()).unwrap();
-        return None;
-    }
-    Some(serde_json::from_slice(&fs::read(folder.join(name)).unwrap()).unwrap())
+fn main() -> ExitCode {
+    let beside = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../shared/vectors/bolt3");
+    let folder = PathBuf::from(env::var_os("BOLT3_VECTORS").unwrap_or(beside.into()));
+    let trial = |name: &str, test: fn(Value)| {
+        let file = folder.join(name).with_extension("json");
+        let run = move || {
+            test(serde_json::from_slice(&fs::read(file)?)?);
+            Ok(())
+        };
+        Trial::test(name, run).with_ignored_flag(!folder.is_dir())
+    };
+    let trials = vec![
+        trial("secret_generation", secret_generation),
+        trial("secret_storage", secret_storage),
+        trial("key_derivation", key_derivation),
+        trial("commitment_anchors", anchor_commitments_of_either_side),
+    ];
+    libtest_mimic::run(&Arguments::from_args(), trials).exit_code()
 }
 
 fn bytes<const N: usize>(value: &Value) -> [u8; N] {
@@ -63,9 +75,7 @@ fn params(local: &SideSecrets, remote: &SideSecrets, funding: Funding) -> Channe
     ChannelParams { funding, holder_is_funder, holder: party(holder), counterparty: party(counterparty) }
 }
 
-#[test]
-fn secret_generation() {
-    let Some(vectors) = load("secret_generation.json") else { return };
+fn secret_generation(vectors: Value) {
     assert_eq!(list(&vectors["cases"]).len(), 5);
     for case in list(&vectors["cases"]) {
         let others = secrets(Side::Holder, SecretKey::from_slice(&[1; 32]).unwrap());
@@ -74,9 +84,7 @@ fn secret_generation() {
     }
 }
 
-#[test]
-fn secret_storage() {
-    let Some(vectors) = load("secret_storage.json") else { return };
+fn secret_storage(vectors: Value) {
     assert_eq!(list(&vectors["cases"]).len(), 9);
     for case in list(&vectors["cases"]) {
         let mut store = Revocations::default();
@@ -89,9 +97,7 @@ fn secret_storage() {
     }
 }
 
-#[test]
-fn key_derivation() {
-    let Some(vectors) = load("key_derivation.json") else { return };
+fn key_derivation(vectors: Value) {
     let (inputs, expected) = (&vectors["inputs"], &vectors["expected"]);
     let [local, remote] =
         [Side::Holder, Side::Counterparty].map(|side| secrets(side, key(&inputs["base_secret"])));
@@ -109,9 +115,7 @@ fn key_derivation() {
     assert_eq!(remote.revocation_key(&params, &secret), Some(key(&expected["revocationprivkey"])));
 }
 
-#[test]
-fn anchor_commitments_of_either_side() {
-    let Some(vectors) = load("commitment_anchors.json") else { return };
+fn anchor_commitments_of_either_side(vectors: Value) {
     for owner in [Side::Holder, Side::Counterparty] {
         let channel = Channel::new(&vectors, owner);
         let htlc_txs: usize = list(&vectors["cases"]).iter().map(|case| channel.check(case)).sum();
