@@ -18,6 +18,9 @@ use crate::{Error, Event, Header, Load, MAX_HTLCS, Op};
 
 /// A scenario's own events are held in memory, unlike the traffic.
 const MAX_EVENTS: usize = 5_000_000;
+/// A hot channel's updates a second, and the HTLCs in each.
+const HOT_RATE: f64 = 300.0;
+const HOT_HTLCS: u16 = 100;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Size {
@@ -74,8 +77,8 @@ impl Scenario {
     /// Traffic alone.
     pub fn steady(size: Size) -> Self {
         let load = match size {
-            Size::Ci => Load { channels: 1000, rate: 200.0, seconds: 5.0, huge: 0 },
-            Size::Full => Load { channels: 40_000, rate: 3000.0, seconds: 60.0, huge: 0 },
+            Size::Ci => Load { channels: 1000, rate: 200.0, seconds: 5.0, huge: 0, hot: 0 },
+            Size::Full => Load { channels: 40_000, rate: 3000.0, seconds: 60.0, huge: 0, hot: 0 },
         };
         Self { load, seed: 1, written_seconds: load.seconds, steps: Vec::new() }
     }
@@ -134,22 +137,29 @@ impl Scenario {
 
     /// Makes the trace ready to write, or says which of the scenario's lines does not fit the load.
     pub fn prepare(&self) -> Result<Prepared, String> {
-        let Load { channels, seconds, huge, .. } = self.load;
+        let Load { channels, seconds, huge, hot, .. } = self.load;
         self.load.validate()?;
         within("huge times seconds", f64::from(huge) * seconds, 0.0, MAX_EVENTS as f64)?;
-        let header = Header { trace: VERSION, channels: channels + huge, seed: self.seed };
+        within("the hot channels' updates", f64::from(hot) * HOT_RATE * seconds, 0.0, MAX_EVENTS as f64)?;
+        let header = Header { trace: VERSION, channels: channels + huge + hot, seed: self.seed };
         let stretch = seconds / self.written_seconds;
         let mut steps: Vec<Step> =
             self.steps.iter().map(|step| Step { t: step.t * stretch, ..step.clone() }).collect();
-        for ch in channels..channels + huge {
-            let closes =
-                |step: &&Step| matches!(&step.action, Action::Play(op) if closed_by(op).contains(&ch));
-            let end = steps.iter().filter(closes).map(|step| step.t).fold(seconds * 1000.0, f64::min);
-            let offset = 1000.0 * f64::from(ch - channels) / f64::from(huge);
-            let times = (0u32..).map(|second| f64::from(second) * 1000.0 + offset).take_while(|t| *t < end);
-            let action = Action::Play(Op::Update { ch, htlcs: MAX_HTLCS, expiry: DEFAULT_EXPIRY });
-            steps.extend(times.map(|t| Step { t, line: 1, action: action.clone() }));
+        let shapes = [(channels, huge, 1.0, MAX_HTLCS), (channels + huge, hot, HOT_RATE, HOT_HTLCS)];
+        let mut regular = Vec::new();
+        for (first, count, rate, htlcs) in shapes {
+            for ch in first..first + count {
+                let closes =
+                    |step: &&Step| matches!(&step.action, Action::Play(op) if closed_by(op).contains(&ch));
+                let end = steps.iter().filter(closes).map(|step| step.t).fold(seconds * 1000.0, f64::min);
+                let period = 1000.0 / rate;
+                let offset = period * f64::from(ch - first) / f64::from(count);
+                let times = (0u32..).map(|turn| f64::from(turn) * period + offset).take_while(|t| *t < end);
+                let action = Action::Play(Op::Update { ch, htlcs, expiry: DEFAULT_EXPIRY });
+                regular.extend(times.map(|t| Step { t, line: 1, action: action.clone() }));
+            }
         }
+        steps.append(&mut regular);
         steps.sort_by(|a, b| a.t.total_cmp(&b.t));
 
         let mut rules = Rules::new(&header)?;

@@ -32,6 +32,9 @@ pub struct Load {
     /// Further channels, numbered after the others, that each get an update with 966 HTLCs every second.
     #[serde(default)]
     pub huge: u32,
+    /// Further channels, numbered after those, that each get 300 updates with 100 HTLCs every second.
+    #[serde(default)]
+    pub hot: u32,
 }
 
 impl Load {
@@ -39,7 +42,8 @@ impl Load {
         within("channels", self.channels, 1, MAX_CHANNELS)?;
         within("rate", self.rate, 0.0, MAX_RATE)?;
         within("seconds", self.seconds, 0.001, 1e6)?;
-        within("huge", self.huge, 0, 10_000)
+        within("huge", self.huge, 0, 10_000)?;
+        within("hot", self.hot, 0, 10_000)
     }
 }
 

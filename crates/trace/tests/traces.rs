@@ -25,7 +25,7 @@ fn generate(scenario: &Scenario) -> (Vec<Event>, Vec<String>) {
 
 fn steady(channels: u32, rate: f64, huge: u32) -> Scenario {
     let mut scenario = Scenario::steady(Size::Full);
-    scenario.load = Load { channels, rate, seconds: 10.0, huge };
+    scenario.load = Load { channels, rate, seconds: 10.0, huge, hot: 0 };
     scenario
 }
 
@@ -128,6 +128,17 @@ fn the_seed_decides_the_traffic_and_huge_channels_leave_it_alone() {
     assert_eq!(generate(&plain).0, events);
     plain.seed += 1;
     assert_ne!(generate(&plain).0, events);
+}
+
+#[test]
+fn hot_channels_follow_the_huge_ones_and_have_no_cap() {
+    let mut scenario = steady(1000, 100.0, 1);
+    scenario.load.hot = 2;
+    let (mut events, notes) = generate(&scenario);
+    let all = events.len();
+    events.retain(|event| !matches!(event.op, Op::Update { ch: 1001..=1002, htlcs: 100, .. }));
+    assert_eq!((all - events.len(), notes.len()), (2 * 300 * 10, 0));
+    assert_eq!(events, generate(&steady(1000, 100.0, 1)).0);
 }
 
 #[test]

@@ -46,6 +46,9 @@ struct Generate {
     /// Further channels that each get an update with 966 HTLCs every second
     #[arg(long)]
     huge: Option<u32>,
+    /// Further channels that each get 300 updates with 100 HTLCs every second
+    #[arg(long)]
+    hot: Option<u32>,
     /// The same seed gives the same trace
     #[arg(long)]
     seed: Option<u64>,
@@ -71,6 +74,7 @@ fn generate(args: Generate) -> anyhow::Result<()> {
         rate: args.rate.unwrap_or(scenario.load.rate),
         seconds: args.seconds.unwrap_or(scenario.load.seconds),
         huge: args.huge.unwrap_or(scenario.load.huge),
+        hot: args.hot.unwrap_or(scenario.load.hot),
     };
     let prepared = scenario.prepare().map_err(|cause| anyhow!("cannot make this trace: {cause}"))?;
     let notes = match &args.out {
