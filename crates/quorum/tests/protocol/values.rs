@@ -67,6 +67,8 @@ fn the_next_writer_reads_the_last_put_of_each_value_and_none_is_a_channel() {
 
     let status = bench.status(2);
     assert_eq!((status.open, status.values, status.value_bytes), (2, 2, 4));
+    // A damaged table is written again from these, the freed value among them.
+    assert_eq!(bench.disks[2].image.records().filter(|record| record.id().is_value()).count(), 3);
     let listed = bench.run(next, Operation::List { from: Default::default(), limit: 10 });
     assert!(matches!(listed, Ok(Reply::List(channels)) if channels.len() == 2));
 }
@@ -143,6 +145,21 @@ fn many_pages_are_read_with_two_replicas_dead_and_a_fetch_lost() {
     bench.pass_only(|_, to, message| to != Address::Replica(1) || !is_value_fetch(message));
     assert!(read(&mut bench, next) == all);
     assert!(!bench.held.is_empty());
+}
+
+#[test]
+fn no_value_falls_between_pages_that_end_at_different_ids() {
+    let mut bench = Bench::new();
+    for (holder, ids) in [(0, 0..40), (1, 100..140)] {
+        bench.pass_only(move |from, to, message| {
+            let is_holder = [holder, 3, 4].map(Address::Replica).contains(&to);
+            !copies_values_between_replicas(from, message) && (is_holder || !is_put(message))
+        });
+        ids.for_each(|id| put(&mut bench, 0, id, &vec![1; MAX_VALUE_BYTES]).unwrap());
+    }
+    [3, 4].into_iter().for_each(|replica| bench.kill(replica));
+    bench.pass_only(|from, _, message| !copies_values_between_replicas(from, message));
+    assert_eq!(read(&mut bench, 0).len(), 80);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use quorumwatch_store::{Chore, Sizes, open};
 
 use crate::{files::Folders, model::Model};
 
-fn value(id: u32, attempt: u64, bytes: &[u8]) -> Value {
+pub fn value(id: u32, attempt: u64, bytes: &[u8]) -> Value {
     let stamp = Stamp { epoch: Epoch { counter: 2, random: 3 }, attempt };
     Value { id: ValueId(id), stamp, bytes: bytes.into() }
 }
