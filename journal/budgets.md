@@ -32,6 +32,11 @@ I guessed that one block's correction would be enough. But the first block is th
 our own closes, so they show no further rise: 51 sat/vB plus 52% missed the block at 80. Having been wrong once now buys more
 insurance, since no second warning will come.
 
+Real processes with 2 s of relay found two lapses in that insurance, and 585 and 1,393 closes were late. It ended when the last
+closes fitted one block, and when the stale estimate caught up with the old reading. It now lasts until a block can be read again.
+In the mass cheat, raises and copies of penalties went ahead of second stages that nobody had sent, and some took 4 blocks. What
+the next block would not take is now sent first.
+
 A block that is half ours is not read, or each bid would become the next going rate. Nodes rate each transaction alone, so our
 commitments are a block's cheapest and their children its dearest. The percentile that is read lies clear of both.
 

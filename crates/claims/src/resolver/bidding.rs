@@ -92,19 +92,21 @@ impl Urgency {
         if claim.is_penalty { 1 } else { blocks.try_into().unwrap_or(0) }
     }
 
-    fn premium(&self, claim: &Claim, market: &Market) -> u64 {
+    fn premium(&self, claim: &Claim, follows_block: bool) -> u64 {
         let left = self.blocks_left.max(0).unsigned_abs();
         let late = self.blocks_left.min(0).unsigned_abs().min(MAX_BLOCKS_LATE);
         if claim.is_penalty {
             return PENALTY_PREMIUM + PREMIUM_PER_BLOCK_LATE * late;
         }
-        let most = if market.is_corrected() { UNWARNED_BACKLOG_PREMIUM } else { BACKLOG_PREMIUM };
-        let backlog = self.slack.map_or(0, |slack| most / (slack.max(0).unsigned_abs() + 1));
+        let most = if follows_block { UNWARNED_BACKLOG_PREMIUM } else { BACKLOG_PREMIUM };
+        // The tail of a backlog fits in one block, and must not lose its insurance just when it has none to spare.
+        let slack = self.slack.or((follows_block && left <= 1).then_some(0));
+        let backlog = slack.map_or(0, |slack| most / (slack.max(0).unsigned_abs() + 1));
         BASE_PREMIUM + DEADLINE_PREMIUM / (left + 1) + PREMIUM_PER_BLOCK_LATE * late + backlog
     }
 
-    fn opening_rate(&self, claim: &Claim, market: &Market, going_rate: FeeRate) -> FeeRate {
-        let premium = self.premium(claim, market);
+    fn opening_rate(&self, claim: &Claim, going_rate: FeeRate, follows_block: bool) -> FeeRate {
+        let premium = self.premium(claim, follows_block);
         let in_full = scaled(going_rate, 1000 + premium);
         if !claim.takes_coins() {
             return in_full;
@@ -170,10 +172,12 @@ impl Bid {
             |blocks| if is_priced_out { market.estimate(blocks) } else { market.going_rate(blocks) };
         let (going_rate, next_block) = (going_rate(target), going_rate(1));
 
+        let follows_block = market.is_corrected() && !is_priced_out;
         let above = if claim.is_penalty { scaled(others, 1100) } else { FeeRate::ZERO };
-        let opening_rate = believed(urgency.opening_rate(claim, market, going_rate).max(above), going_rate);
+        let opening_rate =
+            believed(urgency.opening_rate(claim, going_rate, follows_block).max(above), going_rate);
         // A miss that the block's own rate explains is mended by following that rate.
-        let unexplained = missed.saturating_sub((market.is_corrected() && !is_priced_out).into());
+        let unexplained = missed.saturating_sub(follows_block.into());
         let rate = if unexplained == 0 {
             opening_rate
         } else {

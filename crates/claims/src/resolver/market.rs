@@ -96,6 +96,8 @@ pub(crate) struct Quote {
 pub(crate) struct Gauge {
     /// What others paid at the cheap end of the last block that had room for them.
     last_block: Option<FeeRate>,
+    /// That block proved the estimate wrong. One that then catches up with it is still as far behind the market.
+    was_wrong: bool,
     /// This replica's own view, which it tells the others.
     pub quote: Quote,
     /// The market that the claims were last planned for.
@@ -121,6 +123,7 @@ impl Gauge {
                 .contains(&(Weight::MAX_BLOCK * percent / 100))
         };
         let cheapest = BlockRates::PERCENTILES.into_iter().position(is_others);
+        self.was_wrong &= cheapest.is_none();
         self.last_block = rates.map(|rates| match cheapest.map(|place| rates.sat_vb[place]) {
             None => self.last_block.unwrap_or(FeeRate::ZERO),
             Some(_) if rates.weight < FULL_BLOCK.to_wu() => FeeRate::ZERO,
@@ -151,12 +154,20 @@ impl Gauge {
         // Nodes round a block's rates down to whole sat/vB.
         let rounded_up = |rate: FeeRate| FeeRate::from_sat_per_kwu(rate.to_sat_per_kwu().saturating_add(250));
         let last_block = median(quotes.iter().filter_map(|quote| quote.last_block));
-        let last_block =
-            last_block.map(|rate| if rate > estimates[0] { rounded_up(rate) } else { FeeRate::ZERO });
+        let last_block = last_block.map(|rate| {
+            if rate > estimates[0] || self.was_wrong && rate > FeeRate::ZERO {
+                rounded_up(rate)
+            } else {
+                FeeRate::ZERO
+            }
+        });
         Market { estimates, has_estimate: known().next().is_some(), last_block, ..*node }
     }
 
     pub fn take_change(&mut self, agreed: Market) -> bool {
+        // The others' estimates may be a moment older than the block, so our own must have been wrong too.
+        let own = self.quote.estimates.map(|rates| rates[0]);
+        self.was_wrong |= agreed.is_corrected() && own < self.quote.last_block;
         self.planned_for.replace(agreed) != Some(agreed)
     }
 

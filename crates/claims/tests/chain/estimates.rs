@@ -89,6 +89,19 @@ fn a_block_corrects_the_median_though_some_nodes_estimated_it_well() {
 }
 
 #[test]
+fn after_a_wrong_estimate_the_last_block_allows_for_a_further_rise() {
+    let mut world = world_of(node(100, 144, true));
+    let id = world.open();
+    world.set_fees(50, 1);
+    world.mine(1);
+    world.close(&[id], 1);
+    world.wait(500);
+    world.set_fees(80, 1);
+    world.mine(1);
+    assert!(world.is_closed(id));
+}
+
+#[test]
 fn a_sender_whose_node_is_wrong_bids_what_the_others_estimate() {
     for wrong_percent in [0, 10, 10_000] {
         let mut world = World::new();
