@@ -14,7 +14,6 @@ use tempfile::TempDir;
 use crate::{
     model::{Model, mend},
     traffic,
-    values::value,
 };
 
 /// With sizes that a few updates turn over.
@@ -48,8 +47,7 @@ impl Folders {
 
 pub fn work(store: &mut Store, model: &mut Model, flushes: usize) {
     let mut rng = ChaCha8Rng::seed_from_u64(flushes as u64);
-    for flush in 0..flushes {
-        store.append([model.apply(quorum::Change::PutValue(value(flush as u32, 1, b"kept")))]).unwrap();
+    for _ in 0..flushes {
         store.append(model.random_writes(&mut rng)).unwrap();
         store.append(model.update(rng.random_range(100..110))).unwrap();
         store.flush().unwrap();

@@ -8,13 +8,14 @@ use std::{
 };
 
 use channel::ChannelId;
-use quorum::{Condition, History};
+use quorum::{Change, Condition, History};
 use quorumwatch_store::{Chore, Error, Flusher, Sizes, Store, open};
 
 use crate::{
     files::{Folders, files_in, work},
     model::{Model, mend},
     traffic,
+    values::value,
 };
 
 fn flip(file: &Path, at: u64) {
@@ -132,6 +133,16 @@ fn any_file_that_is_spoiled_under_a_running_store_is_mended() {
             assert_mends(&folders, store, &model);
         }
     }
+}
+
+#[test]
+fn a_value_that_only_a_damaged_table_holds_is_written_again() {
+    let (folders, mut store, mut model) = Folders::filled(1);
+    store.append([model.apply(Change::PutValue(value(1, 1, b"kept")))]).unwrap();
+    work(&mut store, &mut model, 30);
+    files_in(&folders.config.data.join("records/tables")).iter().for_each(|file| flip(file, len(file) / 3));
+    assert_eq!(scrub(&store), ["records"]);
+    assert_mends(&folders, store, &model);
 }
 
 #[test]

@@ -3,7 +3,10 @@
 use quorum::{Change, Epoch, Record, Stamp, Value, ValueId};
 use quorumwatch_store::{Chore, Sizes, open};
 
-use crate::{files::Folders, model::Model};
+use crate::{
+    files::{Folders, files_in},
+    model::Model,
+};
 
 pub fn value(id: u32, attempt: u64, bytes: &[u8]) -> Value {
     let stamp = Stamp { epoch: Epoch { counter: 2, random: 3 }, attempt };
@@ -25,6 +28,20 @@ fn a_value_is_stored_as_these_bytes_for_ever() {
     {
         assert_eq!(borsh::to_vec(&change).unwrap(), [vec![number], fields.concat()].concat());
     }
+}
+
+#[test]
+fn the_space_of_replaced_values_comes_back() {
+    let (folders, mut store, mut model) = Folders::filled(1);
+    for attempt in 0..200 {
+        store.append([model.apply(Change::PutValue(value(1, attempt, &[attempt as u8; 20_000])))]).unwrap();
+        store.flush().unwrap();
+        Chore::ALL.into_iter().for_each(|chore| store.upkeep().run(chore).unwrap());
+    }
+    // A small table is merged once it has 48 files.
+    let files = files_in(&folders.config.data.join("records/tables"));
+    let bytes: u64 = files.iter().map(|file| file.metadata().unwrap().len()).sum();
+    assert!(bytes < 50 * 21_000, "{bytes} bytes in {} files", files.len());
 }
 
 #[test]
