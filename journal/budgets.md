@@ -26,7 +26,7 @@ as a multiple of the least that would have done.
 | an exact estimate, for comparison | | 0, 1.11 | 0, 1.28 |
 | climb blind, to be at the top by the deadline (in use if nodes refuse `getblockstats`) | | 0, 2.16 | 0, 2.55 |
 | follow the last block, and also climb for that miss | 4dbee0a | 0, 1.21 | **1,268**, 2.10 |
-| **follow the last block, and double the backlog premium (in use)** | | 0, 1.15 | 0, 1.36 |
+| **follow the last block, and double the backlog premium (in use)** | | 0, 1.15 | 0, 1.42 |
 
 I guessed that one block's correction would be enough. But the first block is the only one to spare, and those after it are full of
 our own closes, so they show no further rise: 51 sat/vB plus 52% missed the block at 80. Having been wrong once now buys more
