@@ -30,6 +30,6 @@ pub use invalid::Invalid;
 pub use params::{Basepoints, ChannelParams, Funding, Party, Side};
 pub use revocations::{Revocation, Revocations};
 pub use rules::MAX_VERSIONS;
-pub use secrets::SideSecrets;
+pub use secrets::{SecretRun, SideSecrets};
 pub use state::{ChannelState, HistoryRow, PastHtlc};
 pub use update::{Step, Update};

@@ -2,6 +2,7 @@
 
 use bitcoin::secp256k1::SecretKey;
 use lightning::ln::chan_utils::build_commitment_secret;
+use zeroize::{Zeroize, Zeroizing};
 
 use crate::{
     Basepoints, ChannelParams, Commitment, CommitmentSignatures, Cores, Invalid, Point, Secret, Side, curve,
@@ -29,7 +30,7 @@ pub struct SideSecrets {
 impl SideSecrets {
     /// Takes the keys, in the order of the fields, from the output of a keyed hash.
     pub fn from_hash(side: Side, mut output: blake3::OutputReader) -> Self {
-        let mut words = [[0; 32]; 6];
+        let mut words = Zeroizing::new([[0; 32]; 6]);
         output.fill(words.as_flattened_mut());
         let key = |index: usize| hash_as_key(&words[index]);
         Self {
@@ -60,7 +61,7 @@ impl SideSecrets {
     }
 
     pub fn commitment_point(&self, number: u64) -> Point {
-        curve::public_key(&hash_as_key(&self.commitment_secret(number).0)).into()
+        point_of(&self.commitment_secret(number))
     }
 
     /// This side's key for the HTLCs of the commitment, of either side, that has `point`.
@@ -86,13 +87,13 @@ impl SideSecrets {
         params: &ChannelParams,
         commitment: &Commitment,
     ) -> Result<CommitmentTx, Invalid> {
-        let number = commitment.number;
-        CommitmentTx::with_keys(&self.own_keys(params, number, self.commitment_point(number)), commitment)
+        let secret = self.commitment_secret(commitment.number);
+        CommitmentTx::with_keys(&self.own_keys(params, secret, point_of(&secret)), commitment)
     }
 
-    /// `point` must be that of this side's commitment `number`.
-    pub fn own_keys<'a>(&'a self, params: &'a ChannelParams, number: u64, point: Point) -> Derivation<'a> {
-        Derivation::new(params, self.side, point, Known::Owner(self, number))
+    /// For this side's commitment that has this secret and point.
+    pub fn own_keys<'a>(&'a self, params: &'a ChannelParams, secret: Secret, point: Point) -> Derivation<'a> {
+        Derivation::new(params, self.side, point, Known::Owner(self, secret))
     }
 
     pub fn other_keys<'a>(&'a self, params: &'a ChannelParams, point: Point) -> Derivation<'a> {
@@ -118,6 +119,59 @@ impl SideSecrets {
     ) -> Result<CommitmentSignatures, Invalid> {
         Ok(self.other_commitment(params, point, commitment)?.sign(params, self, &Cores::default()))
     }
+}
+
+impl Drop for SideSecrets {
+    fn drop(&mut self) {
+        [
+            &mut self.funding,
+            &mut self.revocation,
+            &mut self.payment,
+            &mut self.delayed_payment,
+            &mut self.htlc,
+        ]
+        .into_iter()
+        .for_each(SecretKey::non_secure_erase);
+        self.commitment_seed.zeroize();
+    }
+}
+
+/// The secrets of 256 commitments in a row. Each takes at most 8 hashes from here, and up to 48 from the seed.
+#[derive(Clone)]
+pub struct SecretRun {
+    last: u64,
+    last_secret: Zeroizing<[u8; 32]>,
+}
+
+impl SecretRun {
+    const PLACES: u64 = 0xff;
+
+    /// The run that holds commitment `number`.
+    pub fn around(secrets: &SideSecrets, number: u64) -> Self {
+        let last = number | Self::PLACES;
+        Self { last, last_secret: secrets.commitment_secret(last).0.into() }
+    }
+
+    pub fn holds(&self, number: u64) -> bool {
+        number | Self::PLACES == self.last
+    }
+
+    /// The same as [`SideSecrets::commitment_secret`], for the secrets that this run came from.
+    pub fn secret(&self, secrets: &SideSecrets, number: u64) -> Secret {
+        if self.holds(number) {
+            Secret(build_commitment_secret(&self.last_secret, self.last - number))
+        } else {
+            secrets.commitment_secret(number)
+        }
+    }
+
+    pub fn point(&self, secrets: &SideSecrets, number: u64) -> Point {
+        point_of(&self.secret(secrets, number))
+    }
+}
+
+fn point_of(secret: &Secret) -> Point {
+    curve::public_key(&hash_as_key(&secret.0)).into()
 }
 
 pub(crate) fn hash_as_key(hash: &[u8; 32]) -> SecretKey {

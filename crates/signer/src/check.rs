@@ -29,13 +29,9 @@ impl Signer {
             previous.ok_or(Invalid::UnknownCommitment)?.check_revocation(revocation)?;
         }
         if let Some(holder) = &step.holder {
-            let number = holder.commitment.number;
-            let (point, scripts) = match self.upcoming.get(state, number) {
-                Some(upcoming) => (upcoming.point, upcoming.scripts),
-                None => (secrets.commitment_point(number), None),
-            };
-            let keys = secrets.own_keys(&state.params, number, point);
-            let built = CommitmentTx::assemble(&keys, scripts.as_deref(), &holder.commitment, &self.cores)?;
+            let known = self.upcoming.get(&secrets, state, holder.commitment.number);
+            let (keys, scripts) = (known.keys(&secrets), known.scripts.as_deref());
+            let built = CommitmentTx::assemble(&keys, scripts, &holder.commitment, &self.cores)?;
             built.verify_on(&state.params, &holder.counterparty_signatures, &self.cores)?;
         }
         Ok(())

@@ -50,10 +50,11 @@ impl Signer {
     pub fn lock_release(&self, attempt: &Attempt, state: &ChannelState) -> LockedRelease {
         let secrets = self.secrets(state.id);
         let revoked = state.holder_number().and_then(|number| number.checked_sub(1));
+        let next = self.upcoming.move_on(&secrets, state);
         let release = Release {
             receipt: self.receipt(&state.digest),
-            secret: revoked.map(|number| (number, secrets.commitment_secret(number))),
-            next_point: self.upcoming.next_point(&secrets, state),
+            secret: revoked.map(|number| (number, next.run.secret(&secrets, number))),
+            next_point: next.point,
         };
         // The state names the key, so a caller's mix-up cannot put its secret under another update's shares.
         let attempt = Attempt { channel: state.id, update: state.digest, context: attempt.context };

@@ -4,21 +4,24 @@ use std::sync::{Arc, OnceLock};
 
 use bitcoin::{Script, ScriptBuf};
 use channel::{Basepoints, ChannelId, Cores, Point, Side, SideSecrets};
+use zeroize::Zeroizing;
 
 use crate::{REPLICAS, Seed, onchain::FeeKey, upcoming::UpcomingByChannel};
+
+type Key = Zeroizing<[u8; 32]>;
 
 /// One replica's signer. Each use of the seed has its own key, so that no output can stand in for another.
 pub struct Signer {
     pub(crate) replica: u8,
     pub(crate) sweep_script: ScriptBuf,
     is_sweep_agreed: bool,
-    channel_key: [u8; 32],
+    channel_key: Key,
     /// Takes the place of `channel_key` in a cluster that drew a birth.
-    birth_key: Arc<OnceLock<[u8; 32]>>,
-    pub(crate) share_key: [u8; 32],
-    pub(crate) receipt_key: [u8; 32],
-    pub(crate) vote_key: [u8; 32],
-    pub(crate) voucher_key: [u8; 32],
+    birth_key: Arc<OnceLock<Key>>,
+    pub(crate) share_key: Key,
+    pub(crate) receipt_key: Key,
+    pub(crate) vote_key: Key,
+    pub(crate) voucher_key: Key,
     pub(crate) fee_key: FeeKey,
     pub(crate) upcoming: UpcomingByChannel,
     pub(crate) cores: Cores,
@@ -31,17 +34,18 @@ impl Signer {
     /// If `replica` is not 0 to 4.
     pub fn new(seed: &Seed, replica: u8, sweep_script: ScriptBuf) -> Self {
         assert!(replica < REPLICAS, "there is no replica {replica}");
+        let derive = |label| Key::new(blake3::derive_key(label, &seed.0));
         Self {
             replica,
             sweep_script,
             is_sweep_agreed: true,
             // Changing the first of these labels loses the funds of every open channel.
-            channel_key: blake3::derive_key("quorumwatch v1 channel keys", &seed.0),
+            channel_key: derive("quorumwatch v1 channel keys"),
             birth_key: Arc::default(),
-            share_key: blake3::derive_key("quorumwatch v1 release shares", &seed.0),
-            receipt_key: blake3::derive_key("quorumwatch v1 receipts", &seed.0),
-            vote_key: blake3::derive_key("quorumwatch v1 freeze votes", &seed.0),
-            voucher_key: blake3::derive_key("quorumwatch v1 revocation vouchers", &seed.0),
+            share_key: derive("quorumwatch v1 release shares"),
+            receipt_key: derive("quorumwatch v1 receipts"),
+            vote_key: derive("quorumwatch v1 freeze votes"),
+            voucher_key: derive("quorumwatch v1 revocation vouchers"),
             fee_key: FeeKey::derive(seed),
             upcoming: UpcomingByChannel::default(),
             cores: Cores::default(),
@@ -53,11 +57,9 @@ impl Signer {
     /// # Panics
     /// If the signer is bound to another birth.
     pub fn bind_to_birth(&self, birth: [u8; 16]) {
-        let key = blake3::derive_key(
-            "quorumwatch v1 channel keys of a birth",
-            &[&self.channel_key[..], &birth].concat(),
-        );
-        assert!(*self.birth_key.get_or_init(|| key) == key, "a signer serves one birth");
+        let material = Zeroizing::new([&self.channel_key[..], &birth].concat());
+        let key = Key::new(blake3::derive_key("quorumwatch v1 channel keys of a birth", &material));
+        assert!(*self.birth_key.get_or_init(|| key.clone()) == key, "a signer serves one birth");
     }
 
     /// Makes a signer that takes another's place share its threads and its birth, even one that it is bound to later.

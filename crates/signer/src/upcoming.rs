@@ -1,10 +1,13 @@
 //! What is known ahead of the holder's next commitment, so that its check starts at the signatures.
 //!
-//! All of it is public, and follows from the seed, the channel's parameters and the number. Forgetting it costs only time.
+//! All of it follows from the seed, the channel's parameters and the number. Forgetting it costs only time.
 
 use std::sync::Arc;
 
-use channel::{ChannelId, ChannelParams, ChannelState, Point, SideSecrets, tx::Scripts};
+use channel::{
+    ChannelId, ChannelParams, ChannelState, Point, SecretRun, SideSecrets,
+    tx::{Derivation, Scripts},
+};
 use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
 
@@ -18,10 +21,26 @@ pub(crate) struct Upcoming {
     params: Arc<ChannelParams>,
     number: u64,
     pub point: Point,
+    pub run: SecretRun,
     pub scripts: Option<Arc<Scripts>>,
     /// The channel is new, or its last commitment was checked here too. Otherwise the next may well go to
     /// another replica, and keys derived for it would be wasted.
     is_expected_here: bool,
+}
+
+impl Upcoming {
+    fn new(secrets: &SideSecrets, state: &ChannelState, number: u64, earlier: Option<Self>) -> Self {
+        let is_expected_here =
+            earlier.as_ref().map_or(state.seq == 0, |earlier| Some(earlier.number) == state.holder_number());
+        let run = earlier.map(|earlier| earlier.run).filter(|run| run.holds(number));
+        let run = run.unwrap_or_else(|| SecretRun::around(secrets, number));
+        let (params, point) = (state.params.clone(), run.point(secrets, number));
+        Self { params, number, point, run, scripts: None, is_expected_here }
+    }
+
+    pub fn keys<'a>(&'a self, secrets: &'a SideSecrets) -> Derivation<'a> {
+        secrets.own_keys(&self.params, self.run.secret(secrets, self.number), self.point)
+    }
 }
 
 pub(crate) struct UpcomingByChannel(Mutex<Cache<ChannelId, Upcoming>>);
@@ -33,21 +52,20 @@ impl Default for UpcomingByChannel {
 }
 
 impl UpcomingByChannel {
-    pub fn get(&self, state: &ChannelState, number: u64) -> Option<Upcoming> {
-        self.of_channel(state).filter(|upcoming| upcoming.number == number)
+    /// The holder's commitment `number`, for a `state` that may be unchecked and so leaves nothing behind.
+    pub fn get(&self, secrets: &SideSecrets, state: &ChannelState, number: u64) -> Upcoming {
+        match self.of_channel(state) {
+            Some(known) if known.number == number => known,
+            earlier => Upcoming::new(secrets, state, number, earlier),
+        }
     }
 
-    /// The point of the commitment after the newest in `state`, which must be checked.
-    pub fn next_point(&self, secrets: &SideSecrets, state: &ChannelState) -> Point {
-        let number = state.holder_number().map_or(0, |newest| newest.saturating_add(1));
-        let is_expected_here = match self.of_channel(state) {
-            Some(known) if known.number == number => return known.point,
-            Some(known) => Some(known.number) == state.holder_number(),
-            None => state.seq == 0,
-        };
-        let (params, point) = (state.params.clone(), secrets.commitment_point(number));
-        self.0.lock().insert(state.id, Upcoming { params, number, point, scripts: None, is_expected_here });
-        point
+    /// The commitment after the newest in `state`, which must be checked.
+    pub fn move_on(&self, secrets: &SideSecrets, state: &ChannelState) -> Upcoming {
+        let next =
+            self.get(secrets, state, state.holder_number().map_or(0, |newest| newest.saturating_add(1)));
+        self.0.lock().insert(state.id, next.clone());
+        next
     }
 
     /// An opening that was never saved may have had other parameters under the same id.
@@ -65,8 +83,7 @@ impl Signer {
             return false;
         };
         let secrets = self.secrets(channel);
-        let scripts =
-            Scripts::with_keys(&secrets.own_keys(&upcoming.params, upcoming.number, upcoming.point));
+        let scripts = Scripts::with_keys(&upcoming.keys(&secrets));
         if let Some(mut current) = self.upcoming.0.lock().peek_mut(&channel)
             && (current.number, &current.params) == (upcoming.number, &upcoming.params)
         {

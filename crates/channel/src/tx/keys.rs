@@ -8,12 +8,12 @@ use bitcoin::{
     secp256k1::{PublicKey, SecretKey},
 };
 
-use crate::{ChannelParams, Invalid, Point, Side, SideSecrets, curve, secrets::hash_as_key};
+use crate::{ChannelParams, Invalid, Point, Secret, Side, SideSecrets, curve, secrets::hash_as_key};
 
 pub enum Known<'a> {
     Nothing,
-    /// The owner's secrets, and the commitment's number.
-    Owner(&'a SideSecrets, u64),
+    /// The owner's secrets, and the commitment's own.
+    Owner(&'a SideSecrets, Secret),
     /// The secrets of the side that does not own the commitment.
     Other(&'a SideSecrets),
 }
@@ -53,12 +53,7 @@ impl<'a> Derivation<'a> {
             Known::Nothing => {
                 multiple_of_base().zip(multiple_of_point()).and_then(|(a, b)| a.combine(&b).ok())
             }
-            Known::Owner(secrets, number) => plus_share(
-                multiple_of_base(),
-                &hash_as_key(&secrets.commitment_secret(*number).0),
-                point,
-                base,
-            ),
+            Known::Owner(_, secret) => plus_share(multiple_of_base(), &hash_as_key(&secret.0), point, base),
             Known::Other(secrets) => plus_share(multiple_of_point(), &secrets.revocation, base, point),
         }
         .ok_or(Invalid::BadPoint)

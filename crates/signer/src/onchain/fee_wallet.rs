@@ -38,6 +38,12 @@ pub(crate) struct FeeKey {
     script: ScriptBuf,
 }
 
+impl Drop for FeeKey {
+    fn drop(&mut self) {
+        self.secret.non_secure_erase();
+    }
+}
+
 impl FeeKey {
     pub fn derive(seed: &Seed) -> Self {
         // Changing this label strands the reserve.

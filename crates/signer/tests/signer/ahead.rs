@@ -35,6 +35,19 @@ fn keys_derived_ahead_pass_the_right_signatures_and_no_others() {
 }
 
 #[test]
+fn every_release_is_right_across_the_end_of_a_run_of_secrets() {
+    let mut channel = Channel::after(0, &[]);
+    for number in 1..260 {
+        let step = channel.next_step(0);
+        channel.save(step);
+        release_and_derive(&channel);
+        let release = crate::locks::release(&channel);
+        assert_eq!(release.secret.unwrap().1.point(), Some(channel.point(number - 1)));
+        assert_eq!(release.next_point, channel.point(number + 1));
+    }
+}
+
+#[test]
 fn keys_are_derived_only_for_a_channel_that_keeps_coming_here() {
     let mut channel = Channel::after(0, &[1]);
     let mut derives_after = |updates| {

@@ -13,7 +13,7 @@ fn locked(channel: &Channel) -> LockedRelease {
     channel.signers[3].lock_release(&channel.attempt(), channel.state())
 }
 
-fn release(channel: &Channel) -> Release {
+pub fn release(channel: &Channel) -> Release {
     locked(channel).open(shares(channel, &channel.attempt(), [0, 1, 2])).unwrap()
 }
 
