@@ -7,7 +7,7 @@ use std::{
         atomic::{AtomicBool, Ordering},
     },
     thread::{self, JoinHandle, Thread},
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use crate::{Chore, Error, Result, Upkeep, error::end_process};
@@ -18,6 +18,12 @@ const HELD_BACK: Duration = Duration::from_millis(500);
 
 /// For a chore that a full disk or damage has put off.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// Replicas log the same changes, and would all merge at once. In turns, three others have a quiet disk. Clocks
+/// that disagree cost only that.
+const TURN: Duration = Duration::from_secs(1);
+/// Where checkpoints come more often, waiting for a turn would add too much to the log that a start replays.
+const CHECKPOINTS_TAKE_TURNS_ABOVE: Duration = Duration::from_secs(15);
 
 /// The most that a scrub reads. It also pauses nine times as long as each read took, which spares a slow disk.
 const SCRUB_BYTES_A_SECOND: f64 = 8e6;
@@ -31,13 +37,14 @@ pub(crate) struct Chores {
 }
 
 struct Shared {
+    replica: u8,
     upkeep: Arc<Upkeep>,
     stopping: AtomicBool,
 }
 
 impl Chores {
-    pub fn start(upkeep: &Arc<Upkeep>) -> Self {
-        let shared = Arc::new(Shared { upkeep: upkeep.clone(), stopping: AtomicBool::new(false) });
+    pub fn start(upkeep: &Arc<Upkeep>, replica: u8) -> Self {
+        let shared = Arc::new(Shared { replica, upkeep: upkeep.clone(), stopping: AtomicBool::new(false) });
         let threads = Chore::ALL.map(|chore| {
             let shared = shared.clone();
             (chore, spawn("store-upkeep", move || shared.do_when_due(chore)))
@@ -80,12 +87,25 @@ impl Shared {
         if !upkeep.is_inspected() {
             thread::sleep((upkeep.disk.open_for() / 2).min(HELD_BACK));
         }
+        let mut last_done = Instant::now();
         while !self.is_stopping() {
             if !upkeep.is_due(chore) {
                 thread::park();
-            } else if !upkeep.try_to(chore)? {
+                continue;
+            }
+            let takes_turns = match chore {
+                Chore::Compaction => true,
+                Chore::Checkpoint => last_done.elapsed() > CHECKPOINTS_TAKE_TURNS_ABOVE,
+                Chore::Segments | Chore::Salvage => false,
+            };
+            let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+            if takes_turns && !self.sleep(until_turn(self.replica, now)) {
+                break;
+            }
+            if !upkeep.try_to(chore)? {
                 while self.sleep(RETRY_AFTER) && upkeep.has_little_room() {}
             }
+            last_done = Instant::now();
         }
         Ok(())
     }
@@ -115,7 +135,24 @@ impl Shared {
     }
 }
 
+fn until_turn(replica: u8, now: Duration) -> Duration {
+    let (round, start) = ((TURN * quorum::REPLICAS as u32).as_millis(), (TURN * replica.into()).as_millis());
+    Duration::from_millis(((start + round - now.as_millis() % round) % round) as u64)
+}
+
 pub(crate) fn spawn(name: &str, work: impl FnOnce() -> Result<()> + Send + 'static) -> JoinHandle<()> {
     let run = move || work().unwrap_or_else(|error| end_process(&error));
     thread::Builder::new().name(name.to_owned()).spawn(run).expect("cannot start a thread")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn turns_are_a_second_apart_and_at_most_one_round_away() {
+        let waits =
+            [0, 1, 2, 3, 4].map(|replica| until_turn(replica, Duration::from_millis(1_002_250)).as_millis());
+        assert_eq!(waits, [2750, 3750, 4750, 750, 1750]);
+    }
 }

@@ -133,7 +133,7 @@ impl<T> Drop for Flusher<T> {
 
 impl<T> Shared<T> {
     fn flush_until_closed(&self, mut store: Store, mut observe: impl FnMut(FlushReport)) -> Result<()> {
-        let chores = Chores::start(store.upkeep());
+        let chores = Chores::start(store.upkeep(), store.replica);
         let (mut items, mut waiting, mut taken) = (Vec::new(), Vec::new(), 0);
         let (mut tend_at, mut probe_at) = (Instant::now(), Instant::now() + PROBE_EVERY);
         loop {

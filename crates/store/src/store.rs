@@ -88,7 +88,7 @@ pub struct Store {
     witness: Witness,
     backlog: Backlog,
     upkeep: Arc<Upkeep>,
-    replica: u8,
+    pub(crate) replica: u8,
     /// Set while the replica is trusted. An old disk's own `Meta` never sets it.
     witnessing: Option<Incarnation>,
     checkpoint_bytes: u64,

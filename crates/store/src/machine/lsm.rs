@@ -3,7 +3,7 @@
 
 use std::{
     collections::BTreeSet,
-    fs,
+    fs::{self, OpenOptions},
     io::ErrorKind,
     path::{Path, PathBuf},
     sync::Arc,
@@ -315,7 +315,21 @@ impl Table for LsmTable {
     }
 
     fn compact(&self) -> Result<()> {
-        self.tidy_after(self.checked(self.merge_if_due()))
+        // Holding the old version keeps the engine from deleting the files that the merge replaces.
+        let before = self.tree.read_recursive().current_version();
+        let merged = self.checked(self.merge_if_due());
+        let after = self.tree.read_recursive().current_version();
+        let kept: BTreeSet<_> = after.iter_tables().map(EngineFile::id).collect();
+        let replaced: Vec<_> =
+            before.iter_tables().filter(|file| !kept.contains(&file.id())).cloned().collect();
+        drop((before, after));
+        for file in replaced {
+            let opened = OpenOptions::new().write(true).open(&*file.path);
+            drop(file);
+            // Only the pace is at stake: closing the file frees whatever is left.
+            _ = opened.and_then(|file| self.writeback.free_in_steps(&file));
+        }
+        self.tidy_after(merged)
     }
 }
 
