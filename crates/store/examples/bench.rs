@@ -36,6 +36,12 @@ struct Args {
     /// Print when a write waits longer than this, and when files come and go.
     #[arg(long, value_name = "MS")]
     spikes: Option<u64>,
+    /// Leave the data behind, and print where.
+    #[arg(long)]
+    keep: bool,
+    /// Only open the first store in this folder, as a new process would after a crash.
+    #[arg(long, value_name = "FOLDER")]
+    open: Option<PathBuf>,
     /// Where the data goes. It is removed afterwards.
     #[arg(long, default_value_os_t = std::env::temp_dir())]
     dir: PathBuf,
@@ -173,6 +179,9 @@ fn report_open(args: &Args, config: &Config) {
         start.elapsed(),
         opened.condition
     );
+    let start = Instant::now();
+    let updates: u64 = opened.image.channels.values().map(|record| record.saved_count()).sum();
+    println!("counting their {updates} updates in order takes {:.0?}", start.elapsed());
     let (start, history) = (Instant::now(), opened.store.history());
     let reads = args.channels.min(20_000);
     (0..reads).for_each(|index| _ = history.rows_back(channel(index), (u64::MAX, u64::MAX), 2));
@@ -185,18 +194,25 @@ fn report_open(args: &Args, config: &Config) {
         records >> 20,
         history / htlcs
     );
+    // Freeing it all would only add to a profile of the start.
+    std::mem::forget(opened);
 }
 
 fn main() {
     let args = Args::parse();
-    let (data, memory) =
+    let (mut data, memory) =
         (tempfile::tempdir_in(&args.dir).unwrap(), tempfile::tempdir_in("/dev/shm").unwrap());
+    data.disable_cleanup(args.keep);
+    let folder = args.open.as_deref().unwrap_or(data.path());
     let config = |replica: u8| Config {
-        data: data.path().join(replica.to_string()),
+        data: folder.join(replica.to_string()),
         witness: memory.path().join(replica.to_string()),
         owner: Owner { cluster: [0; 32], replica },
         sizes: Sizes::default(),
     };
+    if args.open.is_some() {
+        return report_open(&args, &config(0));
+    }
     let (together, (sender, waits)) = (Barrier::new(usize::from(args.replicas) + 1), mpsc::channel());
     thread::scope(|scope| {
         for config in (0..args.replicas).map(config) {
@@ -209,5 +225,12 @@ fn main() {
         println!("peak memory {} MiB", proc_field("/proc/self/status", "VmHWM:") / 1024);
         together.wait();
     });
-    report_open(&args, &config(0));
+    // This process has its memory mapped already, which would flatter a start.
+    let sizes = [("--channels", args.channels), ("--rate", args.rate), ("--seconds", args.seconds)];
+    let sizes = sizes.map(|(name, value)| format!("{name}={value}"));
+    let mut fresh = std::process::Command::new(std::env::current_exe().unwrap());
+    assert!(fresh.args(sizes).arg("--open").arg(folder).status().unwrap().success());
+    if args.keep {
+        println!("kept {}", folder.display());
+    }
 }
