@@ -1,130 +1,205 @@
-//! Joins the protocol's state machine to the five links and to the callers that wait.
+//! Joins the protocol's state machine to the links and to the callers that wait.
+//!
+//! One thread takes calls and sends, and another reads and hands out results. They hold the machine's lock only
+//! to feed it, so encoding, encryption, system calls and waking callers all run side by side.
 
-use std::{mem, time::Instant};
+use std::{mem, sync::Arc, thread, time::Instant};
 
 use futures_channel::oneshot;
-use quorum::{Birth, Body, Message, Operation, REPLICAS, Refusal, ReplicaSet, Request, Role};
+use parking_lot::{Mutex, MutexGuard};
+use quorum::{
+    Answer, Birth, Body, Head, Message, REPLICAS, Refusal, ReplicaSet, Request, Role, Ticket, Time,
+};
+use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, watch};
-use wire::{Deframer, Link, MAX_REQUEST_BYTES, encode_frame};
+use wire::{Batch, Deframer, FrameError, Item, Link, MAX_REQUEST_BYTES};
 
 use crate::{
     Event,
-    callers::Callers,
-    courier::{Courier, Round},
+    inbox::{Command, Inbox},
     pending::Outcome,
+    streams::Streams,
 };
 
-pub(crate) enum Command {
-    Submit(Operation, oneshot::Sender<Outcome>),
-    Subscribe(mpsc::Sender<Event>),
-}
-
 pub(crate) struct Driver {
-    machine: quorum::Writer,
+    state: Mutex<State>,
+    pub inbox: Arc<Inbox>,
     started: Instant,
-    links: [Option<Link>; REPLICAS],
-    callers: Callers,
-    subscribers: Vec<mpsc::Sender<Event>>,
-    courier: Courier,
-    frame: Vec<u8>,
-    /// Since the last turn.
-    has_ticked: bool,
     fenced: watch::Sender<bool>,
 }
 
+struct State {
+    machine: quorum::Writer,
+    streams: [Streams<Link>; REPLICAS],
+    callers: FxHashMap<Ticket, oneshot::Sender<Outcome>>,
+    subscribers: Vec<mpsc::Sender<Event>>,
+    busy_since: Option<Time>,
+    sender_wakes_at: Time,
+}
+
 impl Driver {
-    pub fn new(role: Role, birth: Option<Birth>, courier: Courier, fenced: watch::Sender<bool>) -> Self {
-        Self {
-            machine: quorum::Writer::for_birth(birth, role, rand::random(), quorum::Time::ZERO),
-            started: Instant::now(),
-            links: Default::default(),
-            callers: Callers::default(),
-            subscribers: Vec::new(),
-            courier,
-            frame: Vec::new(),
-            has_ticked: false,
-            fenced,
+    pub fn new(role: Role, birth: Option<Birth>, fenced: watch::Sender<bool>) -> Self {
+        let machine = quorum::Writer::for_birth(birth, role, rand::random(), Time::ZERO);
+        let (streams, callers, subscribers, inbox) = Default::default();
+        let state =
+            State { machine, streams, callers, subscribers, busy_since: None, sender_wakes_at: Time::ZERO };
+        Self { state: Mutex::new(state), inbox, started: Instant::now(), fenced }
+    }
+
+    pub fn set_link(&self, replica: u8, stream: usize, link: Option<Link>) {
+        let (mut state, now) = self.lock();
+        if state.streams[usize::from(replica)].set(stream, link, now) {
+            state.machine.connected(now, replica);
         }
+        drop(state);
+        self.inbox.wake();
     }
 
-    pub fn set_link(&mut self, replica: u8, link: Option<Link>) {
-        if link.is_some() {
-            self.machine.connected(replica);
-        }
-        self.links[usize::from(replica)] = link;
-    }
-
-    pub fn tick(&mut self) {
-        self.machine.tick(self.started.elapsed());
-        self.has_ticked = true;
-    }
-
-    pub fn receive(&mut self, replica: u8, frames: &mut Deframer) {
-        let now = self.started.elapsed();
+    pub fn receive(&self, replica: u8, stream: usize, frames: &mut Deframer, answers: &mut Vec<Message>) {
+        let mut probe = None;
         while let Some((id, frame)) = frames.next_frame() {
             match frame {
-                Ok((head, body)) => self.machine.receive(now, replica, Message { id, head, body }),
+                Ok((_, Body::Answer(Answer::Echo))) => probe = Some(id),
+                Ok((head, body)) => answers.push(Message { id, head, body }),
                 Err(cause) => tracing::warn!(replica, id, %cause, "dropped an answer"),
             }
         }
+        let (mut state, now) = self.lock();
+        answers.drain(..).for_each(|answer| state.machine.receive(now, replica, answer));
+        if state.streams[usize::from(replica)].heard(stream, probe, now) {
+            state.machine.connected(now, replica);
+        }
+        self.unlock_for_sender(state);
     }
 
-    /// Takes in new calls, then sends and delivers all that the machine has produced since the last turn.
-    pub fn take_turn(&mut self, commands: impl Iterator<Item = Command>) {
-        let now = self.started.elapsed();
-        for command in commands {
-            match command {
-                Command::Submit(operation, caller) => {
-                    self.callers.submit(&mut self.machine, now, operation, caller)
+    /// The sending thread. It ends when the inbox closes.
+    pub fn send_until_closed(&self) {
+        let (mut commands, mut wake_at) = (Vec::new(), Time::ZERO);
+        let (mut batches, mut item) = Default::default();
+        while let Some(is_behind) = self.inbox.take(self.started + wake_at, &mut commands) {
+            let (mut state, now) = self.lock();
+            commands.drain(..).for_each(|command| state.obey(now, command));
+            if state.machine.poll_timeout() <= now {
+                state.machine.tick(now);
+            }
+            let (sends, probes) = (state.machine.take_sends(), state.take_probes(now));
+            let links = state.streams.each_ref().map(|streams| streams.active().cloned());
+            let pause = state.machine.pause_after_send();
+            let next_probes = state.streams.iter().map(|streams| streams.next_probe(state.busy_since));
+            wake_at = next_probes.fold(state.machine.poll_timeout(), Time::min);
+            state.sender_wakes_at = wake_at;
+            self.unlock(state);
+
+            let may_pause = !sends.is_empty() && !is_behind;
+            self.send(sends, &links, &mut batches, &mut item);
+            for (link, number) in probes {
+                let _ = link.queue(number, &(Head::default(), Body::Request(Request::Echo)));
+                link.flush();
+            }
+            if may_pause {
+                thread::sleep(pause.saturating_sub(self.started.elapsed() - now));
+            }
+        }
+    }
+
+    /// The machine sends again what a slow replica missed, if it is still needed.
+    fn send(
+        &self,
+        sends: Vec<(ReplicaSet, Message)>,
+        links: &[Option<Link>; REPLICAS],
+        batches: &mut [Batch; REPLICAS],
+        item: &mut Item,
+    ) {
+        // In the machine's order, which puts the replicas with a duty first.
+        let mut used = Vec::with_capacity(REPLICAS);
+        for (to, Message { id, head, body }) in sends {
+            let bytes = item.encode(id, &head, &body);
+            if bytes > MAX_REQUEST_BYTES {
+                self.refuse_oversized(to, id, bytes);
+                continue;
+            }
+            for replica in to.iter().map(usize::from) {
+                let Some(link) = &links[replica] else { continue };
+                match body {
+                    // A node saves its own state just before the update that follows from it.
+                    Body::Request(Request::PutValues { .. }) => batches[replica].push_in_order(link, item),
+                    _ => batches[replica].push(link, item),
                 }
-                Command::Subscribe(subscriber) => {
-                    self.subscribers.retain(|earlier| !earlier.is_closed());
-                    self.subscribers.push(subscriber);
-                    self.machine.subscribe();
+                if used.iter().all(|(other, _)| *other != replica) {
+                    used.push((replica, link));
                 }
             }
         }
-        let results = self.callers.take_results(&mut self.machine, now);
-        let must_send = mem::take(&mut self.has_ticked) || !self.machine.sends_can_wait();
-        let sends = if must_send { self.machine.take_sends() } else { Vec::new() };
-        let messages = sends.len();
-        let (links, bytes) = self.queue(now, sends);
-        self.courier.take(Round { links, messages, bytes, results });
-        if self.machine.is_fenced() {
+        used.into_iter().for_each(|(replica, link)| batches[replica].send(link));
+    }
+
+    /// The replicas would say the same, after the bytes had held up everything else.
+    fn refuse_oversized(&self, to: ReplicaSet, id: u64, bytes: usize) {
+        let refusal =
+            Refusal::BadRequest(FrameError::Oversized { bytes, limit: MAX_REQUEST_BYTES }.to_string());
+        let (mut state, now) = self.lock();
+        to.iter()
+            .for_each(|replica| state.machine.receive(now, replica, Message::refusal(id, refusal.clone())));
+        self.unlock_for_sender(state);
+    }
+
+    /// The time is read under the lock, so that the machine never sees it go back.
+    fn lock(&self) -> (MutexGuard<'_, State>, Time) {
+        (self.state.lock(), self.started.elapsed())
+    }
+
+    /// Also wakes the sending thread, if there is work for it.
+    fn unlock_for_sender(&self, state: MutexGuard<State>) {
+        let has_work = state.machine.has_sends() || state.machine.poll_timeout() < state.sender_wakes_at;
+        self.unlock(state);
+        if has_work {
+            self.inbox.wake();
+        }
+    }
+
+    /// Hands out whatever the machine has produced for callers.
+    fn unlock(&self, mut state: MutexGuard<State>) {
+        let State { machine, callers, subscribers, busy_since, .. } = &mut *state;
+        *busy_since = busy_since.filter(|_| machine.is_busy());
+        if machine.is_fenced() {
             self.fenced.send_if_modified(|fenced| !mem::replace(fenced, true));
         }
-        for event in self.machine.take_events() {
-            self.subscribers.retain(|subscriber| subscriber.try_send(event.clone()).is_ok());
+        for event in machine.take_events() {
+            subscribers.retain(|subscriber| subscriber.try_send(event.clone()).is_ok());
+        }
+        let results = machine.take_results();
+        let callers: Vec<_> = results.iter().map(|(ticket, _)| callers.remove(ticket)).collect();
+        drop(state);
+        for (caller, (_, outcome)) in callers.into_iter().zip(results) {
+            if let Some(caller) = caller {
+                // It may have lost interest.
+                let _ = caller.send(outcome.map_err(Into::into));
+            }
+        }
+    }
+}
+
+impl State {
+    fn obey(&mut self, now: Time, command: Command) {
+        match command {
+            Command::Submit(operation, caller) => {
+                self.callers.insert(self.machine.submit(now, operation), caller);
+            }
+            Command::Subscribe(subscriber) => {
+                self.subscribers.retain(|earlier| !earlier.is_closed());
+                self.subscribers.push(subscriber);
+                self.machine.subscribe();
+            }
         }
     }
 
-    /// Returns the links used, in the machine's order, which puts the replicas with a duty first, and the bytes.
-    fn queue(&mut self, now: quorum::Time, sends: Vec<(ReplicaSet, Message)>) -> (Vec<Link>, usize) {
-        let (mut used, mut bytes) = (Vec::<Link>::new(), 0);
-        for (to, Message { id, head, body }) in sends {
-            // A node saves its own state just before the update that follows from it.
-            let keeps_order = matches!(body, Body::Request(Request::PutValues { .. }));
-            self.frame.clear();
-            let encoded = encode_frame(&mut self.frame, id, &(head, body), MAX_REQUEST_BYTES);
-            for replica in to.iter() {
-                if let Err(cause) = &encoded {
-                    // The replica would say the same, after the bytes had held up everything else.
-                    let refusal = Message::refusal(id, Refusal::BadRequest(cause.to_string()));
-                    self.machine.receive(now, replica, refusal);
-                } else if let Some(link) = &self.links[usize::from(replica)] {
-                    // The machine sends again what a slow replica missed, if it is still needed.
-                    let _ = if keeps_order {
-                        link.queue_frame_in_order(&self.frame)
-                    } else {
-                        link.queue_frame(&self.frame)
-                    };
-                    bytes += self.frame.len();
-                    if !used.iter().any(|used| used.is_same(link)) {
-                        used.push(link.clone());
-                    }
-                }
-            }
+    fn take_probes(&mut self, now: Time) -> Vec<(Link, u64)> {
+        self.busy_since = self.machine.is_busy().then(|| self.busy_since.unwrap_or(now));
+        let mut probes = Vec::new();
+        for streams in self.streams.iter_mut().filter(|streams| streams.next_probe(self.busy_since) <= now) {
+            let (number, links) = streams.probe(now);
+            probes.extend(links.map(|link| (link.clone(), number)));
         }
-        (used, bytes)
+        probes
     }
 }

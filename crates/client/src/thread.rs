@@ -1,27 +1,21 @@
-//! The client's thread, and the callers' handle to it.
+//! The client's threads, and the callers' handle to them.
 
-use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
+use std::{sync::Arc, thread, time::Duration};
 
 use futures_channel::oneshot;
-use quorum::{Birth, MAJORITY, Operation, REPLICAS, Refusal, Reply, Role};
-use tokio::{
-    sync::{Notify, mpsc, watch},
-    time::MissedTickBehavior,
-};
-use wire::{Credentials, Deframer, Dialer};
+use quorum::{Birth, MAJORITY, Operation, REPLICAS, Reply, Role};
+use tokio::{sync::watch, task::JoinSet};
+use wire::{Credentials, Dialer};
 
 use crate::{
     ClientConfig, ConnectError, Error, Events, Pending,
-    courier::Courier,
-    driver::{Command, Driver},
+    driver::Driver,
+    inbox::{Command, Inbox},
+    streams::STREAMS,
 };
 
-/// How late a hedge or a retry may be.
-const TICK: Duration = Duration::from_millis(1);
-/// Calls that the thread has not looked at yet. Enough to open every channel of a large node at once.
-const MAX_QUEUED: usize = 1 << 17;
-/// Calls taken before answers get a turn.
-const BATCH: usize = 256;
+/// The spare streams' handshakes stay out of a takeover's way.
+const DIAL_SPARES_AFTER: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Default, PartialEq)]
 enum LinkState {
@@ -31,50 +25,54 @@ enum LinkState {
     Down(String),
 }
 
-/// The callers' side of the thread, which ends when this is dropped.
+/// The callers' side of the threads, which end when this is dropped.
 pub(crate) struct Handle {
-    commands: mpsc::Sender<Command>,
+    inbox: Closing,
     links: watch::Receiver<[LinkState; REPLICAS]>,
     fenced: watch::Receiver<bool>,
-    stop: Arc<Notify>,
+}
+
+/// Closes the inbox when dropped, which ends the sending thread and so the reading one.
+struct Closing(Arc<Inbox>);
+
+impl Drop for Closing {
+    fn drop(&mut self) {
+        self.0.close();
+    }
 }
 
 impl Handle {
     pub fn start(config: &ClientConfig, role: Role, birth: Option<Birth>) -> Result<Self, ConnectError> {
         let credentials = Credentials::load(&config.bundle)?;
-        let dialers: Vec<_> = (0..)
-            .zip(&config.cluster.replicas)
-            .map(|(replica, entry)| Dialer::new(credentials.clone(), replica, entry.address.clone()))
-            .map(|dialer| dialer.to_write(role == Role::Node))
-            .collect();
-        let (commands, inbox) = mpsc::channel(MAX_QUEUED);
         let (states, links) = watch::channel(Default::default());
         let (fence, fenced) = watch::channel(false);
-        let stop = Arc::new(Notify::new());
+        let driver = Arc::new(Driver::new(role, birth, fence));
+        let [inbox, for_sender, for_reader] = [(); 3].map(|()| Closing(driver.inbox.clone()));
 
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let (stopped, courier) = (stop.clone(), Courier::start()?);
-        std::thread::Builder::new().name("quorum-client".to_owned()).spawn(move || {
-            let driver = Rc::new(RefCell::new(Driver::new(role, birth, courier, fence)));
-            let (tasks, heard) = (tokio::task::LocalSet::new(), Rc::new(Notify::new()));
-            for (replica, dialer) in (0..).zip(dialers) {
-                tasks.spawn_local(keep_linked(
-                    driver.clone(),
-                    replica,
-                    dialer,
-                    heard.clone(),
-                    states.clone(),
-                ));
+        let mut tasks = JoinSet::new();
+        for (replica, entry) in (0..).zip(&config.cluster.replicas) {
+            for stream in 0..if role == Role::Node { STREAMS } else { 1 } {
+                let dialer = Dialer::new(credentials.clone(), replica, entry.address.clone());
+                let dialer = dialer.to_write(role == Role::Node);
+                tasks.spawn_on(
+                    keep_linked(driver.clone(), replica, stream, dialer, states.clone()),
+                    runtime.handle(),
+                );
             }
-            let serving = tasks.spawn_local(async move {
-                tokio::select! {
-                    () = serve(&driver, inbox, &heard) => {}
-                    () = stopped.notified() => {}
-                }
+        }
+        let (sending, sender_ended) = oneshot::channel::<()>();
+        thread::Builder::new().name("quorum-reader".to_owned()).spawn(move || {
+            let _closing = for_reader;
+            runtime.block_on(async {
+                tokio::select! { _ = sender_ended => {}, _ = tasks.join_next() => {} }
             });
-            tasks.block_on(&runtime, serving).expect("the client's task panicked");
         })?;
-        Ok(Self { commands, links, fenced, stop })
+        thread::Builder::new().name("quorum-sender".to_owned()).spawn(move || {
+            let _until_it_ends = (for_sender, sending);
+            driver.send_until_closed();
+        })?;
+        Ok(Self { inbox, links, fenced })
     }
 
     /// Queues an operation. `finish` picks its kind of reply.
@@ -84,17 +82,16 @@ impl Handle {
         finish: impl FnOnce(Reply) -> Option<Result<T, Error>> + Send + Sync + 'static,
     ) -> Pending<T> {
         let (sender, outcome) = oneshot::channel();
-        match self.commands.try_send(Command::Submit(operation, sender)) {
-            Err(mpsc::error::TrySendError::Full(_)) => Pending::refused(Refusal::Overloaded),
-            // A stopped thread drops the sender, which reads as `Error::Stopped`.
-            _ => Pending::new(outcome, Box::new(finish)),
+        match self.inbox.0.push(Command::Submit(operation, sender)) {
+            Ok(()) => Pending::new(outcome, Box::new(finish)),
+            Err(refusal) => Pending::refused(refusal),
         }
     }
 
     pub fn subscribe(&self) -> Events {
         let (sender, events) = Events::new();
         // On failure the stream ends at once, which tells the caller.
-        let _ = self.commands.try_send(Command::Subscribe(sender));
+        let _ = self.inbox.0.push(Command::Subscribe(sender));
         events
     }
 
@@ -126,49 +123,39 @@ impl Handle {
     }
 
     pub fn stop(&self) {
-        self.stop.notify_one();
-    }
-}
-
-async fn serve(driver: &RefCell<Driver>, mut inbox: mpsc::Receiver<Command>, heard: &Notify) {
-    let mut ticks = tokio::time::interval(TICK);
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-    let mut commands = Vec::with_capacity(BATCH);
-    loop {
-        tokio::select! {
-            biased;
-            _ = ticks.tick() => driver.borrow_mut().tick(),
-            taken = inbox.recv_many(&mut commands, BATCH) => if taken == 0 { return },
-            () = heard.notified() => {}
-        }
-        let full = commands.len() == BATCH;
-        driver.borrow_mut().take_turn(commands.drain(..));
-        if full {
-            tokio::task::yield_now().await;
-        }
+        self.inbox.0.close();
     }
 }
 
 async fn keep_linked(
-    driver: Rc<RefCell<Driver>>,
+    driver: Arc<Driver>,
     replica: u8,
+    stream: usize,
     mut dialer: Dialer,
-    heard: Rc<Notify>,
     states: watch::Sender<[LinkState; REPLICAS]>,
 ) {
-    let report = |state| states.send_modify(|states| states[usize::from(replica)] = state);
+    let (index, is_spare) = (usize::from(replica), stream > 0);
+    let report = |state| {
+        if !is_spare {
+            states.send_modify(|states| states[index] = state);
+        }
+    };
+    let mut answers = Vec::new();
     loop {
+        if is_spare {
+            let _ = states.subscribe().wait_for(|states| states[index] == LinkState::Up).await;
+            tokio::time::sleep(DIAL_SPARES_AFTER).await;
+        }
         let cause = match dialer.dial().await {
             Ok(connection) => {
-                driver.borrow_mut().set_link(replica, Some(connection.link()));
+                driver.set_link(replica, stream, Some(connection.link()));
                 report(LinkState::Up);
-                let on_frames = |frames: &mut Deframer| {
-                    driver.borrow_mut().receive(replica, frames);
-                    heard.notify_one();
-                };
-                let cause = connection.run(on_frames).await;
-                tracing::info!(replica, %cause, "lost a replica");
-                driver.borrow_mut().set_link(replica, None);
+                let cause =
+                    connection.run(|frames| driver.receive(replica, stream, frames, &mut answers)).await;
+                if !is_spare {
+                    tracing::info!(replica, %cause, "lost a replica");
+                }
+                driver.set_link(replica, stream, None);
                 cause
             }
             Err(cause) => cause,

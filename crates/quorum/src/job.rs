@@ -110,7 +110,7 @@ pub(crate) enum Finding {
     Verdicts(Vec<Verdict>),
     /// An answer with history in it, which the replica must approve.
     Copied(ReplyTo, Box<Answer>, Vec<Verdict>),
-    Facts(ReplyTo, Vec<Offered>),
+    Facts(Vec<Offered>),
     Rows(ReplyTo, ChannelId, Rows),
 }
 
@@ -208,7 +208,7 @@ impl Job {
             Work::Sign(state) => answer_or_refusal(signer.lock_signatures(&state).map(Answer::Signed)),
             Work::CheckFacts(mut offered) => {
                 offered.iter_mut().for_each(Offered::check);
-                return (None, Some(Outcome(Finding::Facts(self.reply, offered))));
+                return (None, Some(Outcome(Finding::Facts(offered))));
             }
             Work::Vouch(secrets) => {
                 Answer::Vouchers(secrets.iter().map(|secret| signer.vouch(secret)).collect())

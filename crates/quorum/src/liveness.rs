@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{MAJORITY, REPLICAS, Time, replicas};
+use crate::{MAJORITY, REPLICAS, ReplicaSet, Time, replicas};
 
 const PING_EVERY: Duration = Duration::from_millis(50);
 /// A replica that has missed two pings is not waited for.
@@ -48,16 +48,26 @@ impl Liveness {
         now.saturating_sub(self.answered[usize::from(replica)])
     }
 
-    /// How much longer it has been silent than a majority has.
-    pub fn lag(&self, replica: u8) -> Duration {
+    pub fn next_ping(&self) -> Time {
+        self.pinged.map_or(Time::ZERO, |pinged| pinged + PING_EVERY)
+    }
+
+    /// Those that have been silent for this much longer than a majority has.
+    pub fn lagging(&self, by: Duration) -> ReplicaSet {
         let mut answered = self.answered;
         answered.sort_unstable();
-        answered[REPLICAS - MAJORITY].saturating_sub(self.answered[usize::from(replica)])
+        replicas()
+            .filter(|one| answered[REPLICAS - MAJORITY] > self.answered[usize::from(*one)] + by)
+            .collect()
     }
 
     /// Whether it has missed two pings that a majority answered.
     pub fn has_stopped(&self, replica: u8) -> bool {
-        self.lag(replica) > QUIET
+        self.lagging(QUIET).contains(replica)
+    }
+
+    pub fn is_quiet(&self, replica: u8, now: Time) -> bool {
+        self.silence(replica, now) > QUIET
     }
 
     pub fn is_live(&self, replica: u8, now: Time) -> bool {

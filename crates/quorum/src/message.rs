@@ -98,7 +98,7 @@ pub enum Request {
         epoch: Epoch,
     },
     Update(Proposal, Duties),
-    Facts(Vec<FactSet>),
+    Facts(FactSet),
     /// These tails are saved. Not answered.
     Settle(Vec<(ChannelId, Receipt)>),
     /// This channel's tail failed its check elsewhere. Not answered.
@@ -159,6 +159,8 @@ pub enum Request {
     FetchValues(Vec<ValueId>),
     /// Has one replica do the curve arithmetic for these revocation secrets. It changes nothing.
     Vouch(Vec<Secret>),
+    /// Shows that a stream works.
+    Echo,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -234,8 +236,8 @@ pub enum Answer {
     Accepted(Share),
     Checked(LockedRelease),
     Signed(LockedSignatures),
-    /// With a standing for each set that has a preimage.
-    FactsSaved(Vec<Standing>),
+    /// With a standing if they hold a preimage.
+    FactsSaved(Option<Standing>),
 
     Vote(Vote),
     Changes(Listing),
@@ -260,6 +262,7 @@ pub enum Answer {
     },
     /// One for each secret.
     Vouchers(Vec<Voucher>),
+    Echo,
 }
 
 /// Why a request changed nothing.
@@ -435,7 +438,11 @@ impl Have {
 impl Request {
     pub fn allowed_for(&self, role: Role) -> bool {
         match self {
-            Self::Ping | Self::Status | Self::Lineage | Self::Look { trusted_only: true, .. } => true,
+            Self::Ping
+            | Self::Echo
+            | Self::Status
+            | Self::Lineage
+            | Self::Look { trusted_only: true, .. } => true,
             Self::FetchValues(_) => role != Role::Operator,
             Self::Found(_) => role == Role::Operator,
             Self::Close { closing: None, .. } | Self::List { .. } | Self::Events { .. } | Self::Relay(_) => {

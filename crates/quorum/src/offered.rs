@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use channel::{ChannelId, Invalid};
 
-use crate::{Channel, Fact, Standing};
+use crate::{Channel, Fact, Standing, job::ReplyTo};
 
 /// One channel's facts.
 pub(crate) struct Offered {
+    pub reply: ReplyTo,
     pub channel: ChannelId,
     /// Whether the replica was trusted for the channel when it took them. If not, a refusal is void.
     pub trusted: bool,

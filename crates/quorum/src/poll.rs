@@ -74,6 +74,11 @@ impl<T> Poll<T> {
         due
     }
 
+    /// When [`Poll::take_due`] will next say yes for this replica.
+    pub fn next_due(&self, replica: u8) -> Option<Time> {
+        self.answers[usize::from(replica)].is_none().then(|| self.ask_at[usize::from(replica)])
+    }
+
     pub fn answers(&self) -> impl Iterator<Item = (u8, &T)> {
         replicas().zip(&self.answers).filter_map(|(replica, answer)| Some((replica, answer.as_ref()?)))
     }

@@ -3,7 +3,7 @@
 use parking_lot::RwLock;
 use quorum::{Address, Body, Message};
 use rustc_hash::FxHashMap;
-use wire::{Dropped, Link};
+use wire::{Item, Link, MAX_FRAME_BYTES};
 
 /// Two replicas have two connections, and each asks on the one that it dialled. So a replica that has just
 /// started gets answers before its peers have redialled it.
@@ -33,14 +33,15 @@ impl Routes {
     }
 
     pub fn batch(&self) -> Batch<'_> {
-        Batch { routes: self, used: Vec::new() }
+        Batch { routes: self, used: Vec::new(), item: Item::default() }
     }
 }
 
 /// Queues messages, and when dropped makes one write for each link that it used.
 pub(crate) struct Batch<'a> {
     routes: &'a Routes,
-    used: Vec<(Route, Link)>,
+    used: Vec<(Route, Link, wire::Batch)>,
+    item: Item,
 }
 
 impl Batch<'_> {
@@ -50,23 +51,24 @@ impl Batch<'_> {
             Body::Request(_) => Route::Asking(to),
             Body::Answer(_) => Route::Answering(to),
         };
-        let Some(link) = self.link(route) else { return };
-        if let Err(Dropped::Frame(cause)) = link.queue(message.id, &(&message.head, &message.body)) {
-            tracing::error!(?to, %cause, "cannot send a message");
+        let Some(position) = self.position(route) else { return };
+        let (_, link, batch) = &mut self.used[position];
+        match self.item.encode(message.id, &message.head, &message.body) {
+            ..=MAX_FRAME_BYTES => batch.push(link, &self.item),
+            bytes => tracing::error!(?to, bytes, "a message is too large to send"),
         }
     }
 
-    fn link(&mut self, route: Route) -> Option<&Link> {
-        let position = self.used.iter().position(|(used, _)| *used == route).or_else(|| {
-            self.used.push((route, self.routes.0.read().get(&route)?.clone()));
+    fn position(&mut self, route: Route) -> Option<usize> {
+        self.used.iter().position(|(used, ..)| *used == route).or_else(|| {
+            self.used.push((route, self.routes.0.read().get(&route)?.clone(), wire::Batch::default()));
             Some(self.used.len() - 1)
-        });
-        Some(&self.used[position?].1)
+        })
     }
 }
 
 impl Drop for Batch<'_> {
     fn drop(&mut self) {
-        self.used.iter().for_each(|(_, link)| link.flush());
+        self.used.iter_mut().for_each(|(_, link, batch)| batch.send(link));
     }
 }

@@ -2,10 +2,9 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use quorum::{Address, Error, Operation, Reply, Role, Ticket, Time, Writer};
+use quorum::{Address, Error, Operation, Reply, Role, Ticket, Time, Writer, replicas};
 
 use crate::{
-    dice::ms,
     oracle::Asked,
     work::Books,
     world::{Clock, Event, World},
@@ -20,6 +19,8 @@ pub struct Client {
     pub waiting: BTreeMap<Ticket, Asked>,
     writer: Writer,
     clock: Clock,
+    /// Of the one tick that counts.
+    tick_at: Time,
 }
 
 impl World {
@@ -31,8 +32,10 @@ impl World {
         let birth = self.oracle.birth().filter(|_| self.plan.past_fault_model || self.dice.percent(50));
         let (writer, clock) =
             (Writer::for_birth(birth, role, self.dice.bits(), Time::ZERO), self.new_clock());
-        self.clients
-            .insert(number, Client { role, books, fenced: false, waiting: BTreeMap::new(), writer, clock });
+        self.clients.insert(
+            number,
+            Client { role, books, fenced: false, waiting: BTreeMap::new(), writer, clock, tick_at: self.now },
+        );
         self.after(Duration::ZERO, Event::ClientTick(number));
         if role == Role::Node {
             self.oracle.node_started(number);
@@ -41,10 +44,44 @@ impl World {
     }
 
     pub fn tick_client(&mut self, number: u64) {
-        let Some(client) = self.clients.get(&number) else { return };
-        let gap = if client.waiting.is_empty() { ms(25) } else { self.plan.tick / 2 };
-        self.after(gap, Event::ClientTick(number));
-        self.drive_client(number, Writer::tick);
+        let Some(client) = self.clients.get_mut(&number).filter(|client| client.tick_at <= self.now) else {
+            return;
+        };
+        client.tick_at = Time::MAX;
+        // As when a spare stream takes over.
+        let switched = (self.is_stormy() && self.dice.percent(1)).then(|| self.dice.pick(&[0, 1, 2, 3, 4]));
+        self.drive_client(number, |writer, now| {
+            switched.into_iter().for_each(|replica| writer.connected(now, replica));
+            writer.tick(now);
+        });
+    }
+
+    /// A writer gets no tick that it has not asked for, or a deadline that it forgets would go unnoticed.
+    fn plan_tick(&mut self, number: u64, is_soon: bool) {
+        let Some(client) = self.clients.get_mut(&number) else { return };
+        let wanted = if is_soon { self.now } else { client.clock.when(client.writer.poll_timeout()) };
+        let at = wanted.max(self.now + self.plan.tick / 4);
+        if at < client.tick_at {
+            client.tick_at = at;
+            self.agenda.at(at, Event::ClientTick(number));
+        }
+    }
+
+    /// What a writer has for one replica travels as a batch, or else message by message.
+    fn send_requests(&mut self, number: u64) {
+        let Some(client) = self.clients.get_mut(&number) else { return };
+        let sends = client.writer.take_sends();
+        for to in replicas() {
+            let messages =
+                sends.iter().filter(|(set, _)| set.contains(to)).map(|(_, message)| message.clone());
+            let (from, messages) = (Address::Client(number), Vec::from_iter(messages));
+            if messages.len() > 1 && self.dice.percent(50) {
+                self.send_batch(from, to, messages);
+            } else {
+                messages.into_iter().for_each(|message| self.send(from, Address::Replica(to), message));
+            }
+        }
+        self.plan_tick(number, false);
     }
 
     pub fn submit(&mut self, number: u64, operation: Operation) {
@@ -54,20 +91,17 @@ impl World {
         note!(self.record, "c{number} asks #{:04x} {asked}", ticket as u16);
         client.waiting.insert(ticket, asked);
         // Its results wait for the next event, so that a caller's steps go in together.
-        for (to, message) in client.writer.take_sends() {
-            to.iter()
-                .for_each(|to| self.send(Address::Client(number), Address::Replica(to), message.clone()));
+        if self.dice.percent(70) {
+            self.send_requests(number);
         }
+        self.plan_tick(number, true);
     }
 
     pub fn drive_client(&mut self, number: u64, step: impl FnOnce(&mut Writer, Time)) {
         let Some(client) = self.clients.get_mut(&number) else { return };
         step(&mut client.writer, client.clock.read(self.now));
-        let (sends, results) = (client.writer.take_sends(), client.writer.take_results());
-        for (to, message) in sends {
-            to.iter()
-                .for_each(|to| self.send(Address::Client(number), Address::Replica(to), message.clone()));
-        }
+        let results = client.writer.take_results();
+        self.send_requests(number);
         results.into_iter().for_each(|(ticket, result)| self.conclude(number, ticket, result));
     }
 

@@ -171,7 +171,7 @@ impl World {
         self.locally(index, Duration::ZERO, Local::Watch(Watch::Tick));
         for number in Vec::from_iter(self.clients.keys().copied()) {
             if self.wakes_at(Address::Client(number)).is_none() {
-                self.drive_client(number, |writer, _| writer.connected(index));
+                self.drive_client(number, |writer, now| writer.connected(now, index));
             }
         }
     }

@@ -27,6 +27,12 @@ pub enum Event {
         to: Address,
         message: Message,
     },
+    /// A replica takes all of it before it acts on any.
+    Batch {
+        from: Address,
+        to: u8,
+        messages: Vec<Message>,
+    },
     /// Happens inside one run of a replica's process, and dies with it.
     Local {
         index: u8,
@@ -75,6 +81,11 @@ pub struct Clock {
 impl Clock {
     pub fn read(self, now: Time) -> Time {
         (now - self.started) * self.eighths / 8
+    }
+
+    /// When it will have reached this reading.
+    pub fn when(self, reading: Time) -> Time {
+        self.started + reading * 8 / self.eighths + Duration::from_micros(1)
     }
 }
 
@@ -149,16 +160,29 @@ impl World {
         Clock { started: self.now, eighths: if self.plan.clocks_drift { self.dice.within(4..17) } else { 8 } }
     }
 
-    pub fn send(&mut self, from: Address, to: Address, message: Message) {
-        let kind = Kind::of(&message);
-        self.record.mix((from, to, kind, message.id));
-        self.oracle.sent(from, to, &message);
-        if let Some(rarity) = traffic::rarity(&message) {
+    fn note_sent(&mut self, from: Address, to: Address, message: &Message) {
+        self.record.mix((from, to, Kind::of(message), message.id));
+        self.oracle.sent(from, to, message);
+        if let Some(rarity) = traffic::rarity(message) {
             self.record.hit("message", rarity);
         }
-        if let Some(moment) = Moment::of(&message) {
+        if let Some(moment) = Moment::of(message) {
             self.moment(moment, from, to);
         }
+    }
+
+    /// The batch shares the fate of its last message, but never arrives twice.
+    pub fn send_batch(&mut self, from: Address, to: u8, messages: Vec<Message>) {
+        let address = Address::Replica(to);
+        messages.iter().for_each(|message| self.note_sent(from, address, message));
+        let Some(last) = messages.last() else { return };
+        if let [Some(at), _] = self.network.carry(&mut self.dice, self.now, from, address, last) {
+            self.agenda.at(at, Event::Batch { from, to, messages });
+        }
+    }
+
+    pub fn send(&mut self, from: Address, to: Address, message: Message) {
+        self.note_sent(from, to, &message);
         if let Address::Replica(index) = from
             && from == to
         {
@@ -181,7 +205,7 @@ impl World {
     fn handle(&mut self, event: Event) {
         let process = match &event {
             Event::Deliver { to, .. } => Some(*to),
-            Event::Local { index, .. } => Some(Address::Replica(*index)),
+            Event::Batch { to: index, .. } | Event::Local { index, .. } => Some(Address::Replica(*index)),
             Event::ClientTick(number) => Some(Address::Client(*number)),
             _ => None,
         };
@@ -190,6 +214,7 @@ impl World {
         }
         match event {
             Event::Deliver { from, to, message } => self.arrive(from, to, message),
+            Event::Batch { from, to, messages } => self.batch_arrives(from, to, messages),
             Event::Local { index, run, what } => self.handle_local(index, run, what),
             Event::Start(index) => self.start(index),
             Event::ClientTick(number) => self.tick_client(number),
@@ -216,12 +241,29 @@ impl World {
         }
     }
 
-    pub fn deliver(&mut self, from: Address, to: Address, message: Message) {
-        if self.record.verbose && !matches!(Kind::of(&message), Kind::Ping | Kind::Changes) {
+    /// A cut still stops the messages of its kinds.
+    fn batch_arrives(&mut self, from: Address, index: u8, messages: Vec<Message>) {
+        let to = Address::Replica(index);
+        let passes =
+            |message: &Message| self.network.obstacle(self.now, from, to, Kind::of(message)).is_none();
+        let (passed, stopped): (Vec<_>, _) = messages.into_iter().partition(passes);
+        stopped.into_iter().for_each(|message| self.arrive(from, to, message));
+        passed.iter().for_each(|message| self.note_delivered(from, to, message));
+        self.drive(index, |replica, now| {
+            passed.into_iter().for_each(|message| replica.receive(now, from, message))
+        });
+    }
+
+    fn note_delivered(&mut self, from: Address, to: Address, message: &Message) {
+        if self.record.verbose && !matches!(Kind::of(message), Kind::Ping | Kind::Changes) {
             let (from, to) = (traffic::name(from), traffic::name(to));
-            note!(self.record, "{from} > {to} {}", traffic::describe(&message));
+            note!(self.record, "{from} > {to} {}", traffic::describe(message));
         }
-        self.oracle.delivered(from, to, &message);
+        self.oracle.delivered(from, to, message);
+    }
+
+    pub fn deliver(&mut self, from: Address, to: Address, message: Message) {
+        self.note_delivered(from, to, &message);
         match (from, to) {
             (_, Address::Replica(index)) => {
                 self.drive(index, |replica, now| replica.receive(now, from, message))

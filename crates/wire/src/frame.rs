@@ -1,8 +1,12 @@
 //! Frames: the body's length (u32), a request id (u64), both little-endian, then the borsh body.
+//!
+//! A batch begins with a frame whose length has its top bit set. Its body is a head of up to 255 bytes, and its
+//! id counts the frames that follow with that head left out.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-const HEADER_BYTES: usize = 12;
+pub(crate) const HEADER_BYTES: usize = 12;
+pub(crate) const BATCH_MARK: u32 = 1 << 31;
 /// The most that a replica takes from a node or an operator. An update with 966 HTLCs needs 150 KiB.
 pub const MAX_REQUEST_BYTES: usize = 1 << 20;
 /// The most that anyone takes from a replica, whose answers carry pages of channels.
@@ -25,8 +29,7 @@ pub fn encode_frame(
     limit: usize,
 ) -> Result<(), FrameError> {
     let start = out.len();
-    out.extend_from_slice(&[0; 4]);
-    out.extend_from_slice(&id.to_le_bytes());
+    put_header(out, 0, id);
     body.serialize(out).expect("encoding to memory cannot fail");
     let bytes = out.len() - start - HEADER_BYTES;
     match u32::try_from(bytes) {
@@ -41,17 +44,34 @@ pub fn encode_frame(
     }
 }
 
+pub(crate) fn put_header(out: &mut Vec<u8>, length: u32, id: u64) {
+    out.extend_from_slice(&length.to_le_bytes());
+    out.extend_from_slice(&id.to_le_bytes());
+}
+
 /// Cuts a byte stream into frames. It skips an oversized body without storing it.
 pub struct Deframer {
     buffer: Vec<u8>,
     consumed: usize,
     to_skip: usize,
     limit: usize,
+    /// The current batch's head, followed by its last item.
+    joined: Vec<u8>,
+    head_bytes: usize,
+    items_left: u64,
 }
 
 impl Deframer {
     pub fn new(limit: usize) -> Self {
-        Self { buffer: Vec::new(), consumed: 0, to_skip: 0, limit }
+        Self {
+            buffer: Vec::new(),
+            consumed: 0,
+            to_skip: 0,
+            limit,
+            joined: Vec::new(),
+            head_bytes: 0,
+            items_left: 0,
+        }
     }
 
     pub fn extend(&mut self, bytes: &[u8]) {
@@ -63,19 +83,38 @@ impl Deframer {
 
     /// The next whole frame's id and body, if one has arrived.
     pub fn next_frame<T: BorshDeserialize>(&mut self) -> Option<(u64, Result<T, FrameError>)> {
-        let (length, rest) = self.buffer[self.consumed..].split_first_chunk()?;
-        let (id, rest) = rest.split_first_chunk()?;
-        let (bytes, id) = (u32::from_le_bytes(*length) as usize, u64::from_le_bytes(*id));
+        let (length, id) = self.next_header()?;
+        let (bytes, rest) = (length as usize, &self.buffer[self.consumed + HEADER_BYTES..]);
         if bytes > self.limit {
             let arrived = bytes.min(rest.len());
             self.consumed += HEADER_BYTES + arrived;
-            self.to_skip = bytes - arrived;
+            (self.to_skip, self.items_left) = (bytes - arrived, self.items_left.saturating_sub(1));
             return Some((id, Err(FrameError::Oversized { bytes, limit: self.limit })));
         }
+        let mut body = rest.get(..bytes)?;
+        if self.items_left > 0 {
+            self.items_left -= 1;
+            self.joined.truncate(self.head_bytes);
+            self.joined.extend_from_slice(body);
+            body = &self.joined;
+        }
         // A later release may add fields at the end.
-        let body = T::deserialize(&mut rest.get(..bytes)?);
+        let body = T::deserialize(&mut body);
         self.consumed += HEADER_BYTES + bytes;
         Some((id, body.map_err(|error| FrameError::Malformed(error.to_string()))))
+    }
+
+    /// The length and id of the next frame that opens no batch.
+    fn next_header(&mut self) -> Option<(u32, u64)> {
+        loop {
+            let (length, rest) = self.buffer[self.consumed..].split_first_chunk()?;
+            let (id, rest) = rest.split_first_chunk()?;
+            let (length, id) = (u32::from_le_bytes(*length), u64::from_le_bytes(*id));
+            let Ok(head_bytes) = u8::try_from(length ^ BATCH_MARK) else { return Some((length, id)) };
+            rest.get(..head_bytes.into())?.clone_into(&mut self.joined);
+            (self.head_bytes, self.items_left) = (head_bytes.into(), id);
+            self.consumed += HEADER_BYTES + self.head_bytes;
+        }
     }
 }
 

@@ -7,6 +7,7 @@
 //! send on its [`Link`].
 
 mod authority;
+mod batch;
 mod bundle;
 mod cluster_file;
 mod connection;
@@ -23,6 +24,7 @@ mod settings;
 mod tls;
 
 pub use authority::{RotationStep, renew_certificates, rotate_authority};
+pub use batch::{Batch, Item};
 pub use bundle::{
     CLUSTER_FILE, ChainAccess, ClientConfig, ReplicaConfig, SeedBytes, provision, provision_with_seed,
 };

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use crate::Purpose;
 
 /// Longer frames wait in a lane of their own, so that a small one is never behind more than one of them.
-const BULK_FRAME_BYTES: usize = 16 << 10;
+pub(crate) const BULK_FRAME_BYTES: usize = 16 << 10;
 /// About 400 ms of updates at 30,000 a second. A peer further behind does better to copy state.
 const SMALL_LANE_BYTES: usize = 8 << 20;
 const BULK_LANE_BYTES: usize = 2 * crate::MAX_FRAME_BYTES;

@@ -55,7 +55,11 @@ impl Replica {
         match (body, from) {
             (
                 Body::Request(
-                    request @ (Request::Ping | Request::Status | Request::Lineage | Request::Found(_)),
+                    request @ (Request::Ping
+                    | Request::Echo
+                    | Request::Status
+                    | Request::Lineage
+                    | Request::Found(_)),
                 ),
                 _,
             ) => {

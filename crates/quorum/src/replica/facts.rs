@@ -16,11 +16,19 @@ use crate::{
 
 /// About 30 µs of searching for preimages' HTLCs. More would hold up every update, and goes to a worker.
 const MAX_HTLCS_SEARCHED_IN_PLACE: usize = 16_384;
+/// Checking this many takes one worker about half a millisecond.
+const FACTS_PER_JOB: usize = 32;
 
-/// Facts that have passed their checks, and may wait for a flush that something else needs.
+/// Facts on their way in. Each request has its own answer, but those that come together share a job and a flush.
 #[derive(Default)]
-pub(super) struct Checked {
-    waiting: Vec<(ReplyTo, Vec<Offered>)>,
+pub(super) struct Incoming {
+    unchecked: Vec<Offered>,
+    /// Since the last effects were taken.
+    htlcs_searched: usize,
+    /// They may wait for a flush that something else needs.
+    pub checked: Vec<Offered>,
+    /// A payment waits for a preimage among them.
+    is_urgent: bool,
     pub updates: Cadence,
 }
 
@@ -28,32 +36,6 @@ pub(super) fn vouch(core: &mut Core, reply: ReplyTo, secrets: Vec<Secret>) {
     if is_within_limit(core, reply, secrets.len()) {
         core.work_now(reply, Work::Vouch(secrets));
     }
-}
-
-/// The answer is yes only if every set is good. Good sets are kept either way.
-pub(super) fn take(core: &mut Core, checked: &mut Checked, reply: ReplyTo, sets: Vec<FactSet>) {
-    if !is_within_limit(core, reply, sets.iter().map(|set| set.facts.len().max(1)).sum()) {
-        return;
-    }
-    let mut is_behind = false;
-    for FactSet { channel, receipt, least_saved, .. } in &sets {
-        receipt.iter().for_each(|receipt| acceptor::settle(core, *channel, receipt));
-        if *least_saved > 0 && Standing::of(&core.record(*channel)).saved_count < *least_saved {
-            core.lacking.push((None, Want::reaching(*channel, *least_saved)));
-            is_behind = true;
-        }
-    }
-    if is_behind {
-        return core.answer_now(reply, Answer::Behind);
-    }
-    let mut offered: Vec<_> = sets.into_iter().map(|set| screen(core, set)).collect();
-    let htlcs: usize = offered.iter().map(Offered::htlcs_to_search).sum();
-    if htlcs > MAX_HTLCS_SEARCHED_IN_PLACE || offered.iter().any(Offered::needs_curve) {
-        return core.work_now(reply, Work::CheckFacts(offered));
-    }
-    let may_wait = offered.iter().any(Offered::has_revocation);
-    offered.iter_mut().for_each(Offered::check);
-    if may_wait { checked.push(reply, offered) } else { conclude(core, reply, offered) }
 }
 
 fn is_within_limit(core: &mut Core, reply: ReplyTo, count: usize) -> bool {
@@ -64,14 +46,38 @@ fn is_within_limit(core: &mut Core, reply: ReplyTo, count: usize) -> bool {
     count <= MAX_FACTS
 }
 
-impl Checked {
-    pub fn push(&mut self, reply: ReplyTo, offered: Vec<Offered>) {
-        self.waiting.push((reply, offered));
+impl Incoming {
+    pub fn take(&mut self, core: &mut Core, reply: ReplyTo, set: FactSet) {
+        let FactSet { channel, receipt, least_saved, .. } = set;
+        if !is_within_limit(core, reply, set.facts.len()) {
+            return;
+        }
+        receipt.iter().for_each(|receipt| acceptor::settle(core, channel, receipt));
+        if least_saved > 0 && Standing::of(&core.record(channel)).saved_count < least_saved {
+            core.lacking.push((None, Want::reaching(channel, least_saved)));
+            return core.answer_now(reply, Answer::Behind);
+        }
+        self.is_urgent |= set.has_preimage();
+        let mut offered = screen(core, reply, set);
+        self.htlcs_searched += offered.htlcs_to_search();
+        if self.htlcs_searched <= MAX_HTLCS_SEARCHED_IN_PLACE && !offered.needs_curve() {
+            offered.check();
+            return self.checked.push(offered);
+        }
+        self.unchecked.push(offered);
+        if self.unchecked.iter().flat_map(|offered| &offered.facts).map(Vec::len).sum::<usize>()
+            >= FACTS_PER_JOB
+        {
+            self.begin_check(core);
+        }
     }
 
     /// Amid many updates, a flush for facts alone would hold up the next. They then wait for it, or the tick.
-    pub fn write_unless_in_the_way(&mut self, core: &mut Core) {
-        if !self.updates.is_brisk(core.now)
+    pub fn send_on(&mut self, core: &mut Core) {
+        self.begin_check(core);
+        self.htlcs_searched = 0;
+        if mem::take(&mut self.is_urgent)
+            || !self.updates.is_brisk(core.now)
             || core.effects.writes.iter().any(|write| write.change.needs_flush())
         {
             self.write(core);
@@ -79,8 +85,18 @@ impl Checked {
     }
 
     pub fn write(&mut self, core: &mut Core) {
-        for (reply, offered) in mem::take(&mut self.waiting) {
-            conclude(core, reply, offered);
+        // Keeping facts copies those already kept, so a channel's sets are kept together.
+        let mut good: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for offered in self.checked.drain(..) {
+            let channel = offered.channel;
+            good.entry(channel).or_default().extend(conclude(core, offered));
+        }
+        good.into_iter().for_each(|(channel, facts)| keep(core, channel, facts));
+    }
+
+    fn begin_check(&mut self, core: &mut Core) {
+        if let Some(first) = self.unchecked.first() {
+            core.work_now(first.reply, Work::CheckFacts(mem::take(&mut self.unchecked)));
         }
     }
 }
@@ -94,7 +110,7 @@ pub(super) fn keep(core: &mut Core, channel: ChannelId, mut facts: Vec<Fact>) {
 }
 
 /// Notes how things stand now, since the facts may be checked and kept later.
-fn screen(core: &Core, set: FactSet) -> Offered {
+fn screen(core: &Core, reply: ReplyTo, set: FactSet) -> Offered {
     let record = core.record(set.channel);
     let trusted = core.trusted.channel(set.channel);
     let standing = set.has_preimage().then(|| Standing::of(&record));
@@ -115,39 +131,33 @@ fn screen(core: &Core, set: FactSet) -> Offered {
     let is_vouched_for = facts.iter().all(passes_by_voucher);
     let is_known = record.states().next().is_some() || record.pruned;
     let facts = if is_known { Ok(facts) } else { Err(Invalid::UnknownChannel) };
-    Offered { channel, trusted, counts, against: Some(record), is_vouched_for, facts, standing }
+    Offered { reply, channel, trusted, counts, against: Some(record), is_vouched_for, facts, standing }
 }
 
-fn conclude(core: &mut Core, reply: ReplyTo, offered: Vec<Offered>) {
+/// Answers, and returns the facts that must be kept before the effects are taken.
+fn conclude(
+    core: &mut Core,
+    Offered { reply, channel, trusted, counts, facts, standing, .. }: Offered,
+) -> Vec<Fact> {
     // A rejoin may have begun since the request came, and then the check is void.
     let current = ReplyTo { vector: core.vector(), ..reply };
     if current.vector != reply.vector {
-        return core.answer_now(current, Answer::Behind);
+        core.answer_now(current, Answer::Behind);
+        return Vec::new();
     }
-    let standings = offered.iter().filter_map(|offered| offered.standing).collect();
-    let mut objection = None;
-    // Keeping facts copies those already kept, so a channel's sets are kept together.
-    let mut good: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    for Offered { channel, trusted, counts, facts, .. } in offered {
-        let refusal = facts.map(|facts| good.entry(channel).or_default().extend(facts)).err();
-        if refusal.is_some() {
-            // This replica may just be behind, which is why a writer needs three refusals.
-            core.lacking.push((None, Want::reaching(channel, core.record(channel).saved_count() + 1)));
-        }
-        match refusal {
-            None if counts => {}
-            Some(invalid) if trusted => _ = objection.get_or_insert(Answer::Refused(invalid.into())),
-            _ => {
-                core.trusted.want_soon(channel);
-                objection = Some(Answer::Doubted);
-            }
+    if facts.is_err() {
+        // This replica may just be behind, which is why a writer needs three refusals.
+        core.lacking.push((None, Want::reaching(channel, core.record(channel).saved_count() + 1)));
+    }
+    match &facts {
+        Ok(_) if counts => core.answer(reply, Answer::FactsSaved(standing)),
+        Err(invalid) if trusted => core.answer_now(reply, Answer::Refused(invalid.clone().into())),
+        _ => {
+            core.trusted.want_soon(channel);
+            core.answer_now(reply, Answer::Doubted);
         }
     }
-    good.into_iter().for_each(|(channel, facts)| keep(core, channel, facts));
-    match objection {
-        Some(objection) => core.answer_now(reply, objection),
-        None => core.answer(reply, Answer::FactsSaved(standings)),
-    }
+    facts.unwrap_or_default()
 }
 
 /// What the tail holds does not count as known, since a tail may yet be replaced.

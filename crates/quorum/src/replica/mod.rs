@@ -61,7 +61,7 @@ pub struct Replica {
     catch_up: CatchUp,
     rejoin: Option<Rejoin>,
     unborn: Option<Unborn>,
-    checked_facts: facts::Checked,
+    facts: facts::Incoming,
     events: EventLog,
     chain: ChainStatus,
     settings: SettingsReport,
@@ -89,7 +89,7 @@ impl Replica {
             undelivered: hung::Undelivered::default(),
             rejoin: None,
             unborn: None,
-            checked_facts: facts::Checked::default(),
+            facts: facts::Incoming::default(),
             events: EventLog::new(core.run),
             chain: ChainStatus::default(),
             settings: SettingsReport::default(),
@@ -144,7 +144,7 @@ impl Replica {
         if self.unborn.is_some() {
             return;
         }
-        self.checked_facts.write(core);
+        self.facts.write(core);
         self.rounds.tick(core);
         if core.disk.is_hung {
             return self.follow_up();
@@ -169,14 +169,14 @@ impl Replica {
                 verdicts.iter().for_each(|verdict| acceptor::judge(&mut self.core, verdict));
                 source::send_copies(&mut self.core, reply, *answer);
             }
-            Finding::Facts(reply, offered) => self.checked_facts.push(reply, offered),
+            Finding::Facts(offered) => self.facts.checked.extend(offered),
             Finding::Rows(reply, channel, rows) => mender::send(&mut self.core, reply, channel, rows),
         }
         self.follow_up();
     }
 
     pub fn take_effects(&mut self) -> Effects {
-        self.checked_facts.write_unless_in_the_way(&mut self.core);
+        self.facts.send_on(&mut self.core);
         mem::take(&mut self.core.effects)
     }
 
@@ -335,6 +335,7 @@ impl Replica {
     fn serve(&mut self, reply: ReplyTo, writer: Option<Epoch>, request: Request) {
         let core = &mut self.core;
         match request {
+            Request::Echo => core.answer_now(reply, Answer::Echo),
             // A fact is true whoever brings it.
             _ if core.is_fenced(writer) && !matches!(request, Request::Facts(_)) => {
                 core.answer_now(reply, core.superseded())
@@ -387,7 +388,7 @@ impl Replica {
             Request::Announce(epoch) => acceptor::promise(core, reply, epoch, true),
             Request::Read { channel, epoch } => acceptor::read(core, reply, channel, epoch),
             Request::Update(proposal, duties) => {
-                self.checked_facts.updates.beat(core.now);
+                self.facts.updates.beat(core.now);
                 acceptor::accept(core, reply, proposal, duties);
             }
             Request::Settle(saved) => {
@@ -398,7 +399,7 @@ impl Replica {
             Request::PutValues { epoch, values } => values::put(core, reply, epoch, values),
             Request::ListValues { epoch, from } => values::list(core, reply, epoch, from),
             Request::FetchValues(ids) => values::copies(core, reply, &ids),
-            Request::Facts(sets) => facts::take(core, &mut self.checked_facts, reply, sets),
+            Request::Facts(set) => self.facts.take(core, reply, set),
             Request::Vouch(secrets) => facts::vouch(core, reply, secrets),
             Request::Seal { have, ballot, intent } => voter::seal(core, reply, have, ballot, intent),
             Request::Choose { channel, state, ballot, intent } => {

@@ -67,6 +67,20 @@ pub enum Operation {
     ReadValues,
 }
 
+impl Operation {
+    pub fn channel(&self) -> Option<ChannelId> {
+        match self {
+            Self::Keys { channel, .. }
+            | Self::SignAnnouncement { channel, .. }
+            | Self::Update { channel, .. }
+            | Self::Facts { channel, .. }
+            | Self::Read { channel }
+            | Self::Close { channel, .. } => Some(*channel),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub enum Reply {
     Connected(Birth),
@@ -106,7 +120,7 @@ pub struct Saved {
     pub seq: u64,
     /// The number and secret of our newest revoked commitment.
     pub secret: Option<(u64, Secret)>,
-    /// That commitment's point, where this writer has handed it out before.
+    /// That commitment's point, from another answer than the secret's.
     pub secret_point: Option<Point>,
     /// Our signatures on the counterparty's commitment, if the step had one.
     pub signatures: Option<CommitmentSignatures>,

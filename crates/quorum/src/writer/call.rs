@@ -9,6 +9,8 @@ pub(super) struct Call {
     refused_by: ReplicaSet,
     refusal: Option<Refusal>,
     sealed_at: ReplicaSet,
+    /// Those whose last answer was that they cannot take this channel yet.
+    not_ready: ReplicaSet,
     started: Time,
 }
 
@@ -20,13 +22,14 @@ pub(super) enum Ending {
 
 impl Call {
     pub fn new(link: &Link, request: Request) -> Self {
-        let (refused_by, sealed_at) = Default::default();
+        let (refused_by, sealed_at, not_ready) = Default::default();
         Self {
             request,
             poll: Poll::new(link.vector),
             refused_by,
             refusal: None,
             sealed_at,
+            not_ready,
             started: link.now,
         }
     }
@@ -35,12 +38,11 @@ impl Call {
     pub fn hear(&mut self, link: &Link, from: u8, vector: &Vector, answer: Answer) -> bool {
         self.poll.follow(&link.vector);
         self.refused_by.remove(from);
+        self.not_ready.remove(from);
         match answer {
             Answer::Sealed => self.sealed_at.insert(from),
-            Answer::Refused(Refusal::Overloaded)
-            | Answer::Behind
-            | Answer::Doubted
-            | Answer::Superseded { .. } => {}
+            Answer::Behind | Answer::Doubted => self.not_ready.insert(from),
+            Answer::Refused(Refusal::Overloaded) | Answer::Superseded { .. } => {}
             Answer::Refused(refusal) => {
                 self.refused_by.insert(from);
                 self.refusal = Some(refusal);
@@ -70,24 +72,34 @@ impl Call {
         self.is_sealed(link).then_some(Ending::Sealed)
     }
 
-    /// Whether seals leave too few replicas to make a majority.
     pub fn is_sealed(&self, link: &Link) -> bool {
-        let willing =
-            |replica: &u8| !self.sealed_at.contains(*replica) && link.liveness.is_serving(*replica, link.now);
-        !self.sealed_at.is_empty() && replicas().filter(willing).count() < MAJORITY
+        leaves_no_majority(link, self.sealed_at)
+    }
+
+    /// Whether it must wait for replicas to catch up, to rejoin or to finish a freeze.
+    pub fn is_stuck(&self, link: &Link) -> bool {
+        leaves_no_majority(link, self.not_ready)
+    }
+
+    /// When someone is next to be asked.
+    pub fn next_due(&self, link: &Link) -> Time {
+        let live = replicas().filter(|replica| link.peers.is_live(*replica, link.now));
+        live.filter_map(|replica| self.poll.next_due(replica)).min().unwrap_or(Time::MAX)
+    }
+
+    pub fn give_up_at(&self) -> Time {
+        self.started + GIVE_UP
     }
 
     pub fn is_hopeless(&self, link: &Link) -> bool {
-        let is_facts = matches!(self.request, Request::Facts(_));
-        let has_majority = if is_facts { link.has_majority_for_facts() } else { link.has_majority() };
-        !has_majority || link.now >= self.started + GIVE_UP
+        !link.has_majority_for(&self.request) || link.now >= self.give_up_at()
     }
 
     /// The replicas to send the request to now. A silent one gets nothing, so it wakes to little backlog.
     pub fn take_due(&mut self, link: &Link) -> ReplicaSet {
         let now = link.now;
         replicas()
-            .filter(|replica| link.liveness.is_live(*replica, now) && self.poll.take_due(*replica, now))
+            .filter(|replica| link.peers.is_live(*replica, now) && self.poll.take_due(*replica, now))
             .collect()
     }
 
@@ -101,4 +113,10 @@ impl Call {
     pub fn ask_again(&mut self, replica: u8) {
         self.poll.ask_again(replica);
     }
+}
+
+fn leaves_no_majority(link: &Link, unwilling: ReplicaSet) -> bool {
+    let is_willing =
+        |replica: &u8| !unwilling.contains(*replica) && link.peers.is_serving(*replica, link.now);
+    !unwilling.is_empty() && replicas().filter(is_willing).count() < MAJORITY
 }

@@ -1,23 +1,37 @@
 //! Requests that any one replica can serve, moved to the next when it cannot.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
-use super::{Error, GIVE_UP, Reply, Ticket, link::Link};
-use crate::{Answer, REPLICAS, Refusal, ReplicaSet, Request, Time, liveness::QUIET, poll::doubled, turn};
+use channel::ChannelId;
+use rustc_hash::FxHashMap;
+
+use super::{
+    Error, GIVE_UP, Reply, Ticket,
+    link::Link,
+    points::{Fetch, POINTS_FOR_AN_UPDATE},
+    quota::Quota,
+    tracker::Owner,
+};
+use crate::{Answer, REPLICAS, Refusal, ReplicaSet, Request, Time, poll::doubled, turn};
 
 /// Enough to order every channel of a large node closed at once.
 const MAX_ERRANDS: usize = 1 << 16;
 /// Where an update may be waiting for the errand, a replica this far behind a majority is not waited for.
 const LAGGING: Duration = Duration::from_millis(2);
-/// A cold channel's update waits for this many points.
-const POINTS_FOR_AN_UPDATE: u32 = 2;
 const FIRST_WAIT: Duration = Duration::from_secs(1);
 const PAUSE_BETWEEN_LAPS: Duration = Duration::from_millis(50);
-/// Ticks come every millisecond, which is too often to go through a mass close.
-const PAUSE_PER_ERRAND: Duration = Duration::from_micros(5);
-const LONGEST_PAUSE: Duration = Duration::from_millis(10);
+
+pub(super) enum Asker {
+    Caller(Ticket),
+    /// The writer itself, for an update.
+    Points(Fetch),
+}
+
+/// An errand that has ended, and whose it was.
+pub(super) type Ended = (Asker, Request, Result<Reply, Error>);
 
 struct Errand {
+    asker: Asker,
     request: Request,
     candidates: ReplicaSet,
     tried: ReplicaSet,
@@ -30,35 +44,44 @@ struct Errand {
     /// Only these lengthen the wait. Laps of quick refusals say nothing of how long the work takes.
     unanswered: u8,
     next_at: Time,
+    since: Time,
     give_up: Time,
 }
 
 #[derive(Default)]
 pub(super) struct Errands {
-    errands: BTreeMap<Ticket, Errand>,
-    check_at: Time,
+    errands: FxHashMap<u64, Box<Errand>>,
+    quota: Quota<MAX_ERRANDS>,
+    pub ended: Vec<Ended>,
 }
 
 impl Errands {
-    pub fn submit(&mut self, link: &mut Link, ticket: Ticket, request: Request) -> Result<(), Error> {
-        self.begin(link, ticket, request, ReplicaSet::ALL, GIVE_UP)
+    pub fn submit(&mut self, link: &mut Link, ticket: Ticket, request: Request) {
+        let errand = Errand::new(link, Asker::Caller(ticket), request);
+        self.begin(link, errand);
     }
 
-    pub fn submit_to(
-        &mut self,
-        link: &mut Link,
-        ticket: Ticket,
-        replica: u8,
-        request: Request,
-    ) -> Result<(), Error> {
+    pub fn submit_to(&mut self, link: &mut Link, ticket: Ticket, replica: u8, request: Request) {
         if usize::from(replica) >= REPLICAS {
-            return Err(Refusal::BadRequest(format!("there is no replica {replica}")).into());
+            return link
+                .finish(ticket, Err(Refusal::BadRequest(format!("there is no replica {replica}")).into()));
         }
-        self.begin(link, ticket, request, ReplicaSet::of(replica), FIRST_WAIT)
+        let errand = Errand::new(link, Asker::Caller(ticket), request);
+        self.begin(
+            link,
+            Errand { candidates: ReplicaSet::of(replica), give_up: link.now + FIRST_WAIT, ..errand },
+        );
     }
 
-    pub fn hear(&mut self, link: &mut Link, from: u8, ticket: Ticket, answer: Answer) {
-        let Some(errand) = self.errands.get_mut(&ticket) else { return };
+    pub fn fetch_points(&mut self, link: &mut Link, fetch: Fetch) {
+        let request =
+            Request::Keys { channel: fetch.channel, first: fetch.first, count: POINTS_FOR_AN_UPDATE };
+        let errand = Errand::new(link, Asker::Points(fetch), request);
+        self.begin(link, errand);
+    }
+
+    pub fn hear(&mut self, link: &mut Link, id: u64, from: u8, answer: Answer) {
+        let Some(errand) = self.errands.get_mut(&id) else { return };
         let result = match answer {
             Answer::Keys { basepoints, points } => Ok(Reply::Keys { basepoints, points }),
             Answer::Frozen { holder_number, signature } => Ok(Reply::Frozen { holder_number, signature }),
@@ -79,91 +102,88 @@ impl Errands {
                     errand.next_at = link.now;
                     errand.unanswered = errand.unanswered.saturating_sub(1);
                 }
-                return self.drive(link, ticket);
+                return self.drive(link, id);
             }
         };
-        self.errands.remove(&ticket);
-        link.finish(ticket, result);
-    }
-
-    pub fn tick(&mut self, link: &mut Link) {
-        if link.now >= self.check_at {
-            self.check_at = link.now + (PAUSE_PER_ERRAND * self.errands.len() as u32).min(LONGEST_PAUSE);
-            self.errands.retain(|ticket, errand| errand.drive(link, *ticket));
-        }
+        self.end(link, id, result);
     }
 
     pub fn fence(&mut self, link: &mut Link) {
-        std::mem::take(&mut self.errands)
-            .into_keys()
-            .for_each(|ticket| link.finish(ticket, Err(Error::Fenced)));
+        for id in self.errands.keys().copied().collect::<Vec<_>>() {
+            self.end(link, id, Err(Error::Fenced));
+        }
     }
 
     pub fn ask_again(&mut self, replica: u8) {
         for errand in self.errands.values_mut().filter(|errand| errand.waiting_for == Some(replica)) {
             errand.tried.remove(replica);
-            (errand.next_at, self.check_at) = (Time::ZERO, Time::ZERO);
+            errand.next_at = Time::ZERO;
         }
     }
 
-    fn begin(
-        &mut self,
-        link: &mut Link,
-        ticket: Ticket,
-        request: Request,
-        candidates: ReplicaSet,
-        patience: Duration,
-    ) -> Result<(), Error> {
-        if self.errands.len() >= MAX_ERRANDS {
-            return Err(Refusal::Overloaded.into());
+    pub fn drive(&mut self, link: &mut Link, id: u64) {
+        let Some(errand) = self.errands.get_mut(&id) else { return };
+        match errand.drive(link, id) {
+            Ok(()) => link.tracker.wake_at(id, Owner::Errand, errand.next_due(link.now)),
+            Err(error) => self.end(link, id, Err(error)),
         }
+    }
+
+    fn begin(&mut self, link: &mut Link, errand: Errand) {
+        let id = if let Asker::Caller(ticket) = errand.asker { ticket } else { link.next_id() };
+        if let Err(refusal) = self.quota.take(errand.channel(id)) {
+            return self.ended.push((errand.asker, errand.request, Err(refusal.into())));
+        }
+        self.errands.insert(id, Box::new(errand));
+        self.drive(link, id);
+    }
+
+    fn end(&mut self, link: &mut Link, id: u64, result: Result<Reply, Error>) {
+        let Some(errand) = self.errands.remove(&id) else { return };
+        link.tracker.end(id);
+        self.quota.give_back(errand.channel(id));
+        self.ended.push((errand.asker, errand.request, result));
+    }
+}
+
+impl Errand {
+    fn new(link: &Link, asker: Asker, request: Request) -> Self {
         let (tried, may_have_acted, asked, asked_twice) = Default::default();
-        let (next_at, give_up) = (link.now, link.now + patience);
-        let errand = Errand {
+        Self {
+            asker,
             request,
-            candidates,
+            candidates: ReplicaSet::ALL,
             tried,
             may_have_acted,
             asked,
             asked_twice,
             waiting_for: None,
             unanswered: 0,
-            next_at,
-            give_up,
-        };
-        self.errands.insert(ticket, errand);
-        self.drive(link, ticket);
-        Ok(())
-    }
-
-    fn drive(&mut self, link: &mut Link, ticket: Ticket) {
-        if self.errands.get_mut(&ticket).is_some_and(|errand| !errand.drive(link, ticket)) {
-            self.errands.remove(&ticket);
+            next_at: link.now,
+            since: link.now,
+            give_up: link.now + GIVE_UP,
         }
     }
-}
 
-impl Errand {
-    /// Returns whether the errand goes on.
-    fn drive(&mut self, link: &mut Link, ticket: Ticket) -> bool {
-        let (now, is_close) = (link.now, matches!(self.request, Request::Close { .. }));
-        let live = || self.candidates.iter().filter(|replica| link.liveness.is_live(*replica, now));
-        let is_urgent = matches!(self.request, Request::Keys { count: ..=POINTS_FOR_AN_UPDATE, .. });
-        let quiet = |replica: u8| {
-            link.liveness.silence(replica, now) > QUIET || (is_urgent && link.liveness.lag(replica) > LAGGING)
-        };
-        let is_gone = |replica: u8| !link.liveness.is_live(replica, now);
-        let next = live().filter(|replica| !self.tried.contains(*replica)).min_by_key(|replica| {
-            (quiet(*replica), !link.liveness.is_serving(*replica, now), self.place(ticket, *replica))
-        });
+    /// Asks the next replica if it is time to. An error ends the errand.
+    fn drive(&mut self, link: &mut Link, id: u64) -> Result<(), Error> {
+        let (now, peers) = (link.now, &link.peers);
+        let live = || self.candidates.iter().filter(|replica| peers.is_live(*replica, now));
+        let lagging = if self.is_urgent() { peers.lagging(LAGGING) } else { ReplicaSet::default() };
+        let lags = |replica: u8| peers.is_quiet(replica, now) || lagging.contains(replica);
+        // A close goes first to the replica that would freeze the channel anyway. The rest are spread.
+        let is_close = matches!(self.request, Request::Close { .. });
+        let order = if is_close { self.channel(id) } else { ChannelId(id) };
+        let untried = live().filter(|replica| !self.tried.contains(*replica));
+        let next = untried.min_by_key(|one| (lags(*one), !peers.is_serving(*one, now), turn(order, *one)));
         // Each replica that the client reaches has found no majority, as in a three-way split.
         let all_refused = is_close && next.is_none() && self.may_have_acted.is_empty();
         if now >= self.give_up || live().next().is_none() || all_refused {
-            link.finish(ticket, Err(self.failure(Refusal::NoMajority)));
-            return false;
+            return Err(self.failure(Refusal::NoMajority));
         }
+        let is_gone = |replica: u8| !peers.is_live(replica, now);
         match next {
-            Some(replica) if now >= self.next_at || self.waiting_for.is_some_and(quiet) => {
+            Some(replica) if now >= self.next_at || self.waiting_for.is_some_and(lags) => {
                 self.tried.insert(replica);
                 if self.asked.contains(replica) {
                     self.asked_twice.insert(replica);
@@ -173,7 +193,7 @@ impl Errand {
                 self.waiting_for = Some(replica);
                 self.next_at = now + doubled(FIRST_WAIT, self.unanswered / REPLICAS as u8, GIVE_UP);
                 self.unanswered = self.unanswered.saturating_add(1);
-                link.send(ReplicaSet::of(replica), ticket, self.request.clone());
+                link.send(ReplicaSet::of(replica), id, self.request.clone());
             }
             None if now >= self.next_at || self.waiting_for.is_some_and(is_gone) => {
                 self.waiting_for.take_if(|replica| is_gone(*replica));
@@ -181,7 +201,18 @@ impl Errand {
             }
             _ => {}
         }
-        true
+        Ok(())
+    }
+
+    fn is_urgent(&self) -> bool {
+        matches!(self.request, Request::Keys { count: ..=POINTS_FOR_AN_UPDATE, .. })
+    }
+
+    /// No event says that a replica lags, so an urgent errand looks whenever it has grown twice as old.
+    fn next_due(&self, now: Time) -> Time {
+        let look_at =
+            if self.is_urgent() { now + now.saturating_sub(self.since).max(LAGGING) } else { Time::MAX };
+        look_at.min(self.next_at).min(self.give_up)
     }
 
     fn declined(&mut self, replica: u8) {
@@ -196,11 +227,16 @@ impl Errand {
         if may_close { Error::Unknown } else { refusal.into() }
     }
 
-    /// A close goes first to the replica that would freeze the channel anyway. The rest are spread.
-    fn place(&self, ticket: Ticket, replica: u8) -> u8 {
-        match self.request {
-            Request::Close { channel, .. } => turn(channel, replica),
-            _ => turn(channel::ChannelId(ticket), replica),
+    /// A request that is for no channel, or for an update that has its own place, counts as one of its own.
+    fn channel(&self, id: u64) -> ChannelId {
+        match (&self.asker, &self.request) {
+            (
+                Asker::Caller(_),
+                Request::Close { channel, .. }
+                | Request::Keys { channel, .. }
+                | Request::SignAnnouncement { channel, .. },
+            ) => *channel,
+            _ => ChannelId(id),
         }
     }
 }

@@ -8,36 +8,28 @@ use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
 use channel::{ChannelId, Step, Terms, Update};
 use rustc_hash::FxHashMap;
-use signer::Receipt;
+use signer::{Receipt, Release};
 
 use super::{
-    Error, GIVE_UP, Reply, Saved, Ticket,
+    Error, GIVE_UP, Saved, Ticket,
     admission::Admission,
     call::{Call, Ending},
-    duties::Roster,
+    duties::DutyTimes,
     link::Link,
+    points::Points,
+    quota::Quota,
     save::{Save, SaveEnding},
-    tips::Tips,
-    window::Window,
+    tips::{Tips, holder_number_of},
+    tracker::Owner,
+    window::{Place, Window},
 };
-use crate::{Answer, Epoch, MAJORITY, Proposal, Refusal, ReplicaSet, Request, Stamp, Time, Vector, replicas};
+use crate::{Answer, Epoch, Proposal, Refusal, ReplicaSet, Request, Stamp, Time, Vector};
 
 /// About a quarter of a second of the cluster's capacity. A longer queue would only add to every wait.
-const MAX_PENDING: usize = 8192;
-
-/// A tick looks at a request once it could be late, then whenever it has grown half as old again, and at least
-/// this often. Looking at all of a backlog every millisecond would take the time that clearing it needs.
-const LONGEST_NAP: Duration = Duration::from_millis(100);
+const MAX_PENDING: usize = 16_384;
 
 /// How often the replicas are asked for the tails whose receipts a crash or a broken stream has lost.
 const FIND_UNSETTLED_EVERY: Duration = Duration::from_millis(250);
-
-/// A request in flight.
-struct Flight {
-    channel: ChannelId,
-    since: Time,
-    wake_at: Time,
-}
 
 struct Queued {
     ticket: Ticket,
@@ -61,23 +53,25 @@ enum Task {
 #[derive(Default)]
 struct Lane {
     queue: VecDeque<Queued>,
-    /// The request id and the work in flight, which is for the first of the queue or must come before it.
-    task: Option<(u64, Task)>,
-    /// It is in line for a place in the window.
-    in_line: bool,
+    /// The work in flight, which is for the first of the queue or must come before it.
+    task: Option<Task>,
+    /// Under which it is tracked. Each task has a new one.
+    id: Option<u64>,
+    place: Option<Place>,
+    is_in_line: bool,
 }
 
 #[derive(Default)]
 pub(super) struct Lanes {
     pub admission: Admission,
+    pub points: Points,
+    duty_times: DutyTimes,
     epoch: Option<Epoch>,
     attempts: u64,
     lanes: FxHashMap<ChannelId, Lane>,
-    by_request: FxHashMap<u64, Flight>,
-    pending: usize,
+    quota: Quota<MAX_PENDING>,
     window: Window,
     tips: Tips,
-    roster: Roster,
     find_unsettled_at: Time,
 }
 
@@ -86,20 +80,9 @@ impl Lanes {
         self.epoch.is_some()
     }
 
-    pub fn in_flight(&self) -> usize {
-        self.by_request.len()
-    }
-
-    pub fn awaits(&self, id: u64) -> bool {
-        self.by_request.contains_key(&id)
-    }
-
-    pub fn is_cold(&self, channel: ChannelId) -> bool {
-        !self.tips.knows(channel) && !self.lanes.contains_key(&channel)
-    }
-
-    pub fn has_backlog(&self) -> bool {
-        !self.window.has_room(self.lanes.len())
+    /// The channels that have work.
+    pub fn len(&self) -> usize {
+        self.lanes.len()
     }
 
     pub fn next_seq(&self, channel: ChannelId) -> Option<u64> {
@@ -117,11 +100,13 @@ impl Lanes {
         channel: ChannelId,
         step: Step,
     ) -> Result<(), Error> {
-        super::link::admit(link.has_majority(), self.pending.max(self.lanes.len()), MAX_PENDING)?;
-        if replicas().filter(|replica| link.takes_updates(*replica)).count() < MAJORITY {
+        // A lane outlives a caller that has given up, and so its part of the quota.
+        let other_lanes = self.lanes.len() - usize::from(self.lanes.contains_key(&channel));
+        super::link::admit(link.has_majority(), other_lanes, MAX_PENDING)?;
+        if !link.has_majority_with_room() {
             return Err(Refusal::DisksFull.into());
         }
-        self.pending += 1;
+        self.quota.take(channel)?;
         self.lanes.entry(channel).or_default().queue.push_back(Queued {
             ticket,
             step,
@@ -138,87 +123,68 @@ impl Lanes {
         let Some(epoch) = self.epoch.filter(|_| !self.lanes.contains_key(&channel)) else { return };
         if self.tips.knows(channel) {
             self.tips.tell_again(channel);
-        } else if self.window.has_room(self.by_request.len()) {
+        } else if self.window.enter(Place::READ) {
+            self.lanes.entry(channel).or_default().place = Some(Place::READ);
             self.begin_read(link, epoch, channel);
             self.drive(link, channel);
         }
     }
 
-    pub fn hear(&mut self, link: &mut Link, from: u8, id: u64, vector: &Vector, answer: Answer) {
-        let Some(Flight { channel, wake_at, .. }) = self.by_request.get_mut(&id) else { return };
-        let channel = *channel;
+    pub fn hear(&mut self, link: &mut Link, channel: ChannelId, from: u8, vector: &Vector, answer: Answer) {
+        let Some(Lane { task: Some(task), .. }) = self.lanes.get_mut(&channel) else { return };
         let goes_well = *vector == link.vector
             && matches!(answer, Answer::Accepted(_) | Answer::Checked(_) | Answer::Signed(_));
-        if !goes_well {
-            *wake_at = link.now;
-        }
-        match self.lanes.get_mut(&channel).and_then(|lane| lane.task.as_mut()) {
-            Some((_, Task::Read(call))) => drop(call.hear(link, from, vector, answer)),
-            Some((_, Task::Save { save, .. })) => {
-                save.hear(link, &mut self.roster, from, vector, answer);
+        let is_not_ready = matches!(answer, Answer::Behind | Answer::Doubted);
+        match task {
+            Task::Read(call) => drop(call.hear(link, from, vector, answer)),
+            Task::Save { save, .. } => {
+                if let Some(queued) = save.hear(link, &mut self.duty_times, from, vector, answer) {
+                    self.window.adapt(queued);
+                }
                 if goes_well && !save.has_all_answers() {
                     return;
                 }
             }
-            None => {}
+        }
+        if is_not_ready && task.call().is_stuck(link) {
+            self.step_aside(channel);
         }
         self.drive(link, channel);
-        self.fill_window(link);
     }
 
-    /// Makes the next tick look at every request.
-    pub fn wake_all(&mut self) {
-        self.by_request.values_mut().for_each(|flight| flight.wake_at = Time::ZERO);
+    /// The lane's deadline has come.
+    pub fn wake(&mut self, link: &mut Link, channel: ChannelId) {
+        let oldest = self.lanes.get(&channel).and_then(|lane| lane.queue.front());
+        if oldest.is_some_and(|oldest| !link.has_majority() || link.now >= oldest.since + GIVE_UP) {
+            self.fail(link, channel, |sent| if sent { Error::Unknown } else { Refusal::NoMajority.into() });
+        }
+        self.drive(link, channel);
+    }
+
+    pub fn next_due(&self) -> Time {
+        self.tips.next_due()
     }
 
     pub fn tick(&mut self, link: &mut Link) {
-        let now = link.now;
-        let wake = |flight: &mut Flight| {
-            flight.wake_at = now + (now.saturating_sub(flight.since) / 2).min(LONGEST_NAP);
-            flight.channel
-        };
-        let mut channels: Vec<_> = match self.epoch {
-            Some(_) => {
-                self.by_request.values_mut().filter(|flight| flight.wake_at <= now).map(wake).collect()
-            }
-            None => self.lanes.keys().copied().collect(),
-        };
-        let cut_off = !link.has_majority();
-        channels.extend(self.window.overdue(now, cut_off));
-        for channel in channels {
-            let oldest = self.lanes.get(&channel).and_then(|lane| lane.queue.front());
-            if oldest.is_some_and(|oldest| cut_off || link.now >= oldest.since + GIVE_UP) {
-                self.fail(
-                    link,
-                    channel,
-                    |sent| if sent { Error::Unknown } else { Refusal::NoMajority.into() },
-                );
-            }
-            self.drive(link, channel);
-        }
-        self.fill_window(link);
         self.tips.settle(link);
-        if self.epoch.is_some() && now >= self.find_unsettled_at {
-            self.find_unsettled_at = now + FIND_UNSETTLED_EVERY;
+        if self.epoch.is_some() && link.now >= self.find_unsettled_at {
+            self.find_unsettled_at = link.now + FIND_UNSETTLED_EVERY;
             link.tell_the_live(Request::Unsettled);
         }
     }
 
     pub fn ask_again(&mut self, replica: u8) {
-        self.wake_all();
-        for (_, task) in self.lanes.values_mut().filter_map(|lane| lane.task.as_mut()) {
-            match task {
-                Task::Read(call) => call.ask_again(replica),
-                Task::Save { save, .. } => save.call.ask_again(replica),
-            }
-        }
+        self.lanes
+            .values_mut()
+            .flat_map(|lane| &mut lane.task)
+            .for_each(|task| task.call().ask_again(replica));
     }
 
     /// Nothing learned under one epoch holds under the next, so every channel is read again.
     pub fn change_epoch(&mut self, link: &mut Link, epoch: Option<Epoch>) {
         (self.epoch, self.tips) = (epoch, Tips::default());
         for channel in self.lanes.keys().copied().collect::<Vec<_>>() {
-            self.end_task(channel);
+            self.end_task(link, channel);
             self.drive(link, channel);
         }
     }
@@ -233,39 +199,28 @@ impl Lanes {
     /// Ends every step queued for the channel. An update in flight goes on without its caller.
     fn fail(&mut self, link: &mut Link, channel: ChannelId, error: impl Fn(bool) -> Error) {
         let Some(lane) = self.lanes.get_mut(&channel) else { return };
-        if let Some((_, Task::Save { for_caller, .. })) = &mut lane.task {
+        if let Some(Task::Save { for_caller, .. }) = &mut lane.task {
             *for_caller = false;
         }
-        self.pending -= lane.queue.len();
-        mem::take(&mut lane.queue)
-            .into_iter()
-            .for_each(|queued| link.finish(queued.ticket, Err(error(queued.sent))));
-    }
-
-    fn finish_first(&mut self, link: &mut Link, channel: ChannelId, result: Result<Reply, Error>) {
-        if let Some(queued) = self.lanes.get_mut(&channel).and_then(|lane| lane.queue.pop_front()) {
-            self.pending -= 1;
-            link.finish(queued.ticket, result);
+        for queued in mem::take(&mut lane.queue) {
+            self.quota.give_back(channel);
+            link.finish(queued.ticket, Err(error(queued.sent)));
         }
     }
 
-    fn end_task(&mut self, channel: ChannelId) -> Option<Task> {
-        let (id, mut task) = self.lanes.get_mut(&channel)?.task.take()?;
-        self.by_request.remove(&id);
+    fn end_task(&mut self, link: &mut Link, channel: ChannelId) -> Option<Task> {
+        let lane = self.lanes.get_mut(&channel)?;
+        lane.id.take().into_iter().for_each(|id| link.tracker.end(id));
+        let mut task = lane.task.take()?;
         if let Task::Save { save, .. } = &mut task {
-            save.abandon(&mut self.roster);
+            save.abandon(link);
         }
         Some(task)
     }
 
     fn begin_task(&mut self, link: &mut Link, channel: ChannelId, task: Task) {
-        let id = link.next_id();
-        let nap = match &task {
-            Task::Save { save, .. } => save.patience(&self.roster).min(LONGEST_NAP),
-            Task::Read(_) => Duration::ZERO,
-        };
-        self.by_request.insert(id, Flight { channel, since: link.now, wake_at: link.now + nap });
-        self.lanes.entry(channel).or_default().task = Some((id, task));
+        self.end_task(link, channel);
+        self.lanes.entry(channel).or_default().task = Some(task);
     }
 
     fn begin_read(&mut self, link: &mut Link, epoch: Epoch, channel: ChannelId) {
@@ -288,29 +243,50 @@ impl Lanes {
         self.begin_task(link, channel, Task::Save { save, for_caller });
     }
 
-    fn fill_window(&mut self, link: &mut Link) {
-        while let Some(channel) = self.window.next(self.by_request.len()) {
-            if let Some(lane) = self.lanes.get_mut(&channel) {
-                lane.in_line = false;
-                self.advance(link, channel, true);
-            }
+    fn leave_window(&mut self, channel: ChannelId) {
+        if let Some(place) = self.lanes.get_mut(&channel).and_then(|lane| lane.place.take()) {
+            self.window.leave(place);
         }
     }
 
-    fn drive(&mut self, link: &mut Link, channel: ChannelId) {
-        self.advance(link, channel, false);
+    /// A stuck channel gives up its place, and asks again in turn with the others that are stuck.
+    fn step_aside(&mut self, channel: ChannelId) {
+        self.leave_window(channel);
+        if self.lanes.get_mut(&channel).is_some_and(|lane| !mem::replace(&mut lane.is_in_line, true)) {
+            self.window.join_line(channel, Place::STUCK);
+        }
     }
 
-    /// Takes the lane as far as it can go now.
-    fn advance(&mut self, link: &mut Link, channel: ChannelId, mut has_place: bool) {
-        while let Some(lane) = self.lanes.get_mut(&channel) {
+    /// Moves this channel on, and then those that it has made room for.
+    fn drive(&mut self, link: &mut Link, channel: ChannelId) {
+        self.advance(link, channel);
+        while let Some((next, place)) = self.window.admit_next() {
+            let lane = self.lanes.get_mut(&next).expect("a lane stays while it is in line");
+            (lane.is_in_line, lane.place) = (false, Some(place));
+            self.advance(link, next);
+        }
+    }
+
+    /// Takes the lane as far as it can go now, and sets its deadline.
+    fn advance(&mut self, link: &mut Link, channel: ChannelId) {
+        let next_due = loop {
+            let Some(lane) = self.lanes.get_mut(&channel) else { return };
             match (&mut lane.task, lane.queue.front_mut(), self.epoch) {
-                _ if lane.in_line => return,
-                (None, None, _) => drop(self.lanes.remove(&channel)),
-                (_, _, None) => return,
-                (None, Some(first), _) if !has_place && !self.window.has_room(self.by_request.len()) => {
-                    lane.in_line = true;
-                    return self.window.join(channel, first.since);
+                _ if lane.is_in_line => break Time::MAX,
+                (None, None, _) => {
+                    self.end_task(link, channel);
+                    self.leave_window(channel);
+                    return drop(self.lanes.remove(&channel));
+                }
+                (_, _, None) => break Time::MAX,
+                (None, Some(first), _) if lane.place.is_none() => {
+                    let place = Place::of(&first.step);
+                    if self.window.enter(place) {
+                        lane.place = Some(place);
+                    } else {
+                        lane.is_in_line = true;
+                        self.window.join_line(channel, place);
+                    }
                 }
                 (None, Some(first), Some(epoch)) if self.tips.knows(channel) => {
                     first.sent = true;
@@ -319,29 +295,36 @@ impl Lanes {
                     let terms = (!self.tips.is_saved(&update)).then_some(terms);
                     self.begin_save(link, epoch, update, receipt, terms, true);
                 }
-                (None, Some(_), Some(epoch)) => self.begin_read(link, epoch, channel),
-                (Some((id, Task::Read(call))), _, Some(epoch)) => match call.ending(link) {
-                    None => return call.ask(link, *id),
-                    Some(ending) => {
-                        self.read(link, channel, epoch, ending);
-                        has_place = true;
+                (None, Some(first), Some(epoch)) => {
+                    self.points.fetch_ahead(channel, holder_number_of(&first.step));
+                    self.begin_read(link, epoch, channel);
+                }
+                (Some(Task::Read(call)), _, Some(epoch)) => match call.ending(link) {
+                    Some(ending) => self.read(link, channel, epoch, ending),
+                    None => {
+                        let id = *lane.id.get_or_insert_with(|| link.next_id());
+                        call.ask(link, id);
+                        break call.next_due(link);
                     }
                 },
-                (Some((id, Task::Save { save, .. })), ..) => match save.drive(link, &mut self.roster, *id) {
-                    None => return,
-                    Some(ending) => {
-                        self.saved(link, channel, ending);
-                        self.window.adapt(self.roster.usual());
-                        has_place = false;
+                (Some(Task::Save { save, .. }), ..) => {
+                    let id = *lane.id.get_or_insert_with(|| link.next_id());
+                    match save.drive(link, &self.duty_times, id) {
+                        Some(ending) => self.saved(link, channel, ending),
+                        None => break save.next_due(link),
                     }
-                },
+                }
             }
-        }
+        };
+        let Some(lane) = self.lanes.get_mut(&channel) else { return };
+        let give_up = lane.queue.front().map_or(Time::MAX, |oldest| oldest.since + GIVE_UP);
+        let id = *lane.id.get_or_insert_with(|| link.next_id());
+        link.tracker.wake_at(id, Owner::Lane(channel), next_due.min(give_up));
     }
 
     /// Adopts the highest that a majority holds. A tail may have been saved, so it is saved again.
     fn read(&mut self, link: &mut Link, channel: ChannelId, epoch: Epoch, ending: Ending) {
-        let Some(Task::Read(call)) = self.end_task(channel) else { return };
+        let Some(Task::Read(call)) = self.end_task(link, channel) else { return };
         match ending {
             Ending::Sealed => return self.fail(link, channel, |_| Error::Closing),
             Ending::Refused(refusal) => return self.fail(link, channel, |_| refusal.clone().into()),
@@ -374,12 +357,14 @@ impl Lanes {
     }
 
     fn saved(&mut self, link: &mut Link, channel: ChannelId, ending: SaveEnding) {
-        let Some(Task::Save { save, for_caller }) = self.end_task(channel) else { return };
+        let Some(Task::Save { save, for_caller }) = self.end_task(link, channel) else { return };
+        self.leave_window(channel);
         let result = match ending {
-            SaveEnding::Saved(release, signatures) => {
-                let secret_point = self.tips.advance(save.update(), &release);
-                let (seq, secret, next_point) = (save.update().seq, release.secret, release.next_point);
-                Ok(Reply::Saved(Saved { seq, secret, secret_point, signatures, next_point }))
+            SaveEnding::Saved(Release { receipt, secret, next_point }, signatures) => {
+                self.tips.advance(save.update(), receipt);
+                let next_number = holder_number_of(&save.update().step).map(|number| number + 1);
+                next_number.into_iter().for_each(|number| self.points.keep(channel, number, next_point));
+                Ok(Saved { seq: save.update().seq, secret, secret_point: None, signatures, next_point })
             }
             SaveEnding::Refused(refusal) => {
                 link.send(ReplicaSet::ALL, 0, Request::Withdraw(channel));
@@ -391,8 +376,21 @@ impl Lanes {
                 return self.fail(link, channel, |_| Error::Closing);
             }
         };
-        if for_caller {
-            self.finish_first(link, channel, result);
+        let lane = self.lanes.get_mut(&channel).filter(|_| for_caller);
+        let Some(Queued { ticket, .. }) = lane.and_then(|lane| lane.queue.pop_front()) else { return };
+        self.quota.give_back(channel);
+        match result {
+            Ok(saved) => self.points.hand_over(link, ticket, channel, saved),
+            Err(error) => link.finish(ticket, Err(error)),
+        }
+    }
+}
+
+impl Task {
+    fn call(&mut self) -> &mut Call {
+        match self {
+            Self::Read(call) => call,
+            Self::Save { save, .. } => &mut save.call,
         }
     }
 }

@@ -1,12 +1,12 @@
-//! What the writer's parts share: the time, the vector, and the way out for messages and results.
+//! What the writer's parts share: the time, the peers, the requests in flight, and the way out for messages and results.
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{Error, Reply, Ticket, distances::Distances};
+use super::{Error, Reply, Ticket, peers::Peers, tracker::Tracker};
 use crate::{
-    Birth, Body, Epoch, Head, Message, REPLICAS, Refusal, ReplicaSet, Request, Time, Vector,
-    liveness::Liveness,
+    Birth, Body, Epoch, Head, MAJORITY, Message, REPLICAS, Refusal, ReplicaSet, Request, Time, Vector,
+    replicas,
 };
 
 pub(super) struct Link {
@@ -18,10 +18,8 @@ pub(super) struct Link {
     /// The newest epoch of this writer that a majority has heard announced.
     pub epoch: Option<Epoch>,
     pub vector: Vector,
-    pub liveness: Liveness,
-    /// The replicas whose disks have no room for new updates.
-    pub full: ReplicaSet,
-    pub distances: Distances,
+    pub peers: Peers,
+    pub tracker: Tracker,
     pub random: ChaCha8Rng,
     pub sends: Vec<(ReplicaSet, Message)>,
     pub results: Vec<(Ticket, Result<Reply, Error>)>,
@@ -33,16 +31,15 @@ impl Link {
         let mut random = ChaCha8Rng::seed_from_u64(random_seed);
         // A late answer to an earlier writer must match no request of this one.
         let last_id = random.random::<u64>() / 2;
-        let (births, vector, distances, sends, results) = Default::default();
+        let (births, vector, tracker, sends, results) = Default::default();
         Self {
             now,
             birth,
             births,
             epoch: None,
             vector,
-            liveness: Liveness::new(now),
-            full: ReplicaSet::default(),
-            distances,
+            peers: Peers::new(now),
+            tracker,
             random,
             sends,
             results,
@@ -70,12 +67,12 @@ impl Link {
 
     /// For a request that may be lost, and that a paused replica should not wake to.
     pub fn tell_the_live(&mut self, request: Request) {
-        let live = ReplicaSet::ALL.iter().filter(|replica| self.liveness.is_live(*replica, self.now));
+        let live = ReplicaSet::ALL.iter().filter(|replica| self.peers.is_live(*replica, self.now));
         self.send(live.collect(), 0, request);
     }
 
     pub fn ping(&mut self, to: ReplicaSet) {
-        self.send(to, Distances::ping_id(self.now), Request::Ping);
+        self.send(to, Peers::ping_id(self.now), Request::Ping);
     }
 
     pub fn finish(&mut self, ticket: Ticket, result: Result<Reply, Error>) {
@@ -89,16 +86,16 @@ impl Link {
     }
 
     pub fn has_majority(&self) -> bool {
-        self.liveness.majority_serving(self.now)
+        self.peers.majority_serving(self.now)
     }
 
-    pub fn takes_updates(&self, replica: u8) -> bool {
-        self.liveness.is_serving(replica, self.now) && !self.full.contains(replica)
+    pub fn has_majority_with_room(&self) -> bool {
+        replicas().filter(|replica| self.peers.takes_updates(*replica, self.now)).count() >= MAJORITY
     }
 
     /// Doubted replicas take facts too.
-    pub fn has_majority_for_facts(&self) -> bool {
-        self.liveness.majority_live(self.now)
+    pub fn has_majority_for(&self, request: &Request) -> bool {
+        if let Request::Facts(_) = request { self.peers.majority_live(self.now) } else { self.has_majority() }
     }
 }
 

@@ -3,16 +3,19 @@
 mod admission;
 mod api;
 mod call;
-mod distances;
 mod duties;
 mod errands;
 mod lanes;
 mod link;
+mod peers;
+mod points;
 mod queries;
+mod quota;
 mod save;
 mod subscription;
 mod takeover;
 mod tips;
+mod tracker;
 mod values;
 mod vectors;
 mod window;
@@ -22,12 +25,13 @@ use std::{mem, time::Duration};
 pub use api::{Error, Operation, Reply, Saved, Ticket, Values};
 
 use self::{
-    errands::Errands,
+    errands::{Asker, Errands},
     lanes::Lanes,
     link::Link,
     queries::Queries,
     subscription::Subscription,
     takeover::{Takeover, Turn},
+    tracker::Owner,
     values::ValueCalls,
     vectors::Vectors,
 };
@@ -38,16 +42,23 @@ use crate::{
 
 /// After this long an operation ends with an error, even if the replicas still answer pings.
 const GIVE_UP: Duration = Duration::from_secs(10);
-/// An update is three messages, so holding them adds at most about a ninth to its wait.
-const IN_FLIGHT_PER_HELD_SEND: usize = 3;
+/// With 60,000 updates a second, packets then add about an eighth to the wait.
+const PAUSE_PER_CHANNEL: Duration = Duration::from_micros(4);
+/// The longest that anything waits to share a packet.
+const LONGEST_HOLD: Duration = Duration::from_millis(1);
+/// Sleeping for less would take longer than this anyway.
+const SHORTEST_PAUSE: Duration = Duration::from_micros(60);
 
-/// Feed it events, then send [`Writer::take_sends`] and hand out [`Writer::take_results`].
+/// Feed it events, then send [`Writer::take_sends`], hand out [`Writer::take_results`], and call
+/// [`Writer::tick`] by [`Writer::poll_timeout`].
 pub struct Writer {
     link: Link,
     role: Role,
     takeover: Takeover,
     lanes: Lanes,
     updates: Cadence,
+    /// Facts alone wait until then for an update's packet and flush.
+    facts_held_until: Option<Time>,
     queries: Queries,
     values: ValueCalls,
     errands: Errands,
@@ -73,6 +84,7 @@ impl Writer {
             role,
             lanes: Lanes::default(),
             updates: Cadence::default(),
+            facts_held_until: None,
             queries: Queries::default(),
             values: ValueCalls::default(),
             errands: Errands::default(),
@@ -101,6 +113,7 @@ impl Writer {
         if let Err(error) = self.begin(ticket, operation) {
             self.link.finish(ticket, Err(error));
         }
+        self.follow_errands();
         ticket
     }
 
@@ -109,7 +122,7 @@ impl Writer {
             return;
         };
         self.link.now = now;
-        self.link.liveness.heard(from, now);
+        self.link.peers.heard(from, now);
         // A shell that turns a request away does not know the birth.
         if !matches!(answer, Answer::Refused(_)) && self.link.hear_birth(from, birth) {
             ReplicaSet::ALL.iter().for_each(|replica| self.ask_again(replica));
@@ -118,12 +131,15 @@ impl Writer {
         let is_stranger = birth.is_none() || link.birth.is_some_and(|known| Some(known) != birth);
         let answer = match answer {
             Answer::Status(_) | Answer::Lineage(_) | Answer::Refused(_) => answer,
-            Answer::Pong { .. } if is_stranger => return link.liveness.set_serving(from, false),
+            Answer::Pong { .. } if is_stranger => {
+                link.peers.set_serving(from, false);
+                return self.notice_changes();
+            }
             _ if is_stranger => Answer::Doubted,
             answer => answer,
         };
         let counts = !is_stranger && link.birth.is_some();
-        let vector_before = link.vector;
+        let (vector_before, is_pong) = (link.vector, matches!(answer, Answer::Pong { .. }));
         if counts {
             self.vectors.hear(link, from, vector);
         }
@@ -136,14 +152,10 @@ impl Writer {
         match answer {
             _ if self.takeover.is_fenced() => {}
             Answer::Pong { endorsement, serving, has_room, events, advice, .. } => {
-                if has_room {
-                    link.full.remove(from)
-                } else {
-                    link.full.insert(from)
-                }
+                link.peers.of(from).is_full = !has_room;
                 advice.into_iter().for_each(|advice| self.lanes.admission.hear(from, events.run, *advice));
-                link.liveness.set_serving(from, serving);
-                link.distances.hear_pong(from, id, now);
+                link.peers.set_serving(from, serving);
+                link.peers.hear_pong(from, id, now);
                 if counts {
                     self.vectors.hear_pong(link, from, vector, endorsement);
                 }
@@ -154,40 +166,69 @@ impl Writer {
             }
             Answer::Events { events, next } => self.subscription.collect(link, from, id, events, next),
             Answer::Unsettled(channels) => channels.into_iter().for_each(|id| self.lanes.settle(link, id)),
-            answer if link.birth.is_none() => self.errands.hear(link, from, id, answer),
-            answer if self.lanes.awaits(id) => self.lanes.hear(link, from, id, &vector, answer),
-            answer if self.takeover.awaits(id) => self.takeover.hear(link, from, &vector, answer),
-            answer if self.values.awaits(id) => self.values.hear(link, from, id, &vector, answer),
-            answer if self.queries.awaits(id) => self.queries.hear(link, from, id, &vector, answer),
-            answer => self.errands.hear(link, from, id, answer),
+            answer if link.birth.is_none() => self.errands.hear(link, id, from, answer),
+            answer => match link.tracker.owner(id) {
+                Some(Owner::Lane(channel)) => self.lanes.hear(link, channel, from, &vector, answer),
+                Some(Owner::Query) => self.queries.hear(link, id, from, &vector, answer),
+                Some(Owner::Errand) => self.errands.hear(link, id, from, answer),
+                None if self.takeover.awaits(id) => self.takeover.hear(link, from, &vector, answer),
+                None if self.values.awaits(id) => self.values.hear(link, from, id, &vector, answer),
+                None => {}
+            },
         }
         if link.vector != vector_before {
-            // Every answer so far is void, and waiting for the tick would add to each wait.
-            self.lanes.wake_all();
-            self.tick(now);
-        } else {
-            self.follow_takeover();
+            // Every answer so far is void.
+            link.tracker.wake_all();
+            return self.tick(now);
         }
+        if is_pong {
+            self.notice_changes();
+        }
+        self.follow_takeover();
+        self.follow_errands();
     }
 
-    /// To be called every millisecond while operations are pending, and every few otherwise.
+    /// When [`Writer::tick`] is next needed, which may be in the past. Any other call can bring it forward.
+    pub fn poll_timeout(&self) -> Time {
+        let link = &self.link;
+        let parts = [self.takeover.next_due(link), self.values.next_due(link), self.lanes.next_due()];
+        let requests = link.tracker.next_deadline().into_iter().chain(self.facts_held_until);
+        requests.chain(parts).fold(link.peers.next_ping(), Time::min)
+    }
+
+    /// Does whatever is due. Calling it early is harmless.
     pub fn tick(&mut self, now: Time) {
-        let link = &mut self.link;
-        link.now = now;
-        if link.liveness.take_ping(now) && !self.takeover.is_fenced() {
-            link.ping(ReplicaSet::ALL);
+        self.link.now = now;
+        if self.link.peers.take_ping(now) && !self.takeover.is_fenced() {
+            self.link.ping(ReplicaSet::ALL);
         }
+        self.notice_changes();
+        let link = &mut self.link;
         self.takeover.tick(link);
         self.values.tick(link);
+        for id in link.tracker.due(now) {
+            match link.tracker.owner(id) {
+                Some(Owner::Lane(channel)) => self.lanes.wake(link, channel),
+                Some(Owner::Query) => self.queries.drive(link, id),
+                Some(Owner::Errand) => self.errands.drive(link, id),
+                None => {}
+            }
+        }
         self.lanes.tick(link);
-        self.errands.tick(link);
-        self.queries.tick(link);
         self.follow_takeover();
+        self.follow_errands();
+    }
+
+    fn notice_changes(&mut self) {
+        if self.link.peers.take_change(self.link.now) {
+            self.link.tracker.wake_all();
+        }
     }
 
     /// A new stream to this replica is up, so whatever went on the old one may be lost.
-    pub fn connected(&mut self, replica: u8) {
-        self.link.liveness.heard(replica, self.link.now);
+    pub fn connected(&mut self, now: Time, replica: u8) {
+        self.link.now = now;
+        self.link.peers.heard(replica, now);
         self.link.ping(ReplicaSet::of(replica));
         self.ask_again(replica);
         self.errands.ask_again(replica);
@@ -198,17 +239,12 @@ impl Writer {
         self.values.ask_again(replica);
         self.lanes.ask_again(replica);
         self.queries.ask_again(replica);
+        self.link.tracker.wake_all();
     }
 
-    /// Whether the channel has had no step under this epoch, so that the next begins with a read and
-    /// [`Saved::secret_point`] will be missing.
-    pub fn is_cold(&self, channel: channel::ChannelId) -> bool {
-        self.lanes.is_cold(channel)
-    }
-
-    /// Whether another channel's update would have to wait its turn before it is sent.
-    pub fn has_backlog(&self) -> bool {
-        self.lanes.has_backlog()
+    /// Whether any request waits for an answer.
+    pub fn is_busy(&self) -> bool {
+        self.link.tracker.len() > 0 || self.values.is_busy()
     }
 
     /// Starts collecting events, from the oldest that the replicas still keep. So does each later call.
@@ -216,21 +252,33 @@ impl Writer {
         self.subscription.start();
     }
 
-    /// Whether the messages had better stay for more to join them, until the next tick at the latest.
+    /// How long the links should rest after a send, so that more shares the next.
     ///
-    /// A packet and a flush cost much the same for one update as for ten. The messages held are a fixed share
-    /// of the updates in flight, so the delay is a small share of the wait at any load, and none at a light one.
-    pub fn sends_can_wait(&self) -> bool {
-        self.link.sends.len() < self.lanes.in_flight() / IN_FLIGHT_PER_HELD_SEND
+    /// A packet and a flush cost much the same for one update as for ten. The pause follows the updates in flight,
+    /// so it is a small part of the wait at any load, and nothing at a light one.
+    pub fn pause_after_send(&self) -> Duration {
+        let pause = (PAUSE_PER_CHANNEL * self.lanes.len() as u32).min(LONGEST_HOLD);
+        if pause < SHORTEST_PAUSE { Duration::ZERO } else { pause }
+    }
+
+    /// Whether [`Writer::take_sends`] has something new to look at.
+    pub fn has_sends(&self) -> bool {
+        let is_fact = |(_, message): &(_, Message)| matches!(message.body, Body::Request(Request::Facts(_)));
+        !self.link.sends.iter().all(|send| self.facts_held_until.is_some() && is_fact(send))
     }
 
     /// Each message goes to every replica of its set, and may be dropped.
     pub fn take_sends(&mut self) -> Vec<(ReplicaSet, Message)> {
-        let is_quiet = self.queries.none_in_flight() && !self.updates.is_brisk(self.link.now);
-        if is_quiet || !self.link.sends.is_empty() {
-            self.queries.send_facts(&mut self.link);
+        let now = self.link.now;
+        if self.updates.is_brisk(now) && !self.link.sends.is_empty() {
+            self.facts_held_until.get_or_insert(now + LONGEST_HOLD);
         }
-        mem::take(&mut self.link.sends)
+        if !self.has_sends() && self.facts_held_until.is_none_or(|until| now < until) {
+            return Vec::new();
+        }
+        self.facts_held_until = None;
+        let room = Vec::with_capacity(self.link.sends.len());
+        mem::replace(&mut self.link.sends, room)
     }
 
     pub fn take_results(&mut self) -> Vec<(Ticket, Result<Reply, Error>)> {
@@ -292,19 +340,40 @@ impl Writer {
             }
             Operation::List { from, limit } => Request::List { from, limit },
             Operation::Lineage { replica } => {
-                return self.errands.submit_to(link, ticket, replica, Request::Lineage);
+                self.errands.submit_to(link, ticket, replica, Request::Lineage);
+                return Ok(());
             }
             Operation::Found(founders) => {
-                return self.errands.submit_to(link, ticket, FOUNDER, Request::Found(founders));
+                self.errands.submit_to(link, ticket, FOUNDER, Request::Found(founders));
+                return Ok(());
             }
             Operation::Status { replica } => {
-                return self.errands.submit_to(link, ticket, replica, Request::Status);
+                self.errands.submit_to(link, ticket, replica, Request::Status);
+                return Ok(());
             }
         };
         if !request.allowed_for(self.role) {
             return Err(Refusal::Forbidden.into());
         }
-        self.errands.submit(link, ticket, request)
+        self.errands.submit(link, ticket, request);
+        Ok(())
+    }
+
+    /// Sends for the points that updates need, and passes on what errands have brought.
+    fn follow_errands(&mut self) {
+        let (link, points) = (&mut self.link, &mut self.lanes.points);
+        points.wanted.drain(..).for_each(|fetch| self.errands.fetch_points(link, fetch));
+        for (asker, request, result) in self.errands.ended.drain(..) {
+            if let (Request::Keys { channel, first: 0, .. }, Ok(Reply::Keys { points: fetched, .. })) =
+                (request, &result)
+            {
+                fetched.first().into_iter().for_each(|point| points.keep_first(channel, *point));
+            }
+            match asker {
+                Asker::Caller(ticket) => link.finish(ticket, result),
+                Asker::Points(fetch) => points.fetched(link, fetch, result),
+            }
+        }
     }
 
     fn change_epoch(&mut self, epoch: Option<Epoch>) {

@@ -7,10 +7,10 @@ use signer::{LockedRelease, LockedSignatures, Release};
 
 use super::{
     call::{Call, Ending},
-    duties::{Duty, Roster},
+    duties::{Duty, DutyTimes},
     link::Link,
 };
-use crate::{Answer, Duties, Proposal, Refusal, ReplicaSet, Request, Vector};
+use crate::{Answer, Duties, Proposal, Refusal, ReplicaSet, Request, Time, Vector};
 
 pub(super) struct Save {
     pub call: Call,
@@ -35,7 +35,7 @@ impl Save {
         Self {
             call: Call::new(link, Request::Update(proposal.clone(), Duties::default())),
             check: Some(check_duty(&proposal.update)),
-            sign: theirs.map(|theirs| Duty::new(1 + theirs.commitment.htlcs.len())),
+            sign: theirs.map(|theirs| Duty::sign(proposal.update.channel, 1 + theirs.commitment.htlcs.len())),
             proposal,
             release: None,
             signatures: None,
@@ -47,18 +47,25 @@ impl Save {
         &self.proposal.update
     }
 
-    pub fn hear(&mut self, link: &Link, roster: &mut Roster, from: u8, vector: &Vector, answer: Answer) {
+    /// Returns how long a duty that this ends has stood in a queue.
+    pub fn hear(
+        &mut self,
+        link: &mut Link,
+        times: &mut DutyTimes,
+        from: u8,
+        vector: &Vector,
+        answer: Answer,
+    ) -> Option<Duration> {
         match answer {
             Answer::Checked(release) if *vector == link.vector => {
-                self.check.take().into_iter().for_each(|duty| roster.done(duty, from, link));
                 self.release = Some((*vector, release));
+                return self.check.take()?.done(link, times, from);
             }
             Answer::Checked(_) => {}
             Answer::Signed(signatures) => {
-                if let Some(duty) = self.sign.take() {
-                    roster.done(duty, from, link);
-                    self.signatures = Some(signatures);
-                }
+                let duty = self.sign.take()?;
+                self.signatures = Some(signatures);
+                return duty.done(link, times, from);
             }
             // Validity and the terms are the same everywhere, so one replica's word is enough.
             Answer::Refused(refusal @ (Refusal::Invalid(_) | Refusal::OverLimit(_))) => {
@@ -66,15 +73,16 @@ impl Save {
             }
             answer => {
                 if !self.call.hear(link, from, vector, answer) {
-                    self.duties().for_each(|duty| roster.declined(duty, from, link.now));
+                    self.duties().for_each(|duty| duty.declined(link, from));
                 }
             }
         }
+        None
     }
 
-    /// For this long after it is sent, only an answer can give it anything to do.
-    pub fn patience(&self, roster: &Roster) -> Duration {
-        self.check.iter().chain(&self.sign).map(|duty| roster.patience(duty)).min().unwrap_or_default()
+    /// Until then, only an answer can give it anything to do.
+    pub fn next_due(&self, link: &Link) -> Time {
+        self.check.iter().chain(&self.sign).map(|duty| duty.late_at).fold(self.call.next_due(link), Time::min)
     }
 
     pub fn has_all_answers(&self) -> bool {
@@ -82,7 +90,7 @@ impl Save {
     }
 
     /// Ends the save, or sends whatever is due.
-    pub fn drive(&mut self, link: &mut Link, roster: &mut Roster, id: u64) -> Option<SaveEnding> {
+    pub fn drive(&mut self, link: &mut Link, times: &DutyTimes, id: u64) -> Option<SaveEnding> {
         if self.release.take_if(|(vector, _)| *vector != link.vector).is_some() {
             self.check = Some(check_duty(self.update()));
         }
@@ -91,15 +99,14 @@ impl Save {
             _ if self.has_all_answers() => self.open(),
             _ => self.call.is_sealed(link).then_some(SaveEnding::Sealed),
         };
-        match ending {
-            Some(_) => self.abandon(roster),
-            None => self.ask(link, roster, id),
+        if ending.is_none() {
+            self.ask(link, times, id);
         }
         ending
     }
 
-    pub fn abandon(&mut self, roster: &mut Roster) {
-        self.duties().for_each(|duty| roster.release(duty));
+    pub fn abandon(&mut self, link: &mut Link) {
+        self.duties().for_each(|duty| duty.release(link));
     }
 
     fn duties(&mut self) -> impl Iterator<Item = &mut Duty> {
@@ -119,12 +126,12 @@ impl Save {
         Some(SaveEnding::Saved(release, signatures))
     }
 
-    fn ask(&mut self, link: &mut Link, roster: &mut Roster, id: u64) {
+    fn ask(&mut self, link: &mut Link, times: &DutyTimes, id: u64) {
         let due = self.call.take_due(link);
         // A replica that is sent the update again is reminded of its duty too.
         let mut asked = |duty: &mut Option<Duty>| -> ReplicaSet {
             let Some(duty) = duty else { return ReplicaSet::default() };
-            let new = roster.assign(link, duty);
+            let new = duty.assign(link, times);
             duty.holders.iter().filter(|holder| new == Some(*holder) || due.contains(*holder)).collect()
         };
         let (checkers, signers) = (asked(&mut self.check), asked(&mut self.sign));
@@ -145,5 +152,8 @@ impl Save {
 }
 
 fn check_duty(update: &Update) -> Duty {
-    Duty::new(update.step.holder.as_ref().map_or(0, |holder| 1 + holder.commitment.htlcs.len()))
+    Duty::check(
+        update.channel,
+        update.step.holder.as_ref().map_or(0, |holder| 1 + holder.commitment.htlcs.len()),
+    )
 }

@@ -52,6 +52,14 @@ impl Takeover {
         matches!(self.stage, Stage::Asking(asked, _) if asked == id)
     }
 
+    pub fn next_due(&self, link: &Link) -> Time {
+        match &self.stage {
+            Stage::Pausing(until) => *until,
+            Stage::Asking(_, call) => call.next_due(link),
+            Stage::Idle | Stage::Fenced => Time::MAX,
+        }
+    }
+
     pub fn take_turn(&mut self) -> Option<Turn> {
         self.turn.take()
     }
@@ -77,7 +85,7 @@ impl Takeover {
 
     pub fn hear(&mut self, link: &mut Link, from: u8, vector: &Vector, answer: Answer) {
         if let Answer::Epochs { promised, announced } = answer {
-            link.liveness.set_serving(from, true);
+            link.peers.set_serving(from, true);
             self.observe(link, promised, announced);
         }
         if let Stage::Asking(_, call) = &mut self.stage {

@@ -2,9 +2,9 @@
 
 use std::{mem, sync::Arc, time::Duration};
 
-use channel::{ChannelId, Digest, Point, Step, Update};
+use channel::{ChannelId, Digest, Step, Update};
 use rustc_hash::FxHashMap;
-use signer::{Receipt, Release};
+use signer::Receipt;
 
 use super::link::Link;
 use crate::{Position, Request, Time};
@@ -20,8 +20,6 @@ struct Tip {
     untold: bool,
     /// Its commitment of ours, where this writer saved it. A step with another cannot be a repeat.
     holder_number: Option<u64>,
-    /// Our last three points, each in the slot of its number modulo 3.
-    points: [Option<(u64, Point)>; 3],
 }
 
 #[derive(Default)]
@@ -82,18 +80,13 @@ impl Tips {
         Some(tip.position.as_ref()?.receipt)
     }
 
-    /// Records a saved update. Returns the point of the commitment that it revoked, if that was seen.
-    pub fn advance(&mut self, update: &Update, release: &Release) -> Option<Point> {
+    /// Records a saved update.
+    pub fn advance(&mut self, update: &Update, receipt: Receipt) {
         let tip = self.tips.entry(update.channel).or_default();
-        let (seq, previous, receipt) = (update.seq, update.previous, release.receipt);
+        let (seq, previous) = (update.seq, update.previous);
         tip.position = Some(Position { seq, digest: update.digest(), previous, receipt });
         (tip.untold, tip.holder_number) = (true, holder_number_of(&update.step));
         self.untold.push(update.channel);
-        if let Some(next) = tip.holder_number.map(|number| number + 1) {
-            tip.points[(next % 3) as usize] = Some((next, release.next_point));
-        }
-        let (revoked, _) = release.secret?;
-        tip.points[(revoked % 3) as usize].filter(|(number, _)| *number == revoked).map(|(_, point)| point)
     }
 
     /// For a replica that has missed the channel's receipt.
@@ -102,6 +95,10 @@ impl Tips {
             tip.untold = true;
             self.untold.push(channel);
         }
+    }
+
+    pub fn next_due(&self) -> Time {
+        if self.untold.is_empty() { Time::MAX } else { self.settle_at }
     }
 
     /// Tells the replicas which tails are saved, so that they need never check those.
@@ -122,6 +119,6 @@ impl Tips {
     }
 }
 
-fn holder_number_of(step: &Step) -> Option<u64> {
+pub(super) fn holder_number_of(step: &Step) -> Option<u64> {
     step.holder.as_ref().map(|holder| holder.commitment.number)
 }

@@ -25,8 +25,7 @@ impl Vectors {
     pub fn hear_pong(&mut self, link: &mut Link, from: u8, vector: Vector, endorsement: Vote) {
         self.shown[usize::from(from)] = Some(vector);
         let answering = || {
-            let shown =
-                replicas().zip(self.shown).filter(|(replica, _)| !link.liveness.has_stopped(*replica));
+            let shown = replicas().zip(self.shown).filter(|(replica, _)| !link.peers.has_stopped(*replica));
             shown.filter_map(|(replica, theirs)| Some((replica, theirs?)))
         };
         let behind = answering().filter(|(_, theirs)| theirs.merged(&vector) != *theirs);

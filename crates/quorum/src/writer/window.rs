@@ -1,55 +1,131 @@
-//! How many channels may have a request in flight, and the line of those that wait for a place.
+//! How much work may be in flight, and the lines of the channels that wait for a place.
 //!
-//! A backlog costs nothing in this line. On the replicas it goes stale, is asked for again and crowds out
-//! pings, until an overloaded cluster saves less than it could, or nothing.
+//! A backlog costs nothing here. On the replicas it goes stale, is asked for again and stands in front of
+//! everyone. Updates of about one size share a line and a part of the window, so none waits behind a heavier one,
+//! and a channel that goes again starts at the back.
 
 use std::{collections::VecDeque, time::Duration};
 
-use channel::ChannelId;
+use channel::{ChannelId, Step};
 
-use super::GIVE_UP;
-use crate::Time;
+/// A cost counts an update's HTLCs, and the rest of it takes as long as this many.
+const BASE_COST: usize = 6;
+/// With fewer than two HTLCs, the messages cost more than the signatures save.
+const LEAST_COST: usize = 8;
+/// The line for under ten HTLCs. Each further one is for twice the cost.
+const ORDINARY: usize = 0;
+pub(super) const SIZES: usize = 7;
+/// The line for channels that too few replicas can take yet.
+const STUCK: usize = SIZES;
+/// Each asks again at least 16 times a second.
+const STUCK_PLACES: usize = 1024;
 
-/// Enough for 30,000 updates a second with 30 ms in flight.
-const LARGEST: usize = 1024;
-const SMALLEST: usize = 64;
-/// Longer than a round trip between any two zones, so a duty that takes this long was in a queue.
-const CONGESTED: Duration = Duration::from_millis(200);
+/// What an update takes of the window.
+#[derive(Clone, Copy)]
+pub(super) struct Place {
+    line: usize,
+    cost: usize,
+}
+
+impl Place {
+    pub const READ: Self = Self { line: ORDINARY, cost: LEAST_COST };
+    pub const STUCK: Self = Self { line: STUCK, cost: 1 };
+
+    pub fn of(step: &Step) -> Self {
+        let ours = step.holder.as_ref().map_or(0, |ours| ours.commitment.htlcs.len());
+        let htlcs = ours.max(step.counterparty.as_ref().map_or(0, |theirs| theirs.commitment.htlcs.len()));
+        Self { line: size_of(htlcs), cost: LEAST_COST.max(BASE_COST + htlcs) }
+    }
+}
+
+/// Below [`SIZES`], and 0 for an ordinary update.
+pub(super) fn size_of(htlcs: usize) -> usize {
+    ((BASE_COST + htlcs).ilog2().saturating_sub(3) as usize).min(SIZES - 1)
+}
+
+/// A limit on cost that shrinks while duties queue on the replicas for longer than it tolerates.
+struct Limit {
+    cost: usize,
+    least: usize,
+    most: usize,
+    tolerated: Duration,
+}
+
+impl Limit {
+    /// It grows only while it is in the way, since only then do quick duties show that more would fit.
+    fn adapt(&mut self, queued: Duration, is_waited_for: bool) {
+        if queued > self.tolerated {
+            self.cost = (self.cost - 8).max(self.least);
+        } else if is_waited_for {
+            self.cost = (self.cost + 2).min(self.most);
+        }
+    }
+}
+
+#[derive(Default)]
+struct Line {
+    waiting: VecDeque<(ChannelId, Place)>,
+    in_flight: usize,
+}
 
 pub(super) struct Window {
-    size: usize,
-    /// Each with the time at which its oldest step came.
-    line: VecDeque<(ChannelId, Time)>,
+    lines: [Line; SIZES + 1],
+    /// From 64 to 2,048 updates of two HTLCs, which is 60,000 a second with 34 ms in flight.
+    ordinary: Limit,
+    /// Shared equally by the other sizes that have work. It never falls below ten updates of 100 HTLCs.
+    heavy: Limit,
 }
 
 impl Default for Window {
     fn default() -> Self {
-        Self { size: LARGEST, line: VecDeque::new() }
+        Self {
+            lines: Default::default(),
+            ordinary: Limit { cost: 8192, least: 512, most: 16_384, tolerated: Duration::from_millis(100) },
+            heavy: Limit { cost: 2048, least: 1024, most: 16_384, tolerated: Duration::from_millis(4) },
+        }
     }
 }
 
 impl Window {
-    pub fn has_room(&self, in_flight: usize) -> bool {
-        in_flight < self.size && self.line.is_empty()
+    /// Takes the place if it is free and nobody is in line for it.
+    pub fn enter(&mut self, place: Place) -> bool {
+        let is_free = self.lines[place.line].waiting.is_empty() && self.has_room(place.line);
+        if is_free {
+            self.lines[place.line].in_flight += place.cost;
+        }
+        is_free
     }
 
-    pub fn join(&mut self, channel: ChannelId, since: Time) {
-        self.line.push_back((channel, since));
+    pub fn leave(&mut self, place: Place) {
+        self.lines[place.line].in_flight -= place.cost;
     }
 
-    pub fn next(&mut self, in_flight: usize) -> Option<ChannelId> {
-        self.line.pop_front_if(|_| in_flight < self.size).map(|(channel, _)| channel)
+    pub fn join_line(&mut self, channel: ChannelId, place: Place) {
+        self.lines[place.line].waiting.push_back((channel, place));
     }
 
-    /// The channels in line whose callers should wait no longer. They keep their places.
-    pub fn overdue(&self, now: Time, all: bool) -> impl Iterator<Item = ChannelId> {
-        let due = self.line.iter().take_while(move |(_, since)| all || now >= *since + GIVE_UP);
-        due.map(|(channel, _)| *channel)
+    /// A channel whose turn has come, and the place that it now holds.
+    pub fn admit_next(&mut self) -> Option<(ChannelId, Place)> {
+        let line = (0..=STUCK).find(|line| !self.lines[*line].waiting.is_empty() && self.has_room(*line))?;
+        let line = &mut self.lines[line];
+        line.waiting.pop_front().inspect(|(_, place)| line.in_flight += place.cost)
     }
 
-    /// To be called for each update that ends, with the time that duties are taking.
-    pub fn adapt(&mut self, duty_time: Duration) {
-        self.size =
-            if duty_time > CONGESTED { self.size - 1 } else { self.size + 1 }.clamp(SMALLEST, LARGEST);
+    /// To be called for each duty, with what it took beyond the way and the work.
+    pub fn adapt(&mut self, queued: Duration) {
+        let is_waited_for = |lines: &[Line]| lines.iter().any(|line| !line.waiting.is_empty());
+        self.ordinary.adapt(queued, is_waited_for(&self.lines[..=ORDINARY]));
+        self.heavy.adapt(queued, is_waited_for(&self.lines[1..SIZES]));
+    }
+
+    fn has_room(&self, line: usize) -> bool {
+        let limit = match line {
+            ORDINARY => self.ordinary.cost,
+            STUCK => STUCK_PLACES,
+            _ => {
+                self.heavy.cost / self.lines[1..SIZES].iter().filter(|line| line.in_flight > 0).count().max(1)
+            }
+        };
+        self.lines[line].in_flight < limit
     }
 }

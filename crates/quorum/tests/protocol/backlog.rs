@@ -76,7 +76,7 @@ fn a_replica_that_stops_in_a_backlog_does_not_keep_its_duties() {
 }
 
 #[test]
-fn a_rejoining_replica_does_not_break_up_the_batches_that_the_others_will_save() {
+fn a_rejoining_replica_does_not_have_facts_sent_again_to_those_that_will_save_them() {
     let mut bench = Bench::new();
     let before_b =
         Disk { image: Image { meta: bench.disks[4].image.meta, ..Image::default() }, ..Disk::default() };
@@ -93,12 +93,12 @@ fn a_rejoining_replica_does_not_break_up_the_batches_that_the_others_will_save()
     });
     revoke_twice(&mut bench, [B, B]);
     bench.wait(200);
-    assert_eq!(count_held(&bench, |answer| matches!(answer, Answer::FactsSaved(_))), 4);
+    assert_eq!(count_held(&bench, |answer| matches!(answer, Answer::FactsSaved(_))), 2 * 4);
 }
 
 #[test]
-fn one_objection_breaks_up_a_batch_soon_if_it_leaves_no_majority_and_in_the_end_anyway() {
-    for (up, limit) in [(3, 25), (5, 505)] {
+fn a_false_fact_does_not_hold_up_one_that_came_with_it() {
+    for up in [3, 5] {
         let mut bench = Bench::new();
         [A, B].into_iter().for_each(|id| bench.advance(0, id, 1));
         (up..5).for_each(|index| bench.kill(index));
@@ -108,6 +108,6 @@ fn one_objection_breaks_up_a_batch_soon_if_it_leaves_no_majority_and_in_the_end_
         });
         let (before, [_, right]) = (bench.now, revoke_twice(&mut bench, [A, B]));
         assert!(matches!(bench.result(right), Ok(Reply::FactsSaved)));
-        assert!((bench.now - before).as_millis() < limit, "it took {:?}", bench.now - before);
+        assert_eq!(bench.now, before);
     }
 }

@@ -24,20 +24,13 @@ fn a_fact_waits_for_company_only_amid_many_updates() {
 }
 
 #[test]
-fn only_a_writer_with_much_in_flight_holds_its_messages_and_only_a_few() {
+fn only_a_writer_with_much_in_flight_pauses_between_packets_and_only_briefly() {
     let mut bench = Bench::new();
-    let ids = (100..200).map(ChannelId);
-    ids.clone().for_each(|id| bench.open(id));
-    let mut updates_in_packets = vec![0];
-    for channel in ids {
-        let step = bench.next_step(channel, 1);
-        bench.submit(0, Operation::Update { channel, step });
-        *updates_in_packets.last_mut().unwrap() += 1;
-        if !bench.writers[0].sends_can_wait() {
-            bench.writers[0].take_sends();
-            updates_in_packets.push(0);
-        }
-    }
-    assert_eq!(updates_in_packets[..10], [1; 10]);
-    assert!((8..=12).contains(updates_in_packets.iter().max().unwrap()), "{updates_in_packets:?}");
+    let pauses = (100..1100).map(ChannelId).map(|channel| {
+        bench.submit(0, Operation::Update { channel, step: Default::default() });
+        bench.writers[0].pause_after_send().as_micros()
+    });
+    let pauses: Vec<_> = pauses.collect();
+    assert_eq!(pauses[..10], [0; 10]);
+    assert!((200..=500).contains(&pauses[100]) && pauses[999] == 1000, "{pauses:?}");
 }

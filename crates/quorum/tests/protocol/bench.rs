@@ -235,7 +235,7 @@ impl Bench {
         let (revoked, secret) = saved.secret.unwrap();
         assert_eq!(revoked + 1, state.number());
         assert_eq!(secret.point(), Some(self.signer().commitment_point(id, revoked)));
-        assert!(saved.secret_point.is_none_or(|point| Some(point) == secret.point()));
+        assert!(saved.secret_point == secret.point());
         state.verify(saved.signatures.as_ref().unwrap()).unwrap();
     }
 
@@ -282,7 +282,8 @@ impl Bench {
         for _ in 0..milliseconds {
             self.now += Duration::from_millis(1);
             self.replicas.iter_mut().flatten().for_each(|replica| replica.tick(self.now));
-            self.writers.iter_mut().for_each(|writer| writer.tick(self.now));
+            let due = self.writers.iter_mut().filter(|writer| writer.poll_timeout() <= self.now);
+            due.for_each(|writer| writer.tick(self.now));
             self.deliver();
         }
     }

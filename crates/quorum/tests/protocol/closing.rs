@@ -55,7 +55,7 @@ fn an_order_sent_before_its_link_was_up_goes_out_again_when_it_is() {
     let close = bench.submit(0, FORCED);
     bench.deliver();
     bench.heal();
-    bench.writers[0].connected(first_in_turn());
+    bench.writers[0].connected(bench.now, first_in_turn());
     bench.wait(20);
     assert!(bench.record(0, A).frozen().is_some());
     bench.result(close).unwrap();

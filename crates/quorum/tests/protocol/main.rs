@@ -8,6 +8,7 @@ mod births;
 mod closing;
 mod disks;
 mod extremes;
+mod fairness;
 mod fences;
 mod freezing;
 mod listing;

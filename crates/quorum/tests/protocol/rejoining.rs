@@ -114,14 +114,14 @@ fn a_true_fact_is_not_refused_for_what_a_doubted_disk_lacked() {
     let state = bench.peers[&A].state();
     let facts =
         vec![Fact::Revocation(state.revocation_of(1)), Fact::Preimage(state.preimages().next().unwrap())];
-    let body = Body::Request(Request::Facts(vec![FactSet {
+    let body = Body::Request(Request::Facts(FactSet {
         voucher: None,
         channel: A,
         receipt: None,
         facts,
         least_saved: 0,
         next_seq: None,
-    }]));
+    }));
     let replica = bench.replicas[0].as_mut().unwrap();
     replica.receive(bench.now, Address::Client(0), Message { id: 7, head: HEAD, body });
     let Some(Action::Run(check)) = replica.take_effects().now.pop() else { panic!("no check was begun") };

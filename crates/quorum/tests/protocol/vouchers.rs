@@ -18,8 +18,10 @@ fn offer(signer: &Signer, disk: &Disk, condition: Condition, sets: Vec<FactSet>)
     let mut replica = Replica::new(0, new_signer(0), disk.image.clone(), condition, 0, Time::ZERO);
     replica.take_effects();
     let head = Head { birth: disk.image.meta.birth, ..Head::default() };
-    let message = Message { id: 1, head, body: Body::Request(Request::Facts(sets)) };
-    replica.receive(Time::ZERO, Address::Client(0), message);
+    for set in sets {
+        let message = Message { id: 1, head, body: Body::Request(Request::Facts(set)) };
+        replica.receive(Time::ZERO, Address::Client(0), message);
+    }
     let (mut answers, mut took_worker) = (String::new(), false);
     for _ in 0..2 {
         let Effects { now, after_flush, .. } = replica.take_effects();

@@ -17,7 +17,7 @@ async fn a_request_outside_the_certificates_role_is_refused() {
         ("operator", promise()),
         ("operator", changes()),
         ("node", changes()),
-        ("node", Body::Answer(Answer::FactsSaved(Vec::new()))),
+        ("node", Body::Answer(Answer::FactsSaved(None))),
         ("replica4", promise()),
     ] {
         let mut caller = cluster.raw(member).await;

@@ -194,6 +194,7 @@ impl Oracle {
         let point = |number| self.signer.commitment_point(id, number);
         let is_right = saved.secret.map(|(number, secret)| (number, secret.point()))
             == revoked.map(|n| (n, Some(point(n))))
+            && saved.secret_point == revoked.map(point)
             && saved.signatures.is_some() == step.counterparty.is_some();
         require!(self.record, is_right, "an answer is right", "update {} of {id}", saved.seq);
     }

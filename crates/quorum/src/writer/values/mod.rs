@@ -2,7 +2,7 @@
 
 mod read;
 
-use std::{collections::BTreeMap, mem, sync::Arc};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use rustc_hash::FxHashMap;
 
@@ -13,14 +13,14 @@ use super::{
     link::{Link, admit},
 };
 use crate::{
-    Answer, Epoch, MAJORITY, MAX_TOTAL_VALUE_BYTES, Refusal, Request, Stamp, Time, Value, ValueId, Vector,
-    replicas, value,
+    Answer, Epoch, MAX_TOTAL_VALUE_BYTES, Refusal, Request, Stamp, Time, Value, ValueId, Vector, value,
 };
 
 const MAX_PUTS: usize = 4096;
 /// What the queue of one link holds. More would be dropped there, and wait to be sent again.
 const MAX_BYTES_IN_FLIGHT: usize = 8 << 20;
 const MAX_READS: usize = 4;
+const LOOK_AT_READS_EVERY: Duration = Duration::from_millis(2);
 
 struct Put {
     id: ValueId,
@@ -61,7 +61,7 @@ impl ValueCalls {
         if self.bytes_in_flight + bytes.len() > MAX_BYTES_IN_FLIGHT || waiting >= MAX_PUTS {
             return Err(Refusal::Overloaded.into());
         }
-        if !bytes.is_empty() && replicas().filter(|replica| link.takes_updates(*replica)).count() < MAJORITY {
+        if !bytes.is_empty() && !link.has_majority_with_room() {
             return Err(Refusal::DisksFull.into());
         }
         if bytes_held >= MAX_TOTAL_VALUE_BYTES && bytes.len() > self.lengths.get(&id).copied().unwrap_or(0) {
@@ -94,6 +94,15 @@ impl ValueCalls {
             read.hear(link, from, request, vector, answer);
             self.drive_reads(link);
         }
+    }
+
+    pub fn is_busy(&self) -> bool {
+        !self.puts.is_empty() || !self.reads.is_empty()
+    }
+
+    pub fn next_due(&self, link: &Link) -> Time {
+        let read = if self.reads.is_empty() { Time::MAX } else { link.now + LOOK_AT_READS_EVERY };
+        self.puts.values().flat_map(|put| &put.call).map(|call| call.next_due(link)).fold(read, Time::min)
     }
 
     pub fn tick(&mut self, link: &mut Link) {

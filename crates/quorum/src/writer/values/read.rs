@@ -210,7 +210,7 @@ fn listed(link: &mut Link, id: u64, call: &mut Call, agreed_at: &mut Option<Time
         return None;
     }
     let page = Page::of(call);
-    let serving = replicas().filter(|replica| link.liveness.is_serving(*replica, link.now)).count();
+    let serving = replicas().filter(|replica| link.peers.is_serving(*replica, link.now)).count();
     let has_heard_enough = page.newest.values().all(|(_, holders)| holders.len() >= MAJORITY)
         || call.poll.answers().count() >= serving
         || link.now >= *agreed_at.get_or_insert(link.now) + WAIT_FOR_ALL;

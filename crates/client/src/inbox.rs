@@ -1,0 +1,98 @@
+//! Where calls wait for the client's sending thread, and where that thread sleeps.
+
+use std::{collections::VecDeque, mem, time::Instant};
+
+use futures_channel::oneshot;
+use parking_lot::{Condvar, Mutex};
+use quorum::{Operation, Refusal};
+use rustc_hash::FxHashMap;
+use tokio::sync::mpsc;
+
+use crate::{ChannelId, Event, pending::Outcome};
+
+/// Enough to open every channel of a large node at once.
+const MAX_QUEUED: usize = 1 << 18;
+/// What one channel may add to an inbox that is half full, so that a flood leaves the other half to the rest.
+const MAX_WHEN_CROWDED: u8 = 64;
+/// Calls taken before answers get a turn.
+const BATCH: usize = 256;
+
+pub(crate) enum Command {
+    Submit(Operation, oneshot::Sender<Outcome>),
+    Subscribe(mpsc::Sender<Event>),
+}
+
+#[derive(Default)]
+pub(crate) struct Inbox {
+    state: Mutex<State>,
+    changed: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    commands: VecDeque<Command>,
+    added_when_crowded: FxHashMap<Option<ChannelId>, u8>,
+    is_woken: bool,
+    is_closed: bool,
+}
+
+impl Inbox {
+    /// A closed inbox drops the command, which its caller reads as `Error::Stopped`.
+    pub fn push(&self, command: Command) -> Result<(), Refusal> {
+        let mut state = self.state.lock();
+        if let Command::Submit(operation, _) = &command
+            && state.commands.len() >= MAX_QUEUED / 2
+        {
+            let is_full = state.commands.len() >= MAX_QUEUED || state.added_when_crowded.len() >= MAX_QUEUED;
+            if is_full || state.added_when_crowded.get(&operation.channel()) == Some(&MAX_WHEN_CROWDED) {
+                return Err(Refusal::Overloaded);
+            }
+            *state.added_when_crowded.entry(operation.channel()).or_default() += 1;
+        } else if !state.added_when_crowded.is_empty() {
+            state.added_when_crowded = FxHashMap::default();
+        }
+        if !state.is_closed {
+            state.commands.push_back(command);
+        }
+        drop(state);
+        self.changed.notify_one();
+        Ok(())
+    }
+
+    pub fn wake(&self) {
+        self.state.lock().is_woken = true;
+        self.changed.notify_one();
+    }
+
+    pub fn close(&self) {
+        let dropped = mem::replace(&mut *self.state.lock(), State { is_closed: true, ..State::default() });
+        self.changed.notify_one();
+        drop(dropped);
+    }
+
+    /// Waits for calls, a wake or the deadline. Returns whether it has left calls behind, or `None` once closed.
+    pub fn take(&self, deadline: Instant, commands: &mut Vec<Command>) -> Option<bool> {
+        let mut state = self.state.lock();
+        let is_idle = |state: &mut State| state.commands.is_empty() && !state.is_woken && !state.is_closed;
+        self.changed.wait_while_until(&mut state, is_idle, deadline);
+        state.is_woken = false;
+        let count = state.commands.len().min(BATCH);
+        commands.extend(state.commands.drain(..count));
+        (!state.is_closed).then_some(!state.commands.is_empty())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_channels_flood_leaves_room_for_the_others() {
+        let inbox = Inbox::default();
+        let push = |id| {
+            inbox.push(Command::Submit(Operation::Read { channel: ChannelId(id) }, oneshot::channel().0))
+        };
+        assert!((0..MAX_QUEUED).any(|_| push(0) == Err(Refusal::Overloaded)));
+        assert!((1..100_000).all(|id| push(id).is_ok()));
+    }
+}
