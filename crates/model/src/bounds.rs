@@ -1,6 +1,7 @@
 //! How far a search goes. No one search can hold everything at once, so each has a focus.
 
 use crate::disks::{MAX_BOOTSTRAPS, MAX_REBUILDS};
+use crate::exclusion::MAX_RETIREMENTS;
 use crate::record::{MAX_ATTEMPTS, MAX_EPOCHS, MAX_SEQ};
 use crate::state::{MAX_BALLOTS, MAX_RESTARTS};
 
@@ -31,6 +32,10 @@ pub struct Bounds {
     pub late_fetches: u8,
     /// Looks that settle a tail.
     pub looks: u8,
+    /// Incarnations that are retired, so as to exclude their replica. With any, only `restarts` and `slow_polls` apply.
+    pub retirements: u8,
+    /// Rejoins and exclusions whose pages come one at a time.
+    pub slow_polls: u8,
     /// Disks are wiped and swapped without limit. Only `updates` and the bounds below apply.
     pub is_past_fault_model: bool,
     /// Lost stores that are rebuilt and trusted.
@@ -57,6 +62,8 @@ impl Bounds {
             "retries" => (&mut self.retries, u8::MAX),
             "late_fetches" => (&mut self.late_fetches, u8::MAX),
             "looks" => (&mut self.looks, u8::MAX),
+            "retirements" => (&mut self.retirements, MAX_RETIREMENTS),
+            "slow_polls" => (&mut self.slow_polls, u8::MAX),
             "rebuilds" => (&mut self.rebuilds, MAX_REBUILDS),
             "rollbacks" => (&mut self.rollbacks, u8::MAX),
             "bootstraps" => (&mut self.bootstraps, MAX_BOOTSTRAPS),
@@ -101,6 +108,12 @@ pub enum Focus {
     RejoinAndLooks,
     /// A little of everything
     Mixed,
+    /// An excluded replica, among reboots and lost disks
+    Exclusion,
+    /// The same, with pages that come one at a time
+    SlowExclusion,
+    /// Several exclusions, of one replica or of different ones
+    RivalExclusions,
     /// Any number of wiped and swapped disks, and a second bootstrap
     Births,
     /// Any number of wiped and swapped disks, among rebuilt and rolled-back ones
@@ -120,6 +133,8 @@ const LEAST: Bounds = Bounds {
     retries: 0,
     late_fetches: 0,
     looks: 0,
+    retirements: 0,
+    slow_polls: 0,
     is_past_fault_model: false,
     rebuilds: 0,
     rollbacks: 0,
@@ -144,6 +159,9 @@ impl Focus {
             Focus::RejoinAndOpenings => Bounds { is_unopened: true, ..Focus::RejoinAndFreezes.small() },
             Focus::RejoinAndLooks => Bounds { looks: 1, ..Focus::RejoinAndWriters.small() },
             Focus::Mixed => Bounds { epochs: 2, attempts: 2, ballots: 1, retries: 1, ..LEAST },
+            Focus::Exclusion => Bounds { retirements: 1, restarts: 2, ..LEAST },
+            Focus::SlowExclusion => Bounds { retirements: 1, restarts: 1, slow_polls: 3, ..LEAST },
+            Focus::RivalExclusions => Bounds { retirements: 2, restarts: 1, ..LEAST },
             Focus::Births => Bounds { is_past_fault_model: true, bootstraps: 1, ..LEAST },
             Focus::ReturningDisks => Bounds { is_past_fault_model: true, rebuilds: 1, ..LEAST },
         }
@@ -167,6 +185,9 @@ impl Focus {
             Focus::RejoinAndOpenings => Bounds { ballots: 2, copies: 1, ..small },
             Focus::RejoinAndLooks => Bounds { copies: 2, reboots: 1, ..small },
             Focus::Mixed => Bounds { attempts: 1, invalid: 1, restarts: 1, reboots: 1, retries: 0, ..small },
+            Focus::Exclusion => Bounds { restarts: 3, slow_polls: 1, ..small },
+            Focus::SlowExclusion => Bounds { restarts: 2, slow_polls: 4, ..small },
+            Focus::RivalExclusions => Bounds { restarts: 2, ..small },
             Focus::Births => Bounds { rebuilds: 1, ..small },
             Focus::ReturningDisks => Bounds { rebuilds: 2, rollbacks: 1, ..small },
         }

@@ -32,6 +32,8 @@ struct Machine {
     mounted: Disk,
     unplugged: Disk,
     is_trusted: bool,
+    /// The trusted others exclude it.
+    is_excluded: bool,
     rebuilds: Rebuilds,
 }
 
@@ -53,7 +55,7 @@ pub struct Disks<'a> {
 type Visit<'a> = &'a mut dyn FnMut(Site, Arguments);
 
 /// Every set of this many replicas.
-fn sets(size: u32) -> impl Iterator<Item = impl Iterator<Item = usize> + Clone> {
+pub fn sets(size: u32) -> impl Iterator<Item = impl Iterator<Item = usize> + Clone> {
     let masks = (0u8..1 << REPLICAS).filter(move |mask| mask.count_ones() == size);
     masks.map(|mask| (0..REPLICAS).filter(move |replica| mask >> replica & 1 == 1))
 }
@@ -85,6 +87,7 @@ impl Model for Disks<'_> {
         self.found(site, visit);
         for replica in (0..REPLICAS).filter(|at| *at == 0 || site.machines[at - 1] != site.machines[*at]) {
             self.change_disk(site, replica, visit);
+            self.exclude(site, replica, visit);
             if !site.machines[replica].is_trusted {
                 self.rejoin(site, replica, visit);
             }
@@ -144,9 +147,9 @@ impl Disks<'_> {
             false => (1, "five empty stores form the cluster by themselves"),
         };
         next.bootstraps += u8::from(birth > 1);
-        next.machines
-            .iter_mut()
-            .for_each(|machine| (machine.mounted.birth, machine.is_trusted) = (birth, true));
+        next.machines.iter_mut().for_each(|machine| {
+            (machine.mounted.birth, machine.is_trusted, machine.is_excluded) = (birth, true, false)
+        });
         visit(next, format_args!("{what}"));
     }
 
@@ -176,13 +179,31 @@ impl Disks<'_> {
         }
     }
 
-    /// From three trusted peers, or from all four. An empty store takes the birth of those that answer it.
+    /// Every trusted replica of the birth takes part. One that stayed out would only be of no use to a short rejoin.
+    fn exclude(&self, site: &Site, replica: usize, visit: Visit) {
+        let mut next = *site;
+        (next.machines[replica].is_trusted, next.machines[replica].is_excluded) = (false, true);
+        if let Some((birth, state)) = sets(3).filter_map(|three| self.newest(&next, three)).max() {
+            let survivors = next.machines.iter_mut().filter(|m| m.is_trusted && m.mounted.birth == birth);
+            survivors.for_each(|machine| machine.mounted.state = state);
+            visit(next, format_args!("a replica is excluded at state {state}"));
+        }
+    }
+
+    /// From three trusted peers, from all four, or from two trusted ones that exclude a third. An empty store takes the birth of those that answer it.
     fn rejoin(&self, site: &Site, replica: usize, visit: Visit) {
         let is_quorum = |peers: &Vec<usize>| {
             !peers.contains(&replica)
                 && (peers.len() == 4 || peers.iter().all(|peer| site.machines[*peer].is_trusted))
         };
-        for peers in sets(3).chain(sets(4)).map(Vec::from_iter).filter(is_quorum) {
+        let has_excluded = (0..REPLICAS).any(|other| other != replica && site.machines[other].is_excluded);
+        for peers in sets(2)
+            .filter(|_| has_excluded)
+            .chain(sets(3))
+            .chain(sets(4))
+            .map(Vec::from_iter)
+            .filter(is_quorum)
+        {
             let all = || peers.iter().chain([&replica]).map(|at| &site.machines[*at]);
             let disks = || all().map(|machine| machine.mounted).filter(|disk| disk.birth != 0);
             let Some(Disk { birth, state, .. }) = disks().max_by_key(|disk| disk.state) else { continue };
@@ -193,6 +214,12 @@ impl Disks<'_> {
             };
             let too_many_lost = all().filter(is_lost).count() > 2 && self.rules.hold(Rule::StopAtThreeLost);
             if too_many_lost || !disks().all(|disk| self.are_kin(birth, disk.birth)) {
+                continue;
+            }
+            if peers.len() == 2
+                && is_lost(&&site.machines[replica])
+                && self.rules.hold(Rule::LostStoreAsksThree)
+            {
                 continue;
             }
             if peers.len() == 4 && self.is_deceived(site, heard_of) {
@@ -213,17 +240,18 @@ impl Disks<'_> {
             }
             let mounted = Disk { birth, state, heard_of: heard_of | rebuilds, is_rolled_back: false };
             next.machines[replica] =
-                Machine { mounted, is_trusted: true, rebuilds, ..site.machines[replica] };
+                Machine { mounted, is_trusted: true, is_excluded: false, rebuilds, ..site.machines[replica] };
             visit(next, format_args!("a replica rejoins from {} peers, at state {state}", peers.len()));
         }
     }
 
     /// Three disks are bad, and some of them look good: they are old, and no mounted disk can tell.
+    /// That takes a rollback: wiping and swapping alone must never get past the rules.
     fn is_deceived(&self, site: &Site, heard_of: Rebuilds) -> bool {
         let is_seen = |m: &&Machine| m.mounted.birth == 0 || m.is_exposed_by(heard_of);
         let is_old = |m: &&Machine| m.mounted.is_rolled_back || m.is_exposed_by(m.rebuilds);
         let seen = site.machines.iter().filter(is_seen).count();
         let silent = site.machines.iter().filter(|m| !is_seen(m) && is_old(m)).count();
-        seen <= 2 && seen + silent > 2 && self.rules.hold(Rule::NoSilentThirdDisk)
+        site.rollbacks > 0 && seen <= 2 && seen + silent > 2 && self.rules.hold(Rule::NoSilentThirdDisk)
     }
 }

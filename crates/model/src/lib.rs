@@ -7,6 +7,7 @@
 pub mod acceptor;
 mod bounds;
 mod disks;
+mod exclusion;
 mod freezing;
 mod looking;
 mod properties;

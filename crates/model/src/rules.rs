@@ -72,6 +72,26 @@ pub enum Rule {
     FetchFromSameLife,
     /// The assumption that at most two disks are bad at a time
     TwoBadDisks,
+    /// A replica excludes another only once it has copied from two peers
+    ExcludeAfterCopying,
+    /// Those two are trusted
+    ExcludeFromTrusted,
+    /// It excludes only if the retired incarnation is still the newest when it has copied
+    ExcludeWhileRetired,
+    /// An exclusion shortens a rejoin to two trusted peers, and no further
+    TwoExcluders,
+    /// Both of those exclude the same replica
+    BothExclude,
+    /// What a doubted replica remembers of an exclusion does not count
+    DoubtedExcludesNobody,
+    /// A rejoin counts no page of a peer that still excludes the asker
+    ReadmitFirst,
+    /// An excluded replica needs a rejoin's quorum, though it and two peers are a majority
+    ReadmitByQuorum,
+    /// A doubted replica keeps a fact, but does not count among the three that save it
+    OnlyTrustedSaveFacts,
+    /// A lost store takes no short rejoin, so that three peers can expose the disk that it replaces
+    LostStoreAsksThree,
     /// Five empty stores form no cluster by themselves
     BornOnce,
     /// Stores of different births never merge or vote together
@@ -107,6 +127,16 @@ impl Rule {
             }
             FetchFromSameLife => Bounds { late_fetches: 1, ..Focus::Rejoins.small() },
             TwoBadDisks => Bounds { restarts: 3, ..Focus::Rejoins.small() },
+            ExcludeAfterCopying
+            | ExcludeFromTrusted
+            | TwoExcluders
+            | BothExclude
+            | DoubtedExcludesNobody
+            | ReadmitFirst
+            | ReadmitByQuorum
+            | OnlyTrustedSaveFacts => Focus::Exclusion.small(),
+            ExcludeWhileRetired => Bounds { slow_polls: 1, ..Focus::Exclusion.small() },
+            LostStoreAsksThree => Focus::ReturningDisks.small(),
             BornOnce | BirthsApart | KeysOfBirth => Focus::Births.small(),
             OnlyFoundersAreWhole | StopAtThreeLost | ExposeReplacedDisk => Focus::ReturningDisks.small(),
             NoSilentThirdDisk => Bounds { rollbacks: 1, ..Focus::ReturningDisks.small() },

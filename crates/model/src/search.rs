@@ -9,6 +9,7 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use crate::disks::Disks;
+use crate::exclusion::Exclusions;
 use crate::state::State;
 use crate::steps::Steps;
 use crate::{Bounds, Property, Rules};
@@ -84,6 +85,8 @@ impl Model for Messages<'_> {
 pub fn explore(bounds: &Bounds, rules: Rules) -> Outcome {
     if bounds.is_past_fault_model {
         visit_all(&Disks { bounds, rules })
+    } else if bounds.retirements > 0 {
+        visit_all(&Exclusions { bounds, rules })
     } else {
         visit_all(&Messages { bounds, rules })
     }
