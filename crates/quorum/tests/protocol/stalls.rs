@@ -22,7 +22,7 @@ fn holders(bench: &Bench, fact: Fact) -> usize {
 }
 
 #[test]
-fn doubted_replicas_save_a_revocation_and_a_preimage() {
+fn doubted_replicas_keep_a_revocation_and_a_preimage_but_do_not_call_them_saved() {
     for rebooted in [&[2][..], &[0, 1, 2]] {
         let mut bench = Bench::new();
         let revocation = Fact::Revocation(bench.peers[&A].state().revocation());
@@ -30,14 +30,14 @@ fn doubted_replicas_save_a_revocation_and_a_preimage() {
         let preimage = Fact::Preimage(bench.peers[&A].state().preimages().next().unwrap());
         stall(&mut bench, rebooted);
         for fact in [revocation, preimage] {
-            assert_eq!(save(&mut bench, 0, fact), Ok(()));
+            assert_eq!(save(&mut bench, 0, fact), Err(Error::Unknown));
             assert_eq!(holders(&bench, fact), 3);
         }
     }
 }
 
 #[test]
-fn one_on_an_old_disk_fetches_the_channel_and_then_saves_the_revocation() {
+fn one_on_an_old_disk_fetches_the_channel_and_then_keeps_the_revocation() {
     let mut bench = Bench::new();
     let old = bench.disks[2].clone();
     (1..4).for_each(|htlcs| bench.advance(0, A, htlcs));
@@ -45,7 +45,7 @@ fn one_on_an_old_disk_fetches_the_channel_and_then_saves_the_revocation() {
     bench.advance(0, A, 1);
     bench.disks[2] = old;
     stall(&mut bench, &[2]);
-    assert_eq!(save(&mut bench, 0, revocation), Ok(()));
+    assert_eq!(save(&mut bench, 0, revocation), Err(Error::Unknown));
     assert_eq!(holders(&bench, revocation), 3);
 }
 
