@@ -7,8 +7,8 @@ use channel::{ChannelId, ChannelState, Digest, HistoryRow, Update};
 use signer::Certificate;
 
 use crate::{
-    Birth, Breach, BrokenInvariant, Channel, Channels, Epoch, Fact, Record, Registers, Seal, Stamp, Tail,
-    Value, Vector, invariants,
+    Birth, Breach, BrokenInvariant, Channel, Channels, Epoch, Fact, Record, Registers, ReplicaSet, Seal,
+    Stamp, Tail, Value, Vector, invariants,
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -24,6 +24,8 @@ pub struct Meta {
     pub birth: Option<Birth>,
     /// The newest incarnation in which each replica is known to have finished a rejoin.
     pub rejoined: Vector,
+    /// This store holds all that was saved with these replicas' votes, and has helped none of them rejoin since.
+    pub excluded: ReplicaSet,
 }
 
 /// What the store could prove about itself when it opened.

@@ -6,7 +6,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::fixed_encoding;
 
-use crate::{Birth, Channel, Choice, Intent, Meta, Seal, Stamp, Tail, Value, Vector};
+use crate::{Birth, Channel, Choice, Intent, Meta, ReplicaSet, Seal, Stamp, Tail, Value, Vector};
 
 fixed_encoding!(Tail { update, state, stamp, checked });
 fixed_encoding!(Seal { ballot, intent, choice });
@@ -20,27 +20,27 @@ const META_VERSION_2: u8 = 2;
 
 impl BorshSerialize for Meta {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { vector, promised, announced, trusted, blank, birth, rejoined } = self;
+        let Self { vector, promised, announced, trusted, blank, birth, rejoined, excluded } = self;
         (vector, promised, announced, trusted).serialize(writer)?;
-        (META_VERSION_2, blank, birth, rejoined).serialize(writer)
+        (META_VERSION_2, blank, birth, rejoined, excluded).serialize(writer)
     }
 }
 
 impl BorshDeserialize for Meta {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (vector, promised, announced, trusted) = BorshDeserialize::deserialize_reader(reader)?;
-        let (blank, birth, rejoined) = match u8::deserialize_reader(reader)? {
+        let (blank, birth, rejoined, excluded) = match u8::deserialize_reader(reader)? {
             // The first release took an incarnation at its first start, so only a store that never ran has none.
             blank @ (0 | 1) => {
                 let birth = (vector != Vector::default()).then_some(Birth::FIRST_RELEASE);
-                (blank == 1, birth, Vector::default())
+                (blank == 1, birth, Vector::default(), ReplicaSet::default())
             }
             META_VERSION_2 => BorshDeserialize::deserialize_reader(reader)?,
             version => {
                 return Err(io::Error::other(format!("unknown version {version} of a replica's own record")));
             }
         };
-        Ok(Self { vector, promised, announced, trusted, blank, birth, rejoined })
+        Ok(Self { vector, promised, announced, trusted, blank, birth, rejoined, excluded })
     }
 }
 

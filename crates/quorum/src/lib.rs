@@ -44,7 +44,7 @@ pub use message::{
 pub use order::{Ballot, Birth, Epoch, Incarnation, Stamp, Vector, turn};
 pub use poll::doubled;
 pub use record::{Channel, Choice, Fact, Intent, Seal, Tail};
-pub use replica::{Replica, SCAN_CHANNELS};
+pub use replica::{EXCLUDE_AFTER, Replica, SCAN_CHANNELS};
 pub use replica_set::ReplicaSet;
 pub use report::{ChainStatus, ChannelBrief, DiskStatus, Event, SettingsReport, Spender, Status, Trust};
 pub use summary::Summary;

@@ -14,7 +14,7 @@ use signer::{Certificate, LockedRelease, LockedSignatures, Receipt, Share, Vote,
 
 use crate::{
     Ballot, Birth, Channel, ChannelBrief, Epoch, Event, Fact, Gap, Intent, Lineage, RecordId, RecordSummary,
-    Rows, Stamp, Status, Summary, Value, ValueId, ValueSummary, Vector, extensible,
+    ReplicaSet, Rows, Stamp, Status, Summary, Value, ValueId, ValueSummary, Vector, extensible,
 };
 
 /// A preimage for each HTLC, and the revocations, with room to spare.
@@ -122,8 +122,14 @@ pub enum Request {
     },
     Changes(Cursor),
     Fetch(Vec<Have>),
-    /// With the asker's [`Meta::rejoined`](crate::Meta::rejoined).
-    Rejoin(Scope, Box<Vector>),
+    /// For a rejoin or an exclusion.
+    Page {
+        scope: Scope,
+        /// The asker's [`Meta::rejoined`](crate::Meta::rejoined).
+        rejoined: Box<Vector>,
+        /// Ends the asker's exclusion first.
+        readmit: bool,
+    },
     /// Between chain watchers. Not answered.
     Gossip(Vec<u8>),
     SignAnnouncement {
@@ -195,6 +201,8 @@ pub enum Answer {
         promised: Epoch,
         /// Of the vector in this message's head.
         endorsement: Vote,
+        /// The peers that have long been silent.
+        unheard: ReplicaSet,
         /// For a client.
         advice: Option<Box<Advice>>,
     },
@@ -401,6 +409,9 @@ pub struct Page {
     pub announced: Epoch,
     /// The sender is not trusted for all of the page.
     pub doubted: bool,
+    /// It is not trusted for every page.
+    pub is_rejoining: bool,
+    pub excluded: ReplicaSet,
     pub blank: bool,
     pub rejoined: Box<Vector>,
 }
@@ -469,7 +480,7 @@ impl Request {
             | Self::Changes(_)
             | Self::Fetch(_)
             | Self::Rows { .. }
-            | Self::Rejoin(..)
+            | Self::Page { .. }
             | Self::Gossip(_) => role == Role::Replica,
         }
     }

@@ -12,8 +12,6 @@ pub(crate) struct Offered {
     pub channel: ChannelId,
     /// Whether the replica was trusted for the channel when it took them. If not, a refusal is void.
     pub trusted: bool,
-    /// False for a preimage that it keeps, but might drop too early: nobody can tell how old its record is.
-    pub counts: bool,
     /// The record to check them against, until they are checked.
     pub against: Option<Arc<Channel>>,
     /// Whether every revocation has passed already, by a voucher.

@@ -46,6 +46,18 @@ impl Epoch {
     }
 }
 
+impl Incarnation {
+    /// Ranks above every life with this counter and below the next, and is never lived. So all who retire one life
+    /// agree on the number, and its replica must rejoin when it hears of it.
+    pub fn retired(self) -> Self {
+        Self { random: u64::MAX, ..self }
+    }
+
+    pub fn is_retired(self) -> bool {
+        self == self.retired()
+    }
+}
+
 /// Drawn when a cluster is bootstrapped, and held by each of its stores.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Birth(pub [u8; 16]);

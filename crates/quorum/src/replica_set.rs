@@ -1,8 +1,10 @@
 //! A set of replica numbers.
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 use crate::{REPLICAS, replicas};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct ReplicaSet(u8);
 
 impl ReplicaSet {

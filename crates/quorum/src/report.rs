@@ -85,6 +85,9 @@ pub struct Status {
     pub lag_ms: Option<u64>,
     /// The other replicas that have answered it lately.
     pub live_peers: Vec<u8>,
+    /// The replicas that it excludes. A reboot can do without one that two trusted peers exclude.
+    #[serde(default)]
+    pub excluded: Vec<u8>,
     pub chain: ChainStatus,
     pub disk: DiskStatus,
     pub settings: SettingsReport,

@@ -37,6 +37,8 @@ weighted!(Fault {
     Split = 2,
     SplitInThree = 1,
     OneWayCut = 2,
+    /// One or two replicas are cut off for long enough to be excluded.
+    LongAbsence = 1,
     /// Some kinds of message stop, while pings say that all is well.
     Filter = 4,
     /// Updates reach only some replicas, which cannot pass them on.
@@ -95,6 +97,8 @@ pub enum Moment {
     Page,
     Copies,
     Trusted,
+    Excluded,
+    Readmission,
     Block,
     Broadcast,
 }
@@ -103,7 +107,21 @@ impl Moment {
     pub const ALL: &[Self] = {
         use Moment::*;
         &[
-            Write, Update, Share, Promise, Tip, Fact, Seal, Choose, Vote, Page, Copies, Trusted, Block,
+            Write,
+            Update,
+            Share,
+            Promise,
+            Tip,
+            Fact,
+            Seal,
+            Choose,
+            Vote,
+            Page,
+            Copies,
+            Trusted,
+            Excluded,
+            Readmission,
+            Block,
             Broadcast,
         ]
     };
@@ -113,6 +131,7 @@ impl Moment {
             Body::Request(Request::Update(..) | Request::PutValues { .. }) => Self::Update,
             Body::Request(Request::Seal { .. }) => Self::Seal,
             Body::Request(Request::Choose { .. }) => Self::Choose,
+            Body::Request(Request::Page { readmit: true, .. }) => Self::Readmission,
             Body::Answer(Answer::Accepted(_) | Answer::ValuesSaved) => Self::Share,
             Body::Answer(Answer::Epochs { .. }) => Self::Promise,
             Body::Answer(Answer::Tip { .. } | Answer::ValuePage { .. }) => Self::Tip,
@@ -127,7 +146,7 @@ impl Moment {
     /// The requests whose round this moment is part of.
     fn round(self) -> u32 {
         match self {
-            Self::Write | Self::Trusted => 0,
+            Self::Write | Self::Trusted | Self::Excluded => 0,
             Self::Block | Self::Broadcast => Kind::Look.bit(),
             Self::Update | Self::Share => Kind::Update.bit(),
             Self::Promise => Kind::Epoch.bit(),
@@ -135,7 +154,7 @@ impl Moment {
             Self::Fact => Kind::Facts.bit(),
             Self::Seal => Kind::Seal.bit(),
             Self::Choose | Self::Vote => Kind::Choose.bit() | Kind::Certify.bit(),
-            Self::Page => Kind::Page.bit(),
+            Self::Page | Self::Readmission => Kind::Page.bit(),
             Self::Copies => Kind::Copies.bit(),
         }
     }
@@ -238,6 +257,11 @@ impl World {
                 let pair = |first: u8| parties(ReplicaSet::from_iter([first % 5, (first + 1) % 5]));
                 self.separate(pair(index + 1), until);
                 self.separate(pair(index + 3), until);
+            }
+            Fault::LongAbsence => {
+                let absent = victim | parties(self.dice.replicas(0..2));
+                let until = until + self.plan.exclusion_delay * self.dice.within(2..6);
+                self.separate(absent, until.min(self.plan.storm));
             }
             Fault::OneWayCut => {
                 let others = (self.dice.bits() | self.dice.bits()) as Parties;

@@ -6,6 +6,7 @@ use bitcoin::{ScriptBuf, WPubkeyHash, hashes::Hash};
 use claims::Engine;
 use quorum::{
     Action, Address, Change, Condition, Effects, Job, Message, Notice, Outcome, Replica, Time, Trust, Write,
+    replicas,
 };
 use signer::{Seed, Signer};
 use store::{
@@ -145,6 +146,7 @@ impl World {
             image.channels.values().for_each(|record| engine.changed(record.clone()));
         }
         let mut replica = Replica::new(index, host.signer.clone(), image, condition, random, Time::ZERO);
+        replica.set_exclusion_delay(self.plan.exclusion_delay);
         if engine.is_none() {
             // A cooperative close needs a height.
             replica.set_chain(quorum::ChainStatus { height: Some(1), ..Default::default() });
@@ -300,9 +302,17 @@ impl World {
         }
         let (writes, actions) = (mem::take(&mut process.unflushed), process.awaiting_flush.take());
         let chores = Chore::ALL.map(|chore| process.store.upkeep().is_due(chore).then_some(chore));
+        let excluded_before = self.oracle.excluded_by(index).len();
         if self.oracle.flushed(index, &writes) {
             note!(self.record, "r{index} is trusted");
+            let excluders =
+                |absent| replicas().filter(|peer| self.oracle.excluded_by(*peer).contains(absent)).count();
+            let is_short = replicas().any(|absent| excluders(absent) == 2);
+            self.record.path(is_short, "a rejoin beside just two excluders");
             self.moment(Moment::Trusted, Address::Replica(index), Address::Replica(index));
+        }
+        if self.oracle.excluded_by(index).len() > excluded_before {
+            self.moment(Moment::Excluded, Address::Replica(index), Address::Replica(index));
         }
         for chore in chores.into_iter().flatten() {
             let delay = self.dice.span(ms(1), ms(500));

@@ -17,6 +17,7 @@ mod faults;
 mod host;
 mod network;
 mod oracle;
+mod outages;
 mod plan;
 mod settle;
 mod traffic;
@@ -24,8 +25,12 @@ mod values;
 mod work;
 mod world;
 
-use std::panic::{self, AssertUnwindSafe};
+use std::{
+    panic::{self, AssertUnwindSafe},
+    time::Duration,
+};
 
+pub use outages::{Availability, Trouble};
 pub use record::{Coverage, Violation};
 use world::World;
 
@@ -52,6 +57,13 @@ pub fn storm(seed: u64, verbose: bool) -> Outcome {
 /// Runs any seed as a siege: the channel peer attacks us through five mempools, and losses and fees are judged.
 pub fn besiege(seed: u64, verbose: bool) -> Outcome {
     play(seed, verbose, World::besiege)
+}
+
+/// Runs ten minutes of everyday faults, with this delay before an absent replica is excluded.
+pub fn endure(seed: u64, trouble: Trouble, exclusion_delay: Duration) -> Result<Availability, Violation> {
+    let mut world = World::new(seed, false);
+    let availability = world.endure(trouble, seed, exclusion_delay);
+    world.record.outcome().violation.map_or(Ok(availability), Err)
 }
 
 /// Whether the seed's storm has enough channels for a rejoin of several pages. About one in a hundred does.

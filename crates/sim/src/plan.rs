@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorum::SCAN_CHANNELS;
+use quorum::{EXCLUDE_AFTER, SCAN_CHANNELS};
 
 use crate::{
     chain::ChainPlan,
@@ -29,6 +29,8 @@ pub struct Plan {
     pub tick: Duration,
     /// Each process's clock runs at its own speed.
     pub clocks_drift: bool,
+    /// Mostly far shorter than the real one, as the storm is.
+    pub exclusion_delay: Duration,
 
     pub faults: Mix<Fault>,
     /// The longest gap between two faults that are aimed at nothing.
@@ -55,8 +57,8 @@ impl Plan {
     pub fn draw(dice: &mut Dice) -> Self {
         let mut plan = Self::broad(dice);
         if plan.chain.is_none() {
-            let focus = dice.below(24);
-            if focus < 14 && dice.percent(60) {
+            let focus = dice.below(28);
+            if !(14..24).contains(&focus) && dice.percent(60) {
                 // A long chain of rare turns needs a cluster that keeps working.
                 plan.faults.0.clear();
                 plan.deeds.0.retain(|(deed, _)| matches!(deed, Deed::Update | Deed::Facts | Deed::Look));
@@ -73,6 +75,10 @@ impl Plan {
                     plan.ballast = if dice.percent(40) { SCAN_CHANNELS * 2 } else { 0 };
                 }
                 10..14 => plan.focus_past_fault_model(dice),
+                24.. => {
+                    plan.focus_on_exclusion(dice);
+                    plan.ballast = if dice.percent(4) { SCAN_CHANNELS * 2 } else { 0 };
+                }
                 _ => {}
             }
             plan.values = dice.percent(50).then(|| ValuePlan::draw(dice));
@@ -96,6 +102,7 @@ impl Plan {
             jobs_lost_percent: dice.pick(&[0, 0, 0, 2, 20]),
             tick: ms(dice.pick(&[5, 10, 20])),
             clocks_drift: chain.is_none() && dice.percent(25),
+            exclusion_delay: dice.pick(&[ms(150), ms(300), ms(600), EXCLUDE_AFTER]),
             faults: dice.swarm(Fault::WEIGHTS),
             fault_gap: storm / dice.pick(&[2, 5, 10, 20]),
             longest_fault: storm / dice.pick(&[1, 2, 4, 16]),
@@ -149,6 +156,16 @@ impl Plan {
         );
     }
 
+    /// Replicas stay away until they are excluded, and return while others reboot or lose their disks.
+    fn focus_on_exclusion(&mut self, dice: &mut Dice) {
+        self.faults.0.extend([(Fault::LongAbsence, 40), (Fault::OldDisk, 30), (Fault::PowerLoss, 10)]);
+        self.faults.0.extend([(Fault::Starve, 10), (Fault::Split, dice.pick(&[0, 20]))]);
+        (self.exclusion_delay, self.storm) = (ms(150), self.storm.max(ms(4_000)));
+        (self.fault_gap, self.longest_fault) =
+            (ms(dice.pick(&[400, 800, 1_600])), ms(dice.pick(&[100, 400])));
+        self.focus(dice, &[Moment::Excluded, Moment::Readmission], &[Kind::Update, Kind::Facts, Kind::Epoch]);
+    }
+
     /// Disks come and go in any number, while some replicas lag and freezes are tried.
     fn focus_past_fault_model(&mut self, dice: &mut Dice) {
         let disks =
@@ -158,6 +175,7 @@ impl Plan {
             (Fault::Unplug, 10),
             (Fault::Replug, 60),
             (Fault::Bootstrap, 5),
+            (Fault::LongAbsence, dice.pick(&[0, 20])),
             (Fault::Starve, 20),
         ]);
         self.deeds.0.extend([(Deed::RivalFreezes, 1), (Deed::Look, 3)]);

@@ -59,7 +59,7 @@ impl Kind {
             Request(R::Certify { .. }) => Self::Certify,
             Request(R::Changes(_)) | Answer(A::Changes(_)) => Self::Changes,
             Request(R::Fetch(_) | R::FetchValues(_)) | Answer(A::Copies { .. }) => Self::Copies,
-            Request(R::Rejoin(..)) | Answer(A::Page(_)) => Self::Page,
+            Request(R::Page { .. }) | Answer(A::Page(_)) => Self::Page,
             _ => Self::Other,
         }
     }
@@ -79,6 +79,7 @@ pub fn rarity(message: &Message) -> Option<&'static str> {
         Body::Answer(Answer::Tip { tail: Some(_), .. }) => "tip with a tail",
         Body::Answer(Answer::Page(page)) if page.end.is_some_and(|end| !end.is_value()) => "page of several",
         Body::Answer(Answer::ValuePage { end: Some(_), .. }) => "values in several pages",
+        Body::Answer(Answer::Page(page)) if !page.excluded.is_empty() => "page with an exclusion",
         Body::Answer(Answer::Page(page)) if page.doubted && !page.summaries.is_empty() => {
             "page from a doubted peer"
         }
@@ -88,7 +89,8 @@ pub fn rarity(message: &Message) -> Option<&'static str> {
         Body::Answer(Answer::Copies { copies, .. }) if copies.iter().any(|c| !c.history.is_empty()) => {
             "copy with history"
         }
-        Body::Request(Request::Rejoin(quorum::Scope::Only(_), _)) => "page of busy channels",
+        Body::Request(Request::Page { scope: quorum::Scope::Only(_), .. }) => "page of busy channels",
+        Body::Request(Request::Page { readmit: true, .. }) => "readmission",
         Body::Request(Request::Withdraw(_)) => "withdraw",
         _ => return None,
     })

@@ -1,6 +1,7 @@
 //! Taking preimages and revocations. They need no epoch, and a sealed channel takes them too.
 //!
-//! So does a doubted replica. Its record may be old, but whatever passes a check against it is true.
+//! So does a doubted replica. Its record may be old, but whatever passes a check against it is true. It does
+//! not count among the three that save a fact: peers that exclude it would not know of that majority.
 
 use std::{collections::BTreeMap, mem};
 
@@ -114,10 +115,6 @@ fn screen(core: &Core, reply: ReplyTo, set: FactSet) -> Offered {
     let record = core.record(set.channel);
     let trusted = core.trusted.channel(set.channel);
     let standing = set.has_preimage().then(|| Standing::of(&record));
-    let least_newest = if trusted { Some(0) } else { set.next_seq };
-    let counts = standing.is_none() || least_newest.is_some();
-    let standing =
-        standing.zip(least_newest).map(|(own, least)| Standing { newest: own.newest.max(least), ..own });
     let FactSet { channel, mut facts, voucher, .. } = set;
     facts.retain(|fact| is_new(&record, fact));
     let passes_by_voucher = |fact: &Fact| match (fact, &record.saved, &voucher) {
@@ -131,14 +128,11 @@ fn screen(core: &Core, reply: ReplyTo, set: FactSet) -> Offered {
     let is_vouched_for = facts.iter().all(passes_by_voucher);
     let is_known = record.states().next().is_some() || record.pruned;
     let facts = if is_known { Ok(facts) } else { Err(Invalid::UnknownChannel) };
-    Offered { reply, channel, trusted, counts, against: Some(record), is_vouched_for, facts, standing }
+    Offered { reply, channel, trusted, against: Some(record), is_vouched_for, facts, standing }
 }
 
 /// Answers, and returns the facts that must be kept before the effects are taken.
-fn conclude(
-    core: &mut Core,
-    Offered { reply, channel, trusted, counts, facts, standing, .. }: Offered,
-) -> Vec<Fact> {
+fn conclude(core: &mut Core, Offered { reply, channel, trusted, facts, standing, .. }: Offered) -> Vec<Fact> {
     // A rejoin may have begun since the request came, and then the check is void.
     let current = ReplyTo { vector: core.vector(), ..reply };
     if current.vector != reply.vector {
@@ -150,7 +144,7 @@ fn conclude(
         core.lacking.push((None, Want::reaching(channel, core.record(channel).saved_count() + 1)));
     }
     match &facts {
-        Ok(_) if counts => core.answer(reply, Answer::FactsSaved(standing)),
+        Ok(_) if trusted => core.answer(reply, Answer::FactsSaved(standing)),
         Err(invalid) if trusted => core.answer_now(reply, Answer::Refused(invalid.clone().into())),
         _ => {
             core.trusted.want_soon(channel);

@@ -9,14 +9,17 @@ mod change_log;
 mod core;
 mod epochs;
 mod event_log;
+mod exclusion;
 mod facts;
 mod fetcher;
 mod freezer;
 mod height;
 mod hung;
 mod mender;
+mod merge;
 mod orders;
 mod rejoin;
+mod rejoin_quorum;
 mod rounds;
 mod source;
 mod trusted;
@@ -24,25 +27,27 @@ mod unsettled;
 mod values;
 mod voter;
 
-use std::{mem, sync::Arc};
+use std::{mem, sync::Arc, time::Duration};
 
 use channel::{ChannelId, Flag, Limits, Preimage};
 use signer::Signer;
 
-pub use self::source::SCAN_CHANNELS;
 pub(crate) use self::values::VALUE_BYTES_PER_ANSWER;
 use self::{
     birth::Unborn,
     catch_up::CatchUp,
     core::Core,
     event_log::EventLog,
+    exclusion::Exclusion,
     fetcher::Fetched,
     freezer::Freezer,
     mender::Mender,
+    merge::Merge,
     orders::Order,
     rejoin::Rejoin,
     rounds::{Phase, Purpose, Rounds},
 };
+pub use self::{exclusion::EXCLUDE_AFTER, source::SCAN_CHANNELS};
 use crate::{
     Action, Address, Answer, Body, ChainStatus, Change, Condition, DiskStatus, Effects, Epoch, Event, Fact,
     Gaps, Image, Intent, Message, Meta, Notice, Outcome, Refusal, Request, SettingsReport, Status, Time,
@@ -60,6 +65,7 @@ pub struct Replica {
     undelivered: hung::Undelivered,
     catch_up: CatchUp,
     rejoin: Option<Rejoin>,
+    exclusion: Exclusion,
     unborn: Option<Unborn>,
     facts: facts::Incoming,
     events: EventLog,
@@ -88,6 +94,7 @@ impl Replica {
             mender: Mender::default(),
             undelivered: hung::Undelivered::default(),
             rejoin: None,
+            exclusion: Exclusion::new(now),
             unborn: None,
             facts: facts::Incoming::default(),
             events: EventLog::new(core.run),
@@ -154,6 +161,7 @@ impl Replica {
         if let Some(rejoin) = &mut self.rejoin {
             rejoin.tick(core);
         }
+        self.exclusion.tick(core);
         // A rejoin that is getting on copies everything anyway.
         let follow_peers = self.rejoin.as_ref().is_none_or(|rejoin| rejoin.is_stuck(now));
         // On a full disk, copies of updates would use up the room that is kept for freezes.
@@ -205,6 +213,11 @@ impl Replica {
     /// and with it every answer to a peer's rejoin.
     pub fn hold_rejoin(&mut self, held: bool) {
         self.rejoin.iter_mut().for_each(|rejoin| rejoin.held = held);
+    }
+
+    /// For simulations, in place of [`EXCLUDE_AFTER`]. Any delay is safe.
+    pub fn set_exclusion_delay(&mut self, delay: Duration) {
+        self.exclusion.delay = delay;
     }
 
     /// Keeps a preimage, if the channel has an HTLC for it.
@@ -295,6 +308,7 @@ impl Replica {
             value_bytes: core.image.values.bytes(),
             lag_ms: self.catch_up.current_as_of().map(|at| now.saturating_sub(at).as_millis() as u64),
             live_peers: self.live_peers(now),
+            excluded: core.image.meta.excluded.iter().collect(),
             chain,
             settings: self.settings.clone(),
             disk: core.disk.clone(),
@@ -306,8 +320,11 @@ impl Replica {
         let (mine, me) = (self.core.vector(), self.core.index);
         let vector = mine.merged(theirs);
         if vector != mine {
-            self.core.commit(Change::Meta(Meta { vector, ..self.core.image.meta }));
-            if vector.of(me) != mine.of(me) {
+            // In one record, or a crash could leave the store trusted in a life that is not its own.
+            let is_outlived = vector.of(me) != mine.of(me);
+            let trusted = self.core.image.meta.trusted && !is_outlived;
+            self.core.commit(Change::Meta(Meta { vector, trusted, ..self.core.image.meta }));
+            if is_outlived {
                 self.doubt(false);
             }
         }
@@ -378,7 +395,10 @@ impl Replica {
             Request::Rows { wanted, least_saved, receipt } => {
                 mender::serve(core, reply, wanted, least_saved, receipt)
             }
-            Request::Rejoin(scope, rejoined) => {
+            Request::Page { scope, rejoined, readmit } => {
+                if let (Address::Replica(peer), true) = (reply.to, readmit) {
+                    exclusion::readmit(core, peer);
+                }
                 self.merge_rejoined(&rejoined);
                 source::page(&mut self.core, reply, scope);
             }
@@ -418,18 +438,24 @@ impl Replica {
         let core = &mut self.core;
         core.liveness.heard(peer, core.now);
         match answer {
-            Answer::Pong { serving, height, promised, .. } => {
+            Answer::Pong { serving, height, promised, unheard, .. } => {
+                self.exclusion.hear_pong(core, peer, serving, unheard);
                 core.epochs.hear_peer(promised);
                 core.liveness.set_serving(peer, serving);
                 core.height.reported(peer, height, core.now);
             }
             Answer::Changes(listing) => self.catch_up.listed(core, peer, id, listing),
-            Answer::Copies { copies, values, covered } => match &mut self.rejoin {
-                Some(rejoin) if rejoin.awaits_copies(peer, id) => {
-                    rejoin.copied(core, peer, id, vector, Fetched { copies, values, covered });
+            Answer::Copies { copies, values, covered } => {
+                let fetched = Fetched { copies, values, covered };
+                match open_page(&mut self.rejoin, &mut self.exclusion, |merge| merge.awaits_copies(peer, id))
+                {
+                    Some(merge) => {
+                        merge.copied(core, peer, id, vector, fetched);
+                        self.turn_pages();
+                    }
+                    None => self.catch_up.copied(core, peer, id, fetched),
                 }
-                _ => self.catch_up.copied(core, peer, id, Fetched { copies, values, covered }),
-            },
+            }
             Answer::Rows(rows) => {
                 if let Some(alarm) = self.mender.hear(core, peer, id, rows) {
                     self.events.push(alarm);
@@ -437,11 +463,21 @@ impl Replica {
             }
             Answer::Page(page) => {
                 self.merge_rejoined(&page.rejoined);
-                if let Some(rejoin) = &mut self.rejoin {
-                    rejoin.listed(&mut self.core, peer, id, vector, page);
+                if let Some(merge) =
+                    open_page(&mut self.rejoin, &mut self.exclusion, |merge| merge.awaits_page(id))
+                {
+                    merge.listed(&self.core, peer, vector, page);
+                    self.turn_pages();
                 }
             }
             answer => self.rounds.hear(core, peer, id, vector, answer),
+        }
+    }
+
+    fn turn_pages(&mut self) {
+        match &mut self.rejoin {
+            Some(rejoin) => rejoin.tick(&mut self.core),
+            None => self.exclusion.copy(&mut self.core),
         }
     }
 
@@ -491,10 +527,20 @@ impl Replica {
         let advice = matches!(reply.to, Address::Client(_))
             .then(|| self.core.adviser.next_advice(self.core.image.values.bytes()).into());
         let (events, promised) = (self.events.end(), self.core.image.meta.promised);
+        let unheard = self.exclusion.unheard(&self.core);
         let endorsement = self.core.endorse(&reply.vector);
         self.core.answer_now(
             reply,
-            Answer::Pong { serving, has_room, height, events, promised, endorsement, advice },
+            Answer::Pong { serving, has_room, height, events, promised, endorsement, unheard, advice },
         );
     }
+}
+
+/// The page of the rejoin or the exclusion that an answer belongs to.
+fn open_page<'a>(
+    rejoin: &'a mut Option<Rejoin>,
+    exclusion: &'a mut Exclusion,
+    awaits: impl Fn(&Merge) -> bool,
+) -> Option<&'a mut Merge> {
+    rejoin.iter_mut().flat_map(Rejoin::merges).chain(exclusion.page()).find(|merge| awaits(merge))
 }

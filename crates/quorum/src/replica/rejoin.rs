@@ -4,13 +4,11 @@ use std::time::Duration;
 
 use super::{
     core::Core,
-    fetcher::{Fetched, Fetcher},
+    merge::{Merge, Step},
+    rejoin_quorum::{Quorum, Voucher, quorum},
     trusted::Trusted,
 };
-use crate::{
-    Change, MAJORITY, Meta, Page, REPLICAS, RecordId, ReplicaSet, Request, Scope, Time, Trust, Vector,
-    poll::Poll,
-};
+use crate::{Change, MAJORITY, Meta, Page, REPLICAS, RecordId, ReplicaSet, Scope, Time, Trust};
 
 /// The most disks that may be old, empty or damaged at one time.
 const BAD_DISKS: usize = REPLICAS - MAJORITY;
@@ -18,6 +16,8 @@ const STUCK_AFTER: Duration = Duration::from_millis(500);
 /// Once updates flow, every page has to copy what they changed. So a rejoin that is getting on has this long
 /// to finish before it invites a backlog in.
 const HEAD_START: Duration = Duration::from_millis(1500);
+/// Time for another excluded replica to rejoin first.
+const GIVE_WAY: Duration = Duration::from_secs(3);
 
 pub(super) struct Rejoin {
     /// The next page in the order of ids.
@@ -26,36 +26,11 @@ pub(super) struct Rejoin {
     busy: Option<Merge>,
     progress_at: Time,
     first_page_at: Option<Time>,
+    gave_way_at: Option<Time>,
     too_many_lost: bool,
     channels_trusted: u64,
     /// The first page is listed and copied, but not finished.
     pub held: bool,
-}
-
-/// One page: first a quorum's summaries, then the records that add to this replica's.
-struct Merge {
-    id: u64,
-    scope: Scope,
-    poll: Poll<Page>,
-    copying: Option<Copying>,
-}
-
-struct Copying {
-    fetcher: Fetcher,
-    vector: Vector,
-    end: Option<RecordId>,
-    channels: u64,
-}
-
-enum Step {
-    Waiting,
-    TooManyLost,
-    /// A peer that listed a record may no longer have it, or has yet to hear that this store is taking over.
-    Void,
-    Merged {
-        end: Option<RecordId>,
-        channels: u64,
-    },
 }
 
 impl Rejoin {
@@ -63,6 +38,8 @@ impl Rejoin {
     pub fn begin(core: &mut Core, blank: bool) -> Self {
         let mut meta = core.image.meta;
         meta.vector.0[usize::from(core.index)] = meta.vector.of(core.index).next(core.random());
+        // An old disk may remember an exclusion that has ended.
+        meta.excluded = ReplicaSet::default();
         core.commit(Change::Meta(Meta { trusted: false, blank: blank || meta.blank, ..meta }));
         core.trusted = Trusted::default();
         let sweep = Merge::new(core, Scope::From(RecordId::default()));
@@ -71,6 +48,7 @@ impl Rejoin {
             busy: None,
             progress_at: core.now,
             first_page_at: None,
+            gave_way_at: None,
             too_many_lost: false,
             channels_trusted: 0,
             held: false,
@@ -78,7 +56,7 @@ impl Rejoin {
     }
 
     pub fn is_stuck(&self, now: Time) -> bool {
-        self.sweep.copying.is_none() && now > self.progress_at + STUCK_AFTER
+        !self.sweep.is_copying() && now > self.progress_at + STUCK_AFTER
     }
 
     pub fn has_head_start(&self, now: Time) -> bool {
@@ -86,7 +64,7 @@ impl Rejoin {
     }
 
     pub fn report(&self, core: &Core) -> Trust {
-        let answered: ReplicaSet = self.sweep.poll.answers().map(|(peer, _)| peer).collect();
+        let answered: ReplicaSet = self.sweep.pages().map(|(peer, _)| peer).collect();
         let awaited = |peer: &u8| !answered.contains(*peer) || !core.liveness.is_live(*peer, core.now);
         let mut awaiting: Vec<_> = core.peers().filter(awaited).collect();
         awaiting.sort_unstable();
@@ -95,10 +73,11 @@ impl Rejoin {
     }
 
     pub fn tick(&mut self, core: &mut Core) {
-        match self.sweep.step(core) {
-            Step::Waiting => {}
-            Step::Merged { .. } if self.held => {}
-            Step::Merged { end: None, .. } => {
+        match step(core, &mut self.sweep) {
+            Some(Step::Waiting) if !self.sweep.is_copying() => self.seek_readmission(core),
+            Some(Step::Waiting) => {}
+            Some(Step::Merged { .. }) if self.held => {}
+            Some(Step::Merged { end: None, .. }) => {
                 core.trusted.extend_to(None);
                 return core.commit(Change::Meta(Meta {
                     trusted: true,
@@ -106,16 +85,16 @@ impl Rejoin {
                     ..with_this_rejoin(core)
                 }));
             }
-            Step::Merged { end, channels } => {
+            Some(Step::Merged { end, channels }) => {
                 core.trusted.extend_to(end);
                 self.channels_trusted += channels;
                 (self.progress_at, self.too_many_lost) = (core.now, false);
                 self.sweep = Merge::new(core, Scope::From(core.trusted.frontier()));
             }
-            Step::Void => self.sweep = Merge::new(core, Scope::From(core.trusted.frontier())),
-            Step::TooManyLost => {
+            Some(Step::Void) => self.sweep = Merge::new(core, Scope::From(core.trusted.frontier())),
+            None => {
                 self.too_many_lost = true;
-                self.sweep.start_again_later(core);
+                self.sweep.start_again(core, core.now + STUCK_AFTER);
             }
         }
         if !self.held {
@@ -126,40 +105,40 @@ impl Rejoin {
         }
     }
 
-    pub fn listed(&mut self, core: &mut Core, peer: u8, id: u64, vector: &Vector, page: Page) {
-        let merge = self.merges().find(|merge| merge.id == id && merge.copying.is_none());
-        if let Some(merge) = merge {
-            merge.poll.follow(&core.vector());
-            merge.poll.count(peer, vector, page);
-            self.tick(core);
-        }
-    }
-
-    pub fn awaits_copies(&self, peer: u8, id: u64) -> bool {
-        let mut merges = [&self.sweep].into_iter().chain(&self.busy);
-        merges.any(|merge| merge.copying.as_ref().is_some_and(|copying| copying.fetcher.awaits(peer, id)))
-    }
-
-    pub fn copied(&mut self, core: &mut Core, peer: u8, id: u64, vector: &Vector, fetched: Fetched) {
-        let mut copyings = self.merges().filter_map(|merge| merge.copying.as_mut());
-        // A copy from a later life of the peer may lack what its page listed.
-        let copying = copyings.find(|c| c.fetcher.awaits(peer, id) && c.vector.of(peer) == vector.of(peer));
-        if let Some(copying) = copying {
-            copying.fetcher.copied(core, peer, id, fetched);
-        }
-        drop(copyings);
-        self.tick(core);
-    }
-
-    fn merges(&mut self) -> impl Iterator<Item = &mut Merge> {
+    pub fn merges(&mut self) -> impl Iterator<Item = &mut Merge> {
         [&mut self.sweep].into_iter().chain(&mut self.busy)
+    }
+
+    /// Others may be relying on this replica's exclusion, so it asks for an end to that only when it can then finish.
+    fn seek_readmission(&mut self, core: &mut Core) {
+        let (me, now) = (core.index, core.now);
+        let live = self.sweep.pages().filter(|(peer, _)| core.liveness.is_live(*peer, now));
+        if self.sweep.asks_readmission || !live.clone().any(|(_, page)| page.excluded.contains(me)) {
+            return;
+        }
+        let once_readmitted = live.map(|(_, page)| Voucher {
+            is_trusted: !page.is_rejoining,
+            excluded: page.excluded.iter().filter(|absent| *absent != me).collect(),
+        });
+        let is_my_turn = match quorum(me, core.image.meta.blank, once_readmitted) {
+            // If two that rely on each other's exclusion were readmitted at once, neither could finish.
+            Some(Quorum::Without(other)) if other < me && core.liveness.is_live(other, now) => {
+                now >= *self.gave_way_at.get_or_insert(now) + GIVE_WAY
+            }
+            quorum => quorum.is_some(),
+        };
+        if is_my_turn {
+            self.sweep.asks_readmission = true;
+            self.sweep.start_again(core, now);
+            self.sweep.ask(core);
+        }
     }
 
     fn tick_busy(&mut self, core: &mut Core) {
         if let Some(merge) = &mut self.busy {
-            match (merge.step(core), &merge.scope) {
-                (Step::Waiting, _) => return,
-                (Step::Merged { .. }, Scope::Only(ids)) => core.trusted.add(ids),
+            match (step(core, merge), &merge.scope) {
+                (Some(Step::Waiting), _) => return,
+                (Some(Step::Merged { .. }), Scope::Only(ids)) => core.trusted.add(ids),
                 _ => {}
             }
         }
@@ -168,103 +147,40 @@ impl Rejoin {
     }
 }
 
-impl Merge {
-    fn new(core: &mut Core, scope: Scope) -> Self {
-        let mut merge = Self { id: core.next_id(), scope, poll: Poll::new(core.vector()), copying: None };
-        merge.ask(core);
-        merge
-    }
-
-    fn start_again_later(&mut self, core: &mut Core) {
-        (self.id, self.poll) = (core.next_id(), Poll::new(core.vector()));
-        core.peers().for_each(|peer| self.poll.ask_at(peer, core.now + STUCK_AFTER));
-    }
-
-    fn ask(&mut self, core: &mut Core) {
-        for peer in core.peers() {
-            if !core.liveness.is_live(peer, core.now) {
-                // So that it is asked the moment it is back.
-                self.poll.ask_again(peer);
-            } else if self.poll.take_due(peer, core.now) {
-                core.ask_after_flush(
-                    peer,
-                    self.id,
-                    Request::Rejoin(self.scope.clone(), Box::new(core.image.meta.rejoined)),
-                );
-            }
+/// Takes a page as far as its answers allow. `None` while three stores are lost.
+fn step(core: &mut Core, merge: &mut Merge) -> Option<Step> {
+    if merge.is_listing(core) {
+        let vouchers =
+            merge.pages().map(|(_, page)| Voucher { is_trusted: !page.doubted, excluded: page.excluded });
+        if quorum(core.index, core.image.meta.blank, vouchers).is_none() {
+            merge.ask(core);
+            return Some(Step::Waiting);
+        }
+        if shows_too_many_lost(core, merge) {
+            return None;
+        }
+        // Before a store votes in another's place, a quorum must be able to expose that one if it returns.
+        let (me, meta) = (core.index, with_this_rejoin(core));
+        if meta.blank && merge.pages().any(|(_, page)| page.rejoined.of(me) != meta.rejoined.of(me)) {
+            core.commit(Change::Meta(meta));
+            return Some(Step::Void);
         }
     }
+    Some(merge.copy(core))
+}
 
-    fn step(&mut self, core: &mut Core) -> Step {
-        if self.copying.is_none() {
-            self.poll.follow(&core.vector());
-            // This replica answers too, as one of the doubted.
-            let answers = 1 + self.poll.answers().count();
-            let doubted = 1 + self.poll.answers().filter(|(_, page)| page.doubted).count();
-            if answers < MAJORITY + doubted.min(BAD_DISKS) {
-                // A peer that was doubted may be trusted by now, and then fewer answers will do.
-                self.poll.ask_again_where(core.now, |page| page.doubted);
-                self.ask(core);
-                return Step::Waiting;
-            }
-            if self.shows_too_many_lost(core) {
-                return Step::TooManyLost;
-            }
-            // Before a store votes in another's place, a quorum must be able to expose that one if it returns.
-            let (me, meta) = (core.index, with_this_rejoin(core));
-            if meta.blank && self.poll.answers().any(|(_, page)| page.rejoined.of(me) != meta.rejoined.of(me))
-            {
-                core.commit(Change::Meta(meta));
-                return Step::Void;
-            }
-        }
-        let copying = self.copying.get_or_insert_with(|| Copying::begin(core, &self.poll));
-        copying.fetcher.pump(core);
-        let owing: Vec<_> = core.peers().filter(|peer| !copying.fetcher.is_done(*peer)).collect();
-        let gone = |peer: &u8| {
-            !core.liveness.is_live(*peer, core.now) || core.vector().of(*peer) != copying.vector.of(*peer)
-        };
-        match owing.as_slice() {
-            [] => Step::Merged { end: copying.end, channels: copying.channels },
-            owing if owing.iter().any(gone) => Step::Void,
-            _ => Step::Waiting,
-        }
-    }
-
-    fn shows_too_many_lost(&self, core: &Core) -> bool {
-        let Meta { blank, rejoined, vector, .. } = core.image.meta;
-        // A rejoin in the life that gave the page may only have ended since.
-        let is_old = |peer: u8, page: &Page| {
-            page.rejoined.of(peer) < rejoined.of(peer) && rejoined.of(peer) != vector.of(peer)
-        };
-        let lost =
-            self.poll.answers().filter(|(peer, page)| page.doubted && (page.blank || is_old(*peer, page)));
-        usize::from(blank) + lost.count() > BAD_DISKS
-    }
+fn shows_too_many_lost(core: &Core, merge: &Merge) -> bool {
+    let Meta { blank, rejoined, vector, .. } = core.image.meta;
+    // A rejoin in the life that gave the page may only have ended since.
+    let is_old = |peer: u8, page: &Page| {
+        page.rejoined.of(peer) < rejoined.of(peer) && rejoined.of(peer) != vector.of(peer)
+    };
+    let lost = merge.pages().filter(|(peer, page)| page.doubted && (page.blank || is_old(*peer, page)));
+    usize::from(blank) + lost.count() > BAD_DISKS
 }
 
 fn with_this_rejoin(core: &Core) -> Meta {
     let mut meta = core.image.meta;
     meta.rejoined.0[usize::from(core.index)] = meta.vector.of(core.index);
     meta
-}
-
-impl Copying {
-    fn begin(core: &mut Core, poll: &Poll<Page>) -> Self {
-        let end = poll.answers().filter_map(|(_, page)| page.end).min();
-        let mut copying = Self { fetcher: Fetcher::default(), vector: core.vector(), end, channels: 0 };
-        let mut meta = core.image.meta;
-        for (peer, page) in poll.answers() {
-            (meta.promised, meta.announced) =
-                (meta.promised.max(page.promised), meta.announced.max(page.announced));
-            let covered = page.summaries.iter().filter(|summary| end.is_none_or(|end| summary.id() < end));
-            let channels = covered.clone().filter(|summary| !summary.id().is_value());
-            copying.channels = copying.channels.max(channels.count() as u64);
-            copying.fetcher.add(peer, covered.cloned().map(Into::into));
-        }
-        if meta != core.image.meta {
-            core.commit(Change::Meta(meta));
-        }
-        copying
-    }
 }

@@ -114,9 +114,18 @@ pub(super) fn page(core: &mut Core, reply: ReplyTo, scope: Scope) {
             (summaries, None, ids.iter().all(|id| core.trusted.channel(*id)))
         }
     };
-    let Meta { promised, announced, blank, rejoined, .. } = core.image.meta;
-    let page =
-        Page { summaries, end, promised, announced, doubted: !trusted, blank, rejoined: Box::new(rejoined) };
+    let Meta { promised, announced, blank, rejoined, excluded, .. } = core.image.meta;
+    let page = Page {
+        summaries,
+        end,
+        promised,
+        announced,
+        doubted: !trusted,
+        is_rejoining: !core.trusted.everything(),
+        excluded,
+        blank,
+        rejoined: Box::new(rejoined),
+    };
     core.answer(reply, Answer::Page(page));
 }
 

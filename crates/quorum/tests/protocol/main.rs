@@ -7,6 +7,7 @@ mod bench;
 mod births;
 mod closing;
 mod disks;
+mod exclusion;
 mod extremes;
 mod fairness;
 mod fences;

@@ -197,7 +197,7 @@ fn a_blackout_takes_one_page_of_many_channels() {
     {
         *bench.disks[disk].image.channels.slot(ChannelId(id)) = Channel::tombstone(ChannelId(id)).into();
     }
-    let is_later_page = |request: &Request| matches!(request, Request::Rejoin(Scope::From(id), _) if *id > RecordId::default());
+    let is_later_page = |request: &Request| matches!(request, Request::Page { scope: Scope::From(id), .. } if *id > RecordId::default());
     bench.pass_only(move |_, _, message| !is_request(message, is_later_page));
     replicas().for_each(|index| bench.start(index, Condition::Unproven));
     bench.wait(200);

@@ -4,7 +4,10 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use channel::{ChannelId, ChannelState, HistoryRow};
-use quorum::{Change, Channel, History, Image, MAJORITY, Meta, Place, Registers, Vector, Write};
+use quorum::{
+    Change, Channel, History, Image, MAJORITY, Meta, Place, REPLICAS, Registers, ReplicaSet, Vector, Write,
+    replicas,
+};
 
 use super::{Oracle, holds_fact, holds_state, results::Known, values::first_lacking};
 use crate::settle::Pending;
@@ -20,27 +23,31 @@ pub struct Disk {
     pub(super) looks_whole: bool,
     /// From a fault until the store has found no gap in its history, or filled them all.
     pub(super) may_lack_rows: bool,
-    /// How many of the replica's answers that facts are saved rest on this disk.
-    pub(super) fact_answers: u64,
     /// What was true when the process started, all of which a rejoin must bring it.
-    pub(super) owed: BTreeMap<ChannelId, Known>,
-    pub(super) values_owed: Registers,
+    pub(super) owed: Owed,
+    /// What was true when it last heard that each peer is retired, all of which an exclusion must bring it.
+    pub(super) owed_without: [Owed; REPLICAS],
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Owed {
+    channels: BTreeMap<ChannelId, Known>,
+    values: Registers,
 }
 
 impl Oracle {
     pub fn trusted(&mut self, index: u8) {
         let disk = &mut self.disks[usize::from(index)];
         disk.sound = disk.meta.birth == self.birth;
-        disk.fact_answers = self.fact_answers[usize::from(index)];
         self.check_all_held();
     }
 
     pub fn opened(&mut self, index: u8, image: &Image, history: &dyn History) {
-        let owed = self.channels.keys().map(|id| (*id, self.known(*id))).collect();
+        let owed = self.all_that_is_true();
         let disk = &mut self.disks[usize::from(index)];
         (disk.meta, disk.channels, disk.owed) =
             (image.meta, image.channels.values().map(|record| (record.id, record.clone())).collect(), owed);
-        (disk.values, disk.values_owed) = (image.values.clone(), self.values.newest.clone());
+        (disk.values, disk.owed_without) = (image.values.clone(), [(); REPLICAS].map(|()| disk.owed.clone()));
         self.note_lineage(index);
         self.looks.retain(|(looker, _), _| *looker != index);
         self.check_flushed_history(index, history);
@@ -94,7 +101,7 @@ impl Oracle {
     /// Returns whether the flush ended a rejoin.
     pub fn flushed(&mut self, index: u8, writes: &[Write]) -> bool {
         let disk = &mut self.disks[usize::from(index)];
-        let mut rejoined = false;
+        let (mut rejoined, before) = (false, disk.meta);
         for write in writes {
             if let Change::Meta(meta) = write.change {
                 rejoined |= meta.trusted && !disk.meta.trusted;
@@ -105,28 +112,57 @@ impl Oracle {
         }
         let is_ours = disk.meta.birth == self.birth;
         self.note_lineage(index);
+        if is_ours {
+            self.check_exclusions(index, &before);
+        }
         if rejoined && is_ours {
             self.trusted(index);
-            let disk = &self.disks[usize::from(index)];
-            let lacking = first_lacking(&disk.values, &disk.values_owed);
-            require!(
-                self.record,
-                lacking.is_none(),
-                "a rejoin copies everything",
-                "replica {index}, {lacking:?}"
-            );
-            for (id, before) in &disk.owed {
-                let record = disk.channels.get(id).cloned().unwrap_or_else(|| Arc::new(Channel::empty(*id)));
-                require!(
-                    self.record,
-                    self.covers(&record, before),
-                    "a rejoin copies everything",
-                    "replica {index}, {id}"
-                );
-            }
+            self.check_copied(index, &self.disks[usize::from(index)].owed, "a rejoin copies everything");
         }
         writes.iter().filter_map(|write| write.change.channel()).for_each(|id| self.check_held(id));
         rejoined
+    }
+
+    pub fn excluded_by(&self, index: u8) -> ReplicaSet {
+        self.disks[usize::from(index)].meta.excluded
+    }
+
+    fn all_that_is_true(&self) -> Owed {
+        let channels = self.channels.keys().map(|id| (*id, self.known(*id))).collect();
+        Owed { channels, values: self.values.newest.clone() }
+    }
+
+    fn check_copied(&self, index: u8, owed: &Owed, rule: &'static str) {
+        let disk = &self.disks[usize::from(index)];
+        if let Some(lacking) = first_lacking(&disk.values, &owed.values) {
+            self.record.fail(rule, format_args!("replica {index}, {lacking:?}"));
+        }
+        for (id, known) in &owed.channels {
+            let record = disk.channels.get(id).cloned().unwrap_or_else(|| Arc::new(Channel::empty(*id)));
+            if !self.covers(&record, known) {
+                self.record.fail(rule, format_args!("replica {index}, {id}"));
+            }
+        }
+    }
+
+    fn check_exclusions(&mut self, index: u8, before: &Meta) {
+        let disk = &self.disks[usize::from(index)];
+        let Meta { vector, excluded, trusted, .. } = disk.meta;
+        let is_alive = !trusted || !vector.of(index).is_retired();
+        require!(self.record, is_alive, "a retired incarnation is never trusted", "replica {index}");
+        for absent in excluded.iter().filter(|absent| !before.excluded.contains(*absent)) {
+            self.record.path(true, if excluded.len() > 1 { "two are excluded" } else { "one is excluded" });
+            self.check_copied(
+                index,
+                &disk.owed_without[usize::from(absent)],
+                "an exclusion copies everything",
+            );
+        }
+        for absent in replicas().filter(|absent| vector.of(*absent) != before.vector.of(*absent)) {
+            if vector.of(absent).is_retired() {
+                self.disks[usize::from(index)].owed_without[usize::from(absent)] = self.all_that_is_true();
+            }
+        }
     }
 
     pub fn has_flushed_prunings(&self, index: u8, image: &Image) -> Pending {

@@ -25,11 +25,9 @@ impl Oracle {
         self.bad_disks() <= REPLICAS - MAJORITY
     }
 
-    /// Whether no other store has rejoined, or saved a fact, in the place of this one since it was taken out.
+    /// Whether no other store has rejoined in the place of this one since it was taken out.
     pub fn is_current_disk(&self, index: u8, disk: &Disk) -> bool {
-        disk.sound
-            && disk.meta.rejoined.of(index) >= self.rejoined.of(index)
-            && disk.fact_answers == self.fact_answers[usize::from(index)]
+        disk.sound && disk.meta.rejoined.of(index) >= self.rejoined.of(index)
     }
 
     /// Notes that a disk loses data, perhaps without a trace. False if this run must not go so far.

@@ -40,7 +40,6 @@ pub struct Oracle {
     birth: Option<Birth>,
     /// The newest rejoin that any store of each replica has flushed.
     rejoined: Vector,
-    fact_answers: [u64; quorum::REPLICAS],
     disks: [Disk; REPLICAS],
     /// Three disks have lacked history at once.
     rows_may_be_lost: bool,
@@ -112,7 +111,6 @@ impl Oracle {
             epoch: Epoch::default(),
             birth: None,
             rejoined: Vector::default(),
-            fact_answers: Default::default(),
             disks: Default::default(),
             updates: FxHashMap::default(),
             attempts: FxHashMap::default(),

@@ -146,12 +146,6 @@ impl Oracle {
                 copy.iter().for_each(|copy| self.check_shown(&copy.record));
                 accepts.iter().for_each(|stamp| self.accepted(from, key, vector, *stamp));
             }
-            Answer::FactsSaved(_) if self.disks[usize::from(from)].meta.birth == self.birth => {
-                let disk = &mut self.disks[usize::from(from)];
-                self.record.path(!disk.meta.trusted, "a doubted replica saves a fact");
-                disk.fact_answers += 1;
-                self.fact_answers[usize::from(from)] += 1;
-            }
             Answer::ValuesSaved => self.values_flushed(from, key, vector),
             Answer::Copies { copies, .. } => copies.iter().for_each(|copy| self.check_shown(&copy.record)),
             _ => {}

@@ -65,6 +65,8 @@ pub struct ReplicaView {
     pub lag_ms: Option<u64>,
     pub chain_height: Option<u32>,
     pub disk: Option<DiskStatus>,
+    /// The replicas that exclude it. With two, a reboot can do without it.
+    pub excluded_by: Vec<u8>,
     /// Why it is not ready, each a phrase that follows its name.
     pub problems: Vec<String>,
 }
@@ -159,7 +161,7 @@ impl Assessment {
 impl ReplicaView {
     fn new(cluster: &ClusterFile, replica: u8, heard: Result<&Status, &str>, answered: &[&Status]) -> Self {
         let entry = &cluster.replicas[usize::from(replica)];
-        let (state, problems) = match heard {
+        let (state, mut problems) = match heard {
             Ok(Status { birth: None, .. }) => (State::Empty, vec![Unready::Unborn.to_string()]),
             Ok(status) if status.birth != births::prevailing(answered) => {
                 (State::OtherBirth, vec!["is of another birth, and takes no part".to_owned()])
@@ -171,6 +173,11 @@ impl ReplicaView {
             }
             Err(cause) => (State::Unreachable, vec![format!("does not answer: {cause}")]),
         };
+        let excluders = answered.iter().filter(|other| other.excluded.contains(&replica));
+        let excluded_by: Vec<_> = excluders.map(|other| other.replica).collect();
+        if !excluded_by.is_empty() {
+            problems.push(format!("is excluded by {} until it rejoins", named("replica", &excluded_by)));
+        }
         let status = heard.ok();
         Self {
             replica,
@@ -181,6 +188,7 @@ impl ReplicaView {
             lag_ms: status.and_then(|status| status.lag_ms),
             chain_height: status.and_then(|status| status.chain.height),
             disk: status.map(|status| status.disk.clone()),
+            excluded_by,
             problems,
         }
     }
@@ -247,7 +255,8 @@ impl Waiting {
             (absent, &["Start them, or mend the network. Any three trusted replicas are enough."])
         } else {
             let advice = &[
-                "A rebooted or new replica is trusted only once it hears from three trusted ones, or from all.",
+                "A rebooted, new or excluded replica is trusted once it hears from three trusted ones, or from all.",
+                "Two trusted ones are enough if both exclude another replica, and its own store is whole.",
                 "Start the missing replicas. If a machine is gone, start its bundle on an empty one.",
             ];
             (absent, advice)

@@ -41,6 +41,7 @@ fn statuses(states: &str) -> [Option<Status>; 5] {
             values: 0,
             value_bytes: 0,
             lag_ms: Some(20),
+            excluded: Vec::new(),
             live_peers: (0..5).filter(up).filter(|&peer| peer != replica).collect(),
             chain,
             disk: DiskStatus::default(),

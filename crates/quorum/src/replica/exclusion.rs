@@ -1,0 +1,136 @@
+//! Excluding a replica that has long been absent, so that a rejoin can do without it.
+//!
+//! Its incarnation is *retired*, so it cannot vote beside anyone who knows that until it has rejoined. Each survivor
+//! then copies from a majority, and from then on *excludes* it. The delay only picks the moment: retiring an
+//! incarnation is safe at any time.
+
+use std::time::Duration;
+
+use super::{
+    core::Core,
+    merge::{Merge, Step},
+};
+use crate::{Change, MAJORITY, Meta, REPLICAS, RecordId, ReplicaSet, Scope, Time, Vector};
+
+/// A shorter delay covers more overlapping faults, but makes more replicas rejoin that were only cut off.
+pub const EXCLUDE_AFTER: Duration = Duration::from_secs(3);
+/// How long a peer must have been silent for this replica to let others retire it.
+const UNHEARD_AFTER: Duration = Duration::from_millis(500);
+
+pub(super) struct Exclusion {
+    pub delay: Duration,
+    /// When this replica last lacked a serving majority. Silence before then says little about a peer.
+    majority_since: Time,
+    /// Whom each peer does not hear.
+    unheard_by: [ReplicaSet; REPLICAS],
+    sweep: Option<Sweep>,
+}
+
+/// Copying every page from two trusted peers.
+struct Sweep {
+    began_under: Vector,
+    page: Merge,
+}
+
+impl Exclusion {
+    pub fn new(now: Time) -> Self {
+        Self { delay: EXCLUDE_AFTER, majority_since: now, unheard_by: Default::default(), sweep: None }
+    }
+
+    pub fn unheard(&self, core: &Core) -> ReplicaSet {
+        let is_unheard = |peer: &u8| core.liveness.silence(*peer, core.now) >= UNHEARD_AFTER.min(self.delay);
+        core.peers().filter(is_unheard).collect()
+    }
+
+    pub fn hear_pong(&mut self, core: &mut Core, peer: u8, serving: bool, unheard: ReplicaSet) {
+        self.unheard_by[usize::from(peer)] = unheard;
+        // It has rejoined through the other three.
+        if serving && !core.vector().of(peer).is_retired() {
+            readmit(core, peer);
+        }
+    }
+
+    pub fn page(&mut self) -> Option<&mut Merge> {
+        self.sweep.as_mut().map(|sweep| &mut sweep.page)
+    }
+
+    pub fn tick(&mut self, core: &mut Core) {
+        let unheard = self.unheard(core);
+        let present = core.peers().filter(|peer| !unheard.contains(*peer));
+        let serving = present.clone().filter(|peer| core.liveness.is_serving(*peer, core.now)).count();
+        // On a full disk, copies would use up the room that is kept for freezes.
+        if !core.trusted.everything() || core.disk.is_full || 1 + serving < MAJORITY {
+            (self.majority_since, self.sweep) = (core.now, None);
+            return;
+        }
+        for absent in unheard.iter() {
+            let absence =
+                core.liveness.silence(absent, core.now).min(core.now.saturating_sub(self.majority_since));
+            // One that others hear would only rejoin through them, again and again.
+            let nobody_hears =
+                present.clone().all(|peer| self.unheard_by[usize::from(peer)].contains(absent));
+            if nobody_hears && absence >= self.delay {
+                retire(core, absent);
+            }
+        }
+        self.copy(core);
+    }
+
+    pub fn copy(&mut self, core: &mut Core) {
+        let vector = core.vector();
+        let Some(sweep) = &mut self.sweep else {
+            if core.trusted.everything() && !excludable(core, &vector).is_empty() {
+                self.sweep = Some(Sweep {
+                    began_under: vector,
+                    page: Merge::new(core, Scope::From(RecordId::default())),
+                });
+            }
+            return;
+        };
+        let absent = excludable(core, &sweep.began_under);
+        if absent.is_empty() || !core.trusted.everything() {
+            self.sweep = None;
+            return;
+        }
+        if sweep.page.is_listing(core)
+            && 1 + sweep.page.pages().filter(|(_, page)| !page.doubted).count() < MAJORITY
+        {
+            return sweep.page.ask(core);
+        }
+        match sweep.page.copy(core) {
+            Step::Waiting => {}
+            Step::Void => sweep.page = Merge::new(core, sweep.page.scope.clone()),
+            Step::Merged { end: Some(end), .. } => sweep.page = Merge::new(core, Scope::From(end)),
+            Step::Merged { end: None, .. } => {
+                let excluded = absent.iter().chain(core.image.meta.excluded.iter()).collect();
+                core.commit(Change::Meta(Meta { excluded, ..core.image.meta }));
+                self.sweep = None;
+            }
+        }
+    }
+}
+
+/// Ending an exclusion is always safe.
+pub(super) fn readmit(core: &mut Core, peer: u8) {
+    let mut meta = core.image.meta;
+    if meta.excluded.contains(peer) {
+        meta.excluded.remove(peer);
+        core.commit(Change::Meta(meta));
+    }
+}
+
+fn retire(core: &mut Core, absent: u8) {
+    let mut meta = core.image.meta;
+    meta.vector.0[usize::from(absent)] = meta.vector.of(absent).retired();
+    if meta != core.image.meta {
+        core.commit(Change::Meta(meta));
+    }
+}
+
+/// The peers, not excluded yet, whose incarnation has been retired ever since `then`. One that has a newer
+/// incarnation may have had a page of this replica's for its rejoin.
+fn excludable(core: &Core, then: &Vector) -> ReplicaSet {
+    let Meta { vector, excluded, .. } = &core.image.meta;
+    let is_retired = |peer: &u8| then.of(*peer).is_retired() && then.of(*peer) == vector.of(*peer);
+    core.peers().filter(|peer| is_retired(peer) && !excluded.contains(*peer)).collect()
+}

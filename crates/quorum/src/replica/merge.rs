@@ -1,0 +1,133 @@
+//! One page of a rejoin or an exclusion: first the peers' summaries, then the records that add to this replica's.
+
+use super::{
+    core::Core,
+    fetcher::{Fetched, Fetcher},
+};
+use crate::{Change, Page, RecordId, Request, Scope, Time, Vector, poll::Poll};
+
+pub(super) struct Merge {
+    id: u64,
+    pub scope: Scope,
+    /// The peers are asked to stop excluding this replica.
+    pub asks_readmission: bool,
+    poll: Poll<Page>,
+    copying: Option<Copying>,
+}
+
+struct Copying {
+    fetcher: Fetcher,
+    vector: Vector,
+    end: Option<RecordId>,
+    channels: u64,
+}
+
+pub(super) enum Step {
+    Waiting,
+    /// A peer that listed a record may no longer have it, or has yet to hear that this store is taking over.
+    Void,
+    Merged {
+        end: Option<RecordId>,
+        channels: u64,
+    },
+}
+
+impl Merge {
+    pub fn new(core: &mut Core, scope: Scope) -> Self {
+        let (id, poll) = (core.next_id(), Poll::new(core.vector()));
+        let mut merge = Self { id, scope, asks_readmission: false, poll, copying: None };
+        merge.ask(core);
+        merge
+    }
+
+    pub fn start_again(&mut self, core: &mut Core, at: Time) {
+        (self.id, self.poll) = (core.next_id(), Poll::new(core.vector()));
+        core.peers().for_each(|peer| self.poll.ask_at(peer, at));
+    }
+
+    pub fn is_copying(&self) -> bool {
+        self.copying.is_some()
+    }
+
+    /// Whether copying has yet to begin. If so, it drops pages of any vector but this replica's.
+    pub fn is_listing(&mut self, core: &Core) -> bool {
+        if !self.is_copying() {
+            self.poll.follow(&core.vector());
+        }
+        !self.is_copying()
+    }
+
+    pub fn pages(&self) -> impl Iterator<Item = (u8, &Page)> + Clone {
+        self.poll.answers().collect::<Vec<_>>().into_iter()
+    }
+
+    pub fn ask(&mut self, core: &mut Core) {
+        // A peer that was doubted may be trusted by now, and then fewer answers will do.
+        self.poll.ask_again_where(core.now, |page| page.is_rejoining);
+        for peer in core.peers() {
+            if !core.liveness.is_live(peer, core.now) {
+                // So that it is asked the moment it is back.
+                self.poll.ask_again(peer);
+            } else if self.poll.take_due(peer, core.now) {
+                let (scope, rejoined) = (self.scope.clone(), Box::new(core.image.meta.rejoined));
+                let request = Request::Page { scope, rejoined, readmit: self.asks_readmission };
+                core.ask_after_flush(peer, self.id, request);
+            }
+        }
+    }
+
+    pub fn awaits_page(&self, id: u64) -> bool {
+        self.id == id && !self.is_copying()
+    }
+
+    pub fn listed(&mut self, core: &Core, peer: u8, vector: &Vector, page: Page) {
+        self.poll.follow(&core.vector());
+        self.poll.count(peer, vector, page);
+    }
+
+    pub fn awaits_copies(&self, peer: u8, id: u64) -> bool {
+        self.copying.as_ref().is_some_and(|copying| copying.fetcher.awaits(peer, id))
+    }
+
+    pub fn copied(&mut self, core: &mut Core, peer: u8, id: u64, vector: &Vector, fetched: Fetched) {
+        // A copy from a later life of the peer may lack what its page listed.
+        if let Some(copying) = self.copying.as_mut().filter(|c| c.vector.of(peer) == vector.of(peer)) {
+            copying.fetcher.copied(core, peer, id, fetched);
+        }
+    }
+
+    /// To be called only once the pages are a quorum.
+    pub fn copy(&mut self, core: &mut Core) -> Step {
+        let copying = self.copying.get_or_insert_with(|| Copying::begin(core, &self.poll));
+        copying.fetcher.pump(core);
+        let owing: Vec<_> = core.peers().filter(|peer| !copying.fetcher.is_done(*peer)).collect();
+        let gone = |peer: &u8| {
+            !core.liveness.is_live(*peer, core.now) || core.vector().of(*peer) != copying.vector.of(*peer)
+        };
+        match owing.as_slice() {
+            [] => Step::Merged { end: copying.end, channels: copying.channels },
+            owing if owing.iter().any(gone) => Step::Void,
+            _ => Step::Waiting,
+        }
+    }
+}
+
+impl Copying {
+    fn begin(core: &mut Core, poll: &Poll<Page>) -> Self {
+        let end = poll.answers().filter_map(|(_, page)| page.end).min();
+        let mut copying = Self { fetcher: Fetcher::default(), vector: core.vector(), end, channels: 0 };
+        let mut meta = core.image.meta;
+        for (peer, page) in poll.answers() {
+            (meta.promised, meta.announced) =
+                (meta.promised.max(page.promised), meta.announced.max(page.announced));
+            let covered = page.summaries.iter().filter(|summary| end.is_none_or(|end| summary.id() < end));
+            let channels = covered.clone().filter(|summary| !summary.id().is_value());
+            copying.channels = copying.channels.max(channels.count() as u64);
+            copying.fetcher.add(peer, covered.cloned().map(Into::into));
+        }
+        if meta != core.image.meta {
+            core.commit(Change::Meta(meta));
+        }
+        copying
+    }
+}
