@@ -25,7 +25,9 @@ fn a_revocation_that_doubted_replicas_take_is_used_in_the_next_block() {
             world.mine(1);
             world.wait(60_000);
         }
-        world.revoke_previous(id);
+        // It is not called saved while fewer than three are trusted, so the answer is not waited for.
+        let facts = vec![quorum::Fact::Revocation(world.state(id).revocation_of(1))];
+        world.submit(quorum::Operation::Facts { channel: id, facts });
         world.wait(1000);
         world.mine(if cheat_comes_first { 1 } else { 2 });
         assert!(world.is_punished(&cheat), "{rebooted} rebooted, cheat first: {cheat_comes_first}");
