@@ -25,10 +25,7 @@ mod values;
 mod work;
 mod world;
 
-use std::{
-    panic::{self, AssertUnwindSafe},
-    time::Duration,
-};
+use std::panic::{self, AssertUnwindSafe};
 
 pub use outages::{Availability, Trouble};
 pub use record::{Coverage, Violation};
@@ -60,7 +57,11 @@ pub fn besiege(seed: u64, verbose: bool) -> Outcome {
 }
 
 /// Runs ten minutes of everyday faults, with this delay before an absent replica is excluded.
-pub fn endure(seed: u64, trouble: Trouble, exclusion_delay: Duration) -> Result<Availability, Violation> {
+pub fn endure(
+    seed: u64,
+    trouble: Trouble,
+    exclusion_delay: quorum::ExclusionDelay,
+) -> Result<Availability, Violation> {
     let mut world = World::new(seed, false);
     let availability = world.endure(trouble, seed, exclusion_delay);
     world.record.outcome().violation.map_or(Ok(availability), Err)

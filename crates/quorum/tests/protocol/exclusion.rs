@@ -4,7 +4,8 @@ use quorumwatch_quorum::*;
 
 use crate::bench::{A, Bench, Disk};
 
-const EXCLUDED_BY_MS: u64 = EXCLUDE_AFTER.as_millis() as u64 + 200;
+/// The bench's replicas start with no witness, so the shorter delay applies.
+const EXCLUDED_BY_MS: u64 = ExclusionDelay::STANDARD.after_reboot.as_millis() as u64 + 200;
 
 fn is_trusted(bench: &Bench, index: u8) -> bool {
     bench.status(index).trust == Trust::Trusted
@@ -52,6 +53,18 @@ fn a_zone_reboots_beside_one_absent_replica_and_a_machine_beside_two() {
         bench.wait(700);
         assert!(replicas().all(|index| is_trusted(&bench, index) && bench.status(index).excluded.is_empty()));
     }
+}
+
+#[test]
+fn with_no_recent_reboot_a_replica_is_excluded_between_20_and_30_s() {
+    let mut bench = Bench::new();
+    replicas().for_each(|index| bench.start(index, Condition::Witnessed));
+    bench.wait(200);
+    bench.kill(0);
+    bench.wait(20_000);
+    assert!(!bench.disks[1].image.meta.vector.of(0).is_retired());
+    bench.wait(9_000);
+    assert!((1..5).all(|index| bench.status(index).excluded == [0]));
 }
 
 #[test]
