@@ -18,9 +18,11 @@ mod rules;
 mod search;
 mod state;
 mod steps;
+mod values;
 mod writing;
 
 pub use bounds::{Bounds, Focus};
 pub use properties::Property;
 pub use rules::{Rule, Rules};
 pub use search::{Outcome, Violation, explore};
+pub use values::{ValueRule, explore_values};

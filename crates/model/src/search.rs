@@ -92,7 +92,7 @@ pub fn explore(bounds: &Bounds, rules: Rules) -> Outcome {
     }
 }
 
-fn visit_all(model: &impl Model) -> Outcome {
+pub(crate) fn visit_all(model: &impl Model) -> Outcome {
     let search = Search { model, parents: (0..SHARDS).map(|_| Mutex::default()).collect() };
     let first = model.first();
     search.discover(fingerprint(&first), fingerprint(&first));
