@@ -11,7 +11,6 @@ mod fee_wallet;
 mod gateway;
 mod init;
 mod replay;
-mod replica;
 mod status;
 mod trace;
 mod up;
@@ -28,7 +27,7 @@ pub enum Command {
     /// Create a cluster's seed, certificates and a bundle for each host
     Init(init::Args),
     /// Run one replica until SIGTERM or SIGINT
-    Replica(replica::Args),
+    Replica(server::Args),
     /// Found a new cluster, once, when its five replicas first run
     Bootstrap(bootstrap::Args),
     /// Serve the writer's API over gRPC, for a node in another language
@@ -57,7 +56,7 @@ impl Command {
     /// The commands that tell their own progress would drown in the client's news of each connection.
     pub fn default_log(&self) -> &'static str {
         match self {
-            Self::Replica(_) | Self::Gateway(_) | Self::Chain(_) => "warn,quorumwatch=info",
+            Self::Replica(_) | Self::Gateway(_) | Self::Chain(_) => server::logging::FOR_SERVERS,
             // They report each failed connection themselves.
             Self::Status(_) | Self::Bootstrap(_) => "error",
             _ => "warn",
@@ -66,7 +65,7 @@ impl Command {
 
     pub fn run(self) -> anyhow::Result<()> {
         match self {
-            Self::Replica(args) => replica::run(args),
+            Self::Replica(args) => server::run(args),
             Self::Init(args) => init::run(args),
             Self::Bootstrap(args) => block_on(bootstrap::run(args)),
             Self::Gateway(args) => gateway::run(args),

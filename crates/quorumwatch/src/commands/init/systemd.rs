@@ -62,7 +62,7 @@ RuntimeDirectoryPreserve=yes
         mounts += "# A replica that started before its disk was mounted would find an empty store.\n";
         mounts += &format!("RequiresMountsFor={}\n", plain(&bundle(member).join(data))?);
     }
-    Ok(unit(&member.to_string(), "replica", member, &mounts, &folders))
+    Ok(unit(&member.to_string(), "quorumwatch-server", member, &mounts, &folders))
 }
 
 pub fn gateway_unit() -> String {
@@ -70,14 +70,14 @@ pub fn gateway_unit() -> String {
         "# It writes the cluster's birth there.\nReadWritePaths={}\n",
         bundle(Member::Node).display()
     );
-    unit("gateway", "gateway", Member::Node, "", &folders)
+    unit("gateway", "quorumwatch gateway", Member::Node, "", &folders)
 }
 
 fn bundle(member: Member) -> PathBuf {
     Path::new(BUNDLES).join(member.to_string())
 }
 
-fn unit(name: &str, subcommand: &str, member: Member, mounts: &str, folders: &str) -> String {
+fn unit(name: &str, command: &str, member: Member, mounts: &str, folders: &str) -> String {
     format!(
         "\
 [Unit]
@@ -88,7 +88,7 @@ After=network-online.target
 StartLimitIntervalSec=0
 
 [Service]
-ExecStart=/usr/local/bin/quorumwatch {subcommand} --dir {bundle}
+ExecStart=/usr/local/bin/{command} --dir {bundle}
 {folders}{SERVICE}
 [Install]
 WantedBy=multi-user.target

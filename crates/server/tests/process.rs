@@ -1,4 +1,4 @@
-//! `quorumwatch replica` as a process.
+//! `quorumwatch-server` as a process.
 
 use std::{
     io::{BufRead, BufReader},
@@ -21,11 +21,8 @@ fn a_replica_refuses_a_second_copy_and_stops_cleanly_on_a_signal() {
     let (dir, witness) = (tempfile::tempdir().unwrap(), tempfile::tempdir_in("/dev/shm").unwrap());
     layout.replicas[0].witness = Some(witness.path().to_owned());
     wire::provision(&layout, dir.path()).unwrap();
-    let mut replica = Command::new(env!("CARGO_BIN_EXE_quorumwatch"));
-    replica
-        .args(["--log", "info", "replica", "--dir"])
-        .arg(dir.path().join("replica0"))
-        .stderr(Stdio::piped());
+    let mut replica = Command::new(env!("CARGO_BIN_EXE_quorumwatch-server"));
+    replica.args(["--log", "info", "--dir"]).arg(dir.path().join("replica0")).stderr(Stdio::piped());
 
     for signal in [rustix::process::Signal::TERM, rustix::process::Signal::INT] {
         let mut process = replica.spawn().unwrap();

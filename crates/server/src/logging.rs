@@ -1,9 +1,14 @@
 //! Logs go to standard error, so that standard output holds only a command's result.
 
-use std::io::{IsTerminal, stderr};
+use std::{
+    io::{IsTerminal, Write, stderr},
+    process::ExitCode,
+};
 
 use anyhow::Context;
 use tracing_subscriber::EnvFilter;
+
+pub const FOR_SERVERS: &str = "warn,quorumwatch=info";
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Format {
@@ -32,7 +37,20 @@ pub struct Args {
     log_format: Format,
 }
 
-pub fn start(args: &Args, default: &str) -> anyhow::Result<()> {
+impl Args {
+    /// Starts logging, does a program's work, and reports its failure.
+    pub fn around(&self, default_filter: &str, work: impl FnOnce() -> anyhow::Result<()>) -> ExitCode {
+        match start(self, default_filter).and_then(|()| work()) {
+            Ok(()) => ExitCode::SUCCESS,
+            Err(error) => {
+                report_fatal(self, &error);
+                ExitCode::FAILURE
+            }
+        }
+    }
+}
+
+fn start(args: &Args, default: &str) -> anyhow::Result<()> {
     let filter = args.log.as_deref().unwrap_or(default);
     let filter = EnvFilter::try_new(filter).with_context(|| format!("bad log filter {filter:?}"));
     let (filter, result) = match filter {
@@ -51,9 +69,9 @@ pub fn start(args: &Args, default: &str) -> anyhow::Result<()> {
 }
 
 /// Prints the error that ends the process, with its causes, on one line.
-pub fn report_fatal(args: &Args, error: &anyhow::Error) {
+fn report_fatal(args: &Args, error: &anyhow::Error) {
     match args.log_format {
-        Format::Text => crate::output::note(format_args!("error: {error:#}")),
+        Format::Text => drop(writeln!(stderr(), "error: {error:#}")),
         Format::Json => tracing::error!("{error:#}"),
     }
 }
