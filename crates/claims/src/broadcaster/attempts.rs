@@ -268,7 +268,7 @@ impl Engine {
             tender.standing.conflicts = tender.bid.fee(claim, entry.coins.len()).max(Amount::ONE_SAT);
         }
         let is_pressing = !claim.stake.contested.is_empty() || claim.deadline <= self.tracker.height() + 1;
-        tender.was_skipped = entry.passed_over_at.take() > Some(market.going_rate(1)) && is_pressing;
+        tender.was_skipped = entry.passed_over_at.take() > Some(self.gauge.block_took(market)) && is_pressing;
         let paid = tender.standing.paid;
         // The coins of a transaction that is being split stay with one part, or the parts would conflict.
         let is_heir = !matches!(claim.key.slot, Slot::Apart(_))

@@ -131,6 +131,12 @@ impl Gauge {
         });
     }
 
+    /// What got into the last block. An estimate that lags a fall in rates is far above it.
+    pub fn block_took(&self, agreed: &Market) -> FeeRate {
+        let shown = self.last_block.filter(|rate| *rate > FeeRate::ZERO);
+        shown.unwrap_or(FeeRate::MAX).min(agreed.going_rate(1))
+    }
+
     /// Returns whether the quote has changed.
     pub fn read_node(&mut self, node: Option<Market>) -> bool {
         let quote = node.map_or(self.quote, |node| self.quote_of(&node));
