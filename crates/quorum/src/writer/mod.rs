@@ -18,6 +18,7 @@ mod tips;
 mod tracker;
 mod values;
 mod vectors;
+mod vouching;
 mod window;
 
 use std::{mem, time::Duration};
@@ -170,6 +171,7 @@ impl Writer {
             answer => match link.tracker.owner(id) {
                 Some(Owner::Lane(channel)) => self.lanes.hear(link, channel, from, &vector, answer),
                 Some(Owner::Query) => self.queries.hear(link, id, from, &vector, answer),
+                Some(Owner::Vouching) => self.queries.hear_vouchers(link, id, from, answer),
                 Some(Owner::Errand) => self.errands.hear(link, id, from, answer),
                 None if self.takeover.awaits(id) => self.takeover.hear(link, from, &vector, answer),
                 None if self.values.awaits(id) => self.values.hear(link, from, id, &vector, answer),
@@ -210,6 +212,7 @@ impl Writer {
             match link.tracker.owner(id) {
                 Some(Owner::Lane(channel)) => self.lanes.wake(link, channel),
                 Some(Owner::Query) => self.queries.drive(link, id),
+                Some(Owner::Vouching) => self.queries.drive_vouching(link, id),
                 Some(Owner::Errand) => self.errands.drive(link, id),
                 None => {}
             }
@@ -324,7 +327,7 @@ impl Writer {
             Operation::Facts { channel, facts } => {
                 let (receipt, next_seq) = (self.lanes.take_receipt(channel), self.lanes.next_seq(channel));
                 let set = FactSet { channel, receipt, facts, least_saved: 0, next_seq, voucher: None };
-                return self.queries.save_facts(link, ticket, set);
+                return self.queries.save_facts(link, ticket, set, self.updates.is_brisk(link.now));
             }
             Operation::PutValue { id, bytes } => {
                 return self.values.put(link, ticket, id, bytes, self.lanes.admission.value_bytes());

@@ -11,6 +11,7 @@ use super::{
     link::Link,
     quota::Quota,
     tracker::Owner,
+    vouching::{self, Sets, Vouching},
 };
 use crate::{Answer, Channel, Epoch, FactSet, Have, Refusal, Request, Summary, Vector};
 
@@ -25,6 +26,7 @@ struct Query {
 #[derive(Default)]
 pub(super) struct Queries {
     queries: FxHashMap<u64, Box<Query>>,
+    vouching: Vouching,
     quota: Quota<MAX_PENDING>,
 }
 
@@ -39,11 +41,41 @@ impl Queries {
         self.submit(link, ticket, ChannelId(ticket), Request::Promise(epoch))
     }
 
-    pub fn save_facts(&mut self, link: &mut Link, ticket: Ticket, set: FactSet) -> Result<(), Error> {
+    /// A quiet node's revocation takes no round trip for a voucher: the replicas have time to spare.
+    pub fn save_facts(
+        &mut self,
+        link: &mut Link,
+        ticket: Ticket,
+        set: FactSet,
+        is_brisk: bool,
+    ) -> Result<(), Error> {
+        if is_brisk && link.has_majority() && vouching::lone_secret(&set).is_some() {
+            self.quota.take(set.channel)?;
+            self.vouching.push(link, ticket, set);
+            return Ok(());
+        }
         self.submit(link, ticket, set.channel, Request::Facts(set))
     }
 
+    pub fn hear_vouchers(&mut self, link: &mut Link, id: u64, from: u8, answer: Answer) {
+        let sets = self.vouching.hear(link, id, from, answer);
+        self.begin_facts(link, sets);
+    }
+
+    pub fn drive_vouching(&mut self, link: &mut Link, id: u64) {
+        let sets = self.vouching.drive(link, id);
+        self.begin_facts(link, sets);
+    }
+
+    fn begin_facts(&mut self, link: &mut Link, sets: Sets) {
+        sets.into_iter().for_each(|(ticket, set)| self.begin(link, ticket, set.channel, Request::Facts(set)));
+    }
+
     pub fn fence(&mut self, link: &mut Link) {
+        self.vouching
+            .end_all(link)
+            .into_iter()
+            .for_each(|(ticket, _)| link.finish(ticket, Err(Error::Fenced)));
         for (id, query) in mem::take(self).queries {
             link.tracker.end(id);
             link.finish(query.ticket, Err(Error::Fenced));

@@ -12,6 +12,7 @@ pub(super) enum Owner {
     Lane(ChannelId),
     Query,
     Errand,
+    Vouching,
 }
 
 #[derive(Default)]

@@ -1,5 +1,7 @@
 //! Every way that a node can pair a revocation with a voucher, at a replica in every standing.
 
+use std::{cell::RefCell, rc::Rc, time::Duration};
+
 use channel::{Revocation, Secret};
 use quorumwatch_quorum::*;
 use signer::{Seed, Signer, Voucher};
@@ -88,6 +90,29 @@ fn no_voucher_changes_what_is_kept_or_answered_and_a_true_one_spares_the_arithme
         }
     }
     assert!(spared >= disks.len());
+}
+
+#[test]
+fn amid_many_updates_a_revocation_is_vouched_for_and_is_saved_even_if_nobody_vouches() {
+    let mut bench = Bench::new();
+    for vouchers_pass in [true, false] {
+        let sent = Rc::new(RefCell::new(Vec::new()));
+        let seen = sent.clone();
+        bench.pass_only(move |_, _, message| {
+            if let Body::Request(Request::Facts(set)) = &message.body {
+                seen.borrow_mut().push(set.voucher.is_some());
+            }
+            vouchers_pass || !matches!(message.body, Body::Answer(Answer::Vouchers(_)))
+        });
+        (0..100).for_each(|_| bench.advance(0, A, 0));
+        let state = bench.peers[&A].state();
+        let fact = Fact::Revocation(state.revocation_of(state.number() - 1));
+        let start = bench.now;
+        bench.run(0, Operation::Facts { channel: A, facts: vec![fact] }).unwrap();
+        assert!(bench.now - start < Duration::from_millis(10));
+        assert_eq!(*sent.borrow(), [vouchers_pass; 5]);
+        assert_eq!(bench.record(0, A).facts, [fact]);
+    }
 }
 
 #[test]
