@@ -66,7 +66,7 @@ impl ValidatingSigner {
         let signing = spawn_blocking(move || signer.sign(&update));
         let release = checking.await??;
         let signatures =
-            signing.await??.open(&release.receipt).context("the receipt does not open the signatures")?;
+            signing.await??.open(&release).context("the release does not open the signatures")?;
         Ok(Answer { secret: release.secret, signatures })
     }
 }

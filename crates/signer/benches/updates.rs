@@ -100,7 +100,7 @@ fn open_both_locks(bencher: Bencher) {
     let shares = [0, 2, 4].map(|replica| (replica, signer(replica).share(&case.attempt)));
     let release = case.signer.lock_release(&case.attempt, &case.state);
     let signatures = case.signer.lock_signatures(&case.state).unwrap();
-    bencher.bench(|| signatures.open(&release.open(black_box(shares)).unwrap().receipt).unwrap());
+    bencher.bench(|| signatures.open(&release.open(black_box(shares)).unwrap()).unwrap());
 }
 
 #[divan::bench]

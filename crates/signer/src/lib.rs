@@ -3,8 +3,8 @@
 //! No answer of a signer depends on an earlier call. What it gives out for an update is locked, in a chain of two:
 //!
 //! 1. Three [`Share`]s of one [`Attempt`] open the [`LockedRelease`], which a signer makes only for an update
-//!    that it has checked. Inside are the revocation secret and the [`Receipt`].
-//! 2. The receipt opens the [`LockedSignatures`] for the counterparty's commitment.
+//!    that it has checked. Inside are the revocation secret, the [`Receipt`] and a key.
+//! 2. That key, which no call gives out unlocked, opens the [`LockedSignatures`] for the counterparty's commitment.
 //!
 //! It signs the holder's commitment, or a cooperative close, only for a state that has a [`Certificate`].
 

@@ -7,6 +7,7 @@ use channel::{
 
 use crate::{
     Receipt, Share, Signer, lock,
+    secret_bytes::SignaturesKey,
     shamir::{self, Polynomial},
 };
 
@@ -23,6 +24,7 @@ pub struct Attempt {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Release {
     pub receipt: Receipt,
+    signatures_key: SignaturesKey,
     /// The number of the holder's newest revoked commitment, and its secret.
     pub secret: Option<(u64, Secret)>,
     /// The point of the holder's next commitment.
@@ -41,7 +43,7 @@ impl Signer {
         self.polynomial(attempt).share(self.replica)
     }
 
-    /// For comparing with a receipt that a writer shows. It must never be sent to one who has not shown it.
+    /// It opens nothing, but makes a replica take the update as saved. Give it out only for one that is.
     pub fn receipt(&self, update: &Digest) -> Receipt {
         Receipt(blake3::keyed_hash(&self.receipt_key, &update.0).into())
     }
@@ -53,6 +55,7 @@ impl Signer {
         let next = self.upcoming.move_on(&secrets, state);
         let release = Release {
             receipt: self.receipt(&state.digest),
+            signatures_key: self.signatures_key(state),
             secret: revoked.map(|number| (number, next.run.secret(&secrets, number))),
             next_point: next.point,
         };
@@ -61,15 +64,21 @@ impl Signer {
         LockedRelease(lock::lock(&self.polynomial(&attempt).key(), &release))
     }
 
-    /// Signs the counterparty's newest commitment. The state may be unchecked, since the receipt that opens
-    /// the answer comes only out of a check.
+    /// Signs the counterparty's newest commitment. The state may be unchecked, since the key that opens
+    /// the answer comes only in a [`Release`].
     pub fn lock_signatures(&self, state: &ChannelState) -> Result<LockedSignatures, Invalid> {
         let newest = state.counterparty.last().ok_or(Invalid::NothingToSign)?;
         let secrets = self.secrets(state.id);
         let keys = secrets.other_keys(&state.params, newest.point);
         let built = CommitmentTx::assemble(&keys, None, &newest.commitment, &self.cores)?;
         let signatures = built.sign(&state.params, &secrets, &self.cores);
-        Ok(LockedSignatures(lock::lock(&self.receipt(&state.digest).0, &signatures)))
+        Ok(LockedSignatures(lock::lock(&self.signatures_key(state).0, &signatures)))
+    }
+
+    /// It covers all that gets signed, so a caller cannot pass other contents off under a saved update's digest.
+    fn signatures_key(&self, state: &ChannelState) -> SignaturesKey {
+        let signed = Digest::of(&(state.id, state.digest, &state.params, state.counterparty.last()));
+        SignaturesKey(blake3::keyed_hash(&self.signatures_key, &signed.0).into())
     }
 
     fn polynomial(&self, attempt: &Attempt) -> Polynomial {
@@ -87,8 +96,8 @@ impl LockedRelease {
 }
 
 impl LockedSignatures {
-    /// `None` unless the receipt is for the update that this was locked for.
-    pub fn open(&self, receipt: &Receipt) -> Option<CommitmentSignatures> {
-        lock::open(&receipt.0, &self.0)
+    /// `None` unless the release is for the update that this was locked for.
+    pub fn open(&self, release: &Release) -> Option<CommitmentSignatures> {
+        lock::open(&release.signatures_key.0, &self.0)
     }
 }

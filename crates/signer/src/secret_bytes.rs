@@ -47,6 +47,10 @@ secret_bytes!(
     Receipt
 );
 secret_bytes!(
+    /// Opens one update's [`LockedSignatures`](crate::LockedSignatures).
+    SignaturesKey
+);
+secret_bytes!(
     /// One replica's authenticated acceptance of a [`Motion`](crate::Motion).
     Vote
 );

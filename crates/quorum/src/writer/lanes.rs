@@ -360,7 +360,7 @@ impl Lanes {
         let Some(Task::Save { save, for_caller }) = self.end_task(link, channel) else { return };
         self.leave_window(channel);
         let result = match ending {
-            SaveEnding::Saved(Release { receipt, secret, next_point }, signatures) => {
+            SaveEnding::Saved(Release { receipt, secret, next_point, .. }, signatures) => {
                 self.tips.advance(save.update(), receipt);
                 let next_number = holder_number_of(&save.update().step).map(|number| number + 1);
                 next_number.into_iter().for_each(|number| self.points.keep(channel, number, next_point));

@@ -23,6 +23,7 @@ pub(super) struct Save {
     invalid: Option<Refusal>,
 }
 
+#[expect(clippy::large_enum_variant, reason = "nearly every ending is the large one")]
 pub(super) enum SaveEnding {
     Saved(Release, Option<CommitmentSignatures>),
     Refused(Refusal),
@@ -120,7 +121,7 @@ impl Save {
         });
         let release = self.release.as_ref()?.1.open([shares.next()?, shares.next()?, shares.next()?])?;
         let signatures = match &self.signatures {
-            Some(locked) => Some(locked.open(&release.receipt)?),
+            Some(locked) => Some(locked.open(&release)?),
             None => None,
         };
         Some(SaveEnding::Saved(release, signatures))

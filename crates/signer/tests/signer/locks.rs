@@ -67,7 +67,7 @@ fn an_older_attempts_shares_never_open_a_newer_states_release() {
 fn the_secret_is_always_that_of_the_commitment_before_the_newest() {
     let mut channel = Channel::unopened(0);
     let assert_releases = |channel: &Channel, revoked: Option<u64>, next| {
-        let Release { secret, next_point, receipt } = release(channel);
+        let Release { secret, next_point, receipt, .. } = release(channel);
         let point_of = |(number, secret): (u64, channel::Secret)| (number, secret.point().unwrap());
         assert_eq!(secret.map(point_of), revoked.map(|number| (number, channel.point(number))));
         assert_eq!(next_point, channel.point(next));
@@ -87,15 +87,29 @@ fn the_secret_is_always_that_of_the_commitment_before_the_newest() {
 }
 
 #[test]
-fn signatures_open_only_with_the_receipt_of_their_update() {
+fn signatures_open_only_with_the_release_of_their_update() {
     for htlcs in [0, 2, 966] {
         let channel = Channel::after(1, &[1, htlcs]);
         let locked = channel.signers[1].lock_signatures(channel.state()).unwrap();
-        let signatures = locked.open(&release(&channel).receipt).unwrap();
+        let signatures = locked.open(&release(&channel)).unwrap();
         assert_eq!(channel.peer.state().verify(&signatures), Ok(()));
-        assert_eq!(locked.open(&release(&Channel::after(1, &[1])).receipt), None);
-        assert_eq!(locked.open(&signers(2)[1].receipt(&channel.state().digest)), None);
+        assert_eq!(locked.open(&release(&Channel::after(1, &[1]))), None);
+        let stranger = Channel { signers: signers(2), ..channel };
+        assert_eq!(locked.open(&release(&stranger)), None);
     }
+}
+
+#[test]
+fn a_caller_gets_no_signature_for_a_commitment_that_was_not_saved() {
+    let channel = Channel::after(1, &[1]);
+    let mut forged = channel.state().clone();
+    std::sync::Arc::make_mut(forged.counterparty.last_mut().unwrap()).commitment.to_holder_sat = 0;
+    let locked = channel.signers[1].lock_signatures(&forged).unwrap();
+    assert_eq!(locked.open(&release(&channel)), None);
+
+    let (receipt, next_point) = (channel.signers[1].receipt(&forged.digest), channel.point(0));
+    let made_up = borsh::to_vec(&(receipt, receipt, None::<u8>, next_point)).unwrap();
+    assert_eq!(locked.open(&borsh::from_slice(&made_up).unwrap()), None);
 }
 
 #[test]
