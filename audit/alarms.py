@@ -63,7 +63,7 @@ def check(record: Record, folder: Path, findings: Findings) -> None:
 
 def _had_trusted_majority(record: Record, alarm: Alarm) -> bool:
     return all(
-        alarm.replica in phase.running and phase.has_majority(REPLICAS - phase.doubted, also=[alarm.replica])
+        alarm.replica in phase.running and phase.has_majority(REPLICAS - phase.doubted, also=(alarm.replica,))
         for phase in record.at_worst.during(alarm.t - TRUST_PATIENCE_MS, alarm.t)
     )
 

@@ -19,6 +19,12 @@ MAJORITY = 3
 STAMP_MS = 20.0
 # What a replica with no proof of its disk is given to rejoin, once the peers that it needs are there.
 REJOIN_MS = 2000.0
+# An absent replica may be excluded after this long, or the shorter time while a reboot is recent.
+MAY_EXCLUDE_MS = 24_500.0
+MAY_EXCLUDE_SOON_MS = 1500.0
+REBOOT_IS_RECENT_MS = 600_000.0
+# By this time a trusted majority must have excluded it, and two of them are enough for a rejoin.
+MUST_EXCLUDE_MS = 29_500.0
 REMEDIES = {"start", "resume", "heal", "chain_on"}
 Members = frozenset[int]
 Cuts = frozenset[tuple[int, int]]
@@ -33,6 +39,8 @@ class Phase:
     doubted: Members = frozenset()
     # The doubted whose disk is empty or old, and not merely unproven.
     spoiled: Members = frozenset()
+    # Those that have been away from a majority, and may lack a revocation.
+    behind: Members = frozenset()
     cuts: Cuts = frozenset()
 
     @property
@@ -45,18 +53,35 @@ class Phase:
     def peers(self, replica: int) -> Members:
         return frozenset(peer for peer in self.running - {replica} if self.linked(replica, peer))
 
-    def has_majority(self, among: Members, also: Iterable[int] = ()) -> bool:
-        groups = ((*trio, *also) for trio in combinations(among & self.running, MAJORITY))
-        return any(all(self.linked(*pair) for pair in combinations(group, 2)) for group in groups)
+    def majorities(self, among: Members = REPLICAS, also: tuple[int, ...] = ()) -> list[Members]:
+        trios = map(frozenset, combinations(among & self.running, MAJORITY))
+        return [trio for trio in trios if all(self.linked(*pair) for pair in combinations((*trio, *also), 2))]
+
+    def has_majority(self, among: Members, also: tuple[int, ...] = ()) -> bool:
+        return bool(self.majorities(among, also))
+
+    def hearers(self, replica: int) -> Members:
+        listening = self.running if replica in self.running else frozenset()
+        return frozenset(peer for peer in listening if (replica, peer) not in self.cuts)
+
+    def misses(self, replica: int) -> bool:
+        """Whether some connected majority goes on without it."""
+        heard_by = self.peers(replica) | {replica} if replica in self.running else frozenset()
+        return self.has_majority(REPLICAS - heard_by)
 
     def can_claim(self) -> bool:
-        return self.has_majority(REPLICAS - self.off_chain - self.spoiled)
+        """Any three will do, trusted or not, unless the revocation may be on none of them."""
+        return any(
+            trio - self.off_chain
+            and (not trio & self.spoiled or trio - self.spoiled - self.behind - self.off_chain)
+            for trio in self.majorities()
+        )
 
     def can_close(self) -> bool:
         return self.has_majority(REPLICAS - self.off_chain - self.doubted)
 
     def can_save(self) -> bool:
-        return self.has_majority(REPLICAS - self.doubted, also=[CLIENT])
+        return self.has_majority(REPLICAS - self.doubted, also=(CLIENT,))
 
 
 def _cuts(fault: dict[str, Any]) -> Cuts:
@@ -65,8 +90,56 @@ def _cuts(fault: dict[str, Any]) -> Cuts:
     return frozenset(forward if fault.get("one_way") else forward | {(b, a) for a, b in forward})
 
 
-def _proves(trusted_peers: Members, all_peers: Members) -> bool:
-    return len(trusted_peers) >= MAJORITY or len(all_peers) == len(REPLICAS) - 1
+def _proves(trusted_peers: Members, all_peers: Members, excluders: Iterable[Members]) -> bool:
+    has_two = any(len(trusted_peers & those) >= MAJORITY - 1 for those in excluders)
+    return has_two or len(trusted_peers) >= MAJORITY or len(all_peers) == len(REPLICAS) - 1
+
+
+class Absences:
+    """Who may have been excluded, and by whom each must have been."""
+
+    def __init__(self) -> None:
+        self.maybe_excluded: Members = frozenset()
+        self.excluders: dict[int, Members] = {}
+        self._missed_since: dict[int, float] = {}
+        self._witnesses: dict[int, tuple[float, Members]] = {}
+        self._unproven: Members = frozenset()
+        self._rebooted_at = -math.inf
+
+    def lose_proof(self, replicas: Members) -> None:
+        self._unproven |= replicas
+        self.excluders = {absent: those - replicas for absent, those in self.excluders.items()}
+
+    def pass_time(self, phase: Phase, end: float) -> None:
+        if self._unproven & phase.running:
+            self._rebooted_at, self._unproven = phase.start, self._unproven - phase.running
+        is_soon = phase.start < self._rebooted_at + REBOOT_IS_RECENT_MS
+        delay = MAY_EXCLUDE_SOON_MS if is_soon else MAY_EXCLUDE_MS
+        since = self._missed_since = {
+            replica: self._missed_since.get(replica, phase.start)
+            for replica in REPLICAS
+            if phase.misses(replica)
+        }
+        self.maybe_excluded = frozenset(replica for replica in since if end >= since[replica] + delay)
+        for replica in REPLICAS:
+            self._witness(replica, phase, end)
+
+    def excluders_in(self, phase: Phase) -> list[Members]:
+        return [those for absent, those in self.excluders.items() if len(phase.hearers(absent)) < MAJORITY]
+
+    def _witness(self, absent: int, phase: Phase, end: float) -> None:
+        hearers = phase.hearers(absent)
+        since, before = self._witnesses.pop(absent, (phase.start, REPLICAS))
+        if len(hearers) >= MAJORITY:
+            self.excluders.pop(absent, None)
+            return
+        present = frozenset[int]().union(*phase.majorities(REPLICAS - phase.doubted - hearers))
+        since, present = (
+            (since, present & before) if len(present & before) >= MAJORITY else (phase.start, present)
+        )
+        self._witnesses[absent] = (since, present)
+        if end >= since + MUST_EXCLUDE_MS:
+            self.excluders[absent] = self.excluders.get(absent, frozenset()) | present
 
 
 class Timeline:
@@ -125,39 +198,64 @@ class Timeline:
     def _rejoin_at_once(self) -> list[Phase]:
         """A rejoin takes no time, and may gather its answers over several phases."""
         heard: dict[int, tuple[Members, Members]] = {}
+        absences, excluded, lost = Absences(), set[int](), set[int]()
         phases = []
-        for phase in self.phases:
+        for phase, following in pairwise([*self.phases, Phase(start=math.inf)]):
             heard |= {replica: (frozenset(), frozenset()) for replica in phase.doubted}
+            absences.lose_proof(phase.doubted)
+            lost = (lost | phase.spoiled) & heard.keys()
             for replica in [*(phase.running & heard.keys())] * len(REPLICAS):
                 if replica in heard:
                     peers = phase.peers(replica)
                     heard[replica] = (heard[replica][0] | (peers - heard.keys()), heard[replica][1] | peers)
-                    if _proves(*heard[replica]):
+                    is_short = excluded - {replica} and replica not in lost
+                    if _proves(*heard[replica], [REPLICAS] if is_short else []):
                         del heard[replica]
             phases.append(replace(phase, doubted=frozenset(heard)))
+            # A peer that did not help with its rejoin may go on excluding a replica, so this set never shrinks.
+            absences.pass_time(phases[-1], following.start)
+            excluded |= absences.maybe_excluded
         return phases
 
     def _rejoin_slowly(self) -> list[Phase]:
         """A rejoin needs REJOIN_MS without a break."""
         able_since: dict[int, float] = {}
         spoiled: Members = frozenset()
+        absences = Absences()
+        behind_until: dict[int, float] = {}
         phases = []
         for phase, following in pairwise([*self.phases, Phase(start=math.inf)]):
             able_since |= dict.fromkeys(phase.doubted, math.inf)
             spoiled |= phase.spoiled
+            absences.lose_proof(phase.doubted)
+            if following.start > phase.start and phase.has_majority(REPLICAS, also=(CLIENT,)):
+                behind_until |= dict.fromkeys(filter(phase.misses, REPLICAS), math.inf)
             now = phase.start
             while True:
                 for replica, since in able_since.items():
                     peers = phase.peers(replica)
-                    able = replica in phase.running and _proves(peers - able_since.keys(), peers)
+                    excluders = [] if replica in spoiled else absences.excluders_in(phase)
+                    able = replica in phase.running and _proves(peers - able_since.keys(), peers, excluders)
                     able_since[replica] = min(since, now) if able else math.inf
                 spoiled = spoiled.intersection(able_since)
-                phases.append(replace(phase, start=now, doubted=frozenset(able_since), spoiled=spoiled))
-                first = min(able_since.values(), default=math.inf)
-                now = first + REJOIN_MS
+                # Catching up takes as long, from a majority that has lost nothing.
+                current = frozenset[int]().union(*phase.majorities(REPLICAS - spoiled))
+                behind_until = {
+                    replica: min(until, now + REJOIN_MS) if replica in current else math.inf
+                    for replica, until in behind_until.items()
+                    if until > now
+                }
+                doubted, behind = frozenset(able_since), frozenset(behind_until)
+                phases.append(replace(phase, start=now, doubted=doubted, spoiled=spoiled, behind=behind))
+                ends = [*(since + REJOIN_MS for since in able_since.values()), *behind_until.values()]
+                now = min([following.start, *ends])
+                absences.pass_time(phases[-1], now)
+                able_since |= dict.fromkeys(absences.maybe_excluded, math.inf)
                 if now >= following.start:
                     break
-                able_since = {replica: since for replica, since in able_since.items() if since > first}
+                able_since = {
+                    replica: since for replica, since in able_since.items() if since + REJOIN_MS > now
+                }
         return phases
 
     def _index(self, t: float) -> int:

@@ -255,10 +255,16 @@ def a_penalty_in_the_fourth_block(run: Sample) -> None:
 
 
 @breaks()
-def a_late_penalty_after_a_block_with_no_majority(run: Sample) -> None:
+def a_late_penalty_after_a_block_that_nobody_could_see(run: Sample) -> None:
+    a_penalty_in_the_fourth_block(run)
+    run.fault(2500, "chain_off", 0, 1, 2, 3, 4)
+    run.fault(3500, "chain_on", 0)
+
+
+@breaks(Promise.PUNISHED)
+def a_late_penalty_with_two_on_the_chain(run: Sample) -> None:
     a_penalty_in_the_fourth_block(run)
     run.fault(2500, "chain_off", 0, 1, 2)
-    run.fault(3500, "chain_on", 0)
 
 
 @breaks(Promise.PUNISHED)
@@ -268,10 +274,16 @@ def a_late_penalty_with_three_back_from_a_blackout(run: Sample) -> None:
     run.fault(2200, "start", 0, 1, 2)
 
 
-@breaks()
+@breaks(Promise.PUNISHED)
 def a_late_penalty_when_one_of_the_three_is_empty(run: Sample) -> None:
     a_late_penalty_with_three_back_from_a_blackout(run)
     run.fault(2150, "wipe", 2)
+
+
+@breaks()
+def a_late_penalty_when_one_is_empty_and_the_other_two_were_away(run: Sample) -> None:
+    run.fault(2050, "kill", 0, 1)
+    a_late_penalty_when_one_of_the_three_is_empty(run)
 
 
 @breaks(Promise.PUNISHED)

@@ -1,0 +1,30 @@
+"""What the two timelines make of a long absence."""
+
+import pytest
+
+from audit.timeline import Timeline
+
+Fault = tuple[int, str, int]
+REBOOT = [(39_000, "power_off", 4), (40_000, "start", 4)]
+WIPE = [(39_000, "kill", 4), (39_500, "wipe", 4), (40_000, "start", 4)]
+
+
+def zone_lost(t: int) -> list[Fault]:
+    return [(t, "kill", 0), (t, "kill", 1)]
+
+
+@pytest.mark.parametrize(
+    ("faults", "may", "must"),
+    [
+        ([*zone_lost(20_000), *REBOOT], False, False),
+        ([*zone_lost(12_000), *REBOOT], True, False),
+        ([*zone_lost(5000), *REBOOT], True, True),
+        ([*zone_lost(5000), *WIPE], False, False),
+        ([(20_000, "kill", 4), *zone_lost(39_000), (40_000, "start", 4)], True, True),
+        ([(5000, "kill", 4), *zone_lost(39_000), (40_000, "start", 4)], True, False),
+    ],
+)
+def test_who_can_save_afterwards(faults: list[Fault], may: bool, must: bool) -> None:
+    lines = [{"t": t, "op": op, "replica": replica} for t, op, replica in faults]
+    for hopeful, expected in [(True, may), (False, must)]:
+        assert Timeline(lines, hopeful).during(45_000, 45_000)[0].can_save() == expected
