@@ -42,6 +42,13 @@ impl Played {
         answered.filter(move |line| between.contains(&line.done))
     }
 
+    /// Whether updates went on after the last power cut, while those that had long been away still were.
+    fn saved_after_the_last_reboot(&self) -> bool {
+        let cut = self.faults.iter().rfind(|fault| matches!(fault.op, Op::PowerOff { .. })).unwrap().t;
+        let back = self.first(|op| matches!(op, Op::Start { replica: 0 } | Op::Resume { .. } | Op::Heal));
+        self.requests.iter().any(|line| line.result == Outcome::Saved && line.t > cut && line.done < back)
+    }
+
     /// An update that the three had flushed before they were killed lacks only its check, which any replica may make.
     fn was_due_before_the_kills(&self, line: &ClientLine) -> bool {
         line.result == Outcome::Saved && line.t < self.first(|op| matches!(op, Op::Kill { replica: 0..=2 }))
@@ -118,6 +125,8 @@ scenarios! {
     neighbours: [], |report| report.updates.refused_closing == 0;
     old_disk: [NeverRevoked, ClosesInTime, CoinsAddUp], |played| played.answered_without([0, 1]).all(|line| played.was_due_before_the_kills(line));
     oldest_state: [Punished, CoinsAddUp];
+    one_away_zone_reboots: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp], Played::saved_after_the_last_reboot;
+    overlapping_faults: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp], Played::saved_after_the_last_reboot;
     overload: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];
     reorgs: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];
     restart_in_mass_close: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];
@@ -127,5 +136,6 @@ scenarios! {
     split: [NeverRevoked, MinorityRefuses, Punished, ClosesInTime, CoinsAddUp];
     steady: [], |report| report.updates.refused_closing == 0;
     third_crash: [MinorityRefuses], |played| played.updates.refused_closing == 0 && played.answered_without([0, 1]).any(|line| line.result == Outcome::Saved);
+    zone_lost_third_reboots: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp], Played::saved_after_the_last_reboot;
     zone_faults: [], |report| report.updates.refused_closing == 0 && report.catch_up_ms_max > 0.0;
 }

@@ -13,6 +13,14 @@ pub const SLACK_MS: f64 = 20.0;
 pub const IN_FLIGHT_MS: f64 = 5000.0;
 /// A replica must have rejoined or caught up once it has been able to for this long without a break.
 const RECOVERY_MS: f64 = 2000.0;
+/// An absent replica may be excluded after this long, and must then rejoin. Its last answer can be a little older
+/// than its fault.
+const MAY_EXCLUDE_MS: f64 = 24_500.0;
+/// The same while a reboot is recent.
+const MAY_EXCLUDE_SOON_MS: f64 = 1500.0;
+const REBOOT_IS_RECENT_MS: f64 = 600_000.0;
+/// By now a trusted majority must have excluded it, so that two of them are enough for a rejoin.
+const MUST_EXCLUDE_MS: f64 = 29_500.0;
 
 /// A bit for each replica, and one for the client.
 type Set = u8;
@@ -47,6 +55,27 @@ pub struct Conditions {
     behind: Set,
     recovers_at: [f64; REPLICAS],
     sends_to: [Set; REPLICAS + 1],
+    /// Replicas whose next start will have no proof of the disk.
+    unproven: Set,
+    /// The last start with no proof of the disk.
+    rebooted_at: f64,
+    absences: [Absence; REPLICAS],
+}
+
+#[derive(Clone, Copy)]
+struct Absence {
+    /// Since when some connected three have lacked this replica.
+    missed_since: f64,
+    /// Since when nobody has heard it, and `witnesses` have been a trusted majority.
+    gone_since: f64,
+    witnesses: Set,
+    /// Those that must be excluding it.
+    excluders: Set,
+}
+
+impl Absence {
+    const NONE: Self =
+        Self { missed_since: f64::INFINITY, gone_since: f64::INFINITY, witnesses: 0, excluders: 0 };
 }
 
 impl Conditions {
@@ -60,11 +89,18 @@ impl Conditions {
         behind: 0,
         recovers_at: [f64::INFINITY; REPLICAS],
         sends_to: [EVERYONE; REPLICAS + 1],
+        unproven: 0,
+        rebooted_at: f64::NEG_INFINITY,
+        absences: [Absence::NONE; REPLICAS],
     };
 
     fn after(mut self, fault: &Event) -> Self {
+        self.exclude_until(fault.t);
         self.since = fault.t;
         let hit: Set = fault.op.replica().map_or(0, |replica| 1 << replica);
+        if matches!(fault.op, Op::Start { .. }) && self.unproven & hit != 0 {
+            (self.rebooted_at, self.unproven) = (fault.t, self.unproven & !hit);
+        }
         match &fault.op {
             Op::Kill { .. } | Op::PowerOff { .. } => {
                 self.stopped |= hit;
@@ -84,6 +120,7 @@ impl Conditions {
         }
         if matches!(fault.op, Op::PowerOff { .. } | Op::Restore { .. } | Op::Wipe { .. }) {
             self.doubted |= hit;
+            self.unproven |= hit;
         }
         // Nobody falls behind while nothing can be saved.
         let can_save = (self.reach(CLIENT) & self.running() & ALL_REPLICAS).count_ones() >= MAJORITY;
@@ -94,13 +131,55 @@ impl Conditions {
         self.time_recoveries()
     }
 
+    /// Notes the exclusions that these conditions have brought by `t`.
+    fn exclude_until(&mut self, t: f64) {
+        let is_soon = self.since < self.rebooted_at + REBOOT_IS_RECENT_MS;
+        let delay = if is_soon { MAY_EXCLUDE_SOON_MS } else { MAY_EXCLUDE_MS };
+        for (replica, absence) in self.absences.iter_mut().enumerate() {
+            self.doubted |= Set::from(t >= absence.missed_since + delay) << replica;
+            if t >= absence.gone_since + MUST_EXCLUDE_MS {
+                absence.excluders |= absence.witnesses;
+            }
+        }
+    }
+
+    /// Starts the clock for each replica that has gone, and stops it for each that may be heard.
+    fn time_absences(&mut self) {
+        for replica in 0..REPLICAS {
+            let (me, before) = (1 << replica, self.absences[replica]);
+            let peers = if self.running() & me == 0 { 0 } else { self.direct_peers(replica) };
+            let mut absence = Absence::NONE;
+            if self.trios().any(|three| three & peers == 0) {
+                absence.missed_since = before.missed_since.min(self.since);
+            }
+            let heard_by = if self.running() & me == 0 { 0 } else { self.reach(replica) };
+            if (heard_by & self.running() & ALL_REPLICAS).count_ones() < MAJORITY {
+                let trusted = self.trios().filter(|three| three & (self.doubted | heard_by) == 0);
+                let witnesses = trusted.fold(0, |all, three| all | three);
+                let stayed = witnesses & before.witnesses;
+                (absence.gone_since, absence.witnesses) = match stayed.count_ones() >= MAJORITY {
+                    true => (before.gone_since, stayed),
+                    false => (self.since, witnesses),
+                };
+                absence.excluders = before.excluders & !self.doubted;
+            }
+            self.absences[replica] = absence;
+        }
+    }
+
     /// Starts the clock for each replica that has become able to rejoin or catch up, and stops the others'.
     fn time_recoveries(mut self) -> Self {
+        self.time_absences();
         for replica in members((self.doubted | self.behind) & ALL_REPLICAS) {
             let (me, peers) = (1 << replica, self.direct_peers(replica) & ALL_REPLICAS);
             let sound = if self.doubted & me == 0 { !self.lost } else { !self.doubted };
-            let is_able =
-                peers & me != 0 && (peers == ALL_REPLICAS || (peers & sound).count_ones() >= MAJORITY);
+            let has_two_excluders = self.lost & me == 0
+                && self
+                    .absences
+                    .iter()
+                    .any(|absence| (absence.excluders & peers).count_ones() >= MAJORITY - 1);
+            let is_able = peers & me != 0
+                && (peers == ALL_REPLICAS || (peers & sound).count_ones() >= MAJORITY || has_two_excluders);
             let due = &mut self.recovers_at[replica];
             *due = if is_able { due.min(self.since + RECOVERY_MS) } else { f64::INFINITY };
         }
@@ -149,11 +228,16 @@ impl Conditions {
         (0..REPLICAS).fold(self.sends_to[party], spread)
     }
 
-    /// Each three that are all connected to each other, and one of them to the chain.
-    fn majorities(&self) -> impl Iterator<Item = Set> {
+    /// Each three that are all connected to each other.
+    fn trios(&self) -> impl Iterator<Item = Set> {
         (0..=ALL_REPLICAS)
-            .filter(|three| three.count_ones() == MAJORITY && three & !self.off_chain != 0)
+            .filter(|three| three.count_ones() == MAJORITY)
             .filter(|three| members(*three).all(|replica| three & !self.direct_peers(replica) == 0))
+    }
+
+    /// Those of which one reaches the chain.
+    fn majorities(&self) -> impl Iterator<Item = Set> {
+        self.trios().filter(|three| three & !self.off_chain != 0)
     }
 
     fn has_majority_among(&self, among: Set) -> bool {

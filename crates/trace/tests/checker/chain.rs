@@ -211,3 +211,28 @@ fn all_that_is_ours_must_reach_the_operator() {
         assert_eq!(settled(balance_to, htlc_to).breaks(&[CoinsAddUp]).coins.unwrap().missing_sat, missing);
     }
 }
+
+/// An order to close that is never carried out, after these faults and a start of replica 4 at 40 s.
+fn unclosed_after(faults: &[(f64, &str, &[u8])]) -> Record {
+    let mut record = busy();
+    record.request(Request::Close, 0, 900.0, Outcome::Frozen);
+    faults.iter().for_each(|(t, op, replicas)| record.each(*t, op, replicas));
+    record.each(40_000.0, "start", &[4]);
+    record.mine(43_000.0, 9);
+    record
+}
+
+#[test]
+fn a_reboot_excuses_no_close_once_the_absent_must_have_been_excluded() {
+    let reboot = (39_000.0, "power_off", &[4][..]);
+    unclosed_after(&[(5000.0, "kill", &[0, 1]), reboot]).breaks(&[ClosesInTime]);
+    unclosed_after(&[(20_000.0, "kill", &[0, 1]), reboot]).breaks(&[]);
+    unclosed_after(&[(5000.0, "kill", &[0, 1]), reboot, (39_500.0, "wipe", &[4])]).breaks(&[]);
+}
+
+#[test]
+fn one_that_may_have_been_excluded_makes_no_majority_with_two_others() {
+    let zone_lost = (39_000.0, "kill", &[0, 1][..]);
+    unclosed_after(&[(5000.0, "kill", &[4]), zone_lost]).breaks(&[]);
+    unclosed_after(&[(20_000.0, "kill", &[4]), zone_lost]).breaks(&[ClosesInTime]);
+}
