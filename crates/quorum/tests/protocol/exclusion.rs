@@ -1,5 +1,6 @@
 //! Doing without replicas that have long been absent.
 
+use channel::ChannelId;
 use quorumwatch_quorum::*;
 
 use crate::bench::{A, Bench, Disk};
@@ -90,15 +91,22 @@ fn one_that_a_peer_still_hears_is_not_excluded() {
 #[test]
 fn what_was_saved_with_the_absent_is_copied_before_they_are_excluded() {
     let mut bench = Bench::new();
+    // Tombstones fill the first page, and the channel is on the second.
+    let far = ChannelId(u64::MAX);
+    for replica in bench.replicas.iter_mut().flatten() {
+        (1000..).take(SCAN_CHANNELS).for_each(|id| replica.prune(ChannelId(id)));
+    }
+    bench.open(far);
+    bench.wait(200);
     let old = bench.disks[2].clone();
     bench.connect_only(&[0, 1, 2]);
-    bench.advance(0, A, 1);
+    bench.advance(0, far, 1);
     bench.wait(20);
     connect(&mut bench, &[2, 3, 4], |_, _, message| !is_catching_up(message) && !is_update(message));
     bench.wait(EXCLUDED_BY_MS);
     bench.restore(2, old);
     bench.wait(700);
-    assert_eq!(bench.close(0, A), Ok(1));
+    assert_eq!(bench.close(0, far), Ok(1));
 }
 
 #[test]
