@@ -41,4 +41,4 @@ The writer knows, for a channel that it has read, and sends that number along. F
 
 The simulator then failed 5 seeds of 1,500 with a saved fact on two disks. In each a stand-in disk had saved it, and the original had been put back. That original is an old copy by the
 promise's own words, and its rejoin copies the fact. The oracle had called a disk current as long as no other had *rejoined* in its place, and now also asks that none has saved a fact.
-Facts are not in the model, so the simulator is the only search of this rule.
+Facts were not in the model, so the simulator was the only search of this rule. [The model of exclusion](exclusion.md#facts) later refuted it: a doubted replica now keeps a fact, but does not count.

@@ -1,0 +1,83 @@
+# Doing without absent replicas
+
+## The problem
+
+In 660 s of random faults on separate machines, c3ff13a saved nothing for 80 s in which a majority was up and connected. A rebooted replica
+needed three trusted peers or all four, so one machine in repair and a one-second power cut in a zone stopped four running replicas.
+
+The goals were to save within 2 s of a zone's return with one machine away, and of a reboot with a zone away, once the absence had lasted 30 s.
+Under random faults the stalled time was to fall to a quarter. The first two are met. **The third is not: it falls by a third to a half.**
+
+## The rule
+
+[The protocol](../docs/protocol.md#absent-replicas) has it. Three choices made it small.
+
+- **There is no agreement.** A retired incarnation is the same counter with the highest random half, so all who retire one life pick the same number, and the crash vector does the fencing.
+- **An exclusion is one replica's own claim**: it has copied from a majority since the retirement, and has not helped the absent one since. A rejoin needs two such claims.
+- **Readmission is an ordinary rejoin.** Its three peers meet any two.
+
+My first draft ended an exclusion as soon as the absent replica's new incarnation was heard. Then a replica that came back and could not finish would have
+destroyed the exclusion that another needed. So it asks for readmission only once its pages would be a quorum.
+
+Reading the code found one hole that the model cannot see. A replica wrote the merged vector in one record and its doubt in the next. A crash between the two
+would have left it trusted in a retired life.
+
+## The model
+
+With every page a step of its own, one retirement and two restarts did not finish in 40 s, and a dropped rule took 14 million states to depth 10. Taking most rejoins and exclusions in one step brought
+that search to 232,960 states. Only `exclude-while-retired` needs a slow one. Nine dropped rules each lose a saved vote, in 6 to 11 steps.
+
+Past the fault model, I expected a rejoin from two trusted peers to be as safe as one from three. It is not, for a lost store. Only two peers then know of the replacement. Unplug
+both, let the replaced disk return, and the cluster signs a revoked state in nine steps, with no disk rolled back (`lost-store-asks-three`). That search used to assume away every
+silent disk, which would have hidden this. It now does so only after a rollback.
+
+## Facts
+
+Doubted replicas counted towards saving a fact. That cannot stand beside a reboot with a zone away:
+
+1. B, D and E exclude A and C.
+2. The partition moves, and B starts on an old disk. A, C and B save a fact. To them it looks as if D and E had just left and B had rebooted.
+3. The partition moves back, and B is rolled back again. To D and E it looks like a reboot with a zone away, so B rejoins without the fact.
+
+The model found a shorter run that needs no exclusion (`only-trusted-save-facts`). A doubted replica answers in an incarnation that no quorum knows, loses its disk, and takes a lower one.
+So a doubted replica still keeps a fact and punishes with it, but the call ends as unknown. No update can be saved in that state anyway.
+
+## The price, and why no design avoids it
+
+A rejoin from D and E is safe only if no readmission can miss both. So an excluded replica that returns to B and C alone must wait, though the three are a majority
+and it has lost nothing (`readmit-by-quorum`). If it did not, B and C could save with it, lose their disks, and rejoin from D and E. That is exactly the zone's power cut that was to be survived.
+
+## The delay
+
+`examples/outages.rs` in `crates/sim` runs the real replicas for 20 plans of 600 s in each row, and [Testing](../docs/testing.md#waiting-under-overlapping-faults) describes the plans. With no exclusion, the rule is c3ff13a's.
+Each figure is the share of the time with a connected majority in which nothing was saved.
+
+| plans | no exclusion | 25 s | 2 s | 0.5 s | 25 s, or 2 s after a reboot |
+| --- | --- | --- | --- | --- | --- |
+| overlapping short faults | 8.3% | 7.6% | 5.0% | 4.9% | 5.6% |
+| long repairs, with short faults | 21.8% | 12.0% | 11.0% | 10.1% | 11.0% |
+| long partitions, with short faults | 19.8% | 12.0% | 11.0% | 10.1% | 11.5% |
+| a partition that moves between zones | 0 | 32.7% | 51.5% | 53.2% | 32.7% |
+
+Any delay is safe, and below 2 s there is little to gain. I had expected the price to be rare. In the last row it is most of the run, because a replica that returns to two peers
+stays excluded through the following moves too. That row needs the next zone to go within a rejoin's time of the last one's return, as a botched change to a network or a hasty rolling restart would do.
+
+An exclusion pays only if a machine reboots. So the delay is short only for ten minutes after one has, and otherwise as long as the 30 s goal allows. That keeps most of the
+gain in the first three rows, and a cluster with no reboots treats any absence under 25 s as before. A single delay of 3 s was built first (29229ff).
+
+A refused connection looked like a better sign than silence, and was not built. It shows a running machine, whose replica will come back with its witness: the very case in which exclusion costs.
+
+## Why not a quarter
+
+I counted stalls in a throwaway calculation of who is trusted, with no messages, over 60 plans like the first row's and a delay of 3 s. It gave 7.8% with no exclusion and 5.1% with it, close to the simulator.
+The largest part of the rest, 1.8 points, is an excluded replica that returns to two trusted ones. Other rules, none of them modelled or built:
+
+| rule | stalled |
+| --- | --- |
+| as built | 5.1% |
+| also: with one excluded, the other four rejoin together however many are doubted | 5.1% |
+| that, and with two excluded one trusted peer is enough, so a readmission needs all three | 8.0% |
+| that, but only if the one peer is the replica that has a zone to itself | 5.6% |
+| with two excluded, one trusted peer may readmit. This is unsafe | 4.6% |
+
+Each peer that a rejoin can do without is one that a readmission must reach, so these only move the waiting. Going much lower would take trusting a disk across a reboot.
