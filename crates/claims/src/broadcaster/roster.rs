@@ -148,9 +148,10 @@ impl Roster {
         self.crew(|peer| is_recent(peer.able, now) && peer.has_wallet)
     }
 
-    /// What the others that can send make of the fee market.
+    /// What the others make of the fee market. Those without a majority count too: the first to regain one
+    /// would otherwise bid on its own estimate alone.
     pub fn quotes(&self, now: Time) -> impl Iterator<Item = Quote> {
-        self.peers.iter().filter(move |peer| is_recent(peer.able, now)).map(|peer| peer.quote)
+        self.peers.iter().filter(move |peer| is_recent(peer.heard, now)).map(|peer| peer.quote)
     }
 
     pub fn last_sending(&self, replica: u8) -> Time {

@@ -161,7 +161,7 @@ impl Engine {
                 height: self.tracker.height(),
                 able: self.tracker.takes_turns(now),
                 has_wallet: self.wallet.is_ready(),
-                quote: self.gauge.quote,
+                quote: self.tracker.market(now).map(|_| self.gauge.quote).unwrap_or_default(),
                 sending,
                 punishing: self.attempts.plan.is_punishing,
                 chain,
