@@ -56,8 +56,10 @@ The rebuilt engine passed its directed tests, and failed 39 of 3,000 sieges.
 | A child listed one fee coin twice after an eviction. | an invalid transaction |
 | The parts of a split batch all took its fee coin, and refused each other. | a quarter more in fees |
 | Where no node knew a rate, a pinned penalty was scattered only after three misses. | a late penalty |
+| After a fall in rates, a stale estimate hid that a block had skipped a claim, so it was not announced again. | a late timeout |
+| When a majority returned, the first replica to notice ignored the quotes of those that had not yet, and used its own wild one. The cause was read from the log and the code: the seed had moved before the fix. | 2,049 sat/vB in a market of 150 |
 
-The last had been left on purpose: scattering at once failed the test of a penalty on stale estimates. A penalty's blind reach is a
+The three misses had been left on purpose: scattering at once failed the test of a penalty on stale estimates. A penalty's blind reach is a
 share of what it takes, and a part takes little. Parts now keep the reach of the whole, and both tests pass.
 
 ## Where the judges were wrong
@@ -71,7 +73,22 @@ share of what it takes, and a part takes little. Parts now keep the reach of the
 
 ## Speed
 
-A siege takes 53 to 76 ms of CPU on a machine with two to four times as many busy threads as cores, about the same as a storm there. The aim
-was 19 ms, for a million in ten minutes on 32 cores, and it was missed. The profile is flat: no function but `memmove` has 5%. What
+A siege takes 51 ms of CPU (8,000 in 52 s on 8 idle cores), so a million take about 27 minutes on 32. The aim was ten, and it
+was missed. The profile is flat: no function but `memmove` has 5%. What
 was done is to skip the blocks in which nothing is due, and to mine as soon as every claim is winning. Only a claim that is due,
 affordable and losing gets the full 8 s.
+
+## The mass close with five nodes
+
+One block shows the jump in fees before the closes are ordered. Without it nothing could tell a node with a stale estimate the new rate, and
+10,000 closes need nearly five of their six blocks. The two later rises come unseen. Each row is one run at full size.
+
+| engine | machine | blocks | late | fees over the least |
+| --- | --- | --- | --- | --- |
+| 8d9e8b7 | 32 cores, load 70 to 110 | 8 | 440 | 1.50 |
+| 960757f, which first sends what the next block would not take | the same | 7 | 18, whose raises were 0.2 s too late for the relay | 1.42 |
+| 020798b, which keeps a backlog's premium longer | the same, and a freeze took 3.3 s | 9 | over 2,200 | 1.84 |
+| 020798b | 8 idle cores | 6 | 0 | 1.42 |
+
+With blocks 5 s apart and 2 s of relay, a replica has 3 s to sign its raises, so the run measures the machine as much as the rule. In the
+first two, over 3,000 claims were raised from 87 to 88 sat/vB, which gains nothing. That waste is still there.
