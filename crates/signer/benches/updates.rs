@@ -59,10 +59,11 @@ fn share(bencher: Bencher) {
     bencher.bench(|| signer.share(black_box(&case.attempt)));
 }
 
+/// By a signer that has not seen the channel.
 #[divan::bench(args = HTLCS)]
 fn check_and_lock_release(bencher: Bencher, htlcs: usize) {
-    let Case { signer, previous, update, state, attempt, .. } = &Case::new(htlcs);
-    bencher.bench(|| {
+    let Case { previous, update, state, attempt, .. } = &Case::new(htlcs);
+    bencher.with_inputs(|| signer(0)).bench_refs(|signer| {
         signer.check(previous.as_ref(), update, state).unwrap();
         signer.lock_release(attempt, state)
     });
