@@ -113,7 +113,9 @@ scenarios! {
     cheats_in_mass_close: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];
     close_races: [NeverRevoked, ClosesInTime, CoinsAddUp], |report| report.updates.refused_closing > 0;
     closes_overflow: [NeverRevoked, ClosesInTime, CoinsAddUp], |report| report.closes.did_not_fit > 0;
+    faults_under_load: [], |report| report.updates.refused_closing == 0 && report.catch_up_ms_max > 0.0;
     htlc_deadlines: [NeverRevoked, ClosesInTime, CoinsAddUp], |report| report.closes.unasked > 0;
+    jammed: [], |report| report.updates.refused_closing == 0;
     lost_disks: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];
     lost_receipts: [], |report| report.closes.unasked == 0 && report.updates.refused_closing == 0;
     mass_cheat: [Punished, CoinsAddUp];
@@ -123,10 +125,12 @@ scenarios! {
     mass_close_five_nodes: [NeverRevoked, ClosesInTime, CoinsAddUp], |report| report.closes.did_not_fit == 0;
     mass_close_zone_down: [NeverRevoked, ClosesInTime, CoinsAddUp], |report| report.closes.did_not_fit == 0;
     neighbours: [], |report| report.updates.refused_closing == 0;
+    node_restarts: [NeverRevoked, ClosesInTime, CoinsAddUp];
     old_disk: [NeverRevoked, ClosesInTime, CoinsAddUp], |played| played.answered_without([0, 1]).all(|line| played.was_due_before_the_kills(line));
     oldest_state: [Punished, CoinsAddUp];
     one_away_zone_reboots: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp], Played::saved_after_the_last_reboot;
     overlapping_faults: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp], Played::saved_after_the_last_reboot;
+    outage_backlog: [MinorityRefuses], |report| report.updates.refused_closing == 0;
     overload: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];
     reorgs: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];
     restart_in_mass_close: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];
