@@ -85,7 +85,10 @@ impl Driver {
             let (sends, probes) = (state.machine.take_sends(), state.take_probes(now));
             let links = state.streams.each_ref().map(|streams| streams.active().cloned());
             let pause = state.machine.pause_after_send();
-            let next_probes = state.streams.iter().map(|streams| streams.next_probe(state.busy_since));
+            let next_probes = state
+                .streams
+                .iter()
+                .map(|streams| streams.next_probe(state.busy_since, state.machine.usual_wait()));
             wake_at = next_probes.fold(state.machine.poll_timeout(), Time::min);
             state.sender_wakes_at = wake_at;
             self.unlock(state);
@@ -196,7 +199,11 @@ impl State {
     fn take_probes(&mut self, now: Time) -> Vec<(Link, u64)> {
         self.busy_since = self.machine.is_busy().then(|| self.busy_since.unwrap_or(now));
         let mut probes = Vec::new();
-        for streams in self.streams.iter_mut().filter(|streams| streams.next_probe(self.busy_since) <= now) {
+        for streams in self
+            .streams
+            .iter_mut()
+            .filter(|streams| streams.next_probe(self.busy_since, self.machine.usual_wait()) <= now)
+        {
             let (number, links) = streams.probe(now);
             probes.extend(links.map(|link| (link.clone(), number)));
         }

@@ -10,6 +10,8 @@ use quorum::Time;
 pub(crate) const STREAMS: usize = 3;
 /// Longer than TCP takes to mend a single loss between zones.
 const PROBE_AFTER: Duration = Duration::from_millis(3);
+/// A takeover sends everything in flight again, which a replica that is only busy cannot afford often.
+const TAKEOVERS_APART: Duration = Duration::from_millis(100);
 /// A longer silence is the replica's own.
 const QUICK_PROBES: u32 = 8;
 /// Keeps the spare streams from being closed as silent.
@@ -21,6 +23,7 @@ pub(crate) struct Streams<L> {
     /// By the active stream.
     heard_at: Time,
     probed_at: Time,
+    settled_at: Time,
     /// The number of the last probe, and of the last before the active stream was heard.
     probes: u64,
     probes_when_heard: u64,
@@ -28,8 +31,8 @@ pub(crate) struct Streams<L> {
 
 impl<L> Default for Streams<L> {
     fn default() -> Self {
-        let (links, heard_at, probed_at) = Default::default();
-        Self { links, active: 0, heard_at, probed_at, probes: 0, probes_when_heard: 0 }
+        let (links, heard_at, probed_at, settled_at) = Default::default();
+        Self { links, active: 0, heard_at, probed_at, settled_at, probes: 0, probes_when_heard: 0 }
     }
 }
 
@@ -49,20 +52,25 @@ impl<L> Streams<L> {
     /// `probe` is the newest that these answers include. Returns whether the stream has taken over.
     pub fn heard(&mut self, stream: usize, probe: Option<u64>, now: Time) -> bool {
         // The active stream has had a whole gap longer to answer the probe before.
-        let takes_over =
-            stream != self.active && probe.is_some_and(|probe| probe > self.probes_when_heard + 1);
+        let takes_over = stream != self.active
+            && now >= self.settled_at
+            && probe.is_some_and(|probe| probe > self.probes_when_heard + 1);
+        if takes_over {
+            self.settled_at = now + TAKEOVERS_APART;
+        }
         if takes_over || stream == self.active {
             self.activate(stream, now);
         }
         takes_over
     }
 
-    /// `busy_since` is for how long requests have been waiting without a break.
-    pub fn next_probe(&self, busy_since: Option<Time>) -> Time {
+    /// Requests have been waiting without a break `busy_since` then. A busy replica gets its `usual_wait`.
+    pub fn next_probe(&self, busy_since: Option<Time>, usual_wait: Duration) -> Time {
         match busy_since {
             _ if self.links.iter().flatten().count() < 2 => Time::MAX,
             Some(since) if self.probes - self.probes_when_heard < QUICK_PROBES.into() => {
-                (since.max(self.heard_at).max(self.probed_at) + PROBE_AFTER).min(self.probed_at + KEEP_ALIVE)
+                (since.max(self.heard_at).max(self.probed_at) + PROBE_AFTER.max(usual_wait))
+                    .min(self.probed_at + KEEP_ALIVE)
             }
             _ => self.probed_at + KEEP_ALIVE,
         }
@@ -92,7 +100,7 @@ mod tests {
 
     /// Sends the next probe, which these streams answer in this order.
     fn probe(streams: &mut Streams<usize>, answering: &[usize]) -> Time {
-        let now = streams.next_probe(Some(Time::ZERO));
+        let now = streams.next_probe(Some(Time::ZERO), Duration::ZERO);
         let (number, _) = streams.probe(now);
         answering.iter().for_each(|stream| _ = streams.heard(*stream, Some(number), now));
         now

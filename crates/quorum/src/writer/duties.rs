@@ -8,7 +8,9 @@ use super::{
     link::Link,
     window::{SIZES, size_of},
 };
-use crate::{REPLICAS, ReplicaSet, Time, job::HEAVY_SIGNATURES, poll::doubled, replicas, turn};
+use crate::{
+    REPLICAS, ReplicaSet, Time, job::HEAVY_SIGNATURES, liveness::QUIET, poll::doubled, replicas, turn,
+};
 
 const LEAST_PATIENCE: Duration = Duration::from_millis(2);
 const MOST_PATIENCE: Duration = Duration::from_secs(1);
@@ -29,6 +31,11 @@ impl DutyTimes {
         let expected = link.peers.queueing().max(link.peers.round_trip_to_majority());
         ((mean + deviation) * 2).max(expected * 3).max(LEAST_PATIENCE)
             + PATIENCE_PER_SIGNATURE * signatures as u32
+    }
+
+    /// What an ordinary duty takes.
+    pub fn usual(&self) -> Duration {
+        self.0[0].0
     }
 
     fn record(&mut self, signatures: usize, took: Duration) {
@@ -72,8 +79,8 @@ impl Duty {
     pub fn assign(&mut self, link: &mut Link, times: &DutyTimes) -> Option<u8> {
         let (now, patience) = (link.now, times.patience(link, self.signatures));
         let wait = |laps: u8| doubled(patience, laps, MOST_PATIENCE.max(patience));
-        let is_there =
-            |replica: &u8| link.peers.is_serving(*replica, now) && !link.peers.is_quiet(*replica, now);
+        let stopped = link.peers.lagging(QUIET);
+        let is_there = |replica: &u8| link.peers.is_serving(*replica, now) && !stopped.contains(*replica);
         let available: ReplicaSet = replicas().filter(is_there).collect();
         let untried = |tried: ReplicaSet| available.iter().filter(|one| !tried.contains(*one)).collect();
         let has_tried_all = ReplicaSet::is_empty(untried(self.tried));

@@ -65,7 +65,7 @@ struct Lane {
 pub(super) struct Lanes {
     pub admission: Admission,
     pub points: Points,
-    duty_times: DutyTimes,
+    pub duty_times: DutyTimes,
     epoch: Option<Epoch>,
     attempts: u64,
     lanes: FxHashMap<ChannelId, Lane>,

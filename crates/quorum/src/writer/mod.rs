@@ -245,6 +245,11 @@ impl Writer {
         self.link.tracker.wake_all();
     }
 
+    /// How long a replica has lately needed for an ordinary check, with the way there and back.
+    pub fn usual_wait(&self) -> Duration {
+        self.lanes.duty_times.usual()
+    }
+
     /// Whether any request waits for an answer.
     pub fn is_busy(&self) -> bool {
         self.link.tracker.len() > 0 || self.values.is_busy()

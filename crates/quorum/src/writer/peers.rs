@@ -33,8 +33,8 @@ pub(super) struct Peer {
 pub(super) struct Peers {
     liveness: Liveness,
     peers: [Peer; REPLICAS],
-    /// Who was live, serving and quiet when last asked.
-    standing: [ReplicaSet; 3],
+    /// Who was live, serving, quiet and stopped when last asked.
+    standing: [ReplicaSet; 4],
 }
 
 impl Peers {
@@ -64,7 +64,10 @@ impl Peers {
 
     /// Whether a replica has come or gone since the last call.
     pub fn take_change(&mut self, now: Time) -> bool {
-        let standing = [Liveness::is_live, Liveness::is_serving, Liveness::is_quiet]
+        let standing =
+            [Liveness::is_live, Liveness::is_serving, Liveness::is_quiet, |all: &Liveness, one, _| {
+                all.has_stopped(one)
+            }]
             .map(|is| replicas().filter(|replica| is(&self.liveness, *replica, now)).collect());
         std::mem::replace(&mut self.standing, standing) != standing
     }

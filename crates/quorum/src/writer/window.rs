@@ -122,8 +122,10 @@ impl Window {
         let limit = match line {
             ORDINARY => self.ordinary.cost,
             STUCK => STUCK_PLACES,
+            // Ordinary updates that congest the replicas must not push the others out.
             _ => {
-                self.heavy.cost / self.lines[1..SIZES].iter().filter(|line| line.in_flight > 0).count().max(1)
+                let sizes = self.lines[1..SIZES].iter().filter(|line| line.in_flight > 0).count();
+                self.heavy.cost.max(self.lines[ORDINARY].in_flight / 2) / sizes.max(1)
             }
         };
         self.lines[line].in_flight < limit
