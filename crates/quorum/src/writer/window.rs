@@ -55,7 +55,7 @@ impl Limit {
     /// It grows only while it is in the way, since only then do quick duties show that more would fit.
     fn adapt(&mut self, queued: Duration, is_waited_for: bool) {
         if queued > self.tolerated {
-            self.cost = (self.cost - 8).max(self.least);
+            self.cost = (self.cost - 4).max(self.least);
         } else if is_waited_for {
             self.cost = (self.cost + 2).min(self.most);
         }
@@ -80,7 +80,7 @@ impl Default for Window {
     fn default() -> Self {
         Self {
             lines: Default::default(),
-            ordinary: Limit { cost: 8192, least: 512, most: 16_384, tolerated: Duration::from_millis(100) },
+            ordinary: Limit { cost: 8192, least: 512, most: 16_384, tolerated: Duration::from_millis(200) },
             heavy: Limit { cost: 2048, least: 1024, most: 16_384, tolerated: Duration::from_millis(4) },
         }
     }
