@@ -198,3 +198,12 @@ fn a_disk_that_is_nearly_full_is_a_warning_while_it_still_serves() {
     let low = with_disks("ttttt", &[3], disk(4));
     assert!(low.all_ready && shown(&low).contains("Replica 3 has only 4,096 MiB of disk left."));
 }
+
+#[test]
+fn an_excluded_replica_is_shown_with_those_that_exclude_it() {
+    let mut statuses = statuses("-tttt");
+    statuses[2..].iter_mut().flatten().for_each(|status| status.excluded = vec![0]);
+    let assessment = assess(statuses, None);
+    assert_eq!(assessment.replicas[0].excluded_by, [2, 3, 4]);
+    assert!(shown(&assessment).contains("is excluded by replicas 2, 3 and 4"), "{}", shown(&assessment));
+}
