@@ -32,12 +32,14 @@ impl Oracle {
 
     /// Notes that a disk loses data, perhaps without a trace. False if this run must not go so far.
     pub fn spoil_disk(&mut self, index: u8, is_silent: bool, past_fault_model: bool) -> bool {
-        let spoiled = Disk {
+        let mut spoiled = Disk {
             sound: false,
             may_lack_rows: true,
             looks_whole: is_silent,
             ..self.disks[usize::from(index)].clone()
         };
+        // Until it is opened, it may be a copy of any of the machine's disks, and so one that no peer can expose.
+        spoiled.meta.rejoined.0[usize::from(index)] = self.rejoined.of(index);
         self.replace_disk(index, spoiled, past_fault_model).is_some()
     }
 
