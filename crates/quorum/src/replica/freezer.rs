@@ -1,8 +1,9 @@
 //! Freezing a channel: look, seal, choose, certify. Any trusted replica may do it, and they take turns.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc, time::Duration};
 
 use channel::{ChannelId, ChannelState, Invalid};
+use rustc_hash::FxHashMap;
 use signer::Certificate;
 
 use super::{
@@ -18,6 +19,8 @@ use crate::{
 
 /// Many times what a freeze takes, so that the next replica seldom steps in on a live one.
 const TURN: Duration = Duration::from_millis(150);
+/// A client has lost patience with the replica that is at work, so this one waits only for a freeze's length.
+const TURN_WHEN_ORDERED: Duration = Duration::from_millis(50);
 const LONGEST_TURN: Duration = Duration::from_secs(2);
 /// After this the watcher must find its reason again: the HTLC may have been settled while this replica slept.
 const REASON_KEEPS: Duration = Duration::from_secs(3);
@@ -37,6 +40,8 @@ struct Task {
     wanted_at: Time,
     /// When to start. `None` while a round is under way.
     due: Option<Time>,
+    /// The last `due` that was put among the deadlines.
+    queued_for: Option<Time>,
     tries: u8,
     /// Any other ballot shows that somebody else is at work.
     last_ballot: Ballot,
@@ -44,7 +49,9 @@ struct Task {
 
 #[derive(Default)]
 pub(super) struct Freezer {
-    tasks: BTreeMap<ChannelId, Task>,
+    tasks: FxHashMap<ChannelId, Task>,
+    /// Every time that a task has been due at, soonest first. The task knows whether it still holds.
+    deadlines: BinaryHeap<Reverse<(Time, ChannelId)>>,
 }
 
 impl Freezer {
@@ -61,6 +68,9 @@ impl Freezer {
             task.orders.remove(0);
         }
         task.orders.push(order);
+        if task.tries == 0 {
+            task.due = task.due.map(|due| due.min(core.now + TURN_WHEN_ORDERED));
+        }
         self.start_if_due(core, rounds, id);
     }
 
@@ -87,9 +97,14 @@ impl Freezer {
     }
 
     pub fn tick(&mut self, core: &mut Core, rounds: &mut Rounds) {
-        let due = self.tasks.iter().filter(|(_, task)| task.due.is_some_and(|due| due <= core.now));
-        for id in due.map(|(id, _)| *id).collect::<Vec<_>>() {
-            self.start_if_due(core, rounds, id);
+        while let Some(&Reverse((due, id))) = self.deadlines.peek()
+            && due <= core.now
+        {
+            self.deadlines.pop();
+            if let Some(task) = self.tasks.get_mut(&id).filter(|task| task.queued_for == Some(due)) {
+                task.queued_for = None;
+                self.start_if_due(core, rounds, id);
+            }
         }
     }
 
@@ -159,10 +174,11 @@ impl Freezer {
             // The watcher's reason may be stale by the time this replica is trusted.
             task.wanted = None;
             task.wait_turn(core, id);
+            self.conclude(core, id);
         }
     }
 
-    /// Answers the orders that the record now meets, and drops a task with nothing left to do.
+    /// Answers the orders that the record now meets, and drops a task with nothing left to do or queues its deadline.
     fn conclude(&mut self, core: &mut Core, id: ChannelId) {
         let Some(task) = self.tasks.get_mut(&id) else { return };
         let record = core.record(id);
@@ -175,13 +191,20 @@ impl Freezer {
         let unfinished = record.seal.is_some() && !is_frozen;
         if task.due.is_some() && task.orders.is_empty() && task.wanted.is_none() && !unfinished {
             self.tasks.remove(&id);
+        } else if task.queued_for != task.due {
+            task.queued_for = task.due;
+            self.deadlines.extend(task.due.map(|due| Reverse((due, id))));
         }
     }
 }
 
 impl Task {
     fn wait_turn(&mut self, core: &Core, id: ChannelId) {
-        self.due = Some(core.now + doubled(TURN, self.tries, LONGEST_TURN) * (1 + place(core, id)));
+        let wait = match self.tries {
+            0 if !self.orders.is_empty() => TURN_WHEN_ORDERED,
+            tries => doubled(TURN, tries, LONGEST_TURN) * (1 + place(core, id)),
+        };
+        self.due = Some(core.now + wait);
     }
 
     /// There is nothing left to duel over, so a client need not wait for this replica's turn.

@@ -7,14 +7,14 @@ use rustc_hash::FxHashMap;
 
 use super::{
     Error, GIVE_UP, Reply, Ticket,
+    closes::{Closes, Waiting},
     link::Link,
     points::{Fetch, POINTS_FOR_AN_UPDATE},
     quota::Quota,
     tracker::Owner,
 };
-use crate::{Answer, REPLICAS, Refusal, ReplicaSet, Request, Time, poll::doubled, turn};
+use crate::{Answer, MAJORITY, REPLICAS, Refusal, ReplicaSet, Request, Time, poll::doubled, turn};
 
-/// Enough to order every channel of a large node closed at once.
 const MAX_ERRANDS: usize = 1 << 16;
 /// Where an update may be waiting for the errand, a replica this far behind a majority is not waited for.
 const LAGGING: Duration = Duration::from_millis(2);
@@ -43,6 +43,9 @@ struct Errand {
     waiting_for: Option<u8>,
     /// Only these lengthen the wait. Laps of quick refusals say nothing of how long the work takes.
     unanswered: u8,
+    /// Among [`Closes`].
+    has_place: bool,
+    asked_at: Time,
     next_at: Time,
     since: Time,
     give_up: Time,
@@ -52,13 +55,33 @@ struct Errand {
 pub(super) struct Errands {
     errands: FxHashMap<u64, Box<Errand>>,
     quota: Quota<MAX_ERRANDS>,
+    closes: Closes,
     pub ended: Vec<Ended>,
 }
 
 impl Errands {
     pub fn submit(&mut self, link: &mut Link, ticket: Ticket, request: Request) {
-        let errand = Errand::new(link, Asker::Caller(ticket), request);
-        self.begin(link, errand);
+        match request {
+            Request::Close { .. } if self.closes.is_full() => {
+                link.finish(ticket, Err(Refusal::Overloaded.into()))
+            }
+            Request::Close { channel, .. } if !self.closes.has_place(channel) => {
+                self.closes.join(Waiting { ticket, channel, request, since: link.now })
+            }
+            _ => self.begin(link, Errand::new(link, Asker::Caller(ticket), request)),
+        }
+    }
+
+    /// Sends the closes whose turn has come.
+    pub fn begin_closes(&mut self, link: &mut Link) {
+        while let Some(Waiting { ticket, request, since, .. }) = self.closes.next() {
+            let errand = Errand { has_place: true, ..Errand::new(link, Asker::Caller(ticket), request) };
+            if link.now < since + GIVE_UP {
+                self.begin(link, errand);
+            } else {
+                self.report(ticket, errand, Err(Refusal::Overloaded.into()));
+            }
+        }
     }
 
     pub fn submit_to(&mut self, link: &mut Link, ticket: Ticket, replica: u8, request: Request) {
@@ -84,7 +107,12 @@ impl Errands {
         let Some(errand) = self.errands.get_mut(&id) else { return };
         let result = match answer {
             Answer::Keys { basepoints, points } => Ok(Reply::Keys { basepoints, points }),
-            Answer::Frozen { holder_number, signature } => Ok(Reply::Frozen { holder_number, signature }),
+            Answer::Frozen { holder_number, signature } => {
+                // An earlier replica's answer says that the wait was too short.
+                let asked_at = if errand.waiting_for == Some(from) { errand.asked_at } else { errand.since };
+                self.closes.confirmed_after(link.now - asked_at);
+                Ok(Reply::Frozen { holder_number, signature })
+            }
             Answer::AnnouncementSigned(signature) => Ok(Reply::AnnouncementSigned(signature)),
             Answer::List(briefs) => Ok(Reply::List(briefs)),
             Answer::Status(status) => Ok(Reply::Status(status)),
@@ -112,6 +140,10 @@ impl Errands {
         for id in self.errands.keys().copied().collect::<Vec<_>>() {
             self.end(link, id, Err(Error::Fenced));
         }
+        while let Some(Waiting { ticket, channel, .. }) = self.closes.next() {
+            self.closes.leave(channel);
+            link.finish(ticket, Err(Error::Fenced));
+        }
     }
 
     pub fn ask_again(&mut self, replica: u8) {
@@ -123,7 +155,7 @@ impl Errands {
 
     pub fn drive(&mut self, link: &mut Link, id: u64) {
         let Some(errand) = self.errands.get_mut(&id) else { return };
-        match errand.drive(link, id) {
+        match errand.drive(link, &mut self.closes, id) {
             Ok(()) => link.tracker.wake_at(id, Owner::Errand, errand.next_due(link.now)),
             Err(error) => self.end(link, id, Err(error)),
         }
@@ -132,7 +164,7 @@ impl Errands {
     fn begin(&mut self, link: &mut Link, errand: Errand) {
         let id = if let Asker::Caller(ticket) = errand.asker { ticket } else { link.next_id() };
         if let Err(refusal) = self.quota.take(errand.channel(id)) {
-            return self.ended.push((errand.asker, errand.request, Err(refusal.into())));
+            return self.report(id, errand, Err(refusal.into()));
         }
         self.errands.insert(id, Box::new(errand));
         self.drive(link, id);
@@ -142,6 +174,13 @@ impl Errands {
         let Some(errand) = self.errands.remove(&id) else { return };
         link.tracker.end(id);
         self.quota.give_back(errand.channel(id));
+        self.report(id, *errand, result);
+    }
+
+    fn report(&mut self, id: u64, errand: Errand, result: Result<Reply, Error>) {
+        if errand.has_place {
+            self.closes.leave(errand.channel(id));
+        }
         self.ended.push((errand.asker, errand.request, result));
     }
 }
@@ -159,6 +198,8 @@ impl Errand {
             asked_twice,
             waiting_for: None,
             unanswered: 0,
+            has_place: false,
+            asked_at: link.now,
             next_at: link.now,
             since: link.now,
             give_up: link.now + GIVE_UP,
@@ -166,7 +207,7 @@ impl Errand {
     }
 
     /// Asks the next replica if it is time to. An error ends the errand.
-    fn drive(&mut self, link: &mut Link, id: u64) -> Result<(), Error> {
+    fn drive(&mut self, link: &mut Link, closes: &mut Closes, id: u64) -> Result<(), Error> {
         let (now, peers) = (link.now, &link.peers);
         let live = || self.candidates.iter().filter(|replica| peers.is_live(*replica, now));
         let lagging = if self.is_urgent() { peers.lagging(LAGGING) } else { ReplicaSet::default() };
@@ -175,12 +216,16 @@ impl Errand {
         let is_close = matches!(self.request, Request::Close { .. });
         let order = if is_close { self.channel(id) } else { ChannelId(id) };
         let untried = live().filter(|replica| !self.tried.contains(*replica));
-        let next = untried.min_by_key(|one| (lags(*one), !peers.is_serving(*one, now), turn(order, *one)));
+        let next = untried.min_by_key(|one| {
+            let is_slow = is_close && closes.is_passed_over(*one, now);
+            (lags(*one), !peers.is_serving(*one, now), is_slow, turn(order, *one))
+        });
         // Each replica that the client reaches has found no majority, as in a three-way split.
         let all_refused = is_close && next.is_none() && self.may_have_acted.is_empty();
         if now >= self.give_up || live().next().is_none() || all_refused {
             return Err(self.failure(Refusal::NoMajority));
         }
+        let is_last = live().filter(|replica| !self.tried.contains(*replica)).count() == 1;
         let is_gone = |replica: u8| !peers.is_live(replica, now);
         match next {
             Some(replica) if now >= self.next_at || self.waiting_for.is_some_and(lags) => {
@@ -190,8 +235,15 @@ impl Errand {
                 }
                 self.asked.insert(replica);
                 self.may_have_acted.insert(replica);
-                self.waiting_for = Some(replica);
-                self.next_at = now + doubled(FIRST_WAIT, self.unanswered / REPLICAS as u8, GIVE_UP);
+                if let Some(late) = self.waiting_for.replace(replica).filter(|_| is_close) {
+                    closes.pass_over(late, now);
+                }
+                let mut wait = doubled(FIRST_WAIT, self.unanswered / REPLICAS as u8, GIVE_UP);
+                // A replica whose disk hangs still answers pings. Of any three, one is sound.
+                if is_close && usize::from(self.unanswered) < MAJORITY - 1 && !is_last {
+                    wait = wait.min(closes.patience());
+                }
+                (self.asked_at, self.next_at) = (now, now + wait);
                 self.unanswered = self.unanswered.saturating_add(1);
                 link.send(ReplicaSet::of(replica), id, self.request.clone());
             }

@@ -3,6 +3,7 @@
 mod admission;
 mod api;
 mod call;
+mod closes;
 mod duties;
 mod errands;
 mod lanes;
@@ -371,6 +372,7 @@ impl Writer {
     fn follow_errands(&mut self) {
         let (link, points) = (&mut self.link, &mut self.lanes.points);
         points.wanted.drain(..).for_each(|fetch| self.errands.fetch_points(link, fetch));
+        self.errands.begin_closes(link);
         for (asker, request, result) in self.errands.ended.drain(..) {
             if let (Request::Keys { channel, first: 0, .. }, Ok(Reply::Keys { points: fetched, .. })) =
                 (request, &result)

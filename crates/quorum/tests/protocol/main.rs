@@ -12,6 +12,7 @@ mod extremes;
 mod fairness;
 mod fences;
 mod freezing;
+mod hurried_closes;
 mod listing;
 mod mangled;
 mod preimages;
