@@ -44,13 +44,16 @@ struct Walk {
 
 impl Exposure {
     /// Every HTLC counts, since a preimage may yet make it ours.
-    fn add(&mut self, commitment: &Commitment, rate: FeeRate) {
+    fn of(commitment: &Commitment, rate: FeeRate) -> Self {
         let close = fee_at(rate, commitment_weight(commitment.htlcs.len()) + CHILD_WEIGHT);
         let claims =
             commitment.htlcs.iter().map(|htlc| second_stage_cost(Amount::from_sat(htlc.amount_sat()), rate));
-        self.htlcs += commitment.htlcs.len() as u64;
-        self.cost +=
-            close.checked_sub(Amount::from_sat(commitment.fee_sat)).unwrap_or(Amount::ZERO) + claims.sum();
+        let unpaid = close.checked_sub(Amount::from_sat(commitment.fee_sat)).unwrap_or(Amount::ZERO);
+        Self { htlcs: commitment.htlcs.len() as u64, cost: unpaid + claims.sum() }
+    }
+
+    fn add(&mut self, other: Self) {
+        (self.htlcs, self.cost) = (self.htlcs + other.htlcs, self.cost + other.cost);
     }
 }
 
@@ -60,23 +63,32 @@ impl Engine {
             return;
         }
         let mut walk = std::mem::take(&mut self.forecast.walk);
-        let mut records = self.channels.index.records_from(walk.next);
-        for record in records.by_ref().take(CHANNELS_PER_STEP) {
-            let Some(holder) = record.current().and_then(|state| state.holder.as_ref()) else { continue };
-            if holder.commitment.htlcs.is_empty() || self.channels.cases.contains_key(&record.id) {
+        let (rate, mut records) = (market.planning_rate(), self.channels.index.exposures_from(walk.next));
+        for (id, record, known) in records.by_ref().take(CHANNELS_PER_STEP) {
+            if self.channels.cases.contains_key(&id) {
                 continue;
             }
-            let (is_open, has_preimages) = (record.frozen().is_none(), record.preimages().next().is_some());
-            // The plan counts the cost of a channel that has claims.
-            if is_open {
-                walk.exposure.add(&holder.commitment, market.planning_rate());
+            // Most channels are as they were, and reading a record takes several cache misses.
+            if let Some((_, exposure)) = known.filter(|(at, _)| *at == rate) {
+                walk.exposure.add(exposure);
+                continue;
             }
-            if has_preimages {
-                walk.crowd.add(record, &holder.commitment);
-                walk.in_crowd.extend(is_open.then_some(record.id));
+            let holder = record.current().and_then(|state| state.holder.as_ref());
+            let commitment = holder.map(|holder| &holder.commitment).filter(|ours| !ours.htlcs.is_empty());
+            let is_open = record.frozen().is_none();
+            // The plan counts the cost of a channel that has claims.
+            let exposure =
+                commitment.filter(|_| is_open).map(|ours| Exposure::of(ours, rate)).unwrap_or_default();
+            walk.exposure.add(exposure);
+            match commitment.filter(|_| record.preimages().next().is_some()) {
+                Some(commitment) => {
+                    walk.crowd.add(record, commitment);
+                    walk.in_crowd.extend(is_open.then_some(id));
+                }
+                None => *known = Some((rate, exposure)),
             }
         }
-        let next = records.next().map(|record| record.id);
+        let next = records.next().map(|(id, ..)| id);
         drop(records);
         if let Some(next) = next {
             (self.forecast.walk, self.forecast.next_step) = (Walk { next, ..walk }, self.now + STEP_EVERY);

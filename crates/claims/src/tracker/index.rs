@@ -4,11 +4,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bitcoin::OutPoint;
+use bitcoin::{FeeRate, OutPoint};
 use channel::{ChannelId, ChannelParams, tx};
 use quorum::Channel;
 
 use crate::broadcaster::roster::fingerprint;
+use crate::resolver::forecast::Exposure;
 
 /// When a record came.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -27,7 +28,11 @@ struct Entry {
     /// The funding output has been looked up, and is not known to be wrong.
     may_be_funded: bool,
     arrival: Arrival,
+    exposure: KnownExposure,
 }
+
+/// What a record adds to the forecast at one fee rate. It is forgotten when the record changes.
+pub(crate) type KnownExposure = Option<(FeeRate, Exposure)>;
 
 #[derive(Default)]
 pub(crate) struct Index {
@@ -57,17 +62,31 @@ impl Index {
         self.channels.range(first..).map(|(_, entry)| &entry.record)
     }
 
+    pub fn exposures_from(
+        &mut self,
+        first: ChannelId,
+    ) -> impl Iterator<Item = (ChannelId, &Channel, &mut KnownExposure)> {
+        self.channels.range_mut(first..).map(|(id, entry)| (*id, &*entry.record, &mut entry.exposure))
+    }
+
     /// Replaces the record of a channel, unless the channel or its parameters are new.
     pub fn update(&mut self, record: &Arc<Channel>) -> bool {
         let entry = self.channels.get_mut(&record.id).filter(|entry| params(&entry.record) == params(record));
-        entry.map(|entry| entry.record = record.clone()).is_some()
+        entry.map(|entry| (entry.record, entry.exposure) = (record.clone(), None)).is_some()
     }
 
     pub fn insert(&mut self, record: Arc<Channel>, funding: OutPoint) {
         self.by_funding.insert((fingerprint(funding), record.id));
         self.channels.insert(
             record.id,
-            Entry { record, stored: 0, wake: None, may_be_funded: false, arrival: Arrival::OffChain },
+            Entry {
+                record,
+                stored: 0,
+                wake: None,
+                may_be_funded: false,
+                arrival: Arrival::OffChain,
+                exposure: None,
+            },
         );
     }
 

@@ -27,7 +27,7 @@ pub(crate) use self::inbox::Inbox;
 pub use self::node::RpcNode;
 use crate::{Error, Handle, workers::lower_priority};
 
-const TICK: Duration = Duration::from_millis(10);
+const TICK: Duration = Duration::from_millis(20);
 /// Updates wait while these are applied.
 const COMMANDS_PER_LOCK: usize = 16;
 
