@@ -121,18 +121,8 @@ impl Gateway {
     }
 
     /// Connects at the first call, so that a refused handshake fails that call.
-    pub fn connect_with(&self, mut tls: ClientConfig) -> Channel {
-        tls.alpn_protocols = vec![b"h2".to_vec()];
-        let (connector, address) = (TlsConnector::from(Arc::new(tls)), self.address);
-        let dial = tower::service_fn(move |_| {
-            let connector = connector.clone();
-            async move {
-                let socket = TcpStream::connect(address).await?;
-                socket.set_nodelay(true)?;
-                connector.connect("node.quorumwatch".try_into().unwrap(), socket).await.map(TokioIo::new)
-            }
-        });
-        Endpoint::from_shared(format!("http://{address}")).unwrap().connect_with_connector_lazy(dial)
+    pub fn connect_with(&self, tls: ClientConfig) -> Channel {
+        connect(self.address, tls)
     }
 
     /// Waits until the health service says that updates can be saved, or that they cannot.
@@ -155,4 +145,18 @@ impl Drop for Gateway {
 
 pub async fn tls(bundle: &Path) -> ClientConfig {
     Credentials::load(bundle).unwrap().client_config().await.unwrap()
+}
+
+pub fn connect(address: SocketAddr, mut tls: ClientConfig) -> Channel {
+    tls.alpn_protocols = vec![b"h2".to_vec()];
+    let connector = TlsConnector::from(Arc::new(tls));
+    let dial = tower::service_fn(move |_| {
+        let connector = connector.clone();
+        async move {
+            let socket = TcpStream::connect(address).await?;
+            socket.set_nodelay(true)?;
+            connector.connect("node.quorumwatch".try_into().unwrap(), socket).await.map(TokioIo::new)
+        }
+    });
+    Endpoint::from_shared(format!("http://{address}")).unwrap().connect_with_connector_lazy(dial)
 }
