@@ -48,7 +48,7 @@ fn a_mass_close_goes_out_a_window_at_a_time_and_every_order_ends() {
     for ticket in unknown {
         assert_eq!(
             bench.result(ticket).err(),
-            Some(channel::Invalid::UnknownChannel.into()).map(Error::Refused)
+            Some(Error::Refused(channel::Invalid::UnknownChannel.into()))
         );
     }
 }
