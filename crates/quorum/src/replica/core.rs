@@ -20,6 +20,9 @@ use crate::{
     replicas,
 };
 
+/// A quarter of a second at the highest rate. Peers list a change within 75 ms.
+const RECENT_CHANNELS: usize = 14_000;
+
 pub(super) struct Core {
     pub index: u8,
     /// Tells this run of the process from every other.
@@ -44,6 +47,9 @@ pub(super) struct Core {
     pub lacking: Vec<(Option<u8>, Want)>,
     /// For each copy under way, the count of updates whose history has come ahead of their state.
     pub copied_ahead: FxHashMap<ChannelId, u64>,
+    /// The summaries of the channels that changed last, which are the ones that peers list. Working one out
+    /// again takes five cache misses.
+    recent: FxHashMap<ChannelId, Summary>,
     random: ChaCha8Rng,
     last_id: u64,
 }
@@ -72,6 +78,7 @@ impl Core {
             lacking: Vec::new(),
             disk: DiskStatus::default(),
             copied_ahead: FxHashMap::default(),
+            recent: FxHashMap::default(),
             // A late answer to an earlier run must match no request of this one.
             last_id: random.random(),
             random,
@@ -130,6 +137,9 @@ impl Core {
     }
 
     fn lacks_of_channel(&self, theirs: &Summary) -> bool {
+        if let Some(mine) = self.recent.get(&theirs.id) {
+            return theirs.adds_to(mine);
+        }
         theirs.adds_to(&self.image.channels.get(&theirs.id).map(|mine| Summary::of(mine)).unwrap_or_default())
     }
 
@@ -146,9 +156,14 @@ impl Core {
             if before.seal.as_ref().map(Arc::as_ptr) != after.seal.as_ref().map(Arc::as_ptr) || after.pruned {
                 self.seal_changes.push((after.id, before.frozen().is_some()));
             }
+            let summary = Summary::of(after);
             if write.change.needs_flush() {
-                self.changes.push(self.now, RecordSummary::Channel(Summary::of(after)));
+                self.changes.push(self.now, RecordSummary::Channel(summary.clone()));
             }
+            if self.recent.len() == RECENT_CHANNELS {
+                self.recent.clear();
+            }
+            self.recent.insert(after.id, summary);
         }
         if let Some(value) = &write.value {
             self.changes.push(self.now, RecordSummary::Value(value.summary()));

@@ -46,10 +46,7 @@ fn a_mass_close_goes_out_a_window_at_a_time_and_every_order_ends() {
     bench.deliver_held();
     assert!(matches!(bench.result(last), Ok(Reply::Frozen { .. })));
     for ticket in unknown {
-        assert_eq!(
-            bench.result(ticket).err(),
-            Some(Error::Refused(channel::Invalid::UnknownChannel.into()))
-        );
+        assert_eq!(bench.result(ticket).err(), Some(Error::Refused(channel::Invalid::UnknownChannel.into())));
     }
 }
 
