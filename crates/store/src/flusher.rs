@@ -2,7 +2,7 @@
 
 use std::{
     sync::Arc,
-    thread::JoinHandle,
+    thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
 
@@ -12,6 +12,7 @@ use quorum::{Record, Write};
 use crate::{
     Result, Store,
     chores::{Chores, spawn},
+    spacing::Spacing,
 };
 
 /// About a second of the heaviest load. A caller that must not block sheds work well before this.
@@ -135,6 +136,7 @@ impl<T> Shared<T> {
     fn flush_until_closed(&self, mut store: Store, mut observe: impl FnMut(FlushReport)) -> Result<()> {
         let chores = Chores::start(store.upkeep(), store.replica);
         let (mut items, mut waiting, mut taken) = (Vec::new(), Vec::new(), 0);
+        let mut spacing = Spacing::new(Instant::now());
         let (mut tend_at, mut probe_at) = (Instant::now(), Instant::now() + PROBE_EVERY);
         loop {
             let mut queue = self.queue.lock();
@@ -149,6 +151,8 @@ impl<T> Shared<T> {
             taken = queue.pending;
             drop(queue);
 
+            let next_batch_at =
+                spacing.after(items.iter().map(|(writes, _)| writes.len()).sum(), Instant::now());
             for (writes, then) in items.drain(..) {
                 store.append(writes)?;
                 if store.needs_flush() { waiting.push(then) } else { (self.done)(then) }
@@ -163,6 +167,7 @@ impl<T> Shared<T> {
                 waiting.drain(..).for_each(&self.done);
                 observe(FlushReport { took, bytes });
                 probe_at = start + PROBE_EVERY;
+                thread::sleep(next_batch_at.saturating_duration_since(Instant::now()));
             }
             let now = Instant::now();
             if now >= tend_at {

@@ -24,6 +24,7 @@ mod sealed;
 mod segments;
 #[cfg(feature = "sim")]
 pub mod sim;
+mod spacing;
 mod store;
 mod stored_history;
 mod upkeep;
