@@ -28,6 +28,10 @@ class Shape:
     scale: int = 1
     # Few faults that each outlast a deadline, in place of many short ones.
     siege: bool = False
+    # Channels that are closed at once as fees spike, beside a smaller crowd at any rate.
+    crowd: int = 0
+    # Each replica has a Bitcoin node of its own.
+    mempools: bool = False
 
     @property
     def end_ms(self) -> float:
@@ -39,7 +43,7 @@ def traffic(dice: random.Random, shape: Shape, endings: list[Event]) -> list[Eve
     ended = {
         ch: event["t"]
         for event in endings
-        if event["op"] != "update"
+        if event["op"] not in ("update", "feerate")
         for ch in event.get("chs", [event.get("ch")])
     }
     events, t = [], 0.0
@@ -115,6 +119,24 @@ def chain(dice: random.Random, shape: Shape) -> list[Event]:
             rate = dice.choice([1, 2, 10, 50, 120])
             spike = {"op": "feerate", "sat_vb": rate, "floor": dice.choice([1, 1, max(rate // 2, 1)])}
             events.append({"t": t + shape.block_ms * dice.uniform(0, 0.3)} | spike)
+    return events
+
+
+def mass_close(dice: random.Random, shape: Shape) -> list[Event]:
+    t = dice.uniform(0.3, 0.8) * shape.storm_ms
+    chs = dice.sample(range(shape.channels), shape.crowd)
+    return [{"t": t, "op": "feerate", "sat_vb": 50}, {"t": t, "op": "close", "chs": chs}]
+
+
+def bitcoin_nodes(dice: random.Random, shape: Shape) -> list[Event]:
+    """Every estimate lags. One is also wild, one is missing, and one node has a small mempool."""
+    quirks: list[Event] = [{"estimate_percent": 5000}, {"estimate_percent": 0}, {"mempool_vb": 2_000_000}, {}, {}]
+    dice.shuffle(quirks)
+    events = []
+    for replica, quirk in enumerate(quirks):
+        relay_ms = round(shape.block_ms * dice.uniform(0.005, 0.05))
+        settings = {"relay_ms": relay_ms, "estimate_lag": dice.randint(1, 3)} | quirk
+        events.append({"t": 0, "op": "bitcoin_node", "replica": replica, "settings": settings})
     return events
 
 
@@ -205,14 +227,15 @@ class Storm:
         self.events.append({"t": t, "op": "restart_client"})
 
 
-def generate(seed: int, shape: Shape, outside_faults: list[Event] | None = None) -> list[Event]:
+def generate(seed: int, shape: Shape, has_outside_faults: bool = False) -> list[Event]:
     dice = random.Random(seed)
     faults = Storm(dice, shape).draw(gap_ms=2500 if shape.siege else dice.choice([400, 900, 2000]))
-    aims = faults
-    if outside_faults is not None:
-        faults, aims = [fault for fault in faults if fault["op"] == "restart_client"], outside_faults
-    ends = endings(dice, shape, aims)
+    if has_outside_faults:
+        faults = [fault for fault in faults if fault["op"] == "restart_client"]
+    ends = endings(dice, shape, faults)
+    ends += mass_close(dice, shape) if shape.crowd else []
     events = faults + traffic(dice, shape, ends) + ends + chain(dice, shape)
+    events += bitcoin_nodes(dice, shape) if shape.mempools else []
     events.sort(key=lambda event: event["t"])
     header = {"trace": 1, "channels": shape.channels, "seed": seed}
     return [header, *(event | {"t": round(event["t"], 3)} for event in events)]
@@ -227,17 +250,11 @@ def main() -> None:
     parser.add_argument("--block-ms", type=float, default=1500, help="the mean time between blocks")
     parser.add_argument("--scale", type=int, default=1, help="multiplies the closes and cheats")
     parser.add_argument("--siege", action="store_true", help="few faults, each of six blocks or more")
-    parser.add_argument(
-        "--outside-faults",
-        type=float,
-        nargs="*",
-        metavar="MS",
-        help="leave out the faults of replicas, and aim closes and cheats at these times instead",
-    )
+    parser.add_argument("--mempools", action="store_true", help="a Bitcoin node for each replica")
     args = parser.parse_args()
-    shape = Shape(args.channels, args.rate, args.seconds * 1000, args.block_ms, args.scale, args.siege)
-    outside = None if args.outside_faults is None else [{"t": t} for t in args.outside_faults]
-    print("\n".join(map(json.dumps, generate(args.seed, shape, outside))))
+    size = (args.channels, args.rate, args.seconds * 1000, args.block_ms, args.scale)
+    shape = Shape(*size, siege=args.siege, mempools=args.mempools)
+    print("\n".join(map(json.dumps, generate(args.seed, shape))))
 
 
 if __name__ == "__main__":

@@ -1,0 +1,127 @@
+"""Runs one replica of a run on separate machines, and makes its scheduled faults. Start it again after a power cut."""
+
+import argparse
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import threading
+import time
+from contextlib import suppress
+from functools import partial
+from http.server import HTTPServer, SimpleHTTPRequestHandler
+from pathlib import Path
+
+from audit import probes
+from audit.probes import Diary, now_ms
+from audit.record import Line
+from audit.schedule import OUTSIDE
+
+CHAIN_PORT, NOTES_PORT = 8443, 9771
+WITNESS = Path("/dev/shm/quorumwatch-audit")
+
+
+class Host:
+    def __init__(self, binary: Path, bundle: Path, disk: Path, notes: Path) -> None:
+        self.command = [binary, "replica", "--dir", bundle]
+        self.disk, self.notes, self.diary = disk, notes, Diary(notes / "diary.jsonl")
+        self.process: subprocess.Popen[bytes] | None = None
+
+    def make(self, op: str) -> None:
+        began = now_ms()
+        data, away, ballast = (self.disk / name for name in ("data", "unmounted", "ballast"))
+        match op:
+            case "start" if not self.process:
+                with (self.notes / "replica.log").open("ab") as log:
+                    self.process = subprocess.Popen(self.command, stderr=log)
+            case "kill" | "reboot" if self.process:
+                self.process.kill()
+                self.process.wait()
+                self.process = None
+                if op == "reboot":
+                    shutil.rmtree(WITNESS, ignore_errors=True)
+            case "pause" | "resume" if self.process:
+                self.process.send_signal(signal.SIGSTOP if op == "pause" else signal.SIGCONT)
+            case "wipe":
+                data.rename(away)
+                _flush(self.disk)
+            case "remount" | "restore" if away.exists():
+                shutil.rmtree(data, ignore_errors=True)
+                away.rename(data)
+                _flush(self.disk)
+            case "disk_full":
+                _fill(ballast)
+            case "disk_freed" if ballast.exists():
+                ballast.unlink()
+            case "disk_hung" | "disk_thawed":
+                subprocess.run(["fsfreeze", "-f" if op == "disk_hung" else "-u", self.disk], check=True)
+            case _:
+                return
+        self.diary.note({"op": "power_off" if op == "reboot" else op, "since": began, "at": now_ms()})
+
+    def watch_until(self, at_ms: float) -> None:
+        """Restarts a replica that exits, as its service would."""
+        while now_ms() < at_ms:
+            since = now_ms()
+            time.sleep(0.01)
+            if self.process and self.process.poll() is not None:
+                self.diary.note({"op": "kill", "exit": self.process.returncode, "since": since, "at": now_ms()})
+                self.process = None
+                time.sleep(0.2)
+                self.make("start")
+
+    def origin_ms(self, chain_host: str) -> float:
+        """When the chain was first seen to listen. Every host counts its schedule from then."""
+        origin = self.notes / "origin"
+        while not origin.exists():
+            with suppress(OSError), socket.create_connection((chain_host, CHAIN_PORT), 1):
+                origin.write_text(str(now_ms()))
+            self.watch_until(now_ms() + 20)
+        return float(origin.read_text())
+
+
+def _flush(folder: Path) -> None:
+    handle = os.open(folder, os.O_RDONLY)
+    os.fsync(handle)
+    os.close(handle)
+
+
+def _fill(ballast: Path) -> None:
+    with ballast.open("wb") as file:
+        for size in (1 << 28, 1 << 22, 1 << 12):
+            with suppress(OSError):
+                while True:
+                    os.posix_fallocate(file.fileno(), file.seek(0, os.SEEK_END), size)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("binary", type=Path)
+    parser.add_argument("plan", type=Path, help="the folder that `audit.player plan` wrote")
+    parser.add_argument("replica", type=int)
+    parser.add_argument("notes", type=Path, help="a folder on another disk, which the player reads")
+    args = parser.parse_args()
+    plan: Line = json.loads((args.plan / "plan.json").read_text())
+    args.notes.mkdir(parents=True, exist_ok=True)
+    host = Host(args.binary, args.plan / "cluster" / f"replica{args.replica}", Path(plan["disk"]), args.notes)
+    host.diary.note({"op": "boot", "at": now_ms()})
+    shutil.rmtree(WITNESS, ignore_errors=True)
+    probes.start(args.replica, plan["hosts"], host.diary)
+    notes = partial(SimpleHTTPRequestHandler, directory=str(args.notes))
+    server = HTTPServer((plan["hosts"][args.replica], NOTES_PORT), notes)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    host.make("start")
+
+    zero, booted = host.origin_ms(plan["hosts"][-1]) + plan["lead_s"] * 1000, now_ms()
+    for fault in plan["faults"]:
+        due = zero + fault["s"] * 1000
+        if fault.get("replica") == args.replica and fault["op"] not in OUTSIDE and due > booted:
+            host.watch_until(due)
+            host.make(fault["op"])
+    host.watch_until(float("inf"))
+
+
+if __name__ == "__main__":
+    main()

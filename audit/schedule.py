@@ -1,0 +1,115 @@
+"""Draws the faults of a run on separate machines, as acts that follow one another in a random order.
+
+A replica's host makes most faults itself. Those in `OUTSIDE` are left to whoever controls the machines.
+"""
+
+import random
+from collections.abc import Callable, Iterator
+
+from audit.record import Line
+
+OUTSIDE = {"power_cut", "power_on", "partition", "heal"}
+GAP_S = 3.0
+# Its time in seconds, the fault, and a replica or the fields of a partition.
+Step = tuple[float, str, int | Line]
+Act = Callable[[random.Random, list[int]], Iterator[Step]]
+
+
+def _spell(start: float, end: float, fault: str, remedy: str, replica: int) -> Iterator[Step]:
+    yield start, fault, replica
+    yield end, remedy, replica
+
+
+def _swap_disk(t: float, how: str, replica: int) -> Iterator[Step]:
+    yield t, "kill", replica
+    yield t + 0.6, how, replica
+    yield t + 0.7, "start", replica
+
+
+def sleeper(_: random.Random, cast: list[int]) -> Iterator[Step]:
+    """One sleeps for 40 s. Meanwhile three disks fill, two hang, and then two machines reboot."""
+    a, b, c, d, e = cast
+    yield from _spell(0, 40, "pause", "resume", a)
+    for start, end, replica in [(3, 11, b), (6, 9, c), (7, 12, d)]:
+        yield from _spell(start, end, "disk_full", "disk_freed", replica)
+    yield from _spell(14, 22, "disk_hung", "disk_thawed", d)
+    yield from _spell(18, 20, "disk_hung", "disk_thawed", e)
+    yield from _spell(31, 34, "power_cut", "power_on", b)
+    yield from _spell(32, 36, "power_cut", "power_on", c)
+
+
+def lost_zone(dice: random.Random, _: list[int]) -> Iterator[Step]:
+    """A zone is dark for over 40 s, and a third machine reboots before it returns."""
+    zone = dice.choice([(0, 1), (2, 3)])
+    for replica in zone:
+        yield from _spell(0, 42, "power_cut", "power_on", replica)
+    yield from _spell(34, 35, "power_cut", "power_on", dice.choice([r for r in range(5) if r not in zone]))
+
+
+def blackout(_: random.Random, cast: list[int]) -> Iterator[Step]:
+    """For three blocks only three are back, and none of them can be trusted."""
+    for index, replica in enumerate(cast):
+        yield from _spell(0, 4 if index >= 2 else 19, "power_cut", "power_on", replica)
+
+
+def overlapping_reboots(_: random.Random, cast: list[int]) -> Iterator[Step]:
+    for (start, end), replica in zip([(0, 2), (1, 4), (3, 5)], cast, strict=False):
+        yield from _spell(start, end, "power_cut", "power_on", replica)
+
+
+def _unmounted(cast: list[int], seconds: float) -> Iterator[Step]:
+    """Once only two are left empty they can rebuild, which makes their own disks old."""
+    for index, replica in enumerate(cast):
+        yield from _swap_disk(0, "wipe", replica)
+        yield from _swap_disk(seconds + index / 2, "remount" if index < len(cast) - 2 else "restore", replica)
+
+
+def two_unmounted(_: random.Random, cast: list[int]) -> Iterator[Step]:
+    return _unmounted(cast[:2], 7)
+
+
+def three_unmounted(_: random.Random, cast: list[int]) -> Iterator[Step]:
+    return _unmounted(cast[:3], 5)
+
+
+def five_unmounted(_: random.Random, cast: list[int]) -> Iterator[Step]:
+    return _unmounted(cast, 4)
+
+
+def three_hung(_: random.Random, cast: list[int]) -> Iterator[Step]:
+    for index, replica in enumerate(cast[:3]):
+        yield from _spell(3 + index, 19 - index / 2, "disk_hung", "disk_thawed", replica)
+
+
+def five_full(_: random.Random, cast: list[int]) -> Iterator[Step]:
+    for index, replica in enumerate(cast):
+        yield from _spell(index / 2, 14 + index / 2, "disk_full", "disk_freed", replica)
+    yield from _spell(5, 5.5, "reboot", "start", cast[0])
+
+
+def partitions(dice: random.Random, cast: list[int]) -> Iterator[Step]:
+    """The client is left with a majority, then with a minority, and then hears only two. Processes fail meanwhile."""
+    for t, size, one_way in [(0, 2, False), (6, 3, False), (11, 3, True)]:
+        order = dice.sample(cast, len(cast))
+        yield t, "partition", {"sides": [order[:size], [*order[size:], "client"]], "one_way": one_way}
+        yield t + 5 - size, "heal", {}
+    for index, replica in enumerate(cast):
+        start = 2.5 * index + dice.uniform(0, 2)
+        fault, remedy = dice.choice([("kill", "start"), ("reboot", "start"), ("pause", "resume")])
+        yield from _spell(start, start + dice.uniform(0.2, 2), fault, remedy, replica)
+
+
+SHORT: list[Act] = [sleeper, blackout, overlapping_reboots, two_unmounted, three_unmounted, partitions]
+LONG: list[Act] = [*SHORT, lost_zone, five_unmounted, three_hung, five_full]
+
+
+def draw(seed: int, acts: list[Act]) -> list[Line]:
+    dice, start = random.Random(seed), 0.0
+    faults: list[Line] = []
+    for act in dice.sample(acts, len(acts)):
+        steps = sorted(act(dice, dice.sample(range(5), 5)), key=lambda step: step[0])
+        for t, op, subject in steps:
+            fields = {"replica": subject} if isinstance(subject, int) else subject
+            faults.append({"s": round(start + t, 2), "op": op, "act": act.__name__} | fields)
+        start += steps[-1][0] + GAP_S
+    return faults
