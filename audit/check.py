@@ -1,6 +1,7 @@
 """Judges the raw record of a run. Exits with 0 only if no promise was broken."""
 
 import argparse
+import gc
 from collections import Counter
 from pathlib import Path
 
@@ -32,6 +33,8 @@ def main() -> None:
         "--trace", type=Path, help="also check that the record has every update of this trace"
     )
     args = parser.parse_args()
+    # A record is millions of objects that all live to the end.
+    gc.disable()
     findings = judge(args.folder, args.trace)
     print(findings)
     raise SystemExit(bool(findings.broken))

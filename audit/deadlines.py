@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from audit.findings import Findings, Promise
 from audit.htlcs import OFFERED_GRACE
 from audit.record import Block, Line, Record
-from audit.timeline import Phase
+from audit.timeline import REPLICAS, Phase
 from audit.transaction import Outpoint, Transaction, is_balance_script
 
 PENALTY_BLOCKS = 3
@@ -29,6 +29,8 @@ class Link:
     is_full: bool
     # The client could reach a trusted majority too.
     for_orders: bool
+    # Any three were up and connected, whatever their disks held and whether or not they saw the chain.
+    had_three: bool
 
     def counts_for(self, order: Line) -> bool:
         before = self.block.t - REACTION_MS
@@ -72,7 +74,8 @@ class Chain:
         for_claims, for_closes, for_orders = (
             self._had_time(block, able) for able in (Phase.can_claim, Phase.can_close, Phase.can_save)
         )
-        self.links.append(Link(block, for_claims, for_closes, is_full, for_orders))
+        had_three = self._had_time(block, lambda phase: phase.has_majority(REPLICAS))
+        self.links.append(Link(block, for_claims, for_closes, is_full, for_orders, had_three))
         self._reorg_blocks_left = max(self._reorg_blocks_left - 1, 0)
         self._previous_t = block.t
 
@@ -131,6 +134,7 @@ def check(record: Record, findings: Findings) -> None:
     verdicts: dict[str, str | None] = {}
     late: dict[int, str | None] = {}
     took: dict[str, int] = {}
+    took_with_any_three: dict[str, int] = {}
     for block in record.blocks:
         if not block.connected:
             chain.disconnect()
@@ -142,12 +146,14 @@ def check(record: Record, findings: Findings) -> None:
                 and not verdicts.get(txid)
                 and (txid not in took or chain.links[-1].for_claims)
             ):
-                since = chain.links[chain.position[txid] + 1 :]
-                blocks = sum(link.for_claims and link.block.t > revoked_t + REACTION_MS for link in since)
+                later = chain.links[chain.position[txid] + 1 :]
+                since = [link for link in later if link.block.t > revoked_t + REACTION_MS]
+                blocks = sum(link.for_claims for link in since)
                 missing = chain.untaken(record.transactions[txid])
                 if not missing:
                     verdicts[txid] = None
                     took.setdefault(txid, blocks)
+                    took_with_any_three.setdefault(txid, sum(link.had_three for link in since))
                 # Nobody can answer a second stage in its own block.
                 elif blocks >= PENALTY_BLOCKS and any(parent not in block.txids for parent, _ in missing):
                     verdicts[txid] = (
@@ -166,6 +172,9 @@ def check(record: Record, findings: Findings) -> None:
         findings.holds(Promise.CLOSED, breach is None, breach)
     findings.figures["cheats by the blocks that their penalties took"] = dict(
         sorted(Counter(took.values()).items())
+    )
+    findings.figures["the same, counting every block with any three connected"] = dict(
+        sorted(Counter(took_with_any_three.values()).items())
     )
     findings.figures["cheats left unjudged"] = sum(
         txid in chain.position for txid in cheats.keys() - verdicts

@@ -20,7 +20,9 @@ class Clock:
 
     def ahead_ms(self, at: float) -> float:
         out, back = (
-            median(line["ms"] for line in sorted(lines, key=lambda line: abs(line["at"] - at))[:CLOCK_SAMPLES])
+            median(
+                line["ms"] for line in sorted(lines, key=lambda line: abs(line["at"] - at))[:CLOCK_SAMPLES]
+            )
             if lines
             else 0.0
             for lines in (self._out, self._back)

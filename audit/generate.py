@@ -130,7 +130,13 @@ def mass_close(dice: random.Random, shape: Shape) -> list[Event]:
 
 def bitcoin_nodes(dice: random.Random, shape: Shape) -> list[Event]:
     """Every estimate lags. One is also wild, one is missing, and one node has a small mempool."""
-    quirks: list[Event] = [{"estimate_percent": 5000}, {"estimate_percent": 0}, {"mempool_vb": 2_000_000}, {}, {}]
+    quirks: list[Event] = [
+        {"estimate_percent": 5000},
+        {"estimate_percent": 0},
+        {"mempool_vb": 2_000_000},
+        {},
+        {},
+    ]
     dice.shuffle(quirks)
     events = []
     for replica, quirk in enumerate(quirks):

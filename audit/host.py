@@ -25,7 +25,7 @@ WITNESS = Path("/dev/shm/quorumwatch-audit")
 
 class Host:
     def __init__(self, binary: Path, bundle: Path, disk: Path, notes: Path) -> None:
-        self.command = [binary, "replica", "--dir", bundle]
+        self.command = [str(binary), "replica", "--dir", str(bundle)]
         self.disk, self.notes, self.diary = disk, notes, Diary(notes / "diary.jsonl")
         self.process: subprocess.Popen[bytes] | None = None
 
@@ -67,7 +67,9 @@ class Host:
             since = now_ms()
             time.sleep(0.01)
             if self.process and self.process.poll() is not None:
-                self.diary.note({"op": "kill", "exit": self.process.returncode, "since": since, "at": now_ms()})
+                self.diary.note(
+                    {"op": "kill", "exit": self.process.returncode, "since": since, "at": now_ms()}
+                )
                 self.process = None
                 time.sleep(0.2)
                 self.make("start")

@@ -90,8 +90,10 @@ def main() -> None:
     planning.add_argument("--disk", required=True, help="where each replica has a file system of its own")
     planning.add_argument("--seed", type=int, required=True)
     planning.add_argument("--rate", type=int, default=3000, help="updates a second")
-    planning.add_argument("--lead-s", type=int, required=True, help="how long `play` takes to begin the trace")
-    planning.add_argument("--short", action="store_true", help="six acts in place of ten")
+    planning.add_argument(
+        "--lead-s", type=int, required=True, help="how long `play` takes to begin the trace"
+    )
+    planning.add_argument("--short", action="store_true", help="seven acts in place of eleven")
     playing.add_argument("trace", type=Path)
     playing.add_argument("out", type=Path, help="the record's folder")
     args = parser.parse_args()

@@ -27,15 +27,13 @@ def _swap_disk(t: float, how: str, replica: int) -> Iterator[Step]:
 
 
 def sleeper(_: random.Random, cast: list[int]) -> Iterator[Step]:
-    """One sleeps for 40 s. Meanwhile three disks fill, two hang, and then two machines reboot."""
-    a, b, c, d, e = cast
-    yield from _spell(0, 40, "pause", "resume", a)
-    for start, end, replica in [(3, 11, b), (6, 9, c), (7, 12, d)]:
-        yield from _spell(start, end, "disk_full", "disk_freed", replica)
-    yield from _spell(14, 22, "disk_hung", "disk_thawed", d)
-    yield from _spell(18, 20, "disk_hung", "disk_thawed", e)
-    yield from _spell(31, 34, "power_cut", "power_on", b)
-    yield from _spell(32, 36, "power_cut", "power_on", c)
+    """One sleeps for 41 s. Another has a full disk, then a hung one, and then reboots beside a third."""
+    a, b, c = cast[:3]
+    yield from _spell(0, 41, "pause", "resume", a)
+    yield from _spell(5, 12, "disk_full", "disk_freed", b)
+    yield from _spell(15, 22, "disk_hung", "disk_thawed", b)
+    yield from _spell(33, 35, "power_cut", "power_on", b)
+    yield from _spell(34, 36, "power_cut", "power_on", c)
 
 
 def lost_zone(dice: random.Random, _: list[int]) -> Iterator[Step]:
@@ -76,6 +74,12 @@ def five_unmounted(_: random.Random, cast: list[int]) -> Iterator[Step]:
     return _unmounted(cast, 4)
 
 
+def bad_disks(_: random.Random, cast: list[int]) -> Iterator[Step]:
+    yield from _spell(0, 7, "disk_full", "disk_freed", cast[0])
+    yield from _spell(2, 6, "disk_hung", "disk_thawed", cast[1])
+    yield from _spell(4, 6, "disk_full", "disk_freed", cast[2])
+
+
 def three_hung(_: random.Random, cast: list[int]) -> Iterator[Step]:
     for index, replica in enumerate(cast[:3]):
         yield from _spell(3 + index, 19 - index / 2, "disk_hung", "disk_thawed", replica)
@@ -99,7 +103,15 @@ def partitions(dice: random.Random, cast: list[int]) -> Iterator[Step]:
         yield from _spell(start, start + dice.uniform(0.2, 2), fault, remedy, replica)
 
 
-SHORT: list[Act] = [sleeper, blackout, overlapping_reboots, two_unmounted, three_unmounted, partitions]
+SHORT: list[Act] = [
+    sleeper,
+    blackout,
+    overlapping_reboots,
+    two_unmounted,
+    three_unmounted,
+    bad_disks,
+    partitions,
+]
 LONG: list[Act] = [*SHORT, lost_zone, five_unmounted, three_hung, five_full]
 
 

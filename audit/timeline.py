@@ -25,7 +25,7 @@ MAY_EXCLUDE_SOON_MS = 1500.0
 REBOOT_IS_RECENT_MS = 600_000.0
 # By this time a trusted majority must have excluded it, and two of them are enough for a rejoin.
 MUST_EXCLUDE_MS = 29_500.0
-REMEDIES = {"start", "resume", "heal", "chain_on"}
+REMEDIES = {"start", "resume", "heal", "chain_on", "mend", "disk_freed", "disk_thawed", "remount"}
 Members = frozenset[int]
 Cuts = frozenset[tuple[int, int]]
 
@@ -41,6 +41,10 @@ class Phase:
     spoiled: Members = frozenset()
     # Those that have been away from a majority, and may lack a revocation.
     behind: Members = frozenset()
+    # Those whose own disk has just come back, before any stand-in for it could rejoin.
+    remounted: Members = frozenset()
+    full: Members = frozenset()
+    hung: Members = frozenset()
     cuts: Cuts = frozenset()
 
     @property
@@ -78,10 +82,10 @@ class Phase:
         )
 
     def can_close(self) -> bool:
-        return self.has_majority(REPLICAS - self.off_chain - self.doubted)
+        return self.has_majority(REPLICAS - self.off_chain - self.doubted - self.hung)
 
     def can_save(self) -> bool:
-        return self.has_majority(REPLICAS - self.doubted, also=(CLIENT,))
+        return self.has_majority(REPLICAS - self.doubted - self.hung - self.full, also=(CLIENT,))
 
 
 def _cuts(fault: dict[str, Any]) -> Cuts:
@@ -133,7 +137,8 @@ class Absences:
         if len(hearers) >= MAJORITY:
             self.excluders.pop(absent, None)
             return
-        present = frozenset[int]().union(*phase.majorities(REPLICAS - phase.doubted - hearers))
+        fit = REPLICAS - phase.doubted - phase.hung - phase.full
+        present = frozenset[int]().union(*phase.majorities(fit - hearers))
         since, present = (
             (since, present & before) if len(present & before) >= MAJORITY else (phase.start, present)
         )
@@ -150,14 +155,14 @@ class Timeline:
             self.phases.append(replace(self._after(self.phases[-1], fault), start=at))
         self.phases = self._rejoin_at_once() if hopeful else self._rejoin_slowly()
         self._starts = [phase.start for phase in self.phases]
-        self._answers: dict[tuple[int, int, int, bool], int] = {}
+        self._answers: dict[tuple[int, int, int, bool, bool], int] = {}
 
     def _steps(self, faults: list[dict[str, Any]]) -> Iterable[tuple[float, int, dict[str, Any]]]:
         """Each fault at the time that this timeline takes for it. Those on one subject keep their order."""
         latest: dict[object, float] = {}
         for order, fault in enumerate(sorted(faults, key=lambda fault: fault["t"])):
             early, late = fault.get("between", (fault["t"] - STAMP_MS, fault["t"] + STAMP_MS))
-            subject = (fault.get("replica"), fault["op"].startswith("chain"))
+            subject = (fault.get("replica"), fault["op"].startswith("chain"), *fault.get("link", []))
             steps = [(early if (fault["op"] in REMEDIES) == self._hopeful else late, fault)]
             if fault["op"] == "partition":
                 # It also ends the partition before it.
@@ -169,7 +174,7 @@ class Timeline:
     def _after(self, phase: Phase, fault: dict[str, Any]) -> Phase:
         one = {fault.get("replica", -1)}
         # Until rejoins are worked out, these hold only those whom this very fault made so.
-        phase = replace(phase, doubted=frozenset(), spoiled=frozenset())
+        phase = replace(phase, doubted=frozenset(), spoiled=frozenset(), remounted=frozenset())
         match fault["op"]:
             case "kill" | "power_off":
                 lost = one if fault["op"] == "power_off" else set()
@@ -179,6 +184,15 @@ class Timeline:
             # A restored copy is as good as the disk if nothing was written after it was taken.
             case "wipe" | "restore" if fault["op"] == "wipe" or not self._hopeful:
                 return replace(phase, doubted=frozenset(one), spoiled=frozenset(one))
+            case "remount":
+                phase = replace(phase, doubted=frozenset(one), remounted=frozenset(one))
+            case "disk_full" | "disk_freed" as op:
+                phase = replace(phase, full=phase.full | one if op == "disk_full" else phase.full - one)
+            case "disk_hung" | "disk_thawed" as op:
+                phase = replace(phase, hung=phase.hung | one if op == "disk_hung" else phase.hung - one)
+            case "cut" | "mend" as op:
+                link = {(fault["link"][0], fault["link"][1])}
+                phase = replace(phase, cuts=phase.cuts | link if op == "cut" else phase.cuts - link)
             case "start":
                 phase = replace(phase, stopped=phase.stopped - one)
             case "pause":
@@ -203,9 +217,9 @@ class Timeline:
         for phase, following in pairwise([*self.phases, Phase(start=math.inf)]):
             heard |= {replica: (frozenset(), frozenset()) for replica in phase.doubted}
             absences.lose_proof(phase.doubted)
-            lost = (lost | phase.spoiled) & heard.keys()
+            lost = ((lost | phase.spoiled) - phase.remounted) & heard.keys()
             for replica in [*(phase.running & heard.keys())] * len(REPLICAS):
-                if replica in heard:
+                if replica in heard and len(lost) < MAJORITY:
                     peers = phase.peers(replica)
                     heard[replica] = (heard[replica][0] | (peers - heard.keys()), heard[replica][1] | peers)
                     is_short = excluded - {replica} and replica not in lost
@@ -226,16 +240,17 @@ class Timeline:
         phases = []
         for phase, following in pairwise([*self.phases, Phase(start=math.inf)]):
             able_since |= dict.fromkeys(phase.doubted, math.inf)
-            spoiled |= phase.spoiled
+            spoiled = (spoiled | phase.spoiled) - phase.remounted
             absences.lose_proof(phase.doubted)
             if following.start > phase.start and phase.has_majority(REPLICAS, also=(CLIENT,)):
                 behind_until |= dict.fromkeys(filter(phase.misses, REPLICAS), math.inf)
             now = phase.start
             while True:
                 for replica, since in able_since.items():
-                    peers = phase.peers(replica)
+                    peers = phase.peers(replica) - phase.hung
                     excluders = [] if replica in spoiled else absences.excluders_in(phase)
-                    able = replica in phase.running and _proves(peers - able_since.keys(), peers, excluders)
+                    able = replica in phase.running - phase.hung and len(spoiled) < MAJORITY
+                    able = able and _proves(peers - able_since.keys(), peers, excluders)
                     able_since[replica] = min(since, now) if able else math.inf
                 spoiled = spoiled.intersection(able_since)
                 # Catching up takes as long, from a majority that has lost nothing.
@@ -269,16 +284,17 @@ class Timeline:
         runs = [(held, next(phases).start) for held, phases in groupby(self.phases, holds)]
         return [(start, end) for (held, start), (_, end) in pairwise([*runs, (False, math.inf)]) if held]
 
-    def answers(self, asker: int, start: float, end: float, trusted: bool) -> int:
+    def answers(self, asker: int, start: float, end: float, trusted: bool, flushed: bool = False) -> int:
         """How many replicas can have heard a question that `asker` sent after `start`, and answered by `end`."""
-        key = (asker, self._index(start), self._index(end), trusted)
+        key = (asker, self._index(start), self._index(end), trusted, flushed)
         if key not in self._answers:
             asked: set[int] = set()
             replied: set[int] = set()
             heard: set[int] = set()
             for phase in self.during(start, end):
                 asked |= {replica for replica in REPLICAS if (asker, replica) not in phase.cuts}
-                replied |= (asked & phase.running) - (phase.doubted if trusted else frozenset())
+                able = phase.running - (phase.doubted if trusted else frozenset())
+                replied |= (asked & able) - (phase.hung if flushed else frozenset())
                 heard |= {replica for replica in replied if (replica, asker) not in phase.cuts}
             self._answers[key] = len(heard)
         return self._answers[key]

@@ -12,6 +12,7 @@ from audit.transaction import child_secret, parent_secret_number
 
 # Work that a connected majority left standing this long at the end of a run counts as lost.
 PATIENCE_MS = 5000.0
+NOTABLE_WAIT_MS = 100.0
 
 
 def check(record: Record, findings: Findings) -> None:
@@ -24,6 +25,9 @@ def check(record: Record, findings: Findings) -> None:
         _kept(record, ch, saves, findings)
         _closing_is_final(record, ch, findings)
         _answered(record, ch, findings)
+
+    for fault in (fault for fault in record.faults if "exit" in fault):
+        findings.holds(Promise.ANSWERED, False, "a replica exited by itself:", fault)
 
     lines = [line for lines in record.requests.values() for line in lines]
     findings.figures["requests"] = dict(Counter(f"{line['op']} {line['result']}" for line in lines))
@@ -57,7 +61,8 @@ def _order(ch: int, saves: list[Line], findings: Findings) -> None:
 def _majority(record: Record, ch: int, saves: list[Line], findings: Findings) -> None:
     # An update is sent only once the one before it is saved.
     for before, save in pairwise([{"done": -math.inf}, *saves]):
-        answers = record.at_best.answers(CLIENT, max(save["t"], before["done"]), save["done"], trusted=True)
+        sent = max(save["t"], before["done"])
+        answers = record.at_best.answers(CLIENT, sent, save["done"], trusted=True, flushed=True)
         findings.holds(Promise.MAJORITY_SAVES, answers >= MAJORITY, "channel", ch, "saved at", save["done"])
 
     closes = record.lines(ch, "close", "mutual_close")
@@ -65,7 +70,8 @@ def _majority(record: Record, ch: int, saves: list[Line], findings: Findings) ->
         # Any one replica can run the freeze, and the channel may have been frozen for an earlier reason.
         start = min(other["t"] for other in closes)
         if not record.lines(ch, "cheat", "remote_close") and not htlc_due(record, ch, close["done"]):
-            froze = any(record.at_best.answers(r, start, close["done"], True) >= MAJORITY for r in range(5))
+            counts = (record.at_best.answers(r, start, close["done"], True, flushed=True) for r in range(5))
+            froze = max(counts) >= MAJORITY
             findings.holds(Promise.MAJORITY_SAVES, froze, "channel", ch, "frozen at", close["done"])
 
 
@@ -108,7 +114,7 @@ def _longest_stall(record: Record) -> tuple[float, int, float]:
         (round(min(end, save["done"]) - max(start, save["t"], before["done"])), ch, save["done"])
         for ch in record.requests
         for before, save in pairwise([{"done": -math.inf}, *record.saves(ch)])
-        if save["op"] == "update"
+        if save["op"] == "update" and save["done"] - max(save["t"], before["done"]) >= NOTABLE_WAIT_MS
         for start, end in spells
     )
     return max(stalls, default=(0, 0, 0))

@@ -86,6 +86,30 @@ def a_save_with_two_down_and_a_third_restarted(run: Sample) -> None:
     run.fault(250, "start", 0, 1)
 
 
+@breaks(Promise.MAJORITY_SAVES)
+def a_save_that_only_two_could_flush(run: Sample) -> None:
+    run.fault(150, "disk_hung", 0, 1, 2)
+    run.fault(250, "disk_thawed", 0, 1, 2)
+
+
+@breaks(Promise.MAJORITY_SAVES)
+def a_save_with_three_disks_unmounted(run: Sample) -> None:
+    for t, op in [(130, "kill"), (140, "wipe"), (150, "start"), (250, "remount")]:
+        run.fault(t, op, 0, 1, 2)
+
+
+@breaks(Promise.MAJORITY_SAVES)
+def a_save_over_links_that_were_cut(run: Sample) -> None:
+    run.faults += [
+        {"t": t, "op": op, "link": [r, 5]} for t, op in [(150, "cut"), (250, "mend")] for r in range(3)
+    ]
+
+
+@breaks(Promise.ANSWERED)
+def a_replica_that_exited(run: Sample) -> None:
+    run.faults.append({"t": 15_000, "op": "kill", "replica": 4, "exit": 1})
+
+
 @breaks(Promise.KEPT)
 def a_saved_state_lost(run: Sample) -> None:
     run.client[-1]["state"] = 3
@@ -265,6 +289,13 @@ def a_late_penalty_after_a_block_that_nobody_could_see(run: Sample) -> None:
 def a_late_penalty_with_two_on_the_chain(run: Sample) -> None:
     a_penalty_in_the_fourth_block(run)
     run.fault(2500, "chain_off", 0, 1, 2)
+
+
+@breaks(Promise.PUNISHED)
+def a_late_penalty_with_every_disk_full_or_hung(run: Sample) -> None:
+    a_penalty_in_the_fourth_block(run)
+    run.fault(1500, "disk_full", 0, 1)
+    run.fault(1500, "disk_hung", 2, 3, 4)
 
 
 @breaks(Promise.PUNISHED)
