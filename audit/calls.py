@@ -40,7 +40,7 @@ def _writers(calls: list[Line], findings: Findings) -> None:
     for call in calls:
         if call["op"] == "wrong_role":
             findings.holds(Promise.ROLES, call["result"] != "ok", call)
-        if call["op"] not in ("update", "load"):
+        if call["op"] not in ("update", "load", "read", "close"):
             continue
         if call["t"] > replaced.get(call["writer"], math.inf):
             findings.holds(Promise.ONE_WRITER, call["result"] != "ok", call)

@@ -41,6 +41,8 @@ SENT = call(9, "broadcast", 2)
         ([call(5, "close", 2, "refused"), call(6, "update", 3, "closing"), SENT], {Promise.REFUSED}),
         ([call(5, "close", 2, "unknown"), call(6, "update", 3, "closing")], {Promise.CARRIED_OUT}),
         ([CLOSED, SENT, call(6, "read", 2, closing=False)], {Promise.CLOSING_FINAL}),
+        ([call(5, "read", 2, writer=0)], {Promise.ONE_WRITER}),
+        ([CLOSED | {"writer": 0}, SENT], {Promise.ONE_WRITER}),
         ([call(5, "load", 0, writer=0)], {Promise.ONE_WRITER}),
         ([CLOSED, SENT, call(6, "update", 3)], {Promise.CLOSING_FINAL, Promise.NOT_REVOKED}),
         ([CLOSED, call(6, "broadcast", 3)], {Promise.ONE_STATE}),
