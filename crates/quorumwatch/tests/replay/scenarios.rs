@@ -111,8 +111,10 @@ macro_rules! scenarios {
 scenarios! {
     blackout: [NeverRevoked, MinorityRefuses, Punished, ClosesInTime, CoinsAddUp], |played| played.answered_without([1, 3]).count() == 0;
     cheats_in_mass_close: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];
+    close_everything: [NeverRevoked, ClosesInTime, CoinsAddUp];
     close_races: [NeverRevoked, ClosesInTime, CoinsAddUp], |report| report.updates.refused_closing > 0;
     closes_overflow: [NeverRevoked, ClosesInTime, CoinsAddUp], |report| report.closes.did_not_fit > 0;
+    closes_two_paused: [NeverRevoked, ClosesInTime, CoinsAddUp];
     faults_under_load: [], |report| report.updates.refused_closing == 0 && report.catch_up_ms_max > 0.0;
     htlc_deadlines: [NeverRevoked, ClosesInTime, CoinsAddUp], |report| report.closes.unasked > 0;
     jammed: [], |report| report.updates.refused_closing == 0;
