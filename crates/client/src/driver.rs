@@ -1,6 +1,6 @@
 //! Joins the protocol's state machine to the links and to the callers that wait.
 //!
-//! One thread takes calls and sends, and another reads and hands out results. They hold the machine's lock only
+//! One thread takes calls and sends, and others read and hand out results. They hold the machine's lock only
 //! to feed it, so encoding, encryption, system calls and waking callers all run side by side.
 
 use std::{mem, sync::Arc, thread, time::Instant};

@@ -1,6 +1,6 @@
 //! The library through which a Lightning node or an operator uses a quorumwatch cluster.
 //!
-//! A node connects a [`Writer`], and an operator's tool an [`Operator`]. Each runs its I/O on two threads of its
+//! A node connects a [`Writer`], and an operator's tool an [`Operator`]. Each runs its I/O on threads of its
 //! own, and needs no particular async runtime, or any. A call queues its request at once and returns a
 //! [`Pending`] result, to be awaited, [waited for](Pending::wait) or [polled](Pending::try_take).
 //!

@@ -14,6 +14,8 @@ use crate::{
     streams::STREAMS,
 };
 
+/// One for every four cores, up to this many.
+const MAX_READERS: usize = 2;
 /// The spare streams' handshakes stay out of a takeover's way.
 const DIAL_SPARES_AFTER: Duration = Duration::from_millis(300);
 
@@ -32,7 +34,7 @@ pub(crate) struct Handle {
     fenced: watch::Receiver<bool>,
 }
 
-/// Closes the inbox when dropped, which ends the sending thread and so the reading one.
+/// Closes the inbox when dropped, which ends the sending thread and so the reading ones.
 struct Closing(Arc<Inbox>);
 
 impl Drop for Closing {
@@ -47,27 +49,34 @@ impl Handle {
         let (states, links) = watch::channel(Default::default());
         let (fence, fenced) = watch::channel(false);
         let driver = Arc::new(Driver::new(role, birth, fence));
-        let [inbox, for_sender, for_reader] = [(); 3].map(|()| Closing(driver.inbox.clone()));
+        let closing = || Closing(driver.inbox.clone());
+        let (inbox, for_sender) = (closing(), closing());
 
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let mut tasks = JoinSet::new();
-        for (replica, entry) in (0..).zip(&config.cluster.replicas) {
-            for stream in 0..if role == Role::Node { STREAMS } else { 1 } {
-                let dialer = Dialer::new(credentials.clone(), replica, entry.address.clone());
-                let dialer = dialer.to_write(role == Role::Node);
-                tasks.spawn_on(
-                    keep_linked(driver.clone(), replica, stream, dialer, states.clone()),
-                    runtime.handle(),
-                );
+        let (streams, readers) = match role {
+            Role::Node => (STREAMS, (thread::available_parallelism()?.get() / 4).clamp(1, MAX_READERS)),
+            _ => (1, 1),
+        };
+        let mut sending = Vec::new();
+        for reader in 0..readers {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            let mut tasks = JoinSet::new();
+            for (replica, entry) in (0..).zip(&config.cluster.replicas).skip(reader).step_by(readers) {
+                for stream in 0..streams {
+                    let dialer = Dialer::new(credentials.clone(), replica, entry.address.clone());
+                    let dialer = dialer.to_write(role == Role::Node);
+                    let task = keep_linked(driver.clone(), replica, stream, dialer, states.clone());
+                    tasks.spawn_on(task, runtime.handle());
+                }
             }
+            let ((is_sending, sender_ended), closing) = (oneshot::channel::<()>(), closing());
+            sending.push(is_sending);
+            thread::Builder::new().name("quorum-reader".to_owned()).spawn(move || {
+                let _until_it_ends = closing;
+                runtime.block_on(async {
+                    tokio::select! { _ = sender_ended => {}, _ = tasks.join_next() => {} }
+                });
+            })?;
         }
-        let (sending, sender_ended) = oneshot::channel::<()>();
-        thread::Builder::new().name("quorum-reader".to_owned()).spawn(move || {
-            let _closing = for_reader;
-            runtime.block_on(async {
-                tokio::select! { _ = sender_ended => {}, _ = tasks.join_next() => {} }
-            });
-        })?;
         thread::Builder::new().name("quorum-sender".to_owned()).spawn(move || {
             let _until_it_ends = (for_sender, sending);
             driver.send_until_closed();
