@@ -91,10 +91,14 @@ impl Commits {
         let mut last = self.manager.lock();
         let mut cut =
             Cut { staged: &self.staged, taken: None, manager: Vec::with_capacity(last.len() * 9 / 8) };
+        let started = std::time::Instant::now();
         manager.write(&mut cut).expect("encoding to memory cannot fail");
         let (staged, manager) = (cut.taken.unwrap_or_default(), Arc::new(cut.manager));
 
-        let mut changes = vec![Change::Patch(keys::manager(), manager.clone(), last.replace(manager))];
+        let (encoding, delta) = (started.elapsed(), last.replace(manager.clone()));
+        let chosen = (borsh::object_length(&delta).unwrap_or(0), started.elapsed() - encoding);
+        super::trial::compare(&manager, encoding, chosen);
+        let mut changes = vec![Change::Patch(keys::manager(), manager, delta)];
         changes.extend(staged.writes.into_iter().map(|(key, bytes)| match bytes {
             Some(bytes) => Change::Put(key, bytes),
             None => Change::Remove(key),
@@ -119,7 +123,9 @@ impl Commits {
             } else {
                 appender.sent(ticket).await?
             };
-            staged.steps.into_iter().for_each(Prepared::send);
+            if std::env::var_os("QW_STEPS_WAIT").is_none() {
+                staged.steps.into_iter().for_each(Prepared::send);
+            }
             appender.saved(ticket).await?;
             if let Some(facts) = facts {
                 facts.await;

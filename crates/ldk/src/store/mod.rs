@@ -7,6 +7,7 @@ mod keys;
 mod log;
 mod monitors;
 mod pages;
+mod trial;
 
 use std::{ops::Deref, pin::Pin, sync::Arc, time::Duration};
 
