@@ -88,6 +88,8 @@ pub(crate) struct Ledger {
     pub closing_is_stalled: bool,
     pub announcing: Ask<Announcement, Signature>,
     pub wants_force_close: bool,
+    /// LDK has been told "later", and asks again only when it is woken. Waking it costs a write of the manager.
+    pub is_awaited: bool,
 }
 
 impl Ledger {

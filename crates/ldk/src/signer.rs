@@ -43,6 +43,14 @@ impl ClusterSigner {
         outcome
     }
 
+    fn ask<T>(&self, answer: impl FnOnce(&mut Ledger) -> Option<T>) -> Result<T, ()> {
+        self.change(|ledger| {
+            let answer = answer(ledger);
+            ledger.is_awaited |= answer.is_none();
+            answer.ok_or(())
+        })
+    }
+
     /// Changes the outbox and writes it.
     fn record(&self, change: impl FnOnce(&mut Ledger)) {
         let outbox: Outbox = self.change(|ledger| {
@@ -86,7 +94,7 @@ impl ChannelSigner for ClusterSigner {
     }
 
     fn release_commitment_secret(&self, index: u64) -> Result<[u8; 32], ()> {
-        self.change(|ledger| ledger.ask_for_secret(convert::number(index))).map(|secret| secret.0).ok_or(())
+        self.ask(|ledger| ledger.ask_for_secret(convert::number(index))).map(|secret| secret.0)
     }
 
     fn validate_holder_commitment(
@@ -108,6 +116,7 @@ impl ChannelSigner for ClusterSigner {
         self.0.desk.send_preimages(preimages.iter().copied());
         self.record(|ledger| {
             ledger.withholds_next_point = holder.commitment.number == 0;
+            ledger.is_awaited |= ledger.withholds_next_point;
             ledger.show_holder(holder);
             ledger.outbox.preimages = preimages;
         });
@@ -190,7 +199,7 @@ impl EcdsaChannelSigner for ClusterSigner {
         if let Some(outbox) = to_write.or_else(|cause| self.refuse(cause))? {
             outbox.write(&desk.store, self.0.channel.id);
         }
-        self.change(|ledger| ledger.signing.ask(commitment).and_then(convert::signatures)).ok_or(())
+        self.ask(|ledger| ledger.signing.ask(commitment).and_then(convert::signatures))
     }
 
     /// The node's commitment may be stale, so it gets no signature. The cluster closes at its own state.
@@ -210,13 +219,12 @@ impl EcdsaChannelSigner for ClusterSigner {
         tx: &ClosingTransaction,
         _: &Secp256k1<All>,
     ) -> Result<Signature, ()> {
-        let answer = self.change(|ledger| {
+        self.ask(|ledger| {
             if let Some(name) = ledger.ldk_name().filter(|_| ledger.closing_is_stalled) {
                 self.0.desk.news.stalled(name);
             }
             ledger.closing.ask(convert::closing(tx))?.parse()
-        });
-        answer.ok_or(())
+        })
     }
 
     /// LDK cannot defer this one, so the first call for a channel waits for one round trip.

@@ -1,6 +1,6 @@
 //! The task that takes one channel's requests to the cluster, one at a time.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, mem, sync::Arc, time::Duration};
 
 use channel::{Closing, Step};
 use client::{Error, Refusal};
@@ -57,8 +57,11 @@ async fn carry_out(desk: &Desk, channel: &Guarded, work: Option<Work>) -> Result
             channel.ledger.lock().reach(Stage::Frozen);
         }
     }
-    let name = channel.ledger.lock().ldk_name();
+    let mut ledger = channel.ledger.lock();
+    let name = mem::take(&mut ledger.is_awaited).then(|| ledger.ldk_name()).flatten();
+    drop(ledger);
     name.into_iter().for_each(|name| desk.news.answered(name));
+    channel.answered.notify_waiters();
     Ok(())
 }
 

@@ -1,11 +1,13 @@
 //! An ordinary LDK node: tokio, TCP, `lightning-block-sync` and the background processor. Copy from here.
 
 use std::{
+    future::poll_fn,
     net::SocketAddr,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
+    task::Poll,
     time::{Duration, Instant, UNIX_EPOCH},
 };
 
@@ -177,7 +179,7 @@ async fn serve<S: Signer>(
     }
     stages.end("reconnecting");
     Report::Routing(stages.1).send();
-    match node.store.clone() {
+    match node.store.clone().filter(|_| node.guard.is_none() || std::env::var_os("QW_OWN_LOOP").is_none()) {
         Some(store) => node.process_in_background(store, &app).await,
         None => node.process_with_no_store(&app).await,
     }
@@ -229,10 +231,15 @@ impl<S: Signer> Node<S> {
         let sleeper = |time: Duration| {
             // The short sleeps hold forwards back: the first until peers have reconnected, which they have, and the
             // rest for privacy, by about 50 ms, which would hide every other wait.
-            let (node, time) = (self.clone(), if time < SHORTEST_TIMER { Duration::ZERO } else { time });
-            let end = sleep(time);
+            let node = self.clone();
             Box::pin(async move {
-                end.await;
+                if time < SHORTEST_TIMER {
+                    // The processor polls this at each of its turns.
+                    let has_forwards = || node.manager.needs_pending_htlc_processing();
+                    poll_fn(|_| if has_forwards() { Poll::Ready(()) } else { Poll::Pending }).await;
+                } else {
+                    sleep(time).await;
+                }
                 node.is_stopping.load(Ordering::Relaxed)
             })
         };

@@ -13,6 +13,7 @@ use std::{
     time::Duration,
 };
 
+use futures_util::future::join_all;
 use lightning::{
     io,
     util::ser::{Writeable, Writer},
@@ -30,6 +31,9 @@ use crate::{convert::LdkChannelId, desk::Desk};
 
 /// How long a change of the manager alone waits for a monitor's, which would otherwise have to wait for it.
 const MANAGER_ALONE_AFTER: Duration = Duration::from_millis(100);
+
+/// No shorter wait can be timed.
+pub(super) const TIMER_STEP: Duration = Duration::from_millis(1);
 
 /// What goes into the next commit.
 #[derive(Default)]
@@ -50,8 +54,10 @@ pub(crate) struct Commits {
     pub appender: Arc<Appender>,
     pub staged: Mutex<Staged>,
     /// Updates that are saved, until LDK collects them.
-    pub completed: Mutex<Vec<(LdkChannelId, u64)>>,
+    completed: Mutex<Vec<(LdkChannelId, u64)>>,
     manager: Mutex<Chunked>,
+    /// How long LDK took to encode it.
+    encoding: Mutex<Duration>,
     is_in_flight: AtomicBool,
     /// The store says that the node has run on it.
     has_run: AtomicBool,
@@ -61,8 +67,8 @@ impl Commits {
     pub fn new(appender: Arc<Appender>) -> Self {
         let manager = Mutex::new(Chunked::of(appender.log().get(&keys::manager()).unwrap_or_default()));
         let has_run = AtomicBool::new(appender.log().get(keys::HAS_RUN).is_some());
-        let (staged, completed, is_in_flight) = Default::default();
-        Self { appender, staged, completed, manager, is_in_flight, has_run }
+        let (staged, completed, encoding, is_in_flight) = Default::default();
+        Self { appender, staged, completed, manager, encoding, is_in_flight, has_run }
     }
 
     pub fn has_run(&self) -> bool {
@@ -83,6 +89,25 @@ impl Commits {
         }
     }
 
+    /// LDK's background processor encodes the manager again as soon as its last write has returned, which stops every
+    /// channel. A write that takes this long leaves most of the time to them.
+    pub fn manager_write_time(&self) -> Duration {
+        *self.encoding.lock() * std::env::var("QW_HOLD").map_or(0, |n| n.parse().unwrap())
+    }
+
+    pub fn collect_completed(&self) -> Vec<(LdkChannelId, u64)> {
+        let completed = mem::take(&mut *self.completed.lock());
+        if !completed.is_empty() {
+            self.end_flight();
+        }
+        completed
+    }
+
+    fn end_flight(&self) {
+        self.is_in_flight.store(false, Ordering::Release);
+        self.appender.news.notifier.notify();
+    }
+
     /// One is in flight at a time, so a busy node's commits grow and do not multiply.
     pub fn commit_if_due(self: &Arc<Self>, desk: &Arc<Desk>, manager: &impl Writeable) {
         if !self.staged.lock().is_urgent || self.is_in_flight.swap(true, Ordering::Acquire) {
@@ -96,6 +121,7 @@ impl Commits {
         let (staged, manager) = (cut.taken.unwrap_or_default(), Arc::new(cut.manager));
 
         let (encoding, delta) = (started.elapsed(), last.replace(manager.clone()));
+        *self.encoding.lock() = encoding;
         let chosen = (borsh::object_length(&delta).unwrap_or(0), started.elapsed() - encoding);
         super::trial::compare(&manager, encoding, chosen);
         let mut changes = vec![Change::Patch(keys::manager(), manager, delta)];
@@ -124,15 +150,24 @@ impl Commits {
                 appender.sent(ticket).await?
             };
             if std::env::var_os("QW_STEPS_WAIT").is_none() {
-                staged.steps.into_iter().for_each(Prepared::send);
+                staged.steps.iter().for_each(Prepared::send);
             }
             appender.saved(ticket).await?;
             if let Some(facts) = facts {
                 facts.await;
             }
-            commits.completed.lock().extend(staged.updates);
-            commits.is_in_flight.store(false, Ordering::Release);
-            appender.news.notifier.notify();
+            // An answer that comes a moment later would wait out the next commit's encoding.
+            if encoding >= TIMER_STEP && std::env::var_os("QW_NO_JOIN").is_none() {
+                let answered = join_all(staged.steps.iter().map(|step| step.channel.idle()));
+                let _ = tokio::time::timeout(encoding, answered).await;
+            }
+            // For the same reason, the flight lasts until LDK has taken the updates up.
+            if staged.updates.is_empty() {
+                commits.end_flight();
+            } else {
+                *commits.completed.lock() = staged.updates;
+                appender.news.notifier.notify();
+            }
             Ok::<_, client::Error>(())
         });
     }

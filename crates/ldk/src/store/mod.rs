@@ -12,6 +12,7 @@ mod trial;
 use std::{ops::Deref, pin::Pin, sync::Arc, time::Duration};
 
 use bitcoin::BlockHash;
+use futures_util::{FutureExt, future::OptionFuture};
 use lightning::{
     chain::{
         chaininterface::{BroadcasterInterface, FeeEstimator},
@@ -113,7 +114,12 @@ impl ClusterStore {
         let ticket = match value.map(Arc::new) {
             Some(_) if key == keys::manager() => {
                 self.commits.commit_soon();
-                return Ok(Box::pin(async { Ok(()) }));
+                let time =
+                    Some(self.commits.manager_write_time()).filter(|time| *time >= commits::TIMER_STEP);
+                let pause = time.map(|time| {
+                    self.desk.cluster.runtime.spawn(async move { tokio::time::sleep(time).await })
+                });
+                return Ok(Box::pin(OptionFuture::from(pause).map(|_| Ok(()))));
             }
             Some(bytes) if bytes.len() > LARGE_BYTES => Err(appender.append_large(key, bytes, Vec::new())),
             Some(bytes) => Ok(appender.append(vec![Change::Put(key, bytes)])),

@@ -52,14 +52,14 @@ pub(super) struct Stored {
 /// What LDK will ask its signer for once an update is saved. The cluster starts on it as soon as the update is
 /// on its way, and LDK gets the answers no sooner than it would have asked.
 pub(crate) struct Prepared {
-    channel: Arc<Guarded>,
+    pub channel: Arc<Guarded>,
     holder_number: Option<u64>,
     theirs: Option<Arc<CounterpartyCommitment>>,
 }
 
 impl Prepared {
-    pub fn send(self) {
-        self.channel.ledger.lock().send_ahead(self.holder_number, self.theirs);
+    pub fn send(&self) {
+        self.channel.ledger.lock().send_ahead(self.holder_number, self.theirs.clone());
         self.channel.changed.notify_one();
     }
 }
@@ -191,6 +191,6 @@ impl Persist<GuardedSigner> for MonitorPersister {
     }
 
     fn get_and_clear_completed_updates(&self) -> Vec<(LdkChannelId, u64)> {
-        std::mem::take(&mut self.commits.completed.lock())
+        self.commits.collect_completed()
     }
 }
