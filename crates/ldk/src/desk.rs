@@ -52,19 +52,6 @@ pub(crate) struct Guarded {
     pub ledger: Mutex<Ledger>,
     /// Wakes the channel's worker.
     pub changed: Notify,
-    pub answered: Notify,
-}
-
-impl Guarded {
-    pub async fn idle(&self) {
-        loop {
-            let answered = self.answered.notified();
-            if self.ledger.lock().next_work().is_none() {
-                return;
-            }
-            answered.await;
-        }
-    }
 }
 
 struct Slot {
@@ -110,12 +97,7 @@ impl Desk {
     }
 
     fn start(self: &Arc<Self>, id: ChannelId, ledger: Ledger) -> Slot {
-        let channel = Arc::new(Guarded {
-            id,
-            ledger: Mutex::new(ledger),
-            changed: Notify::new(),
-            answered: Notify::new(),
-        });
+        let channel = Arc::new(Guarded { id, ledger: Mutex::new(ledger), changed: Notify::new() });
         let worker = self.cluster.runtime.spawn(worker::run(self.clone(), channel.clone())).abort_handle();
         Slot { channel, worker, lease: Weak::new() }
     }

@@ -61,7 +61,6 @@ async fn carry_out(desk: &Desk, channel: &Guarded, work: Option<Work>) -> Result
     let name = mem::take(&mut ledger.is_awaited).then(|| ledger.ldk_name()).flatten();
     drop(ledger);
     name.into_iter().for_each(|name| desk.news.answered(name));
-    channel.answered.notify_waiters();
     Ok(())
 }
 

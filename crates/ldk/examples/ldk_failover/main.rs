@@ -122,9 +122,7 @@ fn fail_over(cli: &Cli, cluster: &Arc<Cluster>) -> Result<Duration> {
 
 fn compare_speed(cli: &Cli, channels: u32) -> Result<()> {
     println!("Over {channels} channels:");
-    for is_guarded in
-        [true, false].into_iter().filter(|guarded| *guarded || std::env::var_os("QW_GUARDED_ONLY").is_none())
-    {
+    for is_guarded in [true, false] {
         local_cluster::run(
             |options| options.channels = channels,
             |cluster, scratch| {

@@ -179,7 +179,7 @@ async fn serve<S: Signer>(
     }
     stages.end("reconnecting");
     Report::Routing(stages.1).send();
-    match node.store.clone().filter(|_| node.guard.is_none() || std::env::var_os("QW_OWN_LOOP").is_none()) {
+    match node.store.clone() {
         Some(store) => node.process_in_background(store, &app).await,
         None => node.process_with_no_store(&app).await,
     }

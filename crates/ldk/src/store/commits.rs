@@ -10,10 +10,10 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
-use futures_util::future::join_all;
+use futures_util::{FutureExt, future::OptionFuture};
 use lightning::{
     io,
     util::ser::{Writeable, Writer},
@@ -32,8 +32,8 @@ use crate::{convert::LdkChannelId, desk::Desk};
 /// How long a change of the manager alone waits for a monitor's, which would otherwise have to wait for it.
 const MANAGER_ALONE_AFTER: Duration = Duration::from_millis(100);
 
-/// No shorter wait can be timed.
-pub(super) const TIMER_STEP: Duration = Duration::from_millis(1);
+/// The timer would add too much to a shorter one.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(3);
 
 /// What goes into the next commit.
 #[derive(Default)]
@@ -90,9 +90,12 @@ impl Commits {
     }
 
     /// LDK's background processor encodes the manager again as soon as its last write has returned, which stops every
-    /// channel. A write that takes this long leaves most of the time to them.
-    pub fn manager_write_time(&self) -> Duration {
-        *self.encoding.lock() * std::env::var("QW_HOLD").map_or(0, |n| n.parse().unwrap())
+    /// channel. A write that takes three times as long leaves most of the time to them.
+    pub fn pace_manager_writes(&self) -> impl Future<Output = ()> + use<> {
+        let time = Some(*self.encoding.lock() * 3).filter(|time| *time >= SHORTEST_PAUSE);
+        let runtime = &self.appender.cluster.runtime;
+        let pause = time.map(|time| runtime.spawn(async move { tokio::time::sleep(time).await }));
+        OptionFuture::from(pause).map(drop)
     }
 
     pub fn collect_completed(&self) -> Vec<(LdkChannelId, u64)> {
@@ -116,15 +119,12 @@ impl Commits {
         let mut last = self.manager.lock();
         let mut cut =
             Cut { staged: &self.staged, taken: None, manager: Vec::with_capacity(last.len() * 9 / 8) };
-        let started = std::time::Instant::now();
         manager.write(&mut cut).expect("encoding to memory cannot fail");
-        let (staged, manager) = (cut.taken.unwrap_or_default(), Arc::new(cut.manager));
+        let (staged, started) = cut.taken.expect("a manager has a first byte");
+        *self.encoding.lock() = started.elapsed();
 
-        let (encoding, delta) = (started.elapsed(), last.replace(manager.clone()));
-        *self.encoding.lock() = encoding;
-        let chosen = (borsh::object_length(&delta).unwrap_or(0), started.elapsed() - encoding);
-        super::trial::compare(&manager, encoding, chosen);
-        let mut changes = vec![Change::Patch(keys::manager(), manager, delta)];
+        let manager = Arc::new(cut.manager);
+        let mut changes = vec![Change::Patch(keys::manager(), manager.clone(), last.replace(manager))];
         changes.extend(staged.writes.into_iter().map(|(key, bytes)| match bytes {
             Some(bytes) => Change::Put(key, bytes),
             None => Change::Remove(key),
@@ -149,19 +149,12 @@ impl Commits {
             } else {
                 appender.sent(ticket).await?
             };
-            if std::env::var_os("QW_STEPS_WAIT").is_none() {
-                staged.steps.iter().for_each(Prepared::send);
-            }
+            staged.steps.into_iter().for_each(Prepared::send);
             appender.saved(ticket).await?;
             if let Some(facts) = facts {
                 facts.await;
             }
-            // An answer that comes a moment later would wait out the next commit's encoding.
-            if encoding >= TIMER_STEP && std::env::var_os("QW_NO_JOIN").is_none() {
-                let answered = join_all(staged.steps.iter().map(|step| step.channel.idle()));
-                let _ = tokio::time::timeout(encoding, answered).await;
-            }
-            // For the same reason, the flight lasts until LDK has taken the updates up.
+            // The flight lasts until LDK has taken these up, or they would wait out the next encoding.
             if staged.updates.is_empty() {
                 commits.end_flight();
             } else {
@@ -177,14 +170,14 @@ impl Commits {
 /// monitor updates and records that it has led to are staged.
 struct Cut<'a> {
     staged: &'a Mutex<Staged>,
-    taken: Option<Staged>,
+    taken: Option<(Staged, Instant)>,
     manager: Vec<u8>,
 }
 
 impl Writer for Cut<'_> {
     #[inline]
     fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.taken.get_or_insert_with(|| mem::take(&mut self.staged.lock()));
+        self.taken.get_or_insert_with(|| (mem::take(&mut *self.staged.lock()), Instant::now()));
         self.manager.extend_from_slice(bytes);
         Ok(())
     }

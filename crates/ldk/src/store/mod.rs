@@ -7,12 +7,11 @@ mod keys;
 mod log;
 mod monitors;
 mod pages;
-mod trial;
 
 use std::{ops::Deref, pin::Pin, sync::Arc, time::Duration};
 
 use bitcoin::BlockHash;
-use futures_util::{FutureExt, future::OptionFuture};
+use futures_util::FutureExt;
 use lightning::{
     chain::{
         chaininterface::{BroadcasterInterface, FeeEstimator},
@@ -114,12 +113,7 @@ impl ClusterStore {
         let ticket = match value.map(Arc::new) {
             Some(_) if key == keys::manager() => {
                 self.commits.commit_soon();
-                let time =
-                    Some(self.commits.manager_write_time()).filter(|time| *time >= commits::TIMER_STEP);
-                let pause = time.map(|time| {
-                    self.desk.cluster.runtime.spawn(async move { tokio::time::sleep(time).await })
-                });
-                return Ok(Box::pin(OptionFuture::from(pause).map(|_| Ok(()))));
+                return Ok(self.commits.pace_manager_writes().map(Ok).boxed());
             }
             Some(bytes) if bytes.len() > LARGE_BYTES => Err(appender.append_large(key, bytes, Vec::new())),
             Some(bytes) => Ok(appender.append(vec![Change::Put(key, bytes)])),

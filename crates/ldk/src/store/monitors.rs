@@ -52,14 +52,14 @@ pub(super) struct Stored {
 /// What LDK will ask its signer for once an update is saved. The cluster starts on it as soon as the update is
 /// on its way, and LDK gets the answers no sooner than it would have asked.
 pub(crate) struct Prepared {
-    pub channel: Arc<Guarded>,
+    channel: Arc<Guarded>,
     holder_number: Option<u64>,
     theirs: Option<Arc<CounterpartyCommitment>>,
 }
 
 impl Prepared {
-    pub fn send(&self) {
-        self.channel.ledger.lock().send_ahead(self.holder_number, self.theirs.clone());
+    pub fn send(self) {
+        self.channel.ledger.lock().send_ahead(self.holder_number, self.theirs);
         self.channel.changed.notify_one();
     }
 }
