@@ -47,18 +47,7 @@ pub fn check(cluster: &Arc<Cluster>, scratch: &Path, verbose: bool) -> Result<()
     );
     ensure!(guarded.iter().any(|channel| channel.holder_number > Some(0)), "no payment took a new channel");
 
-    network.closes = Some(Vec::new());
-    network.router().tell(&Command::CloseAdopted)?;
-    network.run_until("the close", |network| network.closes.iter().flatten().count() == 2)?;
-    let has_commitment = (0..1000).any(|_| {
-        std::thread::sleep(Duration::from_millis(20));
-        cluster
-            .chain()
-            .node(async |node| node.mempool_info().await)
-            .is_ok_and(|mempool| mempool.transactions > 0)
-    });
-    ensure!(has_commitment, "the router has not broadcast its adopted channel's commitment");
-    takeovers::expect_no_close(&network)?;
+    close_one_of_each(&mut network)?;
 
     // The files are now an old backup, with commitments that are revoked.
     network.router = None;
@@ -70,7 +59,47 @@ pub fn check(cluster: &Arc<Cluster>, scratch: &Path, verbose: bool) -> Result<()
         "starting from the files ended with {from_files:?}"
     );
     println!(
-        "A stock node moved in. Its {CHANNELS} channels went on under its own keys, and {CHANNELS} new ones are guarded."
+        "A stock node moved in. Its {CHANNELS} channels went on under its own keys, and {CHANNELS} new ones are guarded. Both kinds close."
+    );
+    Ok(())
+}
+
+/// The peers broadcast no commitment, so each close that reaches the mempool is the router's or the cluster's.
+fn close_one_of_each(network: &mut Network) -> Result<()> {
+    network.closes = Some(Vec::new());
+    for (is_adopted, is_forced) in [(true, true), (true, false), (false, false), (false, true)] {
+        let (told, cluster) = (network.closes.iter().flatten().count(), network.cluster.clone());
+        let unconfirmed = || {
+            cluster.chain().node(async |node| node.mempool_info().await).map_or(0, |info| info.transactions)
+        };
+        let before = unconfirmed();
+        network.router().tell(&Command::Close { is_adopted, is_forced })?;
+        network
+            .run_until("both ends to close", |network| network.closes.iter().flatten().count() == told + 2)?;
+        let is_broadcast = (0..3000).any(|_| {
+            std::thread::sleep(Duration::from_millis(20));
+            unconfirmed() > before
+        });
+        ensure!(
+            is_broadcast,
+            "nothing was broadcast for a close (adopted: {is_adopted}, forced: {is_forced})"
+        );
+    }
+    // LDK asks at a start to force every close that has not confirmed.
+    network.router = None;
+    network.start_router()?;
+    network.await_routing()?;
+    std::thread::sleep(Duration::from_millis(500));
+
+    let (observer, mut cooperative) = (network.cluster.observer(), Vec::new());
+    for channel in pollster::block_on(observer.list_all())? {
+        cooperative
+            .extend(observer.read(channel.id).wait()?.seal.as_ref().map(|seal| seal.intent.cooperative));
+    }
+    cooperative.sort();
+    ensure!(
+        cooperative == [false, true],
+        "whether each close in the cluster is cooperative: {cooperative:?}"
     );
     Ok(())
 }

@@ -166,19 +166,7 @@ impl<S: Signer> App<S> {
             }
             Command::Pay { invoice, sat, hops } => self.pay(invoice, sat, hops),
             Command::DropConnections => self.node.peers.disconnect_all_peers(),
-            Command::CloseAdopted => {
-                let guard = self.node.guard.as_ref().context("the node has no guard")?;
-                let adopted =
-                    manager.list_channels().into_iter().find(|channel| guard.is_adopted(channel.channel_id));
-                let ChannelDetails { channel_id, counterparty, .. } =
-                    adopted.context("no channel is adopted")?;
-                let closed = manager.force_close_broadcasting_latest_txn(
-                    &channel_id,
-                    &counterparty.node_id,
-                    String::new(),
-                );
-                closed.map_err(refused)?;
-            }
+            Command::Close { is_adopted, is_forced } => self.close(is_adopted, is_forced)?,
             Command::WriteLargeValues { bytes } => {
                 let store = self.node.store.clone().context("the node has no store")?;
                 runtime.spawn(
@@ -188,6 +176,21 @@ impl<S: Signer> App<S> {
             Command::Stop => self.node.is_stopping.store(true, Ordering::Relaxed),
         }
         Ok(())
+    }
+
+    fn close(&self, is_adopted: bool, is_forced: bool) -> Result<()> {
+        let (manager, guard) =
+            (&self.node.manager, self.node.guard.as_ref().context("the node has no guard")?);
+        let is_it = |channel: &ChannelDetails| guard.is_adopted(channel.channel_id) == is_adopted;
+        let channel =
+            manager.list_usable_channels().into_iter().find(is_it).context("there is no such channel")?;
+        let (id, peer) = (&channel.channel_id, &channel.counterparty.node_id);
+        let closed = if is_forced {
+            manager.force_close_broadcasting_latest_txn(id, peer, "told to close".to_owned())
+        } else {
+            manager.close_channel(id, peer)
+        };
+        closed.map_err(refused)
     }
 
     fn pay(&self, invoice: Invoice, sat: u64, hops: [Hop; 2]) {

@@ -55,8 +55,11 @@ pub enum Command {
     },
     /// As after a ping that got no answer.
     DropConnections,
-    /// Force-closes an adopted channel.
-    CloseAdopted,
+    /// Any one channel of that kind.
+    Close {
+        is_adopted: bool,
+        is_forced: bool,
+    },
     /// Keeps writing values of this size to the store.
     WriteLargeValues {
         bytes: usize,
