@@ -70,10 +70,10 @@ impl Drop for Workers {
     }
 }
 
-/// Threads that share a large commitment's signatures, in the time that other work leaves.
+/// Threads that help a heavy worker with a large commitment's signatures, in the time that other work leaves.
 pub(crate) fn spare_cores() -> io::Result<Cores> {
     let pool = rayon::ThreadPoolBuilder::new()
-        .num_threads(thread::available_parallelism()?.get().min(MAX_SPARE_CORES))
+        .num_threads(thread::available_parallelism()?.get().clamp(2, MAX_SPARE_CORES) - 1)
         .thread_name(|_| "htlc-worker".to_owned())
         .start_handler(|_| lower_priority());
     pool.build().map(Cores::new).map_err(io::Error::other)

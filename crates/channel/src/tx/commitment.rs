@@ -1,5 +1,7 @@
 //! Commitment transactions, and the HTLC transactions that spend them.
 
+use std::sync::Arc;
+
 use bitcoin::{
     Amount, EcdsaSighashType, OutPoint, ScriptBuf, Sequence, Transaction, TxIn, TxOut, Txid,
     absolute::LockTime,
@@ -25,9 +27,9 @@ const SEQUENCE_TAG: u32 = 0x80 << 24;
 const LOCK_TIME_TAG: u32 = 0x20 << 24;
 const LOW_24_BITS: u32 = (1 << 24) - 1;
 
-// Each is about 150 µs of work, which is worth waking a thread for.
-const SCRIPTS_PER_THREAD: usize = 100;
-const SIGNATURES_PER_THREAD: usize = 5;
+// Each is about 400 µs of work, which is worth waking a thread for.
+const SCRIPTS_PER_HELPER: usize = 250;
+const SIGNATURES_PER_HELPER: usize = 12;
 
 /// An unsigned commitment transaction, and where its outputs are.
 #[derive(Clone, Debug)]
@@ -69,15 +71,15 @@ impl CommitmentTx {
     /// `derived` must come from the same `keys`.
     pub fn assemble(
         keys: &Derivation,
-        derived: Option<&Scripts>,
+        derived: Option<Arc<Scripts>>,
         commitment: &Commitment,
         cores: &Cores,
     ) -> Result<Self, Invalid> {
         let &Derivation { params, owner, point, .. } = keys;
         let needs_htlc_keys = derived.is_none() && !commitment.htlcs.is_empty();
         let derived_now = needs_htlc_keys.then(|| Scripts::with_keys(keys)).transpose()?;
-        let scripts = derived.or(derived_now.as_ref());
-        let to_local_script = match scripts {
+        let scripts = derived.or(derived_now.map(Arc::new));
+        let to_local_script = match &scripts {
             Some(scripts) => scripts.to_local.clone(),
             None => ToLocal::derive(keys)?.script,
         };
@@ -92,11 +94,13 @@ impl CommitmentTx {
                 outputs.push((pay(ANCHOR_SAT, &anchor_script(params, side)), None));
             }
         }
-        let others_htlc_key = scripts.map(|scripts| scripts.htlc_key(owner.other()));
+        let others_htlc_key = scripts.as_ref().map(|scripts| scripts.htlc_key(owner.other()));
         if let Some(scripts) = scripts {
-            outputs.extend(cores.map(&commitment.htlcs, SCRIPTS_PER_THREAD, |_, htlc| {
+            let htlcs = commitment.htlcs.clone();
+            outputs.extend(cores.map(htlcs.len(), SCRIPTS_PER_HELPER, move |index| {
+                let htlc = htlcs[index];
                 let script = scripts.htlc(&htlc.past());
-                (pay(htlc.amount_sat(), &script), Some((*htlc, script)))
+                (pay(htlc.amount_sat(), &script), Some((htlc, script)))
             }));
         }
         // Outputs order by value and then by script. The expiry settles ties between offered HTLCs.
@@ -151,22 +155,23 @@ impl CommitmentTx {
     }
 
     /// Signs it and its HTLC transactions, with the secrets of the side that does not own it.
-    pub fn sign(&self, params: &ChannelParams, others: &SideSecrets, cores: &Cores) -> CommitmentSignatures {
+    pub fn sign(self, params: &ChannelParams, others: &SideSecrets, cores: &Cores) -> CommitmentSignatures {
         let htlc_key = others.htlc_key(params, &self.point);
-        let sign_htlc = |_, output: &_| curve::sign(&self.htlc_sighash(output), &htlc_key);
         CommitmentSignatures {
             commitment: curve::sign(&self.sighash(params), &others.funding),
-            htlcs: cores.map(&self.htlcs, SIGNATURES_PER_THREAD, sign_htlc),
+            htlcs: cores.map(self.htlcs.len(), SIGNATURES_PER_HELPER, move |index| {
+                curve::sign(&self.htlc_sighash(&self.htlcs[index]), &htlc_key)
+            }),
         }
     }
 
     /// Checks the other side's signatures.
     pub fn verify(&self, params: &ChannelParams, signatures: &CommitmentSignatures) -> Result<(), Invalid> {
-        self.verify_on(params, signatures, &Cores::default())
+        self.clone().verify_on(params, signatures, &Cores::default())
     }
 
     pub fn verify_on(
-        &self,
+        self,
         params: &ChannelParams,
         signatures: &CommitmentSignatures,
         cores: &Cores,
@@ -179,9 +184,10 @@ impl CommitmentTx {
         if !curve::verify(&self.sighash(params), &signatures.commitment, &funding_key) {
             return Err(Invalid::BadCommitmentSignature);
         }
-        let Some(htlc_key) = &self.others_htlc_key else { return Ok(()) };
-        let passed = cores.map(&self.htlcs, SIGNATURES_PER_THREAD, |index, output| {
-            curve::verify(&self.htlc_sighash(output), &signatures.htlcs[index], htlc_key)
+        let Some(htlc_key) = self.others_htlc_key else { return Ok(()) };
+        let signatures = signatures.htlcs.clone();
+        let passed = cores.map(signatures.len(), SIGNATURES_PER_HELPER, move |index| {
+            curve::verify(&self.htlc_sighash(&self.htlcs[index]), &signatures[index], &htlc_key)
         });
         match (0..).zip(passed).find(|(_, passed)| !passed) {
             Some((index, _)) => Err(Invalid::BadHtlcSignature { index }),
