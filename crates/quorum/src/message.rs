@@ -332,8 +332,6 @@ pub struct FactSet {
     pub facts: Vec<Fact>,
     /// A replica with fewer saved updates must catch up before it answers.
     pub least_saved: u64,
-    /// The `seq` after the newest update that the writer knows is saved, if it has read the channel.
-    pub next_seq: Option<u64>,
     /// For its revocation. With none that fits, the replica does the curve arithmetic itself.
     pub voucher: Option<Voucher>,
 }
@@ -346,8 +344,7 @@ pub struct FactSet {
 pub struct Standing {
     /// The `seq` of the next update that it can learn is saved.
     pub saved_count: u64,
-    /// The `seq` of the newest update that it held: saved, a tail or a freeze's choice. A doubted replica may
-    /// have forgotten some, and gives at least the writer's [`FactSet::next_seq`].
+    /// The `seq` of the newest update that it held: saved, a tail or a freeze's choice.
     pub newest: u64,
 }
 

@@ -85,10 +85,6 @@ impl Lanes {
         self.lanes.len()
     }
 
-    pub fn next_seq(&self, channel: ChannelId) -> Option<u64> {
-        self.tips.next_seq(channel)
-    }
-
     pub fn take_receipt(&mut self, channel: ChannelId) -> Option<Receipt> {
         self.tips.take_receipt(channel)
     }

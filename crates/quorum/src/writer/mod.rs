@@ -331,8 +331,8 @@ impl Writer {
                 return self.lanes.submit(link, ticket, channel, step);
             }
             Operation::Facts { channel, facts } => {
-                let (receipt, next_seq) = (self.lanes.take_receipt(channel), self.lanes.next_seq(channel));
-                let set = FactSet { channel, receipt, facts, least_saved: 0, next_seq, voucher: None };
+                let receipt = self.lanes.take_receipt(channel);
+                let set = FactSet { channel, receipt, facts, least_saved: 0, voucher: None };
                 return self.queries.save_facts(link, ticket, set, self.updates.is_brisk(link.now));
             }
             Operation::PutValue { id, bytes } => {

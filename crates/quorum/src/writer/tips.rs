@@ -70,10 +70,6 @@ impl Tips {
         position.is_some_and(|saved| saved.seq == update.seq)
     }
 
-    pub fn next_seq(&self, channel: ChannelId) -> Option<u64> {
-        Some(self.tips.get(&channel)?.position.as_ref()?.seq + 1)
-    }
-
     pub fn take_receipt(&mut self, channel: ChannelId) -> Option<Receipt> {
         let tip = self.tips.get_mut(&channel)?;
         tip.untold = false;

@@ -120,7 +120,6 @@ fn a_true_fact_is_not_refused_for_what_a_doubted_disk_lacked() {
         receipt: None,
         facts,
         least_saved: 0,
-        next_seq: None,
     }));
     let replica = bench.replicas[0].as_mut().unwrap();
     replica.receive(bench.now, Address::Client(0), Message { id: 7, head: HEAD, body });

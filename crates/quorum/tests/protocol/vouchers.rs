@@ -43,7 +43,7 @@ fn offer(signer: &Signer, disk: &Disk, condition: Condition, sets: Vec<FactSet>)
 }
 
 fn set(facts: Vec<Fact>, voucher: Option<Voucher>) -> FactSet {
-    FactSet { channel: A, receipt: None, facts, least_saved: 0, next_seq: None, voucher }
+    FactSet { channel: A, receipt: None, facts, least_saved: 0, voucher }
 }
 
 #[test]
