@@ -64,7 +64,7 @@ impl Engine {
         let (fault, is_final) = match past {
             _ if self.channels.cases.contains_key(&id) => (None, true),
             Past::Spent(_) => (None, true),
-            Past::SpentLater => (None, false),
+            Past::SpentLater | Past::Unseen => (None, false),
             Past::Missing => (Some(Fault::Missing), false),
             Past::Unspent(found) => {
                 let TxOut { value, script_pubkey } = &found.output;

@@ -18,6 +18,8 @@ pub(crate) enum Past {
     SpentLater,
     /// It is in no block, or else the index lags and hides its spend.
     Missing,
+    /// The index knows of no spend, and the node forbids asking whether the output exists.
+    Unseen,
 }
 
 pub(crate) struct Answers {
@@ -33,7 +35,11 @@ pub(crate) fn look_up(node: &dyn Node, tip: Tip, outpoints: &[OutPoint]) -> Answ
 }
 
 fn answer(node: &dyn Node, tip: Tip, outpoints: &[OutPoint]) -> Result<Answers, Error> {
-    let unspent = node.unspent_outputs(outpoints)?;
+    let unspent = match node.unspent_outputs(outpoints) {
+        // Such a node is unfit, but all five may have one `rpcwhitelist`, and no claim is made without an answer.
+        Err(Error::Forbidden) => return by_index_alone(node, tip, outpoints),
+        unspent => unspent?,
+    };
     let gone = outpoints.iter().zip(&unspent).filter(|(_, found)| found.is_none());
     let (spends, failure) = match spends(node, tip, &Vec::from_iter(gone.map(|(outpoint, _)| *outpoint))) {
         Ok(spends) => (spends, None),
@@ -44,6 +50,14 @@ fn answer(node: &dyn Node, tip: Tip, outpoints: &[OutPoint]) -> Result<Answers, 
     let mut spends = spends.into_iter();
     let pasts = unspent.into_iter().map(|found| found.map(Past::Unspent).or_else(|| spends.next()));
     Ok(Answers { pasts: pasts.collect(), failure })
+}
+
+fn by_index_alone(node: &dyn Node, tip: Tip, outpoints: &[OutPoint]) -> Result<Answers, Error> {
+    let spends = spends(node, tip, outpoints)?;
+    height_of(node, tip.hash)?;
+    let pasts =
+        spends.into_iter().map(|past| Some(if matches!(past, Past::Missing) { Past::Unseen } else { past }));
+    Ok(Answers { pasts: pasts.collect(), failure: None })
 }
 
 fn spends(node: &dyn Node, tip: Tip, outpoints: &[OutPoint]) -> Result<Vec<Past>, Error> {
@@ -77,7 +91,7 @@ impl Past {
     pub fn into_spend(self) -> Option<Spend> {
         match self {
             Self::Spent(spend) => Some(spend),
-            Self::Unspent(_) | Self::SpentLater | Self::Missing => None,
+            Self::Unspent(_) | Self::SpentLater | Self::Missing | Self::Unseen => None,
         }
     }
 }

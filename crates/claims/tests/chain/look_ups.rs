@@ -109,3 +109,40 @@ fn replicas_that_are_thousands_of_blocks_behind_punish_without_reading_them() {
     assert_eq!(world.chain.confirmed_spender(world.funding(closed)), Some(honest.compute_txid()));
     assert!(replicas().all(|replica| world.full_status(replica).pruned >= 1));
 }
+
+fn forbid_gettxout(world: &mut World, is_forbidden: bool) {
+    world.machines.iter_mut().for_each(|machine| machine.node.forbids_gettxout = is_forbidden);
+}
+
+#[test]
+fn an_upgrade_that_leaves_gettxout_forbidden_still_punishes_and_closes() {
+    let mut world = World::new();
+    let (cheated, due) = (revoked(&mut world, 2), world.open());
+    world.update(due, 4, 10);
+    world.set_fees(50, 10);
+    forbid_gettxout(&mut world, true);
+    world.restart_all();
+    world.wait(5000);
+    assert!(world.has_alarm("rpcwhitelist"));
+    let cheat = world.publish(cheated, 1).tx;
+    world.mine(4);
+    assert!(world.is_punished(&cheat));
+    world.mine(10);
+    assert!(world.is_closed(due));
+}
+
+#[test]
+fn what_the_index_alone_called_unspent_is_asked_about_again_once_the_node_is_mended() {
+    let mut world = World::new();
+    let id = revoked(&mut world, 2);
+    let cheat = world.publish(id, 1).tx;
+    world.chain.mine();
+    forbid_gettxout(&mut world, true);
+    world.machines.iter_mut().for_each(|machine| machine.node.has_empty_index = true);
+    world.restart_all();
+    world.wait(1000);
+    world.machines.iter_mut().for_each(|machine| machine.node = Default::default());
+    world.wait(2000);
+    world.mine(2);
+    assert!(world.is_punished(&cheat));
+}

@@ -117,6 +117,7 @@ impl Machine {
             unfit: self.node.unfit.clone(),
             largest_look_up: self.node.largest_look_up,
             has_empty_index: self.node.has_empty_index,
+            forbids_gettxout: self.node.forbids_gettxout,
             blocks_read: &self.node.blocks_read,
             next_move: &self.next_move,
             sent: Vec::new().into(),
