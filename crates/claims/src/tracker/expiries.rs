@@ -27,6 +27,20 @@ fn key(htlc: &Htlc) -> Key {
     (htlc.past(), htlc.amount_sat())
 }
 
+/// The most HTLCs under each key that one commitment of ours lists.
+fn count_twins(record: &Channel) -> BTreeMap<Key, usize> {
+    let mut most = BTreeMap::new();
+    for holder in record.states().filter_map(|state| state.holder.as_ref()) {
+        let mut keys: Vec<_> = holder.commitment.htlcs.iter().map(key).collect();
+        keys.sort_unstable();
+        for twins in keys.chunk_by(|one, other| one == other) {
+            let count = most.entry(twins[0]).or_insert(0);
+            *count = twins.len().max(*count);
+        }
+    }
+    most
+}
+
 #[derive(Clone, Copy)]
 struct Sighting {
     due: u32,
@@ -34,6 +48,11 @@ struct Sighting {
     /// A height at which it was already there. `None` until this replica is level with its node.
     height: Option<u32>,
     was_stored: bool,
+    /// How many share its key.
+    twins: usize,
+    /// Twins have come or gone, so the time says nothing about any one of them. Blocks still count, since a
+    /// peer could otherwise hide an HTLC that we are owed behind its twins.
+    may_be_another: bool,
 }
 
 #[derive(Default)]
@@ -103,15 +122,19 @@ impl Engine {
         let was_stored = arrival == Arrival::BeforeStart;
         let Expiries { near, graces, .. } = &mut self.tracker.expiries;
         let sighted = &mut near.entry(record.id).or_default().htlcs;
-        let earlier = std::mem::take(sighted);
+        let (earlier, counts) = (std::mem::take(sighted), count_twins(record));
         for (due, htlc) in closing_htlcs(record, self.forecast.rush).filter(|(due, _)| *due <= horizon) {
+            let twins = counts.get(&key(htlc)).copied().unwrap_or(1);
             let first = earlier.get(&key(htlc)).copied().unwrap_or(Sighting {
                 due,
                 at: self.now,
                 height,
                 was_stored,
+                twins,
+                may_be_another: false,
             });
-            sighted.insert(key(htlc), Sighting { height: first.height.or(height), ..first });
+            let may_be_another = first.may_be_another || twins != first.twins;
+            sighted.insert(key(htlc), Sighting { height: first.height.or(height), may_be_another, ..first });
         }
         if sighted.keys().any(|key| !earlier.contains_key(key)) {
             graces.push_back((self.now + GRACE, record.id));
@@ -125,7 +148,7 @@ impl Engine {
         let all_restarted = self.tracker.agreement.are_all_new(self.now);
         let has_had_its_grace = |htlc: &Htlc| {
             near.and_then(|near| near.htlcs.get(&key(htlc))).is_some_and(|first| {
-                self.now >= first.at + GRACE
+                (self.now >= first.at + GRACE && !first.may_be_another)
                     || (first.was_stored && all_restarted)
                     || first.height.is_some_and(|then| height.saturating_sub(then) >= GRACE_BLOCKS)
             })

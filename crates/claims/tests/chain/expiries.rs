@@ -101,3 +101,28 @@ fn three_trusted_replicas_raise_no_alarm_for_an_htlc_near_its_deadline() {
     world.wait(30_000);
     assert!(!world.has_alarm(""));
 }
+
+#[test]
+fn twins_that_come_and_go_without_a_gap_close_a_channel_only_after_two_blocks() {
+    let mut world = World::new();
+    let id = world.open();
+    world.wait(10_000);
+    let twin = add(&mut world, id, Received, 1, 15).htlcs[0];
+    let overlap = |world: &mut World| {
+        for count in [2, 1] {
+            world.update_with(id, 0, 0, |commitment| {
+                commitment.to_counterparty_sat -= count * twin.amount_sat();
+                commitment.htlcs = vec![twin; count as usize].into();
+            });
+            world.wait(1000);
+        }
+    };
+    (0..8).for_each(|_| overlap(&mut world));
+    world.mine(1);
+    (0..8).for_each(|_| overlap(&mut world));
+    assert!(!world.is_sealed_anywhere(id));
+
+    // One of them may be an HTLC that we are owed, with the others for cover.
+    world.mine(2);
+    assert!(world.is_closed(id));
+}
