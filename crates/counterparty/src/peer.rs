@@ -51,6 +51,12 @@ impl Peer {
         self
     }
 
+    /// Names another payment basepoint, which a peer need not have the key of. Do this before taking any state.
+    pub fn paid_to(mut self, payment: channel::Point) -> Self {
+        Arc::make_mut(&mut self.newest.params).counterparty.keys.payment = payment;
+        self
+    }
+
     pub fn id(&self) -> ChannelId {
         self.newest.identity.id
     }

@@ -197,9 +197,11 @@ pub(crate) fn is_ours(claim: &Claim, spender: &Transaction, spent: OutPoint, scr
 }
 
 fn is_our_commitment(signer: &Signer, state: &ChannelState, transaction: &Transaction) -> bool {
-    // Only our commitments pay this script, and looking for it is far cheaper than building one.
+    // Only our commitments pay this script, unless the peer has named our own key as theirs. Looking for it is far
+    // cheaper than building one.
     let theirs = tx::to_remote_script(&state.params, Side::Counterparty).to_p2wsh();
+    let is_telling = state.params.holder.keys.payment != state.params.counterparty.keys.payment;
     tx::commitment_number(&state.params, transaction) == state.holder_number()
-        && (transaction.output.iter().any(|output| output.script_pubkey == theirs)
+        && (is_telling && transaction.output.iter().any(|output| output.script_pubkey == theirs)
             || holder_commitment(signer, state).is_some_and(|built| built.txid == transaction.compute_txid()))
 }

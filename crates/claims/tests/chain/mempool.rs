@@ -273,6 +273,24 @@ fn their_pinned_commitment_is_paid_for_through_our_anchor() {
 }
 
 #[test]
+fn their_commitment_is_not_taken_for_ours_when_they_name_our_payment_key_as_theirs() {
+    let mut world = rival::world();
+    let id = ChannelId(1);
+    let ours = world.signer().basepoints(id);
+    world.open_with(counterparty::Peer::new(1, id, ours, true).paid_to(ours.payment));
+    world.set_fees(50, 1);
+    let theirs = world.theirs(id, 0).tx;
+    let children = rival::children(&mut world, id, &theirs, 96_000, 4_000_000);
+    for transaction in [&theirs].into_iter().chain(&children) {
+        world.chain.broadcast(std::slice::from_ref(transaction)).unwrap();
+    }
+    world.close(&[id], 1);
+    world.wait(1000);
+    world.chain.mine();
+    assert_eq!(world.chain.confirmed_spender(world.funding(id)), Some(theirs.compute_txid()));
+}
+
+#[test]
 fn their_commitment_is_replaced_if_its_cluster_has_no_room_for_our_child() {
     let mut world = rival::world();
     let (id, _) = pin_their_commitment(&mut world, 100_650, 200_000);
