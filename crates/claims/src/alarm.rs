@@ -16,6 +16,7 @@ pub(crate) enum Alarm {
     ScanFails { cause: String },
     Unexplained { channel: ChannelId, txid: Txid },
     Unchecked { channel: ChannelId, txid: Txid },
+    OtherAddress { channel: ChannelId, txid: Txid },
     Unfunded { channel: ChannelId, cause: String },
     CannotFreeze { channels: u64, sat: u64, blocks_left: i64 },
 
@@ -56,6 +57,7 @@ impl Alarm {
         match self {
             Self::Unexplained { channel, .. }
             | Self::Unchecked { channel, .. }
+            | Self::OtherAddress { channel, .. }
             | Self::Unfunded { channel, .. } => Some(*channel),
             _ => None,
         }
@@ -79,6 +81,11 @@ impl fmt::Display for Alarm {
             Self::Unchecked { channel, txid } => write!(
                 f,
                 "channel {channel} was closed by {txid}, which cannot be explained without three trusted replicas"
+            ),
+            Self::OtherAddress { channel, txid } => write!(
+                f,
+                "channel {channel} was closed cooperatively by {txid}, to an address that is not the sweep address \
+                 now: check that it is an earlier one"
             ),
             Self::Unfunded { channel, cause } => {
                 write!(f, "channel {channel} is not funded: its funding output {cause}")

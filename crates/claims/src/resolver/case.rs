@@ -125,7 +125,7 @@ impl Case {
             Kind::Holder(_) => Spender::Holder,
             Kind::Counterparty { number, .. } if record.revocation(number).is_some() => Spender::Revoked,
             Kind::Counterparty { .. } => Spender::Counterparty,
-            Kind::Cooperative => Spender::Cooperative,
+            Kind::Cooperative { .. } => Spender::Cooperative,
             Kind::Foreign | Kind::Unknown => Spender::Unknown,
         })
     }
@@ -160,7 +160,7 @@ impl Case {
                 Some(secret) => Basis::Revoked { secret },
                 None => Basis::Counterparty { point },
             },
-            Kind::Cooperative | Kind::Foreign | Kind::Unknown => Basis::Unknown,
+            Kind::Cooperative { .. } | Kind::Foreign | Kind::Unknown => Basis::Unknown,
         };
         let mut assessor = Assessor {
             case: self,

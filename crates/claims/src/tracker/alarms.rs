@@ -8,6 +8,7 @@ use crate::alarm::Alarm;
 use crate::engine::Engine;
 use crate::resolver::case::Vetting;
 use crate::tracker::follower::Contact;
+use crate::tracker::identify::Kind;
 
 /// Time for the first answers from the node, after a start or a pause.
 const START_GRACE: Duration = Duration::from_secs(3);
@@ -19,6 +20,7 @@ const MAX_LISTED: usize = 20;
 impl Engine {
     pub(crate) fn tracker_alarms(&self, raised: &[Alarm]) -> Vec<Alarm> {
         let closes = self.channels.incomplete.iter().filter_map(|id| self.close_alarm(*id));
+        let closes = closes.chain(self.address_alarms());
         let general = self.node_alarm(raised).into_iter().chain(self.expiry_alarm());
         general.chain(closes.take(MAX_LISTED)).chain(self.funding_alarms().take(MAX_LISTED)).collect()
     }
@@ -41,6 +43,13 @@ impl Engine {
         } else {
             self.tracker.look_ups.scan_failure.clone().map(|cause| Alarm::ScanFails { cause })
         }
+    }
+
+    fn address_alarms(&self) -> impl Iterator<Item = Alarm> {
+        self.channels.cases.iter().filter_map(|(&channel, case)| {
+            let Kind::Cooperative { paid } = &case.closure.as_ref()?.kind else { return None };
+            (*paid != self.sweep_script).then_some(Alarm::OtherAddress { channel, txid: case.spend.txid })
+        })
     }
 
     /// For a close with outputs that are not understood.

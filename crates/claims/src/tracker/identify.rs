@@ -33,7 +33,10 @@ pub(crate) enum Kind {
         number: u64,
         point: Point,
     },
-    Cooperative,
+    Cooperative {
+        /// Where our balance went.
+        paid: ScriptBuf,
+    },
     /// The output was never the channel's, so nothing of ours was in it.
     Foreign,
     Unknown,
@@ -94,8 +97,8 @@ fn identify(
     }
     let Some(number) = tx::commitment_number(params, transaction) else {
         let mut closure = Matcher::new(params, transaction).finish(Kind::Unknown, ScriptBuf::new());
-        if could_be_cooperative(signer, record, transaction) {
-            (closure.kind, closure.unexplained) = (Kind::Cooperative, 0);
+        if let Some(paid) = paid_cooperatively(signer, record, transaction) {
+            (closure.kind, closure.unexplained) = (Kind::Cooperative { paid }, 0);
         }
         return closure;
     };
@@ -134,11 +137,20 @@ fn opens_funding_script(params: &ChannelParams, transaction: &Transaction) -> bo
     inputs.any(|input| input.previous_output == outpoint && input.witness.last() == Some(script.as_bytes()))
 }
 
-/// Whether the signer would agree to these outputs. Being frozen proves nothing: any spend freezes a channel.
-fn could_be_cooperative(signer: &Signer, record: &Channel, transaction: &Transaction) -> bool {
+/// The script that takes our balance, if this is a cooperative close. One that the node ordered may pay a sweep
+/// address that has changed since, of which nothing is kept.
+fn paid_cooperatively(signer: &Signer, record: &Channel, transaction: &Transaction) -> Option<ScriptBuf> {
+    let was_ordered = record.seal.as_ref().is_some_and(|seal| seal.intent.cooperative);
+    let outputs = transaction.output.iter().take(if was_ordered { 2 } else { 0 });
+    let mut scripts = [signer.sweep_script()].into_iter().chain(outputs.map(|output| &*output.script_pubkey));
+    scripts.find(|ours| could_be_cooperative(signer, record, transaction, ours)).map(Script::to_owned)
+}
+
+/// Whether the signer would agree to these amounts. Being frozen proves nothing: any spend freezes a channel.
+fn could_be_cooperative(signer: &Signer, record: &Channel, transaction: &Transaction, ours: &Script) -> bool {
     let paid = |to_us: bool| {
         let outputs = transaction.output.iter();
-        let chosen = outputs.filter(|output| (*output.script_pubkey == *signer.sweep_script()) == to_us);
+        let chosen = outputs.filter(|output| (*output.script_pubkey == *ours) == to_us);
         chosen.map(|output| output.value.to_sat()).sum()
     };
     let terms = Closing {

@@ -184,6 +184,25 @@ fn a_cooperative_close_is_followed_to_depth_and_nothing_is_sent() {
 }
 
 #[test]
+fn a_cooperative_close_to_an_earlier_sweep_address_is_no_theft_and_is_pruned() {
+    for confirms_first in [true, false] {
+        let mut world = World::new();
+        let id = world.open();
+        let (close, _) = agree_to_close(&mut world, id, 6);
+        world.give_to_miner([close]);
+        world.mine(confirms_first.into());
+        world.change_sweep_address();
+        world.mine(2);
+        assert!(told(&world, id, Spender::Cooperative) && !told(&world, id, Spender::Unknown));
+        assert!(world.has_alarm("not the sweep address") && !world.has_alarm("matches no known state"));
+        world.leap(100);
+        world.mine(1);
+        assert!(world.events.contains(&Event::Resolved { channel: id }));
+        assert_eq!(world.status(0).alarms, [""; 0]);
+    }
+}
+
+#[test]
 fn a_cooperative_close_that_never_comes_is_forced_at_its_deadline() {
     let mut world = World::new();
     let id = world.open();

@@ -115,6 +115,14 @@ impl World {
         replicas().for_each(|index| self.start(index, Condition::Witnessed));
     }
 
+    pub fn change_sweep_address(&mut self) {
+        let sweep = ScriptBuf::new_p2wpkh(&WPubkeyHash::hash(b"another"));
+        for machine in &mut self.machines {
+            machine.signer = Arc::new(Signer::new(&Seed([7; 32]), machine.index, sweep.clone()));
+        }
+        self.restart_all();
+    }
+
     pub fn kill(&mut self, index: u8) {
         self.machine(index).running = None;
     }
