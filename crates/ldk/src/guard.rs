@@ -75,6 +75,8 @@ impl Guard {
 
     /// Copies a stopped node's whole store into the cluster, all at once or not at all, and returns the number of
     /// keys. It can be repeated until the node has run on the copy, and from then on fails with [`StartError::Moved`].
+    ///
+    /// The manager in `source` is put aside under another key, so that no node can start from there by mistake.
     pub fn move_in(config: &ClientConfig, source: &impl MigratableKVStore) -> Result<usize, StartError> {
         let connection = Connection::open(config)?;
         store::move_in(&*store::load(&connection.cluster, &Arc::new(News::new()))?, source)

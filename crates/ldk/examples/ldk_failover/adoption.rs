@@ -27,7 +27,10 @@ pub fn check(cluster: &Arc<Cluster>, scratch: &Path, verbose: bool) -> Result<()
     network.run_until("the router to stop", |network| network.heard[&stock.life()].is_gone)?;
 
     let files = Arc::new(FilesystemStore::new(folder));
-    Guard::move_in(&cluster.node()?, &*files)?;
+    let keys = Guard::move_in(&cluster.node()?, &*files)?;
+    ensure!(Guard::move_in(&cluster.node()?, &*files)? == keys, "a second move copied other keys");
+    network.start_router()?;
+    ensure!(network.await_routing().is_err(), "a stock node started from a store that has moved");
     network.storage = Storage::Cluster(cluster.bundle(Member::Node));
     network.start_router()?;
     network.await_routing()?;

@@ -68,6 +68,7 @@ pub(crate) struct Log {
     values: BTreeMap<Key, Value>,
     /// Of the values that a snapshot would hold.
     small_bytes: usize,
+    large_bytes: usize,
     base: Option<(Base, Blob)>,
     /// Those after the snapshot, each with its weight.
     entries: VecDeque<(Blob, usize)>,
@@ -98,7 +99,8 @@ impl Log {
     pub fn load(pages: Vec<Page>, epoch: u64) -> Result<Self, String> {
         let space = Space::around(&pages, epoch);
         let (values, entries, obsolete) = Default::default();
-        let mut log = Self { space, values, small_bytes: 0, base: None, entries, weight: 0, obsolete };
+        let mut log =
+            Self { space, values, small_bytes: 0, large_bytes: 0, base: None, entries, weight: 0, obsolete };
         let mut found = Found::sort(pages)?;
 
         let (mut next, mut base, mut newest_first) = (found.newest_entry(), None::<Base>, Vec::new());
@@ -160,6 +162,11 @@ impl Log {
         Some(Snapshot { as_of: last.name, ops: ops.collect() })
     }
 
+    /// The most that the store takes in the cluster: with a log half the size of its snapshot, and a new snapshot.
+    pub fn peak_bytes(&self) -> usize {
+        self.large_bytes + self.small_bytes * 5 / 2
+    }
+
     pub fn discard(&mut self, blob: Blob) {
         self.obsolete.extend(blob.ids);
     }
@@ -192,14 +199,21 @@ impl Log {
     }
 
     fn set(&mut self, key: Key, value: Option<Value>) {
-        let small_bytes = |value: &Value| if value.blob.is_none() { value.bytes.len() } else { 0 };
-        self.small_bytes += value.as_ref().map_or(0, small_bytes);
+        if let Some(value) = &value {
+            *self.total_of(value) += value.bytes.len();
+        }
         let old = match value {
             Some(value) => self.values.insert(key, value),
             None => self.values.remove(&key),
         };
-        self.small_bytes -= old.as_ref().map_or(0, small_bytes);
-        old.and_then(|old| old.blob).into_iter().for_each(|blob| self.discard(blob));
+        if let Some(old) = old {
+            *self.total_of(&old) -= old.bytes.len();
+            old.blob.into_iter().for_each(|blob| self.discard(blob));
+        }
+    }
+
+    fn total_of(&mut self, value: &Value) -> &mut usize {
+        if value.blob.is_some() { &mut self.large_bytes } else { &mut self.small_bytes }
     }
 
     fn rebase(&mut self, snapshot: Blob, as_of: Name) {

@@ -110,6 +110,8 @@ fn a_writer_finds_every_acknowledged_entry_and_no_part_of_another() {
             let mut log =
                 Log::load(registers.read(), epoch).unwrap_or_else(|cause| panic!("seed {seed}: {cause}"));
             assert!(allowed.contains(&contents(&log)), "seed {seed}, writer {epoch}");
+            let live_bytes: usize = contents(&log).values().map(|bytes| bytes.len()).sum();
+            assert!((live_bytes..=live_bytes * 5 / 2).contains(&log.peak_bytes()));
             registers.live(&mut log, &mut allowed);
         }
         assert!(registers.saved.len() < 150, "seed {seed} has used {} ids", registers.saved.len());

@@ -6,6 +6,7 @@ mod delta;
 mod keys;
 mod log;
 mod monitors;
+mod moving;
 mod pages;
 
 use std::{ops::Deref, pin::Pin, sync::Arc, time::Duration};
@@ -31,7 +32,7 @@ use lightning::{
 use rayon::prelude::*;
 
 pub use self::monitors::MonitorPersister;
-pub(crate) use self::{appender::Ticket, commits::Commits};
+pub(crate) use self::{appender::Ticket, commits::Commits, moving::move_in};
 use self::{
     appender::{Appender, LARGE_BYTES},
     log::{Change, Log},
@@ -232,27 +233,4 @@ pub(crate) fn load(cluster: &Cluster, news: &Arc<News>) -> Result<Arc<Commits>, 
     let found = cluster.block_on(async |cluster| cluster.insist(client::Writer::read_values).await)?;
     let log = Log::load(found.values, found.epoch).map_err(StartError::Store)?;
     Ok(Arc::new(Commits::new(Appender::start(cluster.clone(), news.clone(), log))))
-}
-
-/// Replaces the store with all of `source`, in one entry. Returns how many keys that is.
-pub(crate) fn move_in(commits: &Commits, source: &impl MigratableKVStore) -> Result<usize, StartError> {
-    if commits.has_run() {
-        return Err(StartError::Moved);
-    }
-    let unreadable = |cause: io::Error| StartError::Store(cause.to_string());
-    let names = source.list_all_keys().map_err(unreadable)?;
-    let mut changes: Vec<_> =
-        commits.appender.log().keys_under("").map(|key| Change::Remove(key.into())).collect();
-    let mut has_manager = false;
-    for (primary, secondary, key) in &names {
-        let value = source.read(primary, secondary, key).map_err(unreadable)?;
-        let key = keys::checked(primary, secondary, key).map_err(unreadable)?;
-        has_manager |= key == keys::manager();
-        changes.push(Change::Put(key, Arc::new(value)));
-    }
-    if !has_manager {
-        return Err(StartError::Store("it has no manager under the key that LDK gives it".to_owned()));
-    }
-    wait(commits.appender.saved(commits.appender.append(changes)))?;
-    Ok(names.len())
 }

@@ -23,11 +23,16 @@ use parking_lot::Mutex;
 
 use super::{appender::LARGE_BYTES, commits::Commits, keys, log::Key};
 use crate::{
-    GuardedSigner,
+    GuardedSigner, Notice,
     convert::{self, LdkChannelId},
     desk::{Desk, Guarded},
     outbox::Asked,
 };
+
+/// A monitor grows with every commitment for ever, and a peer can make it grow fast. While the store is past the
+/// first size, of the 4 GiB that the cluster holds, a channel that adds to a monitor past the second is closed.
+const CROWDED_STORE_BYTES: u64 = 3 << 30;
+const HEAVY_MONITOR_BYTES: usize = 1 << 20;
 
 type Monitor = ChannelMonitor<GuardedSigner>;
 
@@ -90,6 +95,9 @@ impl MonitorPersister {
             .zip(encoded.as_deref())
             .and_then(|(update, encoded)| self.prepare(monitor, update, encoded));
         stored.update_bytes += encoded.as_ref().map_or(0, Vec::len);
+        if update.is_some() && stored.whole_bytes + stored.update_bytes > HEAVY_MONITOR_BYTES {
+            self.close_if_crowded(monitor);
+        }
         // So the updates to replay at a start are few, and a large monitor is written seldom.
         let is_whole_due = update.is_none() || stored.update_bytes > stored.whole_bytes;
         let whole =
@@ -142,6 +150,21 @@ impl MonitorPersister {
         let holder_number = holder.map(|holder| holder.commitment.number);
         drop(ledger);
         Some(Prepared { channel, holder_number, theirs })
+    }
+
+    /// A full store would stop every channel.
+    fn close_if_crowded(&self, monitor: &Monitor) {
+        if self.commits.appender.log().peak_bytes() as u64 <= CROWDED_STORE_BYTES {
+            return;
+        }
+        let cause = "the node's store is nearly full, and this channel's monitor is large";
+        match self.desk.funded_by(&monitor.get_funding_script()) {
+            Some(channel) => self.desk.refuse(channel.id, cause.to_owned()),
+            None => self
+                .desk
+                .news
+                .tell(Notice::Alarm { text: format!("close channel {}: {cause}", monitor.channel_id()) }),
+        }
     }
 
     /// A preimage that an adopted channel learns on chain reaches no signer, and the cluster does not watch there.
