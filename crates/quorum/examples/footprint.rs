@@ -1,11 +1,11 @@
 //! The memory that a replica's image takes for each channel, as its channels get more and more updates.
 
-use std::{collections::HashSet, error::Error, sync::Arc};
+use std::{error::Error, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{ChannelId, Side, SideSecrets, Step, Update};
 use counterparty::{Peer, State};
-use quorumwatch_quorum::{Change, Channel, Fact, Image, Stamp};
+use quorumwatch_quorum::{Change, Fact, Image, Stamp};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -32,42 +32,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             println!("{round:2} updates each: {} bytes a channel", (resident_bytes()? - before) / CHANNELS);
         }
     }
-    // Both are kept, so that the second cannot reuse the first's memory.
-    let _encoded = packed(&image, "as stored", borsh::to_vec)?;
-    let _squeezed = packed(&image, "with no repeats", |record| Ok(without_repeats(&borsh::to_vec(record)?)))?;
     Ok(())
-}
-
-/// What the records would take as one block of bytes each, before any index.
-fn packed(
-    image: &Image,
-    how: &str,
-    pack: fn(&Channel) -> std::io::Result<Vec<u8>>,
-) -> Result<Vec<Box<[u8]>>, Box<dyn Error>> {
-    let (before, mut blocks) = (resident_bytes()?, Vec::with_capacity(CHANNELS));
-    for record in image.channels.values() {
-        blocks.push(Box::<[u8]>::from(&pack(record)?[..]));
-    }
-    let (bytes, resident) =
-        (blocks.iter().map(|block| block.len()).sum::<usize>(), resident_bytes()? - before);
-    println!("packed {how}: {} bytes a channel, which take {}", bytes / CHANNELS, resident / CHANNELS);
-    Ok(blocks)
-}
-
-/// A floor for any packing, and no encoding: it drops every zero, and every run of 8 bytes that came before.
-fn without_repeats(bytes: &[u8]) -> Vec<u8> {
-    let (mut seen, mut is_repeat) = (HashSet::new(), vec![false; bytes.len()]);
-    for (at, run) in bytes.windows(8).enumerate() {
-        if !seen.insert(run) {
-            is_repeat[at..at + 8].fill(true);
-        }
-    }
-    bytes
-        .iter()
-        .zip(is_repeat)
-        .filter(|(byte, is_repeat)| **byte != 0 && !is_repeat)
-        .map(|(byte, _)| *byte)
-        .collect()
 }
 
 /// Steps with 2 HTLCs on average, each with the revocation that follows it.
