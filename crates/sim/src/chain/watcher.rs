@@ -92,7 +92,14 @@ impl World {
         }
         // A fee coin (a signature and a key) is no cause of a broadcast, and nor is a parent sent with it.
         let is_fee_coin = |input: &TxIn| input.witness.len() == 2 && input.witness[1].len() == 33;
-        let claimed = transaction.input.iter().filter(|input| !is_fee_coin(input));
+        // A child pays for a parent that is waiting, so a block that a reorg has undone is not its cause either.
+        let is_anchor = |input: &TxIn| {
+            self.channels.iter().any(|first| {
+                let script = channel::tx::anchor_script(first.params(), channel::Side::Holder);
+                input.witness.last() == Some(script.as_bytes())
+            })
+        };
+        let claimed = transaction.input.iter().filter(|input| !is_fee_coin(input) && !is_anchor(input));
         let parents = claimed.map(|input| input.previous_output.txid).filter(|txid| *txid != first_sent);
         let cause = parents.filter_map(|txid| on_chain.confirmed_at.get(&txid)).max();
         let held_up = self.hosts[usize::from(index)].held_up_until;
