@@ -135,5 +135,7 @@ async fn look_up(cluster: &Cluster, id: ChannelId, outbox: Outbox) -> Result<(Ar
             Err(error) => return Err(error),
         }
     }
-    Ok((record, Ledger { outbox, points: points?, holder_is_unsaved: true, ..Ledger::default() }))
+    // The broadcaster may be holding the funding transaction.
+    let is_awaited = outbox.holder_number() == Some(0);
+    Ok((record, Ledger { is_awaited, outbox, points: points?, holder_is_unsaved: true, ..Ledger::default() }))
 }

@@ -29,6 +29,7 @@ pub fn check(cluster: &Arc<Cluster>, scratch: &Path, verbose: bool) -> Result<()
     let files = Arc::new(FilesystemStore::new(folder));
     let keys = Guard::move_in(&cluster.node()?, &*files)?;
     ensure!(Guard::move_in(&cluster.node()?, &*files)? == keys, "a second move copied other keys");
+    println!("Starting a stock node on a store that has moved, which must fail:");
     network.start_router()?;
     ensure!(network.await_routing().is_err(), "a stock node started from a store that has moved");
     network.storage = Storage::Cluster(cluster.bundle(Member::Node));
