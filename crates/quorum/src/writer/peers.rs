@@ -17,6 +17,8 @@ const PASS_OVER: Duration = Duration::from_millis(100);
 const DELAY_PER_DUTY: Duration = Duration::from_micros(50);
 /// A replica with this many has no worker to spare. More would slow its shares too, however near it is.
 const BUSY_LOAD: usize = 8;
+/// Its load also counts the duties that are on their way, and it can end one about this often.
+const DUTY_GAP: Duration = Duration::from_micros(250);
 /// A replica is near if its round trip is within this of the shortest.
 const NEAR: Duration = Duration::from_micros(500);
 
@@ -98,13 +100,14 @@ impl Peers {
     ) -> Option<u8> {
         let round_trip = |replica: u8| self.peers[usize::from(replica)].round_trip.unwrap_or_default();
         let nearest = candidates.iter().map(round_trip).min()?;
-        let crowded = (self.median(|peer| peer.load) * 3 / 2 + 4).max(BUSY_LOAD);
+        let busy = BUSY_LOAD + nearest.div_duration_f32(DUTY_GAP) as usize;
+        let crowded = (self.median(|peer| peer.load) * 3 / 2 + 4).max(busy);
         // All five answer every update, so silence shows before any duty is late. Otherwise a late duty would
         // often move to the other replica of a zone that has failed.
         let silent = self.lagging(tolerated_lag);
         candidates.iter().min_by_key(|replica| {
             let Peer { load, passed_over_until, .. } = self.peers[usize::from(*replica)];
-            let is_near = round_trip(*replica) <= nearest + NEAR && load < BUSY_LOAD;
+            let is_near = round_trip(*replica) <= nearest + NEAR && load < busy;
             // A heavy duty hardly notices the way, and leaves the near replicas to those that do.
             let burden = if is_heavy || load >= crowded { load } else { 0 };
             (silent.contains(*replica), now < passed_over_until, burden, is_near == is_heavy, rank(*replica))
