@@ -162,6 +162,10 @@ impl Driver {
 
     /// Hands out whatever the machine has produced for callers.
     fn unlock(&self, mut state: MutexGuard<State>) {
+        // After a shutdown callers get `Stopped`, even if a reader still hears of the node's next writer.
+        if self.inbox.is_closed() {
+            return;
+        }
         let State { machine, callers, subscribers, busy_since, .. } = &mut *state;
         *busy_since = busy_since.filter(|_| machine.is_busy());
         if machine.is_fenced() {

@@ -59,6 +59,10 @@ impl Inbox {
         Ok(())
     }
 
+    pub fn is_closed(&self) -> bool {
+        self.state.lock().is_closed
+    }
+
     pub fn wake(&self) {
         self.state.lock().is_woken = true;
         self.changed.notify_one();
