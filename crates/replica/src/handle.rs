@@ -66,9 +66,11 @@ impl Handle {
         let result = step(machine, self.0.started.elapsed());
         let Effects { writes, now, after_flush } = machine.take_effects();
         // Still under the lock, so that the log has the machine's order and no answer overtakes a write.
-        if !writes.is_empty() || !after_flush.is_empty() {
-            self.0.dispatcher.watcher.written(&writes);
+        self.0.dispatcher.watcher.written(&writes);
+        if !after_flush.is_empty() || writes.iter().any(|write| write.change.needs_flush()) {
             flusher.submit(writes, after_flush);
+        } else if !writes.is_empty() {
+            flusher.submit_quietly(writes, after_flush);
         }
         drop(running);
         self.0.dispatcher.perform(now);

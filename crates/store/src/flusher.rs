@@ -94,16 +94,19 @@ impl<T: Send + 'static> Flusher<T> {
     /// Writes that do not need a flush are only appended before `then` comes back. Blocks while the queue
     /// is full.
     pub fn submit(&self, writes: Vec<Write>, then: T) {
-        let mut queue = self.shared.queue.lock();
-        if writes.is_empty() && queue.pending == 0 {
-            drop(queue);
+        if writes.is_empty() && self.pending() == 0 {
             return (self.shared.done)(then);
         }
+        self.submit_quietly(writes, then);
+        self.shared.filled.notify_one();
+    }
+
+    /// The same, for writes that nobody waits for. They go with the next ones, or within 200 ms.
+    pub fn submit_quietly(&self, writes: Vec<Write>, then: T) {
+        let mut queue = self.shared.queue.lock();
         self.shared.drained.wait_while(&mut queue, |queue| queue.pending >= MOST_QUEUED);
         queue.pending += 1 + writes.iter().map(weight).sum::<usize>();
         queue.items.push((writes, then));
-        drop(queue);
-        self.shared.filled.notify_one();
     }
 
     /// See [`Store::rewrite`]. The records must reflect exactly what has been submitted.
