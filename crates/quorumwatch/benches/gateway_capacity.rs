@@ -59,7 +59,7 @@ impl Script {
     fn write(keys: pb::Keys) -> Self {
         let (id, basepoints) = (ChannelId(keys.channel), Proto::from_proto(keys.basepoints).unwrap());
         let points: Vec<Point> = Proto::from_proto(keys.points).unwrap();
-        let opening = Peer::new(id.0, id, basepoints, false).state();
+        let opening = Peer::new(id.0, id, basepoints, true).state();
         let mut state = opening.clone();
         let step = |point: &Point| {
             let revocation = state.revocation();
