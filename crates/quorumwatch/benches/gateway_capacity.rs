@@ -15,7 +15,10 @@ use futures_util::{StreamExt, stream};
 use gateway::{Proto, pb, pb::gateway_client::GatewayClient};
 use prost::Message;
 use rayon::prelude::*;
-use tokio::{runtime::Runtime, sync::mpsc};
+use tokio::{
+    runtime::Runtime,
+    sync::{Semaphore, mpsc},
+};
 use tonic::transport::Channel;
 
 #[allow(dead_code, reason = "shared with the tests")]
@@ -24,7 +27,9 @@ mod support;
 
 const HTLCS: usize = 2;
 const EXPIRY: u32 = 5_000;
-const OPENED_AT_ONCE: usize = 64;
+const OPENED_AT_ONCE: usize = 256;
+/// A backlog waits here, as the gateway would refuse it.
+static IN_FLIGHT: Semaphore = Semaphore::const_new(4096);
 
 #[derive(Parser)]
 struct Args {
@@ -79,6 +84,7 @@ impl Script {
         let mut played = Vec::new();
         for (update, revocation) in &self.steps {
             let due = dues.recv().await.unwrap();
+            let _place = IN_FLIGHT.acquire().await;
             let update = pb::UpdateRequest::decode(&update[..]).unwrap();
             let channel = update.channel;
             let saved = client.update(update).await.unwrap().into_inner();
