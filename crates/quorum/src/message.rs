@@ -121,7 +121,8 @@ pub enum Request {
         certificate: Certificate,
     },
     Changes(Cursor),
-    Fetch(Vec<Have>),
+    /// Each with the count of updates wanted. A tail beyond that is sent only if it needs no check.
+    Fetch(Vec<(Have, u64)>),
     /// For a rejoin or an exclusion.
     Page {
         scope: Scope,

@@ -55,6 +55,11 @@ impl Summary {
         Self { id, saved_count, ..Self::default() }
     }
 
+    /// Saved or not.
+    pub(crate) fn update_count(&self) -> u64 {
+        self.saved_count.saturating_add(self.tail.is_some().into())
+    }
+
     /// Whether the record summarised may hold something that `mine` lacks. It errs only towards yes.
     pub fn adds_to(&self, mine: &Self) -> bool {
         let seal_adds = match (&self.seal, &mine.seal) {

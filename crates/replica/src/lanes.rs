@@ -223,7 +223,8 @@ mod tests {
         let lanes = Lanes::new();
         let haves = (0..100)
             .map(|id| Have { summary: Summary::of(&Channel::empty(ChannelId(id))), history_from: None });
-        let fetch = || job(Address::Replica(1), Request::Fetch(haves.clone().collect()));
+        let fetch =
+            || job(Address::Replica(1), Request::Fetch(haves.clone().map(|have| (have, 0)).collect()));
         lanes.push(fetch());
         assert_eq!((waiting(&lanes.light), waiting(&lanes.heavy)), ((0, 0), (1, 0)));
         (0..BACKLOG_JOBS).for_each(|_| drop(lanes.push(job(Address::Client(1), KEYS))));

@@ -188,12 +188,13 @@ impl Fetcher {
 fn request_for(core: &Core, wants: &[Want]) -> Request {
     let (mut haves, mut values) = (Vec::new(), Vec::new());
     for want in wants {
-        match want.summary.id() {
-            RecordId::Channel(id) => {
-                let have = Have::of(&core.record(id));
-                haves.push(Have { history_from: have.history_from.max(Some(want.history_from)), ..have });
+        match &want.summary {
+            RecordSummary::Channel(wanted) => {
+                let have = Have::of(&core.record(wanted.id));
+                let history_from = have.history_from.max(Some(want.history_from));
+                haves.push((Have { history_from, ..have }, wanted.update_count()));
             }
-            RecordId::Value(id) => values.push(id),
+            RecordSummary::Value(wanted) => values.push(wanted.id),
         }
     }
     if values.is_empty() { Request::Fetch(haves) } else { Request::FetchValues(values) }

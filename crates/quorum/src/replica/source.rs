@@ -44,9 +44,17 @@ pub(super) fn record(core: &mut Core, reply: ReplyTo, have: Have) {
     }
 }
 
-pub(super) fn copies(core: &mut Core, reply: ReplyTo, haves: Vec<Have>) {
+pub(super) fn copies(core: &mut Core, reply: ReplyTo, haves: Vec<(Have, u64)>) {
     let haves = &haves[..haves.len().min(PAGE_CHANNELS)];
-    let exports = (0..).zip(haves).filter_map(|(place, have)| Some((place, export(core, have)?))).collect();
+    let export = |(place, (have, updates_wanted)): (u32, &(Have, u64))| {
+        let mut export = export(core, have)?;
+        // A busy channel nearly always has a newer tail, whose check would cost as much as its update.
+        if export.record.unchecked_tail().is_some() && export.record.saved_count() >= *updates_wanted {
+            export.record = export.record.without_unchecked_tail().into();
+        }
+        Some((place, export))
+    };
+    let exports = (0..).zip(haves).filter_map(export).collect();
     core.work(reply, Work::Copies { exports, asked: haves.len() as u32 });
 }
 

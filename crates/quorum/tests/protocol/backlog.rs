@@ -111,3 +111,26 @@ fn a_false_fact_does_not_hold_up_one_that_came_with_it() {
         assert_eq!(bench.now, before);
     }
 }
+
+#[test]
+fn a_replica_that_catches_up_makes_its_peers_check_no_tail_but_one_that_it_wants() {
+    let mut bench = Bench::new();
+    bench.pass_only(|_, _, message| !is_request(message, |request| matches!(request, Request::Settle(_))));
+    (1..3).for_each(|htlcs| bench.advance(0, A, htlcs));
+    let source =
+        replicas().find(|index| bench.record(*index, A).tail.as_ref().is_some_and(|tail| !tail.checked));
+    let (source, asker) = (source.unwrap(), Address::Client(7));
+    bench.pass_only(move |_, to, _| to != asker);
+    for (updates_wanted, has_tail) in [(2, false), (3, true)] {
+        let have = Have { summary: Summary::of(&Channel::empty(A)), history_from: None };
+        let body = Body::Request(Request::Fetch(vec![(have, updates_wanted)]));
+        let replica = bench.replicas[usize::from(source)].as_mut().unwrap();
+        replica.receive(bench.now, asker, Message { id: 1, head: HEAD, body });
+        bench.deliver();
+        let Some((.., Message { body: Body::Answer(Answer::Copies { copies, .. }), .. })) = bench.held.pop()
+        else {
+            panic!("no copy came");
+        };
+        assert_eq!((copies[0].record.saved_count(), copies[0].record.tail.is_some()), (2, has_tail));
+    }
+}
