@@ -132,9 +132,14 @@ impl Siege<'_> {
             let Some(front) = self.front_of(outpoint) else { return };
             let is_anchor = sat == ANCHOR_SAT;
             size += if is_anchor { vsize(&self.fronts[front].published.tx) } else { 0 };
-            let bid_for = if is_anchor { self.fronts[front].funding } else { outpoint };
+            // A close has waited on either commitment, alone or with a child.
+            let is_same_claim = |other: &OutPoint| {
+                let front = &self.fronts[front];
+                *other == outpoint
+                    || is_anchor && (*other == front.funding || front.target(other.txid).is_some())
+            };
             let has_waited =
-                [outpoint, bid_for].iter().any(|any| self.spending.accepted.get(any) == Some(&true));
+                self.spending.accepted.iter().any(|(other, waited)| *waited && is_same_claim(other));
             let allowance = self.allowance(front, outpoint, sat);
             sum.ever += allowance.ever;
             sum.contested += allowance.contested;
