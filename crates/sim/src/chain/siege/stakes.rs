@@ -31,6 +31,8 @@ const OFFERED_GRACE: u32 = 2;
 const RECEIVED_LEAD: u32 = 18;
 const PROMPT: u32 = 6;
 const PREIMAGE_MARGIN: u32 = 3;
+/// What the node gets to settle an HTLC whose preimage has just come, whichever ends first.
+const GRACE: (Duration, u32) = (Duration::from_secs(10), 2);
 
 #[derive(Clone, Copy, Debug)]
 pub enum Kind {
@@ -55,6 +57,7 @@ pub struct Stake {
     is_lost: bool,
     /// The height from which we have, or should have, a forward's preimage.
     preimage_since: Option<u32>,
+    preimage_at: Time,
     /// The rival that all of our nodes held at the last block.
     rival: Option<Txid>,
     /// What the counts below are about.
@@ -105,8 +108,19 @@ impl Claim {
 impl Stake {
     pub fn new(front: usize, kind: Kind) -> Self {
         let (is_lost, preimage_since, rival, chances, blind_chances, evicted_at) = Default::default();
-        let outpoint = OutPoint::null();
-        Self { front, kind, is_lost, preimage_since, rival, outpoint, chances, blind_chances, evicted_at }
+        let (outpoint, preimage_at) = (OutPoint::null(), Time::ZERO);
+        Self {
+            front,
+            kind,
+            is_lost,
+            preimage_since,
+            preimage_at,
+            rival,
+            outpoint,
+            chances,
+            blind_chances,
+            evicted_at,
+        }
     }
 
     fn sat(&self) -> u64 {
@@ -116,6 +130,10 @@ impl Stake {
             }
             Kind::Penalty(None) | Kind::Order { .. } => 0,
         }
+    }
+
+    fn is_in_grace(&self, now: Time, height: u32) -> bool {
+        self.preimage_since.is_some_and(|since| now < self.preimage_at + GRACE.0 && height < since + GRACE.1)
     }
 
     fn sure_budget(&self) -> u64 {
@@ -260,7 +278,8 @@ impl Siege<'_> {
                         && beats_rival
                         && self.can_leave_batch(outpoint, budget),
                     is_in_view,
-                    is_due: height + 1 >= deadline,
+                    is_due: height + 1 >= deadline
+                        && !(is_close && self.stakes[stake].is_in_grace(self.world.now, height)),
                     is_winning: spender.is_some_and(|txid| next_block.contains(&txid)),
                 }
             };
@@ -364,6 +383,7 @@ impl Siege<'_> {
         self.world.record.path(is_known && !is_mined, "a preimage is had from a mempool");
         let since = is_known.then(|| self.height());
         (self.stakes[index].rival, self.stakes[index].preimage_since) = (rival, since);
+        self.stakes[index].preimage_at = self.world.now;
     }
 
     fn is_saved(&self, front: usize, preimage: Preimage) -> bool {
