@@ -22,6 +22,7 @@ use crate::resolver::claim::{Claim, Slot};
 use crate::resolver::market::Market;
 use crate::resolver::plan::{Plan, Planner};
 use crate::task::{MAX_SENDS, MAX_SURVEYS, Work};
+use crate::tracker::deadlines::PROMPT;
 
 /// Enough to keep the node busy, and few enough that a penalty or a higher bid waits only briefly.
 const MAX_ATTEMPTS: usize = 192;
@@ -203,7 +204,7 @@ impl Engine {
             return None;
         }
         if self.breaks_up(claim, sighting) {
-            tender.standing.paid = None;
+            tender = tender.outbidding_our_own();
         }
         let yields = self.yields(claim, sighting, &tender);
         let entry = self.docket.current(claim)?;
@@ -267,7 +268,9 @@ impl Engine {
             // Whatever outbid us has gone, or is out of sight. It may be there again when we send.
             tender.standing.conflicts = tender.bid.fee(claim, entry.coins.len()).max(Amount::ONE_SAT);
         }
-        let is_pressing = !claim.stake.contested.is_empty() || claim.deadline <= self.tracker.height() + 1;
+        let is_pressing = !claim.stake.contested.is_empty()
+            || claim.deadline <= self.tracker.height() + 1
+            || entry.missed >= PROMPT;
         tender.was_skipped = entry.passed_over_at.take() > Some(self.gauge.block_took(market)) && is_pressing;
         let paid = tender.standing.paid;
         // The coins of a transaction that is being split stay with one part, or the parts would conflict.

@@ -72,11 +72,14 @@ impl Trouble {
 
 impl Entry {
     fn new(claim: Claim) -> Self {
+        let mut progress = Progress::default();
+        // Only a rival sets outputs apart, and the many parts may be more than their sender has coins for.
+        progress.is_disturbed = matches!(claim.key.slot, Slot::Apart(_));
         Self {
             claim: Arc::new(claim),
             bid: None,
             funded: false,
-            progress: Progress::default(),
+            progress,
             is_deputy: false,
             paid: None,
             coins: Vec::new(),

@@ -67,7 +67,7 @@ fn regrouped(claim: &Claim, bid: Bid, holders: &[Holder]) -> Vec<(OutPoint, Pool
     moves
 }
 
-/// One part must be able to pay twice `to_replace`, the fee of our own transaction on the whole.
+/// One part must be able to pay a third more than `to_replace`, the fee of our own transaction on the whole.
 fn scattered(
     claim: &Claim,
     bid: Bid,
@@ -75,7 +75,7 @@ fn scattered(
     is_left: impl Fn(&OutPoint) -> bool,
 ) -> Vec<(OutPoint, Pool)> {
     let left: Vec<_> = claim.outpoints.iter().copied().filter(is_left).collect();
-    let overhead = fee_at(bid.rate, PART_WEIGHT).max(to_replace / 2).to_sat().max(1);
+    let overhead = fee_at(bid.rate, PART_WEIGHT).max(to_replace / 3).to_sat().max(1);
     let spare = claim.budget.checked_sub(bid.fee(claim, 0)).unwrap_or(Amount::ZERO);
     let parts = (spare.to_sat() / SPARE_PER_OVERHEAD / overhead).min(MAX_PARTS);
     if parts < 2 || left.len() < 2 {

@@ -30,7 +30,7 @@ pub(crate) struct Tender {
     pub copy: Option<Payment>,
     /// What the claim paid when it was last in this mempool, if it has been evicted since.
     pub evicted_fee: Option<Amount>,
-    /// The claim cannot wait, and the last block took less than it paid, so miners may lack it or hold a rival.
+    /// The claim cannot wait or has waited long, and the last block took less than it paid, so miners may lack it or hold a rival.
     pub was_skipped: bool,
     pub watch: Watch,
 }
@@ -73,6 +73,11 @@ impl Tender {
     /// The same at an earlier bid and height.
     pub fn as_of(&self, bid: Bid, height: u32) -> Self {
         Self { bid, watch: Watch { rate: bid.rate, height, ..self.watch.clone() }, ..self.clone() }
+    }
+
+    /// For a part that has to replace our transaction on the whole, which may take more than the part brings.
+    pub fn outbidding_our_own(self) -> Self {
+        Self { standing: Standing { paid: None, ..self.standing }, is_outbidding: true, ..self }
     }
 
     pub fn copying(self, payment: Payment) -> Self {

@@ -171,6 +171,39 @@ fn a_claim_at_its_limit_that_only_the_miner_has_lost_is_announced_again() {
     assert!(is_taken(&world, closed.targets[0].outpoint));
 }
 
+#[test]
+fn a_penalty_that_the_miner_lacks_is_broken_up_though_that_takes_fee_coins_and_the_going_rate_does_not() {
+    let mut world = world_with(100);
+    replicas().for_each(|replica| delay_relay(&mut world, replica, 100));
+    world.set_fees(150, 1);
+    let closed = closed(&mut world, Close::Revoked, Offered, &Vec::from_iter(20_000..20_016));
+    world.wait(1000);
+    let rival = rival::claim(&mut world, &closed.targets[1..2], 1_000_000, 1);
+    let withdrawal = rival::withdrawal(&rival, 1_100_000);
+    [rival, withdrawal].into_iter().for_each(|sent| world.chain.plant(Place::Miner, &[sent]).unwrap());
+    world.set_fees(2, 1);
+    world.mine(3);
+    assert!(closed.targets.iter().all(|target| is_taken(&world, target.outpoint)));
+}
+
+#[test]
+fn a_sweep_that_only_the_miner_has_lost_is_announced_again() {
+    let mut world = world_with(60);
+    replicas().for_each(|replica| delay_relay(&mut world, replica, 100));
+    world.set_fees(60, 1);
+    let id = world.open();
+    let (close, sat) = (world.publish(id, 0).tx, world.ours(id, &[]));
+    world.mine(1);
+    let vout = close.output.iter().position(|output| output.value.to_sat() == sat).unwrap() as u32;
+    let outpoint = bitcoin::OutPoint::new(close.compute_txid(), vout);
+    let rival = rival::claim(&mut world, &[rival::Target { outpoint, sat, preimage: None }], 50_000, 1);
+    let withdrawal = rival::withdrawal(&rival, 60_000);
+    [rival, withdrawal].into_iter().for_each(|sent| world.chain.plant(Place::Miner, &[sent]).unwrap());
+    world.set_fees(2, 1);
+    world.mine(8);
+    assert!(is_taken(&world, outpoint));
+}
+
 /// `cargo test --release -p quorumwatch-claims --test chain relay::study -- --ignored --nocapture`
 #[test]
 #[ignore = "prints figures"]
