@@ -109,7 +109,8 @@ impl World {
     pub fn put_disks_right(&mut self) -> bool {
         self.network.cuts.clear();
         self.run_for(ms(300));
-        for index in replicas() {
+        // Twice, since a swap is refused while a silently old disk is still in some later machine.
+        for index in replicas().chain(replicas()) {
             let unplugged = &self.hosts[usize::from(index)].unplugged;
             let current = unplugged.iter().position(|disk| self.oracle.is_current_disk(index, &disk.known));
             if (current.is_some() && !self.oracle.is_sound(index)) || self.is_foreign(index) {
