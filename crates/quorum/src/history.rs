@@ -102,6 +102,8 @@ pub struct Rows {
     pub end: Place,
     /// No row before `end` is missing.
     pub is_whole: bool,
+    /// The sender's store is empty, damaged or old, and has not been rebuilt yet.
+    pub is_lost: bool,
 }
 
 impl Rows {
@@ -120,7 +122,7 @@ impl Rows {
         let page_end = rows.last().filter(|_| is_full).map(|last| (last.number, last.seq + 1));
         let end = page_end.unwrap_or(Gap::END_PLACE).min(changes_at).min(wanted.end.1);
         rows.retain(|row| (row.number, row.seq) < end);
-        Self { rows, end, is_whole }
+        Self { rows, end, is_whole, is_lost: false }
     }
 }
 

@@ -10,7 +10,8 @@ use signer::Receipt;
 
 use super::{acceptor, core::Core};
 use crate::{
-    Address, Answer, Change, Channel, Event, Gap, Gaps, REPLICAS, Request, Rows, Time, Vector,
+    Address, Answer, Change, Channel, Event, Gap, Gaps, MAJORITY, Place, REPLICAS, Request, Rows, Time,
+    Vector,
     job::{ReplyTo, Work},
     poll::Poll,
 };
@@ -37,8 +38,8 @@ struct Repair {
     closes: Gap,
     /// A peer with fewer saved updates may lack some of the rows.
     least_saved: u64,
-    /// Where each answer ends. None of them was whole.
-    poll: Poll<(u64, u64)>,
+    /// Where each answer ends, and whether its store is lost. None of them was whole.
+    poll: Poll<(Place, bool)>,
     is_whole: bool,
 }
 
@@ -77,16 +78,18 @@ impl Mender {
         if answer.is_whole {
             repair.wanted.first.1 = answer.end;
         } else {
-            repair.poll.count(peer, &Vector::default(), answer.end);
+            repair.poll.count(peer, &Vector::default(), (answer.end, answer.is_lost));
             if repair.poll.answers().count() < REPLICAS - 1 {
                 return None;
             }
-            if !core.liveness.majority_serving(core.now) {
+            // This must not wait for trust, since a rejoin may be waiting for these very rows.
+            let lost = repair.poll.answers().filter(|(_, (_, is_lost))| *is_lost).count();
+            if usize::from(core.image.meta.blank) + lost >= MAJORITY {
                 // The answers may be those of empty disks, while the real ones are only unmounted.
                 repair.poll.ask_again_where(Time::MAX, |_| true);
                 return None;
             }
-            repair.wanted.first.1 = repair.poll.answers().map(|(_, end)| *end).min()?;
+            repair.wanted.first.1 = repair.poll.answers().map(|(_, (end, _))| *end).min()?;
             repair.is_whole = false;
         }
 
@@ -164,6 +167,7 @@ pub(super) fn serve(
 
 /// Pruning may have deleted rows while they were being read. The asker is about to prune its own.
 pub(super) fn send(core: &mut Core, reply: ReplyTo, channel: ChannelId, rows: Rows) {
+    let rows = Rows { is_lost: core.image.meta.blank, ..rows };
     let answer = if core.record(channel).pruned { Answer::Behind } else { Answer::Rows(rows) };
     core.answer_now(reply, answer);
 }
