@@ -64,3 +64,8 @@ The hang is counted in checks and not in seconds. Otherwise a process that wakes
 - A read that met damage and could not write its salvage returned nothing. The simulator found it within 1,400 seeds. It now returns what it can read.
 - The mark for "no room" was cleared only by the chore that set it. When a checkpoint freed segments, that chore was never due again, and the replica refused
   updates for good. The simulator found that too.
+
+## A gap that waited for trust
+
+Giving up on a stretch of history first needed three trusted replicas, so that empty stand-ins could not close a gap. Two of 280,000 seeds then stopped for good. Of the three disks with a row,
+two were lost and the third had a gap there. Every rejoin waited for that replica's history, which waited for the rejoins. The rule now counts lost stores, which is what it was for.

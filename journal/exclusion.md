@@ -67,6 +67,19 @@ gain in the first three rows, and a cluster with no reboots treats any absence u
 
 A refused connection looked like a better sign than silence, and was not built. It shows a running machine, whose replica will come back with its witness: the very case in which exclusion costs.
 
+## On real machines
+
+Five 8-core virtual machines in three zones, 2.5 ms apart, ran 65a8888 at 3,000 updates a second over 40,000 channels. A power cut killed the process, dropped its unflushed writes and
+took its witness. The operating system kept running. One run of 255 s had each case three times, each after an absence of 30 s. Only the first had the longer delay.
+The times are from the start of the last process until a surviving replica's count of saved updates rose again, sampled every 20 ms.
+
+| | saving again after |
+| --- | --- |
+| one machine is away, and a zone loses power | 0.57, 0.61, 0.35 s |
+| a zone is lost, and a third machine loses power | 1.00, 0.95, 1.40 s |
+
+All 766,201 updates were saved, and the checker found nothing. Random faults were compared only in the simulator.
+
 ## Why not a quarter
 
 I counted stalls in a throwaway calculation of who is trusted, with no messages, over 60 plans like the first row's and a delay of 3 s. It gave 7.8% with no exclusion and 5.1% with it, close to the simulator.

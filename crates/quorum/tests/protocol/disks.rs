@@ -99,6 +99,22 @@ fn a_stretch_that_is_whole_nowhere_is_put_together_from_all_five() {
 }
 
 #[test]
+fn a_row_that_no_disk_has_does_not_stop_every_rejoin() {
+    let mut bench = Bench::new();
+    let early = bench.disks.clone();
+    (1..=5).for_each(|htlcs| bench.advance(0, A, htlcs));
+    bench.wait(200);
+    lose_rows(&mut bench, 0, 2..4);
+    // Two never had the rows, two have lost their disks, and all four must copy the channel from the fifth.
+    for (index, mut disk) in (0..).zip(early).skip(1) {
+        disk.image.meta.blank = index > 2;
+        bench.restore(index, disk);
+    }
+    mend_for_two_seconds(&mut bench);
+    bench.wait_until(|bench| replicas().all(|index| bench.status(index).trust == Trust::Trusted));
+}
+
+#[test]
 fn four_empty_disks_do_not_close_a_gap() {
     let mut bench = with_history();
     lose_rows(&mut bench, 0, 5..9);
