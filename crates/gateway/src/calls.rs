@@ -37,6 +37,8 @@ const PREFIX_BYTES: usize = 5;
 /// Decoding a larger request can take 15 ms and 30 times its size, so only this many are decoded at once.
 const LARGE_BYTES: u64 = 16 << 10;
 const MAX_DECODING: usize = 2;
+/// Empty updates decode to 300 times their size.
+const MAX_BATCH_BYTES: usize = 64 << 10;
 const REQUEST_LIMIT: Duration = Duration::from_secs(10);
 /// Streams of lists, health and reflection on one connection.
 const MAX_STREAMS: usize = 16;
@@ -155,20 +157,21 @@ impl Call {
             // Its requests come one by one, for as long as the call lasts.
             Body::new(body)
         } else {
-            let whole = timeout(REQUEST_LIMIT, self.read_whole(body)).await;
+            let most_bytes = if method == "Batch" { MAX_BATCH_BYTES } else { MAX_REQUEST_BYTES };
+            let whole = timeout(REQUEST_LIMIT, self.read_whole(body, most_bytes)).await;
             Body::new(Full::from(whole.map_err(|_| busy("the request did not arrive whole in 10 s"))??))
         };
         head.extensions.insert(self.clone());
         Ok(Request::from_parts(head, body))
     }
 
-    async fn read_whole(&self, mut body: Incoming) -> Result<Vec<u8>, Status> {
+    async fn read_whole(&self, mut body: Incoming, most_bytes: usize) -> Result<Vec<u8>, Status> {
         let (mut whole, mut paid_for) = (Vec::new(), 0);
         while let Some(frame) = body.frame().await {
             let frame = frame.map_err(|error| Status::cancelled(error.to_string()))?;
             let Some(data) = frame.data_ref() else { continue };
-            if whole.len() + data.len() > PREFIX_BYTES + MAX_REQUEST_BYTES {
-                let cause = format!("a request may have up to {} KiB", MAX_REQUEST_BYTES >> 10);
+            if whole.len() + data.len() > PREFIX_BYTES + most_bytes {
+                let cause = format!("a request may have up to {} KiB", most_bytes >> 10);
                 return Err(refused(Refusal::BadRequest(cause)));
             }
             whole.extend_from_slice(data);

@@ -3,7 +3,7 @@
 use client::{Error, Refusal};
 use tonic::{Code, Status, metadata::MetadataValue};
 
-use crate::BadField;
+use crate::{BadField, pb};
 
 /// The trailer that says what became of a failed call. Codes alone cannot, because gRPC libraries make up
 /// the same codes for a lost connection, after which the outcome is unknown.
@@ -31,6 +31,12 @@ pub(crate) fn status(error: Error) -> Status {
 /// A refusal by one of the gateway's own limits.
 pub(crate) fn busy(cause: &str) -> Status {
     with_trailer(Status::resource_exhausted(format!("refused, and nothing changed: {cause}")), "refused")
+}
+
+/// For one item of a batch.
+pub(crate) fn failure(status: &Status) -> pb::Failure {
+    let kind = status.metadata().get(ERROR_TRAILER).and_then(|kind| kind.to_str().ok()).unwrap_or("unknown");
+    pb::Failure { kind: kind.to_owned(), code: status.code().into(), message: status.message().to_owned() }
 }
 
 fn with_trailer(mut status: Status, kind: &'static str) -> Status {

@@ -13,7 +13,7 @@ use futures_util::{
 use quorum::MAX_FACTS;
 use tonic::{Request, Response, Status};
 
-use crate::{Proto, calls::Call, convert::field, errors::refused, pb, replies, turns::Turns};
+use crate::{Proto, batch, calls::Call, convert::field, errors::refused, pb, replies, turns::Turns};
 
 type Answer<T> = Result<Response<T>, Status>;
 
@@ -23,6 +23,7 @@ const LIST_PAGE: u32 = 512;
 const SHORTEST_SUBSCRIPTION: Duration = Duration::from_secs(1);
 
 /// Holds the writer from when it has first reached a majority.
+#[derive(Clone)]
 pub(crate) struct Service {
     writer: Arc<OnceLock<Writer>>,
     turns: Arc<Turns>,
@@ -31,6 +32,32 @@ pub(crate) struct Service {
 impl Service {
     pub fn new(writer: Arc<OnceLock<Writer>>) -> Self {
         Self { writer, turns: Arc::new(Turns::new()) }
+    }
+
+    pub async fn save_update(&self, call: &Call, request: pb::UpdateRequest) -> Result<pb::Saved, Status> {
+        let step: Step = field("step", request.step)?;
+        let (writer, id) = (self.writer()?, ChannelId(request.channel));
+        let _updating = self.turns.updating(id)?;
+        let saved = self.turns.updates.pass(|| writer.update(id, step)).await?;
+        call.note_saved();
+        Ok(replies::saved(&saved))
+    }
+
+    pub async fn save_fact_set(
+        &self,
+        request: pb::SaveFactsRequest,
+    ) -> Result<pb::SaveFactsResponse, Status> {
+        // The replicas would say the same, after the bytes had held up every update behind them.
+        if request.preimages.len() + request.revocations.len() > MAX_FACTS {
+            return Err(refused(Refusal::BadRequest(format!("a call may have up to {MAX_FACTS} facts"))));
+        }
+        let preimages: Vec<_> = field("preimages", request.preimages)?;
+        let revocations: Vec<_> = field("revocations", request.revocations)?;
+        let facts =
+            preimages.into_iter().map(Fact::Preimage).chain(revocations.into_iter().map(Fact::Revocation));
+        let (writer, id) = (self.writer()?, ChannelId(request.channel));
+        self.turns.facts.pass(|| writer.save_facts(id, facts.collect())).await?;
+        Ok(pb::SaveFactsResponse {})
     }
 
     fn writer(&self) -> Result<&Writer, Status> {
@@ -54,6 +81,7 @@ fn read_out<T: prost::Message>(call: &Call, answer: T) -> Answer<T> {
 
 #[tonic::async_trait]
 impl pb::gateway_server::Gateway for Service {
+    type BatchStream = batch::Results;
     type ListStream = BoxStream<'static, Result<pb::ChannelBrief, Status>>;
     type EventsStream = BoxStream<'static, Result<pb::Event, Status>>;
 
@@ -75,28 +103,15 @@ impl pb::gateway_server::Gateway for Service {
     }
 
     async fn update(&self, request: Request<pb::UpdateRequest>) -> Answer<pb::Saved> {
-        let (call, request) = (Call::of(&request), request.into_inner());
-        let step: Step = field("step", request.step)?;
-        let (writer, id) = (self.writer()?, ChannelId(request.channel));
-        let _updating = self.turns.updating(id)?;
-        let saved = self.turns.updates.pass(|| writer.update(id, step)).await?;
-        call.note_saved();
-        Ok(replies::saved(&saved).into())
+        Ok(self.save_update(&Call::of(&request), request.into_inner()).await?.into())
     }
 
     async fn save_facts(&self, request: Request<pb::SaveFactsRequest>) -> Answer<pb::SaveFactsResponse> {
-        let request = request.into_inner();
-        // The replicas would say the same, after the bytes had held up every update behind them.
-        if request.preimages.len() + request.revocations.len() > MAX_FACTS {
-            return Err(refused(Refusal::BadRequest(format!("a call may have up to {MAX_FACTS} facts"))));
-        }
-        let preimages: Vec<_> = field("preimages", request.preimages)?;
-        let revocations: Vec<_> = field("revocations", request.revocations)?;
-        let facts =
-            preimages.into_iter().map(Fact::Preimage).chain(revocations.into_iter().map(Fact::Revocation));
-        let (writer, id) = (self.writer()?, ChannelId(request.channel));
-        self.turns.facts.pass(|| writer.save_facts(id, facts.collect())).await?;
-        Ok(pb::SaveFactsResponse {}.into())
+        Ok(self.save_fact_set(request.into_inner()).await?.into())
+    }
+
+    async fn batch(&self, request: Request<pb::BatchRequest>) -> Answer<Self::BatchStream> {
+        Ok(batch::begin(self.clone(), Call::of(&request), request.into_inner())?.into())
     }
 
     async fn read(&self, request: Request<pb::ReadRequest>) -> Answer<pb::Channel> {

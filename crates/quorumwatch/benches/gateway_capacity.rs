@@ -12,12 +12,15 @@ use channel::{ChannelId, CommitmentSignatures, Point, Revocation};
 use clap::Parser;
 use counterparty::{Peer, State};
 use futures_util::{StreamExt, stream};
-use gateway::{Proto, pb, pb::gateway_client::GatewayClient};
+use gateway::{
+    Proto,
+    pb::{self, batch_result::Outcome, gateway_client::GatewayClient},
+};
 use prost::Message;
 use rayon::prelude::*;
 use tokio::{
     runtime::Runtime,
-    sync::{Semaphore, mpsc},
+    sync::{Semaphore, mpsc, oneshot},
 };
 use tonic::transport::Channel;
 
@@ -27,6 +30,9 @@ mod support;
 
 const HTLCS: usize = 2;
 const EXPIRY: u32 = 5_000;
+const BATCH_ITEMS: usize = 64;
+/// A wake-up for each update would take a core. The lateness counts in the wait.
+const PACING_STEP: Duration = Duration::from_micros(250);
 const OPENED_AT_ONCE: usize = 256;
 /// A backlog waits here, as the gateway would refuse it.
 static IN_FLIGHT: Semaphore = Semaphore::const_new(4096);
@@ -47,6 +53,9 @@ struct Args {
     /// Each has a thread of its own
     #[arg(long, default_value_t = 2)]
     connections: usize,
+    /// Make a call for each request, and no batches
+    #[arg(long)]
+    single: bool,
     /// Cargo passes it
     #[arg(long, hide = true)]
     bench: bool,
@@ -58,6 +67,73 @@ struct Script {
     points: Vec<Point>,
     /// Encoded, which takes a fifth of the memory.
     steps: Vec<(Vec<u8>, Revocation)>,
+}
+
+#[derive(Clone)]
+enum Route {
+    Single(GatewayClient<Channel>),
+    Batched(mpsc::UnboundedSender<(Item, oneshot::Sender<Outcome>)>),
+}
+
+enum Item {
+    Update(Box<pb::UpdateRequest>),
+    Facts(pb::SaveFactsRequest),
+}
+
+impl Route {
+    /// Each batch has what came during the last millisecond.
+    fn batched(runtime: &Runtime, client: GatewayClient<Channel>) -> Self {
+        let (route, mut waiting) = mpsc::unbounded_channel();
+        runtime.spawn(async move {
+            let mut items = Vec::new();
+            while waiting.recv_many(&mut items, BATCH_ITEMS).await > 0 {
+                tokio::spawn(send_batch(client.clone(), std::mem::take(&mut items)));
+                if waiting.is_empty() {
+                    tokio::time::sleep(Duration::ZERO).await;
+                }
+            }
+        });
+        Self::Batched(route)
+    }
+
+    async fn update(&self, update: pb::UpdateRequest) -> pb::Saved {
+        match self.send(Item::Update(update.into())).await {
+            Outcome::Saved(saved) => saved,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    async fn send(&self, item: Item) -> Outcome {
+        match (self.clone(), item) {
+            (Self::Single(mut client), Item::Update(update)) => {
+                Outcome::Saved(client.update(*update).await.unwrap().into_inner())
+            }
+            (Self::Single(mut client), Item::Facts(facts)) => {
+                Outcome::FactsSaved(client.save_facts(facts).await.unwrap().into_inner())
+            }
+            (Self::Batched(route), item) => {
+                let (answer, outcome) = oneshot::channel();
+                route.send((item, answer)).unwrap();
+                outcome.await.unwrap()
+            }
+        }
+    }
+}
+
+async fn send_batch(mut client: GatewayClient<Channel>, mut items: Vec<(Item, oneshot::Sender<Outcome>)>) {
+    items.sort_by_key(|(item, _)| matches!(item, Item::Facts(_)));
+    let (mut batch, mut answers) = (pb::BatchRequest::default(), Vec::new());
+    for (item, answer) in items {
+        match item {
+            Item::Update(update) => batch.updates.push(*update),
+            Item::Facts(facts) => batch.facts.push(facts),
+        }
+        answers.push(Some(answer));
+    }
+    let mut results = client.batch(batch).await.unwrap().into_inner();
+    while let Some(result) = results.message().await.unwrap() {
+        answers[result.index as usize].take().unwrap().send(result.outcome.unwrap()).unwrap();
+    }
 }
 
 impl Script {
@@ -78,7 +154,7 @@ impl Script {
     /// Plays each step when it is due. Returns the waits, and the answers.
     async fn play(
         &self,
-        mut client: GatewayClient<Channel>,
+        route: Route,
         mut dues: mpsc::UnboundedReceiver<Instant>,
     ) -> Vec<(Duration, Vec<u8>)> {
         let mut played = Vec::new();
@@ -87,13 +163,11 @@ impl Script {
             let _place = IN_FLIGHT.acquire().await;
             let update = pb::UpdateRequest::decode(&update[..]).unwrap();
             let channel = update.channel;
-            let saved = client.update(update).await.unwrap().into_inner();
+            let saved = route.update(update).await;
             played.push((due.elapsed(), saved.encode_to_vec()));
             let revocations = vec![revocation.to_proto()];
-            client
-                .save_facts(pb::SaveFactsRequest { channel, revocations, preimages: vec![] })
-                .await
-                .unwrap();
+            let facts = pb::SaveFactsRequest { channel, revocations, preimages: vec![] };
+            assert_eq!(route.send(Item::Facts(facts)).await, Outcome::FactsSaved(pb::SaveFactsResponse {}));
         }
         played
     }
@@ -143,17 +217,24 @@ fn main() {
     let connections: Vec<_> = (0..args.connections).map(connect).collect();
     let scripts = prepare(&args, &connections[0].0, &connections[0].1);
 
-    let start = |(script, (runtime, client)): (&Arc<Script>, &(Runtime, GatewayClient<Channel>))| {
-        let (script, client, (due, dues)) = (script.clone(), client.clone(), mpsc::unbounded_channel());
-        (due, runtime.spawn(async move { script.play(client, dues).await }))
+    let routes: Vec<_> = (connections.iter().map(|(runtime, client)| (runtime, client.clone())))
+        .map(|(runtime, client)| {
+            (runtime, if args.single { Route::Single(client) } else { Route::batched(runtime, client) })
+        })
+        .collect();
+    let start = |(script, (runtime, route)): (&Arc<Script>, &(&Runtime, Route))| {
+        let (script, route, (due, dues)) = (script.clone(), route.clone(), mpsc::unbounded_channel());
+        (due, runtime.spawn(async move { script.play(route, dues).await }))
     };
-    let (dues, plays): (Vec<_>, Vec<_>) = scripts.iter().zip(connections.iter().cycle()).map(start).unzip();
+    let (dues, plays): (Vec<_>, Vec<_>) = scripts.iter().zip(routes.iter().cycle()).map(start).unzip();
     let (updates, started) = (scripts.len() * scripts[0].steps.len(), Instant::now());
     eprintln!("playing {updates} updates");
     for (index, channel) in (0..updates as u64).zip(dues.iter().cycle()) {
         // This thread keeps the time, because the runtime's timer ticks only every millisecond.
         let due = started + Duration::from_secs(index) / args.rate;
-        std::thread::sleep(due.saturating_duration_since(Instant::now()));
+        while due > Instant::now() {
+            std::thread::sleep(PACING_STEP);
+        }
         channel.send(due).unwrap();
     }
     let played: Vec<_> = plays.into_iter().map(|play| connections[0].0.block_on(play).unwrap()).collect();

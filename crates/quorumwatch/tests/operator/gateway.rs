@@ -129,3 +129,47 @@ fn the_largest_update_goes_through_and_an_outage_is_reported() {
         assert_eq!(update(&next).await.unwrap().seq, 2);
     });
 }
+
+#[test]
+fn a_batch_answers_each_item_alone_and_one_past_its_limits_is_refused_whole() {
+    use pb::batch_result::Outcome;
+
+    let site = Site::start();
+    let gateway = site.gateway();
+    Runtime::new().unwrap().block_on(async {
+        let channel = gateway.connect(&site.cluster.bundle(Member::Node)).await;
+        Gateway::wait_for_health(channel.clone(), true).await;
+        let keys = new_channel(channel.clone()).await.unwrap();
+        let points: Vec<Point> = Proto::from_proto(keys.points).unwrap();
+        let basepoints = Basepoints::from_proto(keys.basepoints).unwrap();
+        let mut peer = Peer::new(1, ChannelId(keys.channel), basepoints, true);
+        let update = |step: Step| pb::UpdateRequest { channel: keys.channel, step: step.to_proto() };
+        let run = async |updates, facts| {
+            let batch = pb::BatchRequest { updates, facts };
+            let mut results = GatewayClient::new(channel.clone()).batch(batch).await?.into_inner();
+            let mut outcomes = std::collections::BTreeMap::new();
+            while let Some(result) = results.message().await? {
+                outcomes.insert(result.index, result.outcome.unwrap());
+            }
+            Ok::<Vec<_>, Status>(outcomes.into_values().collect())
+        };
+
+        let opening = update(peer.state().step(points[0]));
+        for copies in [256, 40_000] {
+            let updates = [vec![opening.clone()], vec![pb::UpdateRequest::default(); copies]].concat();
+            let refusal = run(updates, vec![]).await.unwrap_err();
+            assert_eq!(verdict(&refusal), (Code::InvalidArgument, Some("refused")));
+        }
+        run(vec![opening], vec![]).await.unwrap();
+        let (revocation, next) = (peer.state().revocation(), peer.advance(2, 5_000));
+        let outcomes = run(vec![pb::UpdateRequest::default(), update(next.step(points[1]))], vec![]).await;
+        let [Outcome::Failure(failure), Outcome::Saved(saved)] = &outcomes.unwrap()[..] else { panic!() };
+        assert_eq!((&*failure.kind, Code::from(failure.code)), ("refused", Code::InvalidArgument));
+        next.verify(&CommitmentSignatures::from_proto(saved.signatures.clone()).unwrap()).unwrap();
+
+        let revocations = vec![revocation.to_proto()];
+        let facts = pb::SaveFactsRequest { channel: keys.channel, preimages: vec![], revocations };
+        let outcomes = run(vec![update(next.step(points[1]))], vec![facts]).await.unwrap();
+        assert_eq!(outcomes, [Outcome::Saved(saved.clone()), Outcome::FactsSaved(pb::SaveFactsResponse {})]);
+    });
+}
