@@ -73,7 +73,7 @@ signing. What really cuts the cluster's cost is that one replica checks and one 
   the figure above, at every start. Removed in `f73779e`.
 - **The revocation key in one double multiplication.** Not built. The library offers that only in variable
   time, and one of the scalars would be a secret times a public hash.
-- **Deriving the next keys ahead.** Not built. The "signatures alone" row bounds it: the check would wait
+- **Deriving the next keys ahead.** Built only later: see [curve-work.md](curve-work.md). The "signatures alone" row bounds it: the check would wait
   about 130 less, for the same CPU and a cache entry for each channel. Signing cannot do the same, because
   the counterparty's point comes with the update, so the slower half would only fall from 284 to about 200.
   It is the next thing to try where a flush takes less than 280.

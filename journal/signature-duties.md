@@ -124,7 +124,7 @@ A later stall of this kind lay in the patience itself: see [backlog.md](backlog.
 
 ## Not built
 
-- **Deriving the next keys ahead.** It needs a channel to keep its checker, which gives up choosing the least
+- **Deriving the next keys ahead**, until [curve-work.md](curve-work.md). It needs a channel to keep its checker, which gives up choosing the least
   busy replica, and saves no CPU. Builds that left out part of the check, not kept, bound the gain. On 32 Zen 3 cores the p99
   was 2.26, 2.36, 2.46 and 2.25 ms. With as much work gone as the keys take it was 2.06, 1.95, 1.97 and 2.33, and with no
   check of our commitment at all 2.20, 1.90, 1.80 and 1.95. Half of PostgreSQL's was 1.97. In zones the check is already
