@@ -110,6 +110,8 @@ fn a_row_that_no_disk_has_does_not_stop_every_rejoin() {
         disk.image.meta.blank = index > 2;
         bench.restore(index, disk);
     }
+    bench.wait(1000);
+    assert!((1..5).all(|index| bench.status(index).trust != Trust::Trusted));
     mend_for_two_seconds(&mut bench);
     bench.wait_until(|bench| replicas().all(|index| bench.status(index).trust == Trust::Trusted));
 }
