@@ -13,6 +13,7 @@
 
 mod alarm;
 mod broadcaster;
+mod chronicle;
 mod command;
 mod engine;
 mod node;
@@ -23,6 +24,7 @@ mod task;
 mod tracker;
 
 pub use broadcaster::roster::Heartbeat;
+pub use chronicle::{Confirmed, Milestone};
 pub use command::Command;
 pub use engine::{Effects, Engine};
 pub use node::Node;

@@ -16,6 +16,7 @@ use crate::broadcaster::attempts::{Attempts, Cleared};
 use crate::broadcaster::docket::Docket;
 use crate::broadcaster::roster::{Heartbeat, Roster};
 use crate::broadcaster::shared::News;
+use crate::chronicle::{Chronicle, Milestone};
 use crate::resolver::case::Vetting;
 use crate::resolver::forecast::Forecast;
 use crate::resolver::market::{Gauge, Market};
@@ -41,6 +42,7 @@ pub struct Engine {
     pub(crate) docket: Docket,
     pub(crate) attempts: Attempts,
     pub(crate) roster: Roster,
+    pub(crate) chronicle: Chronicle,
     reporter: Reporter,
     /// By token, which is also the order in which they began.
     looks: BTreeMap<u64, Look>,
@@ -53,6 +55,8 @@ pub struct Effects {
     /// To be applied to the replica, in order.
     pub commands: Vec<Command>,
     pub tasks: Vec<Task>,
+    /// For the log.
+    pub milestones: Vec<(ChannelId, Milestone)>,
 }
 
 pub(crate) struct Look {
@@ -89,6 +93,7 @@ impl Engine {
             docket: Docket::default(),
             attempts: Attempts::default(),
             roster: Roster::new(replica, now),
+            chronicle: Chronicle::default(),
             reporter: Reporter::default(),
             looks: BTreeMap::new(),
             next_token: 0,

@@ -106,6 +106,7 @@ impl Engine {
         }
         self.effects.commands.extend(events.into_iter().map(Command::Publish));
         assessment.preimages.into_iter().for_each(|preimage| self.reveal(id, preimage));
+        self.tell_of_case(record);
         self.schedule_review(id);
         (!assessment.is_partial).then_some(assessment.claims)
     }

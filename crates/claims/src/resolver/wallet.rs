@@ -74,6 +74,11 @@ impl Wallet {
         new
     }
 
+    /// Also of a coin that is spent, until that is buried.
+    pub fn value_of(&self, outpoint: OutPoint) -> Option<Amount> {
+        self.coins.get(&outpoint).map(|coin| coin.value)
+    }
+
     pub fn add_confirmed(&mut self, outpoint: OutPoint, value: Amount, height: u32) {
         self.add(outpoint, value, height, State::Unspent);
     }

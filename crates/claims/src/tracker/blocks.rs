@@ -95,6 +95,11 @@ impl Engine {
                 self.settle_output(id, input.previous_output, Some(spend()));
             }
         }
+        if is_ours
+            && transaction.input.iter().any(|input| self.wallet.value_of(input.previous_output).is_some())
+        {
+            self.note_anchor_child(&spend());
+        }
         // A miner's reward could not be spent for 100 blocks.
         for (vout, output) in (0..).zip(&transaction.output).filter(|_| !transaction.is_coinbase()) {
             if output.script_pubkey == self.fee_script {

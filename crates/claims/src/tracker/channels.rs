@@ -69,6 +69,7 @@ impl Engine {
             case.outdated |=
                 case.closure.as_ref().is_none_or(|closure| !closure.is_complete()) && record != *held;
         }
+        self.tell_of_record(&record, self.tracker.started.is_none());
         if !self.channels.index.update(&record) {
             if record.pruned && self.channels.cases.contains_key(&id) {
                 self.command(Command::Publish(Event::Resolved { channel: id }));
@@ -115,6 +116,7 @@ impl Engine {
         if funding(record) == Some(outpoint) {
             index.set_may_be_funded(id, true);
             if let Some(spend) = spend {
+                self.chronicle.note_close(id, spend.txid);
                 cases.entry(id).or_insert_with(|| Case::new(spend));
                 self.tracker.expiries.forget(id);
             }
@@ -135,6 +137,7 @@ impl Engine {
     }
 
     pub(crate) fn undo_cases_above(&mut self, fork: u32) {
+        self.tell_of_reorg(fork);
         let mut undone = Vec::new();
         for (id, case) in &mut self.channels.cases {
             undone.extend((case.spend.height > fork).then_some(*id));

@@ -190,11 +190,17 @@ impl Engine {
         let forced = |blocks| Command::Freeze(id, Intent { cooperative: false, deadline: height + blocks });
         match concern {
             // The view alone decides: our own record may hold a tail that is junk.
-            Concern::Due if trusted && self.is_close_due(view) => self.command(forced(PROMPT)),
+            Concern::Due if trusted && self.is_close_due(view) => {
+                let cause =
+                    if view.seal.is_some() { "its close is overdue" } else { "an HTLC is near its deadline" };
+                self.chronicle.note_cause(id, cause);
+                self.command(forced(PROMPT))
+            }
             Concern::Uninformed | Concern::Unsealed if view.seal.is_none() => {
                 self.command(forced(AFTER_REORG))
             }
             Concern::Abandoned if trusted && self.tracker.fundings.is_abandoned(view) => {
+                self.chronicle.note_cause(id, "it was never funded");
                 self.command(if is_empty_for_good(view) { Command::Prune(id) } else { forced(LEISURELY) });
             }
             Concern::Resolved if trusted => self.command(Command::Prune(id)),

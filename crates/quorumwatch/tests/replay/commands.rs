@@ -115,6 +115,23 @@ fn up_serves_one_replay_after_another_until_ctrl_c() {
 }
 
 #[test]
+fn a_punished_cheat_is_in_the_replicas_logs() {
+    let bench = Bench::new();
+    bench.write_trace(
+        1,
+        r#"{"t": 0, "op": "update", "ch": 0, "htlcs": 2}
+        {"t": 100, "op": "update", "ch": 0, "htlcs": 0}
+        {"t": 200, "op": "update", "ch": 0, "htlcs": 0}
+        {"t": 1500, "op": "cheat", "ch": 0, "back": 1}"#,
+    );
+    assert_eq!(bench.replay(&["--settle"]).cheats.punished, 1);
+    let log = fs::read_to_string(bench.path("out/logs/replica0.log")).unwrap();
+    for words in [["frozen", "cause"], ["WARN", "a cheat"], ["penalty", "fee_sat"]] {
+        assert!(log.lines().any(|line| words.iter().all(|word| line.contains(word))), "{words:?}:\n{log}");
+    }
+}
+
+#[test]
 fn the_demo_keeps_its_promises_and_leaves_nothing() {
     // The demo sizes its load to the machine.
     let bench = Bench::with(Turn::alone());

@@ -6,6 +6,7 @@
 
 mod inbox;
 mod node;
+mod story;
 
 use std::{
     sync::Arc,
@@ -68,9 +69,10 @@ impl Watcher {
         let node = RpcNode::new(&config.chain, config.cluster.network, urgent.handle().clone(), stopped)?;
         let mut engine = Engine::new(config.index, &replica.signer(), Duration::ZERO);
         let tools = Arc::new(Tools { replica: replica.clone(), history, node, inbox: inbox.clone() });
+        let teller = story::start()?;
         let thread = thread::Builder::new().name("watcher".to_owned()).spawn(move || {
             records.into_iter().for_each(|record| engine.changed(record));
-            watch(engine, &replica, [&urgent, &routine], &tools);
+            watch(engine, &replica, [&urgent, &routine], &tools, &teller);
             drop(running);
         })?;
         Ok(Self { inbox, thread: Some(thread) })
@@ -86,7 +88,13 @@ impl Drop for Watcher {
     }
 }
 
-fn watch(mut engine: Engine, replica: &Handle, [urgent, routine]: [&Runtime; 2], tools: &Arc<Tools>) {
+fn watch(
+    mut engine: Engine,
+    replica: &Handle,
+    [urgent, routine]: [&Runtime; 2],
+    tools: &Arc<Tools>,
+    teller: &story::Teller,
+) {
     let started = Instant::now();
     loop {
         let mail = tools.inbox.take(TICK);
@@ -100,7 +108,7 @@ fn watch(mut engine: Engine, replica: &Handle, [urgent, routine]: [&Runtime; 2],
         mail.reports.into_iter().for_each(|report| engine.finished(now, report));
         engine.tick(now);
 
-        let Effects { commands, tasks } = engine.take_effects();
+        let Effects { commands, tasks, milestones } = engine.take_effects();
         for task in tasks {
             let tools = tools.clone();
             let pool = if task.is_urgent() { urgent } else { routine };
@@ -109,6 +117,7 @@ fn watch(mut engine: Engine, replica: &Handle, [urgent, routine]: [&Runtime; 2],
                 tools.inbox.post(|mail| mail.reports.push(report));
             });
         }
+        milestones.into_iter().for_each(|milestone| drop(teller.send(milestone)));
         commands.iter().for_each(log);
         let mut commands = commands.into_iter();
         while commands.len() > 0 {
@@ -121,7 +130,6 @@ fn watch(mut engine: Engine, replica: &Handle, [urgent, routine]: [&Runtime; 2],
 fn log(command: &Command) {
     match command {
         Command::Publish(Event::Alarm { text, .. }) => warn!("{text}"),
-        Command::Publish(Event::FundingSpent { channel, by, .. }) => debug!(%channel, ?by, "closed on chain"),
         Command::Freeze(channel, intent) => debug!(%channel, intent.deadline, "freezing unasked"),
         _ => {}
     }

@@ -33,7 +33,7 @@ impl World {
             Watch::Run(task) => return self.run_task(index, task),
         }
         engine.tick(now);
-        let Effects { commands, tasks } = engine.take_effects();
+        let Effects { commands, tasks, .. } = engine.take_effects();
         if is_tick {
             self.locally(index, TICK, Local::Watch(Watch::Tick));
         }

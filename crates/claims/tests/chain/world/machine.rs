@@ -44,6 +44,7 @@ pub struct Machine {
     pub node: Ailments,
     pub next_move: Cell<Option<Move>>,
     pub writes: usize,
+    pub milestones: Vec<(ChannelId, quorumwatch_claims::Milestone)>,
     /// How long its disk takes over a write.
     pub flush_time: Duration,
     flushes: VecDeque<Flush>,
@@ -87,6 +88,7 @@ impl Machine {
             node: Ailments::default(),
             next_move: Cell::default(),
             writes: 0,
+            milestones: Vec::new(),
             flush_time: Duration::ZERO,
             flushes: VecDeque::new(),
         }
@@ -128,6 +130,7 @@ impl Machine {
         let effects = engine.take_effects();
         effects.commands.into_iter().for_each(|command| command.apply(replica, now));
         *tasks = effects.tasks;
+        self.milestones.extend(effects.milestones);
         node.sent.into_inner()
     }
 

@@ -1,0 +1,61 @@
+//! What a replica tells its log about a close, checked against the chain.
+
+use channel::ChannelId;
+use quorumwatch_claims::{Confirmed, Milestone};
+
+use crate::cheats::revoked;
+use crate::world::{World, without_anchors};
+
+fn story(world: &World, replica: usize, id: ChannelId) -> impl Iterator<Item = &Milestone> {
+    let told = world.machines[replica].milestones.iter();
+    told.filter(move |(channel, _)| *channel == id).map(|(_, milestone)| milestone)
+}
+
+fn outline(world: &World, replica: usize, id: ChannelId) -> Vec<String> {
+    let line = |milestone: &Milestone| match milestone {
+        Milestone::Frozen { holder_number, .. } => format!("frozen at {}", holder_number.unwrap()),
+        Milestone::FundingSpent { by, number, .. } => format!("{by:?} {}", number.unwrap()),
+        Milestone::Confirmed(confirmed) => confirmed.kind.to_owned(),
+        Milestone::Undone(_) => "undone".to_owned(),
+        Milestone::Resolved { .. } => "resolved".to_owned(),
+    };
+    story(world, replica, id).map(line).collect()
+}
+
+#[test]
+fn every_replica_tells_a_cheat_once_and_its_sums_match_the_chain() {
+    let mut world = World::new();
+    let id = revoked(&mut world, 6);
+    let cheat = world.publish(id, 1).tx;
+    world.mine(2);
+    world.leap(98);
+    world.mine(2);
+    let (fees, _) = world.fees_and_anchors();
+    for replica in 0..5 {
+        let mut told = outline(&world, replica, id);
+        told[..2].sort();
+        assert_eq!(told, ["Revoked 1", "frozen at 3", "penalty", "penalty", "resolved"]);
+        let Some(&Milestone::Resolved { swept_sat, fees_sat, .. }) = story(&world, replica, id).last() else {
+            unreachable!()
+        };
+        assert_eq!((swept_sat, fees_sat), (without_anchors(&cheat) - fees, Some(fees)));
+    }
+}
+
+#[test]
+fn a_forced_close_tells_its_commitment_its_anchor_and_its_sweep() {
+    let mut world = World::new();
+    let id = world.open();
+    world.set_fees(50, 10);
+    world.close(&[id], 6);
+    world.wait(500);
+    world.mine(1);
+    world.leap(142);
+    world.mine(2);
+    assert_eq!(outline(&world, 0, id), ["frozen at 0", "Holder 0", "commitment", "anchor", "sweep"]);
+    let fees = story(&world, 0, id).skip(3).map(|milestone| match milestone {
+        Milestone::Confirmed(Confirmed { fee_sat, .. }) => fee_sat.unwrap(),
+        _ => unreachable!(),
+    });
+    assert_eq!(fees.sum::<u64>(), world.fees_and_anchors().0);
+}

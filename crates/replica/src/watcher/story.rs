@@ -1,0 +1,50 @@
+//! One log line for each event in a channel's closing.
+
+use std::{io, sync::mpsc, thread};
+
+use channel::ChannelId;
+use claims::{Confirmed, Milestone};
+use quorum::Spender;
+use tracing::{info, warn};
+
+pub(super) type Teller = mpsc::Sender<(ChannelId, Milestone)>;
+
+/// A mass close makes many lines, and a slow reader of the log must not hold up a penalty. The thread ends
+/// with the sender.
+pub(super) fn start() -> io::Result<Teller> {
+    let (teller, milestones) = mpsc::channel();
+    let tell = move || milestones.into_iter().for_each(|(channel, milestone)| log(channel, milestone));
+    thread::Builder::new().name("story".to_owned()).spawn(tell)?;
+    Ok(teller)
+}
+
+fn log(channel: ChannelId, milestone: Milestone) {
+    match milestone {
+        Milestone::Frozen { cause, holder_number, deadline } => {
+            info!(%channel, cause, commitment = holder_number, deadline, "frozen")
+        }
+        Milestone::FundingSpent { by, txid, height, number: commitment } => match (by, name(by)) {
+            (Spender::Revoked | Spender::Unknown, by) => {
+                warn!(%channel, by, commitment, %txid, height, "funding spent")
+            }
+            (_, by) => info!(%channel, by, commitment, %txid, height, "funding spent"),
+        },
+        Milestone::Confirmed(Confirmed { kind, txid, height, claimed_sat, swept_sat, fee_sat }) => {
+            info!(%channel, kind, %txid, height, claimed_sat, swept_sat, fee_sat, "confirmed")
+        }
+        Milestone::Undone(txid) => warn!(%channel, %txid, "undone by a reorg"),
+        Milestone::Resolved { by, swept_sat, fees_sat } => {
+            info!(%channel, by = by.map(name), swept_sat, fees_sat, "resolved")
+        }
+    }
+}
+
+fn name(spender: Spender) -> &'static str {
+    match spender {
+        Spender::Holder => "our commitment",
+        Spender::Counterparty => "the peer's commitment",
+        Spender::Revoked => "a cheat: the peer's revoked commitment",
+        Spender::Cooperative => "a cooperative close",
+        Spender::Unknown => "an unknown transaction",
+    }
+}
