@@ -12,8 +12,8 @@ use serde_json::{Value, json};
 use crate::reply::{Estimate, PackageResult, Spending};
 use crate::rpc::parse;
 use crate::{
-    BlockRates, ChainInfo, Error, Header, MempoolEntry, MempoolInfo, Rejection, Rpc, RpcError, Scan, Spender,
-    Tip,
+    BlockRates, ChainInfo, Error, Header, Login, MempoolEntry, MempoolInfo, Rejection, Rpc, RpcError, Scan,
+    Spender, Tip,
 };
 
 /// Reading every unspent output of the real chain takes minutes.
@@ -34,7 +34,11 @@ pub struct Client {
 impl Client {
     /// Connects on first use.
     pub fn new(url: &str, user: &str, password: &str) -> Result<Self, Error> {
-        Ok(Self { rpc: Rpc::new(url, user, password)? })
+        Self::with_login(url, Login::Password { user: user.into(), password: password.into() })
+    }
+
+    pub fn with_login(url: &str, login: Login) -> Result<Self, Error> {
+        Ok(Self { rpc: Rpc::new(url, login)? })
     }
 
     /// The same connection, with another limit on each HTTP request (10 s by default).

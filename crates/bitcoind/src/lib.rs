@@ -6,6 +6,7 @@
 mod client;
 mod error;
 mod fitness;
+mod login;
 mod rejection;
 pub mod reply;
 mod rpc;
@@ -14,6 +15,7 @@ mod unspent;
 pub use client::Client;
 pub use error::{Error, RpcError};
 pub use fitness::Unfit;
+pub use login::Login;
 pub use rejection::{Rejection, RejectionKind};
 pub use reply::{BlockRates, ChainInfo, Coin, Header, MempoolEntry, MempoolInfo, Scan, Spender, Tip};
 pub use rpc::Rpc;

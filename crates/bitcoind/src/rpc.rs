@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use crate::{Error, RpcError};
+use crate::{Error, Login, RpcError};
 
 /// Long enough for a busy node to check a full batch, short enough to retry well within a block.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -22,8 +22,7 @@ const MAX_BATCH_BYTES: usize = 4 << 20;
 pub struct Rpc {
     http: reqwest::Client,
     url: Url,
-    user: String,
-    password: String,
+    login: Login,
     timeout: Duration,
 }
 
@@ -50,7 +49,7 @@ impl Response {
 }
 
 impl Rpc {
-    pub fn new(url: &str, user: &str, password: &str) -> Result<Self, Error> {
+    pub fn new(url: &str, login: Login) -> Result<Self, Error> {
         let url = Url::parse(url).map_err(|cause| Error::BadUrl(cause.to_string()))?;
         if url.scheme() != "http" {
             return Err(Error::BadUrl("it must start with http://".into()));
@@ -58,7 +57,7 @@ impl Rpc {
         // A proxy named in the environment must not see the password.
         let http =
             reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none()).build()?;
-        Ok(Self { http, url, user: user.into(), password: password.into(), timeout: DEFAULT_TIMEOUT })
+        Ok(Self { http, url, login, timeout: DEFAULT_TIMEOUT })
     }
 
     /// The same connection, with another limit on each HTTP request.
@@ -100,7 +99,8 @@ impl Rpc {
     }
 
     async fn post<T: DeserializeOwned>(&self, body: Vec<u8>) -> Result<T, Error> {
-        let request = self.http.post(self.url.clone()).basic_auth(&self.user, Some(&self.password));
+        let (user, password) = self.login.user_and_password()?;
+        let request = self.http.post(self.url.clone()).basic_auth(user, Some(password));
         let request = request.header("content-type", "application/json").timeout(self.timeout);
         let response = request.body(body).send().await?;
         match response.status() {
@@ -114,7 +114,7 @@ impl Rpc {
 
 impl fmt::Debug for Rpc {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("Rpc").field("host", &self.url.host_str()).field("user", &self.user).finish()
+        f.debug_struct("Rpc").field("host", &self.url.host_str()).field("login", &self.login).finish()
     }
 }
 

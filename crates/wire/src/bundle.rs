@@ -89,6 +89,8 @@ pub struct ChainAccess {
     pub url: String,
     pub user: String,
     pub password: String,
+    /// If there is one, the user and the password come from it.
+    pub cookie_file: Option<PathBuf>,
 }
 
 impl fmt::Debug for ChainAccess {
@@ -136,6 +138,7 @@ impl ReplicaConfig {
             url: chain.url.clone(),
             user: chain.user.clone().unwrap_or_else(|| identity.member.to_string()),
             password: password.unwrap_or_default().trim_end_matches(['\r', '\n']).to_owned(),
+            cookie_file: chain.cookie_file.as_ref().map(|file| bundle.join(file)),
         };
         Ok(Self { bundle: bundle.to_owned(), index, identity, cluster, seed, data, witness, chain })
     }

@@ -40,6 +40,8 @@ pub struct ChainEntry {
     pub user: Option<String>,
     /// A file on the replica's host, relative to its bundle. Without one, the password is empty.
     pub password_file: Option<PathBuf>,
+    /// Core's cookie file, in place of those two.
+    pub cookie_file: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,7 +64,14 @@ pub struct ReplicaEntry {
 
 impl ChainEntry {
     pub fn new(url: impl Into<String>) -> Self {
-        Self { url: url.into(), user: None, password_file: None }
+        Self { url: url.into(), user: None, password_file: None, cookie_file: None }
+    }
+
+    fn check(&self) -> Result<(), &'static str> {
+        if self.cookie_file.is_some() && (self.user.is_some() || self.password_file.is_some()) {
+            return Err("cookie_file takes the place of user and password_file, so set one or the other");
+        }
+        Ok(())
     }
 }
 
@@ -143,6 +152,8 @@ impl FromStr for ClusterFile {
         let limits = written.limits.unwrap_or_else(|| Spanned::new(0..0, Limits::default()));
         check_limits(limits.get_ref()).map_err(|cause| at(limits.span().start, cause))?;
 
+        written.chain.check().map_err(|cause| format!("[chain]: {cause}"))?;
+
         let mut replicas = Vec::new();
         for entry in &written.replica {
             let zone = entry.get_ref().zone.trim().to_owned();
@@ -185,6 +196,7 @@ fn check_limits(limits: &Limits) -> Result<(), &'static str> {
 
 fn check_replica(replica: &ReplicaEntry, earlier: &[ReplicaEntry]) -> Result<(), String> {
     let (number, zone) = (earlier.len(), replica.zone.to_lowercase());
+    replica.chain.iter().try_for_each(ChainEntry::check)?;
     if zone.is_empty() {
         return Err(format!("replica {number} has an empty zone"));
     }

@@ -96,6 +96,19 @@ fn a_replica_takes_its_own_settings_or_the_defaults() {
 }
 
 #[test]
+fn a_cookie_file_need_not_exist_yet_and_excludes_a_password() {
+    let with = |lines: &str| load(SAMPLE.replacen("[chain]\n", &format!("[chain]\n{lines}\n"), 1));
+    let dir = tempfile::tempdir().unwrap();
+    provision(&with("cookie_file = 'core/.cookie'").unwrap(), dir.path()).unwrap();
+    let config = ReplicaConfig::load(&dir.path().join("replica1")).unwrap();
+    assert_eq!(config.chain.cookie_file, Some(dir.path().join("replica1/core/.cookie")));
+    for other in ["user = 'me'", "password_file = 'p'"] {
+        assert!(with(&format!("cookie_file = 'c'\n{other}")).unwrap_err().contains("one or the other"));
+    }
+    assert!(!load(SAMPLE).unwrap().to_toml().unwrap().contains("cookie"), "0.1.0 refuses the key");
+}
+
+#[test]
 fn a_bundle_that_does_not_fit_is_refused() {
     let (dir, other) = (provisioned(), provisioned());
     let refusal = |name| ReplicaConfig::load(&dir.path().join(name)).unwrap_err().to_string();

@@ -7,7 +7,8 @@ use std::{
 
 use bitcoin::{Block, BlockHash, FeeRate, Network, OutPoint, Script, Transaction, Txid};
 use bitcoind::{
-    BlockRates, Client, Coin, Error, Header, MempoolEntry, MempoolInfo, Rejection, Spender, Tip, Unspent,
+    BlockRates, Client, Coin, Error, Header, Login, MempoolEntry, MempoolInfo, Rejection, Spender, Tip,
+    Unspent,
 };
 use claims::Node;
 use tokio::{runtime, sync::watch};
@@ -35,7 +36,10 @@ impl RpcNode {
         runtime: runtime::Handle,
         running: watch::Receiver<()>,
     ) -> Result<Self, Error> {
-        let client = Client::new(&access.url, &access.user, &access.password)?;
+        let client = match &access.cookie_file {
+            Some(path) => Client::with_login(&access.url, Login::Cookie(path.clone()))?,
+            None => Client::new(&access.url, &access.user, &access.password)?,
+        };
         let (small, large) =
             (client.with_timeout(SMALL_CALL_TIMEOUT), client.with_timeout(LARGE_CALL_TIMEOUT));
         Ok(Self { small, large, network, runtime, running })
