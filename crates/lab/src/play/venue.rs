@@ -54,6 +54,7 @@ impl Venue {
             network == Network::Regtest,
             "traces are played only on the simulated chain, not on {network}"
         );
+        require_own_rpc_users(&node.cluster)?;
         let url = &node.cluster.chain.url;
         let chain = Control::new(url)?;
         chain.mine(0).with_context(|| format!("{url} does not answer as the simulated chain"))?;
@@ -74,6 +75,20 @@ impl Venue {
         poll_until(REACH_PATIENCE, || statuses(&observer).all(|status| status.chain.height >= Some(height)));
         Ok(Self { cluster: None, node, observer, chain, fee_script })
     }
+}
+
+/// The chain's record names a sender by its RPC user, and a broadcast is judged by who sent it.
+fn require_own_rpc_users(cluster: &ClusterFile) -> Result<()> {
+    for (index, entry) in (0..).zip(&cluster.replicas) {
+        let (chain, name) =
+            (entry.chain.as_ref().unwrap_or(&cluster.chain), Member::Replica(index).to_string());
+        ensure!(
+            chain.cookie_file.is_none() && chain.user.as_ref().is_none_or(|user| *user == name),
+            "the simulated chain tells the replicas apart by their RPC users, and {name} does not log in as \
+             {name}: remove `user` and `cookie_file` from the cluster files, and restart the replicas"
+        );
+    }
+    Ok(())
 }
 
 /// Of the replicas that answer.

@@ -132,6 +132,28 @@ fn a_punished_cheat_is_in_the_replicas_logs() {
 }
 
 #[test]
+fn a_shared_rpc_user_is_refused_before_the_run_and_the_sample_layout_has_none() {
+    let bench = Bench::new();
+    bench.write_trace(1, "");
+    let sample = include_str!("../../src/commands/init/layout.toml")
+        .replace("\"bitcoin\"", "\"regtest\"")
+        .replace("YOUR ADDRESS", "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080");
+    // A chain that hangs up on every call.
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let sample = sample.replace("127.0.0.1:8332", &listener.local_addr().unwrap().to_string());
+    std::thread::spawn(move || listener.incoming().for_each(drop));
+    let shared = sample.replace("[chain]\n", "[chain]\nuser = \"quorumwatch\"\n");
+    for (name, layout, cause) in
+        [("a", shared, "remove `user`"), ("b", sample, "does not answer as the simulated")]
+    {
+        wire::provision(&layout.parse().unwrap(), &bench.path(name)).unwrap();
+        let output = bench.replay_command(&["--cluster", &format!("{name}/node")]).output().unwrap();
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert!(!output.status.success() && said.contains(cause), "{said}");
+    }
+}
+
+#[test]
 fn the_demo_keeps_its_promises_and_leaves_nothing() {
     // The demo sizes its load to the machine.
     let bench = Bench::with(Turn::alone());
