@@ -63,6 +63,9 @@ pub enum Trust {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct Status {
     pub replica: u8,
+    /// The release that it runs. `None` from one that does not say.
+    #[serde(default)]
+    pub version: Option<String>,
     /// `None` while its store is empty and has joined no cluster.
     pub birth: Option<Birth>,
     pub trust: Trust,

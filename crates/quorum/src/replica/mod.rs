@@ -291,6 +291,7 @@ impl Replica {
         chain.alarms.extend_from_slice(&self.settings.differences);
         Status {
             replica: core.index,
+            version: Some(env!("CARGO_PKG_VERSION").to_owned()),
             birth: core.image.meta.birth,
             trust: match (&self.unborn, &self.rejoin) {
                 (Some(unborn), _) => unborn.report(core),

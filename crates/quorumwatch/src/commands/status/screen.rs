@@ -9,7 +9,7 @@ use super::{
 use crate::text::{count, grouped, inert, named, table};
 
 pub fn render(assessment: &Assessment) -> String {
-    let header = ["REPLICA", "ZONE", "ADDRESS", "STATE", "LAG", "HEIGHT", "DISK"];
+    let header = ["REPLICA", "ZONE", "ADDRESS", "STATE", "LAG", "HEIGHT", "DISK", "VERSION"];
     let replicas = table(header, &[4, 5], assessment.replicas.iter().map(row));
     let sections = [headline(assessment), vec![replicas], totals(assessment), notices(assessment)];
     let shown = sections.iter().filter(|lines| !lines.is_empty());
@@ -47,7 +47,7 @@ fn headline(assessment: &Assessment) -> Vec<String> {
     vec![format!("{word}. {margin}")]
 }
 
-fn row(view: &ReplicaView) -> [String; 7] {
+fn row(view: &ReplicaView) -> [String; 8] {
     let state = match view.state {
         State::Trusted => "trusted",
         State::Doubted => "doubted",
@@ -65,6 +65,7 @@ fn row(view: &ReplicaView) -> [String; 7] {
         or_dash(lag),
         or_dash(view.chain_height.map(|height| height.to_string())),
         or_dash(view.disk.as_ref().and_then(disks::summary)),
+        or_dash(view.version.as_deref().map(inert)),
     ]
 }
 

@@ -30,6 +30,7 @@ fn statuses(states: &str) -> [Option<Status>; 5] {
         Some(Status {
             birth: Some(quorum::Birth([1; 16])),
             replica,
+            version: Some(format!("0.2.{replica}")),
             trust,
             incarnation: 1,
             epoch: 1,
@@ -63,6 +64,18 @@ fn assess(statuses: [Option<Status>; 5], feerate: Option<u32>) -> Assessment {
 
 fn shown(assessment: &Assessment) -> String {
     console::strip_ansi_codes(&screen::render(assessment)).into_owned()
+}
+
+#[test]
+fn each_replicas_version_is_shown_if_it_names_one() {
+    let mut statuses = statuses("tttt-");
+    let mut silent = serde_json::to_value(&statuses[3]).unwrap();
+    silent.as_object_mut().unwrap().remove("version").unwrap();
+    statuses[3] = serde_json::from_value(silent).unwrap();
+    let screen = shown(&assess(statuses, None));
+    let table = screen.lines().skip_while(|line| !line.starts_with("REPLICA")).take(6);
+    let versions: Vec<_> = table.filter_map(|line| line.split_whitespace().last()).collect();
+    assert_eq!(versions, ["VERSION", "0.2.0", "0.2.1", "0.2.2", "-", "-"]);
 }
 
 #[test]
