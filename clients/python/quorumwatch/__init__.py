@@ -115,6 +115,12 @@ class Writer:
         return self._stub.CloseCooperatively(request, self._timeout).signature
 
     @_typed_errors()
+    def sign_announcement(self, channel: int, announcement: bytes) -> bytes:
+        """The funding key's signature on the 174 bytes that follow a channel_announcement's signatures."""
+        request = pb.SignAnnouncementRequest(channel=channel, announcement=announcement)
+        return self._stub.SignAnnouncement(request, self._timeout).signature
+
+    @_typed_errors()
     def status(self) -> pb.ClusterStatus:
         return self._stub.GetStatus(pb.GetStatusRequest(), self._timeout)
 

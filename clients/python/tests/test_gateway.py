@@ -7,6 +7,8 @@ from dataclasses import dataclass
 import grpc
 import pytest
 import quorumwatch
+from coincurve import PublicKey
+from coincurve.ecdsa import cdata_to_der, deserialize_compact
 from conftest import PATIENCE, SWEEP_SCRIPT, Cluster, wait_for_health
 from grpc_health.v1 import health_pb2
 from grpc_reflection.v1alpha.proto_reflection_descriptor_database import ProtoReflectionDescriptorDatabase
@@ -69,6 +71,17 @@ def test_a_channel_is_opened_updated_and_force_closed(cluster: Cluster) -> None:
     spent = next(event.funding_spent for event in ours if event.HasField("funding_spent"))
     assert spent.by == pb.FundingSpent.SPENDER_HOLDER
     assert cluster.chain("sim_spenders", [peer.funding_outpoint]) == [spent.txid[::-1].hex()]
+
+
+def test_an_announcement_is_signed_by_the_funding_key(cluster: Cluster) -> None:
+    writer = Writer(cluster.start_gateway())
+    channel = open_channel(cluster, writer).id
+    announcement = bytes(2) + bytes(range(172))
+    signature = cdata_to_der(deserialize_compact(writer.sign_announcement(channel, announcement)))
+    funding_key = PublicKey(writer.keys(channel, 0, 1).basepoints.funding)
+    assert funding_key.verify(signature, sha256(sha256(announcement)), hasher=None)
+    with pytest.raises(quorumwatch.Refused, match="announcement: must be 174 bytes, not 228"):
+        writer.sign_announcement(channel, bytes(228))
 
 
 def test_a_cooperative_close_is_signed_only_if_it_pays_the_sweep_address(cluster: Cluster) -> None:

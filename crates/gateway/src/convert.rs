@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use channel::{
-    Basepoints, ChannelParams, Commitment, CommitmentSignatures, CounterpartyCommitment, Direction, Funding,
-    HolderCommitment, Htlc, Party, PaymentHash, Point, Preimage, Revocation, Secret, Signature, Step,
+    Announcement, Basepoints, ChannelParams, Commitment, CommitmentSignatures, CounterpartyCommitment,
+    Direction, Funding, HolderCommitment, Htlc, Party, PaymentHash, Point, Preimage, Revocation, Secret,
+    Signature, Step,
 };
 
 use crate::pb;
@@ -85,7 +86,7 @@ macro_rules! bytes {
         }
     )*};
 }
-bytes!(PaymentHash, Point, Preimage, Secret, Signature);
+bytes!(Announcement, PaymentHash, Point, Preimage, Secret, Signature);
 
 impl Proto<i32> for Direction {
     fn from_proto(value: i32) -> Result<Self, BadField> {

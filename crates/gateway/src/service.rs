@@ -102,6 +102,17 @@ impl pb::gateway_server::Gateway for Service {
         read_out(&call, replies::keys(id, &keys.basepoints, &points))
     }
 
+    async fn sign_announcement(
+        &self,
+        request: Request<pb::SignAnnouncementRequest>,
+    ) -> Answer<pb::SignAnnouncementResponse> {
+        let request = request.into_inner();
+        let announcement = field("announcement", request.announcement)?;
+        let (writer, id) = (self.writer()?, ChannelId(request.channel));
+        let signature = self.turns.points(1).pass(|| writer.sign_announcement(id, announcement)).await?;
+        Ok(pb::SignAnnouncementResponse { signature: signature.to_proto() }.into())
+    }
+
     async fn update(&self, request: Request<pb::UpdateRequest>) -> Answer<pb::Saved> {
         Ok(self.save_update(&Call::of(&request), request.into_inner()).await?.into())
     }
