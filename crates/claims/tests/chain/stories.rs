@@ -59,3 +59,38 @@ fn a_forced_close_tells_its_commitment_its_anchor_and_its_sweep() {
     });
     assert_eq!(fees.sum::<u64>(), world.fees_and_anchors().0);
 }
+
+#[test]
+fn htlc_claims_are_told_on_either_sides_commitment() {
+    for ours in [true, false] {
+        let mut world = World::new();
+        let id = world.open();
+        world.update(id, 6, 40);
+        world.fulfil(id);
+        if ours {
+            world.close(&[id], 6)
+        } else {
+            drop(world.publish(id, 1))
+        }
+        world.wait(500);
+        world.mine(50);
+        let told = outline(&world, 0, id);
+        assert!(
+            ["htlc_success", "htlc_timeout"].iter().all(|kind| told.contains(&kind.to_string())),
+            "{told:?}"
+        );
+    }
+}
+
+#[test]
+fn what_a_reorg_undid_is_taken_back_and_told_again() {
+    let mut world = World::new();
+    let id = revoked(&mut world, 6);
+    world.publish(id, 1);
+    world.mine(3);
+    world.chain.reorg(3).unwrap();
+    world.wait(3000);
+    world.mine(2);
+    let told = outline(&world, 0, id);
+    assert_eq!(told[4..], ["undone", "undone", "undone", "Revoked 1", "penalty", "penalty"]);
+}
