@@ -22,9 +22,7 @@ pub fn check(cluster: &Arc<Cluster>, scratch: &Path, verbose: bool) -> Result<()
     network.open(CHANNELS)?;
     network.route(WINDOW, WINDOW)?;
     network.settle()?;
-    let stock = network.router.take().expect("the router is on");
-    stock.tell(&Command::Stop)?;
-    network.run_until("the router to stop", |network| network.heard[&stock.life()].is_gone)?;
+    network.stop_router()?;
 
     let files = Arc::new(FilesystemStore::new(folder));
     let keys = Guard::move_in(&cluster.node()?, &*files)?;

@@ -15,7 +15,7 @@ use lightning::{
         channelmanager::{PaymentId, RecipientOnionFields},
     },
     routing::router::{Path, Route, RouteHop},
-    types::payment::{PaymentHash, PaymentSecret},
+    types::payment::{PaymentHash, PaymentPreimage, PaymentSecret},
 };
 use parking_lot::Mutex;
 use simchain::Control;
@@ -43,6 +43,8 @@ pub struct App<S: Signer> {
     /// How many more channels each peer is to be offered.
     to_open: Mutex<HashMap<PublicKey, usize>>,
     ids: Mutex<HashMap<Name, PublicKey>>,
+    /// `None` while payments are claimed as they come.
+    held: Mutex<Option<Vec<PaymentPreimage>>>,
 }
 
 fn refused(cause: impl std::fmt::Debug) -> anyhow::Error {
@@ -60,7 +62,13 @@ fn exit_on_error(outcome: Result<()>) {
 impl<S: Signer> App<S> {
     pub fn start(node: &Arc<Node<S>>, chain_url: &str) -> Result<Arc<Self>> {
         let chain = tokio::task::block_in_place(|| Control::new(chain_url))?;
-        let app = Arc::new(Self { node: node.clone(), chain, to_open: <_>::default(), ids: <_>::default() });
+        let app = Arc::new(Self {
+            node: node.clone(),
+            chain,
+            to_open: <_>::default(),
+            ids: <_>::default(),
+            held: <_>::default(),
+        });
         let (obeying, broadcasting, runtime) = (app.clone(), app.clone(), Handle::current());
         std::thread::spawn(move || exit_on_error(obeying.obey(&runtime)));
         std::thread::spawn(move || exit_on_error(broadcasting.broadcast()));
@@ -102,6 +110,11 @@ impl<S: Signer> App<S> {
             }
             Event::PaymentClaimable { purpose, .. } => {
                 let preimage = purpose.preimage().context("the payment has no preimage")?;
+                if let Some(held) = &mut *self.held.lock() {
+                    held.push(preimage);
+                    Report::Held.send();
+                    return Ok(());
+                }
                 guard.inspect(|guard| guard.save_preimage(preimage));
                 manager.claim_funds(preimage);
             }
@@ -166,6 +179,11 @@ impl<S: Signer> App<S> {
             }
             Command::Pay { invoice, sat, hops } => self.pay(invoice, sat, hops),
             Command::DropConnections => self.node.peers.disconnect_all_peers(),
+            Command::Hold => *self.held.lock() = Some(Vec::new()),
+            Command::ClaimHeld => {
+                let held = self.held.lock().take();
+                held.into_iter().flatten().for_each(|preimage| manager.claim_funds(preimage));
+            }
             Command::Close { is_adopted, is_forced } => self.close(is_adopted, is_forced)?,
             Command::WriteLargeValues { bytes } => {
                 let store = self.node.store.clone().context("the node has no store")?;
@@ -182,8 +200,10 @@ impl<S: Signer> App<S> {
         let (manager, guard) =
             (&self.node.manager, self.node.guard.as_ref().context("the node has no guard")?);
         let is_it = |channel: &ChannelDetails| guard.is_adopted(channel.channel_id) == is_adopted;
-        let channel =
-            manager.list_usable_channels().into_iter().find(is_it).context("there is no such channel")?;
+        let channels = manager.list_usable_channels().into_iter().filter(is_it);
+        let channel = channels
+            .max_by_key(|channel| channel.pending_outbound_htlcs.len())
+            .context("there is no such channel")?;
         let (id, peer) = (&channel.channel_id, &channel.counterparty.node_id);
         let closed = if is_forced {
             manager.force_close_broadcasting_latest_txn(id, peer, "told to close".to_owned())

@@ -6,6 +6,7 @@ mod block_sync;
 #[allow(dead_code, reason = "the other example uses the rest")]
 #[path = "../common/chain.rs"]
 mod chain;
+mod collusion;
 #[path = "../common/local_cluster.rs"]
 mod local_cluster;
 mod messages;
@@ -75,6 +76,8 @@ fn main() -> Result<()> {
             )?;
             local_cluster::run(|_| (), |cluster, scratch| adoption::check(cluster, scratch, cli.verbose))
                 .context("adoption")?;
+            local_cluster::run(|_| (), |cluster, scratch| collusion::check(cluster, scratch, cli.verbose))
+                .context("collusion")?;
             if cli.measure_s > 0 {
                 compare_speed(&cli, SPEED_CHANNELS)?;
             }

@@ -55,7 +55,10 @@ pub enum Command {
     },
     /// As after a ping that got no answer.
     DropConnections,
-    /// Any one channel of that kind.
+    /// From now on, payments wait for `ClaimHeld`.
+    Hold,
+    ClaimHeld,
+    /// The channel of that kind with the most HTLCs of ours.
     Close {
         is_adopted: bool,
         is_forced: bool,
@@ -87,6 +90,7 @@ pub enum Report {
     Invoices(Vec<Invoice>),
     Sent(Hash),
     Failed(Hash),
+    Held,
     Claimed(Hash),
     Closed(String),
     Fenced,

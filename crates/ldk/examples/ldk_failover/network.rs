@@ -19,6 +19,8 @@ use crate::{
 const ROUTER: Name = b'R';
 /// Above the dust limit, so that each has an output and a signature.
 const PAYMENT_SAT: u64 = 500;
+/// Worth claiming on chain.
+const HELD_PAYMENT_SAT: u64 = 100_000;
 const INVOICES_AT_ONCE: usize = 512;
 /// Only a stuck run waits this long for a report.
 const PATIENCE: Duration = Duration::from_secs(300);
@@ -32,6 +34,7 @@ pub struct Heard {
     channels: Option<Vec<Channel>>,
     invoices: Vec<Invoice>,
     has_invoices_coming: bool,
+    holds_a_payment: bool,
     pub is_fenced: bool,
     pub is_gone: bool,
 }
@@ -121,6 +124,32 @@ impl Network {
         let address = |peer: &Peer| Some((peer.name, self.heard[&peer.process.life()].address?));
         let peers = self.peers.iter().filter_map(address).collect();
         self.router = Some(self.start_node(ROUTER, self.storage.clone(), peers)?);
+        Ok(())
+    }
+
+    pub fn stop_router(&mut self) -> Result<()> {
+        let router = self.router.take().expect("the router is on");
+        router.tell(&Command::Stop)?;
+        self.run_until("the router to stop", |network| network.heard[&router.life()].is_gone)
+    }
+
+    /// Each peer's.
+    pub fn short_ids(&self) -> Vec<Vec<u64>> {
+        self.peers.iter().map(|peer| peer.short_ids.clone()).collect()
+    }
+
+    /// The first of two peers pays the second over these channels, and is killed once the second holds the payment.
+    pub fn pay_and_vanish(&mut self, [first, second]: [u64; 2]) -> Result<()> {
+        let (name, life) = (self.peers[1].name, self.peers[1].process.life());
+        [Command::Hold, Command::MakeInvoices(1)]
+            .iter()
+            .try_for_each(|command| self.peers[1].process.tell(command))?;
+        self.run_until("an invoice", |network| !network.heard[&life].invoices.is_empty())?;
+        let hops = [Hop { to: ROUTER, short_id: first }, Hop { to: name, short_id: second }];
+        let invoice = self.heard[&life].invoices[0];
+        self.peers[0].process.tell(&Command::Pay { invoice, sat: HELD_PAYMENT_SAT, hops })?;
+        self.run_until("the payment to be held", |network| network.heard[&life].holds_a_payment)?;
+        self.peers.remove(0);
         Ok(())
     }
 
@@ -299,6 +328,7 @@ impl Network {
                 *payees += PAYMENT_SAT * 1000;
             }
             Report::Failed(hash) => account.failed += usize::from(account.under_way.remove(&hash).is_some()),
+            Report::Held => heard.holds_a_payment = true,
             Report::Claimed(hash) => drop(account.claimed.insert(hash)),
             Report::Closed(reason) => match &mut self.closes {
                 Some(closes) => closes.push(reason),

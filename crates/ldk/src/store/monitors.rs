@@ -91,6 +91,7 @@ impl MonitorPersister {
     ) {
         let (mut stored, text) = (self.take_stored(name), name.to_string());
         let encoded = update.map(Writeable::encode);
+        encoded.iter().for_each(|encoded| self.pass_on_new_preimages(encoded));
         let step = update
             .zip(encoded.as_deref())
             .and_then(|(update, encoded)| self.prepare(monitor, update, encoded));
@@ -168,6 +169,18 @@ impl MonitorPersister {
     }
 
     /// A preimage that an adopted channel learns on chain reaches no signer, and the cluster does not watch there.
+    /// LDK shows it only in the bytes of the incoming channel's update. Whatever else looks like one fits no HTLC.
+    fn pass_on_new_preimages(&self, update: &[u8]) {
+        const TYPE_AND_LENGTH: [u8; 2] = [0, 32];
+        if !self.desk.adopted.lock().is_empty() {
+            let fields = update
+                .windows(TYPE_AND_LENGTH.len() + 32)
+                .filter_map(|bytes| bytes.strip_prefix(&TYPE_AND_LENGTH));
+            self.desk.send_preimages(fields.filter_map(|value| value.try_into().ok().map(Preimage)));
+        }
+    }
+
+    /// Once a channel has closed, LDK names its preimages. That makes good one that a crash kept from the cluster.
     fn pass_on_preimages(&self, monitor: &Monitor) {
         if monitor.has_pending_claims() {
             self.desk.send_preimages(monitor.get_claimable_balances().into_iter().filter_map(|balance| {
