@@ -74,7 +74,7 @@ impl Entry {
     fn new(claim: Claim) -> Self {
         let mut progress = Progress::default();
         // Only a rival sets outputs apart, and the many parts may be more than their sender has coins for.
-        progress.is_disturbed = matches!(claim.key.slot, Slot::Apart(_));
+        progress.is_disturbed = matches!(claim.key.slot, Slot::Apart(_)) && claim.own_means == Amount::ZERO;
         Self {
             claim: Arc::new(claim),
             bid: None,

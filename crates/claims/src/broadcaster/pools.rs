@@ -75,9 +75,10 @@ fn scattered(
     is_left: impl Fn(&OutPoint) -> bool,
 ) -> Vec<(OutPoint, Pool)> {
     let left: Vec<_> = claim.outpoints.iter().copied().filter(is_left).collect();
-    let overhead = fee_at(bid.rate, PART_WEIGHT).max(to_replace / 3).to_sat().max(1);
+    let overhead = fee_at(bid.rate, PART_WEIGHT).to_sat().max(1);
     let spare = claim.budget.checked_sub(bid.fee(claim, 0)).unwrap_or(Amount::ZERO);
-    let parts = (spare.to_sat() / SPARE_PER_OVERHEAD / overhead).min(MAX_PARTS);
+    let able_to_replace = bid.limit.to_sat().checked_div(to_replace.to_sat() * 4 / 3).unwrap_or(MAX_PARTS);
+    let parts = (spare.to_sat() / SPARE_PER_OVERHEAD / overhead).min(able_to_replace).min(MAX_PARTS);
     if parts < 2 || left.len() < 2 {
         return Vec::new();
     }
