@@ -32,7 +32,7 @@ The second model (`crates/model/src/disks.rs`) makes a round one step, and wipes
 | births kept apart, with the same keys (`keys-of-birth`) | 8 | the node opens its channel again on the new birth, which will sign state 0 |
 | any empty store may finish a bootstrap (`only-founders-are-whole`) | 5 | three wiped stores pass for the rest of an interrupted one |
 | only empty stores count as lost (`expose-replaced-disk`) | 7 | a replaced disk returns beside two empty ones |
-| all the rules | none in 86,638,657 and 5,173,458 states | |
+| all the rules | none in 86,638,657 and 5,173,458 states, before exclusions joined the model | |
 
 ### Who draws the birth
 

@@ -62,6 +62,8 @@ Each fix has a test that fails without it.
 
 ## Known, and left
 
+The third and the fourth were taken up later, in [mempool.md](mempool.md) and [doubting-the-node.md](doubting-the-node.md#unfunded-channels).
+
 - `option_simple_close` has another sequence and lock time, and cannot be signed.
 - A peer with a dust limit over 546 sat may trim a balance that the signer will not give up. That channel has to
   be force-closed. So does one whose agreed close has an output too small to relay, at its deadline.

@@ -35,7 +35,7 @@ The bucket uses the clock only to refuse.
 
 A doubted replica refused facts. With two away and a third rebooted, a revocation could not be saved, and one penalty took 11 blocks.
 
-A revocation that passes a check against an old record is still true, so a doubted replica now saves it. Its *refusal* stays void. Preimages are harder, because a replica drops one with the first
+A revocation that passes a check against an old record is still true, so a doubted replica was made to save it. That rule has since been narrowed, as the last paragraph says. Its *refusal* stays void. Preimages are harder, because a replica drops one with the first
 saved state that has no HTLC for it, and the guard against dropping it early relied on one of the three holding the newest update. With a doubted one among them, none may.
 The writer knows, for a channel that it has read, and sends that number along. For any other channel the preimage is kept and used, but the call ends as unknown.
 

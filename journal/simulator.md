@@ -88,7 +88,7 @@ several more were "caught" only by a false alarm.
 | Coverage, once had, stays. | Pages grew from 1,024 to 8,192 channels, and no rejoin had a second page any more. Nothing failed. | The tombstones follow the constant, and the fixed seeds require the path. |
 
 A few windows are still too narrow or too large for it, and only directed tests hold those rules. The table
-in [Testing](../docs/testing.md#mutants) names them.
+in [mutants.md](mutants.md) names them.
 
 The mutants found gaps in the directed tests too. No test minded a vote under a lower ballot, a certificate
 attached to another state, or a writer that does not read again under a new epoch, and the simulator needed

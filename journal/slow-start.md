@@ -34,6 +34,6 @@ There are two prices. Damage found late ends the process once, where it used to 
 
 - **A disk that turns slow only during the blackout** has up to 150 MiB to read. With the cap set after each cut, service resumed in 1.28, 1.35, 1.39, 1.70 and 1.97 s.
 - If only the slow replica holds a state that the others need, they wait for its history to be checked.
-- Every start checks all of history before its first vote, on any disk, and history grows without bound.
+- Every start checks all of history before its first vote, on any disk, and history grows without bound. [store-speed.md](store-speed.md#starting) later bounded that check.
 - The slow replica is itself trusted 2.5 to 5 s after its start. The others do not wait for that.
 - Resumed is not caught up. Four cores take 2 to 3 s more to clear the 27,000 updates that waited.

@@ -108,7 +108,7 @@ arithmetic is three quarters of a replica's time. Tried there, three runs each (
 
 The first row is worse than the build before it, since its callers also shared a lock. What is left to cut is that all five
 check each revocation, which is a sixth of the curve work. One could check it and vouch to the rest, at the price of a second
-round trip for every fact. That was not built: it would not double the rate.
+round trip for every fact. That would not double the rate, and was built only later: see [curve-work.md](curve-work.md#vouchers).
 
 ## The player
 

@@ -1,0 +1,81 @@
+# Journal
+
+One file for each design decision: the problem, the options tried, their numbers and the wrong guesses. A file's figures belong to the commit and the
+machine that it names. [docs/](../README.md#documentation) describes the product as it is, and [Performance](../docs/performance.md) has the current figures.
+
+## The protocol
+
+| file | decision | what settled it |
+| --- | --- | --- |
+| [protocol](protocol.md) | A Paxos instance for each channel, with no leader | By argument: one round trip and not two, and no election |
+| [shares](shares.md) | Replicas share a key, and the answers are locked under it | Sharing the secret itself has all five spend 280 µs on a check before they answer |
+| [births](births.md) | A cluster is bootstrapped once, and its keys derive from that birth | The old rule signs a revoked state in 8 steps |
+| [exclusion](exclusion.md) | Survivors exclude a replica that is away for 25 s | Stalled time during long repairs falls from 21.8% to 12.0%. Under a moving partition it rises from 0 to 32.7% |
+| [fencing](fencing.md) | Every message carries the newest epoch, and no node's word raises a vector | One ping could stop the cluster for good |
+| [closing](closing.md) | "No state" is voted on like any other choice | Without the vote, two freezes differ in 10 steps |
+| [lost-receipts](lost-receipts.md) | The writer asks for tails, and a look can find one saved | Needless closes in 6,000 removals fell from 9 to 0 |
+| [admission](admission.md) | A proposal carries the limits that it is judged by | By argument: one refusal then proves that no tail exists |
+| [settings](settings.md) | Claims pay the address that three name, or else the fee wallet | One dissenter had taken 10 to 24% of the penalties |
+| [values](values.md) | The node's state goes in numbered registers, where the highest stamp wins | By argument. A read moves 1.5 GB, and not a majority's 4.5 |
+| [formats](formats.md) | Stored bytes are fixed, and grow through unused values | By argument: one new field would have voided every frozen channel |
+
+## Disks
+
+| file | decision | what settled it |
+| --- | --- | --- |
+| [store](store.md) | A pre-written log, with checkpoints in `lsm-tree` | 1,288 bytes written for an update, against 2,618 and 7,652 |
+| [disk-faults](disk-faults.md) | Damage is mended in place, and a full or hung disk stops no penalty | With 20 flipped bits on each of five replicas, all were whole 1.1 s after finding them |
+| [store-speed](store-speed.md) | Files are freed in steps, and flushes spaced out under load | The longest wait at 30,000/s fell from 18.4 to 5.0 ms. A million channels in 1 GiB was missed |
+| [slow-start](slow-start.md) | After a reboot a replica listens before it has checked its history | With one slow disk, service resumes in 1.17 to 1.27 s, against 2.7 to 5.7 |
+| [recovery](recovery.md) | A rejoin gets a head start on the backlog | The third replica was trusted after 0.8 and 2.0 s, against 1.3 and 14.6 |
+
+## On chain
+
+| file | decision | what settled it |
+| --- | --- | --- |
+| [fee-bumping](fee-bumping.md) | A small premium that rises with the deadline and our backlog | 10,000 closes in time at 1.28 times the going rate, against 7.85 for a climb to the budget |
+| [budgets](budgets.md) | Budgets follow what we would lose, and bids the last block | On stale estimates, 1.42 times the least fee, against 2.55 for a blind climb |
+| [fee-coins](fee-coins.md) | One address, with coins shared out among the replicas that are up | With a zone down no close was late, against 6,426 with fixed shares |
+| [mempool](mempool.md) | Patrol the mempool, regroup around rivals, and share what was sent | A contested penalty takes 1 block, against 8 |
+| [doubting-the-node](doubting-the-node.md) | Doubt in a Bitcoin node stops only what cannot be undone | With slow look-ups 10 of 10 cheats are punished, against none |
+| [alarms](alarms.md) | An alarm waits for its evidence, not for a timer | No false alarm in 20,000 seeds, against 3 in 5,000 |
+
+## Speed
+
+| file | decision | what settled it |
+| --- | --- | --- |
+| [signature-duties](signature-duties.md) | One replica checks and one signs | 94 to 100 s of CPU, against 290 to 299 with all five |
+| [signature-cost](signature-cost.md) | Our own builder, which uses the secrets that we know | 12% off a check and 18% off signing, beside LDK's |
+| [curve-work](curve-work.md) | Vouchers, keys derived ahead, and large commitments on all cores | 966 HTLCs take 18 ms, against 52. An ordinary update's CPU hardly fell |
+| [transport](transport.md) | Borsh frames on a raw TLS stream | A frame fails alone. A gRPC stream is only 30 to 40 µs slower |
+| [throughput](throughput.md) | The writer sends fewer packets, and gets no more threads for it | p99 at 30,000/s of 8.4 to 13 ms, against 38 to 64 |
+| [backlog](backlog.md) | A duty leaves a replica that has fallen behind | The longest gap in saves fell from 1,383 to 186 ms |
+| [wake-ups](wake-ups.md) | No spinning, no pinning, and no lock for callers | Spinning doubled the p99, and the best design gained 6% |
+| [capacity](capacity.md) | A million channels stay in memory | 1,779 MiB after 50 million updates |
+| [baseline](baseline.md) | The first whole version is kept to measure against | The wait for a replica that is behind fell from 429 to 513 ms, to 23 to 37 |
+| [comparison](comparison.md) | Every doubt goes to PostgreSQL and etcd | Tuning cut etcd's failover from 1,239 to 223 ms |
+
+## Nodes and operators
+
+| file | decision | what settled it |
+| --- | --- | --- |
+| [ldk](ldk.md) | The signer keeps an outbox, and refuses a revocation that skipped it | Without the outbox, payments stuck after 66 of 200 |
+| [ldk-store](ldk-store.md) | The cluster is the node's store, and takes only the manager's changed bytes | 6,900 bytes a commit, against 3,240,000. Twice LDK's speed was missed |
+| [gateway](gateway.md) | Other languages get the Rust writer behind gRPC | The hop adds 0.5 ms at the median |
+| [guards](guards.md) | The idle are pushed out, and each kind of caller has its own share | Under floods the gateway peaked at 241 MiB, against over 6 GiB |
+| [operations](operations.md) | The witness is in `/run`, and the runbook is drilled under load | A rolling restart's longest wait was 20.4 ms |
+
+## The checks
+
+| file | decision | what settled it |
+| --- | --- | --- |
+| [model](model.md) | A search of our own, with no messages in its states | About a million states a second on eight cores |
+| [simulator](simulator.md) | The oracle sees every share and flush, and not only what clients are told | An answer before the flush fails at seed 0 |
+| [sieges](sieges.md) | A hostile peer gets runs of its own, judged block by block | The first release fails 279 of 1,000 |
+| [mutants](mutants.md) | Each safety rule is weakened, to see that a check notices | At the first release, 93 of 94 were caught and one was harmless |
+| [checker](checker.md) | A run is judged from its record alone | 50 million updates take 71 s of one core |
+| [audit](audit.md) | A second checker, which shares no code with the first | 179 random storms found two faults, and no broken safety promise |
+| [player](player.md) | Signing runs ahead of the clock, and checking behind it | At 30,000/s they would take 14 cores from the timed machine |
+| [simulated-chain](simulated-chain.md) | A cheat enters the mempool with an imaginary fee | By argument: reorgs and replacement then need no special case |
+| [conformance](conformance.md) | The code is read against the BOLTs and the sources that it relies on | One mismatch lost an HTLC, and another hid a theft |
+| [review](review.md) | The core is read for what the simulator does not look at | Four faults, none of which could release a secret early |

@@ -1,0 +1,124 @@
+# Runs of the mutants
+
+[Testing](../docs/testing.md#mutants) has the method, and [simulator.md](simulator.md#what-it-missed-at-first) what the first survivors changed.
+
+Each table gives the first failing seed and its rule, and how many of the edited crate's tests fail. Seed numbers move with any change to the code,
+and each row is from that mutant's latest run.
+
+## Up to the first release, c3ff13a
+
+Of 94 mutants the simulator caught 78, and directed tests caught the 15 that it missed. One is harmless, since another rule backs it up.
+Directed tests alone caught 65. "Missed" means in 3,000 seeds.
+
+| mutant | fault | simulator | tests that fail |
+| --- | --- | --- | --- |
+| `broadcast-with-no-look` | A claim goes out though no majority answered. | seed 3: a minority broadcasts nothing | 3 |
+| `close-on-own-record` | A replica closes for a deadline on its own record's word. | seed 436: no needless close |  |
+| `close-on-a-doubted-look` | Doubted replicas count in the look that decides a close. | seed 5: no needless close |  |
+| `penalties-need-trust` | Penalties wait for three trusted replicas. | seed 205: penalties in time | 2 |
+| `ignore-history` | A penalty takes only the HTLCs that are still listed. | seed 138: penalties in time | 17 |
+| `ignore-second-stage` | The outputs of HTLC transactions are not followed. | seed 2: claims in time | 10 |
+| `ignore-reorgs` | Closes and claims are not undone by a reorg. | seed 3: claims in time | 2 |
+| `never-raise-a-bid` | A claim that is in the mempool is left there at any fee. | seed 23: claims in time | 5 |
+| `ignore-deadlines` | No channel closes for an offered HTLC. | seed 5: claims in time | 2 |
+| `tail-lifts-a-deadline` | An update that was never saved takes away the saved state's deadline. | missed | 1 |
+| `prune-before-burial` | A channel is forgotten as soon as its claims confirm. | seed 2: only a finished channel is pruned | 3 |
+| `prune-on-a-doubted-look` | Doubted replicas count in the look that decides to prune. | missed | 1 |
+| `step-across-a-reorg` | A block is taken though a reorg has just replaced its parent. | missed | 1 |
+| `trust-any-disk` | A whole store is trusted with no witness. | seed 6: three disks hold a saved update | 3 |
+| `witness-of-any-position` | A witness vouches for a store that never reached its position. | seed 16: three disks hold a saved update | 7 |
+| `witness-left-behind` | The witness is written once in each run, and not after every flush. | seed 33: three disks hold the epoch | 9 |
+| `keep-an-unflushed-frame` | A frame that may be only in the page cache is not flushed at the start. | seed 287: three disks hold a freeze | 2 |
+| `doubted-replica-votes` | A doubted replica gives shares, votes and trusted reads. | seed 81: a read is current | 1 |
+| `doubted-replica-promises` | A doubted replica promises an epoch. | seed 1430: one writer at a time |  |
+| `ignore-the-vector` | Quorums count answers under any vectors. | seed 42: claims in time | 1 |
+| `shares-ignore-the-vector` | Shares given under different vectors combine. | seed 44: three disks hold a saved update |  |
+| `polls-ignore-the-vector` | Reads, seals, facts and rejoins count answers under an older vector. | seed 94: a majority finishes all work |  |
+| `same-incarnation` | A rejoin keeps the old incarnation. | seed 96: three disks hold a saved update | 2 |
+| `ignore-own-later-life` | A replica that hears of a higher incarnation of itself goes on. | seed 417: three disks hold a saved update |  |
+| `page-before-flush` | A peer answers a rejoin before it has flushed the new vector. | seed 0: a page follows its vector's flush |  |
+| `rejoin-from-two` | A rejoin needs only two trusted peers. | seed 15: three disks hold a saved update | 4 |
+| `rejoin-from-the-doubted` | A rejoin counts doubted peers as trusted. | seed 326: a rejoin copies everything | 1 |
+| `rejoin-skips-the-epoch` | A rejoin does not merge the epochs. | seed 8: three disks hold the epoch | 1 |
+| `rejoin-before-the-copies` | A page counts as merged before its records are copied. | seed 0: a rejoin copies everything | 2 |
+| `rejoin-ends-after-one-page` | The first page of a rejoin ends it. | seed 35: a rejoin copies everything |  |
+| `rejoin-past-a-short-page` | A page is taken to reach as far as the longest answer. | seed 12067: a rejoin copies everything |  |
+| `copy-from-a-later-life` | A rejoin takes a copy from a peer that has lost its disk since it listed the record. | seed 1527: three disks hold a saved update | 1 |
+| `rejoin-after-three-lost` | Three empty stores rejoin as if nothing were lost. | seed 54: a rejoin copies everything | 1 |
+| `accept-after-a-seal` | A sealed channel takes updates. | seed 0: a freeze keeps every saved update | 2 |
+| `freeze-at-own-state` | The freezer chooses its own newest state. | seed 57: no revoked state is frozen |  |
+| `freeze-at-the-look` | The freezer chooses from what it saw before the seal. | seed 3: no revoked state is frozen | 1 |
+| `freeze-ignores-tails` | The freezer prefers the saved state to a tail. | seed 1: no revoked state is frozen | 4 |
+| `ignore-accepted-choice` | The freezer ignores a choice that may have a certificate. | seed 136: three disks hold a freeze | 1 |
+| `lowest-choice-wins` | Of two choices, the one with the lower ballot is kept. | seed 1132: three disks hold a freeze |  |
+| `vote-under-lower-ballot` | A replica votes though it has promised a higher ballot. | seed 3368: three disks hold a freeze | 1 |
+| `vote-before-flush` | A replica votes before the flush. | seed 0: three disks hold a freeze |  |
+| `seal-before-flush` | A replica answers a seal before the flush. | seed 2: three disks hold a saved update | 1 |
+| `copy-lifts-a-seal` | Copying a newer state lifts the seal. | seed 89: three disks hold a freeze |  |
+| `certify-any-choice` | A certificate is attached to a choice that it is not for. | missed | 1 |
+| `two-are-a-majority` | A writer takes two answers for a majority. | seed 1: three disks hold a saved fact | 36 |
+| `freeze-for-a-stale-reason` | A replica freezes for a reason that it found before a long sleep. | missed | 1 |
+| `refuse-a-dropped-signature` | A frozen channel's close is reported as refused when its signing job is dropped. | missed | 1 |
+| `deadline-from-own-height` | A deadline is counted from a height that no majority has reported. | missed | 1 |
+| `confirm-an-unsealed-order` | A close is confirmed before three replicas hold its intent. | seed 403: three disks hold a forced close | 1 |
+| `closing-at-one-seal` | A writer is told that a channel is closing before its freeze is over. | seed 1: closing is final | 1 |
+| `ignore-a-choice-of-no-state` | The freezer prefers an unsaved opening to an accepted choice of no state. | missed | 1 |
+| `tombstone-with-no-vote` | A freeze that finds no state leaves its tombstone with no vote. | seed 293: only a finished channel is pruned | 1 |
+| `share-before-flush` | A replica gives its share before the flush. | seed 1: three disks hold a saved update |  |
+| `facts-before-flush` | A replica acknowledges facts before the flush. | seed 4: three disks hold a saved fact |  |
+| `update-needs-no-flush` | An accepted update waits for some later flush. | seed 0: three disks hold a saved update | 2 |
+| `release-with-no-check` | The secret is locked up for an update that nobody checked. | seed 1: no secret for an invalid update | 2 |
+| `show-unchecked-tail` | A record leaves a replica with its tail unchecked. | seed 1: no invalid tail is shown | 4 |
+| `read-unchecked-tail` | A new writer is shown a tail that is not checked. | seed 1: no invalid tail is shown |  |
+| `view-own-unchecked-tail` | A look starts from the replica's own unchecked tail. | seed 1: no revoked state is frozen | 1 |
+| `verdict-for-another-tail` | A late verdict is applied to whatever tail is there now. | seed 21: no invalid tail is shown |  |
+| `settle-without-receipt` | Any receipt settles any tail. | seed 0: only saved updates settle | 1 |
+| `withdraw-on-trust` | A replica drops its tail on the writer's word. | seed 9: three disks hold a saved update |  |
+| `accept-any-saved-seq` | An update is acknowledged because another is saved in its place. | harmless |  |
+| `accept-lower-stamp` | A tail gives way to one with a lower stamp. | seed 9: three disks hold a saved update |  |
+| `copy-lower-stamp` | A copied tail replaces one with a higher stamp. | seed 1248: three disks hold a saved update |  |
+| `unchecked-revocation` | A revocation is kept as a fact with no check. | seed 1: no false fact is kept | 2 |
+| `refuse-on-doubted-data` | A fact is refused for what a doubted disk lacked. | missed | 1 |
+| `merge-drops-facts` | A copy does not bring its facts. | seed 2: a rejoin copies everything | 1 |
+| `copy-without-history` | A replica copies a state without the history up to it. | seed 1: history is whole | 3 |
+| `state-before-all-history` | A state is taken with the first part of a long history. | missed | 2 |
+| `skip-the-epoch` | A replica serves a writer whose epoch is superseded. | seed 5: one writer at a time | 1 |
+| `promise-before-flush` | A replica answers a promise before the flush. | seed 1: three disks hold the epoch |  |
+| `skip-the-restamp` | A tail that is saved again keeps its old stamp. | seed 3: three disks hold a saved update |  |
+| `shares-ignore-the-stamp` | Shares of different attempts combine. | seed 3: three disks hold a saved update |  |
+| `skip-the-takeover-read` | A new writer takes the first replica's word for where a channel stands. | seed 64: three disks hold a saved update |  |
+| `takeover-ignores-tails` | A new writer does not save again the tail that it finds. | seed 2: three disks hold a saved update | 1 |
+| `takeover-takes-any-tail` | A new writer does not prefer the highest stamp. | seed 114: three disks hold a saved update |  |
+| `keep-tips-across-epochs` | A writer that takes a new epoch does not read its channels again. | seed 4556: three disks hold a saved update | 1 |
+| `never-fenced` | A superseded writer takes a new epoch and goes on. | seed 5: one writer at a time | 1 |
+| `refuse-a-sent-update` | An update that went out is reported as refused. | seed 10: refused changes nothing | 3 |
+| `refuse-a-sent-close` | A close that a replica may act on is reported as refused. | seed 225: no needless close | 1 |
+| `drop-an-unknown-update` | Another update takes the place of one whose caller has given up. | seed 331: a rejoin copies everything | 1 |
+| `prune-before-the-freeze` | A buried channel is pruned while its freeze is unfinished. | missed | 1 |
+| `prune-before-a-late-revocation` | A superseded close is forgotten while its revocation would still be of use. | seed 2079: only a finished channel is pruned | 1 |
+| `one-refusal-for-two-orders` | A repeated refusal is taken to answer a later order too. | missed | 1 |
+| `copy-counts-under-any-epoch` | A look counts a tail that was copied under a later writer's promise. | seed 1012: three disks hold a saved update | 1 |
+| `copy-counts-after-a-seal` | A look counts a tail that was copied after a seal. | seed 12: no revoked state is frozen | 1 |
+| `doubted-tail-counts` | A look counts a doubted replica's tail. | missed | 1 |
+| `two-settle-a-tail` | A look settles a tail that two accept. | seed 0: only saved updates settle | 1 |
+| `any-tails-settle` | A look adds up the acceptances of different tails. | seed 15: only saved updates settle |  |
+| `settle-another-tail` | A look settles the replica's own tail, whichever three accepted. | seed 12: only saved updates settle |  |
+| `acceptances-ignore-the-vector` | A look counts acceptances under any vectors. | seed 59: only saved updates settle |  |
+| `receipts-stay-lost` | A writer leaves a lost receipt until the channel's next step. | seed 1: a node replaces lost receipts | 3 |
+| `preimage-on-a-stale-replica` | A replica that is far behind counts towards saving a preimage. | missed | 3 |
+
+## Births
+
+These ran with the change that [births.md](births.md) describes.
+
+| mutant | fault | simulator | tests that fail |
+| --- | --- | --- | --- |
+| `born-by-themselves` | Empty stores form a cluster with no bootstrap unless one holds a channel, and all births are one. | seed 20: a rejoin copies everything | 15 |
+| `births-merge` | A replica takes messages of any birth. | seed 116: a majority finishes all work | 2 |
+| `node-takes-any-birth` | A node follows whichever birth a majority has. | seed 190: three disks hold the epoch | 1 |
+| `any-empty-store-is-a-founder` | An empty store that joins a cluster does not count as lost. | seed 20: a rejoin copies everything | 4 |
+| `found-on-any-store` | A late request founds a cluster on a store that it did not name. | missed in 600 | 1 |
+| `replaced-disk-looks-good` | A disk that returns after its replacement has voted does not count as lost. | seed 26: three disks hold a saved update | 1 |
+| `replacement-votes-unannounced` | A rebuilt store votes before a quorum knows that it has taken another's place. | missed in 600 | 1 |
+| `keys-of-any-birth` | Every birth has the same keys for a channel. | missed in 600 | 1 |
+| `witness-exposes-nothing` | A store that stops short of its own witness does not count as lost. | missed in 600 | 3 |
