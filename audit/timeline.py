@@ -19,10 +19,8 @@ MAJORITY = 3
 STAMP_MS = 20.0
 # What a replica with no proof of its disk is given to rejoin, once the peers that it needs are there.
 REJOIN_MS = 2000.0
-# An absent replica may be excluded after this long, or the shorter time while a reboot is recent.
+# An absent replica may be excluded after this long.
 MAY_EXCLUDE_MS = 24_500.0
-MAY_EXCLUDE_SOON_MS = 1500.0
-REBOOT_IS_RECENT_MS = 600_000.0
 # By this time a trusted majority must have excluded it, and two of them are enough for a rejoin.
 MUST_EXCLUDE_MS = 29_500.0
 REMEDIES = {"start", "resume", "heal", "chain_on", "mend", "disk_freed", "disk_thawed", "remount"}
@@ -107,24 +105,19 @@ class Absences:
         self.excluders: dict[int, Members] = {}
         self._missed_since: dict[int, float] = {}
         self._witnesses: dict[int, tuple[float, Members]] = {}
-        self._unproven: Members = frozenset()
-        self._rebooted_at = -math.inf
 
     def lose_proof(self, replicas: Members) -> None:
-        self._unproven |= replicas
         self.excluders = {absent: those - replicas for absent, those in self.excluders.items()}
 
     def pass_time(self, phase: Phase, end: float) -> None:
-        if self._unproven & phase.running:
-            self._rebooted_at, self._unproven = phase.start, self._unproven - phase.running
-        is_soon = phase.start < self._rebooted_at + REBOOT_IS_RECENT_MS
-        delay = MAY_EXCLUDE_SOON_MS if is_soon else MAY_EXCLUDE_MS
         since = self._missed_since = {
             replica: self._missed_since.get(replica, phase.start)
             for replica in REPLICAS
             if phase.misses(replica)
         }
-        self.maybe_excluded = frozenset(replica for replica in since if end >= since[replica] + delay)
+        self.maybe_excluded = frozenset(
+            replica for replica in since if end >= since[replica] + MAY_EXCLUDE_MS
+        )
         for replica in REPLICAS:
             self._witness(replica, phase, end)
 

@@ -6,7 +6,7 @@ In 660 s of random faults on separate machines, c3ff13a saved nothing for 80 s i
 needed three trusted peers or all four, so one machine in repair and a one-second power cut in a zone stopped four running replicas.
 
 The goals were to save within 2 s of a zone's return with one machine away, and of a reboot with a zone away, once the absence had lasted 30 s.
-Under random faults the stalled time was to fall to a quarter. The first two are met. **The third is not: it falls by a third to a half.**
+Under random faults the stalled time was to fall to a quarter. The first two are met. **The third is not: it falls by a tenth under short faults, and by two fifths or more around long absences.**
 
 ## The rule
 
@@ -25,7 +25,7 @@ would have left it trusted in a retired life.
 ## The model
 
 With every page a step of its own, one retirement and two restarts did not finish in 40 s, and a dropped rule took 14 million states to depth 10. Taking most rejoins and exclusions in one step brought
-that search to 232,960 states. Only `exclude-while-retired` needs a slow one. Nine dropped rules each lose a saved vote, in 6 to 11 steps.
+that search to 232,960 states. One retirement, three restarts and one slow poll also hold, in 146,437,369. Only `exclude-while-retired` needs a slow one. Nine dropped rules each lose a saved vote, in 6 to 11 steps.
 
 Past the fault model, I expected a rejoin from two trusted peers to be as safe as one from three. It is not, for a lost store. Only two peers then know of the replacement. Unplug
 both, let the replaced disk return, and the cluster signs a revoked state in nine steps, with no disk rolled back (`lost-store-asks-three`). That search used to assume away every
@@ -62,15 +62,16 @@ Each figure is the share of the time with a connected majority in which nothing 
 Any delay is safe, and below 2 s there is little to gain. I had expected the price to be rare. In the last row it is most of the run, because a replica that returns to two peers
 stays excluded through the following moves too. That row needs the next zone to go within a rejoin's time of the last one's return, as a botched change to a network or a hasty rolling restart would do.
 
-An exclusion pays only if a machine reboots. So the delay is short only for ten minutes after one has, and otherwise as long as the 30 s goal allows. That keeps most of the
-gain in the first three rows, and a cluster with no reboots treats any absence under 25 s as before. A single delay of 3 s was built first (29229ff).
+A single delay of 3 s was built first (29229ff). An exclusion pays only if a machine reboots, so the last column came next (65a8888): 2 s for ten minutes after a reboot, and otherwise 25 s.
+It kept most of the gain. But after one reboot a plain rolling pattern, with two away for a few seconds and one returning as a third leaves, stopped a cluster that c3ff13a kept serving. The LDK node's failover test
+met just that. The gain was two points on a goal that is missed either way, so **the delay is 25 s**, as long as the 30 s goal allows. Any shorter absence is treated as before.
 
 A refused connection looked like a better sign than silence, and was not built. It shows a running machine, whose replica will come back with its witness: the very case in which exclusion costs.
 
 ## On real machines
 
 Five 8-core virtual machines in three zones, 2.5 ms apart, ran 65a8888 at 3,000 updates a second over 40,000 channels. A power cut killed the process, dropped its unflushed writes and
-took its witness. The operating system kept running. One run of 255 s had each case three times, each after an absence of 30 s. Only the first had the longer delay.
+took its witness. The operating system kept running. One run of 255 s had each case three times, each after an absence of 30 s. That commit used the 25 s delay only in the first of the six, and 2 s afterwards.
 The times are from the start of the last process until a surviving replica's count of saved updates rose again, sampled every 20 ms.
 
 | | saving again after |
@@ -87,7 +88,7 @@ The largest part of the rest, 1.8 points, is an excluded replica that returns to
 
 | rule | stalled |
 | --- | --- |
-| as built | 5.1% |
+| the rule as built | 5.1% |
 | also: with one excluded, the other four rejoin together however many are doubted | 5.1% |
 | that, and with two excluded one trusted peer is enough, so a readmission needs all three | 8.0% |
 | that, but only if the one peer is the replica that has a zone to itself | 5.6% |

@@ -39,12 +39,12 @@ pub use invariants::{Breach, BrokenInvariant};
 pub use job::{Job, Outcome};
 pub use message::{
     Address, Advice, Answer, Body, Cursor, Duties, FactSet, Have, Head, Listing, MAX_FACTS, MAX_POINTS,
-    Message, Page, Position, Proposal, RecordCopy, Refusal, Request, Role, Scope, Sighting, Standing,
+    Message, Page, Position, Proposal, RecordCopy, Refusal, Request, Role, Scope, Standing,
 };
 pub use order::{Ballot, Birth, Epoch, Incarnation, Stamp, Vector, turn};
 pub use poll::doubled;
 pub use record::{Channel, Choice, Fact, Intent, Seal, Tail};
-pub use replica::{ExclusionDelay, Replica, SCAN_CHANNELS};
+pub use replica::{EXCLUDE_AFTER, Replica, SCAN_CHANNELS};
 pub use replica_set::ReplicaSet;
 pub use report::{ChainStatus, ChannelBrief, DiskStatus, Event, SettingsReport, Spender, Status, Trust};
 pub use summary::Summary;

@@ -202,7 +202,8 @@ pub enum Answer {
         promised: Epoch,
         /// Of the vector in this message's head.
         endorsement: Vote,
-        sighting: Sighting,
+        /// The peers that have long been silent.
+        unheard: ReplicaSet,
         /// For a client.
         advice: Option<Box<Advice>>,
     },
@@ -314,14 +315,6 @@ pub struct Advice {
     pub value_bytes: u64,
     /// Some of the channels that it has flagged. A flag stays for as long as the replica runs.
     pub flagged: Vec<(ChannelId, Flag)>,
-}
-
-/// What a replica's peers need to pick the moment for an exclusion.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Sighting {
-    pub unheard: ReplicaSet,
-    /// It has lately started with no witness.
-    pub has_rebooted: bool,
 }
 
 /// One channel's facts.

@@ -3,16 +3,14 @@
 use std::{thread, time::Duration};
 
 use clap::{Parser, ValueEnum};
-use quorum::ExclusionDelay;
 use quorumwatch_sim::{Trouble, endure};
 
 /// Each runs on a thread of its own.
-const DELAYS: [(&str, ExclusionDelay); 5] = [
-    ("no exclusion", ExclusionDelay::always(Duration::MAX)),
-    ("25 s", ExclusionDelay::always(Duration::from_secs(25))),
-    ("2 s", ExclusionDelay::always(Duration::from_secs(2))),
-    ("0.5 s", ExclusionDelay::always(Duration::from_millis(500))),
-    ("the standard delays", ExclusionDelay::STANDARD),
+const DELAYS: [(&str, Duration); 4] = [
+    ("no exclusion", Duration::MAX),
+    ("25 s", Duration::from_secs(25)),
+    ("2 s", Duration::from_secs(2)),
+    ("0.5 s", Duration::from_millis(500)),
 ];
 
 #[derive(Parser)]

@@ -260,7 +260,7 @@ impl World {
             }
             Fault::LongAbsence => {
                 let absent = victim | parties(self.dice.replicas(0..2));
-                let until = until + self.plan.exclusion_delay.after_reboot * self.dice.within(2..6);
+                let until = until + self.plan.exclusion_delay * self.dice.within(2..6);
                 self.separate(absent, until.min(self.plan.storm));
             }
             Fault::OneWayCut => {

@@ -60,7 +60,7 @@ pub fn besiege(seed: u64, verbose: bool) -> Outcome {
 pub fn endure(
     seed: u64,
     trouble: Trouble,
-    exclusion_delay: quorum::ExclusionDelay,
+    exclusion_delay: std::time::Duration,
 ) -> Result<Availability, Violation> {
     let mut world = World::new(seed, false);
     let availability = world.endure(trouble, seed, exclusion_delay);

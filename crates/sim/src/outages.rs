@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorum::{Address, ExclusionDelay, MAJORITY, ReplicaSet, Time, replicas};
+use quorum::{Address, MAJORITY, ReplicaSet, Time, replicas};
 
 use crate::{
     dice::{Dice, Mix, ms},
@@ -96,7 +96,7 @@ enum Gap {
 
 impl World {
     /// The faults depend on the seed alone, so that two delays meet the same ones.
-    pub fn endure(&mut self, trouble: Trouble, seed: u64, exclusion_delay: ExclusionDelay) -> Availability {
+    pub fn endure(&mut self, trouble: Trouble, seed: u64, exclusion_delay: Duration) -> Availability {
         let plan = &mut self.plan;
         (plan.weather, plan.flush, plan.job, plan.tick) = (Weather::CALM, ms(1), ms(1), ms(10));
         (plan.jobs_lost_percent, plan.clocks_drift, plan.aimed_faults) = (0, false, 0);

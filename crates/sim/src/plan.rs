@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorum::{ExclusionDelay, SCAN_CHANNELS};
+use quorum::{EXCLUDE_AFTER, SCAN_CHANNELS};
 
 use crate::{
     chain::ChainPlan,
@@ -30,7 +30,7 @@ pub struct Plan {
     /// Each process's clock runs at its own speed.
     pub clocks_drift: bool,
     /// Mostly far shorter than the real one, as the storm is.
-    pub exclusion_delay: ExclusionDelay,
+    pub exclusion_delay: Duration,
 
     pub faults: Mix<Fault>,
     /// The longest gap between two faults that are aimed at nothing.
@@ -102,10 +102,7 @@ impl Plan {
             jobs_lost_percent: dice.pick(&[0, 0, 0, 2, 20]),
             tick: ms(dice.pick(&[5, 10, 20])),
             clocks_drift: chain.is_none() && dice.percent(25),
-            exclusion_delay: ExclusionDelay {
-                usual: ms(dice.pick(&[150, 600, 25_000])),
-                after_reboot: ms(dice.pick(&[150, 300, 2_000])),
-            },
+            exclusion_delay: dice.pick(&[ms(150), ms(300), ms(600), EXCLUDE_AFTER]),
             faults: dice.swarm(Fault::WEIGHTS),
             fault_gap: storm / dice.pick(&[2, 5, 10, 20]),
             longest_fault: storm / dice.pick(&[1, 2, 4, 16]),
@@ -163,7 +160,7 @@ impl Plan {
     fn focus_on_exclusion(&mut self, dice: &mut Dice) {
         self.faults.0.extend([(Fault::LongAbsence, 40), (Fault::OldDisk, 30), (Fault::PowerLoss, 10)]);
         self.faults.0.extend([(Fault::Starve, 10), (Fault::Split, dice.pick(&[0, 20]))]);
-        (self.exclusion_delay, self.storm) = (ExclusionDelay::always(ms(150)), self.storm.max(ms(4_000)));
+        (self.exclusion_delay, self.storm) = (ms(150), self.storm.max(ms(4_000)));
         (self.fault_gap, self.longest_fault) =
             (ms(dice.pick(&[400, 800, 1_600])), ms(dice.pick(&[100, 400])));
         self.focus(dice, &[Moment::Excluded, Moment::Readmission], &[Kind::Update, Kind::Facts, Kind::Epoch]);

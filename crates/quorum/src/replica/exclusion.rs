@@ -10,34 +10,16 @@ use super::{
     core::Core,
     merge::{Merge, Step},
 };
-use crate::{Change, MAJORITY, Meta, REPLICAS, RecordId, ReplicaSet, Scope, Sighting, Time, Vector};
+use crate::{Change, MAJORITY, Meta, REPLICAS, RecordId, ReplicaSet, Scope, Time, Vector};
 
-/// How long a replica may be absent before it is excluded. That helps only if a machine then reboots, and it makes
-/// one that was merely cut off rejoin. So the delay is short only while machines are rebooting.
-#[derive(Clone, Copy, Debug)]
-pub struct ExclusionDelay {
-    pub usual: Duration,
-    pub after_reboot: Duration,
-}
-
-impl ExclusionDelay {
-    pub const STANDARD: Self = Self { usual: Duration::from_secs(25), after_reboot: Duration::from_secs(2) };
-
-    pub const fn always(delay: Duration) -> Self {
-        Self { usual: delay, after_reboot: delay }
-    }
-}
-
-const REBOOT_IS_RECENT_FOR: Duration = Duration::from_secs(600);
+/// How long a replica may be absent before it is excluded. A shorter delay would cover more reboots, but a replica
+/// that was merely cut off would more often return unable to vote.
+pub const EXCLUDE_AFTER: Duration = Duration::from_secs(25);
 /// How long a peer must have been silent for this replica to let others retire it.
 const UNHEARD_AFTER: Duration = Duration::from_millis(500);
 
 pub(super) struct Exclusion {
-    pub delay: ExclusionDelay,
-    /// When this process started, if it had no witness.
-    rebooted_at: Option<Time>,
-    /// The peers that last said that their reboot is recent.
-    rebooted: ReplicaSet,
+    pub delay: Duration,
     /// When this replica last lacked a serving majority. Silence before then says little about a peer.
     majority_since: Time,
     /// Whom each peer does not hear.
@@ -52,46 +34,17 @@ struct Sweep {
 }
 
 impl Exclusion {
-    pub fn new(now: Time, has_rebooted: bool) -> Self {
-        Self {
-            delay: ExclusionDelay::STANDARD,
-            rebooted_at: has_rebooted.then_some(now),
-            rebooted: ReplicaSet::default(),
-            majority_since: now,
-            unheard_by: Default::default(),
-            sweep: None,
-        }
+    pub fn new(now: Time) -> Self {
+        Self { delay: EXCLUDE_AFTER, majority_since: now, unheard_by: Default::default(), sweep: None }
     }
 
-    pub fn sighting(&self, core: &Core) -> Sighting {
-        Sighting { unheard: self.unheard(core), has_rebooted: self.has_rebooted(core.now) }
-    }
-
-    fn has_rebooted(&self, now: Time) -> bool {
-        self.rebooted_at.is_some_and(|at| now < at + REBOOT_IS_RECENT_FOR)
-    }
-
-    fn delay(&self, now: Time) -> Duration {
-        if self.has_rebooted(now) || !self.rebooted.is_empty() {
-            self.delay.after_reboot
-        } else {
-            self.delay.usual
-        }
-    }
-
-    fn unheard(&self, core: &Core) -> ReplicaSet {
-        let is_unheard =
-            |peer: &u8| core.liveness.silence(*peer, core.now) >= UNHEARD_AFTER.min(self.delay(core.now));
+    pub fn unheard(&self, core: &Core) -> ReplicaSet {
+        let is_unheard = |peer: &u8| core.liveness.silence(*peer, core.now) >= UNHEARD_AFTER.min(self.delay);
         core.peers().filter(is_unheard).collect()
     }
 
-    pub fn hear_pong(&mut self, core: &mut Core, peer: u8, serving: bool, sighting: Sighting) {
-        self.unheard_by[usize::from(peer)] = sighting.unheard;
-        if sighting.has_rebooted {
-            self.rebooted.insert(peer)
-        } else {
-            self.rebooted.remove(peer)
-        }
+    pub fn hear_pong(&mut self, core: &mut Core, peer: u8, serving: bool, unheard: ReplicaSet) {
+        self.unheard_by[usize::from(peer)] = unheard;
         // It has rejoined through the other three.
         if serving && !core.vector().of(peer).is_retired() {
             readmit(core, peer);
@@ -117,7 +70,7 @@ impl Exclusion {
             // One that others hear would only rejoin through them, again and again.
             let nobody_hears =
                 present.clone().all(|peer| self.unheard_by[usize::from(peer)].contains(absent));
-            if nobody_hears && absence >= self.delay(core.now) {
+            if nobody_hears && absence >= self.delay {
                 retire(core, absent);
             }
         }

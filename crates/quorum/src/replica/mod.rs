@@ -27,7 +27,7 @@ mod unsettled;
 mod values;
 mod voter;
 
-use std::{mem, sync::Arc};
+use std::{mem, sync::Arc, time::Duration};
 
 use channel::{ChannelId, Flag, Limits, Preimage};
 use signer::Signer;
@@ -47,7 +47,7 @@ use self::{
     rejoin::Rejoin,
     rounds::{Phase, Purpose, Rounds},
 };
-pub use self::{exclusion::ExclusionDelay, source::SCAN_CHANNELS};
+pub use self::{exclusion::EXCLUDE_AFTER, source::SCAN_CHANNELS};
 use crate::{
     Action, Address, Answer, Body, ChainStatus, Change, Condition, DiskStatus, Effects, Epoch, Event, Fact,
     Gaps, Image, Intent, Message, Meta, Notice, Outcome, Refusal, Request, SettingsReport, Status, Time,
@@ -94,7 +94,7 @@ impl Replica {
             mender: Mender::default(),
             undelivered: hung::Undelivered::default(),
             rejoin: None,
-            exclusion: Exclusion::new(now, !proven && core.image.meta.birth.is_some()),
+            exclusion: Exclusion::new(now),
             unborn: None,
             facts: facts::Incoming::default(),
             events: EventLog::new(core.run),
@@ -215,8 +215,8 @@ impl Replica {
         self.rejoin.iter_mut().for_each(|rejoin| rejoin.held = held);
     }
 
-    /// For simulations, in place of [`ExclusionDelay::STANDARD`]. Any delay is safe.
-    pub fn set_exclusion_delay(&mut self, delay: ExclusionDelay) {
+    /// For simulations, in place of [`EXCLUDE_AFTER`]. Any delay is safe.
+    pub fn set_exclusion_delay(&mut self, delay: Duration) {
         self.exclusion.delay = delay;
     }
 
@@ -439,8 +439,8 @@ impl Replica {
         let core = &mut self.core;
         core.liveness.heard(peer, core.now);
         match answer {
-            Answer::Pong { serving, height, promised, sighting, .. } => {
-                self.exclusion.hear_pong(core, peer, serving, sighting);
+            Answer::Pong { serving, height, promised, unheard, .. } => {
+                self.exclusion.hear_pong(core, peer, serving, unheard);
                 core.epochs.hear_peer(promised);
                 core.liveness.set_serving(peer, serving);
                 core.height.reported(peer, height, core.now);
@@ -528,11 +528,11 @@ impl Replica {
         let advice = matches!(reply.to, Address::Client(_))
             .then(|| self.core.adviser.next_advice(self.core.image.values.bytes()).into());
         let (events, promised) = (self.events.end(), self.core.image.meta.promised);
-        let sighting = self.exclusion.sighting(&self.core);
+        let unheard = self.exclusion.unheard(&self.core);
         let endorsement = self.core.endorse(&reply.vector);
         self.core.answer_now(
             reply,
-            Answer::Pong { serving, has_room, height, events, promised, endorsement, sighting, advice },
+            Answer::Pong { serving, has_room, height, events, promised, endorsement, unheard, advice },
         );
     }
 }

@@ -1,19 +1,28 @@
 //! Doing without replicas that have long been absent.
 
+use std::time::Duration;
+
 use channel::ChannelId;
 use quorumwatch_quorum::*;
 
 use crate::bench::{A, Bench, Disk};
 
-/// The bench's replicas start with no witness, so the shorter delay applies.
-const EXCLUDED_BY_MS: u64 = ExclusionDelay::STANDARD.after_reboot.as_millis() as u64 + 200;
+const DELAY_MS: u64 = 2000;
+const EXCLUDED_BY_MS: u64 = DELAY_MS + 200;
+
+fn impatient() -> Bench {
+    let mut bench = Bench::new();
+    let delay = Duration::from_millis(DELAY_MS);
+    bench.replicas.iter_mut().flatten().for_each(|replica| replica.set_exclusion_delay(delay));
+    bench
+}
 
 fn is_trusted(bench: &Bench, index: u8) -> bool {
     bench.status(index).trust == Trust::Trusted
 }
 
 fn without(side: &'static [u8]) -> Bench {
-    let mut bench = Bench::new();
+    let mut bench = impatient();
     bench.connect_only(side);
     bench.wait(EXCLUDED_BY_MS);
     bench
@@ -57,10 +66,8 @@ fn a_zone_reboots_beside_one_absent_replica_and_a_machine_beside_two() {
 }
 
 #[test]
-fn with_no_recent_reboot_a_replica_is_excluded_between_20_and_30_s() {
+fn a_replica_is_excluded_between_20_and_30_s() {
     let mut bench = Bench::new();
-    replicas().for_each(|index| bench.start(index, Condition::Witnessed));
-    bench.wait(200);
     bench.kill(0);
     bench.wait(20_000);
     assert!(!bench.disks[1].image.meta.vector.of(0).is_retired());
@@ -79,7 +86,7 @@ fn an_exclusion_outlasts_a_crash() {
 
 #[test]
 fn one_that_a_peer_still_hears_is_not_excluded() {
-    let mut bench = Bench::new();
+    let mut bench = impatient();
     let ends = |a, b| [a, b].map(Address::Replica);
     bench.pass_only(move |from, to, _| {
         (1..4).all(|peer| [from, to] != ends(0, peer) && [to, from] != ends(0, peer))
@@ -90,7 +97,7 @@ fn one_that_a_peer_still_hears_is_not_excluded() {
 
 #[test]
 fn what_was_saved_with_the_absent_is_copied_before_they_are_excluded() {
-    let mut bench = Bench::new();
+    let mut bench = impatient();
     // Tombstones fill the first page, and the channel is on the second.
     let far = ChannelId(u64::MAX);
     for replica in bench.replicas.iter_mut().flatten() {
@@ -111,7 +118,7 @@ fn what_was_saved_with_the_absent_is_copied_before_they_are_excluded() {
 
 #[test]
 fn nobody_is_excluded_on_the_pages_of_the_doubted_or_of_one_peer() {
-    let mut bench = Bench::new();
+    let mut bench = impatient();
     let is_page = |message: &Message| matches!(message.body, Body::Answer(Answer::Page(_)));
     connect(&mut bench, &[2, 3, 4], move |from, _, message| from != Address::Replica(2) || !is_page(message));
     bench.wait(EXCLUDED_BY_MS);
@@ -168,7 +175,7 @@ fn no_rejoin_relies_on_the_exclusion_of_one_that_votes_again() {
 
 #[test]
 fn a_copy_that_ends_after_the_absent_has_returned_excludes_nobody() {
-    let mut bench = Bench::new();
+    let mut bench = impatient();
     bench.connect_only(&[0, 1, 2]);
     bench.advance(0, A, 1);
     let copies_to_4 = |to, message: &Message| {

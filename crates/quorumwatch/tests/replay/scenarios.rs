@@ -45,7 +45,7 @@ impl Played {
     /// Whether updates went on after the last power cut, while those that had long been away still were.
     fn saved_after_the_last_reboot(&self) -> bool {
         let cut = self.faults.iter().rfind(|fault| matches!(fault.op, Op::PowerOff { .. })).unwrap().t;
-        let back = self.first(|op| matches!(op, Op::Start { replica: 0 } | Op::Resume { .. } | Op::Heal));
+        let back = self.faults.last().unwrap().t;
         self.requests.iter().any(|line| line.result == Outcome::Saved && line.t > cut && line.done < back)
     }
 

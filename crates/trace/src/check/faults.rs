@@ -16,9 +16,6 @@ const RECOVERY_MS: f64 = 2000.0;
 /// An absent replica may be excluded after this long, and must then rejoin. Its last answer can be a little older
 /// than its fault.
 const MAY_EXCLUDE_MS: f64 = 24_500.0;
-/// The same while a reboot is recent.
-const MAY_EXCLUDE_SOON_MS: f64 = 1500.0;
-const REBOOT_IS_RECENT_MS: f64 = 600_000.0;
 /// By now a trusted majority must have excluded it, so that two of them are enough for a rejoin.
 const MUST_EXCLUDE_MS: f64 = 29_500.0;
 
@@ -55,10 +52,6 @@ pub struct Conditions {
     behind: Set,
     recovers_at: [f64; REPLICAS],
     sends_to: [Set; REPLICAS + 1],
-    /// Replicas whose next start will have no proof of the disk.
-    unproven: Set,
-    /// The last start with no proof of the disk.
-    rebooted_at: f64,
     absences: [Absence; REPLICAS],
 }
 
@@ -89,8 +82,6 @@ impl Conditions {
         behind: 0,
         recovers_at: [f64::INFINITY; REPLICAS],
         sends_to: [EVERYONE; REPLICAS + 1],
-        unproven: 0,
-        rebooted_at: f64::NEG_INFINITY,
         absences: [Absence::NONE; REPLICAS],
     };
 
@@ -98,9 +89,6 @@ impl Conditions {
         self.exclude_until(fault.t);
         self.since = fault.t;
         let hit: Set = fault.op.replica().map_or(0, |replica| 1 << replica);
-        if matches!(fault.op, Op::Start { .. }) && self.unproven & hit != 0 {
-            (self.rebooted_at, self.unproven) = (fault.t, self.unproven & !hit);
-        }
         match &fault.op {
             Op::Kill { .. } | Op::PowerOff { .. } => {
                 self.stopped |= hit;
@@ -120,7 +108,6 @@ impl Conditions {
         }
         if matches!(fault.op, Op::PowerOff { .. } | Op::Restore { .. } | Op::Wipe { .. }) {
             self.doubted |= hit;
-            self.unproven |= hit;
         }
         // Nobody falls behind while nothing can be saved.
         let can_save = (self.reach(CLIENT) & self.running() & ALL_REPLICAS).count_ones() >= MAJORITY;
@@ -133,10 +120,8 @@ impl Conditions {
 
     /// Notes the exclusions that these conditions have brought by `t`.
     fn exclude_until(&mut self, t: f64) {
-        let is_soon = self.since < self.rebooted_at + REBOOT_IS_RECENT_MS;
-        let delay = if is_soon { MAY_EXCLUDE_SOON_MS } else { MAY_EXCLUDE_MS };
         for (replica, absence) in self.absences.iter_mut().enumerate() {
-            self.doubted |= Set::from(t >= absence.missed_since + delay) << replica;
+            self.doubted |= Set::from(t >= absence.missed_since + MAY_EXCLUDE_MS) << replica;
             if t >= absence.gone_since + MUST_EXCLUDE_MS {
                 absence.excluders |= absence.witnesses;
             }
