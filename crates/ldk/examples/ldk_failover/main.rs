@@ -31,6 +31,10 @@ use crate::{messages::Storage, network::Network};
 /// As in a small routing node.
 const SPEED_CHANNELS: u32 = 8;
 
+/// LDK makes up each channel's alias from a block that is older than this, or else from the first.
+const ALIASLESS_BLOCKS: u32 = 4320;
+const ALIASES_PER_BLOCK: u32 = 2500;
+
 #[derive(Parser)]
 #[command(about = "Kills an LDK router whose store is in a cluster, and has a standby take over")]
 struct Cli {
@@ -90,6 +94,9 @@ fn main() -> Result<()> {
 
 /// LDK searches all of a peer's channels for each forward, so no peer gets very many.
 fn start(cli: &Cli, cluster: &Arc<Cluster>, storage: Storage, channels: u32) -> Result<Network> {
+    if channels > ALIASES_PER_BLOCK / 2 {
+        cluster.chain().mine(ALIASLESS_BLOCKS + 2 * channels / ALIASES_PER_BLOCK)?;
+    }
     let peers = 2 * (channels / 500).clamp(4, 24) as u8;
     let mut network = Network::start(cluster, storage, peers, cli.verbose)?;
     network.open(channels as usize)?;
