@@ -122,3 +122,8 @@ These ran with the change that [births.md](births.md) describes.
 | `replacement-votes-unannounced` | A rebuilt store votes before a quorum knows that it has taken another's place. | missed in 600 | 1 |
 | `keys-of-any-birth` | Every birth has the same keys for a channel. | missed in 600 | 1 |
 | `witness-exposes-nothing` | A store that stops short of its own witness does not count as lost. | missed in 600 | 3 |
+
+## Others
+
+- Directed tests caught all 11 in `exclusion.toml`, and the first 600 seeds caught four.
+- Directed tests caught the five on gaps in history, in `disks.toml`. The three on copying, mending and salvage were tried against unit tests, without `run.py`.
