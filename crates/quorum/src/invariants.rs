@@ -43,3 +43,42 @@ pub(crate) fn check(before: &Channel, after: &Channel) -> Result<(), Breach> {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use channel::{ChannelState, Update};
+    use signer::{Seed, Signer};
+
+    use super::*;
+    use crate::{Ballot, Intent, Seal};
+
+    const ID: ChannelId = ChannelId(1);
+
+    #[test]
+    fn the_saved_count_may_not_fall() {
+        let signer = Signer::new(&Seed([7; 32]), 0, Default::default());
+        let first = counterparty::Peer::new(1, ID, signer.basepoints(ID), true).state();
+        let update = Update::after(ID, None, first.step(signer.commitment_point(ID, 0)));
+        let saved = ChannelState::apply(None, &update, update.digest()).unwrap();
+        let open = Channel { saved: Some(Arc::new(saved)), ..Channel::empty(ID) };
+        assert_eq!(check(&Channel::empty(ID), &open), Ok(()));
+        assert_eq!(check(&open, &Channel::empty(ID)), Err(Breach::SavedCountFalls));
+    }
+
+    #[test]
+    fn a_seal_may_not_lift_or_fall_and_a_tombstone_stays() {
+        let sealed = |counter| {
+            let (ballot, intent) =
+                (Ballot { counter, random: 0 }, Intent { cooperative: false, deadline: 6 });
+            Channel { seal: Some(Arc::new(Seal { ballot, intent, choice: None })), ..Channel::empty(ID) }
+        };
+        assert_eq!(check(&sealed(1), &sealed(2)), Ok(()));
+        for (before, after) in
+            [(sealed(1), Channel::empty(ID)), (sealed(2), sealed(1)), (Channel::tombstone(ID), sealed(1))]
+        {
+            assert_eq!(check(&before, &after), Err(Breach::SealLifts));
+        }
+    }
+}

@@ -58,6 +58,7 @@ fn a_wiped_and_a_rolled_back_replica_rejoin_with_everything() {
         assert_eq!(bench.status(index).trust, Trust::Trusted);
         let (mine, theirs) = (&bench.disks[usize::from(index)], &bench.disks[2]);
         assert_eq!(mine.history, theirs.history);
+        assert_eq!(mine.image.meta.rejoined.of(index), mine.image.meta.vector.of(index));
         // Peers hear of the end of a rejoin only with a later one.
         assert_eq!(Meta { rejoined: theirs.image.meta.rejoined, ..mine.image.meta }, theirs.image.meta);
         assert_eq!(bench.status(index).open, 8301);
