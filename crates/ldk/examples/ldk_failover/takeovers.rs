@@ -3,8 +3,6 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use lab::Cluster;
-use quorum::{Status, Trust};
 use rustix::process::Signal;
 use trace::Op;
 
@@ -12,9 +10,6 @@ use crate::{messages::Command, network::Network};
 
 pub const WINDOW: usize = 32;
 const KILLS_PER_BLOCK: usize = 4;
-/// A replica with less lag has heard from its peers since it returned, and so of its own exclusion.
-const CURRENT_MS: u64 = 500;
-const REJOIN_PATIENCE: Duration = Duration::from_secs(120);
 
 /// What happens to the replicas just before each kill, in turn. Two are away half of the time.
 const FAULTS: [&[Op]; 8] = [
@@ -27,21 +22,6 @@ const FAULTS: [&[Op]; 8] = [
     &[Op::Start { replica: 4 }, Op::Resume { replica: 2 }],
     &[Op::PowerOff { replica: 2 }, Op::Start { replica: 2 }],
 ];
-
-/// A replica that returns may have been excluded, and counts as away until it has rejoined. Waiting for that keeps
-/// the next fault from making three.
-fn apply(cluster: &Cluster, fault: &Op) -> Result<()> {
-    cluster.apply(fault)?;
-    let (Op::Start { replica } | Op::Resume { replica }) = *fault else { return Ok(()) };
-    let is_back =
-        |status: Status| status.trust == Trust::Trusted && status.lag_ms.is_some_and(|lag| lag < CURRENT_MS);
-    let returned = Instant::now();
-    while !cluster.observer().status_of(replica).wait().is_ok_and(is_back) {
-        ensure!(returned.elapsed() < REJOIN_PATIENCE, "replica {replica} has not rejoined");
-        std::thread::sleep(Duration::from_millis(20));
-    }
-    Ok(())
-}
 
 /// Returns the time from the kill until a payment that set out after it has arrived.
 pub fn kill(network: &mut Network) -> Result<Duration> {
@@ -64,7 +44,7 @@ pub fn under_faults(network: &mut Network, kills: usize) -> Result<Vec<Duration>
         if round % KILLS_PER_BLOCK == 0 {
             network.cluster.chain().mine(1)?;
         }
-        faults.iter().try_for_each(|fault| apply(&network.cluster, fault))?;
+        faults.iter().try_for_each(|fault| network.cluster.apply(fault))?;
         // So the kills fall on every step of a payment.
         network.route(WINDOW, 1 + round * 7 % WINDOW)?;
         ensure!(!network.account.under_way.is_empty(), "no payment is under way");
