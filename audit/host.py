@@ -28,8 +28,10 @@ class Host:
         self.command = [str(binary), "replica", "--dir", str(bundle)]
         self.disk, self.notes, self.diary = disk, notes, Diary(notes / "diary.jsonl")
         self.process: subprocess.Popen[bytes] | None = None
+        self.is_hung = False
 
     def make(self, op: str) -> None:
+        """A step is left out if a late boot lost the one that it follows."""
         began = now_ms()
         data, away, ballast = (self.disk / name for name in ("data", "unmounted", "ballast"))
         match op:
@@ -44,10 +46,10 @@ class Host:
                     shutil.rmtree(WITNESS, ignore_errors=True)
             case "pause" | "resume" if self.process:
                 self.process.send_signal(signal.SIGSTOP if op == "pause" else signal.SIGCONT)
-            case "wipe":
+            case "wipe" if not self.process:
                 data.rename(away)
                 _flush(self.disk)
-            case "remount" | "restore" if away.exists():
+            case "remount" | "restore" if away.exists() and not self.process:
                 shutil.rmtree(data, ignore_errors=True)
                 away.rename(data)
                 _flush(self.disk)
@@ -55,8 +57,9 @@ class Host:
                 _fill(ballast)
             case "disk_freed" if ballast.exists():
                 ballast.unlink()
-            case "disk_hung" | "disk_thawed":
-                subprocess.run(["fsfreeze", "-f" if op == "disk_hung" else "-u", self.disk], check=True)
+            case "disk_hung" | "disk_thawed" if self.is_hung == (op == "disk_thawed"):
+                subprocess.run(["fsfreeze", "-u" if self.is_hung else "-f", self.disk], check=True)
+                self.is_hung = not self.is_hung
             case _:
                 return
         self.diary.note({"op": "power_off" if op == "reboot" else op, "since": began, "at": now_ms()})
