@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import socket
 import subprocess
 import urllib.request
 from pathlib import Path
@@ -53,7 +54,8 @@ def play(args: argparse.Namespace) -> None:
     hosts, cluster, run = _settings(args)["hosts"], args.plan / "cluster", args.out
     own = run.with_suffix(".diary")
     probes.start(len(hosts) - 1, hosts, probes.Diary(own))
-    chain = subprocess.Popen([args.binary, "chain", "--listen", f"{hosts[-1]}:{CHAIN_PORT}"])
+    address = f"{socket.gethostbyname(hosts[-1])}:{CHAIN_PORT}"
+    chain = subprocess.Popen([args.binary, "chain", "--listen", address])
     try:
         subprocess.run([args.binary, "bootstrap", "--dir", cluster / "operator"], check=True)
         options = ["--cluster", cluster / "node", "--settle", "--window-mib", "20000"]
