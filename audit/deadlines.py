@@ -140,6 +140,8 @@ def check(record: Record, findings: Findings) -> None:
             chain.disconnect()
             continue
         chain.connect(block)
+        if not block.txids and not chain.links[-1].for_claims and not chain.links[-1].for_closes:
+            continue
         for txid, (ch, revoked_t) in cheats.items():
             if (
                 txid in chain.position
