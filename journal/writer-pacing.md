@@ -30,7 +30,7 @@ One line ordered by cost was dropped on paper. It lets a small update in first, 
 medium ones fill the workers' queue ahead of it. So each size has its own line, and the heavy part yields as soon as duties queue.
 
 On one machine, beside the 1,500 channels (`jammed.scenario`), the others' p99 in each second was 10 to 25 ms, mostly 14. The heavy
-updates held at about 500 a second. On a machine at five times its load, where the player itself ran 105 ms late, the p99 was 149 ms.
+updates held at about 500 a second. A later build saved 700 of them, with the others at a p99 of 26 ms. On a machine at five times its load, where the player itself ran 105 ms late, the p99 was 149 ms.
 
 Queues use the dynamic threshold of Choudhury and Hahne: a channel may hold as many places as are free. A fixed limit for each channel
 would have refused callers whose long queues work today.
