@@ -27,6 +27,21 @@ of them would take some 180 cores of signature work.
 A first attempt on a machine with a load average over 100 gave a p99 that was 6 ms *better* through the
 gateway. That is why the benchmark prints each round.
 
+## 30,000 updates a second
+
+`gateway_capacity` sends updates with two HTLCs evenly over the channels, each followed by its revocation, and checks every answer afterwards.
+Five 8-core replicas in one zone, with the gateway and its caller together on a sixth machine:
+
+| 30,000 a second offered | saved a second | p50, p99 in ms | the gateway's cores |
+| --- | --- | --- | --- |
+| a call for each, on four connections, for 8 s | 22,800 | 1,600, 2,600 | 4.3 |
+| batches, on two connections, for 8 s | 29,900 | 14, 30 | 2.7 |
+| the same for 60 s, over 40,000 channels | 29,985 | 14, 33 | 2.5 |
+
+With a call for each, the machine was full and the profile flat: tasks, wake-ups and HTTP/2 frames, twice for each update. So `Batch` takes many
+requests in one call (86d6dd5). Its results are a stream, so that a stuck channel delays no other. One long stream in both directions
+would save a little more, but a batch arrives whole and ends, so every limit on a call's memory and time holds for it unchanged.
+
 ## Errors are told apart by a trailer
 
 The obvious mapping is one status code for each kind, with `UNAVAILABLE` for "no majority, nothing changed".
