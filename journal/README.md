@@ -49,10 +49,12 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [curve-work](curve-work.md) | Vouchers, keys derived ahead, and large commitments on all cores | 966 HTLCs take 18 ms, against 52. An ordinary update's CPU hardly fell |
 | [transport](transport.md) | Borsh frames on a raw TLS stream | A frame fails alone. A gRPC stream is only 30 to 40 µs slower |
 | [throughput](throughput.md) | The writer sends fewer packets, and gets no more threads for it | p99 at 30,000/s of 8.4 to 13 ms, against 38 to 64 |
+| [writer-pacing](writer-pacing.md) | Each size of update has its own line in the writer, and each replica three streams | Beside 1,500 heavy channels the others' p99 is 10 to 25 ms, against 29 s. 60,000/s was missed |
+| [replica-load](replica-load.md) | Closes go out 512 at a time, and to a second replica after 50 ms | 100,000 closes hold up an update for 22 ms, against 3.4 s. The aim for CPU was missed |
 | [backlog](backlog.md) | A duty leaves a replica that has fallen behind | The longest gap in saves fell from 1,383 to 186 ms |
 | [wake-ups](wake-ups.md) | No spinning, no pinning, and no lock for callers | Spinning doubled the p99, and the best design gained 6% |
 | [capacity](capacity.md) | A million channels stay in memory | 1,779 MiB after 50 million updates |
-| [baseline](baseline.md) | The first whole version is kept to measure against | The wait for a replica that is behind fell from 429 to 513 ms, to 23 to 37 |
+| [baseline](baseline.md) | The first whole version is kept to measure against | The wait for a replica that is behind is 23 to 37 ms, against 429 to 513 |
 | [comparison](comparison.md) | Every doubt goes to PostgreSQL and etcd | Tuning cut etcd's failover from 1,239 to 223 ms |
 
 ## Nodes and operators
@@ -61,7 +63,7 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | --- | --- | --- |
 | [ldk](ldk.md) | The signer keeps an outbox, and refuses a revocation that skipped it | Without the outbox, payments stuck after 66 of 200 |
 | [ldk-store](ldk-store.md) | The cluster is the node's store, and takes only the manager's changed bytes | 6,900 bytes a commit, against 3,240,000. Twice LDK's speed was missed |
-| [gateway](gateway.md) | Other languages get the Rust writer behind gRPC | The hop adds 0.5 ms at the median |
+| [gateway](gateway.md) | Other languages get the Rust writer behind gRPC | The hop adds 0.5 ms at the median. Batches carry 29,900 updates a second, against 22,800 |
 | [guards](guards.md) | The idle are pushed out, and each kind of caller has its own share | Under floods the gateway peaked at 241 MiB, against over 6 GiB |
 | [operations](operations.md) | The witness is in `/run`, and the runbook is drilled under load | A rolling restart's longest wait was 20.4 ms |
 
@@ -78,4 +80,5 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [player](player.md) | Signing runs ahead of the clock, and checking behind it | At 30,000/s they would take 14 cores from the timed machine |
 | [simulated-chain](simulated-chain.md) | A cheat enters the mempool with an imaginary fee | By argument: reorgs and replacement then need no special case |
 | [conformance](conformance.md) | The code is read against the BOLTs and the sources that it relies on | One mismatch lost an HTLC, and another hid a theft |
+| [seams](seams.md) | The defaults are read for ways to lose money | Six faults, none of which could release a secret early or sign a revoked state |
 | [review](review.md) | The core is read for what the simulator does not look at | Four faults, none of which could release a secret early |

@@ -2,6 +2,7 @@
 
 The [independent check](audit.md#the-run-of-2351d23) saw saves fall from 10,000 a second to 1,300 and then stop for 1.0 s, with
 three trusted replicas. Its record is gone, so what follows explains a stall of the same shape, under the same faults.
+The writer's window and timers have since been replaced: see [writer-pacing.md](writer-pacing.md).
 
 ## Repeating it
 

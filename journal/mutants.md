@@ -127,3 +127,8 @@ These ran with the change that [births.md](births.md) describes.
 
 - Directed tests caught all 11 in `exclusion.toml`, and the first 600 seeds caught four.
 - Directed tests caught the five on gaps in history, in `disks.toml`. The three on copying, mending and salvage were tried against unit tests, without `run.py`.
+- Of the 13 in `values.toml`, the simulator caught 10 and directed tests the other three.
+- A directed test caught each of these, most with the edit applied without `run.py`: 16 on the mempool, 7 on fees, 7 on the Bitcoin node, 5 on LDK,
+  4 on admission and 3 on curve work.
+- Ten have no run on record: four in `writers.toml`, three in `ldk.toml`, one in `updates.toml`, and two on the Bitcoin node, of which
+  `deadline-from-a-doubted-height` is one.

@@ -1,7 +1,7 @@
 # Losses at the seams
 
 The code and the docs were read afresh for one thing: a way to lose money under default settings, as a peer, a payer or a
-tired operator. Each "limit" in the docs was a lead. Nothing found could release a secret early or sign a revoked state.
+tired operator. Each "limit" in the docs was a place to start. Nothing found could release a secret early or sign a revoked state.
 
 | fault | how it showed | fix, and what else was weighed |
 | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 Five 8-core virtual machines in three zones 2 ms apart, and the player on a sixth. 40,000 channels, skewed
 traffic, 8 to 15 s traces, mostly one run each. The machines are shared, and the same build gave a p99 of 31
-and of 56 ms, so only large differences mean anything.
+and of 56 ms, so only large differences mean anything. [writer-pacing.md](writer-pacing.md) has what later replaced the window and the holding of messages.
 
 | step | commit | p50, p99 at 30,000/s, ms | what the profile showed next |
 | --- | --- | --- | --- |
