@@ -35,6 +35,9 @@ const SPEED_CHANNELS: u32 = 8;
 const ALIASLESS_BLOCKS: u32 = 4320;
 const ALIASES_PER_BLOCK: u32 = 2500;
 
+/// The cluster limits how many may wait for their funding to confirm.
+const OPENED_AT_ONCE: u32 = 5000;
+
 #[derive(Parser)]
 #[command(about = "Kills an LDK router whose store is in a cluster, and has a standby take over")]
 struct Cli {
@@ -99,7 +102,9 @@ fn start(cli: &Cli, cluster: &Arc<Cluster>, storage: Storage, channels: u32) -> 
     }
     let peers = 2 * (channels / 500).clamp(4, 24) as u8;
     let mut network = Network::start(cluster, storage, peers, cli.verbose)?;
-    network.open(channels as usize)?;
+    for opened in (0..channels).step_by(OPENED_AT_ONCE as usize) {
+        network.open((channels - opened).min(OPENED_AT_ONCE) as usize)?;
+    }
     Ok(network)
 }
 
