@@ -77,8 +77,8 @@ the step only waits for LDK to ask.
 ## Twice LDK's speed: missed
 
 The aim was twice the payments a second of LDK's own signer and file store. It came from a busy machine, where flushes were the cost. With flushes of 0.4 ms they are not. Both nodes then spend their time in LDK's curve
-arithmetic and in each channel's own round trips with its peer, and the five replicas compete for the same cores. On the busy 32-core machine, over 8 channels, four runs gave 0.8 to 1.1 times LDK's rate at 16 in
-flight and 1.9 to 2.2 times at 256 (one of them with the stand-in).
+arithmetic and in each channel's own round trips with its peer, and the five replicas compete for the same cores. On the busy 32-core machine, over 8 channels, three runs gave 0.8 to 1.1 times LDK's rate at 16 in
+flight and 1.9 to 2.2 times at 256 (one of them with the stand-in). A fourth, as the load was changing, gave 0.4 and 0.7.
 
 ## Zero-conf
 
@@ -94,4 +94,6 @@ sleep between the answer and the broadcast. It first saves a note that stops eve
 
 - Every takeover took 2.9 s, of which the start was 0.25. The background processor forwards nothing for its first 2 s.
 - We took the router's main thread for spinning, and changed the example's sleeper. `top` was showing the whole process in that line.
+- The example hung at 1,000 channels, and we suspected a lost wake-up. `status` showed the cluster waiting: it then excluded an absent replica after 2 s if any machine had rebooted lately, so a replica that
+  returned just as another left made no majority. It now always waits 25 s.
 - A store that lacked a page after a paused node woke was the stand-in's fault: it checked the epoch before its delay.
