@@ -1,6 +1,6 @@
 //! Everything that crosses the wire.
 //!
-//! Within one wire version a release may only add: a request or an answer after the last, fields after a
+//! Within one wire version a release may only add: a request or an answer with a new number, fields after a
 //! message's last if it can do without them, and what [`extensible`] allows.
 
 use std::sync::Arc;
@@ -62,67 +62,69 @@ pub enum Body {
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Request {
-    Ping,
-    Status,
+    Ping = 0,
+    Status = 1,
     /// A channel's record, if it adds to what the asker has.
     Look {
         have: Have,
         trusted_only: bool,
-    },
+    } = 2,
 
     List {
         from: ChannelId,
         limit: u32,
-    },
+    } = 3,
     Events {
         after: Cursor,
-    },
+    } = 4,
     /// Freezes the channel. With `closing`, also signs that cooperative close.
     Close {
         channel: ChannelId,
         within_blocks: u32,
         closing: Option<Arc<Closing>>,
-    },
+    } = 5,
 
     Keys {
         channel: ChannelId,
         first: u64,
         count: u32,
-    },
-    Promise(Epoch),
-    Announce(Epoch),
+    } = 6,
+    Promise(Epoch) = 7,
+    Announce(Epoch) = 8,
     /// Where a channel stands, for a writer that has not touched it under this epoch.
     Read {
         channel: ChannelId,
         epoch: Epoch,
-    },
-    Update(Proposal, Duties),
-    Facts(FactSet),
+    } = 9,
+    Update(Proposal, Duties) = 10,
+    Facts(FactSet) = 11,
     /// These tails are saved. Not answered.
-    Settle(Vec<(ChannelId, Receipt)>),
+    Settle(Vec<(ChannelId, Receipt)>) = 12,
     /// This channel's tail failed its check elsewhere. Not answered.
-    Withdraw(ChannelId),
+    Withdraw(ChannelId) = 13,
 
     Seal {
         have: Have,
         ballot: Ballot,
         intent: Intent,
-    },
+    } = 14,
     Choose {
         channel: ChannelId,
         state: Option<Arc<ChannelState>>,
         ballot: Ballot,
         intent: Intent,
-    },
+    } = 15,
     /// Not answered.
     Certify {
         channel: ChannelId,
         certificate: Certificate,
-    },
-    Changes(Cursor),
+    } = 16,
+    Changes(Cursor) = 17,
     /// Each with the count of updates wanted. A tail beyond that is sent only if it needs no check.
-    Fetch(Vec<(Have, u64)>),
+    Fetch(Vec<(Have, u64)>) = 18,
     /// For a rejoin or an exclusion.
     Page {
         scope: Scope,
@@ -130,18 +132,18 @@ pub enum Request {
         rejoined: Box<Vector>,
         /// Ends the asker's exclusion first.
         readmit: bool,
-    },
+    } = 19,
     /// Between chain watchers. Not answered.
-    Gossip(Vec<u8>),
+    Gossip(Vec<u8>) = 20,
     SignAnnouncement {
         channel: ChannelId,
         announcement: Box<Announcement>,
-    },
+    } = 21,
     /// Which channels need a receipt to lift an HTLC's deadline. Not answered if none does.
-    Unsettled,
-    Lineage,
+    Unsettled = 22,
+    Lineage = 23,
     /// Founds a cluster on the five empty stores that have these names. Answered with the lineage.
-    Found(Box<Vector>),
+    Found(Box<Vector>) = 24,
     /// One channel's history, for a replica that has a gap there.
     Rows {
         wanted: Gap,
@@ -149,28 +151,30 @@ pub enum Request {
         least_saved: u64,
         /// Proves that the asker's newest update is saved.
         receipt: Option<Receipt>,
-    },
+    } = 25,
     /// Another replica's vector, with that replica's endorsement. Not answered.
-    Relay(Box<(Vector, Vote)>),
+    Relay(Box<(Vector, Vote)>) = 26,
 
     /// A value that is written back has an earlier epoch in its stamp.
     PutValues {
         epoch: Epoch,
         values: Vec<Value>,
-    },
+    } = 27,
     ListValues {
         epoch: Epoch,
         from: ValueId,
-    },
+    } = 28,
     /// Answered with copies.
-    FetchValues(Vec<ValueId>),
+    FetchValues(Vec<ValueId>) = 29,
     /// Has one replica do the curve arithmetic for these revocation secrets. It changes nothing.
-    Vouch(Vec<Secret>),
+    Vouch(Vec<Secret>) = 30,
     /// Shows that a stream works.
-    Echo,
+    Echo = 31,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Answer {
     Refused(
         #[borsh(
@@ -178,20 +182,20 @@ pub enum Answer {
             deserialize_with = "extensible::refusal::read"
         )]
         Refusal,
-    ),
+    ) = 0,
     /// The replica cannot vouch for its disk yet.
-    Doubted,
+    Doubted = 1,
     /// Ask again: the replica is fetching the update before, or a freeze is under way.
-    Behind,
+    Behind = 2,
     /// The channel is frozen or pruned.
-    Sealed,
+    Sealed = 3,
     /// Another writer has been here.
     Superseded {
         promised: Epoch,
         announced: Epoch,
-    },
+    } = 4,
     /// Another freeze has been here.
-    Outbid(Ballot),
+    Outbid(Ballot) = 5,
 
     Pong {
         serving: bool,
@@ -206,72 +210,72 @@ pub enum Answer {
         unheard: ReplicaSet,
         /// For a client.
         advice: Option<Box<Advice>>,
-    },
+    } = 6,
     Status(
         #[borsh(serialize_with = "extensible::json::write", deserialize_with = "extensible::json::read")]
         Box<Status>,
-    ),
+    ) = 7,
     /// Answers a look or a seal.
     Record {
         /// `None`: the asker has it all.
         copy: Option<RecordCopy>,
         /// The tail's stamp, if its writer would get a share for it now.
         accepts: Option<Stamp>,
-    },
-    List(Vec<ChannelBrief>),
+    } = 8,
+    List(Vec<ChannelBrief>) = 9,
     Events {
         #[borsh(serialize_with = "extensible::list::write", deserialize_with = "extensible::list::read")]
         events: Vec<Event>,
         next: Cursor,
-    },
+    } = 10,
     Frozen {
         holder_number: Option<u64>,
         signature: Option<Signature>,
-    },
+    } = 11,
 
     Keys {
         basepoints: Box<Basepoints>,
         points: Vec<Point>,
-    },
+    } = 12,
     Epochs {
         promised: Epoch,
         announced: Epoch,
-    },
+    } = 13,
     Tip {
         saved: Option<Position>,
         tail: Option<(Stamp, Arc<Update>)>,
-    },
+    } = 14,
     /// The update is flushed here.
-    Accepted(Share),
-    Checked(LockedRelease),
-    Signed(LockedSignatures),
+    Accepted(Share) = 15,
+    Checked(LockedRelease) = 16,
+    Signed(LockedSignatures) = 17,
     /// With a standing if they hold a preimage.
-    FactsSaved(Option<Standing>),
+    FactsSaved(Option<Standing>) = 18,
 
-    Vote(Vote),
-    Changes(Listing),
+    Vote(Vote) = 19,
+    Changes(Listing) = 20,
     /// Answers the first `covered` records of a fetch, leaving out those with nothing to add.
     Copies {
         copies: Vec<RecordCopy>,
         values: Vec<Value>,
         covered: u32,
-    },
-    Page(Page),
-    AnnouncementSigned(Signature),
-    Unsettled(Vec<ChannelId>),
-    Lineage(Box<Lineage>),
-    Rows(Rows),
+    } = 21,
+    Page(Page) = 22,
+    AnnouncementSigned(Signature) = 23,
+    Unsettled(Vec<ChannelId>) = 24,
+    Lineage(Box<Lineage>) = 25,
+    Rows(Rows) = 26,
 
     /// Each value, or a later one for its id, is flushed here.
-    ValuesSaved,
+    ValuesSaved = 27,
     ValuePage {
         summaries: Vec<ValueSummary>,
         /// The first value that did not fit.
         end: Option<ValueId>,
-    },
+    } = 28,
     /// One for each secret.
-    Vouchers(Vec<Voucher>),
-    Echo,
+    Vouchers(Vec<Voucher>) = 29,
+    Echo = 30,
 }
 
 /// Why a request changed nothing.
