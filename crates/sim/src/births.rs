@@ -109,13 +109,9 @@ impl World {
     pub fn put_disks_right(&mut self) -> bool {
         self.network.cuts.clear();
         self.run_for(ms(300));
-        // Twice, since a swap is refused while a silently old disk is still in some later machine.
-        for index in replicas().chain(replicas()) {
-            let unplugged = &self.hosts[usize::from(index)].unplugged;
-            let current = unplugged.iter().position(|disk| self.oracle.is_current_disk(index, &disk.known));
-            if (current.is_some() && !self.oracle.is_sound(index)) || self.is_foreign(index) {
-                self.swap_disk(index, current, self.now);
-            }
+        // On late answers, an empty store may join a mistaken birth after the operator has been there.
+        while self.go_round_the_disks() {
+            self.run_for(ms(1_500));
         }
         let may_serve = self.oracle.is_within_fault_model();
         self.record.path(may_serve, "back within the fault model");
@@ -127,5 +123,20 @@ impl World {
             }
         }
         may_serve
+    }
+
+    /// Returns whether it took out a store of another birth.
+    fn go_round_the_disks(&mut self) -> bool {
+        let foreign = |world: &Self| replicas().filter(|index| world.is_foreign(*index)).count();
+        let foreign_before = foreign(self);
+        // Twice, since a swap is refused while a silently old disk is still in some later machine.
+        for index in replicas().chain(replicas()) {
+            let unplugged = &self.hosts[usize::from(index)].unplugged;
+            let current = unplugged.iter().position(|disk| self.oracle.is_current_disk(index, &disk.known));
+            if (current.is_some() && !self.oracle.is_sound(index)) || self.is_foreign(index) {
+                self.swap_disk(index, current, self.now);
+            }
+        }
+        foreign(self) < foreign_before
     }
 }
