@@ -67,6 +67,11 @@ fn regrouped(claim: &Claim, bid: Bid, holders: &[Holder]) -> Vec<(OutPoint, Pool
     moves
 }
 
+/// Whether what waits has outbid a rival. Adding outputs to it would pay that rate for them too.
+fn is_dear(tender: &Tender) -> bool {
+    tender.standing.top_rate > tender.bid.rate.checked_mul(2)
+}
+
 /// One part must be able to pay a third more than `to_replace`, the fee of our own transaction on the whole.
 fn scattered(
     claim: &Claim,
@@ -108,7 +113,7 @@ impl Engine {
                     && !claim.stake.contested.is_empty()
                     && self.scatter_pinned(id, claim, tender.bid, paid)
             }
-            ([only], None) if only.is_ours && tender.would_pay(entry, market) => false,
+            ([only], None) if only.is_ours && !is_dear(tender) && tender.would_pay(entry, market) => false,
             // Several of our own were grouped so by a replica that saw a rival, or before a restart.
             (holders, _) => self.set_apart(id, regrouped(claim, tender.bid, holders)),
         }
