@@ -249,7 +249,16 @@ both. The second run logged every stuck socket to find out, and had no such gap.
 ## The runs of `b2773e7`
 
 Two runs on separate machines and 60 on one (seeds 11101 to 11120) passed, each at its first judging with the faults.
-[docs/audit.md](../docs/audit.md#results) has the figures.
+The two had 4-core replicas and 300 s of random faults each: 32 kills, 18 pauses, 10 partitions, 8 power cuts, 40 restarts of the client, a disk
+at 100 operations a second, 5% packet loss and a replaced machine.
+
+| seed | updates saved | closes | cheats | slowest penalty, in blocks that counted | no majority | longest wait with one |
+| --- | --- | --- | --- | --- | --- | --- |
+| 11101 | 914,068 | 5,445 | 1,962 | 2 | 55 s | 5.4 s |
+| 11202 | 916,187 | 5,422 | 1,980 | 2 | 51 s | 5.0 s |
+
+With a majority up, nothing was saved for over 200 ms 18 times: 12 while the third replica opened its store (up to 1,089 ms), and two each after a
+heal with a capped disk (481 ms), as the client restarted in a backlog (233 ms), and under packet loss (206 ms).
 
 **A review first found a hole in this checker.** A transaction that arrived over 5 s after its sender stopped left a negative time in which
 to look for a majority. If the sender had been paused before it was killed, that time was counted forward from the pause, and an arrival 50 s late
@@ -268,11 +277,41 @@ within it, and that did not come again: once the third store was open, neither w
 | saves a second after the gap: mean, and range over quarter seconds | 3,600, from 324 to 6,560 | 3,200, from 804 to 5,608 |
 
 That is a third of the rate at which the local repeat drained, on half the cores. These machines also served rejoins and claims, but how their
-CPU time was divided was not measured, so the cause is open. The kinds of gap in the docs are read from the logs, metrics and sockets around each,
+CPU time was divided was not measured, so the cause is open. The kinds of gap above are read from the logs, metrics and sockets around each,
 and were not reproduced. The two gaps of unknown cause at `b4c4929` have no like here: the longest after a restart of the client alone was 233 ms.
 
 The script that puts the faults on the player's clock stopped on the second record, before either checker had run. It had matched the last two partitions
 to gaps in the probes 109 s earlier. It now looks within 20 s, and found them 2.6 s late, on every link that they cut.
+
+## Acts in place of random faults
+
+The earlier runs on separate machines were driven by scripts that were not kept. The new faults also need long, exact overlaps, such as a reboot
+after 30 s of absence, which random draws seldom make. So the procedure is now in `audit/`, and its faults are acts in a random order. The price is less
+chance overlap, and no slow disk or packet loss. The local storms keep the first.
+
+Partitions used to be matched to gaps in the probes, which once picked the wrong gaps. Each link's silence now goes into the record as it was measured.
+
+The checker became stricter in four ways: a hung disk does not count towards a save, nobody rejoins while three stores are lost, an earlier
+writer's reads and closes are judged, and a replica may not exit by itself. It excuses a close while fewer than three disks can flush, and no penalty.
+
+| `431f1e7` | seed 12201, 3,000/s | seed 12202, 30,000/s, short |
+| --- | --- | --- |
+| updates saved | 680,265 | 3,482,023 |
+| cheats, and those late | 1,875, 1 | 1,868, none |
+| closes judged, and those late | 14,994, none | 14,864, 2 |
+| false alarms | 2 | none |
+| longest wait with a majority | 1.6 s | 2.6 s |
+
+No safety promise broke. On one machine, 6 storms, 2 sieges, the 40 odd traces and two runs of rival nodes passed, at `a169bea`.
+
+1. **A penalty took four blocks that counted.** The cheater's second stages took the first. Nobody answered them in the 0.6 s before all five
+   restarted on empty folders, and the second block that counted came 0.7 s after the third disk was back. The overdue penalty then bid 4.3 sat/vB,
+   fees went from 2 to 50 a second later, and no estimate showed it. Nothing was lost. Seven more took four blocks if the one with five empty stores is counted.
+2. **Two closes that were due within 2 blocks took 3.** The first block came under 0.6 s after the order, and fees rose five and twelve times after the last
+   bid. With an exact estimate a replica bids again at once, so only a lagging one shows this.
+3. **A replica in a minority asked for 105 BTC of fee coins**, twice. Its node's estimate was 50 times too high, and the median that it used seems to have been its own.
+4. **At 30,000/s a backlog did not drain while the load lasted.** Beside blocks, claims and restarts of the client, saves ran at 21,000 to 29,000 a second with one
+   replica paused, and 28,000 to 33,000 with five. Updates queued in the player for up to 117 s.
 
 ## The tests, from `4bd93d2` to `b12e5a8`
 
