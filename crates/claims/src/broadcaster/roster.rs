@@ -7,7 +7,7 @@ use bitcoin::OutPoint;
 use bitcoin::hashes::Hash;
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::ChannelId;
-use quorum::{REPLICAS, Time, replicas, turn};
+use quorum::{MAJORITY, REPLICAS, Time, replicas, turn};
 
 use crate::resolver::market::Quote;
 use crate::tracker::agreement::ChainView;
@@ -47,6 +47,8 @@ impl Heartbeat {
 #[derive(Clone, Copy, Default)]
 struct Peer {
     heard: Option<Time>,
+    /// When it last came back from silence.
+    heard_since: Time,
     /// When it was last able, and level with us on the chain.
     able: Option<Time>,
     has_wallet: bool,
@@ -123,6 +125,9 @@ impl Roster {
             return false;
         };
         let returned = !is_recent(peer.heard.replace(now), now);
+        if returned {
+            peer.heard_since = now;
+        }
         if !beat.able {
             peer.able = None;
         } else if beat.height >= our_height {
@@ -152,6 +157,11 @@ impl Roster {
     /// would otherwise bid on its own estimate alone.
     pub fn quotes(&self, now: Time) -> impl Iterator<Item = Quote> {
         self.peers.iter().filter(move |peer| is_recent(peer.heard, now)).map(|peer| peer.quote)
+    }
+
+    pub fn has_heard_a_majority_for(&self, span: Duration, now: Time) -> bool {
+        let is_steady = |peer: &&Peer| is_recent(peer.heard, now) && now >= peer.heard_since + span;
+        1 + self.peers.iter().filter(is_steady).count() >= MAJORITY
     }
 
     pub fn last_sending(&self, replica: u8) -> Time {
