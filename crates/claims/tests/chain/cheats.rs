@@ -262,7 +262,21 @@ fn three_rebooted_replicas_punish_and_two_do_not() {
     world.start(4, Condition::Unproven);
     world.wait(1000);
     assert_punished_within(&mut world, 1, &cheat);
-    assert!(world.fees_and_anchors().0 < 5_000, "blocks that we never bid for raised the fee");
+    assert!(world.fees_and_anchors().0 < crate::world::without_anchors(&cheat) * 8 / 1000);
+}
+
+#[test]
+fn blocks_that_we_never_bid_for_do_not_raise_a_penalty() {
+    let mut world = World::new();
+    let id = revoked(&mut world, 4);
+    world.connected.clear();
+    let cheat = world.publish(id, 1).tx;
+    world.mine(20);
+    assert!(world.sent.is_empty());
+    world.heal();
+    world.wait(1000);
+    assert_punished_within(&mut world, 1, &cheat);
+    assert!(world.fees_and_anchors().0 < 5_000);
 }
 
 #[test]

@@ -64,6 +64,8 @@ struct Allowance {
     contested: u64,
     /// Beyond the going rate, since blocks have passed it over.
     passed_over: u64,
+    /// Beyond the going rate, for a penalty in its last block or later.
+    overdue: u64,
 }
 
 impl Siege<'_> {
@@ -143,6 +145,7 @@ impl Siege<'_> {
             let allowance = self.allowance(front, outpoint, sat);
             sum.ever += allowance.ever;
             sum.contested += allowance.contested;
+            sum.overdue += allowance.overdue;
             sum.passed_over +=
                 if has_waited { allowance.contested.min(allowance.passed_over * COINS_GROWTH) } else { 0 };
             rivalry = self.spending.rivalries.get(&front).copied().unwrap_or(rivalry);
@@ -154,7 +157,9 @@ impl Siege<'_> {
             tx.input.iter().filter_map(|input| self.spending.most_paid.get(&input.previous_output));
         let to_replace =
             BTreeSet::from_iter(replaced).into_iter().map(|(fee, _)| fee).sum::<u64>() + 2 * size;
-        let allowed = sum.ever.min(to_replace.max(at_rate + to_outbid.max(sum.passed_over)));
+        // Bids are for the longest signatures.
+        let insured = (BLIND_RATE * size * 21 / 20).min(sum.overdue * COINS_GROWTH);
+        let allowed = sum.ever.min(to_replace.max(at_rate + to_outbid.max(sum.passed_over).max(insured)));
         note!(self.world.record, "{:.8} pays {fee} for {size} vB, {} sat/vB", tx.compute_txid(), fee / size);
         let is_split = sum.ever == 0;
         require!(
@@ -183,7 +188,15 @@ impl Siege<'_> {
         if front.is_revoked && sat != ANCHOR_SAT {
             let ever = sat * 90 / 100 + if built.is_none() || htlc.is_some() { 2 * SUBSIDY_SAT } else { 0 };
             // Their delay has long to run, so only a rival is a reason to pay more.
-            return Allowance { ever, contested: ever, passed_over: 0 };
+            let cheat =
+                self.chain().spender(front.funding).and_then(|spender| self.chain().header(spender.block?));
+            let is_overdue = cheat.is_some_and(|block| self.height() >= block.height + 2);
+            return Allowance {
+                ever,
+                contested: ever,
+                passed_over: 0,
+                overdue: if is_overdue { sat * 8 / 1000 } else { 0 },
+            };
         }
         match htlc.map(|output| &output.htlc) {
             None if sat == ANCHOR_SAT => {
@@ -192,9 +205,19 @@ impl Siege<'_> {
                     Direction::Received => self.at_risk(htlc.amount_sat.into(), htlc.expiry - 9),
                 });
                 let passed_over = parts.sum::<u64>() * 40 / 100;
-                Allowance { ever: OUR_HALF_SAT, contested: BALANCE_SHARE_SAT + passed_over, passed_over }
+                Allowance {
+                    ever: OUR_HALF_SAT,
+                    contested: BALANCE_SHARE_SAT + passed_over,
+                    passed_over,
+                    overdue: 0,
+                }
             }
-            None => Allowance { ever: BALANCE_SHARE_SAT, contested: BALANCE_SHARE_SAT, passed_over: 0 },
+            None => Allowance {
+                ever: BALANCE_SHARE_SAT,
+                contested: BALANCE_SHARE_SAT,
+                passed_over: 0,
+                overdue: 0,
+            },
             Some(htlc) => {
                 let is_on_ours = built.is_some_and(|built| built.owner == Side::Holder);
                 let contested = sat * if is_on_ours { 50 } else { 90 } / 100;
@@ -202,7 +225,12 @@ impl Siege<'_> {
                     Direction::Offered => htlc.cltv_expiry + 18,
                     Direction::Received => htlc.cltv_expiry - 3,
                 };
-                Allowance { ever: sat * 90 / 100, contested, passed_over: self.at_risk(contested, due) }
+                Allowance {
+                    ever: sat * 90 / 100,
+                    contested,
+                    passed_over: self.at_risk(contested, due),
+                    overdue: 0,
+                }
             }
         }
     }
