@@ -28,3 +28,9 @@ Six seeds in 364,000 failed on chain. Three were the judges' mistakes. The other
 
 Two first tries failed, each once in 15,000 sieges. Hurrying the stand-ins for parts that need no coin made one regroup on a stale mempool and overpay.
 Sizing parts by a third of the whole budget left none able to replace the batch on our own commitment, where only half may go on outbidding. Parts are now sized by that limit.
+
+## A penalty with one block left
+
+After an outage, an overdue penalty opened at twice a lagging estimate, and a jump in fees cost it one more block. One that first becomes possible in
+its last block now opens near its top. Doing that for every late penalty was rejected: a cheater who pins for two blocks could then make us pay it,
+and the tail of a mass cheat would pay it thousands of times. So a penalty that waited in a minority, with its replicas running, still opens low.

@@ -34,6 +34,8 @@ pub(crate) struct Entry {
     /// The fee coins that it holds, there or in an attempt.
     pub coins: Vec<FeeCoin>,
     pub missed: u32,
+    /// Set by its first plan: it had one block left, or none.
+    pub came_late: Option<bool>,
     /// Replacements that the node found underpaid, in a row.
     pub refusals: u32,
     pub trouble: Option<Trouble>,
@@ -84,6 +86,7 @@ impl Entry {
             paid: None,
             coins: Vec::new(),
             missed: 0,
+            came_late: None,
             refusals: 0,
             trouble: None,
             ran_short: None,

@@ -54,6 +54,8 @@ pub(crate) struct Urgency {
     pub missed: u32,
     /// The premium that the fee wallet could pay on all claims at once, in thousandths.
     pub headroom: u64,
+    /// A penalty that gets one block at most, so no block can correct its bid in time.
+    pub has_one_chance: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -116,6 +118,13 @@ impl Urgency {
         scaled(going_rate, 1000 + affordable).max(claim.own_means / claim.usual_weight()).min(in_full)
     }
 
+    /// Two thirds of the most that its promise is worth, and all of that for the latest, which so go first.
+    fn insured_rate(&self, claim: &Claim) -> FeeRate {
+        let late = self.blocks_left.min(0).unsigned_abs().min(MAX_BLOCKS_LATE);
+        let share = |late| 1000 + PREMIUM_PER_BLOCK_LATE * late;
+        scaled(promised_reach(claim), 1000 * share(late) / share(MAX_BLOCKS_LATE))
+    }
+
     /// From `opening` towards `top` by equal or growing factors, to be there for the last block in time.
     fn climb(&self, claim: &Claim, opening: FeeRate, top: FeeRate, is_blind: bool) -> FeeRate {
         let blocks_left = match self.slack {
@@ -146,7 +155,7 @@ fn reach(claim: &Claim, market: &Market, going_rate: FeeRate) -> FeeRate {
     if claim.is_penalty { blind.max(promised_reach(claim)) } else { blind }
 }
 
-/// How high a penalty climbs for its promise, where blocks do not say what they took.
+/// How high a penalty goes for its promise, where blocks do not say what they took or there is no time to ask them.
 pub(crate) fn promised_reach(claim: &Claim) -> FeeRate {
     let (most, thousandths) = BLIND_PENALTY_REACH;
     (claim.stake.value() / 1000 * thousandths / claim.usual_weight()).min(most).max(claim.inherited_reach)
@@ -178,7 +187,9 @@ impl Bid {
             believed(urgency.opening_rate(claim, going_rate, follows_block).max(above), going_rate);
         // A miss that the block's own rate explains is mended by following that rate.
         let unexplained = missed.saturating_sub(follows_block.into());
-        let rate = if unexplained == 0 {
+        let rate = if urgency.has_one_chance {
+            opening_rate.max(urgency.insured_rate(claim))
+        } else if unexplained == 0 {
             opening_rate
         } else {
             let top = reach(claim, market, next_block).min(HIGHEST_BELIEVED).max(at_risk(going_rate));

@@ -20,6 +20,9 @@ use crate::resolver::market::{Market, fee_at};
 use crate::resolver::shares::{Funding, Shares};
 use crate::resolver::wallet::{Wallet, worth};
 
+/// With more waiting, as when a mass cheat follows an outage, our own bids would make the market.
+const MOST_INSURED: Weight = Weight::from_wu(400_000);
+
 /// What this replica is to do, until the next plan.
 #[derive(Default)]
 pub(crate) struct Plan {
@@ -142,9 +145,15 @@ impl Planner<'_> {
         let (mut slack, mut highest) = (i64::MAX, FeeRate::ZERO);
         for (entry, own_slack) in ranked.iter_mut().zip(slacks).rev() {
             slack = slack.min(own_slack);
+            let blocks_left = self.blocks_left(entry);
+            let came_late = *entry.came_late.get_or_insert(blocks_left <= 1);
             let urgency = Urgency {
                 height: self.height,
-                blocks_left: self.blocks_left(entry),
+                blocks_left,
+                has_one_chance: entry.claim.is_penalty
+                    && came_late
+                    && entry.missed == 0
+                    && backlog <= MOST_INSURED,
                 slack: (backlog > Weight::MAX_BLOCK && !entry.claim.is_penalty).then_some(slack),
                 missed: entry.missed,
                 headroom,

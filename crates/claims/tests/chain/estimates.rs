@@ -172,3 +172,31 @@ fn a_penalty_pays_nearly_all_before_the_cheaters_delay_ends() {
     let fees = fees_after_going_unmined(u32::from(counterparty::TO_SELF_DELAY) - 10, true, cheat);
     assert!((40_000_000..46_000_000).contains(&fees), "{fees}");
 }
+
+#[test]
+fn a_penalty_that_an_outage_leaves_one_block_allows_for_a_jump_in_fees() {
+    let mut world = world_of(node(100, 144, true));
+    let id = revoked(&mut world, 2);
+    replicas().for_each(|replica| world.kill(replica));
+    let cheat = world.publish(id, 1).tx;
+    world.leap(3);
+    world.restart_all();
+    world.wait(1000);
+    world.set_fees(400, 1);
+    world.mine(1);
+    assert!(world.is_punished(&cheat) && world.fees_and_anchors().0 < without_anchors(&cheat) / 100);
+}
+
+#[test]
+fn a_replica_that_is_cut_off_with_a_wild_estimate_raises_no_alarm_about_fees() {
+    let mut world = World::with_wallet(&[250_000]);
+    let (id, expiry) = (world.open(), world.height() + 500);
+    world.update_with(id, 0, 0, holding(4_000_000, &[htlc(Received, 0, 1_000_000, expiry)]));
+    world.chain.set_node(0, node(100_000, 0, true));
+    world.connected = vec![1, 2, 3, 4];
+    world.wait(5000);
+    assert_eq!(world.status(0).alarms, [""; 0]);
+    world.heal();
+    world.wait(3000);
+    assert!(!world.has_alarm(""));
+}
