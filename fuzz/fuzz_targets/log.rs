@@ -19,7 +19,11 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let trust = (0, Change::Meta(Meta { trusted: true, ..Meta::default() }));
     let changes = std::iter::from_fn(|| <(u8, Change)>::deserialize(&mut data).ok());
     for (chore, change) in [trust].into_iter().chain(changes) {
-        store.append([image.apply(change)]).unwrap();
+        // A replica never logs a change that breaks an invariant.
+        let mut next = image.clone();
+        let Ok(write) = next.replay(change) else { continue };
+        image = next;
+        store.append([write]).unwrap();
         store.flush().unwrap();
         store.upkeep().run(Chore::ALL[usize::from(chore % 3)]).unwrap();
         past.push(image.clone());
