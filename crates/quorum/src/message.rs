@@ -278,6 +278,16 @@ pub enum Answer {
     Echo = 30,
 }
 
+impl Answer {
+    pub(crate) fn copies(&self) -> &[RecordCopy] {
+        match self {
+            Self::Record { copy, .. } => copy.as_slice(),
+            Self::Copies { copies, .. } => copies,
+            _ => &[],
+        }
+    }
+}
+
 /// Why a request changed nothing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
 pub enum Refusal {

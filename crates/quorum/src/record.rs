@@ -112,6 +112,11 @@ impl Channel {
         self.saved.as_ref().map_or(0, |state| state.seq.saturating_add(1))
     }
 
+    /// Whether the tail is numbered as anything but the next update, which only a garbled record's is.
+    pub fn has_stray_tail(&self) -> bool {
+        self.tail.as_ref().is_some_and(|tail| tail.state.seq != self.saved_count())
+    }
+
     /// The newest state known to be valid.
     pub fn newest(&self) -> Option<&Arc<ChannelState>> {
         self.tail.as_ref().filter(|tail| tail.checked).map(|tail| &tail.state).or(self.saved.as_ref())

@@ -130,6 +130,8 @@ impl Replica {
         }
         match (message.body, from) {
             (Body::Request(request), _) => self.serve(self.core.reply_to(from, message.id), writer, request),
+            // As if it were lost. Once in the log, such a tail would stop this replica when it settled.
+            (Body::Answer(answer), _) if answer.copies().iter().any(|copy| copy.record.has_stray_tail()) => {}
             (Body::Answer(answer), Address::Replica(peer)) => {
                 self.hear(peer, message.id, &message.head.vector, answer)
             }

@@ -21,7 +21,7 @@ pub struct Heard {
     from: u8,
     /// The time that passes afterwards.
     milliseconds: u8,
-    message: Message,
+    pub message: Message,
 }
 
 pub struct Recording {
