@@ -34,8 +34,8 @@ pub struct Spending {
     ours: BTreeSet<Txid>,
     /// Inputs of what a node of ours has accepted, and whether a block has come since.
     accepted: BTreeMap<OutPoint, bool>,
-    /// For each input, the highest fee that a node of ours accepted, and the transaction.
-    most_paid: BTreeMap<OutPoint, (u64, Txid)>,
+    /// For each input, the highest fee that a node of ours accepted, and the transaction with its size.
+    most_paid: BTreeMap<OutPoint, (u64, Txid, u64)>,
     rivalries: BTreeMap<usize, Rivalry>,
     /// The highest so far, in sat/vB, since a bid is never lowered.
     going_rate: u64,
@@ -111,8 +111,9 @@ impl Siege<'_> {
             let (txid, fee) = (last.compute_txid(), total(spent).saturating_sub(total(&last.output)));
             self.check_budget(last, spent, fee);
             for input in last.input.iter().filter(|_| *is_accepted) {
-                let most = self.spending.most_paid.entry(input.previous_output).or_insert((fee, txid));
-                *most = (fee, txid).max(*most);
+                let paid = (fee, txid, vsize(last));
+                let most = self.spending.most_paid.entry(input.previous_output).or_insert(paid);
+                *most = paid.max(*most);
             }
         }
         self.spending.ours.extend(package.iter().map(Transaction::compute_txid));
@@ -155,8 +156,8 @@ impl Siege<'_> {
         // To split a batch of ours, one part must pay what the whole did.
         let replaced =
             tx.input.iter().filter_map(|input| self.spending.most_paid.get(&input.previous_output));
-        let to_replace =
-            BTreeSet::from_iter(replaced).into_iter().map(|(fee, _)| fee).sum::<u64>() + 2 * size;
+        let fees: u64 = BTreeSet::from_iter(replaced).into_iter().map(|(fee, ..)| fee).sum();
+        let to_replace = fees.max(self.at_rate_of_whole(tx, spent)) + 2 * size;
         // Bids are for the longest signatures.
         let insured = (BLIND_RATE * size * 21 / 20).min(sum.overdue * COINS_GROWTH);
         let allowed = sum.ever.min(to_replace.max(at_rate + to_outbid.max(sum.passed_over).max(insured)));
@@ -169,6 +170,23 @@ impl Siege<'_> {
             "{} pays {fee} for {size} vB, and {allowed} is allowed: {at_rate} for the rate, {to_outbid} to outbid, {to_replace} to replace, {sum:?}",
             tx.compute_txid(),
         );
+    }
+
+    /// A part that fee coins make larger than the batch that it splits must match that batch's rate too.
+    fn at_rate_of_whole(&self, tx: &Transaction, spent: &[TxOut]) -> u64 {
+        let claimed = tx
+            .input
+            .iter()
+            .zip(spent)
+            .filter(|(_, output)| output.script_pubkey != *self.world.signer.fee_script());
+        let wholes = BTreeSet::from_iter(
+            claimed.map(|(input, _)| self.spending.most_paid.get(&input.previous_output)),
+        );
+        match Vec::from_iter(wholes)[..] {
+            // Bids are for the longest signatures.
+            [Some((fee, _, size))] if vsize(tx) > *size => fee * vsize(tx) / size * 21 / 20,
+            _ => 0,
+        }
     }
 
     /// The channel whose commitment or second stage made this output.
