@@ -87,8 +87,29 @@ not test the three apart.
 | the node restarts amid 10,000 closes, on one machine | 109 | 250 |
 | it restarts 20 times a second | 92 | 250 |
 
-I did not find the cause of the two long waits. Few duties were late and no channel was stuck. With three replicas left, any stall of
-one holds every update. Nothing was tried against them.
+Those two long waits are not mended. A zone was paused for 4 s at 15,000 a second, or for 13 s in the starred runs:
+
+| build | longest wait, ms | median during the pause, without the wait behind the channel's own updates |
+| --- | --- | --- |
+| the release, c3ff13a | 64 | 7.7 to 9.2 |
+| this writer | 53, 66 (the other zone), 86, 232 | 7.5 to 10.4, and 5.3 to 6.2 with the other zone paused |
+| a replica is crowded at 9/8 of the median load, not 3/2 | 62, 230* | 6.5 to 9.0 |
+| that, and a replica that wakes is passed over for 100 ms | 137, 196 | not measured |
+| 9/8, and changes are listed after 150 ms, not 25 | 125* | 6.3 to 7.5 |
+
+None was kept, since the runs of one build differ more than the builds do. The last also fails the test that a replica
+which misses an update has it within 100 ms. One run of the release cannot show whether it has the long waits too.
+
+I expected duties to stay with the stopped replicas. They do not: the pause's first moments cost 25 to 60 ms. Three other things show.
+
+- Three replicas are near their limit at this rate, and a busy channel's updates queue behind each other. That alone gives 25 to 50 ms
+  throughout the pause, in the release too.
+- The long waits come in spells of 300 to 400 ms, most often in the second or so after the zone wakes, and sometimes during the pause.
+- In the one spell that I traced, during the pause, a survivor kept answering but had almost no duties for 200 ms, while its peers' heavy
+  workers were busy. The other two held about 90 duties each and 900 channels waited. No stream was taken over.
+
+My guess is a loop: a replica that falls 25 ms behind the writer starts to copy what is already on its way, and one late duty has it passed
+over for 100 ms, which two replicas cannot cover. The 13 s with later listings had no spell, but neither had 12 s without them.
 
 After a 10 s outage at 15,000 a second the median was normal in 8 s, against an aim of 4. The backlog drains at 35,000 a second,
 and 4 s would take 53,000.
