@@ -100,7 +100,9 @@ Those two long waits are not mended. A zone was paused for 4 s at 15,000 a secon
 None was kept, since the runs of one build differ more than the builds do. The last also fails the test that a replica
 which misses an update has it within 100 ms. One run of the release cannot show whether it has the long waits too.
 
-I expected duties to stay with the stopped replicas. They do not: the pause's first moments cost 25 to 60 ms. Three other things show.
+At 3,000 a second, a pause of 3 s gave a longest wait of 19 ms and a p99 of 8.4.
+
+I expected duties to stay with the stopped replicas. They do not: the pause's first moments cost 20 to 62 ms. Three other things show.
 
 - Three replicas are near their limit at this rate, and a busy channel's updates queue behind each other. That alone gives 25 to 50 ms
   throughout the pause, in the release too.
@@ -109,7 +111,7 @@ I expected duties to stay with the stopped replicas. They do not: the pause's fi
   workers were busy. The other two held about 90 duties each and 900 channels waited. No stream was taken over.
 
 My guess is a loop: a replica that falls 25 ms behind the writer starts to copy what is already on its way, and one late duty has it passed
-over for 100 ms, which two replicas cannot cover. The 13 s with later listings had no spell, but neither had 12 s without them.
+over for 100 ms, which two replicas cannot cover. The 13 s with later listings had no spell until the zone woke, but neither had 12 s without them.
 
 After a 10 s outage at 15,000 a second the median was normal in 8 s, against an aim of 4. The backlog drains at 35,000 a second,
 and 4 s would take 53,000.
