@@ -60,7 +60,10 @@ fn copy_pems(from: &Path, to: &Path) {
 async fn frames_from_many_threads_all_arrive_whole() {
     let dir = provisioned();
     let address = echo_server(&dir.path().join("replica0")).await;
-    let (link, mut answers, _task) = start(dial(&dir.path().join("node"), 0, &address).await.unwrap());
+    // An observer's queue is too short for the echoes.
+    let node = Credentials::load(&dir.path().join("node")).unwrap();
+    let (link, mut answers, _task) =
+        start(Dialer::new(node, 0, address).to_write(true).dial().await.unwrap());
     let body = |id: u64| id.to_string().repeat(if id.is_multiple_of(200) { 100_000 } else { 20 });
     // Joining here keeps this thread from reading, so the socket fills and its task must finish the writes.
     std::thread::scope(|scope| {
