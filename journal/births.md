@@ -23,7 +23,7 @@ The promises said "the cluster stops and raises an alarm" for three empty disks.
 
 ## Options
 
-The second model (`crates/model/src/disks.rs`) makes a round one step, and wipes and swaps disks without limit. Each row is a rule dropped from the final design.
+The second model (`testing/model/src/disks.rs`) makes a round one step, and wipes and swaps disks without limit. Each row is a rule dropped from the final design.
 
 | design | shortest run to a revoked signature | what happens |
 | --- | --- | --- |

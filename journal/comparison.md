@@ -47,7 +47,7 @@ machine the gain is barely visible. And collecting garbage less often was expect
 PostgreSQL levelled off at 7,000 to 9,000 updates/s whatever the setting. Every update cost two commits, the
 second for a revocation that nobody waits for. Now all revocations that are waiting go in one write, for both
 peers. On the busy machine PostgreSQL then held 7,500/s with a p99 of 17.5 ms and kept up with 12,000/s
-(p50 15.8, p99 67.5). The tuning above has not been repeated since; `crates/compare/tune.sh` does that.
+(p50 15.8, p99 67.5). The tuning above has not been repeated since; `testing/compare/tune.sh` does that.
 
 Updates stay one conditional write each, which is the design being compared. A client that merged them into
 multi-row statements would raise PostgreSQL's highest rate, by an amount that was not measured.

@@ -49,7 +49,7 @@ and it has lost nothing (`readmit-by-quorum`). If it did not, B and C could save
 
 ## The delay
 
-`examples/outages.rs` in `crates/sim` runs the real replicas for 20 plans of 600 s in each row, and [Testing](../docs/testing.md#waiting-under-overlapping-faults) describes the plans. With no exclusion, the rule is c3ff13a's.
+`examples/outages.rs` in `testing/sim` runs the real replicas for 20 plans of 600 s in each row, and [Testing](../docs/testing.md#waiting-under-overlapping-faults) describes the plans. With no exclusion, the rule is c3ff13a's.
 Each figure is the share of the time with a connected majority in which nothing was saved.
 
 | plans | no exclusion | 25 s | 2 s | 0.5 s | 25 s, or 2 s after a reboot |

@@ -8,7 +8,7 @@ longest wait in a fault are what an operator feels.
 
 ## Why not Raft, or one log
 
-Not built. These were the reasons, and `crates/compare` measures the nearest existing systems.
+Not built. These were the reasons, and `testing/compare` measures the nearest existing systems.
 
 - **A leader is a stall.** When it pauses, nothing moves until the others time out and elect another. Shorter
   timeouts buy needless elections. With the writer as the proposer and no leader, any two replicas can vanish

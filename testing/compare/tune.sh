@@ -1,7 +1,7 @@
 #!/bin/bash
 # Times the peers with one setting changed at a time, and prints a line for each. Run it on an idle machine.
 #
-#   crates/compare/tune.sh PROGRAMS OUT [FIRST [STEP]]
+#   testing/compare/tune.sh PROGRAMS OUT [FIRST [STEP]]
 #
 # FIRST and STEP pick every STEP-th variant, to split the work among several runs.
 set -euo pipefail
