@@ -54,6 +54,10 @@ round trip in every 8 MiB. The times are in [the client's page](../docs/client.m
 - **Puts go with the small frames.** A link lets small frames overtake those of 16 KiB or more, so an update would have been flushed before the
   node's own record of it. The price is that an update waits behind the puts made before it, so the node paces its large ones.
 
+Seed 387151 failed "puts keep their order" through a fault of the simulator. Two puts to one id were queued in order, with rising stamps, for
+r2 to r4. Then r0 came back, and only the later was queued for it. The simulator sends replica by replica, so the oracle met the later put first.
+It now sees puts as the writer queued them, and its check is unchanged. The order of arrival does not matter, since the highest stamp wins.
+
 ## Limits
 
 The writer judges the total, by what three replicas report. If each replica judged for itself, some could store a put that the rest refuse, and

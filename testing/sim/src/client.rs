@@ -71,6 +71,7 @@ impl World {
     fn send_requests(&mut self, number: u64) {
         let Some(client) = self.clients.get_mut(&number) else { return };
         let sends = client.writer.take_sends();
+        sends.iter().for_each(|(_, message)| self.oracle.queued(Address::Client(number), message));
         for to in replicas() {
             let messages =
                 sends.iter().filter(|(set, _)| set.contains(to)).map(|(_, message)| message.clone());

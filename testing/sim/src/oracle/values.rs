@@ -4,7 +4,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use quorum::{
-    Address, Epoch, Error, MAJORITY, Registers, ReplicaSet, Reply, Stamp, Value, ValueId, Values, Vector,
+    Address, Body, Epoch, Error, MAJORITY, Message, Registers, ReplicaSet, Reply, Request, Stamp, Value,
+    ValueId, Values, Vector,
 };
 use rustc_hash::FxHashMap;
 
@@ -66,6 +67,15 @@ impl Oracle {
 
     pub(super) fn put_asked(&mut self, client: u64, id: ValueId, bytes: Arc<[u8]>) {
         self.values.puts.push(Put { client, id, bytes });
+    }
+
+    /// Puts are judged in their writer's order. They leave replica by replica, so a later one may leave first.
+    pub fn queued(&mut self, from: Address, message: &Message) {
+        if let Body::Request(Request::PutValues { epoch, values }) = &message.body
+            && !self.is_foreign(message.head.birth)
+        {
+            self.values_sent((from, message.id), *epoch, values);
+        }
     }
 
     pub(super) fn values_sent(&mut self, key: (Address, u64), epoch: Epoch, values: &[Value]) {
