@@ -70,8 +70,8 @@ class Scratch:
         self.simulator = folder / "target" / "debug" / "quorumwatch-sim"
         shutil.rmtree(self.root, ignore_errors=True)
         # Fresh times, or cargo could mistake the last run's mutant for this source.
-        for folder in ("crates", "testing"):
-            shutil.copytree(ROOT / folder, self.root / folder, copy_function=shutil.copy)
+        for part in ("crates", "testing"):
+            shutil.copytree(ROOT / part, self.root / part, copy_function=shutil.copy)
         for name in ["Cargo.toml", "Cargo.lock"]:
             shutil.copy(ROOT / name, self.root)
 
