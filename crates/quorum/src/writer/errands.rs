@@ -120,6 +120,9 @@ impl Errands {
             Answer::Sealed => Err(Error::Closing),
             Answer::Refused(refusal) if !matches!(refusal, Refusal::NoMajority | Refusal::Overloaded) => {
                 errand.declined(from);
+                if errand.await_the_others(link.now) {
+                    return self.drive(link, id);
+                }
                 Err(errand.failure(refusal))
             }
             answer => {
@@ -271,6 +274,19 @@ impl Errand {
         if !self.asked_twice.contains(replica) {
             self.may_have_acted.remove(replica);
         }
+    }
+
+    /// A close that one replica has refused is refused only once all who were asked have said so. If that can
+    /// still happen, this gives them a moment, and asks nobody else.
+    fn await_the_others(&mut self, now: Time) -> bool {
+        let may_all_refuse = matches!(self.request, Request::Close { .. })
+            && !self.may_have_acted.is_empty()
+            && self.asked_twice.is_empty();
+        if may_all_refuse {
+            self.give_up = self.give_up.min(now + FIRST_WAIT);
+            (self.tried, self.waiting_for, self.next_at) = (ReplicaSet::ALL, None, self.give_up);
+        }
+        may_all_refuse
     }
 
     /// A refusal says that nothing changed, which only every replica that was asked can vouch for.

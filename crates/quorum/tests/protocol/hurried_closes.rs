@@ -60,3 +60,15 @@ fn repeating_one_close_keeps_no_other_waiting() {
     let ordered = bench.now;
     assert_eq!((bench.close(0, B), bench.now), (Ok(0), ordered));
 }
+
+#[test]
+fn a_close_that_a_slow_replica_and_its_stand_in_both_refuse_is_refused() {
+    let mut bench = Bench::new();
+    bench.pass_only(|_, _, message| !matches!(message.body, Body::Answer(Answer::Refused(_))));
+    let ticket = bench.submit(0, close(ChannelId(99)));
+    bench.wait(70);
+    assert_eq!(bench.held.len(), 2);
+    bench.heal();
+    bench.deliver_held();
+    assert_eq!(bench.result(ticket).err(), Some(Error::Refused(channel::Invalid::UnknownChannel.into())));
+}
