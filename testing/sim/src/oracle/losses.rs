@@ -25,9 +25,11 @@ impl Oracle {
         self.bad_disks() <= REPLICAS - MAJORITY
     }
 
-    /// Whether no other store has rejoined in the place of this one since it was taken out.
+    /// Whether no other store has rejoined or voted in the place of this one since it was taken out.
     pub fn is_current_disk(&self, index: u8, disk: &Disk) -> bool {
-        disk.sound && disk.meta.rejoined.of(index) >= self.rejoined.of(index)
+        disk.sound
+            && disk.meta.rejoined.of(index) >= self.rejoined.of(index)
+            && disk.meta.vector.of(index) >= self.voted.of(index)
     }
 
     /// Notes that a disk loses data, perhaps without a trace. False if this run must not go so far.

@@ -40,6 +40,8 @@ pub struct Oracle {
     birth: Option<Birth>,
     /// The newest rejoin that any store of each replica has flushed.
     rejoined: Vector,
+    /// The newest incarnation in which each replica has voted. It may do so before its rejoin has ended.
+    voted: Vector,
     disks: [Disk; REPLICAS],
     /// Three disks have lacked history at once.
     rows_may_be_lost: bool,
@@ -111,6 +113,7 @@ impl Oracle {
             epoch: Epoch::default(),
             birth: None,
             rejoined: Vector::default(),
+            voted: Vector::default(),
             disks: Default::default(),
             updates: FxHashMap::default(),
             attempts: FxHashMap::default(),

@@ -114,6 +114,17 @@ impl Oracle {
     }
 
     fn replied(&mut self, from: u8, key: (Address, u64), vector: Vector, answer: &Answer) {
+        let is_a_vote = matches!(
+            answer,
+            Answer::Accepted(_)
+                | Answer::Vote(_)
+                | Answer::Epochs { .. }
+                | Answer::FactsSaved(_)
+                | Answer::ValuesSaved
+        );
+        if is_a_vote && self.disks[usize::from(from)].meta.birth == self.birth {
+            self.voted.0[usize::from(from)] = self.voted.of(from).max(vector.of(from));
+        }
         match answer {
             Answer::Accepted(_) | Answer::Checked(_) => {
                 let Some(&(digest, stamp)) = self.attempts.get(&key) else { return };
