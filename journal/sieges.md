@@ -92,3 +92,15 @@ One block shows the jump in fees before the closes are ordered. Without it nothi
 
 With blocks 5 s apart and 2 s of relay, a replica has 3 s to sign its raises, so the run measures the machine as much as the rule. In the
 first two, over 3,000 claims were raised from 87 to 88 sat/vB, which gains nothing. That waste is still there.
+
+## Open: scattering gives up the joint budget against an unseen pin
+
+Seeds 41079 and 237099 of a million (at 5ef8401) fail "nothing is lost within the budget". The judge is right, and the engine is not mended.
+
+In both, the peer gives only the miner one preimage claim of 83,433 vB on all 25 HTLCs of our commitment. It pays 158,486 and 237,729 sat.
+After a skipped block `scatter_pinned` sets the larger HTLCs apart, one each, and nothing joins them again. Each part climbs to its own
+limit, 150,000 sat at most, and each would have to replace the pin's whole fee. All 25 are lost, though their joint budget covers the pin.
+With `scatter_pinned` switched off as an experiment, both seeds pass. That is no fix: one heavily pinned output would hold up its batch.
+
+The parts must be joined again well before they reach their limits, since the joint claim has to replace their summed fees in our own nodes.
+`regroup` must then neither split it by its holders nor scatter it again. Joining early can lose where outputs are pinned one by one.
