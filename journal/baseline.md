@@ -69,3 +69,86 @@ all three pairs at 3,000 a second, so a second set was made. There no run waited
 | p50 at 3,000/s | 1.37, 1.33, 1.21, 1.22, 1.24 | 1.40, 1.21, 1.20, 1.20, 1.21 |
 | p99 at 3,000/s | 2.66, 2.52, 2.37, 2.35, 2.41 | 2.65, 2.29, 2.41, 2.29, 2.32 |
 | p99 at 17,500/s | 19.5, 15.2, 10.0, 12.7, 12.3 | 16.1, 11.1, 14.1, 11.7, 13.6 |
+
+## Release 0.2.0
+
+be3dabd against the first release, c3ff13a, in runs of 60 s. [Performance](../docs/performance.md) has the machines and the method. The two builds took turns, with a new trace for each run.
+Every update was saved and checked, and no promise was broken.
+
+**The first release's 35,000 a second came from runs of 6 s, and neither build holds even 30,000 for a minute.** The network was slower too: c3ff13a's median at 3,000 a second was 2.5 ms then, and 3.9 now.
+So the length of the run may not be the whole cause.
+
+| in zones | c3ff13a | be3dabd |
+| --- | --- | --- |
+| p50 at 3,000/s, ms | 3.57, 3.95, 4.05 | 3.67, 3.82, 3.72 |
+| p99 | 6.35, 6.96, 7.45 | 6.39, 6.84, 6.81 |
+| CPU for an update, µs | 1,602, 1,697, 1,746 | 1,576, 1,535, 1,631 |
+| p99 at 20,000/s | 14.3 | 14.9, 12.0, 13.9 |
+| CPU | 1,012 | 956, 937, 961 |
+| p99 at 30,000/s | 13,686, saving 28,200 a second | 74 |
+| CPU | 1,027 | 841 |
+| p99 and CPU at 30,000/s, at one site | 93 and 929 | 64 and 792, for a build from shortly before |
+
+The aims were 60,000 a second and 0.55 of the CPU. The CPU came to about 0.93 at 3,000 and 20,000 a second, and 0.82 to 0.85 at 30,000. [curve-work.md](curve-work.md), [replica-load.md](replica-load.md)
+and [writer-pacing.md](writer-pacing.md) have the bottlenecks. A replica's memory at 3,000 a second rose from 128 MiB to between 164 and 184.
+
+| on one machine | c3ff13a | be3dabd |
+| --- | --- | --- |
+| p50 with 400 HTLCs, ms | 18.2, 16.8, 17.8, 22.9, 19.2 | 5.9, 3.9, 4.1, 4.4, 5.1 |
+| with 966 | 42.1, 38.5, 42.8, 47.4, 44.1 | 10.0, 6.7, 15.8, 8.7, 8.9 |
+| ten channels with 100, updates a second for 2 to 5 s | 1,814, 1,656, 1,479, 803, 1,436 | 974, 2,071, 1,034, 1,142, 1,542 |
+
+Builds or tests shared the machine during the first pair and the last two. The ten channels gained nothing that can be told from noise: the new build lost two pairs of five, and why its third run was slow is not known.
+
+### With a zone down
+
+This got worse. At one site:
+
+| p99, and longest wait, ms | c3ff13a | be3dabd |
+| --- | --- | --- |
+| 3,000/s on two cores | 8.0, 14.7, 13.4, and 26, 33, 34 | 14.1, 19.6, 15.8, and 57, 72, 49 |
+| 15,000/s | 23, and 68 | 57, and 410 |
+| 20,000/s | 4,025, and 5,485 | not run |
+| 30,000/s | 64,012, and 65,694 | 55,081, and 57,123 |
+
+A build from shortly before gave 10.8 beside the 8.0. A second run of be3dabd at 15,000 was stopped after 15 s to make room for other rates, and had by then a wait of 353.
+
+The medians are no worse. At 15,000 the old build spent 303 to 317 µs an update on each survivor, and the new one 303, 316 and 201. So one survivor is given too little, which fits the guess
+in [writer-pacing.md](writer-pacing.md#faults) that a late replica is passed over while the other two cannot cover for it. The cause is not confirmed.
+
+### On one machine
+
+A 32-core EPYC that ran nothing else, with `quorumwatch replay --window-mib 8000` on traces of 60 s, in turn. 340768b is a few commits before be3dabd, with the same path for an update. CPU includes opening the channels.
+
+| | `baseline` | 340768b |
+| --- | --- | --- |
+| p50 at 3,000/s, ms | 1.37, 1.26, 1.23 | 1.39, 1.30, 1.35 |
+| p99 | 2.75, 2.51, 2.44 | 2.85, 2.66, 2.77 |
+| longest | 14, 16, 15 | 7.3, 12, 8.3 |
+| CPU for an update, µs | 2,285, 2,155, 2,135 | 2,028, 1,963, 1,999 |
+| p50 at 20,000/s | 45, 35, 24 | 8.4, 8.7, 7.9 |
+| p99 | 1,293, 846, 661 | 26.7, 25.9, 23.4 |
+| CPU | 1,309, 1,309, 1,305 | 1,143, 1,141, 1,134 |
+
+At 3,000 a second the later code lost all three pairs on p99, by 4 to 13%.
+
+## The first release, in runs of 6 s
+
+These were its published figures, from zones 2 ms apart. PostgreSQL's and etcd's from the same runs are still in [Performance](../docs/performance.md#against-postgresql-and-etcd).
+
+![The median and 99th percentile of the wait against load, on one machine, cut off at one second](wait-against-load.svg)
+
+| c3ff13a | p50, ms | p99 |
+| --- | --- | --- |
+| one machine, 3,000/s | 0.81, 0.76, 0.81 | 1.43, 1.30, 1.38 |
+| zones, 3,000/s | 2.63, 2.48, 2.46 | 3.66, 3.57, 3.51 |
+| zones, 10,000/s | | 5.8, 5.6, 5.9 |
+| zones, 20,000/s | 3.4, 3.7, 3.5 | 6.5, 7.1, 6.1 |
+| zones, 30,000/s | 4.4, 4.9, 4.0 | 9.2, 13.2, 7.7 |
+| zones, 35,000/s | 5.0, 5.2, 5.5 | 11.4, 11.4, 12.1 |
+| zones, 10,000/s, with the two replicas of the player's zone down | 3.7, 3.4, 3.4 | 6.4, 5.7, 11.5 |
+| zones, 20,000/s, the same | 4.5, 4.8, 4.5 | 9.4, 9.7, 8.8 |
+| zones, 3,000/s | 2.44, 2.51, 2.27, 2.32 | 3.39, 3.53, 3.14, 3.38 |
+| zones, 3,000/s, beside ten 966-HTLC updates a second (`--huge 10`) | 2.40, 2.33, 2.40, 2.35 | 3.99, 4.04, 3.86, 3.79 |
+
+On one machine the p99 stayed under 25 ms up to 25,000 a second. In zones at 36,000 on busier hosts it was over 100 ms in four runs of six.

@@ -60,7 +60,7 @@ None of it is kept.
   of the third of five.
 
 So the target is missed on that machine. On a newer one the p99 is 0.47 to 0.57 of PostgreSQL's: see
-[performance.md](../docs/performance.md).
+[baseline.md](baseline.md#the-first-release-in-runs-of-6-s).
 
 ## Wrong guesses
 
