@@ -313,6 +313,27 @@ No safety promise broke. On one machine, 6 storms, 2 sieges, the 40 odd traces a
 4. **At 30,000/s a backlog did not drain while the load lasted.** Beside blocks, claims and restarts of the client, saves ran at 21,000 to 29,000 a second with one
    replica paused, and 28,000 to 33,000 with five. Updates queued in the player for up to 117 s.
 
+`ca915b2` then opened a penalty near its top when it gets only one block, and `6041a75` answered the third.
+
+## The runs of `be3dabd`
+
+The 30,000/s run (seed 12302) is in [the results](../docs/audit.md#results). The 3,000/s run (seed 12301) saved 676,475 updates, broke no safety promise,
+and punished all 1,850 cheats within 3 blocks that counted. Four took a fourth block, if those of a reorg and with five empty stores are counted.
+Its longest wait with a majority was 2.2 s. On one machine, 6 storms, 2 sieges, the 40 odd traces and two runs of rival nodes (33,325 calls) passed.
+
+- **Each run had one late close**, due within 2 blocks. At 3,000/s it was first sent 1.6 s after its freeze, just too late for one block, and fees went from 2 to 120 before
+  the next. At 30,000/s it was ordered during the blackout, sent within 0.4 s of the last replica's return, and not bid again while later closes of ours filled two blocks.
+- **One wild estimate can still raise an alarm.** With a zone dark and a third machine just rebooted, two replicas said that the wallet was 109 and 141 BTC short
+  for the pending HTLCs. One had the estimate that is 50 times too high, and the other none. The checker does not judge this alarm.
+- **At 30,000/s two acts ran together.** The last two machines came back from the blackout 3 s late, and the sleeper was paused 0.2 s after that. So nobody was trusted
+  for 62 s, as the promises say, and that run had no reboot beside an excluded replica. Penalties went on.
+- The project's checker, which is not given these faults, called one close needless at 30,000/s. An HTLC of ours was 17 blocks overdue until 3 s before the channel was
+  reported closing, and the commitment went out 19 s later, behind the mass close. That checker looks back 5 s from the broadcast.
+
+A change to the client's report of a refused close followed, so the 3,000/s run and the rival nodes were repeated at `aae7a8a` with new seeds. That run's late close
+confirmed in its second block, and a reorg 12 s later undid it. Fees had risen to 50 meanwhile, the next block came 1 s after the reorg, and its child went out 0.4 s after that.
+The checker counts blocks on the final chain, and was left strict. One machine came back late from the blackout and lost its turn to fill its disk, so four were full and not five.
+
 ## The tests, from `4bd93d2` to `b12e5a8`
 
 They were read, not run. No limit, timing, workload, seed or assertion was loosened. `traces/`, the project's verdicts and
