@@ -152,3 +152,20 @@ These were its published figures, from zones 2 ms apart. PostgreSQL's and etcd's
 | zones, 3,000/s, beside ten 966-HTLC updates a second (`--huge 10`) | 2.40, 2.33, 2.40, 2.35 | 3.99, 4.04, 3.86, 3.79 |
 
 On one machine the p99 stayed under 25 ms up to 25,000 a second. In zones at 36,000 on busier hosts it was over 100 ms in four runs of six.
+
+## Against the first release, on one machine
+
+c3ff13a and be3dabd took turns on an otherwise idle 32-core EPYC virtual machine, three runs each. Every run played new traces of 60 s at 3,000 and at 20,000 updates a second, and saved every update.
+
+| | c3ff13a | be3dabd |
+| --- | --- | --- |
+| 3,000/s: p50, ms | 1.32, 1.34, 1.22 | 1.52, 1.41, 1.48 |
+| p99 | 2.64, 2.62, 2.37 | 3.18, 4.48, 3.06 |
+| longest | 8, 6, 6 | 9, 103, 8 |
+| CPU for an update, µs | 2,256, 2,324, 2,119 | 2,155, 2,047, 2,096 |
+| 20,000/s: p50 | 52, 13, 32 | 16, 7.8, 9.7 |
+| p99 | 5,391, 43, 1,027 | 74, 23, 28 |
+| CPU for an update, µs | 1,336, 1,254, 1,287 | 1,192, 1,138, 1,155 |
+
+So the new pacing and the saved curve work pay under load, and **the wait at 3,000 a second is worse in every pair**, by 21% at the median p99. Neither that nor the one wait of 103 ms has been profiled.
+The first suspect is the client's second reader thread, which adds a hand-off. [Writer pacing](writer-pacing.md) has that design.

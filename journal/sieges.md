@@ -104,3 +104,11 @@ With `scatter_pinned` switched off as an experiment, both seeds pass. That is no
 
 The parts must be joined again well before they reach their limits, since the joint claim has to replace their summed fees in our own nodes.
 `regroup` must then neither split it by its holders nor scatter it again. Joining early can lose where outputs are pinned one by one.
+
+## The million at aae7a8a
+
+Seeds 0 to 999,999 at be3dabd failed five times. Two were the hidden pin above. Three were the oracle's: two took a disk for current although its stand-in had voted, and one saw puts in the simulator's order of sending.
+With those mended, the same seeds at aae7a8a fail only for the pin. Of 360,000 further sieges at be3dabd, two fail, and neither has been diagnosed: 2192218 has a late claim, and 2298464 a false alarm about fee coins.
+
+A second reading found three judges looser than they need be. A late penalty may pay up to 3.2%, where the rule is 0.8%, whether or not it was first seen late. Any larger replacement may match the rate of the one before,
+not only a part of a split batch. And no anchor child's majority read is held against its parent's block, where only a block that was undone needed excusing.
