@@ -56,6 +56,12 @@ def connect(address: str, bundle: Path) -> grpc.Channel:
         # The default back-off would keep a node waiting long after its gateway has restarted.
         ("grpc.initial_reconnect_backoff_ms", 100),
         ("grpc.max_reconnect_backoff_ms", 500),
+        # A gateway whose host has lost power closes nothing, and a stream of events would wait for ever.
+        ("grpc.keepalive_time_ms", 10_000),
+        ("grpc.keepalive_timeout_ms", 20_000),
+        ("grpc.http2.ping_timeout_ms", 20_000),
+        ("grpc.keepalive_permit_without_calls", 1),
+        ("grpc.http2.max_pings_without_data", 0),
     ]
     return grpc.secure_channel(address, credentials, options)
 
@@ -90,9 +96,12 @@ class Writer:
         return self._stub.GetKeys(request, self._timeout)
 
     @_typed_errors()
-    def update(self, channel: int, step: pb.Step) -> pb.Saved:
-        """Saves a step, and returns what may now go to the peer. A step with `open` opens the channel."""
-        return self._stub.Update(pb.UpdateRequest(channel=channel, step=step), self._timeout)
+    def update(self, channel: int, step: pb.Step, follows: int | None = None) -> pb.Saved:
+        """Saves a step, and returns what may now go to the peer. A step with `open` opens the channel.
+
+        `follows` is the `seq` that the step was built on. With it, a request that is held up undoes nothing.
+        """
+        return self._stub.Update(pb.UpdateRequest(channel=channel, step=step, follows=follows), self._timeout)
 
     @_typed_errors()
     def save_facts(
@@ -125,7 +134,8 @@ class Writer:
         return self._stub.GetStatus(pb.GetStatusRequest(), self._timeout)
 
     def channels(self) -> Iterator[pb.ChannelBrief]:
-        return _stream(self._stub.List(pb.ListRequest(), self._timeout))
+        """Every channel, or an error. It has no deadline, since it lasts as long as its reader takes."""
+        return _stream(self._stub.List(pb.ListRequest()))
 
     def events(self, timeout: float | None = None) -> Iterator[pb.Event]:
         """Subscribes at once, and follows events until the timeout, or for ever."""

@@ -8,7 +8,8 @@ use std::{mem, sync::Arc, thread, time::Instant};
 use futures_channel::oneshot;
 use parking_lot::{Mutex, MutexGuard};
 use quorum::{
-    Answer, Birth, Body, Head, Message, REPLICAS, Refusal, ReplicaSet, Request, Role, Ticket, Time,
+    Answer, Birth, Body, Head, Message, REPLICAS, Refusal, ReplicaSet, Request, Role, Succession, Ticket,
+    Time,
 };
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, watch};
@@ -38,8 +39,13 @@ struct State {
 }
 
 impl Driver {
-    pub fn new(role: Role, birth: Option<Birth>, fenced: watch::Sender<bool>) -> Self {
-        let machine = quorum::Writer::for_birth(birth, role, rand::random(), Time::ZERO);
+    pub fn new(
+        role: Role,
+        birth: Option<Birth>,
+        succession: Option<Succession>,
+        fenced: watch::Sender<bool>,
+    ) -> Self {
+        let machine = quorum::Writer::in_succession(succession, birth, role, rand::random(), Time::ZERO);
         let (streams, callers, subscribers, inbox) = Default::default();
         let state =
             State { machine, streams, callers, subscribers, busy_since: None, sender_wakes_at: Time::ZERO };

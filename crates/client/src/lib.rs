@@ -40,7 +40,7 @@ pub use operator::{Frozen, Operator};
 pub use pending::Pending;
 pub use quorum::{
     Birth, Channel, ChannelBrief, Event, Fact, MAX_TOTAL_VALUE_BYTES, MAX_VALUE_BYTES, MAX_VALUES, Refusal,
-    Saved, Status, ValueId, Values,
+    Saved, Status, Succession, ValueId, Values,
 };
 pub use wire::ClientConfig;
 pub use writer::{ChannelKeys, Writer};

@@ -30,7 +30,7 @@ pub struct Frozen {
 impl Operator {
     /// Starts connecting, with the operator's bundle or the node's, and returns at once.
     pub fn start(config: &ClientConfig) -> Result<Self, ConnectError> {
-        Ok(Self { thread: Arc::new(Handle::start(config, Role::Operator, None)?) })
+        Ok(Self { thread: Arc::new(Handle::start(config, Role::Operator, None, None)?) })
     }
 
     /// Like [`start`](Self::start), but waits until a majority is connected or every replica has been tried.
@@ -49,7 +49,7 @@ impl Operator {
         })
     }
 
-    /// Up to `limit` channels with ids from `from` on, as one replica holds them. An empty page is the end.
+    /// Up to `limit` channels with ids from `from` on, as a majority holds them. An empty page is the end.
     pub fn list(&self, from: ChannelId, limit: u32) -> Pending<Vec<ChannelBrief>> {
         self.thread.submit(Operation::List { from, limit }, |reply| match reply {
             Reply::List(page) => Some(Ok(page)),
@@ -57,7 +57,7 @@ impl Operator {
         })
     }
 
-    /// Every channel, in the order of their ids. Pages may come from different replicas.
+    /// Every channel whose opening was saved before this call, in the order of their ids.
     pub async fn list_all(&self) -> Result<Vec<ChannelBrief>, Error> {
         let (mut channels, mut from) = (Vec::new(), Some(0));
         while let Some(first) = from {

@@ -3,7 +3,7 @@
 use std::{sync::Arc, thread, time::Duration};
 
 use futures_channel::oneshot;
-use quorum::{Birth, MAJORITY, Operation, REPLICAS, Reply, Role};
+use quorum::{Birth, MAJORITY, Operation, REPLICAS, Reply, Role, Succession};
 use tokio::{sync::watch, task::JoinSet};
 use wire::{Credentials, Dialer};
 
@@ -44,11 +44,16 @@ impl Drop for Closing {
 }
 
 impl Handle {
-    pub fn start(config: &ClientConfig, role: Role, birth: Option<Birth>) -> Result<Self, ConnectError> {
+    pub fn start(
+        config: &ClientConfig,
+        role: Role,
+        birth: Option<Birth>,
+        succession: Option<Succession>,
+    ) -> Result<Self, ConnectError> {
         let credentials = Credentials::load(&config.bundle)?;
         let (states, links) = watch::channel(Default::default());
         let (fence, fenced) = watch::channel(false);
-        let driver = Arc::new(Driver::new(role, birth, fence));
+        let driver = Arc::new(Driver::new(role, birth, succession, fence));
         let closing = || Closing(driver.inbox.clone());
         let (inbox, for_sender) = (closing(), closing());
 

@@ -3,7 +3,7 @@
 use std::{ops::Deref, sync::Arc};
 
 use channel::{Announcement, Basepoints, Point, Secret, Signature};
-use quorum::{Birth, Operation, Reply, Role};
+use quorum::{Birth, Operation, Reply, Role, Succession};
 use wire::Member;
 
 use crate::{
@@ -31,12 +31,25 @@ impl Writer {
     ///
     /// The first connection writes the cluster's birth into the bundle, and later ones refuse any other.
     pub async fn connect(config: &ClientConfig) -> Result<Self, ConnectError> {
+        Self::start(config, None).await
+    }
+
+    /// [`connect`](Self::connect) for a restart. It fails with the cause [`Error::Fenced`] if the last writer
+    /// is not one that `succession` names, and that writer goes on undisturbed.
+    pub async fn connect_in_succession(
+        config: &ClientConfig,
+        succession: Succession,
+    ) -> Result<Self, ConnectError> {
+        Self::start(config, Some(succession)).await
+    }
+
+    async fn start(config: &ClientConfig, succession: Option<Succession>) -> Result<Self, ConnectError> {
         if config.identity.member != Member::Node {
             return Err(ConnectError::NotNode(config.identity.member));
         }
         let memory = birth::path(&config.bundle);
         let known = birth::recall(&memory)?;
-        let operator = Operator { thread: Arc::new(Handle::start(config, Role::Node, known)?) };
+        let operator = Operator { thread: Arc::new(Handle::start(config, Role::Node, known, succession)?) };
         operator.thread.dialled().await;
         let connected = operator.thread.submit(Operation::Connect, |reply| match reply {
             Reply::Connected(birth) => Some(Ok(birth)),
@@ -115,7 +128,17 @@ impl Writer {
     /// A channel's steps are saved in the order of these calls, whenever the results are awaited.
     /// Sending the newest step again returns the same answer, also from a later writer.
     pub fn update(&self, channel: ChannelId, step: Step) -> Pending<Saved> {
-        self.thread.submit(Operation::Update { channel, step }, |reply| match reply {
+        self.save(Operation::Update { channel, step })
+    }
+
+    /// [`update`](Self::update), for a step that was built on the update whose `seq` is `follows`. If the
+    /// channel has moved on to any other step, this one is refused as [`OutOfOrder`](crate::Invalid::OutOfOrder).
+    pub fn update_after(&self, channel: ChannelId, follows: u64, step: Step) -> Pending<Saved> {
+        self.save(Operation::UpdateAfter { channel, follows, step })
+    }
+
+    fn save(&self, update: Operation) -> Pending<Saved> {
+        self.thread.submit(update, |reply| match reply {
             Reply::Saved(saved) => Some(check_secret(saved)),
             _ => None,
         })

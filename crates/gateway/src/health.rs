@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use client::{ChannelId, Error, Writer};
+use client::{ChannelId, Error, Status, Writer};
 use quorum::{MAJORITY, Trust};
 use tonic_health::{ServingStatus, server::HealthReporter};
-use tracing::error;
 
 use crate::pb::gateway_server::SERVICE_NAME;
 
@@ -25,14 +24,13 @@ pub(crate) async fn follow(reporter: &HealthReporter, writer: &Writer) {
     // A fenced writer refuses even this, the cheapest of calls.
     while writer.points(ChannelId(0), 0, 1).await != Err(Error::Fenced) {
         let statuses = writer.status().await;
-        let serving =
-            statuses.iter().flatten().filter(|status| status.trust == Trust::Trusted).count() >= MAJORITY;
+        let takes_updates = |status: &&Status| status.trust == Trust::Trusted && status.disk.takes_updates();
+        let serving = statuses.iter().flatten().filter(takes_updates).count() >= MAJORITY;
         if serving != reported {
             report(reporter, serving).await;
             reported = serving;
         }
         tokio::time::sleep(CHECK_EVERY).await;
     }
-    error!("another writer has taken over, so this gateway refuses every update until it is restarted");
     report(reporter, false).await;
 }

@@ -6,23 +6,23 @@ mod convert;
 mod errors;
 mod health;
 mod listener;
+mod overtaken;
 mod replies;
 mod service;
+mod tenure;
 mod turns;
 
-use std::{
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
+use std::time::Duration;
 
-use client::{ClientConfig, ConnectError, Writer};
+use client::{ClientConfig, ConnectError, Error, Writer};
 use tokio::net::TcpListener;
 use tonic::service::Routes;
-use tracing::{info, warn};
+use tracing::{error, info, warn};
 use wire::Credentials;
 
 pub use convert::{BadField, Proto};
 pub use errors::ERROR_TRAILER;
+pub use tenure::Tenure;
 
 /// The generated messages, client and server.
 pub mod pb {
@@ -47,11 +47,11 @@ const MAX_REQUEST_BYTES: usize = 512 << 10;
 const MAX_REFLECTION_BYTES: usize = 4 << 10;
 const CONNECT_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
-/// Becomes the cluster's writer, fencing any earlier one, and serves callers that hold the node's
+/// Becomes the cluster's writer, unless this gateway has been replaced, and serves callers that hold the node's
 /// certificate. Until a majority answers, calls are refused. Runs until dropped.
-pub async fn serve(listener: TcpListener, config: &ClientConfig) -> anyhow::Result<()> {
+pub async fn serve(listener: TcpListener, config: &ClientConfig, tenure: &Tenure) -> anyhow::Result<()> {
     let credentials = Credentials::load(&config.bundle)?;
-    let writer = Arc::new(OnceLock::new());
+    let writer = service::Seat::default();
     let (reporter, health) = tonic_health::server::health_reporter();
     health::report(&reporter, false).await;
     let reflection = || {
@@ -68,9 +68,15 @@ pub async fn serve(listener: TcpListener, config: &ClientConfig) -> anyhow::Resu
         .prepare();
 
     let write = async {
-        let connected = take_over(config).await?;
-        health::follow(&reporter, writer.get_or_init(|| connected)).await;
-        // A fenced gateway stays up. If it exited, a supervisor would restart it to fence its successor.
+        let connected = take_over(config, tenure).await?;
+        if let Ok(writer) = writer.get_or_init(|| connected) {
+            health::follow(&reporter, writer).await;
+        }
+        error!(
+            "another writer has taken over, so this gateway refuses every call. To make it the writer again, \
+             stop the other node, run this command once with --allow-takeover, and restart the gateway"
+        );
+        // It stays up, since only it can tell its node.
         std::future::pending().await
     };
     tokio::select! {
@@ -79,10 +85,11 @@ pub async fn serve(listener: TcpListener, config: &ClientConfig) -> anyhow::Resu
     }
 }
 
-async fn take_over(config: &ClientConfig) -> Result<Writer, ConnectError> {
-    let mut reported = String::new();
+/// The inner error is what every call gets.
+async fn take_over(config: &ClientConfig, tenure: &Tenure) -> anyhow::Result<Result<Writer, Error>> {
+    let (succession, mut reported) = (tenure.begin()?, String::new());
     loop {
-        match Writer::connect(config).await {
+        match Writer::connect_in_succession(config, succession.clone()).await {
             Err(error) if is_transient(&error) => {
                 if reported != error.to_string() {
                     reported = error.to_string();
@@ -90,7 +97,13 @@ async fn take_over(config: &ClientConfig) -> Result<Writer, ConnectError> {
                 }
                 tokio::time::sleep(CONNECT_AGAIN_AFTER).await;
             }
-            result => return result.inspect(|_| info!("this gateway is now the cluster's writer")),
+            Err(ConnectError::Cluster { cause: Error::Fenced, .. }) => return Ok(Err(Error::Fenced)),
+            connected => {
+                let writer = connected?;
+                tenure.note_serving(succession.mark)?;
+                info!("this gateway is now the cluster's writer");
+                return Ok(Ok(writer));
+            }
         }
     }
 }

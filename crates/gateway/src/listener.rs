@@ -23,6 +23,7 @@ use wire::{Credentials, LinkError, Member, Newcomer};
 use crate::{
     calls::{Caller, Pool},
     errors,
+    overtaken::Moment,
 };
 
 /// Callers that have not shown the node's certificate.
@@ -62,6 +63,8 @@ pub(crate) async fn serve(listener: TcpListener, credentials: Credentials, route
 
 impl Door {
     async fn serve(&self, socket: TcpStream, from: SocketAddr, newcomer: Newcomer) -> Result<(), LinkError> {
+        // Before the handshake, whose last bytes may be held up along with the requests behind them.
+        let caller = Arc::new(Caller::new(self.pool.clone()));
         let handshake = timeout(HANDSHAKE_LIMIT, self.credentials.accept_tls(socket, b"h2", &newcomer));
         let stream = handshake.await.map_err(|_| LinkError::Silent)??;
         let (peer, certificate) = self.credentials.peer_of(stream.get_ref().1)?;
@@ -71,7 +74,6 @@ impl Door {
             return Ok(());
         }
         drop(newcomer);
-        let caller = Arc::new(Caller::new(self.pool.clone()));
         let unseated = self.seat(caller.clone());
         let distrusted = async {
             loop {
@@ -112,7 +114,7 @@ async fn serve_calls(stream: TlsStream<TcpStream>, caller: Arc<Caller>, routes: 
         .initial_stream_window_size(CALL_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
     let serve = move |request| {
-        let response = caller.clone().serve(routes.clone(), request);
+        let response = caller.clone().serve(routes.clone(), Moment::now(), request);
         async { Ok::<_, Infallible>(response.await) }
     };
     http.serve_connection(TokioIo::new(stream), service_fn(serve)).await

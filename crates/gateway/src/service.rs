@@ -5,15 +5,23 @@ use std::{
     time::Duration,
 };
 
-use client::{ChannelId, ChannelKeys, Closing, Fact, Refusal, Step, Writer};
+use client::{ChannelId, ChannelKeys, Closing, Error, Fact, Refusal, Step, Writer};
 use futures_util::{
-    StreamExt, TryStreamExt,
+    FutureExt, StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
 use quorum::MAX_FACTS;
 use tonic::{Request, Response, Status};
 
-use crate::{Proto, batch, calls::Call, convert::field, errors::refused, pb, replies, turns::Turns};
+use crate::{
+    Proto, batch,
+    calls::Call,
+    convert::field,
+    errors::{refused, status},
+    overtaken::Versions,
+    pb, replies,
+    turns::Turns,
+};
 
 type Answer<T> = Result<Response<T>, Status>;
 
@@ -22,23 +30,31 @@ const LIST_PAGE: u32 = 512;
 /// Each subscription makes the replicas send their events again, so a cancelled one keeps its place this long.
 const SHORTEST_SUBSCRIPTION: Duration = Duration::from_secs(1);
 
-/// Holds the writer from when it has first reached a majority.
+/// Empty until a majority has answered, and an error if this gateway was not to take over.
+pub(crate) type Seat = Arc<OnceLock<Result<Writer, Error>>>;
+
 #[derive(Clone)]
 pub(crate) struct Service {
-    writer: Arc<OnceLock<Writer>>,
+    writer: Seat,
     turns: Arc<Turns>,
+    versions: Arc<Versions>,
 }
 
 impl Service {
-    pub fn new(writer: Arc<OnceLock<Writer>>) -> Self {
-        Self { writer, turns: Arc::new(Turns::new()) }
+    pub fn new(writer: Seat) -> Self {
+        Self { writer, turns: Arc::new(Turns::new()), versions: Arc::default() }
     }
 
     pub async fn save_update(&self, call: &Call, request: pb::UpdateRequest) -> Result<pb::Saved, Status> {
         let step: Step = field("step", request.step)?;
         let (writer, id) = (self.writer()?, ChannelId(request.channel));
         let _updating = self.turns.updating(id)?;
-        let saved = self.turns.updates.pass(|| writer.update(id, step)).await?;
+        let submit = |step| match request.follows {
+            Some(seq) => writer.update_after(id, seq, step),
+            None => writer.update(id, step),
+        };
+        let save = || self.versions.save(id, step, call.origin(id), request.follows.is_some(), submit);
+        let saved = self.turns.updates.pass(save).await?;
         call.note_saved();
         Ok(replies::saved(&saved))
     }
@@ -61,7 +77,8 @@ impl Service {
     }
 
     fn writer(&self) -> Result<&Writer, Status> {
-        self.writer.get().ok_or_else(|| refused(Refusal::NoMajority))
+        let seated = self.writer.get().ok_or_else(|| refused(Refusal::NoMajority))?;
+        seated.as_ref().map_err(|error| status(error.clone()))
     }
 }
 
@@ -128,7 +145,8 @@ impl pb::gateway_server::Gateway for Service {
     async fn read(&self, request: Request<pb::ReadRequest>) -> Answer<pb::Channel> {
         let (writer, id) = (self.writer()?, ChannelId(request.get_ref().channel));
         let record = self.turns.reads.pass(|| writer.read(id)).await?;
-        read_out(&Call::of(&request), replies::channel(&record))
+        let call = Call::of(&request);
+        read_out(&call, replies::channel(&record)).inspect(|_| call.note_read(id))
     }
 
     async fn list(&self, _: Request<pb::ListRequest>) -> Answer<Self::ListStream> {
@@ -173,6 +191,10 @@ impl pb::gateway_server::Gateway for Service {
     async fn get_status(&self, request: Request<pb::GetStatusRequest>) -> Answer<pb::ClusterStatus> {
         let writer = self.writer()?;
         let statuses = self.turns.reads.pass(|| async { Ok(writer.status().await) }).await?;
+        // No replica answers a fenced writer, which must not look like an outage.
+        if let Some(error) = writer.finished().now_or_never() {
+            return Err(status(error));
+        }
         read_out(
             &Call::of(&request),
             pb::ClusterStatus { replicas: statuses.iter().flatten().map(replies::replica).collect() },
@@ -185,9 +207,12 @@ impl pb::gateway_server::Gateway for Service {
             tokio::time::sleep(SHORTEST_SUBSCRIPTION).await;
             drop(call);
         });
-        let events = self.writer()?.events().map(|event| Ok(replies::event(event)));
-        // The stream ends only for a reader too far behind, who must not take that for "no more events".
-        let overflow = stream::once(async { Err(refused(Refusal::Overloaded)) });
-        Ok(events.chain(overflow).boxed().into())
+        let (writer, watched) = (self.writer()?.clone(), self.writer()?.clone());
+        let events = writer.events().take_until(async move { watched.finished().await });
+        // A reader that is fenced or too far behind must not take the end for "no more events".
+        let cause =
+            async move { writer.finished().now_or_never().unwrap_or(Error::Refused(Refusal::Overloaded)) };
+        let end = stream::once(cause).map(|cause| Err(status(cause)));
+        Ok(events.map(|event| Ok(replies::event(event))).chain(end).boxed().into())
     }
 }

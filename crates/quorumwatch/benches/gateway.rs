@@ -47,7 +47,7 @@ impl Route {
         match self {
             Self::Direct(writer) => drop(writer.update(id, step).await.unwrap()),
             Self::Gateway(client) => {
-                let request = pb::UpdateRequest { channel: id.0, step: step.to_proto() };
+                let request = pb::UpdateRequest { channel: id.0, step: step.to_proto(), follows: None };
                 client.clone().update(request).await.unwrap();
             }
         }

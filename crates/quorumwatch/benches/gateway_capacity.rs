@@ -186,7 +186,7 @@ impl Script {
 }
 
 fn request(state: &State, point: Point) -> pb::UpdateRequest {
-    pb::UpdateRequest { channel: state.id().0, step: state.step(point).to_proto() }
+    pb::UpdateRequest { channel: state.id().0, step: state.step(point).to_proto(), follows: None }
 }
 
 fn prepare(args: &Args, runtime: &Runtime, client: &GatewayClient<Channel>) -> Vec<Arc<Script>> {

@@ -2,9 +2,9 @@
 
 use std::{collections::HashMap, path::PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use bitcoin::{OutPoint, Txid, hashes::Hash};
-use channel::Funding;
+use channel::{ChannelId, Funding};
 use client::Operator;
 use quorum::ChannelBrief;
 use wire::ClientConfig;
@@ -30,14 +30,33 @@ pub async fn all_channels(operator: &Operator) -> anyhow::Result<Vec<ChannelBrie
     operator.list_all().await.context("cannot list the channels (`quorumwatch status` may say why)")
 }
 
-/// Every channel under each of its names.
-pub fn by_name(channels: &[ChannelBrief]) -> HashMap<ChannelName, &ChannelBrief> {
-    let ids = channels.iter().map(|brief| (ChannelName::Id(brief.id), brief));
-    // A peer can offer a channel that names another's funding. Only the true one is ever updated.
-    let mut by_use = Vec::from_iter(channels);
-    by_use.sort_by_key(|brief| brief.holder_number);
-    let funded = by_use.into_iter().filter_map(|brief| Some((outpoint(brief.funding.as_ref()?), brief)));
-    ids.chain(funded.map(|(outpoint, brief)| (ChannelName::Funding(outpoint), brief))).collect()
+/// The channels under each of their names.
+pub struct Directory(HashMap<ChannelName, Vec<ChannelId>>);
+
+impl Directory {
+    pub fn of(channels: &[ChannelBrief]) -> Self {
+        let mut named = HashMap::<_, Vec<_>>::new();
+        for brief in channels {
+            let funding = brief.funding.as_ref().map(|funding| ChannelName::Funding(outpoint(funding)));
+            for name in funding.into_iter().chain([ChannelName::Id(brief.id)]) {
+                named.entry(name).or_default().push(brief.id);
+            }
+        }
+        Self(named)
+    }
+
+    /// A peer can open a channel that names another's funding output, and update it too. So nothing in the
+    /// records says which of several is the real one.
+    pub fn find(&self, name: ChannelName) -> anyhow::Result<ChannelId> {
+        match self.0.get(&name).map_or(&[][..], Vec::as_slice) {
+            [] => bail!("the cluster has no channel {name}"),
+            [id] => Ok(*id),
+            ids => {
+                let ids = ids.iter().map(ChannelId::to_string).collect::<Vec<_>>().join(", ");
+                bail!("several channels claim the funding output {name}, so name one by its id: {ids}")
+            }
+        }
+    }
 }
 
 pub fn outpoint(funding: &Funding) -> OutPoint {
@@ -46,20 +65,19 @@ pub fn outpoint(funding: &Funding) -> OutPoint {
 
 #[cfg(test)]
 mod tests {
-    use channel::ChannelId;
-
     use super::*;
 
     #[test]
-    fn a_funding_that_two_channels_name_stands_for_the_one_in_use() {
+    fn a_funding_that_two_channels_name_stands_for_neither() {
         let funding = Funding { txid: [1; 32], vout: 0, value_sat: 1000 };
         let brief = |(id, number)| ChannelBrief {
             holder_number: Some(number),
             funding: Some(funding),
             ..ChannelBrief::of(&quorum::Channel::empty(ChannelId(id)))
         };
-        for channels in [[(1, 7), (2, 0)], [(1, 0), (2, 7)]].map(|pair| pair.map(brief)) {
-            assert_eq!(by_name(&channels)[&ChannelName::Funding(outpoint(&funding))].holder_number, Some(7));
-        }
+        let (channels, name) = ([(1, 7), (2, 0)].map(brief), ChannelName::Funding(outpoint(&funding)));
+        assert_eq!(Directory::of(&channels[..1]).find(name).unwrap(), ChannelId(1));
+        let error = Directory::of(&channels).find(name).unwrap_err().to_string();
+        assert!(error.ends_with("0000000000000001, 0000000000000002"), "{error}");
     }
 }

@@ -32,6 +32,12 @@ pub enum Operation {
         channel: ChannelId,
         step: Step,
     },
+    /// The same, but refused if the channel has moved on from update `follows`.
+    UpdateAfter {
+        channel: ChannelId,
+        follows: u64,
+        step: Step,
+    },
     Facts {
         channel: ChannelId,
         facts: Vec<Fact>,
@@ -46,7 +52,7 @@ pub enum Operation {
         within_blocks: u32,
         closing: Option<Arc<Closing>>,
     },
-    /// The channels from `from` on, as one trusted replica holds them. An empty list is the end.
+    /// The channels from `from` on, as a majority holds them. An empty list is the end.
     List {
         from: ChannelId,
         limit: u32,
@@ -73,6 +79,7 @@ impl Operation {
             Self::Keys { channel, .. }
             | Self::SignAnnouncement { channel, .. }
             | Self::Update { channel, .. }
+            | Self::UpdateAfter { channel, .. }
             | Self::Facts { channel, .. }
             | Self::Read { channel }
             | Self::Close { channel, .. } => Some(*channel),

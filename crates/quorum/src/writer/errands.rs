@@ -114,7 +114,6 @@ impl Errands {
                 Ok(Reply::Frozen { holder_number, signature })
             }
             Answer::AnnouncementSigned(signature) => Ok(Reply::AnnouncementSigned(signature)),
-            Answer::List(briefs) => Ok(Reply::List(briefs)),
             Answer::Status(status) => Ok(Reply::Status(status)),
             Answer::Lineage(lineage) => Ok(Reply::Lineage(lineage)),
             Answer::Sealed => Err(Error::Closing),

@@ -6,7 +6,7 @@
 
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
-use channel::{ChannelId, Step, Terms, Update};
+use channel::{ChannelId, Invalid, Step, Terms, Update};
 use rustc_hash::FxHashMap;
 use signer::{Receipt, Release};
 
@@ -34,6 +34,8 @@ const FIND_UNSETTLED_EVERY: Duration = Duration::from_millis(250);
 struct Queued {
     ticket: Ticket,
     step: Step,
+    /// The update that the caller built it on, if it says.
+    follows: Option<u64>,
     since: Time,
     /// It has gone out, so it may be saved whatever happens next.
     sent: bool,
@@ -94,6 +96,7 @@ impl Lanes {
         link: &mut Link,
         ticket: Ticket,
         channel: ChannelId,
+        follows: Option<u64>,
         step: Step,
     ) -> Result<(), Error> {
         // A lane outlives a caller that has given up, and so its part of the quota.
@@ -106,6 +109,7 @@ impl Lanes {
         self.lanes.entry(channel).or_default().queue.push_back(Queued {
             ticket,
             step,
+            follows,
             since: link.now,
             sent: false,
             terms: None,
@@ -284,6 +288,13 @@ impl Lanes {
                         self.window.join_line(channel, place);
                     }
                 }
+                (None, Some(Queued { follows: Some(seq), step, .. }), Some(_))
+                    if self.tips.rules_out(channel, *seq, step) =>
+                {
+                    self.leave_window(channel);
+                    self.tips.forget_if_unopened(channel);
+                    self.answer_first(link, channel, Err(Refusal::from(Invalid::OutOfOrder).into()));
+                }
                 (None, Some(first), Some(epoch)) if self.tips.knows(channel) => {
                     first.sent = true;
                     let (update, receipt) = self.tips.place(channel, first.step.clone());
@@ -372,7 +383,13 @@ impl Lanes {
                 return self.fail(link, channel, |_| Error::Closing);
             }
         };
-        let lane = self.lanes.get_mut(&channel).filter(|_| for_caller);
+        if for_caller {
+            self.answer_first(link, channel, result);
+        }
+    }
+
+    fn answer_first(&mut self, link: &mut Link, channel: ChannelId, result: Result<Saved, Error>) {
+        let lane = self.lanes.get_mut(&channel);
         let Some(Queued { ticket, .. }) = lane.and_then(|lane| lane.queue.pop_front()) else { return };
         self.quota.give_back(channel);
         match result {

@@ -8,6 +8,7 @@ mod duties;
 mod errands;
 mod lanes;
 mod link;
+mod listing;
 mod peers;
 mod points;
 mod queries;
@@ -25,6 +26,7 @@ mod window;
 use std::{mem, time::Duration};
 
 pub use api::{Error, Operation, Reply, Saved, Ticket, Values};
+pub use takeover::Succession;
 
 use self::{
     errands::{Asker, Errands},
@@ -79,9 +81,20 @@ impl Writer {
 
     /// A client that knew the cluster before, and takes no other for it.
     pub fn for_birth(birth: Option<Birth>, role: Role, random_seed: u64, now: Time) -> Self {
+        Self::in_succession(None, birth, role, random_seed, now)
+    }
+
+    /// The same, for a node that may take over from only some writers.
+    pub fn in_succession(
+        succession: Option<Succession>,
+        birth: Option<Birth>,
+        role: Role,
+        random_seed: u64,
+        now: Time,
+    ) -> Self {
         let mut link = Link::new(birth, random_seed, now);
         let mut writer = Self {
-            takeover: Takeover::new(&mut link, role == Role::Node),
+            takeover: Takeover::new(&mut link, role == Role::Node, succession),
             link,
             role,
             lanes: Lanes::default(),
@@ -310,6 +323,7 @@ impl Writer {
                 return Ok(());
             }
             Operation::Update { .. }
+            | Operation::UpdateAfter { .. }
             | Operation::Facts { .. }
             | Operation::Confirm
             | Operation::PutValue { .. }
@@ -328,7 +342,11 @@ impl Writer {
             }
             Operation::Update { channel, step } => {
                 self.updates.beat(link.now);
-                return self.lanes.submit(link, ticket, channel, step);
+                return self.lanes.submit(link, ticket, channel, None, step);
+            }
+            Operation::UpdateAfter { channel, follows, step } => {
+                self.updates.beat(link.now);
+                return self.lanes.submit(link, ticket, channel, Some(follows), step);
             }
             Operation::Facts { channel, facts } => {
                 let receipt = self.lanes.take_receipt(channel);
@@ -347,7 +365,7 @@ impl Writer {
             Operation::Close { channel, within_blocks, closing } => {
                 Request::Close { channel, within_blocks, closing }
             }
-            Operation::List { from, limit } => Request::List { from, limit },
+            Operation::List { from, limit } => return self.queries.list(link, ticket, from, limit),
             Operation::Lineage { replica } => {
                 self.errands.submit_to(link, ticket, replica, Request::Lineage);
                 return Ok(());

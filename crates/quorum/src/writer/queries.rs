@@ -1,4 +1,4 @@
-//! Majority calls that need no epoch and no order: facts, reads, and asking whether this is still the writer.
+//! Majority calls that need no epoch and no order: facts, reads, lists, and asking whether this is still the writer.
 
 use std::{collections::hash_map::Entry, mem};
 
@@ -9,6 +9,7 @@ use super::{
     Error, Reply, Ticket,
     call::{Call, Ending},
     link::Link,
+    listing,
     quota::Quota,
     tracker::Owner,
     vouching::{self, Sets, Vouching},
@@ -34,6 +35,16 @@ impl Queries {
     pub fn read(&mut self, link: &mut Link, ticket: Ticket, channel: ChannelId) -> Result<(), Error> {
         let have = Have { summary: Summary::reaching(channel, 0), history_from: None };
         self.submit(link, ticket, channel, Request::Look { have, trusted_only: true })
+    }
+
+    pub fn list(
+        &mut self,
+        link: &mut Link,
+        ticket: Ticket,
+        from: ChannelId,
+        limit: u32,
+    ) -> Result<(), Error> {
+        self.submit(link, ticket, ChannelId(ticket), Request::List { from, limit })
     }
 
     /// Asking for the epoch held changes nothing, and any majority has one that knows of a later writer.
@@ -99,6 +110,9 @@ impl Queries {
         let Query { ticket, channel, ref mut call } = **entry.get_mut();
         let result = match (call.ending(link), &call.request) {
             (Some(Ending::Agreed), Request::Look { .. }) => merge_records(channel, call),
+            (Some(Ending::Agreed), Request::List { limit, .. }) => {
+                Ok(Reply::List(listing::merge(call, *limit)))
+            }
             (Some(Ending::Agreed), Request::Facts(set)) => match least_saved(call) {
                 Some(least_saved) if set.least_saved == 0 => {
                     let again = Request::Facts(FactSet { least_saved, ..set.clone() });

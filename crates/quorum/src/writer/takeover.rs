@@ -13,6 +13,15 @@ use crate::{Answer, Epoch, Request, Time, Vector};
 /// Time for a rival that holds promises to announce itself before it is taken for dead.
 const GRACE: Duration = Duration::from_millis(100);
 
+/// Tells a restart from a takeover, for a program that its supervisor starts again whether or not it was fenced.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Succession {
+    /// Goes into each of this writer's epochs. The program draws it at random once, and keeps it.
+    pub mark: u32,
+    /// This writer is fenced, and disturbs nobody, unless the last one had one of these marks. `None` allows any.
+    pub only_after: Option<Vec<u32>>,
+}
+
 /// A change that the writer must act on.
 pub(super) enum Turn {
     Began(Epoch),
@@ -34,14 +43,17 @@ pub(super) struct Takeover {
     /// The epoch held or being taken. Its random half is the same in all of this writer's epochs.
     epoch: Epoch,
     highest_seen: Epoch,
+    only_after: Option<Vec<u32>>,
     turn: Option<Turn>,
 }
 
 impl Takeover {
-    pub fn new(link: &mut Link, wanted: bool) -> Self {
-        let epoch = Epoch { counter: 0, random: link.random.random() };
+    pub fn new(link: &mut Link, wanted: bool, succession: Option<Succession>) -> Self {
+        let fresh: u64 = link.random.random();
+        let random = succession.as_ref().map_or(fresh, |own| u64::from(own.mark) << 32 | fresh >> 32);
+        let (epoch, only_after) = (Epoch { counter: 0, random }, succession.and_then(|own| own.only_after));
         let stage = if wanted { Stage::Pausing(link.now) } else { Stage::Idle };
-        Self { stage, epoch, highest_seen: epoch, turn: None }
+        Self { stage, epoch, highest_seen: epoch, only_after, turn: None }
     }
 
     pub fn is_fenced(&self) -> bool {
@@ -72,8 +84,12 @@ impl Takeover {
 
     pub fn hear_of_writer(&mut self, link: &Link, announced: Epoch) {
         if !self.is_fenced() && link.epoch.is_some_and(|mine| mine.is_fenced_by(announced)) {
-            (self.stage, self.turn) = (Stage::Fenced, Some(Turn::Fenced));
+            self.fence();
         }
+    }
+
+    fn fence(&mut self) {
+        (self.stage, self.turn) = (Stage::Fenced, Some(Turn::Fenced));
     }
 
     pub fn superseded(&mut self, link: &mut Link, promised: Epoch, announced: Epoch) {
@@ -100,8 +116,16 @@ impl Takeover {
             Stage::Pausing(until) if *until <= link.now && link.epoch == Some(self.epoch) => {
                 self.ask(link, Request::Promise(self.epoch));
             }
+            // So does asking for the lowest epoch, while a bid would make the rightful writer read every channel again.
+            Stage::Pausing(_) if self.epoch.counter == 0 && self.only_after.is_some() => {
+                self.ask(link, Request::Promise(Epoch::default()));
+            }
             Stage::Pausing(until) if *until <= link.now => self.outbid(link),
             Stage::Asking(id, call) => match call.ending(link) {
+                Some(Ending::Agreed) if !may_follow(self.only_after.as_deref(), self.epoch, call) => {
+                    self.fence()
+                }
+                Some(Ending::Agreed) if self.epoch.counter == 0 => self.outbid(link),
                 Some(Ending::Agreed) => {
                     let announcing = matches!(call.request, Request::Announce(_));
                     self.agreed(link, announcing);
@@ -151,4 +175,14 @@ impl Takeover {
         call.ask(link, id);
         self.stage = Stage::Asking(id, Box::new(call));
     }
+}
+
+/// Whether `only_after` allows the last writer that the call's majority has heard announced.
+fn may_follow(only_after: Option<&[u32]>, own: Epoch, call: &Call) -> bool {
+    let announced = call.poll.answers().filter_map(|(_, answer)| match answer {
+        Answer::Epochs { announced, .. } => Some(*announced),
+        _ => None,
+    });
+    let rival = announced.max().filter(|last| *last != Epoch::default() && last.random != own.random);
+    only_after.zip(rival).is_none_or(|(marks, rival)| marks.contains(&((rival.random >> 32) as u32)))
 }

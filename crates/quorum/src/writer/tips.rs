@@ -64,6 +64,18 @@ impl Tips {
         (Arc::new(update), self.take_receipt(channel))
     }
 
+    /// Whether the channel is known not to stand at update `follows`, nor at this very step after it.
+    pub fn rules_out(&self, channel: ChannelId, follows: u64, step: &Step) -> bool {
+        let Some(tip) = self.tips.get(&channel) else { return false };
+        let Some(Position { seq, digest, previous, .. }) = tip.position else { return true };
+        match i128::from(seq) - i128::from(follows) {
+            // A read may have shown the caller a tail that too few replicas held for this writer to find.
+            -1 | 0 => false,
+            1 => Update { channel, seq, previous, step: step.clone() }.digest() != digest,
+            _ => true,
+        }
+    }
+
     /// Whether [`Tips::place`] found it to be a repeat.
     pub fn is_saved(&self, update: &Update) -> bool {
         let position = self.tips.get(&update.channel).and_then(|tip| tip.position.as_ref());

@@ -129,3 +129,57 @@ fn no_epoch_that_a_node_names_keeps_the_next_node_out() {
     bench.advance(new, A, 1);
     assert!(bench.status(0).epoch < 1 << 17);
 }
+
+#[test]
+fn a_restart_takes_over_only_from_its_own_earlier_life() {
+    let mut bench = Bench::new();
+    let start = |bench: &mut Bench, mark, only_after| {
+        let (succession, number) = (Some(Succession { mark, only_after }), bench.writers.len());
+        bench.writers.push(Writer::in_succession(
+            succession,
+            None,
+            Role::Node,
+            100 + number as u64,
+            bench.now,
+        ));
+        bench.run(number, Operation::Connect).map(|_| number)
+    };
+    let first = start(&mut bench, 1, None).unwrap();
+    let restarted = start(&mut bench, 1, Some(vec![1])).unwrap();
+    bench.advance(restarted, A, 1);
+    assert_eq!(bench.close(first, A), Err(Error::Fenced));
+
+    // Two replicas never hear of the standby.
+    bench.connect_only(&[0, 1, 2]);
+    let standby = start(&mut bench, 2, None).unwrap();
+    let promised = bench.disks[2].image.meta.promised;
+    bench.connect_only(&[2, 3, 4]);
+    assert_eq!(start(&mut bench, 1, Some(vec![1])), Err(Error::Fenced));
+    assert!(bench.disks.iter().all(|disk| disk.image.meta.promised <= promised), "it disturbed the standby");
+    bench.heal();
+    bench.wait(100);
+    bench.advance(standby, A, 1);
+}
+
+#[test]
+fn a_step_that_names_its_place_is_saved_there_or_nowhere() {
+    let mut bench = Bench::new();
+    let save = |bench: &mut Bench, writer, follows, step: &channel::Step| match bench
+        .run(writer, Operation::UpdateAfter { channel: A, follows, step: step.clone() })?
+    {
+        Reply::Saved(saved) => Ok::<_, Error>(saved.seq),
+        other => panic!("{other:?}"),
+    };
+    let before = bench.peers[&A].clone();
+    let late = bench.next_step(A, 1);
+    bench.peers.insert(A, before);
+    let anew = bench.next_step(A, 2);
+    assert_eq!(save(&mut bench, 0, 0, &anew), Ok(1));
+    let cold = bench.new_writer();
+    for follows in [0, 3, u64::MAX] {
+        let refusal = Refusal::from(channel::Invalid::OutOfOrder);
+        assert_eq!(save(&mut bench, cold, follows, &late), Err(refusal.into()));
+    }
+    assert_eq!(save(&mut bench, cold, 0, &anew), Ok(1));
+    assert_eq!(save(&mut bench, cold, 1, &late), Ok(2));
+}

@@ -38,3 +38,35 @@ fn an_invalid_opening_is_not_listed_and_does_not_end_the_list() {
     assert!(replicas().all(|index| bench.record(index, first).tail.is_some()));
     assert_eq!(list(&mut bench, 1), [(A, Some(0))]);
 }
+
+#[test]
+fn a_list_has_the_channels_that_some_replicas_missed_or_it_fails() {
+    let mut bench = Bench::new();
+    let is_copy = |message: &Message| {
+        is_request(message, |asked| matches!(asked, Request::Changes(_) | Request::Fetch(_)))
+    };
+    // Each opening misses another two replicas, and none of them catches up.
+    for id in 1..10 {
+        let missed = [id % 5, (id + 1) % 5].map(Address::Replica);
+        bench.pass_only(move |_, to, message| {
+            !(is_copy(message)
+                || missed.contains(&to) && is_request(message, |asked| matches!(asked, Request::Update(..))))
+        });
+        bench.open(ChannelId(id.into()));
+    }
+    for limit in [1, 2, 3, 100] {
+        let mut listed = Vec::new();
+        loop {
+            let from = ChannelId(listed.last().map_or(0, |last| last + 1));
+            let Ok(Reply::List(page)) = bench.run(0, Operation::List { from, limit }) else { panic!() };
+            assert!(page.len() <= limit as usize);
+            if page.is_empty() {
+                break;
+            }
+            listed.extend(page.iter().map(|brief| brief.id.0));
+        }
+        assert_eq!(listed, Vec::from_iter(1..=B.0), "in pages of {limit}");
+    }
+    bench.connect_only(&[3, 4]);
+    assert_eq!(bench.run(0, Operation::List { from: A, limit: 9 }).err(), Some(Refusal::NoMajority.into()));
+}

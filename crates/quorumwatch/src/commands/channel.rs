@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use crate::{
     channel_names::ChannelName,
-    operator::{Bundle, all_channels, by_name, outpoint},
+    operator::{Bundle, Directory, all_channels, outpoint},
     output,
     text::{count, grouped, table},
 };
@@ -25,7 +25,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// List the channels, as one trusted replica holds them
+    /// List the channels, as a majority holds them
     List {
         /// Only those in this phase
         #[arg(long)]
@@ -131,13 +131,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Action::Show { channel: name } => {
             let id = match name {
                 ChannelName::Id(id) => id,
-                ChannelName::Funding(_) => {
-                    let channels = all_channels(&operator).await?;
-                    by_name(&channels)
-                        .get(&name)
-                        .with_context(|| format!("no channel is funded by {name}"))?
-                        .id
-                }
+                ChannelName::Funding(_) => Directory::of(&all_channels(&operator).await?).find(name)?,
             };
             let record = operator.read(id).await.with_context(|| format!("cannot read channel {id}"))?;
             let details = Details::new(&record);

@@ -4,14 +4,14 @@ use std::{collections::BTreeSet, path::PathBuf, sync::Once, time::Duration};
 
 use anyhow::{Context, bail, ensure};
 use channel::ChannelId;
-use client::{Error, Invalid, Operator, Refusal};
+use client::Operator;
 use futures_util::{FutureExt, StreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{
     channel_names::{ChannelName, read_list},
-    operator::{Bundle, all_channels, by_name},
+    operator::{Bundle, Directory, all_channels},
     output::{self, say},
     text::{count, grouped},
 };
@@ -81,22 +81,12 @@ async fn resolve(
     operator: &Operator,
     names: &[(String, ChannelName)],
 ) -> anyhow::Result<BTreeSet<ChannelId>> {
-    let channels = all_channels(operator).await?;
-    let known = by_name(&channels);
+    let directory = Directory::of(&all_channels(operator).await.context("nothing was closed")?);
     let (mut ids, mut unknown) = (BTreeSet::new(), Vec::new());
     for (place, name) in names {
-        let found = match (known.get(name), *name) {
-            (Some(brief), _) => Some(brief.id),
-            // The list is one replica's, which may not have heard of a new channel yet.
-            (None, ChannelName::Id(id)) => match operator.read(id).await {
-                Err(Error::Refused(Refusal::Invalid(Invalid::UnknownChannel))) => None,
-                read => Some(read.with_context(|| format!("nothing was closed: cannot look up {id}"))?.id),
-            },
-            (None, ChannelName::Funding(_)) => None,
-        };
-        match found {
-            Some(id) => _ = ids.insert(id),
-            None => unknown.push(format!("{place}the cluster has no channel {name}")),
+        match directory.find(*name) {
+            Ok(id) => _ = ids.insert(id),
+            Err(cause) => unknown.push(format!("{place}{cause}")),
         }
     }
     if !unknown.is_empty() {

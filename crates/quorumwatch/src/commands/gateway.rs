@@ -23,6 +23,12 @@ pub struct Args {
     /// Where to listen. Callers need the node's certificate wherever that is
     #[arg(long, default_value = "127.0.0.1:9770", value_name = "ADDRESS")]
     listen: SocketAddr,
+    /// Where the gateway notes that it has served, if the bundle is read-only [default: the bundle]
+    #[arg(long, value_name = "DIR")]
+    state: Option<PathBuf>,
+    /// Let the next start take over from whichever writer replaced this gateway, and exit
+    #[arg(long)]
+    allow_takeover: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -32,13 +38,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 async fn serve(args: Args) -> anyhow::Result<()> {
     let config = ClientConfig::load(&args.dir).context("cannot read the bundle that --dir names")?;
+    let tenure = gateway::Tenure::new(args.state.as_ref().unwrap_or(&args.dir), args.listen);
+    // It exits, or the option could be left in a unit and make every restart a takeover.
+    if args.allow_takeover {
+        tenure.allow_takeover()?;
+        say!("The next start of this gateway takes over. Stop the other node first.")?;
+        return Ok(());
+    }
     // Bound first, so that a second gateway started by mistake fails before it fences the first.
     let listener =
         TcpListener::bind(args.listen).await.with_context(|| format!("cannot listen on {}", args.listen))?;
     let mut terminate = signal(SignalKind::terminate())?;
     say!("listening on {}", listener.local_addr()?)?;
     tokio::select! {
-        result = gateway::serve(listener, &config) => result,
+        result = gateway::serve(listener, &config, &tenure) => result,
         _ = terminate.recv() => Ok(()),
         interrupt = tokio::signal::ctrl_c() => Ok(interrupt?),
     }

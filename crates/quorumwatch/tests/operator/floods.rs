@@ -64,7 +64,7 @@ async fn opening(client: &mut GatewayClient<Channel>) -> pb::UpdateRequest {
     let keys = client.new_channel(pb::NewChannelRequest {}).await.unwrap().into_inner();
     let points: Vec<Point> = Proto::from_proto(keys.points).unwrap();
     let peer = Peer::new(1, ChannelId(keys.channel), Basepoints::from_proto(keys.basepoints).unwrap(), true);
-    pb::UpdateRequest { channel: keys.channel, step: peer.state().step(points[0]).to_proto() }
+    pb::UpdateRequest { channel: keys.channel, step: peer.state().step(points[0]).to_proto(), follows: None }
 }
 
 async fn open_a_channel(client: &mut GatewayClient<Channel>) {

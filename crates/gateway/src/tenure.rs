@@ -1,0 +1,148 @@
+//! What a gateway remembers between starts, so that one which was replaced does not take over again.
+
+use std::{
+    fs::{self, File},
+    io::{ErrorKind, Write},
+    net::SocketAddr,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    time::SystemTime,
+};
+
+use anyhow::Context;
+use client::Succession;
+use serde::{Deserialize, Serialize};
+
+const FILE: &str = "gateway-tenure.json";
+/// Only a program that picks a new port at every start gets near this.
+const MAX_GATEWAYS: usize = 64;
+
+/// The place of one gateway, which is known by its folder and the address that it listens on.
+pub struct Tenure {
+    folder: PathBuf,
+    address: SocketAddr,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Memory {
+    /// The inode and creation time of the file itself. A copy has others, and belongs to a standby that has yet to serve.
+    file: (u64, Option<SystemTime>),
+    /// The last to start is last.
+    gateways: Vec<Gateway>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Gateway {
+    address: SocketAddr,
+    mark: u32,
+    has_served: bool,
+}
+
+impl Tenure {
+    pub fn new(folder: &Path, address: SocketAddr) -> Self {
+        Self { folder: folder.to_owned(), address }
+    }
+
+    /// Lets the next gateway that starts from this folder take over from any writer.
+    pub fn allow_takeover(&self) -> anyhow::Result<()> {
+        let path = self.folder.join(FILE);
+        match fs::remove_file(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            removed => removed.with_context(|| format!("cannot remove {path:?}")),
+        }
+    }
+
+    /// Whom this gateway may replace. The mark is flushed before any replica hears it.
+    pub(crate) fn begin(&self) -> anyhow::Result<Succession> {
+        self.edit(|gateways| {
+            let known = gateways.extract_if(.., |gateway| gateway.address == self.address).next();
+            let own =
+                known.unwrap_or(Gateway { address: self.address, mark: rand::random(), has_served: false });
+            let (mark, is_restart) = (own.mark, own.has_served);
+            let has_neighbour = gateways.iter().any(|gateway| gateway.has_served);
+            gateways.drain(..gateways.len().saturating_sub(MAX_GATEWAYS - 1));
+            gateways.push(own);
+            // A new address may be a standby beside the others, or one of them that has moved.
+            let neighbours = has_neighbour.then(|| gateways.iter().map(|gateway| gateway.mark).collect());
+            Succession { mark, only_after: if is_restart { Some(vec![mark]) } else { neighbours } }
+        })
+    }
+
+    /// Must succeed before the first call is served.
+    pub(crate) fn note_serving(&self, mark: u32) -> anyhow::Result<()> {
+        self.edit(|gateways| {
+            gateways.retain(|gateway| gateway.address != self.address);
+            gateways.push(Gateway { address: self.address, mark, has_served: true });
+        })
+    }
+
+    fn edit<T>(&self, change: impl FnOnce(&mut Vec<Gateway>) -> T) -> anyhow::Result<T> {
+        let path = self.folder.join(FILE);
+        let edit = || {
+            let folder = File::open(&self.folder)?;
+            folder.lock()?;
+            let mut gateways = recall(&path)?;
+            let result = change(&mut gateways);
+            let mut file = tempfile::NamedTempFile::new_in(&self.folder)?;
+            let memory = Memory { file: identity(&file.as_file().metadata()?), gateways };
+            file.write_all(&serde_json::to_vec_pretty(&memory)?)?;
+            file.as_file().sync_all()?;
+            file.persist(&path)?;
+            folder.sync_all()?;
+            anyhow::Ok(result)
+        };
+        edit().with_context(|| {
+            format!(
+                "cannot keep {path:?}, which tells a restart from a takeover (--state names another folder)"
+            )
+        })
+    }
+}
+
+fn recall(path: &Path) -> anyhow::Result<Vec<Gateway>> {
+    let metadata = match fs::metadata(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+        metadata => metadata?,
+    };
+    let memory: Memory = serde_json::from_slice(&fs::read(path)?)?;
+    Ok(if memory.file == identity(&metadata) { memory.gateways } else { Vec::new() })
+}
+
+fn identity(metadata: &fs::Metadata) -> (u64, Option<SystemTime>) {
+    (metadata.ino(), metadata.created().ok())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(folder: &Path, port: u16) -> Tenure {
+        Tenure::new(folder, ([127, 0, 0, 1], port).into())
+    }
+
+    fn serve(tenure: &Tenure) -> Succession {
+        let succession = tenure.begin().unwrap();
+        tenure.note_serving(succession.mark).unwrap();
+        succession
+    }
+
+    #[test]
+    fn only_a_gateway_that_has_never_served_may_replace_a_stranger() {
+        let [folder, standby] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let first = at(folder.path(), 1);
+        assert_eq!(first.begin().unwrap().only_after, None);
+        let Succession { mark, only_after } = serve(&first);
+        assert_eq!(only_after, None, "its first start never got to serve");
+
+        let beside = serve(&at(folder.path(), 2));
+        assert_eq!(beside.only_after, Some(vec![mark, beside.mark]));
+        assert_eq!(first.begin().unwrap(), Succession { mark, only_after: Some(vec![mark]) });
+
+        fs::copy(folder.path().join(FILE), standby.path().join(FILE)).unwrap();
+        let copy = at(standby.path(), 1).begin().unwrap();
+        assert!(copy.mark != mark && copy.only_after.is_none());
+
+        first.allow_takeover().unwrap();
+        assert_eq!(first.begin().unwrap().only_after, None);
+    }
+}
