@@ -37,6 +37,7 @@ impl Command {
             Self::SetStatus(status) => replica.set_chain(status),
             Self::Tell(news) => tell_peers(replica, now, &news),
             Self::Beat(mut beat) => {
+                replica.hear_watcher(now);
                 // Only the replica knows whether a majority answers it, and whether it has its channels.
                 let status = replica.status(now);
                 let is_blank = matches!(status.trust, Trust::Doubted { blank: true, .. });

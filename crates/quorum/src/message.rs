@@ -170,6 +170,14 @@ pub enum Request {
     Vouch(Vec<Secret>) = 30,
     /// Shows that a stream works.
     Echo = 31,
+
+    /// [`Request::Choose`] for a large state that the replica should hold already. If not, it is behind.
+    ChooseHeld {
+        channel: ChannelId,
+        state: Digest,
+        ballot: Ballot,
+        intent: Intent,
+    } = 52,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -488,6 +496,7 @@ impl Request {
             Self::Look { .. }
             | Self::Seal { .. }
             | Self::Choose { .. }
+            | Self::ChooseHeld { .. }
             | Self::Certify { .. }
             | Self::Changes(_)
             | Self::Fetch(_)

@@ -94,6 +94,33 @@ pub struct Status {
     pub chain: ChainStatus,
     pub disk: DiskStatus,
     pub settings: SettingsReport,
+    #[serde(default)]
+    pub vitals: Vitals,
+}
+
+/// Whether a replica's work is getting through. A release that does not say shows nothing wrong.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[serde(default)]
+pub struct Vitals {
+    /// Since the chain watcher last sent its heartbeat. Its part of the status is as old as this.
+    pub watcher_silent_ms: u64,
+    /// For how long channels have waited to be frozen while none was.
+    pub freezer_stalled_ms: u64,
+    pub node: NodeContact,
+    /// Its machine's clock, in Unix seconds.
+    pub clock: Option<u64>,
+}
+
+/// Whether the node's writer reaches a replica.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
+pub enum NodeContact {
+    /// It has only just come or gone.
+    #[default]
+    Unsettled,
+    Steady,
+    Absent,
 }
 
 /// What a replica makes of the settings that it and its peers name.

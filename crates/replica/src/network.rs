@@ -1,6 +1,9 @@
 //! The I/O thread's tasks: connections, the replica's messages to itself, and the clock.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use parking_lot::Mutex;
 use quorum::{Action, Address, Body, Head, Message, Refusal, Request, Role, Trust};
@@ -87,8 +90,9 @@ async fn converse(
     }
     debug!(%peer, "connected");
     let answer_here = || routes.point(route(from), &link);
-    let cause =
-        connection.run_paced(pace, |frames| take_frames(replica, from, role, frames, answer_here)).await;
+    let is_writer = connection.purpose() == Purpose::Writer;
+    let take = |frames: &mut Deframer| take_frames(replica, (from, role, is_writer), frames, answer_here);
+    let cause = connection.run_paced(pace, take).await;
     routes.remove(route(from), &link);
     if role == Role::Node {
         replica.dispatcher().perform(replica.dispatcher().lanes.forget(from));
@@ -101,7 +105,12 @@ async fn converse(
 }
 
 /// Decodes outside the lock, then feeds the whole batch to the machine at once.
-fn take_frames(replica: &Handle, from: Address, role: Role, frames: &mut Deframer, if_any: impl Fn()) {
+fn take_frames(
+    replica: &Handle,
+    (from, role, is_writer): (Address, Role, bool),
+    frames: &mut Deframer,
+    if_any: impl Fn(),
+) {
     let load = replica.load();
     let (mut admitted, mut refusals) = (Vec::new(), Vec::new());
     let mut pages = 0;
@@ -122,7 +131,11 @@ fn take_frames(replica: &Handle, from: Address, role: Role, frames: &mut Deframe
     if !admitted.is_empty() || !refusals.is_empty() {
         if_any();
     }
+    let has_ping = admitted.iter().any(|message| matches!(message.body, Body::Request(Request::Ping)));
     feed(replica, from, admitted.into_iter());
+    if is_writer && has_ping {
+        replica.drive(|machine, now| machine.hear_node(now));
+    }
     replica.dispatcher().perform(refusals);
 }
 
@@ -178,7 +191,10 @@ async fn tick(replica: Handle) {
             (false, true) => warn!("the disk is far behind, so every request is refused"),
             (true, false) => info!("the disk has caught up"),
             (true, true) => {}
-            (false, false) => drop(replica.drive(|machine, now| machine.tick(now))),
+            (false, false) => drop(replica.drive(|machine, now| {
+                machine.set_clock(UNIX_EPOCH.elapsed().unwrap_or_default());
+                machine.tick(now);
+            })),
         }
     }
 }

@@ -52,9 +52,15 @@ pub(super) struct Freezer {
     tasks: FxHashMap<ChannelId, Task>,
     /// Every time that a task has been due at, soonest first. The task knows whether it still holds.
     deadlines: BinaryHeap<Reverse<(Time, ChannelId)>>,
+    /// When the first of the tasks came, or a task last ended with its channel frozen.
+    progressed: Time,
 }
 
 impl Freezer {
+    pub fn stalled_since(&self) -> Option<Time> {
+        (!self.tasks.is_empty()).then_some(self.progressed)
+    }
+
     pub fn order(&mut self, core: &mut Core, rounds: &mut Rounds, id: ChannelId, order: Order) {
         if !core.vouches_for(order.reply, id) {
             return;
@@ -63,7 +69,7 @@ impl Freezer {
         if self.tasks.len() >= most {
             return core.answer_now(order.reply, Answer::Refused(Refusal::Overloaded));
         }
-        let task = self.task(id, core.now);
+        let task = self.task(core, id, core.now);
         if task.orders.len() == MAX_ORDERS {
             task.orders.remove(0);
         }
@@ -75,7 +81,7 @@ impl Freezer {
     }
 
     pub fn want(&mut self, core: &mut Core, rounds: &mut Rounds, id: ChannelId, intent: Intent) {
-        let task = self.task(id, core.now + TURN * place(core, id));
+        let task = self.task(core, id, core.now + TURN * place(core, id));
         task.wanted = Some(task.wanted.map_or(intent, |wanted| wanted.merged(intent)));
         task.wanted_at = core.now;
         self.start_if_due(core, rounds, id);
@@ -85,7 +91,7 @@ impl Freezer {
     pub fn seal_changed(&mut self, core: &mut Core, id: ChannelId) {
         let record = core.record(id);
         if let Some(seal) = record.seal.as_ref().filter(|_| record.frozen().is_none()) {
-            let task = self.task(id, core.now);
+            let task = self.task(core, id, core.now);
             if task.due.is_some() && task.last_ballot != seal.ballot {
                 task.last_ballot = seal.ballot;
                 task.wait_turn(core, id);
@@ -157,7 +163,10 @@ impl Freezer {
         }
     }
 
-    fn task(&mut self, id: ChannelId, due: Time) -> &mut Task {
+    fn task(&mut self, core: &Core, id: ChannelId, due: Time) -> &mut Task {
+        if self.tasks.is_empty() {
+            self.progressed = core.now;
+        }
         self.tasks.entry(id).or_insert_with(|| Task { due: Some(due), ..Task::default() })
     }
 
@@ -191,6 +200,9 @@ impl Freezer {
         let unfinished = record.seal.is_some() && !is_frozen;
         if task.due.is_some() && task.orders.is_empty() && task.wanted.is_none() && !unfinished {
             self.tasks.remove(&id);
+            if is_frozen || record.pruned {
+                self.progressed = core.now;
+            }
         } else if task.queued_for != task.due {
             task.queued_for = task.due;
             self.deadlines.extend(task.due.map(|due| Reverse((due, id))));

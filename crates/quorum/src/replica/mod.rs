@@ -25,6 +25,7 @@ mod source;
 mod trusted;
 mod unsettled;
 mod values;
+mod vitals;
 mod voter;
 
 use std::{mem, sync::Arc, time::Duration};
@@ -71,6 +72,7 @@ pub struct Replica {
     events: EventLog,
     chain: ChainStatus,
     settings: SettingsReport,
+    pulses: vitals::Pulses,
 }
 
 impl Replica {
@@ -100,6 +102,7 @@ impl Replica {
             events: EventLog::new(core.run),
             chain: ChainStatus::default(),
             settings: SettingsReport::default(),
+            pulses: vitals::Pulses::default(),
             core,
         };
         if let Some(birth) = replica.core.image.meta.birth {
@@ -238,6 +241,21 @@ impl Replica {
         self.core.ask(peer, 0, Request::Gossip(bytes));
     }
 
+    /// The chain watcher is running.
+    pub fn hear_watcher(&mut self, now: Time) {
+        self.pulses.hear_watcher(now);
+    }
+
+    /// A ping has come from the node's writer. Only the shell can tell that from an operator's.
+    pub fn hear_node(&mut self, now: Time) {
+        self.pulses.hear_node(now);
+    }
+
+    /// Only for the status.
+    pub fn set_clock(&mut self, unix_time: Duration) {
+        self.pulses.set_clock(unix_time);
+    }
+
     pub fn publish(&mut self, event: Event) {
         self.events.push(event);
     }
@@ -315,6 +333,7 @@ impl Replica {
             chain,
             settings: self.settings.clone(),
             disk: core.disk.clone(),
+            vitals: self.pulses.report(now, self.freezer.stalled_since()),
         }
     }
 
@@ -427,6 +446,9 @@ impl Replica {
             Request::Seal { have, ballot, intent } => voter::seal(core, reply, have, ballot, intent),
             Request::Choose { channel, state, ballot, intent } => {
                 voter::choose(core, reply, channel, state, ballot, intent)
+            }
+            Request::ChooseHeld { channel, state, ballot, intent } => {
+                voter::choose_held(core, reply, channel, state, ballot, intent)
             }
             Request::Certify { channel, certificate } => voter::certify(core, channel, certificate),
             Request::Gossip(bytes) => {

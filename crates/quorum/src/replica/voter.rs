@@ -29,6 +29,21 @@ pub(super) fn choose(
     }
 }
 
+pub(super) fn choose_held(
+    core: &mut Core,
+    reply: ReplyTo,
+    id: ChannelId,
+    digest: Digest,
+    ballot: Ballot,
+    intent: Intent,
+) {
+    let record = core.record(id);
+    match record.states().find(|state| Digest::of(state.as_ref()) == digest) {
+        Some(state) => choose(core, reply, id, Some(state.clone()), ballot, intent),
+        None => core.answer_now(reply, Answer::Behind),
+    }
+}
+
 /// A replica that lacks the certified state gets both by catching up.
 pub(super) fn certify(core: &mut Core, channel: ChannelId, certificate: Certificate) {
     let record = core.record(channel);

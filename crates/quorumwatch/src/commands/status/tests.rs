@@ -47,6 +47,7 @@ fn statuses(states: &str) -> [Option<Status>; 5] {
             chain,
             disk: DiskStatus::default(),
             settings: Default::default(),
+            vitals: Default::default(),
         })
     })
 }
