@@ -8,6 +8,7 @@ Each table in this folder's TOML files is one mutant:
     edits     pairs of old and new text. The old must occur exactly once in the crate, white space aside.
     harmless  why no check can notice, for a rule that another backs up
 
+The checks are the edited crate's tests, the simulator, and then the tests of each crate that depends on the edited one.
 Fails if an edit no longer applies or compiles, if a mutant survives, or if a harmless one is caught.
 """
 
@@ -15,15 +16,21 @@ import argparse
 import os
 import re
 import shutil
+import signal
 import subprocess
 import sys
 import tomllib
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
-# A mutant can make a test wait for ever. That counts as caught.
-TEST_TIMEOUT_S = 300
+# A mutant can make a check wait for ever. That counts as caught, so this is well over what any takes on 8 cores.
+TIMEOUT_S = 900
+SIMULATOR = "quorumwatch-sim"
+# Its tests are the slowest and the first to mind a busy machine, so it is asked last.
+COMMAND_LINE = "quorumwatch"
 
 
 class StaleMutantError(Exception):
@@ -37,6 +44,10 @@ class Mutant:
     crate: str
     edits: list[list[str]]
     harmless: str = ""
+
+    @property
+    def package(self) -> str:
+        return COMMAND_LINE if self.crate == COMMAND_LINE else f"{COMMAND_LINE}-{self.crate}"
 
     def mutated(self, root: Path) -> dict[Path, str]:
         """The new contents of each file that it changes."""
@@ -57,9 +68,9 @@ class Mutant:
 
 
 class Scratch:
-    """A copy of the workspace, kept between runs so that builds are incremental."""
+    """A copy of the workspace. Its target folder is kept between runs, so that builds are incremental."""
 
-    def __init__(self, folder: Path, threads: int) -> None:
+    def __init__(self, folder: Path, threads: int, vendor: Path | None) -> None:
         self.root = folder / "source"
         self.threads = str(threads)
         self.environment = os.environ | {
@@ -67,61 +78,102 @@ class Scratch:
             "CARGO_BUILD_JOBS": self.threads,
             "RUST_TEST_THREADS": self.threads,
         }
-        self.simulator = folder / "target" / "debug" / "quorumwatch-sim"
+        self.simulator = folder / "target" / "debug" / SIMULATOR
         shutil.rmtree(self.root, ignore_errors=True)
         # Fresh times, or cargo could mistake the last run's mutant for this source.
-        for part in ("crates", "testing"):
+        for part in ("crates", "testing", "traces", "docs", "deploy"):
             shutil.copytree(ROOT / part, self.root / part, copy_function=shutil.copy)
-        for name in ["Cargo.toml", "Cargo.lock"]:
-            shutil.copy(ROOT / name, self.root)
+        for file in filter(Path.is_file, ROOT.glob("[A-Za-z]*")):
+            shutil.copy(file, self.root)
+        if vendor:
+            (self.root / ".cargo").mkdir()
+            config = f'[source.crates-io]\nreplace-with = "vendor"\n[source.vendor]\ndirectory = "{vendor}"\n'
+            (self.root / ".cargo" / "config.toml").write_text(f"{config}[net]\noffline = true\n")
 
-    def run(self, *command: str | Path, timeout: int | None = None) -> subprocess.CompletedProcess[str]:
-        return subprocess.run(
-            command,
+    def cargo(self, *arguments: str) -> str:
+        ran = subprocess.run(
+            ["cargo", *arguments],
             check=False,
             cwd=self.root,
             env=self.environment,
             capture_output=True,
             text=True,
-            timeout=timeout,
         )
+        if ran.returncode != 0:
+            raise StaleMutantError(ran.stderr)
+        return ran.stdout
+
+    def failure(self, *command: str | Path) -> str | None:
+        """What the command printed, if it failed or hung."""
+        with subprocess.Popen(
+            command,
+            cwd=self.root,
+            env=self.environment,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.DEVNULL,
+            text=True,
+            start_new_session=True,
+        ) as process:
+            try:
+                said = process.communicate(timeout=TIMEOUT_S)[0]
+            except (subprocess.TimeoutExpired, KeyboardInterrupt) as stop:
+                # The whole group, since cargo leaves its test running.
+                os.killpg(process.pid, signal.SIGKILL)
+                if isinstance(stop, KeyboardInterrupt):
+                    raise
+                return ""
+        return None if process.returncode == 0 else said
+
+    def dependents(self, package: str) -> list[str]:
+        tree = self.cargo("tree", "--locked", "--workspace", "--invert", package, "--prefix", "none")
+        names = set(re.findall(r"^quorumwatch\S*", tree, re.MULTILINE)) - {package}
+        return sorted(names, key=lambda name: (name == COMMAND_LINE, name))
 
     def simulate(self, seeds: int) -> str:
         """The lowest seed that fails, with the rule that it breaks."""
-        built = self.run("cargo", "build", "--package", "quorumwatch-sim")
-        if built.returncode != 0:
-            raise StaleMutantError(built.stderr)
-        ran = self.run(self.simulator, f"--seeds={seeds}", f"--threads={self.threads}", "--max-failures=1")
-        failures = [
-            (int(seed), rule) for seed, rule in re.findall(r"seed (\d+) FAILED \[(.*?)\]", ran.stdout)
-        ]
-        if failures:
-            return "seed {}: {}".format(*min(failures))
-        return "" if ran.returncode == 0 else "it ends the process"
+        self.cargo("build", "--locked", "--package", SIMULATOR)
+        said = self.failure(
+            self.simulator, f"--seeds={seeds}", f"--threads={self.threads}", "--max-failures=1"
+        )
+        if said is None:
+            return ""
+        failures = [(int(seed), rule) for seed, rule in re.findall(r"seed (\d+) FAILED \[(.*?)\]", said)]
+        return "seed {}: {}".format(*min(failures)) if failures else "the simulator hangs or dies"
 
-    def test(self, crate: str) -> str:
-        """How many of the crate's own tests fail."""
-        command = ["cargo", "test", "--no-fail-fast", "--tests", "--package", f"quorumwatch-{crate}"]
-        built = self.run(*command, "--no-run")
-        if built.returncode != 0:
-            raise StaleMutantError(built.stderr)
-        try:
-            ran = self.run(*command, timeout=TEST_TIMEOUT_S)
-        except subprocess.TimeoutExpired:
-            return "one hangs"
-        failed = len(re.findall(r"^test \S+ \.\.\. FAILED", ran.stdout, re.MULTILINE))
-        return "" if ran.returncode == 0 else f"{max(failed, 1)} fail"
+    def test(self, package: str) -> str:
+        """The first of the package's tests that fails."""
+        arguments = ["test", "--locked", "--tests", "--package", package]
+        self.cargo(*arguments, "--no-run")
+        said = self.failure("cargo", *arguments)
+        if said is None:
+            return ""
+        failed = re.findall(r"^test (\S+) .*FAILED$", said, re.MULTILINE)
+        return f"{package}: {min(failed, default='a test hangs or dies')}"
 
-    def examine(self, mutant: Mutant, seeds: int, with_tests: bool) -> tuple[str, str]:
+    @contextmanager
+    def applied(self, mutant: Mutant) -> Iterator[None]:
         mutated = mutant.mutated(self.root)
         originals = {path: path.read_text() for path in mutated}
         try:
             for path, text in mutated.items():
                 path.write_text(text)
-            return self.simulate(seeds), self.test(mutant.crate) if with_tests else ""
+            yield
         finally:
             for path, text in originals.items():
                 path.write_text(text)
+
+    def first_to_catch(self, mutant: Mutant, seeds: int) -> str:
+        dependents = self.dependents(mutant.package)
+        with self.applied(mutant):
+            if caught := self.test(mutant.package) or (SIMULATOR in dependents and self.simulate(seeds)):
+                return caught
+        for package in (package for package in dependents if package != SIMULATOR):
+            with self.applied(mutant):
+                caught = self.test(package)
+            # These were not tried at the start, and a test that fails anyway proves nothing.
+            if caught and not self.test(package):
+                return caught
+        return ""
 
 
 def load() -> list[Mutant]:
@@ -129,45 +181,72 @@ def load() -> list[Mutant]:
     return [Mutant(name, **table) for tables in files for name, table in tables.items()]
 
 
+def share(text: str) -> slice:
+    """Every Mth mutant, so that each share has some of every crate."""
+    number, count = map(int, text.split("/"))
+    if not 1 <= number <= count:
+        raise ValueError(text)
+    return slice(number - 1, None, count)
+
+
+def verdict(mutant: Mutant, scratch: Scratch | None, args: argparse.Namespace) -> tuple[bool, str]:
+    """Whether all is as it should be, and what was seen."""
+    try:
+        if not scratch:
+            mutant.mutated(ROOT)
+            return True, "applies"
+        if args.compile:
+            with scratch.applied(mutant):
+                scratch.cargo("check", "--locked", "--package", mutant.package)
+            return True, "compiles"
+        caught = scratch.first_to_catch(mutant, args.seeds)
+    except StaleMutantError as stale:
+        print(f"{mutant.name} must be brought up to date: {stale}", file=sys.stderr)
+        return False, "STALE"
+    return bool(caught) != bool(mutant.harmless), caught or ("harmless" if mutant.harmless else "SURVIVED")
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("names", nargs="*", help="the mutants to run (default: all)")
+    parser.add_argument("--part", type=share, default="1/1", metavar="N/M", help="run the Nth of M shares")
     parser.add_argument("--check", action="store_true", help="only check that every edit still applies")
+    parser.add_argument("--compile", action="store_true", help="only check that every mutant compiles")
     parser.add_argument("--seeds", type=int, default=20_000, help="the most seeds to try on each mutant")
-    parser.add_argument("--no-tests", action="store_true", help="run only the simulator")
-    parser.add_argument("--threads", type=int, default=os.cpu_count() or 1)
-    parser.add_argument("--scratch", type=Path, default=ROOT / "target" / "mutants")
+    parser.add_argument("--threads", type=int, default=len(os.sched_getaffinity(0)))
+    parser.add_argument("--scratch", type=Path, default=ROOT / "target" / "mutants", help="kept between runs")
+    parser.add_argument("--vendor", type=Path, help="build offline, from this folder of `cargo vendor`")
     args = parser.parse_args()
 
     mutants = [mutant for mutant in load() if not args.names or mutant.name in args.names]
     if unknown := set(args.names) - {mutant.name for mutant in mutants}:
         parser.error(f"no such mutant: {', '.join(sorted(unknown))}")
-    for mutant in mutants:
-        mutant.mutated(ROOT)
-    if args.check:
-        print(f"all {len(mutants)} mutants apply")
-        return 0
-
-    scratch = Scratch(args.scratch.resolve(), args.threads)
-    crates = [] if args.no_tests else sorted({mutant.crate for mutant in mutants})
-    if failure := scratch.simulate(min(args.seeds, 200)) or "".join(map(scratch.test, crates)):
-        print(f"the checks fail with no mutant: {failure}", file=sys.stderr)
-        return 1
-    print("| mutant | fault | simulator | the crate's tests |\n| --- | --- | --- | --- |")
+    mutants = mutants[args.part]
+    vendor = args.vendor and args.vendor.resolve()
+    scratch = None if args.check else Scratch(args.scratch.resolve(), args.threads, vendor)
+    if scratch and not args.compile:
+        packages = sorted({mutant.package for mutant in mutants})
+        if failure := scratch.simulate(min(args.seeds, 200)) or " ".join(
+            filter(None, map(scratch.test, packages))
+        ):
+            print(f"the checks fail with no mutant: {failure}", file=sys.stderr)
+            return 1
+        print("| mutant | fault | caught by |\n| --- | --- | --- |")
     wrong = []
     for mutant in mutants:
-        simulator, tests = scratch.examine(mutant, args.seeds, not args.no_tests)
-        if bool(simulator or tests) == bool(mutant.harmless):
+        is_right, seen = verdict(mutant, scratch, args)
+        if not is_right:
             wrong.append(mutant.name)
-        missed = "harmless" if mutant.harmless else "missed"
-        print(f"| {mutant.name} | {mutant.fault} | {simulator or missed} | {tests} |", flush=True)
+        if scratch:
+            print(f"| {mutant.name} | {mutant.fault} | {seen} |", flush=True)
+    print(f"{len(mutants) - len(wrong)} of {len(mutants)} mutants are as they should be")
     if wrong:
-        print(f"survived, or caught though marked harmless: {' '.join(wrong)}", file=sys.stderr)
+        print(f"stale, survived, or caught though marked harmless: {' '.join(wrong)}", file=sys.stderr)
     return 1 if wrong else 0
 
 
 if __name__ == "__main__":
     try:
         sys.exit(main())
-    except StaleMutantError as stale:
-        sys.exit(f"a mutant must be brought up to date: {stale}")
+    except StaleMutantError as error:
+        sys.exit(f"the source does not build with no mutant: {error}")
