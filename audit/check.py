@@ -5,7 +5,7 @@ import gc
 from collections import Counter
 from pathlib import Path
 
-from audit import alarms, broadcasts, deadlines, updates
+from audit import alarms, broadcasts, deadlines, stalls, updates
 from audit.findings import Findings, Promise
 from audit.record import Record, read_lines
 
@@ -13,6 +13,7 @@ from audit.record import Record, read_lines
 def judge(folder: Path, trace: Path | None = None) -> Findings:
     record, findings = Record(folder), Findings()
     updates.check(record, findings)
+    stalls.check(record, findings)
     broadcasts.check(record, findings)
     deadlines.check(record, findings)
     alarms.check(record, folder, findings)

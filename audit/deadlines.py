@@ -8,13 +8,15 @@ from dataclasses import dataclass
 from audit.findings import Findings, Promise
 from audit.htlcs import OFFERED_GRACE
 from audit.record import Block, Line, Record
-from audit.timeline import REPLICAS, Phase
+from audit.timeline import Phase
 from audit.transaction import Outpoint, Transaction, is_balance_script
 
 PENALTY_BLOCKS = 3
 CLOSE_BLOCKS = 6
 # A block counts against a deadline if a majority had this long to act since the block or fee change before.
 REACTION_MS = 250.0
+# What a revoked HTLC adds to a penalty, and what a second-stage output takes in a penalty of its own.
+INPUT_VBYTES, LONE_PENALTY_VBYTES = 105, 134
 BLOCK_WEIGHT = 4_000_000
 FULL_WEIGHT = 0.95 * BLOCK_WEIGHT
 
@@ -29,8 +31,10 @@ class Link:
     is_full: bool
     # The client could reach a trusted majority too.
     for_orders: bool
-    # Any three were up and connected, whatever their disks held and whether or not they saw the chain.
+    # Any three were up and connected, whatever their disks held, and one saw the chain.
     had_three: bool
+    # What a transaction had to pay to get in, at any time since the block before.
+    sat_vb: float
 
     def counts_for(self, order: Line) -> bool:
         before = self.block.t - REACTION_MS
@@ -74,8 +78,9 @@ class Chain:
         for_claims, for_closes, for_orders = (
             self._had_time(block, able) for able in (Phase.can_claim, Phase.can_close, Phase.can_save)
         )
-        had_three = self._had_time(block, lambda phase: phase.has_majority(REPLICAS))
-        self.links.append(Link(block, for_claims, for_closes, is_full, for_orders, had_three))
+        had_three = self._had_time(block, Phase.has_chain_majority)
+        sat_vb = self.record.dearest_rate(self._previous_t, block.t) + 1
+        self.links.append(Link(block, for_claims, for_closes, is_full, for_orders, had_three, sat_vb))
         self._reorg_blocks_left = max(self._reorg_blocks_left - 1, 0)
         self._previous_t = block.t
 
@@ -85,6 +90,29 @@ class Chain:
         if self._reorg_blocks_left or any(start < t <= block.t for t in changes):
             return False
         return all(map(able, self.record.at_worst.during(start, block.t)))
+
+    def had_revocation(self, link: Link, revoked_t: float) -> bool:
+        """Whether a connected majority is sure to have held it."""
+        if link.for_claims or not link.had_three:
+            return link.for_claims
+        start, timeline = link.block.t - REACTION_MS, self.record.at_worst
+        holders = timeline.holders(revoked_t, start)
+        return all(phase.can_claim(holders) for phase in timeline.during(start, link.block.t))
+
+    def owed(self, cheat: Transaction) -> list[Outpoint]:
+        """The untaken outputs that would have brought more than they cost in the last block."""
+        costs = {cheat.txid: INPUT_VBYTES}
+        return [
+            outpoint
+            for outpoint in self.untaken(cheat)
+            if (self.record.value(outpoint) or 0)
+            > self.links[-1].sat_vb * costs.get(outpoint[0], LONE_PENALTY_VBYTES)
+        ]
+
+    def is_stalled(self, order: Line) -> bool:
+        """Whether it is overdue by the blocks in which any three were connected."""
+        links = (link for link in self.links if link.had_three and order["t"] < link.block.t - REACTION_MS)
+        return sum(not link.is_full for link in links) >= int(order.get("within", CLOSE_BLOCKS))
 
     def is_overdue(self, order: Line) -> bool:
         """A full block counts only if it had room for closes that were plainly less urgent."""
@@ -134,56 +162,56 @@ def check(record: Record, findings: Findings) -> None:
     verdicts: dict[str, str | None] = {}
     late: dict[int, str | None] = {}
     took: dict[str, int] = {}
-    took_with_any_three: dict[str, int] = {}
+    stalled_cheats: set[int] = set()
+    stalled_closes: set[int] = set()
     for block in record.blocks:
         if not block.connected:
             chain.disconnect()
             continue
         chain.connect(block)
-        if not block.txids and not chain.links[-1].for_claims and not chain.links[-1].for_closes:
+        counts = chain.links[-1].had_three
+        if not block.txids and not counts:
             continue
         for txid, (ch, revoked_t) in cheats.items():
-            if (
-                txid in chain.position
-                and not verdicts.get(txid)
-                and (txid not in took or chain.links[-1].for_claims)
-            ):
+            if txid in chain.position and not verdicts.get(txid) and (txid not in took or counts):
                 later = chain.links[chain.position[txid] + 1 :]
-                since = [link for link in later if link.block.t > revoked_t + REACTION_MS]
-                blocks = sum(link.for_claims for link in since)
-                missing = chain.untaken(record.transactions[txid])
+                since = [link for link in later if link.had_three and link.block.t > revoked_t + REACTION_MS]
+                missing = chain.owed(record.transactions[txid])
                 if not missing:
                     verdicts[txid] = None
-                    took.setdefault(txid, blocks)
-                    took_with_any_three.setdefault(txid, sum(link.had_three for link in since))
+                    took.setdefault(txid, len(since))
                 # Nobody can answer a second stage in its own block.
-                elif blocks >= PENALTY_BLOCKS and any(parent not in block.txids for parent, _ in missing):
-                    verdicts[txid] = (
-                        f"channel {ch}: {len(missing)} outputs like {missing[0]} at block {block.height}"
-                    )
+                elif len(since) >= PENALTY_BLOCKS and any(parent not in block.txids for parent, _ in missing):
+                    stalled_cheats.add(ch)
+                    if sum(chain.had_revocation(link, revoked_t) for link in since) >= PENALTY_BLOCKS:
+                        how = f"{len(missing)} outputs like {missing[0]} at block {block.height}"
+                        verdicts[txid] = f"channel {ch}: {how}"
         for order in orders:
             ch = order["ch"]
             if ch in chain.closes:
                 late.setdefault(ch, None)
             elif not late.get(ch) and chain.is_overdue(order):
                 late[ch] = f"channel {ch}, due from {order['t']}, is open at block {block.height}"
+            elif counts and ch not in stalled_closes and chain.is_stalled(order):
+                stalled_closes.add(ch)
 
     for breach in verdicts.values():
         findings.holds(Promise.PUNISHED, breach is None, breach)
     for breach in late.values():
         findings.holds(Promise.CLOSED, breach is None, breach)
-    findings.figures["cheats by the blocks that their penalties took"] = dict(
+    for promise, channels in [(Promise.PUNISHED, stalled_cheats), (Promise.CLOSED, stalled_closes)]:
+        if channels:
+            how = f"{len(channels)} channels, such as {min(channels)}, were late if any three connected count"
+            findings.stalled[promise].append(how)
+    findings.figures["cheats by the blocks with any three connected that their penalties took"] = dict(
         sorted(Counter(took.values()).items())
-    )
-    findings.figures["the same, counting every block with any three connected"] = dict(
-        sorted(Counter(took_with_any_three.values()).items())
     )
     findings.figures["cheats left unjudged"] = sum(
         txid in chain.position for txid in cheats.keys() - verdicts
     )
     findings.figures["closes left unjudged"] = len({order["ch"] for order in orders} - late.keys())
     findings.figures["blocks that counted"] = (
-        f"{sum(link.for_claims for link in chain.links)} of {len(chain.links)}"
+        f"{sum(link.had_three for link in chain.links)} of {len(chain.links)}"
     )
     if record.run.get("settled"):
         _balances_swept(chain, findings)

@@ -59,7 +59,11 @@ def _faults(machine: int, diary: list[Line], clock: Clock) -> Iterator[Line]:
                 yield link | {"op": "mend"} | clock.span(line["at"] - STAMP_MS, line["at"])
             case op if "since" in line:
                 exit_status = {"exit": line["exit"]} if "exit" in line else {}
-                yield {"op": op, "replica": machine} | exit_status | clock.span(line["since"], line["at"])
+                yield (
+                    {"op": op, "replica": line.get("replica", machine)}
+                    | exit_status
+                    | clock.span(line["since"], line["at"])
+                )
 
 
 def _chain_cuts(found: list[Line]) -> Iterator[Line]:

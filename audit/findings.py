@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from enum import Enum
 
 EXAMPLES_SHOWN = 5
+STALLS_SHOWN = 30
 
 
 class Promise(Enum):
@@ -12,12 +13,13 @@ class Promise(Enum):
     MAJORITY_SAVES = "only a trusted majority saves or freezes"
     KEPT = "nothing saved is lost"
     ANSWERED = "a connected majority finishes all work, and refuses nothing valid"
+    SERVES = "a connected majority with current disks keeps saving"
     CLOSING_FINAL = "a closing channel takes no more updates"
     NOT_REVOKED = "no replica submits a revoked state"
     ONE_STATE = "replicas submit one state of a channel, and only one that the node sent"
     MAJORITY_SENDS = "a minority broadcasts nothing"
     NOT_NEEDLESS = "nothing closes without a request or an HTLC that is due"
-    PUNISHED = "a cheat is answered on every output within 3 blocks"
+    PUNISHED = "a cheat is answered within 3 blocks, on every output that is worth its fee"
     CLOSED = "closes confirm in time"
     PAID = "our money goes to the operator"
     BUDGET = "a penalty pays no more than its budget"
@@ -35,6 +37,8 @@ class Findings:
     def __init__(self) -> None:
         self.checked: Counter[Promise] = Counter()
         self.broken: dict[Promise, list[str]] = defaultdict(list)
+        # Work waited beside a connected majority. If safety needed that or it was brief, no promise is broken.
+        self.stalled: dict[Promise, list[str]] = defaultdict(list)
         self.figures: dict[str, object] = {}
 
     def holds(self, promise: Promise, condition: bool, *evidence: object) -> None:
@@ -45,8 +49,11 @@ class Findings:
     def __str__(self) -> str:
         lines = []
         for promise in filter(self.checked.__contains__, Promise):
-            breaches = self.broken.get(promise, [])
-            verdict = f"BROKEN {len(breaches)}" if breaches else "kept"
+            breaches, stalls = self.broken.get(promise, []), self.stalled.get(promise, [])
+            verdict = (
+                f"BROKEN {len(breaches)}" if breaches else f"stalled {len(stalls)}" if stalls else "kept"
+            )
             lines.append(f"{verdict:<13}{self.checked[promise]:>9} checks  {promise.value}")
             lines += [f"    {breach}" for breach in breaches[:EXAMPLES_SHOWN]]
+            lines += [f"    stall: {stall}" for stall in stalls[:STALLS_SHOWN]]
         return "\n".join([*lines, *(f"{name}: {value}" for name, value in self.figures.items())])

@@ -17,10 +17,13 @@ from pathlib import Path
 from audit import probes
 from audit.probes import Diary, now_ms
 from audit.record import Line
-from audit.schedule import OUTSIDE
+from audit.schedule import OPERATOR, OUTSIDE
 
 CHAIN_PORT, NOTES_PORT = 8443, 9771
 WITNESS = Path("/dev/shm/quorumwatch-audit")
+BLOCK_BYTES = 4096
+# What the record calls the steps that it has no word for.
+RECORDED_AS = {"reboot": "power_off", "discard": "wipe", "roll_back": "restore", "backup": "snapshot"}
 
 
 class Host:
@@ -33,26 +36,24 @@ class Host:
     def make(self, op: str) -> None:
         """A step is left out if a late boot lost the one that it follows."""
         began = now_ms()
-        data, away, ballast = (self.disk / name for name in ("data", "unmounted", "ballast"))
+        ballast = self.disk / "ballast"
         match op:
             case "start" if not self.process:
                 with (self.notes / "replica.log").open("ab") as log:
                     self.process = subprocess.Popen(self.command, stderr=log)
-            case "kill" | "reboot" if self.process:
-                self.process.kill()
-                self.process.wait()
+            case "kill" | "reboot":
+                if self.process:
+                    self.process.kill()
+                    self.process.wait()
                 self.process = None
                 if op == "reboot":
                     shutil.rmtree(WITNESS, ignore_errors=True)
             case "pause" | "resume" if self.process:
                 self.process.send_signal(signal.SIGSTOP if op == "pause" else signal.SIGCONT)
-            case "wipe" if not self.process:
-                data.rename(away)
-                _flush(self.disk)
-            case "remount" | "restore" if away.exists() and not self.process:
-                shutil.rmtree(data, ignore_errors=True)
-                away.rename(data)
-                _flush(self.disk)
+            case "backup" if self.process:
+                self.make("pause")
+                shutil.copytree(self.disk / "data", self.disk / "backup")
+                self.make("resume")
             case "disk_full":
                 _fill(ballast)
             case "disk_freed" if ballast.exists():
@@ -60,9 +61,25 @@ class Host:
             case "disk_hung" | "disk_thawed" if self.is_hung == (op == "disk_thawed"):
                 subprocess.run(["fsfreeze", "-u" if self.is_hung else "-f", self.disk], check=True)
                 self.is_hung = not self.is_hung
-            case _:
+            case _ if self.process or not self._change_disk(op):
                 return
-        self.diary.note({"op": "power_off" if op == "reboot" else op, "since": began, "at": now_ms()})
+        self.diary.note({"op": RECORDED_AS.get(op, op), "since": began, "at": now_ms()})
+
+    def _change_disk(self, op: str) -> bool:
+        data, away, backup = (self.disk / name for name in ("data", "unmounted", "backup"))
+        earlier = backup if op == "roll_back" else away
+        match op:
+            case "wipe" | "discard":
+                data.rename(away if op == "wipe" else self.disk / "dead")
+            case "remount" | "restore" | "roll_back" if earlier.exists():
+                shutil.rmtree(data, ignore_errors=True)
+                earlier.rename(data)
+            case "damage":
+                _zero_newest_log_block(data)
+            case _:
+                return False
+        _flush(self.disk)
+        return True
 
     def watch_until(self, at_ms: float) -> None:
         """Restarts a replica that exits, as its service would."""
@@ -91,6 +108,14 @@ def _flush(folder: Path) -> None:
     handle = os.open(folder, os.O_RDONLY)
     os.fsync(handle)
     os.close(handle)
+
+
+def _zero_newest_log_block(data: Path) -> None:
+    segment = max((data / "log").glob("[0-9]*"), key=lambda file: file.stat().st_mtime_ns)
+    written = len(segment.read_bytes().rstrip(b"\0"))
+    with segment.open("r+b") as file:
+        file.seek(max(written - 1, 0) // BLOCK_BYTES * BLOCK_BYTES)
+        file.write(bytes(BLOCK_BYTES))
 
 
 def _fill(ballast: Path) -> None:
@@ -122,7 +147,7 @@ def main() -> None:
     zero, booted = host.origin_ms(plan["hosts"][-1]) + plan["lead_s"] * 1000, now_ms()
     for fault in plan["faults"]:
         due = zero + fault["s"] * 1000
-        if fault.get("replica") == args.replica and fault["op"] not in OUTSIDE and due > booted:
+        if fault.get("replica") == args.replica and fault["op"] not in OUTSIDE | OPERATOR and due > booted:
             host.watch_until(due)
             host.make(fault["op"])
     host.watch_until(float("inf"))

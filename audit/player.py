@@ -4,18 +4,20 @@ import argparse
 import json
 import socket
 import subprocess
+import threading
 import urllib.request
 from pathlib import Path
 
 from audit import diaries, probes, schedule
 from audit.generate import Shape, generate
 from audit.host import CHAIN_PORT, NOTES_PORT, WITNESS
+from audit.operating import Operator
 from audit.record import Line, read_lines
 
 ZONES = "aabbc"
 SWEEP_ADDRESS = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080"
-# Traffic outlasts the faults by this much, since the two start only about together.
-SLACK_S = 10
+# Traffic outlasts the faults by this much, since the two start only about together, and the last rejoin must show.
+SLACK_S = 25
 
 
 def plan(args: argparse.Namespace) -> None:
@@ -29,7 +31,7 @@ def plan(args: argparse.Namespace) -> None:
     (args.plan / "layout.toml").write_text(layout)
     init = [args.binary, "init", args.plan / "cluster", "--layout", args.plan / "layout.toml"]
     subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
-    faults = schedule.draw(args.seed, schedule.SHORT if args.short else schedule.LONG)
+    faults = schedule.draw(args.seed, schedule.SHORT if args.short else schedule.LONG, args.gap_s)
     settings = {name: getattr(args, name) for name in ("hosts", "disk", "seed", "rate", "lead_s")}
     (args.plan / "plan.json").write_text(json.dumps(settings | {"faults": faults}))
     for fault in (fault for fault in faults if fault["op"] in schedule.OUTSIDE):
@@ -51,13 +53,18 @@ def trace(args: argparse.Namespace) -> None:
 
 def play(args: argparse.Namespace) -> None:
     """The schedule's lead begins now."""
-    hosts, cluster, run = _settings(args)["hosts"], args.plan / "cluster", args.out
-    own = run.with_suffix(".diary")
-    probes.start(len(hosts) - 1, hosts, probes.Diary(own))
+    settings, cluster, run = _settings(args), args.plan / "cluster", args.out
+    hosts, own = settings["hosts"], run.with_suffix(".diary")
+    diary = probes.Diary(own)
+    probes.start(len(hosts) - 1, hosts, diary)
     address = f"{socket.gethostbyname(hosts[-1])}:{CHAIN_PORT}"
     chain = subprocess.Popen([args.binary, "chain", "--listen", address])
+    operator = Operator(args.binary, cluster / "operator", diary)
+    zero_ms = probes.now_ms() + settings["lead_s"] * 1000
+    threading.Thread(target=operator.follow, args=[settings["faults"], zero_ms], daemon=True).start()
     try:
         subprocess.run([args.binary, "bootstrap", "--dir", cluster / "operator"], check=True)
+        threading.Thread(target=operator.answer_status, daemon=True).start()
         options = ["--cluster", cluster / "node", "--settle", "--window-mib", "20000"]
         # Its own verdict knows of no outside fault.
         subprocess.run([args.binary, "replay", args.trace, "--out", run, *options], check=False)
@@ -95,7 +102,8 @@ def main() -> None:
     planning.add_argument(
         "--lead-s", type=int, required=True, help="how long `play` takes to begin the trace"
     )
-    planning.add_argument("--short", action="store_true", help="seven acts in place of eleven")
+    planning.add_argument("--short", action="store_true", help="eleven acts in place of fifteen")
+    planning.add_argument("--gap-s", type=float, default=3, help="the time between two acts")
     playing.add_argument("trace", type=Path)
     playing.add_argument("out", type=Path, help="the record's folder")
     args = parser.parse_args()

@@ -13,6 +13,7 @@ from audit.timeline import Phase, Timeline
 from audit.transaction import Outpoint, Transaction, decode
 
 Line = dict[str, Any]
+STARTING_SAT_VB = 2.0
 HTLC_SCRIPT_START = b"\x76\xa9\x14"
 
 
@@ -70,9 +71,13 @@ class Record:
         self.transactions = {submission.tx.txid: submission.tx for submission in self.submissions}
         self.ours = {submission.tx.txid for submission in self.submissions if submission.replica is not None}
 
+        # These two files go beyond the trace format, and the checks that need them are skipped without.
+        run, coins = folder / "run.json", folder / "coins.jsonl"
+        self.run: Line = json.loads(run.read_text()) if run.exists() else {}
+
         self.faults = list(read_lines(folder / "faults.jsonl"))
-        self.at_best = Timeline(self.faults, hopeful=True)
-        self.at_worst = Timeline(self.faults, hopeful=False)
+        self.at_best = Timeline(self.faults, True, self.run.get("exclude_after_s"))
+        self.at_worst = Timeline(self.faults, False, self.run.get("exclude_after_s"))
         restarts = sorted(fault["t"] for fault in self.faults if fault["op"] == "restart_client")
         # The stretches in which one writer had a trusted majority.
         self.writer_spells = [
@@ -81,9 +86,6 @@ class Record:
             for spell in pairwise([start, *(t for t in restarts if start < t < end), end])
         ]
 
-        # These two files go beyond the trace format, and the checks that need them are skipped without.
-        run, coins = folder / "run.json", folder / "coins.jsonl"
-        self.run: Line = json.loads(run.read_text()) if run.exists() else {}
         wallet = list(read_lines(coins)) if coins.exists() else []
         self.fee_scripts = {coin["script"] for coin in wallet}
         self.fee_coins: dict[Outpoint, int] = {_outpoint(coin["outpoint"]): coin["sat"] for coin in wallet}
@@ -120,6 +122,12 @@ class Record:
         if txid in self.transactions:
             return self.transactions[txid].outputs[vout].sat
         return self.fee_coins.get(outpoint)
+
+    def dearest_rate(self, start: float, end: float) -> float:
+        """The most that other people's traffic paid between those times, in sat/vB."""
+        changes = [change for change in self.run.get("feerates", []) if change["t"] <= end]
+        at_start = [STARTING_SAT_VB, *(change["sat_vb"] for change in changes if change["t"] <= start)][-1]
+        return float(max([at_start, *(change["sat_vb"] for change in changes if change["t"] > start)]))
 
     def height_at(self, t: float) -> int:
         """The greatest that the chain had reached by then."""

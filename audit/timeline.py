@@ -19,11 +19,14 @@ MAJORITY = 3
 STAMP_MS = 20.0
 # What a replica with no proof of its disk is given to rejoin, once the peers that it needs are there.
 REJOIN_MS = 2000.0
-# An absent replica may be excluded after this long.
-MAY_EXCLUDE_MS = 24_500.0
-# By this time a trusted majority must have excluded it, and two of them are enough for a rejoin.
-MUST_EXCLUDE_MS = 29_500.0
+# A lost store with no trusted majority beside it also waits this long for the operator's `replace`.
+OPERATOR_MS = 3000.0
+# The cluster file's `exclude_after_s`, unless the run says otherwise.
+EXCLUDE_AFTER_S = 600.0
+# An exclusion may come this early. This late it must hold, so that two of those that made it are enough for a rejoin.
+EXCLUSION_EARLY_MS, EXCLUSION_LATE_MS = 500.0, 4500.0
 REMEDIES = {"start", "resume", "heal", "chain_on", "mend", "disk_freed", "disk_thawed", "remount"}
+REMEDIES |= {"exclude", "exclude_failed", "allow_replace"}
 Members = frozenset[int]
 Cuts = frozenset[tuple[int, int]]
 
@@ -41,6 +44,10 @@ class Phase:
     behind: Members = frozenset()
     # Those whose own disk has just come back, before any stand-in for it could rejoin.
     remounted: Members = frozenset()
+    # Those that the operator has just excluded.
+    ordered_out: Members = frozenset()
+    # The operator gives no `replace`, so a lost store counts only beside three trusted ones.
+    withholds_replace: bool = False
     full: Members = frozenset()
     hung: Members = frozenset()
     cuts: Cuts = frozenset()
@@ -71,16 +78,19 @@ class Phase:
         heard_by = self.peers(replica) | {replica} if replica in self.running else frozenset()
         return self.has_majority(REPLICAS - heard_by)
 
-    def can_claim(self) -> bool:
+    def has_chain_majority(self, among: Members = REPLICAS) -> bool:
+        return any(trio - self.off_chain for trio in self.majorities(among))
+
+    def can_claim(self, holders: Members = frozenset()) -> bool:
         """Any three will do, trusted or not, unless the revocation may be on none of them."""
         return any(
             trio - self.off_chain
-            and (not trio & self.spoiled or trio - self.spoiled - self.behind - self.off_chain)
+            and (not trio & self.spoiled or trio - self.spoiled - (self.behind - holders))
             for trio in self.majorities()
         )
 
     def can_close(self) -> bool:
-        return self.has_majority(REPLICAS - self.off_chain - self.doubted - self.hung)
+        return self.has_chain_majority(REPLICAS - self.doubted - self.hung)
 
     def can_save(self) -> bool:
         return self.has_majority(REPLICAS - self.doubted - self.hung - self.full, also=(CLIENT,))
@@ -100,7 +110,8 @@ def _proves(trusted_peers: Members, all_peers: Members, excluders: Iterable[Memb
 class Absences:
     """Who may have been excluded, and by whom each must have been."""
 
-    def __init__(self) -> None:
+    def __init__(self, delay_ms: float) -> None:
+        self._delay_ms = delay_ms
         self.maybe_excluded: Members = frozenset()
         self.excluders: dict[int, Members] = {}
         self._missed_since: dict[int, float] = {}
@@ -110,13 +121,15 @@ class Absences:
         self.excluders = {absent: those - replicas for absent, those in self.excluders.items()}
 
     def pass_time(self, phase: Phase, end: float) -> None:
+        self._missed_since |= dict.fromkeys(phase.ordered_out, -math.inf)
+        self._witnesses |= dict.fromkeys(phase.ordered_out, (-math.inf, REPLICAS))
         since = self._missed_since = {
             replica: self._missed_since.get(replica, phase.start)
             for replica in REPLICAS
             if phase.misses(replica)
         }
         self.maybe_excluded = frozenset(
-            replica for replica in since if end >= since[replica] + MAY_EXCLUDE_MS
+            replica for replica in since if end >= since[replica] + self._delay_ms - EXCLUSION_EARLY_MS
         )
         for replica in REPLICAS:
             self._witness(replica, phase, end)
@@ -136,13 +149,16 @@ class Absences:
             (since, present & before) if len(present & before) >= MAJORITY else (phase.start, present)
         )
         self._witnesses[absent] = (since, present)
-        if end >= since + MUST_EXCLUDE_MS:
+        if end >= since + self._delay_ms + EXCLUSION_LATE_MS:
             self.excluders[absent] = self.excluders.get(absent, frozenset()) | present
 
 
 class Timeline:
-    def __init__(self, faults: list[dict[str, Any]], hopeful: bool) -> None:
+    def __init__(
+        self, faults: list[dict[str, Any]], hopeful: bool, exclude_after_s: float | None = None
+    ) -> None:
         self._hopeful = hopeful
+        self._exclude_after_ms = 1000 * (EXCLUDE_AFTER_S if exclude_after_s is None else exclude_after_s)
         self.phases = [Phase()]
         for at, _, fault in sorted(self._steps(faults), key=lambda step: step[:2]):
             self.phases.append(replace(self._after(self.phases[-1], fault), start=at))
@@ -167,7 +183,8 @@ class Timeline:
     def _after(self, phase: Phase, fault: dict[str, Any]) -> Phase:
         one = {fault.get("replica", -1)}
         # Until rejoins are worked out, these hold only those whom this very fault made so.
-        phase = replace(phase, doubted=frozenset(), spoiled=frozenset(), remounted=frozenset())
+        nobody: Members = frozenset()
+        phase = replace(phase, doubted=nobody, spoiled=nobody, remounted=nobody, ordered_out=nobody)
         match fault["op"]:
             case "kill" | "power_off":
                 lost = one if fault["op"] == "power_off" else set()
@@ -175,10 +192,14 @@ class Timeline:
                     phase, stopped=phase.stopped | one, paused=phase.paused - one, doubted=frozenset(lost)
                 )
             # A restored copy is as good as the disk if nothing was written after it was taken.
-            case "wipe" | "restore" if fault["op"] == "wipe" or not self._hopeful:
+            case "wipe" | "restore" | "damage" as op if op == "wipe" or not self._hopeful:
                 return replace(phase, doubted=frozenset(one), spoiled=frozenset(one))
             case "remount":
                 phase = replace(phase, doubted=frozenset(one), remounted=frozenset(one))
+            case "exclude" | "exclude_failed" as op if op == "exclude" or self._hopeful:
+                phase = replace(phase, ordered_out=frozenset(one))
+            case "withhold_replace" | "allow_replace" as op:
+                phase = replace(phase, withholds_replace=op == "withhold_replace")
             case "disk_full" | "disk_freed" as op:
                 phase = replace(phase, full=phase.full | one if op == "disk_full" else phase.full - one)
             case "disk_hung" | "disk_thawed" as op:
@@ -205,7 +226,7 @@ class Timeline:
     def _rejoin_at_once(self) -> list[Phase]:
         """A rejoin takes no time, and may gather its answers over several phases."""
         heard: dict[int, tuple[Members, Members]] = {}
-        absences, excluded, lost = Absences(), set[int](), set[int]()
+        absences, excluded, lost = Absences(self._exclude_after_ms), set[int](), set[int]()
         phases = []
         for phase, following in pairwise([*self.phases, Phase(start=math.inf)]):
             heard |= {replica: (frozenset(), frozenset()) for replica in phase.doubted}
@@ -214,7 +235,8 @@ class Timeline:
             for replica in [*(phase.running & heard.keys())] * len(REPLICAS):
                 if replica in heard and len(lost) < MAJORITY:
                     peers = phase.peers(replica)
-                    heard[replica] = (heard[replica][0] | (peers - heard.keys()), heard[replica][1] | peers)
+                    compared = frozenset() if lost and phase.withholds_replace else heard[replica][1] | peers
+                    heard[replica] = (heard[replica][0] | (peers - heard.keys()), compared)
                     is_short = excluded - {replica} and replica not in lost
                     if _proves(*heard[replica], [REPLICAS] if is_short else []):
                         del heard[replica]
@@ -228,7 +250,7 @@ class Timeline:
         """A rejoin needs REJOIN_MS without a break."""
         able_since: dict[int, float] = {}
         spoiled: Members = frozenset()
-        absences = Absences()
+        absences = Absences(self._exclude_after_ms)
         behind_until: dict[int, float] = {}
         phases = []
         for phase, following in pairwise([*self.phases, Phase(start=math.inf)]):
@@ -243,8 +265,11 @@ class Timeline:
                     peers = phase.peers(replica) - phase.hung
                     excluders = [] if replica in spoiled else absences.excluders_in(phase)
                     able = replica in phase.running - phase.hung and len(spoiled) < MAJORITY
-                    able = able and _proves(peers - able_since.keys(), peers, excluders)
-                    able_since[replica] = min(since, now) if able else math.inf
+                    trusted = peers - able_since.keys()
+                    needs_operator = bool(spoiled) and not _proves(trusted, frozenset(), excluders)
+                    able = able and _proves(trusted, peers, excluders)
+                    able = able and not (needs_operator and phase.withholds_replace)
+                    able_since[replica] = min(since, now + OPERATOR_MS * needs_operator) if able else math.inf
                 spoiled = spoiled.intersection(able_since)
                 # Catching up takes as long, from a majority that has lost nothing.
                 current = frozenset[int]().union(*phase.majorities(REPLICAS - spoiled))
@@ -271,6 +296,11 @@ class Timeline:
 
     def during(self, start: float, end: float) -> list[Phase]:
         return self.phases[self._index(start) : self._index(end) + 1]
+
+    def holders(self, saved_at: float, t: float) -> Members:
+        """The replicas that have been up to date at some time between a save and `t`."""
+        phases = self.during(saved_at + REJOIN_MS, t) if saved_at + REJOIN_MS <= t else []
+        return frozenset[int]().union(*(REPLICAS - phase.behind - phase.spoiled for phase in phases))
 
     def spells(self, holds: Callable[[Phase], bool]) -> list[tuple[float, float]]:
         """The start and end of each unbroken stretch of such phases."""

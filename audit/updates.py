@@ -7,11 +7,10 @@ from itertools import pairwise
 from audit.findings import Findings, Promise
 from audit.htlcs import htlc_due
 from audit.record import Line, Record
+from audit.stalls import PATIENCE_MS
 from audit.timeline import CLIENT, MAJORITY, Phase
 from audit.transaction import child_secret, parent_secret_number
 
-# Work that a connected majority left standing this long at the end of a run counts as lost.
-PATIENCE_MS = 5000.0
 NOTABLE_WAIT_MS = 100.0
 
 

@@ -10,7 +10,7 @@ from datetime import UTC, datetime
 from pathlib import Path
 
 from audit.check import judge
-from audit.findings import Promise
+from audit.findings import Findings
 from audit.record import Line
 from audit.transaction import Outpoint, decode
 
@@ -81,6 +81,7 @@ class Sample:
             {"op": "read", "ch": 2, "t": 20_000, "done": 20_001, "result": "found", "state": STATES},
         ]
         self.faults: list[Line] = []
+        self.feerates: list[Line] = []
         self.fee_coins = 10
         self.alarms: list[tuple[float, str]] = []
         self.submitted = [(1010, "replica0", OURS), (1010, "counterparty", CHEAT)]
@@ -115,13 +116,14 @@ class Sample:
         for replica in range(5):
             (folder / "logs" / f"replica{replica}.log").write_text(log if replica == 3 else "")
 
-    def broken(self, folder: Path) -> set[Promise]:
+    def judged(self, folder: Path) -> Findings:
         channels = [{"ch": ch, "funding": f"{ch:064x}:0", "obscure": OBSCURE} for ch in range(3)]
         files = {"channels": channels, "client": self.client, "chain": self._chain(), "faults": self.faults}
         coin: Line = {"sat": 250_000, "script": WALLET.hex()}
         files["coins"] = [coin | {"outpoint": f"{'f' * 64}:{vout}"} for vout in range(self.fee_coins)]
         for name, lines in files.items():
             (folder / f"{name}.jsonl").write_text("\n".join(map(json.dumps, lines)))
-        (folder / "run.json").write_text(json.dumps({"sweep_script": SWEEP.hex(), "settled": True}))
+        run = {"sweep_script": SWEEP.hex(), "settled": True, "feerates": self.feerates}
+        (folder / "run.json").write_text(json.dumps(run))
         self._write_logs(folder)
-        return set(judge(folder).broken)
+        return judge(folder)

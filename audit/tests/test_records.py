@@ -115,14 +115,35 @@ def a_saved_state_lost(run: Sample) -> None:
     run.client[-1]["state"] = 3
 
 
-@breaks(Promise.ANSWERED)
+@breaks(Promise.SERVES)
+def a_stall_of_twenty_seconds(run: Sample) -> None:
+    run.update(2, 4)["done"] = 20_400
+
+
+@breaks(Promise.SERVES)
+def a_stall_after_a_short_absence(run: Sample) -> None:
+    run.update(2, 4).update(t=50_000, done=70_000)
+    run.fault(10_000, "pause", 0)
+    run.fault(45_000, "kill", 2, 3)
+    run.fault(46_000, "resume", 0)
+
+
+@breaks()
+def a_stall_after_a_blackout(run: Sample) -> None:
+    run.update(2, 4).update(t=50_000, done=70_000)
+    run.fault(45_000, "power_off", 0, 1, 2, 3, 4)
+    run.fault(46_000, "start", 0, 1, 2)
+    run.fault(69_000, "start", 3, 4)
+
+
+@breaks(Promise.ANSWERED, Promise.SERVES)
 def work_left_standing(run: Sample) -> None:
     run.client.append({"op": "update", "ch": 2, "t": 500, "done": 20_000, "result": "unfinished"})
 
 
 @breaks()
 def work_left_to_a_minority(run: Sample) -> None:
-    work_left_standing(run)
+    run.client.append({"op": "update", "ch": 2, "t": 14_000, "done": 20_000, "result": "unfinished"})
     run.fault(18_000, "kill", 0, 1, 2)
 
 
@@ -318,9 +339,30 @@ def a_late_penalty_when_one_is_empty_and_the_other_two_were_away(run: Sample) ->
 
 
 @breaks(Promise.PUNISHED)
+def a_late_penalty_when_the_other_two_left_with_the_revocation(run: Sample) -> None:
+    run.fault(2500, "kill", 0, 1)
+    run.fault(2550, "power_off", 0, 1, 2, 3, 4)
+    run.fault(2600, "wipe", 2)
+    run.fault(2650, "start", 0, 1, 2)
+    a_penalty_in_the_fourth_block(run)
+
+
+@breaks(Promise.PUNISHED)
 def an_htlc_left_to_the_cheater(run: Sample) -> None:
     run.submitted.append((2010, "replica1", spend(CHEAT, 3, 4)))
     run.blocks[3000] = [spend(CHEAT, 3, 4), OUR_SWEEP]
+
+
+@breaks(Promise.PUNISHED)
+def an_htlc_left_that_is_just_worth_its_fee(run: Sample) -> None:
+    an_htlc_left_to_the_cheater(run)
+    run.feerates = [{"t": 0, "sat_vb": 280}]
+
+
+@breaks()
+def an_htlc_left_that_costs_more_than_it_brings(run: Sample) -> None:
+    an_htlc_left_to_the_cheater(run)
+    run.feerates = [{"t": 0, "sat_vb": 290}]
 
 
 @breaks(Promise.PUNISHED)
@@ -473,7 +515,15 @@ def a_call_for_fee_coins_long_after_the_last_claim(run: Sample) -> None:
 def test_a_changed_record(change: Change, expected: set[Promise], tmp_path: Path) -> None:
     run = Sample()
     change(run)
-    assert run.broken(tmp_path) == expected
+    assert set(run.judged(tmp_path).broken) == expected
+
+
+def test_a_wait_that_safety_needs_is_reported_as_a_stall(tmp_path: Path) -> None:
+    run = Sample()
+    a_stall_after_a_blackout(run)
+    said = str(run.judged(tmp_path))
+    assert "stalled 1" in said
+    assert "stall: 20000 ms from 50000" in said
 
 
 def test_a_seed_gives_one_trace() -> None:

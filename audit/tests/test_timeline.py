@@ -27,4 +27,28 @@ def zone_lost(t: int) -> list[Fault]:
 def test_who_can_save_afterwards(faults: list[Fault], may: bool, must: bool) -> None:
     lines = [{"t": t, "op": op, "replica": replica} for t, op, replica in faults]
     for hopeful, expected in [(True, may), (False, must)]:
+        assert Timeline(lines, hopeful, exclude_after_s=25).during(45_000, 45_000)[0].can_save() == expected
+
+
+BLACKOUT = [(1000, "power_off", replica) for replica in range(5)]
+ALL_BACK = [(2000, "start", replica) for replica in range(5)]
+TWO_DEAD = [*BLACKOUT, (1500, "wipe", 0), (1500, "wipe", 1), *ALL_BACK, (500, "withhold_replace", 5)]
+
+
+@pytest.mark.parametrize(
+    ("faults", "may", "must"),
+    [
+        ([(5000, "kill", 4), *zone_lost(39_000), (40_000, "start", 4)], True, True),
+        ([*zone_lost(5000), *REBOOT], False, False),
+        ([*zone_lost(5000), (6000, "exclude", 0), *REBOOT], True, True),
+        (TWO_DEAD, False, False),
+        ([*TWO_DEAD, (42_000, "allow_replace", 5)], True, False),
+        ([*TWO_DEAD, (39_000, "allow_replace", 5)], True, True),
+    ],
+)
+def test_by_default_only_the_operator_excludes_or_replaces(
+    faults: list[Fault], may: bool, must: bool
+) -> None:
+    lines = [{"t": t, "op": op, "replica": replica} for t, op, replica in faults]
+    for hopeful, expected in [(True, may), (False, must)]:
         assert Timeline(lines, hopeful).during(45_000, 45_000)[0].can_save() == expected
