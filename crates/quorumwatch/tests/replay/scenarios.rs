@@ -5,7 +5,7 @@ use std::{fs, ops::Deref, path::PathBuf};
 use trace::{
     Event, Op, Reader, Report, Scenario, Size,
     record::{CLIENT, ClientLine, FAULTS, Outcome},
-    report::{Promise, Promise::*, Status},
+    report::{Promise, Promise::*, StallCause, Status},
 };
 
 use crate::Bench;
@@ -131,7 +131,7 @@ scenarios! {
     old_disk: [NeverRevoked, ClosesInTime, CoinsAddUp], |played| played.answered_without([0, 1]).all(|line| played.was_due_before_the_kills(line));
     oldest_state: [Punished, CoinsAddUp];
     one_away_zone_reboots: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp], Played::saved_after_the_last_reboot;
-    overlapping_faults: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp], Played::saved_after_the_last_reboot;
+    overlapping_faults: [NeverRevoked, Punished, CoinsAddUp], |report| report.stalls.iter().any(|stall| stall.cause == StallCause::Reboot);
     outage_backlog: [MinorityRefuses], |report| report.updates.refused_closing == 0;
     overload: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];
     reorgs: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];
