@@ -180,6 +180,8 @@ pub struct Run {
     /// After the trace, faults were ended and blocks mined until the closed channels' delays had run out.
     /// Those steps are in the record like any others.
     pub settled: bool,
+    /// The cluster file's setting, if the trace gave one.
+    pub exclude_after_s: Option<f64>,
     pub catch_up_ms_max: Option<f64>,
     pub replicas: Vec<Usage>,
     /// Anything else that the player saw go wrong, such as a replica that exited by itself.

@@ -15,6 +15,9 @@ pub struct Report {
     pub wait_ms: Waits,
     /// The same, leaving out channels that were closed or held 100 HTLCs or more.
     pub other_channels_wait_ms: Waits,
+    /// Each time that a connected majority, trusted or not, kept updates waiting and saved none for a second or more.
+    #[serde(default)]
+    pub stalls: Vec<Stall>,
     pub closes: Closes,
     pub cheats: Cheats,
     /// Absent unless the run was settled.
@@ -58,6 +61,35 @@ pub struct Waits {
     pub max: f64,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stall {
+    pub t: f64,
+    pub ms: f64,
+    /// For most of that time.
+    pub cause: StallCause,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StallCause {
+    LostDisk,
+    Reboot,
+    Exclusion,
+    Unexplained,
+}
+
+impl fmt::Display for Stall {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let cause = match self.cause {
+            StallCause::LostDisk => "an empty or old disk had to rejoin",
+            StallCause::Reboot => "a machine that had lost power had to prove its disk current",
+            StallCause::Exclusion => "a replica had been away for long enough to be excluded",
+            StallCause::Unexplained => "no fault explains it",
+        };
+        write!(f, "a connected majority saved nothing for {:.0} ms from {:.0} ms: {cause}", self.ms, self.t)
+    }
+}
+
 /// The saved updates that were offered in a part of the run.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Period {
@@ -89,7 +121,7 @@ pub struct Closes {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cheats {
     pub confirmed: u64,
-    /// On every output.
+    /// On every output that was worth its fee.
     pub punished: u64,
     pub blocks_max: u32,
     pub unclaimed_sat: u64,
@@ -130,6 +162,7 @@ pub enum Promise {
     NeverRevoked,
     InOrder,
     MinorityRefuses,
+    MajorityServes,
     Punished,
     ClosesInTime,
     CoinsAddUp,
@@ -142,7 +175,8 @@ impl Promise {
             Promise::NeverRevoked => "No replica broadcasts a revoked state",
             Promise::InOrder => "States are saved in order, and nothing is signed from a stale copy",
             Promise::MinorityRefuses => "A minority saves and broadcasts nothing, and no work is lost",
-            Promise::Punished => "Every cheat is punished on every output within 3 blocks",
+            Promise::MajorityServes => "A connected majority keeps saving",
+            Promise::Punished => "Every cheat is punished within 3 blocks, on every output worth its fee",
             Promise::ClosesInTime => "Closes confirm in time",
             Promise::CoinsAddUp => "The coins add up",
         }
@@ -153,6 +187,8 @@ impl Promise {
 #[serde(rename_all = "snake_case")]
 pub enum Status {
     Kept,
+    /// Work waited beside a connected majority, but briefly or because safety needed it.
+    Stalled,
     Broken,
     /// Nothing in the run put it to the test.
     Untested,
@@ -162,6 +198,7 @@ impl Status {
     pub fn word(self) -> &'static str {
         match self {
             Status::Kept => "kept",
+            Status::Stalled => "stalled",
             Status::Broken => "BROKEN",
             Status::Untested => "untested",
         }
@@ -188,6 +225,13 @@ impl Report {
         }
         if ![self.wait_ms, Waits::default()].contains(&self.other_channels_wait_ms) {
             figures.push(("others", format!("{} (neither closed nor huge)", self.other_channels_wait_ms)));
+        }
+        if let Some(longest) = self.stalls.iter().map(|stall| stall.ms).reduce(f64::max) {
+            let (count, ms) = (self.stalls.len(), self.stalls.iter().map(|stall| stall.ms).sum::<f64>());
+            figures.push((
+                "stalls",
+                format!("{count}, of {ms:.0} ms in all and {longest:.0} ms at the longest"),
+            ));
         }
         if !self.stretches.is_empty() {
             let p99s: Vec<_> = self.stretches.iter().map(|part| format!("{:.1}", part.wait_ms.p99)).collect();

@@ -163,7 +163,9 @@ fn the_demo_keeps_its_promises_and_leaves_nothing() {
     {
         assert!(said.contains(expected), "{expected:?} is not in:\n{said}");
     }
-    assert_eq!(said.lines().filter(|line| line.starts_with("kept")).count(), 7, "{said}");
+    // A busy machine may add a short stall, which the demo reports and survives.
+    let kept = said.lines().filter(|line| line.starts_with("kept") && !line.contains("keeps saving"));
+    assert_eq!(kept.count(), 7, "{said}");
     assert!(processes(&bench).is_empty());
     assert_eq!(fs::read_dir(bench.folder.path()).unwrap().count(), 0);
 }

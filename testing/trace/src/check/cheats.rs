@@ -1,16 +1,21 @@
-//! Whether every output of every revoked commitment of theirs was taken within three blocks.
+//! Whether every output of a revoked commitment that brought more than it cost was taken within three blocks.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::OutPoint;
 
 use super::Evidence;
+use super::faults::Conditions;
 use super::fees::market_rate;
 use super::findings::Findings;
 use super::ledger::{ANCHOR_SAT, Chain, MAX_HTLC_SAT, Tx};
 use crate::report::{Cheats, Promise};
 
 const BLOCKS_ALLOWED: u32 = 3;
+/// What a revoked HTLC adds to a penalty, by BOLT 5's weights.
+const HTLC_INPUT_VBYTES: f64 = 105.0;
+/// A second stage comes after the first penalty has gone, so its output may need a transaction of its own.
+const LONE_PENALTY_VBYTES: f64 = 134.0;
 
 /// What became of one output of a revoked commitment.
 #[derive(Clone, Copy, PartialEq)]
@@ -42,19 +47,32 @@ fn end_of_trail(chain: &Chain, outpoint: OutPoint, sat: u64) -> (OutPoint, u64) 
     second_stage.unwrap_or((outpoint, sat))
 }
 
+/// What was wrong with each channel's penalty, on any chain that stood.
+#[derive(Default)]
+struct Faults {
+    breaches: BTreeMap<u32, String>,
+    /// Late only by blocks in which no connected replica need have held the revocation.
+    stalled: BTreeSet<u32>,
+}
+
 pub fn judge(evidence: &Evidence, findings: &mut Findings) -> Cheats {
     // A penalty that was late stays late when a reorg later wipes the slate.
-    let mut breaches = BTreeMap::new();
+    let mut faults = Faults::default();
     let mut blocks_max = 0;
     for chain in evidence.ledger.abandoned_chains() {
-        blocks_max = judge_chain(evidence, &chain, &mut breaches).blocks_max.max(blocks_max);
+        blocks_max = judge_chain(evidence, &chain, &mut faults).blocks_max.max(blocks_max);
     }
-    let mut cheats = judge_chain(evidence, &evidence.ledger.last_chain(), &mut breaches);
+    let mut cheats = judge_chain(evidence, &evidence.ledger.last_chain(), &mut faults);
     cheats.blocks_max = cheats.blocks_max.max(blocks_max);
 
+    let Faults { breaches, stalled } = faults;
     let decided = cheats.punished.max(breaches.len() as u64);
     findings.examined(Promise::Punished, "cheats", if decided > 0 { cheats.confirmed } else { 0 });
-    if breaches.is_empty() && cheats.punished < cheats.confirmed {
+    if !stalled.is_empty() {
+        let how =
+            "waited over three blocks, since a disk was lost and only absent replicas held the revocation";
+        findings.stalled(Promise::Punished, format!("{} penalties {how}", stalled.len()));
+    } else if breaches.is_empty() && cheats.punished < cheats.confirmed {
         let open = cheats.confirmed - cheats.punished;
         findings.note(format!("cheats whose three blocks had not passed when the run ended: {open}"));
     }
@@ -64,28 +82,65 @@ pub fn judge(evidence: &Evidence, findings: &mut Findings) -> Cheats {
     cheats
 }
 
-fn judge_chain(evidence: &Evidence, chain: &Chain, breaches: &mut BTreeMap<u32, String>) -> Cheats {
-    // counted[i] is how many of the first i blocks count against a penalty.
-    let mut counted = vec![0];
-    for (index, block) in chain.blocks.iter().enumerate() {
-        counted.push(
-            counted[index] + u32::from(!block.is_filler && evidence.timeline.at(block.t).must_punish()),
-        );
-    }
+/// A block that counts against penalties.
+struct Chance<'a> {
+    block: usize,
+    conditions: &'a Conditions,
+    /// What a transaction had to pay to get in, at any time since the block before.
+    sat_vb: f64,
+}
 
+fn chances<'a>(evidence: &'a Evidence, chain: &Chain) -> Vec<Chance<'a>> {
+    let chance = |block: usize| {
+        let (since, t) = (chain.blocks[block.saturating_sub(1)].t, chain.blocks[block].t);
+        let changes = evidence.run.feerates.iter().filter(|change| (since..=t).contains(&change.t));
+        let going_rate = changes.map(|change| change.sat_vb).fold(market_rate(evidence, since), f64::max);
+        Chance { block, conditions: evidence.timeline.at(t), sat_vb: going_rate + 1.0 }
+    };
+    let chances = (0..chain.blocks.len()).filter(|block| !chain.blocks[*block].is_filler).map(chance);
+    chances.filter(|chance| chance.conditions.has_majority()).collect()
+}
+
+fn judge_chain(evidence: &Evidence, chain: &Chain, faults: &mut Faults) -> Cheats {
+    let all_chances = chances(evidence, chain);
     let (mut cheats, mut penalties) = (Cheats::default(), BTreeSet::new());
     for (ch, block, tx) in chain.closings() {
         let Some(revoked_at) = evidence.requests.revoked_at.get(&tx.id) else { continue };
         let start = chain.first_after(*revoked_at).max(block + 1);
-        let blocks_until = |end: usize| counted[end].saturating_sub(counted[start]);
-        let (mut blocks, mut unspent_sat, mut lost_sat) = (0, 0, 0);
+        let chances = &all_chances[all_chances.partition_point(|chance| chance.block < start)..];
+        let mut is_punished = true;
         for (outpoint, sat) in revocable_outputs(chain, tx) {
-            match follow(chain, outpoint, sat) {
-                (Fate::Taken(block), _) => blocks = blocks_until(block + 1).max(blocks),
-                (Fate::Unspent, sat) => unspent_sat += sat,
-                (Fate::Lost, sat) => lost_sat += sat,
+            let (last, _) = end_of_trail(chain, outpoint, sat);
+            let (fate, sat) = follow(chain, outpoint, sat);
+            let vbytes = if last == outpoint { HTLC_INPUT_VBYTES } else { LONE_PENALTY_VBYTES };
+            let is_worth_it = |chance: &&Chance| sat as f64 > chance.sat_vb * vbytes;
+            let missed = match fate {
+                Fate::Taken(taken) => &chances[..chances.partition_point(|chance| chance.block < taken)],
+                Fate::Unspent | Fate::Lost => chances,
+            };
+            let due = BLOCKS_ALLOWED as usize - 1;
+            let is_late = missed.iter().skip(due).any(|chance| is_worth_it(&chance));
+            let how = if let Fate::Taken(_) = fate {
+                // One that was rightly left until fees fell says nothing of how prompt the penalty was.
+                let blocks = if is_late || missed.len() <= due { missed.len() as u32 + 1 } else { 0 };
+                cheats.blocks_max = cheats.blocks_max.max(blocks);
+                format!("took {blocks} blocks to punish in full")
+            } else {
+                cheats.unclaimed_sat += sat;
+                is_punished &= !is_late && missed.len() > due;
+                let fate = if fate == Fate::Lost { "got away with" } else { "still had unclaimed" };
+                format!("{fate} {sat} sat after {} blocks", missed.len())
+            };
+            let known = || missed.iter().filter(|chance| chance.conditions.majority_holds(*revoked_at));
+            if is_late && known().skip(due).any(|chance| is_worth_it(&chance)) {
+                faults
+                    .breaches
+                    .insert(ch, format!("the cheat at height {} {how}", chain.blocks[block].height));
+            } else if is_late {
+                faults.stalled.insert(ch);
             }
-            let penalty = chain.spend_of(&end_of_trail(chain, outpoint, sat).0).map(|spend| spend.tx);
+
+            let penalty = chain.spend_of(&last).map(|spend| spend.tx);
             if let Some(penalty) = penalty.filter(|penalty| penalty.is_ours && penalties.insert(penalty.id)) {
                 let in_time = chain.blocks.iter().skip(start).take(BLOCKS_ALLOWED as usize);
                 let rate = in_time.map(|block| market_rate(evidence, block.t)).reduce(f64::min);
@@ -95,21 +150,7 @@ fn judge_chain(evidence: &Evidence, chain: &Chain, breaches: &mut BTreeMap<u32, 
             }
         }
         cheats.confirmed += 1;
-        cheats.punished += u64::from(unspent_sat + lost_sat == 0);
-        cheats.unclaimed_sat += unspent_sat + lost_sat;
-        cheats.blocks_max = cheats.blocks_max.max(blocks);
-
-        let passed = blocks_until(chain.blocks.len());
-        let how = if unspent_sat > 0 && passed >= BLOCKS_ALLOWED {
-            format!("still had {unspent_sat} sat unclaimed after {passed} blocks")
-        } else if blocks > BLOCKS_ALLOWED {
-            format!("took {blocks} blocks to punish in full")
-        } else if lost_sat > 0 && passed >= BLOCKS_ALLOWED {
-            format!("got away with {lost_sat} sat")
-        } else {
-            continue;
-        };
-        breaches.insert(ch, format!("the cheat at height {} {how}", chain.blocks[block].height));
+        cheats.punished += u64::from(is_punished);
     }
     cheats
 }

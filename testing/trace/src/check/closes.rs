@@ -24,8 +24,10 @@ pub struct Close<'a> {
     /// The last block that would be in time. It may lie past the tip.
     pub deadline: usize,
     pub confirmed: Option<(usize, &'a Tx)>,
-    /// How many blocks that count it waited.
+    /// How many blocks it waited while any three replicas were connected.
     waited: u32,
+    /// It missed its deadline if those blocks count, as they would with no rejoin to wait for.
+    is_stalled: bool,
     /// Of the commitment, and of a child if the fee rate called for one.
     weight: u64,
 }
@@ -70,6 +72,11 @@ pub fn judge(evidence: &Evidence, findings: &mut Findings) -> Closes {
             report.did_not_fit += 1;
         }
     }
+    let stalled = closes.iter().filter(|close| close.is_stalled && !close.is_late(&chain)).count();
+    if stalled > 0 {
+        let how = "missed their deadlines while a connected majority waited for a rejoin";
+        findings.stalled(Promise::ClosesInTime, format!("{stalled} closes {how}"));
+    }
     if report.did_not_fit > 0 {
         let how = "could not fit in the blocks before their deadlines, and waited in order of deadline";
         findings.note(format!("{} closes {how}", report.did_not_fit));
@@ -85,6 +92,9 @@ pub fn judge(evidence: &Evidence, findings: &mut Findings) -> Closes {
 struct Counts {
     once_taken: bool,
     before_taken: bool,
+    /// The same two, whether or not the majority had to rejoin.
+    has_majority: bool,
+    client_has_majority: bool,
 }
 
 impl Counts {
@@ -93,6 +103,8 @@ impl Counts {
         Self {
             once_taken: !block.is_filler && conditions.must_close(),
             before_taken: !block.is_filler && conditions.must_take_requests(),
+            has_majority: !block.is_filler && conditions.has_majority(),
+            client_has_majority: conditions.client_has_majority(),
         }
     }
 }
@@ -123,8 +135,12 @@ fn measure<'a>(
     let weight = sent.map_or(COMMITMENT_WEIGHT + HTLC_WEIGHT * htlcs, |tx| tx.weight);
     let market = chain.blocks.get(deadline).map_or(0.0, |block| fees::market_rate(evidence, block.t));
     let weight = weight + if market >= fees::COMMITMENT_SAT_VB { fees::CHILD_WEIGHT } else { 0 };
-    let waited = counted().take_while(|block| *block < end).count() as u32;
-    Close { ch, first, deadline, confirmed, waited, weight }
+    let had_majority = |block: &usize| {
+        counts[*block].has_majority && (*block >= taken || counts[*block].client_has_majority)
+    };
+    let waited = (first..end).filter(had_majority).count() as u32;
+    let is_stalled = waited + u32::from(confirmed.is_none()) > request.within;
+    Close { ch, first, deadline, confirmed, waited, is_stalled, weight }
 }
 
 /// The demand for block space, and how it was met.

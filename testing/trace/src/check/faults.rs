@@ -4,6 +4,9 @@
 //! relays and answers gathered over time. "Did a majority have to do this?" needs three replicas that
 //! are all directly connected at once. So neither can blame a correct cluster.
 
+use std::collections::BTreeMap;
+
+use crate::report::StallCause;
 use crate::{Event, Op, Party, REPLICAS};
 
 /// A fault's time and its effect are measured by different threads.
@@ -13,11 +16,14 @@ pub const SLACK_MS: f64 = 20.0;
 pub const IN_FLIGHT_MS: f64 = 5000.0;
 /// A replica must have rejoined or caught up once it has been able to for this long without a break.
 const RECOVERY_MS: f64 = 2000.0;
-/// An absent replica may be excluded after this long, and must then rejoin. Its last answer can be a little older
-/// than its fault.
-const MAY_EXCLUDE_MS: f64 = 24_500.0;
-/// By now a trusted majority must have excluded it, so that two of them are enough for a rejoin.
-const MUST_EXCLUDE_MS: f64 = 29_500.0;
+/// A lost store with no trusted majority beside it also waits for the player to give `replace`.
+const OPERATOR_MS: f64 = 3000.0;
+/// The cluster file's `exclude_after_s`, unless the run says otherwise.
+const EXCLUDE_AFTER_S: f64 = 600.0;
+/// An exclusion may come this early, since an absent replica's last answer is a little older than its fault.
+const EXCLUSION_EARLY_MS: f64 = 500.0;
+/// This long after it is due an exclusion must hold, so that two of those that made it are enough for a rejoin.
+const EXCLUSION_LATE_MS: f64 = 4500.0;
 
 /// A bit for each replica, and one for the client.
 type Set = u8;
@@ -41,15 +47,21 @@ fn index(party: Party) -> usize {
 #[derive(Clone, Copy)]
 pub struct Conditions {
     pub since: f64,
+    writer_since: f64,
+    exclude_after_ms: f64,
     stopped: Set,
     paused: Set,
     off_chain: Set,
-    /// Replicas that lost the proof that their disk is current, and may not have rejoined yet.
+    /// Replicas that must rejoin, and may not have yet.
     doubted: Set,
+    /// Those of them that lost the proof that their disk is current. The rest may have been excluded.
+    unproven: Set,
     /// Those of them whose disk was wiped or rolled back.
     lost: Set,
     /// Replicas that were away from the majority, and may not have caught up yet.
     behind: Set,
+    /// When each last held all that was saved. It is infinite for one that does now.
+    current_until: [f64; REPLICAS],
     recovers_at: [f64; REPLICAS],
     sends_to: [Set; REPLICAS + 1],
     absences: [Absence; REPLICAS],
@@ -74,12 +86,16 @@ impl Absence {
 impl Conditions {
     const CALM: Self = Self {
         since: f64::NEG_INFINITY,
+        writer_since: f64::NEG_INFINITY,
+        exclude_after_ms: EXCLUDE_AFTER_S * 1000.0,
         stopped: 0,
         paused: 0,
         off_chain: 0,
         doubted: 0,
+        unproven: 0,
         lost: 0,
         behind: 0,
+        current_until: [f64::INFINITY; REPLICAS],
         recovers_at: [f64::INFINITY; REPLICAS],
         sends_to: [EVERYONE; REPLICAS + 1],
         absences: [Absence::NONE; REPLICAS],
@@ -99,6 +115,7 @@ impl Conditions {
             Op::Resume { .. } => self.paused &= !hit,
             Op::ChainOff { .. } => self.off_chain |= hit,
             Op::ChainOn { .. } => self.off_chain &= !hit,
+            Op::RestartClient => self.writer_since = fault.t,
             Op::Heal => self.sends_to = Self::CALM.sends_to,
             Op::Partition { sides, one_way } => self.partition(sides, *one_way),
             _ => {}
@@ -108,6 +125,7 @@ impl Conditions {
         }
         if matches!(fault.op, Op::PowerOff { .. } | Op::Restore { .. } | Op::Wipe { .. }) {
             self.doubted |= hit;
+            self.unproven |= hit;
         }
         // Nobody falls behind while nothing can be saved.
         let can_save = (self.reach(CLIENT) & self.running() & ALL_REPLICAS).count_ones() >= MAJORITY;
@@ -115,14 +133,18 @@ impl Conditions {
             let is_out = (self.direct_peers(replica) & ALL_REPLICAS).count_ones() < MAJORITY;
             self.behind |= Set::from(is_out || self.running() & (1 << replica) == 0) << replica;
         }
+        for replica in members(self.behind) {
+            self.current_until[replica] = self.current_until[replica].min(fault.t);
+        }
         self.time_recoveries()
     }
 
     /// Notes the exclusions that these conditions have brought by `t`.
     fn exclude_until(&mut self, t: f64) {
+        let due_since = t - self.exclude_after_ms;
         for (replica, absence) in self.absences.iter_mut().enumerate() {
-            self.doubted |= Set::from(t >= absence.missed_since + MAY_EXCLUDE_MS) << replica;
-            if t >= absence.gone_since + MUST_EXCLUDE_MS {
+            self.doubted |= Set::from(due_since >= absence.missed_since - EXCLUSION_EARLY_MS) << replica;
+            if due_since >= absence.gone_since + EXCLUSION_LATE_MS {
                 absence.excluders |= absence.witnesses;
             }
         }
@@ -163,10 +185,17 @@ impl Conditions {
                     .absences
                     .iter()
                     .any(|absence| (absence.excluders & peers).count_ones() >= MAJORITY - 1);
-            let is_able = peers & me != 0
-                && (peers == ALL_REPLICAS || (peers & sound).count_ones() >= MAJORITY || has_two_excluders);
+            let takes = if peers & me == 0 {
+                None
+            } else if (peers & sound).count_ones() >= MAJORITY || has_two_excluders {
+                Some(RECOVERY_MS)
+            } else {
+                // Three lost disks may have been all that held an update, so no rule can go on without one of them.
+                let can_compare_all = peers == ALL_REPLICAS && self.lost.count_ones() < MAJORITY;
+                can_compare_all.then_some(RECOVERY_MS + if self.lost == 0 { 0.0 } else { OPERATOR_MS })
+            };
             let due = &mut self.recovers_at[replica];
-            *due = if is_able { due.min(self.since + RECOVERY_MS) } else { f64::INFINITY };
+            *due = takes.map_or(f64::INFINITY, |takes| due.min(self.since + takes));
         }
         self
     }
@@ -175,9 +204,10 @@ impl Conditions {
     fn recovered_before(mut self, t: f64) -> Option<Self> {
         let replica = (0..REPLICAS).min_by(|a, b| self.recovers_at[*a].total_cmp(&self.recovers_at[*b]))?;
         self.since = std::mem::replace(&mut self.recovers_at[replica], f64::INFINITY);
-        for set in [&mut self.doubted, &mut self.lost, &mut self.behind] {
+        for set in [&mut self.doubted, &mut self.unproven, &mut self.lost, &mut self.behind] {
             *set &= !(1 << replica);
         }
+        self.current_until[replica] = f64::INFINITY;
         (self.since < t).then(|| self.time_recoveries())
     }
 
@@ -220,28 +250,57 @@ impl Conditions {
             .filter(|three| members(*three).all(|replica| three & !self.direct_peers(replica) == 0))
     }
 
-    /// Those of which one reaches the chain.
+    fn has_majority_among(&self, among: Set) -> bool {
+        self.trios().any(|three| three & !among == 0)
+    }
+
+    /// The trios of which one reaches the chain.
     fn majorities(&self) -> impl Iterator<Item = Set> {
         self.trios().filter(|three| three & !self.off_chain != 0)
     }
 
-    fn has_majority_among(&self, among: Set) -> bool {
-        self.majorities().any(|three| three & !among == 0)
+    /// Any three, trusted or not. Blocks count against penalties and closes while this holds.
+    pub fn has_majority(&self) -> bool {
+        self.majorities().next().is_some()
     }
 
-    /// Any three will do, unless one has lost its disk and none of the others is sure to be up to date:
-    /// then the revocation may be on none of them.
-    pub fn must_punish(&self) -> bool {
-        self.majorities().any(|three| three & self.lost == 0 || three & !self.lost & !self.behind != 0)
+    pub fn client_has_majority(&self) -> bool {
+        self.has_majority_among(self.direct_peers(CLIENT))
+    }
+
+    /// Whether some majority is sure to hold what was saved by `saved_at`. It may not if one of the three has lost
+    /// its disk, and the others have been away ever since.
+    pub fn majority_holds(&self, saved_at: f64) -> bool {
+        let has_copied = |replica: usize| self.current_until[replica] >= saved_at + RECOVERY_MS;
+        self.majorities().any(|three| three & self.lost == 0 || members(three & !self.lost).any(has_copied))
     }
 
     /// Unlike a penalty, a freeze waits for replicas that can prove their disks current.
     pub fn must_close(&self) -> bool {
-        self.has_majority_among(!self.doubted)
+        self.majorities().any(|three| three & self.doubted == 0)
     }
 
     pub fn must_take_requests(&self) -> bool {
-        self.has_majority_among(!self.doubted & self.direct_peers(CLIENT))
+        self.majorities().any(|three| three & !self.serving() == 0)
+    }
+
+    /// Those that the client reaches, and that need no rejoin.
+    fn serving(&self) -> Set {
+        !self.doubted & self.direct_peers(CLIENT)
+    }
+
+    /// Why the client's majority may be unable to save.
+    pub fn stall_cause(&self) -> StallCause {
+        let reached = self.direct_peers(CLIENT);
+        if self.has_majority_among(self.serving()) {
+            StallCause::Unexplained
+        } else if self.has_majority_among(reached & !self.unproven) {
+            StallCause::Exclusion
+        } else if reached & self.lost == 0 {
+            StallCause::Reboot
+        } else {
+            StallCause::LostDisk
+        }
     }
 
     /// Whether some running replica, or the client, is left without a majority.
@@ -256,10 +315,11 @@ pub struct Timeline {
 }
 
 impl Timeline {
-    pub fn new(faults: &[Event]) -> Result<Self, String> {
+    pub fn new(faults: &[Event], exclude_after_s: Option<f64>) -> Result<Self, String> {
         let mut faults: Vec<&Event> = faults.iter().collect();
         faults.sort_by(|a, b| a.t.total_cmp(&b.t));
-        let mut timeline = Self { phases: vec![Conditions::CALM] };
+        let exclude_after_ms = exclude_after_s.unwrap_or(EXCLUDE_AFTER_S) * 1000.0;
+        let mut timeline = Self { phases: vec![Conditions { exclude_after_ms, ..Conditions::CALM }] };
         for fault in faults {
             if let Some(replica) = fault.op.replica().filter(|replica| usize::from(*replica) >= REPLICAS) {
                 return Err(format!("the fault at {} ms names replica {replica}", fault.t));
@@ -281,12 +341,39 @@ impl Timeline {
         now
     }
 
-    /// For how much of the time between `from` and `to` the cluster had this duty.
-    pub fn ms_while(&self, must: fn(&Conditions) -> bool, from: f64, to: f64) -> f64 {
-        let phases = self.until(to);
+    /// The conditions between `from` and `to`, each with its start and end.
+    fn between(&self, from: f64, to: f64) -> impl Iterator<Item = (&Conditions, f64, f64)> {
+        let phases = &self.until(to)[self.until(from.min(to)).len() - 1..];
         let ends = phases.iter().skip(1).map(|phase| phase.since).chain([to]);
-        let able = phases.iter().zip(ends).filter(|(phase, end)| *end > from && must(phase));
-        able.map(|(phase, end)| end - phase.since.max(from)).sum()
+        phases.iter().zip(ends).map(move |(phase, end)| (phase, phase.since.max(from).min(end), end))
+    }
+
+    /// For how much of the time between `from` and `to` this held.
+    pub fn ms_while(&self, holds: impl Fn(&Conditions) -> bool, from: f64, to: f64) -> f64 {
+        self.spells(holds, from, to).iter().map(|(start, end)| end - start).sum()
+    }
+
+    /// The unbroken stretches between `from` and `to` in which this held.
+    pub fn spells(&self, holds: impl Fn(&Conditions) -> bool, from: f64, to: f64) -> Vec<(f64, f64)> {
+        let mut spells: Vec<(f64, f64)> = Vec::new();
+        for (_, start, end) in self.between(from, to).filter(|(phase, ..)| holds(phase)) {
+            match spells.last_mut() {
+                Some(last) if last.1 == start => last.1 = end,
+                _ => spells.push((start, end)),
+            }
+        }
+        spells
+    }
+
+    /// The longest that one writer had the same three serving replicas, between `from` and `to`.
+    pub fn longest_duty_to_save(&self, from: f64, to: f64) -> f64 {
+        let (mut since, mut longest) = (BTreeMap::<Set, f64>::new(), 0.0);
+        for (phase, start, end) in self.between(from, to) {
+            let trios = phase.trios().filter(|three| three & !phase.serving() == 0);
+            since = trios.map(|three| (three, *since.get(&three).unwrap_or(&start))).collect();
+            longest = since.values().map(|since| end - since.max(phase.writer_since)).fold(longest, f64::max);
+        }
+        longest
     }
 
     fn until(&self, t: f64) -> &[Conditions] {

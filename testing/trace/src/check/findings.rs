@@ -8,11 +8,12 @@ use crate::report::{Promise, Status, Verdict};
 /// One bug can break a promise millions of times. The first few show what it is.
 const LISTED: u64 = 20;
 
-const PROMISES: [Promise; 7] = [
+const PROMISES: [Promise; 8] = [
     Promise::Durable,
     Promise::NeverRevoked,
     Promise::InOrder,
     Promise::MinorityRefuses,
+    Promise::MajorityServes,
     Promise::Punished,
     Promise::ClosesInTime,
     Promise::CoinsAddUp,
@@ -28,6 +29,7 @@ pub struct Findings {
 struct Case {
     breaches: u64,
     listed: Vec<String>,
+    stalls: u64,
     evidence: Vec<String>,
 }
 
@@ -37,6 +39,15 @@ impl Findings {
         case.breaches += 1;
         if case.breaches <= LISTED {
             case.listed.push(how);
+        }
+    }
+
+    /// A connected majority kept work waiting, but briefly or because safety needed it. That fails no run.
+    pub fn stalled(&mut self, promise: Promise, how: String) {
+        let case = self.cases.entry(promise).or_default();
+        case.stalls += 1;
+        if case.stalls <= LISTED {
+            self.notes.push(how);
         }
     }
 
@@ -54,7 +65,8 @@ impl Findings {
     pub fn conclude(mut self, report: &mut Report) {
         report.notes.append(&mut self.notes);
         for id in PROMISES {
-            let Case { breaches, mut listed, mut evidence } = self.cases.remove(&id).unwrap_or_default();
+            let Case { breaches, mut listed, stalls, mut evidence } =
+                self.cases.remove(&id).unwrap_or_default();
             report.violations.append(&mut listed);
             if breaches > LISTED {
                 report.violations.push(format!("and {} more against \"{}\"", breaches - LISTED, id.text()));
@@ -62,6 +74,9 @@ impl Findings {
             let status = if breaches > 0 {
                 evidence.insert(0, format!("violations: {breaches}"));
                 Status::Broken
+            } else if stalls > 0 {
+                evidence.insert(0, format!("stalls: {stalls}"));
+                Status::Stalled
             } else if evidence.is_empty() {
                 evidence.push("nothing in this run tested it".into());
                 Status::Untested

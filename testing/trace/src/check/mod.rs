@@ -10,6 +10,7 @@ mod findings;
 mod ledger;
 mod requests;
 mod secrets;
+mod stalls;
 mod waits;
 
 use std::path::Path;
@@ -36,7 +37,8 @@ pub fn check(dir: &Path) -> Result<Report, Error> {
     let run: Run = read_optional(&dir.join(record::RUN))?.pop().unwrap_or_default();
     let wallet: Vec<CoinLine> = read_optional(&dir.join(record::COINS))?;
     let faults = read_optional(&dir.join(record::FAULTS))?;
-    let timeline = Timeline::new(&faults).map_err(|cause| Error::file(&dir.join(record::FAULTS), cause))?;
+    let timeline = Timeline::new(&faults, run.exclude_after_s)
+        .map_err(|cause| Error::file(&dir.join(record::FAULTS), cause))?;
     let ledger = Ledger::read(dir, &wallet)?;
     let requests = Requests::read(&dir.join(record::CLIENT), &ledger, &timeline, &mut findings)?;
     let evidence = Evidence { run, timeline, ledger, requests };
@@ -44,6 +46,7 @@ pub fn check(dir: &Path) -> Result<Report, Error> {
     let mut closes = closes::judge(&evidence, &mut findings);
     (closes.unasked, closes.needless) = broadcasts::judge(&evidence, &mut findings);
     let cheats = cheats::judge(&evidence, &mut findings);
+    let stalls = stalls::judge(&evidence.requests.progress, &evidence.timeline, &mut findings);
     let coins = evidence.run.settled.then(|| coins::judge(&evidence, &wallet, &mut findings));
 
     let Evidence { run, requests, .. } = evidence;
@@ -54,6 +57,7 @@ pub fn check(dir: &Path) -> Result<Report, Error> {
         other_channels_wait_ms: requests.waits.ordinary(),
         stretches: requests.waits.stretches(),
         waits_over_time: requests.waits.periods(),
+        stalls,
         closes,
         cheats,
         coins,

@@ -10,6 +10,7 @@ use super::faults::{IN_FLIGHT_MS, SLACK_MS, Timeline};
 use super::findings::Findings;
 use super::ledger::Ledger;
 use super::secrets::SecretChain;
+use super::stalls::Progress;
 use super::waits::WaitStatistics;
 use crate::Error;
 use crate::event::DEFAULT_WITHIN;
@@ -57,6 +58,7 @@ pub struct CloseRequest {
 pub struct Requests {
     pub updates: Updates,
     pub waits: WaitStatistics,
+    pub progress: Progress,
     pub histories: BTreeMap<u32, History>,
     pub closes: BTreeMap<u32, Vec<CloseRequest>>,
     /// When each channel was first asked to close, by force or cooperatively.
@@ -75,6 +77,7 @@ impl Requests {
         let requests = Requests {
             updates: Updates::default(),
             waits: WaitStatistics::new(),
+            progress: Progress::default(),
             histories: ledger.channels.keys().map(|ch| (*ch, History::default())).collect(),
             closes: BTreeMap::new(),
             asked_at: BTreeMap::new(),
@@ -154,6 +157,9 @@ impl Pass<'_> {
                 Outcome::Closing => updates.refused_closing += 1,
                 _ => updates.unfinished += 1,
             }
+        }
+        if matches!(op, Request::Update | Request::Resolve | Request::Open) {
+            self.requests.progress.add(t, done, result == Outcome::Saved);
         }
         match result {
             Outcome::Saved | Outcome::Closing | Outcome::Frozen => self.last_done = self.last_done.max(done),
@@ -293,6 +299,7 @@ impl Pass<'_> {
         self.findings.examined(Promise::Durable, "secrets", self.saves);
         self.findings.examined(Promise::Durable, "channels read back", reads);
         self.findings.examined(Promise::InOrder, "states", self.saves);
+        self.findings.examined(Promise::MajorityServes, "updates", self.saves);
         self.findings.examined(
             Promise::MinorityRefuses,
             "spells with a minority",

@@ -60,7 +60,7 @@ pub fn page(report: &Report) -> String {
 fn verdicts(report: &Report) -> Markup {
     let class = |status| match status {
         Status::Kept => "kept",
-        Status::Broken => "broken",
+        Status::Broken | Status::Stalled => "broken",
         Status::Untested => "aside",
     };
     html! {

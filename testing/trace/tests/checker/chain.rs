@@ -2,7 +2,7 @@
 
 use bitcoin::{OutPoint, Txid};
 use quorumwatch_trace::record::{Feerate, Outcome, Request};
-use quorumwatch_trace::report::Promise::*;
+use quorumwatch_trace::report::{Promise::*, Status};
 
 use crate::busy;
 use crate::record::*;
@@ -84,6 +84,37 @@ fn a_lost_disk_excuses_a_penalty_only_beside_two_that_were_away() {
 }
 
 #[test]
+fn a_lost_disk_does_not_excuse_two_that_left_with_the_revocation() {
+    for (left_at, broken, status) in
+        [(4000.0, &[Punished][..], Status::Broken), (1200.0, &[], Status::Stalled)]
+    {
+        let (mut record, _) = cheated();
+        record.each(left_at, "kill", &[3, 4]);
+        record.each(4900.0, "kill", &[0, 1, 2]);
+        record.each(4950.0, "wipe", &[2]);
+        record.each(5000.0, "start", &[2, 3, 4]);
+        record.mine(9000.0, 3);
+        assert_eq!(status_of(&record.breaks(broken), Punished), status);
+    }
+}
+
+#[test]
+fn an_output_is_owed_while_it_brings_more_than_it_costs() {
+    for (sat_vb, broken) in [(280.0, &[Punished][..]), (290.0, &[])] {
+        let (mut record, _) = cheated();
+        record.run.feerates = vec![Feerate { t: 0.0, sat_vb }];
+        record.mine(2000.0, 5);
+        let cheats = record.breaks(broken).cheats;
+        assert_eq!((cheats.punished, cheats.unclaimed_sat), (u64::from(broken.is_empty()), HTLC));
+        record.run.feerates.push(Feerate { t: 2500.0, sat_vb: 10.0 });
+        record.mine(3000.0, 1);
+        record.breaks(broken);
+        record.mine(4000.0, 1);
+        record.breaks(&[Punished]);
+    }
+}
+
+#[test]
 fn a_later_reorg_does_not_excuse_a_missed_penalty() {
     let (mut record, _) = cheated();
     record.mine(2000.0, 3);
@@ -124,7 +155,7 @@ fn a_close_may_wait_out_a_blackout_until_all_five_are_back() {
     record.each(950.0, "power_off", &[0, 1, 2, 3, 4]);
     record.each(960.0, "start", &[0, 1, 2]);
     record.mine(1000.0, 9);
-    record.breaks(&[]);
+    assert_eq!(status_of(&record.breaks(&[]), ClosesInTime), Status::Stalled);
     // Too short a time for anyone to be sure to have rejoined.
     record.each(1500.0, "start", &[3, 4]);
     record.each(1600.0, "kill", &[3]);
@@ -215,6 +246,7 @@ fn all_that_is_ours_must_reach_the_operator() {
 /// An order to close that is never carried out, after these faults and a start of replica 4 at 40 s.
 fn unclosed_after(faults: &[(f64, &str, &[u8])]) -> Record {
     let mut record = busy();
+    record.run.exclude_after_s = Some(25.0);
     record.request(Request::Close, 0, 900.0, Outcome::Frozen);
     faults.iter().for_each(|(t, op, replicas)| record.each(*t, op, replicas));
     record.each(40_000.0, "start", &[4]);

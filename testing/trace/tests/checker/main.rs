@@ -2,6 +2,7 @@
 
 mod chain;
 mod record;
+mod stalls;
 
 use quorumwatch_trace::record::{LagLine, Outcome, Request};
 use quorumwatch_trace::report::Promise::*;
@@ -180,7 +181,7 @@ fn a_minority_may_only_send_what_was_decided_before_the_fault() {
 fn work_may_wait_for_a_majority_but_not_stand_still_before_one() {
     let mut record = busy();
     record.request(Request::Update, 1, 1000.0, Outcome::Unfinished).done = 20_000.0;
-    record.breaks(&[MinorityRefuses]);
+    record.breaks(&[MinorityRefuses, MajorityServes]);
     record.fault(900.0, SPLIT);
     assert_eq!(record.breaks(&[]).updates.unfinished, 1);
 }

@@ -145,6 +145,10 @@ impl Record {
     }
 }
 
+pub fn status_of(report: &Report, promise: Promise) -> Status {
+    report.verdicts.iter().find(|verdict| verdict.id == promise).unwrap().status
+}
+
 /// BOLT 3's `generate_from_seed`.
 fn secret(number: u64) -> Secret {
     let index = (1 << 48) - 1 - number;
