@@ -9,7 +9,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let descriptors = protox::compile(["quorumwatch/v1/gateway.proto"], ["proto"])?;
     fs::write(Path::new(&env::var("OUT_DIR")?).join("descriptors.bin"), descriptors.encode_to_vec())?;
     // These hold secrets, so they must not derive a Debug that prints them.
-    let secret =
-        ["Revocation", "SaveFactsRequest", "PreimageSeen"].map(|name| format!(".quorumwatch.v1.{name}"));
+    let secret = ["Revocation", "SaveFactsRequest", "PreimageSeen", "Channel"]
+        .map(|name| format!(".quorumwatch.v1.{name}"));
     Ok(tonic_prost_build::configure().skip_debug(secret).compile_fds(descriptors)?)
 }

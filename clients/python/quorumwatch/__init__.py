@@ -16,11 +16,12 @@ Message = TypeVar("Message")
 
 
 class Error(Exception):
-    """A failed call, with its gRPC status code."""
+    """A failed call, with its gRPC status code and, for a refusal, one of `pb.Cause`."""
 
-    def __init__(self, code: grpc.StatusCode, details: str | None) -> None:
+    def __init__(self, code: grpc.StatusCode, details: str | None, cause: int = pb.CAUSE_UNSPECIFIED) -> None:
         super().__init__(details)
         self.code = code
+        self.cause = cause
 
 
 class Refused(Error):
@@ -42,8 +43,9 @@ class Fenced(Error):
 def _error(failure: grpc.RpcError) -> Error:
     kinds: dict[object, type[Error]] = {"refused": Refused, "closing": Closing, "fenced": Fenced}
     trailers = dict(failure.trailing_metadata() or ())  # type: ignore[arg-type,var-annotated]
+    cause = dict(pb.Cause.items()).get(trailers.get("quorumwatch-cause", ""), pb.CAUSE_UNSPECIFIED)
     # A lost connection or a deadline carries no trailer, and proves nothing about the outcome.
-    return kinds.get(trailers.get("quorumwatch-error"), Unknown)(failure.code(), failure.details())
+    return kinds.get(trailers.get("quorumwatch-error"), Unknown)(failure.code(), failure.details(), cause)
 
 
 def connect(address: str, bundle: Path) -> grpc.Channel:
@@ -87,6 +89,11 @@ class Writer:
         self._timeout = timeout
 
     @_typed_errors()
+    def settings(self) -> pb.Settings:
+        """The sweep script, and the limits to hold peers to."""
+        return self._stub.GetSettings(pb.GetSettingsRequest(), self._timeout)
+
+    @_typed_errors()
     def new_channel(self) -> pb.Keys:
         return self._stub.NewChannel(pb.NewChannelRequest(), self._timeout)
 
@@ -106,9 +113,10 @@ class Writer:
     @_typed_errors()
     def save_facts(
         self, channel: int, preimages: Iterable[bytes] = (), revocations: Iterable[pb.Revocation] = ()
-    ) -> None:
+    ) -> pb.SaveFactsResponse:
+        """Saves them on a majority. The answer names the preimages that unlock no HTLC of the channel."""
         request = pb.SaveFactsRequest(channel=channel, preimages=preimages, revocations=revocations)
-        self._stub.SaveFacts(request, self._timeout)
+        return self._stub.SaveFacts(request, self._timeout)
 
     @_typed_errors()
     def read(self, channel: int) -> pb.Channel:

@@ -6,7 +6,7 @@ use rustc_hash::FxHashSet;
 
 use crate::{
     ChannelId, ChannelParams, Commitment, CounterpartyCommitment, Digest, Direction, HolderCommitment, Htlc,
-    PaymentHash, Revocations,
+    PaymentHash, Revocations, Step,
 };
 
 /// A function of the channel's updates alone, so replicas that hold the same digest hold the same state.
@@ -49,6 +49,16 @@ impl ChannelState {
 
     pub fn counterparty_number(&self) -> Option<u64> {
         self.counterparty.last().map(|newest| newest.commitment.number)
+    }
+
+    /// Whether the step holds something, and nothing that this state lacks.
+    pub fn includes(&self, step: &Step) -> bool {
+        let Step { open, holder, counterparty, revocation } = step;
+        (holder.is_some() || counterparty.is_some() || revocation.is_some())
+            && open.as_ref().is_none_or(|params| *params == self.params)
+            && (holder.is_none() || *holder == self.holder)
+            && counterparty.as_ref().is_none_or(|theirs| self.counterparty.contains(theirs))
+            && revocation.is_none_or(|theirs| self.revocations.get(theirs.number) == Some(theirs.secret))
     }
 
     /// The HTLCs of every commitment that may still be published. One that is in several comes repeatedly.

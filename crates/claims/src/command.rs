@@ -1,7 +1,7 @@
 //! What the engine asks of its replica.
 
 use channel::{ChannelId, Preimage};
-use quorum::{ChainStatus, Event, Intent, MAJORITY, Replica, Time, Trust, replicas};
+use quorum::{ChainStatus, Event, FailedHtlc, Intent, MAJORITY, Replica, Time, Trust, replicas};
 
 use crate::Heartbeat;
 
@@ -16,6 +16,8 @@ pub enum Command {
     LearnPreimage(ChannelId, Preimage),
     Prune(ChannelId),
     FlagMisfunded(ChannelId),
+    ReportFinalClose(ChannelId, Vec<FailedHtlc>),
+    ForgetFindings(ChannelId),
     SetUnfunded(u64),
     Beat(Heartbeat),
     /// For the other replicas' engines.
@@ -32,6 +34,8 @@ impl Command {
             Self::LearnPreimage(id, preimage) => replica.learn_preimage(id, preimage),
             Self::Prune(id) => replica.prune(id),
             Self::FlagMisfunded(id) => replica.flag_misfunded(id),
+            Self::ReportFinalClose(id, failed) => replica.report_final_close(id, failed),
+            Self::ForgetFindings(id) => replica.forget_findings(id),
             Self::SetUnfunded(channels) => replica.set_unfunded(channels),
             Self::Publish(event) => replica.publish(event),
             Self::SetStatus(status) => replica.set_chain(status),

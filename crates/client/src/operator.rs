@@ -5,8 +5,8 @@ use std::sync::Arc;
 use quorum::{Operation, REPLICAS, Reply, Role};
 
 use crate::{
-    Channel, ChannelBrief, ChannelId, ClientConfig, ConnectError, Error, Events, Pending, Refusal, Status,
-    thread::Handle,
+    Channel, ChannelBrief, ChannelId, ClientConfig, ConnectError, Error, Events, OnChain, Pending, Refusal,
+    Status, thread::Handle,
 };
 
 /// A replica makes a page under its lock, so this many keep updates waiting for well under a millisecond.
@@ -45,6 +45,14 @@ impl Operator {
     pub fn read(&self, channel: ChannelId) -> Pending<Arc<Channel>> {
         self.thread.submit(Operation::Read { channel }, |reply| match reply {
             Reply::Channel(record) => Some(Ok(record)),
+            _ => None,
+        })
+    }
+
+    /// What the chain has shown of the channel, such as the HTLCs that may be refunded upstream.
+    pub fn on_chain(&self, channel: ChannelId) -> Pending<OnChain> {
+        self.thread.submit(Operation::OnChain { channel }, |reply| match reply {
+            Reply::OnChain(found) => Some(Ok(found)),
             _ => None,
         })
     }

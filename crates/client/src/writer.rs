@@ -1,8 +1,8 @@
 //! What only the node can do.
 
-use std::{ops::Deref, sync::Arc};
+use std::{collections::HashSet, ops::Deref, sync::Arc};
 
-use channel::{Announcement, Basepoints, Point, Secret, Signature};
+use channel::{Announcement, Basepoints, Invalid, Limits, Point, Preimage, Secret, Signature};
 use quorum::{Birth, Operation, Reply, Role, Succession};
 use wire::Member;
 
@@ -126,7 +126,8 @@ impl Writer {
     /// Saves a step on a majority. Only then do our revocation secret and our signatures exist.
     ///
     /// A channel's steps are saved in the order of these calls, whenever the results are awaited.
-    /// Sending the newest step again returns the same answer, also from a later writer.
+    /// Sending the newest step again returns the same answer, also from a later writer, and also once the
+    /// channel is frozen at a state that includes it.
     pub fn update(&self, channel: ChannelId, step: Step) -> Pending<Saved> {
         self.save(Operation::Update { channel, step })
     }
@@ -147,6 +148,48 @@ impl Writer {
     /// Saves preimages and the counterparty's revocations on a majority. A closing channel takes them too.
     pub fn save_facts(&self, channel: ChannelId, facts: Vec<Fact>) -> Pending<()> {
         self.thread.submit(Operation::Facts { channel, facts }, |_| Some(Ok(())))
+    }
+
+    /// [`save_facts`](Self::save_facts), but a preimage that unlocks no HTLC of the channel, such as a trimmed
+    /// one's, holds up no other fact. Returns those preimages. The call is refused if there is nothing else in it.
+    pub async fn save_usable_facts(
+        &self,
+        channel: ChannelId,
+        mut facts: Vec<Fact>,
+    ) -> Result<Vec<Preimage>, Error> {
+        let mut unused = Vec::new();
+        loop {
+            let refusal = match self.save_facts(channel, facts.clone()).await {
+                Err(error @ Error::Refused(Refusal::Invalid(Invalid::UnknownPaymentHash)))
+                    if facts.len() > 1 =>
+                {
+                    error
+                }
+                result => return result.map(|()| unused),
+            };
+            let record = self.read(channel).await?;
+            let live: HashSet<_> =
+                record.states().flat_map(|state| state.live_htlcs()).map(|htlc| htlc.payment_hash).collect();
+            let unused_before = unused.len();
+            facts.retain(|fact| match fact {
+                Fact::Preimage(preimage) if !live.contains(&preimage.hash()) => {
+                    unused.push(*preimage);
+                    false
+                }
+                _ => true,
+            });
+            if facts.is_empty() || unused.len() == unused_before {
+                return Err(refusal);
+            }
+        }
+    }
+
+    /// The limits that new updates are held to, which are what three replicas allow.
+    pub fn limits(&self) -> Pending<Limits> {
+        self.thread.submit(Operation::Limits, |reply| match reply {
+            Reply::Limits(limits) => Some(Ok(limits)),
+            _ => None,
+        })
     }
 
     /// Replaces a value, and succeeds once a majority has flushed it. Empty bytes free it.

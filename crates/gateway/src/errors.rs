@@ -3,17 +3,19 @@
 use client::{Error, Refusal};
 use tonic::{Code, Status, metadata::MetadataValue};
 
-use crate::{BadField, pb};
+use crate::{BadField, causes, pb};
 
 /// The trailer that says what became of a failed call. Codes alone cannot, because gRPC libraries make up
 /// the same codes for a lost connection, after which the outcome is unknown.
 pub const ERROR_TRAILER: &str = "quorumwatch-error";
+/// The trailer of a refusal that names its [`pb::Cause`].
+pub const CAUSE_TRAILER: &str = "quorumwatch-cause";
 
 pub(crate) fn status(error: Error) -> Status {
     let (kind, code) = match &error {
-        Error::Refused(Refusal::Invalid(_) | Refusal::BadRequest(_) | Refusal::OverLimit(_)) => {
-            ("refused", Code::InvalidArgument)
-        }
+        Error::Refused(
+            Refusal::Invalid(_) | Refusal::BadRequest(_) | Refusal::BadClosing(_) | Refusal::OverLimit(_),
+        ) => ("refused", Code::InvalidArgument),
         Error::Refused(Refusal::NoMajority | Refusal::OtherBirth) => ("refused", Code::Unavailable),
         Error::Refused(Refusal::Overloaded | Refusal::DisksFull | Refusal::ValuesFull) => {
             ("refused", Code::ResourceExhausted)
@@ -25,22 +27,36 @@ pub(crate) fn status(error: Error) -> Status {
         Error::Closing => ("closing", Code::FailedPrecondition),
         Error::Fenced => ("fenced", Code::Aborted),
     };
-    with_trailer(Status::new(code, error.to_string()), kind)
+    let status = with_trailer(Status::new(code, error.to_string()), ERROR_TRAILER, kind);
+    match &error {
+        Error::Refused(refusal) => with_trailer(status, CAUSE_TRAILER, causes::of(refusal).as_str_name()),
+        _ => status,
+    }
 }
 
 /// A refusal by one of the gateway's own limits.
 pub(crate) fn busy(cause: &str) -> Status {
-    with_trailer(Status::resource_exhausted(format!("refused, and nothing changed: {cause}")), "refused")
+    let overloaded = refused(Refusal::Overloaded);
+    Status::with_metadata(
+        overloaded.code(),
+        format!("refused, and nothing changed: {cause}"),
+        overloaded.metadata().clone(),
+    )
 }
 
 /// For one item of a batch.
 pub(crate) fn failure(status: &Status) -> pb::Failure {
-    let kind = status.metadata().get(ERROR_TRAILER).and_then(|kind| kind.to_str().ok()).unwrap_or("unknown");
-    pb::Failure { kind: kind.to_owned(), code: status.code().into(), message: status.message().to_owned() }
+    let trailer = |name| status.metadata().get(name).and_then(|value| value.to_str().ok());
+    pb::Failure {
+        kind: trailer(ERROR_TRAILER).unwrap_or("unknown").to_owned(),
+        code: status.code().into(),
+        message: status.message().to_owned(),
+        cause: trailer(CAUSE_TRAILER).and_then(pb::Cause::from_str_name).unwrap_or_default().into(),
+    }
 }
 
-fn with_trailer(mut status: Status, kind: &'static str) -> Status {
-    status.metadata_mut().insert(ERROR_TRAILER, MetadataValue::from_static(kind));
+fn with_trailer(mut status: Status, name: &'static str, value: &'static str) -> Status {
+    status.metadata_mut().insert(name, MetadataValue::from_static(value));
     status
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use client::{ChannelId, Error, Status, Writer};
+use client::{Status, Writer};
 use quorum::{MAJORITY, Trust};
 use tonic_health::{ServingStatus, server::HealthReporter};
 
@@ -20,17 +20,23 @@ pub(crate) async fn report(reporter: &HealthReporter, serving: bool) {
 
 /// Keeps the report current, and returns once the writer is fenced.
 pub(crate) async fn follow(reporter: &HealthReporter, writer: &Writer) {
-    let mut reported = false;
-    // A fenced writer refuses even this, the cheapest of calls.
-    while writer.points(ChannelId(0), 0, 1).await != Err(Error::Fenced) {
-        let statuses = writer.status().await;
-        let takes_updates = |status: &&Status| status.trust == Trust::Trusted && status.disk.takes_updates();
-        let serving = statuses.iter().flatten().filter(takes_updates).count() >= MAJORITY;
-        if serving != reported {
-            report(reporter, serving).await;
-            reported = serving;
+    let watch = async {
+        let mut reported = false;
+        loop {
+            let statuses = writer.status().await;
+            let serving =
+                statuses.iter().flatten().filter(|status| takes_updates(status)).count() >= MAJORITY;
+            if serving != reported {
+                report(reporter, serving).await;
+                reported = serving;
+            }
+            tokio::time::sleep(CHECK_EVERY).await;
         }
-        tokio::time::sleep(CHECK_EVERY).await;
-    }
+    };
+    tokio::select! { _ = writer.finished() => {}, () = watch => {} }
     report(reporter, false).await;
+}
+
+pub(crate) fn takes_updates(status: &Status) -> bool {
+    status.trust == Trust::Trusted && status.disk.takes_updates()
 }

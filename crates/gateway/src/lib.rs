@@ -2,6 +2,7 @@
 
 mod batch;
 mod calls;
+mod causes;
 mod convert;
 mod errors;
 mod health;
@@ -21,7 +22,7 @@ use tracing::{error, info, warn};
 use wire::Credentials;
 
 pub use convert::{BadField, Proto};
-pub use errors::ERROR_TRAILER;
+pub use errors::{CAUSE_TRAILER, ERROR_TRAILER};
 pub use tenure::Tenure;
 
 /// The generated messages, client and server.
@@ -37,7 +38,7 @@ pub mod pb {
             }
         )*};
     }
-    debug_without_contents!(Revocation, SaveFactsRequest, PreimageSeen);
+    debug_without_contents!(Revocation, SaveFactsRequest, PreimageSeen, Channel);
 }
 
 const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");

@@ -1,10 +1,11 @@
 //! The messages that only the gateway sends.
 
-use channel::{Basepoints, ChannelId, Point, Revocation};
-use quorum::{Channel, ChannelBrief, Event, Saved, Spender, Status, Trust};
+use bitcoin::Address;
+use channel::{Basepoints, ChannelId, Limits, Point, Revocation};
+use quorum::{Channel, ChannelBrief, Event, FailedHtlc, OnChain, Saved, Spender, Status, Trust};
 
 use crate::{
-    Proto,
+    Proto, health,
     pb::{self, event::Kind, funding_spent},
 };
 
@@ -25,7 +26,27 @@ pub(crate) fn saved(saved: &Saved) -> pb::Saved {
     }
 }
 
-pub(crate) fn channel(record: &Channel) -> pb::Channel {
+/// `None` until three replicas agree on the sweep address.
+pub(crate) fn settings(statuses: &[Option<Status>], limits: Limits) -> Option<pb::Settings> {
+    let sweep_address = statuses.iter().flatten().find_map(|status| status.settings.sweep_address.clone())?;
+    let sweep_script =
+        sweep_address.parse::<Address<_>>().ok()?.assume_checked().script_pubkey().into_bytes();
+    let limits = pb::Limits {
+        min_counterparty_delay: limits.min_counterparty_delay.into(),
+        max_holder_delay: limits.max_holder_delay.into(),
+        max_feerate_sat_vb: limits.max_feerate_sat_vb,
+        max_dust_sat: limits.max_dust_sat,
+        max_fee_percent: limits.max_fee_percent.into(),
+        max_past_htlcs: limits.max_past_htlcs,
+        max_unfunded_channels: limits.max_unfunded_channels,
+        max_htlcs_each_way: channel::MAX_HTLCS as u32 / 2,
+        min_output_sat: channel::DUST_SAT,
+        max_closing_fee_sat: signer::MAX_CLOSING_FEE_SAT,
+    };
+    Some(pb::Settings { sweep_script, sweep_address, limits: Some(limits) })
+}
+
+pub(crate) fn channel(record: &Channel, on_chain: &OnChain) -> pb::Channel {
     let state = record.current();
     pb::Channel {
         channel: record.id.0,
@@ -34,7 +55,15 @@ pub(crate) fn channel(record: &Channel) -> pb::Channel {
         params: state.map(|state| state.params.to_proto()),
         holder: state.and_then(|state| state.holder.to_proto()),
         counterparty: state.map(|state| state.counterparty.to_proto()).unwrap_or_default(),
+        preimages: record.preimages().map(|preimage| preimage.to_proto()).collect(),
+        failed_htlcs: on_chain.failed_htlcs.iter().map(failed).collect(),
+        is_close_final: on_chain.is_close_final || record.pruned,
     }
+}
+
+fn failed(htlc: &FailedHtlc) -> pb::HtlcFailed {
+    let FailedHtlc { payment_hash, cltv_expiry, is_absent } = *htlc;
+    pb::HtlcFailed { payment_hash: payment_hash.to_proto(), cltv_expiry, is_absent }
 }
 
 pub(crate) fn brief(brief: &ChannelBrief) -> pb::ChannelBrief {
@@ -61,6 +90,7 @@ pub(crate) fn replica(status: &Status) -> pb::ReplicaStatus {
     pb::ReplicaStatus {
         replica: status.replica.into(),
         trusted: status.trust == Trust::Trusted,
+        takes_updates: health::takes_updates(status),
         lag_ms: status.lag_ms,
         chain_height: status.chain.height,
         open_channels: status.open,
@@ -81,6 +111,7 @@ pub(crate) fn event(event: Event) -> pb::Event {
         Event::Preimage { channel, preimage } => {
             (Some(channel), Kind::PreimageSeen(pb::PreimageSeen { preimage: preimage.to_proto() }))
         }
+        Event::HtlcFailed { channel, htlc } => (Some(channel), Kind::HtlcFailed(failed(&htlc))),
         Event::Resolved { channel } => (Some(channel), Kind::Resolved(pb::Resolved {})),
         Event::Alarm { channel, text } => (channel, Kind::Alarm(pb::Alarm { text })),
     };

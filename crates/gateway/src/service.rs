@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use client::{ChannelId, ChannelKeys, Closing, Error, Fact, Refusal, Step, Writer};
+use client::{ChannelId, ChannelKeys, Closing, Error, Fact, OnChain, Refusal, Step, Writer};
 use futures_util::{
     FutureExt, StreamExt, TryStreamExt,
     stream::{self, BoxStream},
@@ -72,8 +72,9 @@ impl Service {
         let facts =
             preimages.into_iter().map(Fact::Preimage).chain(revocations.into_iter().map(Fact::Revocation));
         let (writer, id) = (self.writer()?, ChannelId(request.channel));
-        self.turns.facts.pass(|| writer.save_facts(id, facts.collect())).await?;
-        Ok(pb::SaveFactsResponse {})
+        let unused = self.turns.facts.pass(|| writer.save_usable_facts(id, facts.collect())).await?;
+        let unknown_payment_hashes = unused.iter().map(|preimage| preimage.hash().to_proto()).collect();
+        Ok(pb::SaveFactsResponse { unknown_payment_hashes })
     }
 
     fn writer(&self) -> Result<&Writer, Status> {
@@ -101,6 +102,12 @@ impl pb::gateway_server::Gateway for Service {
     type BatchStream = batch::Results;
     type ListStream = BoxStream<'static, Result<pb::ChannelBrief, Status>>;
     type EventsStream = BoxStream<'static, Result<pb::Event, Status>>;
+
+    async fn get_settings(&self, _: Request<pb::GetSettingsRequest>) -> Answer<pb::Settings> {
+        let writer = self.writer()?;
+        let settings = || async { Ok(replies::settings(&writer.status().await, writer.limits().await?)) };
+        Ok(self.turns.reads.pass(settings).await?.ok_or_else(|| refused(Refusal::NoMajority))?.into())
+    }
 
     async fn new_channel(&self, _: Request<pb::NewChannelRequest>) -> Answer<pb::Keys> {
         let writer = self.writer()?;
@@ -144,9 +151,15 @@ impl pb::gateway_server::Gateway for Service {
 
     async fn read(&self, request: Request<pb::ReadRequest>) -> Answer<pb::Channel> {
         let (writer, id) = (self.writer()?, ChannelId(request.get_ref().channel));
-        let record = self.turns.reads.pass(|| writer.read(id)).await?;
+        let both = || async {
+            let record = writer.read(id).await?;
+            let on_chain =
+                if record.frozen().is_some() { writer.on_chain(id).await? } else { OnChain::default() };
+            Ok(replies::channel(&record, &on_chain))
+        };
+        let channel = self.turns.reads.pass(both).await?;
         let call = Call::of(&request);
-        read_out(&call, replies::channel(&record)).inspect(|_| call.note_read(id))
+        read_out(&call, channel).inspect(|_| call.note_read(id))
     }
 
     async fn list(&self, _: Request<pb::ListRequest>) -> Answer<Self::ListStream> {

@@ -207,7 +207,7 @@ impl Desk {
                 }
                 Event::Alarm { text, .. } => self.news.tell(Notice::Alarm { text }),
                 // LDK follows the chain itself.
-                Event::FundingSpent { .. } => {}
+                Event::FundingSpent { .. } | Event::HtlcFailed { .. } => {}
             }
         }
     }

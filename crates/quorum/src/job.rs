@@ -5,7 +5,9 @@
 
 use std::sync::Arc;
 
-use channel::{Announcement, ChannelId, ChannelState, Closing, Commitment, Digest, Invalid, Secret, Update};
+use channel::{
+    Announcement, ChannelId, ChannelState, Closing, Commitment, Digest, Invalid, Secret, Step, Update,
+};
 use signer::{Attempt, Signer};
 
 use crate::{
@@ -87,6 +89,11 @@ pub(crate) enum Work {
         announcement: Box<Announcement>,
     },
     /// The record must be frozen.
+    Recall {
+        record: Arc<Channel>,
+        step: Box<Step>,
+    },
+    /// So must this one.
     SignClosing {
         record: Arc<Channel>,
         closing: Arc<Closing>,
@@ -133,6 +140,9 @@ impl Job {
             Work::List(page) => {
                 page.iter().filter(|record| record.unchecked_tail().is_some()).count() > HEAVY_SIGNATURES
                     || page.iter().any(|record| has_large_tail(record))
+            }
+            Work::Recall { step, .. } => {
+                step.counterparty.as_ref().is_some_and(|theirs| is_large(&theirs.commitment))
             }
             Work::Keys { count, .. } => *count as usize > HEAVY_SIGNATURES,
             // A short fetch is one that an update is waiting for.
@@ -241,6 +251,11 @@ impl Job {
             },
             Work::SignAnnouncement { channel, announcement } => {
                 Answer::AnnouncementSigned(signer.sign_announcement(channel, &announcement))
+            }
+            Work::Recall { record, step } => {
+                let recalled =
+                    record.frozen().and_then(|(state, proof)| signer.recall(state, proof, &step).ok());
+                recalled.map_or(Answer::Sealed, |recalled| Answer::Recalled(recalled.into()))
             }
             Work::SignClosing { record, closing } => sign_closing(signer, &record, &closing),
         };

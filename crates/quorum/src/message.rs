@@ -8,13 +8,16 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{
     Announcement, Basepoints, ChannelId, ChannelState, Closing, Digest, Flag, HistoryRow, Invalid, Limits,
-    OverLimit, Point, Secret, Signature, Terms, Update,
+    OverLimit, Point, Secret, Signature, Step, Terms, Update,
 };
-use signer::{Certificate, LockedRelease, LockedSignatures, Receipt, Share, Vote, Voucher};
+use signer::{
+    Certificate, LockedRelease, LockedSignatures, Recalled, Receipt, Share, SignError, Vote, Voucher,
+};
 
 use crate::{
-    Ballot, Birth, Channel, ChannelBrief, Epoch, Event, Fact, Gap, Intent, Lineage, RecordId, RecordSummary,
-    ReplicaSet, Rows, Stamp, Status, Summary, Value, ValueId, ValueSummary, Vector, extensible,
+    Ballot, Birth, Channel, ChannelBrief, Epoch, Event, Fact, Gap, Intent, Lineage, OnChain, RecordId,
+    RecordSummary, ReplicaSet, Rows, Stamp, Status, Summary, Value, ValueId, ValueSummary, Vector,
+    extensible,
 };
 
 /// A preimage for each HTLC, and the revocations, with room to spare.
@@ -171,6 +174,12 @@ pub enum Request {
     /// Shows that a stream works.
     Echo = 31,
 
+    /// The answer to a step that the channel's frozen state includes.
+    Recall {
+        channel: ChannelId,
+        step: Box<Step>,
+    } = 40,
+    OnChain(ChannelId) = 41,
     /// [`Request::Choose`] for a large state that the replica should hold already. If not, it is behind.
     ChooseHeld {
         channel: ChannelId,
@@ -284,6 +293,9 @@ pub enum Answer {
     /// One for each secret.
     Vouchers(Vec<Voucher>) = 29,
     Echo = 30,
+
+    Recalled(Box<Recalled>) = 40,
+    OnChain(OnChain) = 41,
 }
 
 impl Answer {
@@ -317,6 +329,8 @@ pub enum Refusal {
     OverLimit(#[from] OverLimit),
     #[error("the node's values add up to the limit of {} GiB, so none may grow", crate::MAX_TOTAL_VALUE_BYTES >> 30)]
     ValuesFull,
+    #[error("the cooperative close cannot be signed: {0}")]
+    BadClosing(SignError),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -476,15 +490,18 @@ impl Request {
             | Self::Look { trusted_only: true, .. } => true,
             Self::FetchValues(_) => role != Role::Operator,
             Self::Found(_) => role == Role::Operator,
-            Self::Close { closing: None, .. } | Self::List { .. } | Self::Events { .. } | Self::Relay(_) => {
-                role != Role::Replica
-            }
+            Self::Close { closing: None, .. }
+            | Self::List { .. }
+            | Self::OnChain(_)
+            | Self::Events { .. }
+            | Self::Relay(_) => role != Role::Replica,
             Self::Close { .. }
             | Self::Keys { .. }
             | Self::SignAnnouncement { .. }
             | Self::Promise(_)
             | Self::Announce(_)
             | Self::Read { .. }
+            | Self::Recall { .. }
             | Self::Update(..)
             | Self::Facts(_)
             | Self::Vouch(_)

@@ -1,7 +1,7 @@
 //! What the cluster tells nodes and operators.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::{ChannelId, Funding, Preimage};
+use channel::{ChannelId, Funding, PaymentHash, Preimage};
 use serde::{Deserialize, Serialize};
 
 use crate::{Birth, Channel};
@@ -33,6 +33,32 @@ pub enum Event {
         channel: Option<ChannelId>,
         text: String,
     },
+    /// The node may now fail the HTLC upstream.
+    HtlcFailed {
+        channel: ChannelId,
+        htlc: FailedHtlc,
+    },
+}
+
+/// Every HTLC with this hash and expiry that we offered on a channel, once the counterparty can no longer claim
+/// any of them. What settles that is six blocks deep.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct FailedHtlc {
+    pub payment_hash: PaymentHash,
+    pub cltv_expiry: u32,
+    /// The close had no output for it. Otherwise we have taken that output back, by timeout or by penalty.
+    pub is_absent: bool,
+}
+
+/// What the chain has shown of a channel. A replica that has just started may not know all of it yet.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OnChain {
+    /// The output that it names as its funding is not its own.
+    pub is_misfunded: bool,
+    /// A spend of the funding output is six blocks deep, so an HTLC too small for an output is over.
+    pub is_close_final: bool,
+    /// Sorted.
+    pub failed_htlcs: Vec<FailedHtlc>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

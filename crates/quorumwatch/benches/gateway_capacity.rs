@@ -167,7 +167,10 @@ impl Script {
             played.push((due.elapsed(), saved.encode_to_vec()));
             let revocations = vec![revocation.to_proto()];
             let facts = pb::SaveFactsRequest { channel, revocations, preimages: vec![] };
-            assert_eq!(route.send(Item::Facts(facts)).await, Outcome::FactsSaved(pb::SaveFactsResponse {}));
+            assert_eq!(
+                route.send(Item::Facts(facts)).await,
+                Outcome::FactsSaved(pb::SaveFactsResponse::default())
+            );
         }
         played
     }

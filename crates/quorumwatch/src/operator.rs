@@ -45,39 +45,32 @@ impl Directory {
         Self(named)
     }
 
-    /// A peer can open a channel that names another's funding output, and update it too. So nothing in the
-    /// records says which of several is the real one.
-    pub fn find(&self, name: ChannelName) -> anyhow::Result<ChannelId> {
-        match self.0.get(&name).map_or(&[][..], Vec::as_slice) {
-            [] => bail!("the cluster has no channel {name}"),
-            [id] => Ok(*id),
-            ids => {
-                let ids = ids.iter().map(ChannelId::to_string).collect::<Vec<_>>().join(", ");
-                bail!("several channels claim the funding output {name}, so name one by its id: {ids}")
+    /// A peer can open a channel that names another's funding output, and update it too. So only the chain says
+    /// whose an output is.
+    pub async fn find(&self, operator: &Operator, name: ChannelName) -> anyhow::Result<ChannelId> {
+        let named = self.0.get(&name).with_context(|| format!("the cluster has no channel {name}"))?;
+        if let ChannelName::Id(id) = name {
+            return Ok(id);
+        }
+        let mut owners = Vec::new();
+        for id in named {
+            let on_chain = operator.on_chain(*id).await.with_context(|| format!("cannot look up {name}"))?;
+            owners.extend((!on_chain.is_misfunded).then_some(*id));
+        }
+        let listed = |ids: &[ChannelId]| ids.iter().map(ChannelId::to_string).collect::<Vec<_>>().join(", ");
+        match owners[..] {
+            [id] => Ok(id),
+            [] => {
+                bail!("on the chain, {name} belongs to none of the channels that claim it: {}", listed(named))
             }
+            _ => bail!(
+                "several channels claim the funding output {name}, so name one by its id: {}",
+                listed(&owners)
+            ),
         }
     }
 }
 
 pub fn outpoint(funding: &Funding) -> OutPoint {
     OutPoint::new(Txid::from_byte_array(funding.txid), funding.vout.into())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_funding_that_two_channels_name_stands_for_neither() {
-        let funding = Funding { txid: [1; 32], vout: 0, value_sat: 1000 };
-        let brief = |(id, number)| ChannelBrief {
-            holder_number: Some(number),
-            funding: Some(funding),
-            ..ChannelBrief::of(&quorum::Channel::empty(ChannelId(id)))
-        };
-        let (channels, name) = ([(1, 7), (2, 0)].map(brief), ChannelName::Funding(outpoint(&funding)));
-        assert_eq!(Directory::of(&channels[..1]).find(name).unwrap(), ChannelId(1));
-        let error = Directory::of(&channels).find(name).unwrap_err().to_string();
-        assert!(error.ends_with("0000000000000001, 0000000000000002"), "{error}");
-    }
 }

@@ -6,7 +6,8 @@
 //!    that it has checked. Inside are the revocation secret, the [`Receipt`] and a key.
 //! 2. That key, which no call gives out unlocked, opens the [`LockedSignatures`] for the counterparty's commitment.
 //!
-//! It signs the holder's commitment, or a cooperative close, only for a state that has a [`Certificate`].
+//! It signs the holder's commitment, or a cooperative close, only for a state that has a [`Certificate`]. That
+//! also gets the answers of the steps that the state includes, with no lock.
 
 mod announce;
 mod certificate;
@@ -14,6 +15,7 @@ mod check;
 mod close;
 mod lock;
 pub mod onchain;
+mod recall;
 mod release;
 mod secret_bytes;
 mod shamir;
@@ -23,6 +25,7 @@ mod voucher;
 
 pub use certificate::{Certificate, Motion};
 pub use close::{MAX_CLOSING_FEE_SAT, SignError};
+pub use recall::Recalled;
 pub use release::{Attempt, LockedRelease, LockedSignatures, Release};
 pub use secret_bytes::{Receipt, Seed, Share, Vote, Voucher};
 pub use signer::Signer;

@@ -2,7 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{
-    ChannelId, ChannelState, CommitmentSignatures, Digest, Invalid, Point, Secret, tx::CommitmentTx,
+    ChannelId, ChannelState, CommitmentSignatures, CounterpartyCommitment, Digest, Invalid, Point, Secret,
+    tx::CommitmentTx,
 };
 
 use crate::{
@@ -68,11 +69,19 @@ impl Signer {
     /// the answer comes only in a [`Release`].
     pub fn lock_signatures(&self, state: &ChannelState) -> Result<LockedSignatures, Invalid> {
         let newest = state.counterparty.last().ok_or(Invalid::NothingToSign)?;
-        let secrets = self.secrets(state.id);
-        let keys = secrets.other_keys(&state.params, newest.point);
-        let built = CommitmentTx::assemble(&keys, None, &newest.commitment, &self.cores)?;
-        let signatures = built.sign(&state.params, &secrets, &self.cores);
+        let signatures = self.sign_theirs(state, newest)?;
         Ok(LockedSignatures(lock::lock(&self.signatures_key(state).0, &signatures)))
+    }
+
+    pub(crate) fn sign_theirs(
+        &self,
+        state: &ChannelState,
+        theirs: &CounterpartyCommitment,
+    ) -> Result<CommitmentSignatures, Invalid> {
+        let secrets = self.secrets(state.id);
+        let keys = secrets.other_keys(&state.params, theirs.point);
+        let built = CommitmentTx::assemble(&keys, None, &theirs.commitment, &self.cores)?;
+        Ok(built.sign(&state.params, &secrets, &self.cores))
     }
 
     /// It covers all that gets signed, so a caller cannot pass other contents off under a saved update's digest.

@@ -74,6 +74,9 @@ impl Engine {
             if record.pruned && self.channels.cases.contains_key(&id) {
                 self.command(Command::Publish(Event::Resolved { channel: id }));
             }
+            if self.channels.index.get(id).is_some() {
+                self.command(Command::ForgetFindings(id));
+            }
             self.forget(id);
             let Some(outpoint) = funding(&record) else { return };
             self.channels.index.insert(record.clone(), outpoint);
@@ -104,7 +107,14 @@ impl Engine {
             }
         }
         if self.channels.stale.remove(&view.id) {
-            self.refresh(view.id);
+            self.reconsider(view.id);
+        }
+    }
+
+    fn reconsider(&mut self, id: ChannelId) {
+        self.refresh(id);
+        if self.channels.cases.contains_key(&id) {
+            self.tracker.refunds.reconsider(id);
         }
     }
 
@@ -150,6 +160,7 @@ impl Engine {
         }
         for id in undone {
             self.drop_case(id);
+            self.command(Command::ForgetFindings(id));
             self.channels.undone.insert(id, self.tracker.height() + RECONFIRM);
         }
     }
@@ -183,7 +194,7 @@ impl Engine {
             self.channels.stale.insert(id);
         }
         while let Some(id) = self.channels.stale.pop_first() {
-            self.refresh(id);
+            self.reconsider(id);
         }
         self.start_identifying();
         self.search_for_preimages();

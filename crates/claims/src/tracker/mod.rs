@@ -17,6 +17,7 @@ pub(crate) mod identify;
 pub(crate) mod index;
 pub(crate) mod look_ups;
 pub(crate) mod past;
+mod refunds;
 mod reviews;
 
 use bitcoin::OutPoint;
@@ -30,6 +31,7 @@ use self::follower::Follower;
 use self::funding::Fundings;
 use self::index::Arrival;
 use self::look_ups::{Lane, LookUps};
+use self::refunds::Refunds;
 use self::reviews::Reviews;
 use crate::engine::Engine;
 use crate::resolver::market::Market;
@@ -42,6 +44,7 @@ pub(crate) struct Tracker {
     look_ups: LookUps,
     fundings: Fundings,
     expiries: Expiries,
+    refunds: Refunds,
     reviews: Reviews,
     /// The first tick.
     started: Option<Time>,
@@ -145,6 +148,7 @@ impl Engine {
         self.judge_chain();
         self.tend_expiries();
         self.tend_channels();
+        self.report_refunds();
         self.recheck_fundings();
         self.start_look_ups();
     }

@@ -2,7 +2,7 @@
 
 use std::{cmp::Ordering, sync::Arc};
 
-use channel::{ChannelId, ChannelState, Digest, Update};
+use channel::{ChannelId, ChannelState, Digest, Step, Update};
 use signer::{Attempt, Receipt};
 
 use super::{core::Core, fetcher::Want};
@@ -64,6 +64,16 @@ pub(super) fn accept(core: &mut Core, reply: ReplyTo, proposal: Proposal, duties
         core.work_now(reply, Work::Sign(state));
     }
     core.answer(reply, Answer::Accepted(core.signer.share(&attempt)));
+}
+
+/// A certificate is true whoever holds it, so this needs no trust.
+pub(super) fn recall(core: &mut Core, reply: ReplyTo, id: ChannelId, step: Box<Step>) {
+    let record = core.record(id);
+    match record.frozen() {
+        Some((state, _)) if state.includes(&step) => core.work(reply, Work::Recall { record, step }),
+        None if !record.pruned => core.answer_now(reply, Answer::Behind),
+        _ => core.answer(reply, Answer::Sealed),
+    }
 }
 
 /// A receipt exists only for an update that three replicas flushed and one checked.

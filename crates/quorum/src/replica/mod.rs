@@ -17,6 +17,7 @@ mod height;
 mod hung;
 mod mender;
 mod merge;
+mod on_chain;
 mod orders;
 mod rejoin;
 mod rejoin_quorum;
@@ -70,6 +71,7 @@ pub struct Replica {
     unborn: Option<Unborn>,
     facts: facts::Incoming,
     events: EventLog,
+    findings: on_chain::Findings,
     chain: ChainStatus,
     settings: SettingsReport,
     pulses: vitals::Pulses,
@@ -100,6 +102,7 @@ impl Replica {
             unborn: None,
             facts: facts::Incoming::default(),
             events: EventLog::new(core.run),
+            findings: on_chain::Findings::default(),
             chain: ChainStatus::default(),
             settings: SettingsReport::default(),
             pulses: vitals::Pulses::default(),
@@ -283,6 +286,7 @@ impl Replica {
     /// The chain shows another output than the one that the channel names. Once three replicas have said so,
     /// its new updates are refused.
     pub fn flag_misfunded(&mut self, id: ChannelId) {
+        self.findings.note_misfunded(id);
         self.core.adviser.flag(&self.core.record(id), Flag::Misfunded);
     }
 
@@ -412,6 +416,8 @@ impl Replica {
             Request::Keys { channel, first, count } => source::keys(core, reply, channel, first, count),
             Request::Look { have, trusted_only } => source::look(core, reply, have, trusted_only),
             Request::List { from, limit } => source::list(core, reply, from, limit),
+            Request::OnChain(channel) => core.answer_now(reply, Answer::OnChain(self.findings.of(channel))),
+            Request::Recall { channel, step } => acceptor::recall(core, reply, channel, step),
             Request::Changes(cursor) => source::changes(core, reply, cursor),
             Request::Fetch(haves) => source::copies(core, reply, haves),
             Request::Rows { wanted, least_saved, receipt } => {

@@ -58,7 +58,7 @@ impl Order {
         let terms = state.zip(self.closing.as_ref());
         if let Some(why) = terms.and_then(|(state, closing)| core.signer.check_closing(state, closing).err())
         {
-            self.refuse(core, Refusal::BadRequest(why.to_string()));
+            self.refuse(core, Refusal::BadClosing(why));
             return None;
         }
         let cooperative = self.closing.is_some();

@@ -3,10 +3,11 @@
 use std::{fmt, sync::Arc};
 
 use channel::{
-    Announcement, Basepoints, ChannelId, Closing, CommitmentSignatures, Point, Secret, Signature, Step,
+    Announcement, Basepoints, ChannelId, Closing, CommitmentSignatures, Limits, Point, Secret, Signature,
+    Step,
 };
 
-use crate::{Birth, Channel, ChannelBrief, Fact, Lineage, Refusal, Status, ValueId, Vector};
+use crate::{Birth, Channel, ChannelBrief, Fact, Lineage, OnChain, Refusal, Status, ValueId, Vector};
 
 /// Ties a result to its operation. Every ticket gets exactly one result.
 pub type Ticket = u64;
@@ -46,6 +47,12 @@ pub enum Operation {
     Read {
         channel: ChannelId,
     },
+    /// What any of a majority has seen of the channel on the chain.
+    OnChain {
+        channel: ChannelId,
+    },
+    /// The limits that new updates are held to.
+    Limits,
     /// Freezes the channel. With `closing`, also signs that cooperative close.
     Close {
         channel: ChannelId,
@@ -82,6 +89,7 @@ impl Operation {
             | Self::UpdateAfter { channel, .. }
             | Self::Facts { channel, .. }
             | Self::Read { channel }
+            | Self::OnChain { channel }
             | Self::Close { channel, .. } => Some(*channel),
             _ => None,
         }
@@ -97,6 +105,8 @@ pub enum Reply {
     FactsSaved,
     Confirmed,
     Channel(Arc<Channel>),
+    OnChain(OnChain),
+    Limits(Limits),
     Frozen { holder_number: Option<u64>, signature: Option<Signature> },
     List(Vec<ChannelBrief>),
     Status(Box<Status>),

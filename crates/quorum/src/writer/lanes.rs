@@ -68,6 +68,8 @@ pub(super) struct Lanes {
     pub admission: Admission,
     pub points: Points,
     pub duty_times: DutyTimes,
+    /// Steps of frozen channels, which get their answer only if the frozen state includes them.
+    pub shut_out: Vec<(Ticket, ChannelId, Step)>,
     epoch: Option<Epoch>,
     attempts: u64,
     lanes: FxHashMap<ChannelId, Lane>,
@@ -208,6 +210,13 @@ impl Lanes {
         }
     }
 
+    fn shut(&mut self, channel: ChannelId) {
+        for queued in self.lanes.get_mut(&channel).into_iter().flat_map(|lane| lane.queue.drain(..)) {
+            self.quota.give_back(channel);
+            self.shut_out.push((queued.ticket, channel, queued.step));
+        }
+    }
+
     fn end_task(&mut self, link: &mut Link, channel: ChannelId) -> Option<Task> {
         let lane = self.lanes.get_mut(&channel)?;
         lane.id.take().into_iter().for_each(|id| link.tracker.end(id));
@@ -333,7 +342,7 @@ impl Lanes {
     fn read(&mut self, link: &mut Link, channel: ChannelId, epoch: Epoch, ending: Ending) {
         let Some(Task::Read(call)) = self.end_task(link, channel) else { return };
         match ending {
-            Ending::Sealed => return self.fail(link, channel, |_| Error::Closing),
+            Ending::Sealed => return self.shut(channel),
             Ending::Refused(refusal) => return self.fail(link, channel, |_| refusal.clone().into()),
             Ending::Agreed => {}
         }
@@ -380,7 +389,7 @@ impl Lanes {
             }
             SaveEnding::Sealed => {
                 self.tips.forget(channel);
-                return self.fail(link, channel, |_| Error::Closing);
+                return self.shut(channel);
             }
         };
         if for_caller {

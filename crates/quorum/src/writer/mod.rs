@@ -25,6 +25,8 @@ mod window;
 
 use std::{mem, time::Duration};
 
+use channel::ChannelId;
+
 pub use api::{Error, Operation, Reply, Saved, Ticket, Values};
 pub use takeover::Succession;
 
@@ -358,6 +360,15 @@ impl Writer {
             }
             Operation::ReadValues => return self.values.read(link, ticket),
             Operation::Read { channel } => return self.queries.read(link, ticket, channel),
+            Operation::OnChain { channel } => return self.queries.on_chain(link, ticket, channel),
+            Operation::Limits if self.greeted.len() < MAJORITY => return Err(Refusal::NoMajority.into()),
+            Operation::Limits => {
+                link.finish(
+                    ticket,
+                    Ok(Reply::Limits(self.lanes.admission.terms(ChannelId::default()).limits)),
+                );
+                return Ok(());
+            }
             Operation::SignAnnouncement { channel, announcement } => {
                 Request::SignAnnouncement { channel, announcement }
             }
@@ -388,6 +399,13 @@ impl Writer {
 
     /// Sends for the points that updates need, and passes on what errands have brought.
     fn follow_errands(&mut self) {
+        for (ticket, channel, step) in self.lanes.shut_out.drain(..) {
+            if self.takeover.is_fenced() {
+                self.link.finish(ticket, Err(Error::Fenced));
+            } else {
+                self.queries.recall(&mut self.link, ticket, channel, step);
+            }
+        }
         let (link, points) = (&mut self.link, &mut self.lanes.points);
         points.wanted.drain(..).for_each(|fetch| self.errands.fetch_points(link, fetch));
         self.errands.begin_closes(link);

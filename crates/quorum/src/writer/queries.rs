@@ -2,11 +2,11 @@
 
 use std::{collections::hash_map::Entry, mem};
 
-use channel::{ChannelId, Invalid};
+use channel::{ChannelId, Invalid, Step};
 use rustc_hash::FxHashMap;
 
 use super::{
-    Error, Reply, Ticket,
+    Error, Reply, Saved, Ticket,
     call::{Call, Ending},
     link::Link,
     listing,
@@ -14,7 +14,7 @@ use super::{
     tracker::Owner,
     vouching::{self, Sets, Vouching},
 };
-use crate::{Answer, Channel, Epoch, FactSet, Have, Refusal, Request, Summary, Vector};
+use crate::{Answer, Channel, Epoch, FactSet, Have, OnChain, Refusal, Request, Summary, Vector};
 
 const MAX_PENDING: usize = 32_768;
 
@@ -45,6 +45,17 @@ impl Queries {
         limit: u32,
     ) -> Result<(), Error> {
         self.submit(link, ticket, ChannelId(ticket), Request::List { from, limit })
+    }
+
+    pub fn on_chain(&mut self, link: &mut Link, ticket: Ticket, channel: ChannelId) -> Result<(), Error> {
+        self.submit(link, ticket, channel, Request::OnChain(channel))
+    }
+
+    /// One replica could answer, but only a majority knows whether this is still the writer.
+    pub fn recall(&mut self, link: &mut Link, ticket: Ticket, channel: ChannelId, step: Step) {
+        if self.submit(link, ticket, channel, Request::Recall { channel, step: step.into() }).is_err() {
+            link.finish(ticket, Err(Error::Unknown));
+        }
     }
 
     /// Asking for the epoch held changes nothing, and any majority has one that knows of a later writer.
@@ -95,6 +106,14 @@ impl Queries {
 
     pub fn hear(&mut self, link: &mut Link, id: u64, from: u8, vector: &Vector, answer: Answer) {
         let Some(Query { call, .. }) = self.queries.get_mut(&id).map(Box::as_mut) else { return };
+        // A replica of 0.2.0 knows neither request.
+        let (answer, vector) = match (&call.request, answer) {
+            (Request::Recall { .. }, Answer::Refused(Refusal::BadRequest(_))) => (Answer::Sealed, vector),
+            (Request::OnChain(_), Answer::Refused(Refusal::BadRequest(_))) => {
+                (Answer::OnChain(OnChain::default()), &{ link.vector })
+            }
+            (_, answer) => (answer, vector),
+        };
         let goes_well = call.hear(link, from, vector, answer) && *vector == link.vector;
         if !goes_well || call.poll.has_majority() {
             self.drive(link, id);
@@ -113,6 +132,10 @@ impl Queries {
             (Some(Ending::Agreed), Request::List { limit, .. }) => {
                 Ok(Reply::List(listing::merge(call, *limit)))
             }
+            (Some(Ending::Agreed), Request::OnChain(_)) => Ok(Reply::OnChain(merge_findings(call))),
+            (Some(Ending::Agreed), Request::Recall { .. }) => {
+                recalled(call).map(Reply::Saved).ok_or(Error::Unknown)
+            }
             (Some(Ending::Agreed), Request::Facts(set)) => match least_saved(call) {
                 Some(least_saved) if set.least_saved == 0 => {
                     let again = Request::Facts(FactSet { least_saved, ..set.clone() });
@@ -124,7 +147,9 @@ impl Queries {
             (Some(Ending::Agreed), _) => Ok(Reply::Confirmed),
             (Some(Ending::Refused(refusal)), _) => Err(refusal.into()),
             (Some(Ending::Sealed), _) => Err(Error::Closing),
-            (None, Request::Facts(_)) if call.is_hopeless(link) => Err(Error::Unknown),
+            (None, Request::Facts(_) | Request::Recall { .. }) if call.is_hopeless(link) => {
+                Err(Error::Unknown)
+            }
             (None, _) if call.is_hopeless(link) => Err(Refusal::NoMajority.into()),
             (None, _) => {
                 call.ask(link, id);
@@ -182,4 +207,34 @@ fn merge_records(id: ChannelId, call: &Call) -> Result<Reply, Error> {
         return Err(Error::Refused(Invalid::UnknownChannel.into()));
     }
     Ok(Reply::Channel(view.into()))
+}
+
+fn merge_findings(call: &Call) -> OnChain {
+    let mut all = OnChain::default();
+    for (_, answer) in call.poll.answers() {
+        if let Answer::OnChain(OnChain { is_misfunded, is_close_final, failed_htlcs }) = answer {
+            all.is_misfunded |= is_misfunded;
+            all.is_close_final |= is_close_final;
+            all.failed_htlcs.extend(failed_htlcs);
+        }
+    }
+    all.failed_htlcs.sort_unstable();
+    all.failed_htlcs.dedup();
+    all
+}
+
+/// The secret's point is taken from another replica than the secret.
+fn recalled(call: &Call) -> Option<Saved> {
+    let mut answers = call.poll.answers().filter_map(|(_, answer)| match answer {
+        Answer::Recalled(recalled) => Some(recalled),
+        _ => None,
+    });
+    let (first, second) = (answers.next()?, answers.next()?);
+    Some(Saved {
+        seq: first.seq,
+        secret: first.revoked.map(|(number, secret, _)| (number, secret)),
+        secret_point: second.revoked.map(|(.., point)| point),
+        signatures: first.signatures.clone(),
+        next_point: first.next_point,
+    })
 }

@@ -186,3 +186,26 @@ fn a_refusal_that_comes_twice_does_not_answer_for_an_order_that_is_still_on_its_
     refuse(&mut bench, 1, Refusal::BadRequest(String::new()));
     assert_eq!(bench.result(ticket).unwrap_err(), Error::Unknown);
 }
+
+#[test]
+fn a_frozen_channel_answers_the_steps_that_its_state_includes_and_no_later_one() {
+    let mut bench = Bench::new();
+    let whole = bench.next_step(A, 2);
+    let ours = channel::Step { counterparty: None, ..whole.clone() };
+    let theirs = channel::Step { holder: None, ..whole };
+    let first = bench.save(0, A, ours.clone()).unwrap();
+    let second = bench.save(0, A, theirs.clone()).unwrap();
+    assert_eq!(bench.close(0, A), Ok(1));
+
+    let later = bench.next_step(A, 1);
+    for is_restarted in [false, true] {
+        let writer = if is_restarted { bench.new_writer() } else { 0 };
+        assert_eq!(bench.save(writer, A, theirs.clone()), Ok(second.clone()));
+        assert_eq!(bench.save(writer, A, ours.clone()), Ok(Saved { seq: second.seq, ..first.clone() }));
+        let mixed = channel::Step { counterparty: later.counterparty.clone(), ..ours.clone() };
+        let ours_later = channel::Step { counterparty: None, ..later.clone() };
+        for step in [later.clone(), mixed, ours_later, with_bad_signature(ours.clone()), Default::default()] {
+            assert_eq!(bench.save(writer, A, step), Err(Error::Closing));
+        }
+    }
+}

@@ -226,3 +226,23 @@ fn limits_are_refused_at_once_and_a_value_can_always_be_freed() {
     assert_eq!(put(&mut bench, 0, 0, b"x"), Err(Refusal::DisksFull.into()));
     put(&mut bench, 0, 0, b"").unwrap();
 }
+
+#[test]
+fn a_put_does_not_wait_for_the_puts_that_follow_it_to_the_same_id() {
+    let mut bench = Bench::new();
+    let put = |byte| Operation::PutValue { id: ValueId(1), bytes: [byte].into() };
+    bench.pass_only(|_, _, message| !matches!(message.body, Body::Answer(Answer::ValuesSaved)));
+    let first = bench.submit(0, put(1));
+    bench.deliver();
+    let answers = std::mem::take(&mut bench.held);
+    let second = bench.submit(0, put(2));
+    bench.deliver();
+    bench.pass_only(|_, _, _| true);
+    let later_answers = std::mem::replace(&mut bench.held, answers);
+    bench.deliver_held();
+    bench.deliver();
+    assert!(bench.has_ended(first) && !bench.has_ended(second));
+    bench.held = later_answers;
+    bench.deliver_held();
+    assert!(bench.result(first).is_ok() && bench.result(second).is_ok());
+}

@@ -131,7 +131,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Action::Show { channel: name } => {
             let id = match name {
                 ChannelName::Id(id) => id,
-                ChannelName::Funding(_) => Directory::of(&all_channels(&operator).await?).find(name)?,
+                ChannelName::Funding(_) => {
+                    Directory::of(&all_channels(&operator).await?).find(&operator, name).await?
+                }
             };
             let record = operator.read(id).await.with_context(|| format!("cannot read channel {id}"))?;
             let details = Details::new(&record);

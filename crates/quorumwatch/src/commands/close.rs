@@ -83,10 +83,11 @@ async fn resolve(
 ) -> anyhow::Result<BTreeSet<ChannelId>> {
     let directory = Directory::of(&all_channels(operator).await.context("nothing was closed")?);
     let (mut ids, mut unknown) = (BTreeSet::new(), Vec::new());
-    for (place, name) in names {
-        match directory.find(*name) {
+    let found = stream::iter(names).map(async |(place, name)| (place, directory.find(operator, *name).await));
+    for (place, found) in found.buffered(IN_FLIGHT).collect::<Vec<_>>().await {
+        match found {
             Ok(id) => _ = ids.insert(id),
-            Err(cause) => unknown.push(format!("{place}{cause}")),
+            Err(cause) => unknown.push(format!("{place}{cause:#}")),
         }
     }
     if !unknown.is_empty() {

@@ -171,7 +171,10 @@ fn a_batch_answers_each_item_alone_and_one_past_its_limits_is_refused_whole() {
         let revocations = vec![revocation.to_proto()];
         let facts = pb::SaveFactsRequest { channel: keys.channel, preimages: vec![], revocations };
         let outcomes = run(vec![update(next.step(points[1]))], vec![facts]).await.unwrap();
-        assert_eq!(outcomes, [Outcome::Saved(saved.clone()), Outcome::FactsSaved(pb::SaveFactsResponse {})]);
+        assert_eq!(
+            outcomes,
+            [Outcome::Saved(saved.clone()), Outcome::FactsSaved(pb::SaveFactsResponse::default())]
+        );
     });
 }
 

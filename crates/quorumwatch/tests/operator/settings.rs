@@ -83,7 +83,7 @@ fn an_address_that_a_minority_names_gets_no_penalty_close_or_withdrawal() {
     for peer in (0..CHEATS).map(|seed| open(&writer, 100 + seed, 0)) {
         let close = |script| writer.close_cooperatively(peer.id(), peer.state().closing(script), 6).wait();
         let astray = other.script_pubkey();
-        assert!(matches!(close(&astray), Err(Error::Refused(Refusal::BadRequest(_)))));
+        assert!(matches!(close(&astray), Err(Error::Refused(Refusal::BadClosing(_)))));
         close(&sweep).unwrap();
     }
 }

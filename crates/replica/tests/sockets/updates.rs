@@ -90,7 +90,7 @@ async fn a_node_restored_from_an_old_backup_gets_no_secret_and_no_signature() {
     let closing = backup.peer.state().closing(&cluster.config(0).cluster.sweep_script());
     let result = settled(|| restored.close_cooperatively(channel.id, closing.clone(), 6)).await;
     assert!(
-        matches!(&result, Err(Error::Refused(Refusal::BadRequest(why))) if why.contains("HTLC")),
+        matches!(&result, Err(Error::Refused(Refusal::BadClosing(client::SignError::PendingHtlcs)))),
         "{result:?}"
     );
     channel.update(&restored, 1).await;

@@ -1,0 +1,103 @@
+//! Telling the node which of its HTLCs have failed on the chain, so that it can refund them upstream.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bitcoin::OutPoint;
+use channel::{ChannelId, Direction};
+use quorum::{Channel, FailedHtlc};
+
+use crate::Command;
+use crate::engine::Engine;
+use crate::resolver::case::{Case, Fate};
+use crate::tracker::identify::{Closure, Kind, Role};
+
+/// A refund cannot be taken back, while a reorg could still hand the HTLC to the counterparty. This is the
+/// depth that LDK waits for too, and it leaves most of any usual `cltv_expiry_delta` to the claim itself.
+const FINAL_DEPTH: u32 = 6;
+/// Keeps a tick short when a block makes thousands of closes final.
+const CHANNELS_PER_TICK: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Refunds {
+    /// The channels whose record or outputs have changed.
+    changed: BTreeSet<ChannelId>,
+    /// The heights at which a spend becomes final.
+    waiting: BTreeSet<(u32, ChannelId)>,
+}
+
+impl Refunds {
+    pub fn reconsider(&mut self, id: ChannelId) {
+        self.changed.insert(id);
+    }
+}
+
+impl Engine {
+    /// Depth counts only on a chain that a majority is on.
+    pub(super) fn report_refunds(&mut self) {
+        let Some(height) = self.tracker.believed_height(self.now) else { return };
+        let Refunds { changed, waiting } = &mut self.tracker.refunds;
+        changed.extend(waiting.extract_if(..=(height, ChannelId(u64::MAX)), |_| true).map(|(_, id)| id));
+        let due: Vec<_> = std::iter::from_fn(|| changed.pop_first()).take(CHANNELS_PER_TICK).collect();
+        due.into_iter().for_each(|id| self.report_refunds_of(id, height));
+    }
+
+    fn report_refunds_of(&mut self, id: ChannelId, height: u32) {
+        let Some((case, record)) = self.channels.cases.get(&id).zip(self.channels.index.get(id)) else {
+            return;
+        };
+        // Its spends have yet to be searched for preimages. It is reconsidered once they have been.
+        if self.channels.stale.contains(&id) {
+            return;
+        }
+        // An output that is not understood may be any HTLC's.
+        let Some(closure) = case.closure.as_ref().filter(|closure| closure.is_complete()) else { return };
+        if matches!(closure.kind, Kind::Foreign) {
+            return self.command(Command::FlagMisfunded(id));
+        }
+        let mut is_final = |confirmed: u32| {
+            let final_at = confirmed + FINAL_DEPTH - 1;
+            self.tracker.refunds.waiting.extend((height < final_at).then_some((final_at, id)));
+            height >= final_at
+        };
+        if record.frozen().is_some() && is_final(case.spend.height) {
+            let lost = unclaimable(record, case, closure).filter(|(_, since)| is_final(*since));
+            let failed = lost.map(|(htlc, _)| htlc).collect();
+            self.command(Command::ReportFinalClose(id, failed));
+        }
+    }
+}
+
+/// The frozen state's offered HTLCs that the counterparty can no longer claim, in order, each with the height
+/// of the block that settled it. One whose preimage is known is left out, since it is to be settled upstream.
+fn unclaimable(record: &Channel, case: &Case, closure: &Closure) -> impl Iterator<Item = (FailedHtlc, u32)> {
+    // Twins are told apart by nothing that the chain shows, so they wait for the last of their outputs.
+    let mut taken_back = BTreeMap::new();
+    for output in &closure.outputs {
+        if let Role::Htlc(htlc) = output.role
+            && htlc.direction == Direction::Offered
+        {
+            let this = spent_at(case, output.vout);
+            let all = taken_back.entry((htlc.payment_hash, htlc.cltv_expiry)).or_insert(this);
+            *all = all.zip(this).map(|(others, this)| others.max(this));
+        }
+    }
+    let paid: BTreeSet<_> =
+        record.preimages().map(|preimage| preimage.hash()).chain(case.revealed.iter().copied()).collect();
+    let offered: BTreeSet<_> = (record.frozen().into_iter().flat_map(|(state, _)| state.live_htlcs()))
+        .filter(|htlc| htlc.direction == Direction::Offered && !paid.contains(&htlc.payment_hash))
+        .map(|htlc| (htlc.payment_hash, htlc.cltv_expiry))
+        .collect();
+    offered.into_iter().filter_map(move |(payment_hash, cltv_expiry)| {
+        let on_chain = taken_back.get(&(payment_hash, cltv_expiry)).copied();
+        let since = on_chain.unwrap_or(Some(case.spend.height))?;
+        Some((FailedHtlc { payment_hash, cltv_expiry, is_absent: on_chain.is_none() }, since))
+    })
+}
+
+/// Only we can spend an HTLC that we offered without showing its preimage, which `Case::revealed` would hold.
+fn spent_at(case: &Case, vout: u32) -> Option<u32> {
+    match case.fates.get(&OutPoint::new(case.spend.txid, vout))? {
+        Fate::Spent(spend) => Some(spend.height),
+        Fate::Unknown | Fate::Unspent => None,
+    }
+}
