@@ -25,9 +25,10 @@ fn an_update_racing_a_close_never_revokes_the_frozen_state() {
         let frozen = bench.close(0, A).unwrap();
         bench.heal();
         bench.deliver_held();
+        assert!(frozen == 1 || early.count_ones() < 3, "{early:05b}");
         match bench.result(update) {
-            Ok(_) => assert!(frozen == 1 && early.count_ones() >= 3, "{early:05b}"),
-            Err(error) => assert!(error == Error::Closing && early.count_ones() < 3, "{early:05b}: {error}"),
+            Ok(_) => assert_eq!(frozen, 1, "{early:05b}"),
+            Err(error) => assert!(error == Error::Closing && frozen == 0, "{early:05b}: {error}"),
         }
         let next = bench.next_step(A, 1);
         assert_eq!(bench.save(0, A, next), Err(Error::Closing));

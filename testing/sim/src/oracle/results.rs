@@ -186,8 +186,12 @@ impl Oracle {
 
     fn check_saved(&mut self, id: ChannelId, step: &Step, saved: &Saved) {
         let state = self.channels.get(&id).and_then(|truth| truth.saved.get(saved.seq as usize));
-        let Some(state) = state.filter(|state| self.step_of.get(&state.digest) == Some(&Digest::of(step)))
-        else {
+        let by_shares = state.filter(|state| self.step_of.get(&state.digest) == Some(&Digest::of(step)));
+        // Three votes have flushed a frozen state, just as three shares have a saved one.
+        let frozen = self.channels.get(&id).and_then(|truth| truth.frozen.as_ref());
+        let by_votes = frozen.filter(|frozen| frozen.seq == saved.seq && is_part_of(step, frozen));
+        self.record.path(by_shares.is_none(), "a frozen state answers a step");
+        let Some(state) = by_shares.or(by_votes) else {
             return self.record.fail("saved means saved", format!("update {} of {id}", saved.seq));
         };
         let revoked = state.holder_number().and_then(|number| number.checked_sub(1));
@@ -242,4 +246,11 @@ impl Oracle {
             require!(self.record, is_right, "an answer is right", "the cooperative close of {id}");
         }
     }
+}
+
+fn is_part_of(step: &Step, state: &ChannelState) -> bool {
+    step.open.iter().all(|params| *params == state.params)
+        && step.holder.iter().all(|ours| Some(ours) == state.holder.as_ref())
+        && step.counterparty.iter().all(|theirs| state.counterparty.contains(theirs))
+        && step.revocation.iter().all(|theirs| state.revocations.get(theirs.number) == Some(theirs.secret))
 }

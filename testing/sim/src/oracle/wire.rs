@@ -148,6 +148,19 @@ impl Oracle {
                     }
                 }
             }
+            Answer::Recalled(recalled) => {
+                let Some((number, secret, _)) = recalled.revoked else { return };
+                let is_below_a_freeze = self.channels.iter().any(|(id, truth)| {
+                    truth.frozen.as_ref().is_some_and(|frozen| frozen.holder_number() > Some(number))
+                        && secret.point() == Some(self.signer.commitment_point(*id, number))
+                });
+                require!(
+                    self.record,
+                    is_below_a_freeze,
+                    "no revoked state is frozen",
+                    "secret {number} is sent"
+                );
+            }
             Answer::Tip { tail: Some((_, update)), .. } => {
                 let is_valid = self.steps.get(&Digest::of(&update.step)).is_some_and(|step| step.valid);
                 require!(self.record, is_valid, "no invalid tail is shown", "channel {}", update.channel);
