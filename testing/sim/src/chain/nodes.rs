@@ -53,6 +53,11 @@ impl Nodes {
         Self { estimates, settings }
     }
 
+    /// Whether every node gives too low a rate, or none, however many blocks pass.
+    pub fn hide_the_rate(&self) -> bool {
+        matches!(self.estimates, Estimates::Half | Estimates::Blind)
+    }
+
     pub fn with_exact_estimates(self) -> Self {
         let exact = |node| NodeSettings { estimate_lag: 0, estimate_percent: 100, block_stats: true, ..node };
         Self { estimates: Estimates::Exact, settings: self.settings.map(exact) }

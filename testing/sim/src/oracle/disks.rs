@@ -189,9 +189,10 @@ impl Oracle {
             let (found, gap) = history.page_from(record.id, place, 1);
             found.first() == Some(row) || gap.is_some_and(|gap| gap.first.1 == place)
         };
+        let may_be_lost = |row: &HistoryRow| self.rows_maybe_lost.contains(&(record.id, row.seq));
         let is_whole = (rows.len() >= needed && truth.history.starts_with(&rows))
             || (rows.iter().all(|row| truth.history.contains(row))
-                && (self.rows_may_be_lost || truth.history[..needed].iter().all(is_accounted_for)));
+                && truth.history[..needed].iter().all(|row| may_be_lost(row) || is_accounted_for(row)));
         let (id, held) = (record.id, rows.len());
         require!(
             self.record,

@@ -40,11 +40,11 @@ pub struct Oracle {
     birth: Option<Birth>,
     /// The newest rejoin that any store of each replica has flushed.
     rejoined: Vector,
-    /// The newest incarnation in which each replica has voted. It may do so before its rejoin has ended.
+    /// The newest incarnation in which an old copy of each replica's disk has voted, before its rejoin ended.
     voted: Vector,
     disks: [Disk; REPLICAS],
-    /// Three disks have lacked history at once.
-    rows_may_be_lost: bool,
+    /// The rows of history, by `seq`, that only disks which had lost data can have held at some time.
+    rows_maybe_lost: FxHashSet<(ChannelId, u64)>,
     updates: FxHashMap<Digest, Answers>,
     /// The update that each request carried, by asker and request id.
     attempts: FxHashMap<(Address, u64), (Digest, Stamp)>,
@@ -102,7 +102,7 @@ struct KnownStep {
 impl Oracle {
     pub fn new(record: Rc<Record>, signer: Arc<Signer>) -> Self {
         Self {
-            rows_may_be_lost: false,
+            rows_maybe_lost: FxHashSet::default(),
             record,
             signer,
             channels: BTreeMap::new(),

@@ -122,7 +122,9 @@ impl Oracle {
                 | Answer::FactsSaved(_)
                 | Answer::ValuesSaved
         );
-        if is_a_vote && self.disks[usize::from(from)].meta.birth == self.birth {
+        let disk = &self.disks[usize::from(from)];
+        // An empty store has its rejoin on record before it votes.
+        if is_a_vote && !disk.sound && !disk.meta.blank && disk.meta.birth == self.birth {
             self.voted.0[usize::from(from)] = self.voted.of(from).max(vector.of(from));
         }
         match answer {
