@@ -5,10 +5,10 @@ import json
 import os
 import shutil
 import signal
-import socket
 import subprocess
 import threading
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from http.server import HTTPServer, SimpleHTTPRequestHandler
@@ -19,7 +19,7 @@ from audit.probes import Diary, now_ms
 from audit.record import Line
 from audit.schedule import OPERATOR, OUTSIDE
 
-CHAIN_PORT, NOTES_PORT = 8443, 9771
+NOTES_PORT = 9771
 WITNESS = Path("/dev/shm/quorumwatch-audit")
 BLOCK_BYTES = 4096
 # What the record calls the steps that it has no word for.
@@ -94,14 +94,12 @@ class Host:
                 time.sleep(0.2)
                 self.make("start")
 
-    def origin_ms(self, chain_host: str) -> float:
-        """When the chain was first seen to listen. Every host counts its schedule from then."""
-        origin = self.notes / "origin"
-        while not origin.exists():
-            with suppress(OSError), socket.create_connection((chain_host, CHAIN_PORT), 1):
-                origin.write_text(str(now_ms()))
-            self.watch_until(now_ms() + 20)
-        return float(origin.read_text())
+
+def zero_ms(start_file: Path, wait_until: Callable[[float], None]) -> float:
+    """Waits for the file that starts the schedule. Its time outlasts a power cut."""
+    while not start_file.exists():
+        wait_until(now_ms() + 20)
+    return start_file.stat().st_mtime * 1000
 
 
 def _flush(folder: Path) -> None:
@@ -144,7 +142,7 @@ def main() -> None:
     threading.Thread(target=server.serve_forever, daemon=True).start()
     host.make("start")
 
-    zero, booted = host.origin_ms(plan["hosts"][-1]) + plan["lead_s"] * 1000, now_ms()
+    booted, zero = now_ms(), zero_ms(Path(plan["start_file"]), host.watch_until)
     for fault in plan["faults"]:
         due = zero + fault["s"] * 1000
         if fault.get("replica") == args.replica and fault["op"] not in OUTSIDE | OPERATOR and due > booted:

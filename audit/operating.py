@@ -1,10 +1,11 @@
-"""Plays the operator of a run on separate machines, who knows which disks are gone for good."""
+"""Plays the operator, who knows which disks are gone for good."""
 
 import json
 import subprocess
 import time
 from pathlib import Path
 
+from audit.host import zero_ms
 from audit.probes import Diary, now_ms
 from audit.record import Line
 from audit.schedule import OPERATOR
@@ -12,14 +13,19 @@ from audit.schedule import OPERATOR
 STATUS_EVERY_S = 0.5
 
 
+def _sleep_until(at_ms: float) -> None:
+    time.sleep(max(at_ms - now_ms(), 0) / 1000)
+
+
 class Operator:
     def __init__(self, binary: Path, bundle: Path, diary: Diary) -> None:
         self._binary, self._bundle, self._diary = binary, bundle, diary
         self._withholds_replace = False
 
-    def follow(self, faults: list[Line], zero_ms: float) -> None:
+    def follow(self, faults: list[Line], start_file: Path) -> None:
+        zero = zero_ms(start_file, _sleep_until)
         for fault in (fault for fault in faults if fault["op"] in OPERATOR):
-            time.sleep(max(zero_ms + fault["s"] * 1000 - now_ms(), 0) / 1000)
+            _sleep_until(zero + fault["s"] * 1000)
             if fault["op"] == "exclude":
                 self._order("exclude", fault["replica"])
             else:

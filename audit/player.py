@@ -10,14 +10,15 @@ from pathlib import Path
 
 from audit import diaries, probes, schedule
 from audit.generate import Shape, generate
-from audit.host import CHAIN_PORT, NOTES_PORT, WITNESS
+from audit.host import NOTES_PORT, WITNESS
 from audit.operating import Operator
 from audit.record import Line, read_lines
 
+CHAIN_PORT = 8443
 ZONES = "aabbc"
 SWEEP_ADDRESS = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080"
 # Traffic outlasts the faults by this much, since the two start only about together, and the last rejoin must show.
-SLACK_S = 25
+SLACK_S = 30
 
 
 def plan(args: argparse.Namespace) -> None:
@@ -32,10 +33,10 @@ def plan(args: argparse.Namespace) -> None:
     init = [args.binary, "init", args.plan / "cluster", "--layout", args.plan / "layout.toml"]
     subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
     faults = schedule.draw(args.seed, schedule.SHORT if args.short else schedule.LONG, args.gap_s)
-    settings = {name: getattr(args, name) for name in ("hosts", "disk", "seed", "rate", "lead_s")}
+    settings = {name: getattr(args, name) for name in ("hosts", "disk", "seed", "rate", "start_file")}
     (args.plan / "plan.json").write_text(json.dumps(settings | {"faults": faults}))
     for fault in (fault for fault in faults if fault["op"] in schedule.OUTSIDE):
-        print(json.dumps(fault | {"s": fault["s"] + args.lead_s}))
+        print(json.dumps(fault))
 
 
 def _settings(args: argparse.Namespace) -> Line:
@@ -52,7 +53,7 @@ def trace(args: argparse.Namespace) -> None:
 
 
 def play(args: argparse.Namespace) -> None:
-    """The schedule's lead begins now."""
+    """Start the schedule once the record has its player.json, which is when the traffic begins."""
     settings, cluster, run = _settings(args), args.plan / "cluster", args.out
     hosts, own = settings["hosts"], run.with_suffix(".diary")
     diary = probes.Diary(own)
@@ -60,8 +61,8 @@ def play(args: argparse.Namespace) -> None:
     address = f"{socket.gethostbyname(hosts[-1])}:{CHAIN_PORT}"
     chain = subprocess.Popen([args.binary, "chain", "--listen", address])
     operator = Operator(args.binary, cluster / "operator", diary)
-    zero_ms = probes.now_ms() + settings["lead_s"] * 1000
-    threading.Thread(target=operator.follow, args=[settings["faults"], zero_ms], daemon=True).start()
+    start_file = Path(settings["start_file"])
+    threading.Thread(target=operator.follow, args=[settings["faults"], start_file], daemon=True).start()
     try:
         subprocess.run([args.binary, "bootstrap", "--dir", cluster / "operator"], check=True)
         threading.Thread(target=operator.answer_status, daemon=True).start()
@@ -99,10 +100,8 @@ def main() -> None:
     planning.add_argument("--disk", required=True, help="where each replica has a file system of its own")
     planning.add_argument("--seed", type=int, required=True)
     planning.add_argument("--rate", type=int, default=3000, help="updates a second")
-    planning.add_argument(
-        "--lead-s", type=int, required=True, help="how long `play` takes to begin the trace"
-    )
-    planning.add_argument("--short", action="store_true", help="eleven acts in place of fifteen")
+    planning.add_argument("--start-file", required=True, help="a machine's schedule begins when this appears")
+    planning.add_argument("--short", action="store_true", help="nine acts in place of fifteen")
     planning.add_argument("--gap-s", type=float, default=3, help="the time between two acts")
     playing.add_argument("trace", type=Path)
     playing.add_argument("out", type=Path, help="the record's folder")

@@ -29,6 +29,8 @@ from peer import Peer, p2wsh, point_of, sha256
 from quorumwatch import Writer, pb
 
 from audit import calls
+from audit.operating import Operator
+from audit.probes import Diary
 from audit.record import Line
 from audit.transaction import decode
 
@@ -280,6 +282,8 @@ def run(site: Site, seed: int, seconds: float, loaded: bool) -> list[Line]:
         opener.connect()
         opener.open_ballast()
     site.cleanup.callback(calm.set)
+    operator = Operator(site.binary, site.hosts / "operator", Diary(site.folder / "operator.diary"))
+    threading.Thread(target=operator.answer_status, daemon=True).start()
     hands = [threading.Thread(target=harm, args=[site, name, dice.random(), calm]) for name in REPLICAS]
     for hand in hands:
         hand.start()

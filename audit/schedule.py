@@ -158,10 +158,8 @@ SHORT: list[Act] = [
     three_unmounted,
     bad_disks,
     partitions,
-    short_absence,
-    planned_repair,
 ]
-LONG: list[Act] = [*SHORT, lost_zone, five_unmounted, three_hung, five_full]
+LONG: list[Act] = [*SHORT, short_absence, planned_repair, lost_zone, five_unmounted, three_hung, five_full]
 # Last, since a later fault could take the third disk that these leave.
 FINALE: list[Act] = [third_bad_disk, dead_disks]
 

@@ -317,7 +317,7 @@ No safety promise broke. On one machine, 6 storms, 2 sieges, the 40 odd traces a
 
 ## The runs of `be3dabd`
 
-The 30,000/s run (seed 12302) is in [the results](../docs/audit.md#results). The 3,000/s run (seed 12301) saved 676,475 updates, broke no safety promise,
+The 30,000/s run (seed 12302) is in the next section. The 3,000/s run (seed 12301) saved 676,475 updates, broke no safety promise,
 and punished all 1,850 cheats within 3 blocks that counted. Four took a fourth block, if those of a reorg and with five empty stores are counted.
 Its longest wait with a majority was 2.2 s. On one machine, 6 storms, 2 sieges, the 40 odd traces and two runs of rival nodes (33,325 calls) passed.
 
@@ -333,6 +333,44 @@ Its longest wait with a majority was 2.2 s. On one machine, 6 storms, 2 sieges, 
 A change to the client's report of a refused close followed, so the 3,000/s run and the rival nodes were repeated at `aae7a8a` with new seeds. That run's late close
 confirmed in its second block, and a reorg 12 s later undid it. Fees had risen to 50 meanwhile, the next block came 1 s after the reorg, and its child went out 0.4 s after that.
 The checker counts blocks on the final chain, and was left strict. One machine came back late from the blackout and lost its turn to fill its disk, so four were full and not five.
+
+## The runs of `aae7a8a` and `be3dabd`, side by side
+
+These are single runs on six 8-core virtual machines, in three zones 2.5 ms apart. Each tests 16 of the checker's 22 promises.
+Both kept 15, and had one late close. The two commits differ only in how the client reports a refused close.
+
+| | 3,000 updates/s | 30,000 updates/s, `--short` |
+| --- | --- | --- |
+| commit, seed | `aae7a8a`, 12501 | `be3dabd`, 12302 |
+| power cuts that dropped unflushed writes | 13 | 10 |
+| disks unmounted, full, hung | 10, 7, 5 | 5, 3, 2 |
+| pauses, partitions, restarts of the client | 5, 3, 18 | 3, 3, 31 |
+| updates saved | 650,771 | 3,363,248 |
+| revoked broadcasts, lost saves, saves or broadcasts by a minority | none | none |
+| cheats punished within 3 blocks of any three being connected | 1,787 of 1,787 | 1,661 of 1,661 |
+| closes in time | 14,924 of 14,925 | 14,919 of 14,920 |
+| longest wait of a sent update with a trusted majority | 3.0 s | 3.2 s |
+
+Rival nodes test the other six promises. Two runs at `aae7a8a`, with 40,804 calls, kept them. At `be3dabd`, 6 storms, 2 sieges and the 40 odd traces passed on one machine.
+
+- **A close that is due within 2 blocks can take 3.** One confirmed in time, was undone by a reorg, and missed the next block after a rise in fees. The other was
+  ordered in a blackout, and then waited behind two blocks of our own later closes.
+- **At 30,000/s a backlog does not drain until the load falls.** Beside blocks, claims and restarts of the client, five healthy replicas saved about 24,000 a second
+  before the first fault, and about 30,000 from a backlog. Updates queued in the player for up to 155 s.
+- **The 30,000/s run had no reboot beside an excluded replica.** Its sleeper was paused before the blackout's rejoin could end, so nobody was trusted for 62 s.
+- **One wild fee estimate can raise a false alarm** that the wallet cannot pay for the pending HTLCs. It was seen in [another run](#the-runs-of-be3dabd), with
+  two replicas away and a third just rebooted. The checker does not judge that alarm.
+
+## Stalls, and an operator
+
+Both checkers had learned every wait of the design, so a stall of 20 s came out as "kept". Failing every such wait was no option, since no rule can
+shorten the one after a blackout. They now measure a stall from the clients' record alone, beside any three connected replicas, and only then ask whether safety
+needed it. The first limit that I considered was on each update's own wait, but a backlog makes that long while the cluster works at full speed. So a stall is a time with no save at all.
+
+A lost disk used to excuse a penalty whenever the other two had been away, though they may have left with the revocation. It now counts from when that was saved.
+
+`replace` needs a person who knows which disks are gone, so the player's machine plays one. It answers `status`, except in acts that still hold a disk to put back. The record
+has those times, and a save that needed an empty store during one breaks the majority's promise. Four acts are new: a short absence, a planned repair, a third bad disk and two dead disks.
 
 ## The tests, from `4bd93d2` to `b12e5a8`
 
