@@ -119,6 +119,11 @@ class Writer:
         return self._stub.SaveFacts(request, self._timeout)
 
     @_typed_errors()
+    def check_secret(self, channel: int, revocation: pb.Revocation) -> pb.CheckSecretResponse:
+        """Shows the cluster our own secret from a peer's `channel_reestablish`, in case it has lost updates."""
+        return self._stub.CheckSecret(pb.CheckSecretRequest(channel=channel, revocation=revocation), self._timeout)
+
+    @_typed_errors()
     def read(self, channel: int) -> pb.Channel:
         return self._stub.Read(pb.ReadRequest(channel=channel), self._timeout)
 

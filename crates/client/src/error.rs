@@ -4,8 +4,8 @@ use quorum::Refusal;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    /// Nothing changed. [`Refusal::NoMajority`], [`Refusal::Overloaded`], [`Refusal::DisksFull`] and
-    /// [`Refusal::OtherBirth`] can pass, and the rest do not.
+    /// Nothing changed. [`Refusal::NoMajority`], [`Refusal::Overloaded`], [`Refusal::DisksFull`],
+    /// [`Refusal::OtherBirth`] and [`Refusal::ClusterBehind`] can pass, and the rest do not.
     #[error("{}", quorum::Error::Refused(.0.clone()))]
     Refused(Refusal),
     /// It may or may not have taken effect. Send the same request again, and no other step before it.
@@ -32,7 +32,11 @@ impl Error {
             self,
             Self::Unknown
                 | Self::Refused(
-                    Refusal::NoMajority | Refusal::Overloaded | Refusal::DisksFull | Refusal::OtherBirth
+                    Refusal::NoMajority
+                        | Refusal::Overloaded
+                        | Refusal::DisksFull
+                        | Refusal::OtherBirth
+                        | Refusal::ClusterBehind
                 )
         )
     }

@@ -33,14 +33,14 @@ mod thread;
 mod writer;
 
 pub use birth::BootstrapError;
-pub use channel::{ChannelId, Closing, Invalid, Limits, OverLimit, Step};
+pub use channel::{ChannelId, Closing, Invalid, Limits, OverLimit, Revocation, Step};
 pub use error::{ConnectError, Error};
 pub use events::Events;
 pub use operator::{Frozen, Operator};
 pub use pending::Pending;
 pub use quorum::{
-    Birth, Channel, ChannelBrief, Event, Fact, FailedHtlc, MAX_TOTAL_VALUE_BYTES, MAX_VALUE_BYTES,
-    MAX_VALUES, OnChain, Refusal, Saved, SignError, Status, Succession, ValueId, Values,
+    Birth, Channel, ChannelBrief, Decision, Event, Fact, FailedHtlc, MAX_TOTAL_VALUE_BYTES, MAX_VALUE_BYTES,
+    MAX_VALUES, OnChain, Refusal, Saved, SignError, Status, Succession, ValueId, Values, Verdict,
 };
 pub use wire::ClientConfig;
 pub use writer::{ChannelKeys, Writer};

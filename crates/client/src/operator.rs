@@ -5,8 +5,8 @@ use std::sync::Arc;
 use quorum::{Operation, REPLICAS, Reply, Role};
 
 use crate::{
-    Channel, ChannelBrief, ChannelId, ClientConfig, ConnectError, Error, Events, OnChain, Pending, Refusal,
-    Status, thread::Handle,
+    Channel, ChannelBrief, ChannelId, ClientConfig, ConnectError, Decision, Error, Events, OnChain, Pending,
+    Refusal, Status, thread::Handle,
 };
 
 /// A replica makes a page under its lock, so this many keep updates waiting for well under a millisecond.
@@ -91,6 +91,15 @@ impl Operator {
             return Pending::refused(Refusal::BadRequest(format!("there is no replica {replica}")));
         }
         self.thread.submit(Operation::Status { replica }, |reply| match reply {
+            Reply::Status(status) => Some(Ok(*status)),
+            _ => None,
+        })
+    }
+
+    /// Tells one replica what the operator has decided, with the operator's bundle. The status that it returns shows
+    /// whether that applied.
+    pub fn decide(&self, replica: u8, decision: Decision) -> Pending<Status> {
+        self.thread.submit(Operation::Decide { replica, decision }, |reply| match reply {
             Reply::Status(status) => Some(Ok(*status)),
             _ => None,
         })

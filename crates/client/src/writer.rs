@@ -7,8 +7,8 @@ use quorum::{Birth, Operation, Reply, Role, Succession};
 use wire::Member;
 
 use crate::{
-    ChannelId, ClientConfig, Closing, ConnectError, Error, Fact, Operator, Pending, Refusal, Saved, Step,
-    ValueId, Values, birth, thread::Handle,
+    ChannelId, ClientConfig, Closing, ConnectError, Error, Fact, Operator, Pending, Refusal, Revocation,
+    Saved, Step, ValueId, Values, Verdict, birth, thread::Handle,
 };
 
 /// The routing node's client. It can also do all that an [`Operator`] can.
@@ -148,6 +148,18 @@ impl Writer {
     /// Saves preimages and the counterparty's revocations on a majority. A closing channel takes them too.
     pub fn save_facts(&self, channel: ChannelId, facts: Vec<Fact>) -> Pending<()> {
         self.thread.submit(Operation::Facts { channel, facts }, |_| Some(Ok(())))
+    }
+
+    /// Shows the cluster the secret of ours that a peer sends in `channel_reestablish`. Its number is the message's
+    /// `next_revocation_number` less one. Call this for every such message, before acting on it.
+    ///
+    /// After [`Verdict::Behind`], send the peer an `error`, so that it closes from its side. A peer cannot bring
+    /// that verdict about.
+    pub fn check_secret(&self, channel: ChannelId, revocation: Revocation) -> Pending<Verdict> {
+        self.thread.submit(Operation::CheckSecret { channel, revocation }, |reply| match reply {
+            Reply::Verdict(verdict) => Some(Ok(verdict)),
+            _ => None,
+        })
     }
 
     /// [`save_facts`](Self::save_facts), but a preimage that unlocks no HTLC of the channel, such as a trimmed

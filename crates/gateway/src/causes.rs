@@ -16,6 +16,7 @@ pub(crate) fn of(refusal: &Refusal) -> Cause {
         Refusal::OtherBirth => Cause::OtherBirth,
         Refusal::DisksFull => Cause::DisksFull,
         Refusal::ValuesFull => Cause::ValuesFull,
+        Refusal::ClusterBehind => Cause::ClusterBehind,
     }
 }
 

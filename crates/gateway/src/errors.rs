@@ -16,7 +16,9 @@ pub(crate) fn status(error: Error) -> Status {
         Error::Refused(
             Refusal::Invalid(_) | Refusal::BadRequest(_) | Refusal::BadClosing(_) | Refusal::OverLimit(_),
         ) => ("refused", Code::InvalidArgument),
-        Error::Refused(Refusal::NoMajority | Refusal::OtherBirth) => ("refused", Code::Unavailable),
+        Error::Refused(Refusal::NoMajority | Refusal::OtherBirth | Refusal::ClusterBehind) => {
+            ("refused", Code::Unavailable)
+        }
         Error::Refused(Refusal::Overloaded | Refusal::DisksFull | Refusal::ValuesFull) => {
             ("refused", Code::ResourceExhausted)
         }

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use client::{ChannelId, ChannelKeys, Closing, Error, Fact, OnChain, Refusal, Step, Writer};
+use client::{ChannelId, ChannelKeys, Closing, Error, Fact, OnChain, Refusal, Step, Verdict, Writer};
 use futures_util::{
     FutureExt, StreamExt, TryStreamExt,
     stream::{self, BoxStream},
@@ -143,6 +143,21 @@ impl pb::gateway_server::Gateway for Service {
 
     async fn save_facts(&self, request: Request<pb::SaveFactsRequest>) -> Answer<pb::SaveFactsResponse> {
         Ok(self.save_fact_set(request.into_inner()).await?.into())
+    }
+
+    async fn check_secret(
+        &self,
+        request: Request<pb::CheckSecretRequest>,
+    ) -> Answer<pb::CheckSecretResponse> {
+        let request = request.into_inner();
+        let revocation = field("revocation", request.revocation)?;
+        let (writer, id) = (self.writer()?, ChannelId(request.channel));
+        let verdict = match self.turns.reads.pass(|| writer.check_secret(id, revocation)).await? {
+            Verdict::Current => pb::check_secret_response::Verdict::Current,
+            Verdict::NotOurs => pb::check_secret_response::Verdict::NotOurs,
+            Verdict::Behind => pb::check_secret_response::Verdict::Behind,
+        };
+        Ok(pb::CheckSecretResponse { verdict: verdict.into() }.into())
     }
 
     async fn batch(&self, request: Request<pb::BatchRequest>) -> Answer<Self::BatchStream> {

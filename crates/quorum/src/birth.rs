@@ -5,7 +5,7 @@ use std::{fmt, str::FromStr};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Birth, MAJORITY, REPLICAS, Vector, replicas};
+use crate::{Birth, Lives, MAJORITY, REPLICAS, Vector, replicas};
 
 /// The one replica that draws a birth, so that a repeated or a rival `bootstrap` cannot draw a second.
 pub const FOUNDER: u8 = 0;
@@ -18,6 +18,8 @@ pub struct Lineage {
     pub rejoined: Vector,
     pub blank: bool,
     pub holds_channels: bool,
+    #[borsh(deserialize_with = "crate::extensible::trailing")]
+    pub origin: Lives,
 }
 
 /// What `bootstrap` does next.

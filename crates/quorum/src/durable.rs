@@ -7,8 +7,8 @@ use channel::{ChannelId, ChannelState, Digest, HistoryRow, Update};
 use signer::Certificate;
 
 use crate::{
-    Birth, Breach, BrokenInvariant, Channel, Channels, Epoch, Fact, Record, Registers, ReplicaSet, Seal,
-    Stamp, Tail, Value, Vector, invariants,
+    Birth, Breach, BrokenInvariant, Channel, Channels, Epoch, Fact, Lives, Record, Registers, ReplicaSet,
+    Seal, Setback, Stamp, Tail, Value, Vector, invariants,
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -26,6 +26,10 @@ pub struct Meta {
     pub rejoined: Vector,
     /// This store holds all that was saved with these replicas' votes, and has helped none of them rejoin since.
     pub excluded: ReplicaSet,
+    /// Tells this cluster from others of the first release's birth. Empty for any other birth.
+    pub origin: Lives,
+    /// The last time that the cluster was proven to be behind.
+    pub setback: Option<Setback>,
 }
 
 /// What the store could prove about itself when it opened.

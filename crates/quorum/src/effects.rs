@@ -41,4 +41,6 @@ pub enum Notice {
         from: u8,
         bytes: Vec<u8>,
     },
+    /// While this holds, none of our commitments may be published.
+    ClusterBehind(bool),
 }

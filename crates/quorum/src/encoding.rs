@@ -6,7 +6,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::fixed_encoding;
 
-use crate::{Birth, Channel, Choice, Intent, Meta, ReplicaSet, Seal, Stamp, Tail, Value, Vector};
+use crate::{Birth, Channel, Choice, Intent, Meta, Proven, ReplicaSet, Seal, Stamp, Tail, Value, Vector};
 
 fixed_encoding!(Tail { update, state, stamp, checked });
 fixed_encoding!(Seal { ballot, intent, choice });
@@ -17,42 +17,55 @@ fixed_encoding!(Value { id, stamp, bytes });
 
 /// Says which version of [`Meta`] follows its first fields. Version 1 ended there, in a bool.
 const META_VERSION_2: u8 = 2;
+/// Adds the origin and the setback.
+const META_VERSION_3: u8 = 3;
 
 impl BorshSerialize for Meta {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { vector, promised, announced, trusted, blank, birth, rejoined, excluded } = self;
+        let Self { vector, promised, announced, trusted, blank, birth, rejoined, excluded, origin, setback } =
+            self;
         (vector, promised, announced, trusted).serialize(writer)?;
-        (META_VERSION_2, blank, birth, rejoined, excluded).serialize(writer)
+        (META_VERSION_3, blank, birth, rejoined, excluded, origin, setback).serialize(writer)
     }
 }
 
 impl BorshDeserialize for Meta {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (vector, promised, announced, trusted) = BorshDeserialize::deserialize_reader(reader)?;
-        let (blank, birth, rejoined, excluded) = match u8::deserialize_reader(reader)? {
+        let version = u8::deserialize_reader(reader)?;
+        let (blank, birth, rejoined, excluded) = match version {
             // The first release took an incarnation at its first start, so only a store that never ran has none.
             blank @ (0 | 1) => {
                 let birth = (vector != Vector::default()).then_some(Birth::FIRST_RELEASE);
                 (blank == 1, birth, Vector::default(), ReplicaSet::default())
             }
-            META_VERSION_2 => BorshDeserialize::deserialize_reader(reader)?,
+            META_VERSION_2 | META_VERSION_3 => BorshDeserialize::deserialize_reader(reader)?,
             version => {
                 return Err(io::Error::other(format!("unknown version {version} of a replica's own record")));
             }
         };
-        Ok(Self { vector, promised, announced, trusted, blank, birth, rejoined, excluded })
+        let (origin, setback) = match version {
+            META_VERSION_3 => BorshDeserialize::deserialize_reader(reader)?,
+            _ => Default::default(),
+        };
+        Ok(Self { vector, promised, announced, trusted, blank, birth, rejoined, excluded, origin, setback })
     }
 }
 
 /// Says that a count of HTLCs follows a [`Channel`]'s first fields. Version 1 ended there, in a bool, and still
 /// stands for a record with no count.
 const CHANNEL_VERSION_2: u8 = 2;
+/// Adds what is proven. Only a record with a proof takes it, so release 0.2.0 can copy every other.
+const CHANNEL_VERSION_3: u8 = 3;
 
 impl BorshSerialize for Channel {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { id, saved, tail, facts, seal, pruned, past_htlcs } = self;
+        let Self { id, saved, tail, facts, seal, pruned, past_htlcs, proven } = self;
         (id, saved, tail, facts, seal).serialize(writer)?;
         match past_htlcs {
+            _ if *proven != Proven::default() => {
+                (CHANNEL_VERSION_3, pruned, past_htlcs, proven).serialize(writer)
+            }
             0 => pruned.serialize(writer),
             _ => (CHANNEL_VERSION_2, pruned, past_htlcs).serialize(writer),
         }
@@ -62,13 +75,16 @@ impl BorshSerialize for Channel {
 impl BorshDeserialize for Channel {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (id, saved, tail, facts, seal) = BorshDeserialize::deserialize_reader(reader)?;
-        let (pruned, past_htlcs) = match u8::deserialize_reader(reader)? {
-            pruned @ (0 | 1) => (pruned == 1, 0),
-            CHANNEL_VERSION_2 => BorshDeserialize::deserialize_reader(reader)?,
+        let (pruned, past_htlcs, proven) = match u8::deserialize_reader(reader)? {
+            pruned @ (0 | 1) => (pruned == 1, 0, Proven::default()),
+            CHANNEL_VERSION_2 => {
+                (bool::deserialize_reader(reader)?, u64::deserialize_reader(reader)?, Proven::default())
+            }
+            CHANNEL_VERSION_3 => BorshDeserialize::deserialize_reader(reader)?,
             version => {
                 return Err(io::Error::other(format!("unknown version {version} of a channel's record")));
             }
         };
-        Ok(Self { id, saved, tail, facts, seal, pruned, past_htlcs })
+        Ok(Self { id, saved, tail, facts, seal, pruned, past_htlcs, proven })
     }
 }

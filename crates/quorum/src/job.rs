@@ -294,7 +294,9 @@ pub(crate) fn tip(signer: &Signer, record: &Channel) -> Answer {
 }
 
 fn sign_closing(signer: &Signer, record: &Channel, closing: &Closing) -> Answer {
-    let Some((state, certificate)) = record.frozen() else { return Answer::Sealed };
+    let Some((state, certificate)) = record.frozen().filter(|_| !record.is_outdated()) else {
+        return Answer::Sealed;
+    };
     match signer.sign_closing(state, certificate, closing) {
         Ok(signature) => Answer::Frozen { holder_number: state.holder_number(), signature: Some(signature) },
         // An update slipped in before the seal. The channel is frozen all the same, so this is no refusal.

@@ -15,9 +15,9 @@ use signer::{
 };
 
 use crate::{
-    Ballot, Birth, Channel, ChannelBrief, Epoch, Event, Fact, Gap, Intent, Lineage, OnChain, RecordId,
-    RecordSummary, ReplicaSet, Rows, Stamp, Status, Summary, Value, ValueId, ValueSummary, Vector,
-    extensible,
+    Ballot, Birth, Channel, ChannelBrief, Epoch, Event, Fact, Gap, Intent, Lineage, OnChain, Proof, RecordId,
+    RecordSummary, ReplicaSet, Rows, Setback, Stamp, Status, Summary, Value, ValueId, ValueSummary, Vector,
+    Verdict, extensible,
 };
 
 /// A preimage for each HTLC, and the revocations, with room to spare.
@@ -173,6 +173,12 @@ pub enum Request {
     Vouch(Vec<Secret>) = 30,
     /// Shows that a stream works.
     Echo = 31,
+    /// Answered with the status.
+    Decide(Decision) = 32,
+    /// Shows how far channels have come, in case the cluster has lost updates. Answered with the gravest verdict.
+    Prove(Vec<Proof>) = 33,
+    /// Not answered.
+    Setback(Box<Setback>) = 34,
 
     /// The answer to a step that the channel's frozen state includes.
     Recall {
@@ -293,6 +299,7 @@ pub enum Answer {
     /// One for each secret.
     Vouchers(Vec<Voucher>) = 29,
     Echo = 30,
+    Verdict(Verdict) = 32,
 
     Recalled(Box<Recalled>) = 40,
     OnChain(OnChain) = 41,
@@ -331,6 +338,19 @@ pub enum Refusal {
     ValuesFull,
     #[error("the cooperative close cannot be signed: {0}")]
     BadClosing(SignError),
+    #[error("the cluster is proven to have lost updates, so a close could publish a revoked commitment")]
+    ClusterBehind,
+}
+
+/// What only the operator can know. Each names what it is about, so a late copy decides nothing else.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Decision {
+    /// The disk that this run's lost store stands in for is gone for good.
+    Replace { run: u64 },
+    /// This other replica will be away for long.
+    Exclude(u8),
+    /// The stores that were lost in this setback will not return.
+    AcceptLoss { setback: u32 },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -448,6 +468,11 @@ pub struct Page {
     pub excluded: ReplicaSet,
     pub blank: bool,
     pub rejoined: Box<Vector>,
+    /// The operator has given `replace` for the sender's store.
+    #[borsh(deserialize_with = "extensible::trailing")]
+    pub is_replaced: bool,
+    #[borsh(deserialize_with = "extensible::trailing")]
+    pub setback: Option<Box<Setback>>,
 }
 
 impl Message {
@@ -489,7 +514,7 @@ impl Request {
             | Self::Lineage
             | Self::Look { trusted_only: true, .. } => true,
             Self::FetchValues(_) => role != Role::Operator,
-            Self::Found(_) => role == Role::Operator,
+            Self::Found(_) | Self::Decide(_) => role == Role::Operator,
             Self::Close { closing: None, .. }
             | Self::List { .. }
             | Self::OnChain(_)
@@ -505,6 +530,7 @@ impl Request {
             | Self::Update(..)
             | Self::Facts(_)
             | Self::Vouch(_)
+            | Self::Prove(_)
             | Self::Settle(_)
             | Self::Unsettled
             | Self::PutValues { .. }
@@ -519,6 +545,7 @@ impl Request {
             | Self::Fetch(_)
             | Self::Rows { .. }
             | Self::Page { .. }
+            | Self::Setback(_)
             | Self::Gossip(_) => role == Role::Replica,
         }
     }

@@ -93,6 +93,28 @@ impl Vector {
     }
 }
 
+/// A vector cut down to what shows whether two know the same lives. 0 stands for one that nobody lived.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct Lives([u32; REPLICAS]);
+
+impl From<&Vector> for Lives {
+    fn from(vector: &Vector) -> Self {
+        Self(vector.0.map(|life| if life.is_retired() { 0 } else { life.random as u32 }))
+    }
+}
+
+impl Lives {
+    pub fn is_empty(self) -> bool {
+        self == Self::default()
+    }
+
+    pub fn shared_with(self, other: Self) -> usize {
+        self.0.into_iter().zip(other.0).filter(|(mine, theirs)| mine == theirs && *mine != 0).count()
+    }
+}
+
 /// A replica's place, 0 to 4, in the order in which replicas take turns at a channel.
 pub fn turn(channel: ChannelId, replica: u8) -> u8 {
     // Fibonacci hashing, so that consecutive ids spread too.

@@ -7,7 +7,7 @@ use channel::{ChannelId, ChannelState, PaymentHash, Preimage, Revocation, Secret
 use rustc_hash::FxHashSet;
 use signer::Certificate;
 
-use crate::{Ballot, Stamp};
+use crate::{Ballot, Proven, Stamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Channel {
@@ -22,6 +22,8 @@ pub struct Channel {
     pub pruned: bool,
     /// The HTLCs in its history up to the saved state, but for those saved by a release that kept no count.
     pub past_htlcs: u64,
+    /// What the channel was proven to have reached, at a time when three trusted replicas lacked it.
+    pub proven: Proven,
 }
 
 /// The update after the saved state, whose fate this replica may not know.
@@ -100,7 +102,8 @@ impl Seal {
 
 impl Channel {
     pub fn empty(id: ChannelId) -> Self {
-        Self { id, saved: None, tail: None, facts: Vec::new(), seal: None, pruned: false, past_htlcs: 0 }
+        let (facts, proven) = Default::default();
+        Self { id, saved: None, tail: None, facts, seal: None, pruned: false, past_htlcs: 0, proven }
     }
 
     pub fn tombstone(id: ChannelId) -> Self {
@@ -151,6 +154,15 @@ impl Channel {
     /// The frozen state, or until there is one, the newest.
     pub fn current(&self) -> Option<&Arc<ChannelState>> {
         self.frozen().map(|(state, _)| state).or(self.newest())
+    }
+
+    pub(crate) fn reaches(&self, proven: Proven) -> bool {
+        self.pruned || proven.is_reached_by(self.current().map(Arc::as_ref))
+    }
+
+    /// Whether the state at which it would close is known to be revoked, which takes the loss of three stores.
+    pub fn is_outdated(&self) -> bool {
+        !self.reaches(self.proven.merged(Proven { saved_count: self.saved_count(), revoked_count: 0 }))
     }
 
     pub fn is_closing(&self) -> bool {
@@ -237,6 +249,7 @@ impl Channel {
             *self = Self::tombstone(self.id);
             return;
         }
+        self.proven = self.proven.merged(other.proven);
         let order = other.saved_count().cmp(&self.saved_count());
         match order {
             Ordering::Greater => {

@@ -122,6 +122,8 @@ pub struct Status {
     pub settings: SettingsReport,
     #[serde(default)]
     pub vitals: Vitals,
+    #[serde(default)]
+    pub recovery: RecoveryStatus,
 }
 
 /// Whether a replica's work is getting through. A release that does not say shows nothing wrong.
@@ -147,6 +149,53 @@ pub enum NodeContact {
     Unsettled,
     Steady,
     Absent,
+}
+
+/// What a replica knows of lost, doubled and returning stores.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[serde(default)]
+pub struct RecoveryStatus {
+    /// Tells this run of the process from every other. `None` from a release that takes no decisions.
+    pub run: Option<u64>,
+    /// Its store is lost, and counts only once the operator has given `replace`.
+    pub awaits_replace: bool,
+    /// The operator has, and the rejoin has not ended yet.
+    pub is_replaced: bool,
+    /// The replicas of which two processes run.
+    pub twins: Vec<u8>,
+    /// The peers whose stores are of another cluster that the first release formed.
+    pub strangers: Vec<u8>,
+    /// Set while none of our commitments is published.
+    pub setback: Option<SetbackStatus>,
+    /// Channels whose commitment is proven to be revoked, and is never published.
+    pub outdated_channels: u64,
+}
+
+/// An open [`Setback`](crate::Setback).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct SetbackStatus {
+    pub number: u32,
+    /// The channel of the first proof.
+    pub channel: u64,
+    /// The replicas that are back on a store from before the loss.
+    pub returned: Vec<u8>,
+}
+
+impl RecoveryStatus {
+    pub fn alarm(&self) -> Option<String> {
+        match (&self.setback, self.outdated_channels) {
+            (Some(SetbackStatus { channel, .. }), _) => Some(format!(
+                "The cluster is behind: channel {} is proven to have had a later state than the stores hold. \
+                 None of our commitments is published, on any channel.",
+                ChannelId(*channel)
+            )),
+            (None, 0) => None,
+            (None, channels) => Some(format!(
+                "Channels that have lost updates: {channels}. Our commitments there are revoked, so ask their \
+                 peers to force-close."
+            )),
+        }
+    }
 }
 
 /// What a replica makes of the settings that it and its peers name.

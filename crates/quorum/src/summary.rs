@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{ChannelId, Digest};
 
-use crate::{Ballot, Channel, Fact, Intent, Stamp};
+use crate::{Ballot, Channel, Fact, Intent, Proven, Stamp};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Summary {
@@ -12,7 +12,7 @@ pub struct Summary {
     tail: Option<Stamp>,
     /// The counterparty's commitments below this number are revoked, by updates or by facts.
     revoked: u64,
-    /// A hash of the facts that `revoked` does not cover, or 0 for none.
+    /// A hash of the facts that `revoked` does not cover and of what is proven, or 0 for none.
     other_facts: u64,
     seal: Option<Box<SealSummary>>,
     pruned: bool,
@@ -35,13 +35,18 @@ impl Summary {
             revoked = revoked.max(revocation.number.saturating_add(1));
             others = rest;
         }
-        let hash = || Digest::of(&others).0.iter().take(8).fold(0, |hash, byte| hash << 8 | u64::from(*byte));
+        let digest = match record.proven == Proven::default() {
+            true => (!others.is_empty()).then(|| Digest::of(&others)),
+            false => Some(Digest::of(&(others, record.proven))),
+        };
+        let hash =
+            |digest: Digest| digest.0.iter().take(8).fold(0, |hash, byte| hash << 8 | u64::from(*byte));
         Self {
             id: record.id,
             saved_count: record.saved_count(),
             tail: record.tail.as_ref().map(|tail| tail.stamp),
             revoked,
-            other_facts: if others.is_empty() { 0 } else { hash() },
+            other_facts: digest.map_or(0, hash),
             seal: record.seal.as_ref().map(|seal| {
                 let choice = seal.choice.as_ref().map(|choice| choice.rank());
                 Box::new(SealSummary { ballot: seal.ballot, intent: seal.intent, choice })

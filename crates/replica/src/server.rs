@@ -10,7 +10,7 @@ use std::{
 };
 
 use quorum::{Replica, Time};
-use store::{Flusher, Opened, Owner, Upkeep};
+use store::{Flusher, Opened, Owner};
 use tokio::{
     net::TcpListener,
     signal::unix::{SignalKind, signal},
@@ -30,7 +30,6 @@ use crate::{
 
 /// Making a store or upgrading one takes room. A store that exists starts with none.
 const WAIT_FOR_ROOM: Duration = Duration::from_secs(2);
-const INSPECTION_POLL: Duration = Duration::from_millis(5);
 
 /// Why a replica does not start.
 #[derive(Debug, thiserror::Error)]
@@ -119,7 +118,7 @@ impl Server {
         let mut machine =
             Replica::new(config.index, signer.clone(), image, condition, rand::random(), Time::ZERO);
         machine.set_limits(config.cluster.limits);
-        machine.hold_rejoin(!upkeep.is_inspected());
+        machine.set_exclusion_delay(config.cluster.exclude_after.unwrap_or(quorum::EXCLUDE_AFTER));
         let (lanes, inbox) = (dispatcher.lanes.clone(), dispatcher.watcher.clone());
         let replica = Handle::new(machine, flusher, dispatcher, signer, history.clone());
         let workers = Workers::start(lanes, &replica)?;
@@ -135,8 +134,7 @@ impl Server {
         };
         let ((stop, stopped), served) = (oneshot::channel(), replica.clone());
         let thread = thread::Builder::new().name("io".to_owned()).spawn(move || {
-            runtime.spawn(disk::watch(upkeep.clone(), served.clone()));
-            runtime.spawn(release_rejoin(upkeep, served.clone()));
+            runtime.spawn(disk::watch(upkeep, served.clone()));
             runtime.block_on(async {
                 tokio::select! {
                     () = network::serve(&config, credentials, listener, own_messages, &served) => {}
@@ -161,13 +159,6 @@ impl Drop for Server {
         }
         self.replica.stop();
     }
-}
-
-async fn release_rejoin(upkeep: Arc<Upkeep>, replica: Handle) {
-    while !upkeep.is_inspected() {
-        tokio::time::sleep(INSPECTION_POLL).await;
-    }
-    replica.drive(|machine, _| machine.hold_rejoin(false));
 }
 
 fn open_store(config: &ReplicaConfig) -> Result<Opened, Error> {

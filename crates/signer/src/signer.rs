@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use bitcoin::{Script, ScriptBuf};
-use channel::{Basepoints, ChannelId, Cores, Point, Side, SideSecrets};
+use channel::{Basepoints, ChannelId, Cores, Point, Revocation, Side, SideSecrets};
 use zeroize::Zeroizing;
 
 use crate::{REPLICAS, Seed, onchain::FeeKey, upcoming::UpcomingByChannel};
@@ -97,6 +97,15 @@ impl Signer {
 
     pub fn commitment_point(&self, channel: ChannelId, number: u64) -> Point {
         self.secrets(channel).commitment_point(number)
+    }
+
+    /// Whether this is the holder's secret for that commitment. A counterparty may have chosen both.
+    pub fn is_own_revocation(&self, channel: ChannelId, revocation: &Revocation) -> bool {
+        // A larger number would wrap round, and pass an old secret off as a later one.
+        let is_numbered = revocation.number < 1 << 48;
+        // Hashes compare in constant time.
+        let [ours, shown] = [self.secrets(channel).commitment_secret(revocation.number), revocation.secret];
+        is_numbered && blake3::hash(&ours.0) == blake3::hash(&shown.0)
     }
 
     pub(crate) fn secrets(&self, channel: ChannelId) -> SideSecrets {

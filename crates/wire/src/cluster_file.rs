@@ -5,6 +5,7 @@ use std::{
     net::SocketAddr,
     path::{Path, PathBuf},
     str::FromStr,
+    time::Duration,
 };
 
 use bitcoin::{Address, Network, ScriptBuf, address::NetworkUnchecked};
@@ -25,6 +26,8 @@ pub struct ClusterFile {
     pub network: Network,
     /// Where the holder's money goes when a channel closes.
     pub sweep_address: Address,
+    /// How long a replica may be absent before the others do without it, if that is not the default.
+    pub exclude_after: Option<Duration>,
     pub limits: Limits,
     pub chain: ChainEntry,
     pub replicas: [ReplicaEntry; REPLICAS],
@@ -89,6 +92,7 @@ struct Written {
     version: Spanned<u32>,
     network: Network,
     sweep_address: Spanned<String>,
+    exclude_after_s: Option<Spanned<f64>>,
     limits: Option<Spanned<Limits>>,
     chain: ChainEntry,
     replica: Vec<Spanned<ReplicaEntry>>,
@@ -99,7 +103,7 @@ impl ClusterFile {
     pub fn regtest(addresses: [SocketAddr; REPLICAS], chain_url: &str, sweep_address: Address) -> Self {
         let replicas = std::array::from_fn(|i| ReplicaEntry::new(addresses[i], ["a", "a", "b", "b", "c"][i]));
         let (limits, chain) = (Limits::default(), ChainEntry::new(chain_url));
-        Self { network: Network::Regtest, sweep_address, limits, chain, replicas }
+        Self { network: Network::Regtest, sweep_address, exclude_after: None, limits, chain, replicas }
     }
 
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
@@ -117,6 +121,7 @@ impl ClusterFile {
             version: Spanned::new(0..0, VERSION),
             network: self.network,
             sweep_address: Spanned::new(0..0, self.sweep_address.to_string()),
+            exclude_after_s: self.exclude_after.map(|delay| Spanned::new(0..0, delay.as_secs_f64())),
             limits: (self.limits != Limits::default()).then(|| Spanned::new(0..0, self.limits)),
             chain: self.chain.clone(),
             replica: self.replicas.iter().map(|entry| Spanned::new(0..0, entry.clone())).collect(),
@@ -149,6 +154,12 @@ impl FromStr for ClusterFile {
         let sweep_address = parse_sweep_address(written.sweep_address.get_ref(), written.network)
             .map_err(|cause| at(written.sweep_address.span().start, &cause))?;
 
+        let delay = |seconds: Spanned<f64>| {
+            Duration::try_from_secs_f64(*seconds.get_ref())
+                .map_err(|_| at(seconds.span().start, "exclude_after_s is a number of seconds, from 0 up"))
+        };
+        let exclude_after = written.exclude_after_s.map(delay).transpose()?;
+
         let limits = written.limits.unwrap_or_else(|| Spanned::new(0..0, Limits::default()));
         check_limits(limits.get_ref()).map_err(|cause| at(limits.span().start, cause))?;
 
@@ -168,6 +179,7 @@ impl FromStr for ClusterFile {
         Ok(Self {
             network: written.network,
             sweep_address,
+            exclude_after,
             limits: limits.into_inner(),
             chain: written.chain,
             replicas,

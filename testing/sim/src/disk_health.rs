@@ -14,6 +14,9 @@ const HUNG_AFTER: Duration = ms(300);
 impl World {
     pub fn check_disk(&mut self, index: u8) {
         self.locally(index, CHECK_EVERY, Local::CheckDisk);
+        if self.operator_replaces {
+            self.replace_if_asked(index);
+        }
         let (now, scrubs) = (self.now, self.dice.percent(10));
         let Some(process) = &mut self.hosts[usize::from(index)].process else { return };
         let upkeep = process.store.upkeep().clone();

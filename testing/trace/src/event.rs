@@ -14,13 +14,16 @@ pub(crate) const DEFAULT_EXPIRY: u32 = 1000;
 pub(crate) const DEFAULT_WITHIN: u32 = 6;
 
 /// The first line of a trace.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Header {
     /// The format's version.
     pub trace: u32,
     /// Channels below this number are open before the clock starts.
     pub channels: u32,
     pub seed: u64,
+    /// Goes into the cluster file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub exclude_after_s: Option<f64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -98,6 +98,7 @@ impl Rules {
             return Err(format!("this is trace format {}, and only {VERSION} is known", header.trace));
         }
         within("channels", header.channels, 0, MAX_CHANNELS)?;
+        within("exclude_after_s", header.exclude_after_s.unwrap_or(0.0), 0.0, MAX_T)?;
         Ok(Self {
             channels: header.channels,
             t: 0.0,

@@ -43,6 +43,8 @@ pub struct Engine {
     pub(crate) attempts: Attempts,
     pub(crate) roster: Roster,
     pub(crate) chronicle: Chronicle,
+    /// The cluster is proven to have lost updates, so any commitment of ours may be revoked.
+    pub(crate) is_cluster_behind: bool,
     reporter: Reporter,
     /// By token, which is also the order in which they began.
     looks: BTreeMap<u64, Look>,
@@ -94,6 +96,7 @@ impl Engine {
             attempts: Attempts::default(),
             roster: Roster::new(replica, now),
             chronicle: Chronicle::default(),
+            is_cluster_behind: false,
             reporter: Reporter::default(),
             looks: BTreeMap::new(),
             next_token: 0,
@@ -121,6 +124,12 @@ impl Engine {
                     let stored = if is_flushed { look.stored } else { 0 };
                     self.looked(Look { stored, ..look }, view);
                 }
+            }
+            Notice::ClusterBehind(is_behind) => {
+                self.is_cluster_behind = is_behind;
+                let frozen =
+                    self.channels.index.records_from(ChannelId(0)).filter(|record| record.frozen().is_some());
+                Vec::from_iter(frozen.map(|record| record.id)).into_iter().for_each(|id| self.refresh(id));
             }
             Notice::Gossip { from, bytes } => {
                 if let Some(news) = News::decode(&bytes) {

@@ -47,7 +47,8 @@ impl Engine {
     }
 
     fn commitment_claim(&self, record: &Channel) -> Option<Claim> {
-        let (state, certificate) = record.frozen()?;
+        let (state, certificate) =
+            record.frozen().filter(|_| !self.is_cluster_behind && !record.is_outdated())?;
         let intent = record.seal.as_ref()?.intent;
         if intent.cooperative || !self.channels.index.may_be_funded(record.id) {
             return None;

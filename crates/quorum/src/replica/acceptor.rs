@@ -5,9 +5,9 @@ use std::{cmp::Ordering, sync::Arc};
 use channel::{ChannelId, ChannelState, Digest, Step, Update};
 use signer::{Attempt, Receipt};
 
-use super::{core::Core, fetcher::Want};
+use super::{core::Core, fetcher::Want, setback};
 use crate::{
-    Answer, Change, Channel, Duties, Epoch, Fact, Meta, Proposal, Refusal, Request, Stamp,
+    Answer, Change, Channel, Duties, Epoch, Fact, Meta, Proof, Proposal, Refusal, Request, Stamp,
     durable::next_state,
     job::{self, ReplyTo, Unchecked, Verdict, Work},
 };
@@ -159,12 +159,18 @@ fn admit(core: &mut Core, reply: ReplyTo, id: ChannelId, epoch: Epoch) -> Option
 fn hold(
     core: &mut Core,
     record: &Channel,
-    Proposal { update, stamp, terms, .. }: &Proposal,
+    Proposal { update, stamp, receipt, terms, .. }: &Proposal,
     digest: Digest,
 ) -> Result<(Arc<ChannelState>, bool), Box<Answer>> {
     match update.seq.cmp(&record.saved_count()) {
+        // Copies would use up the room that is kept for freezes.
+        Ordering::Greater if core.disk.is_full => Err(Answer::Behind.into()),
         Ordering::Greater => {
             core.lacking.push((None, Want::reaching(record.id, update.seq)));
+            if let Some(receipt) = *receipt {
+                let (channel, seq, digest) = (record.id, update.seq - 1, update.previous);
+                setback::note_receipt(core, Proof::Receipt { channel, seq, digest, receipt });
+            }
             Err(Answer::Behind.into())
         }
         Ordering::Less => match &record.saved {

@@ -9,6 +9,7 @@ pub(super) struct Census {
     pub frozen: u64,
     pub pruned: u64,
     pub updates_saved: u64,
+    pub outdated: u64,
 }
 
 impl Census {
@@ -23,6 +24,7 @@ impl Census {
 
     fn count(&mut self, record: &Channel, change: fn(u64, u64) -> u64) {
         self.updates_saved = change(self.updates_saved, record.saved_count());
+        self.outdated = change(self.outdated, record.is_outdated().into());
         let kind = match record {
             Channel { pruned: true, .. } => &mut self.pruned,
             _ if record.frozen().is_some() => &mut self.frozen,

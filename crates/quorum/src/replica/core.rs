@@ -10,7 +10,7 @@ use signer::{Signer, Vote};
 
 use super::{
     advice::Adviser, census::Census, change_log::ChangeLog, epochs::EpochAllowance, fetcher::Want,
-    height::Height, trusted::Trusted, unsettled::Unsettled,
+    height::Height, rejoin_quorum::Lack, setback::Suspicions, trusted::Trusted, unsettled::Unsettled,
 };
 use crate::{
     Action, Address, Answer, Body, Change, Channel, DiskStatus, Effects, Epoch, Head, Image, Job, Message,
@@ -37,6 +37,11 @@ pub(super) struct Core {
     pub announced_to_peers: Epoch,
     pub epochs: EpochAllowance,
     pub liveness: Liveness,
+    /// The operator's word for a lost store. It is not stored, so no copy of the disk can bring it back.
+    pub is_replaced: bool,
+    /// What this replica's rejoin waits for, if that is more than answers.
+    pub lack: Option<Lack>,
+    pub suspicions: Suspicions,
     pub census: Census,
     pub adviser: Adviser,
     pub changes: ChangeLog,
@@ -73,6 +78,9 @@ impl Core {
             announced_to_peers: Epoch::default(),
             epochs: EpochAllowance::default(),
             liveness: Liveness::new(now),
+            is_replaced: false,
+            lack: None,
+            suspicions: Suspicions::default(),
             changes: ChangeLog::default(),
             seal_changes: Vec::new(),
             lacking: Vec::new(),

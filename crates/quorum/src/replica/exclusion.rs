@@ -6,15 +6,16 @@
 
 use std::time::Duration;
 
-use super::{
-    core::Core,
-    merge::{Merge, Step},
+use super::{core::Core, merge::Merge};
+use crate::{
+    Change, Incarnation, MAJORITY, Meta, REPLICAS, RecordId, ReplicaSet, Scope, Time, Vector, liveness::QUIET,
 };
-use crate::{Change, MAJORITY, Meta, REPLICAS, RecordId, ReplicaSet, Scope, Time, Vector};
 
-/// How long a replica may be absent before it is excluded. A shorter delay would cover more reboots, but a replica
-/// that was merely cut off would more often return unable to vote.
-pub const EXCLUDE_AFTER: Duration = Duration::from_secs(25);
+/// How long a replica may be absent before it is excluded, unless the cluster file says otherwise. Pauses, partitions
+/// and upgrades are shorter, and their replica returns able to vote. Repairs are longer, and end in a rejoin anyway.
+pub const EXCLUDE_AFTER: Duration = Duration::from_secs(600);
+/// The command repeats itself until the exclusion holds. One that was given up must not strike at a later absence.
+const ORDER_KEEPS: Duration = Duration::from_secs(1);
 /// How long a peer must have been silent for this replica to let others retire it.
 const UNHEARD_AFTER: Duration = Duration::from_millis(500);
 
@@ -24,6 +25,9 @@ pub(super) struct Exclusion {
     majority_since: Time,
     /// Whom each peer does not hear.
     unheard_by: [ReplicaSet; REPLICAS],
+    /// Each peer's newest life, and when this replica learned of it. A life that others relay gets its full time too.
+    lives: [(Incarnation, Time); REPLICAS],
+    ordered_until: [Time; REPLICAS],
     sweep: Option<Sweep>,
 }
 
@@ -35,11 +39,21 @@ struct Sweep {
 
 impl Exclusion {
     pub fn new(now: Time) -> Self {
-        Self { delay: EXCLUDE_AFTER, majority_since: now, unheard_by: Default::default(), sweep: None }
+        let (unheard_by, lives, ordered_until) = Default::default();
+        Self { delay: EXCLUDE_AFTER, majority_since: now, unheard_by, lives, ordered_until, sweep: None }
+    }
+
+    /// The operator's word stands in for the delay.
+    pub fn order(&mut self, absent: u8, now: Time) {
+        self.ordered_until
+            .get_mut(usize::from(absent))
+            .into_iter()
+            .for_each(|until| *until = now + ORDER_KEEPS);
     }
 
     pub fn unheard(&self, core: &Core) -> ReplicaSet {
-        let is_unheard = |peer: &u8| core.liveness.silence(*peer, core.now) >= UNHEARD_AFTER.min(self.delay);
+        let least = self.delay.clamp(QUIET, UNHEARD_AFTER);
+        let is_unheard = |peer: &u8| core.liveness.silence(*peer, core.now) >= least;
         core.peers().filter(is_unheard).collect()
     }
 
@@ -56,6 +70,11 @@ impl Exclusion {
     }
 
     pub fn tick(&mut self, core: &mut Core) {
+        for (known, life) in
+            self.lives.iter_mut().zip(core.vector().0).filter(|(known, life)| known.0 != *life)
+        {
+            *known = (life, core.now);
+        }
         let unheard = self.unheard(core);
         let present = core.peers().filter(|peer| !unheard.contains(*peer));
         let serving = present.clone().filter(|peer| core.liveness.is_serving(*peer, core.now)).count();
@@ -65,12 +84,14 @@ impl Exclusion {
             return;
         }
         for absent in unheard.iter() {
-            let absence =
-                core.liveness.silence(absent, core.now).min(core.now.saturating_sub(self.majority_since));
+            let since = self.majority_since.max(self.lives[usize::from(absent)].1);
+            let absence = core.liveness.silence(absent, core.now).min(core.now.saturating_sub(since));
+            let is_ordered = core.now < self.ordered_until[usize::from(absent)]
+                && !core.image.meta.excluded.contains(absent);
             // One that others hear would only rejoin through them, again and again.
             let nobody_hears =
                 present.clone().all(|peer| self.unheard_by[usize::from(peer)].contains(absent));
-            if nobody_hears && absence >= self.delay {
+            if nobody_hears && (absence >= self.delay || is_ordered) {
                 retire(core, absent);
             }
         }
@@ -93,20 +114,12 @@ impl Exclusion {
             self.sweep = None;
             return;
         }
-        if sweep.page.is_listing(core)
-            && 1 + sweep.page.pages().filter(|(_, page)| !page.doubted).count() < MAJORITY
-        {
-            return sweep.page.ask(core);
-        }
-        match sweep.page.copy(core) {
-            Step::Waiting => {}
-            Step::Void => sweep.page = Merge::new(core, sweep.page.scope.clone()),
-            Step::Merged { end: Some(end), .. } => sweep.page = Merge::new(core, Scope::From(end)),
-            Step::Merged { end: None, .. } => {
-                let excluded = absent.iter().chain(core.image.meta.excluded.iter()).collect();
-                core.commit(Change::Meta(Meta { excluded, ..core.image.meta }));
-                self.sweep = None;
-            }
+        let has_majority =
+            |page: &Merge| 1 + page.pages().filter(|(_, page)| !page.doubted).count() >= MAJORITY;
+        if sweep.page.sweep(core, has_majority) {
+            let excluded = absent.iter().chain(core.image.meta.excluded.iter()).collect();
+            core.commit(Change::Meta(Meta { excluded, ..core.image.meta }));
+            self.sweep = None;
         }
     }
 }
@@ -120,7 +133,7 @@ pub(super) fn readmit(core: &mut Core, peer: u8) {
     }
 }
 
-fn retire(core: &mut Core, absent: u8) {
+pub(super) fn retire(core: &mut Core, absent: u8) {
     let mut meta = core.image.meta;
     meta.vector.0[usize::from(absent)] = meta.vector.of(absent).retired();
     if meta != core.image.meta {

@@ -84,7 +84,7 @@ impl Mender {
             }
             // This must not wait for trust, since a rejoin may be waiting for these very rows.
             let lost = repair.poll.answers().filter(|(_, (_, is_lost))| *is_lost).count();
-            if usize::from(core.image.meta.blank) + lost >= MAJORITY {
+            if usize::from(core.image.meta.blank) + lost >= MAJORITY || core.lack.is_some() {
                 // The answers may be those of empty disks, while the real ones are only unmounted.
                 repair.poll.ask_again_where(Time::MAX, |_| true);
                 return None;

@@ -85,6 +85,11 @@ impl Merge {
         self.poll.count(peer, vector, page);
     }
 
+    /// For a peer that has yet to confirm this life.
+    pub fn ask_later(&mut self, core: &Core, peer: u8) {
+        self.poll.ask_later(peer, core.now);
+    }
+
     pub fn awaits_copies(&self, peer: u8, id: u64) -> bool {
         self.copying.as_ref().is_some_and(|copying| copying.fetcher.awaits(peer, id))
     }
@@ -94,6 +99,21 @@ impl Merge {
         if let Some(copying) = self.copying.as_mut().filter(|c| c.vector.of(peer) == vector.of(peer)) {
             copying.fetcher.copied(core, peer, id, fetched);
         }
+    }
+
+    /// Goes through every page from this one on, as far as the answers allow, and returns whether it has reached the end.
+    pub fn sweep(&mut self, core: &mut Core, has_enough_pages: impl Fn(&Self) -> bool) -> bool {
+        if self.is_listing(core) && !has_enough_pages(self) {
+            self.ask(core);
+            return false;
+        }
+        match self.copy(core) {
+            Step::Waiting => {}
+            Step::Void => *self = Self::new(core, self.scope.clone()),
+            Step::Merged { end: Some(end), .. } => *self = Self::new(core, Scope::From(end)),
+            Step::Merged { end: None, .. } => return true,
+        }
+        false
     }
 
     /// To be called only once the pages are a quorum.

@@ -7,6 +7,7 @@ mod catch_up;
 mod census;
 mod change_log;
 mod core;
+mod decisions;
 mod epochs;
 mod event_log;
 mod exclusion;
@@ -15,6 +16,7 @@ mod fetcher;
 mod freezer;
 mod height;
 mod hung;
+mod kinship;
 mod mender;
 mod merge;
 mod on_chain;
@@ -22,8 +24,10 @@ mod orders;
 mod rejoin;
 mod rejoin_quorum;
 mod rounds;
+mod setback;
 mod source;
 mod trusted;
+mod twins;
 mod unsettled;
 mod values;
 mod vitals;
@@ -48,12 +52,14 @@ use self::{
     orders::Order,
     rejoin::Rejoin,
     rounds::{Phase, Purpose, Rounds},
+    setback::Recovery,
+    twins::Twins,
 };
 pub use self::{exclusion::EXCLUDE_AFTER, source::SCAN_CHANNELS};
 use crate::{
     Action, Address, Answer, Body, ChainStatus, Change, Condition, DiskStatus, Effects, Epoch, Event, Fact,
-    Gaps, Image, Intent, Message, Meta, Notice, Outcome, Refusal, Request, SettingsReport, Status, Time,
-    Trust, Vector,
+    Gaps, Image, Intent, Message, Meta, Notice, Outcome, Refusal, ReplicaSet, Request, SettingsReport,
+    Status, Time, Trust, Vector,
     job::{Finding, ReplyTo},
     replicas,
 };
@@ -68,6 +74,10 @@ pub struct Replica {
     catch_up: CatchUp,
     rejoin: Option<Rejoin>,
     exclusion: Exclusion,
+    recovery: Recovery,
+    twins: Twins,
+    /// The peers of this birth that are of another cluster all the same.
+    strangers: ReplicaSet,
     unborn: Option<Unborn>,
     facts: facts::Incoming,
     events: EventLog,
@@ -99,6 +109,9 @@ impl Replica {
             undelivered: hung::Undelivered::default(),
             rejoin: None,
             exclusion: Exclusion::new(now),
+            recovery: Recovery::default(),
+            twins: Twins::default(),
+            strangers: ReplicaSet::default(),
             unborn: None,
             facts: facts::Incoming::default(),
             events: EventLog::new(core.run),
@@ -108,8 +121,11 @@ impl Replica {
             pulses: vitals::Pulses::default(),
             core,
         };
-        if let Some(birth) = replica.core.image.meta.birth {
-            birth::bind_keys(&replica.core, birth);
+        if setback::is_open(&replica.core) {
+            setback::tell_watcher(&mut replica.core);
+        }
+        if replica.core.image.meta.birth.is_some() {
+            birth::take_up_birth(&mut replica.core);
             if !proven {
                 replica.doubt(condition == Condition::Blank);
             }
@@ -124,12 +140,16 @@ impl Replica {
     /// The shell must have checked [`Request::allowed_for`] the sender's role.
     pub fn receive(&mut self, now: Time, from: Address, message: Message) {
         self.core.now = now;
-        if !self.shares_birth(from, message.head.birth) {
+        if !self.shares_birth(from, &message.head) {
             self.receive_from_stranger(from, message);
             return self.follow_up();
         }
         let mut writer = message.head.writer;
-        if let Address::Replica(_) = from {
+        if let Address::Replica(peer) = from {
+            self.strangers.remove(peer);
+            if !self.twins.admit(&mut self.core, peer, &message) {
+                return;
+            }
             self.merge_vector(&message.head.vector);
             self.core.announced_to_peers =
                 self.core.announced_to_peers.max(writer.take().unwrap_or_default());
@@ -151,7 +171,8 @@ impl Replica {
         let core = &mut self.core;
         core.now = now;
         if core.liveness.take_ping(now) {
-            replicas().for_each(|peer| core.ask(peer, 0, Request::Ping));
+            replicas().for_each(|peer| core.ask(peer, core.run, Request::Ping));
+            setback::repeat_if_open(core);
             if self.unborn.is_some() {
                 core.peers().for_each(|peer| core.ask(peer, 0, Request::Lineage));
             }
@@ -170,6 +191,8 @@ impl Replica {
             rejoin.tick(core);
         }
         self.exclusion.tick(core);
+        self.recovery.copy(core);
+        setback::start_looks(core, &mut self.rounds);
         // A rejoin that is getting on copies everything anyway.
         let follow_peers = self.rejoin.as_ref().is_none_or(|rejoin| rejoin.is_stuck(now));
         // On a full disk, copies of updates would use up the room that is kept for freezes.
@@ -213,17 +236,14 @@ impl Replica {
     /// trusted look. With no majority nothing happens, and the caller must try again.
     pub fn freeze(&mut self, now: Time, id: ChannelId, intent: Intent) {
         self.core.now = now;
+        if setback::is_open(&self.core) {
+            return;
+        }
         self.freezer.want(&mut self.core, &mut self.rounds, id, intent);
         self.follow_up();
     }
 
-    /// Keeps a rejoining replica doubted while its store is not ready to flush a vote. The flush would wait,
-    /// and with it every answer to a peer's rejoin.
-    pub fn hold_rejoin(&mut self, held: bool) {
-        self.rejoin.iter_mut().for_each(|rejoin| rejoin.held = held);
-    }
-
-    /// For simulations, in place of [`EXCLUDE_AFTER`]. Any delay is safe.
+    /// In place of [`EXCLUDE_AFTER`]. Any delay is safe.
     pub fn set_exclusion_delay(&mut self, delay: Duration) {
         self.exclusion.delay = delay;
     }
@@ -237,7 +257,10 @@ impl Replica {
 
     /// Leaves only a tombstone, here and in time on every replica.
     pub fn prune(&mut self, id: ChannelId) {
-        self.core.prune(id);
+        // A store that returns may hold the revocation that makes the close a cheat.
+        if !setback::is_open(&self.core) {
+            self.core.prune(id);
+        }
     }
 
     pub fn gossip(&mut self, peer: u8, bytes: Vec<u8>) {
@@ -312,7 +335,8 @@ impl Replica {
     pub fn status(&self, now: Time) -> Status {
         let (core, census) = (&self.core, &self.core.census);
         let mut chain = self.chain.clone();
-        chain.alarms.extend_from_slice(&self.settings.differences);
+        let recovery = self.recovery_status(now);
+        chain.alarms.extend(self.settings.differences.iter().cloned().chain(recovery.alarm()));
         Status {
             replica: core.index,
             version: Some(env!("CARGO_PKG_VERSION").to_owned()),
@@ -338,6 +362,7 @@ impl Replica {
             settings: self.settings.clone(),
             disk: core.disk.clone(),
             vitals: self.pulses.report(now, self.freezer.stalled_since()),
+            recovery,
         }
     }
 
@@ -361,17 +386,18 @@ impl Replica {
         let (meta, me) = (self.core.image.meta, self.core.index);
         let rejoined = meta.rejoined.merged(theirs);
         if rejoined != meta.rejoined {
-            self.core.commit(Change::Meta(Meta { rejoined, ..meta }));
-            if rejoined.of(me) != meta.rejoined.of(me) && !meta.blank {
+            // In one record, or a crash could leave the store with no sign that it is old.
+            let is_exposed = rejoined.of(me) != meta.rejoined.of(me) && !meta.blank;
+            let (blank, trusted) = (meta.blank || is_exposed, meta.trusted && !is_exposed);
+            self.core.commit(Change::Meta(Meta { rejoined, blank, trusted, ..meta }));
+            if is_exposed {
                 self.doubt(true);
             }
         }
     }
 
     fn doubt(&mut self, blank: bool) {
-        let held = self.rejoin.as_ref().is_some_and(|rejoin| rejoin.held);
         self.rejoin = Some(Rejoin::begin(&mut self.core, blank));
-        self.hold_rejoin(held);
     }
 
     /// `writer` is the epoch of a node that asks.
@@ -379,6 +405,10 @@ impl Replica {
         let core = &mut self.core;
         match request {
             Request::Echo => core.answer_now(reply, Answer::Echo),
+            Request::Prove(proofs) if !core.disk.is_hung => {
+                setback::prove(core, reply, &proofs);
+                setback::start_looks(core, &mut self.rounds);
+            }
             // A fact is true whoever brings it.
             _ if core.is_fenced(writer) && !matches!(request, Request::Facts(_)) => {
                 core.answer_now(reply, core.superseded())
@@ -388,7 +418,9 @@ impl Replica {
             }
             Request::Relay(relayed) => {
                 let (vector, endorsement) = *relayed;
-                if core.endorse(&vector) == endorsement {
+                // A doubted replica needs its peers anyway, and would only outbid them through the client.
+                let is_wanted = core.trusted.anything() && kinship::is_familiar(core, &vector);
+                if is_wanted && core.endorse(&vector) == endorsement {
                     self.merge_vector(&vector);
                 }
             }
@@ -397,11 +429,21 @@ impl Replica {
             }
             Request::Look { have, .. } if core.disk.is_hung => hung::look(core, reply, have),
             Request::Ping => self.pong(reply),
+            Request::Decide(decision) => self.decide(reply, decision),
+            Request::Prove(_) => core.answer_now(reply, Answer::Behind),
+            Request::Setback(theirs) => {
+                if let Address::Replica(peer) = reply.to {
+                    setback::hear(core, peer, *theirs);
+                }
+            }
             Request::Status => {
                 let status = Box::new(self.status(self.core.now));
                 self.core.answer_now(reply, Answer::Status(status));
             }
             Request::Events { after } => core.answer(reply, self.events.after(after)),
+            Request::Close { channel, .. } if setback::forbids_closing(core, channel) => {
+                core.answer_now(reply, Answer::Refused(Refusal::ClusterBehind))
+            }
             Request::Close { channel, within_blocks, closing } => {
                 self.freezer.order(
                     core,
@@ -468,6 +510,7 @@ impl Replica {
     fn hear(&mut self, peer: u8, id: u64, vector: &Vector, answer: Answer) {
         let core = &mut self.core;
         core.liveness.heard(peer, core.now);
+        let sweeps = (&mut self.exclusion, &mut self.recovery);
         match answer {
             Answer::Pong { serving, height, promised, unheard, .. } => {
                 self.exclusion.hear_pong(core, peer, serving, unheard);
@@ -478,8 +521,7 @@ impl Replica {
             Answer::Changes(listing) => self.catch_up.listed(core, peer, id, listing),
             Answer::Copies { copies, values, covered } => {
                 let fetched = Fetched { copies, values, covered };
-                match open_page(&mut self.rejoin, &mut self.exclusion, |merge| merge.awaits_copies(peer, id))
-                {
+                match open_page(&mut self.rejoin, sweeps, |merge| merge.awaits_copies(peer, id)) {
                     Some(merge) => {
                         merge.copied(core, peer, id, vector, fetched);
                         self.turn_pages();
@@ -494,12 +536,17 @@ impl Replica {
             }
             Answer::Page(page) => {
                 self.merge_rejoined(&page.rejoined);
-                if let Some(merge) =
-                    open_page(&mut self.rejoin, &mut self.exclusion, |merge| merge.awaits_page(id))
-                {
+                page.setback.iter().for_each(|theirs| setback::merge(&mut self.core, **theirs));
+                let sweeps = (&mut self.exclusion, &mut self.recovery);
+                if let Some(merge) = open_page(&mut self.rejoin, sweeps, |merge| merge.awaits_page(id)) {
                     merge.listed(&self.core, peer, vector, page);
                     self.turn_pages();
                 }
+            }
+            Answer::Doubted
+                if let Some(merge) = open_page(&mut self.rejoin, sweeps, |merge| merge.awaits_page(id)) =>
+            {
+                merge.ask_later(core, peer)
             }
             answer => self.rounds.hear(core, peer, id, vector, answer),
         }
@@ -508,7 +555,10 @@ impl Replica {
     fn turn_pages(&mut self) {
         match &mut self.rejoin {
             Some(rejoin) => rejoin.tick(&mut self.core),
-            None => self.exclusion.copy(&mut self.core),
+            None => {
+                self.exclusion.copy(&mut self.core);
+                self.recovery.copy(&mut self.core);
+            }
         }
     }
 
@@ -530,6 +580,16 @@ impl Replica {
                     } else {
                         self.undelivered.note(token, ended.id);
                         core.effects.after_flush.push(notice);
+                    }
+                }
+                Purpose::Suspicion => {
+                    let was_open = setback::is_open(core);
+                    setback::looked(core, ended.id, ended.result.as_ref().ok().map(|agreed| &agreed.view));
+                    if let Some(text) = decisions::setback_status(core)
+                        .alarm()
+                        .filter(|_| !was_open && setback::is_open(core))
+                    {
+                        self.events.push(Event::Alarm { channel: Some(ended.id), text });
                     }
                 }
                 Purpose::Freeze => self.freezer.advance(core, &mut self.rounds, ended),
@@ -567,11 +627,16 @@ impl Replica {
     }
 }
 
-/// The page of the rejoin or the exclusion that an answer belongs to.
+/// The page of the rejoin or of a sweep that an answer belongs to.
 fn open_page<'a>(
     rejoin: &'a mut Option<Rejoin>,
-    exclusion: &'a mut Exclusion,
+    (exclusion, recovery): (&'a mut Exclusion, &'a mut Recovery),
     awaits: impl Fn(&Merge) -> bool,
 ) -> Option<&'a mut Merge> {
-    rejoin.iter_mut().flat_map(Rejoin::merges).chain(exclusion.page()).find(|merge| awaits(merge))
+    rejoin
+        .iter_mut()
+        .flat_map(Rejoin::merges)
+        .chain(exclusion.page())
+        .chain(recovery.page())
+        .find(|merge| awaits(merge))
 }

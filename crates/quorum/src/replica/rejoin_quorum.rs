@@ -4,11 +4,25 @@
 
 use crate::{MAJORITY, REPLICAS, ReplicaSet};
 
+/// The most disks that may be old, empty or damaged at one time.
+const BAD_DISKS: usize = REPLICAS - MAJORITY;
+
 /// What one peer's page says of that peer.
 #[derive(Clone, Copy)]
 pub(super) struct Voucher {
     pub is_trusted: bool,
+    pub store: Store,
     pub excluded: ReplicaSet,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Store {
+    /// Nothing is known against it.
+    Whole,
+    /// It was found empty, damaged or old.
+    Lost,
+    /// It is lost, and the operator has said that the disk which it stands in for is gone for good.
+    Replaced,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,15 +34,47 @@ pub(super) enum Quorum {
     Without(u8),
 }
 
+/// Why the pages are not enough.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Lack {
+    Pages,
+    /// The operator's word for a lost store.
+    Replacement,
+    /// Three are lost, so a saved update may be on none.
+    Stores,
+}
+
+impl Store {
+    pub fn new(is_lost: bool, is_replaced: bool) -> Self {
+        match (is_lost, is_replaced) {
+            (false, _) => Self::Whole,
+            (true, false) => Self::Lost,
+            (true, true) => Self::Replaced,
+        }
+    }
+}
+
+/// Comparing all five takes the whole stores at their word, though one may be silently old. That is harmless only
+/// while it is not the last holder of an update, so a lost store, which may just be unmounted, needs the operator's word.
+///
 /// A lost store always needs a full quorum, so that three peers can expose the disk that it replaces.
-pub(super) fn quorum(me: u8, is_lost: bool, pages: impl Iterator<Item = Voucher> + Clone) -> Option<Quorum> {
+pub(super) fn quorum(
+    me: u8,
+    mine: Store,
+    pages: impl Iterator<Item = Voucher> + Clone,
+) -> Result<Quorum, Lack> {
     // A peer that still excludes this replica is telling others that it has no vote.
     let pages = pages.filter(|page| !page.excluded.contains(me));
     let trusted = pages.clone().filter(|page| page.is_trusted);
-    if trusted.clone().count() >= MAJORITY || pages.count() == REPLICAS - 1 {
-        return Some(Quorum::Full);
-    }
+    let stores = pages.clone().filter(|page| !page.is_trusted).map(|page| page.store).chain([mine]);
+    let lack = match () {
+        () if trusted.clone().count() >= MAJORITY => return Ok(Quorum::Full),
+        () if pages.count() < REPLICAS - 1 => Lack::Pages,
+        () if stores.clone().filter(|store| *store != Store::Whole).count() > BAD_DISKS => Lack::Stores,
+        () if stores.clone().any(|store| store == Store::Lost) => Lack::Replacement,
+        () => return Ok(Quorum::Full),
+    };
     let excluders = |absent: u8| trusted.clone().filter(|page| page.excluded.contains(absent)).count();
     let absent = ReplicaSet::ALL.iter().filter(|absent| excluders(*absent) >= MAJORITY - 1).last();
-    absent.filter(|_| !is_lost).map(Quorum::Without)
+    absent.filter(|_| mine == Store::Whole).map(Quorum::Without).ok_or(lack)
 }

@@ -24,6 +24,7 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 pub(super) enum Purpose {
     Watch { token: u64 },
     Freeze,
+    Suspicion,
 }
 
 #[derive(Clone)]

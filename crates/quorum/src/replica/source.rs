@@ -122,7 +122,7 @@ pub(super) fn page(core: &mut Core, reply: ReplyTo, scope: Scope) {
             (summaries, None, ids.iter().all(|id| core.trusted.channel(*id)))
         }
     };
-    let Meta { promised, announced, blank, rejoined, excluded, .. } = core.image.meta;
+    let Meta { promised, announced, blank, rejoined, excluded, setback, .. } = core.image.meta;
     let page = Page {
         summaries,
         end,
@@ -133,6 +133,8 @@ pub(super) fn page(core: &mut Core, reply: ReplyTo, scope: Scope) {
         excluded,
         blank,
         rejoined: Box::new(rejoined),
+        is_replaced: core.is_replaced,
+        setback: setback.map(Box::new),
     };
     core.answer(reply, Answer::Page(page));
 }

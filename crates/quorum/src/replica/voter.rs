@@ -5,7 +5,7 @@ use std::sync::Arc;
 use channel::{ChannelId, ChannelState, Digest};
 use signer::{Certificate, Motion};
 
-use super::{core::Core, source};
+use super::{core::Core, setback, source};
 use crate::{Answer, Ballot, Change, Choice, Have, Intent, Seal, Vector, job::ReplyTo};
 
 pub(super) fn seal(core: &mut Core, reply: ReplyTo, have: Have, ballot: Ballot, intent: Intent) {
@@ -22,6 +22,9 @@ pub(super) fn choose(
     ballot: Ballot,
     intent: Intent,
 ) {
+    if setback::suspects(core, id, state.as_deref()) {
+        return core.answer_now(reply, Answer::Behind);
+    }
     let motion = motion(state.as_deref(), ballot, &reply.vector);
     let choice = Some(Choice { ballot, state, certificate: None });
     if promise(core, reply, id, Seal { ballot, intent, choice }) {
@@ -64,6 +67,11 @@ pub(super) fn motion(state: Option<&ChannelState>, ballot: Ballot, vector: &Vect
 /// Takes the seal unless a higher ballot is promised, and otherwise tells the asker why not.
 fn promise(core: &mut Core, reply: ReplyTo, channel: ChannelId, seal: Seal) -> bool {
     if !core.vouches_for(reply, channel) {
+        return false;
+    }
+    // A freeze is for ever, so none may happen at a state that returning stores would show to be old.
+    if setback::holds_closes(core) {
+        core.answer_now(reply, Answer::Behind);
         return false;
     }
     let record = core.record(channel);

@@ -3,11 +3,13 @@
 use std::{fmt, sync::Arc};
 
 use channel::{
-    Announcement, Basepoints, ChannelId, Closing, CommitmentSignatures, Limits, Point, Secret, Signature,
-    Step,
+    Announcement, Basepoints, ChannelId, Closing, CommitmentSignatures, Limits, Point, Revocation, Secret,
+    Signature, Step,
 };
 
-use crate::{Birth, Channel, ChannelBrief, Fact, Lineage, OnChain, Refusal, Status, ValueId, Vector};
+use crate::{
+    Birth, Channel, ChannelBrief, Decision, Fact, Lineage, OnChain, Refusal, Status, ValueId, Vector, Verdict,
+};
 
 /// Ties a result to its operation. Every ticket gets exactly one result.
 pub type Ticket = u64;
@@ -43,6 +45,11 @@ pub enum Operation {
         channel: ChannelId,
         facts: Vec<Fact>,
     },
+    /// Has the cluster weigh one of our own secrets that a peer has shown.
+    CheckSecret {
+        channel: ChannelId,
+        revocation: Revocation,
+    },
     /// The channel as a majority holds it.
     Read {
         channel: ChannelId,
@@ -72,6 +79,11 @@ pub enum Operation {
     },
     /// Carries out [`Bootstrap::Found`](crate::Bootstrap::Found). The founder's lineage says whether it did.
     Found(Box<Vector>),
+    /// Tells one replica, whose status then shows whether it applied.
+    Decide {
+        replica: u8,
+        decision: Decision,
+    },
     /// Replaces a value. Empty bytes free it.
     PutValue {
         id: ValueId,
@@ -88,6 +100,7 @@ impl Operation {
             | Self::Update { channel, .. }
             | Self::UpdateAfter { channel, .. }
             | Self::Facts { channel, .. }
+            | Self::CheckSecret { channel, .. }
             | Self::Read { channel }
             | Self::OnChain { channel }
             | Self::Close { channel, .. } => Some(*channel),
@@ -103,6 +116,7 @@ pub enum Reply {
     AnnouncementSigned(Signature),
     Saved(Saved),
     FactsSaved,
+    Verdict(Verdict),
     Confirmed,
     Channel(Arc<Channel>),
     OnChain(OnChain),

@@ -17,6 +17,7 @@ use super::{
     duties::DutyTimes,
     link::Link,
     points::Points,
+    proofs::Receipts,
     quota::Quota,
     save::{Save, SaveEnding},
     tips::{Tips, holder_number_of},
@@ -67,6 +68,7 @@ struct Lane {
 pub(super) struct Lanes {
     pub admission: Admission,
     pub points: Points,
+    pub receipts: Receipts,
     pub duty_times: DutyTimes,
     /// Steps of frozen channels, which get their answer only if the frozen state includes them.
     pub shut_out: Vec<(Ticket, ChannelId, Step)>,
@@ -377,7 +379,9 @@ impl Lanes {
         self.leave_window(channel);
         let result = match ending {
             SaveEnding::Saved(Release { receipt, secret, next_point, .. }, signatures) => {
-                self.tips.advance(save.update(), receipt);
+                let digest = save.update().digest();
+                self.tips.advance(save.update(), digest, receipt);
+                self.receipts.keep(save.update(), digest, receipt);
                 let next_number = holder_number_of(&save.update().step).map(|number| number + 1);
                 next_number.into_iter().for_each(|number| self.points.keep(channel, number, next_point));
                 Ok(Saved { seq: save.update().seq, secret, secret_point: None, signatures, next_point })

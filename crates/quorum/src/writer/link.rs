@@ -93,9 +93,12 @@ impl Link {
         replicas().filter(|replica| self.peers.takes_updates(*replica, self.now)).count() >= MAJORITY
     }
 
-    /// Doubted replicas take facts too.
+    /// Doubted replicas take facts and proofs too.
     pub fn has_majority_for(&self, request: &Request) -> bool {
-        if let Request::Facts(_) = request { self.peers.majority_live(self.now) } else { self.has_majority() }
+        match request {
+            Request::Facts(_) | Request::Prove(_) => self.peers.majority_live(self.now),
+            _ => self.has_majority(),
+        }
     }
 }
 

@@ -11,6 +11,7 @@ mod link;
 mod listing;
 mod peers;
 mod points;
+mod proofs;
 mod queries;
 mod quota;
 mod save;
@@ -157,7 +158,7 @@ impl Writer {
         };
         let counts = !is_stranger && link.birth.is_some();
         let (vector_before, is_pong) = (link.vector, matches!(answer, Answer::Pong { .. }));
-        if counts {
+        if counts && !is_pong && !matches!(answer, Answer::Doubted) {
             self.vectors.hear(link, from, vector);
         }
         if let Answer::Superseded { promised, announced } = answer {
@@ -175,6 +176,11 @@ impl Writer {
                 link.peers.hear_pong(from, id, now);
                 if counts {
                     self.vectors.hear_pong(link, from, vector, endorsement);
+                    if let Some(proofs) =
+                        self.lanes.receipts.take_due(from, vector.of(from), link.has_majority())
+                    {
+                        link.send(ReplicaSet::of(from), 0, Request::Prove(proofs));
+                    }
                 }
                 if serving {
                     self.greeted.insert(from);
@@ -327,6 +333,7 @@ impl Writer {
             Operation::Update { .. }
             | Operation::UpdateAfter { .. }
             | Operation::Facts { .. }
+            | Operation::CheckSecret { .. }
             | Operation::Confirm
             | Operation::PutValue { .. }
             | Operation::ReadValues
@@ -358,6 +365,9 @@ impl Writer {
             Operation::PutValue { id, bytes } => {
                 return self.values.put(link, ticket, id, bytes, self.lanes.admission.value_bytes());
             }
+            Operation::CheckSecret { channel, revocation } => {
+                return self.queries.check_secret(link, ticket, channel, revocation);
+            }
             Operation::ReadValues => return self.values.read(link, ticket),
             Operation::Read { channel } => return self.queries.read(link, ticket, channel),
             Operation::OnChain { channel } => return self.queries.on_chain(link, ticket, channel),
@@ -383,6 +393,10 @@ impl Writer {
             }
             Operation::Found(founders) => {
                 self.errands.submit_to(link, ticket, FOUNDER, Request::Found(founders));
+                return Ok(());
+            }
+            Operation::Decide { replica, decision } => {
+                self.errands.submit_to(link, ticket, replica, Request::Decide(decision));
                 return Ok(());
             }
             Operation::Status { replica } => {

@@ -2,19 +2,19 @@
 
 use std::{collections::hash_map::Entry, mem};
 
-use channel::{ChannelId, Invalid, Step};
+use channel::{ChannelId, Invalid, Revocation, Step};
 use rustc_hash::FxHashMap;
 
 use super::{
     Error, Reply, Saved, Ticket,
     call::{Call, Ending},
     link::Link,
-    listing,
+    listing, proofs,
     quota::Quota,
     tracker::Owner,
     vouching::{self, Sets, Vouching},
 };
-use crate::{Answer, Channel, Epoch, FactSet, Have, OnChain, Refusal, Request, Summary, Vector};
+use crate::{Answer, Channel, Epoch, FactSet, Have, OnChain, Proof, Refusal, Request, Summary, Vector};
 
 const MAX_PENDING: usize = 32_768;
 
@@ -56,6 +56,16 @@ impl Queries {
         if self.submit(link, ticket, channel, Request::Recall { channel, step: step.into() }).is_err() {
             link.finish(ticket, Err(Error::Unknown));
         }
+    }
+
+    pub fn check_secret(
+        &mut self,
+        link: &mut Link,
+        ticket: Ticket,
+        channel: ChannelId,
+        revocation: Revocation,
+    ) -> Result<(), Error> {
+        self.submit(link, ticket, channel, Request::Prove(vec![Proof::Secret { channel, revocation }]))
     }
 
     /// Asking for the epoch held changes nothing, and any majority has one that knows of a later writer.
@@ -144,7 +154,12 @@ impl Queries {
                 }
                 _ => Ok(Reply::FactsSaved),
             },
+            (Some(Ending::Agreed), Request::Prove(_)) => proofs::gravest(call),
             (Some(Ending::Agreed), _) => Ok(Reply::Confirmed),
+            (Some(Ending::Refused(refusal)), Request::Facts(set)) => {
+                proofs::show_refused(link, set);
+                Err(refusal.into())
+            }
             (Some(Ending::Refused(refusal)), _) => Err(refusal.into()),
             (Some(Ending::Sealed), _) => Err(Error::Closing),
             (None, Request::Facts(_) | Request::Recall { .. }) if call.is_hopeless(link) => {

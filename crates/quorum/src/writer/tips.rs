@@ -89,10 +89,10 @@ impl Tips {
     }
 
     /// Records a saved update.
-    pub fn advance(&mut self, update: &Update, receipt: Receipt) {
+    pub fn advance(&mut self, update: &Update, digest: Digest, receipt: Receipt) {
         let tip = self.tips.entry(update.channel).or_default();
         let (seq, previous) = (update.seq, update.previous);
-        tip.position = Some(Position { seq, digest: update.digest(), previous, receipt });
+        tip.position = Some(Position { seq, digest, previous, receipt });
         (tip.untold, tip.holder_number) = (true, holder_number_of(&update.step));
         self.untold.push(update.channel);
     }

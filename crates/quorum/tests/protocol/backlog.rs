@@ -86,7 +86,6 @@ fn a_rejoining_replica_does_not_have_facts_sent_again_to_those_that_will_save_th
         |message: &Message| !is_request(message, |request| matches!(request, Request::Fetch(_)));
     bench.pass_only(move |_, _, message| copies_nothing(message));
     bench.restore(4, before_b);
-    bench.replicas[4].as_mut().unwrap().hold_rejoin(true);
     bench.wait(100);
     bench.pass_only(move |_, _, message| {
         copies_nothing(message) && !matches!(message.body, Body::Answer(Answer::FactsSaved(_)))

@@ -176,6 +176,18 @@ impl Bench {
         self.replicas[usize::from(index)] = None;
     }
 
+    pub fn decide(&mut self, index: u8, decision: Decision) {
+        let message =
+            Message { id: 0, head: Head::default(), body: Body::Request(Request::Decide(decision)) };
+        self.replicas[usize::from(index)].as_mut().unwrap().receive(self.now, NOBODY, message);
+        self.deliver();
+    }
+
+    /// The operator's `replace`.
+    pub fn replace(&mut self, index: u8) {
+        self.decide(index, Decision::Replace { run: self.status(index).recovery.run.unwrap() });
+    }
+
     pub fn show_chain(&mut self, index: u8, height: u32) {
         let replica = self.replicas[usize::from(index)].as_mut().unwrap();
         replica.set_chain(ChainStatus { height: Some(height), ..ChainStatus::default() });
@@ -279,13 +291,21 @@ impl Bench {
     }
 
     pub fn wait(&mut self, milliseconds: u64) {
-        for _ in 0..milliseconds {
-            self.now += Duration::from_millis(1);
-            self.replicas.iter_mut().flatten().for_each(|replica| replica.tick(self.now));
-            let due = self.writers.iter_mut().filter(|writer| writer.poll_timeout() <= self.now);
-            due.for_each(|writer| writer.tick(self.now));
-            self.deliver();
-        }
+        (0..milliseconds).for_each(|_| self.step(Duration::from_millis(1)));
+    }
+
+    /// Passes a long time in coarse steps.
+    pub fn idle(&mut self, time: Duration) {
+        let step = Duration::from_millis(100);
+        (0..time.as_millis() / step.as_millis()).for_each(|_| self.step(step));
+    }
+
+    fn step(&mut self, time: Duration) {
+        self.now += time;
+        self.replicas.iter_mut().flatten().for_each(|replica| replica.tick(self.now));
+        let due = self.writers.iter_mut().filter(|writer| writer.poll_timeout() <= self.now);
+        due.for_each(|writer| writer.tick(self.now));
+        self.deliver();
     }
 
     pub fn wait_until(&mut self, is_done: impl Fn(&Self) -> bool) {

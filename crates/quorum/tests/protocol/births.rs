@@ -113,6 +113,7 @@ fn three_empty_stores_and_two_stale_ones_wait_for_a_real_one() {
     assert!(matches!(bench.status(0).trust, Trust::Doubted { too_many_lost: true, .. }));
     assert_eq!(Bootstrap::of(&bench.lineages()), Err(NotEmpty::Remnant(3)));
     bench.restore(1, real[1].clone());
+    [0, 2].into_iter().for_each(|index| bench.replace(index));
     bench.wait(3000);
     assert_eq!(bench.close(0, A), Ok(1));
 }
@@ -130,6 +131,8 @@ fn a_disk_that_returns_after_its_replacement_counts_as_lost() {
     bench.restore(0, replaced);
     [1, 2].into_iter().for_each(|index| bench.restore(index, Disk::default()));
     [3, 4].into_iter().for_each(|index| bench.start(index, Condition::Unproven));
+    bench.wait(100);
+    (0..3).for_each(|index| bench.replace(index));
     bench.wait(3000);
     assert_eq!(trusted(&bench), [0_u8; 0]);
     bench.restore(1, current);

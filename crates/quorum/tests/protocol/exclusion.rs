@@ -66,12 +66,12 @@ fn a_zone_reboots_beside_one_absent_replica_and_a_machine_beside_two() {
 }
 
 #[test]
-fn a_replica_is_excluded_between_20_and_30_s() {
+fn a_replica_is_excluded_after_ten_minutes() {
     let mut bench = Bench::new();
     bench.kill(0);
-    bench.wait(20_000);
+    bench.idle(Duration::from_secs(595));
     assert!(!bench.disks[1].image.meta.vector.of(0).is_retired());
-    bench.wait(9_000);
+    bench.idle(Duration::from_secs(10));
     assert!((1..5).all(|index| bench.status(index).excluded == [0]));
 }
 

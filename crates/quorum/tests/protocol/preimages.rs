@@ -86,7 +86,11 @@ fn nor_does_one_that_is_behind_a_frozen_state_that_was_never_saved() {
     bench.submit(0, Operation::Update { channel: A, step: again });
     bench.wait(2);
     assert_eq!(bench.close(0, A), Ok(4));
-    bench.pass_only(|from, to, message| !is_copying(message) && avoids(from, to, &[2, 4]));
+    // A look would bring replica 0 up to date too.
+    let is_look = |message: &Message| is_request(message, |request| matches!(request, Request::Look { .. }));
+    bench.pass_only(move |from, to, message| {
+        !is_copying(message) && !is_look(message) && avoids(from, to, &[2, 4])
+    });
     bench.wait(300);
     assert!([0, 1, 3].iter().all(|index| bench.record(*index, A).tail.is_none()));
 

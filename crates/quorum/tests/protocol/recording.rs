@@ -55,7 +55,8 @@ impl Recording {
                 let from = if let Address::Replica(index) = from { index } else { u8::MAX };
                 tap.borrow_mut().push(Heard { from, milliseconds: 0, message: message.clone() });
             }
-            true
+            // Its peers keep their tails, so that some of the copies have one.
+            to == Address::Replica(0) || !matches!(message.body, Body::Request(Request::Settle(_)))
         });
         for millisecond in 0..120 {
             match millisecond {

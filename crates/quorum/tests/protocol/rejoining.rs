@@ -60,7 +60,8 @@ fn a_wiped_and_a_rolled_back_replica_rejoin_with_everything() {
         assert_eq!(mine.history, theirs.history);
         assert_eq!(mine.image.meta.rejoined.of(index), mine.image.meta.vector.of(index));
         // Peers hear of the end of a rejoin only with a later one.
-        assert_eq!(Meta { rejoined: theirs.image.meta.rejoined, ..mine.image.meta }, theirs.image.meta);
+        let Meta { rejoined, origin, .. } = theirs.image.meta;
+        assert_eq!(Meta { rejoined, origin, ..mine.image.meta }, theirs.image.meta);
         assert_eq!(bench.status(index).open, 8301);
         assert!(bench.record(index, B).frozen().is_some());
     }
@@ -213,38 +214,4 @@ fn a_peer_that_sends_no_copies_does_not_hold_up_a_rejoin() {
     bench.restore(0, Disk::default());
     bench.wait(400);
     assert_eq!((bench.status(0).trust, bench.held.len()), (Trust::Trusted, 1));
-}
-
-#[test]
-fn a_held_rejoin_helps_the_others_and_gives_no_vote() {
-    let mut bench = Bench::new();
-    replicas().for_each(|index| bench.start(index, Condition::Unproven));
-    bench.replicas[0].as_mut().unwrap().hold_rejoin(true);
-    bench.wait(200);
-    bench.advance(0, A, 1);
-    bench.wait(200);
-    assert!(matches!(bench.status(0).trust, Trust::Doubted { channels_trusted: 0, .. }));
-    assert_eq!((bench.record(0, A).saved_count(), &bench.record(0, A).tail), (1, &None));
-    bench.replicas[0].as_mut().unwrap().hold_rejoin(false);
-    bench.wait(5);
-    assert_eq!(bench.status(0).trust, Trust::Trusted);
-}
-
-#[test]
-fn a_rejoin_stays_held_when_it_hears_of_its_own_later_life() {
-    let mut bench = Bench::new();
-    let old = bench.disks[0].clone();
-    for _ in 0..2 {
-        bench.start(0, Condition::Unproven);
-        bench.wait(200);
-    }
-    let later_life = bench.status(0).incarnation;
-    bench.restore(0, old);
-    bench.replicas[0].as_mut().unwrap().hold_rejoin(true);
-    bench.wait(500);
-    assert!(bench.status(0).incarnation > later_life);
-    assert!(matches!(bench.status(0).trust, Trust::Doubted { channels_trusted: 0, .. }));
-    bench.replicas[0].as_mut().unwrap().hold_rejoin(false);
-    bench.wait(5);
-    assert_eq!(bench.status(0).trust, Trust::Trusted);
 }

@@ -6,6 +6,7 @@ mod chain;
 mod channel;
 mod close;
 mod completions;
+mod decisions;
 mod demo;
 mod fee_wallet;
 mod gateway;
@@ -38,6 +39,12 @@ pub enum Command {
     Channel(channel::Args),
     /// Force-close channels
     Close(close::Args),
+    /// Say that a lost store's disk is gone for good, when `status` asks for that
+    Replace(decisions::ReplaceArgs),
+    /// Have the others do without a replica that is stopped for a repair
+    Exclude(decisions::ExcludeArgs),
+    /// Let a cluster that is proven to have lost updates close channels again
+    AcceptLoss(decisions::AcceptLossArgs),
     /// Take money out of the fee wallet
     FeeWallet(fee_wallet::Args),
     /// Renew certificates, or replace their authority
@@ -58,7 +65,11 @@ impl Command {
         match self {
             Self::Replica(_) | Self::Gateway(_) | Self::Chain(_) => server::logging::FOR_SERVERS,
             // They report each failed connection themselves.
-            Self::Status(_) | Self::Bootstrap(_) => "error",
+            Self::Status(_)
+            | Self::Bootstrap(_)
+            | Self::Replace(_)
+            | Self::Exclude(_)
+            | Self::AcceptLoss(_) => "error",
             _ => "warn",
         }
     }
@@ -72,6 +83,9 @@ impl Command {
             Self::Status(args) => block_on(status::run(args)),
             Self::Channel(args) => block_on(channel::run(args)),
             Self::Close(args) => block_on(close::run(args)),
+            Self::Replace(args) => block_on(decisions::replace(args)),
+            Self::Exclude(args) => block_on(decisions::exclude(args)),
+            Self::AcceptLoss(args) => block_on(decisions::accept_loss(args)),
             Self::FeeWallet(args) => fee_wallet::run(args),
             Self::Certificates(args) => certificates::run(args),
             Self::Chain(args) => block_on(chain::run(args)),

@@ -18,7 +18,7 @@ pub(super) fn render(status: &Status, flushes: &Flushes, certificate_expires: Op
     registry.register("flush_seconds", "Time to flush one batch of the log", flushes.seconds.clone());
     registry.register("flushed_bytes", "Bytes flushed to the log", flushes.bytes.clone());
 
-    let (chain, disk) = (&status.chain, &status.disk);
+    let (chain, disk, recovery) = (&status.chain, &status.disk, &status.recovery);
     let flag = |holds| f64::from(u8::from(holds));
     let lost = matches!(status.trust, Trust::Doubted { too_many_lost: true, .. });
     let rate = FeeRate::from_sat_per_vb(chain.feerate_sat_vb).unwrap_or(FeeRate::MAX);
@@ -27,6 +27,22 @@ pub(super) fn render(status: &Status, flushes: &Flushes, certificate_expires: Op
         ("trusted", "1 if the replica may vote on every channel", flag(status.trust == Trust::Trusted)),
         ("ready", "1 if /readyz succeeds", flag(unready(status).is_empty())),
         ("too_many_stores_lost", "1 if three stores are empty or damaged, so no rejoin is safe", flag(lost)),
+        (
+            "awaits_replace",
+            "1 if its lost store waits for `quorumwatch replace`",
+            flag(recovery.awaits_replace),
+        ),
+        (
+            "cluster_behind",
+            "1 while a proof of lost updates stops all closes",
+            flag(recovery.setback.is_some()),
+        ),
+        (
+            "channels_outdated",
+            "Channels that are proven to have lost updates",
+            recovery.outdated_channels as f64,
+        ),
+        ("twins", "Replicas of which two processes run", recovery.twins.len() as f64),
         ("live_peers", "Other replicas that have answered lately", status.live_peers.len() as f64),
         ("incarnation", "Goes up with each rejoin", status.incarnation.into()),
         ("writer_epoch", "Goes up each time a writer takes over", status.epoch.into()),

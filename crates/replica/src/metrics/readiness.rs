@@ -27,6 +27,8 @@ pub enum Unready {
     Damaged,
     #[error("cannot write its witness")]
     NoWitness,
+    #[error("publishes no commitment, since the cluster is proven to be behind")]
+    ClusterBehind,
 }
 
 /// Every reason why the replica is not ready.
@@ -44,6 +46,7 @@ pub fn unready(status: &Status) -> Vec<Unready> {
         (status.disk.is_full, Unready::DiskFull),
         (!status.disk.damaged.is_empty(), Unready::Damaged),
         (status.disk.lacks_witness, Unready::NoWitness),
+        (status.recovery.setback.is_some(), Unready::ClusterBehind),
     ]
     .into_iter()
     .filter_map(|(holds, reason)| holds.then_some(reason))

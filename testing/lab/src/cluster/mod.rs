@@ -45,6 +45,8 @@ pub struct ClusterOptions {
     pub partitions: bool,
     /// Puts proxies between the replicas and the chain, which `chain_off` needs.
     pub chain_cuts: bool,
+    /// For the cluster file.
+    pub exclude_after: Option<Duration>,
     /// Leaves `cluster/` behind.
     pub keep: bool,
 }
@@ -52,7 +54,15 @@ pub struct ClusterOptions {
 impl ClusterOptions {
     pub fn new(binary: impl Into<PathBuf>, folder: impl Into<PathBuf>) -> Self {
         let (binary, folder) = (binary.into(), folder.into());
-        Self { binary, folder, channels: 100, partitions: false, chain_cuts: false, keep: false }
+        Self {
+            binary,
+            folder,
+            channels: 100,
+            partitions: false,
+            chain_cuts: false,
+            exclude_after: None,
+            keep: false,
+        }
     }
 }
 
@@ -85,7 +95,8 @@ impl Cluster {
 
         let mut ports = Ports::default();
         let chain_address = ports.reserve()?;
-        let layout = bundles::layout(&mut ports, chain_address, &memory)?;
+        let mut layout = bundles::layout(&mut ports, chain_address, &memory)?;
+        layout.exclude_after = options.exclude_after;
         wire::provision(&layout, &home)?;
         // Loaded before the bundles point at the proxies, so that it sees through every partition.
         let observer = ClientConfig::load(&home.join(Member::Operator.to_string()))?;

@@ -64,7 +64,12 @@ pub fn play(
         window: Window::new(options.window_bytes),
         workers: Workers::new()?,
         tally: Default::default(),
-        run: Mutex::new(Run { name, sweep_script: Some(sweep_script.clone()), ..Run::default() }),
+        run: Mutex::new(Run {
+            name,
+            sweep_script: Some(sweep_script.clone()),
+            exclude_after_s: script.header.exclude_after_s,
+            ..Run::default()
+        }),
         news,
         audit,
         audit_on_hold: AtomicBool::new(false),

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::Result;
-use client::Status;
+use client::{Decision, Status};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use quorum::Trust;
@@ -62,6 +62,7 @@ impl Sampler<'_> {
                 continue;
             }
             let statuses = self.ask(t);
+            self.replace_lost_stores(&statuses);
             if t >= next_lag {
                 next_lag = following(t, LAG_EVERY_MS);
                 lag_file.write(&LagLine { t, behind: behind(&statuses) })?;
@@ -98,6 +99,17 @@ impl Sampler<'_> {
             })
         }));
         std::array::from_fn(|replica| answers[replica].take().map(|(status, _)| status))
+    }
+
+    /// Plays the operator of a cluster that is the player's own, whose lost disks never return.
+    fn replace_lost_stores(&self, statuses: &[Option<Status>; REPLICAS]) {
+        let Some(cluster) = self.cluster else { return };
+        for Status { replica, recovery, .. } in statuses.iter().flatten() {
+            if let Some(run) = recovery.run.filter(|_| recovery.awaits_replace) {
+                // If it is lost on the way, the next sample shows that.
+                drop(cluster.observer().decide(*replica, Decision::Replace { run }).wait());
+            }
+        }
     }
 
     fn pulse(&self, t: f64, statuses: &[Option<Status>; REPLICAS]) -> Pulse {

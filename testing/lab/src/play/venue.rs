@@ -32,6 +32,7 @@ impl Venue {
                     channels,
                     partitions: script.has(|op| matches!(op, Op::Partition { .. })),
                     chain_cuts: script.has(|op| matches!(op, Op::ChainOff { .. })),
+                    exclude_after: script.header.exclude_after_s.map(Duration::from_secs_f64),
                     keep,
                     ..ClusterOptions::new(binary, &options.out)
                 })?;

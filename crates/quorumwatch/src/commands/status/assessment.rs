@@ -9,7 +9,7 @@ use replica::metrics::{Unready, unready};
 use serde::Serialize;
 use wire::ClusterFile;
 
-use super::{births, disks};
+use super::{births, disks, recovery};
 use crate::text::{count, grouped, named};
 
 /// Replicas see a new block at slightly different times, so one block apart is normal.
@@ -28,6 +28,12 @@ pub struct Assessment {
     /// Absent until the cluster is bootstrapped.
     pub birth: Option<Birth>,
     pub waiting: Option<Waiting>,
+    /// The replicas whose lost stores count only after `quorumwatch replace`.
+    pub awaiting_replace: Vec<u8>,
+    /// What to do, while a proof of lost updates stops all closes.
+    pub behind: Option<Vec<String>>,
+    /// The replicas of which two processes run.
+    pub twins: BTreeSet<u8>,
     pub replicas: Vec<ReplicaView>,
     /// Absent while no replica is trusted.
     pub channels: Option<Channels>,
@@ -145,6 +151,9 @@ impl Assessment {
             critical_zones: zones.into_iter().filter(|zone| serving && outside(zone) < MAJORITY).collect(),
             birth,
             waiting: (!serving).then(|| Waiting::new(&replicas, &answered)),
+            awaiting_replace: recovery::awaiting_replace(&answered),
+            behind: Some(recovery::advice_when_behind(&answered)).filter(|advice| !advice.is_empty()),
+            twins: recovery::twins(&answered),
             alarms,
             warnings: chain
                 .iter()
@@ -180,6 +189,7 @@ impl ReplicaView {
             problems.push(format!("is excluded by {} until it rejoins", named("replica", &excluded_by)));
         }
         let status = heard.ok();
+        problems.extend(recovery::problems(replica, status, answered));
         Self {
             replica,
             zone: entry.zone.clone(),
@@ -212,7 +222,9 @@ fn problems(status: &Status, answered: &[&Status]) -> Vec<String> {
     }
     let kin = answered.iter().filter(|other| other.birth == status.birth);
     let others = kin.map(|other| other.replica).filter(|&other| other != status.replica);
-    let unheard: Vec<_> = others.filter(|other| !status.live_peers.contains(other)).collect();
+    let unheard: Vec<_> = others
+        .filter(|other| !status.live_peers.contains(other) && !status.recovery.strangers.contains(other))
+        .collect();
     if !unheard.is_empty() {
         problems.push(format!("cannot reach {}", named("replica", &unheard)));
     }
@@ -235,6 +247,7 @@ impl Waiting {
         let lost = |status: &&Status| matches!(status.trust, Trust::Doubted { too_many_lost: true, .. });
         let blank = |status: &&&Status| matches!(status.trust, Trust::Doubted { blank: true, .. });
 
+        let unreplaced = recovery::awaiting_replace(answered);
         let (replicas, advice): (_, &[&str]) = if let Some(awaited) = births::awaited(answered) {
             awaited
         } else if answered.iter().any(lost) {
@@ -244,6 +257,8 @@ impl Waiting {
                 "Do not restore a backup, and keep the remaining stores as they are.",
             ];
             (answered.iter().filter(blank).map(|status| status.replica).collect(), advice)
+        } else if !unreplaced.is_empty() {
+            return Self { advice: recovery::advice_on_replacing(&unreplaced), replicas: unreplaced };
         } else if let Some(awaited) = disks::awaited(answered) {
             awaited
         } else if absent.is_empty() {

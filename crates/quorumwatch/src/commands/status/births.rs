@@ -26,6 +26,14 @@ pub fn awaited(answered: &[&Status]) -> Option<(Vec<u8>, &'static [&'static str]
             "The stores are of different births, so the cluster was bootstrapped twice. Births never merge.",
             "Start each replica on its store of the birth that holds the channels, which the node's `birth` file names.",
         ],
+        Some(_) if answered.iter().any(|status| !status.recovery.strangers.is_empty()) => {
+            let advice = &[
+                "The stores are of two clusters that release 0.1.0 formed, as it did under disks that were not mounted.",
+                "They never merge. Mount each disk, and start its replica on the store that holds the channels.",
+            ];
+            let fullest = answered.iter().max_by_key(|status| (channels(status), status.updates_saved))?;
+            return Some((fullest.recovery.strangers.clone(), advice));
+        }
         Some(_) => return None,
     };
     Some((others().map(|status| status.replica).collect(), advice))

@@ -3,6 +3,7 @@
 mod assessment;
 mod births;
 mod disks;
+mod recovery;
 mod screen;
 #[cfg(test)]
 mod tests;
@@ -69,6 +70,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     }
     output::print(render(&assessment)?)?;
     ensure!(assessment.serving, "the cluster is not serving");
+    ensure!(assessment.behind.is_none(), "the cluster is behind, and closes no channel");
     match args.wait {
         Some(seconds) if !assessment.all_ready => bail!("not every replica was ready within {seconds} s"),
         _ => Ok(()),

@@ -34,6 +34,11 @@ fn headline(assessment: &Assessment) -> Vec<String> {
         };
         return [first].into_iter().chain(waiting.advice.iter().cloned()).collect();
     }
+    if let Some(advice) = &assessment.behind {
+        let first =
+            format!("{}. The cluster has lost updates, so closes are on hold.", style("BEHIND").red().bold());
+        return [first].into_iter().chain(advice.iter().cloned()).collect();
+    }
     let word = style("SERVING").bold();
     let word = if assessment.all_ready { word.green() } else { word.yellow() };
     let margin = match (assessment.failures_tolerated as u64, assessment.critical_zones.as_slice()) {

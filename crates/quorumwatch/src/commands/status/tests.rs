@@ -48,6 +48,7 @@ fn statuses(states: &str) -> [Option<Status>; 5] {
             disk: DiskStatus::default(),
             settings: Default::default(),
             vitals: Default::default(),
+            recovery: Default::default(),
         })
     })
 }

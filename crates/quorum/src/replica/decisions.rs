@@ -1,0 +1,42 @@
+//! What the operator may decide, and what a replica shows the operator to decide by.
+
+use super::{Replica, core::Core, rejoin_quorum::Lack, setback};
+use crate::{Answer, Decision, RecoveryStatus, Setback, SetbackStatus, Time, job::ReplyTo};
+
+impl Replica {
+    /// A decision that does not apply changes nothing, which the status in the answer shows.
+    pub(super) fn decide(&mut self, reply: ReplyTo, decision: Decision) {
+        let core = &mut self.core;
+        match decision {
+            Decision::Replace { run } => core.is_replaced |= run == core.run && core.image.meta.blank,
+            Decision::Exclude(absent) => self.exclusion.order(absent, core.now),
+            Decision::AcceptLoss { setback } => setback::accept(core, setback),
+        }
+        let status = Box::new(self.status(self.core.now));
+        self.core.answer(reply, Answer::Status(status));
+    }
+
+    pub(super) fn recovery_status(&self, now: Time) -> RecoveryStatus {
+        let core = &self.core;
+        RecoveryStatus {
+            run: Some(core.run),
+            awaits_replace: core.lack == Some(Lack::Replacement)
+                && core.image.meta.blank
+                && !core.is_replaced,
+            is_replaced: core.is_replaced,
+            twins: self.twins.known(core, now),
+            strangers: self.strangers.iter().collect(),
+            ..setback_status(core)
+        }
+    }
+}
+
+pub(super) fn setback_status(core: &Core) -> RecoveryStatus {
+    let shown = |Setback { number, channel, returned, .. }| SetbackStatus {
+        number,
+        channel: channel.0,
+        returned: returned.iter().collect(),
+    };
+    let setback = core.image.meta.setback.filter(Setback::is_open).map(shown);
+    RecoveryStatus { setback, outdated_channels: core.census.outdated, ..RecoveryStatus::default() }
+}

@@ -1,0 +1,29 @@
+//! Telling apart clusters that the first release formed from one seed, which all have the birth 0.
+//!
+//! That release formed one wherever five empty stores met, such as under five mount points. Incarnations are random,
+//! so stores of one cluster know some of the same ones, and stores of two know none. Each store keeps its *origin*,
+//! the lives that it knew when it was upgraded, so that an old backup is recognised after every life has changed.
+
+use super::core::Core;
+use crate::{Birth, Change, Lineage, Lives, Meta, Vector};
+
+pub(super) fn keep_origin(core: &mut Core) {
+    let meta = core.image.meta;
+    let origin = Lives::from(&meta.vector);
+    if meta.birth == Some(Birth::FIRST_RELEASE) && meta.origin.is_empty() && !origin.is_empty() {
+        core.commit(Change::Meta(Meta { origin, ..meta }));
+    }
+}
+
+/// Whether a replica of this birth that has this vector is certainly of this cluster too.
+pub(super) fn is_familiar(core: &Core, theirs: &Vector) -> bool {
+    let Meta { origin, vector, .. } = &core.image.meta;
+    origin.is_empty() || [*origin, vector.into()].iter().any(|mine| mine.shared_with(theirs.into()) > 0)
+}
+
+/// For a peer whose vector is not familiar. Release 0.2.0 tells no origin, and makes no such distinction itself.
+pub(super) fn is_kin(core: &Core, theirs: &Lineage) -> bool {
+    let Meta { birth, origin, vector, .. } = &core.image.meta;
+    let shares_a_life = [*origin, vector.into()].iter().any(|mine| mine.shared_with(theirs.origin) > 0);
+    theirs.birth == *birth && (theirs.origin.is_empty() || shares_a_life)
+}

@@ -1,0 +1,173 @@
+//! The three things that only the operator can know: that a disk is gone, that a machine will be away for long, and
+//! that lost updates will not come back.
+
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use client::{Decision, Operator, Status};
+use quorum::{MAJORITY, REPLICAS, Trust};
+use tokio::time::{Instant, sleep};
+use wire::Member;
+
+use crate::{operator::Bundle, output::say, text::named};
+
+const TRY_EVERY: Duration = Duration::from_millis(50);
+
+fn replica_number() -> clap::builder::RangedI64ValueParser<u8> {
+    clap::value_parser!(u8).range(0..REPLICAS as i64)
+}
+
+#[derive(clap::Args)]
+pub struct ReplaceArgs {
+    /// The replica that runs on an empty, damaged or old store
+    #[arg(value_parser = replica_number())]
+    replica: u8,
+    /// Confirm that its disk is gone for good, and that no other store was restored from a backup
+    #[arg(long)]
+    yes: bool,
+    #[command(flatten)]
+    bundle: Bundle,
+}
+
+#[derive(clap::Args)]
+pub struct ExcludeArgs {
+    /// The replica that is stopped for a repair
+    #[arg(value_parser = replica_number())]
+    replica: u8,
+    /// How long to wait until the others exclude it
+    #[arg(long, value_name = "SECONDS", default_value_t = 120)]
+    wait: u32,
+    #[command(flatten)]
+    bundle: Bundle,
+}
+
+#[derive(clap::Args)]
+pub struct AcceptLossArgs {
+    /// Confirm that the newer stores will not return
+    #[arg(long)]
+    yes: bool,
+    #[command(flatten)]
+    bundle: Bundle,
+}
+
+/// What to check before `replace`. `status` says the same.
+pub const BEFORE_REPLACING: [&str; 3] = [
+    "First check that the disk is not merely unmounted or misplaced. If it exists, start the replica on it.",
+    "Then check that no other store was restored from a backup or a snapshot.",
+    "A wrong `replace` can publish a revoked commitment, and lose every coin in that channel.",
+];
+
+pub async fn replace(ReplaceArgs { replica, yes, bundle }: ReplaceArgs) -> anyhow::Result<()> {
+    let operator = connect(&bundle).await?;
+    let Some(status) = operator.status().await[usize::from(replica)].take() else {
+        let cause = operator.link_errors()[usize::from(replica)].take();
+        let cause = cause.as_deref().unwrap_or("connected, but silent");
+        bail!(
+            "nothing was changed: replica {replica} does not answer ({cause}). Start it on its new disk first"
+        );
+    };
+    match status.trust {
+        Trust::Trusted => {
+            return Ok(say!("Replica {replica} is trusted, so there is nothing to replace.").map(drop)?);
+        }
+        Trust::Doubted { blank: false, .. } => {
+            bail!(
+                "nothing was changed: the store of replica {replica} is whole (`quorumwatch status` names any that is lost)"
+            )
+        }
+        Trust::Doubted { .. } => {}
+    }
+    let run = status.recovery.run.with_context(|| format!("upgrade replica {replica} first"))?;
+    ensure!(
+        yes,
+        "nothing was changed.\n{}\nTo go on, run this again with --yes",
+        BEFORE_REPLACING.join("\n")
+    );
+    let status = operator.decide(replica, Decision::Replace { run }).await;
+    ensure!(
+        status.is_ok_and(|status| status.recovery.is_replaced || status.trust == Trust::Trusted),
+        "replica {replica} did not confirm, and may have restarted. Look at `quorumwatch status`, and run this again"
+    );
+    say!(
+        "The store of replica {replica} now counts in place of its lost disk, unless it restarts before it is trusted."
+    )?;
+    Ok(())
+}
+
+pub async fn exclude(ExcludeArgs { replica, wait, bundle }: ExcludeArgs) -> anyhow::Result<()> {
+    let operator = connect(&bundle).await?;
+    let (deadline, mut announced) = (Instant::now() + Duration::from_secs(wait.into()), None);
+    loop {
+        let others = quorum::replicas().filter(|other| *other != replica);
+        let answers = tell(&operator, others, Decision::Exclude(replica)).await;
+        let Some(obstacle) = obstacle_to_excluding(replica, &answers) else { break };
+        ensure!(Instant::now() < deadline, "replica {replica} is not excluded: {obstacle}");
+        if announced.replace(obstacle.clone()).as_ref() != Some(&obstacle) {
+            say!("Waiting: {obstacle}.")?;
+        }
+        sleep(TRY_EVERY).await;
+    }
+    say!(
+        "Replica {replica} is excluded, so the others can reboot without it. It rejoins by itself when it returns."
+    )?;
+    Ok(())
+}
+
+fn obstacle_to_excluding(absent: u8, answers: &[Status]) -> Option<String> {
+    let can_copy = |status: &&Status| status.trust == Trust::Trusted && status.disk.takes_updates();
+    let copying = answers.iter().filter(can_copy).filter(|status| !status.excluded.contains(&absent));
+    let copying: Vec<_> = copying.map(|status| status.replica).collect();
+    if answers.iter().any(|status| status.live_peers.contains(&absent)) {
+        Some(format!("replica {absent} is still running, and would rejoin at once, so stop it"))
+    } else if answers.iter().filter(can_copy).count() < MAJORITY {
+        Some("fewer than three other replicas are trusted, writable and of this release".to_owned())
+    } else {
+        (!copying.is_empty())
+            .then(|| format!("the exclusion has yet to reach {}", named("replica", &copying)))
+    }
+}
+
+pub async fn accept_loss(AcceptLossArgs { yes, bundle }: AcceptLossArgs) -> anyhow::Result<()> {
+    let operator = connect(&bundle).await?;
+    let statuses = operator.status().await;
+    ensure!(
+        statuses.iter().flatten().count() >= MAJORITY,
+        "nothing was changed: fewer than three replicas answer"
+    );
+    let open = statuses.iter().flatten().filter_map(|status| status.recovery.setback.as_ref());
+    let Some(setback) = open.map(|setback| setback.number).max() else {
+        return Ok(say!("The cluster is not behind, so there is nothing to accept.").map(drop)?);
+    };
+    ensure!(
+        yes,
+        "nothing was changed.\n\
+         First look for the newer stores, and have the node reconnect to every peer, so that it shows each secret.\n\
+         Afterwards the cluster closes channels again, except those that are proven to have lost updates.\n\
+         A channel that has lost updates without a proof can then lose every coin.\n\
+         To go on, run this again with --yes"
+    );
+    let answers = tell(&operator, quorum::replicas(), Decision::AcceptLoss { setback }).await;
+    ensure!(
+        answers.iter().filter(|status| status.recovery.setback.is_none()).count() >= MAJORITY,
+        "fewer than three replicas confirmed. Look at `quorumwatch status`, and run this again"
+    );
+    say!("The cluster closes channels again, except those that are proven to have lost updates.")?;
+    Ok(())
+}
+
+async fn connect(bundle: &Bundle) -> anyhow::Result<Operator> {
+    let (config, operator) = bundle.connect().await?;
+    let member = config.identity.member;
+    ensure!(
+        member == Member::Operator,
+        "only the operator's bundle may decide this, and this is the {member}'s"
+    );
+    Ok(operator)
+}
+
+/// Returns the statuses of those that answer.
+async fn tell(operator: &Operator, replicas: impl Iterator<Item = u8>, decision: Decision) -> Vec<Status> {
+    let answers =
+        futures_util::future::join_all(replicas.map(|replica| operator.decide(replica, decision))).await;
+    answers.into_iter().flatten().collect()
+}

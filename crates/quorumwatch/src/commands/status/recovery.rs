@@ -1,0 +1,56 @@
+//! What to tell the operator of lost stores, twins and a cluster that is behind.
+
+use std::collections::BTreeSet;
+
+use quorum::Status;
+
+use crate::{commands::decisions::BEFORE_REPLACING, text::named};
+
+pub fn awaiting_replace(answered: &[&Status]) -> Vec<u8> {
+    answered.iter().filter(|status| status.recovery.awaits_replace).map(|status| status.replica).collect()
+}
+
+pub fn advice_on_replacing(replicas: &[u8]) -> Vec<String> {
+    let why = "A store is empty, damaged or old, and too few replicas are trusted to show that nothing was lost with it.";
+    let commands: Vec<_> =
+        replicas.iter().map(|replica| format!("`quorumwatch replace {replica} --yes`")).collect();
+    let then = format!("Only for a disk that is gone for good, run {}.", commands.join(" or "));
+    [why].into_iter().chain(BEFORE_REPLACING).map(str::to_owned).chain([then]).collect()
+}
+
+/// Empty unless the cluster is proven to be behind.
+pub fn advice_when_behind(answered: &[&Status]) -> Vec<String> {
+    let setbacks = answered.iter().filter_map(|status| status.recovery.setback.as_ref());
+    let Some(setback) = setbacks.max_by_key(|setback| (setback.number, setback.returned.len())) else {
+        return Vec::new();
+    };
+    vec![
+        "The stores are older than what the node or a peer has proven. Penalties and other claims go on."
+            .to_owned(),
+        format!(
+            "Start each replica on its newer store, one at a time. Closes resume once three are back: so far {}.",
+            named("replica", &setback.returned)
+        ),
+        "If those stores are gone, have the node reconnect to every peer, and run `quorumwatch accept-loss`."
+            .to_owned(),
+    ]
+}
+
+pub fn twins(answered: &[&Status]) -> BTreeSet<u8> {
+    answered.iter().flat_map(|status| status.recovery.twins.iter().copied()).collect()
+}
+
+/// Phrases that follow a replica's name.
+pub fn problems(replica: u8, status: Option<&Status>, answered: &[&Status]) -> impl Iterator<Item = String> {
+    let twin = twins(answered).contains(&replica).then(|| {
+        "has a twin: a second process uses its certificate, such as a booted disk image, so switch that off".to_owned()
+    });
+    let strangers = status.map(|status| &status.recovery.strangers).filter(|strangers| !strangers.is_empty());
+    let apart = strangers.map(|strangers| {
+        format!(
+            "has a store of another cluster than {}. Release 0.1.0 formed one under unmounted disks, so check the mounts",
+            named("replica", strangers)
+        )
+    });
+    twin.into_iter().chain(apart)
+}
