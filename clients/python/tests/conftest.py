@@ -63,7 +63,7 @@ class Cluster:
         self._newest.wait()
 
     def start_gateway(self) -> grpc.Channel:
-        address = self._free_address()
+        address = self.gateway_address = self._free_address()
         self._start("gateway", "--dir", self.folder / "node", "--listen", address)
         channel = self._cleanup.enter_context(quorumwatch.connect(address, self.folder / "node"))
         wait_for_health(channel, health_pb2.HealthCheckResponse.SERVING)

@@ -1,6 +1,9 @@
 """The Python client against a real gateway, five replicas and the simulated chain."""
 
+import select
+import socket
 import struct
+import threading
 import time
 from dataclasses import dataclass
 
@@ -44,7 +47,7 @@ def test_a_channel_is_opened_updated_and_force_closed(cluster: Cluster) -> None:
 
     for number in range(1, 21):
         step = peer.step(number, points[number])
-        saved = writer.update(channel.id, step)
+        saved = writer.update(channel.id, step, follows=number - 1)
         assert (saved.seq, saved.revocation.number) == (number, number - 1)
         assert point_of(saved.revocation.secret) == points[number - 1]
         assert peer.accepts_commitment(number, saved.signatures.commitment)
@@ -59,6 +62,7 @@ def test_a_channel_is_opened_updated_and_force_closed(cluster: Cluster) -> None:
     assert writer.close(channel.id).holder_number == 20
     with pytest.raises(quorumwatch.Closing):
         writer.update(channel.id, peer.step(21, points[21]))
+    assert writer.update(channel.id, step) == saved
     assert writer.read(channel.id).phase == pb.PHASE_FROZEN
     ours = (event for event in events if event.channel == channel.id)
     assert next(ours).frozen.holder_number == 20
@@ -96,11 +100,14 @@ def test_a_cooperative_close_is_signed_only_if_it_pays_the_sweep_address(cluster
         counterparty_script=theirs,
         within_blocks=144,
     )
-    with pytest.raises(quorumwatch.Refused):
+    with pytest.raises(quorumwatch.Refused) as refusal:
         writer.close_cooperatively(closing)
+    assert refusal.value.cause == pb.CAUSE_CLOSING_WRONG_DESTINATION
     assert writer.read(channel.id).phase == pb.PHASE_OPEN
 
-    closing.holder_script = SWEEP_SCRIPT
+    settings = writer.settings()
+    assert (settings.limits.min_counterparty_delay, settings.limits.max_htlcs_each_way) == (72, 483)
+    closing.holder_script = settings.sweep_script
     paid = struct.pack("<Q", 100_000) + push(SWEEP_SCRIPT) + struct.pack("<Q", 899_000) + push(theirs)
     sighash = channel.peer.sighash(paid, sequence=0xFFFFFFFF, locktime=0)
     assert channel.peer.node_signed(sighash, writer.close_cooperatively(closing))
@@ -142,6 +149,38 @@ def test_a_failure_that_the_gateway_did_not_report_is_unknown(cluster: Cluster) 
     with pytest.raises(quorumwatch.Unknown) as failure:
         writer.new_channel()
     # The code that the gateway itself uses for "no majority, nothing changed".
+    assert failure.value.code == grpc.StatusCode.UNAVAILABLE
+
+
+def test_a_list_outlasts_the_deadline_of_a_call(cluster: Cluster) -> None:
+    link = cluster.start_gateway()
+    channel = open_channel(cluster, Writer(link))
+    assert channel.id in [brief.channel for brief in Writer(link, timeout=1e-6).channels()]
+
+
+def test_a_stream_ends_once_its_connection_is_dead(cluster: Cluster) -> None:
+    cluster.start_gateway()
+    host, port = cluster.gateway_address.split(":")
+    has_rebooted = threading.Event()
+
+    def relay(listener: socket.socket) -> None:
+        """After the reboot it sends nothing, and hangs up only once it is sent something."""
+        with listener.accept()[0] as near, socket.create_connection((host, int(port))) as far:
+            while not has_rebooted.is_set():
+                for ready in select.select([near, far], [], [], 0.05)[0]:
+                    (far if ready is near else near).sendall(ready.recv(1 << 16))
+            while select.select([near], [], [], 1)[0] and near.recv(1 << 16):
+                pass
+            near.recv(1)
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=relay, args=(listener,), daemon=True).start()
+        with quorumwatch.connect(f"127.0.0.1:{listener.getsockname()[1]}", cluster.folder / "node") as link:
+            events = Writer(link).events(60)
+            Writer(link).new_channel()
+            has_rebooted.set()
+            with pytest.raises(quorumwatch.Unknown) as failure:
+                list(events)
     assert failure.value.code == grpc.StatusCode.UNAVAILABLE
 
 

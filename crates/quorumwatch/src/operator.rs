@@ -59,13 +59,18 @@ impl Directory {
         }
         let listed = |ids: &[ChannelId]| ids.iter().map(ChannelId::to_string).collect::<Vec<_>>().join(", ");
         match owners[..] {
-            [id] => Ok(id),
+            [id] if named.len() == 1 => Ok(id),
+            // One replica's Bitcoin node is enough to flag a channel, which is too little to choose a close by.
+            [id] => bail!(
+                "several channels claim the funding output {name}: {}. The chain shows that it is {id}'s, so name that id",
+                listed(named)
+            ),
             [] => {
                 bail!("on the chain, {name} belongs to none of the channels that claim it: {}", listed(named))
             }
             _ => bail!(
                 "several channels claim the funding output {name}, so name one by its id: {}",
-                listed(&owners)
+                listed(named)
             ),
         }
     }

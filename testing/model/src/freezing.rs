@@ -1,9 +1,9 @@
 //! Freezes: seal, choose, certify. The look before them only removes runs, and is left out.
 
-use crate::Rule;
 use crate::record::{Record, Update};
 use crate::state::{Asker, State};
 use crate::steps::Steps;
+use crate::{Property, Rule};
 
 impl Steps<'_> {
     pub fn freezer_steps(&mut self) {
@@ -12,6 +12,20 @@ impl Steps<'_> {
                 None => self.seal(ballot),
                 Some(update) => self.vote(ballot, update, freezer.is_certified),
             }
+        }
+        self.recall();
+    }
+
+    /// A replica gives out the secret below its choice. That changes no state, so only the harm is a step.
+    fn recall(&mut self) {
+        let Some(frozen) = self.state.frozen else { return };
+        let choices = self.state.replicas.iter().filter_map(|replica| replica.acceptor.record.choice);
+        let mut recalled =
+            choices.filter(|choice| choice.certified || !self.rules.hold(Rule::RecallNeedsCertificate));
+        if let Some(later) = recalled.find(|choice| choice.update.seq() > frozen.seq()) {
+            let mut next = *self.state;
+            next.broken = Some(Property::NeverRevoked);
+            self.emit(next, format_args!("a replica gives the answer to {:?}", later.update));
         }
     }
 

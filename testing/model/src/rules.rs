@@ -54,6 +54,8 @@ pub enum Rule {
     ThreeVotes,
     /// A freeze that finds no state needs three votes for that, like any other choice
     VoteOnNoState,
+    /// A sealed replica gives a step's answer again only from a certified state
+    RecallNeedsCertificate,
     /// A tombstone answers no seal and gives no vote
     TombstoneNeverVotes,
     /// A disk that the witness does not prove is doubted
@@ -117,8 +119,14 @@ impl Rule {
             | CopyOnlyHigher => Focus::Writers.small(),
             FlushBeforeAnswer | OrderAttempts | CheckBeforeRelease | CheckBeforeShowing
             | CheckBeforeCopying | SettleByDigest => Focus::Retries.small(),
-            SealStopsUpdates | CopyKeepsSeal | ThreeSeals | ChooseTail | ChooseAccepted
-            | RefuseLowerBallot | ThreeVotes => Focus::Freezes.small(),
+            SealStopsUpdates
+            | CopyKeepsSeal
+            | ThreeSeals
+            | ChooseTail
+            | ChooseAccepted
+            | RefuseLowerBallot
+            | RecallNeedsCertificate
+            | ThreeVotes => Focus::Freezes.small(),
             ThreeAcceptances | LookHeedsPromise | LookHeedsSeal => Focus::Looks.small(),
             KeepUntilSaved => Bounds { epochs: 1, attempts: 2, retries: 1, ..Focus::Looks.small() },
             VoteOnNoState | TombstoneNeverVotes => Focus::Openings.small(),

@@ -7,7 +7,7 @@ use std::{
 use serde_json::{Value, json};
 use trace::Op;
 
-use crate::support::{Site, open};
+use crate::support::{Site, open, wait_until};
 
 fn get(site: &Site, replica: usize, path: &str) -> String {
     let mut socket = TcpStream::connect(site.cluster.layout().replicas[replica].metrics.unwrap()).unwrap();
@@ -46,6 +46,42 @@ fn a_file_closes_all_of_its_channels_or_none() {
     assert_eq!(site.run("channel list --json").output().lines().count(), 3);
     let shown = site.run(&format!("channel show {second_funding}")).output();
     assert!(shown.contains("Our commitment 1") && shown.contains("2 HTLCs"), "{shown}");
+}
+
+#[test]
+fn a_funding_output_names_only_the_channel_that_owns_it() {
+    let site = Site::start();
+    let writer = site.writer();
+    let new_peer = |seed| {
+        let keys = writer.new_channel().wait().unwrap();
+        (counterparty::Peer::new(seed, keys.id, keys.basepoints, false), keys.points)
+    };
+    let (real, points) = new_peer(0);
+    let funding = channel::tx::funding_outpoint(real.params());
+    let (impostor, other_points) = new_peer(1);
+    let mut impostor = impostor.funded_at(funding);
+    writer.open(impostor.id(), impostor.state().step(other_points[0])).wait().unwrap();
+    writer.update(impostor.id(), impostor.advance(0, 5_000).step(other_points[1])).wait().unwrap();
+    writer.open(real.id(), real.state().step(points[0])).wait().unwrap();
+    let close = || site.run(&format!("close {funding}"));
+    [&real, &impostor].iter().for_each(|peer| close().fails_with(&peer.id().to_string()));
+
+    site.cluster.chain().fund(&[(funding, real.funding_output())]).unwrap();
+    wait_until("the chain to show whose it is", || {
+        site.cluster.chain().mine(1).unwrap();
+        close().stderr.contains(&format!("it is {}'s", real.id()))
+    });
+
+    // An output that is no channel's in this cluster, with one impostor alone.
+    let (stranger, _) = new_peer(2);
+    let elsewhere = channel::tx::funding_outpoint(stranger.params());
+    site.cluster.chain().fund(&[(elsewhere, stranger.funding_output())]).unwrap();
+    let (alone, points) = new_peer(3);
+    writer.open(alone.id(), alone.funded_at(elsewhere).state().step(points[0])).wait().unwrap();
+    let show = || site.run(&format!("channel show {elsewhere}"));
+    wait_until("the impostor to be found out", || show().stderr.contains("belongs to none"));
+    site.run(&format!("close {elsewhere}")).fails_with("belongs to none");
+    assert_eq!(site.run("channel list --phase open --ids").output().lines().count(), 3);
 }
 
 #[test]

@@ -24,11 +24,11 @@ impl ResolvesClientCert for NoCertificate {
     }
 }
 
-async fn new_channel(channel: Channel) -> Result<pb::Keys, Status> {
+pub async fn new_channel(channel: Channel) -> Result<pb::Keys, Status> {
     Ok(GatewayClient::new(channel).new_channel(pb::NewChannelRequest {}).await?.into_inner())
 }
 
-fn verdict(status: &Status) -> (Code, Option<&str>) {
+pub fn verdict(status: &Status) -> (Code, Option<&str>) {
     (status.code(), status.metadata().get(ERROR_TRAILER).map(|kind| kind.to_str().unwrap()))
 }
 
@@ -176,87 +176,4 @@ fn a_batch_answers_each_item_alone_and_one_past_its_limits_is_refused_whole() {
             [Outcome::Saved(saved.clone()), Outcome::FactsSaved(pb::SaveFactsResponse::default())]
         );
     });
-}
-
-#[test]
-fn a_request_that_was_overtaken_replaces_no_commitment() {
-    let site = Site::start();
-    let (gateway, node) = (site.gateway(), site.cluster.bundle(Member::Node));
-    Runtime::new().unwrap().block_on(async {
-        let connect = async || {
-            let channel = gateway.connect(&node).await;
-            Gateway::wait_for_health(channel.clone(), true).await;
-            channel
-        };
-        let (standby, dead) = (connect().await, connect().await);
-        let keys = new_channel(dead.clone()).await.unwrap();
-        let points: Vec<Point> = Proto::from_proto(keys.points).unwrap();
-        let mut peer =
-            Peer::new(1, ChannelId(keys.channel), Proto::from_proto(keys.basepoints).unwrap(), true);
-        let update = async |over: &Channel, step: &Step, follows| {
-            let request = pb::UpdateRequest { channel: keys.channel, step: step.to_proto(), follows };
-            GatewayClient::new(over.clone()).update(request).await.map(|_| ()).map_err(|status| status.code())
-        };
-        let read = async |over: &Channel| {
-            let request = pb::ReadRequest { channel: keys.channel };
-            GatewayClient::new(over.clone()).read(request).await.unwrap().into_inner()
-        };
-        update(&dead, &peer.state().step(points[0]), None).await.unwrap();
-        let [late, anew] =
-            [peer.clone().advance(1, 5_000).step(points[1]), peer.advance(2, 5_000).step(points[1])];
-
-        // The late request lands between the standby's read and its step, and then again after it.
-        read(&standby).await;
-        update(&dead, &late, None).await.unwrap();
-        update(&standby, &anew, None).await.unwrap();
-        let saved = read(&standby).await;
-        let halves = [Step { holder: None, ..late.clone() }, Step { counterparty: None, ..late.clone() }];
-        for step in halves.iter().chain([&late]) {
-            assert_eq!(update(&dead, step, None).await, Err(Code::InvalidArgument));
-        }
-        let restarted = connect().await;
-        assert_eq!(update(&restarted, &late, Some(0)).await, Err(Code::InvalidArgument));
-        assert_eq!(read(&standby).await, saved);
-
-        // A node that has lost its state may still have the commitment signed anew.
-        update(&connect().await, &late, None).await.unwrap();
-    });
-}
-
-#[test]
-fn a_gateway_that_was_replaced_says_so_and_takes_over_again_only_when_allowed() {
-    let site = Site::start();
-    let node = site.cluster.bundle(Member::Node);
-    let runtime = Runtime::new().unwrap();
-    let serving = |gateway: Gateway| {
-        let channel = runtime.block_on(gateway.connect(&node));
-        runtime.block_on(Gateway::wait_for_health(channel.clone(), true));
-        (gateway, GatewayClient::new(channel))
-    };
-    drop(serving(site.gateway()));
-    let (gateway, mut client) = serving(site.gateway());
-    let mut events = runtime.block_on(client.events(pb::EventsRequest {})).unwrap().into_inner();
-    let standby = client::Writer::connect_blocking(&client::ClientConfig::load(&node).unwrap()).unwrap();
-    let fenced = (Code::Aborted, Some("fenced"));
-    let end = runtime.block_on(async {
-        loop {
-            if let Err(end) = events.message().await {
-                return end;
-            }
-        }
-    });
-    assert_eq!(verdict(&end), fenced);
-    assert_eq!(verdict(&runtime.block_on(client.get_status(pb::GetStatusRequest {})).unwrap_err()), fenced);
-    drop(gateway);
-
-    let restarted = site.gateway();
-    runtime.block_on(async {
-        let channel = restarted.connect(&node).await;
-        while verdict(&new_channel(channel.clone()).await.unwrap_err()) != fenced {}
-    });
-    standby.confirm().wait().unwrap();
-
-    run_in(&node, ["gateway", "--dir", ".", "--allow-takeover"]).output();
-    let _gateway = serving(site.gateway());
-    assert_eq!(standby.confirm().wait(), Err(client::Error::Fenced));
 }

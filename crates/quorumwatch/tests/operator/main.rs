@@ -5,6 +5,7 @@ mod commands;
 mod fee_wallet;
 mod floods;
 mod gateway;
+mod gateway_answers;
 mod init;
 mod pipes;
 mod settings;
