@@ -22,7 +22,11 @@ const TURN: Duration = Duration::from_millis(150);
 /// A client has lost patience with the replica that is at work, so this one waits only for a freeze's length.
 const TURN_WHEN_ORDERED: Duration = Duration::from_millis(50);
 const LONGEST_TURN: Duration = Duration::from_secs(2);
-/// After this the watcher must find its reason again: the HTLC may have been settled while this replica slept.
+/// Another replica's freeze is left alone until it has stood still for this many rounds. One phase can take
+/// twice as long as the look that measured it, and takes a round more to show.
+const ROUNDS_OF_PATIENCE: u32 = 4;
+/// After this, and the time that rounds take, the watcher must find its reason again: the HTLC may have been
+/// settled while this replica slept.
 const REASON_KEEPS: Duration = Duration::from_secs(3);
 /// A client's retries replace its older orders.
 const MAX_ORDERS: usize = 8;
@@ -45,6 +49,8 @@ struct Task {
     tries: u8,
     /// Any other ballot shows that somebody else is at work.
     last_ballot: Ballot,
+    /// When the seal here last changed. `None` if not since the task began.
+    seal_changed: Option<Time>,
 }
 
 #[derive(Default)]
@@ -92,6 +98,7 @@ impl Freezer {
         let record = core.record(id);
         if let Some(seal) = record.seal.as_ref().filter(|_| record.frozen().is_none()) {
             let task = self.task(core, id, core.now);
+            task.seal_changed = Some(core.now);
             if task.due.is_some() && task.last_ballot != seal.ballot {
                 task.last_ballot = seal.ballot;
                 task.wait_turn(core, id);
@@ -118,10 +125,11 @@ impl Freezer {
         let Ended { id, phase, result, .. } = ended;
         let Some(task) = self.tasks.get_mut(&id) else { return };
         let had_majority = result.is_ok();
+        let patience = rounds.usual_time(core.now) * ROUNDS_OF_PATIENCE;
         let next = match (phase, result) {
             (Phase::Look { .. }, Ok(agreed)) => {
                 let late: Vec<_> = task.orders.extract_if(.., |order| order.stage == Stage::New).collect();
-                let next = task.looked(core, agreed.view);
+                let next = task.looked(core, agreed.view, patience);
                 task.orders.extend(late);
                 next
             }
@@ -238,7 +246,7 @@ impl Task {
     }
 
     /// Decides, from a trusted majority's view, whether to seal.
-    fn looked(&mut self, core: &mut Core, mut view: Channel) -> Option<(Channel, Phase)> {
+    fn looked(&mut self, core: &mut Core, mut view: Channel, patience: Duration) -> Option<(Channel, Phase)> {
         if view.pruned {
             return None;
         }
@@ -247,7 +255,7 @@ impl Task {
             self.give_up(core, &view, Invalid::UnknownChannel.into());
             return None;
         }
-        self.wanted.take_if(|_| core.now > self.wanted_at + REASON_KEEPS);
+        self.wanted.take_if(|_| core.now > self.wanted_at + REASON_KEEPS + patience);
         let seal = view.seal.as_deref();
         let mut asked = Vec::from_iter(self.wanted.into_iter().chain(seal.map(|seal| seal.intent)));
         let state = state.map(Arc::as_ref);
@@ -262,6 +270,8 @@ impl Task {
             promised
         } else if promised != self.last_ballot {
             self.last_ballot = promised;
+            return None;
+        } else if self.seal_changed.is_some_and(|changed| core.now < changed + patience) {
             return None;
         } else {
             promised.next(core.random())

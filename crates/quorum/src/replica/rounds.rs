@@ -1,4 +1,10 @@
 //! This replica's majority rounds, one channel each: the look, and the two phases of a freeze.
+//!
+//! A round has no deadline, because slow disks or a thin line would miss any. It ends when a majority has
+//! answered, or when there is no majority to answer.
+
+mod tempo;
+mod window;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -6,19 +12,22 @@ use std::{
     time::Duration,
 };
 
-use channel::{ChannelId, ChannelState};
+use channel::{ChannelId, ChannelState, Digest};
 use signer::Vote;
 
+use self::{tempo::Tempo, window::Window};
 use super::core::Core;
 use crate::{
-    Answer, Ballot, Change, Channel, Have, Intent, MAJORITY, Request, Stamp, Summary, Time, Vector,
-    poll::Poll, replicas,
+    Answer, Ballot, Change, Channel, Have, Intent, MAJORITY, Refusal, ReplicaSet, Request, Stamp, Summary,
+    Time, Vector, poll::Poll, replicas,
 };
 
-/// Enough to fill a flush, and few enough that updates never queue long behind a mass close.
-const MAX_ACTIVE: usize = 256;
-/// An older round is given up, so a replica that slept through one does not act on it.
-const TIMEOUT: Duration = Duration::from_secs(3);
+/// A replica that was paused for this long gives up its rounds, so that it acts on no answer from before.
+const LONGEST_PAUSE: Duration = Duration::from_secs(3);
+/// A seal or a choice outlasts a silence this long, since pings wait behind the states on a thin line.
+const LONGEST_SILENCE: Duration = Duration::from_secs(3);
+/// From this size, a state costs more to send than a second request does to the few replicas that lack it.
+const LARGE_STATE_BYTES: usize = 4 << 10;
 
 #[derive(Clone, Copy)]
 pub(super) enum Purpose {
@@ -60,26 +69,43 @@ struct Round {
     poll: Poll<Option<Vote>>,
     /// The tail that each replica accepts.
     tails: Poll<Option<Stamp>>,
-    expires: Time,
+    bytes: usize,
+    /// When it began, or last had to wait for a majority.
+    since: Time,
+    /// When a majority was last live.
+    majority_seen: Time,
+    /// The replicas that must be sent the state itself, and not its digest.
+    lacking_state: ReplicaSet,
 }
 
 #[derive(Default)]
 pub(super) struct Rounds {
-    /// The watcher and the freezer each keep at most one round for a channel, which bounds this.
-    waiting: VecDeque<(ChannelId, Purpose, Phase)>,
+    /// The watcher and the freezer each keep at most one round for a channel, which bounds these. Each has a
+    /// window of its own, so that no penalty waits behind a mass close.
+    watching: Window,
+    freezing: Window,
     active: BTreeMap<u64, Round>,
     ended: VecDeque<Ended>,
+    tempo: Tempo,
+    /// The last moment at which this replica is known to have been running.
+    awake_at: Time,
 }
 
 impl Rounds {
     pub fn queue(&mut self, id: ChannelId, purpose: Purpose, phase: Phase) {
-        self.waiting.push_back((id, purpose, phase));
+        self.window(purpose).waiting.push_back((id, purpose, phase));
     }
 
     /// Starts a round at once, from what an earlier one showed.
     pub fn start(&mut self, core: &mut Core, view: Channel, purpose: Purpose, phase: Phase) {
         let (poll, tails) = (Poll::new(core.vector()), Poll::new(core.vector()));
-        let round = Round { purpose, phase, view, poll, tails, expires: core.now + TIMEOUT };
+        let bytes = window::bytes_of(&view);
+        self.window(purpose).enter(bytes);
+        let (since, majority_seen) = (core.now, core.now);
+        // A message to itself crosses no line.
+        let lacking_state =
+            if bytes < LARGE_STATE_BYTES { ReplicaSet::ALL } else { ReplicaSet::of(core.index) };
+        let round = Round { purpose, phase, view, poll, tails, bytes, since, majority_seen, lacking_state };
         let id = core.next_id();
         self.active.insert(id, round);
         self.drive(core, id);
@@ -87,20 +113,31 @@ impl Rounds {
 
     /// The next round that has ended. Waiting rounds start when there is none, so later phases go first.
     pub fn next_ended(&mut self, core: &mut Core) -> Option<Ended> {
-        while self.ended.is_empty() && self.active.len() < MAX_ACTIVE {
-            let (id, purpose, phase) = self.waiting.pop_front()?;
+        self.give_up_after_pause(core.now);
+        while self.ended.is_empty() {
+            // One that has no majority ends at once, and so needs no room.
+            let is_hopeless = |phase: &Phase| !phase.has_majority(core);
+            let (id, purpose, phase) =
+                self.watching.next(is_hopeless).or_else(|| self.freezing.next(is_hopeless))?;
             self.start(core, core.record(id).without_unchecked_tail(), purpose, phase);
         }
         self.ended.pop_front()
     }
 
+    /// How long a round may be expected to take just now.
+    pub fn usual_time(&self, now: Time) -> Duration {
+        self.tempo.usual(now)
+    }
+
     pub fn tick(&mut self, core: &mut Core) {
+        self.give_up_after_pause(core.now);
         for id in self.active.keys().copied().collect::<Vec<_>>() {
             self.drive(core, id);
         }
     }
 
     pub fn hear(&mut self, core: &mut Core, peer: u8, id: u64, vector: &Vector, answer: Answer) {
+        self.give_up_after_pause(core.now);
         let Some(round) = self.active.get_mut(&id) else { return };
         round.poll.follow(&core.vector());
         match answer {
@@ -116,7 +153,17 @@ impl Rounds {
                 round.settle_if_saved(core);
             }
             Answer::Vote(vote) => round.poll.count(peer, vector, Some(vote)),
-            Answer::Outbid(_) => return self.end(id, Err(Failure::Outbid)),
+            Answer::Outbid(_) => {
+                self.tempo.note(core.now, core.now - round.since);
+                return self.end(id, Err(Failure::Outbid));
+            }
+            // The refusal is from a release that knows no choice by digest.
+            Answer::Behind | Answer::Refused(Refusal::BadRequest(_))
+                if !round.lacking_state.contains(peer) =>
+            {
+                round.lacking_state.insert(peer);
+                round.poll.ask_again(peer);
+            }
             _ => round.poll.ask_later(peer, core.now),
         }
         self.drive(core, id);
@@ -126,23 +173,51 @@ impl Rounds {
         let Some(round) = self.active.get_mut(&id) else { return };
         let (now, vector) = (core.now, core.vector());
         round.poll.follow(&vector);
-        let possible = match round.phase {
-            Phase::Look { trusted_only: false } => core.liveness.majority_live(now),
-            _ => core.liveness.majority_serving(now),
-        };
-        match round.poll.majority() {
-            Some(votes) if now < round.expires => {
-                let view = round.view.clone();
-                self.end(id, Ok(Agreed { view, vector, votes }));
+        if core.liveness.majority_live(now) {
+            round.majority_seen = now;
+        }
+        if let Some(votes) = round.poll.majority() {
+            let view = round.view.clone();
+            self.tempo.note(now, now - round.since);
+            self.end(id, Ok(Agreed { view, vector, votes }));
+        } else if round.phase.has_majority(core) {
+            round.ask(core, id, self.tempo.usual(now));
+        } else if matches!(round.phase, Phase::Look { .. }) || now > round.majority_seen + LONGEST_SILENCE {
+            // Somebody may be waiting to hear that nothing has changed, which only holds before the seal.
+            self.end(id, Err(Failure::NoMajority));
+        } else {
+            round.since = now;
+        }
+    }
+
+    fn give_up_after_pause(&mut self, now: Time) {
+        if now > std::mem::replace(&mut self.awake_at, now) + LONGEST_PAUSE {
+            for id in self.active.keys().copied().collect::<Vec<_>>() {
+                self.end(id, Err(Failure::NoMajority));
             }
-            None if possible && now < round.expires => round.ask(core, id),
-            _ => self.end(id, Err(Failure::NoMajority)),
         }
     }
 
     fn end(&mut self, id: u64, result: Result<Agreed, Failure>) {
-        if let Some(Round { purpose, phase, view, .. }) = self.active.remove(&id) {
+        if let Some(Round { purpose, phase, view, bytes, .. }) = self.active.remove(&id) {
+            self.window(purpose).leave(bytes);
             self.ended.push_back(Ended { id: view.id, purpose, phase, result });
+        }
+    }
+
+    fn window(&mut self, purpose: Purpose) -> &mut Window {
+        match purpose {
+            Purpose::Watch { .. } | Purpose::Suspicion => &mut self.watching,
+            Purpose::Freeze => &mut self.freezing,
+        }
+    }
+}
+
+impl Phase {
+    fn has_majority(&self, core: &Core) -> bool {
+        match self {
+            Self::Look { trusted_only: false } => core.liveness.majority_live(core.now),
+            _ => core.liveness.majority_serving(core.now),
         }
     }
 }
@@ -159,17 +234,28 @@ impl Round {
         }
     }
 
-    fn ask(&mut self, core: &mut Core, id: u64) {
-        let mut request = None;
+    fn ask(&mut self, core: &mut Core, id: u64, usual: Duration) {
+        let now = core.now;
+        // With the state, and with its digest.
+        let mut requests = [None, None];
         for replica in replicas() {
-            if core.liveness.is_live(replica, core.now) && self.poll.take_due(replica, core.now) {
-                let request = request.get_or_insert_with(|| self.request(core)).clone();
+            if core.liveness.is_live(replica, now) && self.poll.take_due(replica, now) {
+                let by_digest = !self.lacking_state.contains(replica);
+                let request =
+                    requests[usize::from(by_digest)].get_or_insert_with(|| self.request(core, by_digest));
+                let request = request.clone();
                 core.ask(replica, id, request);
+                if self.bytes >= LARGE_STATE_BYTES {
+                    // The last copy, or its answer, may still be on its way, and another would only slow it.
+                    let patience = (now - self.since).max(2 * usual);
+                    self.poll
+                        .ask_at(replica, (now + patience).max(self.poll.next_due(replica).unwrap_or(now)));
+                }
             }
         }
     }
 
-    fn request(&self, core: &Core) -> Request {
+    fn request(&self, core: &Core, by_digest: bool) -> Request {
         let have = || Have {
             summary: Summary::of(&self.view),
             history_from: Some(core.record(self.view.id).history_end()),
@@ -177,6 +263,12 @@ impl Round {
         match self.phase.clone() {
             Phase::Look { trusted_only } => Request::Look { have: have(), trusted_only },
             Phase::Seal { ballot, intent } => Request::Seal { have: have(), ballot, intent },
+            Phase::Choose { ballot, intent, state: Some(state) } if by_digest => Request::ChooseHeld {
+                channel: self.view.id,
+                state: Digest::of(state.as_ref()),
+                ballot,
+                intent,
+            },
             Phase::Choose { ballot, intent, state } => {
                 Request::Choose { channel: self.view.id, state, ballot, intent }
             }
