@@ -1,12 +1,13 @@
 //! One typed method for each of Core's calls.
 
 use std::collections::HashMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::consensus::{Decodable, deserialize, serialize};
 use bitcoin::constants::COINBASE_MATURITY;
-use bitcoin::{Block, BlockHash, FeeRate, Network, OutPoint, ScriptBuf, Transaction, Txid};
+use bitcoin::{Block, BlockHash, FeeRate, Network, OutPoint, ScriptBuf, Transaction, Txid, block};
 use serde_json::{Value, json};
 
 use crate::reply::{Estimate, PackageResult, Spending};
@@ -46,6 +47,17 @@ impl Client {
         Self { rpc: self.rpc.with_timeout(timeout) }
     }
 
+    /// The same connection, for a node that may be slow. A late request is also sent again, and the limit on each
+    /// method grows, within this range, to three times what it has lately needed.
+    pub fn with_patience(&self, limit: RangeInclusive<Duration>) -> Self {
+        Self { rpc: self.rpc.with_patience(limit) }
+    }
+
+    /// The same as this client in all but its limit, which does not grow.
+    pub fn with_limit(&self, limit: Duration) -> Self {
+        Self { rpc: self.rpc.with_limit(limit) }
+    }
+
     pub fn rpc(&self) -> &Rpc {
         &self.rpc
     }
@@ -78,6 +90,14 @@ impl Client {
         none_on(RpcError::INVALID_ADDRESS_OR_KEY, self.rpc.call("getblockheader", json!([hash, true])).await)
     }
 
+    /// The best chain's headers at these heights, as they were mined.
+    pub async fn mined_headers(&self, heights: RangeInclusive<u32>) -> Result<Vec<block::Header>, Error> {
+        let calls: Vec<_> = heights.map(|height| ("getblockhash", json!([height]))).collect();
+        let hashes = self.rpc.batch(calls).await?.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let calls: Vec<_> = hashes.into_iter().map(|hash| ("getblockheader", json!([hash, false]))).collect();
+        self.rpc.batch(calls).await?.into_iter().map(|outcome| decode(parse(outcome?)?)).collect()
+    }
+
     pub async fn block(&self, hash: BlockHash) -> Result<Block, Error> {
         decode(self.rpc.call("getblock", json!([hash, 0])).await?)
     }
@@ -107,9 +127,22 @@ impl Client {
 
     /// For each target, the rate likely to confirm within that many blocks, or `None` while the node has too
     /// little history.
+    ///
+    /// Core 32 answers with the lower of what past blocks and its mempool suggest. Where that gives nothing, it
+    /// is asked for the first alone, which is all that Core 31 has. That one refuses the option.
     pub async fn estimate_fees(&self, targets: &[u32]) -> Result<Vec<Option<FeeRate>>, Error> {
+        let estimates = self.estimate_with(targets, &[]).await?;
+        if estimates.iter().any(Option::is_some) {
+            return Ok(estimates);
+        }
+        let from_blocks = [json!("economical"), json!({"fee_rate_estimator": "block_policy"})];
+        Ok(self.estimate_with(targets, &from_blocks).await.unwrap_or(estimates))
+    }
+
+    async fn estimate_with(&self, targets: &[u32], options: &[Value]) -> Result<Vec<Option<FeeRate>>, Error> {
         // The node refuses targets outside this range.
-        let call = |blocks: &u32| ("estimatesmartfee", json!([blocks.clamp(&1, &1008)]));
+        let call =
+            |blocks: &u32| ("estimatesmartfee", json!([&[json!(blocks.clamp(&1, &1008))], options].concat()));
         let outcomes = self.rpc.batch(targets.iter().map(call).collect::<Vec<_>>()).await?;
         let read =
             |outcome: Result<Value, RpcError>| Ok(parse::<Estimate>(outcome?)?.feerate.map(|rate| rate.0));

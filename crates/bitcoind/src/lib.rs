@@ -7,6 +7,7 @@ mod client;
 mod error;
 mod fitness;
 mod login;
+mod patience;
 mod rejection;
 pub mod reply;
 mod rpc;

@@ -14,6 +14,7 @@ pub(crate) enum Alarm {
     NodeUnfit { cause: String },
     LookUpsFail { cause: String },
     ScanFails { cause: String },
+    CallFails { cause: String },
     Unexplained { channel: ChannelId, txid: Txid },
     Unchecked { channel: ChannelId, txid: Txid },
     OtherAddress { channel: ChannelId, txid: Txid },
@@ -75,6 +76,7 @@ impl fmt::Display for Alarm {
             Self::NodeUnfit { cause } => write!(f, "the Bitcoin node is unfit: {cause}"),
             Self::LookUpsFail { cause } => write!(f, "cannot look up spent outputs: {cause}"),
             Self::ScanFails { cause } => write!(f, "cannot scan for the fee wallet's coins: {cause}"),
+            Self::CallFails { cause } => write!(f, "doing without {cause}"),
             Self::Unexplained { channel, txid } => {
                 write!(f, "channel {channel} was closed by {txid}, which matches no known state in full")
             }

@@ -1,8 +1,9 @@
 //! What the engine's tasks ask of a Bitcoin node.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use bitcoin::{Block, BlockHash, FeeRate, OutPoint, Script, Transaction, Txid};
+use bitcoin::{Block, BlockHash, FeeRate, OutPoint, Script, Transaction, Txid, block};
 use bitcoind::{
     BlockRates, Coin, Error, Header, MempoolEntry, MempoolInfo, Rejection, Spender, Tip, Unspent,
 };
@@ -16,6 +17,8 @@ pub trait Node {
     fn unspent_outputs(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<Unspent>>, Error>;
     /// Also knows blocks that a reorg left behind.
     fn header(&self, hash: BlockHash) -> Result<Option<Header>, Error>;
+    /// The best chain's headers at these heights, as they were mined.
+    fn mined_headers(&self, heights: RangeInclusive<u32>) -> Result<Vec<block::Header>, Error>;
     /// The best chain's block at this height, or `None` above the tip.
     fn block_at(&self, height: u32) -> Result<Option<Arc<Block>>, Error>;
     /// For each target, the rate likely to confirm within that many blocks.

@@ -1,9 +1,10 @@
 //! The simulated chain as a [`Node`], for tests and simulators that run in one process.
 
 use std::cell::RefCell;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use bitcoin::{Block, BlockHash, FeeRate, OutPoint, Script, Transaction, Txid};
+use bitcoin::{Block, BlockHash, FeeRate, OutPoint, Script, Transaction, Txid, block};
 use bitcoind::{
     BlockRates, Coin, Error, Header, MempoolEntry, MempoolInfo, Rejection, Spender, Tip, Unspent,
 };
@@ -71,6 +72,10 @@ impl Node for SimulatedNode<'_> {
 
     fn header(&self, hash: BlockHash) -> Result<Option<Header>, Error> {
         self.with(|chain| chain.header(hash))
+    }
+
+    fn mined_headers(&self, heights: RangeInclusive<u32>) -> Result<Vec<block::Header>, Error> {
+        self.with(|chain| heights.map_while(|height| Some(chain.block_at(height)?.header)).collect())
     }
 
     fn block_at(&self, height: u32) -> Result<Option<Arc<Block>>, Error> {

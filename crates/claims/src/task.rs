@@ -17,6 +17,7 @@ use crate::resolver::case::Vetting;
 use crate::resolver::claim::{Claim, Key};
 use crate::resolver::market::Market;
 use crate::resolver::withdrawal::leaving;
+use crate::tracker::agreement::Lead;
 use crate::tracker::fitness::{self, Checkup};
 use crate::tracker::follow::{self, Spend, Step};
 use crate::tracker::identify::{Closure, identify_around_gaps};
@@ -32,11 +33,11 @@ pub struct Task(pub(crate) Work);
 pub struct Report(pub(crate) Finding);
 
 pub(crate) enum Work {
-    Follow { from: Option<Tip> },
+    Follow(follow::Ask),
     ScanWallet { era: u64 },
     CheckCoins(Vec<OutPoint>),
     FindLeaving(Vec<OutPoint>),
-    Check { era: u64, tips: Vec<Tip> },
+    Check { era: u64, tips: Vec<Tip>, lead: Option<Lead> },
     LookUp { era: u64, tip: Tip, batch: Batch },
     Identify { closes: Vec<(Arc<Channel>, Arc<ChannelParams>, Spend, Vetting)>, has_suspects: bool },
     Survey(Vec<Arc<Claim>>),
@@ -72,7 +73,7 @@ impl Task {
     /// Whether a penalty may be waiting for it. The others can give way to updates.
     pub fn is_urgent(&self) -> bool {
         match &self.0 {
-            Work::Follow { .. } | Work::Check { .. } | Work::Patrol(_) | Work::ReadSpenders(_) => true,
+            Work::Follow(_) | Work::Check { .. } | Work::Patrol(_) | Work::ReadSpenders(_) => true,
             Work::ScanWallet { .. } | Work::CheckCoins(_) | Work::FindLeaving(_) => false,
             Work::LookUp { batch, .. } => batch.lane != Lane::Routine,
             Work::Identify { has_suspects, .. } => *has_suspects,
@@ -83,14 +84,14 @@ impl Task {
 
     pub fn run(self, signer: &Signer, history: &dyn History, node: &dyn Node) -> Report {
         Report(match self.0 {
-            Work::Follow { from } => Finding::Followed(follow::step(node, from)),
+            Work::Follow(ask) => Finding::Followed(follow::step(node, ask)),
             Work::ScanWallet { era } => Finding::WalletScanned { era, coins: node.scan(signer.fee_script()) },
             Work::CheckCoins(coins) => {
                 let taken = node.mempool_spenders(&coins);
                 Finding::CoinsChecked(coins, taken)
             }
             Work::FindLeaving(coins) => Finding::FoundLeaving(leaving(node, signer, coins)),
-            Work::Check { era, tips } => Finding::Checked(fitness::check(node, era, tips)),
+            Work::Check { era, tips, lead } => Finding::Checked(fitness::check(node, era, tips, lead)),
             Work::LookUp { era, tip, batch } => {
                 let outpoints: Vec<_> = batch.questions.iter().map(|(outpoint, _)| *outpoint).collect();
                 Finding::LookedUp { era, tip, batch, answers: look_up(node, tip, &outpoints) }
@@ -104,8 +105,8 @@ impl Task {
                 Finding::Identified(identified.collect())
             }
             Work::Survey(claims) => {
-                let standings =
-                    Market::read(node).and_then(|market| Ok((market, survey(node, signer, &claims)?)));
+                let (market, _) = Market::read_what_there_is(node);
+                let standings = survey(node, signer, &claims).map(|survey| (market, survey));
                 Finding::Surveyed(claims, standings)
             }
             Work::Patrol(probes) => Finding::Patrolled(patrol(node, probes)),

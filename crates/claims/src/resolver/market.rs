@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use bitcoin::{Amount, FeeRate, Weight};
-use bitcoind::{BlockRates, Error};
+use bitcoind::{BlockRates, Error, MempoolInfo};
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorum::Time;
 
@@ -46,20 +46,32 @@ pub(crate) struct Market {
 impl Market {
     /// As one node sees it.
     pub fn read(node: &dyn Node) -> Result<Self, Error> {
-        let (mempool, answers) = (node.mempool_info()?, node.estimates(&TARGETS)?);
+        Ok(Self::of(&node.mempool_info()?, &node.estimates(&TARGETS)?))
+    }
+
+    /// The same without what the node fails to say, which the blocks and the other replicas make up for.
+    pub fn read_what_there_is(node: &dyn Node) -> (Self, Option<Error>) {
+        let (mempool, answers) = (node.mempool_info(), node.estimates(&TARGETS));
+        let least = FeeRate::BROADCAST_MIN;
+        let usual = MempoolInfo { transactions: 0, floor: least, replacement_increment: least };
+        let market = Self::of(mempool.as_ref().unwrap_or(&usual), answers.as_deref().unwrap_or_default());
+        (market, mempool.err().or(answers.err()))
+    }
+
+    fn of(mempool: &MempoolInfo, answers: &[Option<FeeRate>]) -> Self {
         let mut least = mempool.floor.max(FeeRate::BROADCAST_MIN);
         let mut estimates = [least; TARGETS.len()];
-        for (slot, estimate) in estimates.iter_mut().zip(&answers).rev() {
+        for (slot, estimate) in estimates.iter_mut().zip(answers).rev() {
             least = least.max(estimate.unwrap_or(least));
             *slot = least;
         }
-        Ok(Self {
+        Self {
             estimates,
             has_estimate: answers.iter().any(Option::is_some),
             last_block: None,
             floor: mempool.floor,
             increment: mempool.replacement_increment,
-        })
+        }
     }
 
     pub fn estimate(&self, blocks: u32) -> FeeRate {

@@ -1,6 +1,8 @@
 //! Checking this replica's chain against those of the others. A node cannot know that it is on a chain of
 //! its own, and knows that it is stuck only after hours.
 
+mod lead;
+
 use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
@@ -11,10 +13,12 @@ use bitcoind::Tip;
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorum::{MAJORITY, REPLICAS, Time};
 
+pub(crate) use self::lead::Lead;
+
 /// Nodes learn of a block at different times. Heartbeats are remembered for this long, and a disagreement
 /// must last as long before anybody is told.
 pub(super) const PATIENCE: Duration = Duration::from_secs(3);
-/// Nodes that really are further behind than this know by their clocks that they are stuck, and have no say.
+/// A longer lead over the other nodes, which is four hours of blocks, must be proved by the blocks' work.
 const MAX_LEAD: u32 = 24;
 const MAX_LAG: u32 = 2;
 const BLOCKS_KEPT: u32 = 100;
@@ -66,6 +70,7 @@ pub(super) struct Agreement {
     peers: [Option<Peer>; REPLICAS],
     /// Recent blocks of our chain, and the older ones that peers stand on.
     ours: BTreeMap<u32, BlockHash>,
+    lead: Option<Lead>,
 }
 
 impl Agreement {
@@ -90,6 +95,24 @@ impl Agreement {
 
     pub fn undo_above(&mut self, fork: u32) {
         self.ours.retain(|height, _| *height <= fork);
+        self.lead.take_if(|lead| lead.proved.height > fork);
+    }
+
+    /// Our node's lead over the lowest peer on its chain, if too much of it is unproved.
+    pub fn lead_to_prove(&self, now: Time, own: Tip) -> Option<Lead> {
+        let far_behind = |tip: &Tip| !self.is_stranger(*tip, own) && self.unproved_lead(*tip, own) > MAX_LEAD;
+        let lowest = self.tips(now).map(|(_, tip)| tip).filter(far_behind).min_by_key(|tip| tip.height)?;
+        let begun = self.lead.filter(|lead| lead.covers(lowest));
+        Some(begun.unwrap_or(Lead::over(lowest)).up_to(own.height))
+    }
+
+    pub fn take_proof(&mut self, lead: Lead) {
+        self.lead = Some(lead);
+    }
+
+    fn unproved_lead(&self, over: Tip, own: Tip) -> u32 {
+        let proof = self.lead.filter(|lead| lead.covers(over) && !self.is_stranger(over, own));
+        own.height.saturating_sub(proof.map_or(over.height, |lead| lead.proved.height))
     }
 
     /// The peers' tips that our node should be asked about.
@@ -152,7 +175,7 @@ impl Agreement {
             return Verdict::OtherChain;
         }
 
-        let leads = self.tips(now).map(|(_, tip)| own.height.saturating_sub(tip.height));
+        let leads = self.tips(now).map(|(_, tip)| self.unproved_lead(tip, own));
         let wild_leads = leads.filter(|lead| *lead > MAX_LEAD);
         if 2 * wild_leads.clone().count() > voters {
             return Verdict::Ahead { blocks: wild_leads.min().unwrap_or_default() };

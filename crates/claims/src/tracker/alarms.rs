@@ -30,7 +30,7 @@ impl Engine {
             && !raised.iter().any(|alarm| matches!(alarm, Alarm::ChainUnreachable { .. }));
         if !self.tracker.is_reachable(self.now) && !is_starting {
             let cause = match &self.tracker.follower.contact {
-                Contact::Failed { cause } => cause,
+                Contact::Failed { cause, .. } => cause,
                 _ => "the Bitcoin node is not answering",
             };
             Some(Alarm::ChainUnreachable { cause: cause.into() })
@@ -40,8 +40,10 @@ impl Engine {
             && self.tracker.follower.has_answered_since(*since)
         {
             Some(Alarm::LookUpsFail { cause: cause.clone() })
+        } else if let Some(cause) = self.tracker.look_ups.scan_failure.clone() {
+            Some(Alarm::ScanFails { cause })
         } else {
-            self.tracker.look_ups.scan_failure.clone().map(|cause| Alarm::ScanFails { cause })
+            self.tracker.follower.lack(self.now).map(|cause| Alarm::CallFails { cause })
         }
     }
 

@@ -12,8 +12,8 @@ use crate::tracker::follow::{Spend, Step};
 
 impl Engine {
     pub(super) fn follow(&mut self) {
-        if self.tracker.follower.take_poll(self.now) {
-            self.start(Work::Follow { from: self.tracker.follower.tip });
+        if let Some(ask) = self.tracker.follower.take_poll(self.now, self.docket.entries.is_empty()) {
+            self.start(Work::Follow(ask));
         }
     }
 
@@ -33,7 +33,7 @@ impl Engine {
         if self.tracker.market(self.now) != step.market {
             self.attempts.replan();
         }
-        self.tracker.follower.poll_answered(self.now, step.market);
+        self.tracker.follower.poll_answered(self.now, step);
         if self.tracker.follower.tip == Some(step.tip) {
             return;
         }

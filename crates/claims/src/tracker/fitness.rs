@@ -8,6 +8,7 @@ use quorum::Time;
 use crate::engine::Engine;
 use crate::node::Node;
 use crate::task::Work;
+use crate::tracker::agreement::Lead;
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 /// A check may fail with a pause, or with an outage that has an alarm of its own.
@@ -37,14 +38,20 @@ pub(crate) struct Checkup {
     outcome: Result<(), Error>,
     /// Those of the peers' tips that are on the node's best chain.
     shared: Vec<Tip>,
+    lead: Option<Lead>,
 }
 
-pub(crate) fn check(node: &dyn Node, era: u64, mut tips: Vec<Tip>) -> Checkup {
+pub(crate) fn check(node: &dyn Node, era: u64, mut tips: Vec<Tip>, lead: Option<Lead>) -> Checkup {
     tips.retain(|tip| {
         let header = node.header(tip.hash).ok().flatten();
         header.is_some_and(|header| header.is_on_best_chain() && header.height == tip.height)
     });
-    Checkup { era, outcome: node.check_fitness(), shared: tips }
+    Checkup {
+        era,
+        outcome: node.check_fitness(),
+        shared: tips,
+        lead: lead.map(|lead| lead.proved_further(node)),
+    }
 }
 
 impl Checker {
@@ -61,13 +68,15 @@ impl Engine {
         if !tracker.checker.is_running && now >= tracker.checker.next_check {
             (tracker.checker.is_running, tracker.checker.next_check) = (true, now + CHECK_EVERY);
             let (era, tips) = (tracker.follower.era, tracker.agreement.unknown_tips(now, tip));
-            self.start(Work::Check { era, tips });
+            let lead = tracker.agreement.lead_to_prove(now, tip);
+            self.start(Work::Check { era, tips, lead });
         }
     }
 
     pub(crate) fn checked(&mut self, checkup: Checkup) {
         if checkup.era == self.tracker.follower.era {
             checkup.shared.into_iter().for_each(|tip| self.tracker.agreement.add_block(tip));
+            checkup.lead.into_iter().for_each(|lead| self.tracker.agreement.take_proof(lead));
         }
         let checker = &mut self.tracker.checker;
         checker.is_running = false;

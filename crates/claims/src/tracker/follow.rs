@@ -21,13 +21,23 @@ pub(crate) struct Spend {
     pub height: u32,
 }
 
+/// Where a step starts, and what it may leave out.
+#[derive(Clone, Copy)]
+pub(crate) struct Ask {
+    pub from: Option<Tip>,
+    /// Recent enough to be used again, unless there is a new block.
+    pub market: Option<Market>,
+    /// Blocks that the node will not give may be left unread.
+    pub may_skip: bool,
+}
+
 /// One step from the engine's tip towards the node's.
 #[derive(Debug)]
 pub(crate) struct Step {
     /// The last block that both chains share. `None` if the node knows nothing of ours, so that all has
     /// to be looked up afresh.
     pub fork_height: Option<u32>,
-    /// There were too many blocks after the fork, so none was read.
+    /// There were too many blocks after the fork, or the node would not give them, so none was read.
     pub has_skipped: bool,
     /// The blocks after the fork, in order.
     pub blocks: Vec<Arc<Block>>,
@@ -36,9 +46,13 @@ pub(crate) struct Step {
     pub market: Option<Market>,
     /// What the last of `blocks` paid, if it is the node's tip and the node says.
     pub rates: Option<BlockRates>,
+    /// Why the blocks could not be read, and why the market is incomplete.
+    pub block_failure: Option<Error>,
+    pub market_failure: Option<Error>,
 }
 
-pub(crate) fn step(node: &dyn Node, from: Option<Tip>) -> Result<Step, Error> {
+pub(crate) fn step(node: &dyn Node, ask: Ask) -> Result<Step, Error> {
+    let from = ask.from;
     let best = node.tip()?;
     if from != Some(best) && node.header(best.hash)?.is_none_or(|header| header.height != best.height) {
         return Err(Error::Malformed(format!(
@@ -50,21 +64,33 @@ pub(crate) fn step(node: &dyn Node, from: Option<Tip>) -> Result<Step, Error> {
         Some(from) if from != best => last_shared_block(node, from)?,
         same_or_none => same_or_none,
     };
-    let has_skipped = fork.is_some_and(|fork| best.height.saturating_sub(fork.height) > MAX_BLOCKS_READ);
+    let mut has_skipped = fork.is_some_and(|fork| best.height.saturating_sub(fork.height) > MAX_BLOCKS_READ);
     let mut tip = fork.filter(|_| !has_skipped).unwrap_or(best);
-    let (mut blocks, mut transactions) = (Vec::new(), 0);
+    let (mut blocks, mut transactions, mut block_failure) = (Vec::new(), 0, None);
     while tip.height < best.height && transactions < MAX_STEP_TRANSACTIONS {
+        let next = match node.block_at(tip.height + 1) {
+            Ok(next) => next,
+            // What has been read is kept, and the next step meets the failure again if it lasts.
+            Err(_) if !blocks.is_empty() => break,
+            Err(error) if ask.may_skip && !matches!(error, Error::Unreachable(_)) => {
+                (tip, has_skipped, block_failure) = (best, true, Some(error));
+                break;
+            }
+            Err(error) => return Err(error),
+        };
         // A reorg under our feet ends the step, and the next one finds the fork.
-        let next = node.block_at(tip.height + 1)?.filter(|block| block.header.prev_blockhash == tip.hash);
-        let Some(block) = next else { break };
+        let Some(block) = next.filter(|block| block.header.prev_blockhash == tip.hash) else { break };
         tip = Tip { height: tip.height + 1, hash: block.block_hash() };
         transactions += block.txdata.len();
         blocks.push(block);
     }
-    // Bids do without these, so a node that refuses the call is still followed.
+    // Bids do without these, so a node that refuses the calls is still followed.
     let rates = (tip == best && !blocks.is_empty()).then(|| node.block_rates(tip.hash).ok()).flatten();
-    let market = (tip == best).then(|| Market::read(node)).transpose()?;
-    Ok(Step { fork_height: fork.map(|fork| fork.height), has_skipped, blocks, tip, market, rates })
+    let known = ask.market.filter(|_| from == Some(best)).map(|market| (market, None));
+    let (market, market_failure) =
+        (tip == best).then(|| known.unwrap_or_else(|| Market::read_what_there_is(node))).unzip();
+    let (fork_height, market_failure) = (fork.map(|fork| fork.height), market_failure.flatten());
+    Ok(Step { fork_height, has_skipped, blocks, tip, market, rates, block_failure, market_failure })
 }
 
 fn last_shared_block(node: &dyn Node, from: Tip) -> Result<Option<Tip>, Error> {

@@ -16,7 +16,7 @@ use crate::tracker::past::{Answers, Past};
 
 const FIRST_BATCH: usize = 64;
 const LARGEST_BATCH: usize = 512;
-/// A batch that takes longer is halved, well before it would time out.
+/// A batch that takes longer, beyond what the node takes over any calls, is halved, well before it would time out.
 const SLOW: Duration = Duration::from_secs(1);
 /// A moment's outage fails every look-up that is running.
 const PASSING_FAILURE: Duration = Duration::from_secs(2);
@@ -108,15 +108,17 @@ impl LookUps {
         Some(Batch { at: now, ..self.aside.swap_remove(place) })
     }
 
-    fn end(&mut self, now: Time, batch: &Batch, timed_out: bool) {
+    fn end(&mut self, now: Time, batch: &Batch, timed_out: bool, delay: Duration) {
         if batch.failures > 0 {
             return self.is_retrying = false;
         }
         let queue = &mut self.queues[batch.lane as usize];
         queue.is_running = false;
-        if timed_out || now > batch.at + SLOW {
+        // A look-up takes up to five calls, whatever its size.
+        let took = (now - batch.at).saturating_sub(5 * delay);
+        if timed_out || took > SLOW {
             queue.batch_size = batch.questions.len().div_ceil(2);
-        } else if now < batch.at + SLOW / 2 {
+        } else if took < SLOW / 2 {
             queue.batch_size = queue.batch_size.max(2 * batch.questions.len()).min(LARGEST_BATCH);
         }
     }
@@ -163,7 +165,7 @@ impl Engine {
 
     pub(crate) fn looked_up(&mut self, era: u64, tip: Tip, mut batch: Batch, answers: Answers) {
         let timed_out = matches!(answers.failure, Some(Error::Timeout));
-        self.tracker.look_ups.end(self.now, &batch, timed_out);
+        self.tracker.look_ups.end(self.now, &batch, timed_out, self.tracker.follower.delay);
         let mut index_lags = false;
         for ((outpoint, channel), past) in std::mem::take(&mut batch.questions).into_iter().zip(answers.pasts)
         {

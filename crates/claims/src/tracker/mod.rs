@@ -88,7 +88,7 @@ impl Tracker {
 
     /// `None` while nothing may be sent.
     pub fn market(&self, now: Time) -> Option<Market> {
-        self.follower.market(now)
+        self.follower.market_for_bids(now)
     }
 
     /// As [`Tracker::ask`], for an output that a penalty may be waiting for.
@@ -143,12 +143,13 @@ impl Engine {
     /// The tracker's part of a tick.
     pub(crate) fn track(&mut self) {
         self.tracker.started.get_or_insert(self.now);
-        self.follow();
         self.start_checkup();
         self.judge_chain();
         self.tend_expiries();
         self.tend_channels();
         self.report_refunds();
+        // After the claims, since the first of them calls for a poll at once.
+        self.follow();
         self.recheck_fundings();
         self.start_look_ups();
     }

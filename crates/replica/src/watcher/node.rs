@@ -1,28 +1,38 @@
 //! The Bitcoin node's RPC interface, as the engine's tasks call it.
 
 use std::{
+    ops::RangeInclusive,
     sync::Arc,
-    time::{Duration, UNIX_EPOCH},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
-use bitcoin::{Block, BlockHash, FeeRate, Network, OutPoint, Script, Transaction, Txid};
+use bitcoin::{Block, BlockHash, FeeRate, Network, OutPoint, Script, Transaction, Txid, block};
 use bitcoind::{
     BlockRates, Client, Coin, Error, Header, Login, MempoolEntry, MempoolInfo, Rejection, Spender, Tip,
     Unspent,
 };
 use claims::Node;
+use parking_lot::Mutex;
 use tokio::{runtime, sync::watch};
 use wire::ChainAccess;
 
-/// A call that vanished with its connection holds up the next for this long.
-const SMALL_CALL_TIMEOUT: Duration = Duration::from_secs(2);
-/// For whole blocks and batches.
-const LARGE_CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// For what the watcher cannot do without. A lost request is repeated long before this, so the limit only
+/// frees its connection, and no answer is waited for longer than a block.
+const NEEDED: RangeInclusive<Duration> = Duration::from_secs(30)..=Duration::from_secs(600);
+/// A look-up that times out is split, which keeps one slow output from holding up the others.
+const LOOK_UP: RangeInclusive<Duration> = Duration::from_secs(5)..=Duration::from_secs(120);
+/// A transaction must not go out long after the majority round that cleared it, unless the node is that slow.
+const SEND: RangeInclusive<Duration> = Duration::from_secs(5)..=Duration::from_secs(600);
+/// Bids can do without the fee market, so its calls get only this much beyond what the node needs for any call.
+const OPTIONAL: Duration = Duration::from_secs(2);
 
 /// A Bitcoin node, whose calls block. Make them from outside `runtime`.
 pub struct RpcNode {
-    small: Client,
-    large: Client,
+    needed: Client,
+    look_ups: Client,
+    sends: Client,
+    /// How long the node last took to name its tip.
+    delay: Mutex<Duration>,
     network: Network,
     runtime: runtime::Handle,
     /// Closes when the replica stops, which ends every call at once.
@@ -40,9 +50,12 @@ impl RpcNode {
             Some(path) => Client::with_login(&access.url, Login::Cookie(path.clone()))?,
             None => Client::new(&access.url, &access.user, &access.password)?,
         };
-        let (small, large) =
-            (client.with_timeout(SMALL_CALL_TIMEOUT), client.with_timeout(LARGE_CALL_TIMEOUT));
-        Ok(Self { small, large, network, runtime, running })
+        let [needed, look_ups, sends] = [NEEDED, LOOK_UP, SEND].map(|limit| client.with_patience(limit));
+        Ok(Self { needed, look_ups, sends, delay: Mutex::default(), network, runtime, running })
+    }
+
+    fn optional(&self) -> Client {
+        self.needed.with_limit(OPTIONAL + 2 * *self.delay.lock())
     }
 
     fn wait<T>(&self, call: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
@@ -59,59 +72,66 @@ impl RpcNode {
 
 impl Node for RpcNode {
     fn tip(&self) -> Result<Tip, Error> {
-        self.wait(self.small.current_tip(self.network))
+        let began = Instant::now();
+        let tip = self.wait(self.needed.current_tip(self.network))?;
+        *self.delay.lock() = began.elapsed();
+        Ok(tip)
     }
 
     fn check_fitness(&self) -> Result<(), Error> {
-        self.wait(self.large.check_fitness(UNIX_EPOCH.elapsed().unwrap_or_default()))
+        self.wait(self.needed.check_fitness(UNIX_EPOCH.elapsed().unwrap_or_default()))
     }
 
     fn unspent_outputs(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<Unspent>>, Error> {
-        self.wait(self.large.unspent_outputs(outpoints))
+        self.wait(self.look_ups.unspent_outputs(outpoints))
     }
 
     fn header(&self, hash: BlockHash) -> Result<Option<Header>, Error> {
-        self.wait(self.small.header(hash))
+        self.wait(self.needed.header(hash))
+    }
+
+    fn mined_headers(&self, heights: RangeInclusive<u32>) -> Result<Vec<block::Header>, Error> {
+        self.wait(self.needed.mined_headers(heights))
     }
 
     fn block_at(&self, height: u32) -> Result<Option<Arc<Block>>, Error> {
-        let hash = self.wait(self.small.block_hash(height))?;
-        hash.map(|hash| self.wait(self.large.block(hash)).map(Arc::new)).transpose()
+        let hash = self.wait(self.needed.block_hash(height))?;
+        hash.map(|hash| self.wait(self.needed.block(hash)).map(Arc::new)).transpose()
     }
 
     fn estimates(&self, targets: &[u32]) -> Result<Vec<Option<FeeRate>>, Error> {
-        self.wait(self.small.estimate_fees(targets))
+        self.wait(self.optional().estimate_fees(targets))
     }
 
     fn block_rates(&self, hash: BlockHash) -> Result<BlockRates, Error> {
-        self.wait(self.small.block_rates(hash))
+        self.wait(self.optional().block_rates(hash))
     }
 
     fn mempool_info(&self) -> Result<MempoolInfo, Error> {
-        self.wait(self.small.mempool_info())
+        self.wait(self.optional().mempool_info())
     }
 
     fn spenders(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<Spender>>, Error> {
-        self.wait(self.large.spenders(outpoints))
+        self.wait(self.look_ups.spenders(outpoints))
     }
 
     fn mempool_spenders(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<Txid>>, Error> {
-        self.wait(self.large.mempool_spenders(outpoints))
+        self.wait(self.sends.mempool_spenders(outpoints))
     }
 
     fn mempool_transactions(&self, spent: &[OutPoint]) -> Result<Vec<Option<Transaction>>, Error> {
-        self.wait(self.large.mempool_transactions(spent))
+        self.wait(self.needed.mempool_transactions(spent))
     }
 
     fn mempool_entries(&self, txids: &[Txid]) -> Result<Vec<Option<MempoolEntry>>, Error> {
-        self.wait(self.large.mempool_entries(txids))
+        self.wait(self.needed.mempool_entries(txids))
     }
 
     fn scan(&self, script: &Script) -> Result<Vec<Coin>, Error> {
-        Ok(self.wait(self.large.scan(&[script.to_owned()]))?.coins)
+        Ok(self.wait(self.needed.scan(&[script.to_owned()]))?.coins)
     }
 
     fn broadcast(&self, packages: &[Vec<Transaction>]) -> Result<Vec<Result<(), Rejection>>, Error> {
-        self.wait(self.large.broadcast(packages))
+        self.wait(self.sends.broadcast(packages))
     }
 }

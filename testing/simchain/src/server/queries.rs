@@ -37,9 +37,9 @@ pub(super) fn answer(node: Node, call: &Call) -> Outcome {
                 u32::try_from(call.required::<i64>(0)?).ok().and_then(|height| chain.block_hash(height));
             json!(hash.ok_or_else(|| invalid_parameter("Block height out of range"))?)
         }
+        "getblockheader" if call.optional(1)?.unwrap_or(true) => blocks::header(chain, call.required(0)?)?,
         "getblockheader" => {
-            only(call.optional(1)?.unwrap_or(true), "verbose = true")?;
-            blocks::header(chain, call.required(0)?)?
+            json!(hex::encode(serialize(&chain.block(call.required(0)?).ok_or_else(no_block)?.header)))
         }
         "getblock" => {
             let verbosity = call.optional(1)?.unwrap_or(1u8);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use channel::{ChannelId, HistoryRow};
 use quorum::{Action, Address, Condition, History, Image, Message, Replica, Time};
-use quorumwatch_claims::{Engine, Task};
+use quorumwatch_claims::{Engine, Report, Task};
 use signer::Signer;
 use simchain::Chain;
 
@@ -48,6 +48,8 @@ pub struct Machine {
     /// How long its disk takes over a write.
     pub flush_time: Duration,
     flushes: VecDeque<Flush>,
+    /// What a slow node has yet to answer, and when it will.
+    late_reports: Vec<(Time, Report)>,
 }
 
 fn page<'a>(rows: impl Iterator<Item = &'a HistoryRow>, mut max_htlcs: usize) -> Vec<HistoryRow> {
@@ -91,11 +93,13 @@ impl Machine {
             milestones: Vec::new(),
             flush_time: Duration::ZERO,
             flushes: VecDeque::new(),
+            late_reports: Vec::new(),
         }
     }
 
     pub(super) fn start(&mut self, condition: Condition, random_seed: u64, now: Time) {
         assert!(self.flushes.is_empty(), "a crash during a flush is not modelled");
+        self.late_reports.clear();
         let mut engine = Engine::new(self.index, &self.signer, now);
         self.disk.image.channels.values().for_each(|record| engine.changed(record.clone()));
         let (signer, image) = (self.signer.clone(), self.disk.image.clone());
@@ -121,11 +125,20 @@ impl Machine {
             has_empty_index: self.node.has_empty_index,
             forbids_gettxout: self.node.forbids_gettxout,
             blocks_read: &self.node.blocks_read,
+            invents_above: self.node.invents_above,
+            refuses: self.node.refuses,
+            calls: &self.node.calls,
             next_move: &self.next_move,
             sent: Vec::new().into(),
         };
         tasks.retain(|task| task.is_urgent() || !self.is_slow);
-        tasks.drain(..).for_each(|task| engine.finished(now, task.run(&self.signer, &self.disk, &node)));
+        for task in tasks.drain(..) {
+            let calls_before = node.calls.get();
+            let report = task.run(&self.signer, &self.disk, &node);
+            self.late_reports.push((now + self.node.delay * (node.calls.get() - calls_before), report));
+        }
+        let due = self.late_reports.extract_if(.., |(at, _)| *at <= now);
+        due.for_each(|(_, report)| engine.finished(now, report));
         engine.tick(now);
         let effects = engine.take_effects();
         effects.commands.into_iter().for_each(|command| command.apply(replica, now));

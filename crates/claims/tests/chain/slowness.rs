@@ -1,0 +1,86 @@
+//! Disks and Bitcoin nodes that are slow, or fail at one thing. Each costs time only.
+
+use std::time::Duration;
+
+use quorum::{Operation, replicas};
+
+use crate::cheats::revoked;
+use crate::world::World;
+
+fn slow_disks(world: &mut World, flush_ms: u64) {
+    world.machines.iter_mut().for_each(|machine| machine.flush_time = Duration::from_millis(flush_ms));
+}
+
+#[test]
+fn a_cheat_is_punished_however_long_the_nodes_take_over_each_call() {
+    for delay_ms in [1200, 5000] {
+        let mut world = World::new();
+        let id = revoked(&mut world, 2);
+        world.machines.iter_mut().for_each(|machine| machine.node.delay = Duration::from_millis(delay_ms));
+        let cheat = world.publish(id, 1).tx;
+        world.mine(1);
+        world.wait(30 * delay_ms);
+        assert!(replicas().all(|replica| world.status(replica).reachable), "{delay_ms}");
+        world.mine(1);
+        assert!(world.is_punished(&cheat), "{delay_ms}");
+    }
+}
+
+#[test]
+fn a_cheat_is_punished_while_every_node_refuses_one_call() {
+    for (method, lack) in
+        [("estimates", "fee rates"), ("mempool_info", "fee rates"), ("block_at", "the blocks")]
+    {
+        let mut world = World::new();
+        let id = revoked(&mut world, 2);
+        world.machines.iter_mut().for_each(|machine| machine.node.refuses = Some(method));
+        let cheat = world.publish(id, 1).tx;
+        world.mine(4);
+        assert!(world.is_punished(&cheat), "{method}");
+        assert!(world.status(0).alarms.concat().contains(lack), "{method}");
+
+        world.machines.iter_mut().for_each(|machine| machine.node.refuses = None);
+        world.mine(1);
+        assert_eq!(world.status(0).alarms, [""; 0], "{method}");
+    }
+}
+
+#[test]
+fn an_idle_node_is_asked_a_few_times_a_second() {
+    let mut world = World::new();
+    world.open();
+    world.wait(1000);
+    world.machine(0).node.calls.set(0);
+    world.wait(10_000);
+    assert!(world.machine(0).node.calls.get() <= 100);
+}
+
+#[test]
+fn an_order_freezes_its_channel_in_a_few_flushes_however_long_they_take() {
+    for flush_ms in [1600, 4000] {
+        let mut world = World::new();
+        let ids = world.open_many(5);
+        slow_disks(&mut world, flush_ms);
+        for &channel in &ids {
+            world.submit(Operation::Close { channel, within_blocks: 6, closing: None });
+        }
+        world.wait(6 * flush_ms);
+        let frozen = replicas().map(|replica| world.full_status(replica).frozen).max();
+        assert_eq!(frozen, Some(5), "{flush_ms}");
+    }
+}
+
+#[test]
+fn an_expiring_htlc_closes_its_channel_on_slow_disks() {
+    for flush_ms in [1600, 6000] {
+        let mut world = World::new();
+        let id = world.open();
+        world.update(id, 4, 40);
+        world.mine(3);
+        slow_disks(&mut world, flush_ms);
+        world.leap(40);
+        world.wait(10 * flush_ms);
+        world.mine(1);
+        assert!(world.is_closed(id), "{flush_ms}");
+    }
+}
