@@ -15,6 +15,12 @@ fn fork(world: &World, blocks: u32) -> Chain {
     chain
 }
 
+/// Its node shows blocks on top of the world's that nobody has mined.
+fn invent_blocks(world: &mut World, replica: u8, blocks: u32) {
+    world.machine(replica).node.own_chain = Some(fork(world, blocks));
+    world.machine(replica).node.invents_above = Some(world.height());
+}
+
 fn unready(world: &World) -> Vec<u8> {
     replicas().filter(|replica| !world.status(*replica).reachable).collect()
 }
@@ -56,7 +62,7 @@ fn nodes_that_are_wildly_ahead_close_nothing_and_blame_nobody() {
         let mut world = World::new();
         let id = with_htlcs(&mut world, 100);
         for replica in wild {
-            world.machine(*replica).node.own_chain = Some(fork(&world, 1000));
+            invent_blocks(&mut world, *replica, 1000);
         }
         if restarts {
             world.restart_all();
@@ -102,6 +108,23 @@ fn stuck_nodes_are_not_ready_and_do_not_keep_the_last_good_one_from_closing() {
 }
 
 #[test]
+fn a_lone_node_whose_long_lead_carries_its_work_is_believed() {
+    for lead in [150, 2500] {
+        let mut world = World::new();
+        let id = with_htlcs(&mut world, lead);
+        world.mine(3);
+        for replica in 1..5 {
+            world.machine(replica).node.own_chain = Some(fork(&world, 0));
+        }
+        world.leap(lead);
+        world.wait(8000);
+        assert_eq!(unready(&world), [1, 2, 3, 4]);
+        world.mine(1);
+        assert!(world.is_closed(id));
+    }
+}
+
+#[test]
 fn blocks_and_reorgs_that_reach_the_nodes_a_moment_apart_are_no_fault() {
     let mut world = World::new();
     for change in [|chain: &mut Chain| drop(chain.mine()), |chain: &mut Chain| drop(chain.reorg(1).unwrap())]
@@ -124,7 +147,7 @@ fn deadline(world: &World, id: ChannelId) -> u32 {
 fn a_node_that_is_wildly_ahead_sets_no_deadline_then_or_later() {
     let mut world = World::new();
     let ids = world.open_many(3);
-    world.machine(2).node.own_chain = Some(fork(&world, 1000));
+    invent_blocks(&mut world, 2, 1000);
     for (id, wait_ms) in [(ids[0], 300), (ids[1], 5000)] {
         world.wait(wait_ms);
         world.close(&[id], 6);

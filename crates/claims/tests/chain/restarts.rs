@@ -34,7 +34,7 @@ fn a_block_writes_nothing_and_a_restart_resends_nothing() {
 fn a_rejection_while_the_replica_lags_the_chain_is_not_final() {
     // A reorg lands at each stage of sending the penalty, so that the node refuses what looks valid.
     let mut rejections = 0;
-    for steps in 0..24 {
+    for steps in 0..60 {
         let mut world = World::new();
         let id = revoked(&mut world, 2);
         let cheat = world.publish(id, 1).tx;
