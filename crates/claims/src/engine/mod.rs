@@ -26,8 +26,8 @@ use crate::tracker::Tracker;
 use crate::tracker::channels::Channels;
 use crate::{Command, Report, Task};
 
-/// A replica answers every look, but a lost answer must not hold a place for ever.
-const LOOK_TIMEOUT: Duration = Duration::from_secs(5);
+/// A replica answers every look, however long it takes. But one that this process slept through is void after this.
+const LOOK_KEEPS: Duration = Duration::from_secs(5);
 
 /// Feed it events, call [`Engine::tick`], then carry out [`Engine::take_effects`].
 pub struct Engine {
@@ -181,8 +181,8 @@ impl Engine {
                 chain,
             }));
         }
-        while let Some(late) = self.looks.first_entry().filter(|look| now >= look.get().began + LOOK_TIMEOUT)
-        {
+        let woke = self.roster.awake_since();
+        while let Some(late) = self.looks.first_entry().filter(|look| woke >= look.get().began + LOOK_KEEPS) {
             let look = late.remove();
             self.looked(look, None);
         }
