@@ -1,6 +1,10 @@
 //! Channels that the node opened before it had the guard. Their keys stay in the node.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use bitcoin::{
     ScriptBuf, Transaction, Txid,
@@ -18,6 +22,7 @@ use lightning::{
     },
     sign::{ChannelSigner, HTLCDescriptor, InMemorySigner, SignerProvider, ecdsa::EcdsaChannelSigner},
     types::payment::PaymentPreimage,
+    util::persist::MonitorName,
 };
 use parking_lot::Mutex;
 
@@ -37,10 +42,41 @@ type Secp = Secp256k1<All>;
 /// What made the node's earlier channels, which is usually its `KeysManager`.
 pub type EarlierSigner = Arc<dyn SignerProvider<EcdsaSigner = InMemorySigner> + Send + Sync>;
 
+/// The channels whose keys are in the node.
+#[derive(Default)]
+pub(crate) struct Adopted {
+    ids: HashSet<LdkChannelId>,
+    /// The name of each one's monitor, by the id of its keys.
+    monitors: HashMap<[u8; 32], String>,
+}
+
+impl Adopted {
+    pub fn insert(&mut self, id: LdkChannelId, keys_id: [u8; 32], monitor: String) {
+        self.ids.insert(id);
+        self.monitors.insert(keys_id, monitor);
+    }
+
+    pub fn contains(&self, id: LdkChannelId) -> bool {
+        self.ids.contains(&id)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.ids.is_empty()
+    }
+}
+
+/// A channel's note in [`CLOSING_NAMESPACE`].
+#[derive(Default)]
+struct Note {
+    /// The peer's signature on the commitment that this node has written it for.
+    commitment: Option<Signature>,
+    ticket: Ticket,
+}
+
 pub(crate) struct Adoption {
     pub provider: EarlierSigner,
     store: ClusterStore,
-    closing: Mutex<HashMap<String, Ticket>>,
+    closing: Mutex<HashMap<String, Note>>,
 }
 
 impl Adoption {
@@ -51,7 +87,7 @@ impl Adoption {
         };
         let mut closing = HashMap::new();
         for (key, name) in store.desk.store.read_all(CLOSING_NAMESPACE, decode).map_err(StartError::Store)? {
-            closing.insert(key, Ticket::default());
+            closing.insert(key, Note::default());
             store.desk.news.close_quietly(name);
         }
         Ok(Arc::new(Self { provider, store, closing: Mutex::new(closing) }))
@@ -59,13 +95,31 @@ impl Adoption {
 
     /// A node may have been replaced without knowing it, and its commitment revoked since. So it signs only once
     /// the store has a note that stops every later node from revoking anything on the channel.
-    fn may_close(&self, keys_id: [u8; 32], params: &Params) -> Option<()> {
+    ///
+    /// The note follows the commitment into the store. A successor could not sweep one that its monitor lacks.
+    fn clear_to_broadcast(
+        &self,
+        keys_id: [u8; 32],
+        params: &Params,
+        tx: &HolderCommitmentTransaction,
+    ) -> Option<()> {
         let (key, name) = (keys_id.to_lower_hex_string(), convert::ldk_name(&convert::params(params)?));
-        let mut patience = Duration::ZERO;
-        let ticket = *self.closing.lock().entry(key.clone()).or_insert_with(|| {
+        let monitor = self.store.desk.adopted.lock().monitors.get(&keys_id).cloned();
+        let monitor =
+            monitor.or_else(|| Some(MonitorName::V1Channel(params.funding_outpoint?).to_string()))?;
+        let (commitment, mut patience) = (Some(tx.counterparty_sig), Duration::ZERO);
+        let mut closing = self.closing.lock();
+        if closing.get(&key).is_none_or(|note| note.commitment != commitment) {
+            if !self.store.has_holder(&monitor, &channel::Signature(tx.counterparty_sig.serialize_compact()))
+            {
+                return None;
+            }
             patience = CLOSING_PATIENCE;
-            self.store.append(CLOSING_NAMESPACE, &key, [&name.0.0, name.1.as_bytes()].concat())
-        });
+            let ticket = self.store.append(CLOSING_NAMESPACE, &key, [&name.0.0, name.1.as_bytes()].concat());
+            closing.insert(key.clone(), Note { commitment, ticket });
+        }
+        let ticket = closing[&key].ticket;
+        drop(closing);
         (*self.store.desk.may_sign.borrow() && self.store.is_saved_within(ticket, patience)).then_some(())
     }
 }
@@ -138,7 +192,7 @@ impl EcdsaChannelSigner for GuardedSigner {
         match &self.0 {
             Keeper::Cluster(signer) => signer.sign_holder_commitment(params, tx, secp),
             Keeper::Node(signer, adoption) => {
-                adoption.may_close(signer.channel_keys_id(), params).ok_or(())?;
+                adoption.clear_to_broadcast(signer.channel_keys_id(), params, tx).ok_or(())?;
                 signer.sign_holder_commitment(params, tx, secp)
             }
         }

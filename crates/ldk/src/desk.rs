@@ -1,7 +1,7 @@
 //! What the node's signers and the background tasks share.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::HashMap,
     sync::{Arc, Weak},
 };
 
@@ -17,9 +17,11 @@ use tokio::{
 
 use crate::{
     Notice,
+    adopted::Adopted,
     cluster::Cluster,
     contested::Contested,
     convert::LdkChannelId,
+    durability::Persister,
     facts::Barrier,
     inbound::Inbound,
     ledger::{Ledger, Stage},
@@ -33,6 +35,7 @@ use crate::{
 pub(crate) struct Desk {
     pub cluster: Cluster,
     pub store: Store,
+    pub persister: Persister,
     pub inbound: Mutex<Inbound>,
     pub barrier: Barrier,
     pub news: Arc<News>,
@@ -40,8 +43,7 @@ pub(crate) struct Desk {
     /// False until LDK's channels have been compared with the cluster's, and for good if they are behind.
     pub may_sign: watch::Sender<bool>,
     pub contested: Mutex<Contested>,
-    /// The channels whose keys are in the node.
-    pub adopted: Mutex<HashSet<LdkChannelId>>,
+    pub adopted: Mutex<Adopted>,
     channels: Mutex<HashMap<ChannelId, Slot>>,
     /// By the scripts of their funding outputs, which is how a monitor names its channel.
     by_funding: Mutex<HashMap<ScriptBuf, ChannelId>>,
@@ -68,18 +70,33 @@ pub(crate) struct Lease {
 
 impl Drop for Lease {
     fn drop(&mut self) {
-        if self.channel.ledger.lock().is_unfunded() {
+        let (is_unfunded, has_no_monitor) = {
+            let ledger = self.channel.ledger.lock();
+            (ledger.is_unfunded(), ledger.awaits_first_monitor && ledger.stage == Stage::New)
+        };
+        if is_unfunded || has_no_monitor {
             self.desk.remove(self.channel.id);
+        }
+        if has_no_monitor {
+            self.desk.inbound.lock().follow(self.channel.id, None);
+            Outbox::remove(&self.desk.store, self.channel.id);
         }
     }
 }
 
 impl Desk {
-    pub fn new(cluster: Cluster, news: Arc<News>, store: Store, if_behind: IfBehind) -> Arc<Self> {
+    pub fn new(
+        cluster: Cluster,
+        news: Arc<News>,
+        store: Store,
+        persister: Persister,
+        if_behind: IfBehind,
+    ) -> Arc<Self> {
         let (inbound, barrier, may_sign, contested, adopted, channels, by_funding) = Default::default();
         Arc::new(Self {
             cluster,
             store,
+            persister,
             inbound,
             barrier,
             news,

@@ -11,7 +11,7 @@ use client::ClientConfig;
 use lightning::{
     ln::{
         channelmanager::AChannelManager,
-        msgs::{ChannelMessageHandler, TxRemoveInput},
+        msgs::{BaseMessageHandler, ChannelMessageHandler, TxRemoveInput},
         script::ShutdownScript,
     },
     sign::SignerProvider,
@@ -30,6 +30,7 @@ use crate::{
     cluster::Connection,
     convert::{self, LdkChannelId, LdkName},
     desk::Desk,
+    durability::{self, Persister},
     keys::KeyPool,
     ledger::Ledger,
     news::{News, Unread},
@@ -37,7 +38,7 @@ use crate::{
     recovery::IfBehind,
     resume,
     signer::ClusterSigner,
-    store::{self, Commits, Staging},
+    store::{self, Commits, Move, Staging},
 };
 
 type OwnStore = Arc<dyn KVStoreSync + Send + Sync>;
@@ -73,13 +74,19 @@ impl Guard {
         Self::with_cluster_store(config, earlier, IfBehind::Recover)
     }
 
-    /// Copies a stopped node's whole store into the cluster, all at once or not at all, and returns the number of
-    /// keys. It can be repeated until the node has run on the copy, and from then on fails with [`StartError::Moved`].
+    /// Copies a stopped node's whole store into the cluster, and returns the number of keys. It takes a few seconds,
+    /// and fails with [`StartError::StillRunning`] if `source` changes meanwhile. If it is interrupted, call it again.
+    /// Once a node has run with a channel on the cluster's store, it fails with [`StartError::Moved`].
     ///
-    /// The manager in `source` is put aside under another key, so that no node can start from there by mistake.
-    pub fn move_in(config: &ClientConfig, source: &impl MigratableKVStore) -> Result<usize, StartError> {
+    /// The manager in `source` is put aside under another key, so that no node can start from there by mistake. In a
+    /// `FilesystemStore` so are the monitors, and a node that was left running stops at its next update.
+    pub fn move_in(
+        config: &ClientConfig,
+        source: &(impl MigratableKVStore + 'static),
+    ) -> Result<usize, StartError> {
+        let stopped = Move::of(source)?;
         let connection = Connection::open(config)?;
-        store::move_in(&*store::load(&connection.cluster, &Arc::new(News::new()))?, source)
+        stopped.carry_out(&*store::load(&connection.cluster, &Arc::new(News::new()))?)
     }
 
     /// Like [`open`](Self::open), for a node that keeps its own store. One that is behind the cluster gets
@@ -108,8 +115,11 @@ impl Guard {
     ) -> Result<(Self, ClusterStore), StartError> {
         let (connection, news) = (Connection::open(config)?, Arc::new(News::new()));
         let commits = store::load(&connection.cluster, &news)?;
-        let desk =
-            Desk::new(connection.cluster.clone(), news, Store(Arc::new(Staging(commits.clone()))), if_behind);
+        if commits.is_moving() {
+            return Err(StartError::MoveUnfinished);
+        }
+        let staging = Store(Arc::new(Staging(commits.clone())));
+        let desk = Desk::new(connection.cluster.clone(), news, staging, Persister::Guards, if_behind);
         let guard = Self::start(config, connection, desk.clone(), commits.has_run())?;
         let store = ClusterStore { desk, commits: commits.clone() };
         Ok((
@@ -124,10 +134,10 @@ impl Guard {
         if_behind: IfBehind,
     ) -> Result<Self, StartError> {
         let (connection, news) = (Connection::open(config)?, Arc::new(News::new()));
-        if store::load(&connection.cluster, &news)?.has_run() {
+        if store::load(&connection.cluster, &news)?.is_in_use() {
             return Err(StartError::Moved);
         }
-        let desk = Desk::new(connection.cluster.clone(), news, Store(store), if_behind);
+        let desk = Desk::new(connection.cluster.clone(), news, Store(store), Persister::Nodes, if_behind);
         Self::start(config, connection, desk, false)
     }
 
@@ -170,7 +180,11 @@ impl Guard {
         let cm = manager.get_cm();
         self.compared.call_once(|| {
             self.desk.compare_with(&cm.list_channels());
-            cm.signer_unblocked(None);
+            durability::retrying(|| cm.signer_unblocked(None));
+            if self.commits.is_some() {
+                // LDK collects what `read_monitors` has reported as saved. No peer is there to get a message yet.
+                drop(cm.get_and_clear_pending_msg_events());
+            }
         });
         let notices = self.pass_on(self.desk.news.take(), manager);
         if let Some(commits) = self.commits.as_ref().filter(|_| *self.desk.may_sign.borrow()) {
@@ -202,7 +216,7 @@ impl Guard {
         }
         for name in &unread.answered {
             if let Some(peer) = peers.get(name) {
-                manager.signer_unblocked(Some((*peer, name.0)));
+                durability::retrying(|| manager.signer_unblocked(Some((*peer, name.0))));
             }
         }
         for name in &unread.stalled {
@@ -249,7 +263,7 @@ impl Guard {
     /// Whether the channel's keys are in the node, which must then handle its `BumpTransaction` and
     /// `SpendableOutputs` events as it did before it had the guard.
     pub fn is_adopted(&self, channel: LdkChannelId) -> bool {
-        self.desk.adopted.lock().contains(&channel)
+        self.desk.adopted.lock().contains(channel)
     }
 
     /// False while `tx` funds a channel whose first commitment the cluster has not saved. LDK does not wait

@@ -11,6 +11,7 @@ use client::Saved;
 use crate::{
     behind::Age,
     convert::{self, LdkName},
+    durability::{Durability, Evidence, Progress},
     keys::Points,
     outbox::Outbox,
 };
@@ -77,8 +78,10 @@ pub(crate) struct Ledger {
     pub outbox: Outbox,
     /// The outbox's commitment has yet to be saved, or sent again for its secret.
     pub holder_is_unsaved: bool,
-    /// LDK has asked for the secret that the outbox's commitment replaces, so its monitor has it on disk.
-    pub holder_is_persisted: bool,
+    pub durability: Durability,
+    /// The peer has opened the channel, and may fund it as soon as it has our signature. So the first step waits
+    /// until a standby would find the monitor.
+    pub awaits_first_monitor: bool,
     pub secret: Option<(u64, Secret)>,
     pub signing: Ask<Arc<CounterpartyCommitment>, CommitmentSignatures>,
     /// The newest commitment of theirs that a majority has saved.
@@ -112,14 +115,29 @@ impl Ledger {
 
     pub fn show_holder(&mut self, holder: Arc<HolderCommitment>) {
         self.outbox.holder = Some(holder);
-        (self.holder_is_unsaved, self.holder_is_persisted) = (true, false);
+        self.holder_is_unsaved = true;
+        self.durability.holder_shown();
     }
 
     /// Starts on what LDK will ask for when a monitor update is saved. Their commitment never goes without ours.
     pub fn send_ahead(&mut self, holder_number: Option<u64>, theirs: Option<Arc<CounterpartyCommitment>>) {
-        self.holder_is_persisted |= holder_number.is_some() && holder_number == self.outbox.holder_number();
-        if let Some(theirs) = theirs.filter(|_| self.holder_is_persisted || !self.holder_is_unsaved) {
+        self.holder_reached(holder_number, Progress::Sent);
+        let ours_may_go = self.durability.holder() >= Progress::Sent || !self.holder_is_unsaved;
+        if let Some(theirs) = theirs.filter(|_| ours_may_go) {
             self.signing.ask(theirs);
+        }
+    }
+
+    /// The guard's persister has saved the monitor, with those commitments.
+    pub fn monitor_saved(&mut self, holder_number: Option<u64>, their_number: Option<u64>) {
+        self.awaits_first_monitor = false;
+        self.holder_reached(holder_number, Progress::Durable);
+        their_number.into_iter().for_each(|number| self.durability.theirs_saved(number));
+    }
+
+    fn holder_reached(&mut self, number: Option<u64>, progress: Progress) {
+        if number.is_some() && number == self.outbox.holder_number() {
+            self.durability.holder_reached(progress);
         }
     }
 
@@ -137,7 +155,7 @@ impl Ledger {
     }
 
     fn next_step(&self) -> Option<Step> {
-        let params = self.params.as_ref()?;
+        let params = self.params.as_ref().filter(|_| !self.awaits_first_monitor)?;
         let (holder, counterparty) = (self.unsaved_holder(), self.signing.unanswered());
         (holder.is_some() || counterparty.is_some()).then(|| Step {
             open: (self.stage == Stage::New).then(|| params.clone()),
@@ -147,10 +165,9 @@ impl Ledger {
         })
     }
 
-    /// The cluster must never close at a commitment that LDK can lose in a crash. LDK would take its HTLCs for
-    /// failed, and refund them upstream while the peer can still claim them. The first has none.
+    /// The first has no HTLCs, so it need not wait for the monitor.
     fn unsaved_holder(&self) -> Option<Arc<HolderCommitment>> {
-        let may_go = self.holder_is_persisted || self.outbox.holder_number() == Some(0);
+        let may_go = self.durability.holder() >= Progress::Sent || self.outbox.holder_number() == Some(0);
         let holder = self.outbox.holder.as_ref().filter(|_| self.holder_is_unsaved && may_go)?;
         Some(Arc::new(HolderCommitment {
             commitment: convert::with_fee(holder.commitment.clone(), &self.params.as_ref()?.funding),
@@ -182,12 +199,12 @@ impl Ledger {
         self.signed.as_ref().is_some_and(|signed| signed.commitment.number > number)
     }
 
-    /// LDK shows each commitment of ours once, and the cluster gets it only once LDK has persisted it.
+    /// LDK shows each commitment of ours once, and the cluster gets it only once the monitor has it.
     pub fn has_forgotten_holder(&self, shown: &HolderCommitment) -> bool {
         self.found.as_ref().is_some_and(|state| Some(shown.commitment.number) <= state.holder_number())
     }
 
-    /// LDK builds each commitment once, and persists it before it asks for a signature.
+    /// LDK builds each commitment once, and the cluster signs it only once the monitor has it.
     pub fn has_forgotten_theirs(&self, asked: &CounterpartyCommitment) -> bool {
         let found = self.found.as_ref().and_then(|state| state.counterparty.last());
         found.is_some_and(|signed| asked.commitment.number <= signed.commitment.number && *asked != **signed)
@@ -195,12 +212,14 @@ impl Ledger {
 
     /// After a crash, the peer may send another commitment under the same number. The secret of the one before
     /// must wait until the cluster has the replacement.
-    pub fn ask_for_secret(&mut self, number: u64) -> Option<Secret> {
-        let is_replaced_by_newest = self.outbox.holder_number() == Some(number + 1);
-        self.holder_is_persisted |= is_replaced_by_newest;
-        let (revoked, secret) = self.secret?;
-        let replacement_is_unsaved = is_replaced_by_newest && self.holder_is_unsaved;
-        (revoked == number && !replacement_is_unsaved).then_some(secret)
+    pub fn ask_for_secret(&mut self, number: u64, evidence: Evidence) -> Option<Secret> {
+        if self.outbox.holder_number() == Some(number + 1) {
+            self.durability.secret_asked(evidence);
+            if self.holder_is_unsaved || self.durability.holder() < Progress::Durable {
+                return None;
+            }
+        }
+        self.secret.filter(|(revoked, _)| *revoked == number).map(|(_, secret)| secret)
     }
 }
 
@@ -208,6 +227,8 @@ impl Ledger {
 mod tests {
     use super::*;
     use crate::samples::{POINT, holder, params, theirs};
+
+    const REPORTED: Evidence = Evidence::PersisterReported;
 
     fn show_holder(ledger: &mut Ledger, number: u64, signature: u8) {
         ledger.show_holder(holder(number, signature));
@@ -226,35 +247,48 @@ mod tests {
     fn a_secret_waits_for_the_very_commitment_that_ldk_holds() {
         let mut ledger = open();
         show_holder(&mut ledger, 5, 1);
-        assert_eq!(ledger.ask_for_secret(4), None);
+        assert_eq!(ledger.ask_for_secret(4, REPORTED), None);
         let from_before_the_crash = ledger.next_step().unwrap();
         show_holder(&mut ledger, 5, 2);
         ledger.saved(&from_before_the_crash, revoking(4));
-        assert_eq!(ledger.ask_for_secret(4), None);
+        assert_eq!(ledger.ask_for_secret(4, REPORTED), None);
         ledger.saved(&ledger.next_step().unwrap(), revoking(4));
-        assert_eq!(ledger.ask_for_secret(4), Some(Secret([1; 32])));
-        assert_eq!(ledger.ask_for_secret(5), None);
+        assert_eq!(ledger.ask_for_secret(4, REPORTED), Some(Secret([1; 32])));
+        assert_eq!(ledger.ask_for_secret(5, REPORTED), None);
     }
 
     #[test]
     fn a_commitment_stays_in_the_node_until_ldk_has_persisted_it() {
         let mut ledger = open();
         show_holder(&mut ledger, 5, 1);
-        ledger.ask_for_secret(3);
+        ledger.ask_for_secret(3, REPORTED);
         assert!(ledger.next_work().is_none());
         ledger.wants_force_close = true;
         assert!(matches!(ledger.next_work(), Some(Work::ForceClose)));
-        ledger.ask_for_secret(4);
+        ledger.ask_for_secret(4, REPORTED);
         assert!(ledger.next_step().unwrap().holder.is_some());
         show_holder(&mut ledger, 6, 2);
         assert!(ledger.next_step().is_none());
     }
 
     #[test]
+    fn a_retry_neither_sends_a_new_commitment_nor_gets_the_secret_before_it() {
+        let mut ledger = open();
+        show_holder(&mut ledger, 5, 1);
+        assert_eq!(ledger.ask_for_secret(4, Evidence::None), None);
+        assert!(ledger.next_work().is_none());
+        ledger.send_ahead(Some(5), None);
+        ledger.saved(&ledger.next_step().unwrap(), revoking(4));
+        assert_eq!(ledger.ask_for_secret(4, Evidence::None), None);
+        ledger.monitor_saved(Some(5), None);
+        assert_eq!(ledger.ask_for_secret(4, Evidence::None), Some(Secret([1; 32])));
+    }
+
+    #[test]
     fn a_force_close_follows_the_last_commitment_and_is_not_repeated() {
         let mut ledger = Ledger { wants_force_close: true, ..open() };
         show_holder(&mut ledger, 5, 1);
-        assert_eq!(ledger.ask_for_secret(4), None);
+        assert_eq!(ledger.ask_for_secret(4, REPORTED), None);
         let Some(Work::Save(step)) = ledger.next_work() else { panic!("the commitment comes first") };
         ledger.saved(&step, revoking(4));
         assert!(matches!(ledger.next_work(), Some(Work::ForceClose)));

@@ -41,6 +41,12 @@ pub enum StartError {
     Behind(Vec<convert::LdkChannelId>),
     #[error("the node's store is in the cluster: start with Guard::open")]
     Moved,
+    #[error(
+        "a move of the node's store into the cluster has not finished: stop the old node, and call move_in again"
+    )]
+    MoveUnfinished,
+    #[error("the old store is still being written: stop its node, and call move_in again")]
+    StillRunning,
     #[error("the cluster's sweep address is not segwit, so LDK cannot close channels to it")]
     SweepAddress,
 }

@@ -259,7 +259,7 @@ fn hold(world: &mut World<Guard>, payment: &Payment) -> Result<()> {
     world.run_until("a payment to arrive", |world| world.books.held[&payment.hash])
 }
 
-fn force_close(node: &Node<impl Signing>, hop: &Hop) -> Result<()> {
+pub fn force_close(node: &Node<impl Signing>, hop: &Hop) -> Result<()> {
     let peer = node.channel(hop.id)?.counterparty.node_id;
     let closed = node.manager.force_close_broadcasting_latest_txn(&hop.id, &peer, "told to close".to_owned());
     closed.map_err(|cause| anyhow!("LDK refused to close: {cause:?}"))

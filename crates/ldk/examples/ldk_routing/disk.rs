@@ -11,7 +11,7 @@ use lightning::{
     io,
     ln::types::ChannelId,
     sign::ecdsa::EcdsaChannelSigner,
-    util::persist::{KVStoreSync, MonitorName},
+    util::persist::{KVStoreSync, MigratableKVStore, MonitorName},
 };
 use parking_lot::Mutex;
 
@@ -57,6 +57,12 @@ impl KVStoreSync for Disk {
     fn list(&self, namespace: &str, _: &str) -> io::Result<Vec<String>> {
         let written = self.written.lock();
         Ok(written.keys().filter(|(within, _)| within == namespace).map(|(_, key)| key.clone()).collect())
+    }
+}
+
+impl MigratableKVStore for Disk {
+    fn list_all_keys(&self) -> io::Result<Vec<(String, String, String)>> {
+        Ok(self.written.lock().keys().cloned().map(|(within, key)| (within, String::new(), key)).collect())
     }
 }
 

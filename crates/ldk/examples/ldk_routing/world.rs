@@ -15,13 +15,14 @@ use lightning::{
     sign::{KeysManager, SpendableOutputDescriptor},
     types::payment::PaymentHash,
 };
+use quorumwatch_ldk::Guard;
 
 use crate::{
     chain,
-    disk::Image,
+    disk::{Disk, Image},
     node::{Identity, Node},
     payments::{Hop, Path},
-    signing::{OldBackup, Signing},
+    signing::{OldBackup, Signing, Store},
 };
 
 pub const CHANNEL_SAT: u64 = 16_000_000;
@@ -56,14 +57,18 @@ pub struct World<S: Signing> {
 
 impl<S: Signing> World<S> {
     pub fn start(cluster: &Arc<Cluster>, verbose: bool) -> Result<Self> {
-        let identity = |name| Identity { name, seed: rand::random(), verbose, recovers: false };
+        Self::with_store(cluster, Store::Own, verbose)
+    }
+
+    pub fn with_store(cluster: &Arc<Cluster>, store: Store, verbose: bool) -> Result<Self> {
+        let identity = |name| Identity { name, seed: rand::random(), verbose, store: Store::Own };
         let mut world = Self {
             cluster: cluster.clone(),
             a: Node::start(identity('A'), Image::new(), cluster)?,
             b: None,
             c: Node::start(identity('C'), Image::new(), cluster)?,
             books: Books::default(),
-            b_identity: identity('B'),
+            b_identity: Identity { store, ..identity('B') },
         };
         world.restart_b(Image::new())?;
         Ok(world)
@@ -93,7 +98,7 @@ impl<S: Signing> World<S> {
     }
 
     pub fn recover_b(&mut self, image: Image) -> Result<()> {
-        let identity = Identity { recovers: true, ..self.b_identity };
+        let identity = Identity { store: Store::Backup, ..self.b_identity };
         self.b.insert(Node::start(identity, image, &self.cluster)?).follow_chain(&self.cluster)
     }
 
@@ -223,6 +228,20 @@ impl<S: Signing> World<S> {
     pub fn has_htlcs(&self, id: ChannelId) -> bool {
         let all = [self.a.channel(id), self.b().channel(id), self.c.channel(id)];
         all.iter().flatten().any(|end| end.pending_inbound_htlcs.len() + end.pending_outbound_htlcs.len() > 0)
+    }
+}
+
+impl World<KeysManager> {
+    /// Stops B, moves its store into the cluster, and starts it with the guard.
+    pub fn move_in(mut self) -> Result<World<Guard>> {
+        self.run_for(Duration::from_millis(100))?;
+        let disk = Disk::holding(self.crash_b());
+        Guard::move_in(&self.cluster.node()?, &disk)?;
+        let Self { cluster, a, c, books, b_identity, .. } = self;
+        let b_identity = Identity { store: Store::Cluster, ..b_identity };
+        let mut world = World { cluster, a, b: None, c, books, b_identity };
+        world.restart_b(Image::new())?;
+        Ok(world)
     }
 }
 

@@ -16,7 +16,13 @@ use std::{
 use futures_util::{FutureExt, future::OptionFuture};
 use lightning::{
     io,
-    util::ser::{Writeable, Writer},
+    util::{
+        persist::{
+            ARCHIVED_CHANNEL_MONITOR_PERSISTENCE_PRIMARY_NAMESPACE as ARCHIVE,
+            CHANNEL_MONITOR_PERSISTENCE_PRIMARY_NAMESPACE as MONITORS,
+        },
+        ser::{Writeable, Writer},
+    },
 };
 use parking_lot::Mutex;
 
@@ -55,6 +61,8 @@ pub(crate) struct Commits {
     pub staged: Mutex<Staged>,
     /// Updates that are saved, until LDK collects them.
     completed: Mutex<Vec<(LdkChannelId, u64)>>,
+    /// The same, from before the start.
+    found_saved: Mutex<Vec<(LdkChannelId, u64)>>,
     manager: Mutex<Chunked>,
     /// How long LDK took to encode it.
     encoding: Mutex<Duration>,
@@ -67,12 +75,29 @@ impl Commits {
     pub fn new(appender: Arc<Appender>) -> Self {
         let manager = Mutex::new(Chunked::of(appender.log().get(&keys::manager()).unwrap_or_default()));
         let has_run = AtomicBool::new(appender.log().get(keys::HAS_RUN).is_some());
-        let (staged, completed, encoding, is_in_flight) = Default::default();
-        Self { appender, staged, completed, manager, encoding, is_in_flight, has_run }
+        let (staged, completed, found_saved, encoding, is_in_flight) = Default::default();
+        Self { appender, staged, completed, found_saved, manager, encoding, is_in_flight, has_run }
     }
 
     pub fn has_run(&self) -> bool {
         self.has_run.load(Ordering::Relaxed)
+    }
+
+    /// A node that has only been tried, and has had no channel, leaves nothing that a move could lose.
+    pub fn is_in_use(&self) -> bool {
+        let log = self.appender.log();
+        let has_keys = |namespace| log.keys_under(&keys::join(namespace, "", "")).next().is_some();
+        self.has_run() && (has_keys(MONITORS) || has_keys(ARCHIVE))
+    }
+
+    pub fn is_moving(&self) -> bool {
+        self.appender.log().get(keys::MOVING).is_some()
+    }
+
+    /// The manager that is saved with a new monitor is still waiting for it, and a start does not end that wait.
+    /// The channel's next update would, and LDK would then send `channel_ready` with a later point than the first.
+    pub fn report_saved(&self, channel: LdkChannelId, update: u64) {
+        self.found_saved.lock().push((channel, update));
     }
 
     /// Sees to it that a commit follows before long.
@@ -99,10 +124,11 @@ impl Commits {
     }
 
     pub fn collect_completed(&self) -> Vec<(LdkChannelId, u64)> {
-        let completed = mem::take(&mut *self.completed.lock());
+        let mut completed = mem::take(&mut *self.completed.lock());
         if !completed.is_empty() {
             self.end_flight();
         }
+        completed.append(&mut self.found_saved.lock());
         completed
     }
 
@@ -149,8 +175,9 @@ impl Commits {
             } else {
                 appender.sent(ticket).await?
             };
-            staged.steps.into_iter().for_each(Prepared::send);
+            staged.steps.iter().for_each(Prepared::send);
             appender.saved(ticket).await?;
+            staged.steps.iter().for_each(Prepared::saved);
             if let Some(facts) = facts {
                 facts.await;
             }

@@ -14,6 +14,9 @@ use super::log::Key;
 /// Present once a node has run on this store, which from then on cannot be an old backup. No `KVStore` call can name it.
 pub(crate) const HAS_RUN: &str = "has run";
 
+/// Present from the start of a move until the old store is retired.
+pub(crate) const MOVING: &str = "moving";
+
 pub(crate) fn join(primary: &str, secondary: &str, key: &str) -> Key {
     format!("{primary}/{secondary}/{key}").into()
 }

@@ -7,37 +7,30 @@ mod keys;
 mod log;
 mod monitors;
 mod moving;
+mod old_store;
 mod pages;
+mod reading;
+mod update_bytes;
 
-use std::{ops::Deref, pin::Pin, sync::Arc, time::Duration};
+use std::{pin::Pin, sync::Arc, time::Duration};
 
-use bitcoin::BlockHash;
 use futures_util::FutureExt;
 use lightning::{
-    chain::{
-        chaininterface::{BroadcasterInterface, FeeEstimator},
-        channelmonitor::ChannelMonitor,
-    },
     io,
-    sign::EntropySource,
-    util::{
-        logger::Logger,
-        persist::{
-            CHANNEL_MONITOR_PERSISTENCE_PRIMARY_NAMESPACE as MONITORS,
-            CHANNEL_MONITOR_UPDATE_PERSISTENCE_PRIMARY_NAMESPACE as UPDATES, KVStore, KVStoreSync,
-            MigratableKVStore, MonitorUpdatingPersister,
-        },
+    util::persist::{
+        CHANNEL_MONITOR_PERSISTENCE_PRIMARY_NAMESPACE as MONITORS,
+        CHANNEL_MONITOR_UPDATE_PERSISTENCE_PRIMARY_NAMESPACE as UPDATES, KVStore, KVStoreSync,
+        MigratableKVStore,
     },
 };
-use rayon::prelude::*;
 
 pub use self::monitors::MonitorPersister;
-pub(crate) use self::{appender::Ticket, commits::Commits, moving::move_in};
+pub(crate) use self::{appender::Ticket, commits::Commits, moving::Move};
 use self::{
     appender::{Appender, LARGE_BYTES},
     log::{Change, Log},
 };
-use crate::{Guard, GuardedSigner, StartError, cluster::Cluster, desk::Desk, news::News};
+use crate::{StartError, cluster::Cluster, desk::Desk, news::News};
 
 type Eventually<T> = Pin<Box<dyn Future<Output = io::Result<T>> + Send>>;
 
@@ -56,34 +49,6 @@ impl ClusterStore {
     /// For the node's one `ChainMonitor`.
     pub fn persister(&self) -> MonitorPersister {
         MonitorPersister { desk: self.desk.clone(), commits: self.commits.clone(), stored: <_>::default() }
-    }
-
-    /// Reads every monitor and replays its updates, on all cores.
-    pub fn read_monitors<ES, B, F, L>(
-        &self,
-        guard: &Guard,
-        entropy: ES,
-        broadcaster: B,
-        fees: F,
-        logger: L,
-    ) -> io::Result<Vec<(BlockHash, ChannelMonitor<GuardedSigner>)>>
-    where
-        ES: Deref<Target: EntropySource + Sized> + Send + Sync,
-        B: Deref<Target: BroadcasterInterface> + Send + Sync,
-        F: Deref<Target: FeeEstimator> + Send + Sync,
-        L: Deref<Target: Logger> + Send + Sync,
-    {
-        let reader = MonitorUpdatingPersister::new(self, logger, 0, entropy, guard, broadcaster, fees);
-        let names = KVStoreSync::list(self, MONITORS, "")?;
-        let monitors: Vec<_> = names
-            .par_iter()
-            .map(|name| reader.read_channel_monitor_with_updates(name))
-            .collect::<Result<_, _>>()?;
-        let adopted = monitors
-            .iter()
-            .filter(|(_, monitor)| self.desk.funded_by(&monitor.get_funding_script()).is_none());
-        *self.desk.adopted.lock() = adopted.map(|(_, monitor)| monitor.channel_id()).collect();
-        Ok(monitors)
     }
 
     pub(crate) fn append(&self, namespace: &str, key: &str, value: Vec<u8>) -> Ticket {

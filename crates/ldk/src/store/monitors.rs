@@ -21,11 +21,12 @@ use lightning::{
 };
 use parking_lot::Mutex;
 
-use super::{appender::LARGE_BYTES, commits::Commits, keys, log::Key};
+use super::{appender::LARGE_BYTES, commits::Commits, keys, log::Key, update_bytes};
 use crate::{
     GuardedSigner, Notice,
     convert::{self, LdkChannelId},
     desk::{Desk, Guarded},
+    durability::Progress,
     outbox::Asked,
 };
 
@@ -55,16 +56,23 @@ pub(super) struct Stored {
 }
 
 /// What LDK will ask its signer for once an update is saved. The cluster starts on it as soon as the update is
-/// on its way, and LDK gets the answers no sooner than it would have asked.
+/// on its way, and LDK gets the answers only once the update is saved.
 pub(crate) struct Prepared {
     channel: Arc<Guarded>,
     holder_number: Option<u64>,
+    their_number: Option<u64>,
+    /// That commitment, unless it has to wait for LDK to ask.
     theirs: Option<Arc<CounterpartyCommitment>>,
 }
 
 impl Prepared {
-    pub fn send(self) {
-        self.channel.ledger.lock().send_ahead(self.holder_number, self.theirs);
+    pub fn send(&self) {
+        self.channel.ledger.lock().send_ahead(self.holder_number, self.theirs.clone());
+        self.channel.changed.notify_one();
+    }
+
+    pub fn saved(&self) {
+        self.channel.ledger.lock().monitor_saved(self.holder_number, self.their_number);
         self.channel.changed.notify_one();
     }
 }
@@ -92,9 +100,10 @@ impl MonitorPersister {
         let (mut stored, text) = (self.take_stored(name), name.to_string());
         let encoded = update.map(Writeable::encode);
         encoded.iter().for_each(|encoded| self.pass_on_new_preimages(encoded));
-        let step = update
-            .zip(encoded.as_deref())
-            .and_then(|(update, encoded)| self.prepare(monitor, update, encoded));
+        let step = match update.zip(encoded.as_deref()) {
+            Some((update, encoded)) => self.prepare(monitor, update, encoded),
+            None => awaited.and_then(|_| self.prepare_first(monitor)),
+        };
         stored.update_bytes += encoded.as_ref().map_or(0, Vec::len);
         if update.is_some() && stored.whole_bytes + stored.update_bytes > HEAVY_MONITOR_BYTES {
             self.close_if_crowded(monitor);
@@ -130,10 +139,16 @@ impl MonitorPersister {
         self.desk.news.notifier.notify();
     }
 
+    fn prepare_first(&self, monitor: &Monitor) -> Option<Prepared> {
+        let channel = self.desk.funded_by(&monitor.get_funding_script())?;
+        Some(Prepared { channel, holder_number: None, their_number: None, theirs: None })
+    }
+
     fn prepare(&self, monitor: &Monitor, update: &ChannelMonitorUpdate, encoded: &[u8]) -> Option<Prepared> {
         let channel = self.desk.funded_by(&monitor.get_funding_script())?;
-        // Whether a commitment refunds a contested payment shows only when LDK asks for it.
         let theirs = monitor.counterparty_commitment_txs_from_update(update).pop();
+        let their_number = theirs.as_ref().map(|tx| convert::number(tx.commitment_number()));
+        // Whether a commitment refunds a contested payment shows only when LDK asks for it.
         let theirs = theirs.filter(|_| self.desk.contested.lock().is_empty());
         let mut ledger = channel.ledger.lock();
         let funding = ledger.params.as_ref()?.funding;
@@ -145,12 +160,12 @@ impl MonitorPersister {
         }
         // LDK can hold back the update with our commitment, and let another pass it. Only the bytes tell which this is.
         let holder = ledger.outbox.holder.as_ref().filter(|holder| {
-            let signature = holder.counterparty_signatures.commitment.0;
-            ledger.holder_is_unsaved && encoded.windows(signature.len()).any(|bytes| bytes == signature)
+            ledger.durability.holder() < Progress::Durable
+                && update_bytes::has_holder(encoded, &holder.counterparty_signatures.commitment)
         });
         let holder_number = holder.map(|holder| holder.commitment.number);
         drop(ledger);
-        Some(Prepared { channel, holder_number, theirs })
+        Some(Prepared { channel, holder_number, their_number, theirs })
     }
 
     /// A full store would stop every channel.
@@ -169,14 +184,10 @@ impl MonitorPersister {
     }
 
     /// A preimage that an adopted channel learns on chain reaches no signer, and the cluster does not watch there.
-    /// LDK shows it only in the bytes of the incoming channel's update. Whatever else looks like one fits no HTLC.
+    /// LDK shows it only in the bytes of the incoming channel's update.
     fn pass_on_new_preimages(&self, update: &[u8]) {
-        const TYPE_AND_LENGTH: [u8; 2] = [0, 32];
         if !self.desk.adopted.lock().is_empty() {
-            let fields = update
-                .windows(TYPE_AND_LENGTH.len() + 32)
-                .filter_map(|bytes| bytes.strip_prefix(&TYPE_AND_LENGTH));
-            self.desk.send_preimages(fields.filter_map(|value| value.try_into().ok().map(Preimage)));
+            self.desk.send_preimages(update_bytes::possible_preimages(update));
         }
     }
 

@@ -1,50 +1,71 @@
 //! Moving a node's own store into the cluster.
+//!
+//! No write spans both stores, so the cluster's is marked first and unmarked last. While the mark is there no node
+//! opens it, and the old store is retired only once the cluster has all of it. A move that is killed can always be
+//! run again, and at no moment can both stores start a node.
 
-use std::sync::Arc;
+use std::{thread, time::Duration};
 
-use lightning::{
-    io,
-    util::persist::{CHANNEL_MANAGER_PERSISTENCE_KEY as MANAGER, MigratableKVStore},
+use lightning::util::persist::MigratableKVStore;
+
+use super::{
+    Commits,
+    delta::Bytes,
+    keys,
+    log::Change,
+    old_store::{Contents, OldStore},
+    wait,
 };
-
-use super::{Commits, keys, log::Change, wait};
 use crate::StartError;
 
-/// Where the old store's manager is put aside.
-const MOVED_MANAGER: &str = "manager_moved_to_quorumwatch";
-/// What takes its place. LDK refuses to read it, whereas with no manager it would force-close every channel.
-const NOTE: &[u8] =
-    b"This node's store has moved into a quorumwatch cluster. Starting from this copy loses channels.\n";
+/// Catches a busy node before the move connects, which would fence it if it is guarded.
+const FIRST_LOOK: Duration = Duration::from_millis(300);
+/// A node that has payments under way writes many times in this, even on a slow disk.
+const QUIET: Duration = Duration::from_secs(2);
 
-/// Replaces the store with all of `source`, in one entry. Returns how many keys that is.
-pub(crate) fn move_in(commits: &Commits, source: &impl MigratableKVStore) -> Result<usize, StartError> {
-    if commits.has_run() {
-        return Err(StartError::Moved);
-    }
-    let copies = read_and_retire(source).map_err(|cause| StartError::Store(cause.to_string()))?;
-    let count = copies.len();
-    let mut changes: Vec<_> =
-        commits.appender.log().keys_under("").map(|key| Change::Remove(key.into())).collect();
-    changes.extend(copies);
-    wait(commits.appender.saved(commits.appender.append(changes)))?;
-    Ok(count)
+/// A stopped node's store, as far as a first look can tell.
+pub(crate) struct Move<'a, S> {
+    source: OldStore<'a, S>,
+    contents: Contents,
 }
 
-/// No node can start from `source` afterwards, which with LDK's own signer would broadcast revoked commitments.
-fn read_and_retire(source: &impl MigratableKVStore) -> io::Result<Vec<Change>> {
-    let no_manager = |cause: io::Error| io::Error::new(cause.kind(), format!("{MANAGER}: {cause}"));
-    let mut manager = source.read("", "", MANAGER).map_err(no_manager)?;
-    if manager == NOTE {
-        manager = source.read("", "", MOVED_MANAGER)?;
+impl<'a, S: MigratableKVStore + 'static> Move<'a, S> {
+    pub fn of(source: &'a S) -> Result<Self, StartError> {
+        let source = OldStore(source);
+        let this = Self { contents: source.read()?, source };
+        this.expect_no_change_within(FIRST_LOOK)?;
+        Ok(this)
     }
-    let mut copies = vec![Change::Put(keys::manager(), Arc::new(manager.clone()))];
-    for (primary, secondary, key) in source.list_all_keys()? {
-        if !(primary.is_empty() && [MANAGER, MOVED_MANAGER].contains(&&*key)) {
-            let value = source.read(&primary, &secondary, &key)?;
-            copies.push(Change::Put(keys::checked(&primary, &secondary, &key)?, Arc::new(value)));
+
+    /// Replaces the cluster's store with the old one. Returns how many keys that is.
+    pub fn carry_out(self, commits: &Commits) -> Result<usize, StartError> {
+        if commits.is_in_use() {
+            return Err(StartError::Moved);
         }
+        let save = |changes| wait(commits.appender.saved(commits.appender.append(changes)));
+        let mark = || Change::Put(keys::MOVING.into(), Bytes::default());
+        save(vec![mark()])?;
+        self.expect_no_change_within(QUIET)?;
+
+        let mut changes: Vec<_> =
+            commits.appender.log().keys_under("").map(|key| Change::Remove(key.into())).collect();
+        changes.extend(self.contents.iter().map(|(key, value)| Change::Put(key.clone(), value.clone())));
+        changes.push(mark());
+        save(changes)?;
+
+        self.expect_no_change_within(Duration::ZERO)?;
+        self.source.retire(&self.contents)?;
+        let patience = if self.source.can_be_locked() { Duration::ZERO } else { QUIET };
+        if let Err(running) = self.expect_no_change_within(patience) {
+            self.source.reinstate()?;
+            return Err(running);
+        }
+        save(vec![Change::Remove(keys::MOVING.into())])?;
+        Ok(self.contents.len())
     }
-    source.write("", "", MOVED_MANAGER, manager)?;
-    source.write("", "", MANAGER, NOTE.to_vec())?;
-    Ok(copies)
+
+    fn expect_no_change_within(&self, time: Duration) -> Result<(), StartError> {
+        thread::sleep(time);
+        if self.source.read()? == self.contents { Ok(()) } else { Err(StartError::StillRunning) }
+    }
 }

@@ -1,0 +1,130 @@
+//! Which of a channel's commitments LDK's monitor is known to hold durably. It does no I/O.
+//!
+//! The cluster must not close at a commitment that the monitor lacks, and the peer must not get a signature on
+//! one. LDK would take its HTLCs for failed, and refund them upstream while the peer can still claim them.
+//!
+//! A call to the signer does not prove this. When LDK retries a call that was deferred, it asks about its newest
+//! commitment, which a peer can have moved on meanwhile to one whose monitor update is still held back.
+
+use std::cell::Cell;
+
+thread_local! {
+    static IS_RETRYING: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Marks whatever LDK asks of its signers during `wake` as a retry.
+pub(crate) fn retrying(wake: impl FnOnce()) {
+    IS_RETRYING.set(true);
+    wake();
+    IS_RETRYING.set(false);
+}
+
+/// Who persists the node's monitors.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Persister {
+    /// It tells each ledger what it has saved.
+    Guards,
+    /// It reports to LDK alone. Apart from its retries, LDK asks for a secret or a signature only when the persister
+    /// has reported every update of the channel as complete, so such a call passes that report on.
+    Nodes,
+}
+
+/// What a call for a secret says about the monitor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Evidence {
+    None,
+    PersisterReported,
+}
+
+impl Persister {
+    pub fn evidence_of_this_call(self) -> Evidence {
+        if self == Self::Nodes && !IS_RETRYING.get() { Evidence::PersisterReported } else { Evidence::None }
+    }
+}
+
+/// How far the monitor update with a commitment has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Progress {
+    #[default]
+    InNode,
+    /// On its way to the cluster. The step may follow it, but LDK gets no answer yet.
+    Sent,
+    Durable,
+}
+
+/// LDK has no deferred call after a start, so until the peer moves a commitment on, every retry repeats a call
+/// that LDK made with no update outstanding. That covers the commitments from before the start.
+#[derive(Default)]
+pub(crate) struct Durability {
+    /// Of our newest commitment.
+    holder: Progress,
+    holder_has_moved: bool,
+    /// The number of their newest commitment that is durable.
+    theirs: Option<u64>,
+    theirs_has_moved: bool,
+}
+
+impl Durability {
+    pub fn holder(&self) -> Progress {
+        self.holder
+    }
+
+    pub fn has_theirs(&self, number: u64) -> bool {
+        self.theirs >= Some(number)
+    }
+
+    pub fn holder_shown(&mut self) {
+        (self.holder, self.holder_has_moved) = (Progress::InNode, true);
+    }
+
+    pub fn revocation_shown(&mut self) {
+        self.theirs_has_moved = true;
+    }
+
+    pub fn holder_reached(&mut self, progress: Progress) {
+        self.holder = self.holder.max(progress);
+    }
+
+    pub fn theirs_saved(&mut self, number: u64) {
+        self.theirs = self.theirs.max(Some(number));
+    }
+
+    /// LDK wants the secret that our newest commitment replaces.
+    pub fn secret_asked(&mut self, evidence: Evidence) {
+        if evidence == Evidence::PersisterReported || !self.holder_has_moved {
+            self.holder_reached(Progress::Durable);
+        }
+    }
+
+    /// LDK wants a signature on that commitment of theirs, which is not the first. Here even a retry passes the
+    /// persister's report on, because LDK takes no revocation, and so builds no commitment, while it owes a signature.
+    pub fn signature_asked(&mut self, number: u64, persister: Persister) {
+        if persister == Persister::Nodes || !self.theirs_has_moved {
+            self.theirs_saved(number);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_first_call_to_a_node_with_its_own_persister_is_evidence() {
+        assert_eq!(Persister::Nodes.evidence_of_this_call(), Evidence::PersisterReported);
+        assert_eq!(Persister::Guards.evidence_of_this_call(), Evidence::None);
+        retrying(|| assert_eq!(Persister::Nodes.evidence_of_this_call(), Evidence::None));
+    }
+
+    #[test]
+    fn the_guards_persister_alone_vouches_for_a_commitment_that_follows_a_revocation() {
+        let mut durability = Durability::default();
+        durability.signature_asked(7, Persister::Guards);
+        assert!(durability.has_theirs(7));
+        durability.revocation_shown();
+        durability.signature_asked(8, Persister::Guards);
+        assert!(!durability.has_theirs(8));
+        durability.theirs_saved(8);
+        assert!(durability.has_theirs(8));
+    }
+}

@@ -1,0 +1,100 @@
+//! Reading the node's monitors at a start.
+
+use std::{ops::Deref, sync::OnceLock};
+
+use bitcoin::{BlockHash, ScriptBuf};
+use channel::Signature;
+use lightning::{
+    chain::{
+        chaininterface::{BroadcasterInterface, FeeEstimator},
+        channelmonitor::ChannelMonitor,
+    },
+    io,
+    ln::script::ShutdownScript,
+    sign::{EntropySource, SignerProvider},
+    util::{
+        logger::Logger,
+        persist::{
+            CHANNEL_MONITOR_PERSISTENCE_PRIMARY_NAMESPACE as MONITORS,
+            CHANNEL_MONITOR_UPDATE_PERSISTENCE_PRIMARY_NAMESPACE as UPDATES, KVStoreSync,
+            MonitorUpdatingPersister,
+        },
+    },
+};
+use memchr::memmem;
+use rayon::prelude::*;
+
+use super::{ClusterStore, keys, update_bytes};
+use crate::{Guard, GuardedSigner, convert};
+
+impl ClusterStore {
+    /// Reads every monitor and replays its updates, on all cores.
+    pub fn read_monitors<ES, B, F, L>(
+        &self,
+        guard: &Guard,
+        entropy: ES,
+        broadcaster: B,
+        fees: F,
+        logger: L,
+    ) -> io::Result<Vec<(BlockHash, ChannelMonitor<GuardedSigner>)>>
+    where
+        ES: Deref<Target: EntropySource + Sized> + Send + Sync,
+        B: Deref<Target: BroadcasterInterface> + Send + Sync,
+        F: Deref<Target: FeeEstimator> + Send + Sync,
+        L: Deref<Target: Logger> + Send + Sync,
+    {
+        let read = |name: &String| {
+            let signers = NotingKeys { guard, keys_id: OnceLock::new() };
+            let reader =
+                MonitorUpdatingPersister::new(self, &*logger, 0, &*entropy, &signers, &*broadcaster, &*fees);
+            let (block, monitor) = reader.read_channel_monitor_with_updates(name)?;
+            if let Some(keys_id) = signers.keys_id.get().filter(|id| convert::channel_of(id).is_none()) {
+                self.desk.adopted.lock().insert(monitor.channel_id(), *keys_id, name.clone());
+            }
+            if monitor.get_latest_update_id() == 0 {
+                self.commits.report_saved(monitor.channel_id(), 0);
+            }
+            Ok((block, monitor))
+        };
+        KVStoreSync::list(self, MONITORS, "")?.par_iter().map(read).collect()
+    }
+
+    /// Whether the log has that monitor with the commitment of ours on which the peer made this signature.
+    pub(crate) fn has_holder(&self, monitor: &str, signature: &Signature) -> bool {
+        let log = self.commits.appender.log();
+        let whole = log.get(&keys::join(MONITORS, "", monitor));
+        let prefix = keys::join(UPDATES, monitor, "");
+        let updates: Vec<_> =
+            log.keys_under(&prefix).filter_map(|id| log.get(&keys::join(UPDATES, monitor, id))).collect();
+        drop(log);
+        updates.iter().any(|update| update_bytes::has_holder(update, signature))
+            || whole.is_some_and(|whole| memmem::find(&whole, &signature.0).is_some())
+    }
+}
+
+/// A monitor shows whose keys its channel has only by the signer that it asks for.
+struct NotingKeys<'a> {
+    guard: &'a Guard,
+    keys_id: OnceLock<[u8; 32]>,
+}
+
+impl SignerProvider for NotingKeys<'_> {
+    type EcdsaSigner = GuardedSigner;
+
+    fn derive_channel_signer(&self, keys_id: [u8; 32]) -> GuardedSigner {
+        self.keys_id.get_or_init(|| keys_id);
+        self.guard.derive_channel_signer(keys_id)
+    }
+
+    fn generate_channel_keys_id(&self, inbound: bool, user_channel_id: u128) -> [u8; 32] {
+        self.guard.generate_channel_keys_id(inbound, user_channel_id)
+    }
+
+    fn get_destination_script(&self, keys_id: [u8; 32]) -> Result<ScriptBuf, ()> {
+        self.guard.get_destination_script(keys_id)
+    }
+
+    fn get_shutdown_scriptpubkey(&self) -> Result<ShutdownScript, ()> {
+        self.guard.get_shutdown_scriptpubkey()
+    }
+}

@@ -1,0 +1,38 @@
+//! What the guard reads from the bytes of LDK's monitor updates, whose steps are private.
+
+use channel::{Preimage, Signature};
+use memchr::memmem;
+
+/// After two versions, the update's id and the number of its steps.
+const FIRST_STEP: usize = 18;
+/// `LatestHolderCommitmentTXInfo` and `LatestHolderCommitment`, which come first in their updates.
+const HOLDER_STEPS: [u8; 2] = [0, 8];
+
+/// Whether the update gives the monitor the commitment of ours on which the peer made this signature. The kind of
+/// step counts too, since a payer can put any bytes into the update that claims its payment.
+pub(super) fn has_holder(update: &[u8], signature: &Signature) -> bool {
+    update.get(FIRST_STEP).is_some_and(|step| HOLDER_STEPS.contains(step))
+        && memmem::find(update, &signature.0).is_some()
+}
+
+/// Every preimage in the update. Whatever else looks like one fits no HTLC.
+pub(super) fn possible_preimages(update: &[u8]) -> impl Iterator<Item = Preimage> {
+    const TYPE_AND_LENGTH: [u8; 2] = [0, 32];
+    let fields =
+        update.windows(TYPE_AND_LENGTH.len() + 32).filter_map(|bytes| bytes.strip_prefix(&TYPE_AND_LENGTH));
+    fields.filter_map(|value| value.try_into().ok().map(Preimage))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_signature_inside_another_kind_of_step_is_no_commitment() {
+        let signature = Signature([7; 64]);
+        let update = |step: u8| [&[1; FIRST_STEP][..], &[step], &signature.0].concat();
+        assert!(has_holder(&update(0), &signature));
+        assert!(!has_holder(&update(0), &Signature([8; 64])));
+        assert!(!has_holder(&update(2), &signature));
+    }
+}
