@@ -20,7 +20,7 @@ pub(crate) async fn watch(upkeep: Arc<Upkeep>, replica: Handle) {
         checks_stuck = if progress == last_progress { checks_stuck + 1 } else { 0 };
         last_progress = progress;
         let (mut disk, gaps) = upkeep.status();
-        disk.is_hung = checks_stuck >= CHECKS_UNTIL_HUNG || replica.is_about_to_stall();
+        disk.is_hung |= checks_stuck >= CHECKS_UNTIL_HUNG || replica.is_about_to_stall();
         match (std::mem::replace(&mut was_hung, disk.is_hung), disk.is_hung) {
             (false, true) => {
                 error!("the log is not being flushed, so this replica takes part only in penalties")

@@ -3,14 +3,14 @@
 //! Each table has a head that names the position it reflects. History is committed first, and may be ahead
 //! after a crash: replaying the log writes the same rows again.
 
-use std::{iter, sync::Arc};
+use std::{iter, ops::RangeInclusive, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::ChannelId;
 use itertools::Itertools;
-use quorum::{Channel, Image, Meta, Record, RecordId, Registers};
+use quorum::{Image, Meta, Record, RecordId, Registers};
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
     Error, Result,
@@ -18,7 +18,7 @@ use crate::{
     frame::Link,
     history::RecentRows,
     log::Position,
-    medium::{Disk, Edit, Order, Table, TableKind},
+    medium::{Disk, Edit, Order, Remains, Table, TableKind},
     parallel,
     rows::{self, FIRST, LAST},
     sealed::encode,
@@ -57,6 +57,51 @@ pub(crate) struct Tables<'a> {
     pub history: &'a StoredHistory,
 }
 
+/// What the records table holds.
+pub(crate) struct Loaded {
+    pub position: Position,
+    pub head_is_newest: bool,
+    pub image: Image,
+    pub in_doubt: InDoubt,
+}
+
+/// The channels whose records damage may have taken, or left at an older version.
+#[derive(Default)]
+pub(crate) struct InDoubt {
+    lost: Vec<RangeInclusive<Vec<u8>>>,
+    known_newest: FxHashSet<ChannelId>,
+}
+
+impl InDoubt {
+    pub fn holds(&self, id: ChannelId) -> bool {
+        self.lost.iter().any(|keys| keys.contains(&channel_key(id))) && !self.known_newest.contains(&id)
+    }
+}
+
+fn channel_key(id: ChannelId) -> Vec<u8> {
+    [&[CHANNEL][..], &id.0.to_be_bytes()].concat()
+}
+
+fn decode_record(key: &[u8], value: &[u8]) -> Result<Record> {
+    match key[0] {
+        CHANNEL => decode(value).map(Record::Channel),
+        VALUE => decode(value).map(Record::Value),
+        other => Err(Error::Unreadable(format!("a checkpoint record of the kind {other}"))),
+    }
+}
+
+fn image_of(meta: Meta, records: impl Iterator<Item = Record>) -> Image {
+    let mut values = Registers::default();
+    let channels = records.filter_map(|record| match record {
+        Record::Channel(channel) => Some((channel.id, channel)),
+        Record::Value(value) => {
+            values.merge(value);
+            None
+        }
+    });
+    Image { meta, channels: channels.collect(), values }
+}
+
 fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T> {
     T::try_from_slice(bytes).map_err(|cause| Error::Unreadable(format!("a checkpoint record: {cause}")))
 }
@@ -75,7 +120,11 @@ pub(crate) fn head(records: &dyn Table) -> Result<(Position, Meta)> {
 }
 
 /// The image in the records table. Ids are random, so each thread reads as many.
-pub(crate) fn load(records: &dyn Table, meta: Meta, threads: usize) -> Result<Image> {
+pub(crate) fn load(
+    records: &dyn Table,
+    (position, meta): (Position, Meta),
+    threads: usize,
+) -> Result<Loaded> {
     // No key is as short as a border between two shares.
     let border = |share: usize| match share {
         0 => vec![CHANNEL],
@@ -83,21 +132,34 @@ pub(crate) fn load(records: &dyn Table, meta: Meta, threads: usize) -> Result<Im
         _ => vec![CHANNEL, (256 * share / threads) as u8],
     };
     let shares = parallel::map(threads, &Vec::from_iter(0..threads), |&share| {
-        let (mut channels, mut values) = (Vec::new(), Vec::new());
+        let mut found = Vec::new();
         records.scan(&border(share), &border(share + 1), Order::Ascending, &mut |key, value| {
-            match key[0] {
-                CHANNEL => channels.push(decode::<Arc<Channel>>(value).map(|record| (record.id, record))?),
-                VALUE => values.push(decode(value)?),
-                other => return Err(Error::Unreadable(format!("a checkpoint record of the kind {other}"))),
-            }
+            found.push(decode_record(key, value)?);
             Ok(true)
         })?;
-        Ok((channels, values))
+        Ok(found)
     })?;
-    let (channels, stored): (Vec<_>, Vec<_>) = shares.into_iter().unzip();
-    let mut values = Registers::default();
-    stored.into_iter().flatten().for_each(|value| _ = values.merge(value));
-    Ok(Image { meta, channels: channels.into_iter().flatten().collect(), values })
+    let image = image_of(meta, shares.into_iter().flatten());
+    Ok(Loaded { position, head_is_newest: true, image, in_doubt: InDoubt::default() })
+}
+
+/// The same for a damaged table. Each record is one that the store once held.
+pub(crate) fn salvage(records: &dyn Table) -> Result<Loaded> {
+    let Remains { mut entries, lost } = records.remains()?;
+    let Some((head, head_is_newest)) = entries.remove(&[HEAD][..]) else {
+        return damaged("the records table has no readable checkpoint");
+    };
+    let (position, meta) = decode(&head)?;
+    let (mut found, mut known_newest) = (Vec::new(), FxHashSet::default());
+    for (key, (value, is_newest)) in entries {
+        let record = decode_record(&key, &value)?;
+        if let (Record::Channel(channel), true) = (&record, is_newest) {
+            known_newest.insert(channel.id);
+        }
+        found.push(record);
+    }
+    let (image, in_doubt) = (image_of(meta, found.into_iter()), InDoubt { lost, known_newest });
+    Ok(Loaded { position, head_is_newest, image, in_doubt })
 }
 
 /// Gives a new store its first checkpoint, of nothing.
@@ -169,7 +231,7 @@ fn edit_for(record: &Record) -> Edit {
             // Room for most, since growing from less would copy it.
             let mut bytes = Vec::with_capacity(2048);
             channel.serialize(&mut bytes).expect("encoding to memory cannot fail");
-            ([&[CHANNEL][..], &channel.id.0.to_be_bytes()].concat(), Some(bytes))
+            (channel_key(channel.id), Some(bytes))
         }
         Record::Value(value) => ([&[VALUE][..], &value.id.0.to_be_bytes()].concat(), Some(encode(value))),
     }

@@ -38,13 +38,19 @@ pub(crate) struct Chores {
 
 struct Shared {
     replica: u8,
+    is_rejoining: bool,
     upkeep: Arc<Upkeep>,
     stopping: AtomicBool,
 }
 
 impl Chores {
-    pub fn start(upkeep: &Arc<Upkeep>, replica: u8) -> Self {
-        let shared = Arc::new(Shared { replica, upkeep: upkeep.clone(), stopping: AtomicBool::new(false) });
+    pub fn start(upkeep: &Arc<Upkeep>, replica: u8, is_rejoining: bool) -> Self {
+        let shared = Arc::new(Shared {
+            replica,
+            is_rejoining,
+            upkeep: upkeep.clone(),
+            stopping: AtomicBool::new(false),
+        });
         let threads = Chore::ALL.map(|chore| {
             let shared = shared.clone();
             (chore, spawn("store-upkeep", move || shared.do_when_due(chore)))
@@ -84,7 +90,7 @@ impl Shared {
 
     fn do_when_due(&self, chore: Chore) -> Result<()> {
         let upkeep = &self.upkeep;
-        if !upkeep.is_inspected() {
+        if self.is_rejoining {
             thread::sleep((upkeep.disk.open_for() / 2).min(HELD_BACK));
         }
         let mut last_done = Instant::now();
@@ -124,10 +130,10 @@ impl Shared {
             };
             match self.upkeep.scrub(&mut pace) {
                 // A full disk, or a lack of descriptors, puts nothing that is stored in doubt.
-                Err(error @ Error::Io { .. }) if !self.is_stopping() => {
+                Err(error @ (Error::Io { .. } | Error::ReadFailed { .. })) if !self.is_stopping() => {
                     tracing::warn!(%error, "a scrub was cut short")
                 }
-                Err(Error::Io { .. }) => {}
+                Err(Error::Io { .. } | Error::ReadFailed { .. }) => {}
                 scrubbed => scrubbed?,
             }
         }

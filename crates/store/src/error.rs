@@ -1,9 +1,12 @@
 //! Why a store does not open, or stops.
 
-use std::{io, path::PathBuf};
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
 
-/// After an error from an open store the process must end, unless the disk was only full: what it holds is no
-/// longer known.
+/// After an error from an open store the process must end, unless it [is passing](Self::is_passing): what the store
+/// holds is no longer known.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("the folder {} is in use by another replica process", .0.display())]
@@ -22,8 +25,8 @@ pub enum Error {
         .0.display()
     )]
     WitnessOnDisk(PathBuf),
-    /// Opening never returns this for old data: it sets the files aside and starts empty. If a check that it
-    /// left for later fails, they are set aside then, and the next start is empty.
+    /// Bytes were read and fail their check, or a file or a sector is gone. Opening never returns this for old
+    /// data: it keeps what it can, and the store counts as lost.
     #[error("the store is damaged: {0}")]
     Damaged(String),
     /// The bytes pass their checksums, so the other replicas may well hold the same. Nothing is set aside.
@@ -33,6 +36,9 @@ pub enum Error {
     Unreadable(String),
     #[error("cannot {action}: {cause}")]
     Io { action: String, cause: io::Error },
+    /// It says nothing of what the file holds.
+    #[error("cannot read {} just now: {cause}", path.display())]
+    ReadFailed { path: PathBuf, cause: io::Error },
     #[error("the store has stopped after an earlier failure: {0}")]
     Stopped(String),
 }
@@ -40,11 +46,18 @@ pub enum Error {
 pub type Result<T> = std::result::Result<T, Error>;
 
 impl Error {
-    /// The one failure after which the store may go on: nothing that was written before is in doubt.
-    pub fn is_no_room(&self) -> bool {
-        use io::ErrorKind::{QuotaExceeded, StorageFull};
-        matches!(self, Self::Io { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded))
+    /// The failures after which the store may go on and try again: nothing that was written before is in doubt.
+    pub fn is_passing(&self) -> bool {
+        self.is_no_room() || matches!(self, Self::ReadFailed { .. })
     }
+
+    pub fn is_no_room(&self) -> bool {
+        matches!(self, Self::Io { cause, .. } if is_no_room(cause))
+    }
+}
+
+pub(crate) fn is_no_room(cause: &io::Error) -> bool {
+    matches!(cause.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 pub(crate) fn damaged<T>(what: impl Into<String>) -> Result<T> {
@@ -53,13 +66,29 @@ pub(crate) fn damaged<T>(what: impl Into<String>) -> Result<T> {
 
 /// Says what was being done when the operating system refused.
 pub(crate) trait Doing<T> {
-    fn doing(self, verb: &str, path: &std::path::Path) -> Result<T>;
+    fn doing(self, verb: &str, path: &Path) -> Result<T>;
+    fn reading(self, path: &Path) -> Result<T>;
 }
 
 impl<T, E: Into<io::Error>> Doing<T> for std::result::Result<T, E> {
-    fn doing(self, verb: &str, path: &std::path::Path) -> Result<T> {
-        self.map_err(|cause| Error::Io { action: format!("{verb} {}", path.display()), cause: cause.into() })
+    fn doing(self, verb: &str, path: &Path) -> Result<T> {
+        self.map_err(|cause| Error::Io {
+            action: format!("{verb} {}", shown(path).display()),
+            cause: cause.into(),
+        })
     }
+
+    fn reading(self, path: &Path) -> Result<T> {
+        self.map_err(|cause| Error::ReadFailed { path: shown(path), cause: cause.into() })
+    }
+}
+
+/// A path through an open folder, as an operator would know it.
+pub(crate) fn shown(path: &Path) -> PathBuf {
+    let descriptor = path.ancestors().find(|folder| folder.parent() == Some(Path::new("/proc/self/fd")));
+    let resolved =
+        descriptor.and_then(|link| Some(link.read_link().ok()?.join(path.strip_prefix(link).ok()?)));
+    resolved.unwrap_or_else(|| path.to_owned())
 }
 
 /// For failures that have no caller to tell. Unwinding one thread would leave the others answering.

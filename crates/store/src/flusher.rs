@@ -21,7 +21,8 @@ const MOST_QUEUED: usize = 1 << 17;
 /// Also the longest that a deleted witness stays away, and the wait before a full disk is tried again.
 const TEND_EVERY: Duration = Duration::from_millis(200);
 
-/// An idle disk is written to this often, so that a hang shows.
+/// A disk that has been idle this long is written to, so that a hang shows. On a slow disk a probe holds up the next
+/// flush, so the time is counted from the end of the last write.
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 
 /// A value counts as one more write for each this many bytes, so the queue's limits bound its memory too.
@@ -137,7 +138,7 @@ impl<T> Drop for Flusher<T> {
 
 impl<T> Shared<T> {
     fn flush_until_closed(&self, mut store: Store, mut observe: impl FnMut(FlushReport)) -> Result<()> {
-        let chores = Chores::start(store.upkeep(), store.replica);
+        let chores = Chores::start(store.upkeep(), store.replica, store.witnessing.is_none());
         let (mut items, mut waiting, mut taken) = (Vec::new(), Vec::new(), 0);
         let mut spacing = Spacing::new(Instant::now());
         let (mut tend_at, mut probe_at) = (Instant::now(), Instant::now() + PROBE_EVERY);
@@ -169,7 +170,7 @@ impl<T> Shared<T> {
                 let took = start.elapsed();
                 waiting.drain(..).for_each(&self.done);
                 observe(FlushReport { took, bytes });
-                probe_at = start + PROBE_EVERY;
+                probe_at = Instant::now() + PROBE_EVERY;
                 thread::sleep(next_batch_at.saturating_duration_since(Instant::now()));
             }
             let now = Instant::now();
@@ -179,7 +180,7 @@ impl<T> Shared<T> {
             }
             if now >= probe_at {
                 store.probe()?;
-                probe_at = now + PROBE_EVERY;
+                probe_at = Instant::now() + PROBE_EVERY;
             }
             chores.wake();
         }
@@ -193,7 +194,7 @@ impl<T> Shared<T> {
     fn flush_when_there_is_room(&self, store: &mut Store, chores: &Chores) -> Result<bool> {
         loop {
             match store.flush() {
-                Err(error) if error.is_no_room() => store.tend()?,
+                Err(error) if error.is_passing() => store.tend()?,
                 flushed => return flushed.map(|()| true),
             }
             chores.wake();

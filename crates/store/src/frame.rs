@@ -24,6 +24,13 @@ pub(crate) struct Link {
 }
 
 impl Link {
+    /// The start of a new chain, to which no frame that an earlier one left behind looks like a sequel.
+    pub fn far_beyond(last: Self, random: [u8; 32]) -> Self {
+        // By a random number of strides, since `last` may be from before an earlier new start.
+        let strides = 1 + u64::from(u16::from_le_bytes([random[0], random[1]]));
+        Self { number: last.number + strides * MOST_FRAMES_AHEAD, hash: random }
+    }
+
     fn followed_by(&self, salt: &Salt, payload: &[u8]) -> Self {
         // Hashed alone, the payload starts on a chunk boundary, where BLAKE3 can use wide vectors.
         let contents = blake3::hash(payload);
@@ -71,6 +78,11 @@ pub(crate) fn padded(len: usize) -> usize {
 pub(crate) fn number(bytes: &[u8], salt: &Salt) -> Option<u64> {
     let header = bytes.get(..HEADER_LEN)?;
     (header_check(salt, &header[..16]) == header[16..24]).then(|| word(header, 0))
+}
+
+/// The length that the header claims for its frame, if `bytes` start with that of frame `expected`.
+pub(crate) fn claimed_len(bytes: &[u8], salt: &Salt, expected: u64) -> Option<usize> {
+    (number(bytes, salt)? == expected).then(|| HEADER_LEN.saturating_add(word(bytes, 8) as usize))
 }
 
 /// The frame that `bytes` start with, if it is whole and follows `previous`.

@@ -11,9 +11,9 @@ use crate::{
     Error, Result,
     checkpoint::with_room_of,
     error::end_process,
-    inspection::Inspection,
     medium::Order,
     rows::{self, FIRST, LAST, Place},
+    stored_history::StoredHistory,
 };
 
 /// What has happened to history since a checkpoint.
@@ -47,11 +47,12 @@ struct Recent {
 /// A read that meets damage salvages the file and starts again, this many times.
 const SALVAGES_FOR_A_READ: usize = 3;
 
-/// Reads history from any thread. An error other than damage ends the process.
+/// Reads history from any thread. What damage or a failed read hides counts as a gap, and any other error ends
+/// the process.
 #[derive(Clone)]
 pub struct HistoryReader {
     recent: Arc<RwLock<Recent>>,
-    inspection: Arc<Inspection>,
+    stored: Arc<StoredHistory>,
 }
 
 /// Collects rows through the one that reaches a limit.
@@ -79,8 +80,8 @@ impl Page {
 }
 
 impl HistoryReader {
-    pub(crate) fn new(inspection: Arc<Inspection>) -> Self {
-        Self { recent: Arc::default(), inspection }
+    pub(crate) fn new(stored: Arc<StoredHistory>) -> Self {
+        Self { recent: Arc::default(), stored }
     }
 
     pub(crate) fn add(&self, channel: ChannelId, rows: Vec<HistoryRow>) {
@@ -107,7 +108,7 @@ impl HistoryReader {
 
     /// The rows for a checkpoint. They stay readable here until `forget_frozen`.
     pub(crate) fn freeze(&self) -> Arc<RecentRows> {
-        self.inspection.history_if_checked().inspect(|stored| stored.freeze());
+        self.stored.freeze();
         let mut recent = self.recent.write();
         let next = RecentRows { rows: with_room_of(&recent.growing.rows), pruned: BTreeSet::new() };
         let frozen = Arc::new(std::mem::replace(&mut recent.growing, next));
@@ -127,7 +128,7 @@ impl HistoryReader {
         order: Order,
         max: usize,
     ) -> Result<(Vec<HistoryRow>, Option<Gap>)> {
-        let (stored, asked) = (self.inspection.history()?, Gap::rest_of(channel, first));
+        let (stored, asked) = (&self.stored, Gap::rest_of(channel, first));
         let mut readable = Vec::new();
         for _ in 0..=SALVAGES_FOR_A_READ {
             // Before the rows: a gap that closes meanwhile may have been read while it was still open.
@@ -145,7 +146,7 @@ impl HistoryReader {
         Ok((readable, Some(asked)))
     }
 
-    /// Also says whether damage cut the table's part short.
+    /// Also says whether damage or a failed read cut the table's part short.
     fn read(
         &self,
         channel: ChannelId,
@@ -168,11 +169,12 @@ impl HistoryReader {
 
         let mut stored = Page::new(max);
         let (first, last) = (rows::key(channel, first), rows::key(channel, last));
-        let table = &self.inspection.history()?.table;
-        let met_damage = match table
+        let met_damage = match self
+            .stored
+            .table
             .scan(&first, &last, order, &mut |key, value| Ok(stored.push(rows::decode(key, value)?)))
         {
-            Err(Error::Damaged(_)) => true,
+            Err(Error::Damaged(_) | Error::ReadFailed { .. }) => true,
             scanned => scanned.map(|()| false)?,
         };
         found.append(&mut stored.rows);
@@ -203,6 +205,6 @@ impl History for HistoryReader {
     }
 
     fn mended(&self, era: u64, gap: Gap) {
-        self.inspection.history_if_checked().inspect(|stored| stored.close(era, gap));
+        self.stored.close(era, gap);
     }
 }

@@ -4,15 +4,16 @@
 //! [`open`] gives a [`Store`], which starts no threads and reads no clock. A server hands it to a
 //! [`Flusher`], which does. With the `sim` feature, `sim::Machine` runs the same store on a fake disk.
 
+mod backlog;
 mod checkpoint;
 mod chores;
+mod entry;
 mod error;
 mod flusher;
 mod frame;
 mod health;
 mod history;
 mod identity;
-mod inspection;
 mod log;
 mod machine;
 mod medium;
@@ -27,6 +28,7 @@ pub mod sim;
 mod spacing;
 mod store;
 mod stored_history;
+mod trail;
 mod upkeep;
 mod witness;
 
@@ -50,8 +52,8 @@ pub struct Config {
     pub sizes: Sizes,
 }
 
-/// Locks the folders, verifies and loads the data, and flushes anything that may not have been. With no
-/// witness, history and spare segments are verified later, before their first use and the first vote.
+/// Locks the folders, verifies and loads the data, and flushes anything that may not have been. After an error
+/// that [is passing](Error::is_passing), it may be called again.
 pub fn open(config: &Config) -> Result<Opened> {
     let disk = Arc::new(machine::Folder::open(&config.data)?);
     let memory = Box::new(machine::Tmpfs::open(&config.witness)?);

@@ -9,11 +9,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Result,
-    error::damaged,
     frame::{self, HEADER_LEN, Link},
     identity::Salt,
     medium::{Disk, Pacer},
     segments::Segments,
+    trail::Trail,
 };
 
 /// The buffer gives back what a rare huge flush made it take beyond this.
@@ -40,15 +40,6 @@ pub(crate) struct Log {
     last_word: Option<[u8; 8]>,
 }
 
-/// Whether the frame after `last` can pass for a torn end, as far as `bytes` show.
-pub(crate) fn check_nothing_follows(bytes: &[u8], salt: &Salt, last: &Link) -> Result<()> {
-    let torn = last.number + 1;
-    match frame::find_beyond(bytes, salt, torn) {
-        Some(later) => damaged(format!("log frame {torn} is unreadable, yet frame {later} was written")),
-        None => Ok(()),
-    }
-}
-
 /// Whether the disk still holds every frame from `start` to `end`, which lie in the segments `live`.
 pub(crate) fn is_whole(
     disk: &dyn Disk,
@@ -59,8 +50,9 @@ pub(crate) fn is_whole(
 ) -> Result<bool> {
     let (mut link, mut offset) = (start.link, start.offset as usize);
     for &segment in live.iter().skip_while(|segment| **segment != start.segment) {
-        let bytes = disk.reread_segment(segment, pace)?;
-        let Some(mut rest) = bytes.as_ref().and_then(|bytes| bytes.get(offset..)) else { return Ok(false) };
+        let until = if segment == end.segment { end.offset as usize } else { usize::MAX };
+        let read = disk.reread_segment(segment, offset..until, pace)?;
+        let Some(mut rest) = read.bytes.get(offset..) else { return Ok(false) };
         while link != end.link
             && let Some(frame) = frame::parse(rest, salt, &link)
         {
@@ -75,57 +67,13 @@ pub(crate) fn is_whole(
 }
 
 impl Log {
-    /// Shows `visit` every frame after `start`, and returns a log that goes on from the last. The other
-    /// segments are left for the inspection.
-    pub fn recover(
-        disk: Arc<dyn Disk>,
-        salt: Salt,
-        segment_len: u64,
-        start: Position,
-        mut visit: impl FnMut(Link, &[u8]) -> Result<()>,
-    ) -> Result<Self> {
-        let count = disk.segment_count()?;
-        if start.segment >= count {
-            return damaged("the log segment that the checkpoint names is missing");
-        }
-        let first_numbers = (0..count)
-            .map(|segment| Ok(frame::number(&disk.read_segment(segment, HEADER_LEN)?, &salt)))
-            .collect::<Result<Vec<_>>>()?;
-
-        let mut end = start;
-        let mut live = vec![start.segment];
-        let mut bytes = disk.read_segment(start.segment, usize::MAX)?;
-        let mut newest = start.offset as usize..start.offset as usize;
-        if newest.end > bytes.len() {
-            return damaged("the log ends before the checkpoint");
-        }
-        'segments: loop {
-            while let Some(frame) = frame::parse(&bytes[newest.end..], &salt, &end.link) {
-                visit(frame.link, frame.payload)?;
-                newest = newest.end..newest.end + frame.bytes.len();
-                end = Position { link: frame.link, segment: live[live.len() - 1], offset: newest.end as u64 };
-            }
-            // Torn writes can leave several segments that claim the next number. At most one is whole.
-            for segment in (0..count).filter(|n| first_numbers[*n as usize] == Some(end.link.number + 1)) {
-                let next = disk.read_segment(segment, usize::MAX)?;
-                if frame::parse(&next, &salt, &end.link).is_some() {
-                    (bytes, newest) = (next, 0..0);
-                    live.push(segment);
-                    continue 'segments;
-                }
-            }
-            break;
-        }
-
-        check_nothing_follows(&bytes[newest.end..], &salt, &end.link)?;
-
+    /// Goes on from the end of a trail that is whole. Nothing may be answered before its first flush.
+    pub fn resume(disk: Arc<dyn Disk>, salt: Salt, segment_len: u64, trail: Trail) -> Self {
+        let segments = Arc::new(Segments::new(segment_len, trail.spares(), trail.live));
         // The newest frame may be in the page cache only. After a failed flush the kernel even counts it as
         // clean, so flushing it takes writing it again.
-        if !newest.is_empty() {
-            disk.write_segment(end.segment, newest.start as u64, &bytes[newest])?;
-        }
-        let segments = Arc::new(Segments::new(segment_len, count, live));
-        Ok(Self { disk, segments, salt, end, buffer: vec![0; HEADER_LEN], unwritten: None, last_word: None })
+        let unwritten = (!trail.newest_frame.is_empty()).then_some((trail.newest_frame, trail.end));
+        Self { disk, segments, salt, end: trail.end, buffer: vec![0; HEADER_LEN], unwritten, last_word: None }
     }
 
     pub fn push(&mut self, record: &impl BorshSerialize) {

@@ -1,6 +1,12 @@
 //! What the store needs from a machine. The real ones are in `machine`, and the simulator's in `sim`.
 
-use std::{io, ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    io,
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+    time::Duration,
+};
 
 use crate::Result;
 
@@ -14,8 +20,24 @@ pub struct Space {
     pub total: u64,
 }
 
-/// A replica's data folder.
+/// How long a read that fails is tried again before its sector is given up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Patience {
+    /// For bytes that nothing needs, or that will be read again before they are done without.
+    Brief,
+    Long,
+}
+
+/// A file from its start, with zeros for what was not asked for or is unreadable.
+#[derive(Default)]
+pub struct Sectors {
+    pub bytes: Vec<u8>,
+    pub unreadable: Vec<Range<usize>>,
+}
+
+/// A replica's data folder. A read that fails for any reason but a bad sector is [`ReadFailed`](crate::Error).
 pub trait Disk: Send + Sync {
+    /// An unreadable identity reads as one that fails its checksum.
     fn read_identity(&self) -> Result<Option<Vec<u8>>>;
 
     /// Atomic, and durable on return.
@@ -30,11 +52,11 @@ pub trait Disk: Send + Sync {
     /// Segments are numbered from 0 and never removed.
     fn segment_count(&self) -> Result<u32>;
 
-    /// Reads up to `limit` bytes from the start of a segment.
-    fn read_segment(&self, segment: u32, limit: usize) -> Result<Vec<u8>>;
+    /// A missing segment reads as an empty one.
+    fn read_segment(&self, segment: u32, wanted: Range<usize>, patience: Patience) -> Result<Sectors>;
 
-    /// Reads a whole segment from beneath any cache. `None` if the disk cannot.
-    fn reread_segment(&self, segment: u32, pace: &mut Pacer<'_>) -> Result<Option<Vec<u8>>>;
+    /// The same from beneath any cache, with brief patience.
+    fn reread_segment(&self, segment: u32, wanted: Range<usize>, pace: &mut Pacer<'_>) -> Result<Sectors>;
 
     fn has_segment(&self, segment: u32) -> Result<bool>;
 
@@ -48,6 +70,7 @@ pub trait Disk: Send + Sync {
     /// Makes a segment of the file last added, durably, with no need for space. Says whether there was one.
     fn draw_reserve(&self, segment: u32) -> Result<bool>;
 
+    /// Fails if the folder has been swapped for another, as `write_segment` does.
     fn space(&self) -> Result<Space>;
 
     /// Fails as a write of this many bytes would, and leaves nothing behind.
@@ -59,7 +82,7 @@ pub trait Disk: Send + Sync {
     fn create_segment(&self, segment: u32, len: u64) -> Result<()>;
 
     /// Durable on return: an answer follows, and a secret may be released on the strength of it. The segment
-    /// grows if it must.
+    /// grows if it must. A bad sector in the way is written over.
     fn write_segment(&self, segment: u32, offset: u64, bytes: &[u8]) -> Result<()>;
 
     /// Opens a table and notes the flaws that a quick check finds, or makes an empty one.
@@ -129,7 +152,15 @@ pub struct Salvage {
     pub lost: Vec<RangeInclusive<Vec<u8>>>,
 }
 
-/// A sorted map on disk.
+/// What is left of a whole table.
+#[derive(Default)]
+pub struct Remains {
+    /// The newest readable value of each key, and whether it is known that none newer was lost.
+    pub entries: BTreeMap<Vec<u8>, (Vec<u8>, bool)>,
+    pub lost: Vec<RangeInclusive<Vec<u8>>>,
+}
+
+/// A sorted map on disk. It gives nothing up for a read that fails, unless the sector stays unreadable.
 pub trait Table: Send + Sync {
     /// Applies all the edits or none, durably. Their keys strictly ascend.
     fn commit(&self, edits: &mut dyn Iterator<Item = Result<Edit>>) -> Result<()>;
@@ -150,7 +181,10 @@ pub trait Table: Send + Sync {
     /// How many flaws have ever been noted.
     fn flaws_found(&self) -> u64;
 
-    fn salvage(&self, flaw: Flaw) -> Salvage;
+    fn salvage(&self, flaw: Flaw) -> Result<Salvage>;
+
+    /// Reads all that can be read into memory, and notes the flaws.
+    fn remains(&self) -> Result<Remains>;
 
     /// Drops the damaged parts, durably. Whatever is wanted of them must have been committed again.
     fn discard(&self, flaws: &[Flaw]) -> Result<()>;
@@ -167,7 +201,7 @@ pub trait Table: Send + Sync {
 pub trait WitnessMemory: Send {
     fn boot_id(&self) -> [u8; 16];
     fn read(&mut self) -> Result<Option<Vec<u8>>>;
-    /// Every write has the same length.
+    /// No write is shorter than an earlier one.
     fn write(&mut self, bytes: &[u8]) -> Result<()>;
     fn remove(&mut self) -> Result<()>;
     /// Makes sure that the next process would read `bytes`, whatever has been done to the file or its folder.

@@ -1,40 +1,44 @@
 //! Opening: load the checkpoint, replay the log, and see what the witness proves.
+//!
+//! Every check that could show the store to be damaged or old is made here, before it vouches for anything.
 
-use std::{fmt::Display, sync::Arc};
+use std::sync::Arc;
 
-use borsh::BorshDeserialize;
-use quorum::{Change, Condition, Image};
+use quorum::{Condition, Image, Meta};
 
 use crate::{
     Error, HistoryReader, Owner, Result, Sizes, Store, Upkeep,
-    checkpoint::{self, Dirty},
-    frame::HEADER_LEN,
+    backlog::Backlog,
+    checkpoint::{self, Checkpoint, Loaded, Tables},
+    error::damaged,
+    frame::{HEADER_LEN, Link},
     identity::{self, Salt},
-    inspection::{Inspection, Pending},
     log::{Log, Position},
-    medium::{Disk, Table, TableKind, WitnessMemory},
+    medium::{Disk, Patience, Table, TableKind, WitnessMemory},
     parallel,
-    store::{Backlog, CHANGE, OPENED},
+    stored_history::StoredHistory,
+    trail::{Trail, undecodable},
     witness::{Testimony, Witness},
 };
 
 pub struct Opened {
     pub store: Store,
     pub image: Image,
+    /// A store that is [`Condition::Blank`] and holds something logs that it is lost in its first flush.
     pub condition: Condition,
-    /// What was wrong with the data, if it had to be set aside.
+    /// What was wrong with the data, if some of it is lost.
     pub damage: Option<String>,
 }
 
 struct Recovered {
+    salt: Salt,
     image: Image,
     checkpoint: Position,
-    log: Log,
+    trail: Trail,
     backlog: Backlog,
     records: Arc<dyn Table>,
-    inspection: Arc<Inspection>,
-    passes_witness: bool,
-    last_frame: u64,
+    history: Arc<StoredHistory>,
+    damage: Option<String>,
 }
 
 pub(crate) fn open(
@@ -49,117 +53,135 @@ pub(crate) fn open(
     let testimony = witness.read()?;
     let existing = disk.read_identity()?.map(|bytes| {
         let salt = identity::check(&bytes, owner)?;
-        let recovered = recover(&disk, salt, sizes, testimony)?;
+        let mut recovered = recover(&*disk, salt, testimony)?;
+        if let Some(what) = recovered.damage.take() {
+            recovered = Recovered { damage: Some(what), ..rescue(&*disk, recovered, sizes, random)? };
+        }
         // Before any new record, which an earlier release would take for damage.
         let current = identity::encode(owner, salt);
         if bytes != current {
             disk.write_identity(&current)?;
         }
-        // With a witness the replica may vote at once, so nothing can be left for later.
-        if testimony.is_some() {
-            recovered.inspection.finish()?;
-        }
         Ok(recovered)
     });
-    let (recovered, damage) = match existing {
-        Some(Ok(recovered)) => (recovered, None),
+    let recovered = match existing {
+        Some(Ok(recovered)) => recovered,
         Some(Err(Error::Damaged(what))) => {
-            tracing::error!("the store is damaged, and will be rebuilt from the other replicas: {what}");
-            (create(&disk, owner, sizes, random)?, Some(what))
+            Recovered { damage: Some(what), ..create(&*disk, owner, sizes, random)? }
         }
         Some(Err(refusal)) => return Err(refusal),
-        None => (create(&disk, owner, sizes, random)?, None),
+        None => create(&*disk, owner, sizes, random)?,
     };
-    let Recovered { image, checkpoint, log, backlog, records, inspection, passes_witness, last_frame } =
-        recovered;
+    let Recovered { salt, image, checkpoint, trail, backlog, records, history, damage } = recovered;
 
     let incarnation = image.meta.vector.of(owner.replica);
-    let proven =
-        passes_witness && image.meta.trusted && testimony.is_some_and(|t| t.incarnation == incarnation);
-    // The witness of another incarnation may be that of another store, even of another birth.
-    let is_known_old = testimony.is_some_and(|t| t.incarnation == incarnation && t.link.number > last_frame);
+    let passes_witness =
+        testimony.is_some_and(|t| t.vouches_for(&trail.chain) && t.incarnation == incarnation);
+    let proven = passes_witness && image.meta.trusted;
+    let is_known_old = testimony.is_some_and(|t| t.shows_old(&salt, incarnation, trail.end.link));
     let condition = match proven {
         true => Condition::Witnessed,
-        false if is_known_old || image == Image::default() => Condition::Blank,
+        false if is_known_old || damage.is_some() || image == Image::default() => Condition::Blank,
         false => Condition::Unproven,
     };
     if !proven {
-        witness.remove()?;
+        witness.spend()?;
     }
-    let history = backlog.history.clone();
-    let upkeep = Upkeep::new(disk, (&log, checkpoint), records, inspection, history, sizes.checkpoint_bytes);
-    let trust = (owner.replica, proven.then_some(incarnation));
-    let store = Store::start(log, witness, backlog, upkeep, trust, sizes, random)?;
+    let log = Log::resume(disk.clone(), salt, sizes.segment_bytes, trail);
+    let upkeep = Upkeep::new(disk, (&log, checkpoint), records, history, backlog.history.clone(), sizes);
+    let mut store =
+        Store::new(log, witness, backlog, upkeep, (owner.replica, proven.then_some(incarnation)), sizes);
+    // In the first frame, or frames that say nothing could carry the log past the witness that exposed it.
+    store.start(random, (is_known_old && image != Image::default()).then(|| lost(image.meta)))?;
     Ok(Opened { store, image, condition, damage })
 }
 
+fn lost(meta: Meta) -> Meta {
+    Meta { trusted: false, blank: true, ..meta }
+}
+
 /// The identity comes last, so a folder that has one has everything else.
-fn create(disk: &Arc<dyn Disk>, owner: Owner, sizes: Sizes, random: [u8; 32]) -> Result<Recovered> {
+fn create(disk: &dyn Disk, owner: Owner, sizes: Sizes, random: [u8; 32]) -> Result<Recovered> {
     let salt = blake3::derive_key("quorumwatch store salt", &random);
     // Or each try on a full disk would set aside what the last one had begun.
     disk.check_room(2 * sizes.segment_bytes)?;
     disk.set_aside()?;
     disk.create_segment(0, sizes.segment_bytes)?;
-    checkpoint::create(&**disk)?;
+    checkpoint::create(disk)?;
     disk.write_identity(&identity::encode(owner, salt))?;
-    let created = recover(disk, salt, sizes, None)?;
-    created.inspection.finish()?;
-    Ok(created)
+    recover_whole(disk, salt)
 }
 
-fn recover(
-    disk: &Arc<dyn Disk>,
-    salt: Salt,
-    sizes: Sizes,
-    testimony: Option<Testimony>,
-) -> Result<Recovered> {
-    let records = disk.open_table(TableKind::Records)?;
-    let (position, meta) = checkpoint::head(&*records)?;
-    let (mut chain, mut frames, mut log_bytes) = (vec![position.link], Vec::new(), 0);
-    let unreadable = |number, cause: &dyn Display| Error::Unreadable(format!("log frame {number}: {cause}"));
-    let read_log = || {
-        Log::recover(disk.clone(), salt, sizes.segment_bytes, position, |link, payload| {
-            chain.push(link);
-            log_bytes += (HEADER_LEN + payload.len()) as u64;
-            frames.push((link.number, changes_in(payload).map_err(|cause| unreadable(link.number, &cause))?));
-            Ok(())
-        })
+/// Keeps all that a damaged store could read, as the checkpoint of a store that is lost and has a new log.
+fn rescue(disk: &dyn Disk, found: Recovered, sizes: Sizes, random: [u8; 32]) -> Result<Recovered> {
+    let Recovered { salt, image, trail, backlog, records, history, .. } = found;
+    let checkpoint = Checkpoint {
+        position: Position { link: Link::far_beyond(trail.end.link, random), segment: 0, offset: 0 },
+        meta: lost(image.meta),
+        dirty: image.records().map(|record| (record.id(), record)).collect(),
+        history: backlog.history.freeze(),
+        has_every_record: true,
+        log_damage_found: 0,
     };
-    let load = || checkpoint::load(&*records, meta, disk.threads());
-    let (mut image, log) = parallel::join(disk.threads(), load, read_log)?;
+    Tables { records: &*records, history: &history }.commit(&checkpoint)?;
+    drop((checkpoint, image, backlog, records, history));
 
-    let inspection = Arc::new(Inspection::default());
-    let history = HistoryReader::new(inspection.clone());
-    let mut backlog =
-        Backlog { meta: image.meta, dirty: Dirty::default(), has_every_record: false, log_bytes, history };
-    for (number, changes) in frames {
-        for change in changes {
-            backlog.add(image.replay(change).map_err(|cause| unreadable(number, &cause))?);
+    // Only now, since the state of these files may be all that shows the damage.
+    for segment in 0..disk.segment_count()?.max(1) {
+        let header = disk.read_segment(segment, 0..HEADER_LEN, Patience::Brief)?;
+        if header.bytes.is_empty() || !header.unreadable.is_empty() {
+            disk.create_segment(segment, sizes.segment_bytes)?;
         }
     }
-    let passes_witness = testimony.is_some_and(|testimony| chain.contains(&testimony.link));
-    let last_frame = chain[chain.len() - 1].number;
-    inspection.begin(Pending::new(disk.clone(), salt, &log, chain)?);
-    Ok(Recovered {
-        image,
-        checkpoint: position,
-        log,
-        backlog,
-        records,
-        inspection,
-        passes_witness,
-        last_frame,
-    })
+    recover_whole(disk, salt)
 }
 
-fn changes_in(mut payload: &[u8]) -> std::io::Result<Vec<Change>> {
-    let mut changes = Vec::new();
-    while let Some(&kind) = payload.split_off_first() {
-        match kind {
-            OPENED => _ = <[u8; 32]>::deserialize(&mut payload)?,
-            CHANGE => changes.push(Change::deserialize(&mut payload)?),
-            other => return Err(std::io::Error::other(format!("unknown kind of record {other}"))),
+fn recover_whole(disk: &dyn Disk, salt: Salt) -> Result<Recovered> {
+    let mut recovered = recover(disk, salt, None)?;
+    recovered.damage.take().map_or(Ok(recovered), damaged)
+}
+
+/// Fails as damaged only if nothing can be kept.
+fn recover(disk: &dyn Disk, salt: Salt, testimony: Option<Testimony>) -> Result<Recovered> {
+    // A log that reaches the witness holds all that was answered for, whatever may lie beyond it.
+    let is_witnessed = |trail: &Trail| testimony.is_some_and(|testimony| testimony.vouches_for(&trail.chain));
+    let follow = |start| Trail::follow(disk, &salt, start, is_witnessed);
+    let records = disk.open_table(TableKind::Records)?;
+    let read_checkpoint_and_log = || {
+        let whole = checkpoint::head(&*records).and_then(|head| {
+            parallel::join(
+                disk.threads(),
+                || checkpoint::load(&*records, head, disk.threads()),
+                || follow(head.0),
+            )
+        });
+        let Err(Error::Damaged(what)) = whole else { return whole };
+        let loaded = checkpoint::salvage(&*records)?;
+        let trail = if loaded.head_is_newest { follow(loaded.position)? } else { Trail::at(loaded.position) };
+        Ok((loaded, Trail { damage: Some(what), ..trail }))
+    };
+    let (table, (loaded, mut trail)) =
+        parallel::join(disk.threads(), || disk.open_table(TableKind::History), read_checkpoint_and_log)?;
+    let (history, history_is_ahead) = StoredHistory::open(table, &trail.chain)?;
+    let other_signs = [
+        (trail.may_go_on && !is_witnessed(&trail), "a sector at the end of the log is unreadable"),
+        (history_is_ahead, "the log has lost frames that the history table reflects"),
+    ];
+    let damage = trail
+        .damage
+        .take()
+        .or(other_signs.iter().find(|(holds, _)| *holds).map(|(_, what)| (*what).to_owned()));
+
+    let Loaded { mut image, position, in_doubt, .. } = loaded;
+    let history = Arc::new(history);
+    let mut backlog = Backlog::new(&image, trail.bytes, HistoryReader::new(history.clone()));
+    for (number, entries) in std::mem::take(&mut trail.frames) {
+        // A change means something only on the record that it was made to.
+        for entry in
+            entries.into_iter().filter(|entry| entry.change.channel().is_none_or(|id| !in_doubt.holds(id)))
+        {
+            backlog.add(image.replay(entry.change).map_err(|cause| undecodable(number, &cause))?);
         }
     }
-    Ok(changes)
+    Ok(Recovered { salt, image, checkpoint: position, trail, backlog, records, history, damage })
 }

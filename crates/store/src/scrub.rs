@@ -7,21 +7,33 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use tracing::warn;
 
-use crate::{Result, Upkeep, log, medium::Pacer};
+use crate::{Result, Upkeep, frame::HEADER_LEN, log, medium::Pacer};
 
 impl Upkeep {
     /// One pass. `pace` hears of each read, and may sleep, or fail to end the pass.
     pub fn scrub(&self, pace: &mut Pacer<'_>) -> Result<()> {
-        self.inspect()?;
         if self.disk.restore_identity()? {
             warn!("the identity file was damaged, and has been written again");
             self.health.found_damage();
         }
         self.scrub_log(pace)?;
+        self.scrub_spares(pace)?;
         self.records.verify(pace)?;
-        self.inspection.history()?.table.verify(pace)?;
+        self.stored_history.table.verify(pace)?;
         self.health.scrubs.fetch_add(1, Relaxed);
         self.health.suspects_damage.store(false, Relaxed);
+        Ok(())
+    }
+
+    /// A start that cannot read how a spare begins cannot rule out that the log went on there.
+    fn scrub_spares(&self, pace: &mut Pacer<'_>) -> Result<()> {
+        for spare in self.segments.spares() {
+            if !self.disk.reread_segment(spare, 0..HEADER_LEN, pace)?.unreadable.is_empty() {
+                warn!(spare, "a spare log segment has a bad sector, and is made anew");
+                self.health.found_damage();
+                self.segments.replace_spare(&*self.disk, spare)?;
+            }
+        }
         Ok(())
     }
 

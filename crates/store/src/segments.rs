@@ -30,19 +30,25 @@ struct Lists {
 }
 
 impl Segments {
-    /// The other segments are not written over until they have been checked, and added as spares.
-    pub fn new(len: u64, count: u32, live: Vec<u32>) -> Self {
-        let lists = Lists { live: live.into(), spare: Vec::new(), reserve: 0, reserve_wanted: 0 };
+    pub fn new(len: u64, mut spare: Vec<u32>, live: Vec<u32>) -> Self {
+        let count = (spare.len() + live.len()) as u32;
+        spare.reverse();
+        let lists = Lists { live: live.into(), spare, reserve: 0, reserve_wanted: 0 };
         Self { len, lists: Mutex::new(lists), count: Mutex::new(count) }
     }
 
-    pub fn not_live(&self) -> Vec<u32> {
-        let (count, lists) = (*self.count.lock(), self.lists.lock());
-        (0..count).filter(|segment| !lists.live.contains(segment)).collect()
+    pub fn spares(&self) -> Vec<u32> {
+        self.lists.lock().spare.clone()
     }
 
-    pub fn add_spares(&self, spares: &[u32]) {
-        self.lists.lock().spare.extend(spares.iter().rev());
+    /// Makes a spare anew, unless the log has moved into it.
+    pub fn replace_spare(&self, disk: &dyn Disk, segment: u32) -> Result<()> {
+        let Some(_) = self.lists.lock().spare.extract_if(.., |spare| *spare == segment).next() else {
+            return Ok(());
+        };
+        let replaced = disk.create_segment(segment, self.len);
+        self.lists.lock().spare.insert(0, segment);
+        replaced
     }
 
     pub fn live(&self) -> Vec<u32> {

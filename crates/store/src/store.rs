@@ -2,23 +2,17 @@
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use quorum::{Change, Incarnation, Meta, Record, RecordId, Write};
+use quorum::{Change, Incarnation, Meta, Record, Write};
 
 use crate::{
     Chore, Error, HistoryReader, Result, Upkeep,
-    checkpoint::{Checkpoint, Dirty, with_room_of},
+    backlog::Backlog,
+    checkpoint::{Checkpoint, with_room_of},
+    entry::{CHANGE, OPENED},
     health::Writer,
     log::Log,
-    witness::Witness,
+    witness::{StoreName, Witness, name_of},
 };
-
-/// The first byte of a log record.
-pub(crate) const OPENED: u8 = 0;
-pub(crate) const CHANGE: u8 = 1;
-
-/// A changed channel brings a checkpoint nearer by this much, so that small changes to many channels do not
-/// add up to a huge one.
-const DIRTY_CHANNEL_BYTES: u64 = 256;
 
 /// With two HTLCs.
 const USUAL_RECORD_BYTES: u64 = 1200;
@@ -39,100 +33,60 @@ impl Default for Sizes {
     }
 }
 
-/// What the log holds beyond the newest checkpoint begun.
-pub(crate) struct Backlog {
-    pub meta: Meta,
-    pub dirty: Dirty,
-    pub has_every_record: bool,
-    pub log_bytes: u64,
-    pub history: HistoryReader,
-}
-
-impl Backlog {
-    pub fn add(&mut self, write: Write) {
-        if let Change::Meta(meta) = write.change {
-            self.meta = meta;
-        }
-        self.dirty.extend(write.value.map(|value| (RecordId::Value(value.id), Record::Value(value))));
-        let Some(record) = write.channel else { return };
-        if record.pruned {
-            self.history.prune(record.id);
-        } else {
-            self.history.add(record.id, write.history);
-        }
-        self.dirty.insert(RecordId::Channel(record.id), Record::Channel(record));
-    }
-
-    fn weight(&self) -> u64 {
-        self.log_bytes + self.dirty.len() as u64 * DIRTY_CHANNEL_BYTES
-    }
-}
-
-/// A doubted replica makes the other changes too, and they must not hold up its answers to a peer's rejoin.
-fn is_a_vote(change: &Change) -> bool {
-    match change {
-        Change::Accept { .. } | Change::Facts { .. } | Change::Seal { .. } | Change::PutValue(_) => true,
-        Change::Meta(meta) => meta.trusted,
-        Change::Settle(_)
-        | Change::Judge { .. }
-        | Change::Certify { .. }
-        | Change::Merge { .. }
-        | Change::CopyValue(_) => false,
-    }
-}
-
-/// A flush that finds no room may be tried again. After any other error it refuses all further work, and the
+/// A flush whose error is passing may be tried again. After any other error it refuses all further work, and the
 /// process must end.
 pub struct Store {
     log: Log,
     witness: Witness,
+    name: StoreName,
     backlog: Backlog,
     upkeep: Arc<Upkeep>,
     pub(crate) replica: u8,
     /// Set while the replica is trusted. An old disk's own `Meta` never sets it.
-    witnessing: Option<Incarnation>,
+    pub(crate) witnessing: Option<Incarnation>,
     checkpoint_bytes: u64,
     urgent: bool,
 }
 
 impl Store {
-    /// Flushes a random record first. It parts this life's chain from whatever an earlier life, or another
-    /// copy of the disk, wrote from the same place.
-    pub(crate) fn start(
+    pub(crate) fn new(
         log: Log,
         witness: Witness,
         backlog: Backlog,
         upkeep: Upkeep,
         (replica, witnessing): (u8, Option<Incarnation>),
         sizes: Sizes,
-        random: [u8; 32],
-    ) -> Result<Self> {
+    ) -> Self {
         // Replicas log the same changes, and should not all checkpoint at the same moment.
         let checkpoint_bytes = sizes.checkpoint_bytes - sizes.checkpoint_bytes / 16 * u64::from(replica % 8);
-        let upkeep = Arc::new(upkeep);
-        let mut store =
-            Self { log, witness, backlog, upkeep, replica, witnessing, checkpoint_bytes, urgent: true };
-        store.log.push(&(OPENED, random));
-        store.upkeep.guarded(|| store.measure_space())?;
-        match store.flush() {
+        let (upkeep, name) = (Arc::new(upkeep), name_of(&log.salt));
+        Self { log, witness, name, backlog, upkeep, replica, witnessing, checkpoint_bytes, urgent: true }
+    }
+
+    /// Flushes a random record first. It parts this life's chain from whatever an earlier life, or another
+    /// copy of the disk, wrote from the same place.
+    pub(crate) fn start(&mut self, random: [u8; 32], new_meta: Option<Meta>) -> Result<()> {
+        self.log.push(&(OPENED, random));
+        if let Some(meta) = new_meta {
+            self.log.push(&(CHANGE, Change::Meta(meta)));
+            self.backlog.meta = meta;
+        }
+        self.upkeep.guarded(|| self.measure_space())?;
+        match self.flush() {
             // Nothing that needs a flush is answered before this one has succeeded.
-            Err(error) if !error.is_no_room() => Err(error),
-            _ => Ok(store),
+            Err(error) if !error.is_passing() => Err(error),
+            _ => Ok(()),
         }
     }
 
     /// Adds writes to the next flush. Their history rows can be read at once.
     ///
-    /// If checkpoints have fallen far behind, this waits for one rather than let memory and the log grow. The
-    /// first vote waits until every file has been checked.
+    /// If checkpoints have fallen far behind, this waits for one rather than let memory and the log grow.
     pub fn append(&mut self, writes: impl IntoIterator<Item = Write>) -> Result<()> {
         if self.backlog.weight() >= 2 * self.checkpoint_bytes && !self.upkeep.health.any_out_of_room() {
             self.upkeep.run(Chore::Checkpoint)?;
         }
         for write in writes {
-            if !self.upkeep.is_inspected() && is_a_vote(&write.change) {
-                self.upkeep.inspect()?;
-            }
             self.log.push(&(CHANGE, &write.change));
             self.urgent |= write.change.needs_flush();
             if let Change::Meta(meta) = &write.change {
@@ -150,7 +104,7 @@ impl Store {
 
     /// Makes everything appended durable, and brings the witness up to it. Only then may the replica answer.
     pub fn flush(&mut self) -> Result<()> {
-        let Self { log, witness, witnessing, backlog, upkeep, .. } = self;
+        let Self { log, witness, name, witnessing, backlog, upkeep, .. } = self;
         let (has_frame, log_damage_found) = (log.unflushed_bytes() > 0, upkeep.health.log_damage_found());
         upkeep.guarded(|| {
             if !has_frame {
@@ -161,8 +115,8 @@ impl Store {
             backlog.log_bytes += flushed?;
             upkeep.log_span.lock().1 = log.end();
             match witnessing {
-                Some(incarnation) => witness.record(*incarnation, log.end().link),
-                None => witness.remove(),
+                Some(incarnation) => witness.record(*name, *incarnation, log.end().link),
+                None => witness.spend(),
             }
         })?;
         self.urgent = false;
@@ -197,7 +151,7 @@ impl Store {
         let probed = self.upkeep.guarded(|| self.log.probe());
         let has_no_room = probed.as_ref().is_err_and(Error::is_no_room);
         self.upkeep.health.set_out_of_room(Writer::Log, has_no_room);
-        if has_no_room { Ok(()) } else { probed }
+        probed.or_else(|error| if error.is_passing() { Ok(()) } else { Err(error) })
     }
 
     /// Has the next checkpoint replace a damaged records table. `records` are all that there were at some
@@ -214,10 +168,9 @@ impl Store {
     }
 
     fn owes_checkpoint(&self) -> bool {
-        let history = self.upkeep.inspection.history_if_checked();
         self.backlog.has_every_record
             || self.upkeep.health.log_is_damaged()
-            || history.is_some_and(|history| history.head_is_outdated())
+            || self.upkeep.stored_history.head_is_outdated()
     }
 
     /// Only just after a flush, so that a checkpoint holds nothing that the log and the witness lack.

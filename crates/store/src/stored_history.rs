@@ -10,7 +10,6 @@ use quorum::{Gap, Gaps};
 
 use crate::{
     Error, Result,
-    error::damaged,
     frame::Link,
     medium::{Edit, Order, Table},
     rows,
@@ -62,12 +61,11 @@ fn read_head(table: &dyn Table) -> Result<Option<(Link, Vec<Gap>)>> {
 }
 
 impl StoredHistory {
-    /// `chain` is the checkpoint's frame and each one after it. With an older head or none, any row may be missing.
-    pub fn open(table: Arc<dyn Table>, chain: &[Link]) -> Result<Self> {
-        let head = read_head(&*table)?.filter(|(link, _)| link.number >= chain[0].number);
-        if head.as_ref().is_some_and(|(link, _)| !chain.contains(link)) {
-            return damaged("the log has lost frames that the history table reflects");
-        }
+    /// `chain` is the checkpoint's frame and each one after it. With a head that is not among them, any row may
+    /// be missing. Also says whether the head is beyond them, which shows that the log has lost frames.
+    pub fn open(table: Arc<dyn Table>, chain: &[Link]) -> Result<(Self, bool)> {
+        let mut head = read_head(&*table)?.filter(|(link, _)| link.number >= chain[0].number);
+        let is_ahead = head.take_if(|(link, _)| !chain.contains(link)).is_some();
         let (link, listed) = head.unwrap_or_else(|| {
             tracing::error!("the history is old or has lost its head, and will be copied from the others");
             (chain[0], vec![Gap::EVERYTHING])
@@ -77,7 +75,7 @@ impl StoredHistory {
             now.open(listed);
         }
         let gaps = GapLists { at_last_freeze: now.clone(), in_head: now.clone(), now };
-        Ok(Self { table, link: Mutex::new(link), gaps: Mutex::new(gaps) })
+        Ok((Self { table, link: Mutex::new(link), gaps: Mutex::new(gaps) }, is_ahead))
     }
 
     pub fn with_gaps<T>(&self, read: impl FnOnce(&Gaps) -> T) -> T {
@@ -124,7 +122,7 @@ impl StoredHistory {
         let link = self.link.lock();
         let flaws = Vec::from_iter(self.table.flaws().into_iter().take(FLAWS_AT_A_TIME));
         for &flaw in &flaws {
-            let salvage = self.table.salvage(flaw);
+            let salvage = self.table.salvage(flaw)?;
             let lost: Vec<_> = salvage.lost.iter().filter_map(rows::gap).collect();
             tracing::warn!(?flaw, kept = salvage.entries.len(), gaps = lost.len(), "the history is damaged");
             let head = {

@@ -9,14 +9,14 @@ use parking_lot::Mutex;
 use quorum::{DiskStatus, Gaps};
 
 use crate::{
-    Error, HistoryReader, Result,
+    Error, HistoryReader, Result, Sizes,
     checkpoint::{Checkpoint, Tables},
     health::{Health, Writer},
     identity::Salt,
-    inspection::Inspection,
     log::{Log, Position},
     medium::{Disk, Table},
     segments::Segments,
+    stored_history::StoredHistory,
 };
 
 /// Different chores may run at the same time.
@@ -42,7 +42,7 @@ pub struct Upkeep {
     history: HistoryReader,
     pub(crate) segments: Arc<Segments>,
     pub(crate) records: Arc<dyn Table>,
-    pub(crate) inspection: Arc<Inspection>,
+    pub(crate) stored_history: Arc<StoredHistory>,
     pub(crate) health: Health,
     pub(crate) salt: Salt,
     /// The log that a start would replay: from the checkpoint to the newest flush.
@@ -61,9 +61,9 @@ impl Upkeep {
         disk: Arc<dyn Disk>,
         (log, checkpoint): (&Log, Position),
         records: Arc<dyn Table>,
-        inspection: Arc<Inspection>,
+        stored_history: Arc<StoredHistory>,
         history: HistoryReader,
-        least_free: u64,
+        sizes: Sizes,
     ) -> Self {
         log.segments.size_reserve(records.bytes());
         Self {
@@ -73,9 +73,9 @@ impl Upkeep {
             health: Health::default(),
             salt: log.salt,
             log_span: Mutex::new((checkpoint, log.end())),
-            least_free,
+            least_free: sizes.checkpoint_bytes,
             records,
-            inspection,
+            stored_history,
             waiting: Mutex::new(None),
             checkpoint_due: AtomicBool::new(false),
             compaction_due: AtomicBool::new(true),
@@ -89,13 +89,11 @@ impl Upkeep {
             Chore::Segments => self.segments.wants_spares() || self.health.is_out_of_room(Writer::Segments),
             Chore::Checkpoint => self.checkpoint_due.load(Ordering::Acquire),
             Chore::Compaction => self.compaction_due.load(Ordering::Acquire),
-            Chore::Salvage => {
-                self.inspection.history_if_checked().is_some_and(|stored| stored.table.has_flaws())
-            }
+            Chore::Salvage => self.stored_history.table.has_flaws(),
         }
     }
 
-    /// Does whatever is due of a chore. If a full disk or damage is in the way, the chore is put off. After an
+    /// Does whatever is due of a chore. If a full disk, damage or a failed read is in the way, the chore is put off. After an
     /// error the whole store refuses to go on.
     pub fn run(&self, chore: Chore) -> Result<()> {
         self.try_to(chore).map(drop)
@@ -103,7 +101,6 @@ impl Upkeep {
 
     /// Says whether the chore was done.
     pub(crate) fn try_to(&self, chore: Chore) -> Result<bool> {
-        self.inspect()?;
         let mut is_done = true;
         self.guarded(|| {
             let outcome = self.attempt(chore);
@@ -115,8 +112,8 @@ impl Upkeep {
             }
             is_done = outcome.is_ok();
             match outcome {
-                Err(Error::Damaged(what)) => {
-                    tracing::warn!(?chore, "put off by damage: {what}");
+                Err(error @ (Error::Damaged(_) | Error::ReadFailed { .. })) => {
+                    tracing::warn!(?chore, %error, "a chore is put off");
                     self.health.suspects_damage.store(true, Ordering::Relaxed);
                     Ok(())
                 }
@@ -138,10 +135,10 @@ impl Upkeep {
             }
             Chore::Compaction => {
                 self.compaction_due.store(false, Ordering::Release);
-                self.inspection.history()?.table.compact()?;
+                self.stored_history.table.compact()?;
                 self.records.compact()
             }
-            Chore::Salvage => self.inspection.history()?.salvage(),
+            Chore::Salvage => self.stored_history.salvage(),
         }
     }
 
@@ -150,28 +147,29 @@ impl Upkeep {
         self.health.has_less_than(self.least_free)
     }
 
-    /// Never waits for the disk. Only a caller with a clock can tell whether that hangs.
+    /// Never waits for the disk. It counts as hung while the log has no room, and only a caller with a clock can
+    /// tell whether a write hangs.
     pub fn status(&self) -> (DiskStatus, Gaps) {
-        let (health, history) = (&self.health, self.inspection.history_if_checked());
+        let (health, history) = (&self.health, &self.stored_history);
         let parts = [
             ("log", health.log_is_damaged()),
             ("records", self.records.has_flaws()),
-            ("history", history.is_some_and(|history| history.is_damaged())),
+            ("history", history.is_damaged()),
         ];
         let space = *health.space.lock();
         let status = DiskStatus {
-            is_hung: false,
+            is_hung: health.is_out_of_room(Writer::Log),
             is_full: health.any_out_of_room() || self.has_little_room(),
             damaged: parts.into_iter().filter(|(_, is)| *is).map(|(part, _)| part.to_owned()).collect(),
             damage_found: health.damage_found.load(Ordering::Relaxed)
                 + self.records.flaws_found()
-                + history.map_or(0, |history| history.table.flaws_found()),
+                + history.table.flaws_found(),
             scrubs: health.scrubs.load(Ordering::Relaxed),
             lacks_witness: health.lacks_witness.load(Ordering::Relaxed),
             available_bytes: space.available,
             total_bytes: space.total,
         };
-        (status, history.map(|history| history.with_gaps(Gaps::clone)).unwrap_or_default())
+        (status, history.with_gaps(Gaps::clone))
     }
 
     /// Whether the records table is damaged, and waits for [`Store::rewrite`](crate::Store::rewrite).
@@ -179,18 +177,13 @@ impl Upkeep {
         !self.is_due(Chore::Checkpoint) && self.records.has_flaws()
     }
 
-    /// Whether every file has been checked. If not, the first chore or vote does it.
+    /// Opening checks every file.
     pub fn is_inspected(&self) -> bool {
-        self.inspection.has_passed()
-    }
-
-    /// Finishes the checks that the start left for later.
-    pub(crate) fn inspect(&self) -> Result<()> {
-        self.guarded(|| self.inspection.finish())
+        true
     }
 
     fn commit(&self, checkpoint: &Checkpoint) -> Result<()> {
-        Tables { records: &*self.records, history: self.inspection.history()? }.commit(checkpoint)?;
+        Tables { records: &*self.records, history: &self.stored_history }.commit(checkpoint)?;
         self.log_span.lock().0 = checkpoint.position;
         self.health.pass_log_damage(checkpoint.log_damage_found);
         self.segments.size_reserve(self.records.bytes());
@@ -211,13 +204,13 @@ impl Upkeep {
         }
     }
 
-    /// Runs `work` unless something has failed for more than want of room. A retry could succeed while the first write stays lost.
+    /// Runs `work` unless something has failed for good. A retry could succeed while the first write stays lost.
     pub(crate) fn guarded(&self, work: impl FnOnce() -> Result<()>) -> Result<()> {
         if let Some(failure) = self.failure.get() {
             return Err(Error::Stopped(failure.clone()));
         }
         work().inspect_err(|error| {
-            if !error.is_no_room() {
+            if !error.is_passing() {
                 _ = self.failure.set(error.to_string());
             }
         })

@@ -2,7 +2,8 @@
 
 use std::{
     fs::{self, File, OpenOptions},
-    io::{self, Read, Write},
+    io::{self, Write},
+    ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::Arc,
@@ -16,23 +17,34 @@ use rustix::{
 };
 
 use super::{
-    FolderLock, create_folder, create_whole, direct, is_at, lock_folder, lsm::LsmTable, pace::Pace,
-    read_if_present, sync_folder,
+    FolderLock, create_folder, create_whole, lock_folder,
+    lsm::LsmTable,
+    pace::Pace,
+    reading::{BLOCK, Reading, Source, may_be_bad_sector},
+    root::Root,
+    sync_folder,
 };
 use crate::{
     Error, Result,
-    error::{Doing, damaged},
-    medium::{Disk, Pacer, Space, Table, TableKind},
+    error::{Doing, shown},
+    medium::{Disk, Pacer, Patience, Sectors, Space, Table, TableKind},
     sealed::unseal,
 };
 
 const IDENTITY: &str = "identity";
+/// The log cannot be read without the salt, so one bad sector must not take it.
+const IDENTITY_COPY: &str = "log/identity";
 const LOG: &str = "log";
 const RECORDS: &str = "records";
 const HISTORY: &str = "history";
 
+/// A file this far past the number of segments is somebody else's, and no sign that the others are missing.
+const MOST_MISSING_SEGMENTS: u32 = 64;
+
 pub(crate) struct Folder {
     lock: FolderLock,
+    root: Arc<Root>,
+    /// Pinned.
     path: PathBuf,
     identity: Mutex<Option<Vec<u8>>>,
     /// Held while a reserve file is renamed.
@@ -46,11 +58,14 @@ pub(crate) struct Folder {
 impl Folder {
     pub fn open(path: &Path) -> Result<Self> {
         create_folder(path)?;
+        let lock = lock_folder(path)?;
+        let root = Arc::new(Root::new(&lock.0, path)?);
         Ok(Self {
-            lock: lock_folder(path)?,
+            lock,
             identity: Mutex::default(),
             reserve: Mutex::default(),
-            path: path.to_owned(),
+            path: root.pinned(""),
+            root,
             writing: Mutex::new(None),
             pace: Pace::default(),
             opened: Instant::now(),
@@ -58,7 +73,37 @@ impl Folder {
     }
 
     fn segment_path(&self, segment: u32) -> PathBuf {
-        self.path.join(LOG).join(format!("{segment:06}"))
+        self.root.pinned(segment_name(segment))
+    }
+
+    /// `None` if the file is missing, unreadable or fails its checksum.
+    fn read_sealed(&self, name: &str, source: Source, patience: Patience) -> Result<Option<Vec<u8>>> {
+        let found = Reading::new(&self.root, &self.root.named(name), source, patience).whole()?;
+        self.root.check_in_place()?;
+        Ok(found.filter(|bytes| unseal(bytes).is_some()))
+    }
+
+    fn sectors_of(
+        &self,
+        segment: u32,
+        wanted: Range<usize>,
+        (source, patience): (Source, Patience),
+        pace: &mut Pacer<'_>,
+    ) -> Result<Sectors> {
+        let path = self.root.named(segment_name(segment));
+        let found = Reading::new(&self.root, &path, source, patience).sectors(wanted, pace)?;
+        self.root.check_in_place().map(|()| found.unwrap_or_default())
+    }
+
+    /// To write part of a block the kernel reads the rest, and fails on a bad sector. A whole block needs no read,
+    /// and writing it makes the disk replace the sector. Nothing after the end of a write is ever needed.
+    fn as_whole_blocks(&self, segment: u32, offset: usize, bytes: &[u8]) -> Result<(u64, Vec<u8>)> {
+        let start = offset / BLOCK * BLOCK;
+        let mut before = self.read_segment(segment, start..offset, Patience::Long)?.bytes;
+        before.resize(offset, 0);
+        let mut blocks = [&before[start..], bytes].concat();
+        blocks.resize(blocks.len().next_multiple_of(BLOCK), 0);
+        Ok((start as u64, blocks))
     }
 
     fn move_aside(&self, names: &[&str]) -> Result<()> {
@@ -70,7 +115,7 @@ impl Folder {
                 create_folder(&aside)?;
                 fs::rename(&path, aside.join(name)).doing("set aside", &path)?;
                 sync_folder(&self.path)?;
-                tracing::warn!("moved {} into {}", path.display(), aside.display());
+                tracing::warn!("moved {} into {}", shown(&path).display(), shown(&aside).display());
             }
         }
         Ok(())
@@ -97,39 +142,50 @@ impl Folder {
     }
 }
 
+fn segment_name(segment: u32) -> String {
+    format!("{LOG}/{segment:06}")
+}
+
 impl Disk for Folder {
     fn read_identity(&self) -> Result<Option<Vec<u8>>> {
         // Whatever the last process renamed is durable before this one relies on it.
         sync_folder(&self.path)?;
-        let found = read_if_present(&self.path.join(IDENTITY))?;
+        if !self.path.join(IDENTITY).try_exists().reading(&self.path)? {
+            return Ok(None);
+        }
+        let tries =
+            [(IDENTITY, Patience::Brief), (IDENTITY_COPY, Patience::Brief), (IDENTITY, Patience::Long)];
+        let read = |(name, patience)| self.read_sealed(name, Source::Cache, patience).transpose();
+        let found = tries.into_iter().find_map(read).transpose()?;
         self.identity.lock().clone_from(&found);
-        Ok(found)
+        Ok(Some(found.unwrap_or_default()))
     }
 
     fn write_identity(&self, bytes: &[u8]) -> Result<()> {
         sync_folder(&self.path)?;
         sync_folder(&self.path.join(".."))?;
         let mut identity = self.identity.lock();
-        create_whole(&self.path.join(IDENTITY), |file| file.write_all(bytes))?;
+        for name in [IDENTITY_COPY, IDENTITY] {
+            create_whole(&self.path.join(name), |file| file.write_all(bytes))?;
+        }
         *identity = Some(bytes.to_vec());
         Ok(())
     }
 
     fn restore_identity(&self) -> Result<bool> {
-        let (identity, path) = (self.identity.lock(), self.path.join(IDENTITY));
+        let identity = self.identity.lock();
         let Some(expected) = &*identity else { return Ok(false) };
-        let found = match direct::read_whole(&path) {
-            Err(cause) if direct::shows_damage(&cause) => Vec::new(),
-            read => read.doing("read", &path)?,
-        };
-        // Another store's files are not damage, and must not be written over.
-        if !is_at(&self.lock.0, &self.path) || (found != *expected && unseal(&found).is_some()) {
-            return Err(Error::Replaced(self.path.clone()));
+        let mut was_damaged = false;
+        for name in [IDENTITY, IDENTITY_COPY] {
+            match self.read_sealed(name, Source::Medium, Patience::Brief)? {
+                Some(found) if found == *expected => continue,
+                // Another store's files are not damage, and must not be written over.
+                Some(_) if name == IDENTITY => return Err(Error::Replaced(self.root.named(""))),
+                _ => create_whole(&self.path.join(name), |file| file.write_all(expected))?,
+            };
+            was_damaged = true;
         }
-        if found != *expected {
-            create_whole(&path, |file| file.write_all(expected))?;
-        }
-        Ok(found != *expected)
+        Ok(was_damaged)
     }
 
     fn set_aside(&self) -> Result<()> {
@@ -141,24 +197,18 @@ impl Disk for Folder {
         let log = self.path.join(LOG);
         create_folder(&log)?;
         sync_folder(&log)?;
-        let mut count = 0;
-        for entry in fs::read_dir(&log).doing("list", &log)? {
-            let name = entry.doing("list", &log)?.file_name();
-            count += u32::from(name.to_str().is_some_and(|name| name.parse::<u32>().is_ok()));
+        let mut segments = Vec::new();
+        for entry in fs::read_dir(&log).reading(&log)? {
+            let path = entry.reading(&log)?.path();
+            let number = path.file_name().and_then(|name| name.to_str()?.parse().ok());
+            segments.extend(number.filter(|number| path == self.segment_path(*number) && !path.is_dir()));
         }
-        match (0..count).map(|segment| self.segment_path(segment)).find(|path| !path.exists()) {
-            Some(path) => damaged(format!("{} is missing", path.display())),
-            None => Ok(count),
-        }
+        let limit = segments.len() as u32 + MOST_MISSING_SEGMENTS;
+        Ok(segments.into_iter().filter(|segment| *segment < limit).max().map_or(0, |last| last + 1))
     }
 
-    fn read_segment(&self, segment: u32, limit: usize) -> Result<Vec<u8>> {
-        let path = self.segment_path(segment);
-        let read = File::open(&path).and_then(|file| {
-            let mut bytes = Vec::with_capacity(limit.min(file.metadata()?.len() as usize));
-            file.take(limit as u64).read_to_end(&mut bytes).map(|_| bytes)
-        });
-        read.doing("read", &path)
+    fn read_segment(&self, segment: u32, wanted: Range<usize>, patience: Patience) -> Result<Sectors> {
+        self.sectors_of(segment, wanted, (Source::Cache, patience), &mut |_| Ok(()))
     }
 
     fn create_segment(&self, segment: u32, len: u64) -> Result<()> {
@@ -169,17 +219,12 @@ impl Disk for Folder {
         Ok(())
     }
 
-    fn reread_segment(&self, segment: u32, pace: &mut Pacer<'_>) -> Result<Option<Vec<u8>>> {
-        let path = self.segment_path(segment);
-        let mut bytes = Vec::with_capacity(path.metadata().map_or(0, |found| found.len() as usize));
-        match direct::open(&path).and_then(|file| direct::read(file, pace, |piece| bytes.extend(piece))) {
-            Err(cause) if direct::shows_damage(&cause) => Ok(None),
-            read => read.map(|()| Some(bytes)).doing("read", &path),
-        }
+    fn reread_segment(&self, segment: u32, wanted: Range<usize>, pace: &mut Pacer<'_>) -> Result<Sectors> {
+        self.sectors_of(segment, wanted, (Source::Medium, Patience::Brief), pace)
     }
 
     fn has_segment(&self, segment: u32) -> Result<bool> {
-        self.segment_path(segment).try_exists().doing("inspect the log in", &self.path)
+        self.segment_path(segment).try_exists().reading(&self.path)
     }
 
     fn reserve_count(&self) -> Result<u32> {
@@ -220,6 +265,7 @@ impl Disk for Folder {
     }
 
     fn space(&self) -> Result<Space> {
+        self.root.check_in_place()?;
         let found = fstatvfs(&self.lock.0).doing("inspect", &self.path)?;
         Ok(Space { available: found.f_bavail * found.f_frsize, total: found.f_blocks * found.f_frsize })
     }
@@ -234,9 +280,18 @@ impl Disk for Folder {
             }
         };
         let start = Instant::now();
-        let flushed = file.write_all_at(bytes, offset).and_then(|()| file.sync_data());
+        let written = match file.write_all_at(bytes, offset) {
+            Err(cause) if may_be_bad_sector(&cause) => {
+                let (offset, blocks) = self.as_whole_blocks(segment, offset as usize, bytes)?;
+                file.write_all_at(&blocks, offset)
+            }
+            written => written,
+        };
+        let flushed = written.and_then(|()| file.sync_data());
         self.pace.log_flushed(start.elapsed());
-        flushed.doing("flush the log in", &self.path)
+        flushed.doing("flush the log in", &self.path)?;
+        // An answer follows, and the next start would not find this write.
+        self.root.check_in_place()
     }
 
     fn open_table(&self, kind: TableKind) -> Result<Arc<dyn Table>> {
@@ -244,7 +299,7 @@ impl Disk for Folder {
             TableKind::Records => RECORDS,
             TableKind::History => HISTORY,
         };
-        let open = || LsmTable::open(&self.path.join(name), kind, self.pace.clone());
+        let open = || LsmTable::open(self.root.clone(), name, kind, self.pace.clone());
         match open() {
             // An empty history has no head, so all of it counts as a gap.
             Err(Error::Damaged(what)) if kind == TableKind::History => {

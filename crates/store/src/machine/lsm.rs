@@ -2,31 +2,34 @@
 //! journal, and the store decides when and how fast files are written.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, OpenOptions},
-    io::ErrorKind,
+    ops::RangeInclusive,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use lsm_tree::{
-    AbstractTree, AnyTree, Cache, Config, Guard, SeqNo, SequenceNumberCounter, Slice, Table as EngineFile,
+    AbstractTree, AnyTree, Cache, Config, Guard, InternalValue, SeqNo, SequenceNumberCounter, Slice,
+    Table as EngineFile,
     compaction::Leveled,
     config::{BlockSizePolicy, FilterPolicy, PinningPolicy, RestartIntervalPolicy},
 };
 use parking_lot::{Mutex, RwLock};
 
 use super::{
-    create_folder, create_whole, direct, flaws,
+    create_folder, create_whole,
+    flaws::{SortedFiles, cause_of, is_damage},
     manifest::{Listed, Manifest},
     pace::Pace,
-    sync_folder,
+    root::Root,
+    strays, sync_folder,
     writeback::Writeback,
 };
 use crate::{
     Error, Result,
-    error::{Doing, damaged},
-    medium::{Edit, Flaw, Order, Pacer, Salvage, Table, TableKind, Visitor},
+    error::{Doing, damaged, is_no_room, shown},
+    medium::{Edit, Flaw, Order, Pacer, Patience, Remains, Salvage, Table, TableKind, Visitor},
 };
 
 /// An empty file that stands for [`Flaw::LostFiles`] until it is discarded.
@@ -64,20 +67,29 @@ pub(super) struct LsmTable {
     merging: Mutex<()>,
     /// With how many there have ever been.
     flaws: Mutex<(BTreeSet<Flaw>, u64)>,
+    /// Last, because the engine needs its root to delete files as it is dropped.
+    files: SortedFiles,
 }
 
 /// Opens the engine with none of the files that it could not open.
-fn open_engine(path: &Path, kind: TableKind, writeback: &Writeback, files: &[Listed]) -> Result<AnyTree> {
+fn open_engine(
+    path: &Path,
+    kind: TableKind,
+    writeback: &Writeback,
+    (files, listed): (&SortedFiles, &[Listed]),
+) -> Result<AnyTree> {
     let mut lost = Vec::new();
-    for file in files {
-        lost.extend((!flaws::can_be_opened(&writeback.folder, file)?).then_some(file.id));
+    for file in listed {
+        lost.extend(files.has_lost_its_index(file)?.then_some(file.id));
     }
     if !lost.is_empty() {
         create_whole(&path.join(LOST_FILES), |_| Ok(()))?;
-        let Some(manifest) = Manifest::read(path)? else { return damaged_manifest(path) };
+        let Some(manifest) = Manifest::read(&files.root, path, Patience::Long)? else {
+            return damaged_manifest(path);
+        };
         manifest.write_without(path, &lost)?;
     }
-    if path.exists() {
+    if path.try_exists().reading(path)? {
         // Opening deletes the files of older manifests, so a killed process's last rename must be durable.
         sync_folder(path)?;
     }
@@ -86,39 +98,45 @@ fn open_engine(path: &Path, kind: TableKind, writeback: &Writeback, files: &[Lis
         TableKind::Records => 64 << 10,
         TableKind::History => 4 << 10,
     };
-    let tree = Config::new(path, counter.clone(), SequenceNumberCounter::default())
+    let config = Config::new(path, counter.clone(), SequenceNumberCounter::default())
         .use_cache(Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)))
         .data_block_size_policy(BlockSizePolicy::all(block_bytes))
         .data_block_restart_interval_policy(RestartIntervalPolicy::all(16))
         .filter_policy(FilterPolicy::disabled())
         .index_block_partitioning_policy(PinningPolicy::all(true))
-        .with_compaction_filter_factory(Some(Arc::new(writeback.clone())))
-        .open()
-        .map_err(|error| engine_error(error, path))?;
+        .with_compaction_filter_factory(Some(Arc::new(writeback.clone())));
+    // The manifest and each file have been checked, so no failure here shows damage.
+    let open = || match config.open().map_err(cause_of) {
+        Err(cause) if is_no_room(&cause) => Err(cause).doing("open", path),
+        opened => opened.reading(path),
+    };
+    let tree = strays::while_hidden(path, listed.iter().map(|file| file.id).max().unwrap_or(0), open)?;
     counter.set(tree.get_highest_seqno().map_or(1, |highest| highest + 1));
     Ok(tree)
 }
 
 fn damaged_manifest<T>(path: &Path) -> Result<T> {
-    damaged(format!("the manifest of {} is missing or fails its checksum", path.display()))
+    damaged(format!("the manifest of {} is missing or fails its checksum", shown(path).display()))
 }
 
 impl LsmTable {
-    pub fn open(path: &Path, kind: TableKind, pace: Pace) -> Result<Self> {
+    pub fn open(root: Arc<Root>, name: &str, kind: TableKind, pace: Pace) -> Result<Self> {
+        let path = root.pinned(name);
         let writeback = Writeback { folder: path.join("tables"), pace };
-        let files = match Manifest::read(path)? {
+        let listed = match Manifest::read(&root, &path, Patience::Long)? {
             Some(manifest) => manifest.files().collect(),
             // The engine would start afresh over the files. An empty table is caught as lacking a head.
-            None if path.exists() => return damaged_manifest(path),
+            None if path.try_exists().reading(&path)? => return damaged_manifest(&path),
             None => Vec::new(),
         };
-        let unsound = flaws::unsound(&writeback.folder, &files)?;
+        let files = SortedFiles { root, folder: Path::new(name).join("tables") };
+        let unsound = files.unsound(&listed)?;
 
-        let tree = RwLock::new(open_engine(path, kind, &writeback, &files)?);
+        let tree = RwLock::new(open_engine(&path, kind, &writeback, (&files, &listed))?);
         let (merging, flaws) = Default::default();
-        let table = Self { tree, kind, path: path.to_owned(), writeback, merging, flaws };
+        let table = Self { tree, kind, path, writeback, merging, flaws, files };
         unsound.into_iter().for_each(|id| table.note(Flaw::File(id)));
-        table.note_lost_files();
+        table.note_lost_files()?;
         Ok(table)
     }
 
@@ -127,9 +145,38 @@ impl LsmTable {
         *found += u64::from(flaws.insert(flaw));
     }
 
-    fn note_lost_files(&self) {
-        if self.path.join(LOST_FILES).exists() {
+    fn note_lost_files(&self) -> Result<()> {
+        if self.path.join(LOST_FILES).try_exists().reading(&self.path)? {
             self.note(Flaw::LostFiles);
+        }
+        Ok(())
+    }
+
+    fn has_noted(&self, flaw: Flaw) -> bool {
+        self.flaws.lock().0.contains(&flaw)
+    }
+
+    fn manifest(&self, patience: Patience) -> Result<Option<Manifest>> {
+        Manifest::read(&self.files.root, &self.path, patience)
+    }
+
+    /// Finds out whether a failed read of these keys is some file's fault.
+    fn explain(&self, tree: &AnyTree, keys: RangeInclusive<Slice>, error: lsm_tree::Error) -> Result<()> {
+        let mut is_explained = false;
+        for file in tree.current_version().iter_tables() {
+            let Some(failure) = file.range(keys.clone()).find_map(|entry| entry.err()) else { continue };
+            let flaw = Flaw::File(file.id());
+            if is_damage(&failure)
+                || self.has_noted(flaw)
+                || !self.files.is_sound(file.id(), file.checksum().into_u128())?
+            {
+                self.note(flaw);
+                is_explained = true;
+            }
+        }
+        match is_explained {
+            true => damaged(format!("{}: {error}", shown(&self.path).display())),
+            false => Err(cause_of(error)).reading(&self.path),
         }
     }
 
@@ -143,7 +190,7 @@ impl LsmTable {
         let mut tree = self.tree.write();
         // After a failed commit the disk may be one ahead, with that commit whole.
         let manifest =
-            Manifest::read(&self.path)?.filter(|found| found.number >= tree.current_version().id());
+            self.manifest(Patience::Long)?.filter(|found| found.number >= tree.current_version().id());
         let Some(manifest) = manifest else {
             self.note(Flaw::Manifest);
             return damaged_manifest(&self.path);
@@ -152,15 +199,15 @@ impl LsmTable {
         if !dropped.is_empty() {
             manifest.write_without(&self.path, dropped)?;
         }
-        let opened = open_engine(&self.path, self.kind, &self.writeback, &kept);
-        self.note_lost_files();
+        let opened = open_engine(&self.path, self.kind, &self.writeback, (&self.files, &kept));
+        let noted = self.note_lost_files();
         *tree = opened?;
-        Ok(())
+        noted
     }
 
-    /// A write that failed for want of room or on damage is tried again, so it must leave nothing behind.
+    /// A write that failed on a passing error or on damage is tried again, so it must leave nothing behind.
     fn tidy_after(&self, written: Result<()>) -> Result<()> {
-        if written.as_ref().is_err_and(|error| error.is_no_room() || matches!(error, Error::Damaged(_))) {
+        if written.as_ref().is_err_and(|error| error.is_passing() || matches!(error, Error::Damaged(_))) {
             self.reopen_without(&[])?;
         }
         written
@@ -184,10 +231,7 @@ impl LsmTable {
 
     /// A write that fails is no damage to be mended.
     fn written<T>(&self, result: lsm_tree::Result<T>) -> Result<T> {
-        match result {
-            Err(lsm_tree::Error::Io(cause)) => Err(cause).doing("write to", &self.path),
-            other => self.checked(other),
-        }
+        result.map_err(cause_of).doing("write to", &self.path)
     }
 
     fn merge_if_due(&self) -> lsm_tree::Result<()> {
@@ -218,9 +262,22 @@ impl LsmTable {
         Ok(())
     }
 
-    fn checked<T>(&self, result: lsm_tree::Result<T>) -> Result<T> {
-        result.map_err(|error| engine_error(error, &self.path))
+    /// A merge that fails has changed nothing, and does not say which file was at fault.
+    fn merged(&self, result: lsm_tree::Result<()>) -> Result<()> {
+        match result {
+            Err(error) if is_damage(&error) => damaged(format!("{}: {error}", shown(&self.path).display())),
+            Err(lsm_tree::Error::Io(cause)) if is_no_room(&cause) => Err(cause).doing("merge", &self.path),
+            other => other.map_err(cause_of).reading(&self.path),
+        }
     }
+}
+
+fn every_key() -> RangeInclusive<Vec<u8>> {
+    Vec::new()..=vec![u8::MAX; 32]
+}
+
+fn edit_of(entry: InternalValue) -> Edit {
+    (entry.key.user_key.to_vec(), (!entry.is_tombstone()).then(|| entry.value.to_vec()))
 }
 
 impl Table for LsmTable {
@@ -235,20 +292,14 @@ impl Table for LsmTable {
 
     fn scan(&self, first: &[u8], last: &[u8], order: Order, visit: &mut Visitor<'_>) -> Result<()> {
         let tree = self.tree.read_recursive();
-        if self.flaws.lock().0.contains(&Flaw::LostFiles) {
-            return damaged(format!("{} has lost files", self.path.display()));
+        if self.has_noted(Flaw::LostFiles) {
+            return damaged(format!("{} has lost files", shown(&self.path).display()));
         }
         let mut range = tree.range(first..=last, NEWEST, None);
         while let Some(entry) = order.next(&mut range) {
             let (key, value) = match entry.into_inner() {
-                Err(error) if is_damage(&error) => {
-                    let keys = Slice::from(first)..=Slice::from(last);
-                    let fails = |file: &&EngineFile| file.range(keys.clone()).any(|entry| entry.is_err());
-                    let version = tree.current_version();
-                    version.iter_tables().filter(fails).for_each(|file| self.note(Flaw::File(file.id())));
-                    return damaged(format!("{}: {error}", self.path.display()));
-                }
-                entry => self.checked(entry)?,
+                Ok(entry) => entry,
+                Err(error) => return self.explain(&tree, Slice::from(first)..=Slice::from(last), error),
             };
             if !visit(&key, &value)? {
                 break;
@@ -261,12 +312,14 @@ impl Table for LsmTable {
         let newest = || self.tree.read_recursive().current_version();
         let before = newest().id();
         // A commit meanwhile has replaced the manifest that was being read.
-        if Manifest::read(&self.path)?.is_none_or(|found| found.number != before) && newest().id() == before {
+        if self.manifest(Patience::Brief)?.is_none_or(|found| found.number != before)
+            && newest().id() == before
+        {
             self.note(Flaw::Manifest);
         }
         let ids: Vec<_> = newest().iter_tables().map(EngineFile::id).collect();
         for file in ids.into_iter().filter_map(|id| self.file(id)) {
-            let is_sound = flaws::is_sound(direct::open, &file.path, file.checksum().into_u128(), pace)?;
+            let is_sound = self.files.is_sound_on_the_medium(file.id(), file.checksum().into_u128(), pace)?;
             if !is_sound && self.file(file.id()).is_some() {
                 self.note(Flaw::File(file.id()));
             }
@@ -282,13 +335,40 @@ impl Table for LsmTable {
         self.flaws.lock().1
     }
 
-    fn salvage(&self, flaw: Flaw) -> Salvage {
-        match flaw {
-            Flaw::Manifest => Salvage::default(),
-            Flaw::LostFiles => Salvage { entries: Vec::new(), lost: vec![Vec::new()..=vec![u8::MAX; 32]] },
+    fn salvage(&self, flaw: Flaw) -> Result<Salvage> {
+        let file = match flaw {
+            Flaw::Manifest => None,
+            Flaw::LostFiles => return Ok(Salvage { entries: Vec::new(), lost: vec![every_key()] }),
             // If it is gone, a merge has read all of it, or it is among the lost files.
-            Flaw::File(id) => self.file(id).map_or_else(Salvage::default, |file| flaws::salvage(&file)),
+            Flaw::File(id) => self.file(id),
+        };
+        let found = file.map(|file| self.files.salvage(&file)).transpose()?.unwrap_or_default();
+        Ok(Salvage { entries: found.entries.into_iter().map(edit_of).collect(), lost: found.lost })
+    }
+
+    fn remains(&self) -> Result<Remains> {
+        // Each range with the newest version that it may have held.
+        let mut lost = Vec::from_iter(self.has_noted(Flaw::LostFiles).then(|| (every_key(), NEWEST)));
+        let mut newest = BTreeMap::<Slice, InternalValue>::new();
+        for file in self.tree.read_recursive().current_version().iter_tables() {
+            let found = self.files.salvage(file)?;
+            if !found.lost.is_empty() {
+                self.note(Flaw::File(file.id()));
+            }
+            lost.extend(found.lost.into_iter().map(|keys| (keys, file.get_highest_seqno())));
+            for entry in found.entries {
+                if newest.get(&entry.key.user_key).is_none_or(|held| held.key.seqno < entry.key.seqno) {
+                    newest.insert(entry.key.user_key.clone(), entry);
+                }
+            }
         }
+        let entries = newest.into_values().filter_map(|entry| {
+            let (version, (key, value)) = (entry.key.seqno, edit_of(entry));
+            let is_newest =
+                !lost.iter().any(|(keys, newest_lost)| *newest_lost > version && keys.contains(&key));
+            Some((key, (value?, is_newest)))
+        });
+        Ok(Remains { entries: entries.collect(), lost: lost.into_iter().map(|(keys, _)| keys).collect() })
     }
 
     fn discard(&self, flaws: &[Flaw]) -> Result<()> {
@@ -317,7 +397,7 @@ impl Table for LsmTable {
     fn compact(&self) -> Result<()> {
         // Holding the old version keeps the engine from deleting the files that the merge replaces.
         let before = self.tree.read_recursive().current_version();
-        let merged = self.checked(self.merge_if_due());
+        let merged = self.merged(self.merge_if_due());
         let after = self.tree.read_recursive().current_version();
         let kept: BTreeSet<_> = after.iter_tables().map(EngineFile::id).collect();
         let replaced: Vec<_> =
@@ -336,22 +416,4 @@ impl Table for LsmTable {
 fn records_have_grown(unmerged: u64, all: u64, disk_is_slow: bool) -> bool {
     let is_large = all >= LEAST_RECORD_BYTES_TO_MERGE;
     (is_large && unmerged >= all / 2) || (disk_is_slow && !is_large && unmerged >= all / 5)
-}
-
-/// Only what says that the files are wrong counts as damage. A full disk or a denied read does not.
-pub(super) fn is_damage(error: &lsm_tree::Error) -> bool {
-    use ErrorKind::{InvalidData, InvalidInput, UnexpectedEof};
-    match error {
-        lsm_tree::Error::Io(cause) => {
-            direct::shows_damage(cause) || matches!(cause.kind(), InvalidData | InvalidInput | UnexpectedEof)
-        }
-        _ => true,
-    }
-}
-
-fn engine_error(error: lsm_tree::Error, path: &Path) -> Error {
-    match (is_damage(&error), error) {
-        (false, lsm_tree::Error::Io(cause)) => Error::Io { action: format!("use {}", path.display()), cause },
-        (_, error) => Error::Damaged(format!("{}: {error}", path.display())),
-    }
 }

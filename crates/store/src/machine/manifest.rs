@@ -11,9 +11,10 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
     create_whole,
-    direct::{self, read_whole},
+    reading::{Reading, Source},
+    root::Root,
 };
-use crate::{Result, error::Doing};
+use crate::{Result, error::Doing, medium::Patience};
 
 const CURRENT: &str = "current";
 const FILES_SECTION: &[u8] = b"tables";
@@ -35,20 +36,12 @@ pub(super) struct Manifest {
 
 impl Manifest {
     /// `None` if it is damaged. One wrong bit there could put an old record above a newer one.
-    pub fn read(table: &Path) -> Result<Option<Self>> {
-        let read = || {
-            let Ok((number, checksum, 0)) =
-                <(u64, u128, u8)>::try_from_slice(&read_whole(&table.join(CURRENT))?)
-            else {
-                return Ok(None);
-            };
-            let bytes = read_whole(&table.join(format!("v{number}")))?;
-            (xxh3_128(&bytes) == checksum).then(|| Self::parse(number, &bytes)).transpose()
-        };
-        match read() {
-            Err(cause) if direct::shows_damage(&cause) => Ok(None),
-            read => read.doing("read the manifest of", table),
-        }
+    pub fn read(root: &Root, table: &Path, patience: Patience) -> Result<Option<Self>> {
+        let read = |name: &str| Reading::new(root, &table.join(name), Source::Medium, patience).whole();
+        let current = read(CURRENT)?.and_then(|bytes| <(u64, u128, u8)>::try_from_slice(&bytes).ok());
+        let Some((number, checksum, 0)) = current else { return Ok(None) };
+        let bytes = read(&format!("v{number}"))?.filter(|bytes| xxh3_128(bytes) == checksum);
+        bytes.map(|bytes| Self::parse(number, &bytes).doing("read the manifest of", table)).transpose()
     }
 
     fn parse(number: u64, bytes: &[u8]) -> io::Result<Self> {

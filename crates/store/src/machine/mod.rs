@@ -1,11 +1,13 @@
 //! The real medium: a folder on a disk, and a folder in memory.
 
-mod direct;
 mod flaws;
 mod folder;
 mod lsm;
 mod manifest;
 mod pace;
+mod reading;
+mod root;
+mod strays;
 mod tmpfs;
 mod writeback;
 
@@ -74,7 +76,7 @@ fn is_at(file: &File, path: &Path) -> bool {
 fn read_if_present(path: &Path) -> Result<Option<Vec<u8>>> {
     match std::fs::read(path) {
         Err(cause) if cause.kind() == std::io::ErrorKind::NotFound => Ok(None),
-        read => read.map(Some).doing("read", path),
+        read => read.map(Some).reading(path),
     }
 }
 

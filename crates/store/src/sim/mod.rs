@@ -17,9 +17,9 @@ use rand::Rng;
 
 use self::{
     parts::FakeParts,
-    state::{Files, State},
+    state::{Files, SECTOR, State},
 };
-use crate::{Error, Opened, Owner, Result, Sizes, medium::TableKind, recovery, rows};
+use crate::{Opened, Owner, Result, Sizes, medium::TableKind, recovery, rows, witness::Witness};
 
 /// How a write goes wrong. Any part of it may have happened, and what did may not be durable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,37 +52,48 @@ impl Machine {
     }
 
     /// Starts a process. Drop the last one's store first. An armed failure or a full disk can make it fail.
-    ///
-    /// Damage that a later check met would end the real process. So files that have been tampered with
-    /// are all checked at once, and if that fails, the next process is started in its place.
     pub fn open(&self) -> Result<Opened> {
-        let opened = self.open_and_check_later()?;
-        if !self.state.lock().tampered {
-            return Ok(opened);
-        }
-        let opened = match opened.store.upkeep().inspect() {
-            Ok(()) => opened,
-            Err(Error::Damaged(what)) => Opened { damage: Some(what), ..self.open_and_check_later()? },
-            Err(error) => return Err(error),
-        };
-        self.state.lock().tampered = false;
-        Ok(opened)
-    }
-
-    /// Starts a process exactly as a real machine does.
-    pub fn open_and_check_later(&self) -> Result<Opened> {
         let random = {
             let mut state = self.state.lock();
             state.dead = false;
             state.rng.random()
         };
         let parts = FakeParts(self.state.clone());
-        recovery::open(Arc::new(parts.clone()), Box::new(parts), self.owner, self.sizes, random)
+        let opened =
+            recovery::open(Arc::new(parts.clone()), Box::new(parts), self.owner, self.sizes, random)?;
+        let state = &mut *self.state.lock();
+        if std::mem::take(&mut state.remaps_at_start) {
+            for (segment, start) in std::mem::take(&mut state.files.bad_sectors) {
+                let bytes = state.files.segments.get_mut(segment).into_iter().flatten();
+                bytes.skip(start).take(SECTOR).for_each(|byte| *byte = 0);
+            }
+        }
+        Ok(opened)
     }
 
     /// Lets `writes` more writes to the disk or the witness succeed, and fails the next. A flush makes two.
     pub fn fail_after(&self, writes: u32, failure: Failure) {
         self.state.lock().armed = Some((writes, failure));
+    }
+
+    /// Lets `after` more reads succeed, and fails the next `count`, though nothing is wrong with what they ask for.
+    pub fn fail_reads(&self, after: u32, count: u32) {
+        self.state.lock().read_errors = (after, count);
+    }
+
+    /// Makes the sector that holds this byte of the log unreadable until it is written.
+    pub fn spoil_sector(&self, segment: usize, offset: usize) {
+        self.state.lock().files.bad_sectors.insert((segment, offset / SECTOR * SECTOR));
+    }
+
+    /// A full disk then refuses to overwrite too.
+    pub fn set_copies_on_write(&self, copies: bool) {
+        self.state.lock().copies_on_write = copies;
+    }
+
+    /// No new witness can be made while it is.
+    pub fn set_witness_folder_full(&self, full: bool) {
+        self.state.lock().witness_folder_is_full = full;
     }
 
     /// Calls off a failure that has not struck yet.
@@ -105,7 +116,8 @@ impl Machine {
         self.state.lock().power_loss();
     }
 
-    /// Flips a bit of some file, cuts a segment short or removes one. The next `open` meets it.
+    /// Flips a bit of some file, zeroes a block, spoils a sector, cuts a segment short or removes one. The next
+    /// `open` meets it.
     pub fn corrupt(&self) {
         self.state.lock().corrupt();
     }
@@ -147,19 +159,14 @@ impl Machine {
         self.state.lock().dead
     }
 
+    /// Whether there is one that could prove a disk current.
     pub fn has_witness(&self) -> bool {
-        self.state.lock().witness.is_some()
+        let testimony = Witness::new(Box::new(FakeParts(self.state.clone()))).read();
+        testimony.is_ok_and(|found| found.is_some_and(|testimony| !testimony.is_spent))
     }
 
     /// The log's files, for a test that damages them in its own way.
     pub fn edit_segments<R>(&self, edit: impl FnOnce(&mut Vec<Vec<u8>>) -> R) -> R {
-        let state = &mut *self.state.lock();
-        state.tampered = true;
-        edit(&mut state.files.segments)
-    }
-
-    /// From segments and tables, since the last call.
-    pub fn take_bytes_read(&self) -> usize {
-        std::mem::take(&mut self.state.lock().bytes_read)
+        edit(&mut self.state.lock().files.segments)
     }
 }

@@ -1,15 +1,23 @@
 //! The store's view of a fake machine.
 
-use std::{collections::BTreeSet, io::ErrorKind, ops::Bound::Included, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    io::ErrorKind,
+    ops::{Bound::Included, Range},
+    sync::Arc,
+};
 
 use parking_lot::Mutex;
 use rand::Rng;
 
-use super::state::{FakeTable, Files, State, failed};
+use super::state::{FakeTable, Files, SECTOR, State, failed};
 use crate::{
     Result,
     error::damaged,
-    medium::{Disk, Edit, Flaw, Order, Pacer, Salvage, Space, Table, TableKind, Visitor, WitnessMemory},
+    medium::{
+        Disk, Edit, Flaw, Order, Pacer, Patience, Remains, Salvage, Sectors, Space, Table, TableKind,
+        Visitor, WitnessMemory,
+    },
 };
 
 #[derive(Clone)]
@@ -18,6 +26,7 @@ pub(super) struct FakeParts(pub Arc<Mutex<State>>);
 impl Disk for FakeParts {
     fn read_identity(&self) -> Result<Option<Vec<u8>>> {
         let state = &mut *self.0.lock();
+        state.begin_read()?;
         state.known_identity.clone_from(&state.files.identity);
         Ok(state.files.identity.clone())
     }
@@ -48,19 +57,28 @@ impl Disk for FakeParts {
         Ok(self.0.lock().files.segments.len() as u32)
     }
 
-    fn read_segment(&self, segment: u32, limit: usize) -> Result<Vec<u8>> {
+    fn read_segment(&self, segment: u32, wanted: Range<usize>, _: Patience) -> Result<Sectors> {
         let state = &mut *self.0.lock();
-        let bytes = &state.files.segments[segment as usize];
-        state.bytes_read += limit.min(bytes.len());
-        Ok(bytes[..limit.min(bytes.len())].to_vec())
+        state.begin_read()?;
+        let segment = segment as usize;
+        let file = state.files.segments.get(segment).map_or(&[][..], Vec::as_slice);
+        let mut bytes = file[..wanted.end.min(file.len())].to_vec();
+        let bad = state.files.bad_sectors.range((segment, 0)..(segment, bytes.len()));
+        let unreadable: Vec<_> = bad
+            .map(|(_, start)| *start..bytes.len().min(start + SECTOR))
+            .filter(|bad| bad.end > wanted.start)
+            .collect();
+        unreadable.iter().for_each(|bad| bytes[bad.clone()].fill(0));
+        bytes.iter_mut().take(wanted.start).for_each(|byte| *byte = 0);
+        Ok(Sectors { bytes, unreadable })
     }
 
     fn create_segment(&self, segment: u32, len: u64) -> Result<()> {
         self.0.lock().atomically(true, |state| state.files.put_zeros(segment, len))
     }
 
-    fn reread_segment(&self, segment: u32, _: &mut Pacer<'_>) -> Result<Option<Vec<u8>>> {
-        Ok(self.0.lock().files.segments.get(segment as usize).cloned())
+    fn reread_segment(&self, segment: u32, wanted: Range<usize>, _: &mut Pacer<'_>) -> Result<Sectors> {
+        self.read_segment(segment, wanted, Patience::Brief)
     }
 
     fn has_segment(&self, segment: u32) -> Result<bool> {
@@ -98,12 +116,17 @@ impl Disk for FakeParts {
         let Some(old_len) = state.files.segments.get(segment).map(Vec::len) else {
             return Err(failed(ErrorKind::NotFound));
         };
-        let failure = state.begin_write(start + bytes.len() > old_len)?;
+        let failure = state.begin_write(state.copies_on_write || start + bytes.len() > old_len)?;
         let cut_short = failure.is_some() && state.rng.random();
         let len = if cut_short { state.rng.random_range(0..=bytes.len()) } else { bytes.len() };
 
         let file = &mut state.files.segments[segment];
         file.resize(old_len.max(start + len), 0);
+        // What a bad sector held is gone.
+        let touched = (segment, start / SECTOR * SECTOR)..(segment, start + len);
+        for (_, bad) in state.files.bad_sectors.extract_if(touched, |_| true) {
+            file.iter_mut().skip(bad).take(SECTOR).for_each(|byte| *byte = 0);
+        }
         let target = &mut file[start..start + len];
         if failure.is_some() {
             for (offset, old) in (start..).zip(&*target) {
@@ -122,8 +145,8 @@ impl Disk for FakeParts {
 
     fn open_table(&self, kind: TableKind) -> Result<Arc<dyn Table>> {
         let state = &mut *self.0.lock();
+        state.begin_read()?;
         let table = &state.files.tables[kind as usize];
-        state.bytes_read += table.entries.iter().map(|(key, value)| key.len() + value.len()).sum::<usize>();
         let noted = Mutex::new((table.unreadable.clone(), u64::from(!table.unreadable.is_empty())));
         Ok(Arc::new(TableHandle { state: self.0.clone(), index: kind as usize, noted }))
     }
@@ -137,6 +160,11 @@ struct TableHandle {
 }
 
 impl TableHandle {
+    fn read(&self) -> Result<FakeTable> {
+        let state = &mut *self.state.lock();
+        state.begin_read().map(|()| state.files.tables[self.index].clone())
+    }
+
     fn note_flaws(&self) {
         let unreadable = self.state.lock().files.tables[self.index].unreadable.clone();
         let (noted, found) = &mut *self.noted.lock();
@@ -163,7 +191,7 @@ impl Table for TableHandle {
     }
 
     fn scan(&self, first: &[u8], last: &[u8], order: Order, visit: &mut Visitor<'_>) -> Result<()> {
-        let FakeTable { entries, unreadable } = self.state.lock().files.tables[self.index].clone();
+        let FakeTable { entries, unreadable } = self.read()?;
         let mut range = entries.range::<[u8], _>((Included(first), Included(last)));
         while let Some((key, value)) = order.next(&mut range) {
             if unreadable.contains(key) {
@@ -178,8 +206,7 @@ impl Table for TableHandle {
     }
 
     fn verify(&self, _: &mut Pacer<'_>) -> Result<()> {
-        self.note_flaws();
-        Ok(())
+        self.read().map(|_| self.note_flaws())
     }
 
     fn flaws(&self) -> Vec<Flaw> {
@@ -190,11 +217,18 @@ impl Table for TableHandle {
         self.noted.lock().1
     }
 
-    fn salvage(&self, _: Flaw) -> Salvage {
-        Salvage {
-            entries: Vec::new(),
-            lost: self.noted.lock().0.iter().map(|key| key.clone()..=key.clone()).collect(),
-        }
+    fn salvage(&self, _: Flaw) -> Result<Salvage> {
+        self.read()?;
+        let lost = self.noted.lock().0.iter().map(|key| key.clone()..=key.clone()).collect();
+        Ok(Salvage { entries: Vec::new(), lost })
+    }
+
+    fn remains(&self) -> Result<Remains> {
+        let FakeTable { entries, unreadable } = self.read()?;
+        self.note_flaws();
+        let readable = entries.iter().filter(|(key, _)| !unreadable.contains(*key));
+        let entries = readable.map(|(key, value)| (key.clone(), (value.clone(), true))).collect();
+        Ok(Remains { entries, lost: unreadable.into_iter().map(|key| key.clone()..=key).collect() })
     }
 
     fn discard(&self, flaws: &[Flaw]) -> Result<()> {
@@ -227,11 +261,14 @@ impl WitnessMemory for FakeParts {
     }
 
     fn write(&mut self, bytes: &[u8]) -> Result<()> {
-        self.0.lock().atomically(false, |state| state.witness = Some(bytes.to_vec()))
+        let state = &mut *self.0.lock();
+        state.check_room_for_witness()?;
+        state.atomically(false, |state| state.witness = Some(bytes.to_vec()))
     }
 
     fn restore(&mut self, bytes: &[u8]) -> Result<()> {
         let state = &mut *self.0.lock();
+        state.check_room_for_witness()?;
         if !state.dead {
             state.witness = Some(bytes.to_vec());
         }

@@ -14,7 +14,7 @@ use super::Failure;
 use crate::{Error, Result};
 
 /// What survives or is lost as a whole. Far smaller than a real sector, so that small frames tear too.
-const SECTOR: usize = 16;
+pub(super) const SECTOR: usize = 16;
 
 #[derive(Clone, Default)]
 pub(super) struct FakeTable {
@@ -31,12 +31,15 @@ pub(super) struct Files {
     /// The length of each file.
     pub reserve: Vec<u64>,
     pub tables: [FakeTable; 2],
+    /// The segment and first byte of each sector that cannot be read until it is written.
+    pub bad_sectors: BTreeSet<(usize, usize)>,
 }
 
 impl Files {
     pub fn put_zeros(&mut self, segment: u32, len: u64) {
         self.segments.resize(self.segments.len().max(segment as usize + 1), Vec::new());
         self.segments[segment as usize] = vec![0; len as usize];
+        self.bad_sectors.retain(|(bad, _)| *bad != segment as usize);
     }
 }
 
@@ -54,9 +57,13 @@ pub(super) struct State {
     pub full: bool,
     pub slow: bool,
     pub log_gate: Arc<Mutex<()>>,
-    /// The files may be damaged, and no process has checked them all since.
-    pub tampered: bool,
-    pub bytes_read: usize,
+    /// Overwriting takes space too.
+    pub copies_on_write: bool,
+    pub witness_folder_is_full: bool,
+    /// How many more reads succeed, and how many then fail.
+    pub read_errors: (u32, u32),
+    /// The bad sectors go once a start has met them, so that one fault costs the store at most once.
+    pub remaps_at_start: bool,
     /// The process has crashed, so nothing more that it tries takes effect.
     pub dead: bool,
 }
@@ -69,23 +76,44 @@ impl State {
     pub fn new(seed: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let boot_id = rng.random();
-        let (files, unflushed) = Default::default();
-        let (witness, armed, full, slow, tampered, bytes_read, dead) = Default::default();
         Self {
             rng,
-            files,
-            unflushed,
+            files: Files::default(),
+            unflushed: BTreeMap::new(),
             known_identity: None,
             log_gate: Arc::default(),
-            witness,
+            witness: None,
             boot_id,
-            armed,
-            full,
-            slow,
-            tampered,
-            bytes_read,
-            dead,
+            armed: None,
+            full: false,
+            slow: false,
+            copies_on_write: false,
+            witness_folder_is_full: false,
+            read_errors: (0, 0),
+            remaps_at_start: false,
+            dead: false,
         }
+    }
+
+    pub fn check_room_for_witness(&self) -> Result<()> {
+        let lacks_room = self.witness_folder_is_full && self.witness.is_none();
+        if lacks_room { Err(failed(io::ErrorKind::StorageFull)) } else { Ok(()) }
+    }
+
+    /// Counts a read.
+    pub fn begin_read(&mut self) -> Result<()> {
+        match &mut self.read_errors {
+            (_, 0) => {}
+            (0, failures) => {
+                *failures -= 1;
+                return Err(Error::ReadFailed {
+                    path: "the simulated disk".into(),
+                    cause: io::ErrorKind::Other.into(),
+                });
+            }
+            (successes, _) => *successes -= 1,
+        }
+        Ok(())
     }
 
     /// Counts a write. An error means that it does not start, and `Some` that it fails midway.
@@ -138,15 +166,14 @@ impl State {
     }
 
     pub fn replace_files(&mut self, files: Files) {
-        (self.files, self.tampered) = (files, true);
+        self.files = files;
         self.unflushed.clear();
     }
 
     pub fn corrupt(&mut self) {
-        self.tampered = true;
-        let Self { rng, files, .. } = self;
+        let Self { rng, files, remaps_at_start, .. } = self;
         let segment = rng.random_range(0..files.segments.len().max(1));
-        let kind = rng.random_range(0..10);
+        let kind = rng.random_range(0..14);
         let bytes = match kind {
             0 => {
                 let FakeTable { entries, unreadable } = &mut files.tables[rng.random_range(0..2)];
@@ -159,7 +186,19 @@ impl State {
         };
         if let Some(bytes) = bytes.filter(|bytes| !bytes.is_empty()) {
             let at = rng.random_range(0..bytes.len());
-            if kind == 3 { bytes.truncate(at) } else { bytes[at] ^= 1 << rng.random_range(0..8) }
+            match kind {
+                3 => bytes.truncate(at),
+                4 | 5 => bytes
+                    .iter_mut()
+                    .skip(at / SECTOR * SECTOR)
+                    .take(SECTOR << rng.random_range(0..8))
+                    .for_each(|byte| *byte = 0),
+                6 | 7 => {
+                    files.bad_sectors.insert((segment, at / SECTOR * SECTOR));
+                    *remaps_at_start = true;
+                }
+                _ => bytes[at] ^= 1 << rng.random_range(0..8),
+            }
         }
     }
 }

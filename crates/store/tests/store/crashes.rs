@@ -1,8 +1,8 @@
 //! Seeded lives of a store on a fake machine, each ended by a fault.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
-use quorum::Condition;
+use quorum::{Channel, Condition, Image, Record};
 use quorumwatch_store::{
     Chore, Opened, Result, Store,
     sim::{Failure, Machine, Snapshot},
@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    model::{Model, mend},
+    model::{Model, lost, mend},
     traffic,
 };
 
@@ -46,8 +46,10 @@ impl World {
         // Recovery itself is interrupted too.
         while self.rng.random_bool(0.3) {
             self.arm_failure(8);
+            self.machine.fail_reads(self.rng.random_range(0..40), self.rng.random_range(0..2));
             let outcome = self.machine.open();
             self.machine.disarm();
+            self.machine.fail_reads(0, 0);
             match outcome {
                 Ok(opened) => return opened,
                 Err(_) if self.rng.random_bool(0.3) => self.power_loss(),
@@ -72,6 +74,12 @@ impl World {
         assert!(witnessed || !self.provable, "a mere crash lost the proof");
         assert!(!(witnessed && self.rebooted));
         assert_eq!(self.machine.has_witness(), witnessed);
+        let has_logged_its_loss = opened.image.meta.blank && !self.answered.image.meta.blank;
+        if current.is_none()
+            && (opened.damage.is_some() && opened.image != Image::default() || has_logged_its_loss)
+        {
+            return self.judge_remains(opened);
+        }
         let model = current.or_else(|| self.past.iter().find(|model| model.image == opened.image));
         let model = model.expect("the store holds an image that it never had").clone();
         self.history_was_hit |= self.tampered;
@@ -80,6 +88,32 @@ impl World {
         (self.answered, self.in_doubt) = (model.clone(), None);
         (self.provable, self.tampered, self.rebooted) = (witnessed, false, false);
         model
+    }
+
+    /// A store that is lost may hold less than it ever did, but no record that it never had. Its peers would fill
+    /// it again, for which an empty disk stands in.
+    fn judge_remains(&mut self, opened: &mut Opened) -> Model {
+        let was_once =
+            |record: &Record| self.past.iter().any(|model| model.image.records().any(|had| had == *record));
+        assert!(
+            opened.image.records().all(|record| was_once(&record)),
+            "the store holds a record that it never had"
+        );
+        assert!(self.past.iter().any(|model| lost(&model.image).meta == opened.image.meta));
+        let rows_of = |record: &Arc<Channel>| {
+            let model = self.past.iter().rfind(|model| model.image.channels.get(&record.id) == Some(record));
+            (record.id, model.and_then(|model| model.rows.get(&record.id).cloned()).unwrap_or_default())
+        };
+        let remains = Model {
+            image: opened.image.clone(),
+            rows: opened.image.channels.values().map(rows_of).collect(),
+        };
+        mend(&mut opened.store, &remains);
+        self.machine.wipe();
+        *opened = Opened { damage: opened.damage.take(), ..self.machine.open().unwrap() };
+        (self.answered, self.in_doubt) = (Model::default(), None);
+        (self.provable, self.tampered, self.rebooted, self.history_was_hit) = (false, false, false, true);
+        Model::default()
     }
 
     fn flush(&mut self, store: &mut Store, model: &Model, trusted: bool) -> Result<()> {
@@ -123,6 +157,11 @@ impl World {
     fn live_once(&mut self) -> (Condition, bool) {
         let mut opened = self.reopen();
         let mut model = self.judge(&mut opened);
+        if opened.condition == Condition::Blank && model.image != Image::default() {
+            // Its first flush has said that it is lost.
+            self.answered.image = lost(&model.image);
+            self.past.push(self.answered.clone());
+        }
         match self.rng.random_range(0..10) {
             0 => self.machine.set_full(true),
             1..7 => self.arm_failure(30),

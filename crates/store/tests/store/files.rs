@@ -134,7 +134,8 @@ fn an_old_copy_under_its_witness_opens_as_lost() {
     copy_folder(&backup, &folders.config.data);
     let opened = open(&folders.config).unwrap();
     assert_eq!((opened.condition, opened.image), (Condition::Blank, old.image));
-    assert!(files_in(&folders.config.witness).is_empty());
+    drop(opened.store);
+    assert!(open(&folders.config).unwrap().image.meta.blank);
 }
 
 #[test]
@@ -176,7 +177,7 @@ fn damage_to_any_file_is_noticed_or_harmless() {
             }
             Condition::Unproven => assert!(file.starts_with(data.join("log"))),
             Condition::Blank if opened.image != Default::default() => {
-                assert!(file.starts_with(data.join("log")))
+                assert!(file.starts_with(data.join("log")) || file.starts_with(data.join("records/tables")))
             }
             Condition::Blank => assert!(data.join("damaged-1/log").exists()),
         }

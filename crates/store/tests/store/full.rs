@@ -136,3 +136,17 @@ fn a_store_is_no_longer_full_when_a_checkpoint_has_made_new_segments_needless() 
     }
     assert!(came_about);
 }
+
+#[test]
+fn a_store_starts_on_a_full_disk_that_copies_on_write_and_says_at_once_that_it_cannot_flush() {
+    let (machine, store, model) = full_machine(1);
+    drop(store);
+    machine.set_copies_on_write(true);
+    let mut opened = machine.open().unwrap();
+    assert_eq!((opened.condition, &opened.image), (Condition::Witnessed, &model.image));
+    assert!(opened.store.needs_flush() && opened.store.upkeep().status().0.is_hung);
+    model.assert_history(&opened.store.history());
+    machine.set_full(false);
+    opened.store.flush().unwrap();
+    assert!(!opened.store.upkeep().status().0.is_hung);
+}

@@ -1,12 +1,15 @@
 //! Damaged logs.
 
 use channel::{ChannelId, Preimage};
-use quorum::{Change, Condition, Fact};
+use quorum::{Change, Condition, Fact, Image};
 use quorumwatch_store::{Chore, sim::Machine};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::witness::{save, trusted_replica};
+use crate::{
+    model::lost,
+    witness::{save, trusted_replica},
+};
 
 const EARLIER: [u8; 32] = [0xe1; 32];
 const LATEST: [u8; 32] = [0x1a; 32];
@@ -119,7 +122,10 @@ fn a_mangled_log_gives_a_past_image_and_no_false_proof() {
             }
         });
         let opened = machine.open().unwrap();
-        assert!(past.contains(&opened.image), "seed {seed}");
+        let is_past = |image: &Image| {
+            *image == opened.image || (opened.damage.is_some() && lost(image) == opened.image)
+        };
+        assert!(past.iter().any(is_past), "seed {seed}");
         assert!(opened.condition != Condition::Witnessed || opened.image == model.image, "seed {seed}");
     }
 }

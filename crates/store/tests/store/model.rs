@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use channel::{ChannelId, HistoryRow, Preimage};
-use quorum::{Change, Channel, Fact, History, Image, Write};
+use quorum::{Change, Channel, Fact, History, Image, Meta, Write};
 use quorumwatch_store::{Chore, Store};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -65,6 +65,11 @@ impl Model {
             }
         }
     }
+}
+
+/// The same image, in a store that has logged that it is lost.
+pub fn lost(image: &Image) -> Image {
+    Image { meta: Meta { blank: true, trusted: false, ..image.meta }, ..image.clone() }
 }
 
 /// Checks that every row is either read or in a gap, and then fills the gaps as peers would. Returns how many

@@ -24,11 +24,11 @@ fn flip(file: &Path, at: u64) {
     file.write_all_at(&[byte[0] ^ 1], at).unwrap();
 }
 
-fn len(file: &Path) -> u64 {
+pub fn len(file: &Path) -> u64 {
     file.metadata().unwrap().len()
 }
 
-fn largest_in(folder: &Path) -> PathBuf {
+pub fn largest_in(folder: &Path) -> PathBuf {
     files_in(folder).into_iter().max_by_key(|file| len(file)).unwrap()
 }
 
@@ -57,7 +57,7 @@ fn assert_mends(folders: &Folders, mut store: Store, model: &Model) {
 }
 
 /// 5,000 rows in one file of about sixty blocks.
-fn long_history() -> (Folders, Store, Model) {
+pub fn long_history() -> (Folders, Store, Model) {
     let (mut folders, mut model) = (Folders::new(), Model::default());
     folders.config.sizes = Sizes { segment_bytes: 1 << 20, checkpoint_bytes: 1 << 20 };
     let mut store = open(&folders.config).unwrap().store;

@@ -43,7 +43,8 @@ fn an_old_disk_cannot_vouch_for_itself_by_flushing_and_restarting() {
     assert_eq!(opened.condition, Condition::Blank);
     assert!(opened.image.meta.trusted);
     save(&mut opened.store, &mut old_model);
-    assert_eq!(condition(&machine), Condition::Unproven);
+    let again = machine.open().unwrap();
+    assert!(again.condition != Condition::Witnessed && again.image.meta.blank);
 }
 
 #[test]
@@ -99,4 +100,58 @@ fn a_wiped_disk_stays_blank_until_it_is_written() {
     let (machine, ..) = trusted_replica(1);
     machine.wipe();
     assert_eq!([condition(&machine), condition(&machine)], [Condition::Blank; 2]);
+}
+
+#[test]
+fn no_failed_start_makes_a_disk_that_is_known_to_be_old_a_silent_one() {
+    for (seed, writes) in (0..20).flat_map(|seed| (0..5).map(move |writes| (seed, writes))) {
+        let (machine, mut store, mut model) = trusted_replica(seed);
+        let old = machine.snapshot();
+        save(&mut store, &mut model);
+        machine.restore(&old);
+        for _ in 0..3 {
+            machine.fail_after(writes, Failure::Crash);
+            drop(machine.open());
+        }
+        machine.disarm();
+        let opened = machine.open().unwrap();
+        assert!(opened.condition == Condition::Blank || opened.image.meta.blank);
+        machine.power_loss();
+        assert!(machine.open().unwrap().image.meta.blank);
+    }
+}
+
+#[test]
+fn the_witness_exposes_an_old_copy_after_an_empty_disk_a_second_restore_and_a_rejoin() {
+    let (machine, mut store, mut model) = trusted_replica(1);
+    let old = machine.snapshot();
+    store.append([model.apply(traffic::meta(2, true))]).unwrap();
+    save(&mut store, &mut model);
+    machine.wipe();
+    drop(machine.open().unwrap());
+    for _ in 0..2 {
+        machine.restore(&old);
+        assert_eq!(condition(&machine), Condition::Blank);
+    }
+}
+
+#[test]
+fn a_full_witness_folder_is_no_full_disk_and_holds_up_no_flush() {
+    let (machine, ..) = trusted_replica(1);
+    machine.power_loss();
+    machine.set_witness_folder_full(true);
+    let opened = machine.open().unwrap();
+    let (mut store, mut model) = (opened.store, Model { image: opened.image, ..Model::default() });
+    store.append([model.apply(traffic::meta(2, true))]).unwrap();
+    let mut lacks_witness = |store: &mut Store| {
+        save(store, &mut model);
+        store.tend().unwrap();
+        let status = store.upkeep().status().0;
+        assert!(!status.is_full);
+        status.lacks_witness
+    };
+    assert!(lacks_witness(&mut store));
+    machine.set_witness_folder_full(false);
+    assert!(!lacks_witness(&mut store) && !lacks_witness(&mut store));
+    assert_eq!(condition(&machine), Condition::Witnessed);
 }

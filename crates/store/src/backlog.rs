@@ -1,0 +1,43 @@
+//! What the store keeps in memory between two checkpoints.
+
+use quorum::{Change, Image, Meta, Record, RecordId, Write};
+
+use crate::{HistoryReader, checkpoint::Dirty};
+
+/// A changed channel brings a checkpoint nearer by this much, so that small changes to many channels do not
+/// add up to a huge one.
+const DIRTY_CHANNEL_BYTES: u64 = 256;
+
+/// What the log holds beyond the newest checkpoint begun.
+pub(crate) struct Backlog {
+    pub meta: Meta,
+    pub dirty: Dirty,
+    pub has_every_record: bool,
+    pub log_bytes: u64,
+    pub history: HistoryReader,
+}
+
+impl Backlog {
+    /// `image` is the checkpoint's.
+    pub fn new(image: &Image, log_bytes: u64, history: HistoryReader) -> Self {
+        Self { meta: image.meta, dirty: Dirty::default(), has_every_record: false, log_bytes, history }
+    }
+
+    pub fn add(&mut self, write: Write) {
+        if let Change::Meta(meta) = write.change {
+            self.meta = meta;
+        }
+        self.dirty.extend(write.value.map(|value| (RecordId::Value(value.id), Record::Value(value))));
+        let Some(record) = write.channel else { return };
+        if record.pruned {
+            self.history.prune(record.id);
+        } else {
+            self.history.add(record.id, write.history);
+        }
+        self.dirty.insert(RecordId::Channel(record.id), Record::Channel(record));
+    }
+
+    pub fn weight(&self) -> u64 {
+        self.log_bytes + self.dirty.len() as u64 * DIRTY_CHANNEL_BYTES
+    }
+}

@@ -1,0 +1,147 @@
+//! Reads of real files that fail, for a moment or for good.
+
+use std::{
+    env,
+    path::{Path, PathBuf},
+    process::Command,
+    sync::LazyLock,
+};
+
+use quorum::Condition;
+use quorumwatch_store::{Chore, Config, open};
+use rustix::io::Errno;
+
+use crate::{
+    files::{Folders, config, files_in},
+    model::{Model, mend},
+    scrub::{largest_in, len, long_history},
+};
+
+const ANYWHERE: i64 = -1;
+const FOR_EVER: u32 = u32::MAX;
+
+static LIBRARY: LazyLock<PathBuf> = LazyLock::new(|| {
+    let library = Path::new(env!("CARGO_TARGET_TMPDIR")).join("failing_reads.so");
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/store/failing_reads.c");
+    let mut compiler = Command::new("cc");
+    assert!(
+        compiler.args(["-shared", "-fPIC", source, "-ldl", "-o"]).arg(&library).status().unwrap().success()
+    );
+    library
+});
+
+/// Starts a store as a server does, scrubs it, and does its chores.
+#[test]
+#[ignore = "the child process of the other tests here"]
+fn child() {
+    let (Some(data), Some(witness)) = (env::var_os("STORE_DATA"), env::var_os("STORE_WITNESS")) else {
+        return;
+    };
+    let config = config(data.into(), witness.into());
+    let mut tries = (0..100).map(|_| open(&config));
+    let opened =
+        tries.find(|opened| !opened.as_ref().is_err_and(|error| error.is_passing())).unwrap().unwrap();
+    let upkeep = opened.store.upkeep();
+    assert!(upkeep.scrub(&mut |_| Ok(())).err().is_none_or(|error| error.is_passing()));
+    println!("\n{:?} with damage in {:?}", opened.condition, upkeep.status().0.damaged);
+    Chore::ALL.into_iter().for_each(|chore| upkeep.run(chore).unwrap());
+}
+
+fn run_child(config: &Config, part: &str, errno: Errno, offset: i64, (skipped, count): (u32, u32)) -> String {
+    let mut command = Command::new(env::current_exe().unwrap());
+    command.args(["read_errors::child", "--exact", "--ignored", "--nocapture"]).env("LD_PRELOAD", &*LIBRARY);
+    command.env("FAILING_READS", format!("{part} {} {offset} {skipped} {count}", errno.raw_os_error()));
+    let output =
+        command.env("STORE_DATA", &config.data).env("STORE_WITNESS", &config.witness).output().unwrap();
+    assert!(output.status.success(), "{part}, {skipped}: {}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// Returns how many rows of history were missing.
+fn assert_keeps_its_records(folders: &Folders, model: &Model) -> usize {
+    let mut opened = open(&folders.config).unwrap();
+    assert_eq!((opened.condition, &opened.image), (Condition::Witnessed, &model.image));
+    assert!(!folders.config.data.join("damaged-1").exists());
+    mend(&mut opened.store, model)
+}
+
+fn within_data(folders: &Folders, file: &Path) -> String {
+    format!("/data/{}", file.strip_prefix(&folders.config.data).unwrap().display())
+}
+
+#[test]
+fn errors_that_pass_cost_nothing_whichever_read_they_hit() {
+    let (folders, store, model) = Folders::filled(12);
+    drop(store);
+    for part in ["/data/identity", "/data/log/0", "/data/records/", "/data/history/"] {
+        // Six in a row outlast the brief patience.
+        for (errno, count, step) in [(Errno::IO, 1, 3), (Errno::NOMEM, 4, 11), (Errno::IO, 6, 13)] {
+            let is_met = |skipped: &u32| {
+                let said = run_child(&folders.config, part, errno, ANYWHERE, (*skipped, count));
+                assert_eq!(assert_keeps_its_records(&folders, &model), 0, "{part}, {skipped}");
+                said.contains("a read failed")
+            };
+            assert!((0..60).step_by(step).take_while(is_met).count() > 0, "{part}");
+        }
+    }
+}
+
+#[test]
+fn a_bad_sector_costs_history_its_own_block() {
+    let (folders, store, model) = long_history();
+    drop(store);
+    let file = largest_in(&folders.config.data.join("history"));
+    let middle = len(&file) as i64 / 2;
+    let said =
+        run_child(&folders.config, &within_data(&folders, &file), Errno::NODATA, middle, (0, FOR_EVER));
+    assert!(said.contains(r#"Witnessed with damage in ["history"]"#), "{said}");
+    // A sector can lie across two of the engine's blocks.
+    assert!((1..250).contains(&assert_keeps_its_records(&folders, &model)));
+}
+
+#[test]
+fn the_scrub_knows_each_error_that_a_bad_sector_gives() {
+    for errno in
+        [Errno::IO, Errno::NODATA, Errno::REMOTEIO, Errno::ILSEQ, Errno::BADMSG, Errno::UCLEAN, Errno::BADE]
+    {
+        let (folders, store, _) = Folders::filled(1);
+        drop(store);
+        // Only the start reads it, to verify it, before the sector goes bad.
+        let said = run_child(&folders.config, "/data/history/tables/", errno, 0, (2, FOR_EVER / 2));
+        assert!(said.contains(r#"damage in ["history"]"#), "{errno}: {said}");
+    }
+}
+
+#[test]
+fn a_bad_sector_costs_the_records_their_own_block_and_the_store_its_trust() {
+    let (mut folders, mut model) = (Folders::new(), Model::default());
+    folders.config.sizes.segment_bytes = 1 << 20;
+    let mut store = open(&folders.config).unwrap().store;
+    for channels in [0..1000, 1..4, 990..993] {
+        store.append(channels.flat_map(|id| model.update(id)).collect::<Vec<_>>()).unwrap();
+        store.flush().unwrap();
+        store.upkeep().run(Chore::Checkpoint).unwrap();
+    }
+    drop(store);
+    let file = largest_in(&folders.config.data.join("records"));
+    let middle = len(&file) as i64 / 2;
+    let said = run_child(&folders.config, &within_data(&folders, &file), Errno::IO, middle, (0, FOR_EVER));
+    assert!(said.contains("Blank with damage in []"), "{said}");
+
+    let opened = open(&folders.config).unwrap();
+    assert!(opened.image.meta.blank && !folders.config.data.join("damaged-1").exists());
+    assert!(opened.image.channels.values().all(|kept| *kept == model.image.channels[&kept.id]));
+    assert!((800..1000).contains(&opened.image.channels.len()), "{}", opened.image.channels.len());
+    model.assert_history(&opened.store.history());
+}
+
+#[test]
+fn a_bad_sector_in_the_identity_or_a_spare_segment_costs_nothing() {
+    let (folders, store, model) = Folders::filled(1);
+    drop(store);
+    assert!(files_in(&folders.config.data).iter().any(|file| file.ends_with("log/000002")));
+    for (part, offset) in [("/data/identity", 0), ("/data/log/000002", 0), ("/data/log/000002", 5000)] {
+        assert!(run_child(&folders.config, part, Errno::IO, offset, (0, FOR_EVER)).contains("a read failed"));
+        assert_eq!(assert_keeps_its_records(&folders, &model), 0);
+    }
+}
