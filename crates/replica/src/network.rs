@@ -34,7 +34,8 @@ pub(crate) async fn serve(
     let mut tasks = JoinSet::new();
     let agreement = Arc::new(Mutex::new(Agreement::new(config)));
     for (peer, entry) in (0..).zip(&config.cluster.replicas).filter(|(peer, _)| *peer != config.index) {
-        let dialer = Dialer::new(credentials.clone(), peer, entry.address.clone());
+        let dialer =
+            Dialer::new(credentials.clone(), peer, entry.address.clone()).remembering_in(&config.data);
         tasks.spawn(keep_asking(replica.clone(), peer, dialer, agreement.clone()));
     }
     let (answering, observers) = (replica.clone(), Arc::new(Pace::default()));

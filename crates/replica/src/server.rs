@@ -95,7 +95,8 @@ impl Server {
         let bind = |address: String| {
             std::net::TcpListener::bind(&address).map_err(|cause| Error::Listen { address, cause })
         };
-        let listener = bind(config.listen())?;
+        let listener =
+            wire::bind(&config).map_err(|cause| Error::Listen { address: config.listen(), cause })?;
         let metrics_listener = config.entry().metrics.map(|address| bind(address.to_string())).transpose()?;
         listener.set_nonblocking(true)?;
         info!(

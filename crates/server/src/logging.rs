@@ -1,12 +1,23 @@
 //! Logs go to standard error, so that standard output holds only a command's result.
+//!
+//! A thread of their own writes them. If whoever reads them stops, lines are dropped and no work waits.
 
 use std::{
-    io::{IsTerminal, Write, stderr},
+    io::{self, IsTerminal, Write, stderr},
     process::ExitCode,
+    sync::{Arc, OnceLock, mpsc},
+    thread,
+    time::Duration,
 };
 
 use anyhow::Context;
+use tracing_appender::non_blocking::{ErrorCounter, NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
+
+/// About 15 MB, and all that 10,000 closes have to tell.
+const MAX_WAITING_LINES: usize = 1 << 16;
+/// How long an exit waits for the last lines to be read.
+const EXIT_PATIENCE: Duration = Duration::from_secs(1);
 
 pub const FOR_SERVERS: &str = "warn,quorumwatch=info";
 
@@ -40,17 +51,42 @@ pub struct Args {
 impl Args {
     /// Starts logging, does a program's work, and reports its failure.
     pub fn around(&self, default_filter: &str, work: impl FnOnce() -> anyhow::Result<()>) -> ExitCode {
-        match start(self, default_filter).and_then(|()| work()) {
-            Ok(()) => ExitCode::SUCCESS,
-            Err(error) => {
-                report_fatal(self, &error);
-                ExitCode::FAILURE
-            }
+        let (writer, started) = start(self, default_filter);
+        let outcome = started.and_then(|()| work());
+        // Formatted with its causes, on one line.
+        if let (Err(error), Format::Json) = (&outcome, self.log_format) {
+            tracing::error!("{error:#}");
         }
+        let last_line = outcome.as_ref().err().filter(|_| matches!(self.log_format, Format::Text));
+        finish(writer, last_line.map(|error| format!("error: {error:#}")));
+        if outcome.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
     }
 }
 
-fn start(args: &Args, default: &str) -> anyhow::Result<()> {
+/// Standard error, which says how many lines it has missed once it takes lines again.
+struct Stream {
+    dropped: Arc<OnceLock<ErrorCounter>>,
+    admitted: usize,
+}
+
+impl Write for Stream {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        // A standard error that is closed is no reason to stop.
+        _ = stderr().write_all(line);
+        Ok(line.len())
+    }
+
+    /// Called whenever no line is waiting, so there is room for this one.
+    fn flush(&mut self) -> io::Result<()> {
+        let dropped = self.dropped.get().map_or(0, ErrorCounter::dropped_lines);
+        if let lines @ 1.. = dropped - std::mem::replace(&mut self.admitted, dropped) {
+            tracing::warn!(lines, "the log was not being read, so lines were dropped");
+        }
+        Ok(())
+    }
+}
+
+fn start(args: &Args, default: &str) -> (WorkerGuard, anyhow::Result<()>) {
     let filter = args.log.as_deref().unwrap_or(default);
     let filter = EnvFilter::try_new(filter).with_context(|| format!("bad log filter {filter:?}"));
     let (filter, result) = match filter {
@@ -58,20 +94,29 @@ fn start(args: &Args, default: &str) -> anyhow::Result<()> {
         // The complaint about the filter has to be logged too.
         Err(error) => (EnvFilter::new("error"), Err(error)),
     };
+    let dropped = Arc::new(OnceLock::new());
+    let queue = NonBlockingBuilder::default().buffered_lines_limit(MAX_WAITING_LINES).thread_name("log");
+    let (lines, writer) = queue.finish(Stream { dropped: dropped.clone(), admitted: 0 });
+    dropped.get_or_init(|| lines.error_counter());
     // It would report a closed standard error there, and panic.
     let logs =
-        tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr).log_internal_errors(false);
+        tracing_subscriber::fmt().with_env_filter(filter).with_writer(lines).log_internal_errors(false);
     match args.log_format {
         Format::Text => logs.with_ansi(stderr().is_terminal()).with_target(false).init(),
         Format::Json => logs.json().flatten_event(true).init(),
     }
-    result
+    (writer, result)
 }
 
-/// Prints the error that ends the process, with its causes, on one line.
-fn report_fatal(args: &Args, error: &anyhow::Error) {
-    match args.log_format {
-        Format::Text => drop(writeln!(stderr(), "error: {error:#}")),
-        Format::Json => tracing::error!("{error:#}"),
-    }
+/// Writes what is waiting, and then the error that ends the process.
+fn finish(writer: WorkerGuard, last_line: Option<String>) {
+    let (done, is_done) = mpsc::channel::<()>();
+    let is_failure = last_line.is_some();
+    thread::spawn(move || {
+        drop(writer);
+        last_line.into_iter().for_each(|line| drop(writeln!(stderr(), "{line}")));
+        drop(done);
+    });
+    // A pager may take its time over an error, but a replica that has failed must exit to be started again.
+    _ = is_done.recv_timeout(if is_failure { 5 * EXIT_PATIENCE } else { EXIT_PATIENCE });
 }

@@ -20,12 +20,10 @@ use crate::{
     identity::read_subject,
 };
 
-/// An expired certificate stops a replica from guarding funds, so expiry is a backstop and not a routine.
+/// Members whose certificates are newer refuse an expired one, so expiry is a backstop and not a routine.
 /// Rotating the authority is what takes a certificate out of use.
-const MEMBER_LIFETIME: Duration = Duration::days(5 * 365);
+pub(crate) const MEMBER_LIFETIME: Duration = Duration::days(5 * 365);
 const AUTHORITY_LIFETIME: Duration = Duration::days(20 * 365);
-/// Lets hosts whose clocks run behind use a certificate at once.
-const BACKDATE: Duration = Duration::days(1);
 
 /// The three steps of a rotation. After each, copy every member's two `.pem` files to its host.
 /// Members one step apart still accept each other, so no step interrupts the cluster.
@@ -144,7 +142,8 @@ fn parameters(dns_name: String, name: String, lifetime: Duration) -> Result<Cert
     let mut params = CertificateParams::new([dns_name])?;
     params.distinguished_name = DistinguishedName::new();
     params.distinguished_name.push(DnType::CommonName, name);
-    let now = OffsetDateTime::now_utc();
-    (params.not_before, params.not_after) = (now - BACKDATE, now + lifetime);
+    // A machine whose clock has been reset, such as a gRPC client's, must still accept it.
+    (params.not_before, params.not_after) =
+        (OffsetDateTime::UNIX_EPOCH, OffsetDateTime::now_utc() + lifetime);
     Ok(params)
 }

@@ -1,13 +1,12 @@
 //! Making connections: dialling a replica, and admitting callers.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, path::Path, sync::Arc, time::Duration};
 
 use rustls::pki_types::ServerName;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
     sync::OwnedSemaphorePermit,
-    task::JoinSet,
     time::{sleep, timeout},
 };
 use tokio_rustls::TlsConnector;
@@ -15,14 +14,12 @@ use tracing::{debug, info, warn};
 
 use crate::{
     ALPN, Connection, Credentials, HostPort, LinkError, Member, Newcomer, Purpose, SILENCE_LIMIT, Settings,
-    listen, seats::Seats,
+    addresses::Addresses, listen, seats::Seats,
 };
 
 const REDIAL_AFTER: Duration = Duration::from_millis(15);
 /// A refused certificate is not mended in milliseconds, and each try costs both sides a handshake.
 const REDIAL_AFTER_REFUSAL: Duration = Duration::from_millis(500);
-/// When the kernel would send its second SYN. Fresh attempts have replaced this one by then.
-const CONNECT_LIMIT: Duration = Duration::from_secs(1);
 /// Callers that have not yet shown a certificate.
 const MAX_HANDSHAKES: usize = 256;
 /// A caller's first byte, if it is the node's writer. Any other sends 0.
@@ -36,6 +33,7 @@ pub struct Dialer {
     credentials: Credentials,
     replica: u8,
     address: HostPort,
+    addresses: Addresses,
     to_write: bool,
     settings: Settings,
     pause: Duration,
@@ -45,7 +43,22 @@ pub struct Dialer {
 impl Dialer {
     pub fn new(credentials: Credentials, replica: u8, address: HostPort) -> Self {
         let (settings, pause) = Default::default();
-        Self { credentials, replica, address, to_write: false, settings, pause, last_failure: None }
+        let addresses = Addresses::new(credentials.bundle(), replica, &address);
+        Self {
+            credentials,
+            replica,
+            address,
+            addresses,
+            to_write: false,
+            settings,
+            pause,
+            last_failure: None,
+        }
+    }
+
+    /// Keeps the replica's last good address in this folder, and not in the bundle.
+    pub fn remembering_in(self, folder: &Path) -> Self {
+        Self { addresses: Addresses::new(folder, self.replica, &self.address), ..self }
     }
 
     /// Whether to ask for a writer's seat, which no number of observers can take.
@@ -79,7 +92,14 @@ impl Dialer {
     }
 
     async fn connect(&mut self) -> Result<Connection, LinkError> {
-        let socket = connect_tcp(&self.address).await.map_err(LinkError::Unreachable)?;
+        let socket = self.addresses.connect().await.map_err(LinkError::Unreachable)?;
+        let address = socket.peer_addr()?;
+        let connection = self.shake_hands(socket).await;
+        self.addresses.note(address, connection.is_ok());
+        connection
+    }
+
+    async fn shake_hands(&mut self, socket: TcpStream) -> Result<Connection, LinkError> {
         socket.set_nodelay(true)?;
         let name = self.credentials.cluster().dns_name(Member::Replica(self.replica));
         let name = ServerName::try_from(name).map_err(io::Error::other)?;
@@ -100,22 +120,6 @@ impl Dialer {
         self.settings = settings;
         Connection::new(socket, tls.into(), self.credentials.clone(), Purpose::Peer(self.replica))
     }
-}
-
-/// Starts attempts side by side, so that a host whose packets vanished is reached as soon as it is back.
-async fn connect_tcp(address: &HostPort) -> io::Result<TcpStream> {
-    let resolved: Arc<[_]> = tokio::net::lookup_host(address.as_str()).await?.collect();
-    let mut attempts = JoinSet::new();
-    let first_to_finish = async {
-        loop {
-            let resolved = resolved.clone();
-            attempts.spawn(async move { TcpStream::connect(&*resolved).await });
-            if let Ok(Some(finished)) = timeout(REDIAL_AFTER, attempts.join_next()).await {
-                return finished?;
-            }
-        }
-    };
-    timeout(CONNECT_LIMIT, first_to_finish).await.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()))
 }
 
 /// Runs `serve` in a task of its own for each caller that shows a certificate of this cluster, and tells each

@@ -11,6 +11,7 @@ use x509_parser::extensions::GeneralName;
 
 use crate::{
     REPLICAS,
+    authority::MEMBER_LIFETIME,
     files::{ConfigError, InFile},
 };
 
@@ -80,6 +81,11 @@ impl Identity {
     pub fn load(bundle: &Path) -> Result<Self, ConfigError> {
         let path = bundle.join(IDENTITY_FILE);
         Self::of(&CertificateDer::from_pem_file(&path).in_file(&path)?).in_file(&path)
+    }
+
+    /// Not the start of its validity, which is set far back.
+    pub fn issued(&self) -> SystemTime {
+        self.expires - MEMBER_LIFETIME
     }
 
     /// The DNS name in the certificate, which a TLS client must ask for.

@@ -6,6 +6,7 @@
 //! A [`Dialer`] and [`accept`] make [`Connection`]s. A connection's task reads frames, and any thread can
 //! send on its [`Link`].
 
+mod addresses;
 mod authority;
 mod batch;
 mod bundle;
@@ -23,6 +24,7 @@ mod seats;
 mod settings;
 mod tls;
 
+pub use addresses::bind;
 pub use authority::{RotationStep, renew_certificates, rotate_authority};
 pub use batch::{Batch, Item};
 pub use bundle::{

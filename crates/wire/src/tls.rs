@@ -3,6 +3,7 @@
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
+    time::{SystemTime, UNIX_EPOCH},
 };
 
 use rustls::{
@@ -12,6 +13,7 @@ use rustls::{
     pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem::PemObject},
     server::{Acceptor, WebPkiClientVerifier, danger::ClientCertVerifier},
     sign::{CertifiedKey, SingleCertAndKey},
+    time_provider::TimeProvider,
     version::TLS13,
 };
 use tokio::net::TcpStream;
@@ -41,6 +43,10 @@ impl Credentials {
 
     pub fn cluster(&self) -> ClusterId {
         self.cluster
+    }
+
+    pub(crate) fn bundle(&self) -> &Path {
+        &self.bundle
     }
 
     pub async fn client_config(&self) -> Result<ClientConfig, ConfigError> {
@@ -79,8 +85,9 @@ impl Credentials {
 
     /// Why a certificate that once passed would be refused now. A file that cannot be read is no reason.
     pub async fn objection_to(&self, certificate: CertificateDer<'static>) -> Option<rustls::Error> {
-        let verify =
-            move |bundle: &Path| Ok(verifier(bundle)?.verify_client_cert(&certificate, &[], UnixTime::now()));
+        let verify = move |bundle: &Path| {
+            Ok(verifier(bundle)?.verify_client_cert(&certificate, &[], Clock::of(bundle)?.0))
+        };
         self.read(verify).await.ok()?.err()
     }
 
@@ -94,12 +101,32 @@ impl Credentials {
     }
 }
 
+/// The time at which one handshake judges the peer's certificate.
+#[derive(Debug)]
+struct Clock(UnixTime);
+
+impl Clock {
+    /// A clock by which our own certificate is not valid would refuse every peer's too, and leave the funds
+    /// unguarded. Peers are then judged as of the day when ours was issued.
+    fn of(bundle: &Path) -> Result<Self, ConfigError> {
+        let (own, now) = (Identity::load(bundle)?, SystemTime::now());
+        let time = if (own.issued()..own.expires).contains(&now) { now } else { own.issued() };
+        Ok(Self(UnixTime::since_unix_epoch(time.duration_since(UNIX_EPOCH).unwrap_or_default())))
+    }
+}
+
+impl TimeProvider for Clock {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(self.0)
+    }
+}
+
 fn provider() -> Arc<CryptoProvider> {
     Arc::new(aws_lc_rs::default_provider())
 }
 
 fn client_config(bundle: &Path) -> Result<ClientConfig, ConfigError> {
-    let mut config = ClientConfig::builder_with_provider(provider())
+    let mut config = ClientConfig::builder_with_details(provider(), Arc::new(Clock::of(bundle)?))
         .with_protocol_versions(&[&TLS13])
         .in_file(bundle)?
         .with_root_certificates(roots(bundle)?)
@@ -110,7 +137,7 @@ fn client_config(bundle: &Path) -> Result<ClientConfig, ConfigError> {
 }
 
 fn server_config(bundle: &Path) -> Result<ServerConfig, ConfigError> {
-    let mut config = ServerConfig::builder_with_provider(provider())
+    let mut config = ServerConfig::builder_with_details(provider(), Arc::new(Clock::of(bundle)?))
         .with_protocol_versions(&[&TLS13])
         .in_file(bundle)?
         .with_client_cert_verifier(verifier(bundle)?)

@@ -69,10 +69,9 @@ impl Watcher {
         let node = RpcNode::new(&config.chain, config.cluster.network, urgent.handle().clone(), stopped)?;
         let mut engine = Engine::new(config.index, &replica.signer(), Duration::ZERO);
         let tools = Arc::new(Tools { replica: replica.clone(), history, node, inbox: inbox.clone() });
-        let teller = story::start()?;
         let thread = thread::Builder::new().name("watcher".to_owned()).spawn(move || {
             records.into_iter().for_each(|record| engine.changed(record));
-            watch(engine, &replica, [&urgent, &routine], &tools, &teller);
+            watch(engine, &replica, [&urgent, &routine], &tools);
             drop(running);
         })?;
         Ok(Self { inbox, thread: Some(thread) })
@@ -88,13 +87,7 @@ impl Drop for Watcher {
     }
 }
 
-fn watch(
-    mut engine: Engine,
-    replica: &Handle,
-    [urgent, routine]: [&Runtime; 2],
-    tools: &Arc<Tools>,
-    teller: &story::Teller,
-) {
+fn watch(mut engine: Engine, replica: &Handle, [urgent, routine]: [&Runtime; 2], tools: &Arc<Tools>) {
     let started = Instant::now();
     loop {
         let mail = tools.inbox.take(TICK);
@@ -117,7 +110,7 @@ fn watch(
                 tools.inbox.post(|mail| mail.reports.push(report));
             });
         }
-        milestones.into_iter().for_each(|milestone| drop(teller.send(milestone)));
+        milestones.into_iter().for_each(|(channel, milestone)| story::log(channel, milestone));
         commands.iter().for_each(log);
         let mut commands = commands.into_iter();
         while commands.len() > 0 {

@@ -1,24 +1,11 @@
 //! One log line for each event in a channel's closing.
 
-use std::{io, sync::mpsc, thread};
-
 use channel::ChannelId;
 use claims::{Confirmed, Milestone};
 use quorum::Spender;
 use tracing::{info, warn};
 
-pub(super) type Teller = mpsc::Sender<(ChannelId, Milestone)>;
-
-/// A mass close makes many lines, and a slow reader of the log must not hold up a penalty. The thread ends
-/// with the sender.
-pub(super) fn start() -> io::Result<Teller> {
-    let (teller, milestones) = mpsc::channel();
-    let tell = move || milestones.into_iter().for_each(|(channel, milestone)| log(channel, milestone));
-    thread::Builder::new().name("story".to_owned()).spawn(tell)?;
-    Ok(teller)
-}
-
-fn log(channel: ChannelId, milestone: Milestone) {
+pub(super) fn log(channel: ChannelId, milestone: Milestone) {
     match milestone {
         Milestone::Frozen { cause, holder_number, deadline } => {
             info!(%channel, cause, commitment = holder_number, deadline, "frozen")
