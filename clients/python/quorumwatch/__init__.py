@@ -121,7 +121,9 @@ class Writer:
     @_typed_errors()
     def check_secret(self, channel: int, revocation: pb.Revocation) -> pb.CheckSecretResponse:
         """Shows the cluster our own secret from a peer's `channel_reestablish`, in case it has lost updates."""
-        return self._stub.CheckSecret(pb.CheckSecretRequest(channel=channel, revocation=revocation), self._timeout)
+        return self._stub.CheckSecret(
+            pb.CheckSecretRequest(channel=channel, revocation=revocation), self._timeout
+        )
 
     @_typed_errors()
     def read(self, channel: int) -> pb.Channel:
