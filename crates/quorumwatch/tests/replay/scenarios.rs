@@ -132,6 +132,7 @@ scenarios! {
     oldest_state: [Punished, CoinsAddUp];
     one_away_zone_reboots: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp], Played::saved_after_the_last_reboot;
     overlapping_faults: [NeverRevoked, Punished, CoinsAddUp], |report| report.stalls.iter().any(|stall| stall.cause == StallCause::Reboot);
+    overlapping_faults_excluded: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp], Played::saved_after_the_last_reboot;
     outage_backlog: [MinorityRefuses], |report| report.updates.refused_closing == 0;
     overload: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];
     reorgs: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];
