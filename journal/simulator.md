@@ -143,3 +143,19 @@ the whole batch again, so one channel failed the others' facts. Both have tests.
 
 The oracle changed for seed 569116. It no longer owes anything for a fact that comes after a pruning. The review showed that this alone
 was looser, so it now fails any pruning that comes while a revocation or a preimage could still be of use.
+
+## The checks that had been loosened
+
+Over one release, a check was loosened each time that it failed for a reason that seemed harmless. One of those reasons was a revoked state. Each was put back
+and run, and is now as narrow as its one case.
+
+| what was excused | with the check put back | now |
+| --- | --- | --- |
+| No run had a silently old disk beside two other bad ones | 82 of 1,532 seeds past the fault model failed | Drawn again, and aimed at the three holders of an update. Only three that all pass for good are left out. |
+| Estimates were made exact for the calm | 12 of 139 seeds with a chain had a late claim. Eleven were sweeps and none a penalty. The nine that I looked at had every estimate at half the truth, or no rate at all | Wrong estimates stay. In those two cases, claims other than penalties are timed once the estimates are mended. |
+| A call for fee coins, once claims held a fifth of the wallet | None of 3,605 seeds with a chain or 2,500 sieges failed | Not excused. |
+| Any anchor child, in the rule for minorities | None of those 3,605 failed, and once 3 of 280,000 had | Only the child of a commitment that a reorg undid. |
+| All missing history, once three disks had lacked some | None of 3,824 seeds past the fault model failed | Only rows that no whole disk held at that time. |
+| A disk was old after any vote by its stand-in | None of those failed, and once 2 of a million had | Only after a vote by an old copy that had yet to rejoin. |
+| A death in the calm, from a crash that struck in the storm | None of those failed | Not excused. The process stops when the storm ends. |
+| The network never repeated an order to close | Seed 1641: an order was refused, and its copy sealed the channel | Repeated like any message. TLS never does that, so a copy counts as an order. |

@@ -29,6 +29,8 @@ impl World {
         if let Err(error) = process.tend_store() {
             return self.die_of(index, &error);
         }
+        let setback = process.replica.status(process.clock.read(now)).recovery.setback;
+        require!(self.record, setback.is_none(), "no false setback", "replica {index}: {setback:?}");
         let (mut disk, gaps) = upkeep.status();
         disk.is_hung = process.flushing_since.is_some_and(|since| now > since + HUNG_AFTER);
         self.record.path(disk.is_hung, "a hung disk");

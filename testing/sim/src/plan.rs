@@ -147,6 +147,7 @@ impl Plan {
     /// Disks are lost just after they have answered, with updates on barely three of them.
     fn focus_on_disks(&mut self, dice: &mut Dice) {
         self.faults.0.extend([(Fault::OldDisk, 40), (Fault::EmptyDisk, 30), (Fault::PowerLoss, 20)]);
+        self.faults.0.extend([(Fault::ZeroBlock, 15), (Fault::GiveReplace, 60)]);
         self.faults.0.extend([(Fault::Starve, 20), (Fault::NodeAmnesia, dice.pick(&[0, 40]))]);
         self.longest_fault = self.storm / dice.pick(&[8, 32]);
         self.focus(
@@ -168,13 +169,19 @@ impl Plan {
 
     /// Disks come and go in any number, while some replicas lag and freezes are tried.
     fn focus_past_fault_model(&mut self, dice: &mut Dice) {
-        let disks =
-            [(Fault::Unplug, 30), (Fault::UnmountedStart, 10), (Fault::EmptyDisk, 5), (Fault::OldDisk, 5)];
+        let disks = [
+            (Fault::Unplug, 30),
+            (Fault::UnmountedStart, 10),
+            (Fault::EmptyDisk, 5),
+            (Fault::OldDisk, 15),
+            (Fault::ZeroBlock, 15),
+        ];
         self.faults.0.extend(dice.swarm(&disks).0);
         self.faults.0.extend([
             (Fault::Unplug, 10),
             (Fault::Replug, 60),
             (Fault::Bootstrap, 5),
+            (Fault::GiveReplace, dice.pick(&[0, 20, 60])),
             (Fault::LongAbsence, dice.pick(&[0, 20])),
             (Fault::Starve, 20),
         ]);
@@ -182,10 +189,13 @@ impl Plan {
         (self.past_fault_model, self.longest_fault) = (true, self.storm / dice.pick(&[8, 32]));
         self.fault_gap = self.storm / dice.pick(&[10, 20, 40]);
         self.focus(dice, &[Moment::Share, Moment::Trusted], &[Kind::Update]);
-        if dice.percent(20) {
-            // This takes half a second, in which any other loss would spoil it.
-            (self.faults, self.fault_gap, self.aimed_faults) =
-                (Mix(vec![(Fault::Replace, 1)]), self.storm / 2, 0);
+        if dice.percent(40) {
+            // Each takes half a second, in which any other loss would spoil it.
+            let story = dice.pick(&[Fault::NewDisk, Fault::ThirdBadDisk, Fault::ThirdBadDisk]);
+            let faults = Mix(vec![(story, 1), (Fault::GiveReplace, dice.pick(&[0, 3]))]);
+            (self.fault_gap, self.aimed_faults) =
+                (self.storm / 2 / faults.0.iter().map(|(_, weight)| weight).sum(), 0);
+            self.faults = faults;
         }
     }
 

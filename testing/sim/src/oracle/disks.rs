@@ -21,6 +21,8 @@ pub struct Disk {
     pub(super) sound: bool,
     /// If it has lost data, it may not know.
     pub(super) looks_whole: bool,
+    /// Its process has the operator's `replace`.
+    pub(super) is_replaced: bool,
     /// From a fault until the store has found no gap in its history, or filled them all.
     pub(super) may_lack_rows: bool,
     /// What was true when the process started, all of which a rejoin must bring it.
@@ -38,7 +40,7 @@ pub(super) struct Owed {
 impl Oracle {
     pub fn trusted(&mut self, index: u8) {
         let disk = &mut self.disks[usize::from(index)];
-        disk.sound = disk.meta.birth == self.birth;
+        (disk.sound, disk.is_replaced) = (disk.meta.birth == self.birth, false);
         self.check_all_held();
     }
 
@@ -48,6 +50,7 @@ impl Oracle {
         (disk.meta, disk.channels, disk.owed) =
             (image.meta, image.channels.values().map(|record| (record.id, record.clone())).collect(), owed);
         (disk.values, disk.owed_without) = (image.values.clone(), [(); REPLICAS].map(|()| disk.owed.clone()));
+        disk.is_replaced = false;
         self.note_lineage(index);
         self.looks.retain(|(looker, _), _| *looker != index);
         self.check_flushed_history(index, history);
