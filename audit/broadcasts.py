@@ -6,12 +6,12 @@ from audit.findings import Findings, Promise
 from audit.htlcs import htlc_due
 from audit.record import FundingSpend, Record, Submission
 from audit.timeline import MAJORITY
-from audit.transaction import Transaction
 
 # A transaction that a majority decided may leave this long after the majority was lost, pauses aside.
 IN_FLIGHT_MS = 5000.0
-# A penalty may pay this share of what it takes, and a subsidy for each HTLC and one more.
-PENALTY_SHARE, SUBSIDY_SAT = 0.9, 250_000
+# A penalty may pay this share of what it takes. It may pay the rest too, but only to meet the going rate, which a
+# replica's estimate can overshoot.
+PENALTY_SHARE, OVERSHOOT = 0.9, 2
 # The player gives a cooperative close this many blocks before it is forced.
 MUTUAL_CLOSE_BLOCKS = 6
 
@@ -43,7 +43,7 @@ def check(record: Record, findings: Findings) -> None:
                 _not_forced_early(record, spend.ch, submission.t, findings)
         else:
             _destinations(record, submission, findings)
-            _budget(record, tx, revoked, findings)
+            _budget(record, submission, revoked, findings)
             # Their commitment or second stage is acted on only once it is in a block.
             theirs = {
                 txid for txid, _ in tx.inputs if txid in record.transactions and txid not in record.ours
@@ -103,12 +103,14 @@ def _not_forced_early(record: Record, ch: int, t: float, findings: Findings) -> 
         findings.holds(Promise.NOT_NEEDLESS, record.height_at(t) >= due, *evidence)
 
 
-def _budget(record: Record, tx: Transaction, revoked: set[str], findings: Findings) -> None:
+def _budget(record: Record, submission: Submission, revoked: set[str], findings: Findings) -> None:
+    tx = submission.tx
     values = {outpoint: sat for outpoint in tx.inputs if (sat := record.value(outpoint)) is not None}
     taken = [sat for (parent, _), sat in values.items() if parent in revoked]
     if taken and len(values) == len(tx.inputs):
         fee = sum(values.values()) - sum(output.sat for output in tx.outputs)
-        budget = PENALTY_SHARE * sum(taken) + SUBSIDY_SAT * (len(taken) + 1)
+        at_going_rate = OVERSHOOT * record.dearest_rate(-math.inf, submission.t) * tx.weight / 4
+        budget = max(PENALTY_SHARE * sum(taken), min(at_going_rate, sum(taken)))
         findings.holds(Promise.BUDGET, fee <= budget, tx.txid, "pays", fee, "to take", sum(taken))
 
 

@@ -438,6 +438,17 @@ def a_penalty_that_gives_the_miners_too_much(run: Sample) -> None:
     run.submitted.append((2010, "replica1", spend(CHEAT, 4, fee=46_000_000)))
 
 
+@breaks(Promise.BUDGET)
+def a_penalty_that_pays_nearly_all_of_a_small_output(run: Sample) -> None:
+    run.submitted.append((2010, "replica1", spend(CHEAT, 2, fee=29_000)))
+
+
+@breaks()
+def a_penalty_that_pays_as_much_to_meet_the_going_rate(run: Sample) -> None:
+    a_penalty_that_pays_nearly_all_of_a_small_output(run)
+    run.feerates = [{"t": 0, "sat_vb": 280}]
+
+
 @breaks(Promise.PAID)
 def our_second_stage_left_behind(run: Sample) -> None:
     second_stage = spend(OURS, 2, to=LOCKED, script=HTLC_SCRIPT_START)
