@@ -27,9 +27,10 @@ pub struct Limits {
     pub max_unfunded_channels: u64,
 }
 
-/// All that a verdict depends on, apart from the update and the state before it.
+/// How the replicas judge a step that opens a channel, and every step while the writer or one of them is of 0.2.0.
 ///
-/// The writer sends every replica the same terms. So if one refuses the update, none has stored it.
+/// The writer sends every replica the same terms, and every release gives the same verdict on them. So if one refuses
+/// the update, none has stored it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Terms {
     pub limits: Limits,
@@ -55,7 +56,9 @@ pub enum OverLimit {
     DelayTooShort { blocks: u16, least: u16 },
     #[error("the holder's to_self_delay of {blocks} is too long: limits.max_holder_delay is {most}")]
     DelayTooLong { blocks: u16, most: u16 },
-    #[error("the commitment's fee and dust of {fee_sat} sat are over its limit of {limit_sat} sat")]
+    #[error(
+        "a commitment's fee and dust could cost the holder {fee_sat} sat, over its limit of {limit_sat} sat"
+    )]
     Fee { fee_sat: u64, limit_sat: u64 },
     #[error("the channel has had {most} HTLCs (limits.max_past_htlcs), and may only resolve them and close")]
     PastHtlcs { most: u64 },
@@ -63,6 +66,19 @@ pub enum OverLimit {
     UnfundedChannels { most: u64 },
     #[error("the funding output on chain is not the one that the channel names")]
     Misfunded,
+}
+
+/// Why the holder may not offer an HTLC now. It fails the incoming one back, and nothing closes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+pub enum Undefended {
+    #[error("the fee wallet holds {held_sat} sat, and would need {needed_sat} sat to defend it")]
+    FeeWallet { needed_sat: u64, held_sat: u64 },
+    #[error("no replica has a current view of the chain, so its incoming channel may be closed")]
+    ChainUnknown,
+    #[error("an HTLC with its payment hash came in on a channel that is closed or closing")]
+    IncomingClosed,
+    #[error("the onward channel has had all the HTLCs that it may (limits.max_past_htlcs)")]
+    ChannelFull,
 }
 
 impl Default for Limits {
@@ -80,7 +96,7 @@ impl Default for Limits {
 }
 
 impl Limits {
-    /// The most that a commitment with this many HTLCs may leave to the miner.
+    /// The most that a commitment with this many HTLCs may leave to the miner, of the holder's money.
     pub fn fee_limit_sat(&self, funding_sat: u64, htlcs: usize) -> u64 {
         let by_size = |htlcs| {
             let fee = commitment_weight(htlcs).to_vbytes_ceil() * u64::from(self.max_feerate_sat_vb);

@@ -10,6 +10,7 @@ mod cores;
 pub mod curve;
 mod encoding;
 mod invalid;
+mod ledger;
 mod params;
 mod revocations;
 mod rules;
@@ -19,7 +20,7 @@ mod transition;
 pub mod tx;
 mod update;
 
-pub use admission::{Flag, Limits, OverLimit, Terms};
+pub use admission::{Flag, Limits, OverLimit, Terms, Undefended};
 pub use bytes::{Announcement, ChannelId, Digest, PaymentHash, Point, Preimage, Secret, Signature};
 pub use commitment::{
     ANCHOR_SAT, Closing, Commitment, CommitmentSignatures, CounterpartyCommitment, DUST_SAT, Direction,
@@ -27,6 +28,7 @@ pub use commitment::{
 };
 pub use cores::{Cores, MAX_HTLCS_ON_ONE_THREAD};
 pub use invalid::Invalid;
+pub use ledger::{FeeMark, Ledger, added};
 pub use params::{Basepoints, ChannelParams, Funding, Party, Side};
 pub use revocations::{Revocation, Revocations};
 pub use rules::MAX_VERSIONS;

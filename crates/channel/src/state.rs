@@ -70,7 +70,7 @@ impl ChannelState {
         self.live_commitments().map(|commitment| commitment.htlcs.len()).sum()
     }
 
-    fn live_commitments(&self) -> impl Iterator<Item = &Commitment> {
+    pub fn live_commitments(&self) -> impl Iterator<Item = &Commitment> {
         let ours = self.holder.iter().map(|holder| &holder.commitment);
         ours.chain(self.counterparty.iter().map(|version| &version.commitment))
     }

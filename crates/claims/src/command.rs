@@ -1,7 +1,7 @@
 //! What the engine asks of its replica.
 
 use channel::{ChannelId, Preimage};
-use quorum::{ChainStatus, Event, FailedHtlc, Intent, MAJORITY, Replica, Time, Trust, replicas};
+use quorum::{ChainStatus, Cover, Event, FailedHtlc, Intent, MAJORITY, Replica, Time, Trust, replicas};
 
 use crate::Heartbeat;
 
@@ -16,6 +16,8 @@ pub enum Command {
     LearnPreimage(ChannelId, Preimage),
     Prune(ChannelId),
     FlagMisfunded(ChannelId),
+    FlagSpent(ChannelId),
+    SetCover(Option<Cover>),
     ReportFinalClose(ChannelId, Vec<FailedHtlc>),
     ForgetFindings(ChannelId),
     SetUnfunded(u64),
@@ -36,6 +38,8 @@ impl Command {
             Self::FlagMisfunded(id) => replica.flag_misfunded(id),
             Self::ReportFinalClose(id, failed) => replica.report_final_close(id, failed),
             Self::ForgetFindings(id) => replica.forget_findings(id),
+            Self::FlagSpent(id) => replica.flag_spent(id),
+            Self::SetCover(cover) => replica.set_cover(now, cover),
             Self::SetUnfunded(channels) => replica.set_unfunded(channels),
             Self::Publish(event) => replica.publish(event),
             Self::SetStatus(status) => replica.set_chain(status),

@@ -33,7 +33,7 @@ mod thread;
 mod writer;
 
 pub use birth::BootstrapError;
-pub use channel::{ChannelId, Closing, Invalid, Limits, OverLimit, Revocation, Step};
+pub use channel::{ChannelId, Closing, Invalid, Limits, OverLimit, Revocation, Step, Undefended};
 pub use error::{ConnectError, Error};
 pub use events::Events;
 pub use operator::{Frozen, Operator};

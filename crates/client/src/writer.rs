@@ -2,7 +2,7 @@
 
 use std::{collections::HashSet, ops::Deref, sync::Arc};
 
-use channel::{Announcement, Basepoints, Invalid, Limits, Point, Preimage, Secret, Signature};
+use channel::{Announcement, Basepoints, Htlc, Invalid, Limits, Point, Preimage, Secret, Signature};
 use quorum::{Birth, Operation, Reply, Role, Succession};
 use wire::Member;
 
@@ -143,6 +143,20 @@ impl Writer {
             Reply::Saved(saved) => Some(check_secret(saved)),
             _ => None,
         })
+    }
+
+    /// Whether the cluster could defend these offered HTLCs on chain. If not, it fails with [`Refusal::Forward`],
+    /// and the node fails the incoming ones back. With no HTLCs it asks whether any forward can be made.
+    ///
+    /// The answer comes from what the writer knows, and a yes books the HTLCs' cost against the fee wallet.
+    pub fn may_forward(&self, htlcs: Vec<Htlc>) -> Pending<()> {
+        self.thread.submit(Operation::MayForward(htlcs), |_| Some(Ok(())))
+    }
+
+    /// For a node that cannot take an HTLC back once it has built the commitment. No later step of this writer
+    /// is refused for its forwards, so the node must call [`may_forward`](Self::may_forward) before each.
+    pub fn ask_before_forwarding(&self) -> Pending<()> {
+        self.thread.submit(Operation::AskBeforeForwarding, |_| Some(Ok(())))
     }
 
     /// Saves preimages and the counterparty's revocations on a majority. A closing channel takes them too.

@@ -1,6 +1,6 @@
 //! A refusal's cause, as a name that a program can act on.
 
-use client::{Invalid, OverLimit, Refusal, SignError};
+use client::{Invalid, OverLimit, Refusal, SignError, Undefended};
 
 use crate::pb::Cause;
 
@@ -9,6 +9,10 @@ pub(crate) fn of(refusal: &Refusal) -> Cause {
         Refusal::Invalid(invalid) => of_invalid(invalid),
         Refusal::OverLimit(limit) => of_limit(limit),
         Refusal::BadClosing(terms) => of_closing(terms),
+        Refusal::Forward(Undefended::FeeWallet { .. }) => Cause::ForwardFeeWallet,
+        Refusal::Forward(Undefended::ChainUnknown) => Cause::ForwardChainUnknown,
+        Refusal::Forward(Undefended::IncomingClosed) => Cause::ForwardIncomingClosed,
+        Refusal::Forward(Undefended::ChannelFull) => Cause::ForwardChannelFull,
         Refusal::NoMajority => Cause::NoMajority,
         Refusal::Overloaded => Cause::Overloaded,
         Refusal::Forbidden => Cause::Forbidden,

@@ -19,9 +19,9 @@ pub(crate) fn status(error: Error) -> Status {
         Error::Refused(Refusal::NoMajority | Refusal::OtherBirth | Refusal::ClusterBehind) => {
             ("refused", Code::Unavailable)
         }
-        Error::Refused(Refusal::Overloaded | Refusal::DisksFull | Refusal::ValuesFull) => {
-            ("refused", Code::ResourceExhausted)
-        }
+        Error::Refused(
+            Refusal::Overloaded | Refusal::DisksFull | Refusal::ValuesFull | Refusal::Forward(_),
+        ) => ("refused", Code::ResourceExhausted),
         Error::Refused(Refusal::Forbidden) => ("refused", Code::PermissionDenied),
         Error::Unknown => ("unknown", Code::DeadlineExceeded),
         Error::Stopped => ("unknown", Code::Unavailable),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use channel::ChannelId;
+use channel::{ChannelId, Htlc};
 
 use crate::{Address, Channel, Job, Message, Write};
 
@@ -37,6 +37,13 @@ pub enum Notice {
         /// All that was written before the look began can be read. A hung disk does not wait for that.
         is_flushed: bool,
     },
+    /// All of a channel's received HTLCs that came after their preimage, and that nothing of ours rests on.
+    LateHtlcs {
+        id: ChannelId,
+        htlcs: Vec<Htlc>,
+    },
+    /// Whether a majority takes updates.
+    Saving(bool),
     Gossip {
         from: u8,
         bytes: Vec<u8>,

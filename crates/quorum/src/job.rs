@@ -290,7 +290,14 @@ pub(crate) fn tip(signer: &Signer, record: &Channel) -> Answer {
         previous: state.previous,
         receipt: signer.receipt(&state.digest),
     });
-    Answer::Tip { saved, tail: record.tail.as_ref().map(|tail| (tail.stamp, tail.update.clone())) }
+    let ledger = record.saved.as_ref().map(|state| channel::Ledger::of(state, record.past_htlcs));
+    let mark = record.facts.last().and_then(crate::Fact::fee_mark);
+    let background = Some(Box::new(crate::Background { ledger, mark }));
+    Answer::Tip {
+        saved,
+        tail: record.tail.as_ref().map(|tail| (tail.stamp, tail.update.clone())),
+        background,
+    }
 }
 
 fn sign_closing(signer: &Signer, record: &Channel, closing: &Closing) -> Answer {

@@ -8,16 +8,16 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{
     Announcement, Basepoints, ChannelId, ChannelState, Closing, Digest, Flag, HistoryRow, Invalid, Limits,
-    OverLimit, Point, Secret, Signature, Step, Terms, Update,
+    OverLimit, Point, Secret, Signature, Step, Terms, Undefended, Update,
 };
 use signer::{
     Certificate, LockedRelease, LockedSignatures, Recalled, Receipt, Share, SignError, Vote, Voucher,
 };
 
 use crate::{
-    Ballot, Birth, Channel, ChannelBrief, Epoch, Event, Fact, Gap, Intent, Lineage, OnChain, Proof, RecordId,
-    RecordSummary, ReplicaSet, Rows, Setback, Stamp, Status, Summary, Value, ValueId, ValueSummary, Vector,
-    Verdict, extensible,
+    Background, Ballot, Birth, Channel, ChannelBrief, Epoch, Event, Fact, Gap, Inquiry, Insight, Intent,
+    Lineage, OnChain, Proof, RecordId, RecordSummary, ReplicaSet, Rows, Setback, Stamp, Status, Summary,
+    Value, ValueId, ValueSummary, Vector, Verdict, extensible,
 };
 
 /// A preimage for each HTLC, and the revocations, with room to spare.
@@ -186,6 +186,8 @@ pub enum Request {
         step: Box<Step>,
     } = 40,
     OnChain(ChannelId) = 41,
+    Inquire(Inquiry) = 48,
+
     /// [`Request::Choose`] for a large state that the replica should hold already. If not, it is behind.
     ChooseHeld {
         channel: ChannelId,
@@ -267,6 +269,9 @@ pub enum Answer {
     Tip {
         saved: Option<Position>,
         tail: Option<(Stamp, Arc<Update>)>,
+        /// `None` from 0.2.0.
+        #[borsh(deserialize_with = "extensible::trailing")]
+        background: Option<Box<Background>>,
     } = 14,
     /// The update is flushed here.
     Accepted(Share) = 15,
@@ -303,6 +308,8 @@ pub enum Answer {
 
     Recalled(Box<Recalled>) = 40,
     OnChain(OnChain) = 41,
+
+    Insight(Insight) = 48,
 }
 
 impl Answer {
@@ -340,6 +347,8 @@ pub enum Refusal {
     BadClosing(SignError),
     #[error("the cluster is proven to have lost updates, so a close could publish a revoked commitment")]
     ClusterBehind,
+    #[error("a forward is declined, which closes nothing: {0}")]
+    Forward(Undefended),
 }
 
 /// What only the operator can know. Each names what it is about, so a late copy decides nothing else.
@@ -359,7 +368,7 @@ pub struct Proposal {
     pub stamp: Stamp,
     /// Proves that the update before is saved.
     pub receipt: Option<Receipt>,
-    /// `None` for an update that may be saved already, which no limit may stop.
+    /// `None` for an update that the writer has judged, or that may be saved already and so no limit may stop.
     pub terms: Option<Terms>,
 }
 
@@ -530,6 +539,7 @@ impl Request {
             | Self::Update(..)
             | Self::Facts(_)
             | Self::Vouch(_)
+            | Self::Inquire(_)
             | Self::Prove(_)
             | Self::Settle(_)
             | Self::Unsettled

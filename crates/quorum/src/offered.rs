@@ -53,6 +53,8 @@ impl Offered {
         match fact {
             Fact::Preimage(preimage) if record.has_htlc_for(preimage) => Ok(()),
             Fact::Preimage(_) => Err(Invalid::UnknownPaymentHash),
+            // It can only make the limits stricter.
+            Fact::Fee(_) => Ok(()),
             Fact::Revocation(_) if self.is_vouched_for => Ok(()),
             // Only a saved commitment can be revoked. A tail may be junk, with any point in it.
             Fact::Revocation(revocation) => {

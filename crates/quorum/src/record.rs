@@ -3,7 +3,7 @@
 use std::{cmp::Ordering, mem, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::{ChannelId, ChannelState, PaymentHash, Preimage, Revocation, Secret, Update};
+use channel::{ChannelId, ChannelState, FeeMark, PaymentHash, Preimage, Revocation, Secret, Update};
 use rustc_hash::FxHashSet;
 use signer::Certificate;
 
@@ -41,6 +41,8 @@ pub struct Tail {
 pub enum Fact {
     Revocation(Revocation),
     Preimage(Preimage),
+    /// The writer saves it before a step whose fee is over the limit.
+    Fee(FeeMark),
 }
 
 /// A sealed channel takes no update, ever again.
@@ -68,6 +70,16 @@ pub struct Choice {
     /// `None` if three seals held no state. Three votes for that make a tombstone, and no certificate.
     pub state: Option<Arc<ChannelState>>,
     pub certificate: Option<Certificate>,
+}
+
+impl Fact {
+    pub fn preimage(&self) -> Option<Preimage> {
+        if let Self::Preimage(preimage) = self { Some(*preimage) } else { None }
+    }
+
+    pub fn fee_mark(&self) -> Option<FeeMark> {
+        if let Self::Fee(mark) = self { Some(*mark) } else { None }
+    }
 }
 
 impl Intent {
@@ -175,10 +187,7 @@ impl Channel {
     }
 
     pub fn preimages(&self) -> impl Iterator<Item = Preimage> {
-        self.facts.iter().filter_map(|fact| match fact {
-            Fact::Preimage(preimage) => Some(*preimage),
-            Fact::Revocation(_) => None,
-        })
+        self.facts.iter().filter_map(Fact::preimage)
     }
 
     /// The secret that revokes the counterparty's commitment `number`.
@@ -200,7 +209,7 @@ impl Channel {
         self.states().flat_map(|state| state.live_htlcs()).any(|htlc| htlc.payment_hash == hash)
     }
 
-    fn live_hashes(&self) -> FxHashSet<PaymentHash> {
+    pub(crate) fn live_hashes(&self) -> FxHashSet<PaymentHash> {
         self.states().flat_map(|state| state.live_htlcs()).map(|htlc| htlc.payment_hash).collect()
     }
 
@@ -232,6 +241,11 @@ impl Channel {
         // This sort merges the two runs in one pass.
         self.facts.sort();
         self.facts.dedup();
+        // Marks sort last, and a channel keeps one that covers them all.
+        while let [.., Fact::Fee(lower), Fact::Fee(higher)] = &mut self.facts[..] {
+            *lower = lower.joined(*higher);
+            self.facts.pop();
+        }
     }
 
     pub(crate) fn drop_spent_facts(&mut self) {
@@ -240,6 +254,7 @@ impl Channel {
         self.facts.retain(|fact| match fact {
             Fact::Revocation(revocation) => revocation.number >= revoked,
             Fact::Preimage(preimage) => live.contains(&preimage.hash()),
+            Fact::Fee(_) => true,
         });
     }
 

@@ -213,7 +213,7 @@ impl Real {
                 accepts.map(model_stamp).map(Output::Accepts)
             }
             Answer::Record { copy, .. } => Some(shown(self.record(&copy.as_ref()?.record))),
-            Answer::Tip { saved, tail } => Some(Output::Shown {
+            Answer::Tip { saved, tail, .. } => Some(Output::Shown {
                 saved: saved.as_ref().map_or(Update::default(), |saved| self.name(saved.digest)),
                 tail: tail
                     .as_ref()

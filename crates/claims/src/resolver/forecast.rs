@@ -8,6 +8,7 @@ use quorum::Time;
 
 use crate::engine::Engine;
 use crate::resolver::budget::{Stake, second_stage_cost};
+use crate::resolver::cover::{CoverReport, Liability, Prices};
 use crate::resolver::market::{Market, fee_at};
 use crate::resolver::reserve::{CHILD_WEIGHT, Reserve};
 use crate::resolver::rush::{Crowd, Rush};
@@ -22,6 +23,7 @@ pub(crate) struct Exposure {
     pub htlcs: u64,
     /// Of closing the channels that have HTLCs, and of claiming each HTLC that is worth it.
     pub cost: Amount,
+    liability: Liability,
 }
 
 #[derive(Default)]
@@ -29,12 +31,14 @@ pub(crate) struct Forecast {
     /// As of the last whole walk.
     pub exposure: Exposure,
     pub rush: Option<Rush>,
+    pub cover: CoverReport,
     walk: Walk,
     next_step: Time,
 }
 
 #[derive(Default)]
 struct Walk {
+    began: Option<Time>,
     next: ChannelId,
     exposure: Exposure,
     crowd: Crowd,
@@ -49,11 +53,12 @@ impl Exposure {
         let claims =
             commitment.htlcs.iter().map(|htlc| second_stage_cost(Amount::from_sat(htlc.amount_sat()), rate));
         let unpaid = close.checked_sub(Amount::from_sat(commitment.fee_sat)).unwrap_or(Amount::ZERO);
-        Self { htlcs: commitment.htlcs.len() as u64, cost: unpaid + claims.sum() }
+        Self { htlcs: commitment.htlcs.len() as u64, cost: unpaid + claims.sum(), ..Self::default() }
     }
 
     fn add(&mut self, other: Self) {
         (self.htlcs, self.cost) = (self.htlcs + other.htlcs, self.cost + other.cost);
+        self.liability.add(other.liability);
     }
 }
 
@@ -64,6 +69,7 @@ impl Engine {
         }
         let mut walk = std::mem::take(&mut self.forecast.walk);
         let (rate, mut records) = (market.planning_rate(), self.channels.index.exposures_from(walk.next));
+        let (prices, began) = (Prices::at(rate), *walk.began.get_or_insert(self.now));
         for (id, record, known) in records.by_ref().take(CHANNELS_PER_STEP) {
             if self.channels.cases.contains_key(&id) {
                 continue;
@@ -77,14 +83,20 @@ impl Engine {
             let commitment = holder.map(|holder| &holder.commitment).filter(|ours| !ours.htlcs.is_empty());
             let is_open = record.frozen().is_none();
             // The plan counts the cost of a channel that has claims.
-            let exposure =
+            let mut exposure =
                 commitment.filter(|_| is_open).map(|ours| Exposure::of(ours, rate)).unwrap_or_default();
+            let late = self.tracker.late_htlcs(id);
+            if is_open {
+                exposure.liability = Liability::of(record, late, &prices);
+            }
             walk.exposure.add(exposure);
             match commitment.filter(|_| record.preimages().next().is_some()) {
                 Some(commitment) => {
-                    walk.crowd.add(record, commitment);
+                    walk.crowd.add(record, commitment, late);
                     walk.in_crowd.extend(is_open.then_some(id));
                 }
+                // Which of its HTLCs are late can change while the record does not.
+                None if !late.is_empty() => *known = None,
                 None => *known = Some((rate, exposure)),
             }
         }
@@ -98,6 +110,7 @@ impl Engine {
         if std::mem::replace(&mut self.forecast.rush, rush) != rush {
             self.channels.stale.extend(walk.in_crowd);
         }
+        self.forecast.cover.measured(walk.exposure.liability, prices, began);
         (self.forecast.exposure, self.forecast.next_step) = (walk.exposure, self.now + WALK_EVERY);
     }
 

@@ -5,6 +5,7 @@ pub(crate) mod bidding;
 pub(crate) mod budget;
 pub(crate) mod case;
 pub(crate) mod claim;
+pub(crate) mod cover;
 pub(crate) mod forecast;
 pub(crate) mod market;
 mod owed;

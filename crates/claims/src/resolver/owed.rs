@@ -26,6 +26,9 @@ impl Engine {
         let Some(record) = self.channels.index.get(id).cloned() else { return };
         self.scatter_voided(id);
         let claims = if self.channels.cases.contains_key(&id) {
+            if !record.is_closing() {
+                self.command(Command::FlagSpent(id));
+            }
             self.assess_case(&record)
         } else {
             self.watch_deadlines(&record);

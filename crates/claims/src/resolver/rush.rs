@@ -30,10 +30,13 @@ pub(crate) struct Rush {
 }
 
 impl Crowd {
-    pub fn add(&mut self, record: &Channel, commitment: &Commitment) {
+    pub fn add(&mut self, record: &Channel, commitment: &Commitment, late: &[Htlc]) {
         let known: FxHashSet<_> = record.preimages().map(|preimage| preimage.hash()).collect();
-        let is_ours =
-            |htlc: &&Htlc| htlc.direction == Direction::Received && known.contains(&htlc.payment_hash);
+        let is_ours = |htlc: &&Htlc| {
+            htlc.direction == Direction::Received
+                && known.contains(&htlc.payment_hash)
+                && !late.contains(htlc)
+        };
         let expiries = commitment.htlcs.iter().filter(is_ours).map(|htlc| htlc.cltv_expiry);
         let close = expiries
             .clone()

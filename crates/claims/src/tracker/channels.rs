@@ -1,5 +1,7 @@
 //! Keeping what is known of each channel in step with its record and with the chain.
 
+mod openness;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
@@ -15,7 +17,7 @@ use crate::task::{MAX_IDENTIFIES, Work};
 use crate::tracker::deadlines::RECONFIRM;
 use crate::tracker::follow::Spend;
 use crate::tracker::identify::Closure;
-use crate::tracker::index::{Index, funding, params};
+use crate::tracker::index::{Arrival, Index, funding, params};
 use crate::tracker::look_ups::Lane;
 
 /// In outputs, each of which takes a script to be built.
@@ -43,6 +45,7 @@ pub(crate) struct Channels {
     /// How far the search of all channels for those hashes has come, and whether another must follow.
     search: Option<ChannelId>,
     pub search_again: bool,
+    openness: openness::Openness,
 }
 
 /// Whether a close may be a cheat: it does not bear the number of the commitment that we froze at.
@@ -80,6 +83,9 @@ impl Engine {
             self.forget(id);
             let Some(outpoint) = funding(&record) else { return };
             self.channels.index.insert(record.clone(), outpoint);
+            if !matches!(self.tracker.arrival(self.now), Arrival::AtHeight(_)) {
+                self.channels.openness.unchecked.insert(id);
+            }
             self.look_up_funding(&record);
         }
         self.channels.index.set_arrival(id, self.tracker.arrival(self.now));
@@ -120,11 +126,12 @@ impl Engine {
 
     /// Records what a block or a look-up says of an output. `None` is older news than any spend.
     pub(crate) fn settle_output(&mut self, id: ChannelId, outpoint: OutPoint, spend: Option<Spend>) {
-        let Channels { index, cases, stale, .. } = &mut self.channels;
+        let Channels { index, cases, stale, openness, .. } = &mut self.channels;
         let Some(record) = index.get(id) else { return };
         let mut matters = record.is_closing() || spend.is_some();
         if funding(record) == Some(outpoint) {
             index.set_may_be_funded(id, true);
+            openness.unchecked.remove(&id);
             if let Some(spend) = spend {
                 self.chronicle.note_close(id, spend.txid);
                 cases.entry(id).or_insert_with(|| Case::new(spend));
@@ -170,6 +177,7 @@ impl Engine {
         let records: Vec<_> = self.channels.index.records_from(ChannelId(0)).cloned().collect();
         for record in records {
             let Some(case) = self.channels.cases.get_mut(&record.id) else {
+                self.channels.openness.unchecked.insert(record.id);
                 self.look_up_funding(&record);
                 continue;
             };
@@ -190,6 +198,7 @@ impl Engine {
     }
 
     pub(super) fn tend_channels(&mut self) {
+        self.tend_openness();
         while let Some(id) = self.channels.index.take_woken(self.tracker.height()) {
             self.channels.stale.insert(id);
         }
@@ -299,6 +308,7 @@ impl Engine {
         self.drop_case(id);
         self.channels.undone.remove(&id);
         self.channels.index.remove(id);
+        self.channels.openness.unchecked.remove(&id);
         self.tracker.expiries.forget(id);
         self.clear_funding_fault(id);
         if self.docket.set(Some(id), Vec::new()) {

@@ -1,6 +1,6 @@
 //! When a channel has to close, and how long each kind of claim may take. All in blocks.
 
-use channel::{ChannelState, Direction, Htlc, PaymentHash};
+use channel::{ChannelState, Commitment, Direction, Htlc, PaymentHash, added};
 use quorum::Channel;
 use rustc_hash::FxHashSet;
 
@@ -10,6 +10,10 @@ use crate::resolver::rush::Rush;
 const OFFERED_GRACE: u32 = 2;
 /// BOLT 2's allowance for confirming a commitment and an HTLC-success before the counterparty's timeout.
 pub(crate) const RECEIVED_LEAD: u32 = 18;
+/// An HTLC that is this near its expiry if we received it, or this far past it if we offered it, waits for no
+/// outage's grace. The first then has [`PROMPT`] and [`PREIMAGE_MARGIN`] left after the grace's own blocks. The
+/// second has used a third of the 34 blocks that BOLT 2 asks between a forward's two expiries.
+const LAST_CALL: u32 = 12;
 /// For a close that nobody asked for, and for an HTLC that has expired.
 pub(crate) const PROMPT: u32 = 6;
 pub(crate) const PENALTY: u32 = 3;
@@ -36,13 +40,42 @@ pub(crate) fn htlcs_due(record: &Channel, state: &ChannelState) -> Option<u32> {
 }
 
 /// Each HTLC that may yet demand a close, with the height from which it does. One may be listed many times.
-pub(super) fn closing_htlcs(record: &Channel, rush: Option<Rush>) -> impl Iterator<Item = (u32, &Htlc)> {
+/// The `late` ones came after their preimage, and demand none unless we are settling them.
+pub(super) fn closing_htlcs<'a>(
+    record: &'a Channel,
+    late: &'a [Htlc],
+    rush: Option<Rush>,
+) -> impl Iterator<Item = (u32, &'a Htlc)> {
     let frozen = record.frozen().map(|(state, _)| state);
     // A tail may be junk, or give way to a rival on a replica that is away, so it never lifts a deadline.
     let open = record.states().filter(move |_| frozen.is_none());
-    let htlcs =
-        open.chain(frozen.filter(|_| !is_forced(record))).flat_map(|state| with_due_heights(record, state));
+    let htlcs = open.chain(frozen.filter(|_| !is_forced(record))).flat_map(move |state| {
+        let settling = if late.is_empty() { Vec::new() } else { being_settled(state) };
+        with_due_heights(record, state)
+            .filter(move |(_, htlc)| !late.contains(htlc) || settling.contains(htlc))
+    });
     htlcs.map(move |(due, htlc)| (rush.map_or(due, |rush| rush.hasten(due, htlc)), htlc))
+}
+
+/// The HTLCs that we may have fulfilled: their newest commitment drops them, and pays us more.
+fn being_settled(state: &ChannelState) -> Vec<Htlc> {
+    let Some(newest) = state.counterparty.last().map(|version| &version.commitment) else {
+        return Vec::new();
+    };
+    let pays_less = |other: &&Commitment| {
+        let new = added(&other.htlcs, &newest.htlcs);
+        let offered = new.iter().filter(|htlc| htlc.direction == Direction::Offered);
+        newest.to_holder_sat + offered.map(Htlc::amount_sat).sum::<u64>() > other.to_holder_sat
+    };
+    state.live_commitments().filter(pays_less).flat_map(|other| added(&newest.htlcs, &other.htlcs)).collect()
+}
+
+/// Whether waiting any longer for the node could lose this HTLC, or the one that it pays onward.
+pub(super) fn is_about_to_be_lost(htlc: &Htlc, height: u32) -> bool {
+    match htlc.direction {
+        Direction::Offered => height >= htlc.cltv_expiry.saturating_add(LAST_CALL),
+        Direction::Received => height.saturating_add(LAST_CALL) >= htlc.cltv_expiry,
+    }
 }
 
 /// The height from which a cooperative close gives way to a forced one.

@@ -1,15 +1,19 @@
 //! The HTLCs that are about to call for a close: when they really do, and whether the cluster can make it.
 
+mod outages;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use channel::{ChannelId, Htlc, PastHtlc};
 use quorum::{Channel, MAJORITY, Time};
 
+use self::outages::Outages;
 use crate::alarm::Alarm;
 use crate::engine::{Engine, Purpose};
+use crate::tracker::Tracker;
 use crate::tracker::agreement::PATIENCE;
-use crate::tracker::deadlines::{NEAR, closing_htlcs, fallback_due, is_forced};
+use crate::tracker::deadlines::{NEAR, closing_htlcs, fallback_due, is_about_to_be_lost, is_forced};
 use crate::tracker::index::Arrival;
 
 /// A payer chooses an HTLC's expiry, so it may be due as it arrives. The node gets this long to resolve it.
@@ -64,6 +68,9 @@ struct Near {
 #[derive(Default)]
 pub(super) struct Expiries {
     near: BTreeMap<ChannelId, Near>,
+    /// The received HTLCs that came after their preimage, as the replica has told them.
+    late: BTreeMap<ChannelId, Vec<Htlc>>,
+    outages: Outages,
     /// When each grace ends, in order.
     graces: VecDeque<(Time, ChannelId)>,
     probing_since: Option<Time>,
@@ -87,11 +94,32 @@ impl Expiries {
     }
 }
 
+impl Tracker {
+    pub fn late_htlcs(&self, id: ChannelId) -> &[Htlc] {
+        self.expiries.late.get(&id).map_or(&[], Vec::as_slice)
+    }
+}
+
 impl Engine {
+    pub(crate) fn set_late_htlcs(&mut self, id: ChannelId, htlcs: Vec<Htlc>) {
+        let late = &mut self.tracker.expiries.late;
+        if htlcs.is_empty() {
+            late.remove(&id)
+        } else {
+            late.insert(id, htlcs)
+        };
+        self.channels.stale.insert(id);
+    }
+
+    pub(crate) fn set_saving(&mut self, is_saving: bool) {
+        self.tracker.expiries.outages.is_saving = is_saving;
+    }
+
     pub(crate) fn watch_deadlines(&mut self, record: &Channel) {
         let (id, height) = (record.id, self.tracker.height());
-        let first_near =
-            closing_htlcs(record, self.forecast.rush).map(|(due, _)| due.saturating_sub(NEAR)).min();
+        let first_near = closing_htlcs(record, self.tracker.late_htlcs(id), self.forecast.rush)
+            .map(|(due, _)| due.saturating_sub(NEAR))
+            .min();
         if first_near.is_some_and(|near| near <= height) {
             self.sight_htlcs(record);
         } else {
@@ -120,10 +148,12 @@ impl Engine {
             Arrival::BeforeStart | Arrival::OffChain => self.tracker.level_height(self.now),
         };
         let was_stored = arrival == Arrival::BeforeStart;
-        let Expiries { near, graces, .. } = &mut self.tracker.expiries;
+        let Expiries { near, graces, late, .. } = &mut self.tracker.expiries;
+        let late = late.get(&record.id).map_or(&[][..], Vec::as_slice);
         let sighted = &mut near.entry(record.id).or_default().htlcs;
         let (earlier, counts) = (std::mem::take(sighted), count_twins(record));
-        for (due, htlc) in closing_htlcs(record, self.forecast.rush).filter(|(due, _)| *due <= horizon) {
+        for (due, htlc) in closing_htlcs(record, late, self.forecast.rush).filter(|(due, _)| *due <= horizon)
+        {
             let twins = counts.get(&key(htlc)).copied().unwrap_or(1);
             let first = earlier.get(&key(htlc)).copied().unwrap_or(Sighting {
                 due,
@@ -144,7 +174,7 @@ impl Engine {
     /// Whether this record or view calls for a forced close that has not begun.
     pub(super) fn is_close_due(&self, record: &Channel) -> bool {
         let (height, near) = (self.tracker.height(), self.tracker.expiries.near.get(&record.id));
-        // What has outlived a blackout waits no longer. One replica's restart proves nothing.
+        // What has outlived a blackout has been pending long enough. One replica's restart proves nothing.
         let all_restarted = self.tracker.agreement.are_all_new(self.now);
         let has_had_its_grace = |htlc: &Htlc| {
             near.and_then(|near| near.htlcs.get(&key(htlc))).is_some_and(|first| {
@@ -153,13 +183,19 @@ impl Engine {
                     || first.height.is_some_and(|then| height.saturating_sub(then) >= GRACE_BLOCKS)
             })
         };
-        let for_htlcs = closing_htlcs(record, self.forecast.rush)
-            .any(|(due, htlc)| due <= height && has_had_its_grace(htlc));
+        let node_had_its_chance = self.tracker.expiries.outages.is_grace_over();
+        let for_htlcs = closing_htlcs(record, self.tracker.late_htlcs(record.id), self.forecast.rush)
+            .filter(|(due, htlc)| *due <= height && has_had_its_grace(htlc))
+            .any(|(_, htlc)| node_had_its_chance || is_about_to_be_lost(htlc, height));
         !is_forced(record) && (for_htlcs || fallback_due(record).is_some_and(|due| due <= height))
     }
 
     pub(super) fn tend_expiries(&mut self) {
+        let (height, believed) = (self.tracker.height(), self.tracker.believed_height(self.now));
         let expiries = &mut self.tracker.expiries;
+        if expiries.outages.tend(self.now, self.roster.awake_since(), height, believed) {
+            self.channels.stale.extend(expiries.near.keys());
+        }
         while let Some((_, id)) = expiries.graces.pop_front_if(|(end, _)| *end <= self.now) {
             self.channels.stale.extend(expiries.near.contains_key(&id).then_some(id));
         }

@@ -1,24 +1,70 @@
-//! What a replica tells the writer, from which the writer settles the terms of new updates.
+//! What a replica tells the writer, from which the writer decides which steps and forwards to admit.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use channel::{ChannelId, Flag, Limits};
 
-use crate::{Advice, Channel};
+use super::{core::Core, hashes::received_by};
+use crate::{Advice, Answer, Channel, Cover, Inquiry, Insight, Outlook, Time, job::ReplyTo};
 
 /// In each answer to a ping, so a new writer learns of 5,000 a second.
 const PAGE: usize = 256;
+/// The closed channels in one outlook, and their hashes. Either takes about 100 µs.
+const CLOSED_PER_PAGE: usize = 256;
+const HASHES_PER_PAGE: usize = 4096;
+/// The watcher reports several times a second, so after this long it is stuck, and may have missed a close.
+const COVER_LASTS: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Adviser {
     pub limits: Limits,
     pub unfunded_channels: u64,
+    /// The watcher's last report, and when it came.
+    pub cover: Option<(Time, Cover)>,
     flagged: BTreeSet<(ChannelId, Flag)>,
     /// Pages go round.
     listed_up_to: Option<(ChannelId, Flag)>,
+    closed: ClosedList,
+}
+
+/// The unpruned channels that are not known to be open, in the order in which that was learned.
+#[derive(Default)]
+struct ClosedList {
+    by_place: BTreeMap<u64, ChannelId>,
+    /// With the count of updates that each had then.
+    places: BTreeMap<ChannelId, (u64, u64)>,
+    end: u64,
+}
+
+impl ClosedList {
+    /// A channel that takes another update before it is frozen moves to the end, to be read again.
+    fn list(&mut self, record: &Channel) {
+        let updates = record.states().map(|state| state.seq + 1).max().unwrap_or(0);
+        if self.places.get(&record.id).is_none_or(|(_, listed)| *listed != updates) {
+            self.remove(record.id);
+            self.end += 1;
+            self.places.insert(record.id, (self.end, updates));
+            self.by_place.insert(self.end, record.id);
+        }
+    }
+
+    fn remove(&mut self, id: ChannelId) {
+        if let Some((place, _)) = self.places.remove(&id) {
+            self.by_place.remove(&place);
+        }
+    }
 }
 
 impl Adviser {
+    pub fn of<'a>(records: impl Iterator<Item = &'a Channel>) -> Self {
+        let mut adviser = Self::default();
+        records.filter(|record| record.is_closing()).for_each(|record| adviser.note_closed(record));
+        adviser
+    }
+
     pub fn note(&mut self, record: &Channel) {
         if record.is_closing() {
             self.flagged.remove(&(record.id, Flag::Full));
@@ -26,12 +72,22 @@ impl Adviser {
         } else if record.past_htlcs >= self.limits.max_past_htlcs {
             self.flag(record, Flag::Full);
         }
+        if record.is_closing() || self.closed.places.contains_key(&record.id) {
+            self.note_closed(record);
+        }
     }
 
     pub fn flag(&mut self, record: &Channel, flag: Flag) {
         if !record.is_closing() {
             self.flagged.insert((record.id, flag));
         }
+        if flag == Flag::Misfunded {
+            self.note_closed(record);
+        }
+    }
+
+    pub fn note_closed(&mut self, record: &Channel) {
+        if record.pruned { self.closed.remove(record.id) } else { self.closed.list(record) }
     }
 
     pub fn next_advice(&mut self, value_bytes: u64) -> Advice {
@@ -41,4 +97,39 @@ impl Adviser {
         self.listed_up_to = flagged.last().copied();
         Advice { limits: self.limits, unfunded_channels: self.unfunded_channels, value_bytes, flagged }
     }
+}
+
+pub(super) fn answer(core: &mut Core, reply: ReplyTo, inquiry: Inquiry) {
+    let answer = match inquiry {
+        Inquiry::Outlook { run, read } => {
+            Answer::Insight(Insight::Outlook(outlook(core, if run == core.run { read } else { 0 }).into()))
+        }
+        // A saved HTLC is on a majority, but only of disks that are current.
+        Inquiry::Incoming(_) if !core.trusted.every_channel() => Answer::Doubted,
+        Inquiry::Incoming(hashes) => Answer::Insight(Insight::Incoming(
+            hashes.iter().map(|hash| core.hashes.is_received(*hash)).collect(),
+        )),
+    };
+    core.answer_now(reply, answer);
+}
+
+fn outlook(core: &Core, after: u64) -> Outlook {
+    let Adviser { cover, closed: list, .. } = &core.adviser;
+    let (mut closed, mut hashes, mut read) = (Vec::new(), 0, list.end);
+    for (place, id) in list.by_place.range(after.saturating_add(1)..) {
+        if closed.len() == CLOSED_PER_PAGE || hashes >= HASHES_PER_PAGE {
+            read = place - 1;
+            break;
+        }
+        let received = received_by(&core.record(*id));
+        hashes += received.len();
+        closed.push((*id, received));
+    }
+    let cover = cover.filter(|(at, _)| core.now < *at + COVER_LASTS && core.trusted.every_channel());
+    let aged = |(at, cover): (Time, Cover)| Cover {
+        age_ms: cover.age_ms + core.now.saturating_sub(at).as_millis() as u64,
+        ..cover
+    };
+    let closed_channels = list.places.len() as u64;
+    Outlook { run: core.run, cover: cover.map(aged), closed, after, read, end: list.end, closed_channels }
 }

@@ -10,7 +10,8 @@ use signer::{Signer, Vote};
 
 use super::{
     advice::Adviser, census::Census, change_log::ChangeLog, epochs::EpochAllowance, fetcher::Want,
-    height::Height, rejoin_quorum::Lack, setback::Suspicions, trusted::Trusted, unsettled::Unsettled,
+    hashes::Hashes, height::Height, rejoin_quorum::Lack, setback::Suspicions, trusted::Trusted,
+    unsettled::Unsettled,
 };
 use crate::{
     Action, Address, Answer, Body, Change, Channel, DiskStatus, Effects, Epoch, Head, Image, Job, Message,
@@ -44,6 +45,7 @@ pub(super) struct Core {
     pub suspicions: Suspicions,
     pub census: Census,
     pub adviser: Adviser,
+    pub hashes: Hashes,
     pub changes: ChangeLog,
     pub unsettled: Unsettled,
     /// Channels whose seal has changed, and whether each was frozen before.
@@ -71,8 +73,9 @@ impl Core {
             signer,
             census: image.channels.unordered().map(Arc::as_ref).collect(),
             unsettled: image.channels.unordered().map(Arc::as_ref).collect(),
+            hashes: Hashes::of(image.channels.unordered().map(Arc::as_ref)),
+            adviser: Adviser::of(image.channels.unordered().map(Arc::as_ref)),
             image,
-            adviser: Adviser::default(),
             effects: Effects::default(),
             trusted: Trusted::all(),
             announced_to_peers: Epoch::default(),
@@ -161,6 +164,7 @@ impl Core {
             self.census.replace(&before, after);
             self.unsettled.note(after);
             self.adviser.note(after);
+            self.hashes.note(&before, after, self.trusted.every_channel());
             if before.seal.as_ref().map(Arc::as_ptr) != after.seal.as_ref().map(Arc::as_ptr) || after.pruned {
                 self.seal_changes.push((after.id, before.frozen().is_some()));
             }

@@ -59,6 +59,13 @@ impl Incoming {
             return core.answer_now(reply, Answer::Behind);
         }
         self.is_urgent |= set.has_preimage();
+        // The node saves a preimage before it settles with it, even one that the cluster has.
+        if core.hashes.has_late_htlcs() {
+            set.facts
+                .iter()
+                .filter_map(Fact::preimage)
+                .for_each(|settled| core.hashes.count_in(&settled.hash()));
+        }
         let mut offered = screen(core, reply, set);
         self.htlcs_searched += offered.htlcs_to_search();
         if self.htlcs_searched <= MAX_HTLCS_SEARCHED_IN_PLACE && !offered.needs_curve() {
@@ -118,7 +125,7 @@ fn screen(core: &Core, reply: ReplyTo, set: FactSet) -> Offered {
     let FactSet { channel, mut facts, voucher, .. } = set;
     facts.retain(|fact| is_new(&record, fact));
     let passes_by_voucher = |fact: &Fact| match (fact, &record.saved, &voucher) {
-        (Fact::Preimage(_), ..) => true,
+        (Fact::Preimage(_) | Fact::Fee(_), ..) => true,
         (Fact::Revocation(revocation), Some(saved), Some(voucher)) => {
             let is_its_point = |point: &_| core.signer.is_vouched_for(&revocation.secret, point, voucher);
             saved.check_revocation_by(revocation, is_its_point).is_ok()

@@ -14,6 +14,7 @@ mod exclusion;
 mod facts;
 mod fetcher;
 mod freezer;
+mod hashes;
 mod height;
 mod hung;
 mod kinship;
@@ -24,6 +25,7 @@ mod orders;
 mod rejoin;
 mod rejoin_quorum;
 mod rounds;
+mod saving;
 mod setback;
 mod source;
 mod trusted;
@@ -80,6 +82,7 @@ pub struct Replica {
     strangers: ReplicaSet,
     unborn: Option<Unborn>,
     facts: facts::Incoming,
+    saving: saving::Saving,
     events: EventLog,
     findings: on_chain::Findings,
     chain: ChainStatus,
@@ -114,6 +117,7 @@ impl Replica {
             strangers: ReplicaSet::default(),
             unborn: None,
             facts: facts::Incoming::default(),
+            saving: saving::Saving::default(),
             events: EventLog::new(core.run),
             findings: on_chain::Findings::default(),
             chain: ChainStatus::default(),
@@ -181,6 +185,7 @@ impl Replica {
             return;
         }
         self.facts.write(core);
+        self.saving.tick(core);
         self.rounds.tick(core);
         if core.disk.is_hung {
             return self.follow_up();
@@ -216,6 +221,7 @@ impl Replica {
 
     pub fn take_effects(&mut self) -> Effects {
         self.facts.send_on(&mut self.core);
+        hashes::follow_up(&mut self.core);
         mem::take(&mut self.core.effects)
     }
 
@@ -311,6 +317,16 @@ impl Replica {
     pub fn flag_misfunded(&mut self, id: ChannelId) {
         self.findings.note_misfunded(id);
         self.core.adviser.flag(&self.core.record(id), Flag::Misfunded);
+    }
+
+    /// The channel's funding output is spent. Nothing that came in on it is forwarded from now on.
+    pub fn flag_spent(&mut self, id: ChannelId) {
+        self.core.adviser.note_closed(&self.core.record(id));
+    }
+
+    /// To be called every second, and with `None` as soon as a closed channel might be taken for open.
+    pub fn set_cover(&mut self, now: Time, cover: Option<crate::Cover>) {
+        self.core.adviser.cover = cover.map(|cover| (now, cover));
     }
 
     /// How many channels that a counterparty funds were looked for on the chain, and not found.
@@ -490,6 +506,7 @@ impl Replica {
             Request::ListValues { epoch, from } => values::list(core, reply, epoch, from),
             Request::FetchValues(ids) => values::copies(core, reply, &ids),
             Request::Facts(set) => self.facts.take(core, reply, set),
+            Request::Inquire(inquiry) => advice::answer(core, reply, inquiry),
             Request::Vouch(secrets) => facts::vouch(core, reply, secrets),
             Request::Seal { have, ballot, intent } => voter::seal(core, reply, have, ballot, intent),
             Request::Choose { channel, state, ballot, intent } => {
@@ -512,10 +529,11 @@ impl Replica {
         core.liveness.heard(peer, core.now);
         let sweeps = (&mut self.exclusion, &mut self.recovery);
         match answer {
-            Answer::Pong { serving, height, promised, unheard, .. } => {
+            Answer::Pong { serving, has_room, height, promised, unheard, .. } => {
                 self.exclusion.hear_pong(core, peer, serving, unheard);
                 core.epochs.hear_peer(promised);
                 core.liveness.set_serving(peer, serving);
+                self.saving.hear_pong(peer, has_room);
                 core.height.reported(peer, height, core.now);
             }
             Answer::Changes(listing) => self.catch_up.listed(core, peer, id, listing),

@@ -1,14 +1,21 @@
-//! The terms on which a new update is offered.
+//! Which new steps the writer sends, and which it refuses.
 //!
 //! If each replica judged by its own limits, some could store an update that the rest refuse, and a freeze
-//! could then choose it. So the writer settles the terms, and every replica gives the same verdict.
+//! could then choose it. So the writer settles the limits and judges, before it sends anything.
 
 use std::cmp::Reverse;
 
-use channel::{ChannelId, Flag, Limits, Terms};
+use channel::{ChannelId, Flag, Htlc, Ledger, Limits, OverLimit, Step, Terms, Undefended};
 use rustc_hash::FxHashMap;
 
-use crate::{Advice, MAJORITY, REPLICAS};
+use super::{
+    call::Call,
+    forwards::{Forwards, Verdict},
+};
+use crate::{
+    Advice, Answer, Fact, FactSet, Inquiry, Insight, MAJORITY, REPLICAS, Refusal, Request, Time,
+    outlook::prefix,
+};
 
 /// What one run of a replica has said.
 struct Heard {
@@ -19,19 +26,203 @@ struct Heard {
     flags: FxHashMap<ChannelId, Flag>,
 }
 
-/// Terms allow what three replicas allow, so no minority can loosen them. Until three have been heard, the
+/// What the writer knows of a channel that it has read or opened under its epoch.
+#[derive(Default)]
+struct Account {
+    /// `None` if only a replica of 0.2.0 had the newest update.
+    ledger: Option<Ledger>,
+    /// The ledger once the step in flight is saved, and what its forwards cost.
+    in_flight: Option<(Ledger, u64)>,
+}
+
+/// How far one step has come.
+#[derive(Default)]
+pub(super) struct Case {
+    since: Option<Time>,
+    /// Those of its new HTLCs that pay an incoming one onward, once the replicas have been asked.
+    forwards: Option<Vec<Htlc>>,
+    /// Fixed when it first goes out, or a later attempt could refuse what an earlier one has stored.
+    admitted: Option<Option<Terms>>,
+}
+
+pub(super) enum Next {
+    Send(Option<Terms>),
+    Refuse(Refusal),
+    /// A majority must answer this first.
+    Ask(Request),
+    Wait,
+    ReadAgain,
+}
+
+/// The limits allow what three replicas allow, so no minority can loosen them. Until three have been heard, the
 /// defaults hold.
 #[derive(Default)]
-pub(super) struct Admission([Option<Heard>; REPLICAS]);
+pub(super) struct Admission {
+    heard: [Option<Heard>; REPLICAS],
+    accounts: FxHashMap<ChannelId, Box<Account>>,
+    pub forwards: Forwards,
+    /// The node asks before it forwards, and cannot take an HTLC back by the time that it sends the step.
+    pub node_asks_first: bool,
+}
 
 impl Admission {
+    /// Judges a step that is not saved yet. It is asked again after each [`Next::Ask`] and [`Next::Wait`].
+    pub fn review(&mut self, now: Time, channel: ChannelId, step: &Step, case: &mut Case) -> Next {
+        if let Some(terms) = case.admitted {
+            return Next::Send(terms);
+        }
+        let next = self.judge(now, channel, step, case).unwrap_or_else(Next::Refuse);
+        if let Next::Send(terms) = next {
+            case.admitted = Some(terms);
+        }
+        next
+    }
+
+    fn judge(
+        &mut self,
+        now: Time,
+        channel: ChannelId,
+        step: &Step,
+        case: &mut Case,
+    ) -> Result<Next, Refusal> {
+        let terms = self.terms(channel);
+        let for_old_replicas = self.forwards.outlooks.has_old_replica().then_some(terms);
+        // A node may decline to open a channel, so there the whole fee is limited, whoever pays it.
+        let Some(account) = self.accounts.get_mut(&channel).filter(|_| step.open.is_none()) else {
+            return Ok(Next::Send(Some(terms)));
+        };
+        let ledger = match &account.ledger {
+            None if for_old_replicas.is_none() => return Ok(Next::ReadAgain),
+            Some(ledger)
+                if ledger.can_judge(step) && (for_old_replicas.is_none() || ledger.mark().is_some()) =>
+            {
+                ledger
+            }
+            _ => return Ok(Next::Send(Some(terms))),
+        };
+        if terms.flag == Some(Flag::Misfunded) {
+            return Err(OverLimit::Misfunded.into());
+        }
+        let next = ledger.admit(step, &terms.limits)?;
+
+        let offered = if self.node_asks_first { Vec::new() } else { ledger.offered_by(step) };
+        if !offered.is_empty() && ledger.is_full(&terms.limits) {
+            return Err(Refusal::Forward(Undefended::ChannelFull));
+        }
+        let (htlcs, since) = (case.forwards.as_ref().unwrap_or(&offered), *case.since.get_or_insert(now));
+        let verdict =
+            if htlcs.is_empty() { Verdict::Defended(0) } else { self.forwards.judge(now, since, htlcs) };
+        let cost_sat = match verdict {
+            Verdict::Defended(cost_sat) => cost_sat,
+            // The node's own payments go on. Telling them apart takes a round, so it is done only now.
+            _ if case.forwards.is_none() => {
+                let hashes = offered.iter().map(|htlc| prefix(&htlc.payment_hash)).collect();
+                return Ok(Next::Ask(Request::Inquire(Inquiry::Incoming(hashes))));
+            }
+            Verdict::Wait => return Ok(Next::Wait),
+            Verdict::Refused(cause) => return Err(self.forwards.refuse(now, cause)),
+        };
+
+        if let Some(mark) = next.mark().filter(|mark| Some(*mark) != ledger.mark()) {
+            let facts = vec![Fact::Fee(mark)];
+            let set = FactSet { channel, receipt: None, facts, least_saved: 0, voucher: None };
+            return Ok(Next::Ask(Request::Facts(set)));
+        }
+        self.forwards.begin(cost_sat);
+        account.in_flight = Some((next, cost_sat));
+        Ok(Next::Send(for_old_replicas))
+    }
+
+    /// A majority has answered a [`Next::Ask`]. `waiting` is the step that it was for, unless its caller gave up.
+    pub fn answered(&mut self, channel: ChannelId, call: &Call, waiting: Option<(&Step, &mut Case)>) {
+        let limits = self.terms(channel).limits;
+        let Some(ledger) = self.accounts.get_mut(&channel).and_then(|account| account.ledger.as_mut()) else {
+            return;
+        };
+        match (&call.request, waiting) {
+            (Request::Facts(FactSet { facts, .. }), _) => {
+                facts.iter().filter_map(Fact::fee_mark).for_each(|mark| ledger.recall(mark, &limits));
+            }
+            (Request::Inquire(Inquiry::Incoming(asked)), Some((step, case))) => {
+                let offered = ledger.offered_by(step);
+                let is_incoming = |place: usize| {
+                    call.poll.answers().any(|(_, answer)| {
+                        matches!(answer, Answer::Insight(Insight::Incoming(found)) if found.get(place) == Some(&true))
+                    })
+                };
+                if offered.iter().map(|htlc| prefix(&htlc.payment_hash)).eq(asked.iter().copied()) {
+                    let forwards = offered.into_iter().enumerate().filter(|(place, _)| is_incoming(*place));
+                    case.forwards = Some(forwards.map(|(_, htlc)| htlc).collect());
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Takes up a channel from a majority's tips. `seq` is that of the newest saved update among them.
+    pub fn read(&mut self, channel: ChannelId, call: &Call, seq: Option<u64>) {
+        let (mut ledger, mut marks) = (None, Vec::new());
+        for (replica, answer) in call.poll.answers() {
+            match answer {
+                Answer::Tip { saved, background: Some(background), .. } => {
+                    marks.extend(background.mark);
+                    if ledger.is_none() && saved.as_ref().map(|saved| saved.seq) == seq {
+                        ledger.clone_from(&background.ledger);
+                    }
+                }
+                _ => self.forwards.outlooks.note_old(replica),
+            }
+        }
+        if let (Some(ledger), Some(mark)) = (&mut ledger, marks.into_iter().reduce(channel::FeeMark::joined))
+        {
+            ledger.recall(mark, &self.terms(channel).limits);
+        }
+        match seq {
+            Some(_) => self.accounts.insert(channel, Box::new(Account { ledger, in_flight: None })),
+            None => self.accounts.remove(&channel),
+        };
+    }
+
+    /// A step is saved for the first time under this epoch.
+    pub fn saved(&mut self, now: Time, channel: ChannelId, step: &Step) {
+        let account = self.accounts.entry(channel).or_default();
+        let (next, cost_sat) = account.in_flight.take().unzip();
+        let before = account.ledger.take().or_else(|| Ledger::opened_by(step));
+        account.ledger = next.or_else(|| Some(before?.after(step)));
+        self.forwards.end(now, cost_sat.unwrap_or(0));
+    }
+
+    /// The step in flight has ended in another way.
+    pub fn not_saved(&mut self, now: Time, channel: ChannelId) {
+        let in_flight = self.accounts.get_mut(&channel).and_then(|account| account.in_flight.take());
+        self.forwards.end(now, in_flight.map_or(0, |(_, cost_sat)| cost_sat));
+    }
+
+    /// The writer has ordered a close or met one, and need not wait for a replica to tell of it.
+    pub fn closing(&mut self, now: Time, channel: ChannelId) {
+        let ledger = self.accounts.get(&channel).and_then(|account| account.ledger.as_ref());
+        let hashes = ledger.into_iter().flat_map(Ledger::received).map(|htlc| prefix(&htlc.payment_hash));
+        self.forwards.outlooks.foresee_closed(now, hashes);
+    }
+
+    pub fn forget(&mut self, now: Time, channel: ChannelId) {
+        self.not_saved(now, channel);
+        self.accounts.remove(&channel);
+    }
+
+    pub fn forget_all(&mut self, now: Time) {
+        let in_flight =
+            std::mem::take(&mut self.accounts).into_values().filter_map(|account| account.in_flight);
+        self.forwards.end(now, in_flight.map(|(_, cost_sat)| cost_sat).sum());
+    }
+
     pub fn hear(
         &mut self,
         from: u8,
         run: u64,
         Advice { limits, unfunded_channels, value_bytes, flagged }: Advice,
     ) {
-        let heard = &mut self.0[usize::from(from)];
+        let heard = &mut self.heard[usize::from(from)];
         let mut flags =
             heard.take().filter(|last| last.run == run).map(|last| last.flags).unwrap_or_default();
         for (channel, flag) in flagged {
@@ -66,7 +257,7 @@ impl Admission {
     }
 
     fn third_lowest<T: Copy + Ord>(&self, value: impl Fn(&Heard) -> T) -> Option<T> {
-        let mut values = self.0.each_ref().map(|heard| heard.as_ref().map(&value));
+        let mut values = self.heard.each_ref().map(|heard| heard.as_ref().map(&value));
         values.sort_unstable();
         values.into_iter().flatten().nth(MAJORITY - 1)
     }

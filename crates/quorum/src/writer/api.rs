@@ -3,8 +3,8 @@
 use std::{fmt, sync::Arc};
 
 use channel::{
-    Announcement, Basepoints, ChannelId, Closing, CommitmentSignatures, Limits, Point, Revocation, Secret,
-    Signature, Step,
+    Announcement, Basepoints, ChannelId, Closing, CommitmentSignatures, Htlc, Limits, Point, Revocation,
+    Secret, Signature, Step,
 };
 
 use crate::{
@@ -41,6 +41,10 @@ pub enum Operation {
         follows: u64,
         step: Step,
     },
+    /// Succeeds if the cluster could defend these offered HTLCs on chain, and books what that would cost.
+    MayForward(Vec<Htlc>),
+    /// From now on no step is refused for its forwards, since the node asks beforehand.
+    AskBeforeForwarding,
     Facts {
         channel: ChannelId,
         facts: Vec<Fact>,

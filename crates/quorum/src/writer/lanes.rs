@@ -12,7 +12,7 @@ use signer::{Receipt, Release};
 
 use super::{
     Error, GIVE_UP, Saved, Ticket,
-    admission::Admission,
+    admission::{Admission, Case, Next},
     call::{Call, Ending},
     duties::DutyTimes,
     link::Link,
@@ -32,6 +32,9 @@ const MAX_PENDING: usize = 16_384;
 /// How often the replicas are asked for the tails whose receipts a crash or a broken stream has lost.
 const FIND_UNSETTLED_EVERY: Duration = Duration::from_millis(250);
 
+/// How often a forward that waits for the replicas' next measure is looked at again.
+const REVIEW_EVERY: Duration = Duration::from_millis(20);
+
 struct Queued {
     ticket: Ticket,
     step: Step,
@@ -40,12 +43,13 @@ struct Queued {
     since: Time,
     /// It has gone out, so it may be saved whatever happens next.
     sent: bool,
-    /// Fixed when it first goes out, or a later attempt could refuse what an earlier one has stored.
-    terms: Option<Terms>,
+    case: Case,
 }
 
 enum Task {
     Read(Box<Call>),
+    /// What admission needs of a majority, before the first of the queue may go out.
+    Ask(Box<Call>),
     /// `for_caller` is false for an earlier writer's tail, and once the caller has been told `Unknown`.
     Save {
         save: Box<Save>,
@@ -116,7 +120,7 @@ impl Lanes {
             follows,
             since: link.now,
             sent: false,
-            terms: None,
+            case: Case::default(),
         });
         self.drive(link, channel);
         Ok(())
@@ -140,7 +144,7 @@ impl Lanes {
             && matches!(answer, Answer::Accepted(_) | Answer::Checked(_) | Answer::Signed(_));
         let is_not_ready = matches!(answer, Answer::Behind | Answer::Doubted);
         match task {
-            Task::Read(call) => drop(call.hear(link, from, vector, answer)),
+            Task::Read(call) | Task::Ask(call) => drop(call.hear(link, from, vector, answer)),
             Task::Save { save, .. } => {
                 if let Some(queued) = save.hear(link, &mut self.duty_times, from, vector, answer) {
                     self.window.adapt(queued);
@@ -171,6 +175,10 @@ impl Lanes {
 
     pub fn tick(&mut self, link: &mut Link) {
         self.tips.settle(link);
+        self.admission.forwards.tick(link);
+        if self.epoch.is_some() {
+            self.admission.forwards.outlooks.ask(link);
+        }
         if self.epoch.is_some() && link.now >= self.find_unsettled_at {
             self.find_unsettled_at = link.now + FIND_UNSETTLED_EVERY;
             link.tell_the_live(Request::Unsettled);
@@ -178,6 +186,7 @@ impl Lanes {
     }
 
     pub fn ask_again(&mut self, replica: u8) {
+        self.admission.forwards.outlooks.ask_again(replica);
         self.lanes
             .values_mut()
             .flat_map(|lane| &mut lane.task)
@@ -187,6 +196,7 @@ impl Lanes {
     /// Nothing learned under one epoch holds under the next, so every channel is read again.
     pub fn change_epoch(&mut self, link: &mut Link, epoch: Option<Epoch>) {
         (self.epoch, self.tips) = (epoch, Tips::default());
+        self.admission.forget_all(link.now);
         for channel in self.lanes.keys().copied().collect::<Vec<_>>() {
             self.end_task(link, channel);
             self.drive(link, channel);
@@ -194,6 +204,7 @@ impl Lanes {
     }
 
     pub fn fence(&mut self, link: &mut Link) {
+        self.admission.forwards.fence(link);
         for channel in self.lanes.keys().copied().collect::<Vec<_>>() {
             self.fail(link, channel, |_| Error::Fenced);
         }
@@ -307,18 +318,24 @@ impl Lanes {
                     self.answer_first(link, channel, Err(Refusal::from(Invalid::OutOfOrder).into()));
                 }
                 (None, Some(first), Some(epoch)) if self.tips.knows(channel) => {
-                    first.sent = true;
                     let (update, receipt) = self.tips.place(channel, first.step.clone());
-                    let terms = *first.terms.get_or_insert_with(|| self.admission.terms(channel));
-                    let terms = (!self.tips.is_saved(&update)).then_some(terms);
-                    self.begin_save(link, epoch, update, receipt, terms, true);
+                    let next = match self.tips.is_saved(&update) {
+                        true => Next::Send(None),
+                        false => self.admission.review(link.now, channel, &first.step, &mut first.case),
+                    };
+                    if let Next::Send(terms) = next {
+                        first.sent = true;
+                        self.begin_save(link, epoch, update, receipt, terms, true);
+                    } else if let Some(again) = self.hold_back(link, channel, next) {
+                        break again;
+                    }
                 }
                 (None, Some(first), Some(epoch)) => {
                     self.points.fetch_ahead(channel, holder_number_of(&first.step));
                     self.begin_read(link, epoch, channel);
                 }
-                (Some(Task::Read(call)), _, Some(epoch)) => match call.ending(link) {
-                    Some(ending) => self.read(link, channel, epoch, ending),
+                (Some(Task::Read(call) | Task::Ask(call)), _, Some(epoch)) => match call.ending(link) {
+                    Some(ending) => self.called(link, channel, epoch, ending),
                     None => {
                         let id = *lane.id.get_or_insert_with(|| link.next_id());
                         call.ask(link, id);
@@ -340,20 +357,50 @@ impl Lanes {
         link.tracker.wake_at(id, Owner::Lane(channel), next_due.min(give_up));
     }
 
-    /// Adopts the highest that a majority holds. A tail may have been saved, so it is saved again.
-    fn read(&mut self, link: &mut Link, channel: ChannelId, epoch: Epoch, ending: Ending) {
-        let Some(Task::Read(call)) = self.end_task(link, channel) else { return };
-        match ending {
-            Ending::Sealed => return self.shut(channel),
-            Ending::Refused(refusal) => return self.fail(link, channel, |_| refusal.clone().into()),
-            Ending::Agreed => {}
+    /// Does what admission wants of a step that does not go out. Returns until when it waits, if it does.
+    fn hold_back(&mut self, link: &mut Link, channel: ChannelId, next: Next) -> Option<Time> {
+        // The receipt was to travel with the step.
+        self.tips.tell_again(channel);
+        match next {
+            Next::Send(_) => {}
+            Next::Ask(request) => {
+                self.begin_task(link, channel, Task::Ask(Box::new(Call::new(link, request))))
+            }
+            Next::ReadAgain => self.tips.forget(channel),
+            Next::Refuse(refusal) => {
+                self.leave_window(channel);
+                self.answer_first(link, channel, Err(refusal.into()));
+            }
+            Next::Wait => {
+                self.leave_window(channel);
+                return Some(link.now + REVIEW_EVERY);
+            }
         }
+        None
+    }
+
+    fn called(&mut self, link: &mut Link, channel: ChannelId, epoch: Epoch, ending: Ending) {
+        match (ending, self.end_task(link, channel)) {
+            (Ending::Sealed, _) => self.shut(channel),
+            (Ending::Refused(refusal), _) => self.fail(link, channel, |_| refusal.clone().into()),
+            (Ending::Agreed, Some(Task::Read(call))) => self.read(link, channel, epoch, &call),
+            (Ending::Agreed, Some(Task::Ask(call))) => {
+                let first = self.lanes.get_mut(&channel).and_then(|lane| lane.queue.front_mut());
+                self.admission.answered(channel, &call, first.map(|first| (&first.step, &mut first.case)));
+            }
+            (Ending::Agreed, _) => {}
+        }
+    }
+
+    /// Adopts the highest that a majority holds. A tail may have been saved, so it is saved again.
+    fn read(&mut self, link: &mut Link, channel: ChannelId, epoch: Epoch, call: &Call) {
         let tips = call.poll.answers().filter_map(|(_, answer)| match answer {
-            Answer::Tip { saved, tail } => Some((saved, tail)),
+            Answer::Tip { saved, tail, .. } => Some((saved, tail)),
             _ => None,
         });
         let highest =
             tips.max_by_key(|(saved, tail)| (saved.as_ref().map(|at| at.seq), tail.as_ref().map(|t| t.0)));
+        self.admission.read(channel, call, highest.and_then(|(saved, _)| Some(saved.as_ref()?.seq)));
         match highest {
             Some((saved, Some((_, update)))) => {
                 self.begin_save(
@@ -379,6 +426,9 @@ impl Lanes {
         self.leave_window(channel);
         let result = match ending {
             SaveEnding::Saved(Release { receipt, secret, next_point, .. }, signatures) => {
+                if !self.tips.is_saved(save.update()) {
+                    self.admission.saved(link.now, channel, &save.update().step);
+                }
                 let digest = save.update().digest();
                 self.tips.advance(save.update(), digest, receipt);
                 self.receipts.keep(save.update(), digest, receipt);
@@ -387,11 +437,14 @@ impl Lanes {
                 Ok(Saved { seq: save.update().seq, secret, secret_point: None, signatures, next_point })
             }
             SaveEnding::Refused(refusal) => {
+                self.admission.not_saved(link.now, channel);
                 link.send(ReplicaSet::ALL, 0, Request::Withdraw(channel));
                 self.tips.forget_if_unopened(channel);
                 Err(refusal.into())
             }
             SaveEnding::Sealed => {
+                self.admission.closing(link.now, channel);
+                self.admission.forget(link.now, channel);
                 self.tips.forget(channel);
                 return self.shut(channel);
             }
@@ -415,7 +468,7 @@ impl Lanes {
 impl Task {
     fn call(&mut self) -> &mut Call {
         match self {
-            Self::Read(call) => call,
+            Self::Read(call) | Self::Ask(call) => call,
             Self::Save { save, .. } => &mut save.call,
         }
     }

@@ -6,9 +6,11 @@ mod call;
 mod closes;
 mod duties;
 mod errands;
+mod forwards;
 mod lanes;
 mod link;
 mod listing;
+mod outlooks;
 mod peers;
 mod points;
 mod proofs;
@@ -195,6 +197,9 @@ impl Writer {
                 Some(Owner::Query) => self.queries.hear(link, id, from, &vector, answer),
                 Some(Owner::Vouching) => self.queries.hear_vouchers(link, id, from, answer),
                 Some(Owner::Errand) => self.errands.hear(link, id, from, answer),
+                None if self.lanes.admission.forwards.outlooks.awaits(from, id) => {
+                    self.lanes.admission.forwards.outlooks.hear(link, from, answer);
+                }
                 None if self.takeover.awaits(id) => self.takeover.hear(link, from, &vector, answer),
                 None if self.values.awaits(id) => self.values.hear(link, from, id, &vector, answer),
                 None => {}
@@ -333,6 +338,8 @@ impl Writer {
             Operation::Update { .. }
             | Operation::UpdateAfter { .. }
             | Operation::Facts { .. }
+            | Operation::MayForward(_)
+            | Operation::AskBeforeForwarding
             | Operation::CheckSecret { .. }
             | Operation::Confirm
             | Operation::PutValue { .. }
@@ -356,6 +363,14 @@ impl Writer {
             Operation::UpdateAfter { channel, follows, step } => {
                 self.updates.beat(link.now);
                 return self.lanes.submit(link, ticket, channel, Some(follows), step);
+            }
+            Operation::MayForward(htlcs) => {
+                return self.lanes.admission.forwards.ask_beforehand(link, ticket, htlcs);
+            }
+            Operation::AskBeforeForwarding => {
+                self.lanes.admission.node_asks_first = true;
+                link.finish(ticket, Ok(Reply::Confirmed));
+                return Ok(());
             }
             Operation::Facts { channel, facts } => {
                 let receipt = self.lanes.take_receipt(channel);
@@ -384,6 +399,7 @@ impl Writer {
             }
             Operation::Keys { channel, first, count } => Request::Keys { channel, first, count },
             Operation::Close { channel, within_blocks, closing } => {
+                self.lanes.admission.closing(link.now, channel);
                 Request::Close { channel, within_blocks, closing }
             }
             Operation::List { from, limit } => return self.queries.list(link, ticket, from, limit),

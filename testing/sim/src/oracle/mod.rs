@@ -296,6 +296,7 @@ impl Oracle {
 fn is_of_use(fact: &Fact, state: &ChannelState) -> bool {
     match fact {
         Fact::Revocation(revocation) => revocation.number >= state.revocations.count(),
+        Fact::Fee(_) => true,
         Fact::Preimage(preimage) => {
             let hash = preimage.hash();
             state.live_htlcs().any(|htlc| htlc.payment_hash == hash)

@@ -4,6 +4,7 @@ mod audit;
 mod channels;
 mod machine;
 mod moving;
+mod payments;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

@@ -1,0 +1,270 @@
+//! What admission needs to know of a channel's past, and how it judges the next step by that.
+//!
+//! A node cannot decline a commitment that its peer has signed, so refusing one closes the channel. A step is
+//! therefore refused only for what it could cost the holder, and never for what the peer does with its own money.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rustc_hash::FxHashMap;
+
+use crate::{ChannelState, Commitment, Direction, Htlc, Limits, MAX_HTLCS, OverLimit, Step};
+
+/// What outlives the commitments whose fees were over the limit. Both figures only ever rise.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct FeeMark {
+    /// The most by which a commitment that the counterparty holds, revoked or not, is over the limit. That much
+    /// of the channel must stay the counterparty's, or mining the commitment would burn the holder's money.
+    pub excess_sat: u64,
+    /// The most of the holder's money that has been in such a fee.
+    pub holder_sat: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Ledger {
+    funding_sat: u64,
+    holder_is_funder: bool,
+    holder: Option<Sheet>,
+    counterparty: Option<Sheet>,
+    mark: Option<FeeMark>,
+    past_htlcs: u64,
+}
+
+/// One side's newest commitment, with upper bounds on the holder's money in its fee.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Sheet {
+    commitment: Commitment,
+    /// What has left the holder's balance: a funder's fee, and trimmed HTLCs that it offered.
+    paid_sat: u64,
+    /// Received HTLCs that only the counterparty's dust limit trims. The holder would pay them onward.
+    trimmed_sat: u64,
+}
+
+impl FeeMark {
+    pub fn joined(self, other: Self) -> Self {
+        Self {
+            excess_sat: self.excess_sat.max(other.excess_sat),
+            holder_sat: self.holder_sat.max(other.holder_sat),
+        }
+    }
+}
+
+impl Ledger {
+    /// For a channel that `step` opens.
+    pub fn opened_by(step: &Step) -> Option<Self> {
+        let params = step.open.as_ref()?;
+        let (funding_sat, holder_is_funder) = (params.funding.value_sat, params.holder_is_funder);
+        Some(Self {
+            funding_sat,
+            holder_is_funder,
+            holder: None,
+            counterparty: None,
+            mark: None,
+            past_htlcs: 0,
+        })
+    }
+
+    /// A state does not say whose money its fees are, so all of it counts as the holder's.
+    pub fn of(state: &ChannelState, past_htlcs: u64) -> Self {
+        let sheet = |commitment: &Commitment| Sheet {
+            commitment: commitment.clone(),
+            paid_sat: commitment.fee_sat,
+            trimmed_sat: 0,
+        };
+        Self {
+            funding_sat: state.params.funding.value_sat,
+            holder_is_funder: state.params.holder_is_funder,
+            holder: state.holder.as_ref().map(|holder| sheet(&holder.commitment)),
+            counterparty: state.counterparty.last().map(|newest| sheet(&newest.commitment)),
+            mark: None,
+            past_htlcs,
+        }
+    }
+
+    /// Takes up the channel's saved mark, which says how little of a fee over the limit is the holder's.
+    pub fn recall(&mut self, mark: FeeMark, limits: &Limits) {
+        self.mark = Some(mark);
+        for sheet in self.holder.iter_mut().chain(&mut self.counterparty) {
+            if sheet.commitment.fee_sat > limits.fee_limit_sat(self.funding_sat, sheet.commitment.htlcs.len())
+            {
+                sheet.paid_sat = sheet.paid_sat.min(mark.holder_sat);
+            }
+        }
+    }
+
+    pub fn mark(&self) -> Option<FeeMark> {
+        self.mark
+    }
+
+    /// Whether the step's commitments add up. If not, the replicas say why.
+    pub fn can_judge(&self, step: &Step) -> bool {
+        commitments(step).all(|commitment| commitment.validate(self.funding_sat).is_ok())
+    }
+
+    /// The ledger once `step` is saved, but for its mark.
+    pub fn after(&self, step: &Step) -> Self {
+        let mut next = self.clone();
+        if let Some(holder) = &step.holder {
+            next.holder = Some(self.sheet_after(self.holder.as_ref(), &holder.commitment));
+        }
+        if let Some(counterparty) = &step.counterparty {
+            let mut sheet = self.sheet_after(self.counterparty.as_ref(), &counterparty.commitment);
+            if let Some(ours) = &next.holder {
+                sheet.count_trimmed(&ours.commitment);
+                if sheet.commitment.htlcs == ours.commitment.htlcs {
+                    sheet.commitment.htlcs = Arc::clone(&ours.commitment.htlcs);
+                }
+            }
+            next.past_htlcs += added(listed(&self.counterparty), &sheet.commitment.htlcs).len() as u64;
+            next.counterparty = Some(sheet);
+        }
+        next
+    }
+
+    fn sheet_after(&self, before: Option<&Sheet>, commitment: &Commitment) -> Sheet {
+        let paid_sat = match before {
+            None if self.holder_is_funder => commitment.fee_sat,
+            None => 0,
+            // Whatever leaves the balance for no new output may have gone into the fee. That the fee stays as
+            // it was proves nothing, since the funder can lower its own part in the same commitment.
+            Some(Sheet { commitment: old, paid_sat, .. }) => {
+                let mut fall_sat = old.to_holder_sat.saturating_sub(commitment.to_holder_sat);
+                if fall_sat > 0 {
+                    let new = added(&old.htlcs, &commitment.htlcs);
+                    fall_sat = fall_sat.saturating_sub(sum_sat(&new, Direction::Offered));
+                }
+                paid_sat.saturating_add(fall_sat)
+            }
+        };
+        Sheet { paid_sat: paid_sat.min(commitment.fee_sat), trimmed_sat: 0, commitment: commitment.clone() }
+    }
+
+    /// The HTLCs that the holder offers with this step. It can still take them back.
+    pub fn offered_by(&self, step: &Step) -> Vec<Htlc> {
+        let Some(theirs) = &step.counterparty else { return Vec::new() };
+        let mut new = added(listed(&self.counterparty), &theirs.commitment.htlcs);
+        new.retain(|htlc| htlc.direction == Direction::Offered);
+        new
+    }
+
+    /// One that both sides list comes twice.
+    pub fn received(&self) -> impl Iterator<Item = &Htlc> {
+        let htlcs = self.sheets().flat_map(|sheet| sheet.commitment.htlcs.iter());
+        htlcs.filter(|htlc| htlc.direction == Direction::Received)
+    }
+
+    pub fn is_full(&self, limits: &Limits) -> bool {
+        self.past_htlcs >= limits.max_past_htlcs
+    }
+
+    /// The ledger once `step` is saved, if the limits allow that. Its mark must be saved before the step.
+    pub fn admit(&self, step: &Step, limits: &Limits) -> Result<Self, OverLimit> {
+        let mut next = self.after(step);
+        // A channel that is over the limit has to shrink and close, at what it costs the holder already.
+        let staked_sat = self.sheets().map(Sheet::staked_sat).max().unwrap_or(0);
+        let holder = next.holder.as_ref().filter(|_| step.holder.is_some());
+        let counterparty = next.counterparty.as_ref().filter(|_| step.counterparty.is_some());
+        for (sheet, is_theirs) in [(holder, false), (counterparty, true)] {
+            let Some(sheet @ Sheet { commitment, .. }) = sheet else { continue };
+            let limit_sat = limits.fee_limit_sat(self.funding_sat, commitment.htlcs.len());
+            let allowed_sat = limit_sat.max(staked_sat);
+            if sheet.staked_sat() > allowed_sat {
+                return Err(OverLimit::Fee { fee_sat: sheet.staked_sat(), limit_sat });
+            }
+            if commitment.fee_sat > allowed_sat {
+                let excess_sat = if is_theirs { commitment.fee_sat - allowed_sat } else { 0 };
+                let mark = FeeMark { excess_sat, holder_sat: sheet.paid_sat };
+                next.mark = Some(mark.joined(next.mark.unwrap_or_default()));
+            }
+        }
+        if next.overdrawn_sat() > self.overdrawn_sat() {
+            let limit_sat = limits.fee_limit_sat(self.funding_sat, 0);
+            return Err(OverLimit::Fee { fee_sat: limit_sat + next.overdrawn_sat(), limit_sat });
+        }
+        if self.past_htlcs >= last_htlc(limits) && commitments(step).any(|new| self.lacks_an_htlc_of(new)) {
+            return Err(OverLimit::PastHtlcs { most: limits.max_past_htlcs });
+        }
+        Ok(next)
+    }
+
+    /// How far over the limit the holder's loss would be, if the counterparty's dearest commitment were mined.
+    /// A penalty takes all but the fee, so the counterparty's own balance pays first.
+    fn overdrawn_sat(&self) -> u64 {
+        let Some(mark) = self.mark else { return 0 };
+        let held_sat = self.sheets().map(Sheet::held_sat).max().unwrap_or(0);
+        held_sat.saturating_add(mark.excess_sat).saturating_sub(self.funding_sat)
+    }
+
+    /// An HTLC that one side has must get into the other's commitment before it can be failed.
+    fn lacks_an_htlc_of(&self, commitment: &Commitment) -> bool {
+        !added(listed(&self.counterparty), &added(listed(&self.holder), &commitment.htlcs)).is_empty()
+    }
+
+    fn sheets(&self) -> impl Iterator<Item = &Sheet> {
+        self.holder.iter().chain(&self.counterparty)
+    }
+}
+
+impl Sheet {
+    /// The holder's commitment shows the HTLCs that a higher dust limit hides in the counterparty's fee.
+    fn count_trimmed(&mut self, ours: &Commitment) {
+        let gap_sat = self.commitment.fee_sat.saturating_sub(ours.fee_sat);
+        if gap_sat > 0 {
+            let hidden = added(&self.commitment.htlcs, &ours.htlcs);
+            self.paid_sat = self.paid_sat.max(sum_sat(&hidden, Direction::Offered).min(gap_sat));
+            self.trimmed_sat = sum_sat(&hidden, Direction::Received).min(gap_sat);
+        }
+    }
+
+    fn staked_sat(&self) -> u64 {
+        self.paid_sat.saturating_add(self.trimmed_sat).min(self.commitment.fee_sat)
+    }
+
+    /// An offered HTLC may fail, and a received one may be paid onward, so all count as the holder's.
+    fn held_sat(&self) -> u64 {
+        self.commitment
+            .htlcs
+            .iter()
+            .map(Htlc::amount_sat)
+            .fold(self.commitment.to_holder_sat, u64::saturating_add)
+    }
+}
+
+/// A full channel's peer does not know of the limit. This leaves the node time to tell it, by `shutdown`.
+fn last_htlc(limits: &Limits) -> u64 {
+    limits.max_past_htlcs.saturating_add((limits.max_past_htlcs / 16).max(2 * MAX_HTLCS as u64))
+}
+
+fn commitments(step: &Step) -> impl Iterator<Item = &Commitment> {
+    let ours = step.holder.iter().map(|holder| &holder.commitment);
+    ours.chain(step.counterparty.iter().map(|theirs| &theirs.commitment))
+}
+
+fn listed(sheet: &Option<Sheet>) -> &[Htlc] {
+    sheet.as_ref().map_or(&[], |sheet| &sheet.commitment.htlcs)
+}
+
+fn sum_sat(htlcs: &[Htlc], direction: Direction) -> u64 {
+    htlcs.iter().filter(|htlc| htlc.direction == direction).map(Htlc::amount_sat).fold(0, u64::saturating_add)
+}
+
+/// The HTLCs that `after` has beyond `before`. Twins count each.
+pub fn added(before: &[Htlc], after: &[Htlc]) -> Vec<Htlc> {
+    let shared = before.iter().zip(after).take_while(|(old, new)| old == new).count();
+    let (before, after) = (&before[shared..], &after[shared..]);
+    if before.is_empty() || after.is_empty() {
+        return after.to_vec();
+    }
+    let mut unmatched: FxHashMap<Htlc, usize> = FxHashMap::default();
+    before.iter().for_each(|htlc| *unmatched.entry(*htlc).or_default() += 1);
+    let is_new = |htlc: &&Htlc| match unmatched.get_mut(*htlc) {
+        Some(count @ 1..) => {
+            *count -= 1;
+            false
+        }
+        _ => true,
+    };
+    after.iter().filter(is_new).copied().collect()
+}

@@ -1,0 +1,191 @@
+//! A forward is declined when the cluster could not defend it, and that closes nothing.
+
+use std::ops::Range;
+
+use bitcoind::Unfit;
+use channel::Direction::{Offered, Received};
+use channel::{ChannelId, Htlc, Undefended};
+use quorum::{Condition, Error, Operation, Refusal, replicas};
+use quorumwatch_claims::Reserve;
+
+use crate::world::World;
+
+const SAT: u64 = 100_000;
+
+fn cause<T>(result: Result<T, Error>) -> Option<Undefended> {
+    match result {
+        Ok(_) => None,
+        Err(Error::Refused(Refusal::Forward(cause))) => Some(cause),
+        Err(other) => panic!("{other}"),
+    }
+}
+
+fn is_short(cause: Option<Undefended>) -> bool {
+    matches!(cause, Some(Undefended::FeeWallet { needed_sat, held_sat }) if needed_sat > held_sat)
+}
+
+impl World {
+    fn receive(&mut self, id: ChannelId, payments: Range<u32>) {
+        let htlcs = Vec::from_iter(payments.map(|payment| self.htlc(Received, payment, SAT, 40)));
+        self.carry(id, &htlcs).unwrap();
+    }
+
+    fn onward(&self, payments: Range<u32>) -> Vec<Htlc> {
+        payments.map(|payment| self.htlc(Offered, payment, SAT, 30)).collect()
+    }
+
+    fn offer(&mut self, id: ChannelId, payments: Range<u32>) -> Option<Undefended> {
+        cause(self.carry(id, &self.onward(payments)))
+    }
+
+    fn ask(&mut self, payments: Range<u32>) -> Option<Undefended> {
+        cause(self.run(Operation::MayForward(self.onward(payments))))
+    }
+
+    /// A wallet of 1,500,000 sat at 50 sat/vB. Forty HTLCs on one channel take about 530,000 sat of it.
+    fn with_small_wallet() -> Self {
+        let mut world = Self::with_wallet(&[Reserve::COIN_SAT / 5; 30]);
+        world.set_fees(50, 1);
+        world.mine(1);
+        world
+    }
+}
+
+#[test]
+fn a_flood_is_forwarded_only_as_far_as_the_wallet_can_claim_it() {
+    let mut world = World::with_small_wallet();
+    let (onward, incoming) = (world.open(), world.open_many(4));
+    let (mut taken, mut owed_sat) = (Vec::new(), 0);
+    // No time passes between these, so no replica has measured the earlier ones.
+    for (first, id) in (0..).step_by(25).zip(incoming) {
+        let payments = first..first + 25;
+        world.receive(id, payments.clone());
+        match world.offer(onward, payments.clone()) {
+            None => {
+                world.save_preimages(id, payments);
+                world.carry(onward, &[]).unwrap();
+                owed_sat +=
+                    world.remotes[&id].peer.state_at(0).unwrap().commitment().to_holder_sat + 25 * SAT;
+                taken.push(id);
+            }
+            refused => {
+                assert!(is_short(refused), "{refused:?}");
+                world.carry(id, &[]).unwrap();
+            }
+        }
+    }
+    assert_eq!(taken.len(), 2);
+    world.mine(30);
+    assert!(!world.is_sealed_anywhere(onward));
+    world.assert_coins_add_up(owed_sat);
+}
+
+#[test]
+fn incoming_htlcs_alone_stop_no_forward_even_with_a_known_preimage() {
+    let mut world = World::with_small_wallet();
+    let [paid, onward] = [world.open(), world.open()];
+    world.receive(paid, 0..2);
+    world.save_preimages(paid, [0]);
+    for (first, id) in [1000, 2000].into_iter().zip(world.open_many(2)) {
+        let unknown = (first..first + 120).map(|payment| world.htlc(Received, payment, SAT, 500));
+        let known = (0..120).map(|more| world.htlc(Received, 0, SAT + more, 500));
+        world.carry(id, &Vec::from_iter(unknown.chain(known))).unwrap();
+    }
+    world.wait(3000);
+    assert_eq!(world.offer(onward, 1..2), None);
+}
+
+#[test]
+fn a_short_wallet_stops_forwards_and_nothing_else_until_fees_fall() {
+    let mut world = World::with_small_wallet();
+    let [incoming, onward, own] = [world.open(), world.open(), world.open()];
+    world.receive(incoming, 0..41);
+    assert_eq!(world.offer(onward, 0..40), None);
+    world.set_fees(200, 1);
+    world.wait(2000);
+    assert!(is_short(world.offer(onward, 0..41)));
+    assert!(is_short(world.ask(40..41)) && is_short(world.ask(0..0)));
+    assert_eq!(world.offer(own, 100..101), None, "nobody pays us for this one");
+    world.receive(incoming, 0..42);
+    assert_eq!(world.offer(onward, 1..40), None);
+
+    world.set_fees(50, 1);
+    world.wait(2000);
+    assert_eq!((world.ask(40..41), world.offer(onward, 1..41)), (None, None));
+}
+
+#[test]
+fn a_node_that_asks_beforehand_is_answered_by_what_it_was_promised_and_never_refused_a_step() {
+    let mut world = World::with_small_wallet();
+    let [incoming, onward] = [world.open(), world.open()];
+    world.run(Operation::AskBeforeForwarding).unwrap();
+    world.receive(incoming, 0..120);
+    assert_eq!(world.ask(0..40), None);
+    let second = world.submit(Operation::MayForward(world.onward(40..80)));
+    assert_eq!(world.offer(onward, 0..40), None);
+    assert!(is_short(cause(world.result(second))));
+    assert_eq!(world.offer(onward, 0..120), None);
+}
+
+#[test]
+fn nothing_is_paid_onward_from_a_channel_that_closed_while_the_cluster_was_down() {
+    for blocks in [5, 250] {
+        let mut world = World::new();
+        let [closed, healthy, onward] = [world.open(), world.open(), world.open()];
+        replicas().for_each(|replica| world.kill(replica));
+        let mut stale = Vec::from_iter(replicas().map(|_| world.chain.clone()));
+        world.publish(closed, 0);
+        world.leap(blocks);
+        for replica in replicas() {
+            let node = &mut world.machine(replica).node;
+            (node.own_chain, node.unfit) = (stale.pop(), Some(Unfit::Behind { blocks }));
+            world.start(replica, Condition::Witnessed);
+        }
+        world.wait(5000);
+        world.receive(closed, 0..1);
+        world.receive(healthy, 1..2);
+        assert_eq!(world.offer(onward, 0..1), Some(Undefended::ChainUnknown));
+
+        // The node keeps trying, at every moment of the catching up.
+        world.machines.iter_mut().for_each(|machine| machine.node = Default::default());
+        while world.ask(0..0).is_some() {
+            assert!(world.ask(0..1).is_some());
+            world.step();
+        }
+        assert_eq!(world.offer(onward, 0..1), Some(Undefended::IncomingClosed));
+        assert_eq!(world.offer(onward, 1..2), None);
+    }
+}
+
+#[test]
+fn forwards_wait_for_the_look_ups_of_a_start_but_one_current_replica_is_enough() {
+    let mut world = World::new();
+    let [incoming, onward] = [world.open(), world.open()];
+    world.receive(incoming, 0..1);
+    world.machines.iter_mut().for_each(|machine| machine.look_up_error = Some(|| bitcoind::Error::Timeout));
+    world.restart_all();
+    world.wait(5000);
+    assert_eq!(world.offer(onward, 0..1), Some(Undefended::ChainUnknown));
+    world.machine(3).look_up_error = None;
+    world.wait(3000);
+    assert_eq!(world.offer(onward, 0..1), None);
+}
+
+#[test]
+fn nothing_is_paid_onward_from_a_channel_that_is_closing_even_by_a_new_writer() {
+    let mut world = World::new();
+    let [ordered, spent, onward] = [world.open(), world.open(), world.open()];
+    world.receive(ordered, 0..1);
+    world.receive(spent, 1..2);
+    world.close(&[ordered], 6);
+    assert_eq!(world.offer(onward, 0..1), Some(Undefended::IncomingClosed));
+    world.publish(spent, 0);
+    world.mine(1);
+    world.restart_all();
+    world.new_writer();
+    assert!(world.offer(onward, 1..2).is_some());
+    world.wait(2000);
+    for payment in 0..2 {
+        assert_eq!(world.offer(onward, payment..payment + 1), Some(Undefended::IncomingClosed));
+    }
+}

@@ -1,0 +1,133 @@
+//! A channel closes for an HTLC only when money of ours is at risk, and then it does.
+
+use std::sync::Arc;
+
+use channel::Direction::{Offered, Received};
+use channel::{ChannelId, Htlc};
+use quorum::{Condition, replicas};
+
+use crate::world::World;
+
+const SAT: u64 = 1_000_000;
+
+/// A channel on which we hold the preimage of payment 0, and an HTLC with its hash that is due as it arrives.
+fn with_known_preimage(world: &mut World) -> (ChannelId, Htlc, Htlc) {
+    let (id, first) = (world.open(), world.htlc(Received, 0, 30_000, 500));
+    world.carry(id, &[first]).unwrap();
+    world.save_preimages(id, [0]);
+    (id, first, world.htlc(Received, 0, SAT, 15))
+}
+
+#[test]
+fn a_preimage_that_is_saved_on_one_channel_claims_its_htlcs_on_all() {
+    // It may also be saved on the channel that we paid onward through, which drops it with its next update.
+    for direction in [Received, Offered] {
+        let mut world = World::new();
+        let [told, other] = [world.open(), world.open()];
+        let commitment = world.carry(other, &[world.htlc(Received, 0, SAT, 25)]).unwrap();
+        world.carry(told, &[world.htlc(direction, 0, 30_000, 500)]).unwrap();
+        world.save_preimages(told, [0]);
+        (0..2).for_each(|_| drop(world.carry(told, &[]).unwrap()));
+        world.restart_all();
+        world.mine(12);
+        assert!(world.is_closed(other) && !world.is_sealed_anywhere(told));
+        world.assert_coins_add_up(commitment.to_holder_sat + SAT);
+    }
+}
+
+#[test]
+fn htlcs_that_come_after_their_preimage_close_nothing_on_any_channel() {
+    let mut world = World::new();
+    let (id, first, twin) = with_known_preimage(&mut world);
+    let other = world.open();
+    world.carry(other, &[twin]).unwrap();
+    for twins in [1, 1, 2, 1, 2, 2] {
+        world.carry(id, &[vec![first], vec![twin; twins]].concat()).unwrap();
+        world.wait(4000);
+        world.mine(1);
+    }
+    assert!(!world.is_sealed_anywhere(id) && !world.is_sealed_anywhere(other));
+}
+
+#[test]
+fn such_an_htlc_is_claimed_once_we_pay_it_onward_or_settle_it() {
+    let deeds: [fn(&mut World, ChannelId, Htlc); 3] = [
+        |world, id, _| world.save_preimages(id, [0]),
+        |world, _, _| {
+            let onward = world.open();
+            world.carry(onward, &[world.htlc(Offered, 0, SAT, 100)]).unwrap();
+            world.carry(onward, &[]).unwrap();
+        },
+        // We sign the fulfil, and the peer never signs it back.
+        |world, id, first| {
+            let fulfil = |step: &mut channel::Step| {
+                let theirs = &mut Arc::make_mut(step.counterparty.as_mut().unwrap()).commitment;
+                theirs.to_counterparty_sat -= SAT;
+                theirs.to_holder_sat += SAT;
+                step.holder = None;
+            };
+            world.carry_with(id, &[first], fulfil).unwrap();
+        },
+    ];
+    for deed in deeds {
+        let mut world = World::new();
+        let (id, first, late) = with_known_preimage(&mut world);
+        let commitment = world.carry(id, &[first, late]).unwrap();
+        world.mine(3);
+        assert!(!world.is_sealed_anywhere(id));
+        deed(&mut world, id, first);
+        world.mine(5);
+        assert!(world.is_closed(id));
+        world.assert_coins_add_up(commitment.to_holder_sat + 30_000 + SAT);
+    }
+}
+
+#[test]
+fn a_restart_forgets_which_htlcs_came_late_and_so_claims_them() {
+    let mut world = World::new();
+    let (id, first, late) = with_known_preimage(&mut world);
+    world.carry(id, &[first, late]).unwrap();
+    world.restart_all();
+    world.mine(4);
+    assert!(world.is_closed(id));
+}
+
+/// An HTLC of ours is `overdue` blocks past its expiry when the replicas from `first_down` on come back.
+fn after_an_outage(first_down: u8, overdue: u32) -> (World, ChannelId) {
+    let mut world = World::new();
+    let id = world.open();
+    world.carry(id, &[world.htlc(Offered, 0, SAT, 3)]).unwrap();
+    world.wait(11_000);
+    let down = replicas().filter(|replica| *replica >= first_down);
+    down.clone().for_each(|replica| world.kill(replica));
+    world.wait(1000);
+    world.leap(3 + overdue);
+    down.for_each(|replica| world.start(replica, Condition::Witnessed));
+    world.wait(5000);
+    (world, id)
+}
+
+#[test]
+fn an_outage_leaves_the_node_its_grace_and_no_more() {
+    for first_down in [0, 2] {
+        let (mut world, id) = after_an_outage(first_down, 3);
+        world.carry(id, &[]).unwrap();
+        world.wait(10_000);
+        world.mine(3);
+        assert!(!world.is_sealed_anywhere(id));
+
+        for pass in [|world: &mut World| world.wait(7000), |world: &mut World| world.mine(2)] {
+            let (mut world, id) = after_an_outage(first_down, 3);
+            pass(&mut world);
+            assert!(world.is_sealed_anywhere(id));
+        }
+    }
+}
+
+#[test]
+fn an_htlc_that_is_about_to_be_lost_gets_no_grace_for_an_outage() {
+    for first_down in [0, 2] {
+        let (world, id) = after_an_outage(first_down, 12);
+        assert!(world.is_sealed_anywhere(id));
+    }
+}

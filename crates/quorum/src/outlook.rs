@@ -1,0 +1,87 @@
+//! What the writer asks the replicas, to decide whether a forward could be defended on chain.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use channel::{ChannelId, FeeMark, Ledger, PaymentHash};
+
+/// The start of a payment hash. A payer who makes two collide gains no more than by using one hash twice.
+pub type HashPrefix = u64;
+
+pub(crate) fn prefix(hash: &PaymentHash) -> HashPrefix {
+    u64::from_le_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes"))
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Inquiry {
+    /// With how far the asker has read the list of closed channels of this run of the replica.
+    Outlook { run: u64, read: u64 },
+    /// Whether any channel has received an HTLC with one of these hashes.
+    Incoming(Vec<HashPrefix>),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Insight {
+    Outlook(Box<Outlook>),
+    /// For each hash.
+    Incoming(Vec<bool>),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Outlook {
+    pub run: u64,
+    /// `None` unless the replica knows which channels are open and what the fee wallet holds.
+    pub cover: Option<Cover>,
+    /// The next of the channels that are closed or closing, with the hashes of the HTLCs that they received.
+    pub closed: Vec<(ChannelId, Vec<HashPrefix>)>,
+    /// The places in the list that those follow and reach.
+    pub after: u64,
+    pub read: u64,
+    /// The place of the list's last channel, and how many it has.
+    pub end: u64,
+    pub closed_channels: u64,
+}
+
+/// How the fee wallet stands against the HTLCs that it would have to defend. All is at the going rate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Cover {
+    pub held_sat: u64,
+    pub needed_sat: u64,
+    /// A close without HTLCs.
+    pub close_sat: u64,
+    /// What one HTLC adds to a close.
+    pub output_sat: u64,
+    /// Claiming it.
+    pub claim_sat: u64,
+    /// A smaller HTLC is not worth claiming, and costs the wallet nothing.
+    pub least_htlc_sat: u64,
+    /// The need counts every update that the replica held this long ago.
+    pub age_ms: u64,
+}
+
+/// What one replica knows of a channel's past, for a writer that is new to it.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Background {
+    /// As of the saved update, if there is one.
+    pub ledger: Option<Ledger>,
+    pub mark: Option<FeeMark>,
+}
+
+impl Cover {
+    /// A forward may take both of its channels on chain, but only one of its two HTLCs is ours to claim.
+    pub fn cost_of_forwards(&self, amounts_sat: impl Iterator<Item = u64>) -> u64 {
+        match amounts_sat.filter(|sat| *sat >= self.least_htlc_sat).count() as u64 {
+            0 => 0,
+            htlcs => 2 * self.close_sat + htlcs * (self.claim_sat + 2 * self.output_sat),
+        }
+    }
+
+    /// What the wallet must hold to take on this much more: enough for fees to rise by half.
+    pub fn wanted_sat(&self, more_sat: u64) -> u64 {
+        self.needed_sat.saturating_add(more_sat).saturating_mul(3) / 2
+    }
+
+    pub(crate) fn age(&self) -> Duration {
+        Duration::from_millis(self.age_ms)
+    }
+}

@@ -1,0 +1,148 @@
+//! Whether the cluster could defend more forwards on chain.
+//!
+//! The replicas measure the fee wallet's need about twice a second, and a flood is quicker than that. So the
+//! writer adds what it has admitted since. That may count a forward twice, so it only ever makes one wait.
+
+use std::{collections::VecDeque, time::Duration};
+
+use channel::{Htlc, Undefended};
+
+use super::{
+    Error, Reply, Ticket,
+    link::{self, Link},
+    outlooks::{Outlooks, View},
+};
+use crate::{Refusal, Time, outlook::prefix};
+
+/// Two measures of 40,000 channels take about this long. The channel's later steps wait too.
+const LONGEST_WAIT: Duration = Duration::from_secs(4);
+/// After a refusal, the next forwards do not wait for another measure.
+const REFUSE_AT_ONCE_FOR: Duration = Duration::from_secs(1);
+/// Time for a node that asked beforehand to save the forward, and for a replica to count it.
+const PROMISE_LASTS: Duration = Duration::from_secs(2);
+/// Longer than any measure is used.
+const BOOKINGS_KEPT: Duration = Duration::from_secs(30);
+
+/// As many as steps may wait.
+const MAX_QUESTIONS: usize = 16_384;
+
+pub(super) enum Verdict {
+    /// With their cost to the fee wallet.
+    Defended(u64),
+    Wait,
+    Refused(Undefended),
+}
+
+/// Costs, each until the time from which a measure counts it.
+#[derive(Default)]
+struct Bookings {
+    /// In order, each with the sum of all before it.
+    entries: VecDeque<(Time, u64)>,
+    total_sat: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Forwards {
+    pub outlooks: Outlooks,
+    in_flight_sat: u64,
+    saved: Bookings,
+    promised: Bookings,
+    refusing_until: Time,
+    /// The callers that have asked beforehand, and when.
+    questions: VecDeque<(Ticket, Vec<Htlc>, Time)>,
+}
+
+impl Bookings {
+    fn add(&mut self, at: Time, cost_sat: u64) {
+        while self.entries.pop_front_if(|(old, _)| *old + BOOKINGS_KEPT < at).is_some() {}
+        self.entries.push_back((at, self.total_sat));
+        self.total_sat = self.total_sat.wrapping_add(cost_sat);
+    }
+
+    fn since(&self, then: Time) -> u64 {
+        let first = self.entries.get(self.entries.partition_point(|(at, _)| *at < then));
+        first.map_or(0, |(_, before)| self.total_sat.wrapping_sub(*before))
+    }
+}
+
+impl Forwards {
+    /// Judges HTLCs that were first put to it at `since`.
+    pub fn judge(&self, now: Time, since: Time, htlcs: &[Htlc]) -> Verdict {
+        if self.outlooks.has_old_replica() {
+            return Verdict::Defended(0);
+        }
+        if htlcs.iter().any(|htlc| self.outlooks.is_closed(prefix(&htlc.payment_hash))) {
+            return Verdict::Refused(Undefended::IncomingClosed);
+        }
+        let may_wait = now < since + LONGEST_WAIT;
+        let (cover, as_of) = match self.outlooks.view(now) {
+            View::Known { cover, as_of } => (cover, as_of),
+            View::Awaited if may_wait => return Verdict::Wait,
+            View::Awaited | View::Unknown => return Verdict::Refused(Undefended::ChainUnknown),
+        };
+        let cost_sat = cover.cost_of_forwards(htlcs.iter().map(Htlc::amount_sat));
+        let uncounted_sat = self.in_flight_sat + self.saved.since(as_of) + self.promised.since(as_of);
+        let needed_sat = cover.wanted_sat(uncounted_sat + cost_sat);
+        if needed_sat <= cover.held_sat {
+            return Verdict::Defended(cost_sat);
+        }
+        // An older measure may count HTLCs that are resolved by now.
+        let is_sure =
+            cover.wanted_sat(cost_sat) > cover.held_sat && as_of >= since || now < self.refusing_until;
+        if is_sure || !may_wait {
+            Verdict::Refused(Undefended::FeeWallet { needed_sat, held_sat: cover.held_sat })
+        } else {
+            Verdict::Wait
+        }
+    }
+
+    pub fn refuse(&mut self, now: Time, cause: Undefended) -> Refusal {
+        if matches!(cause, Undefended::FeeWallet { .. }) {
+            self.refusing_until = now + REFUSE_AT_ONCE_FOR;
+        }
+        Refusal::Forward(cause)
+    }
+
+    pub fn begin(&mut self, cost_sat: u64) {
+        self.in_flight_sat += cost_sat;
+    }
+
+    /// The step is saved, or may be.
+    pub fn end(&mut self, now: Time, cost_sat: u64) {
+        if cost_sat > 0 {
+            self.in_flight_sat -= cost_sat;
+            self.saved.add(now, cost_sat);
+        }
+    }
+
+    pub fn ask_beforehand(&mut self, link: &mut Link, ticket: Ticket, htlcs: Vec<Htlc>) -> Result<(), Error> {
+        link::admit(link.has_majority(), self.questions.len(), MAX_QUESTIONS)?;
+        if !self.try_answer(link, ticket, &htlcs, link.now) {
+            self.questions.push_back((ticket, htlcs, link.now));
+        }
+        Ok(())
+    }
+
+    pub fn tick(&mut self, link: &mut Link) {
+        let mut questions = std::mem::take(&mut self.questions);
+        questions.retain(|(ticket, htlcs, since)| !self.try_answer(link, *ticket, htlcs, *since));
+        self.questions = questions;
+    }
+
+    pub fn fence(&mut self, link: &mut Link) {
+        self.questions.drain(..).for_each(|(ticket, ..)| link.finish(ticket, Err(Error::Fenced)));
+    }
+
+    fn try_answer(&mut self, link: &mut Link, ticket: Ticket, htlcs: &[Htlc], since: Time) -> bool {
+        let result = match self.judge(link.now, since, htlcs) {
+            Verdict::Wait => return false,
+            Verdict::Defended(cost_sat) => {
+                self.promised.add(link.now + PROMISE_LASTS, cost_sat);
+                Ok(Reply::Confirmed)
+            }
+            Verdict::Refused(cause) => Err(self.refuse(link.now, cause).into()),
+        };
+        link.finish(ticket, result);
+        true
+    }
+}

@@ -1,0 +1,172 @@
+//! What each replica last said of the chain and the fee wallet.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashSet;
+
+use super::link::Link;
+use crate::{
+    Answer, Cover, HashPrefix, Inquiry, Insight, Outlook, REPLICAS, Refusal, ReplicaSet, Request, Time,
+    replicas,
+};
+
+/// A block that closes a channel takes about as long to be read.
+const ASK_EVERY: Duration = Duration::from_millis(100);
+/// For an answer that was lost, and for a replica of 0.2.0, which may have been upgraded.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// As long as a replica trusts its own view of the chain.
+const OUTLOOK_LASTS: Duration = Duration::from_secs(3);
+/// A replica's watcher gets an update within a tick, unless the machine is very busy.
+const WATCHER_LAG: Duration = Duration::from_millis(100);
+/// The hashes of pruned channels are dropped by reading the list again, once they are most of what is held.
+const PRUNED_SLACK: u64 = 64;
+
+#[derive(Default)]
+struct Source {
+    /// The question that is out, and when it went.
+    asked: Option<(u64, Time)>,
+    ask_at: Time,
+    /// It runs 0.2.0, which gives no outlook and cannot store a fee mark.
+    is_old: bool,
+    last: Option<Heard>,
+    run: u64,
+    read: u64,
+    closed_hashes: FxHashSet<HashPrefix>,
+    closed_channels: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Heard {
+    asked_at: Time,
+    cover: Option<Cover>,
+    is_whole: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum View {
+    /// A replica that may know has yet to say.
+    Awaited,
+    Unknown,
+    /// The need counts every step that was saved by `as_of`.
+    Known {
+        cover: Cover,
+        as_of: Time,
+    },
+}
+
+#[derive(Default)]
+pub(super) struct Outlooks {
+    sources: [Source; REPLICAS],
+    /// Hashes of closing channels that the replicas' lists may not have brought yet, and until when they are kept.
+    foreseen: FxHashSet<HashPrefix>,
+    foreseen_until: Time,
+}
+
+impl Outlooks {
+    pub fn ask(&mut self, link: &mut Link) {
+        if link.now >= self.foreseen_until {
+            self.foreseen = FxHashSet::default();
+        }
+        for (replica, source) in replicas().zip(&mut self.sources) {
+            if link.now >= source.ask_at && link.peers.is_live(replica, link.now) {
+                source.ask(link, replica);
+            }
+        }
+    }
+
+    pub fn ask_again(&mut self, replica: u8) {
+        self.sources[usize::from(replica)].ask_at = Time::ZERO;
+    }
+
+    pub fn awaits(&self, from: u8, id: u64) -> bool {
+        self.sources[usize::from(from)].asked.is_some_and(|(asked, _)| asked == id)
+    }
+
+    pub fn hear(&mut self, link: &mut Link, from: u8, answer: Answer) {
+        let source = &mut self.sources[usize::from(from)];
+        let Some((_, asked_at)) = source.asked.take() else { return };
+        match answer {
+            Answer::Insight(Insight::Outlook(outlook)) => {
+                source.take(asked_at, *outlook);
+                if source.last.is_some_and(|heard| !heard.is_whole) {
+                    source.ask(link, from);
+                }
+            }
+            Answer::Refused(Refusal::BadRequest(_)) => source.is_old = true,
+            _ => source.ask_at = asked_at + ASK_EVERY,
+        }
+    }
+
+    pub fn note_old(&mut self, replica: u8) {
+        self.sources[usize::from(replica)].is_old = true;
+    }
+
+    pub fn has_old_replica(&self) -> bool {
+        self.sources.iter().any(|source| source.is_old)
+    }
+
+    pub fn foresee_closed(&mut self, now: Time, hashes: impl Iterator<Item = HashPrefix>) {
+        self.foreseen.extend(hashes);
+        self.foreseen_until = now + OUTLOOK_LASTS;
+    }
+
+    /// One replica's word is enough, since a spend that only its node has seen may be the newest block's.
+    pub fn is_closed(&self, hash: HashPrefix) -> bool {
+        self.foreseen.contains(&hash)
+            || self.sources.iter().any(|source| source.closed_hashes.contains(&hash))
+    }
+
+    /// A replica gives a cover only while the others' nodes bear its chain out, so one is enough. Of several,
+    /// the middle one counts.
+    pub fn view(&self, now: Time) -> View {
+        let fresh = self
+            .sources
+            .iter()
+            .filter_map(|source| source.last)
+            .filter(|last| now < last.asked_at + OUTLOOK_LASTS);
+        let mut known = [None; REPLICAS];
+        let covers =
+            fresh.clone().filter(|last| last.is_whole).filter_map(|last| Some((last.cover?, last.asked_at)));
+        let count = known.iter_mut().zip(covers).map(|(slot, cover)| *slot = Some(cover)).count();
+        let known = &mut known[..count];
+        known.sort_by_key(|one| {
+            one.map(|(cover, _)| i128::from(cover.held_sat) - i128::from(cover.wanted_sat(0)))
+        });
+        let as_of = |(cover, asked_at): &(Cover, Time)| asked_at.saturating_sub(cover.age() + WATCHER_LAG);
+        match known.get(count.saturating_sub(1) / 2).copied().flatten() {
+            Some(middle) => View::Known { cover: middle.0, as_of: as_of(&middle) },
+            None if fresh.clone().count() < crate::MAJORITY
+                || fresh.clone().any(|last| last.cover.is_some()) =>
+            {
+                View::Awaited
+            }
+            None => View::Unknown,
+        }
+    }
+}
+
+impl Source {
+    fn ask(&mut self, link: &mut Link, replica: u8) {
+        // The same question keeps its id and its time, so that a slow answer still counts.
+        let (id, _) = *self.asked.get_or_insert_with(|| (link.next_id(), link.now));
+        self.ask_at = link.now + ASK_AGAIN_AFTER;
+        link.send(
+            ReplicaSet::of(replica),
+            id,
+            Request::Inquire(Inquiry::Outlook { run: self.run, read: self.read }),
+        );
+    }
+
+    fn take(&mut self, asked_at: Time, outlook: Outlook) {
+        if outlook.after == 0 {
+            (self.closed_hashes, self.closed_channels) = Default::default();
+        }
+        self.closed_channels += outlook.closed.len() as u64;
+        self.closed_hashes.extend(outlook.closed.into_iter().flat_map(|(_, hashes)| hashes));
+        let is_whole = outlook.read == outlook.end;
+        let is_mostly_pruned = is_whole && self.closed_channels > 2 * outlook.closed_channels + PRUNED_SLACK;
+        (self.run, self.read) = (outlook.run, if is_mostly_pruned { 0 } else { outlook.read });
+        (self.is_old, self.ask_at) = (false, asked_at + ASK_EVERY);
+        self.last = Some(Heard { asked_at, cover: outlook.cover, is_whole });
+    }
+}
