@@ -46,13 +46,18 @@ fn an_offered_htlc_closes_the_channel_two_blocks_after_it_expires() {
 #[test]
 fn a_received_htlc_closes_the_channel_18_blocks_early_only_if_we_hold_its_preimage() {
     let mut world = World::new();
-    let [(known, commitment), (unknown, _)] = [(); 2].map(|()| with_one(&mut world, Received, 30));
+    let ((known, commitment), unknown) = (with_one(&mut world, Received, 30), world.open());
+    world.update_with(
+        unknown,
+        0,
+        0,
+        only(&[htlc(Received, channel::Preimage([8; 32]), world.height() + 30)]),
+    );
     world.save_facts(known, vec![Fact::Preimage(PREIMAGE)]);
     world.leap(11);
     assert!(!world.is_sealed_anywhere(known));
     world.mine(2);
     assert!(world.is_closed(known));
-    // Our own claim shows the preimage, which is too late to be of use to the other channel.
     assert!(!world.is_sealed_anywhere(unknown));
     world.update(unknown, 0, 0);
     world.assert_coins_add_up(commitment.to_holder_sat + 30_000);
@@ -141,7 +146,8 @@ fn a_preimage_on_any_kind_of_commitment_is_used_on_every_channel() {
 
         world.restart_all();
         world.leap(htlcs[0].cltv_expiry - 18 - world.height());
-        world.mine(2);
+        // Two of these are the node's grace after an outage.
+        world.mine(3);
         assert!(world.is_closed(incoming), "{kind}");
         world.assert_coins_add_up(ours);
     }

@@ -67,6 +67,8 @@ fn such_an_htlc_is_claimed_once_we_pay_it_onward_or_settle_it() {
                 step.holder = None;
             };
             world.carry_with(id, &[first], fulfil).unwrap();
+            // The audit takes their count of commitments for ours.
+            world.remotes.get_mut(&id).unwrap().signatures.pop();
         },
     ];
     for deed in deeds {

@@ -77,8 +77,9 @@ impl Forwards {
         let may_wait = now < since + LONGEST_WAIT;
         let (cover, as_of) = match self.outlooks.view(now) {
             View::Known { cover, as_of } => (cover, as_of),
-            View::Awaited if may_wait => return Verdict::Wait,
-            View::Awaited | View::Unknown => return Verdict::Refused(Undefended::ChainUnknown),
+            // After a start or a burst of blocks, the replicas are soon current again.
+            View::Unknown { since } if may_wait && now < since + LONGEST_WAIT => return Verdict::Wait,
+            View::Unknown { .. } => return Verdict::Refused(Undefended::ChainUnknown),
         };
         let cost_sat = cover.cost_of_forwards(htlcs.iter().map(Htlc::amount_sat));
         let uncounted_sat = self.in_flight_sat + self.saved.since(as_of) + self.promised.since(as_of);

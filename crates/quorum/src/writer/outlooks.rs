@@ -44,9 +44,9 @@ struct Heard {
 
 #[derive(Clone, Copy)]
 pub(super) enum View {
-    /// A replica that may know has yet to say.
-    Awaited,
-    Unknown,
+    Unknown {
+        since: Time,
+    },
     /// The need counts every step that was saved by `as_of`.
     Known {
         cover: Cover,
@@ -60,10 +60,13 @@ pub(super) struct Outlooks {
     /// Hashes of closing channels that the replicas' lists may not have brought yet, and until when they are kept.
     foreseen: FxHashSet<HashPrefix>,
     foreseen_until: Time,
+    /// When a replica last gave a cover, or else when the first was asked.
+    known_at: Option<Time>,
 }
 
 impl Outlooks {
     pub fn ask(&mut self, link: &mut Link) {
+        self.known_at.get_or_insert(link.now);
         if link.now >= self.foreseen_until {
             self.foreseen = FxHashSet::default();
         }
@@ -87,6 +90,7 @@ impl Outlooks {
         let Some((_, asked_at)) = source.asked.take() else { return };
         match answer {
             Answer::Insight(Insight::Outlook(outlook)) => {
+                self.known_at = outlook.cover.map(|_| link.now).or(self.known_at);
                 source.take(asked_at, *outlook);
                 if source.last.is_some_and(|heard| !heard.is_whole) {
                     source.ask(link, from);
@@ -125,8 +129,7 @@ impl Outlooks {
             .filter_map(|source| source.last)
             .filter(|last| now < last.asked_at + OUTLOOK_LASTS);
         let mut known = [None; REPLICAS];
-        let covers =
-            fresh.clone().filter(|last| last.is_whole).filter_map(|last| Some((last.cover?, last.asked_at)));
+        let covers = fresh.filter(|last| last.is_whole).filter_map(|last| Some((last.cover?, last.asked_at)));
         let count = known.iter_mut().zip(covers).map(|(slot, cover)| *slot = Some(cover)).count();
         let known = &mut known[..count];
         known.sort_by_key(|one| {
@@ -135,12 +138,7 @@ impl Outlooks {
         let as_of = |(cover, asked_at): &(Cover, Time)| asked_at.saturating_sub(cover.age() + WATCHER_LAG);
         match known.get(count.saturating_sub(1) / 2).copied().flatten() {
             Some(middle) => View::Known { cover: middle.0, as_of: as_of(&middle) },
-            None if fresh.clone().count() < crate::MAJORITY
-                || fresh.clone().any(|last| last.cover.is_some()) =>
-            {
-                View::Awaited
-            }
-            None => View::Unknown,
+            None => View::Unknown { since: self.known_at.unwrap_or(now) },
         }
     }
 }

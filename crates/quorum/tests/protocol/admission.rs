@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use channel::{ChannelId, Commitment, Limits, OverLimit, Step};
-use counterparty::Peer;
+use channel::{ChannelId, Commitment, Direction, Limits, OverLimit, Step, Undefended};
+use counterparty::{Peer, Routed};
 use quorumwatch_quorum::*;
 
 use crate::bench::{A, B, Bench, is_request};
@@ -172,27 +172,43 @@ fn a_channel_over_the_fee_limit_shrinks_and_closes() {
 }
 
 #[test]
-fn a_full_history_takes_no_new_htlc_even_after_every_restart() {
+fn a_full_history_takes_no_htlc_of_ours_and_few_of_theirs_even_after_every_restart() {
     let mut bench = Bench::new();
     let limits = Limits { max_past_htlcs: 20, ..Limits::default() };
     bench.limit_all(limits);
-    [10, 0, 10].into_iter().for_each(|htlcs| bench.advance(0, A, htlcs));
-    bench.wait(100);
-    let replaced = bench.peers[&A].state().next(10, 1000).step(bench.signer().commitment_point(A, 4));
-    assert_eq!(bench.refusal(0, A, replaced.clone()), OverLimit::PastHtlcs { most: 20 });
+    let mut state = bench.peers[&A].state();
+    let mut send = |bench: &mut Bench, writer, direction, count: u32| {
+        let first = state.number() as u32 * 1000;
+        let htlc = |payment| Routed { payment, direction, amount_sat: 1_000, expiry: 1_000 };
+        let next = state.next_with(&Vec::from_iter((first..first + count).map(htlc)));
+        let whole = next.step(bench.signer().commitment_point(A, next.number()));
+        // A peer's HTLC reaches our commitment first, and ours theirs.
+        if direction == Direction::Received {
+            bench.save(writer, A, Step { holder: whole.holder.clone(), ..Step::default() })?;
+        }
+        bench.save(writer, A, whole).map(|_| state = next)
+    };
+    let full = Err(Refusal::Forward(Undefended::ChannelFull).into());
+    [10, 0, 10].into_iter().for_each(|count| send(&mut bench, 0, Direction::Offered, count).unwrap());
+    assert_eq!(send(&mut bench, 0, Direction::Offered, 1), full);
 
+    bench.wait(100);
     let stored = borsh::to_vec(bench.record(0, A)).unwrap();
     assert_eq!(borsh::from_slice::<Channel>(&stored).unwrap().past_htlcs, 20);
     replicas().for_each(|index| bench.start(index, Condition::Witnessed));
     bench.limit_all(limits);
     let writer = bench.new_writer();
-    assert_eq!(bench.refusal(writer, A, replaced), OverLimit::PastHtlcs { most: 20 });
+    assert_eq!(send(&mut bench, writer, Direction::Offered, 1), full);
     bench.advance(writer, B, 10);
-    bench.advance(writer, A, 0);
+
+    (0..4).for_each(|_| send(&mut bench, writer, Direction::Received, 483).unwrap());
+    let over = Err(Refusal::from(OverLimit::PastHtlcs { most: 20 }).into());
+    assert_eq!(send(&mut bench, writer, Direction::Received, 1), over);
+    send(&mut bench, writer, Direction::Received, 0).unwrap();
 
     replicas().for_each(|index| bench.start(index, Condition::Witnessed));
     bench.wait(100);
-    bench.advance(writer, A, 10);
+    send(&mut bench, writer, Direction::Offered, 10).unwrap();
 }
 
 #[test]

@@ -69,6 +69,17 @@ impl History for Disk {
     }
 }
 
+/// What a watcher with a current chain and an ample fee wallet reports.
+const COVER: Cover = Cover {
+    held_sat: u64::MAX,
+    needed_sat: 0,
+    close_sat: 0,
+    output_sat: 0,
+    claim_sat: 0,
+    least_htlc_sat: 0,
+    age_ms: 0,
+};
+
 /// A client that waits for no answer.
 const NOBODY: Address = Address::Client(u64::MAX);
 
@@ -302,6 +313,7 @@ impl Bench {
 
     fn step(&mut self, time: Duration) {
         self.now += time;
+        self.replicas.iter_mut().flatten().for_each(|replica| replica.set_cover(self.now, Some(COVER)));
         self.replicas.iter_mut().flatten().for_each(|replica| replica.tick(self.now));
         let due = self.writers.iter_mut().filter(|writer| writer.poll_timeout() <= self.now);
         due.for_each(|writer| writer.tick(self.now));
