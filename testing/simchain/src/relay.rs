@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bitcoin::Wtxid;
 use trace::NodeSettings;
 
 use crate::candidate::Candidate;
@@ -23,7 +24,15 @@ pub(crate) struct Relay {
     sent: u64,
     /// By time of arrival, and then in the order sent.
     in_flight: BTreeMap<(Duration, u64), Parcel>,
+    /// The height at which each node announced each transaction.
+    announced: BTreeMap<(Place, Wtxid), u32>,
+    /// The height at which old announcements were last forgotten.
+    swept_at: u32,
 }
+
+/// Core remembers the last 50,000 transactions that each peer knows of, and announces none of them again. At 7 a
+/// second, that is this many blocks.
+const REMEMBERED_BLOCKS: u32 = 12;
 
 impl Chain {
     /// Gives the replica a node of its own, which starts with the miner's mempool, or changes its settings.
@@ -61,13 +70,19 @@ impl Chain {
         !self.relay.in_flight.is_empty() || self.mempools.values().any(|mempool| mempool.weight > 0)
     }
 
-    /// Announces those of `package` that the node holds, also if it held them before, as Core does.
+    /// Announces those of `package` that the node holds, unless it has done so lately.
     pub(crate) fn announce(&mut self, from: Place, package: &[Arc<Candidate>]) {
-        let from = self.resolve(from);
+        let (from, height) = (self.resolve(from), self.tip().height);
+        if std::mem::replace(&mut self.relay.swept_at, height) != height {
+            self.relay.announced.retain(|_, at| height < *at + REMEMBERED_BLOCKS);
+        }
         let source = &self.mempools[&from];
+        let mut fresh = Vec::from_iter(package.iter().filter_map(|member| source.get(member.txid)));
+        fresh.retain(|entry| !self.relay.announced.contains_key(&(from, entry.candidate.wtxid)));
+        self.relay.announced.extend(fresh.iter().map(|entry| ((from, entry.candidate.wtxid), height)));
         for (to, mempool) in self.mempools.iter().filter(|(to, _)| **to != from) {
             let due = self.relay.now + source.relay_delay().max(mempool.relay_delay());
-            for entry in package.iter().filter_map(|member| source.get(member.txid)) {
+            for &entry in &fresh {
                 // Core's relay fetches a missing parent and judges the pair, but no larger package.
                 let parent = source.entries_of(&entry.parents).filter(|_| entry.parents.len() == 1);
                 let package = parent.chain([entry]).map(|entry| entry.candidate.clone()).collect();
