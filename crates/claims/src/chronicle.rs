@@ -7,6 +7,7 @@ use channel::{ANCHOR_SAT, ChannelId, Direction};
 use quorum::{Channel, Spender};
 
 use crate::engine::Engine;
+use crate::resolver::budget::FeesPaid;
 use crate::resolver::case::{Case, Fate};
 use crate::tracker::follow::Spend;
 use crate::tracker::identify::{Closure, Kind, Role};
@@ -58,6 +59,24 @@ pub(crate) struct Chronicle {
     stories: BTreeMap<ChannelId, Story>,
     /// The spends of funding outputs that blocks have shown. They have the anchors.
     closes: BTreeMap<Txid, ChannelId>,
+}
+
+impl Chronicle {
+    /// A claim whose coins this replica never saw counts as having spent its own budget and no more.
+    pub fn fees_paid(&self, id: ChannelId) -> FeesPaid {
+        let mut paid = FeesPaid::default();
+        for told in self.stories.get(&id).into_iter().flat_map(|story| story.told.values()) {
+            match (told.kind, told.fee_sat.map(Amount::from_sat)) {
+                ("anchor", Some(fee)) => paid.by_anchor += fee,
+                ("htlc_success" | "htlc_timeout", Some(fee)) => {
+                    paid.by_htlc_claims += fee;
+                    paid.won += Amount::from_sat(told.claimed_sat);
+                }
+                _ => {}
+            }
+        }
+        paid
+    }
 }
 
 #[derive(Default)]
@@ -197,6 +216,8 @@ impl Engine {
         });
         for (kind, spend, payout) in close.into_iter().chain(children).chain(claims) {
             story.told.entry(spend.txid).or_insert_with(|| {
+                // Its fee comes out of what the channel's other claims may pay.
+                self.channels.stale.insert(id);
                 let confirmed = account(kind, spend, payout);
                 self.effects.milestones.push((id, Milestone::Confirmed(confirmed.clone())));
                 confirmed

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use bitcoin::{OutPoint, Txid};
+use bitcoin::OutPoint;
 use bitcoind::{Coin, Error, Tip};
 use channel::{ChannelId, ChannelParams};
 use quorum::{Channel, History};
 use signer::Signer;
 
+use crate::broadcaster::coins::{CoinUse, check_coins};
 use crate::broadcaster::patrol::{Changes, Probe, patrol};
 use crate::broadcaster::preimages::{Offered, Reading, read_spenders};
 use crate::broadcaster::send::{Order, Verdict, send};
@@ -49,7 +50,7 @@ pub(crate) enum Work {
 pub(crate) enum Finding {
     Followed(Result<Step, Error>),
     WalletScanned { era: u64, coins: Result<Vec<Coin>, Error> },
-    CoinsChecked(Vec<OutPoint>, Result<Vec<Option<Txid>>, Error>),
+    CoinsChecked(Vec<OutPoint>, Result<Vec<CoinUse>, Error>),
     FoundLeaving(Result<Vec<OutPoint>, Error>),
     Checked(Checkup),
     LookedUp { era: u64, tip: Tip, batch: Batch, answers: Answers },
@@ -87,8 +88,8 @@ impl Task {
             Work::Follow(ask) => Finding::Followed(follow::step(node, ask)),
             Work::ScanWallet { era } => Finding::WalletScanned { era, coins: node.scan(signer.fee_script()) },
             Work::CheckCoins(coins) => {
-                let taken = node.mempool_spenders(&coins);
-                Finding::CoinsChecked(coins, taken)
+                let uses = check_coins(node, signer, &coins);
+                Finding::CoinsChecked(coins, uses)
             }
             Work::FindLeaving(coins) => Finding::FoundLeaving(leaving(node, signer, coins)),
             Work::Check { era, tips, lead } => Finding::Checked(fitness::check(node, era, tips, lead)),

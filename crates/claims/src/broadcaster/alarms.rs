@@ -10,7 +10,11 @@ impl Engine {
         let late = self
             .docket
             .of_channels()
-            .filter(|entry| !entry.is_provisional)
+            .filter(|entry| !entry.is_provisional && !entry.is_negligible())
+            // A cheater's rival is left to confirm, since we take its output too.
+            .filter(|entry| {
+                !entry.claim.is_penalty || entry.paid.is_some() || !entry.claim.stake.contested.is_empty()
+            })
             .filter(|entry| entry.missed > 0 && entry.claim.deadline <= self.tracker.height())
             .count();
         if late > 0 {

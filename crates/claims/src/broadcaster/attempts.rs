@@ -1,5 +1,6 @@
 //! Taking claims, most urgent first, through the survey of the mempool and the majority round.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,11 +19,11 @@ use crate::broadcaster::survey::{Sighting, Survey};
 use crate::broadcaster::tender::Tender;
 use crate::engine::{Engine, Purpose};
 
-use crate::resolver::claim::{Claim, Slot};
+use crate::resolver::claim::Claim;
 use crate::resolver::market::Market;
 use crate::resolver::plan::{Plan, Planner};
 use crate::task::{MAX_SENDS, MAX_SURVEYS, Work};
-use crate::tracker::deadlines::PROMPT;
+use crate::tracker::deadlines::{PENALTY, PROMPT};
 
 /// Enough to keep the node busy, and few enough that a penalty or a higher bid waits only briefly.
 const MAX_ATTEMPTS: usize = 192;
@@ -36,6 +37,10 @@ const MAX_PLAN_GAP: Duration = Duration::from_millis(100);
 const PAUSE_WITHOUT_MAJORITY: Duration = Duration::from_millis(100);
 /// Another close in the mempool is left to confirm until our own deadline is this near.
 const RIVAL_PATIENCE: u32 = 1;
+
+/// Each announcement raises a fee by 1%, so a claim with no HTLC at risk stops after this many blocks. Peers have
+/// forgotten its first bytes by then. Where blocks do not say that they took less, it stops once a penalty is late.
+const ANNOUNCED_MISSES: u32 = 18;
 
 #[derive(Default)]
 pub(crate) struct Attempts {
@@ -89,9 +94,9 @@ impl Engine {
         for entry in self.docket.entries.values_mut() {
             entry.missed = if had_room { entry.missed + u32::from(entry.was_offered()) } else { 0 };
         }
-        self.docket.entries.values_mut().for_each(|entry| entry.block_passed());
+        self.docket.entries.values_mut().for_each(|entry| entry.block_passed(self.gauge.last_block));
         self.attempts.shared.block_passed(height);
-        self.attempts.wants_coin_check |= !self.wallet.taken.is_empty();
+        self.attempts.wants_coin_check |= !self.wallet.taken.is_empty() || !self.wallet.idle.is_empty();
         self.attempts.wallet_changed();
         self.retry_claims();
     }
@@ -99,6 +104,23 @@ impl Engine {
     pub(crate) fn retry_claims(&mut self) {
         self.docket.entries.values_mut().for_each(|entry| entry.retry_now());
         self.attempts.replan();
+    }
+
+    /// Takes the market that claims are now to go by.
+    pub(crate) fn follow_market(&mut self, market: Market) {
+        let rates = |market: Market| [true, false].map(|is_penalty| market.grouping_rate(is_penalty));
+        let before = self.gauge.planned_for.map(rates);
+        if self.gauge.take_change(market) {
+            self.attempts.replan();
+        }
+        if before != Some(rates(market)) {
+            let may_regroup = self
+                .docket
+                .of_channels()
+                .filter(|entry| entry.claim.outpoints.len() > 1 || entry.claim.is_penalty);
+            let channels: BTreeSet<_> = may_regroup.filter_map(|entry| entry.claim.key.channel).collect();
+            channels.into_iter().for_each(|id| self.refresh(id));
+        }
     }
 
     pub(crate) fn advance_attempts(&mut self, market: &Market) {
@@ -199,11 +221,9 @@ impl Engine {
     /// What is to be sent, once a majority round has cleared it. With `None` the attempt has ended.
     fn judge(&mut self, claim: &Arc<Claim>, sighting: &Sighting, market: &Market) -> Option<Tender> {
         let mut tender = self.take_sighting(claim, sighting, market)?;
-        if self.regroup(claim, sighting, &tender, market) {
-            self.fail(claim, None);
-            return None;
-        }
-        if self.breaks_up(claim, sighting) {
+        self.record_spends(claim, sighting, &tender, market);
+        self.docket.current(claim)?;
+        if self.replaces_batch(claim, sighting, &tender) {
             tender = tender.outbidding_our_own();
         }
         let yields = self.yields(claim, sighting, &tender);
@@ -247,7 +267,8 @@ impl Engine {
         Some(tender)
     }
 
-    /// For a claim that can or need pay no more. A node announces what it is sent, even if it has it already.
+    /// For a claim that can or need pay no more. With no budget left for a replacement, it is sent again as it is,
+    /// which reaches the peers that are new or have forgotten it.
     fn leave_or_announce(entry: &mut Entry, sighting: &Sighting, tender: Tender) -> Option<Tender> {
         let is_one_transaction = sighting.holders.len() == 1
             && sighting.inputs.len() <= entry.claim.outpoints.len() + entry.coins.len()
@@ -269,12 +290,26 @@ impl Engine {
             tender.standing.conflicts = tender.bid.fee(claim, entry.coins.len()).max(Amount::ONE_SAT);
         }
         let is_pressing = !claim.stake.contested.is_empty()
+            || claim.is_penalty
             || claim.deadline <= self.tracker.height() + 1
             || entry.missed >= PROMPT;
-        tender.was_skipped = entry.passed_over_at.take() > Some(self.gauge.block_took(market)) && is_pressing;
         let paid = tender.standing.paid;
+        tender.was_skipped = is_pressing
+            && entry
+                .passed_over_at
+                .is_some_and(|(fee, rate)| paid == Some(fee) && rate > self.gauge.block_took(market));
+        // The parts of a batch leave that to the one that replaces it.
+        let is_whole = sighting.holders.len() == 1
+            && sighting.inputs.iter().all(|input| {
+                claim.is_commitment() || claim.outpoints.contains(input) || self.wallet.coin(*input).is_some()
+            });
+        let most_misses = if market.last_block.is_some() { ANNOUNCED_MISSES } else { PENALTY + 1 };
+        let is_worth_it =
+            entry.missed <= most_misses || !claim.is_penalty && !claim.stake.contested.is_empty();
+        tender.standing.needs_announcing =
+            tender.was_skipped && is_whole && is_worth_it && !sighting.inputs.is_empty();
         // The coins of a transaction that is being split stay with one part, or the parts would conflict.
-        let is_heir = !matches!(claim.key.slot, Slot::Apart(_))
+        let is_heir = claim.is_commitment()
             || sighting.inputs.first().is_some_and(|first| claim.outpoints.contains(first));
         let inputs = sighting.inputs.iter().filter(|_| claim.takes_coins() && is_heir);
         entry.coins = inputs.filter_map(|input| self.wallet.coin(*input)).collect();
@@ -295,8 +330,11 @@ impl Engine {
         let undone = claim.key.channel.and_then(|id| self.channels.undone.get(&id));
         // With HTLCs at stake, a child at the going rate is cheap beside the blocks that waiting would use up.
         let can_wait = tender.their_anchor.is_none() || claim.stake.contested.is_empty();
-        let has_time = can_wait && height + RIVAL_PATIENCE < claim.deadline
-            || undone.is_some_and(|until| height < *until);
+        // A close that a reorg has undone usually confirms again, but no HTLC waits for that.
+        let is_left_to_reconfirm = undone.is_some_and(|until| {
+            height < *until && claim.stake.contested.iter().all(|htlc| *until + PROMPT <= htlc.due)
+        });
+        let has_time = can_wait && height + RIVAL_PATIENCE < claim.deadline || is_left_to_reconfirm;
         claim.is_commitment() && sighting.is_contested() && has_time
     }
 

@@ -1,6 +1,6 @@
 //! The claims that have not confirmed, and what this replica knows of each.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,6 +20,9 @@ const LONGEST_RETRY: Duration = Duration::from_secs(5);
 /// For a penalty, and for any claim that has been evicted.
 const LONGEST_URGENT_RETRY: Duration = Duration::from_millis(400);
 
+/// Two fifths of a fee coin. An operator need not be woken for less that is not worth its fee.
+const NEGLIGIBLE: Amount = Amount::from_sat(100_000);
+
 pub(crate) struct Entry {
     pub claim: Arc<Claim>,
     /// Set by each plan.
@@ -34,6 +37,8 @@ pub(crate) struct Entry {
     /// The fee coins that it holds, there or in an attempt.
     pub coins: Vec<FeeCoin>,
     pub missed: u32,
+    /// Those of the misses that it chose, by not following a dear block.
+    pub sat_out: u32,
     /// Set by its first plan: it had one block left, or none.
     pub came_late: Option<bool>,
     /// Replacements that the node found underpaid, in a row.
@@ -45,8 +50,8 @@ pub(crate) struct Entry {
     pub is_provisional: bool,
     /// A commitment whose funding output the node did not know. A peer may never publish it.
     pub spends_nothing: bool,
-    /// What it paid for its weight when the last block passed it over.
-    pub passed_over_at: Option<FeeRate>,
+    /// What it paid when the last block passed it over, in all and for its weight.
+    pub passed_over_at: Option<(Amount, FeeRate)>,
     /// It has lost its place in the mempool since the last block.
     pub was_evicted: bool,
     /// What outbidding a rival, or paying for their commitment, would take from the fee wallet.
@@ -74,24 +79,22 @@ impl Trouble {
 
 impl Entry {
     fn new(claim: Claim) -> Self {
-        let mut progress = Progress::default();
-        // Only a rival sets outputs apart, and the many parts may be more than their sender has coins for.
-        progress.is_disturbed = matches!(claim.key.slot, Slot::Apart(_)) && claim.own_means == Amount::ZERO;
         Self {
+            spends_nothing: claim.is_unfunded,
             claim: Arc::new(claim),
             bid: None,
             funded: false,
-            progress,
+            progress: Progress::default(),
             is_deputy: false,
             paid: None,
             coins: Vec::new(),
             missed: 0,
+            sat_out: 0,
             came_late: None,
             refusals: 0,
             trouble: None,
             ran_short: None,
             is_provisional: false,
-            spends_nothing: false,
             passed_over_at: None,
             was_evicted: false,
             rival_price: None,
@@ -102,7 +105,13 @@ impl Entry {
 
     /// There is no hurry to spend what does not exist.
     pub fn deadline(&self, height: u32) -> u32 {
-        if self.spends_nothing { height + LEISURELY } else { self.claim.deadline }
+        if self.spends_nothing || self.claim.is_unfunded { height + LEISURELY } else { self.claim.deadline }
+    }
+
+    /// A small claim that waits for lower fees. It may wait for years, so it raises no alarm and holds nothing up.
+    pub fn is_negligible(&self) -> bool {
+        let is_small = self.claim.key.channel.is_some() && self.claim.stake.value() < NEGLIGIBLE;
+        is_small && self.bid.is_some_and(|bid| bid.is_priced_out)
     }
 
     /// Ends an attempt that leaves nothing to do for now.
@@ -127,17 +136,21 @@ impl Entry {
         self.paid.is_some() || self.was_evicted
     }
 
-    pub fn block_passed(&mut self) {
+    /// `asked` is the rate that got into it, if that is known.
+    pub fn block_passed(&mut self, asked: Option<FeeRate>) {
         let paid = self.paid.filter(|_| self.missed > 0);
-        self.passed_over_at =
-            paid.map(|paid| (paid + self.claim.parent.fee) / self.claim.weight_with(self.coins.len()));
+        self.passed_over_at = paid
+            .map(|paid| (paid, (paid + self.claim.parent.fee) / self.claim.weight_with(self.coins.len())));
+        let was_too_cheap = self.passed_over_at.is_some_and(|(_, rate)| Some(rate) <= asked);
+        let has_sat_out = was_too_cheap && self.bid.is_some_and(|bid| !bid.heeds_block);
+        self.sat_out = self.missed.min(self.sat_out + u32::from(has_sat_out));
         self.progress.wake();
         (self.was_evicted, self.full_cluster, self.cannot_grow) = (false, None, false);
     }
 
     /// What the fee wallet has to add for this bid, if it is needed at all.
     pub fn fee_from_coins(&self, bid: Bid) -> Option<Amount> {
-        let usual = || bid.needs_coins(&self.claim).then(|| bid.fee(&self.claim, 1) - self.claim.own_means);
+        let usual = || bid.needs_coins(&self.claim).then(|| bid.fee(&self.claim, 1));
         self.rival_price.or_else(usual)
     }
 
@@ -175,20 +188,32 @@ impl Docket {
                 entry.claim.outpoints.iter().map(move |outpoint| (*outpoint, climb))
             })
             .collect();
+        let in_batches: BTreeSet<_> = old.values().flat_map(|entry| entry.claim.outpoints.clone()).collect();
         let mut changed = false;
         for mut claim in claims {
             let climb = claim.outpoints.iter().filter_map(|outpoint| climbs.get(outpoint)).max();
             let (missed, reach) = climb.copied().unwrap_or((0, FeeRate::ZERO));
-            if claim.is_penalty && matches!(claim.key.slot, Slot::Apart(_)) {
-                claim.inherited_reach =
-                    old.get(&claim.key).map_or(reach, |entry| entry.claim.inherited_reach);
+            let earlier = old.remove(&claim.key);
+            let same = earlier.as_ref().filter(|entry| entry.claim.outpoints == claim.outpoints);
+            if claim.is_penalty {
+                claim.inherited_reach = same.map_or(reach, |entry| entry.claim.inherited_reach);
             }
-            let entry = match old.remove(&claim.key) {
+            let is_regrouped =
+                same.is_none() && claim.outpoints.iter().all(|output| in_batches.contains(output));
+            let entry = match earlier {
                 Some(entry) if *entry.claim == claim => entry,
+                Some(entry) if entry.claim.outpoints == claim.outpoints => {
+                    changed = true;
+                    let Entry { coins, sat_out, paid, passed_over_at, came_late, .. } = entry;
+                    Entry { coins, missed, sat_out, paid, passed_over_at, came_late, ..Entry::new(claim) }
+                }
                 earlier => {
                     changed = true;
                     let coins = earlier.map_or(Vec::new(), |entry| entry.coins);
-                    Entry { coins, missed, ..Entry::new(claim) }
+                    let mut entry = Entry { coins, missed, ..Entry::new(claim) };
+                    // The many parts of a batch may be more than their sender has coins for.
+                    entry.progress.is_disturbed = is_regrouped && entry.claim.takes_coins();
+                    entry
                 }
             };
             self.entries.insert(entry.claim.key, entry);

@@ -5,14 +5,15 @@
 
 mod alarms;
 pub(crate) mod attempts;
+pub(crate) mod coins;
 pub(crate) mod docket;
 pub(crate) mod orders;
 pub(crate) mod patrol;
-pub(crate) mod pools;
 pub(crate) mod preimages;
 pub(crate) mod roster;
 pub(crate) mod send;
 pub(crate) mod shared;
+mod spends;
 mod state;
 pub(crate) mod survey;
 mod tender;

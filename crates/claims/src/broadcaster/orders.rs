@@ -3,14 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bitcoin::{Amount, OutPoint, Txid, Weight};
-use bitcoind::Error;
+use bitcoin::{Amount, Weight};
 use quorum::Time;
-use rustc_hash::FxHashSet;
 use signer::onchain::{FeeCoin, Payment};
 
 use super::attempts::{BATCH_CLAIMS, BATCH_WEIGHT, Cleared};
 use crate::broadcaster::docket::Trouble;
+use crate::broadcaster::patrol::Probe;
 use crate::broadcaster::send::Order;
 use crate::broadcaster::state::State;
 use crate::broadcaster::tender::Tender;
@@ -99,7 +98,15 @@ impl Engine {
                 if coins.contains(&coin) {
                     continue;
                 }
-                new_coins.push(coin.outpoint);
+                let idle = self.wallet.idle.get(&coin.outpoint);
+                let spender = idle.map(|idle| idle.txid);
+                if let Some(idle) =
+                    idle.filter(|_| new_coins.iter().all(|new: &Probe| new.spender != spender))
+                {
+                    tender.standing.conflicts += idle.fee;
+                    tender.standing.top_rate = tender.standing.top_rate.max(Some(idle.rate));
+                }
+                new_coins.push(Probe { outpoint: coin.outpoint, spender });
                 coins.push(coin);
             } else if let Some(key) = self.attempts.plan.yielding.pop() {
                 // Taking a less urgent claim's coins replaces its transaction.
@@ -138,54 +145,5 @@ impl Engine {
             _ => entry.rest(tender.into_rest()),
         }
         None
-    }
-
-    /// After taking over another replica's coins, finds in one call which of them it left in the mempool.
-    pub(crate) fn start_coin_check(&mut self) {
-        if self.attempts.checking_coins || !std::mem::take(&mut self.attempts.wants_coin_check) {
-            return;
-        }
-        self.attempts.checking_coins = true;
-        let free = self.attempts.plan.free_coins.iter().map(|coin| coin.outpoint);
-        self.start(Work::CheckCoins(free.chain(self.wallet.taken.iter().copied()).collect()));
-    }
-
-    pub(crate) fn coins_checked(&mut self, coins: Vec<OutPoint>, taken: Result<Vec<Option<Txid>>, Error>) {
-        self.attempts.checking_coins = false;
-        for (coin, spender) in coins.into_iter().zip(taken.into_iter().flatten()) {
-            let is_taken = spender.is_some() && self.wallet.coin(coin).is_some();
-            if is_taken {
-                self.wallet.taken.insert(coin)
-            } else {
-                self.wallet.taken.remove(&coin)
-            };
-        }
-        self.attempts.replan();
-    }
-
-    /// A plan that counted a withdrawal's coins would see enough for all, and take none back for urgent claims.
-    /// The search is a large call, so it is made only after a shortage, and once a block.
-    pub(crate) fn start_withdrawal_search(&mut self) {
-        let (attempts, height) = (&mut self.attempts, Some(self.tracker.height()));
-        if attempts.checking_coins {
-            return;
-        }
-        let is_called_for = std::mem::take(&mut attempts.ran_short) || !self.wallet.leaving.is_empty();
-        if is_called_for && attempts.searched_at != height {
-            (attempts.checking_coins, attempts.searched_at) = (true, height);
-            let held = self.docket.entries.values().flat_map(|entry| &entry.coins);
-            let held: FxHashSet<_> =
-                held.map(|coin| coin.outpoint).filter(|coin| !self.wallet.taken.contains(coin)).collect();
-            let coins = self.wallet.unspent().map(|coin| coin.outpoint).filter(|coin| !held.contains(coin));
-            self.start(Work::FindLeaving(coins.collect()));
-        }
-    }
-
-    pub(crate) fn found_leaving(&mut self, coins: Result<Vec<OutPoint>, Error>) {
-        self.attempts.checking_coins = false;
-        // After a failure, the next shortage asks again.
-        self.attempts.searched_at.take_if(|_| coins.is_err());
-        self.wallet.leaving = coins.into_iter().flatten().collect();
-        self.attempts.replan();
     }
 }

@@ -19,8 +19,9 @@ pub(crate) struct Order {
     pub claim: Arc<Claim>,
     pub tender: Tender,
     pub payment: Payment,
-    /// The coins that are believed free. If another replica has just used one, nothing is sent.
-    pub new_coins: Vec<OutPoint>,
+    /// The coins that are believed free, each with the idle transaction that spends it. If another replica has just
+    /// used one, nothing is sent.
+    pub new_coins: Vec<Probe>,
 }
 
 #[derive(Debug)]
@@ -51,7 +52,7 @@ impl Order {
     fn premises(&self) -> impl Iterator<Item = Probe> {
         let outpoint = self.claim.outpoints[0];
         let parent = self.tender.their_anchor.map(|anchor| Probe { outpoint, spender: Some(anchor.txid) });
-        self.new_coins.iter().map(|&outpoint| Probe { outpoint, spender: None }).chain(parent)
+        self.new_coins.iter().copied().chain(parent)
     }
 
     fn lacks_funding(&self, package: &[Transaction], rejection: &Rejection) -> bool {
@@ -71,7 +72,9 @@ pub(crate) fn send(node: &dyn Node, signer: &Signer, orders: &[Order]) -> Result
     let mut spenders = node.mempool_spenders(&outpoints)?.into_iter();
     let (mut verdicts, mut packages, mut places) = (Vec::new(), Vec::new(), Vec::new());
     for order in orders {
-        let broken = order.premises().zip(&mut spenders).filter(|(probe, spender)| probe.spender != *spender);
+        let broken = order.premises().zip(&mut spenders).filter(|(probe, spender)| {
+            probe.spender != *spender && (spender.is_some() || probe.outpoint == order.claim.outpoints[0])
+        });
         let broken: Vec<_> = broken.map(|(probe, _)| probe.outpoint).collect();
         let verdict = if broken.contains(&order.claim.outpoints[0]) {
             Verdict::ParentGone

@@ -12,7 +12,6 @@ use rustc_hash::FxHashMap;
 use signer::onchain::Payment;
 
 use crate::Command;
-use crate::broadcaster::pools::Pool;
 use crate::broadcaster::roster::fingerprint;
 use crate::broadcaster::send::Order;
 use crate::engine::Engine;
@@ -26,16 +25,35 @@ const KEPT_FOR: u32 = 2;
 pub(crate) enum News {
     Sent(Vec<Sent>),
     Preimages(ChannelId, Vec<Preimage>),
-    /// For a reason that the others cannot see in their mempools.
-    Scattered(ChannelId, Vec<(Spent, Pool)>),
+    /// Blocks pass over the batch with these outputs, which the others cannot see in their mempools.
+    Divided(ChannelId, Vec<(Spent, Label)>),
 }
 
 impl News {
     /// Tells it from a heartbeat, which begins with a small version number.
     const TAG: u8 = 0x80;
 
+    pub fn divided<'a>(channel: ChannelId, parts: impl Iterator<Item = &'a Claim>) -> Self {
+        let outputs =
+            parts.flat_map(|part| part.outpoints.iter().map(|outpoint| (outpoint.into(), Label::of(part))));
+        Self::Divided(channel, outputs.collect())
+    }
+
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         borsh::from_slice(bytes.strip_prefix(&[Self::TAG])?).ok()
+    }
+}
+
+/// Tells one batch from another. Wire format 3 has it, and replicas of 0.2.0 group outputs by it.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Label {
+    lock_time: u32,
+    print: ClaimPrint,
+}
+
+impl Label {
+    fn of(claim: &Claim) -> Self {
+        Self { lock_time: 0, print: ClaimPrint::of(claim) }
     }
 }
 
@@ -44,8 +62,8 @@ impl News {
 pub(crate) struct Sent {
     channel: Option<ChannelId>,
     claim: ClaimPrint,
-    /// For outputs that the sender had set apart, so that the others group them alike.
-    pool: Option<(Pool, Vec<Spent>)>,
+    /// Its outputs, so that the others group them alike.
+    batch: Option<(Label, Vec<Spent>)>,
     their_anchor: Option<Spent>,
     fee_sat: u64,
     coins: Vec<Spent>,
@@ -83,10 +101,8 @@ impl Sent {
         Self {
             channel: claim.key.channel,
             claim: ClaimPrint::of(claim),
-            pool: match claim.key.slot {
-                Slot::Apart(pool) => Some((pool, claim.outpoints.iter().map(Spent::from).collect())),
-                _ => None,
-            },
+            batch: matches!(claim.key.slot, Slot::Batch { .. })
+                .then(|| (Label::of(claim), claim.outpoints.iter().map(Spent::from).collect())),
             their_anchor: tender.their_anchor.as_ref().map(Spent::from),
             fee_sat: payment.fee.to_sat(),
             coins: payment.coins.iter().map(|coin| Spent::from(&coin.outpoint)).collect(),
@@ -104,33 +120,36 @@ pub(crate) struct Latest {
     height: u32,
 }
 
+/// Both ends of a channel may be ours, and their commitments spend the same output.
+type Name = (Option<ChannelId>, ClaimPrint);
+
 #[derive(Default)]
 pub(crate) struct Shared {
-    latest: FxHashMap<ClaimPrint, Latest>,
+    latest: FxHashMap<Name, Latest>,
     /// A coin can pass from one claim to a more urgent one.
-    users: FxHashMap<OutPoint, ClaimPrint>,
+    users: FxHashMap<OutPoint, Name>,
 }
 
 impl Shared {
     pub fn record(&mut self, sent: &Sent, wallet: &Wallet, height: u32, has_arrived: bool) {
         let coins = sent.coins.iter().map(|coin| wallet.coin(coin.into()));
         let Some(coins) = coins.collect::<Option<Vec<_>>>() else { return };
-        self.users.extend(coins.iter().map(|coin| (coin.outpoint, sent.claim)));
+        self.users.extend(coins.iter().map(|coin| (coin.outpoint, (sent.channel, sent.claim))));
         let payment = Payment { fee: Amount::from_sat(sent.fee_sat), coins };
         let their_anchor = sent.their_anchor.as_ref().map(OutPoint::from);
-        self.latest.insert(sent.claim, Latest { payment, their_anchor, has_arrived, height });
+        self.latest.insert((sent.channel, sent.claim), Latest { payment, their_anchor, has_arrived, height });
     }
 
     /// `None` once one of its coins has been spent, or has gone to another claim.
     pub fn latest(&mut self, claim: &Claim, wallet: &Wallet) -> Option<&mut Latest> {
-        let print = ClaimPrint::of(claim);
+        let print = (claim.key.channel, ClaimPrint::of(claim));
         let is_its_own = |coin| wallet.coin(coin).is_some() && self.users.get(&coin) == Some(&print);
         let latest = self.latest.get_mut(&print)?;
         latest.payment.coins.iter().all(|coin| is_its_own(coin.outpoint)).then_some(latest)
     }
 
     pub fn forget(&mut self, claim: &Claim) {
-        self.latest.remove(&ClaimPrint::of(claim));
+        self.latest.remove(&(claim.key.channel, ClaimPrint::of(claim)));
     }
 
     pub fn block_passed(&mut self, height: u32) {
@@ -148,10 +167,10 @@ impl Engine {
     pub(crate) fn hear(&mut self, news: News) {
         match news {
             News::Sent(sent) => sent.iter().for_each(|sent| self.hear_of(sent)),
-            News::Scattered(channel, moves) => {
-                self.set_apart(
+            News::Divided(channel, outputs) => {
+                self.record_passed_over(
                     channel,
-                    moves.iter().map(|(outpoint, pool)| (outpoint.into(), *pool)).collect(),
+                    outputs.iter().map(|(outpoint, _)| outpoint.into()).collect(),
                 );
             }
             News::Preimages(channel, preimages) => drop(self.take_preimages(channel, &preimages)),
@@ -161,8 +180,12 @@ impl Engine {
     fn hear_of(&mut self, sent: &Sent) {
         self.attempts.shared.record(sent, &self.wallet, self.tracker.height(), false);
         let Some(id) = sent.channel else { return };
-        if let Some((pool, outpoints)) = &sent.pool {
-            self.set_apart(id, outpoints.iter().map(|outpoint| (outpoint.into(), *pool)).collect());
+        if let Some((_, outpoints)) = &sent.batch {
+            self.record_sent(
+                id,
+                outpoints.iter().map(OutPoint::from).collect(),
+                Amount::from_sat(sent.fee_sat),
+            );
         }
         // Should the sender fail, its coins pass to the others, who must not take these for free.
         let mut entries = self.docket.of_channel(id);

@@ -23,6 +23,10 @@ pub(crate) struct Standing {
     pub conflicts: Amount,
     /// The highest rate among those.
     pub top_rate: Option<FeeRate>,
+    /// One of those is the peer's, and no child of ours could help it instead.
+    pub has_rival: bool,
+    /// Miners may lack what we paid for. A node tells no peer of the same bytes twice, so it takes a replacement.
+    pub needs_announcing: bool,
 }
 
 /// A mempool transaction, and which of a claim's outputs it spends.
@@ -31,6 +35,29 @@ pub(crate) struct Holder {
     pub txid: Txid,
     pub is_ours: bool,
     pub outpoints: Vec<OutPoint>,
+    /// All that it spends, if it is ours.
+    pub inputs: Vec<OutPoint>,
+    pub fee: Amount,
+    pub weight: Weight,
+}
+
+impl Holder {
+    fn new(
+        (txid, transaction, entry): (Txid, &Transaction, &MempoolEntry),
+        is_ours: bool,
+        first: OutPoint,
+    ) -> Self {
+        let inputs =
+            transaction.input.iter().filter(|_| is_ours).map(|input| input.previous_output).collect();
+        Self {
+            txid,
+            is_ours,
+            outpoints: vec![first],
+            inputs,
+            fee: entry.fees.base,
+            weight: Weight::from_wu(entry.weight),
+        }
+    }
 }
 
 /// A commitment of the counterparty in the mempool, which a child on our anchor can pay for.
@@ -101,7 +128,13 @@ impl Spenders {
 }
 
 impl Standing {
-    const UNPAID: Self = Self { paid: Some(Amount::ZERO), conflicts: Amount::ZERO, top_rate: None };
+    const UNPAID: Self = Self {
+        paid: Some(Amount::ZERO),
+        conflicts: Amount::ZERO,
+        top_rate: None,
+        has_rival: false,
+        needs_announcing: false,
+    };
 
     fn add(&mut self, entry: &MempoolEntry, is_ours: bool) {
         self.paid = self.paid.filter(|_| is_ours).map(|paid| paid + entry.fees.base);
@@ -126,7 +159,7 @@ impl Sighting {
         };
         let is_ours = is_our_commitment(signer, state, close);
         let mut sighting = Self {
-            holders: vec![Holder { txid, is_ours, outpoints: vec![funding] }],
+            holders: vec![Holder::new((txid, close, entry), is_ours, funding)],
             probes: vec![Probe { outpoint: funding, spender: Some(txid) }],
             ..Self::default()
         };
@@ -141,6 +174,7 @@ impl Sighting {
             sighting.standing = on_anchor;
         } else {
             sighting.standing.add(entry, false);
+            sighting.standing.has_rival = anchor.is_none();
             let parent = Parent { weight: Weight::from_wu(entry.weight), fee: entry.fees.base };
             sighting.theirs = anchor.map(|anchor| TheirCommitment { anchor, parent, standing: on_anchor });
         }
@@ -160,7 +194,8 @@ impl Sighting {
             }
             let is_ours = is_ours(claim, transaction, outpoint, [signer.sweep_script(), signer.fee_script()]);
             sighting.standing.add(entry, is_ours);
-            sighting.holders.push(Holder { txid, is_ours, outpoints: vec![outpoint] });
+            sighting.standing.has_rival |= !is_ours;
+            sighting.holders.push(Holder::new((txid, transaction, entry), is_ours, outpoint));
             sighting.probes.push(Probe { outpoint, spender: Some(txid) });
             if is_ours {
                 sighting.add_inputs(transaction);
@@ -186,10 +221,13 @@ pub(crate) fn survey(node: &dyn Node, signer: &Signer, claims: &[Arc<Claim>]) ->
 }
 
 /// For a transaction that spends an output of any claim but a commitment.
-pub(crate) fn is_ours(claim: &Claim, spender: &Transaction, spent: OutPoint, scripts: [&Script; 2]) -> bool {
+fn is_ours(claim: &Claim, spender: &Transaction, spent: OutPoint, scripts: [&Script; 2]) -> bool {
     if matches!(claim.recipe, Recipe::Htlcs { .. }) {
         // On our commitment only we can complete the five-item witness of an HTLC transaction. Theirs has three.
         spender.input.iter().any(|input| input.previous_output == spent && input.witness.len() == 5)
+    } else if matches!(claim.recipe, Recipe::Split { .. }) {
+        // A claim that has taken the coin has other inputs too.
+        spender.input.len() == 1 && spender.output.iter().all(|output| *output.script_pubkey == *scripts[1])
     } else {
         // One output would prove nothing, as the counterparty can add it to a claim that is meant to stall.
         spender.output.iter().all(|output| scripts.contains(&output.script_pubkey.as_script()))

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bitcoin::{Amount, OutPoint};
+use bitcoin::{Amount, FeeRate, OutPoint};
 use signer::onchain::Payment;
 
 use crate::broadcaster::docket::Entry;
@@ -12,7 +12,7 @@ use crate::broadcaster::state::{State, Watch};
 use crate::broadcaster::survey::{Sighting, Standing};
 use crate::resolver::bidding::{Bid, Offer};
 use crate::resolver::claim::Claim;
-use crate::resolver::market::{Market, fee_at};
+use crate::resolver::market::{HIGHEST_BELIEVED, Market, fee_at};
 
 /// One way to get a claim mined.
 #[derive(Clone, Debug)]
@@ -118,11 +118,19 @@ impl Tender {
     pub fn behind(&self, latest: &Latest, market: &Market) -> Option<Self> {
         let (Payment { fee, coins }, claim) = (&latest.payment, &self.priced);
         let to_enter = self.standing.conflicts + fee_at(market.increment, claim.weight_with(coins.len()));
+        // The sender may know of a higher rate than we do, or have borrowed from the channel's other claims.
+        let most_believed = self.bid.limit.max(claim.limit(u32::MAX, HIGHEST_BELIEVED, FeeRate::ZERO));
         let is_on_its_way = !latest.has_arrived
             && latest.their_anchor == self.their_anchor
-            && *fee <= claim.budget.min(means(claim, coins))
+            && *fee <= most_believed.min(means(claim, coins))
             && (self.standing.conflicts == Amount::ZERO || *fee >= to_enter);
-        let standing = Standing { paid: Some(*fee), conflicts: *fee, ..self.standing };
+        let standing = Standing {
+            paid: Some(*fee),
+            conflicts: *fee,
+            has_rival: false,
+            needs_announcing: false,
+            ..self.standing
+        };
         is_on_its_way.then(|| Self { standing, ..self.clone() })
     }
 

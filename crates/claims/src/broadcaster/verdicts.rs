@@ -21,15 +21,18 @@ impl Engine {
                     let sent = Sent::of(&order);
                     self.attempts.shared.record(&sent, &self.wallet, self.tracker.height(), true);
                     news.extend(order.tender.copy.is_none().then_some(sent));
+                    let (claim, fee) = (order.claim.clone(), order.payment.fee);
                     self.accepted(order, probe);
+                    if let Some(id) = claim.key.channel.filter(|_| !claim.is_commitment()) {
+                        self.record_sent(id, claim.outpoints.clone(), fee);
+                    }
                 }
                 Some(Verdict::Rejected(rejection)) => self.rejected(order, &rejection),
                 Some(Verdict::NoFunding) => self.lacks_funding(order),
                 Some(Verdict::CoinsTaken(coins)) => {
+                    coins.iter().for_each(|coin| _ = self.wallet.idle.remove(coin));
                     self.wallet.taken.extend(coins);
                     self.attempts.wants_coin_check = true;
-                    // A penalty's premium is large, and must not count on coins that are leaving.
-                    self.attempts.ran_short |= order.claim.is_penalty;
                     self.fail(&order.claim, None);
                 }
                 Some(Verdict::ParentGone) => self.fail(&order.claim, None),

@@ -193,9 +193,7 @@ impl Engine {
         if let Some(market) = self.market().filter(|_| self.roster.is_settled(now)) {
             self.start_reviews();
             self.advance_forecast(&market);
-            if self.gauge.take_change(market) {
-                self.attempts.replan();
-            }
+            self.follow_market(market);
             if self.gauge.is_settled(now, &market) {
                 self.advance_attempts(&market);
             }

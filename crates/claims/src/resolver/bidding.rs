@@ -4,6 +4,7 @@
 use bitcoin::{Amount, FeeRate};
 
 use crate::broadcaster::survey::Standing;
+use crate::resolver::budget::{just_above, less};
 use crate::resolver::claim::{Claim, Slot};
 use crate::resolver::market::{HIGHEST_BELIEVED, Market, fee_at};
 use crate::tracker::deadlines::LEISURELY;
@@ -52,10 +53,20 @@ pub(crate) struct Urgency {
     pub slack: Option<i64>,
     /// The blocks in a row that left it in the mempool, and were not full of our own claims.
     pub missed: u32,
+    /// Those of them that asked more than it paid, while it had time to go by the estimate.
+    pub sat_out: u32,
     /// The premium that the fee wallet could pay on all claims at once, in thousandths.
     pub headroom: u64,
     /// A penalty that gets one block at most, so no block can correct its bid in time.
     pub has_one_chance: bool,
+}
+
+/// A claim's part of a budget that it shares with the other claims on its channel's HTLCs.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Allowance {
+    pub limit: Amount,
+    /// What it climbs towards, as of this block.
+    pub at_risk: Amount,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,8 +78,12 @@ pub(crate) struct Bid {
     pub going_rate: FeeRate,
     /// The most that the claim may pay now, on top of what a parent does.
     pub limit: Amount,
+    /// The part of that which it may pay to replace a transaction of the peer's.
+    pub rival_limit: Amount,
     /// The limit does not reach what blocks ask.
     pub is_priced_out: bool,
+    /// It has no time to find out whether the last block was a fluke.
+    pub heeds_block: bool,
     /// There is time and room, so a commitment that beats the going rate needs no child.
     pub relaxed: bool,
 }
@@ -94,6 +109,12 @@ impl Urgency {
         if claim.is_penalty { 1 } else { blocks.try_into().unwrap_or(0) }
     }
 
+    /// Whether one more block that leaves the claim out would make it late, or one that is behind it. A backlog keeps
+    /// its last spare block in hand, since blocks that are full of our claims show no further rise.
+    fn has_no_block_to_spare(&self) -> bool {
+        self.blocks_left <= 1 || self.slack.is_some_and(|slack| slack <= 1)
+    }
+
     fn premium(&self, claim: &Claim, follows_block: bool) -> u64 {
         let left = self.blocks_left.max(0).unsigned_abs();
         let late = self.blocks_left.min(0).unsigned_abs().min(MAX_BLOCKS_LATE);
@@ -115,7 +136,7 @@ impl Urgency {
         }
         // Premiums for the first claims must not leave the last ones without coins.
         let affordable = (premium * self.headroom.max(LEAST_HEADROOM)).div_ceil(1000);
-        scaled(going_rate, 1000 + affordable).max(claim.own_means / claim.usual_weight()).min(in_full)
+        scaled(going_rate, 1000 + affordable).min(in_full)
     }
 
     /// Two thirds of the most that its promise is worth, and all of that for the latest, which so go first.
@@ -161,9 +182,32 @@ pub(crate) fn promised_reach(claim: &Claim) -> FeeRate {
     (claim.stake.value() / 1000 * thousandths / claim.usual_weight()).min(most).max(claim.inherited_reach)
 }
 
+/// The most that a claim pays to replace a transaction of the peer's.
+fn rival_limit(claim: &Claim, urgency: &Urgency, opening_rate: FeeRate, going_rate: FeeRate) -> Amount {
+    let stake = &claim.stake;
+    if claim.is_penalty {
+        // We take a rival's output too, so it costs only time, and any offer of the cheater's may be a bluff. One
+        // that has held us up for as long as a sweep may take is worth what a sweep is.
+        let is_overdue = urgency.blocks_left < -i64::from(LEISURELY);
+        let for_time = if is_overdue { stake.value() / 100 } else { Amount::ZERO };
+        fee_at(opening_rate, claim.weight).max(for_time).max(stake.at_risk(urgency.height, going_rate))
+    } else if claim.is_for_htlcs() {
+        Amount::MAX_MONEY
+    } else {
+        // Another close ends the channel as well as ours would, and whatever spends a split's coin needs it more.
+        stake.for_outbidding(urgency.height, going_rate)
+    }
+}
+
 impl Bid {
     /// A penalty stays a tenth above `others`, the highest opening rate of our other claims.
-    pub fn new(claim: &Claim, market: &Market, urgency: Urgency, others: FeeRate) -> Self {
+    pub fn new(
+        claim: &Claim,
+        market: &Market,
+        urgency: Urgency,
+        allowance: Option<Allowance>,
+        others: FeeRate,
+    ) -> Self {
         let Urgency { height, blocks_left, slack, missed, .. } = urgency;
         let (weight, target) = (claim.usual_weight(), urgency.target(claim));
         let at_risk = |going_rate| claim.stake.at_risk(height, going_rate) / weight;
@@ -175,24 +219,30 @@ impl Bid {
             believed(rate, rate) == rate
                 && claim.limit(height, rate, rate) + claim.parent.fee >= fee_at(rate, weight)
         };
-        let is_priced_out = !affords(market.going_rate(target));
+        let shown = market.going_rate(target);
+        let cannot_wait = claim.is_penalty
+            || claim.key.slot != Slot::Split && urgency.has_no_block_to_spare()
+            || at_risk(shown) >= shown;
+        let is_priced_out = !affords(if cannot_wait { shown } else { market.estimate(target) });
         // A bid that follows the blocks and still falls short gains nothing, and is paid when rates fall.
+        let heeds_block = cannot_wait && !is_priced_out;
         let going_rate =
-            |blocks| if is_priced_out { market.estimate(blocks) } else { market.going_rate(blocks) };
+            |blocks| if heeds_block { market.going_rate(blocks) } else { market.estimate(blocks) };
         let (going_rate, next_block) = (going_rate(target), going_rate(1));
 
-        let follows_block = market.is_corrected() && !is_priced_out;
+        let follows_block = market.is_corrected() && heeds_block;
         let above = if claim.is_penalty { scaled(others, 1100) } else { FeeRate::ZERO };
         let opening_rate =
             believed(urgency.opening_rate(claim, going_rate, follows_block).max(above), going_rate);
         // A miss that the block's own rate explains is mended by following that rate.
-        let unexplained = missed.saturating_sub(follows_block.into());
+        let unexplained = if follows_block { missed.saturating_sub(urgency.sat_out + 1) } else { missed };
         let rate = if urgency.has_one_chance {
             opening_rate.max(urgency.insured_rate(claim))
         } else if unexplained == 0 {
             opening_rate
         } else {
-            let top = reach(claim, market, next_block).min(HIGHEST_BELIEVED).max(at_risk(going_rate));
+            let at_risk = allowance.map_or(at_risk(going_rate), |allowance| allowance.at_risk / weight);
+            let top = reach(claim, market, next_block).min(HIGHEST_BELIEVED).max(at_risk);
             Urgency { missed: unexplained, ..urgency }.climb(
                 claim,
                 opening_rate,
@@ -204,8 +254,11 @@ impl Bid {
             rate,
             opening_rate,
             going_rate,
-            limit: claim.limit(height, opening_rate, going_rate),
-            is_priced_out: is_priced_out && claim.budget > Amount::ZERO,
+            limit: allowance
+                .map_or(claim.limit(height, opening_rate, going_rate), |allowance| allowance.limit),
+            rival_limit: rival_limit(claim, &urgency, opening_rate, going_rate),
+            is_priced_out: is_priced_out && (claim.has_anchor || !claim.is_commitment()),
+            heeds_block,
             relaxed: slack.is_none() && blocks_left > 0 && missed == 0 && !claim.is_penalty,
         }
     }
@@ -218,7 +271,7 @@ impl Bid {
     /// Whether the claim has to draw on the fee wallet.
     pub fn needs_coins(&self, claim: &Claim) -> bool {
         if !claim.is_commitment() {
-            return self.fee(claim, 0) > claim.own_means;
+            return claim.takes_coins() && self.limit > Amount::ZERO;
         }
         let parent_beats = |rate| claim.parent.fee > fee_at(rate, claim.parent.weight);
         let child_helps = self.capped_rate(claim) > claim.parent.fee / claim.parent.weight;
@@ -235,12 +288,13 @@ impl Bid {
 
     /// The fee that reaches this bid, not counting a parent's.
     pub fn fee(&self, claim: &Claim, coins: usize) -> Amount {
-        let whole = fee_at(self.rate, claim.weight_with(coins));
-        whole
-            .checked_sub(claim.parent.fee)
-            .max(self.place_in_cluster(claim))
-            .unwrap_or(Amount::ZERO)
-            .min(self.limit)
+        let weight = claim.weight_with(coins);
+        // A twentieth of the limit is held back for replacements, which are the only way to announce it again.
+        let to_confirm = less(just_above(self.going_rate, weight), claim.parent.fee);
+        let needed = if self.is_priced_out { Amount::ZERO } else { to_confirm.min(self.limit) };
+        let most = (self.limit - self.limit / 20).max(needed);
+        let fee = fee_at(self.rate, weight).checked_sub(claim.parent.fee).max(self.place_in_cluster(claim));
+        fee.unwrap_or(Amount::ZERO).min(most)
     }
 
     /// Whether anything would be sent, given so many coins of any size.
@@ -266,13 +320,21 @@ impl Bid {
         (coins, limit): (usize, Amount),
         refusals: u32,
     ) -> Offer {
-        let (weight, limit) = (claim.weight_with(coins), limit.min(self.limit));
+        // Whatever is left of an output that the peer would otherwise get is a gain, and one step is small.
+        let is_last_resort =
+            standing.needs_announcing && !claim.takes_coins() && !claim.stake.contested.is_empty();
+        let (weight, limit) =
+            (claim.weight_with(coins), if is_last_resort { limit } else { limit.min(self.limit) });
         let wanted = self.fee(claim, coins).min(limit);
         // A commitment with no coins goes out alone.
         let relayed = if claim.is_commitment() && coins == 0 { claim.parent.weight } else { weight };
         let mut least = fee_at(market.floor, relayed).checked_sub(claim.parent.fee).unwrap_or(Amount::ZERO);
         if standing.conflicts > Amount::ZERO {
             let mut replacing = standing.conflicts + fee_at(market.increment, weight);
+            // The rate has to rise too, and the new signatures may be a byte longer.
+            if standing.needs_announcing {
+                replacing = replacing.max(standing.conflicts + standing.conflicts / 100);
+            }
             // A large transaction can pay more than a small one in all, and still be worse for a miner.
             if let Some(rate) = standing.top_rate.filter(|_| standing.paid.is_none()) {
                 replacing = replacing.max(fee_at(rate, weight));
@@ -281,11 +343,13 @@ impl Bid {
         }
         if let Some(paid) = standing.paid {
             let competes = paid + claim.parent.fee > fee_at(self.going_rate, weight);
-            if paid >= wanted || least > limit || (least > wanted && competes) {
+            let is_enough = paid >= wanted || (least > wanted && competes);
+            if least > limit || is_enough && !standing.needs_announcing {
                 return Offer::Leave;
             }
         }
         let lacks_coins = limit == Amount::ZERO && !claim.is_commitment();
-        if least > limit || lacks_coins { Offer::Unaffordable } else { Offer::Pay(wanted.max(least)) }
+        let is_too_dear = least > limit || standing.has_rival && least > self.rival_limit;
+        if is_too_dear || lacks_coins { Offer::Unaffordable } else { Offer::Pay(wanted.max(least)) }
     }
 }

@@ -1,4 +1,4 @@
-//! The one budget rule: a claim may pay in proportion to what we would lose without it, and to how soon.
+//! The budget rule: a claim never pays more than the payment can save, and pays what it takes where money is at risk.
 
 use std::collections::BTreeMap;
 
@@ -6,16 +6,28 @@ use bitcoin::{Amount, FeeRate, Weight};
 use channel::{ChannelState, Direction, Htlc};
 use quorum::Channel;
 use rustc_hash::FxHashSet;
-use signer::onchain::HtlcClaim;
+use signer::onchain::{BARE_WEIGHT, FeeCoin, HtlcClaim};
 
-use crate::resolver::market::{HIGHEST_BELIEVED, fee_at};
+use crate::resolver::claim::CHANGE_WEIGHT;
+use crate::resolver::market::fee_at;
 use crate::resolver::reserve::close_cost;
 use crate::tracker::deadlines::{PREIMAGE_MARGIN, PROMPT};
 
-// The percentages of a contested output that may go on fees. The two stages of an HTLC share the whole.
-const WHOLE: u64 = 90;
+/// The percentage of a contested output that all of its transactions together may spend. A peer that wants the
+/// output has to offer miners more than this, and the rest keeps a win better than a loss.
+pub(crate) const WHOLE: u64 = 90;
+/// The part of that which the commitment may spend beyond the going rate. It is under half, so that the HTLC's own
+/// claim, which is the one that a peer can pin for profit, always has the larger part left.
 const FOR_COMMITMENT: u64 = 40;
-const FOR_SECOND_STAGE: u64 = WHOLE - FOR_COMMITMENT;
+const _: () = assert!(2 * FOR_COMMITMENT < WHOLE);
+
+/// What a transaction of ours weighs before it claims anything, with a fee coin and its change.
+pub(crate) const OVERHEAD_WEIGHT: Weight =
+    Weight::from_wu(BARE_WEIGHT.to_wu() + FeeCoin::INPUT_WEIGHT.to_wu() + CHANGE_WEIGHT.to_wu());
+/// The input that later sweeps the delayed output of an HTLC transaction.
+pub(crate) const DELAYED_INPUT_WEIGHT: Weight = Weight::from_wu(319);
+/// That sweep without its inputs.
+const SWEEP_WEIGHT: Weight = Weight::from_wu(BARE_WEIGHT.to_wu() + CHANGE_WEIGHT.to_wu());
 
 /// An output that the counterparty can also take.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,14 +37,15 @@ pub(crate) struct Contested {
     pub due: u32,
 }
 
-/// How far a claim takes its contested outputs towards safety.
+/// What has still to be paid for once a claim has confirmed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Stage {
-    /// Each HTLC has yet to pay for a claim of its own.
+    /// An HTLC transaction for each HTLC, and a sweep of their outputs.
     Commitment,
-    /// HTLC transactions of our commitment, which may have drawn on the same HTLCs.
-    Second,
-    Only,
+    /// The sweep alone.
+    HtlcTransaction,
+    /// Nothing: it pays the sweep address.
+    Final,
 }
 
 /// What of ours depends on a claim. The counterparty's own money is never part of it.
@@ -43,20 +56,42 @@ pub(crate) struct Stake {
     pub balance: Amount,
     pub balance_share: Amount,
     pub contested: Vec<Contested>,
+    /// How much of [`WHOLE`] the channel's confirmed transactions have left.
+    pub percent_left: u64,
+    /// A close that someone asked for, and that `status` has promised whatever is in the channel.
+    pub is_ordered: bool,
 }
 
-/// An output that only we can take is worth 1% in fees, or for a small one, up to half.
+/// What a channel's confirmed transactions have paid to win its HTLCs.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct FeesPaid {
+    pub by_anchor: Amount,
+    pub by_htlc_claims: Amount,
+    /// The HTLCs that those claims took.
+    pub won: Amount,
+}
+
+impl FeesPaid {
+    /// The percentage that is left to spend of the HTLCs that are still `open`. What the others left unspent is
+    /// not passed on, since no HTLC is worth more than its own value.
+    pub fn percent_left(self, open: Amount) -> u64 {
+        let all = open + self.won;
+        // Anything more that the commitment cost was paid for our balance.
+        let paid = self.by_anchor.min(all * FOR_COMMITMENT / 100) + self.by_htlc_claims;
+        less(all * WHOLE, paid * 100).to_sat().checked_div(open.to_sat()).unwrap_or(WHOLE).min(WHOLE)
+    }
+}
+
+pub(crate) fn less(amount: Amount, part: Amount) -> Amount {
+    amount.checked_sub(part).unwrap_or(Amount::ZERO)
+}
+
+/// An output that only we can take loses nothing by waiting, so it is worth 1% in fees. A small one would then never
+/// be swept, and may pay up to half.
 fn balance_share(value: Amount) -> Amount {
+    /// Pays for a close at 200 sat/vB.
     const SMALL_SHARE: Amount = Amount::from_sat(100_000);
     (value / 100).max((value / 2).min(SMALL_SHARE))
-}
-
-/// Outputs share a transaction only with those of their own power of two, so that small ones are not claimed
-/// out of a large one, and do not price it out. The largest come first.
-pub(crate) fn size_class(value: Amount) -> u32 {
-    /// From here on, each pays for its weight at 1,400 sat/vB or more.
-    const LARGE: u64 = 1 << 18;
-    value.to_sat().clamp(1, LARGE).leading_zeros()
 }
 
 /// What an HTLC of our commitment costs to claim at `rate`, or nothing if it is not worth that.
@@ -65,12 +100,24 @@ pub(crate) fn second_stage_cost(value: Amount, rate: FeeRate) -> Amount {
     if cost <= value * WHOLE / 100 { cost } else { Amount::ZERO }
 }
 
+/// Whether a cooperative close that has missed its deadline should give way to our commitment at this rate. It has
+/// no HTLCs, so forcing it only brings our balance sooner.
+pub(crate) fn is_worth_forcing(record: &Channel, rate: FeeRate) -> bool {
+    let mut ours = record.states().filter_map(|state| state.holder.as_ref()).map(|holder| &holder.commitment);
+    ours.next().is_none_or(|ours| {
+        let unpaid = less(close_cost(rate), Amount::from_sat(ours.fee_sat));
+        unpaid <= balance_share(Amount::from_sat(ours.to_holder_sat))
+    })
+}
+
 impl Stake {
     pub const NONE: Self = Self {
-        stage: Stage::Only,
+        stage: Stage::Final,
         balance: Amount::ZERO,
         balance_share: Amount::ZERO,
         contested: Vec::new(),
+        percent_left: WHOLE,
+        is_ordered: false,
     };
 
     /// Our balance, and our HTLCs in whichever unrevoked commitment has them.
@@ -112,52 +159,49 @@ impl Stake {
     }
 
     pub fn value(&self) -> Amount {
-        self.balance + self.contested.iter().map(|output| output.value).sum()
+        self.balance + self.contested_value()
     }
 
-    /// The most that the claim pays at any height and any rate.
-    pub fn budget(&self) -> Amount {
-        self.limit(u32::MAX, (HIGHEST_BELIEVED, Weight::ZERO), FeeRate::ZERO)
-            .max(self.for_going_rate(FeeRate::ZERO))
+    pub fn contested_value(&self) -> Amount {
+        self.contested.iter().map(|output| output.value).sum()
     }
 
-    /// The most that it pays now. `bid` is the going rate with its premium, for a claim of this weight.
-    pub fn limit(&self, height: u32, (bid, weight): (FeeRate, Weight), going_rate: FeeRate) -> Amount {
+    /// The most that it pays for what block space costs anyway. `bid` is the going rate with its premium.
+    pub fn for_block_space(&self, bid: FeeRate, going_rate: FeeRate, weight: Weight) -> Amount {
         // Further fee coins add weight: a little to a large transaction, and as much again to a small one.
-        let for_bid = (fee_at(bid, weight) * 5 / 4).min(self.for_going_rate(going_rate));
-        // Whatever is in the channel, `status` has counted on a bare close.
-        let promised = if self.stage == Stage::Commitment { close_cost(bid) * 2 } else { Amount::ZERO };
-        for_bid.max(promised).max(self.for_outbidding(height, going_rate))
-    }
-
-    /// The most that it pays for what block space costs anyway.
-    fn for_going_rate(&self, going_rate: FeeRate) -> Amount {
-        let contested: Amount = self.contested.iter().map(|output| self.gain(output, going_rate)).sum();
-        match self.stage {
-            Stage::Commitment => (self.balance + contested) / 2,
-            Stage::Second | Stage::Only => self.balance_share + contested * WHOLE / 100,
+        let for_bid = fee_at(bid, weight) * 5 / 4;
+        if self.stage == Stage::Commitment {
+            let promised = if self.is_ordered { close_cost(bid) * 2 } else { Amount::ZERO };
+            return for_bid.min(self.balance / 2 + self.spendable(WHOLE, going_rate)).max(promised);
         }
+        // What the commitment cost is spent either way, so it is no reason to leave an HTLC that still brings more
+        // than it takes. It only uses up the premium.
+        let bare = just_above(going_rate, weight);
+        let is_gainful = bare + self.later_fees(going_rate) <= self.contested_value();
+        for_bid.min(self.for_outbidding(u32::MAX, going_rate)).max(if is_gainful {
+            bare
+        } else {
+            Amount::ZERO
+        })
     }
 
     /// The most that it pays beyond the going rate, to replace a rival or after blocks have passed it over.
-    fn for_outbidding(&self, height: u32, going_rate: FeeRate) -> Amount {
+    pub fn for_outbidding(&self, height: u32, going_rate: FeeRate) -> Amount {
         // A rival for an output is about to take it. One for the funding output only costs time.
         let height = if self.stage == Stage::Commitment { height } else { u32::MAX };
         self.balance_share + self.at_risk(height, going_rate)
     }
 
-    /// An output's part is whole for the last block before it is due, and halves for each block earlier.
+    /// An output's part is whole for the last block before it is due, and halves for each block earlier. That needs
+    /// no knowledge of why blocks pass a claim over, and is under 1% with seven blocks to spare.
     pub fn at_risk(&self, height: u32, going_rate: FeeRate) -> Amount {
-        let percent = match self.stage {
-            Stage::Commitment => FOR_COMMITMENT,
-            Stage::Second => FOR_SECOND_STAGE,
-            Stage::Only => WHOLE,
-        };
         let part = |output: &Contested| {
             let spare_blocks = output.due.saturating_sub(height.saturating_add(1));
-            self.gain(output, going_rate).to_sat().checked_shr(spare_blocks).unwrap_or(0)
+            output.value.to_sat().checked_shr(spare_blocks).unwrap_or(0)
         };
-        Amount::from_sat(self.contested.iter().map(part).sum::<u64>() * percent / 100)
+        let percent = if self.stage == Stage::Commitment { FOR_COMMITMENT } else { self.percent_left };
+        let at_risk = Amount::from_sat(self.contested.iter().map(part).sum::<u64>() * percent / 100);
+        at_risk.min(self.spendable(self.percent_left, going_rate))
     }
 
     /// What the fee wallet will pay for HTLC transactions once the claim has confirmed.
@@ -166,9 +210,50 @@ impl Stake {
         htlcs.map(|output| second_stage_cost(output.value, rate)).sum()
     }
 
-    /// What is left of an output after the stages that follow this claim.
-    fn gain(&self, output: &Contested, rate: FeeRate) -> Amount {
-        let later = if self.stage == Stage::Commitment { HtlcClaim::MAX_WEIGHT } else { Weight::ZERO };
-        output.value.checked_sub(fee_at(rate, later)).unwrap_or(Amount::ZERO)
+    /// So many percent of the contested outputs, as far as the transactions that follow leave that.
+    fn spendable(&self, percent: u64, rate: FeeRate) -> Amount {
+        let value = self.contested_value();
+        let already_paid = value * (WHOLE - percent) / 100;
+        (value * percent / 100).min(less(value, already_paid + self.later_fees(rate)))
+    }
+
+    /// What the transactions after this one take of the contested outputs. One that they would use up is left.
+    fn later_fees(&self, rate: FeeRate) -> Amount {
+        let (each, once) = match self.stage {
+            Stage::Commitment => {
+                (HtlcClaim::MAX_WEIGHT + DELAYED_INPUT_WEIGHT, OVERHEAD_WEIGHT + SWEEP_WEIGHT)
+            }
+            Stage::HtlcTransaction => (DELAYED_INPUT_WEIGHT, SWEEP_WEIGHT),
+            Stage::Final => return Amount::ZERO,
+        };
+        let each = fee_at(rate, each);
+        fee_at(rate, once) + self.contested.iter().map(|output| each.min(output.value)).sum()
+    }
+}
+
+/// The least fee that gets this weight into a block: paying exactly the going rate loses the tie.
+pub(crate) fn just_above(going_rate: FeeRate, weight: Weight) -> Amount {
+    let fee = fee_at(going_rate, weight);
+    fee + fee / 50
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn percent_left(by_anchor: u64, by_htlc_claims: u64, won: u64, open: u64) -> u64 {
+        let [by_anchor, by_htlc_claims, won, open] =
+            [by_anchor, by_htlc_claims, won, open].map(Amount::from_sat);
+        FeesPaid { by_anchor, by_htlc_claims, won }.percent_left(open)
+    }
+
+    #[test]
+    fn fees_already_paid_come_out_of_the_channels_one_budget() {
+        assert_eq!(percent_left(0, 0, 0, 50_000), 90);
+        assert_eq!(percent_left(15_000, 0, 0, 50_000), 60);
+        assert_eq!(percent_left(900_000, 0, 0, 50_000), 50);
+        assert_eq!(percent_left(0, 495_000, 100_000, 900_000), 45);
+        assert_eq!(percent_left(0, 1_000, 5_000_000, 2_000), 90);
+        assert_eq!(percent_left(0, 9_000_000, 100_000, 900_000), 0);
     }
 }

@@ -3,29 +3,24 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bitcoin::{Amount, OutPoint, Script};
+use bitcoin::{Amount, FeeRate, OutPoint, Script};
 use channel::{ChannelParams, Direction, PastHtlc, PaymentHash, Preimage};
 use quorum::{Channel, Spender, Time};
-use signer::onchain::{Basis, Lock, Swept};
+use signer::onchain::{Basis, HtlcClaim, Lock, Swept};
 
-use crate::broadcaster::pools::Pool;
-use crate::resolver::budget::{Contested, Stake, size_class};
-use crate::resolver::claim::{Claim, Group, Key, Recipe, Slot};
+use crate::resolver::batches::{Claimable, Path, Spends, batches};
+use crate::resolver::budget::{Contested, DELAYED_INPUT_WEIGHT, FeesPaid, Stake};
+use crate::resolver::claim::{Claim, Key, Recipe};
+use crate::resolver::market::Market;
 use crate::tracker::deadlines::{BURIED, LEISURELY, PENALTY, PREIMAGE_MARGIN, PROMPT};
 use crate::tracker::follow::Spend;
 use crate::tracker::identify::{Closure, Kind, Output, Role};
 
-/// A quarter of the largest standard transaction, so that little has to be signed again when the
-/// counterparty takes one of the inputs.
-const SWEEP_GROUP: u32 = 240;
-/// Our own HTLC transactions are paid for by fee coins, and this many take only a few.
-const HTLC_GROUP: u32 = 60;
-/// Takes one HTLC's penalty past 2,000 sat/vB.
-const MAX_SUBSIDY: Amount = Amount::from_sat(250_000);
-
-/// A penalty counts as at risk from this long before the cheater's delay ends.
+/// A penalty is wholly at risk this long before the cheater's delay ends. That is BOLT 2's allowance for getting a
+/// transaction confirmed and past a reorg.
 const DELAY_MARGIN: u32 = 18;
-/// So long after an HTLC that we forwarded expires, its payer may be about to take a refund.
+/// So long after an HTLC that we forwarded expires, its payer may be about to take a refund. With a
+/// `cltv_expiry_delta` of twice this, a preimage that shows only then still has its full lead upstream.
 const REFUND_MARGIN: u32 = 18;
 
 pub(crate) struct Case {
@@ -33,8 +28,7 @@ pub(crate) struct Case {
     pub closure: Option<Closure>,
     /// The outputs being watched.
     pub fates: BTreeMap<OutPoint, Fate>,
-    /// Outputs that are claimed apart from their usual group.
-    pub apart: BTreeMap<OutPoint, Pool>,
+    pub spends: Spends,
     /// The best view that was asked for after the spend was seen, and merged into the record.
     pub vetting: Vetting,
     /// The history of so many saved updates is known to be flushed, and so can be read.
@@ -97,6 +91,9 @@ pub(crate) struct Circumstances<'a> {
     pub sweep_script: &'a Script,
     /// Preimages that any channel has shown on the chain.
     pub preimages: &'a BTreeMap<PaymentHash, Preimage>,
+    /// `None` until the node has first answered.
+    pub market: Option<Market>,
+    pub fees_paid: FeesPaid,
 }
 
 impl Case {
@@ -105,7 +102,7 @@ impl Case {
             spend,
             closure: None,
             fates: BTreeMap::new(),
-            apart: BTreeMap::new(),
+            spends: Spends::default(),
             vetting: Vetting::Own,
             readable: 0,
             read_against: Vetting::Own,
@@ -168,27 +165,14 @@ impl Case {
             circumstances,
             basis,
             facts: circumstances.record.preimages().map(|preimage| (preimage.hash(), preimage)).collect(),
-            groups: BTreeMap::new(),
-            subsidy_per_htlc: subsidy_per_htlc(closure, basis),
+            claimable: Vec::new(),
+            waiting_htlcs: Amount::ZERO,
             buried_at: self.spend.height + BURIED,
             result: Assessment::default(),
         };
-        // Our balance goes last, because it joins a penalty if there is one.
-        let (balance, rest): (Vec<&Output>, _) =
-            closure.outputs.iter().partition(|output| matches!(output.role, Role::ToRemote));
-        rest.into_iter().chain(balance).for_each(|output| assessor.output(output));
+        closure.outputs.iter().for_each(|output| assessor.output(output));
         assessor.finish()
     }
-}
-
-/// A cheater must not keep an HTLC just because fees are high. So each HTLC's penalty may also spend an
-/// equal share of the cheater's balance, which we take too. The fee wallet advances it.
-fn subsidy_per_htlc(closure: &Closure, basis: Basis) -> Amount {
-    let outputs = || closure.outputs.iter().filter(|_| matches!(basis, Basis::Revoked { .. }));
-    let balance: Amount =
-        outputs().filter(|output| matches!(output.role, Role::ToLocal)).map(|output| output.value).sum();
-    let htlcs = outputs().filter(|output| matches!(output.role, Role::Htlc(_))).count();
-    (balance / htlcs.max(1) as u64).min(MAX_SUBSIDY)
 }
 
 struct Assessor<'a> {
@@ -197,9 +181,9 @@ struct Assessor<'a> {
     circumstances: &'a Circumstances<'a>,
     basis: Basis,
     facts: BTreeMap<PaymentHash, Preimage>,
-    /// For each claim, its inputs, what they are worth, and their earliest deadline.
-    groups: BTreeMap<Slot, (Vec<Swept>, Stake, u32)>,
-    subsidy_per_htlc: Amount,
+    claimable: Vec<Claimable>,
+    /// The HTLCs that we offered and that have yet to expire.
+    waiting_htlcs: Amount,
     buried_at: u32,
     result: Assessment,
 }
@@ -211,21 +195,14 @@ impl<'a> Assessor<'a> {
         match output.role {
             Role::ToRemote => {
                 let Some(Fate::Unspent) = self.watch(outpoint) else { return };
-                // There its value pays for HTLC penalties that cost more than they recover.
-                let penalty = self.groups.keys().find(|slot| matches!(slot, Slot::RevokedHtlcs { .. }));
-                let slot = penalty.copied().unwrap_or(Slot::HolderBalance);
-                let allowed = if matches!(self.basis, Basis::Revoked { .. }) { PENALTY } else { LEISURELY };
-                self.add(
-                    slot,
-                    Swept { outpoint, value: output.value, lock: Lock::ToRemote },
-                    confirmed + allowed,
-                    None,
-                );
+                let (path, allowed) =
+                    if self.is_revoked() { (Path::RevokedHtlc, PENALTY) } else { (Path::Balance, LEISURELY) };
+                let swept = Swept { outpoint, value: output.value, lock: Lock::ToRemote };
+                self.add((path, output.vout), swept, confirmed + allowed, None);
             }
             Role::ToLocal => {
-                let is_ours = matches!(self.basis, Basis::Holder { .. });
-                let slot = if is_ours { Slot::HolderBalance } else { Slot::CounterpartyBalance };
-                self.delayed_output(slot, outpoint, output.value, confirmed);
+                let path = if self.is_revoked() { Path::CheatersBalance } else { Path::Balance };
+                self.delayed_output((path, output.vout), outpoint, output.value, confirmed);
             }
             Role::Htlc(htlc) => match self.watch(outpoint) {
                 Some(Fate::Unspent) => self.unspent_htlc(outpoint, output.value, htlc),
@@ -235,7 +212,7 @@ impl<'a> Assessor<'a> {
         }
     }
 
-    fn delayed_output(&mut self, slot: Slot, outpoint: OutPoint, value: Amount, confirmed: u32) {
+    fn delayed_output(&mut self, place: (Path, u32), outpoint: OutPoint, value: Amount, confirmed: u32) {
         let (from, allowed) = match self.basis {
             // A transaction is relayed once it is valid in the next block.
             Basis::Holder { .. } => {
@@ -253,24 +230,15 @@ impl<'a> Assessor<'a> {
             Basis::Counterparty { .. } | Basis::Unknown => return,
         };
         if matches!(self.watch(outpoint), Some(Fate::Unspent)) && self.has_reached(from) {
-            self.add(
-                slot,
-                Swept { outpoint, value, lock: Lock::ToLocal },
-                from + allowed,
-                self.penalty_due(confirmed),
-            );
+            let delay = u32::from(self.circumstances.params.counterparty.to_self_delay);
+            let due =
+                self.is_revoked().then_some(confirmed + delay.saturating_sub(DELAY_MARGIN).max(PENALTY));
+            self.add(place, Swept { outpoint, value, lock: Lock::ToLocal }, from + allowed, due);
         }
     }
 
-    /// For a revoked output that confirmed at this height. Even an HTLC reaches the cheater only after the delay.
-    fn penalty_due(&self, confirmed: u32) -> Option<u32> {
-        let delay = u32::from(self.circumstances.params.counterparty.to_self_delay);
-        let is_revoked = matches!(self.basis, Basis::Revoked { .. });
-        is_revoked.then_some(confirmed + delay.saturating_sub(DELAY_MARGIN).max(PENALTY))
-    }
-
-    fn group(&self, vout: u32, value: Amount, length: u32) -> Group {
-        Group { size_class: size_class(value + self.subsidy_per_htlc), position: vout / length }
+    fn is_revoked(&self) -> bool {
+        matches!(self.basis, Basis::Revoked { .. })
     }
 
     /// Whether we have signed a later commitment of theirs than the one that confirmed.
@@ -282,22 +250,20 @@ impl<'a> Assessor<'a> {
     fn unspent_htlc(&mut self, outpoint: OutPoint, value: Amount, htlc: PastHtlc) {
         let (confirmed, expiry) = (self.case.spend.height, htlc.cltv_expiry);
         let is_ours = matches!(self.basis, Basis::Holder { .. });
-        let group = self.group(outpoint.vout, value, if is_ours { HTLC_GROUP } else { SWEEP_GROUP });
+        let place = |lock_time, on_theirs| {
+            (if is_ours { Path::HtlcTransaction { lock_time } } else { on_theirs }, outpoint.vout)
+        };
         let swept = |preimage| Swept { outpoint, value, lock: Lock::Htlc(htlc, preimage) };
-        if matches!(self.basis, Basis::Revoked { .. }) {
-            return self.add(
-                Slot::RevokedHtlcs { group },
-                swept(None),
-                confirmed + PENALTY,
-                self.penalty_due(confirmed),
-            );
+        if self.is_revoked() {
+            // It is never at risk. The cheater can only move it, whole, to an output that has the delay to run.
+            return self.add((Path::RevokedHtlc, outpoint.vout), swept(None), confirmed + PENALTY, None);
         }
         let hash = &htlc.payment_hash;
         match (htlc.direction, self.facts.get(hash).or(self.circumstances.preimages.get(hash)).copied()) {
             (Direction::Received, Some(preimage)) => {
                 let due = expiry.saturating_sub(PREIMAGE_MARGIN);
                 self.add(
-                    Slot::ByPreimage { group },
+                    place(0, Path::ByPreimage),
                     swept(Some(preimage)),
                     due.min(confirmed + LEISURELY),
                     Some(due),
@@ -308,12 +274,12 @@ impl<'a> Assessor<'a> {
                 self.buried_at = self.buried_at.max(self.last_expiry(htlc).saturating_add(BURIED));
             }
             (Direction::Offered, _) if self.has_reached(expiry) => {
-                // Our own HTLC-timeouts are signed for their lock times, so only equal ones merge.
-                let slot = Slot::ByTimeout { expiry: if is_ours { expiry } else { 0 }, group };
-                let deadline = expiry.max(confirmed) + PROMPT;
-                self.add(slot, swept(None), deadline, Some(deadline.max(expiry + REFUND_MARGIN)));
+                // After a slow commitment it has one block to go by the estimate, and then one to follow the blocks.
+                let deadline = (expiry + PROMPT).max(confirmed + 2);
+                let due = (expiry + REFUND_MARGIN).max(confirmed + PROMPT);
+                self.add(place(expiry, Path::ByTimeout), swept(None), deadline, Some(due));
             }
-            (Direction::Offered, _) => {}
+            (Direction::Offered, _) => self.waiting_htlcs += value,
         }
     }
 
@@ -337,8 +303,12 @@ impl<'a> Assessor<'a> {
         // many of them one transaction merges.
         let Some(output) = spend.transaction.output.get(index) else { return };
         if output.script_pubkey == self.closure.delayed_script {
-            let slot = Slot::SecondStage { group: self.group(outpoint.vout, output.value, SWEEP_GROUP) };
-            self.delayed_output(slot, OutPoint::new(spend.txid, index as u32), output.value, spend.height);
+            self.delayed_output(
+                (Path::SecondStage, outpoint.vout),
+                OutPoint::new(spend.txid, index as u32),
+                output.value,
+                spend.height,
+            );
         }
     }
 
@@ -363,45 +333,52 @@ impl<'a> Assessor<'a> {
     }
 
     /// `due` is for an output that the counterparty can also take.
-    fn add(&mut self, slot: Slot, swept: Swept, deadline: u32, due: Option<u32>) {
-        let slot = self.case.apart.get(&swept.outpoint).copied().map_or(slot, Slot::Apart);
-        let (inputs, stake, earliest) =
-            self.groups.entry(slot).or_insert((Vec::new(), Stake::NONE, deadline));
-        match due {
-            Some(due) => stake.contested.push(Contested { value: swept.value, due }),
-            None => stake.add_balance(swept.value),
+    fn add(&mut self, (path, position): (Path, u32), swept: Swept, deadline: u32, due: Option<u32>) {
+        let weight = match (path, swept.lock) {
+            (Path::HtlcTransaction { .. }, Lock::Htlc(_, preimage)) => {
+                HtlcClaim { vout: position, preimage }.weight() + DELAYED_INPUT_WEIGHT
+            }
+            _ => swept.lock.input_weight(),
+        };
+        self.claimable.push(Claimable { swept, path, position, weight, deadline, due });
+    }
+
+    /// `None` if the outputs are dust.
+    fn claim(&self, batch: &[Claimable], percent_left: u64) -> Option<Claim> {
+        let &Circumstances { record, params, sweep_script, .. } = self.circumstances;
+        let mut stake = Stake { percent_left, ..Stake::NONE };
+        for output in batch {
+            match output.due {
+                Some(due) => stake.contested.push(Contested { value: output.swept.value, due }),
+                None => stake.add_balance(output.swept.value),
+            }
         }
-        inputs.push(swept);
-        *earliest = deadline.min(*earliest);
+        let inputs: Vec<_> = batch.iter().map(|output| output.swept).collect();
+        let (key, deadline) =
+            (Key::of_batch(record.id, inputs[0]), batch.iter().map(|output| output.deadline).min()?);
+        match (&self.closure.kind, batch[0].path) {
+            (Kind::Holder(state), Path::HtlcTransaction { .. }) => {
+                Claim::htlcs(key, state, &inputs, stake, deadline)
+            }
+            _ => {
+                let recipe =
+                    Recipe::Sweep { channel: record.id, params: params.clone(), basis: self.basis, inputs };
+                Claim::sweep(key, recipe, sweep_script, stake, deadline)
+            }
+        }
     }
 
     fn finish(mut self) -> Assessment {
-        let &Circumstances { record, params, sweep_script, .. } = self.circumstances;
-        let subsidy = self.subsidy_per_htlc;
-        for (slot, (inputs, stake, deadline)) in std::mem::take(&mut self.groups) {
-            let key = Key { channel: Some(record.id), slot };
-            self.result.claims.extend(match &self.closure.kind {
-                Kind::Holder(state) if matches!(inputs[0].lock, Lock::Htlc(..)) => {
-                    Claim::htlcs(key, state, &inputs, stake, deadline)
-                }
-                _ => {
-                    let of_htlcs = |swept: &&Swept| {
-                        matches!(swept.lock, Lock::Htlc(..)) || swept.outpoint.txid != self.case.spend.txid
-                    };
-                    // One more share pays for the transaction's own weight, which tells on a small group.
-                    let htlcs = inputs.iter().filter(of_htlcs).count() as u64;
-                    let subsidy = subsidy * (htlcs + htlcs.min(1));
-                    let recipe = Recipe::Sweep {
-                        channel: record.id,
-                        params: params.clone(),
-                        basis: self.basis,
-                        inputs,
-                    };
-                    Claim::sweep(key, recipe, sweep_script, stake, deadline)
-                        .map(|claim| claim.subsidised(subsidy))
-                }
-            });
-        }
+        let is_penalty = self.is_revoked();
+        let rate = self.circumstances.market.map_or(FeeRate::ZERO, |market| market.grouping_rate(is_penalty));
+        let contested = self.claimable.iter().filter(|output| output.due.is_some());
+        let open = self.waiting_htlcs + contested.map(|output| output.swept.value).sum();
+        let fees_paid = if is_penalty { FeesPaid::default() } else { self.circumstances.fees_paid };
+        let mined = self.case.fates.iter().filter(|(_, fate)| matches!(fate, Fate::Spent(_)));
+        let mined = mined.map(|(outpoint, _)| *outpoint).collect();
+        let batches = batches(&self.claimable, &self.case.spends, &mined, rate, is_penalty);
+        self.result.claims =
+            batches.iter().filter_map(|batch| self.claim(batch, fees_paid.percent_left(open))).collect();
         self.result.waiting = self.result.wake.is_some() || self.result.is_partial;
         let is_idle = self.result.claims.is_empty() && !self.result.waiting;
         self.result.resolved = is_idle && self.closure.is_complete() && self.has_reached(self.buried_at);

@@ -9,8 +9,8 @@ use signer::onchain::{
 };
 use signer::{Certificate, Signer};
 
-use crate::broadcaster::pools::Pool;
-use crate::resolver::budget::{Stage, Stake};
+use crate::resolver::batches::size_class;
+use crate::resolver::budget::{Stage, Stake, WHOLE, just_above, less};
 use crate::resolver::market::fee_at;
 use crate::resolver::reserve::Reserve;
 
@@ -25,35 +25,23 @@ pub(crate) struct Key {
     pub slot: Slot,
 }
 
-/// Groups go by size and by position in the commitment, so neither the market nor one output's fate ever moves
-/// another into a different transaction.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Group {
-    pub size_class: u32,
-    pub position: u32,
+impl Key {
+    pub fn of_batch(channel: ChannelId, first: Swept) -> Self {
+        Self {
+            channel: Some(channel),
+            slot: Slot::Batch { size_class: size_class(first.value), first: first.outpoint },
+        }
+    }
 }
 
-/// The outputs of a channel that share a transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Slot {
     Commitment,
-    HolderBalance,
-    CounterpartyBalance,
-    RevokedHtlcs {
-        group: Group,
+    /// Outputs that share a transaction. The larger sort first, and so get fee coins first.
+    Batch {
+        size_class: u32,
+        first: OutPoint,
     },
-    SecondStage {
-        group: Group,
-    },
-    ByPreimage {
-        group: Group,
-    },
-    ByTimeout {
-        expiry: u32,
-        group: Group,
-    },
-    /// Outputs that a rival holds or has threatened. Apart, they cannot hold up the others.
-    Apart(Pool),
     Split,
 }
 
@@ -74,10 +62,12 @@ pub(crate) struct Claim {
     /// Without fee coins and without a parent.
     pub weight: Weight,
     pub parent: Parent,
+    /// It is a commitment, and a child can pay for it.
+    pub has_anchor: bool,
+    /// It is a commitment whose funding output is in no block, and which has no HTLC of ours.
+    pub is_unfunded: bool,
     pub stake: Stake,
-    /// The most that it may ever pay, on top of what a parent does.
-    pub budget: Amount,
-    /// The part of the budget that comes out of what it claims. The rest has to come from fee coins.
+    /// What its outputs can pay. A claim for which that is nothing is paid for by fee coins.
     pub own_means: Amount,
     /// The height by which it should confirm.
     pub deadline: u32,
@@ -115,7 +105,8 @@ impl Claim {
                 weight: commitment_weight(commitment.htlcs.len()),
                 fee: Amount::from_sat(commitment.fee_sat),
             },
-            budget: if commitment.has_anchor(Side::Holder) { stake.budget() } else { Amount::ZERO },
+            is_unfunded: false,
+            has_anchor: commitment.has_anchor(Side::Holder),
             stake,
             own_means: Amount::ZERO,
             deadline,
@@ -134,7 +125,7 @@ impl Claim {
     ) -> Option<Self> {
         let Recipe::Sweep { basis, inputs, .. } = &recipe else { return None };
         let value: Amount = inputs.iter().map(|swept| swept.value).sum();
-        let budget = value.checked_sub(destination.minimal_non_dust())?.min(stake.budget());
+        let own_means = value.checked_sub(destination.minimal_non_dust())?;
         let weight = BARE_WEIGHT
             + signer::onchain::output_weight(destination)
             + inputs.iter().map(|swept| swept.lock.input_weight()).sum();
@@ -147,8 +138,9 @@ impl Claim {
             weight,
             parent: Parent::NONE,
             stake,
-            budget,
-            own_means: budget,
+            has_anchor: false,
+            is_unfunded: false,
+            own_means,
             deadline,
             is_penalty,
             inherited_reach: FeeRate::ZERO,
@@ -175,8 +167,9 @@ impl Claim {
             weight: BARE_WEIGHT + CHANGE_WEIGHT + claims.iter().map(HtlcClaim::weight).sum(),
             recipe: Recipe::Htlcs { state: state.clone(), claims },
             parent: Parent::NONE,
-            budget: stake.budget(),
-            stake: Stake { stage: Stage::Second, ..stake },
+            has_anchor: false,
+            is_unfunded: false,
+            stake: Stake { stage: Stage::HtlcTransaction, ..stake },
             own_means: Amount::ZERO,
             deadline,
             is_penalty: false,
@@ -193,7 +186,8 @@ impl Claim {
             weight: BARE_WEIGHT + FeeCoin::INPUT_WEIGHT + CHANGE_WEIGHT * (pieces as u64 + 1),
             parent: Parent::NONE,
             stake: Stake::NONE,
-            budget,
+            has_anchor: false,
+            is_unfunded: false,
             own_means: budget,
             deadline,
             is_penalty: false,
@@ -201,53 +195,60 @@ impl Claim {
         }
     }
 
-    /// Lets the fee wallet pay up to `subsidy` once the claim's own means are used up.
-    pub fn subsidised(self, subsidy: Amount) -> Self {
-        Self { budget: self.budget + subsidy, ..self }
-    }
-
     fn unless_dust(self) -> Option<Self> {
-        let weight = self.usual_weight();
-        (self.budget.to_sat() >= weight.to_vbytes_ceil()).then_some(self)
+        let least = FeeRate::BROADCAST_MIN;
+        (self.limit(u32::MAX, least, least) >= fee_at(least, self.usual_weight())).then_some(self)
     }
 
-    /// The part of the budget that it may pay now, if its bid opens at this rate.
+    /// The most that it may pay now, on top of what a parent does, if its bid opens at this rate.
     pub fn limit(&self, height: u32, opening_rate: FeeRate, going_rate: FeeRate) -> Amount {
-        // A penalty's subsidy and a split's fee are no part of a stake.
-        if self.is_penalty || self.key.slot == Slot::Split {
-            return self.budget;
-        }
-        self.stake.limit(height, (opening_rate, self.usual_weight()), going_rate).min(self.budget)
+        let (stake, weight) = (&self.stake, self.usual_weight());
+        let limit = match self.key.slot {
+            Slot::Split => self.own_means,
+            Slot::Commitment if !self.has_anchor => Amount::ZERO,
+            // Whatever a penalty brings beyond its fee is a gain.
+            _ if self.is_penalty => (stake.value() * WHOLE / 100)
+                .max(just_above(going_rate, weight).min(self.means_if_gainful(going_rate))),
+            _ => stake
+                .for_block_space(opening_rate, going_rate, weight)
+                .max(stake.for_outbidding(height, going_rate)),
+        };
+        if self.takes_coins() { limit } else { limit.min(self.own_means) }
+    }
+
+    /// All that its outputs can pay, if that reaches the going rate.
+    fn means_if_gainful(&self, going_rate: FeeRate) -> Amount {
+        if self.own_means > fee_at(going_rate, self.weight) { self.own_means } else { Amount::ZERO }
     }
 
     /// What it and its later stages take from the fee wallet at `rate`, and at twice that. Nothing, if it is not
     /// worth the first.
     pub fn costs_to_wallet(&self, height: u32, rate: FeeRate) -> [Amount; 2] {
-        let less = |fee: Amount, part| fee.checked_sub(part).unwrap_or(Amount::ZERO);
         let whole = fee_at(rate, self.weight_with(0));
         if !self.takes_coins() || less(whole, self.parent.fee) > self.limit(height, rate, rate) {
             return [Amount::ZERO; 2];
         }
         let later = self.stake.later_cost(rate);
-        [1, 2].map(|times| less(whole * times, self.parent.fee + self.own_means) + later * times)
+        [1, 2].map(|times| less(whole * times, self.parent.fee) + later * times)
     }
 
     pub fn is_commitment(&self) -> bool {
         self.key.slot == Slot::Commitment
     }
 
-    /// Whether the fee wallet may pay any of its fee.
+    /// Whether it claims HTLCs of an unrevoked commitment, which the peer can take from us.
+    pub fn is_for_htlcs(&self) -> bool {
+        !self.is_commitment() && !self.is_penalty && !self.stake.contested.is_empty()
+    }
+
+    /// Whether the fee wallet pays its fee.
     pub fn takes_coins(&self) -> bool {
-        self.budget > self.own_means
+        self.has_anchor || matches!(self.recipe, Recipe::Htlcs { .. })
     }
 
     /// The parent included.
     pub fn weight_with(&self, coins: usize) -> Weight {
-        let adds_change = coins > 0 && matches!(self.recipe, Recipe::Sweep { .. });
-        self.parent.weight
-            + self.weight
-            + FeeCoin::INPUT_WEIGHT * coins as u64
-            + CHANGE_WEIGHT * u64::from(adds_change)
+        self.parent.weight + self.weight + FeeCoin::INPUT_WEIGHT * coins as u64
     }
 
     /// With one coin if it cannot pay for itself.
@@ -266,7 +267,7 @@ impl Claim {
             }
             Recipe::Htlcs { state, claims } => vec![signer.sign_htlc_claims(state, claims, payment)?],
             Recipe::Sweep { channel, params, basis, inputs } => {
-                vec![signer.sign_sweep((*channel, params), *basis, inputs, payment, self.own_means)?]
+                vec![signer.sign_sweep((*channel, params), *basis, inputs, payment.fee)?]
             }
             Recipe::Split { coin, pieces } => {
                 let payment = Payment { fee: payment.fee, coins: vec![*coin] };

@@ -129,7 +129,7 @@ impl Engine {
     }
 
     pub(crate) fn coins_wanted(&self) -> usize {
-        let (channels, htlcs) = (self.channels.index.len(), self.forecast.exposure.htlcs);
+        let (channels, htlcs) = (self.funded_channels(), self.forecast.exposure.htlcs);
         Reserve::covering(channels, htlcs, self.reserve_needed().to_sat()).coins
     }
 }

@@ -1,6 +1,7 @@
 //! What block space costs now. A node's estimate may be missing, stale or wild, so it is one voice among the
 //! replicas', and the last block corrects them all.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bitcoin::{Amount, FeeRate, Weight};
@@ -14,8 +15,9 @@ use crate::node::Node;
 pub(crate) const HIGHEST_BELIEVED: FeeRate = FeeRate::from_sat_per_vb_u32(2_000);
 /// The targets that the node is asked about. A deadline between two uses the nearer-term one.
 const TARGETS: [u32; 5] = [1, 3, 6, 24, 144];
-/// One block says little about the rates further ahead than this.
-const BLOCK_HORIZON: u32 = 6;
+/// Where no node has an estimate, the cheapest of so many blocks stands in for one. One dear block then sets no fee,
+/// and a lasting rise is followed within half an hour.
+const RECENT_BLOCKS: usize = 3;
 /// Time for the others to see a rise that this replica saw first.
 const SETTLING: Duration = Duration::from_millis(150);
 /// A lighter block took whatever it was offered.
@@ -32,7 +34,7 @@ pub(crate) fn fee_at(rate: FeeRate, weight: Weight) -> Amount {
 pub(crate) struct Market {
     /// For each of [`TARGETS`]: never below the floor, and never below that of a later target.
     pub estimates: [FeeRate; TARGETS.len()],
-    /// If not, the estimates are only the floor.
+    /// If not, the estimates are only what recent blocks took, or the floor.
     pub has_estimate: bool,
     /// The rate that would have got into the last block, or zero if the estimate would. `None` while blocks
     /// tell nothing.
@@ -78,10 +80,15 @@ impl Market {
         self.estimates[TARGETS.iter().rposition(|target| *target <= blocks).unwrap_or(0)]
     }
 
-    /// The estimate, unless the last block showed it to be too low.
+    /// The estimate, unless the last block showed it to be too low. A miner can make one block ask anything, so only
+    /// a claim that cannot wait for the next goes by this.
     pub fn going_rate(&self, blocks: u32) -> FeeRate {
-        let shown = self.last_block.filter(|_| blocks <= BLOCK_HORIZON || !self.has_estimate);
-        self.estimate(blocks).max(shown.unwrap_or(FeeRate::ZERO))
+        self.estimate(blocks).max(self.last_block.unwrap_or(FeeRate::ZERO))
+    }
+
+    /// The rate at which an output has to be worth its fee, to share a transaction with those that are.
+    pub fn grouping_rate(&self, is_penalty: bool) -> FeeRate {
+        if is_penalty { self.planning_rate() } else { self.estimate(1).min(HIGHEST_BELIEVED) }
     }
 
     /// Whether the last block asked more than the estimate.
@@ -107,13 +114,15 @@ pub(crate) struct Quote {
 #[derive(Default)]
 pub(crate) struct Gauge {
     /// What others paid at the cheap end of the last block that had room for them.
-    last_block: Option<FeeRate>,
+    pub last_block: Option<FeeRate>,
+    /// The same of the last few such blocks, the newest last.
+    recent: VecDeque<FeeRate>,
     /// That block proved the estimate wrong. One that then catches up with it is still as far behind the market.
     was_wrong: bool,
     /// This replica's own view, which it tells the others.
     pub quote: Quote,
     /// The market that the claims were last planned for.
-    planned_for: Option<Market>,
+    pub planned_for: Option<Market>,
     /// Since when this replica has seen a higher rate than most.
     ahead_since: Option<Time>,
 }
@@ -141,6 +150,8 @@ impl Gauge {
             Some(_) if rates.weight < FULL_BLOCK.to_wu() => FeeRate::ZERO,
             Some(sat_vb) => FeeRate::from_sat_per_vb_u32(sat_vb),
         });
+        self.recent.extend(self.last_block.filter(|_| cheapest.is_some()));
+        self.recent.drain(..self.recent.len().saturating_sub(RECENT_BLOCKS));
     }
 
     /// What got into the last block. An estimate that lags a fall in rates is far above it.
@@ -166,11 +177,12 @@ impl Gauge {
     pub fn agreed(&self, node: &Market, others: impl Iterator<Item = Quote>) -> Market {
         let quotes: Vec<_> = others.chain([self.quote_of(node)]).collect();
         let known = || quotes.iter().filter_map(|quote| quote.estimates);
-        let estimates: [_; TARGETS.len()] = std::array::from_fn(|target| {
-            median(known().map(|rates| rates[target])).unwrap_or(node.estimates[target])
-        });
         // Nodes round a block's rates down to whole sat/vB.
         let rounded_up = |rate: FeeRate| FeeRate::from_sat_per_kwu(rate.to_sat_per_kwu().saturating_add(250));
+        let recent = self.recent.iter().copied().min().map_or(FeeRate::ZERO, rounded_up);
+        let estimates: [_; TARGETS.len()] = std::array::from_fn(|target| {
+            median(known().map(|rates| rates[target])).unwrap_or(node.estimates[target].max(recent))
+        });
         let last_block = median(quotes.iter().filter_map(|quote| quote.last_block));
         let last_block = last_block.map(|rate| {
             if rate > estimates[0] || self.was_wrong && rate > FeeRate::ZERO {

@@ -1,7 +1,9 @@
 //! Deciding what is owed, and what each claim may pay.
 
 mod alarms;
+pub(crate) mod batches;
 pub(crate) mod bidding;
+mod bids;
 pub(crate) mod budget;
 pub(crate) mod case;
 pub(crate) mod claim;

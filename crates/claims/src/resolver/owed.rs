@@ -24,7 +24,6 @@ impl Engine {
 
     pub(crate) fn refresh(&mut self, id: ChannelId) {
         let Some(record) = self.channels.index.get(id).cloned() else { return };
-        self.scatter_voided(id);
         let claims = if self.channels.cases.contains_key(&id) {
             if !record.is_closing() {
                 self.command(Command::FlagSpent(id));
@@ -57,12 +56,13 @@ impl Engine {
             return None;
         }
         let for_htlcs = htlcs_due(record, state).map_or(u32::MAX, |due| due.saturating_add(PROMPT));
-        Claim::commitment(
-            state,
-            certificate,
-            Stake::of_channel(record, state),
-            intent.deadline.min(for_htlcs),
-        )
+        // A close for an HTLC is given a deadline no earlier than that HTLC's.
+        let stake = Stake { is_ordered: intent.deadline < for_htlcs, ..Stake::of_channel(record, state) };
+        let mut claim = Claim::commitment(state, certificate, stake, intent.deadline.min(for_htlcs))?;
+        // A child would pay for the peer's funding transaction too.
+        claim.is_unfunded = self.lacks_funding_output(record.id) && claim.stake.contested.is_empty();
+        claim.has_anchor &= !claim.is_unfunded;
+        Some(claim)
     }
 
     /// `None` until every output is looked up: a claim on some of them would only get in the way.
@@ -76,7 +76,16 @@ impl Engine {
             if may_be_cheat { to_identify.push_front(id) } else { to_identify.push_back(id) }
         }
         let (height, sweep_script) = (self.tracker.height(), &*self.sweep_script);
-        let assessment = case.assess(&Circumstances { record, params, height, sweep_script, preimages });
+        let (market, fees_paid) = (self.gauge.planned_for, self.chronicle.fees_paid(id));
+        let assessment = case.assess(&Circumstances {
+            record,
+            params,
+            height,
+            sweep_script,
+            preimages,
+            market,
+            fees_paid,
+        });
         index.set_wake(id, assessment.wake);
         (case.resolved, case.waiting) = (assessment.resolved, assessment.waiting);
         case.is_unread &= case.closure.is_none() || assessment.is_partial;

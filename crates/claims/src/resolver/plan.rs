@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use bitcoin::{Amount, FeeRate, Weight};
+use bitcoin::Amount;
 use channel::ChannelId;
 use quorum::{REPLICAS, Time};
 use signer::onchain::FeeCoin;
@@ -14,14 +14,11 @@ use crate::alarm::Tally;
 use crate::broadcaster::docket::{Docket, Entry};
 use crate::broadcaster::roster::Roster;
 use crate::broadcaster::turns::{PATIENCE, Turns};
-use crate::resolver::bidding::{Bid, Urgency};
+use crate::resolver::bids::{Bidder, bids};
 use crate::resolver::claim::Key;
 use crate::resolver::market::{Market, fee_at};
 use crate::resolver::shares::{Funding, Shares};
 use crate::resolver::wallet::{Wallet, worth};
-
-/// With more waiting, as when a mass cheat follows an outage, our own bids would make the market.
-const MOST_INSURED: Weight = Weight::from_wu(400_000);
 
 /// What this replica is to do, until the next plan.
 #[derive(Default)]
@@ -73,7 +70,10 @@ impl Planner<'_> {
         let mut shares = Shares::default();
         if ranked.iter().any(|entry| entry.claim.takes_coins()) {
             let held = ranked.iter().flat_map(|entry| &entry.coins).map(|coin| coin.outpoint).collect();
-            shares = Shares::deal(self.wallet, &held, spenders, going_rate);
+            // A split that blocks pass over is of no use to the claims that wait for its coins.
+            let is_split_stuck =
+                ranked.iter().any(|entry| entry.claim.key.channel.is_none() && entry.missed > 0);
+            shares = Shares::deal(self.wallet, is_split_stuck, &held, spenders, going_rate);
         }
         self.set_bids(&mut ranked, headroom(shares.worth(), cost, doubled));
         // What cannot reach the going rate gets only the coins that are left.
@@ -86,7 +86,7 @@ impl Planner<'_> {
         for entry in ranked {
             let (claim, Some(bid)) = (&entry.claim, entry.bid) else { continue };
             let deadline = entry.deadline(self.height);
-            if bid.is_priced_out && !entry.is_provisional {
+            if bid.is_priced_out && !entry.is_provisional && !entry.is_negligible() {
                 Tally::add(&mut plan.priced_out, claim.stake.value(), deadline);
             }
             // What already pays the going rate in the mempool lacks only a premium.
@@ -129,44 +129,24 @@ impl Planner<'_> {
         due.sort_by_key(|(rank, _)| *rank);
         plan.queue = due.into_iter().map(|(_, key)| key).collect();
         plan.yielding = yielding.concat();
-        plan.free_coins = shares.into_free_coins(self.roster.me);
+        plan.free_coins = shares.into_free_coins(self.roster.me, self.wallet);
         plan
     }
 
     fn set_bids(&self, ranked: &mut [&mut Entry], headroom: u64) {
-        let mut backlog = Weight::ZERO;
-        let mut slacks = Vec::with_capacity(ranked.len());
-        for entry in ranked.iter() {
-            backlog += entry.claim.usual_weight();
-            let blocks_needed = backlog.to_wu().div_ceil(Weight::MAX_BLOCK.to_wu());
-            slacks.push(self.blocks_left(entry) - blocks_needed as i64);
-        }
-        // From the least urgent up, so that no claim is more relaxed than one that has to wait for it.
-        let (mut slack, mut highest) = (i64::MAX, FeeRate::ZERO);
-        for (entry, own_slack) in ranked.iter_mut().zip(slacks).rev() {
-            slack = slack.min(own_slack);
-            let blocks_left = self.blocks_left(entry);
-            let came_late = *entry.came_late.get_or_insert(blocks_left <= 1);
-            let urgency = Urgency {
-                height: self.height,
-                blocks_left,
-                has_one_chance: entry.claim.is_penalty
-                    && came_late
-                    && entry.missed == 0
-                    && backlog <= MOST_INSURED,
-                slack: (backlog > Weight::MAX_BLOCK && !entry.claim.is_penalty).then_some(slack),
+        let bidders = ranked.iter_mut().map(|entry| {
+            let deadline = entry.deadline(self.height);
+            let came_late = *entry.came_late.get_or_insert(deadline <= self.height + 1);
+            Bidder {
+                claim: &entry.claim,
+                deadline,
+                paid: entry.paid,
                 missed: entry.missed,
-                headroom,
-            };
-            let bid = Bid::new(&entry.claim, self.market, urgency, highest);
-            if !entry.claim.is_penalty {
-                highest = highest.max(bid.capped_rate(&entry.claim).min(bid.opening_rate));
+                sat_out: entry.sat_out,
+                came_late,
             }
-            entry.bid = Some(bid);
-        }
-    }
-
-    fn blocks_left(&self, entry: &Entry) -> i64 {
-        i64::from(entry.deadline(self.height)) - i64::from(self.height)
+        });
+        let bids = bids(&bidders.collect::<Vec<_>>(), self.market, self.height, headroom);
+        ranked.iter_mut().zip(bids).for_each(|(entry, bid)| entry.bid = Some(bid));
     }
 }

@@ -46,9 +46,15 @@ impl Share {
 
 impl Shares {
     /// `held` are the coins of the claims that this replica knows about.
-    pub fn deal(wallet: &Wallet, held: &FxHashSet<OutPoint>, spenders: Crew, rate: FeeRate) -> Self {
+    pub fn deal(
+        wallet: &Wallet,
+        is_split_stuck: bool,
+        held: &FxHashSet<OutPoint>,
+        spenders: Crew,
+        rate: FeeRate,
+    ) -> Self {
         let mut shares = Self::default();
-        for coin in wallet.usable() {
+        for coin in wallet.usable(is_split_stuck) {
             let worth = worth(coin.value, rate);
             let Some(user) = spenders.user_of(coin.outpoint).filter(|_| worth > Amount::ZERO) else {
                 continue;
@@ -86,12 +92,14 @@ impl Shares {
     }
 
     /// To be taken from the end: the replica's own, largest first, and then what it may borrow.
-    pub fn into_free_coins(mut self, replica: u8) -> Vec<FeeCoin> {
+    /// Among either, a coin that takes a replacement to get comes last.
+    pub fn into_free_coins(mut self, replica: u8, wallet: &Wallet) -> Vec<FeeCoin> {
         let Share { free: mut own, lenders, .. } = std::mem::take(&mut self.0[usize::from(replica)]);
         let lent = self.0.into_iter().zip(lenders).filter(|(_, lends)| *lends);
         let mut coins: Vec<_> = lent.flat_map(|(share, _)| share.free).collect();
-        coins.sort_by_key(|coin| coin.value);
-        own.sort_by_key(|coin| coin.value);
+        let rank = |coin: &FeeCoin| (!wallet.idle.contains_key(&coin.outpoint), coin.value);
+        coins.sort_by_key(rank);
+        own.sort_by_key(rank);
         coins.append(&mut own);
         coins
     }

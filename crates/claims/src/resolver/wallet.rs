@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bitcoin::{Amount, FeeRate, OutPoint};
+use bitcoin::{Amount, FeeRate, OutPoint, Txid};
 use signer::onchain::FeeCoin;
 
 use crate::resolver::claim::Claim;
@@ -41,6 +41,14 @@ enum State {
     },
 }
 
+/// A mempool transaction of ours that only moves fee coins: a child whose parent has confirmed without it, or a split.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct IdleSpend {
+    pub txid: Txid,
+    pub fee: Amount,
+    pub rate: FeeRate,
+}
+
 #[derive(Default)]
 pub(crate) struct Wallet {
     coins: BTreeMap<OutPoint, Coin>,
@@ -49,9 +57,11 @@ pub(crate) struct Wallet {
     unverified: usize,
     /// Coins that some mempool transaction was last seen spending.
     pub taken: BTreeSet<OutPoint>,
+    /// Coins that a claim may take from such a transaction, by replacing it.
+    pub idle: BTreeMap<OutPoint, IdleSpend>,
     /// Coins that a withdrawal was last seen spending in the mempool.
     pub leaving: BTreeSet<OutPoint>,
-    /// The coin being split, which nothing else may use.
+    /// The coin being split, which claims leave alone unless the split is stuck.
     splitting: Option<OutPoint>,
 }
 
@@ -101,6 +111,7 @@ impl Wallet {
         if let Some(height) = spent_at {
             coin.state = State::Spent { height };
             self.taken.remove(&outpoint);
+            self.idle.remove(&outpoint);
         }
         true
     }
@@ -132,9 +143,10 @@ impl Wallet {
         unspent.map(|(outpoint, coin)| FeeCoin { value: coin.value, outpoint: *outpoint })
     }
 
-    pub fn usable(&self) -> impl Iterator<Item = FeeCoin> {
+    pub fn usable(&self, is_split_stuck: bool) -> impl Iterator<Item = FeeCoin> {
+        let splitting = self.splitting.filter(|_| !is_split_stuck);
         self.unspent()
-            .filter(|coin| Some(coin.outpoint) != self.splitting && !self.leaving.contains(&coin.outpoint))
+            .filter(move |coin| Some(coin.outpoint) != splitting && !self.leaving.contains(&coin.outpoint))
     }
 
     /// The number and the sum of the coins in each power of two.

@@ -11,6 +11,7 @@ use quorum::{Channel, MAJORITY, Time};
 use self::outages::Outages;
 use crate::alarm::Alarm;
 use crate::engine::{Engine, Purpose};
+use crate::resolver::budget::is_worth_forcing;
 use crate::tracker::Tracker;
 use crate::tracker::agreement::PATIENCE;
 use crate::tracker::deadlines::{NEAR, closing_htlcs, fallback_due, is_about_to_be_lost, is_forced};
@@ -126,7 +127,7 @@ impl Engine {
             self.tracker.expiries.forget(id);
         }
         let for_htlcs = first_near.map(|near| near.max(height.saturating_add(1)));
-        let for_fallback = fallback_due(record).filter(|due| *due > height);
+        let for_fallback = fallback_due(record).map(|due| due.max(height.saturating_add(1)));
         self.channels.index.set_wake(id, for_htlcs.into_iter().chain(for_fallback).min());
 
         let is_due = (first_near.is_some_and(|near| near <= height) || record.seal.is_some())
@@ -187,7 +188,9 @@ impl Engine {
         let for_htlcs = closing_htlcs(record, self.tracker.late_htlcs(record.id), self.forecast.rush)
             .filter(|(due, htlc)| *due <= height && has_had_its_grace(htlc))
             .any(|(_, htlc)| node_had_its_chance || is_about_to_be_lost(htlc, height));
-        !is_forced(record) && (for_htlcs || fallback_due(record).is_some_and(|due| due <= height))
+        let is_overdue = fallback_due(record).is_some_and(|due| due <= height)
+            && self.gauge.planned_for.is_none_or(|market| is_worth_forcing(record, market.estimate(1)));
+        !is_forced(record) && (for_htlcs || is_overdue)
     }
 
     pub(super) fn tend_expiries(&mut self) {

@@ -98,7 +98,19 @@ impl Engine {
     }
 
     pub(super) fn clear_funding_fault(&mut self, id: ChannelId) {
-        self.tracker.fundings.lacking.remove(&id);
+        if self.tracker.fundings.lacking.remove(&id).is_some() {
+            self.channels.stale.insert(id);
+        }
+    }
+
+    /// Whether the funding output is known to be in no block, or wrong.
+    pub(crate) fn lacks_funding_output(&self, id: ChannelId) -> bool {
+        self.tracker.fundings.lacking.contains_key(&id)
+    }
+
+    /// The channels that fee coins are made ready for. A peer opens an unfunded one for nothing.
+    pub(crate) fn funded_channels(&self) -> usize {
+        self.channels.index.len().saturating_sub(self.tracker.fundings.lacking.len())
     }
 
     pub(super) fn recheck_fundings(&mut self) {

@@ -181,3 +181,43 @@ fn a_close_is_not_paid_for_out_of_htlcs_that_their_second_stage_would_use_up() {
     let due = format!("they are for 1900000 sat, and the first is due at height {}", expiry + 8);
     assert!(alarms.contains(&due), "{alarms}");
 }
+
+#[test]
+fn an_htlc_never_costs_more_to_get_back_than_it_is_worth() {
+    let mut claimed = 0;
+    for (at_close, later) in [(10, 10), (28, 160), (28, 90), (45, 45), (60, 60), (70, 70), (120, 120)] {
+        let mut world = World::new();
+        let (id, expiry) = (world.open(), world.height() + 3);
+        world.update_with(id, 0, 0, holding(0, &[htlc(Offered, 0, 50_000, expiry)]));
+        world.set_fees(at_close, 1);
+        while !world.is_closed(id) && world.height() < expiry + 10 {
+            world.wait(1000);
+            world.chain.mine();
+        }
+        world.set_fees(later, 1);
+        world.mine(20);
+        world.set_fees(at_close, 1);
+        world.mine(2);
+        world.leap(150);
+        world.mine(2);
+        let fees = world.fees_and_anchors().0;
+        assert!(fees < 50_000, "{fees} sat at {at_close} and {later} sat/vB");
+        claimed += u32::from(fees > 0);
+    }
+    assert!(claimed >= 4);
+}
+
+#[test]
+fn a_small_claim_that_waits_for_lower_fees_raises_no_alarm_and_locks_no_wallet() {
+    let mut world = World::new();
+    world.set_fees(30, 1);
+    let (small_balance, small_htlc, expiry) = (world.open(), world.open(), world.height() + 3);
+    let commitment = world.update_with(small_balance, 0, 0, holding(800, &[]));
+    world.publish_edited(small_balance, &commitment);
+    world.update_with(small_htlc, 0, 0, holding(4_000_000, &[htlc(Offered, 0, 2_000, expiry)]));
+    world.mine(14);
+    world.leap(300);
+    world.mine(3);
+    let status = world.status(0);
+    assert_eq!((status.claims_pending, status.claims_near_deadline, world.has_alarm("")), (0, 0, false));
+}

@@ -5,11 +5,13 @@ use std::sync::Arc;
 use bitcoin::hashes::Hash;
 use bitcoin::opcodes::all::{OP_DROP, OP_PUSHNUM_1};
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Txid, Witness, absolute, transaction};
+use channel::Direction::Offered;
 use channel::tx::CommitmentTx;
 use channel::{ANCHOR_SAT, ChannelId, Commitment, Side};
 use quorum::{Body, Condition, Event, Request, Spender, replicas, turn};
-use signer::onchain::{Basis, Lock, Payment, Swept};
+use signer::onchain::{Basis, Lock, Swept};
 
+use crate::budgets::{holding, htlc};
 use crate::world::{World, without_anchors};
 
 /// A channel whose revoked commitment 1 has so many HTLCs.
@@ -19,6 +21,15 @@ pub fn revoked(world: &mut World, htlcs: usize) -> ChannelId {
         world.update(id, htlcs, 50);
     }
     id
+}
+
+/// Hands the miner a revoked commitment with HTLCs of these values.
+pub fn cheat_with(world: &mut World, sats: &[u64]) -> Transaction {
+    let (id, expiry) = (world.open(), world.height() + 500);
+    let htlcs = Vec::from_iter(sats.iter().enumerate().map(|(n, sat)| htlc(Offered, n, *sat, expiry)));
+    let commitment = world.update_with(id, 0, 0, holding(45_000_000, &htlcs));
+    world.update(id, 0, 0);
+    world.publish_edited(id, &commitment)
 }
 
 pub fn in_turn(id: ChannelId) -> Vec<u8> {
@@ -111,8 +122,7 @@ fn the_penalty_assumes_neither_balance_output() {
 fn a_penalty_is_raised_when_fees_rise_tenfold() {
     let mut world = World::new();
     world.set_fees(50, 1);
-    let id = revoked(&mut world, 2);
-    let cheat = world.publish(id, 1).tx;
+    let cheat = cheat_with(&mut world, &[200_000, 300_000]);
     world.mine(1);
     assert_eq!(world.sent.len(), 2);
     // The next block comes before any replica can know.
@@ -123,9 +133,9 @@ fn a_penalty_is_raised_when_fees_rise_tenfold() {
 }
 
 #[test]
-fn htlcs_worth_less_than_their_fee_are_still_taken_from_the_cheater() {
+fn htlcs_worth_less_than_their_fee_wait_for_lower_fees() {
     for (htlcs, second_stage) in [(6, true), (966, false), (966, true)] {
-        let mut world = World::with_wallet(&[quorumwatch_claims::Reserve::COIN_SAT; 1100]);
+        let mut world = World::new();
         let id = revoked(&mut world, htlcs);
         world.set_fees(500, 100);
         let cheat = world.publish(id, 1);
@@ -133,7 +143,31 @@ fn htlcs_worth_less_than_their_fee_are_still_taken_from_the_cheater() {
         if second_stage {
             world.give_to_miner(cheat.second_stage(world.height(), true));
         }
-        assert_punished_within(&mut world, 2, &cheat.tx);
+        world.mine(3);
+        assert!(world.fees_and_anchors().0 < 300_000, "only the two balances are worth 500 sat/vB");
+        world.set_fees(20, 1);
+        world.wait(1000);
+        assert_punished_within(&mut world, 1, &cheat.tx);
+    }
+}
+
+/// An input costs 10,400 sat. Some bring far more, some a little more, and some less.
+#[test]
+fn every_output_that_is_worth_taking_is_taken_and_none_pays_for_another() {
+    let spread = Vec::from_iter((0..60).map(|n| 8_000 + 100 * n));
+    for sats in [vec![400; 200], vec![10_900], vec![12_000; 200], [spread, vec![30_000, 2_000_000]].concat()]
+    {
+        let mut world = World::new();
+        world.set_fees(100, 1);
+        let cheat = cheat_with(&mut world, &sats);
+        world.mine(4);
+        for (vout, output) in (0..).zip(&cheat.output) {
+            let spender = world.chain.confirmed_spender(OutPoint::new(cheat.compute_txid(), vout));
+            let sat = output.value.to_sat();
+            assert!(spender.is_some() == (sat > 10_500) || (10_400..10_700).contains(&sat), "{sat} sat");
+        }
+        let worth_taking: u64 = sats.iter().filter(|sat| **sat > 10_400).map(|sat| *sat.min(&22_000)).sum();
+        assert!(world.fees_and_anchors().0 < worth_taking + 65_000, "{:?}", world.fees_and_anchors());
     }
 }
 
@@ -194,13 +228,8 @@ fn a_small_dear_penalty_in_the_mempool_does_not_hold_up_the_other_outputs() {
             lock: Lock::Htlc(output.htlc.past(), None),
         };
         let fee = Amount::from_sat(fee_sat);
-        let penalty = world.signer().sign_sweep(
-            (id, state.params()),
-            Basis::Revoked { secret },
-            &[swept],
-            &Payment { fee, coins: Vec::new() },
-            fee,
-        );
+        let penalty =
+            world.signer().sign_sweep((id, state.params()), Basis::Revoked { secret }, &[swept], fee);
         world.chain.broadcast(&[penalty.unwrap()]).unwrap();
         world.wait(500);
         world.mine(1);

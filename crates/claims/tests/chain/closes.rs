@@ -214,6 +214,53 @@ fn a_cooperative_close_that_never_comes_is_forced_at_its_deadline() {
     world.assert_coins_add_up(world.ours(id, &[]));
 }
 
+/// The close may be in the mempool, or under its floor. Forcing it at 100 sat/vB would cost 70 times what is ours.
+#[test]
+fn a_slow_cooperative_close_is_not_forced_at_a_loss() {
+    for floor in [1, 50] {
+        let mut world = World::new();
+        let id = world.open();
+        let commitment = world.update_with(id, 0, 0, crate::budgets::holding(1_000, &[]));
+        let terms = channel::Closing {
+            to_holder_sat: 1_000,
+            to_counterparty_sat: commitment.to_counterparty_sat + 2 * channel::ANCHOR_SAT,
+            ..world.state(id).closing(world.signer().sweep_script())
+        };
+        let closing = Some(Arc::new(terms.clone()));
+        let reply = world.run(Operation::Close { channel: id, within_blocks: 3, closing });
+        let Ok(Reply::Frozen { signature: Some(signature), .. }) = reply else { panic!("{reply:?}") };
+        world.set_fees(100, floor);
+        let relayed = world.chain.broadcast(&[world.state(id).closing_tx(&terms, &signature).unwrap()]);
+        assert_eq!(relayed.is_ok(), floor == 1);
+        world.mine(15);
+        assert!(world.sent.is_empty() && !world.has_alarm(""));
+        world.set_fees(1, 1);
+        world.mine(3);
+        assert!(world.is_closed(id) && world.fees_and_anchors().0 == 0);
+    }
+}
+
+#[test]
+fn a_close_pays_nothing_towards_the_peers_unconfirmed_funding() {
+    let mut world = World::new();
+    world.set_fees(50, 1);
+    close_with_no_funding(&mut world);
+    let with_child = world.sent.iter().filter(|sent| sent.package.len() > 1);
+    assert!(!world.sent.is_empty() && with_child.count() == 0);
+}
+
+#[test]
+fn no_fee_coins_are_split_off_for_unfunded_channels() {
+    let mut world = World::with_wallet(&[vec![Reserve::COIN_SAT; 100], vec![100_000_000]].concat());
+    for number in 1..50 {
+        let id = ChannelId(number);
+        world.open_unfunded(Peer::new(number, id, world.signer().basepoints(id), false));
+    }
+    world.wait(1000);
+    world.mine(3);
+    assert!(world.sent.is_empty());
+}
+
 #[test]
 fn a_cooperative_close_that_a_reorg_undoes_past_its_deadline_is_left_to_confirm_again() {
     let mut world = World::new();

@@ -7,7 +7,7 @@ use quorumwatch_claims::close_cost;
 use simchain::NodeSettings;
 
 use crate::budgets::{holding, htlc, preimage};
-use crate::cheats::{in_turn, revoked};
+use crate::cheats::{cheat_with, in_turn, revoked};
 use crate::world::{World, without_anchors};
 
 fn node(estimate_percent: u32, estimate_lag: u32, block_stats: bool) -> NodeSettings {
@@ -33,8 +33,7 @@ fn cost_of_closes(count: u64, sat_vb: u32) -> u64 {
 fn a_penalty_is_in_three_blocks_whatever_the_estimate() {
     for (nodes, sat_vb) in bad_nodes().flat_map(|nodes| [(nodes, 50), (nodes, 400)]) {
         let mut world = world_of(nodes);
-        let id = revoked(&mut world, 2);
-        let cheat = world.publish(id, 1).tx;
+        let cheat = cheat_with(&mut world, &[200_000, 300_000]);
         world.mine(1);
         world.set_fees(sat_vb, 1);
         world.mine(3);
@@ -61,16 +60,34 @@ fn an_htlc_is_claimed_before_it_expires_whatever_the_estimate() {
 }
 
 #[test]
-fn one_block_corrects_a_low_estimate_at_no_great_cost() {
+fn the_last_block_corrects_a_low_estimate_in_time() {
     for nodes in bad_nodes().filter(|nodes| nodes.block_stats) {
         let mut world = world_of(nodes);
         let ids = world.open_many(10);
         world.set_fees(50, 1);
         world.close(&ids, 6);
         world.wait(500);
-        world.mine(2);
+        world.mine(6);
         assert!(ids.iter().all(|id| world.is_closed(*id)), "{nodes:?}");
-        assert!(world.fees_and_anchors().0 < cost_of_closes(10, 50) * 12 / 10, "{nodes:?}");
+        assert!(world.fees_and_anchors().0 < cost_of_closes(10, 50) * 2, "{nodes:?}");
+    }
+}
+
+#[test]
+fn dear_blocks_set_no_fee_for_a_claim_that_can_wait() {
+    for (nodes, dear_blocks) in [(node(100, 144, true), 1), (node(100, 144, true), 3), (node(0, 0, true), 1)]
+    {
+        let mut world = world_of(nodes);
+        let ids = world.open_many(10);
+        world.mine(3);
+        world.close(&ids, 6);
+        world.wait(500);
+        world.set_fees(1_000, 1);
+        world.mine(dear_blocks);
+        world.set_fees(2, 1);
+        world.mine(6 - dear_blocks);
+        assert!(ids.iter().all(|id| world.is_closed(*id)), "{nodes:?}");
+        assert!(world.fees_and_anchors().0 < cost_of_closes(10, 8), "{nodes:?}");
     }
 }
 
@@ -176,9 +193,8 @@ fn a_penalty_pays_nearly_all_before_the_cheaters_delay_ends() {
 #[test]
 fn a_penalty_that_an_outage_leaves_one_block_allows_for_a_jump_in_fees() {
     let mut world = world_of(node(100, 144, true));
-    let id = revoked(&mut world, 2);
+    let cheat = cheat_with(&mut world, &[200_000, 300_000]);
     replicas().for_each(|replica| world.kill(replica));
-    let cheat = world.publish(id, 1).tx;
     world.leap(3);
     world.restart_all();
     world.wait(1000);

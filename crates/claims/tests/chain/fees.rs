@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use bitcoin::{Amount, FeeRate};
+use bitcoin::{Amount, FeeRate, OutPoint};
+use channel::Direction::Received;
 use quorumwatch_claims::{Reserve, close_cost, closes_payable};
 
+use crate::budgets::{holding, htlc, preimage};
 use crate::cheats::{in_turn, revoked};
 use crate::world::{World, without_anchors};
 
@@ -133,6 +135,44 @@ fn splitting_an_old_coin_is_no_emergency() {
     assert!(!world.has_alarm("missed their deadline"));
 }
 
+/// The block takes the commitment, which pays 2.5 sat/vB, and leaves its child.
+#[test]
+fn a_coin_that_only_a_leftover_child_spends_pays_for_the_htlc() {
+    for restarts in [false, true] {
+        let mut world = World::with_wallet(&[500_000]);
+        let (id, expiry) = (world.open(), world.height() + 19);
+        world.set_fees(1, 1);
+        world.update_with(id, 0, 0, holding(4_000_000, &[htlc(Received, 0, 1_000_000, expiry)]));
+        world.save_facts(id, vec![quorum::Fact::Preimage(preimage(0))]);
+        world.mine(1);
+        world.wait(11_000);
+        let [commitment, child] = &world.sent[0].package.clone()[..] else { panic!("it has a child") };
+        world.set_fees(2, 1);
+        world.chain.mine();
+        assert!(world.is_closed(id) && world.chain.mempool_entry(child.compute_txid()).is_some());
+        if restarts {
+            world.restart_all();
+        }
+        world.mine(3);
+        let vout = commitment.output.iter().position(|output| output.value.to_sat() == 1_000_000).unwrap();
+        assert!(
+            world.chain.confirmed_spender(OutPoint::new(commitment.compute_txid(), vout as u32)).is_some()
+        );
+    }
+}
+
+/// Past 800 sat/vB the split is over its budget.
+#[test]
+fn a_coin_that_is_stuck_in_its_split_pays_for_a_close() {
+    let mut world = World::with_wallet(&[1_000_000]);
+    let id = world.open();
+    world.set_fees(900, 1);
+    world.mine(1);
+    world.close(&[id], 4);
+    world.mine(4);
+    assert!(world.is_closed(id));
+}
+
 #[test]
 fn a_large_commitment_draws_on_many_coins() {
     let mut world = World::with_wallet(&[Reserve::COIN_SAT; 110]);
@@ -150,7 +190,8 @@ fn a_large_commitment_draws_on_many_coins() {
 
 #[test]
 fn a_bid_rises_with_each_block_and_stops_at_its_share_of_the_stake() {
-    bid_rises_and_stops_at(300, |ours| ours / 100);
+    // A twentieth is held back, to announce it again.
+    bid_rises_and_stops_at(300, |ours| ours / 100 * 19 / 20);
 }
 
 #[test]

@@ -328,16 +328,56 @@ fn a_commitment_of_theirs_that_evicts_our_close_is_paid_for_within_a_second() {
     assert!(world.is_closed(id));
 }
 
-/// The rival pays more than the HTLC is worth, so only the cheater's balance justifies outbidding it.
+/// Were the offer mined, the cheater would pay it and we would take its output.
 #[test]
-fn a_rival_is_outbid_from_the_fee_wallet_though_the_going_rate_needs_no_coin() {
+fn a_cheaters_offer_for_a_revoked_htlc_is_not_outbid() {
+    for (sats, offer_sat) in
+        [(vec![9_000_000], 20_000), (vec![9_000_000], 2_000_000), (alike(100, 1_000), 60_000)]
+    {
+        let mut world = rival::world();
+        let targets = claimed(&mut world, Close::Revoked, Offered, &sats).targets;
+        let offer = rival::claim(&mut world, &targets, offer_sat, 1);
+        world.chain.broadcast(std::slice::from_ref(&offer)).unwrap();
+        world.wait(5_000);
+        assert_eq!(world.chain.mempool_spender(targets[0].outpoint), Some(offer.compute_txid()));
+        world.chain.broadcast(&[rival::withdrawal(&offer, offer_sat + 500)]).unwrap();
+        world.wait(1_000);
+        world.mine(1);
+        assert!(targets.iter().all(|target| is_taken(&world, target.outpoint)));
+        assert!(
+            world.fees_and_anchors().0 < 2_000 + 600 * sats.len() as u64,
+            "{:?}",
+            world.fees_and_anchors()
+        );
+    }
+}
+
+#[test]
+fn a_pin_that_holds_up_a_revoked_htlc_for_a_day_is_worth_a_hundredth_of_it() {
     let mut world = rival::world();
-    let target = closed(&mut world, Close::Revoked, Received, &[20_000]).targets[0];
+    world.set_fees(20, 1);
+    let target = closed(&mut world, Close::Revoked, Offered, &[9_000_000]).targets[0];
     let pin = rival::claim(&mut world, &[target], 50_000, 1_000);
     world.chain.broadcast(&[pin]).unwrap();
+    world.mine(10);
+    assert!(!is_taken(&world, target.outpoint) && !world.has_alarm(""));
+    world.leap(140);
     world.mine(1);
-    world.wait(1000);
-    assert!(is_waiting(&world, target.outpoint) || is_taken(&world, target.outpoint));
+    assert!(is_taken(&world, target.outpoint));
+}
+
+/// Blocks now ask more than their commitment pays.
+#[test]
+fn an_htlc_does_not_wait_for_a_commitment_that_a_reorg_has_undone() {
+    let mut world = rival::world();
+    let Closed { id, targets, expiry } = closed(&mut world, Close::Theirs, Received, &[3_000_000]);
+    world.leap(expiry - 5 - world.height());
+    world.set_fees(20, 1);
+    world.chain.reorg(25).unwrap();
+    world.save_facts(id, vec![quorum::Fact::Preimage(preimage(0))]);
+    world.wait(12_000);
+    world.mine(expiry - world.height());
+    assert!(is_taken(&world, targets[0].outpoint));
 }
 
 #[test]

@@ -8,6 +8,7 @@ use quorum::replicas;
 use quorumwatch_claims::{Reserve, close_cost};
 use simchain::{Chain, NodeSettings, Place};
 
+use crate::budgets::{holding, htlc};
 use crate::cheats::in_turn;
 use crate::mempool::{Close, closed, is_saved_everywhere, is_taken, upstream};
 use crate::rival;
@@ -139,6 +140,44 @@ fn a_pin_that_only_the_miner_has_holds_up_no_other_output_past_the_third_block()
         world.mine(3);
         let left = closed.targets.iter().filter(|target| !is_taken(&world, target.outpoint));
         assert_eq!(left.count(), 1, "{close:?}, {count}");
+    }
+}
+
+/// The pin offers more than any one HTLC is worth, and a tenth of them all. Ours cannot merge if their expiries differ.
+#[test]
+fn one_late_claim_outbids_a_pin_that_only_the_miner_has_on_the_budget_of_all() {
+    for (step, pin_sat) in [(0, 420_000), (1, 420_000), (0, 1_800_000), (1, 4_700_000)] {
+        let mut world = world_with(100);
+        replicas().for_each(|replica| delay_relay(&mut world, replica, 100));
+        let (id, first) = (world.open(), world.height() + 5);
+        let htlcs = Vec::from_iter((0..16).map(|n| htlc(Offered, n, 300_000, first + step * n as u32)));
+        world.update_with(id, 0, 0, holding(1_000_000, &htlcs));
+        world.close(&[id], 1);
+        world.wait(1000);
+        world.chain.mine();
+        let close = world.chain.spender(world.funding(id)).unwrap().transaction;
+        let outputs = (0..).zip(&close.output).filter(|(_, output)| output.value.to_sat() == 300_000);
+        let outpoints = outputs.map(|(vout, _)| bitcoin::OutPoint::new(close.compute_txid(), vout));
+        let targets = Vec::from_iter(outpoints.map(|outpoint| rival::Target {
+            outpoint,
+            sat: 300_000,
+            preimage: None,
+        }));
+        world.set_fees(60, 1);
+        let pin = rival::claim(&mut world, &targets, pin_sat, 2_000);
+        world.chain.plant(Place::Miner, std::slice::from_ref(&pin)).unwrap();
+        world.mine(first + 36 - world.height());
+        if pin_sat > 4_000_000 {
+            // It cannot be outbid. Once it has gone, every claim of ours confirms at its highest bid.
+            world.chain.plant(Place::Miner, &[rival::withdrawal(&pin, pin_sat + 1_000)]).unwrap();
+            world.mine(14);
+        }
+        assert!(targets.iter().all(|target| is_taken(&world, target.outpoint)), "{step}, {pin_sat}");
+        assert!(
+            world.fees_and_anchors().0 <= 16 * 270_000,
+            "{step}, {pin_sat}: {:?}",
+            world.fees_and_anchors()
+        );
     }
 }
 

@@ -3,7 +3,6 @@
 use bitcoin::{Amount, FeeRate};
 use quorumwatch_claims::{Node, Reserve, SimulatedNode, Withdrawal};
 
-use crate::cheats::revoked;
 use crate::world::World;
 
 /// The coins that leave are the largest, which a claim tries first.
@@ -23,18 +22,6 @@ fn withdraw_too_cheaply(world: &mut World, kept_coins: u64) {
     let [payment] = &plan(world, kept_coins, 2).payments[..] else { panic!("it fits one transaction") };
     let withdrawal = world.signer().sign_withdrawal(payment).unwrap();
     world.chain.broadcast(&[withdrawal]).unwrap();
-}
-
-#[test]
-fn a_penalty_that_needs_coins_is_in_the_next_block() {
-    let mut world = world_that_will_keep(101);
-    let id = revoked(&mut world, 966);
-    world.set_fees(300, 1);
-    withdraw_too_cheaply(&mut world, 101);
-    let cheat = world.publish(id, 1).tx;
-    world.mine(2);
-    assert!(world.is_punished(&cheat));
-    assert!(world.status(0).fee_reserve_sat < (101 + 2 * 500) * Reserve::COIN_SAT, "it took no coin");
 }
 
 #[test]

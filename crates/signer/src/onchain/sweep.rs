@@ -9,8 +9,7 @@ use channel::{
 };
 
 use super::{
-    ClaimError, INPUT_WEIGHT, Payment, SIGNATURE_WEIGHT, empty_transaction, for_witness, input, remainder,
-    sign_input,
+    ClaimError, INPUT_WEIGHT, SIGNATURE_WEIGHT, empty_transaction, for_witness, input, remainder, sign_input,
 };
 use crate::Signer;
 
@@ -62,15 +61,13 @@ impl Lock {
 }
 
 impl Signer {
-    /// Moves outputs of one closed channel to the sweep address. They pay the fee up to `own_means`, and
-    /// the payment's coins pay the rest.
+    /// Moves outputs of one closed channel to the sweep address. They pay the fee.
     pub fn sign_sweep(
         &self,
         (channel, params): (ChannelId, &ChannelParams),
         basis: Basis,
         inputs: &[Swept],
-        payment: &Payment,
-        own_means: Amount,
+        fee: Amount,
     ) -> Result<Transaction, ClaimError> {
         let secrets = self.secrets(channel);
         // The scripts and the key that depend on the commitment's point.
@@ -117,11 +114,8 @@ impl Signer {
             sweep.input.push(input(swept.outpoint, sequence));
             openings.push((script, key, path));
         }
-        let (value, own_part) = (inputs.iter().map(|swept| swept.value).sum(), payment.fee.min(own_means));
-        sweep.output.push(remainder(value, own_part, self.payout_script())?);
-        if own_part < payment.fee || !payment.coins.is_empty() {
-            self.pay(&mut sweep, value, payment)?;
-        }
+        let value = inputs.iter().map(|swept| swept.value).sum();
+        sweep.output.push(remainder(value, fee, self.payout_script())?);
 
         let mut cache = SighashCache::new(&mut sweep);
         for (index, (swept, (script, key, path))) in inputs.iter().zip(openings).enumerate() {

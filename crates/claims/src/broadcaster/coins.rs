@@ -1,0 +1,105 @@
+//! Finding out which fee coins the mempool spends, and whether a claim may have them all the same.
+
+use std::collections::BTreeMap;
+
+use bitcoin::{OutPoint, Weight};
+use bitcoind::Error;
+use rustc_hash::FxHashSet;
+use signer::Signer;
+
+use crate::engine::Engine;
+use crate::node::Node;
+use crate::resolver::wallet::IdleSpend;
+use crate::task::Work;
+
+/// What the mempool does with a fee coin.
+#[derive(Clone, Copy)]
+pub(crate) enum CoinUse {
+    Free,
+    Idle(IdleSpend),
+    Taken,
+}
+
+pub(crate) fn check_coins(
+    node: &dyn Node,
+    signer: &Signer,
+    coins: &[OutPoint],
+) -> Result<Vec<CoinUse>, Error> {
+    let spenders = node.mempool_spenders(coins)?;
+    let samples: BTreeMap<_, _> =
+        spenders.iter().zip(coins).filter_map(|(txid, coin)| Some(((*txid)?, *coin))).collect();
+    let entries = node.mempool_entries(&Vec::from_iter(samples.keys().copied()))?;
+    // A child is at work for as long as its parent waits, so most need not be fetched.
+    let parentless: Vec<_> = samples
+        .into_iter()
+        .zip(entries)
+        .filter_map(|(sample, entry)| Some((sample, entry.filter(|entry| entry.parents.is_empty())?)))
+        .collect();
+    let transactions =
+        node.mempool_transactions(&Vec::from_iter(parentless.iter().map(|((_, coin), _)| *coin)))?;
+    let mut idle = BTreeMap::new();
+    for (((txid, _), entry), transaction) in parentless.into_iter().zip(transactions) {
+        let is_idle = transaction.is_some_and(|transaction| {
+            transaction.compute_txid() == txid
+                && transaction.output.iter().all(|output| *output.script_pubkey == *signer.fee_script())
+        });
+        let rate = entry.fees.base / Weight::from_wu(entry.weight.max(1));
+        idle.extend(is_idle.then_some((txid, IdleSpend { txid, fee: entry.fees.descendant, rate })));
+    }
+    let use_of = |txid| idle.get(&txid).copied().map_or(CoinUse::Taken, CoinUse::Idle);
+    Ok(spenders.into_iter().map(|spender| spender.map_or(CoinUse::Free, use_of)).collect())
+}
+
+impl Engine {
+    /// After taking over another replica's coins, finds in one task which of them it left in the mempool.
+    pub(super) fn start_coin_check(&mut self) {
+        if self.attempts.checking_coins || !std::mem::take(&mut self.attempts.wants_coin_check) {
+            return;
+        }
+        self.attempts.checking_coins = true;
+        let free = self.attempts.plan.free_coins.iter().map(|coin| coin.outpoint);
+        let spent = self.wallet.taken.iter().chain(self.wallet.idle.keys()).copied();
+        self.start(Work::CheckCoins(free.chain(spent).collect()));
+    }
+
+    pub(crate) fn coins_checked(&mut self, coins: Vec<OutPoint>, uses: Result<Vec<CoinUse>, Error>) {
+        self.attempts.checking_coins = false;
+        for (coin, used) in coins.into_iter().zip(uses.into_iter().flatten()) {
+            self.wallet.taken.remove(&coin);
+            self.wallet.idle.remove(&coin);
+            match used {
+                _ if self.wallet.coin(coin).is_none() => {}
+                CoinUse::Free => {}
+                CoinUse::Idle(spend) => drop(self.wallet.idle.insert(coin, spend)),
+                CoinUse::Taken => drop(self.wallet.taken.insert(coin)),
+            }
+        }
+        self.attempts.replan();
+    }
+
+    /// A plan that counted a withdrawal's coins would see enough for all, and take none back for urgent claims.
+    /// The search is a large call, so it is made only after a shortage, and once a block.
+    pub(super) fn start_withdrawal_search(&mut self) {
+        let (attempts, height) = (&mut self.attempts, Some(self.tracker.height()));
+        if attempts.checking_coins {
+            return;
+        }
+        let is_called_for = std::mem::take(&mut attempts.ran_short) || !self.wallet.leaving.is_empty();
+        if is_called_for && attempts.searched_at != height {
+            (attempts.checking_coins, attempts.searched_at) = (true, height);
+            let held = self.docket.entries.values().flat_map(|entry| &entry.coins);
+            let held: FxHashSet<_> =
+                held.map(|coin| coin.outpoint).filter(|coin| !self.wallet.taken.contains(coin)).collect();
+            let coins = self.wallet.unspent().map(|coin| coin.outpoint).filter(|coin| !held.contains(coin));
+            self.start(Work::FindLeaving(coins.collect()));
+        }
+    }
+
+    pub(crate) fn found_leaving(&mut self, coins: Result<Vec<OutPoint>, Error>) {
+        self.attempts.checking_coins = false;
+        // After a failure, the next shortage asks again.
+        self.attempts.searched_at.take_if(|_| coins.is_err());
+        self.wallet.leaving = coins.into_iter().flatten().collect();
+        self.attempts.replan();
+    }
+}

@@ -1,0 +1,412 @@
+//! Which of a closed channel's outputs share a transaction.
+//!
+//! [`batches`] is a pure function of the outputs, the going rate and the [`Spends`] that have been seen, so replicas
+//! that have seen the same make the same transactions.
+//!
+//! - Outputs share a transaction only with others that are as well worth their fee, so that none pays for another.
+//! - Those that one rival spends go together, so that their budgets can outbid it together.
+//! - Those that we sent together stay together, since regrouping them would mean replacing our own transaction.
+//! - Once such a batch has been attacked, it is divided. Otherwise the peer could void it again in every block, at
+//!   the price of one output.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bitcoin::{Amount, FeeRate, OutPoint, Txid, Weight};
+use signer::onchain::Swept;
+
+use crate::resolver::budget::{OVERHEAD_WEIGHT, WHOLE, just_above, less};
+use crate::resolver::market::fee_at;
+
+/// A quarter of the largest standard transaction, so that little has to be signed again when the counterparty takes
+/// one of the inputs.
+const SWEEP_SPAN: u32 = 240;
+/// Our own HTLC transactions are paid for by fee coins, and this many take only a few.
+const HTLC_TRANSACTION_SPAN: u32 = 60;
+/// Half of the outputs of a full commitment, which is the most that keeps our answer to one rival standard.
+const RIVAL_SPAN: u32 = 485;
+/// Dividing twice leaves each output of the largest batch alone, in time for a penalty's third block.
+const MAX_PARTS: u64 = 16;
+const _: () = assert!(MAX_PARTS * MAX_PARTS >= SWEEP_SPAN as u64);
+/// So few outputs that cannot pay for a transaction of their own ride with better ones. More would cost those too much.
+const MAX_RIDERS: usize = 8;
+
+/// An unspent output that we can claim now.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Claimable {
+    pub swept: Swept,
+    pub path: Path,
+    /// The index of the commitment's output that it is, or comes from.
+    pub position: u32,
+    /// What it adds to our transactions, a later sweep included.
+    pub weight: Weight,
+    /// The height by which its claim should confirm.
+    pub deadline: u32,
+    /// If the counterparty can also take it: the height by which its claim must confirm.
+    pub due: Option<u32>,
+}
+
+/// How an output is claimed. Only those with the same path can share a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Path {
+    Balance,
+    /// It goes alone, so that no race for an HTLC holds it up.
+    CheatersBalance,
+    /// Our balance on a revoked commitment goes with them.
+    RevokedHtlc,
+    /// The delayed output of either side's HTLC transaction.
+    SecondStage,
+    /// An HTLC of their commitment.
+    ByPreimage,
+    ByTimeout,
+    /// Ours are signed for their lock times, so only equal ones merge. That of an HTLC-success is zero.
+    HtlcTransaction {
+        lock_time: u32,
+    },
+}
+
+/// The unconfirmed transactions that have been seen to spend a channel's outputs.
+#[derive(Default)]
+pub(crate) struct Spends {
+    /// The last transaction of ours on each.
+    ours: BTreeMap<OutPoint, Arc<SentBatch>>,
+    /// What this replica's node held when it was last asked.
+    rivals: BTreeMap<OutPoint, Txid>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct SentBatch {
+    /// In order.
+    outpoints: Vec<OutPoint>,
+    fee: Amount,
+    setback: Option<Setback>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Setback {
+    Evicted,
+    /// A block took less than it paid, so miners may hold a rival that our nodes do not.
+    PassedOver,
+}
+
+impl Spends {
+    /// Returns whether that is a new batch.
+    pub fn record_ours(&mut self, mut outpoints: Vec<OutPoint>, fee: Amount) -> bool {
+        outpoints.sort_unstable();
+        let known = outpoints.first().and_then(|first| self.ours.get(first));
+        let known = known.filter(|known| known.outpoints == outpoints);
+        let (is_new, setback) = (known.is_none(), known.and_then(|known| known.setback));
+        let batch = Arc::new(SentBatch { outpoints, fee, setback });
+        let mut had_rival = false;
+        for outpoint in &batch.outpoints {
+            had_rival |= self.rivals.remove(outpoint).is_some();
+            self.ours.insert(*outpoint, batch.clone());
+        }
+        is_new || had_rival
+    }
+
+    /// Whether we have since sent only some of these outputs, so that a transaction on all of them is on its way out.
+    pub fn is_superseded(&self, outpoints: &BTreeSet<OutPoint>) -> bool {
+        let mut batches = outpoints.iter().filter_map(|outpoint| self.ours.get(outpoint));
+        batches.any(|batch| {
+            batch.outpoints.len() < outpoints.len()
+                && batch.outpoints.iter().all(|sent| outpoints.contains(sent))
+        })
+    }
+
+    /// Returns whether that is news.
+    pub fn record_rival(&mut self, outpoint: OutPoint, rival: Option<Txid>) -> bool {
+        let Some(rival) = rival else { return self.rivals.remove(&outpoint).is_some() };
+        self.record_setback(outpoint, Setback::Evicted) | (self.rivals.insert(outpoint, rival) != Some(rival))
+    }
+
+    /// For the batch that has this output. Returns whether that is news.
+    pub fn record_passed_over(&mut self, outpoint: OutPoint) -> bool {
+        self.record_setback(outpoint, Setback::PassedOver)
+    }
+
+    fn record_setback(&mut self, outpoint: OutPoint, setback: Setback) -> bool {
+        let batch = self.ours.get(&outpoint).filter(|batch| batch.setback != Some(setback)).cloned();
+        let Some(batch) = batch else { return false };
+        let marked = Arc::new(SentBatch { setback: Some(setback), ..SentBatch::clone(&batch) });
+        for held in self.ours.values_mut().filter(|held| Arc::ptr_eq(held, &batch)) {
+            *held = marked.clone();
+        }
+        true
+    }
+}
+
+/// What an output brings, against what its input costs at the going rate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Worth {
+    Ample,
+    /// It pays the going rate, but not a penalty's premium.
+    Thin,
+    /// It waits for lower fees.
+    TooLittle,
+}
+
+/// What keeps some outputs together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Bond {
+    /// They are of a size, and lie near each other in the commitment.
+    Alike {
+        size_class: u32,
+        span: u32,
+    },
+    /// A batch is known by its first output and its length.
+    Sent(OutPoint, usize),
+    Rival {
+        txid: Txid,
+        span: u32,
+    },
+}
+
+type Group = (Path, Worth, Bond);
+
+/// Outputs share a transaction only with those of their own power of two, so that small ones do not spend a large
+/// one's budget. The largest come first.
+pub(crate) fn size_class(value: Amount) -> u32 {
+    /// From here on, each pays for its weight at 1,400 sat/vB or more.
+    const LARGE: u64 = 1 << 18;
+    value.to_sat().clamp(1, LARGE).leading_zeros()
+}
+
+struct Grouping<'a> {
+    spends: &'a Spends,
+    rate: FeeRate,
+    is_penalty: bool,
+}
+
+/// The outputs of each transaction. `mined` are the channel's outputs that blocks have spent.
+pub(crate) fn batches(
+    outputs: &[Claimable],
+    spends: &Spends,
+    mined: &BTreeSet<OutPoint>,
+    rate: FeeRate,
+    is_penalty: bool,
+) -> Vec<Vec<Claimable>> {
+    let grouping = Grouping { spends, rate, is_penalty };
+    let mut groups: BTreeMap<Group, Vec<Claimable>> = BTreeMap::new();
+    for output in outputs {
+        let worth = grouping.worth(output);
+        groups.entry((output.path, worth, grouping.bond(output, worth))).or_default().push(*output);
+    }
+    let attacked = groups.extract_if(.., |(.., bond), members| {
+        matches!(bond, Bond::Sent(..)) && grouping.was_attacked(members, mined)
+    });
+    let mut batches: Vec<_> = attacked.flat_map(|(_, members)| grouping.divide(members)).collect();
+    grouping.add_newcomers(&mut groups);
+    grouping.add_riders(&mut groups);
+    batches.extend(groups.into_values());
+    batches.iter_mut().for_each(|batch| batch.sort_by_key(|output| output.position));
+    batches
+}
+
+fn value(outputs: &[Claimable]) -> Amount {
+    outputs.iter().map(|output| output.swept.value).sum()
+}
+
+fn weight(outputs: &[Claimable]) -> Weight {
+    OVERHEAD_WEIGHT + outputs.iter().map(|output| output.weight).sum()
+}
+
+impl Grouping<'_> {
+    /// A penalty opens at twice the going rate, and no other claim opens higher.
+    fn opening_fee(&self, weight: Weight) -> Amount {
+        fee_at(self.rate, weight) * 2
+    }
+
+    fn worth(&self, output: &Claimable) -> Worth {
+        if output.swept.value <= fee_at(self.rate, output.weight) {
+            Worth::TooLittle
+        } else if self.is_penalty && output.swept.value * WHOLE / 100 < self.opening_fee(output.weight) {
+            Worth::Thin
+        } else {
+            Worth::Ample
+        }
+    }
+
+    fn bond(&self, output: &Claimable, worth: Worth) -> Bond {
+        let outpoint = &output.swept.outpoint;
+        match (self.spends.rivals.get(outpoint), self.spends.ours.get(outpoint)) {
+            (Some(&txid), _) => Bond::Rival { txid, span: output.position / RIVAL_SPAN },
+            (None, Some(batch)) => Bond::Sent(batch.outpoints[0], batch.outpoints.len()),
+            (None, None) => self.likeness(output, worth),
+        }
+    }
+
+    fn likeness(&self, output: &Claimable, worth: Worth) -> Bond {
+        // A penalty pays little more than the going rate, so the sizes matter only among those that wait.
+        let size_class =
+            if self.is_penalty && worth != Worth::TooLittle { 0 } else { size_class(output.swept.value) };
+        let span = if matches!(output.path, Path::HtlcTransaction { .. }) {
+            HTLC_TRANSACTION_SPAN
+        } else {
+            SWEEP_SPAN
+        };
+        Bond::Alike { size_class, span: output.position / span }
+    }
+
+    /// For outputs whose bond is [`Bond::Sent`].
+    fn sent(&self, members: &[Claimable]) -> &Arc<SentBatch> {
+        &self.spends.ours[&members[0].swept.outpoint]
+    }
+
+    /// A rival that goes straight to a miner shows only as an output that has gone while the others are left.
+    fn was_attacked(&self, members: &[Claimable], mined: &BTreeSet<OutPoint>) -> bool {
+        let batch = self.sent(members);
+        let was_taken =
+            |outpoint| mined.contains(outpoint) && Arc::ptr_eq(&self.spends.ours[outpoint], batch);
+        batch.setback.is_some() || batch.outpoints.iter().any(was_taken)
+    }
+
+    /// An output's part follows from its place in the batch, so the parts stay the same while they go out one by one.
+    fn divide(&self, members: Vec<Claimable>) -> Vec<Vec<Claimable>> {
+        let batch = self.sent(&members);
+        let for_whole = |amount: Amount| amount * batch.outpoints.len() as u64 / members.len() as u64;
+        let budget = for_whole(value(&members)) * WHOLE / 100;
+        // The further transactions may cost a quarter of what the bid leaves, so that the rest can still raise it.
+        let spare = less(budget, for_whole(self.opening_fee(weight(&members) - OVERHEAD_WEIGHT))) / 4;
+        let affordable = spare.to_sat() / self.opening_fee(OVERHEAD_WEIGHT).to_sat().max(1);
+        // While the batch is in our mempool, one part has to replace it, out of what it need not lend.
+        let to_replace =
+            if batch.setback == Some(Setback::PassedOver) { batch.fee * 9 / 8 } else { Amount::ZERO };
+        let sure = if self.is_penalty { budget } else { budget / 2 };
+        let able_to_replace = sure.to_sat().checked_div(to_replace.to_sat()).unwrap_or(MAX_PARTS);
+        let count = affordable.min(able_to_replace).clamp(1, MAX_PARTS) as usize;
+
+        let mut parts: BTreeMap<usize, Vec<Claimable>> = BTreeMap::new();
+        for output in members {
+            let place = batch.outpoints.partition_point(|sent| *sent < output.swept.outpoint);
+            parts.entry(place * count / batch.outpoints.len()).or_default().push(output);
+        }
+        parts.into_values().collect()
+    }
+
+    /// Preimages come one at a time, and each would otherwise take a transaction and a fee coin. A batch that has
+    /// climbed or outbid a rival takes none, since they would have to match its rate.
+    fn add_newcomers(&self, groups: &mut BTreeMap<Group, Vec<Claimable>>) {
+        let sent: Vec<_> =
+            groups.keys().copied().filter(|(.., bond)| matches!(bond, Bond::Sent(..))).collect();
+        for group @ (path, worth, _) in sent {
+            let members = &groups[&group];
+            let likeness = self.likeness(&members[0], worth);
+            let is_cheap =
+                self.sent(members).fee <= self.opening_fee(weight(members)).min(value(members) / 2);
+            if is_cheap
+                && members.iter().all(|output| self.likeness(output, worth) == likeness)
+                && let Some(newcomers) = groups.remove(&(path, worth, likeness))
+            {
+                groups.entry(group).or_default().extend(newcomers);
+            }
+        }
+    }
+
+    /// An output may be worth its input and yet not a transaction.
+    fn add_riders(&self, groups: &mut BTreeMap<Group, Vec<Claimable>>) {
+        let is_free = |bond: &Bond| !matches!(bond, Bond::Rival { .. });
+        let thin = groups.iter().filter(|((_, worth, bond), members)| {
+            let is_short = value(members) * WHOLE / 100 < just_above(self.rate, weight(members));
+            *worth == Worth::Thin && is_free(bond) && members.len() <= MAX_RIDERS && is_short
+        });
+        for group @ (path, _, bond) in Vec::from_iter(thin.map(|(group, _)| *group)) {
+            let hosts =
+                groups.keys().filter(|host| (host.0, host.1) == (path, Worth::Ample) && is_free(&host.2));
+            if let Some(&host) = hosts.min_by_key(|host| host.2 != bond) {
+                let riders = groups.remove(&group).unwrap_or_default();
+                groups.entry(host).or_default().extend(riders);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::hashes::Hash;
+    use signer::onchain::Lock;
+
+    use super::*;
+
+    fn outpoint(vout: u32) -> OutPoint {
+        OutPoint { txid: Txid::all_zeros(), vout }
+    }
+
+    fn revoked(sats: &[u64]) -> Vec<Claimable> {
+        let output = |(position, sat): (u32, &u64)| Claimable {
+            swept: Swept { outpoint: outpoint(position), value: Amount::from_sat(*sat), lock: Lock::ToLocal },
+            path: Path::RevokedHtlc,
+            position,
+            weight: Weight::from_wu(400),
+            deadline: 0,
+            due: None,
+        };
+        (0..).zip(sats).map(output).collect()
+    }
+
+    fn grouped(outputs: &[Claimable], spends: &Spends, sat_vb: u32) -> Vec<Vec<u32>> {
+        let has_gone = |sent: &&OutPoint| outputs.iter().all(|output| output.swept.outpoint != **sent);
+        let mined = spends.ours.keys().filter(has_gone).copied().collect();
+        let batches = batches(outputs, spends, &mined, FeeRate::from_sat_per_vb_u32(sat_vb), true);
+        let mut places: Vec<Vec<_>> =
+            batches.iter().map(|batch| batch.iter().map(|output| output.position).collect()).collect();
+        places.sort();
+        places
+    }
+
+    fn send(spends: &mut Spends, vouts: impl IntoIterator<Item = u32>, fee_sat: u64) {
+        spends.record_ours(vouts.into_iter().map(outpoint).collect(), Amount::from_sat(fee_sat));
+    }
+
+    #[test]
+    fn outputs_go_with_those_that_are_as_well_worth_their_fee() {
+        let outputs = revoked(&[400, 9_000, 20_000, 20_000, 900_000, 5_000_000]);
+        assert_eq!(grouped(&outputs, &Spends::default(), 1), [[0, 1, 2, 3, 4, 5]]);
+        assert_eq!(grouped(&outputs, &Spends::default(), 100), [&[0][..], &[1], &[2, 3], &[4, 5]]);
+    }
+
+    #[test]
+    fn an_output_that_is_worth_only_its_input_rides_with_a_better_one() {
+        assert_eq!(grouped(&revoked(&[11_000, 900_000]), &Spends::default(), 100), [[0, 1]]);
+    }
+
+    #[test]
+    fn a_rivals_outputs_go_together_and_the_rest_of_the_batch_is_divided() {
+        let (outputs, mut spends) = (revoked(&[100_000; 5]), Spends::default());
+        send(&mut spends, 0..5, 2_000);
+        assert_eq!(grouped(&outputs, &spends, 2), [[0, 1, 2, 3, 4]]);
+        [1, 3]
+            .into_iter()
+            .for_each(|vout| _ = spends.record_rival(outpoint(vout), Some(Txid::hash(b"rival"))));
+        assert_eq!(grouped(&outputs, &spends, 2), [&[0][..], &[1, 3], &[2], &[4]]);
+    }
+
+    #[test]
+    fn the_parts_stay_the_same_while_they_are_sent() {
+        let (outputs, mut spends) = (revoked(&[100_000; 100]), Spends::default());
+        send(&mut spends, 0..100, 40_000);
+        let parts = grouped(&outputs[1..], &spends, 2);
+        assert_eq!(parts.len(), 16);
+        for part in &parts {
+            send(&mut spends, part.clone(), 3_000);
+            assert_eq!(grouped(&outputs[1..], &spends, 2), parts);
+        }
+    }
+
+    #[test]
+    fn a_batch_is_divided_no_further_than_one_part_can_replace_it() {
+        let (outputs, mut spends) = (revoked(&[100_000; 16]), Spends::default());
+        send(&mut spends, 0..16, 300_000);
+        spends.record_passed_over(outpoint(0));
+        assert_eq!(grouped(&outputs, &spends, 2).len(), 4);
+    }
+
+    #[test]
+    fn a_new_output_joins_a_batch_unless_that_pays_far_over_the_going_rate() {
+        for (fee_sat, count) in [(1_000, 1), (50_000, 2)] {
+            let mut spends = Spends::default();
+            send(&mut spends, 0..2, fee_sat);
+            assert_eq!(grouped(&revoked(&[100_000; 3]), &spends, 2).len(), count);
+        }
+    }
+}

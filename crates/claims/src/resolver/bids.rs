@@ -1,0 +1,123 @@
+//! What all of the claims bid, side by side: they compete for the same blocks, and a channel's share one budget.
+//!
+//! [`bids`] is a pure function of the claims, what each has paid and missed, the market, the height and the wallet.
+
+use std::collections::BTreeMap;
+
+use bitcoin::{Amount, FeeRate, Weight};
+
+use crate::resolver::bidding::{Allowance, Bid, Urgency};
+use crate::resolver::budget::{WHOLE, less};
+use crate::resolver::claim::Claim;
+use crate::resolver::market::Market;
+
+/// A tenth of a block. With more waiting, as when a mass cheat follows an outage, our own bids would make the market.
+const MOST_INSURED: Weight = Weight::from_wu(400_000);
+
+/// A claim, and how it has fared.
+pub(crate) struct Bidder<'a> {
+    pub claim: &'a Claim,
+    pub deadline: u32,
+    /// What it pays in the mempool.
+    pub paid: Option<Amount>,
+    /// The blocks in a row that left it there, and were not full of our own claims.
+    pub missed: u32,
+    /// Those of them that asked more than it paid, while it had time to go by the estimate.
+    pub sat_out: u32,
+    /// It had one block left, or none, when it first became possible.
+    pub came_late: bool,
+}
+
+/// One for each of `ranked`, which has penalties first and is otherwise in order of deadline. `headroom` is the
+/// premium that the fee wallet could pay on all of them at once, in thousandths.
+pub(crate) fn bids(ranked: &[Bidder], market: &Market, height: u32, headroom: u64) -> Vec<Bid> {
+    let urgencies = urgencies(ranked, height, headroom);
+    let bid = |place: usize, allowance, others| {
+        Bid::new(ranked[place].claim, market, urgencies[place], allowance, others)
+    };
+    // From the least urgent up, so that the penalties know what the others open at.
+    let (mut bids, mut highest) = (Vec::with_capacity(ranked.len()), FeeRate::ZERO);
+    for (place, Bidder { claim, .. }) in ranked.iter().enumerate().rev() {
+        let alone = bid(place, None, highest);
+        if !claim.is_penalty {
+            highest = highest.max(alone.capped_rate(claim).min(alone.opening_rate));
+        }
+        bids.push(alone);
+    }
+    bids.reverse();
+
+    let mut on_htlcs: BTreeMap<_, Vec<usize>> = BTreeMap::new();
+    for (place, Bidder { claim, .. }) in
+        ranked.iter().enumerate().filter(|(_, bidder)| bidder.claim.is_for_htlcs())
+    {
+        on_htlcs.entry(claim.key.channel).or_default().push(place);
+    }
+    for places in on_htlcs.into_values().filter(|places| places.len() > 1) {
+        let members: Vec<_> = places.iter().map(|place| (&ranked[*place], bids[*place])).collect();
+        for (place, allowance) in places.into_iter().zip(share_budget(&members, height)) {
+            bids[place] = bid(place, Some(allowance), FeeRate::ZERO);
+        }
+    }
+    bids
+}
+
+fn urgencies(ranked: &[Bidder], height: u32, headroom: u64) -> Vec<Urgency> {
+    let blocks_left = |bidder: &Bidder| i64::from(bidder.deadline) - i64::from(height);
+    let mut backlog = Weight::ZERO;
+    let mut slacks = Vec::with_capacity(ranked.len());
+    for bidder in ranked {
+        backlog += bidder.claim.usual_weight();
+        slacks.push(blocks_left(bidder) - backlog.to_wu().div_ceil(Weight::MAX_BLOCK.to_wu()) as i64);
+    }
+    // No claim is more relaxed than one that has to wait for it.
+    for place in (1..slacks.len()).rev() {
+        slacks[place - 1] = slacks[place - 1].min(slacks[place]);
+    }
+    let urgency = |(bidder, slack): (&Bidder, i64)| {
+        let &Bidder { claim, missed, sat_out, came_late, .. } = bidder;
+        Urgency {
+            height,
+            blocks_left: blocks_left(bidder),
+            slack: (backlog > Weight::MAX_BLOCK && !claim.is_penalty).then_some(slack),
+            missed,
+            sat_out,
+            headroom,
+            has_one_chance: claim.is_penalty && came_late && missed == 0 && backlog <= MOST_INSURED,
+        }
+    };
+    ranked.iter().zip(slacks).map(urgency).collect()
+}
+
+/// Shares one channel's budget among its claims on HTLCs.
+///
+/// A pin that only miners hold may spend the outputs of all of the late ones, and any one claim that outbids it frees
+/// them all. So the richest of them may spend the others' budgets too. But each may have a pin of its own instead, and
+/// nothing tells the two apart, so each keeps half. Were they all to confirm, they would pay no more than the whole.
+fn share_budget(members: &[(&Bidder, Bid)], height: u32) -> Vec<Allowance> {
+    let paid = |bidder: &Bidder| bidder.paid.unwrap_or(Amount::ZERO);
+    let is_late = |bidder: &Bidder| bidder.missed > 0 && bidder.paid.is_some();
+    let at_risk = |(bidder, bid): &(&Bidder, Bid)| bidder.claim.stake.at_risk(height, bid.going_rate);
+    let kept = |(bidder, bid): &(&Bidder, Bid)| {
+        let Claim { stake, .. } = bidder.claim;
+        let for_block_space =
+            stake.for_block_space(bid.opening_rate, bid.going_rate, bidder.claim.usual_weight());
+        (stake.contested_value() * WHOLE / 200).max(for_block_space).min(bid.limit)
+    };
+    let late = || members.iter().filter(|(bidder, _)| is_late(bidder));
+    let richest = late().map(|(bidder, _)| (bidder.claim.stake.contested_value(), bidder.claim.key)).max();
+    let whole: Amount = members.iter().map(|(_, bid)| bid.limit).sum();
+    let all_paid: Amount = members.iter().map(|(bidder, _)| paid(bidder)).sum();
+    let lent: Amount = late().map(|member| less(member.1.limit, kept(member).max(paid(member.0)))).sum();
+    let late_at_risk = late().map(at_risk).sum();
+
+    let allowance = |member @ (bidder, bid): &(&Bidder, Bid)| {
+        let (wanted, at_risk) = if richest.is_some_and(|(_, key)| key == bidder.claim.key) {
+            (kept(member).max(paid(bidder).min(bid.limit)) + lent, late_at_risk)
+        } else {
+            (if is_late(bidder) { kept(member) } else { bid.limit }, at_risk(member))
+        };
+        let limit = wanted.min(less(whole, all_paid - paid(bidder))).max(kept(member));
+        Allowance { limit, at_risk: at_risk.min(limit) }
+    };
+    members.iter().map(allowance).collect()
+}
