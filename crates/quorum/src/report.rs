@@ -222,6 +222,9 @@ pub struct DiskStatus {
     pub scrubs: u64,
     /// The witness is gone and cannot be written again, so a restart would take a rejoin.
     pub lacks_witness: bool,
+    /// The witness is lacking for want of room.
+    #[serde(default)]
+    pub witness_folder_is_full: bool,
     pub available_bytes: u64,
     /// The size of the file system. Zero until it is known.
     pub total_bytes: u64,

@@ -27,5 +27,5 @@ struct Cli {
 
 fn main() -> ExitCode {
     let Cli { logging, command } = Cli::parse();
-    logging.around(command.default_log(), || command.run())
+    logging.around(command.default_log(), || server::forbid_core_dumps().and_then(|()| command.run()))
 }

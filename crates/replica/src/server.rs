@@ -28,8 +28,8 @@ use crate::{
     workers::{self, Workers},
 };
 
-/// Making a store or upgrading one takes room. A store that exists starts with none.
-const WAIT_FOR_ROOM: Duration = Duration::from_secs(2);
+/// For room to make a store or upgrade one, or for reads to work again.
+const WAIT_FOR_DISK: Duration = Duration::from_secs(2);
 
 /// Why a replica does not start.
 #[derive(Debug, thiserror::Error)]
@@ -61,12 +61,12 @@ pub fn run(config: ReplicaConfig) -> Result<(), Error> {
     });
     let server = loop {
         match Server::start(config.clone()) {
-            Err(Error::Store { cause, .. }) if cause.is_no_room() => {
-                warn!(%cause, "waiting for room on the disk")
+            Err(Error::Store { cause, .. }) if cause.is_passing() => {
+                warn!(%cause, "waiting for the disk")
             }
             started => break started?,
         }
-        if runtime.block_on(async { tokio::time::timeout(WAIT_FOR_ROOM, &mut stop).await }).is_ok() {
+        if runtime.block_on(async { tokio::time::timeout(WAIT_FOR_DISK, &mut stop).await }).is_ok() {
             return Ok(());
         }
     };

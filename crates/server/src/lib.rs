@@ -4,6 +4,9 @@ pub mod logging;
 
 use std::path::PathBuf;
 
+use anyhow::Context;
+use rustix::process::{DumpableBehavior, set_dumpable_behavior};
+
 /// Records are made on one thread and freed on another, where glibc's allocator stalled flushes for 100 ms.
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -15,7 +18,25 @@ pub struct Args {
     dir: PathBuf,
 }
 
+/// A core dump would hold keys. The limit on its size does not bind a handler that takes it through a pipe, as
+/// systemd-coredump and apport do, but the kernel makes none of a process that is not dumpable.
+pub fn forbid_core_dumps() -> anyhow::Result<()> {
+    set_dumpable_behavior(DumpableBehavior::NotDumpable).context("cannot turn core dumps off")
+}
+
 /// Runs until SIGTERM or SIGINT.
 pub fn run(args: Args) -> anyhow::Result<()> {
+    forbid_core_dumps()?;
     Ok(replica::run(wire::ReplicaConfig::load(&args.dir)?)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn core_dumps_are_off_before_the_bundle_is_read() {
+        assert!(run(Args { dir: tempfile::tempdir().unwrap().path().to_owned() }).is_err());
+        assert_eq!(rustix::process::dumpable_behavior().unwrap(), DumpableBehavior::NotDumpable);
+    }
 }

@@ -2,7 +2,7 @@
 
 use quorum::{Change, Image, Meta, Record, RecordId, Write};
 
-use crate::{HistoryReader, checkpoint::Dirty};
+use crate::{HistoryReader, checkpoint::Dirty, holdings::Holdings, reclaim::Freed};
 
 /// A changed channel brings a checkpoint nearer by this much, so that small changes to many channels do not
 /// add up to a huge one.
@@ -15,20 +15,30 @@ pub(crate) struct Backlog {
     pub has_every_record: bool,
     pub log_bytes: u64,
     pub history: HistoryReader,
+    pub holdings: Holdings,
+    /// Since the last flush.
+    pub freed: Freed,
 }
 
 impl Backlog {
     /// `image` is the checkpoint's.
     pub fn new(image: &Image, log_bytes: u64, history: HistoryReader) -> Self {
-        Self { meta: image.meta, dirty: Dirty::default(), has_every_record: false, log_bytes, history }
+        let (holdings, dirty, freed) = (Holdings::of(image), Dirty::default(), Freed::default());
+        Self { meta: image.meta, dirty, has_every_record: false, log_bytes, history, holdings, freed }
     }
 
     pub fn add(&mut self, write: Write) {
         if let Change::Meta(meta) = write.change {
             self.meta = meta;
         }
-        self.dirty.extend(write.value.map(|value| (RecordId::Value(value.id), Record::Value(value))));
+        if let Some(value) = write.value {
+            if let Some(bytes) = self.holdings.put_value(&value) {
+                self.freed.add(value.clone(), bytes);
+            }
+            self.dirty.insert(RecordId::Value(value.id), Record::Value(value));
+        }
         let Some(record) = write.channel else { return };
+        self.holdings.put_channel(record.clone());
         if record.pruned {
             self.history.prune(record.id);
         } else {

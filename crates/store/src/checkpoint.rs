@@ -8,7 +8,7 @@ use std::{iter, ops::RangeInclusive, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::ChannelId;
 use itertools::Itertools;
-use quorum::{Image, Meta, Record, RecordId, Registers};
+use quorum::{Image, Meta, Record, RecordId, Registers, Value};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -177,6 +177,13 @@ fn commit_records(records: &dyn Table, checkpoint: &Checkpoint) -> Result<()> {
     let edits = dirty.iter().sorted_unstable_by_key(|(id, _)| **id).map(|(_, record)| edit_for(record));
     records.commit(&mut iter::once(head).chain(edits).map(Ok))?;
     records.discard(&replaced)
+}
+
+/// Leaves the head as it is.
+pub(crate) fn commit_values(records: &dyn Table, values: &[Value]) -> Result<()> {
+    let sorted = values.iter().sorted_unstable_by_key(|value| value.id);
+    let mut edits = sorted.map(|value| Ok(edit_for(&Record::Value(value.clone()))));
+    if values.is_empty() { Ok(()) } else { records.commit(&mut edits) }
 }
 
 impl Tables<'_> {

@@ -102,13 +102,17 @@ impl Shared {
             let takes_turns = match chore {
                 Chore::Compaction => true,
                 Chore::Checkpoint => last_done.elapsed() > CHECKPOINTS_TAKE_TURNS_ABOVE,
-                Chore::Segments | Chore::Salvage => false,
+                Chore::Segments | Chore::Salvage | Chore::Reclaim => false,
             };
             let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
             if takes_turns && !self.sleep(until_turn(self.replica, now)) {
                 break;
             }
-            if !upkeep.try_to(chore)? {
+            let is_done = upkeep.try_to(chore)?;
+            if chore == Chore::Reclaim {
+                // It is what makes room, so it waits for none. Each turn reads the whole table.
+                self.sleep(RETRY_AFTER);
+            } else if !is_done {
                 while self.sleep(RETRY_AFTER) && upkeep.has_little_room() {}
             }
             last_done = Instant::now();

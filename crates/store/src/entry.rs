@@ -1,26 +1,110 @@
 //! The records that a frame's payload is a run of.
+//!
+//! A freeze names the channel's state several times over, and a state can take 200 KB. So a state that the
+//! channel's record already holds is logged as its digest, and a freeze takes as little log for any channel.
 
-use std::io;
+use std::{io, sync::Arc};
 
-use borsh::BorshDeserialize;
-use quorum::Change;
+use borsh::{BorshDeserialize, BorshSerialize};
+use channel::{ChannelState, Digest};
+use quorum::{Change, Channel, Seal, Stamp, Tail};
 
 /// The first byte of a log record.
 pub(crate) const OPENED: u8 = 0;
 pub(crate) const CHANGE: u8 = 1;
+pub(crate) const ABRIDGED_CHANGE: u8 = 2;
+
+/// What was left out of a change, because the record that it was made to holds it.
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct LeftOut {
+    saved: Option<Digest>,
+    /// With the tail's stamp, and whether it is checked.
+    tail: Option<(Digest, Stamp, bool)>,
+    chosen: Option<Digest>,
+}
 
 pub(crate) struct Entry {
     pub change: Change,
+    left_out: Option<Box<LeftOut>>,
 }
 
 pub(crate) fn decode_all(mut payload: &[u8]) -> io::Result<Vec<Entry>> {
     let mut entries = Vec::new();
     while let Some(&kind) = payload.split_off_first() {
-        match kind {
-            OPENED => _ = <[u8; 32]>::deserialize(&mut payload)?,
-            CHANGE => entries.push(Entry { change: Change::deserialize(&mut payload)? }),
+        let left_out = match kind {
+            OPENED => {
+                <[u8; 32]>::deserialize(&mut payload)?;
+                continue;
+            }
+            CHANGE => None,
+            ABRIDGED_CHANGE => Some(BorshDeserialize::deserialize(&mut payload)?),
             other => return Err(io::Error::other(format!("unknown kind of record {other}"))),
-        }
+        };
+        entries.push(Entry { change: Change::deserialize(&mut payload)?, left_out });
     }
     Ok(entries)
+}
+
+fn held_state(held: &Channel, digest: Digest) -> Option<&Arc<ChannelState>> {
+    held.states().find(|state| state.digest == digest)
+}
+
+fn chosen_in(seal: &mut Seal) -> Option<&mut Option<Arc<ChannelState>>> {
+    seal.choice.as_mut().map(|choice| &mut choice.state)
+}
+
+/// The change without the states that `held` has, if it names any. `held` is asked for only if it may.
+pub(crate) fn abridge<'a>(
+    change: &Change,
+    held: impl FnOnce() -> Option<&'a Channel>,
+) -> Option<(LeftOut, Change)> {
+    let held = matches!(change, Change::Seal { .. } | Change::Merge { .. }).then(held)??;
+    let take = |slot: &mut Option<Arc<ChannelState>>| {
+        slot.take_if(|state| held_state(held, state.digest) == Some(state)).map(|state| state.digest)
+    };
+    let (mut change, mut left_out) = (change.clone(), LeftOut::default());
+    match &mut change {
+        Change::Seal { seal, .. } => left_out.chosen = chosen_in(seal).and_then(take),
+        Change::Merge { record, .. } => {
+            let Channel { saved, tail, seal, .. } = Arc::make_mut(record);
+            let is_held = |tail: &mut Arc<Tail>| {
+                held.tail.as_ref().is_some_and(|held| held.update == tail.update && held.state == tail.state)
+            };
+            left_out = LeftOut {
+                saved: take(saved),
+                tail: tail.take_if(is_held).map(|tail| (tail.state.digest, tail.stamp, tail.checked)),
+                chosen: seal.as_mut().map(Arc::make_mut).and_then(chosen_in).and_then(take),
+            };
+        }
+        _ => {}
+    }
+    (left_out != LeftOut::default()).then_some((left_out, change))
+}
+
+impl Entry {
+    /// The change as it was made. `None` if `held` lacks what was left out.
+    pub fn in_full(self, held: Option<&Channel>) -> Option<Change> {
+        let Self { mut change, left_out } = self;
+        let Some(left_out) = left_out else { return Some(change) };
+        let (LeftOut { saved, tail, chosen }, held) = (*left_out, held?);
+        let seal = match &mut change {
+            Change::Seal { seal, .. } => Some(seal),
+            Change::Merge { record, .. } => {
+                let record = Arc::make_mut(record);
+                if let Some(digest) = saved {
+                    record.saved = Some(held_state(held, digest)?.clone());
+                }
+                if let Some((digest, stamp, checked)) = tail {
+                    let held = held.tail.as_ref().filter(|held| held.state.digest == digest)?;
+                    record.tail = Some(Arc::new(Tail { stamp, checked, ..Tail::clone(held) }));
+                }
+                record.seal.as_mut().filter(|_| chosen.is_some()).map(Arc::make_mut)
+            }
+            _ => None,
+        };
+        if let Some(digest) = chosen {
+            *chosen_in(seal?)? = Some(held_state(held, digest)?.clone());
+        }
+        Some(change)
+    }
 }

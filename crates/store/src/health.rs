@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 
-use crate::medium::Space;
+use crate::{Error, medium::Space};
 
 /// The writers that can each run out of room, and each have to succeed again.
 #[derive(Clone, Copy, Debug)]
@@ -19,6 +19,7 @@ pub(crate) struct Health {
     pub space: Mutex<Space>,
     out_of_room: [AtomicBool; 3],
     pub lacks_witness: AtomicBool,
+    pub witness_folder_is_full: AtomicBool,
     /// A merge has met damage, in a file that it cannot name.
     pub suspects_damage: AtomicBool,
     pub scrubs: AtomicU64,
@@ -34,6 +35,16 @@ impl Health {
         match (self.out_of_room[writer as usize].swap(is_out, Relaxed), is_out) {
             (false, true) => tracing::error!(?writer, "the disk is full, so new updates are refused"),
             (true, false) => tracing::info!(?writer, "the disk has room again"),
+            _ => {}
+        }
+    }
+
+    pub fn set_witness_failure(&self, failure: Option<Error>) {
+        let is_full = failure.as_ref().is_some_and(Error::is_no_room);
+        self.witness_folder_is_full.store(is_full, Relaxed);
+        match (self.lacks_witness.swap(failure.is_some(), Relaxed), failure) {
+            (false, Some(error)) if is_full => tracing::error!(%error, "the witness folder is full"),
+            (false, Some(error)) => tracing::error!(%error, "the witness cannot be written again"),
             _ => {}
         }
     }

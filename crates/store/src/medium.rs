@@ -191,6 +191,17 @@ pub trait Table: Send + Sync {
 
     fn bytes(&self) -> u64;
 
+    /// The files that are worth writing again for their room, in groups. Those that need least room come first.
+    fn wasteful_files(&self) -> Result<Vec<Vec<u64>>> {
+        Ok(Vec::new())
+    }
+
+    /// Commits what is not outdated in these files, and drops them. No other commit may run meanwhile, and the
+    /// table must hold no deletions.
+    fn rewrite_files(&self, _files: &[u64]) -> Result<()> {
+        Ok(())
+    }
+
     /// Reclaims space, if that is due.
     fn compact(&self) -> Result<()> {
         Ok(())

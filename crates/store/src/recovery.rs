@@ -180,7 +180,11 @@ fn recover(disk: &dyn Disk, salt: Salt, testimony: Option<Testimony>) -> Result<
         for entry in
             entries.into_iter().filter(|entry| entry.change.channel().is_none_or(|id| !in_doubt.holds(id)))
         {
-            backlog.add(image.replay(entry.change).map_err(|cause| undecodable(number, &cause))?);
+            let held = entry.change.channel().and_then(|id| backlog.holdings.channel(id));
+            let change = entry
+                .in_full(held)
+                .ok_or_else(|| undecodable(number, &"it names a state that is not held"))?;
+            backlog.add(image.replay(change).map_err(|cause| undecodable(number, &cause))?);
         }
     }
     Ok(Recovered { salt, image, checkpoint: position, trail, backlog, records, history, damage })

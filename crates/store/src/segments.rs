@@ -1,6 +1,6 @@
 //! Which segment files hold log that is still needed, and which may be written over.
 
-use std::{collections::VecDeque, ops::RangeInclusive};
+use std::collections::VecDeque;
 
 use parking_lot::Mutex;
 
@@ -9,9 +9,9 @@ use crate::{Result, medium::Disk};
 /// One to move into, and one more to cover the time that making the next takes.
 const SPARES_WANTED: usize = 2;
 
-/// The reserve is log that a full disk cannot take away. Freezing a channel logs its state about twice.
-const RESERVE_FOR_EACH_RECORD_BYTE: u64 = 2;
-const RESERVE_SEGMENTS: RangeInclusive<u64> = 2..=32;
+/// The reserve is log that a full disk cannot take away. This much is for facts and rejoins, beside what freezing
+/// every channel takes.
+const LEAST_RESERVE_SEGMENTS: u32 = 2;
 
 pub(crate) struct Segments {
     pub len: u64,
@@ -78,10 +78,10 @@ impl Segments {
     }
 
     /// It only grows.
-    pub fn size_reserve(&self, record_bytes: u64) {
-        let wanted = RESERVE_SEGMENTS.start() + RESERVE_FOR_EACH_RECORD_BYTE * record_bytes / self.len;
+    pub fn size_reserve(&self, room_to_freeze: u64) {
+        let wanted = LEAST_RESERVE_SEGMENTS + (room_to_freeze / self.len) as u32;
         let mut lists = self.lists.lock();
-        lists.reserve_wanted = lists.reserve_wanted.max(wanted.min(*RESERVE_SEGMENTS.end()) as u32);
+        lists.reserve_wanted = lists.reserve_wanted.max(wanted);
     }
 
     /// Puts zeros in the place of any file that is gone, and says whether one was.

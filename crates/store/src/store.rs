@@ -1,6 +1,6 @@
 //! Appending and flushing.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::sync::Arc;
 
 use quorum::{Change, Incarnation, Meta, Record, Write};
 
@@ -8,14 +8,11 @@ use crate::{
     Chore, Error, HistoryReader, Result, Upkeep,
     backlog::Backlog,
     checkpoint::{Checkpoint, with_room_of},
-    entry::{CHANGE, OPENED},
+    entry::{ABRIDGED_CHANGE, CHANGE, OPENED, abridge},
     health::Writer,
     log::Log,
     witness::{StoreName, Witness, name_of},
 };
-
-/// With two HTLCs.
-const USUAL_RECORD_BYTES: u64 = 1200;
 
 /// Writes that could wait for another's flush get their own beyond this.
 const MOST_UNFLUSHED_BYTES: usize = 64 << 10;
@@ -87,7 +84,10 @@ impl Store {
             self.upkeep.run(Chore::Checkpoint)?;
         }
         for write in writes {
-            self.log.push(&(CHANGE, &write.change));
+            match abridge(&write.change, || self.backlog.holdings.channel(write.change.channel()?)) {
+                Some(abridged) => self.log.push(&(ABRIDGED_CHANGE, abridged)),
+                None => self.log.push(&(CHANGE, &write.change)),
+            }
             self.urgent |= write.change.needs_flush();
             if let Change::Meta(meta) = &write.change {
                 self.witnessing = meta.trusted.then(|| meta.vector.of(self.replica));
@@ -120,6 +120,8 @@ impl Store {
             }
         })?;
         self.urgent = false;
+        self.upkeep.segments.size_reserve(self.backlog.holdings.room_to_freeze());
+        self.upkeep.reclaim.lock().take_flushed(&mut self.backlog.freed);
         // A checkpoint that is to pass damage must stand on a frame that was written since.
         if has_frame {
             self.begin_checkpoint_if_due(log_damage_found);
@@ -130,19 +132,12 @@ impl Store {
     /// To be called a few times a second. It writes a lost witness again and measures the free space. If
     /// damage calls for a checkpoint, it makes a flush due.
     pub fn tend(&mut self) -> Result<()> {
-        let lacked_witness = self.upkeep.health.lacks_witness.load(Relaxed);
-        let restored = self.witness.restore();
-        if let (Err(error), false) = (&restored, lacked_witness) {
-            tracing::error!(%error, "the witness cannot be written again");
-        }
-        self.upkeep.health.lacks_witness.store(restored.is_err(), Relaxed);
+        self.upkeep.health.set_witness_failure(self.witness.restore().err());
         if self.owes_checkpoint() && !self.upkeep.is_due(Chore::Checkpoint) && !self.urgent {
             // The checkpoint's own frame must be a sound one.
             self.log.push(&(OPENED, [0u8; 32]));
             self.urgent = true;
         }
-        // Channels that no checkpoint has reached yet need room to be frozen too.
-        self.upkeep.segments.size_reserve(self.backlog.dirty.len() as u64 * USUAL_RECORD_BYTES);
         self.upkeep.guarded(|| self.measure_space())
     }
 

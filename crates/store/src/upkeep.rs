@@ -15,6 +15,7 @@ use crate::{
     identity::Salt,
     log::{Log, Position},
     medium::{Disk, Table},
+    reclaim::Reclaim,
     segments::Segments,
     stored_history::StoredHistory,
 };
@@ -30,10 +31,13 @@ pub enum Chore {
     Compaction,
     /// Saves what is left of damaged history files, and leaves gaps for peers to fill.
     Salvage,
+    /// Gives back the room of freed values and replaced records, a few files at a time.
+    Reclaim,
 }
 
 impl Chore {
-    pub const ALL: [Self; 4] = [Self::Segments, Self::Checkpoint, Self::Compaction, Self::Salvage];
+    pub const ALL: [Self; 5] =
+        [Self::Segments, Self::Checkpoint, Self::Compaction, Self::Salvage, Self::Reclaim];
 }
 
 /// Left undone, upkeep makes the store slower but never wrong.
@@ -50,7 +54,8 @@ pub struct Upkeep {
     /// With less free than this, the disk counts as full.
     least_free: u64,
     /// Held while the checkpoint is committed.
-    waiting: Mutex<Option<Checkpoint>>,
+    pub(crate) waiting: Mutex<Option<Checkpoint>>,
+    pub(crate) reclaim: Mutex<Reclaim>,
     checkpoint_due: AtomicBool,
     compaction_due: AtomicBool,
     failure: OnceLock<String>,
@@ -65,7 +70,6 @@ impl Upkeep {
         history: HistoryReader,
         sizes: Sizes,
     ) -> Self {
-        log.segments.size_reserve(records.bytes());
         Self {
             disk,
             history,
@@ -74,6 +78,7 @@ impl Upkeep {
             salt: log.salt,
             log_span: Mutex::new((checkpoint, log.end())),
             least_free: sizes.checkpoint_bytes,
+            reclaim: Mutex::new(Reclaim::new(records.bytes())),
             records,
             stored_history,
             waiting: Mutex::new(None),
@@ -90,6 +95,7 @@ impl Upkeep {
             Chore::Checkpoint => self.checkpoint_due.load(Ordering::Acquire),
             Chore::Compaction => self.compaction_due.load(Ordering::Acquire),
             Chore::Salvage => self.stored_history.table.has_flaws(),
+            Chore::Reclaim => self.reclaim.lock().is_due(self.is_full(), self.least_free),
         }
     }
 
@@ -108,7 +114,7 @@ impl Upkeep {
             match chore {
                 Chore::Segments => self.health.set_out_of_room(Writer::Segments, has_no_room),
                 Chore::Checkpoint => self.health.set_out_of_room(Writer::Checkpoint, has_no_room),
-                Chore::Compaction | Chore::Salvage => {}
+                Chore::Compaction | Chore::Salvage | Chore::Reclaim => {}
             }
             is_done = outcome.is_ok();
             match outcome {
@@ -139,7 +145,12 @@ impl Upkeep {
                 self.records.compact()
             }
             Chore::Salvage => self.stored_history.salvage(),
+            Chore::Reclaim => self.reclaim(),
         }
+    }
+
+    fn is_full(&self) -> bool {
+        self.health.any_out_of_room() || self.has_little_room()
     }
 
     /// Whether so little is free that a write which has failed would fail again.
@@ -159,13 +170,14 @@ impl Upkeep {
         let space = *health.space.lock();
         let status = DiskStatus {
             is_hung: health.is_out_of_room(Writer::Log),
-            is_full: health.any_out_of_room() || self.has_little_room(),
+            is_full: self.is_full(),
             damaged: parts.into_iter().filter(|(_, is)| *is).map(|(part, _)| part.to_owned()).collect(),
             damage_found: health.damage_found.load(Ordering::Relaxed)
                 + self.records.flaws_found()
                 + history.table.flaws_found(),
             scrubs: health.scrubs.load(Ordering::Relaxed),
             lacks_witness: health.lacks_witness.load(Ordering::Relaxed),
+            witness_folder_is_full: health.witness_folder_is_full.load(Ordering::Relaxed),
             available_bytes: space.available,
             total_bytes: space.total,
         };
@@ -177,16 +189,12 @@ impl Upkeep {
         !self.is_due(Chore::Checkpoint) && self.records.has_flaws()
     }
 
-    /// Opening checks every file.
-    pub fn is_inspected(&self) -> bool {
-        true
-    }
-
     fn commit(&self, checkpoint: &Checkpoint) -> Result<()> {
         Tables { records: &*self.records, history: &self.stored_history }.commit(checkpoint)?;
         self.log_span.lock().0 = checkpoint.position;
         self.health.pass_log_damage(checkpoint.log_damage_found);
-        self.segments.size_reserve(self.records.bytes());
+        let table_bytes = self.records.bytes();
+        self.reclaim.lock().committed(checkpoint, table_bytes);
         self.history.forget_frozen();
         self.segments.release_before(checkpoint.position.segment);
         self.compaction_due.store(true, Ordering::Release);

@@ -22,7 +22,7 @@ impl World {
         let upkeep = process.store.upkeep().clone();
         if scrubs
             && let Err(error) = upkeep.scrub(&mut |_| Ok(()))
-            && !error.is_no_room()
+            && !error.is_passing()
         {
             return self.die_of(index, &error);
         }
@@ -36,7 +36,7 @@ impl World {
         self.record.path(disk.is_hung, "a hung disk");
         self.record.path(disk.is_full, "a full disk refuses updates");
         self.record.path(!gaps.list().is_empty(), "a gap in history");
-        if upkeep.is_inspected() && disk.damaged.is_empty() {
+        if disk.damaged.is_empty() {
             self.oracle.has_no_gap(index);
         }
         self.drive(index, |replica, _| replica.set_disk(disk, &gaps));

@@ -41,12 +41,48 @@ fn each_bundle_holds_only_what_its_host_needs() {
         wire::ClusterFile::load(&cluster.join("replica3/cluster.toml")).unwrap().replicas[3].witness.clone();
     assert_eq!(witness.unwrap(), Path::new("/run/quorumwatch/replica3"));
     for line in [
+        "ReadWritePaths=/var/lib/quorumwatch/replica3",
         "RuntimeDirectory=quorumwatch/replica3",
         "RuntimeDirectoryPreserve=yes",
-        "RequiresMountsFor=/var/lib/quorumwatch/replica3",
     ] {
         assert!(unit.lines().any(|written| written == line), "{unit}");
     }
+}
+
+/// Runs a unit's `ExecStartPre=` lines with stand-ins for systemd's programs, of which `/srv` is the one mount.
+/// Returns whether they passed, and what they asked for.
+fn prepare(unit: &str, folder: &Path, mount_works: bool) -> (bool, String) {
+    let systemctl = format!(
+        "if [ $1 = start ]; then echo mount $2; {mount_works}; elif [ $4 = /srv ]; then echo loaded; else echo not-found; fi"
+    );
+    for (name, script) in [("systemctl", &*systemctl), ("systemd-tmpfiles", "/bin/cat"), ("sleep", "")] {
+        fs::write(folder.join(name), format!("#!/bin/sh\n{script}\n")).unwrap();
+        fs::set_permissions(folder.join(name), fs::Permissions::from_mode(0o700)).unwrap();
+    }
+    let steps = unit.lines().filter_map(|line| line.strip_prefix("ExecStartPre=+"));
+    let script = steps.collect::<Vec<_>>().join(" && ").replace("$$", "$");
+    let output =
+        std::process::Command::new("/bin/sh").args(["-c", &script]).env("PATH", folder).output().unwrap();
+    (output.status.success(), String::from_utf8(output.stdout).unwrap())
+}
+
+#[test]
+fn a_unit_mounts_its_disk_and_makes_its_witness_folder_at_every_try() {
+    let folder = tempfile::tempdir().unwrap();
+    let places = "zone = \"c\"\ndata = \"/srv/store\"\nwitness = \"/dev/shm/qw/witness\"";
+    init(folder.path(), |layout| layout.replace("zone = \"c\"", places)).output();
+    let unit =
+        fs::read_to_string(folder.path().join("cluster/replica4/quorumwatch-replica4.service")).unwrap();
+    // Each of these makes a mount a dependency, and systemd does not retry a start whose dependency failed.
+    assert!(
+        !["Requires", "StateDirectory", "RuntimeDirectory"].iter().any(|setting| unit.contains(setting)),
+        "{unit}"
+    );
+    assert!(unit.contains("\nRestart=always\n") && unit.contains("\nReadWritePaths=-/dev/shm/qw/witness\n"));
+
+    assert_eq!(prepare(&unit, folder.path(), false), (false, "mount /srv\n".to_owned()));
+    let asked = "mount /srv\nd /dev/shm/qw/witness 0700 quorumwatch quorumwatch\n";
+    assert_eq!(prepare(&unit, folder.path(), true), (true, asked.to_owned()));
 }
 
 #[test]

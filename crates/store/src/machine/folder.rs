@@ -12,7 +12,7 @@ use std::{
 
 use parking_lot::Mutex;
 use rustix::{
-    fs::{FallocateFlags, fallocate, fstatvfs},
+    fs::{FallocateFlags, IFlags, fallocate, fstatvfs, ioctl_getflags, ioctl_setflags},
     io::Errno,
 };
 
@@ -106,6 +106,16 @@ impl Folder {
         Ok((start as u64, blocks))
     }
 
+    /// Its new files are overwritten in place on btrfs too, so the reserve is of use there. Other file systems
+    /// do that anyway, or have no way to.
+    fn log_folder(&self) -> Result<PathBuf> {
+        let log = self.path.join(LOG);
+        create_folder(&log)?;
+        let folder = File::open(&log).reading(&log)?;
+        _ = ioctl_getflags(&folder).and_then(|flags| ioctl_setflags(&folder, flags | IFlags::NOCOW));
+        Ok(log)
+    }
+
     fn move_aside(&self, names: &[&str]) -> Result<()> {
         let mut unused = (1..).map(|n| self.path.join(format!("damaged-{n}"))).filter(|path| !path.exists());
         let aside = unused.next().expect("the range has no end");
@@ -194,8 +204,7 @@ impl Disk for Folder {
     }
 
     fn segment_count(&self) -> Result<u32> {
-        let log = self.path.join(LOG);
-        create_folder(&log)?;
+        let log = self.log_folder()?;
         sync_folder(&log)?;
         let mut segments = Vec::new();
         for entry in fs::read_dir(&log).reading(&log)? {
@@ -212,7 +221,7 @@ impl Disk for Folder {
     }
 
     fn create_segment(&self, segment: u32, len: u64) -> Result<()> {
-        create_folder(&self.path.join(LOG))?;
+        self.log_folder()?;
         create_whole(&self.segment_path(segment), |file| self.write_zeros(file, len))?;
         // If this replaces a file that was deleted, the log must stop writing to that one.
         *self.writing.lock() = None;

@@ -54,6 +54,9 @@ const RECORD_RUNS: usize = 48;
 const MOST_RUNS: usize = 128;
 const MOST_RUNS_WHILE_DAMAGED: usize = 250;
 
+/// Files are written again together while they hold less than this, which is all the free room that it takes.
+const BYTES_REWRITTEN_AT_A_TIME: u64 = 4 << 20;
+
 /// Reads always want the newest version, so no older one is kept for them.
 const NEWEST: SeqNo = SeqNo::MAX;
 
@@ -262,8 +265,19 @@ impl LsmTable {
         Ok(())
     }
 
+    /// The entries of a file that no other file has a newer version of.
+    fn current_in(&self, file: &EngineFile) -> Result<Vec<Edit>> {
+        let tree = self.tree.read_recursive();
+        let if_current = |entry: lsm_tree::Result<InternalValue>| {
+            let entry = entry?;
+            let newest = tree.get_internal_entry(&entry.key.user_key, NEWEST)?;
+            Ok(newest.is_some_and(|newest| newest.key.seqno == entry.key.seqno).then(|| edit_of(entry)))
+        };
+        self.merged(file.iter().filter_map(|entry| if_current(entry).transpose()).collect())
+    }
+
     /// A merge that fails has changed nothing, and does not say which file was at fault.
-    fn merged(&self, result: lsm_tree::Result<()>) -> Result<()> {
+    fn merged<T>(&self, result: lsm_tree::Result<T>) -> Result<T> {
         match result {
             Err(error) if is_damage(&error) => damaged(format!("{}: {error}", shown(&self.path).display())),
             Err(lsm_tree::Error::Io(cause)) if is_no_room(&cause) => Err(cause).doing("merge", &self.path),
@@ -392,6 +406,48 @@ impl Table for LsmTable {
 
     fn bytes(&self) -> u64 {
         self.tree.read_recursive().disk_space()
+    }
+
+    fn wasteful_files(&self) -> Result<Vec<Vec<u64>>> {
+        let (version, runs) = {
+            let tree = self.tree.read_recursive();
+            (tree.current_version(), tree.l0_run_count())
+        };
+        let mut wasteful = Vec::new();
+        for file in version.iter_tables() {
+            let len = |(key, value): &Edit| (key.len() + value.as_ref().map_or(0, Vec::len)) as u64;
+            let (current, size) = (self.current_in(file)?, file.metadata.file_size);
+            let current_bytes: u64 = current.iter().map(len).sum();
+            let is_outdated =
+                (current.len() as u64) < file.metadata.item_count && current_bytes <= size / 4 * 3;
+            // With no room for a merge, small files would pile up to the engine's limit.
+            let is_clutter = runs >= RECORD_RUNS && size < BYTES_REWRITTEN_AT_A_TIME / 4;
+            wasteful.extend((is_outdated || is_clutter).then_some((current_bytes, file.id())));
+        }
+        wasteful.sort_unstable();
+        let (mut groups, mut room) = (Vec::<Vec<u64>>::new(), 0);
+        for (bytes, id) in wasteful {
+            match groups.last_mut() {
+                Some(group) if bytes <= room => group.push(id),
+                _ => {
+                    groups.push(vec![id]);
+                    room = BYTES_REWRITTEN_AT_A_TIME;
+                }
+            }
+            room = room.saturating_sub(bytes);
+        }
+        Ok(groups)
+    }
+
+    fn rewrite_files(&self, files: &[u64]) -> Result<()> {
+        let mut current = BTreeMap::new();
+        for file in files.iter().filter_map(|id| self.file(*id)) {
+            current.extend(self.current_in(&file)?);
+        }
+        if !current.is_empty() {
+            self.commit(&mut current.into_iter().map(Ok))?;
+        }
+        self.reopen_without(files)
     }
 
     fn compact(&self) -> Result<()> {

@@ -16,7 +16,8 @@ const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
 pub(crate) struct Tmpfs {
-    lock: FolderLock,
+    /// `None` while there is no room for the folder.
+    lock: Option<FolderLock>,
     folder: PathBuf,
     path: PathBuf,
     file: Option<File>,
@@ -25,7 +26,10 @@ pub(crate) struct Tmpfs {
 
 impl Tmpfs {
     pub fn open(folder: &Path) -> Result<Self> {
-        let lock = take_folder(folder)?;
+        let lock = match take_folder(folder) {
+            Err(error) if error.is_no_room() => None,
+            taken => Some(taken?),
+        };
         let boot_id = read_boot_id().doing("read", Path::new(BOOT_ID))?;
         Ok(Self { lock, folder: folder.to_owned(), path: folder.join("witness"), file: None, boot_id })
     }
@@ -55,6 +59,9 @@ impl WitnessMemory for Tmpfs {
     }
 
     fn write(&mut self, bytes: &[u8]) -> Result<()> {
+        if self.lock.is_none() {
+            self.lock = Some(take_folder(&self.folder)?);
+        }
         let file = match &mut self.file {
             Some(file) => file,
             // Not truncated: a crash before the write must find the old witness.
@@ -71,8 +78,8 @@ impl WitnessMemory for Tmpfs {
         if is_ours && self.read()?.is_some_and(|found| found == bytes) {
             return Ok(());
         }
-        if !is_at(&self.lock.0, &self.folder) {
-            self.lock = take_folder(&self.folder)?;
+        if !self.lock.as_ref().is_some_and(|lock| is_at(&lock.0, &self.folder)) {
+            self.lock = Some(take_folder(&self.folder)?);
         }
         // Until this succeeds, flushes go on writing to the old file, which vouches for nothing.
         self.file = Some(create_whole(&self.path, |file| file.write_all(bytes))?);

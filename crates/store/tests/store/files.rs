@@ -88,7 +88,7 @@ fn everything_survives_checkpoints_merges_and_restarts() {
     let is_reserve = |file: &PathBuf| file.to_str().unwrap().contains("reserve-");
     let (reserve, files): (Vec<_>, Vec<_>) = files_in(&folders.config.data).into_iter().partition(is_reserve);
     let files = files.len();
-    assert!(reserve.len() <= 32);
+    assert!(reserve.len() <= 8);
     assert!(files < 60, "{files} files: old ones are not being removed");
 }
 
@@ -263,4 +263,25 @@ fn refuses_a_witness_on_a_disk() {
     let mut folders = Folders::new();
     folders.config.witness = env!("CARGO_MANIFEST_DIR").into();
     assert!(matches!(refusal(&folders.config), Error::WitnessOnDisk(_)));
+}
+
+/// A count there is read before its checksum, and must not be believed so far as to ask for hundreds of gigabytes.
+#[test]
+fn no_flipped_bit_in_a_file_s_footer_aborts_a_start() {
+    let (folders, store, model) = Folders::filled(1);
+    drop(store);
+    let (history, good) = (folders.config.data.join("history"), folders.config.data.with_extension("good"));
+    copy_folder(&history, &good);
+    let file = files_in(&history.join("tables")).remove(0);
+    let whole = fs::read(&file).unwrap();
+    let footer = whole.windows(4).rposition(|magic| magic == b"TOC!").unwrap();
+    for at in footer..footer + 32 {
+        copy_folder(&good, &history);
+        let mut bytes = whole.clone();
+        bytes[at] ^= 0x80;
+        fs::write(&file, bytes).unwrap();
+        let opened = open(&folders.config).unwrap();
+        assert_eq!((opened.condition, &opened.image), (Condition::Witnessed, &model.image));
+        assert_eq!(opened.store.upkeep().status().0.damaged, ["history"]);
+    }
 }

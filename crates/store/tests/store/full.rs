@@ -1,13 +1,13 @@
 //! A disk that fills, and one that hangs.
 
 use std::{
-    sync::mpsc,
+    sync::{Arc, mpsc},
     thread::sleep,
     time::{Duration, Instant},
 };
 
 use channel::ChannelId;
-use quorum::{Condition, History};
+use quorum::{Ballot, Change, Channel, Choice, Condition, History, Intent, Seal};
 use quorumwatch_store::{Chore, Flusher, Store, sim::Machine};
 
 use crate::{
@@ -149,4 +149,39 @@ fn a_store_starts_on_a_full_disk_that_copies_on_write_and_says_at_once_that_it_c
     machine.set_full(false);
     opened.store.flush().unwrap();
     assert!(!opened.store.upkeep().status().0.is_hung);
+}
+
+#[test]
+fn every_channel_can_be_frozen_on_a_full_disk_whatever_its_size_and_after_a_reboot() {
+    for seed in 0..10 {
+        let (machine, mut store, mut model) = trusted_replica(seed);
+        let ids = (10..30).map(ChannelId);
+        for id in ids.clone() {
+            let accept = model.apply(traffic::accept_with(&model.image, id, 300));
+            store.append([accept, model.apply(Change::Settle(id))]).unwrap();
+            if id.0 % 2 == 0 {
+                store.append([model.apply(traffic::accept_with(&model.image, id, 300))]).unwrap();
+            }
+            store.flush().unwrap();
+            do_chores(&store);
+        }
+        machine.set_full(true);
+        machine.power_loss();
+        let mut store = machine.open().unwrap().store;
+        // Each ballot of a duel names the state, and so does each peer's record.
+        for (id, counter) in ids.flat_map(|id| (1..4).map(move |counter| (id, counter))) {
+            let held = Channel::clone(&model.image.channels[&id]);
+            let (ballot, intent) =
+                (Ballot { counter, random: 0 }, Intent { cooperative: false, deadline: 6 });
+            let choice = Some(Choice { ballot, state: held.saved.clone(), certificate: None });
+            let seal = Seal { ballot, intent, choice };
+            let record = Arc::new(Channel { seal: Some(Arc::new(seal.clone())), ..held });
+            for change in [Change::Seal { channel: id, seal }, Change::Merge { record, history: Vec::new() }]
+            {
+                store.append([model.apply(change)]).unwrap();
+                store.flush().unwrap();
+            }
+        }
+        assert_eq!(machine.open().unwrap().image, model.image);
+    }
 }

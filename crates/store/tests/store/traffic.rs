@@ -35,6 +35,10 @@ fn params(id: ChannelId) -> Arc<ChannelParams> {
 
 /// The channel's next update. Each has two HTLCs, one of them new.
 pub fn accept(image: &Image, id: ChannelId) -> Change {
+    accept_with(image, id, 2)
+}
+
+pub fn accept_with(image: &Image, id: ChannelId, htlcs: u64) -> Change {
     let saved = image.channels.get(&id).and_then(|record| record.saved.as_deref());
     let (number, previous) = saved.map_or((0, Digest::NONE), |state| (state.seq + 1, state.digest));
     let htlc = |n| Htlc {
@@ -45,13 +49,14 @@ pub fn accept(image: &Image, id: ChannelId) -> Change {
     };
     let commitment = Commitment {
         number,
-        to_holder_sat: FUNDING_SAT / 2 - 2 * HTLC_SAT - 2 * ANCHOR_SAT - 1000,
+        to_holder_sat: FUNDING_SAT / 2 - htlcs * HTLC_SAT - 2 * ANCHOR_SAT - 1000,
         to_counterparty_sat: FUNDING_SAT / 2,
         fee_sat: 1000,
-        htlcs: [htlc(number), htlc(number + 1)].into(),
+        htlcs: (number..number + htlcs).map(htlc).collect(),
     };
     let signature = Signature(noise(id, number, 4));
-    let counterparty_signatures = CommitmentSignatures { commitment: signature, htlcs: vec![signature; 2] };
+    let counterparty_signatures =
+        CommitmentSignatures { commitment: signature, htlcs: vec![signature; htlcs as usize] };
     let step = Step {
         open: saved.is_none().then(|| params(id)),
         holder: Some(Arc::new(HolderCommitment { commitment: commitment.clone(), counterparty_signatures })),

@@ -1,7 +1,9 @@
 //! The node's values in the log and in checkpoints.
 
 use quorum::{Change, Epoch, Record, Stamp, Value, ValueId};
-use quorumwatch_store::{Chore, Sizes, open};
+use quorumwatch_store::{Chore, Sizes, Store, open, sim::Machine};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::{
     files::{Folders, files_in},
@@ -66,4 +68,51 @@ fn the_newest_of_each_value_comes_back_from_checkpoints_and_the_log() {
     assert_eq!(Vec::from_iter(image.records().skip(1)), expected.map(Record::Value));
     assert_eq!((image.values.in_use(), image.values.bytes()), (2, 100_010));
     assert_eq!(image, model.image);
+}
+
+fn put(store: &mut Store, model: &mut Model, values: impl Iterator<Item = Value>) {
+    store.append(values.map(|value| model.apply(Change::PutValue(value))).collect::<Vec<_>>()).unwrap();
+    store.flush().unwrap();
+}
+
+#[test]
+fn freed_values_give_their_room_back_with_no_checkpoint_and_no_merge() {
+    for kept_one_in in [3, 1000] {
+        let (mut folders, mut model) = (Folders::new(), Model::default());
+        folders.config.sizes = Sizes { segment_bytes: 1 << 20, checkpoint_bytes: 1 << 20 };
+        let mut store = open(&folders.config).unwrap().store;
+        for batch in 0..4 {
+            put(&mut store, &mut model, (0..60).map(|n| value(batch * 60 + n, 1, &[n as u8; 20_000])));
+            store.upkeep().run(Chore::Checkpoint).unwrap();
+        }
+        put(&mut store, &mut model, (0..240).filter(|id| id % kept_one_in != 0).map(|id| value(id, 2, b"")));
+        assert!(store.upkeep().is_due(Chore::Reclaim) && !store.upkeep().is_due(Chore::Checkpoint));
+        store.upkeep().run(Chore::Reclaim).unwrap();
+        assert!(!store.upkeep().is_due(Chore::Reclaim));
+
+        let files = files_in(&folders.config.data.join("records/tables"));
+        let bytes: u64 = files.iter().map(|file| file.metadata().unwrap().len()).sum();
+        assert!(bytes < model.image.values.bytes() + 50_000, "{bytes} bytes in {} files", files.len());
+        drop(store);
+        assert_eq!(open(&folders.config).unwrap().image, model.image);
+    }
+}
+
+#[test]
+fn a_freed_value_never_takes_the_place_of_a_later_one() {
+    for seed in 0..300 {
+        let (machine, mut model, rng) =
+            (Machine::new(seed, 0), Model::default(), &mut ChaCha8Rng::seed_from_u64(seed));
+        let mut store = machine.open().unwrap().store;
+        for attempt in 0..60 {
+            let bytes = vec![1; rng.random_range(0..2) * 3000];
+            put(&mut store, &mut model, [value(rng.random_range(0..4), attempt, &bytes)].into_iter());
+            store.upkeep().run(Chore::ALL[rng.random_range(0..Chore::ALL.len())]).unwrap();
+            if rng.random_bool(0.1) {
+                let opened = machine.open().unwrap();
+                assert_eq!(opened.image, model.image, "seed {seed}");
+                store = opened.store;
+            }
+        }
+    }
 }

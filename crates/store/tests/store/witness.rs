@@ -147,7 +147,7 @@ fn a_full_witness_folder_is_no_full_disk_and_holds_up_no_flush() {
         save(store, &mut model);
         store.tend().unwrap();
         let status = store.upkeep().status().0;
-        assert!(!status.is_full);
+        assert!(!status.is_full && status.witness_folder_is_full == status.lacks_witness);
         status.lacks_witness
     };
     assert!(lacks_witness(&mut store));

@@ -10,14 +10,17 @@ pub const BUNDLES: &str = "/etc/quorumwatch";
 const STATE: &str = "/var/lib";
 const RUNTIME: &str = "/run";
 
+/// The service sees its own, empty ones in place of these.
+const HIDDEN: [&str; 5] = ["/tmp", "/var/tmp", "/home", "/root", "/run/user"];
+const USER: &str = "quorumwatch";
+
 const SERVICE: &str = "\
-User=quorumwatch
 Environment=QUORUMWATCH_LOG_FORMAT=json
 Restart=always
 RestartSec=200ms
 UMask=0077
 LimitNOFILE=65536
-# A core dump would hold keys.
+# A core dump would hold keys. The program also turns off those that this limit does not bind.
 LimitCORE=0
 CapabilityBoundingSet=
 NoNewPrivileges=yes
@@ -27,7 +30,7 @@ PrivateDevices=yes
 PrivateTmp=yes
 ProtectClock=yes
 ProtectControlGroups=yes
-ProtectHome=yes
+ProtectHome=tmpfs
 ProtectKernelLogs=yes
 ProtectKernelModules=yes
 ProtectKernelTunables=yes
@@ -46,23 +49,33 @@ pub fn place_folders(entry: &mut ReplicaEntry, member: Member) {
     entry.witness.get_or_insert_with(|| format!("{RUNTIME}/quorumwatch/{member}").into());
 }
 
+/// The unit names no disk as a dependency, which `StateDirectory=` would too: systemd never tries again to start
+/// a service whose dependency has failed, but it does one whose `ExecStartPre=` has.
 pub fn replica_unit(entry: &ReplicaEntry, member: Member) -> anyhow::Result<String> {
-    let mut folders = String::new();
-    for folder in entry.data.iter().chain(&entry.witness) {
-        folders += &writable(&bundle(member).join(folder))?;
-    }
-    folders += "\
-StateDirectoryMode=0700
-RuntimeDirectoryMode=0700
-# The witness proves that the disk is current. Without it, every restart would be a full rejoin.
-RuntimeDirectoryPreserve=yes
-";
-    let mut mounts = String::new();
+    let mut lines = String::new();
     if let Some(data) = &entry.data {
-        mounts += "# A replica that started before its disk was mounted would find an empty store.\n";
-        mounts += &format!("RequiresMountsFor={}\n", plain(&bundle(member).join(data))?);
+        let data = plain(&bundle(member).join(data))?;
+        lines += "# A replica that started before its disk was mounted would find an empty store.\n";
+        lines += &mount(&data);
+        // Any other must exist, in case it is on a disk that systemd has not been told of.
+        if Path::new(&data).starts_with(STATE) {
+            lines += &create(&data);
+        }
+        lines += &writable(&data, "");
     }
-    Ok(unit(&member.to_string(), "quorumwatch-server", member, &mounts, &folders))
+    if let Some(witness) = &entry.witness {
+        let witness = plain(&bundle(member).join(witness))?;
+        lines += "# The witness proves that the disk is current. Without it, every restart would be a full rejoin.\n";
+        lines += &match Path::new(&witness).strip_prefix(RUNTIME) {
+            Ok(within) if !is_hidden(&witness) => format!(
+                "RuntimeDirectory={}\nRuntimeDirectoryMode=0700\nRuntimeDirectoryPreserve=yes\n",
+                within.display()
+            ),
+            // It is in memory, and so is gone after a reboot.
+            _ => mount(&witness) + &create(&witness) + &writable(&witness, "-"),
+        };
+    }
+    Ok(unit(&member.to_string(), "quorumwatch-server", member, &lines))
 }
 
 pub fn gateway_unit() -> String {
@@ -70,26 +83,27 @@ pub fn gateway_unit() -> String {
         "# It writes the cluster's birth there.\nReadWritePaths={}\n",
         bundle(Member::Node).display()
     );
-    unit("gateway", "quorumwatch gateway", Member::Node, "", &folders)
+    unit("gateway", "quorumwatch gateway", Member::Node, &folders)
 }
 
 fn bundle(member: Member) -> PathBuf {
     Path::new(BUNDLES).join(member.to_string())
 }
 
-fn unit(name: &str, command: &str, member: Member, mounts: &str, folders: &str) -> String {
+fn unit(name: &str, command: &str, member: Member, folders: &str) -> String {
     format!(
         "\
 [Unit]
 Description=quorumwatch {name}
 Wants=network-online.target
-After=network-online.target
-{mounts}# Funds go unguarded while it is down, so never give up restarting.
+After=network-online.target local-fs.target remote-fs.target
+# Funds go unguarded while it is down, so never give up restarting.
 StartLimitIntervalSec=0
 
 [Service]
 ExecStart=/usr/local/bin/{command} --dir {bundle}
-{folders}{SERVICE}
+{folders}User={USER}
+{SERVICE}
 [Install]
 WantedBy=multi-user.target
 ",
@@ -97,27 +111,46 @@ WantedBy=multi-user.target
     )
 }
 
-/// The setting that lets the service write to `folder`, and has systemd create it where it can.
-fn writable(folder: &Path) -> anyhow::Result<String> {
-    let (setting, path) = match (folder.strip_prefix(STATE), folder.strip_prefix(RUNTIME)) {
-        (Ok(rest), _) => ("StateDirectory", rest),
-        (_, Ok(rest)) => ("RuntimeDirectory", rest),
-        _ => ("ReadWritePaths", folder),
-    };
-    ensure!(
-        path != Path::new(""),
-        "a systemd unit cannot name the folder {folder:?}; use a folder of its own"
-    );
-    plain(folder)?;
-    Ok(format!("{setting}={}\n", path.display()))
+/// Mounts whatever systemd knows of on the way to `folder`, and fails if it cannot.
+fn mount(folder: &str) -> String {
+    // To systemctl, a path under /dev names a device. The kernel's own folders are mounted before any service.
+    let may_wait = |at: &&Path| at.parent().is_some() && !at.starts_with("/dev") && *at != Path::new(RUNTIME);
+    let mut places = Vec::from_iter(Path::new(folder).ancestors().filter(may_wait).filter_map(Path::to_str));
+    places.reverse();
+    if places.is_empty() {
+        return String::new();
+    }
+    format!(
+        "ExecStartPre=+/bin/sh -c 'for at in {}; do test \"$$(systemctl show -P LoadState $$at)\" = not-found \
+         || systemctl start $$at || {{ sleep 2; exit 1; }}; done'\n",
+        places.join(" ")
+    )
+}
+
+/// Unlike `install -d`, systemd-tmpfiles follows no link that a user has planted.
+fn create(folder: &str) -> String {
+    format!("ExecStartPre=+/bin/sh -c 'echo d {folder} 0700 {USER} {USER} | systemd-tmpfiles --create -'\n")
+}
+
+fn is_hidden(folder: &str) -> bool {
+    HIDDEN.iter().any(|hidden| Path::new(folder).starts_with(hidden))
+}
+
+/// With the prefix `-`, the folder may be missing.
+fn writable(folder: &str, prefix: &str) -> String {
+    let bind = if is_hidden(folder) { format!("BindPaths=-{folder}\n") } else { String::new() };
+    format!("{bind}ReadWritePaths={prefix}{folder}\n")
 }
 
 fn plain(folder: &Path) -> anyhow::Result<String> {
     let path = folder.to_string_lossy();
     // Spaces, quotes, colons, percent signs and line breaks all mean something in a unit file.
     let plain = |c: char| c.is_alphanumeric() || "/._-".contains(c);
+    // The unit gives the folder to the service's user.
+    let is_shared =
+        ["/", "/dev/shm", STATE, RUNTIME].iter().chain(&HIDDEN).any(|shared| folder == Path::new(shared));
     ensure!(
-        path.chars().all(plain),
+        path.chars().all(plain) && !is_shared,
         "a systemd unit cannot name the folder {folder:?}; use a folder of its own, \
          spelled with letters, digits and / . _ -"
     );

@@ -35,7 +35,11 @@ pub fn warnings(Status { replica, disk, .. }: &Status) -> impl Iterator<Item = S
         let times = count(disk.damage_found, "time");
         format!("Replica {replica} has mended damage {times} since it started. Its disk may be failing.")
     });
-    low.into_iter().chain(mended)
+    let no_witness = disk.lacks_witness.then(|| {
+        let cause = if disk.witness_folder_is_full { "is full" } else { "cannot be written" };
+        format!("Replica {replica} has no witness, because its witness folder {cause}. A restart would take a rejoin.")
+    });
+    low.into_iter().chain(mended).chain(no_witness)
 }
 
 /// The replicas whose disks keep the cluster from serving, and what to do.
