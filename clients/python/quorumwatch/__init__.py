@@ -111,6 +111,11 @@ class Writer:
         return self._stub.Update(pb.UpdateRequest(channel=channel, step=step, follows=follows), self._timeout)
 
     @_typed_errors()
+    def may_forward(self, htlcs: Iterable[pb.Htlc] = ()) -> None:
+        """Raises `Refused` if the cluster could not defend these offered HTLCs on chain."""
+        self._stub.MayForward(pb.MayForwardRequest(htlcs=htlcs), self._timeout)
+
+    @_typed_errors()
     def save_facts(
         self, channel: int, preimages: Iterable[bytes] = (), revocations: Iterable[pb.Revocation] = ()
     ) -> pb.SaveFactsResponse:

@@ -152,6 +152,17 @@ def test_a_failure_that_the_gateway_did_not_report_is_unknown(cluster: Cluster) 
     assert failure.value.code == grpc.StatusCode.UNAVAILABLE
 
 
+def test_a_forward_is_declined_while_the_fee_wallet_is_empty(cluster: Cluster) -> None:
+    writer = Writer(cluster.start_gateway())
+    htlc = pb.Htlc(
+        direction=pb.Htlc.DIRECTION_OFFERED, amount_msat=50_000_000, payment_hash=bytes(32), cltv_expiry=900
+    )
+    with pytest.raises(quorumwatch.Refused) as refusal:
+        writer.may_forward([htlc])
+    # Replicas that have only just started may not have read the chain yet.
+    assert refusal.value.cause in (pb.CAUSE_FORWARD_FEE_WALLET, pb.CAUSE_FORWARD_CHAIN_UNKNOWN)
+
+
 def test_a_list_outlasts_the_deadline_of_a_call(cluster: Cluster) -> None:
     link = cluster.start_gateway()
     channel = open_channel(cluster, Writer(link))

@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use channel::MAX_HTLCS;
 use client::{ChannelId, ChannelKeys, Closing, Error, Fact, OnChain, Refusal, Step, Verdict, Writer};
 use futures_util::{
     FutureExt, StreamExt, TryStreamExt,
@@ -139,6 +140,16 @@ impl pb::gateway_server::Gateway for Service {
 
     async fn update(&self, request: Request<pb::UpdateRequest>) -> Answer<pb::Saved> {
         Ok(self.save_update(&Call::of(&request), request.into_inner()).await?.into())
+    }
+
+    async fn may_forward(&self, request: Request<pb::MayForwardRequest>) -> Answer<pb::MayForwardResponse> {
+        let htlcs: Vec<_> = field("htlcs", request.into_inner().htlcs)?;
+        if htlcs.len() > MAX_HTLCS {
+            return Err(refused(Refusal::BadRequest(format!("a call may have up to {MAX_HTLCS} HTLCs"))));
+        }
+        let writer = self.writer()?;
+        self.turns.updates.pass(|| writer.may_forward(htlcs)).await?;
+        Ok(pb::MayForwardResponse {}.into())
     }
 
     async fn save_facts(&self, request: Request<pb::SaveFactsRequest>) -> Answer<pb::SaveFactsResponse> {
