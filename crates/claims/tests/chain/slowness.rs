@@ -84,3 +84,12 @@ fn an_expiring_htlc_closes_its_channel_on_slow_disks() {
         assert!(world.is_closed(id), "{flush_ms}");
     }
 }
+
+#[test]
+fn a_watcher_that_has_stopped_shows_in_its_replicas_status() {
+    let mut world = World::new();
+    assert!(world.full_status(0).vitals.watcher_silent_ms <= 100);
+    world.machine(0).is_paused = true;
+    world.wait(5000);
+    assert!(world.full_status(0).vitals.watcher_silent_ms >= 5000);
+}

@@ -28,6 +28,9 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(3);
 const LONGEST_SILENCE: Duration = Duration::from_secs(3);
 /// From this size, a state costs more to send than a second request does to the few replicas that lack it.
 const LARGE_STATE_BYTES: usize = 4 << 10;
+/// A full window takes this long at 10 Mbit/s. A state is lost only when its connection breaks, and then
+/// another replica steps in sooner.
+const RESEND_STATE_AFTER: Duration = Duration::from_secs(7);
 
 #[derive(Clone, Copy)]
 pub(super) enum Purpose {
@@ -247,7 +250,10 @@ impl Round {
                 core.ask(replica, id, request);
                 if self.bytes >= LARGE_STATE_BYTES {
                     // The last copy, or its answer, may still be on its way, and another would only slow it.
-                    let patience = (now - self.since).max(2 * usual);
+                    let has_state =
+                        matches!(self.phase, Phase::Choose { .. }) && !by_digest && replica != core.index;
+                    let least = if has_state { RESEND_STATE_AFTER } else { Duration::ZERO };
+                    let patience = (now - self.since).max(2 * usual).max(least);
                     self.poll
                         .ask_at(replica, (now + patience).max(self.poll.next_due(replica).unwrap_or(now)));
                 }

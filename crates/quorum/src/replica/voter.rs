@@ -81,6 +81,14 @@ fn promise(core: &mut Core, reply: ReplyTo, channel: ChannelId, seal: Seal) -> b
         core.answer(reply, Answer::Outbid(promised));
         return false;
     }
-    core.commit(Change::Seal { channel, seal });
+    // A client that asks again must not cost a slow disk another flush. The answer still waits for the first.
+    let is_repeat = record.frozen().is_some()
+        && record
+            .seal
+            .as_ref()
+            .is_some_and(|held| held.ballot == seal.ballot && held.intent.covers(seal.intent));
+    if !is_repeat {
+        core.commit(Change::Seal { channel, seal });
+    }
     true
 }

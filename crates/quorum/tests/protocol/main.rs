@@ -19,6 +19,7 @@ mod preimages;
 mod receipts;
 mod recording;
 mod rejoining;
+mod slowness;
 mod stalls;
 mod updates;
 mod values;

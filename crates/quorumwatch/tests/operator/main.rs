@@ -7,6 +7,7 @@ mod floods;
 mod gateway;
 mod gateway_answers;
 mod init;
+mod node_links;
 mod pipes;
 mod settings;
 mod support;

@@ -6,6 +6,10 @@ use quorum::{MAJORITY, Status, Trust};
 
 /// Replicas compare notes several times a second, so a healthy one stays well inside this.
 const MAX_LAG: Duration = Duration::from_secs(5);
+/// Thirty heartbeats.
+const MAX_WATCHER_SILENCE: Duration = Duration::from_secs(3);
+/// A freeze takes three flushes, each of which may wait behind another, and a flush of over 3 s counts as hung.
+const MAX_FREEZER_STALL: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unready {
@@ -19,6 +23,10 @@ pub enum Unready {
     Behind,
     #[error("cannot reach the chain")]
     NoChain,
+    #[error("has a chain watcher that is stuck")]
+    WatcherStuck,
+    #[error("has channels to freeze, and has frozen none for {} s", MAX_FREEZER_STALL.as_secs())]
+    FreezerStuck,
     #[error("has a disk that hangs")]
     DiskHung,
     #[error("has a full disk, and takes no new updates")]
@@ -42,6 +50,8 @@ pub fn unready(status: &Status) -> Vec<Unready> {
         (cut_off, Unready::CutOff),
         (behind && !doubted && !cut_off && status.disk.takes_updates(), Unready::Behind),
         (!status.chain.reachable, Unready::NoChain),
+        (Duration::from_millis(status.vitals.watcher_silent_ms) > MAX_WATCHER_SILENCE, Unready::WatcherStuck),
+        (Duration::from_millis(status.vitals.freezer_stalled_ms) > MAX_FREEZER_STALL, Unready::FreezerStuck),
         (status.disk.is_hung, Unready::DiskHung),
         (status.disk.is_full, Unready::DiskFull),
         (!status.disk.damaged.is_empty(), Unready::Damaged),

@@ -9,7 +9,7 @@ use replica::metrics::{Unready, unready};
 use serde::Serialize;
 use wire::ClusterFile;
 
-use super::{births, disks, recovery};
+use super::{births, disks, recovery, vitals};
 use crate::text::{count, grouped, named};
 
 /// Replicas see a new block at slightly different times, so one block apart is normal.
@@ -17,11 +17,13 @@ const MAX_BLOCKS_BEHIND: u32 = 1;
 
 #[derive(Debug, Serialize)]
 pub struct Assessment {
-    /// Three or more replicas answer, are trusted, and can save updates.
+    /// Three or more replicas answer, are trusted, and can save the node's updates.
     pub serving: bool,
     /// All five are trusted, caught up and connected, so maintenance may go on.
     pub all_ready: bool,
-    /// How many more replicas may fail with three sound ones left.
+    /// Why closes do not get through, apart from a want of votes.
+    pub closes_held: Option<&'static str>,
+    /// How many more replicas may fail, leaving three sound ones that the node reaches and one that watches the chain.
     pub failures_tolerated: usize,
     /// The zones whose loss would stop it.
     pub critical_zones: Vec<String>,
@@ -72,6 +74,9 @@ pub struct ReplicaView {
     pub lag_ms: Option<u64>,
     pub chain_height: Option<u32>,
     pub disk: Option<DiskStatus>,
+    /// The node is running, and does not reach it.
+    pub missed_by_node: bool,
+    pub watches_chain: bool,
     /// The replicas that exclude it. With two, a reboot can do without it.
     pub excluded_by: Vec<u8>,
     /// Why it is not ready, each a phrase that follows its name.
@@ -127,8 +132,12 @@ impl Assessment {
             .collect();
         let serving = replicas.iter().filter(|view| view.saves_updates()).count() >= MAJORITY;
         let sound: Vec<_> = replicas.iter().filter(|view| view.is_sound()).collect();
-        let zones: BTreeSet<_> = sound.iter().map(|view| view.zone.to_lowercase()).collect();
-        let outside = |zone: &str| sound.iter().filter(|view| view.zone.to_lowercase() != zone).count();
+        let watching: Vec<_> = replicas.iter().filter(|view| view.watches_chain).collect();
+        let zones: BTreeSet<_> = sound.iter().chain(&watching).map(|view| view.zone.to_lowercase()).collect();
+        let outside = |views: &[&ReplicaView], zone: &str| {
+            views.iter().filter(|view| view.zone.to_lowercase() != zone).count()
+        };
+        let is_critical = |zone: &String| outside(&sound, zone) < MAJORITY || outside(&watching, zone) == 0;
 
         let birth = births::prevailing(&answered);
         let kin: Vec<_> = answered.iter().copied().filter(|status| status.birth == birth).collect();
@@ -147,8 +156,9 @@ impl Assessment {
         Self {
             serving,
             all_ready: replicas.iter().all(|view| view.problems.is_empty()),
-            failures_tolerated: sound.len().saturating_sub(MAJORITY),
-            critical_zones: zones.into_iter().filter(|zone| serving && outside(zone) < MAJORITY).collect(),
+            closes_held: vitals::closes_held(&answered),
+            failures_tolerated: sound.len().saturating_sub(MAJORITY).min(watching.len().saturating_sub(1)),
+            critical_zones: zones.into_iter().filter(|zone| serving && is_critical(zone)).collect(),
             birth,
             waiting: (!serving).then(|| Waiting::new(&replicas, &answered)),
             awaiting_replace: recovery::awaiting_replace(&answered),
@@ -189,6 +199,10 @@ impl ReplicaView {
             problems.push(format!("is excluded by {} until it rejoins", named("replica", &excluded_by)));
         }
         let status = heard.ok();
+        let missed_by_node = status.is_some_and(|status| vitals::is_missed_by_node(status, answered));
+        if missed_by_node {
+            problems.push("is not reached by the node".to_owned());
+        }
         problems.extend(recovery::problems(replica, status, answered));
         Self {
             replica,
@@ -200,12 +214,18 @@ impl ReplicaView {
             lag_ms: status.and_then(|status| status.lag_ms),
             chain_height: status.and_then(|status| status.chain.height),
             disk: status.map(|status| status.disk.clone()),
+            missed_by_node,
+            watches_chain: status.is_some_and(vitals::watches_chain),
             excluded_by,
             problems,
         }
     }
 
     fn saves_updates(&self) -> bool {
+        self.could_save_updates() && !self.missed_by_node
+    }
+
+    fn could_save_updates(&self) -> bool {
         self.state == State::Trusted && self.disk.as_ref().is_some_and(DiskStatus::takes_updates)
     }
 
@@ -239,6 +259,11 @@ fn problems(status: &Status, answered: &[&Status]) -> Vec<String> {
 
 impl Waiting {
     fn new(views: &[ReplicaView], answered: &[&Status]) -> Self {
+        let able = views.iter().filter(|view| view.could_save_updates());
+        if able.clone().count() >= MAJORITY {
+            let replicas = able.filter(|view| view.missed_by_node).map(|view| view.replica).collect();
+            return Self { replicas, advice: vec![vitals::ADVICE_ON_THE_NODE.to_owned()] };
+        }
         let in_state = |state| -> Vec<u8> {
             views.iter().filter(|view| view.state == state).map(|view| view.replica).collect()
         };

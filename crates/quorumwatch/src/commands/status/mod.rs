@@ -7,8 +7,9 @@ mod recovery;
 mod screen;
 #[cfg(test)]
 mod tests;
+mod vitals;
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{bail, ensure};
 use console::Term;
@@ -41,7 +42,16 @@ pub struct Args {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let (config, operator) = args.bundle.connect().await?;
     let assess = async || {
-        Assessment::new(&config.cluster, operator.status().await, &operator.link_errors(), args.feerate)
+        let statuses = operator.status().await;
+        let clocks = vitals::clock_warnings(
+            &Vec::from_iter(statuses.iter().flatten()),
+            SystemTime::now(),
+            &config.identity,
+        );
+        let mut assessment =
+            Assessment::new(&config.cluster, statuses, &operator.link_errors(), args.feerate);
+        assessment.warnings.extend(clocks);
+        assessment
     };
     let render = |assessment: &Assessment| match args.json {
         true => serde_json::to_string(assessment),

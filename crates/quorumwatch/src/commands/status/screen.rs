@@ -22,7 +22,9 @@ fn headline(assessment: &Assessment) -> Vec<String> {
         let votes = |view: &&ReplicaView| {
             view.state == State::Trusted && view.disk.as_ref().is_some_and(|disk| !disk.is_hung)
         };
-        let can_close = assessment.replicas.iter().filter(votes).count() >= quorum::MAJORITY;
+        let can_close = assessment.replicas.iter().filter(votes).count() >= quorum::MAJORITY
+            && assessment.closes_held.is_none()
+            && assessment.behind.is_none();
         let held = if can_close { "Updates are" } else { "Updates and closes are" };
         let first = format!("{} for {whom}. {held} on hold.", style("WAITING").red().bold());
         let is_unborn =
@@ -40,6 +42,9 @@ fn headline(assessment: &Assessment) -> Vec<String> {
         return [first].into_iter().chain(advice.iter().cloned()).collect();
     }
     let word = style("SERVING").bold();
+    if let Some(reason) = assessment.closes_held {
+        return vec![format!("{} updates only. {reason}", word.red())];
+    }
     let word = if assessment.all_ready { word.green() } else { word.yellow() };
     let margin = match (assessment.failures_tolerated as u64, assessment.critical_zones.as_slice()) {
         (0, _) => "One more failure will stop it.".to_owned(),

@@ -1,10 +1,13 @@
-use std::net::SocketAddr;
+use std::{
+    net::SocketAddr,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use bitcoin::{Address, Network, Script};
-use quorum::{ChainStatus, DiskStatus, Status, Trust};
+use quorum::{ChainStatus, DiskStatus, NodeContact, Status, Trust};
 use wire::ClusterFile;
 
-use super::{assessment::Assessment, screen};
+use super::{assessment::Assessment, screen, vitals};
 
 /// One letter for each replica: `t`rusted, `d`oubted, `b`lank with too many lost, or `-` for down.
 fn statuses(states: &str) -> [Option<Status>; 5] {
@@ -119,6 +122,73 @@ fn the_headline_gives_the_margin_or_whom_the_cluster_waits_for() {
         assert!(shown(&assessment).starts_with(headline), "{states}: {}", shown(&assessment));
         assert_eq!(assessment.all_ready, states == "ttttt");
     }
+}
+
+#[test]
+fn the_margin_counts_only_the_replicas_that_a_running_node_reaches() {
+    for (missed, headline) in [
+        (0, "SERVING. It can take 2 more failures"),
+        (2, "SERVING. One more failure will stop it."),
+        (3, "WAITING for replicas 0, 1 and 2. Updates are on hold.\nThe node is running"),
+        // No node is running.
+        (5, "SERVING. It can take 2 more failures"),
+    ] {
+        let mut statuses = statuses("ttttt");
+        for status in statuses.iter_mut().flatten() {
+            status.vitals.node =
+                if status.replica < missed { NodeContact::Absent } else { NodeContact::Steady };
+        }
+        let assessment = assess(statuses, None);
+        assert!(shown(&assessment).starts_with(headline), "{}", shown(&assessment));
+        assert_eq!(assessment.all_ready, missed % 5 == 0);
+    }
+}
+
+#[test]
+fn closes_are_never_said_to_go_on_past_stuck_watchers_or_freezers() {
+    let faults: [fn(&mut Status); 3] = [
+        |status| status.vitals.watcher_silent_ms = 5_000,
+        |status| status.vitals.freezer_stalled_ms = 30_000,
+        |status| status.chain.reachable = false,
+    ];
+    for fault in faults {
+        let mut statuses = statuses("ttttt");
+        statuses.iter_mut().flatten().for_each(fault);
+        let assessment = assess(statuses.clone(), None);
+        assert!(!assessment.all_ready && shown(&assessment).starts_with("SERVING updates only. Closes"));
+        statuses.iter_mut().flatten().for_each(|status| status.disk.is_full = true);
+        assert!(shown(&assess(statuses, None)).contains("Updates and closes are on hold"));
+    }
+}
+
+#[test]
+fn the_last_replica_that_watches_the_chain_may_not_fail() {
+    let mut statuses = statuses("ttttt");
+    statuses[1..].iter_mut().flatten().for_each(|status| status.chain.reachable = false);
+    assert!(shown(&assess(statuses, None)).starts_with("SERVING. One more failure will stop it."));
+}
+
+#[test]
+fn a_wrong_clock_is_named() {
+    const YEAR: u64 = 365 * 86_400;
+    let at = |year: u64| UNIX_EPOCH + Duration::from_secs(year * YEAR);
+    let own =
+        wire::Identity { cluster: wire::ClusterId([0; 16]), member: wire::Member::Operator, expires: at(60) };
+    let warnings = |here: u64, there: [u64; 5]| {
+        let mut statuses = statuses("ttttt").map(Option::unwrap);
+        statuses
+            .iter_mut()
+            .zip(there)
+            .for_each(|(status, year)| status.vitals.clock = Some(year * YEAR + 90));
+        vitals::clock_warnings(&statuses.each_ref(), at(here), &own).concat()
+    };
+    assert_eq!(warnings(57, [57; 5]), "");
+    assert!(
+        warnings(57, [57, 57, 60, 57, 57])
+            .starts_with("Replica 2's clock is 3 years ahead of this machine's")
+    );
+    assert!(warnings(50, [50; 5]).starts_with("This machine's clock is 5 years behind"));
+    assert!(warnings(70, [70; 5]).contains("has expired"));
 }
 
 #[test]
