@@ -94,5 +94,7 @@ pub(crate) fn shown(path: &Path) -> PathBuf {
 /// For failures that have no caller to tell. Unwinding one thread would leave the others answering.
 pub(crate) fn end_process(error: &Error) -> ! {
     tracing::error!(%error, "the store failed, so the replica stops");
+    // Another thread writes the log, and gets a moment for that line. Nothing more is flushed by this one.
+    std::thread::sleep(std::time::Duration::from_millis(100));
     std::process::exit(1)
 }

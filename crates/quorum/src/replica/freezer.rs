@@ -184,7 +184,12 @@ impl Freezer {
         if task.due.take_if(|due| *due <= core.now).is_none() {
             return;
         }
-        if core.trusted.channel(id) {
+        if task.is_left_to_another(core.now, rounds.usual_time(core.now) * ROUNDS_OF_PATIENCE)
+            && core.record(id).frozen().is_none()
+        {
+            task.due = Some(core.now + TURN);
+            self.conclude(core, id);
+        } else if core.trusted.channel(id) {
             task.orders.iter_mut().for_each(|order| order.reach(Stage::LookedFor));
             rounds.queue(id, Purpose::Freeze, Phase::Look { trusted_only: true });
         } else {
@@ -219,6 +224,10 @@ impl Freezer {
 }
 
 impl Task {
+    fn is_left_to_another(&self, now: Time, patience: Duration) -> bool {
+        self.seal_changed.is_some_and(|changed| now < changed + patience)
+    }
+
     fn wait_turn(&mut self, core: &Core, id: ChannelId) {
         let wait = match self.tries {
             0 if !self.orders.is_empty() => TURN_WHEN_ORDERED,
@@ -271,7 +280,7 @@ impl Task {
         } else if promised != self.last_ballot {
             self.last_ballot = promised;
             return None;
-        } else if self.seal_changed.is_some_and(|changed| core.now < changed + patience) {
+        } else if self.is_left_to_another(core.now, patience) {
             return None;
         } else {
             promised.next(core.random())

@@ -184,6 +184,10 @@ impl Rounds {
             self.tempo.note(now, now - round.since);
             self.end(id, Ok(Agreed { view, vector, votes }));
         } else if round.phase.has_majority(core) {
+            if round.bytes >= LARGE_STATE_BYTES {
+                // Rivals' looks would fill a thin line before the first round had ended to show that it is thin.
+                self.tempo.note(now, now - round.since);
+            }
             round.ask(core, id, self.tempo.usual(now));
         } else if matches!(round.phase, Phase::Look { .. }) || now > round.majority_seen + LONGEST_SILENCE {
             // Somebody may be waiting to hear that nothing has changed, which only holds before the seal.

@@ -34,7 +34,7 @@ fn close_over_thin_lines(are_peers_old: bool) -> (u64, u64) {
             return !(are_peers_old && is_by_digest(message));
         };
         let credit = &mut lines.borrow_mut()[usize::from(sender)];
-        let passes = *credit >= 0;
+        let passes = *credit >= 0 && !matches!(message.body, Body::Answer(Answer::Copies { .. }));
         if passes {
             *credit -= bytes;
             *sent.borrow_mut() +=
@@ -55,6 +55,8 @@ fn close_over_thin_lines(are_peers_old: bool) -> (u64, u64) {
             *message =
                 Message::refusal(message.id, Refusal::BadRequest("the message is malformed".to_owned()));
         }
+        // Catching up would share the line, and is tested by itself.
+        bench.held.retain(|(.., message)| !matches!(message.body, Body::Answer(Answer::Copies { .. })));
         bench.deliver_held();
         bench.wait(50);
     }
@@ -69,7 +71,6 @@ fn a_freeze_sends_no_large_state_to_a_replica_that_holds_it() {
 #[test]
 fn states_that_a_thin_line_makes_late_still_count() {
     let (seconds, states) = close_over_thin_lines(true);
-    eprintln!("RES {seconds} {states}");
     assert!(seconds < 30 && states <= 4 * CHANNELS * 2, "{seconds} s, {states} states");
 }
 
