@@ -38,6 +38,7 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [fee-coins](fee-coins.md) | One address, with coins shared out among the replicas that are up | With a zone down no close was late, against 6,426 with fixed shares |
 | [mempool](mempool.md) | Patrol the mempool, regroup around rivals, and share what was sent | A contested penalty takes 1 block, against 8 |
 | [doubting-the-node](doubting-the-node.md) | Doubt in a Bitcoin node stops only what cannot be undone | With slow look-ups 10 of 10 cheats are punished, against none |
+| [slowness](slowness.md) | Work ends for want of a majority or an answer, and never at a fixed time | 250 large channels froze in 1 s and 30 MB, against 54 in 60 s and 3.5 GB |
 | [alarms](alarms.md) | An alarm waits for its evidence, not for a timer | No false alarm in 20,000 seeds, against 3 in 5,000 |
 
 ## Speed
