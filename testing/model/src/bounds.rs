@@ -118,6 +118,8 @@ pub enum Focus {
     Births,
     /// Any number of wiped and swapped disks, among rebuilt and rolled-back ones
     ReturningDisks,
+    /// Rolled-back disks beside lost stores, and the operator's `replace`
+    Replacements,
 }
 
 const LEAST: Bounds = Bounds {
@@ -164,6 +166,7 @@ impl Focus {
             Focus::RivalExclusions => Bounds { retirements: 2, restarts: 1, ..LEAST },
             Focus::Births => Bounds { is_past_fault_model: true, bootstraps: 1, ..LEAST },
             Focus::ReturningDisks => Bounds { is_past_fault_model: true, rebuilds: 1, ..LEAST },
+            Focus::Replacements => Bounds { is_past_fault_model: true, rollbacks: 1, ..LEAST },
         }
     }
 
@@ -190,6 +193,7 @@ impl Focus {
             Focus::RivalExclusions => Bounds { restarts: 2, ..small },
             Focus::Births => Bounds { rebuilds: 1, ..small },
             Focus::ReturningDisks => Bounds { rebuilds: 2, rollbacks: 1, ..small },
+            Focus::Replacements => Bounds { rebuilds: 1, rollbacks: 3, ..small },
         }
     }
 }

@@ -35,6 +35,10 @@ struct Machine {
     /// The trusted others exclude it.
     is_excluded: bool,
     rebuilds: Rebuilds,
+    /// The replica holds the operator's `replace`.
+    is_replaced: bool,
+    /// The operator gave it for the store that is mounted now, and that store's rejoin has not ended.
+    is_named: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -67,6 +71,14 @@ impl Machine {
     }
 }
 
+impl Site {
+    /// Whether the store is empty, or some mounted disk can tell that it is old.
+    fn is_seen_lost(&self, machine: &Machine) -> bool {
+        let heard_of = self.machines.iter().fold(0, |all, machine| all | machine.mounted.heard_of);
+        machine.mounted.birth == 0 || machine.is_exposed_by(heard_of)
+    }
+}
+
 impl Model for Disks<'_> {
     type State = Site;
 
@@ -81,7 +93,9 @@ impl Model for Disks<'_> {
     fn successors(&self, site: &Site, visit: Visit) {
         let visit: Visit = &mut |mut next, what| {
             next.machines.sort_unstable();
-            visit(next, what);
+            if !self.is_assumed_away(&next) {
+                visit(next, what);
+            }
         };
         self.save(site, visit);
         self.found(site, visit);
@@ -89,6 +103,7 @@ impl Model for Disks<'_> {
             self.change_disk(site, replica, visit);
             self.exclude(site, replica, visit);
             if !site.machines[replica].is_trusted {
+                self.replace(site, replica, visit);
                 self.rejoin(site, replica, visit);
             }
         }
@@ -147,9 +162,10 @@ impl Disks<'_> {
             false => (1, "five empty stores form the cluster by themselves"),
         };
         next.bootstraps += u8::from(birth > 1);
-        next.machines.iter_mut().for_each(|machine| {
-            (machine.mounted.birth, machine.is_trusted, machine.is_excluded) = (birth, true, false)
-        });
+        for machine in &mut next.machines {
+            let mounted = Disk { birth, ..machine.mounted };
+            *machine = Machine { mounted, is_trusted: true, is_excluded: false, ..self.unnamed(*machine) };
+        }
         visit(next, format_args!("{what}"));
     }
 
@@ -158,7 +174,7 @@ impl Disks<'_> {
         let with = |mounted, unplugged| {
             let mut next = *site;
             next.machines[replica] =
-                Machine { mounted, unplugged, is_trusted: false, ..site.machines[replica] };
+                Machine { mounted, unplugged, is_trusted: false, ..self.unnamed(site.machines[replica]) };
             next
         };
         visit(with(Disk::default(), unplugged), format_args!("a disk with state {} is wiped", mounted.state));
@@ -188,6 +204,22 @@ impl Disks<'_> {
             survivors.for_each(|machine| machine.mounted.state = state);
             visit(next, format_args!("a replica is excluded at state {state}"));
         }
+    }
+
+    /// The command takes any store that is known to be lost, whether or not its disk is really gone.
+    fn replace(&self, site: &Site, replica: usize, visit: Visit) {
+        // A third would be of no use, since no rejoin ends beside three lost stores.
+        let named = site.machines.iter().filter(|machine| machine.is_named).count();
+        if self.bounds.rollbacks > 0 && named < 2 && site.is_seen_lost(&site.machines[replica]) {
+            let mut next = *site;
+            (next.machines[replica].is_replaced, next.machines[replica].is_named) = (true, true);
+            visit(next, format_args!("the operator gives `replace`"));
+        }
+    }
+
+    fn unnamed(&self, machine: Machine) -> Machine {
+        let is_replaced = machine.is_replaced && !self.rules.hold(Rule::ReplaceOneStore);
+        Machine { is_replaced, is_named: false, ..machine }
     }
 
     /// From three trusted peers, from all four, or from two trusted ones that exclude a third. An empty store takes the birth of those that answer it.
@@ -222,7 +254,10 @@ impl Disks<'_> {
             {
                 continue;
             }
-            if peers.len() == 4 && self.is_deceived(site, heard_of) {
+            // With no rollback to fear, the operator may as well name every lost store at once.
+            let lacks_word =
+                self.bounds.rollbacks > 0 && all().filter(is_lost).any(|machine| !machine.is_replaced);
+            if peers.len() == 4 && lacks_word && self.rules.hold(Rule::ReplaceFirst) {
                 continue;
             }
 
@@ -239,19 +274,28 @@ impl Disks<'_> {
                     .for_each(|(_, peer)| peer.mounted.heard_of |= new);
             }
             let mounted = Disk { birth, state, heard_of: heard_of | rebuilds, is_rolled_back: false };
-            next.machines[replica] =
-                Machine { mounted, is_trusted: true, is_excluded: false, rebuilds, ..site.machines[replica] };
+            next.machines[replica] = Machine {
+                mounted,
+                is_trusted: true,
+                is_excluded: false,
+                rebuilds,
+                ..self.unnamed(site.machines[replica])
+            };
             visit(next, format_args!("a replica rejoins from {} peers, at state {state}", peers.len()));
         }
     }
 
-    /// Three disks are bad, and some of them look good: they are old, and no mounted disk can tell.
-    /// That takes a rollback: wiping and swapping alone must never get past the rules.
-    fn is_deceived(&self, site: &Site, heard_of: Rebuilds) -> bool {
-        let is_seen = |m: &&Machine| m.mounted.birth == 0 || m.is_exposed_by(heard_of);
-        let is_old = |m: &&Machine| m.mounted.is_rolled_back || m.is_exposed_by(m.rebuilds);
-        let seen = site.machines.iter().filter(is_seen).count();
-        let silent = site.machines.iter().filter(|m| !is_seen(m) && is_old(m)).count();
-        site.rollbacks > 0 && seen <= 2 && seen + silent > 2 && self.rules.hold(Rule::NoSilentThirdDisk)
+    /// The two things that no rule can meet. Both take a rollback: wiping and swapping alone must never get past the
+    /// rules, however carelessly `replace` is given.
+    fn is_assumed_away(&self, site: &Site) -> bool {
+        let silent = || site.machines.iter().filter(|machine| !site.is_seen_lost(machine));
+        let is_old =
+            |machine: &Machine| machine.mounted.is_rolled_back || machine.is_exposed_by(machine.rebuilds);
+        let is_wrong_replace =
+            || site.machines.iter().any(|machine| machine.is_named) && silent().any(is_old);
+        let has_three = || silent().filter(|machine| is_old(machine)).count() > 2;
+        site.rollbacks > 0
+            && ((self.rules.hold(Rule::RightReplace) && is_wrong_replace())
+                || (site.rollbacks > 2 && self.rules.hold(Rule::NoThreeRollbacks) && has_three()))
     }
 }

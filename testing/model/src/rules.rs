@@ -106,8 +106,14 @@ pub enum Rule {
     StopAtThreeLost,
     /// A disk counts as lost once another has been rebuilt in its place
     ExposeReplacedDisk,
-    /// The assumption that no old disk looks good while two others are bad
-    NoSilentThirdDisk,
+    /// Without three trusted peers, a lost store counts only after the operator's `replace`
+    ReplaceFirst,
+    /// That word holds for one store, until its rejoin ends
+    ReplaceOneStore,
+    /// The assumption that no store is silently old from a `replace` until that rejoin ends
+    RightReplace,
+    /// The assumption that three disks are not silently rolled back at once
+    NoThreeRollbacks,
 }
 
 impl Rule {
@@ -147,7 +153,8 @@ impl Rule {
             LostStoreAsksThree => Focus::ReturningDisks.small(),
             BornOnce | BirthsApart | KeysOfBirth => Focus::Births.small(),
             OnlyFoundersAreWhole | StopAtThreeLost | ExposeReplacedDisk => Focus::ReturningDisks.small(),
-            NoSilentThirdDisk => Bounds { rollbacks: 1, ..Focus::ReturningDisks.small() },
+            ReplaceFirst | ReplaceOneStore | RightReplace => Focus::Replacements.small(),
+            NoThreeRollbacks => Bounds { rollbacks: 3, ..Focus::Replacements.small() },
             RejoinKeepsPromise => Focus::RejoinAndWriters.small(),
             RejoinKeepsSeal => Focus::RejoinAndFreezes.small(),
         }
