@@ -13,13 +13,20 @@ pub(crate) struct Liveness {
     /// Only answers count: hearing a replica's requests does not show that it hears ours.
     answered: [Time; REPLICAS],
     serving: [bool; REPLICAS],
+    /// Those of which the last thing heard was part of an answer.
+    partway: ReplicaSet,
     pinged: Option<Time>,
 }
 
 impl Liveness {
     /// Everyone has the benefit of the doubt at first.
     pub fn new(now: Time) -> Self {
-        Self { answered: [now; REPLICAS], serving: [true; REPLICAS], pinged: None }
+        Self {
+            answered: [now; REPLICAS],
+            serving: [true; REPLICAS],
+            partway: ReplicaSet::default(),
+            pinged: None,
+        }
     }
 
     /// Whether to ping everyone now. A yes is taken as done.
@@ -38,6 +45,18 @@ impl Liveness {
 
     pub fn heard(&mut self, replica: u8, now: Time) {
         self.answered[usize::from(replica)] = now;
+        self.partway.remove(replica);
+    }
+
+    /// On a thin line a long answer takes seconds, and the pongs wait behind it.
+    pub fn heard_part(&mut self, replica: u8, now: Time) {
+        self.answered[usize::from(replica)] = now;
+        self.partway.insert(replica);
+    }
+
+    /// Whether an answer is arriving. Asking again would then only queue a second copy behind it.
+    pub fn is_sending(&self, replica: u8, now: Time) -> bool {
+        self.partway.contains(replica) && self.is_live(replica, now)
     }
 
     pub fn set_serving(&mut self, replica: u8, serving: bool) {

@@ -179,6 +179,8 @@ pub enum Request {
     Prove(Vec<Proof>) = 33,
     /// Not answered.
     Setback(Box<Setback>) = 34,
+    /// The sender's [`Meta::rejoined`](crate::Meta::rejoined). Not answered.
+    Rejoined(Box<Vector>) = 35,
 
     /// The answer to a step that the channel's frozen state includes.
     Recall {
@@ -556,6 +558,7 @@ impl Request {
             | Self::Rows { .. }
             | Self::Page { .. }
             | Self::Setback(_)
+            | Self::Rejoined(_)
             | Self::Gossip(_) => role == Role::Replica,
         }
     }

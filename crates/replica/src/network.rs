@@ -92,7 +92,12 @@ async fn converse(
     debug!(%peer, "connected");
     let answer_here = || routes.point(route(from), &link);
     let is_writer = connection.purpose() == Purpose::Writer;
-    let take = |frames: &mut Deframer| take_frames(replica, (from, role, is_writer), frames, answer_here);
+    let take = |frames: &mut Deframer| {
+        let has_whole_frame = take_frames(replica, (from, role, is_writer), frames, answer_here);
+        if let (false, Route::Asking(Address::Replica(peer))) = (has_whole_frame, route(from)) {
+            replica.drive(|machine, now| machine.hear_part_of_answer(now, peer));
+        }
+    };
     let cause = connection.run_paced(pace, take).await;
     routes.remove(route(from), &link);
     if role == Role::Node {
@@ -105,13 +110,13 @@ async fn converse(
     }
 }
 
-/// Decodes outside the lock, then feeds the whole batch to the machine at once.
+/// Decodes outside the lock, then feeds the whole batch to the machine at once. Returns whether there was any.
 fn take_frames(
     replica: &Handle,
     (from, role, is_writer): (Address, Role, bool),
     frames: &mut Deframer,
     if_any: impl Fn(),
-) {
+) -> bool {
     let load = replica.load();
     let (mut admitted, mut refusals) = (Vec::new(), Vec::new());
     let mut pages = 0;
@@ -129,7 +134,8 @@ fn take_frames(
             Err(refusal) => refusals.push(Action::Send(from, Message::refusal(id, refusal))),
         }
     }
-    if !admitted.is_empty() || !refusals.is_empty() {
+    let has_any = !admitted.is_empty() || !refusals.is_empty();
+    if has_any {
         if_any();
     }
     let has_ping = admitted.iter().any(|message| matches!(message.body, Body::Request(Request::Ping)));
@@ -138,6 +144,7 @@ fn take_frames(
         replica.drive(|machine, now| machine.hear_node(now));
     }
     replica.dispatcher().perform(refusals);
+    has_any
 }
 
 /// Lets a frame through to the machine, drops it, or refuses it.
@@ -209,10 +216,15 @@ async fn log_trust(replica: Handle) {
             *channels_trusted = 0;
         }
         match &status.trust {
-            _ if logged == Some((status.birth, status.trust.clone())) => {}
+            _ if logged == Some((status.birth, status.trust.clone(), status.recovery.awaits_replace)) => {}
             Trust::Trusted => info!(incarnation = status.incarnation, "trusted"),
             Trust::Doubted { too_many_lost: true, .. } => {
                 error!("three stores are empty or damaged, so no rejoin is safe")
+            }
+            Trust::Doubted { .. } if status.recovery.awaits_replace => {
+                error!(
+                    "the store is lost, and counts only after `quorumwatch replace`: see `quorumwatch status` first"
+                )
             }
             Trust::Doubted { .. } if status.birth.is_none() => {
                 warn!(
@@ -221,7 +233,7 @@ async fn log_trust(replica: Handle) {
             }
             Trust::Doubted { blank, awaiting, .. } => info!(blank, ?awaiting, "doubted, and rejoining"),
         }
-        logged = Some((status.birth, status.trust));
+        logged = Some((status.birth, status.trust, status.recovery.awaits_replace));
         tokio::time::sleep(LOG_TRUST_EVERY).await;
     }
 }

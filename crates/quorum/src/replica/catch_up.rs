@@ -58,9 +58,8 @@ impl CatchUp {
 
     pub fn tick(&mut self, core: &mut Core, follow_peers: bool) {
         self.urgent.pump(core);
-        self.listed.pump(core);
         if follow_peers {
-            self.list(core);
+            self.follow(core);
         }
     }
 
@@ -71,19 +70,22 @@ impl CatchUp {
         peer.list_at = if listing.complete { asked_at + LIST_EVERY } else { core.now };
         peer.listed_as_of = listing.complete.then(|| asked_at.saturating_sub(HELD_BACK));
         self.listed.add(from, listing.summaries.into_iter().map(Into::into));
-        self.listed.pump(core);
-        self.list(core);
+        self.follow(core);
     }
 
     pub fn copied(&mut self, core: &mut Core, from: u8, id: u64, fetched: Fetched) {
         if self.urgent.awaits(from, id) {
-            return self.urgent.copied(core, from, id, fetched);
+            self.urgent.copied(core, from, id, fetched);
+            return self.urgent.pump(core);
         }
         self.listed.copied(core, from, id, fetched);
-        self.list(core);
+        self.follow(core);
     }
 
     pub fn fetch_urgent(&mut self, core: &mut Core) {
+        if core.spares_reserve() {
+            core.lacking.clear();
+        }
         if core.lacking.is_empty() {
             return;
         }
@@ -100,6 +102,14 @@ impl CatchUp {
         self.urgent.pump(core);
     }
 
+    /// On a full disk, copies of updates would use up the room that is kept for freezes.
+    fn follow(&mut self, core: &mut Core) {
+        if !core.disk.is_full {
+            self.listed.pump(core);
+            self.list(core);
+        }
+    }
+
     fn list(&mut self, core: &mut Core) {
         let (now, liveness) = (core.now, &core.liveness);
         let mut followed: Vec<_> = core.peers().filter(|peer| liveness.is_live(*peer, now)).collect();
@@ -110,7 +120,7 @@ impl CatchUp {
         for replica in followed.into_iter().take(FOLLOWED).filter(|peer| self.listed.is_done(*peer)) {
             let peer = &mut self.peers[usize::from(replica)];
             peer.current_as_of = peer.listed_as_of.take().or(peer.current_as_of);
-            if peer.list_at <= now {
+            if peer.list_at <= now && !core.liveness.is_sending(replica, now) {
                 peer.timeouts = peer.timeouts.saturating_add(peer.asked.is_some().into());
                 let id = core.next_id();
                 peer.asked = Some((id, now));

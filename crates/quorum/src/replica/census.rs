@@ -24,7 +24,7 @@ impl Census {
 
     fn count(&mut self, record: &Channel, change: fn(u64, u64) -> u64) {
         self.updates_saved = change(self.updates_saved, record.saved_count());
-        self.outdated = change(self.outdated, record.is_outdated().into());
+        self.outdated = change(self.outdated, (record.exists() && record.is_outdated()).into());
         let kind = match record {
             Channel { pruned: true, .. } => &mut self.pruned,
             _ if record.frozen().is_some() => &mut self.frozen,

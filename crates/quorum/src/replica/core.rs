@@ -14,8 +14,8 @@ use super::{
     unsettled::Unsettled,
 };
 use crate::{
-    Action, Address, Answer, Body, Change, Channel, DiskStatus, Effects, Epoch, Head, Image, Job, Message,
-    RecordCopy, RecordSummary, Request, Summary, Time, Vector,
+    Action, Address, Answer, Body, Change, Channel, DiskStatus, Effects, Epoch, Head, Image, Job, MAJORITY,
+    Message, RecordCopy, RecordSummary, ReplicaSet, Request, Summary, Time, Vector,
     job::{ReplyTo, Work},
     liveness::Liveness,
     replicas,
@@ -38,6 +38,10 @@ pub(super) struct Core {
     pub announced_to_peers: Epoch,
     pub epochs: EpochAllowance,
     pub liveness: Liveness,
+    /// Nothing was known against the store when this process started.
+    pub started_whole: bool,
+    /// Those whose last pong said that their disk is full.
+    pub full_replicas: ReplicaSet,
     /// The operator's word for a lost store. It is not stored, so no copy of the disk can bring it back.
     pub is_replaced: bool,
     /// What this replica's rejoin waits for, if that is more than answers.
@@ -81,6 +85,8 @@ impl Core {
             announced_to_peers: Epoch::default(),
             epochs: EpochAllowance::default(),
             liveness: Liveness::new(now),
+            started_whole: false,
+            full_replicas: ReplicaSet::default(),
             is_replaced: false,
             lack: None,
             suspicions: Suspicions::default(),
@@ -134,6 +140,14 @@ impl Core {
     pub fn peers(&self) -> impl Iterator<Item = u8> + Clone + use<> {
         let me = self.index;
         replicas().filter(move |replica| *replica > me).chain(replicas().filter(move |replica| *replica < me))
+    }
+
+    /// Whether the disk is full, and the others can do without this replica. It then copies nothing, and so keeps
+    /// its reserve for the freezes that it may yet be needed for.
+    pub fn spares_reserve(&self) -> bool {
+        let can_save =
+            |peer: &u8| !self.full_replicas.contains(*peer) && self.liveness.is_live(*peer, self.now);
+        self.disk.is_full && self.peers().filter(can_save).count() >= MAJORITY
     }
 
     pub fn record(&self, id: ChannelId) -> Arc<Channel> {

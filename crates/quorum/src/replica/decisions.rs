@@ -1,6 +1,6 @@
 //! What the operator may decide, and what a replica shows the operator to decide by.
 
-use super::{Replica, core::Core, rejoin_quorum::Lack, setback};
+use super::{Replica, rejoin_quorum::Lack, setback};
 use crate::{Answer, Decision, RecoveryStatus, Setback, SetbackStatus, Time, job::ReplyTo};
 
 impl Replica {
@@ -18,6 +18,11 @@ impl Replica {
 
     pub(super) fn recovery_status(&self, now: Time) -> RecoveryStatus {
         let core = &self.core;
+        let shown = |Setback { number, channel, returned, .. }| SetbackStatus {
+            number,
+            channel: channel.0,
+            returned: returned.iter().collect(),
+        };
         RecoveryStatus {
             run: Some(core.run),
             awaits_replace: core.lack == Some(Lack::Replacement)
@@ -26,17 +31,8 @@ impl Replica {
             is_replaced: core.is_replaced,
             twins: self.twins.known(core, now),
             strangers: self.strangers.iter().collect(),
-            ..setback_status(core)
+            setback: core.image.meta.setback.filter(Setback::is_open).map(shown),
+            outdated_channels: core.census.outdated,
         }
     }
-}
-
-pub(super) fn setback_status(core: &Core) -> RecoveryStatus {
-    let shown = |Setback { number, channel, returned, .. }| SetbackStatus {
-        number,
-        channel: channel.0,
-        returned: returned.iter().collect(),
-    };
-    let setback = core.image.meta.setback.filter(Setback::is_open).map(shown);
-    RecoveryStatus { setback, outdated_channels: core.census.outdated, ..RecoveryStatus::default() }
 }

@@ -5,9 +5,10 @@ use std::{collections::VecDeque, time::Duration};
 use channel::ChannelId;
 use rustc_hash::FxHashSet;
 
-use super::{core::Core, values};
+use super::{Replica, core::Core, values};
 use crate::{
-    Have, REPLICAS, RecordCopy, RecordId, RecordSummary, Request, Summary, Time, Value, poll::doubled,
+    Have, MAX_VALUE_BYTES, REPLICAS, RecordCopy, RecordId, RecordSummary, Request, Summary, Time, Value,
+    poll::doubled,
 };
 
 const BATCH: usize = 256;
@@ -17,6 +18,9 @@ const FIRST_URGENT_TIMEOUT: Duration = Duration::from_millis(16);
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(8);
 /// A peer that is only busy may have this many in a row. With more, its disk may hang.
 pub(super) const FORGIVEN_TIMEOUTS: u8 = 1;
+
+/// How many batches that timed out may still be answered. Their timeouts double, so this covers a long wait.
+const LATE_BATCHES: usize = 4;
 
 /// A record to copy, unless this replica has caught up with it by then.
 pub(super) struct Want {
@@ -56,6 +60,8 @@ struct Flight {
 struct Source {
     queue: VecDeque<Want>,
     flight: Option<Flight>,
+    /// The ids of flights that timed out. Their copies are as good as any.
+    late: VecDeque<u64>,
     timeouts: u8,
     rests_until: Time,
 }
@@ -64,6 +70,13 @@ struct Source {
 pub(super) struct Fetcher {
     sources: [Source; REPLICAS],
     is_urgent: bool,
+}
+
+impl Replica {
+    /// Bytes have come from a peer that complete no answer yet.
+    pub fn hear_part_of_answer(&mut self, now: Time, peer: u8) {
+        self.core.liveness.heard_part(peer, now);
+    }
 }
 
 impl Fetcher {
@@ -92,15 +105,40 @@ impl Fetcher {
     }
 
     pub fn awaits(&self, peer: u8, id: u64) -> bool {
-        self.sources[usize::from(peer)].flight.as_ref().is_some_and(|flight| flight.id == id)
+        let Source { flight, late, .. } = &self.sources[usize::from(peer)];
+        flight.as_ref().is_some_and(|flight| flight.id == id) || late.contains(&id)
+    }
+
+    /// About how many updates this replica would have to store. A value counts as one for each kilobyte.
+    pub fn updates_lacking(&self, core: &Core) -> u64 {
+        let lacking = |want: &Want| match &want.summary {
+            _ if !core.lacks(&want.summary) => 0,
+            RecordSummary::Channel(theirs) => {
+                theirs.update_count().saturating_sub(core.record(theirs.id).saved_count()).max(1)
+            }
+            RecordSummary::Value(_) => (MAX_VALUE_BYTES >> 10) as u64,
+        };
+        self.sources.iter().map(|source| source.queue.iter().map(lacking).sum()).max().unwrap_or(0)
+    }
+
+    /// Forgets what need not be copied, up to the first record that must. It sends nothing.
+    pub fn skip_needless(&mut self, core: &Core) {
+        for source in &mut self.sources {
+            while source.queue.pop_front_if(|want| !core.lacks(&want.summary)).is_some() {}
+        }
     }
 
     /// Gives up on late batches, and sends a batch to each live peer that has none.
     pub fn pump(&mut self, core: &mut Core) {
         for peer in core.peers() {
             let source = &mut self.sources[usize::from(peer)];
-            if let Some(flight) = source.flight.take_if(|flight| flight.expires <= core.now) {
+            let may_be_arriving = !self.is_urgent && core.liveness.is_sending(peer, core.now);
+            if let Some(flight) =
+                source.flight.take_if(|flight| flight.expires <= core.now && !may_be_arriving)
+            {
                 source.timeouts = source.timeouts.saturating_add(1);
+                source.late.truncate(LATE_BATCHES - 1);
+                source.late.push_front(flight.id);
                 self.land(peer, flight, 0);
             }
         }
@@ -120,9 +158,14 @@ impl Fetcher {
         let Fetched { copies, values, covered } = fetched;
         let first_timeout = self.first_timeout();
         let source = &mut self.sources[usize::from(peer)];
-        let Some(flight) = source.flight.take_if(|flight| flight.id == id) else { return };
+        let flight = source.flight.take_if(|flight| flight.id == id);
+        if flight.is_none()
+            && source.late.iter().position(|late| *late == id).map(|at| source.late.remove(at)).is_none()
+        {
+            return;
+        }
         // A peer that is merely slow keeps its longer timeout, or it would do most batches twice.
-        if core.now < flight.sent + first_timeout {
+        if flight.as_ref().is_some_and(|flight| core.now < flight.sent + first_timeout) {
             source.timeouts = 0;
         }
         // Its history has a gap there, so the others go first while it mends.
@@ -130,10 +173,17 @@ impl Fetcher {
             source.timeouts = source.timeouts.max(1);
             source.rests_until = core.now + first_timeout;
         }
-        source.queue.extend(copies.into_iter().filter_map(|copy| core.take_copy(copy)));
+        for rest in copies.into_iter().filter_map(|copy| core.take_copy(copy)) {
+            // A late batch's records were queued again, from before the history that has just come.
+            if flight.is_none() {
+                source.queue.retain(|want| {
+                    want.summary.id() != rest.summary.id() || want.history_from > rest.history_from
+                });
+            }
+            source.queue.push_back(rest);
+        }
         values.into_iter().for_each(|value| values::take_copy(core, value));
-        self.land(peer, flight, covered as usize);
-        self.pump(core);
+        flight.into_iter().for_each(|flight| self.land(peer, flight, covered as usize));
     }
 
     fn first_timeout(&self) -> Duration {

@@ -8,9 +8,13 @@ use super::core::Core;
 use crate::{Birth, Change, Lineage, Lives, Meta, Vector};
 
 pub(super) fn keep_origin(core: &mut Core) {
-    let meta = core.image.meta;
+    let (mut meta, me) = (core.image.meta, core.index);
     let origin = Lives::from(&meta.vector);
     if meta.birth == Some(Birth::FIRST_RELEASE) && meta.origin.is_empty() && !origin.is_empty() {
+        // That release kept no account of rejoins. This one exposes the stores that this replica ran on earlier.
+        if meta.trusted {
+            meta.rejoined.0[usize::from(me)] = meta.vector.of(me);
+        }
         core.commit(Change::Meta(Meta { origin, ..meta }));
     }
 }

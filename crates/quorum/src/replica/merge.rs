@@ -6,6 +6,10 @@ use super::{
 };
 use crate::{Change, Page, RecordId, Request, Scope, Time, Vector, poll::Poll};
 
+/// What a full disk may copy for one page, into the room that is kept for freezes: about a megabyte. That covers the
+/// updates that were in flight when the disks filled.
+const UPDATES_INTO_RESERVE: u64 = 1024;
+
 pub(super) struct Merge {
     id: u64,
     pub scope: Scope,
@@ -20,6 +24,8 @@ struct Copying {
     vector: Vector,
     end: Option<RecordId>,
     channels: u64,
+    /// Worked out when the disk is first found full.
+    fits_reserve: Option<bool>,
 }
 
 pub(super) enum Step {
@@ -68,7 +74,7 @@ impl Merge {
             if !core.liveness.is_live(peer, core.now) {
                 // So that it is asked the moment it is back.
                 self.poll.ask_again(peer);
-            } else if self.poll.take_due(peer, core.now) {
+            } else if !core.liveness.is_sending(peer, core.now) && self.poll.take_due(peer, core.now) {
                 let (scope, rejoined) = (self.scope.clone(), Box::new(core.image.meta.rejoined));
                 let request = Request::Page { scope, rejoined, readmit: self.asks_readmission };
                 core.ask_after_flush(peer, self.id, request);
@@ -119,7 +125,11 @@ impl Merge {
     /// To be called only once the pages are a quorum.
     pub fn copy(&mut self, core: &mut Core) -> Step {
         let copying = self.copying.get_or_insert_with(|| Copying::begin(core, &self.poll));
-        copying.fetcher.pump(core);
+        if copying.has_room(core) {
+            copying.fetcher.pump(core)
+        } else {
+            copying.fetcher.skip_needless(core)
+        }
         let owing: Vec<_> = core.peers().filter(|peer| !copying.fetcher.is_done(*peer)).collect();
         let gone = |peer: &u8| {
             !core.liveness.is_live(*peer, core.now) || core.vector().of(*peer) != copying.vector.of(*peer)
@@ -133,9 +143,16 @@ impl Merge {
 }
 
 impl Copying {
+    /// A disk that used up its reserve could flush nothing, and so give no vote on a close and no page after a blackout.
+    fn has_room(&mut self, core: &Core) -> bool {
+        let fits = || self.fetcher.updates_lacking(core) <= UPDATES_INTO_RESERVE;
+        !core.disk.is_full || (!core.spares_reserve() && *self.fits_reserve.get_or_insert_with(fits))
+    }
+
     fn begin(core: &mut Core, poll: &Poll<Page>) -> Self {
         let end = poll.answers().filter_map(|(_, page)| page.end).min();
-        let mut copying = Self { fetcher: Fetcher::default(), vector: core.vector(), end, channels: 0 };
+        let mut copying =
+            Self { fetcher: Fetcher::default(), vector: core.vector(), end, channels: 0, fits_reserve: None };
         let mut meta = core.image.meta;
         for (peer, page) in poll.answers() {
             (meta.promised, meta.announced) =

@@ -52,7 +52,7 @@ use self::{
     mender::Mender,
     merge::Merge,
     orders::Order,
-    rejoin::Rejoin,
+    rejoin::{Herald, Rejoin},
     rounds::{Phase, Purpose, Rounds},
     setback::Recovery,
     twins::Twins,
@@ -75,6 +75,7 @@ pub struct Replica {
     undelivered: hung::Undelivered,
     catch_up: CatchUp,
     rejoin: Option<Rejoin>,
+    herald: Herald,
     exclusion: Exclusion,
     recovery: Recovery,
     twins: Twins,
@@ -103,6 +104,7 @@ impl Replica {
         let proven = condition == Condition::Witnessed && image.meta.trusted;
         let closing: Vec<_> =
             image.channels.unordered().filter(|record| record.seal.is_some()).cloned().collect();
+        let started_whole = condition != Condition::Blank && !image.meta.blank;
         let core = Core::new(index, signer, image, random_seed, now);
         let mut replica = Self {
             rounds: Rounds::default(),
@@ -111,6 +113,7 @@ impl Replica {
             mender: Mender::default(),
             undelivered: hung::Undelivered::default(),
             rejoin: None,
+            herald: Herald::default(),
             exclusion: Exclusion::new(now),
             recovery: Recovery::default(),
             twins: Twins::default(),
@@ -125,6 +128,7 @@ impl Replica {
             pulses: vitals::Pulses::default(),
             core,
         };
+        replica.core.started_whole = started_whole;
         if setback::is_open(&replica.core) {
             setback::tell_watcher(&mut replica.core);
         }
@@ -196,12 +200,12 @@ impl Replica {
             rejoin.tick(core);
         }
         self.exclusion.tick(core);
+        self.herald.tick(core);
         self.recovery.copy(core);
         setback::start_looks(core, &mut self.rounds);
         // A rejoin that is getting on copies everything anyway.
         let follow_peers = self.rejoin.as_ref().is_none_or(|rejoin| rejoin.is_stuck(now));
-        // On a full disk, copies of updates would use up the room that is kept for freezes.
-        self.catch_up.tick(core, follow_peers && !core.disk.is_full);
+        self.catch_up.tick(core, follow_peers);
         self.follow_up();
     }
 
@@ -447,6 +451,7 @@ impl Replica {
             Request::Ping => self.pong(reply),
             Request::Decide(decision) => self.decide(reply, decision),
             Request::Prove(_) => core.answer_now(reply, Answer::Behind),
+            Request::Rejoined(theirs) => self.merge_rejoined(&theirs),
             Request::Setback(theirs) => {
                 if let Address::Replica(peer) = reply.to {
                     setback::hear(core, peer, *theirs);
@@ -533,7 +538,11 @@ impl Replica {
                 self.exclusion.hear_pong(core, peer, serving, unheard);
                 core.epochs.hear_peer(promised);
                 core.liveness.set_serving(peer, serving);
-                self.saving.hear_pong(peer, has_room);
+                if has_room {
+                    core.full_replicas.remove(peer)
+                } else {
+                    core.full_replicas.insert(peer)
+                }
                 core.height.reported(peer, height, core.now);
             }
             Answer::Changes(listing) => self.catch_up.listed(core, peer, id, listing),
@@ -601,14 +610,10 @@ impl Replica {
                     }
                 }
                 Purpose::Suspicion => {
-                    let was_open = setback::is_open(core);
-                    setback::looked(core, ended.id, ended.result.as_ref().ok().map(|agreed| &agreed.view));
-                    if let Some(text) = decisions::setback_status(core)
-                        .alarm()
-                        .filter(|_| !was_open && setback::is_open(core))
-                    {
-                        self.events.push(Event::Alarm { channel: Some(ended.id), text });
-                    }
+                    let view = ended.result.as_ref().ok().map(|agreed| &agreed.view);
+                    setback::looked(core, ended.id, view)
+                        .into_iter()
+                        .for_each(|alarm| self.events.push(alarm));
                 }
                 Purpose::Freeze => self.freezer.advance(core, &mut self.rounds, ended),
             }

@@ -15,14 +15,15 @@ pub(super) struct Voucher {
     pub excluded: ReplicaSet,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Store {
-    /// Nothing is known against it.
-    Whole,
+#[derive(Clone, Copy)]
+pub(super) struct Store {
     /// It was found empty, damaged or old.
-    Lost,
-    /// It is lost, and the operator has said that the disk which it stands in for is gone for good.
-    Replaced,
+    pub is_lost: bool,
+    /// The operator has said that the disk which it stands in for is gone for good.
+    pub is_replaced: bool,
+    /// It has brought back a state that the cluster had lost. It is old only beside the backup that stood in for it,
+    /// and if three such stores stopped the cluster for good, so would all the right disks.
+    pub has_returned: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,16 +45,6 @@ pub(super) enum Lack {
     Stores,
 }
 
-impl Store {
-    pub fn new(is_lost: bool, is_replaced: bool) -> Self {
-        match (is_lost, is_replaced) {
-            (false, _) => Self::Whole,
-            (true, false) => Self::Lost,
-            (true, true) => Self::Replaced,
-        }
-    }
-}
-
 /// Comparing all five takes the whole stores at their word, though one may be silently old. That is harmless only
 /// while it is not the last holder of an update, so a lost store, which may just be unmounted, needs the operator's word.
 ///
@@ -66,15 +57,16 @@ pub(super) fn quorum(
     // A peer that still excludes this replica is telling others that it has no vote.
     let pages = pages.filter(|page| !page.excluded.contains(me));
     let trusted = pages.clone().filter(|page| page.is_trusted);
-    let stores = pages.clone().filter(|page| !page.is_trusted).map(|page| page.store).chain([mine]);
+    let doubted = pages.clone().filter(|page| !page.is_trusted).map(|page| page.store).chain([mine]);
+    let lost = doubted.filter(|store| store.is_lost);
     let lack = match () {
         () if trusted.clone().count() >= MAJORITY => return Ok(Quorum::Full),
         () if pages.count() < REPLICAS - 1 => Lack::Pages,
-        () if stores.clone().filter(|store| *store != Store::Whole).count() > BAD_DISKS => Lack::Stores,
-        () if stores.clone().any(|store| store == Store::Lost) => Lack::Replacement,
+        () if lost.clone().filter(|store| !store.has_returned).count() > BAD_DISKS => Lack::Stores,
+        () if lost.clone().any(|store| !store.is_replaced) => Lack::Replacement,
         () => return Ok(Quorum::Full),
     };
     let excluders = |absent: u8| trusted.clone().filter(|page| page.excluded.contains(absent)).count();
     let absent = ReplicaSet::ALL.iter().filter(|absent| excluders(*absent) >= MAJORITY - 1).last();
-    absent.filter(|_| mine == Store::Whole).map(Quorum::Without).ok_or(lack)
+    absent.filter(|_| !mine.is_lost).map(Quorum::Without).ok_or(lack)
 }

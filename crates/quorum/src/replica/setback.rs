@@ -14,8 +14,8 @@ use super::{
     rounds::{Phase, Purpose, Rounds},
 };
 use crate::{
-    Action, Answer, Change, Channel, MAJORITY, Meta, Notice, Proof, Proven, RecordId, Refusal, Request,
-    Scope, Setback, Time, Verdict, job::ReplyTo, proof::MAX_PROOFS,
+    Action, Answer, Change, Channel, Event, MAJORITY, Meta, Notice, Proof, Proven, RecordId, Refusal,
+    Request, Scope, Setback, Time, Verdict, job::ReplyTo, proof::MAX_PROOFS,
 };
 
 /// Past this a proof is not kept, and its sender asks again.
@@ -62,6 +62,10 @@ pub(super) fn holds_closes(core: &Core) -> bool {
 
 pub(super) fn is_open(core: &Core) -> bool {
     core.image.meta.setback.is_some_and(|setback| setback.is_open())
+}
+
+pub(super) fn has_returned(core: &Core, replica: u8) -> bool {
+    core.image.meta.setback.is_some_and(|setback| setback.is_open() && setback.returned.contains(replica))
 }
 
 /// Whether a proof that is not settled yet speaks against freezing the channel at this state.
@@ -118,29 +122,28 @@ pub(super) fn start_looks(core: &mut Core, rounds: &mut Rounds) {
         matches!(suspicion.stage, Stage::LookingFor(_))
             || !image.channels.get(id).is_some_and(|record| record.reaches(suspicion.proven))
     });
-    if !core.trusted.anything() {
-        return;
-    }
+    let may_look = core.trusted.anything();
     let all = &mut core.suspicions.0;
     let looking = all.values().filter(|suspicion| matches!(suspicion.stage, Stage::LookingFor(_))).count();
-    let due = all.iter_mut().filter(|(_, one)| matches!(one.stage, Stage::Due(at) if at <= core.now));
+    let due =
+        all.iter_mut().filter(|(_, one)| may_look && matches!(one.stage, Stage::Due(at) if at <= core.now));
     for (id, suspicion) in due.take(MAX_LOOKS - looking) {
         suspicion.stage = Stage::LookingFor(suspicion.proven);
         rounds.queue(*id, Purpose::Suspicion, Phase::Look { trusted_only: true });
     }
 }
 
-/// `view` is that of three trusted replicas, or `None` if they did not answer.
-pub(super) fn looked(core: &mut Core, id: ChannelId, view: Option<&Channel>) {
-    let Some(suspicion) = core.suspicions.0.get_mut(&id) else { return };
-    let Stage::LookingFor(proven) = suspicion.stage else { return };
+/// `view` is that of three trusted replicas, or `None` if they did not answer. Returns an alarm if they lack the state.
+pub(super) fn looked(core: &mut Core, id: ChannelId, view: Option<&Channel>) -> Option<Event> {
+    let suspicion = core.suspicions.0.get_mut(&id)?;
+    let Stage::LookingFor(proven) = suspicion.stage else { return None };
     suspicion.stage = Stage::Due(core.now + TIME_TO_CATCH_UP);
-    let Some(view) = view else { return };
+    let view = view?;
     if suspicion.proven == proven {
         core.suspicions.0.remove(&id);
     }
     if view.reaches(proven) {
-        return;
+        return None;
     }
     let known = core.image.meta.setback;
     if !known.is_some_and(|setback| setback.explains(&core.vector())) {
@@ -150,6 +153,11 @@ pub(super) fn looked(core: &mut Core, id: ChannelId, view: Option<&Channel>) {
     // The channel keeps its proof for ever, whatever the operator decides about the others.
     let record = Arc::new(Channel { proven, ..Channel::empty(id) });
     core.commit(Change::Merge { record, history: Vec::new() });
+    let text = format!(
+        "Channel {id} is proven to have had a later state than the cluster holds, so our commitment is revoked. \
+         Ask the peer to force-close."
+    );
+    Some(Event::Alarm { channel: Some(id), text })
 }
 
 /// Takes in what a peer knows.
@@ -158,7 +166,11 @@ pub(super) fn merge(core: &mut Core, theirs: Setback) {
     let mut merged = known.map_or(theirs, |mine| mine.merged(theirs));
     // A store that has only just started has copied nothing yet, so it brought the state with it.
     let is_news = known.is_none_or(|mine| mine.number < theirs.number);
-    if is_news && !core.trusted.anything() && core.record(theirs.channel).reaches(theirs.proven) {
+    let is_fresh = core.started_whole && !core.trusted.anything();
+    // The last update before a blackout is mostly an unchecked tail.
+    let record = core.record(theirs.channel);
+    let has_state = record.pruned || record.states().any(|state| theirs.proven.is_reached_by(Some(state)));
+    if is_news && is_fresh && has_state {
         merged.returned.insert(core.index);
     }
     keep(core, merged);

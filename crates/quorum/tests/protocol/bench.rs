@@ -102,6 +102,7 @@ pub struct Bench {
     flying: VecDeque<(Address, Address, Message)>,
     results: BTreeMap<Ticket, Result<Reply, Error>>,
     starts: u64,
+    silenced: usize,
 }
 
 pub fn new_signer(index: u8) -> Arc<Signer> {
@@ -140,6 +141,7 @@ impl Bench {
             flying: VecDeque::new(),
             results: BTreeMap::new(),
             starts: 0,
+            silenced: 0,
         };
         replicas().for_each(|index| bench.restore(index, disk.clone()));
         replicas().for_each(|index| bench.show_chain(index, HEIGHT));
@@ -151,10 +153,7 @@ impl Bench {
     }
 
     pub fn found(&mut self, founders: Vector) {
-        let message =
-            Message { id: 0, head: Head::default(), body: Body::Request(Request::Found(founders.into())) };
-        self.replicas[usize::from(FOUNDER)].as_mut().unwrap().receive(self.now, NOBODY, message);
-        self.deliver();
+        self.request(FOUNDER, Request::Found(founders.into()));
     }
 
     pub fn bootstrap(&mut self) -> Birth {
@@ -187,11 +186,24 @@ impl Bench {
         self.replicas[usize::from(index)] = None;
     }
 
-    pub fn decide(&mut self, index: u8, decision: Decision) {
-        let message =
-            Message { id: 0, head: Head::default(), body: Body::Request(Request::Decide(decision)) };
+    /// Sends a request from a client that waits for no answer.
+    pub fn request(&mut self, index: u8, request: Request) {
+        let message = Message { id: 0, head: Head::default(), body: Body::Request(request) };
         self.replicas[usize::from(index)].as_mut().unwrap().receive(self.now, NOBODY, message);
         self.deliver();
+    }
+
+    pub fn decide(&mut self, index: u8, decision: Decision) {
+        self.request(index, Request::Decide(decision));
+    }
+
+    /// The writers so far are heard no more.
+    pub fn silence_writers(&mut self) {
+        self.silenced = self.writers.len();
+    }
+
+    pub fn trusted(&self) -> Vec<u8> {
+        replicas().filter(|index| self.status(*index).trust == Trust::Trusted).collect()
     }
 
     /// The operator's `replace`.
@@ -311,7 +323,7 @@ impl Bench {
         (0..time.as_millis() / step.as_millis()).for_each(|_| self.step(step));
     }
 
-    fn step(&mut self, time: Duration) {
+    pub fn step(&mut self, time: Duration) {
         self.now += time;
         self.replicas.iter_mut().flatten().for_each(|replica| replica.set_cover(self.now, Some(COVER)));
         self.replicas.iter_mut().flatten().for_each(|replica| replica.tick(self.now));
@@ -350,6 +362,7 @@ impl Bench {
             match self.flying.pop_front() {
                 None => return,
                 Some((_, NOBODY, _)) => {}
+                Some((Address::Client(from), ..)) if from < self.silenced as u64 => {}
                 Some((from, to, message)) if !(self.passes)(from, to, &message) => {
                     assert!(self.held.len() < 1 << 20, "messages go round without end");
                     self.held.push((from, to, message))

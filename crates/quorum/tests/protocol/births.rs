@@ -24,10 +24,6 @@ fn start_empty(bench: &mut Bench) -> [Disk; 5] {
     real
 }
 
-fn trusted(bench: &Bench) -> Vec<u8> {
-    replicas().filter(|index| bench.status(*index).trust == Trust::Trusted).collect()
-}
-
 /// Brings the disks back, the stale ones first. Until a third is back, every replica tries to freeze `A`.
 fn return_one_by_one(bench: &mut Bench, real: &[Disk; 5]) {
     for index in replicas().rev() {
@@ -48,7 +44,7 @@ fn return_one_by_one(bench: &mut Bench, real: &[Disk; 5]) {
 fn five_empty_stores_do_not_serve_and_the_real_ones_go_on() {
     let mut bench = with_two_stale();
     let real = start_empty(&mut bench);
-    assert_eq!(trusted(&bench), [0_u8; 0]);
+    assert_eq!(bench.trusted(), [0_u8; 0]);
     return_one_by_one(&mut bench, &real);
 }
 
@@ -84,7 +80,7 @@ fn stores_of_two_births_leave_each_other_as_they_are() {
     let before = bench.disks.clone();
     bench.advance(node, B, 1);
     bench.wait(3000);
-    assert_eq!((trusted(&bench), bench.status(3).live_peers), (vec![0, 1, 2], vec![4]));
+    assert_eq!((bench.trusted(), bench.status(3).live_peers), (vec![0, 1, 2], vec![4]));
     assert!((0..3).all(|index| bench.disks[index].image.channels.get(&A).is_none()));
     assert!((3..5).all(|index| bench.disks[index].image == before[index].image));
 }
@@ -109,7 +105,7 @@ fn three_empty_stores_and_two_stale_ones_wait_for_a_real_one() {
         bench.restore(index, Disk { image, ..Disk::default() });
     }
     bench.wait(3000);
-    assert_eq!(trusted(&bench), [0_u8; 0]);
+    assert_eq!(bench.trusted(), [0_u8; 0]);
     assert!(matches!(bench.status(0).trust, Trust::Doubted { too_many_lost: true, .. }));
     assert_eq!(Bootstrap::of(&bench.lineages()), Err(NotEmpty::Remnant(3)));
     bench.restore(1, real[1].clone());
@@ -134,7 +130,7 @@ fn a_disk_that_returns_after_its_replacement_counts_as_lost() {
     bench.wait(100);
     (0..3).for_each(|index| bench.replace(index));
     bench.wait(3000);
-    assert_eq!(trusted(&bench), [0_u8; 0]);
+    assert_eq!(bench.trusted(), [0_u8; 0]);
     bench.restore(1, current);
     bench.wait(3000);
     assert_eq!(bench.close(0, A), Ok(1));
@@ -154,7 +150,7 @@ fn a_founding_ends_by_itself_and_a_repeat_draws_no_second_birth() {
     bench.found(founders);
     bench.heal();
     bench.wait(1000);
-    assert_eq!(trusted(&bench).len(), 5);
+    assert_eq!(bench.trusted().len(), 5);
     assert_eq!(array::from_fn(|index| bench.status(index as u8).birth), [Some(birth); 5]);
 }
 

@@ -189,3 +189,54 @@ fn three_hung_replicas_complete_a_penalty_s_look_with_nothing_flushed() {
     assert_eq!(Vec::from_iter(views.iter().map(|view| view.saved_count())), [2]);
     assert_eq!(replicas[4].image().channels[&A].saved_count(), 1, "a state was taken without its history");
 }
+
+/// Restarts these replicas with no witness, on disks that are full.
+fn reboot_full(bench: &mut Bench, full: Range<u8>) {
+    for index in full {
+        bench.start(index, Condition::Unproven);
+        set_disk(bench, index.into(), &DiskStatus { is_full: true, ..DiskStatus::default() });
+    }
+    bench.wait(1500);
+}
+
+#[test]
+fn a_full_disk_copies_nothing_while_three_others_have_room() {
+    let mut bench = Bench::new();
+    reboot_full(&mut bench, 0..1);
+    assert_eq!(bench.status(0).trust, Trust::Trusted, "there was nothing to copy");
+    (1..4).for_each(|htlcs| bench.advance(0, A, htlcs));
+    let facts = vec![Fact::Revocation(bench.peers[&A].state_at(2).unwrap().revocation())];
+    bench.run(0, Operation::Facts { channel: A, facts }).unwrap();
+    reboot_full(&mut bench, 0..1);
+    bench.advance(0, A, 1);
+    bench.wait(200);
+    assert_eq!((bench.record(0, A).saved_count(), bench.trusted()), (1, vec![1, 2, 3, 4]));
+    set_disk(&mut bench, 0, &DiskStatus::default());
+    bench.wait_until(|bench| bench.trusted().len() == 5);
+}
+
+#[test]
+fn after_a_blackout_full_disks_copy_a_little_and_not_a_lot() {
+    let mut bench = Bench::new();
+    bench.connect_only(&[1, 2, 3, 4]);
+    (100..1200).for_each(|id| bench.open(channel::ChannelId(id)));
+    bench.wait(200);
+    bench.connect_only(&[2, 3, 4]);
+    bench.advance(0, A, 1);
+    replicas().for_each(|index| bench.kill(index));
+    bench.heal();
+    reboot_full(&mut bench, 0..5);
+    assert_eq!((bench.status(0).open, bench.trusted()), (2, vec![1, 2, 3, 4]));
+    assert_eq!(bench.close(0, A), Ok(1));
+}
+
+#[test]
+fn a_gap_is_not_given_up_while_two_disks_may_only_be_unmounted() {
+    let mut bench = with_history();
+    (2..5).for_each(|index| lose_rows(&mut bench, index, 5..9));
+    (2..5).for_each(|index| bench.start(index, Condition::Unproven));
+    (0..2).for_each(|index| bench.restore(index, Disk::default()));
+    bench.wait(100);
+    mend_for_two_seconds(&mut bench);
+    assert!(bench.disks[2..].iter().all(has_gaps));
+}

@@ -76,6 +76,32 @@ fn a_replica_is_excluded_after_ten_minutes() {
 }
 
 #[test]
+fn one_that_returns_after_a_minute_makes_a_majority_with_two_others() {
+    let mut bench = Bench::new();
+    bench.kill(0);
+    bench.idle(Duration::from_secs(60));
+    [2, 3].into_iter().for_each(|index| bench.kill(index));
+    bench.start(0, Condition::Witnessed);
+    bench.wait(100);
+    bench.advance(0, A, 1);
+}
+
+#[test]
+fn the_operator_s_order_excludes_an_absent_replica_and_lapses_for_a_running_one() {
+    let mut bench = Bench::new();
+    let order =
+        |bench: &mut Bench, absent| (1..5).for_each(|index| bench.decide(index, Decision::Exclude(absent)));
+    [0, 200].into_iter().for_each(|absent| order(&mut bench, absent));
+    bench.wait(1500);
+    bench.kill(0);
+    bench.wait(3000);
+    assert!(!bench.disks[1].image.meta.vector.of(0).is_retired());
+    order(&mut bench, 0);
+    bench.wait(100);
+    assert!((1..5).all(|index| bench.status(index).excluded == [0]));
+}
+
+#[test]
 fn an_exclusion_outlasts_a_crash() {
     let mut bench = without(&[2, 3, 4]);
     bench.start(2, Condition::Witnessed);

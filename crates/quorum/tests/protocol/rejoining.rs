@@ -215,3 +215,44 @@ fn a_peer_that_sends_no_copies_does_not_hold_up_a_rejoin() {
     bench.wait(400);
     assert_eq!((bench.status(0).trust, bench.held.len()), (Trust::Trusted, 1));
 }
+
+/// An empty replica 4 rejoins, while each answer with records or summaries takes `delay_ms` to reach it. Returns how many
+/// there were.
+fn rejoin_over_a_slow_line(delay_ms: u64, shows_progress: bool) -> usize {
+    let mut bench = Bench::new();
+    (100..700).for_each(|id| bench.open(ChannelId(id)));
+    bench.wait(200);
+    bench.pass_only(|_, to, message| {
+        let is_long = matches!(message.body, Body::Answer(Answer::Page(_) | Answer::Copies { .. }));
+        to != Address::Replica(4) || !is_long
+    });
+    bench.restore(4, Disk::default());
+    let (mut line, mut carried) = (std::collections::VecDeque::new(), 0);
+    for tick in 0..12 * delay_ms / 10 {
+        bench.step(std::time::Duration::from_millis(10));
+        line.extend(bench.held.drain(..).map(|(from, _, message)| (tick + delay_ms / 10, from, message)));
+        let (replica, now) = (bench.replicas[4].as_mut().unwrap(), bench.now);
+        while let Some((_, from, message)) = line.pop_front_if(|(due, ..)| *due <= tick) {
+            replica.receive(now, from, message);
+            carried += 1;
+        }
+        for (_, from, _) in line.iter().filter(|_| shows_progress) {
+            let Address::Replica(from) = from else { unreachable!() };
+            replica.hear_part_of_answer(now, *from);
+        }
+        if bench.status(4).trust == Trust::Trusted {
+            return carried;
+        }
+    }
+    panic!("the rejoin never ended");
+}
+
+#[test]
+fn an_answer_that_is_arriving_is_not_asked_for_again() {
+    assert!(rejoin_over_a_slow_line(3000, true) <= 12);
+}
+
+#[test]
+fn copies_that_come_after_the_longest_timeout_still_count() {
+    rejoin_over_a_slow_line(9000, false);
+}

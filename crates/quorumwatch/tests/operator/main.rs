@@ -2,6 +2,7 @@
 
 mod bootstrap;
 mod commands;
+mod decisions;
 mod fee_wallet;
 mod floods;
 mod gateway;

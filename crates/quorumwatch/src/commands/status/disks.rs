@@ -8,7 +8,8 @@ use crate::text::{count, grouped};
 const LOW_BYTES: u64 = 10 << 30;
 
 const HUNG: &str = "The log is not being flushed. Check the disk, or replace the machine.";
-const FULL: &str = "The disk is full. Closes and penalties go on, and updates resume once there is room.";
+const FULL: &str =
+    "The disk is full, so the replica takes no updates, and may not finish a rejoin. Make room.";
 
 pub fn summary(disk: &DiskStatus) -> Option<String> {
     match disk {

@@ -1,0 +1,57 @@
+//! A cluster that is proven to have lost updates publishes no commitment, and claims all else.
+
+use channel::ChannelId;
+use quorum::{Condition, Decision, replicas};
+
+use crate::cheats::revoked;
+use crate::world::{Disk, World};
+
+fn backups(world: &World) -> Vec<Disk> {
+    world.machines.iter().map(|machine| machine.disk.clone()).collect()
+}
+
+/// Moves the channel on, and puts every store back. The node's receipts then show the loss.
+fn lose_an_update(world: &mut World, id: ChannelId, backups: Vec<Disk>) {
+    world.update(id, 0, 500);
+    for (index, disk) in replicas().zip(backups) {
+        world.machine(index).disk = disk;
+        world.start(index, Condition::Unproven);
+    }
+    world.wait(1000);
+    assert!(world.full_status(0).recovery.setback.is_some());
+}
+
+fn accept_the_loss(world: &mut World) {
+    let head = quorum::Head::default();
+    let body = quorum::Body::Request(quorum::Request::Decide(Decision::AcceptLoss { setback: 1 }));
+    let now = world.now;
+    let (replica, ..) = world.machine(0).running.as_mut().unwrap();
+    replica.receive(now, quorum::Address::Client(0), quorum::Message { id: 0, head, body });
+}
+
+#[test]
+fn a_cheat_is_punished_while_due_and_frozen_channels_wait_for_the_operator() {
+    let mut world = World::new();
+    let cheated = revoked(&mut world, 2);
+    let [outdated, due, frozen] = [(); 3].map(|()| world.open());
+    [outdated, due].into_iter().for_each(|id| world.update(id, 6, 40));
+    // It is frozen, and its commitment has yet to go out.
+    world.machines.iter_mut().for_each(|machine| machine.is_read_only = true);
+    world.close(&[frozen], 6);
+    world.wait(500);
+    let backups = backups(&world);
+    lose_an_update(&mut world, outdated, backups);
+    world.machines.iter_mut().for_each(|machine| machine.is_read_only = false);
+    world.restart_all();
+
+    let cheat = world.publish(cheated, 1).tx;
+    world.mine(3);
+    assert!(world.is_punished(&cheat));
+    world.mine(60);
+    assert_eq!([outdated, due, frozen].map(|id| world.is_closed(id)), [false; 3]);
+
+    accept_the_loss(&mut world);
+    world.wait(20_000);
+    world.mine(6);
+    assert_eq!([outdated, due, frozen].map(|id| world.is_closed(id)), [false, true, true]);
+}
