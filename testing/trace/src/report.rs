@@ -84,7 +84,7 @@ impl fmt::Display for Stall {
             StallCause::LostDisk => "an empty or old disk had to rejoin",
             StallCause::Reboot => "a machine that had lost power had to prove its disk current",
             StallCause::Exclusion => "a replica had been away for long enough to be excluded",
-            StallCause::Unexplained => "no fault explains it",
+            StallCause::Unexplained => "no fault in the record explains it",
         };
         write!(f, "a connected majority saved nothing for {:.0} ms from {:.0} ms: {cause}", self.ms, self.t)
     }
