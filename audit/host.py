@@ -8,6 +8,7 @@ import signal
 import subprocess
 import threading
 import time
+import traceback
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -52,8 +53,11 @@ class Host:
                 self.process.send_signal(signal.SIGSTOP if op == "pause" else signal.SIGCONT)
             case "backup" if self.process:
                 self.make("pause")
-                shutil.copytree(self.disk / "data", self.disk / "backup")
-                self.make("resume")
+                try:
+                    shutil.copytree(self.disk / "data", self.disk / "copying")
+                finally:
+                    self.make("resume")
+                (self.disk / "copying").rename(self.disk / "backup")
             case "disk_full":
                 _fill(ballast)
             case "disk_freed" if ballast.exists():
@@ -147,7 +151,12 @@ def main() -> None:
         due = zero + fault["s"] * 1000
         if fault.get("replica") == args.replica and fault["op"] not in OUTSIDE | OPERATOR and due > booted:
             host.watch_until(due)
-            host.make(fault["op"])
+            try:
+                host.make(fault["op"])
+            except (OSError, subprocess.CalledProcessError):
+                # The rest of the run is still worth having, and the record shows what was left out.
+                traceback.print_exc()
+                host.diary.note({"op": f"{fault['op']}_failed", "since": due, "at": now_ms()})
     host.watch_until(float("inf"))
 
 

@@ -102,7 +102,7 @@ def main() -> None:
     planning.add_argument("--rate", type=int, default=3000, help="updates a second")
     planning.add_argument("--start-file", required=True, help="a machine's schedule begins when this appears")
     planning.add_argument("--short", action="store_true", help="nine acts in place of fifteen")
-    planning.add_argument("--gap-s", type=float, default=3, help="the time between two acts")
+    planning.add_argument("--gap-s", type=float, default=8, help="between two acts, for rejoins to end")
     playing.add_argument("trace", type=Path)
     playing.add_argument("out", type=Path, help="the record's folder")
     args = parser.parse_args()

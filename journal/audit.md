@@ -372,6 +372,9 @@ A lost disk used to excuse a penalty whenever the other two had been away, thoug
 `replace` needs a person who knows which disks are gone, so the player's machine plays one. It answers `status`, except in acts that still hold a disk to put back. The record
 has those times, and a save that needed an empty store during one breaks the majority's promise. Four acts are new: a short absence, a planned repair, a third bad disk and two dead disks.
 
+In a trial on one overloaded machine a rejoin took over the 3 s between two acts, and the next act cut off the zone that it needed. The cluster then rightly waited for 67 s,
+through two acts that tested nothing, and the checker, which allows a rejoin 2 s, called that broken. The checker is unchanged, and the acts are now 8 s apart.
+
 ## The tests, from `4bd93d2` to `b12e5a8`
 
 They were read, not run. No limit, timing, workload, seed or assertion was loosened. `traces/`, the project's verdicts and
