@@ -19,7 +19,8 @@ const MAX_WAITING_LINES: usize = 1 << 16;
 /// How long an exit waits for the last lines to be read.
 const EXIT_PATIENCE: Duration = Duration::from_secs(1);
 
-pub const FOR_SERVERS: &str = "warn,quorumwatch=info";
+/// At every start the storage engine warns that its cache is too small for filters, which the store does not use.
+pub const FOR_SERVERS: &str = "warn,quorumwatch=info,lsm_tree::tree=error";
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Format {

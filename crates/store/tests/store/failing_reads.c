@@ -1,6 +1,6 @@
 /* Loaded into a test's child process, where it makes reads fail as a disk's do.
    FAILING_READS is "PART_OF_PATH ERRNO OFFSET SKIPPED COUNT". A read of such a file fails if it covers OFFSET, and any
-   read or open does if OFFSET is negative. The first SKIPPED of them succeed, and so do all after the next COUNT. */
+   read or open does if OFFSET is -1. The first SKIPPED of them succeed, and so do all after the next COUNT. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -18,6 +18,7 @@ static int fails(int fd, long at, size_t len) {
     sscanf(getenv("FAILING_READS"), "%127s %ld %ld %ld %ld", part, &number, &offset, &skipped, &count);
     snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
     if (readlink(link, path, sizeof path - 1) < 0 || !strstr(path, part)) return 0;
+    if ((offset == -2) != (at == -2)) return 0;
     if (offset >= 0 && (offset < at || offset >= at + (long)len)) return 0;
     long nth = __atomic_fetch_add(&seen, 1, __ATOMIC_RELAXED);
     if (nth < skipped || nth >= skipped + count) return 0;
@@ -34,6 +35,12 @@ ssize_t pread64(int fd, void *into, size_t len, off64_t at) {
 ssize_t read(int fd, void *into, size_t len) {
     __typeof__(read) *real = dlsym(RTLD_NEXT, "read");
     return fails(fd, lseek(fd, 0, SEEK_CUR), len) ? -1 : real(fd, into, len);
+}
+
+/* With an OFFSET of -2, only writes fail: those of part of a block, for which the kernel must read the rest. */
+ssize_t pwrite64(int fd, const void *from, size_t len, off64_t at) {
+    __typeof__(pwrite64) *real = dlsym(RTLD_NEXT, "pwrite64");
+    return (at | len) % 4096 && fails(fd, -2, 0) ? -1 : real(fd, from, len, at);
 }
 
 int open64(const char *path, int flags, ...) {

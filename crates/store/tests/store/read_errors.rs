@@ -18,6 +18,7 @@ use crate::{
 };
 
 const ANYWHERE: i64 = -1;
+const BEFORE_A_PARTIAL_WRITE: i64 = -2;
 const FOR_EVER: u32 = u32::MAX;
 
 static LIBRARY: LazyLock<PathBuf> = LazyLock::new(|| {
@@ -144,4 +145,13 @@ fn a_bad_sector_in_the_identity_or_a_spare_segment_costs_nothing() {
         assert!(run_child(&folders.config, part, Errno::IO, offset, (0, FOR_EVER)).contains("a read failed"));
         assert_eq!(assert_keeps_its_records(&folders, &model), 0);
     }
+}
+
+#[test]
+fn the_log_writes_whole_blocks_over_bad_sectors() {
+    let (folders, store, model) = Folders::filled(3);
+    drop(store);
+    let said = run_child(&folders.config, "/data/log/0", Errno::IO, BEFORE_A_PARTIAL_WRITE, (0, FOR_EVER));
+    assert!(said.contains("a read failed") && said.contains("Witnessed with damage in []"), "{said}");
+    assert_eq!(assert_keeps_its_records(&folders, &model), 0);
 }
