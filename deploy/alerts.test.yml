@@ -137,6 +137,21 @@ tests:
           - {labels: '{alertname="QuorumwatchWritersDuel"}', value: 1}
           - {labels: '{alertname="QuorumwatchStoresLost"}', value: 1}
 
+  - name: a lost store, a cluster that is behind, and a twin
+    interval: 1m
+    input_series:
+      - {series: 'quorumwatch_awaits_replace{instance="r2"}', values: 1x10}
+      - {series: 'quorumwatch_cluster_behind{instance="r2"}', values: 1x10}
+      - {series: 'quorumwatch_twins{instance="r2"}', values: 1x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="QuorumwatchNoMajority"}', value: 1}
+          - {labels: '{alertname="QuorumwatchAwaitsReplace", instance="r2"}', value: 1}
+          - {labels: '{alertname="QuorumwatchClusterBehind"}', value: 1}
+          - {labels: '{alertname="QuorumwatchTwin"}', value: 1}
+
   - name: the node's values near their limit
     interval: 1m
     input_series:

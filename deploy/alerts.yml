@@ -48,6 +48,28 @@ groups:
           summary: Three stores are empty or damaged, so the cluster cannot rejoin.
           action: Find the original disks. Restore no backup, and keep the remaining stores as they are.
 
+      - alert: QuorumwatchAwaitsReplace
+        expr: quorumwatch_awaits_replace == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has lost its store, and the cluster waits for an operator."
+          action: Mount its disk. Only if that is gone for good, do what `quorumwatch status` says.
+
+      - alert: QuorumwatchClusterBehind
+        expr: max(quorumwatch_cluster_behind) == 1
+        labels: {severity: page}
+        annotations:
+          summary: The cluster is proven to have lost updates, and closes no channel.
+          action: Start each replica on its newer store, one at a time. See the runbook.
+
+      - alert: QuorumwatchTwin
+        expr: max(quorumwatch_twins) > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: Two processes run as one replica.
+          action: "`quorumwatch status` names the replica. Switch off the copy, which holds the seed."
+
       - alert: QuorumwatchReplicaBehind
         expr: quorumwatch_lag_seconds > 30 and quorumwatch_trusted == 1
         for: 2m

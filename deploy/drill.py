@@ -143,6 +143,10 @@ def recover_from_blackout(site: Site) -> None:
             raise SystemExit("four rebooted replicas served without the fifth")
     site.install("replica4")
     site.start("replica4")
+    while site.status()["awaiting_replace"] != [4]:
+        if site.status()["serving"]:
+            raise SystemExit("an empty store counted before the operator had named it")
+    site.run("replace", "4", "--yes", "--dir", site.hosts / "operator")
     site.wait_until_ready()
 
 

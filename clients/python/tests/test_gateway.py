@@ -129,6 +129,15 @@ def test_a_bad_step_is_refused_with_its_cause_and_changes_nothing(cluster: Clust
     assert writer.update(channel.id, channel.peer.step(1, channel.points[1])).seq == 1
 
 
+def test_a_secret_from_a_peer_is_weighed(cluster: Cluster) -> None:
+    writer = Writer(cluster.start_gateway())
+    channel = open_channel(cluster, writer)
+    revocation = writer.update(channel.id, channel.peer.step(1, channel.points[1])).revocation
+    assert writer.check_secret(channel.id, revocation).verdict == pb.CheckSecretResponse.VERDICT_CURRENT
+    revocation.number += 1
+    assert writer.check_secret(channel.id, revocation).verdict == pb.CheckSecretResponse.VERDICT_NOT_OURS
+
+
 def test_a_second_gateway_fences_the_first_and_repeats_its_last_answer(cluster: Cluster) -> None:
     first_channel = cluster.start_gateway()
     first = Writer(first_channel)

@@ -6,23 +6,24 @@ use clap::{Parser, ValueEnum};
 use quorumwatch_sim::{Trouble, endure};
 
 /// Each runs on a thread of its own.
-const DELAYS: [(&str, Duration); 4] = [
+const DELAYS: [(&str, Duration); 3] = [
     ("no exclusion", Duration::MAX),
+    ("the default", quorum::EXCLUDE_AFTER),
     ("25 s", Duration::from_secs(25)),
-    ("2 s", Duration::from_secs(2)),
-    ("0.5 s", Duration::from_millis(500)),
 ];
 
 #[derive(Parser)]
 struct Args {
-    /// Ten-minute runs for each kind of trouble and each delay.
+    /// The kinds of trouble [default: all]
+    troubles: Vec<Trouble>,
+    /// Runs for each kind of trouble and each delay.
     #[arg(long, default_value_t = 20)]
     seeds: u64,
 }
 
 fn main() {
-    let Args { seeds } = Args::parse();
-    for trouble in Trouble::value_variants() {
+    let Args { troubles, seeds } = Args::parse();
+    for trouble in if troubles.is_empty() { Trouble::value_variants() } else { &troubles } {
         let measure = |(name, delay)| {
             let (mut stalled, mut connected) = (0.0, 0.0);
             for seed in 0..seeds {

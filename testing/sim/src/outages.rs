@@ -1,4 +1,4 @@
-//! Ten minutes of everyday faults on a calm network, to count the time in which a connected majority saves nothing.
+//! Everyday faults on a calm network, to count the time in which a connected majority saves nothing.
 
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use crate::{
     world::World,
 };
 
-const LASTS: Duration = Duration::from_secs(600);
+const MINUTE: Duration = Duration::from_secs(60);
 const STEP: Duration = ms(250);
 const ZONES: [&[u8]; 3] = [&[0, 1], &[2, 3], &[4]];
 
@@ -22,7 +22,9 @@ pub enum Trouble {
     Overlapping,
     /// One machine or zone after another is down for 1 to 3 minutes, with a fault of 1 to 30 s about every 30 s
     Repairs,
-    /// The same, but they are cut off and keep running
+    /// The same for four hours, with repairs of 1 to 2 hours
+    LongRepairs,
+    /// As `repairs`, but they are cut off and keep running
     LongPartitions,
     /// One zone after another is cut off for 1 to 60 s, each at the instant at which the last returns
     MovingPartitions,
@@ -52,12 +54,18 @@ struct Outage {
 }
 
 impl Trouble {
+    fn lasts(self) -> Duration {
+        MINUTE * if let Self::LongRepairs = self { 240 } else { 10 }
+    }
+
     fn draw(self, dice: &mut Dice) -> Vec<Outage> {
-        let (short, long) = ((ms(1_000), ms(30_000)), (ms(60_000), ms(180_000)));
+        let short = (ms(1_000), ms(30_000));
+        let long =
+            if let Self::LongRepairs = self { (MINUTE * 60, MINUTE * 120) } else { (MINUTE, MINUTE * 3) };
         let any = [Harm::Crash, Harm::PowerCut, Harm::PowerCut, Harm::Pause, Harm::Partition];
         let mut series = |harms: &[Harm], zones_percent, (shortest, longest), gap: Gap| {
             let (mut outages, mut from) = (Vec::new(), ms(5_000));
-            while from < LASTS {
+            while from < self.lasts() {
                 let victims = match dice.percent(zones_percent) {
                     true => dice.pick(&ZONES).iter().copied().collect(),
                     false => ReplicaSet::of(dice.replica()),
@@ -77,7 +85,7 @@ impl Trouble {
             outages
         };
         match self {
-            Self::Repairs => with_short_ones(Harm::PowerCut),
+            Self::Repairs | Self::LongRepairs => with_short_ones(Harm::PowerCut),
             Self::LongPartitions => with_short_ones(Harm::Partition),
             Self::Overlapping => series(&any, 40, short, Gap::BetweenStarts(ms(20_000))),
             Self::MovingPartitions => {
@@ -111,7 +119,7 @@ impl World {
         let (mut outages, began) = (trouble.draw(&mut Dice::new(seed)), self.now);
         let (node, channel) = (self.clients_started - 1, self.channels[0].id());
         let mut availability = Availability::default();
-        while self.now < began + LASTS && !self.record.has_failed() {
+        while self.now < began + trouble.lasts() && !self.record.has_failed() {
             for outage in Vec::from_iter(outages.extract_if(.., |outage| began + outage.from <= self.now)) {
                 // On a step's boundary, so that a partition which moves leaves no gap.
                 let steps = outage.until.as_millis().div_ceil(STEP.as_millis()) as u32;

@@ -191,7 +191,7 @@ impl Details {
     fn new(record: &Channel) -> Self {
         let state = record.current();
         let ours = state.and_then(|state| state.holder.as_ref());
-        let ours = ours.map(|holder| CommitmentView::new("holder", &holder.commitment, false));
+        let ours = ours.map(|holder| CommitmentView::new("holder", &holder.commitment, record.is_outdated()));
         let theirs = state.iter().flat_map(|state| &state.counterparty).map(|theirs| {
             let revoked = record.revocation(theirs.commitment.number).is_some();
             CommitmentView::new("counterparty", &theirs.commitment, revoked)
