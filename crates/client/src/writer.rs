@@ -226,6 +226,12 @@ impl Writer {
         self.thread.submit(Operation::PutValue { id, bytes }, |_| Some(Ok(())))
     }
 
+    /// [`put_value`](Self::put_value), which may also use the reserve beyond the values' limit. It is for a put that
+    /// has been refused as [`Refusal::ValuesFull`], and without which nothing could be freed.
+    pub fn put_value_in_reserve(&self, id: ValueId, bytes: Arc<[u8]>) -> Pending<()> {
+        self.thread.submit(Operation::PutValueInReserve { id, bytes }, |_| Some(Ok(())))
+    }
+
     /// Every value that is not empty, with every put that has succeeded or ever will for an earlier writer.
     /// It takes as long as the values need, and fails only after 10 s without progress or with no majority.
     pub fn read_values(&self) -> Pending<Values> {

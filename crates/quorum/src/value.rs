@@ -11,6 +11,8 @@ pub const MAX_VALUE_BYTES: usize = 256 << 10;
 pub const MAX_VALUES: u32 = 1 << 20;
 /// Once all values add up to this, a writer lets none grow. Replicas hold them in memory.
 pub const MAX_TOTAL_VALUE_BYTES: u64 = 4 << 30;
+/// What a writer may put beyond that when it must, such as the record that lets it free other values.
+pub const VALUE_RESERVE_BYTES: u64 = 512 << 20;
 
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,

@@ -93,6 +93,11 @@ pub enum Operation {
         id: ValueId,
         bytes: Arc<[u8]>,
     },
+    /// The same, and it may take the values past their limit, by [`VALUE_RESERVE_BYTES`](crate::VALUE_RESERVE_BYTES).
+    PutValueInReserve {
+        id: ValueId,
+        bytes: Arc<[u8]>,
+    },
     ReadValues,
 }
 

@@ -343,6 +343,7 @@ impl Writer {
             | Operation::CheckSecret { .. }
             | Operation::Confirm
             | Operation::PutValue { .. }
+            | Operation::PutValueInReserve { .. }
             | Operation::ReadValues
                 if self.role != Role::Node =>
             {
@@ -376,6 +377,11 @@ impl Writer {
                 let receipt = self.lanes.take_receipt(channel);
                 let set = FactSet { channel, receipt, facts, least_saved: 0, voucher: None };
                 return self.queries.save_facts(link, ticket, set, self.updates.is_brisk(link.now));
+            }
+            Operation::PutValueInReserve { id, bytes } => {
+                let beyond_reserve =
+                    self.lanes.admission.value_bytes().saturating_sub(crate::VALUE_RESERVE_BYTES);
+                return self.values.put(link, ticket, id, bytes, beyond_reserve);
             }
             Operation::PutValue { id, bytes } => {
                 return self.values.put(link, ticket, id, bytes, self.lanes.admission.value_bytes());

@@ -215,6 +215,13 @@ fn limits_are_refused_at_once_and_a_value_can_always_be_freed() {
     }
     bench.wait(100);
     assert_eq!(put(&mut bench, 0, fitting, b"x"), Err(Refusal::ValuesFull.into()));
+    let in_reserve = |id| Operation::PutValueInReserve { id: ValueId(id), bytes: bytes.clone() };
+    let reserve =
+        fitting..fitting + (quorumwatch_quorum::VALUE_RESERVE_BYTES / MAX_VALUE_BYTES as u64) as u32;
+    reserve.clone().for_each(|id| drop(bench.run(0, in_reserve(id)).unwrap()));
+    bench.wait(100);
+    assert_eq!(bench.run(0, in_reserve(reserve.end)).err(), Some(Refusal::ValuesFull.into()));
+    reserve.for_each(|id| put(&mut bench, 0, id, b"").unwrap());
     put(&mut bench, 0, 0, b"smaller").unwrap();
     bench.wait(100);
     put(&mut bench, 0, fitting, b"x").unwrap();
