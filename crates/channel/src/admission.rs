@@ -96,12 +96,13 @@ impl Default for Limits {
 }
 
 impl Limits {
+    pub(crate) fn fee_by_rate_sat(&self, htlcs: usize) -> u64 {
+        commitment_weight(htlcs).to_vbytes_ceil() * u64::from(self.max_feerate_sat_vb)
+    }
+
     /// The most that a commitment with this many HTLCs may leave to the miner, of the holder's money.
     pub fn fee_limit_sat(&self, funding_sat: u64, htlcs: usize) -> u64 {
-        let by_size = |htlcs| {
-            let fee = commitment_weight(htlcs).to_vbytes_ceil() * u64::from(self.max_feerate_sat_vb);
-            fee.saturating_add(self.max_dust_sat)
-        };
+        let by_size = |htlcs| self.fee_by_rate_sat(htlcs).saturating_add(self.max_dust_sat);
         let by_funding = funding_sat.saturating_mul(self.max_fee_percent.into()) / 100;
         // In a fee spike, even a bare commitment takes a large part of a small channel.
         let for_small_channels = by_size(0).min(funding_sat / 3);

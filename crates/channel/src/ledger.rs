@@ -160,7 +160,11 @@ impl Ledger {
     }
 
     /// The ledger once `step` is saved, if the limits allow that. Its mark must be saved before the step.
-    pub fn admit(&self, step: &Step, limits: &Limits) -> Result<Self, OverLimit> {
+    ///
+    /// A funder that cannot take its own `update_fee` back may always pay what a bare commitment costs at the
+    /// highest rate. A refusal would save nothing, since it forces a close in the same fee spike.
+    pub fn admit(&self, step: &Step, limits: &Limits, can_take_back: bool) -> Result<Self, OverLimit> {
+        let least_sat = if self.holder_is_funder && !can_take_back { limits.fee_by_rate_sat(0) } else { 0 };
         let mut next = self.after(step);
         // A channel that is over the limit has to shrink and close, at what it costs the holder already.
         let staked_sat = self.sheets().map(Sheet::staked_sat).max().unwrap_or(0);
@@ -168,7 +172,7 @@ impl Ledger {
         let counterparty = next.counterparty.as_ref().filter(|_| step.counterparty.is_some());
         for (sheet, is_theirs) in [(holder, false), (counterparty, true)] {
             let Some(sheet @ Sheet { commitment, .. }) = sheet else { continue };
-            let limit_sat = limits.fee_limit_sat(self.funding_sat, commitment.htlcs.len());
+            let limit_sat = limits.fee_limit_sat(self.funding_sat, commitment.htlcs.len()).max(least_sat);
             let allowed_sat = limit_sat.max(staked_sat);
             if sheet.staked_sat() > allowed_sat {
                 return Err(OverLimit::Fee { fee_sat: sheet.staked_sat(), limit_sat });

@@ -50,7 +50,7 @@ pub(super) fn closing_htlcs<'a>(
     // A tail may be junk, or give way to a rival on a replica that is away, so it never lifts a deadline.
     let open = record.states().filter(move |_| frozen.is_none());
     let htlcs = open.chain(frozen.filter(|_| !is_forced(record))).flat_map(move |state| {
-        let settling = if late.is_empty() { Vec::new() } else { being_settled(state) };
+        let settling = if late.is_empty() { Vec::new() } else { being_settled(record, state) };
         with_due_heights(record, state)
             .filter(move |(_, htlc)| !late.contains(htlc) || settling.contains(htlc))
     });
@@ -58,7 +58,7 @@ pub(super) fn closing_htlcs<'a>(
 }
 
 /// The HTLCs that we may have fulfilled: their newest commitment drops them, and pays us more.
-fn being_settled(state: &ChannelState) -> Vec<Htlc> {
+fn being_settled(record: &Channel, state: &ChannelState) -> Vec<Htlc> {
     let Some(newest) = state.counterparty.last().map(|version| &version.commitment) else {
         return Vec::new();
     };
@@ -67,7 +67,10 @@ fn being_settled(state: &ChannelState) -> Vec<Htlc> {
         let offered = new.iter().filter(|htlc| htlc.direction == Direction::Offered);
         newest.to_holder_sat + offered.map(Htlc::amount_sat).sum::<u64>() > other.to_holder_sat
     };
-    state.live_commitments().filter(pays_less).flat_map(|other| added(&newest.htlcs, &other.htlcs)).collect()
+    unrevoked_commitments(record, state)
+        .filter(pays_less)
+        .flat_map(|other| added(&newest.htlcs, &other.htlcs))
+        .collect()
 }
 
 /// Whether waiting any longer for the node could lose this HTLC, or the one that it pays onward.
@@ -88,23 +91,31 @@ pub(super) fn is_forced(record: &Channel) -> bool {
     record.seal.as_ref().is_some_and(|seal| !seal.intent.cooperative)
 }
 
+/// A state goes on listing a commitment whose revocation came as a fact.
+pub(crate) fn unrevoked_commitments<'a>(
+    record: &'a Channel,
+    state: &'a ChannelState,
+) -> impl Iterator<Item = &'a Commitment> {
+    let ours = state.holder.iter().map(|holder| &holder.commitment);
+    let theirs = state.counterparty.iter().map(|version| &version.commitment);
+    ours.chain(theirs.filter(|commitment| record.revocation_fact(commitment.number).is_none()))
+}
+
 fn with_due_heights<'a>(
     record: &'a Channel,
     state: &'a ChannelState,
 ) -> impl Iterator<Item = (u32, &'a Htlc)> {
     let known: FxHashSet<PaymentHash> = record.preimages().map(|preimage| preimage.hash()).collect();
-    let ours = state.holder.iter().map(|holder| &holder.commitment);
-    let theirs = state.counterparty.iter().map(|version| &version.commitment);
-    // The state goes on listing a commitment whose revocation came as a fact.
-    let current = ours.chain(theirs.filter(|commitment| record.revocation_fact(commitment.number).is_none()));
-    current.flat_map(|commitment| commitment.htlcs.iter()).filter_map(move |htlc| {
-        let due = match htlc.direction {
-            Direction::Offered => Some(htlc.cltv_expiry.saturating_add(OFFERED_GRACE)),
-            Direction::Received if known.contains(&htlc.payment_hash) => {
-                Some(htlc.cltv_expiry.saturating_sub(RECEIVED_LEAD))
-            }
-            Direction::Received => None,
-        };
-        Some((due?, htlc))
-    })
+    unrevoked_commitments(record, state).flat_map(|commitment| commitment.htlcs.iter()).filter_map(
+        move |htlc| {
+            let due = match htlc.direction {
+                Direction::Offered => Some(htlc.cltv_expiry.saturating_add(OFFERED_GRACE)),
+                Direction::Received if known.contains(&htlc.payment_hash) => {
+                    Some(htlc.cltv_expiry.saturating_sub(RECEIVED_LEAD))
+                }
+                Direction::Received => None,
+            };
+            Some((due?, htlc))
+        },
+    )
 }

@@ -103,7 +103,7 @@ impl Admission {
         if terms.flag == Some(Flag::Misfunded) {
             return Err(OverLimit::Misfunded.into());
         }
-        let next = ledger.admit(step, &terms.limits)?;
+        let next = ledger.admit(step, &terms.limits, !self.node_asks_first)?;
 
         let offered = if self.node_asks_first { Vec::new() } else { ledger.offered_by(step) };
         if !offered.is_empty() && ledger.is_full(&terms.limits) {

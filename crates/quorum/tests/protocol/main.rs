@@ -10,6 +10,7 @@ mod disks;
 mod exclusion;
 mod extremes;
 mod fairness;
+mod fee_limit;
 mod fences;
 mod first_release;
 mod freezing;

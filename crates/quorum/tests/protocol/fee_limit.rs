@@ -1,0 +1,147 @@
+//! The fee limit guards the holder's money, and leaves a peer to do as it likes with its own.
+
+use std::sync::Arc;
+
+use channel::{ChannelId, Commitment, Direction, Htlc, Limits, OverLimit, PaymentHash, Step};
+use counterparty::Peer;
+use quorumwatch_quorum::*;
+
+use crate::bench::{A, Bench, is_request};
+
+/// The peer funds it.
+const THEIRS: ChannelId = ChannelId(0xc);
+const LIMIT_SAT: u64 = 240_500;
+
+fn bench() -> Bench {
+    let mut bench = Bench::new();
+    let peer = Peer::new(1, THEIRS, bench.signer().basepoints(THEIRS), false);
+    let opening = peer.state().step(bench.signer().commitment_point(THEIRS, 0));
+    bench.peers.insert(THEIRS, peer);
+    bench.save(0, THEIRS, opening).unwrap();
+    bench
+}
+
+/// What a commitment has that the opening one lacks.
+#[derive(Clone, Copy, Default)]
+struct Change {
+    /// In the fee, from each side's balance.
+    ours_sat: u64,
+    theirs_sat: u64,
+    /// From the peer, as balance or as an HTLC.
+    paid_sat: u64,
+    htlc_sat: u64,
+}
+
+const NONE: Change = Change { ours_sat: 0, theirs_sat: 0, paid_sat: 0, htlc_sat: 0 };
+
+impl Bench {
+    /// Returns whether the newest writer saves the step.
+    fn takes_apart(&mut self, id: ChannelId, holder: Change, counterparty: Change) -> bool {
+        let (state, first) =
+            (self.peers[&id].state().next(0, 0), self.peers[&id].state_at(0).unwrap().commitment());
+        let commitment = |Change { ours_sat, theirs_sat, paid_sat, htlc_sat }| {
+            let (direction, payment_hash) = (Direction::Received, PaymentHash([1; 32]));
+            let htlc = Htlc { direction, amount_msat: htlc_sat * 1000, payment_hash, cltv_expiry: 900 };
+            Commitment {
+                number: state.number(),
+                to_holder_sat: first.to_holder_sat + paid_sat - ours_sat,
+                to_counterparty_sat: first.to_counterparty_sat - theirs_sat - paid_sat - htlc_sat,
+                fee_sat: first.fee_sat + ours_sat + theirs_sat,
+                htlcs: (htlc_sat > 0).then_some(htlc).into_iter().collect(),
+            }
+        };
+        let point = self.signer().commitment_point(id, state.number());
+        let mut step = Step { holder: Some(state.sign(point, commitment(holder))), ..state.step(point) };
+        Arc::make_mut(step.counterparty.as_mut().unwrap()).commitment = commitment(counterparty);
+        match self.save(self.writers.len() - 1, id, step) {
+            Ok(_) => self.peers.get_mut(&id).unwrap().advance(0, 0).number() > 0,
+            Err(Error::Refused(Refusal::OverLimit(OverLimit::Fee { .. }))) => false,
+            Err(other) => panic!("{other}"),
+        }
+    }
+
+    fn takes(&mut self, change: Change) -> bool {
+        self.takes_apart(THEIRS, change, change)
+    }
+
+    fn restart_everything(&mut self) {
+        self.wait(100);
+        replicas().for_each(|index| self.start(index, Condition::Witnessed));
+        self.new_writer();
+    }
+}
+
+#[test]
+fn a_peers_own_fee_is_saved_and_then_bounds_what_it_may_pay_us_for_good() {
+    let mut bench = bench();
+    let first = bench.peers[&THEIRS].state().commitment();
+    assert!(bench.takes(Change { theirs_sat: 30_000_000, ..NONE }));
+    (0..3).for_each(|_| assert!(bench.takes(NONE)));
+    // A penalty for that commitment takes the funding less its fee.
+    let most_sat = counterparty::FUNDING_SAT - 30_000_000 - first.fee_sat - first.to_holder_sat + LIMIT_SAT;
+    for _ in 0..2 {
+        assert!(!bench.takes(Change { paid_sat: most_sat + 1, ..NONE }));
+        assert!(!bench.takes(Change { htlc_sat: most_sat + 1, ..NONE }));
+        assert!(bench.takes(Change { paid_sat: most_sat, ..NONE }));
+        bench.restart_everything();
+    }
+}
+
+#[test]
+fn our_dust_cannot_hide_in_a_peers_high_fee() {
+    for restarts in [false, true] {
+        let mut bench = bench();
+        assert!(bench.takes(Change { theirs_sat: 3_000_000, ..NONE }));
+        // The peer lowers its part of the fee by as much as ours rises.
+        let swapped = |ours_sat| Change { ours_sat, theirs_sat: 3_000_000 - ours_sat, ..NONE };
+        for ours_sat in [100_000, 200_000] {
+            assert!(bench.takes(swapped(ours_sat)));
+            if restarts {
+                bench.restart_everything();
+            }
+        }
+        assert!(!bench.takes(swapped(300_000)));
+        assert!(bench.takes(swapped(LIMIT_SAT)));
+    }
+}
+
+#[test]
+fn an_incoming_htlc_that_only_the_peers_commitment_trims_is_our_money() {
+    let mut bench = bench();
+    let mut takes =
+        |sat| bench.takes_apart(THEIRS, Change { htlc_sat: sat, ..NONE }, Change { theirs_sat: sat, ..NONE });
+    assert!(!takes(3_000_000));
+    assert!(takes(200_000));
+}
+
+#[test]
+fn only_a_funder_that_cannot_take_a_fee_back_may_always_pay_the_highest_rate() {
+    let mut bench = bench();
+    let limits = Limits { max_feerate_sat_vb: 200_000, ..Limits::default() };
+    bench.replicas.iter_mut().flatten().for_each(|replica| replica.set_limits(limits));
+    bench.wait(100);
+    let over_a_third = Change { ours_sat: 40_000_000, ..NONE };
+    assert!(!bench.takes_apart(A, over_a_third, over_a_third));
+    bench.run(0, Operation::AskBeforeForwarding).unwrap();
+    assert!(bench.takes_apart(A, over_a_third, over_a_third));
+    assert!(!bench.takes(over_a_third));
+}
+
+/// Such a replica would refuse what the others store, and could not read a fee mark.
+#[test]
+fn the_whole_fee_is_limited_while_a_replica_of_the_last_release_is_there() {
+    let mut bench = bench();
+    bench.pass_only(|_, to, message| {
+        to != Address::Replica(4) || !is_request(message, |request| matches!(request, Request::Inquire(_)))
+    });
+    bench.wait(200);
+    let (.., question) = bench.held.pop().unwrap();
+    let refusal = Message::refusal(question.id, Refusal::BadRequest("unknown".to_owned()));
+    bench.writers[0].receive(bench.now, 4, refusal);
+    let dear = Change { theirs_sat: 3_000_000, ..NONE };
+    assert!(!bench.takes(dear) && bench.takes(NONE));
+
+    bench.heal();
+    bench.wait(1_100);
+    assert!(bench.takes(dear));
+}
