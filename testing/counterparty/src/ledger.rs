@@ -71,11 +71,19 @@ pub(crate) struct Ledger {
     /// Oldest first.
     pub pending: Vec<Payment>,
     payments_made: u32,
+    /// What the funder pays beyond the usual fee.
+    pub extra_fee_sat: u64,
 }
 
 impl Ledger {
     pub fn new() -> Self {
-        Self { number: 0, balances_sat: [FUNDING_SAT / 2; 2], pending: Vec::new(), payments_made: 0 }
+        Self {
+            number: 0,
+            balances_sat: [FUNDING_SAT / 2; 2],
+            pending: Vec::new(),
+            payments_made: 0,
+            extra_fee_sat: 0,
+        }
     }
 
     fn balance_sat(&self, side: Side) -> u64 {
@@ -118,6 +126,12 @@ impl Ledger {
         }
     }
 
+    pub fn fail_pending(&mut self) {
+        for payment in self.pending.drain(..) {
+            self.balances_sat[payment.direction.payer() as usize] += u64::from(payment.amount_sat);
+        }
+    }
+
     /// Adds an HTLC, from a random side unless `payer` names one, and returns the side.
     fn offer(&mut self, identity: &Identity, expiry: u32, payer: Option<Side>) -> Side {
         let serial = self.payments_made;
@@ -149,7 +163,7 @@ impl Ledger {
 
     pub fn commitment(&self, identity: &Identity, funder: Side) -> Commitment {
         let weight = commitment_weight(self.pending.len()).to_wu();
-        let fee_sat = weight * FEE_SAT_PER_1000_WEIGHT / 1000;
+        let fee_sat = weight * FEE_SAT_PER_1000_WEIGHT / 1000 + self.extra_fee_sat;
         let [to_holder_sat, to_counterparty_sat] = self.outputs_sat(funder, fee_sat + 2 * ANCHOR_SAT);
         let htlcs = self.pending.iter().map(|payment| Htlc {
             direction: payment.direction,

@@ -62,6 +62,14 @@ impl State {
         next
     }
 
+    /// The same, but the pending HTLCs fail, and the funder pays this much more than the usual fee.
+    pub fn next_holding(&self, htlcs: &[Routed], extra_fee_sat: u64) -> Self {
+        let mut failed = self.clone();
+        failed.ledger.fail_pending();
+        failed.ledger.extra_fee_sat = extra_fee_sat;
+        failed.next_with(htlcs)
+    }
+
     pub fn commitment(&self) -> Commitment {
         self.ledger.commitment(&self.identity, self.params.funder())
     }

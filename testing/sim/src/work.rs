@@ -51,6 +51,7 @@ pub struct Book {
     pub in_flight: usize,
     pub closing: bool,
     pub saves: u64,
+    pub last_error: Option<Error>,
 }
 
 impl Books {
@@ -263,6 +264,7 @@ impl World {
         let place = self.channels.iter().position(|first| first.id() == channel);
         let book = self.clients.get_mut(&node).expect("the node is running").books.of(channel);
         book.in_flight -= 1;
+        book.last_error = result.as_ref().err().cloned();
         let is_planned = book.planned.front().is_some_and(|(planned, _)| *planned == step);
         match result {
             Ok(_) if is_planned => {

@@ -1,4 +1,4 @@
-use quorumwatch_sim::{Coverage, besiege, has_ballast, run, storm};
+use quorumwatch_sim::{Coverage, besiege, has_ballast, meet_payer, run, storm};
 
 #[test]
 fn the_first_seeds_break_no_rule_and_meet_every_kind_of_trouble() {
@@ -61,6 +61,19 @@ fn the_first_sieges_lose_and_burn_nothing_and_meet_every_move() {
     ];
     for wanted in moves.iter().chain(&estimates).chain(&outcomes) {
         assert!(met.contains_key(wanted), "no siege met {wanted:?}");
+    }
+}
+
+#[test]
+fn the_first_payers_take_and_close_nothing_and_try_every_trick() {
+    let mut met = Coverage::new();
+    for seed in 0..40 {
+        let outcome = meet_payer(seed, false);
+        assert_eq!(outcome.violation, None, "payer {seed}");
+        met.extend(outcome.coverage);
+    }
+    for trick in ["Flood", "Jam", "ClosedUnseen", "Parts", "Replay", "Outage", "DearCommitment", "Churn"] {
+        assert!(met.contains_key(&("trick", trick)), "no payer tried {trick}");
     }
 }
 
