@@ -37,6 +37,9 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS", default_value_t = ReplayOptions::DEFAULT_PATIENCE_S)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     patience: u32,
+    /// Prepare, then start the clock when a line comes on standard input, so that several players can take turns
+    #[arg(long)]
+    hold: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -46,6 +49,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     };
     let replay = Replay::prepare(ReplayOptions {
         settle: args.settle,
+        hold: args.hold,
         window_bytes: (args.window_mib as usize) << 20,
         patience: Duration::from_secs(args.patience.into()),
         ..ReplayOptions::new(args.trace, args.out.clone(), target)

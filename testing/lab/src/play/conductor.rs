@@ -168,6 +168,10 @@ impl Conductor<'_> {
             self.wait_while_moving(|| primed.load(SeqCst), || batches.len() as u64);
             account.prepare_s = started.elapsed().as_secs_f64();
             self.say(&format!("signed ahead for the counterparties in {:.1} s", account.prepare_s));
+            if options.hold {
+                self.say("holding the clock until a line comes on standard input");
+                stage.fail_on(std::io::stdin().read_line(&mut String::new()).map(drop).map_err(Into::into));
+            }
             self.say(&format!("playing {updates} updates over {:.1} s", duration_ms / 1000.0));
 
             stage.workers.timed.store(true, SeqCst);

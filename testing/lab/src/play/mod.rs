@@ -56,6 +56,8 @@ pub struct ReplayOptions {
     pub window_bytes: usize,
     /// After the last event, how long to wait with nothing finishing before giving up on the rest.
     pub patience: Duration,
+    /// Once all is prepared, start the clock only when a line comes on standard input.
+    pub hold: bool,
 }
 
 impl ReplayOptions {
@@ -65,7 +67,7 @@ impl ReplayOptions {
     pub fn new(trace: PathBuf, out: PathBuf, target: Target) -> Self {
         let window_bytes = (Self::DEFAULT_WINDOW_MIB as usize) << 20;
         let patience = Duration::from_secs(Self::DEFAULT_PATIENCE_S.into());
-        Self { trace, out, target, settle: false, window_bytes, patience }
+        Self { trace, out, target, settle: false, window_bytes, patience, hold: false }
     }
 }
 
