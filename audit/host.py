@@ -113,7 +113,10 @@ def _flush(folder: Path) -> None:
 
 
 def _zero_newest_log_block(data: Path) -> None:
-    segment = max((data / "log").glob("[0-9]*"), key=lambda file: file.stat().st_mtime_ns)
+    """A segment begins with the number of its first frame."""
+    segment = max(
+        (data / "log").glob("[0-9]*"), key=lambda file: int.from_bytes(file.read_bytes()[:8], "little")
+    )
     written = len(segment.read_bytes().rstrip(b"\0"))
     with segment.open("r+b") as file:
         file.seek(max(written - 1, 0) // BLOCK_BYTES * BLOCK_BYTES)
