@@ -124,6 +124,20 @@ tests:
           - {labels: '{alertname="QuorumwatchClaimNearDeadline"}', value: 1}
           - {labels: '{alertname="QuorumwatchAlarm"}', value: 1}
 
+  - name: a channel near its limit of HTLCs
+    interval: 1m
+    input_series:
+      - {series: 'quorumwatch_channels_near_max_past_htlcs{instance="r0"}', values: 1x20}
+      - {series: 'quorumwatch_channels_near_max_past_htlcs{instance="r1"}', values: 1x20}
+      - {series: 'quorumwatch_channels_near_max_past_htlcs{instance="r2"}', values: 0x4 1x15}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing", alertname="QuorumwatchChannelHistoryNearLimit"})
+        eval_time: 12m
+        exp_samples: []
+      - expr: count(ALERTS{alertstate="firing", alertname="QuorumwatchChannelHistoryNearLimit"})
+        eval_time: 18m
+        exp_samples: [{labels: '{}', value: 1}]
+
   - name: two writers, and three lost stores
     interval: 1m
     input_series:

@@ -180,6 +180,14 @@ groups:
           summary: If fees rose by half, the fee reserve could not pay for the pending HTLCs and claims.
           action: Send coins to the fee address that `quorumwatch status` shows.
 
+      - alert: QuorumwatchChannelHistoryNearLimit
+        expr: count(quorumwatch_channels_near_max_past_htlcs > 0) >= 3
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: A channel has had half of the HTLCs that it may, and will then have to close.
+          action: Add disk or raise limits.max_past_htlcs, or close the channel that `quorumwatch status` names cooperatively.
+
       # Losing the chain is an alarm too, but on one replica it need not wake anyone.
       - alert: QuorumwatchAlarm
         expr: max(quorumwatch_alarms and quorumwatch_chain_reachable == 1) > 0

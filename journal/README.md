@@ -15,6 +15,7 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [closing](closing.md) | "No state" is voted on like any other choice | Without the vote, two freezes differ in 10 steps |
 | [lost-receipts](lost-receipts.md) | The writer asks for tails, and a look can find one saved | Needless closes in 6,000 removals fell from 9 to 0 |
 | [admission](admission.md) | A proposal carries the limits that it is judged by | By argument: one refusal then proves that no tail exists |
+| [forwards](forwards.md) | The writer declines our own HTLC, and saves what the peer has signed | Of a flood of 2,898 HTLCs, over 500 were lost, and now none |
 | [settings](settings.md) | Claims pay the address that three name, or else the fee wallet | One dissenter had taken 10 to 24% of the penalties |
 | [values](values.md) | The node's state goes in numbered registers, where the highest stamp wins | By argument. A read moves 1.5 GB, and not a majority's 4.5 |
 | [formats](formats.md) | Stored bytes are fixed, and grow through unused values | By argument: one new field would have voided every frozen channel |

@@ -8,6 +8,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ChannelParams, ChannelState, Commitment, Step, commitment_weight};
 
+/// What one past HTLC takes of a store, with its share of the index.
+const BYTES_PER_PAST_HTLC: u64 = 49;
+/// By default one channel's history may be this part of the free disk. At the peak rate the busiest channel has an
+/// 800th of all history, so it meets the limit only once the disk is 98% full.
+const FREE_DISK_PER_HISTORY: u64 = 16;
+
 /// The `[limits]` table of the cluster file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -22,6 +28,7 @@ pub struct Limits {
     /// Bounds it by the funding, since the counterparty can pad a commitment with HTLCs.
     pub max_fee_percent: u8,
     /// The HTLCs that one channel may ever have had. Each is kept for a penalty until the channel is pruned.
+    /// The default is only the least: see [`Limits::on_disk`].
     pub max_past_htlcs: u64,
     /// Channels whose funding a counterparty has promised and the chain does not show.
     pub max_unfunded_channels: u64,
@@ -96,6 +103,15 @@ impl Default for Limits {
 }
 
 impl Limits {
+    /// The limits in force on a disk with this much room. A fixed count would close every busy channel in the end.
+    pub fn on_disk(self, available_bytes: u64) -> Self {
+        if self.max_past_htlcs != Self::default().max_past_htlcs {
+            return self;
+        }
+        let share = available_bytes / FREE_DISK_PER_HISTORY / BYTES_PER_PAST_HTLC;
+        Self { max_past_htlcs: self.max_past_htlcs.max(share), ..self }
+    }
+
     pub(crate) fn fee_by_rate_sat(&self, htlcs: usize) -> u64 {
         commitment_weight(htlcs).to_vbytes_ceil() * u64::from(self.max_feerate_sat_vb)
     }

@@ -30,6 +30,9 @@ pub struct Ledger {
     counterparty: Option<Sheet>,
     mark: Option<FeeMark>,
     past_htlcs: u64,
+    /// The count at which this writer first found the channel full. The limit may have fallen far below it.
+    #[borsh(skip)]
+    full_at: Option<u64>,
 }
 
 /// One side's newest commitment, with upper bounds on the holder's money in its fee.
@@ -63,6 +66,7 @@ impl Ledger {
             counterparty: None,
             mark: None,
             past_htlcs: 0,
+            full_at: None,
         })
     }
 
@@ -80,6 +84,7 @@ impl Ledger {
             counterparty: state.counterparty.last().map(|newest| sheet(&newest.commitment)),
             mark: None,
             past_htlcs,
+            full_at: None,
         }
     }
 
@@ -187,7 +192,10 @@ impl Ledger {
             let limit_sat = limits.fee_limit_sat(self.funding_sat, 0);
             return Err(OverLimit::Fee { fee_sat: limit_sat + next.overdrawn_sat(), limit_sat });
         }
-        if self.past_htlcs >= last_htlc(limits) && commitments(step).any(|new| self.lacks_an_htlc_of(new)) {
+        next.full_at = self.is_full(limits).then(|| self.full_at.unwrap_or(self.past_htlcs));
+        if next.full_at.is_some_and(|full_at| self.past_htlcs - full_at >= allowance(limits))
+            && commitments(step).any(|new| self.lacks_an_htlc_of(new))
+        {
             return Err(OverLimit::PastHtlcs { most: limits.max_past_htlcs });
         }
         Ok(next)
@@ -237,8 +245,8 @@ impl Sheet {
 }
 
 /// A full channel's peer does not know of the limit. This leaves the node time to tell it, by `shutdown`.
-fn last_htlc(limits: &Limits) -> u64 {
-    limits.max_past_htlcs.saturating_add((limits.max_past_htlcs / 16).max(2 * MAX_HTLCS as u64))
+fn allowance(limits: &Limits) -> u64 {
+    (limits.max_past_htlcs / 16).max(2 * MAX_HTLCS as u64)
 }
 
 fn commitments(step: &Step) -> impl Iterator<Item = &Commitment> {

@@ -124,6 +124,25 @@ pub struct Status {
     pub vitals: Vitals,
     #[serde(default)]
     pub recovery: RecoveryStatus,
+    #[serde(default)]
+    pub history: HistoryReport,
+}
+
+/// How near the open channels are to their limit of past HTLCs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct HistoryReport {
+    /// The limit in force on this replica. Zero from 0.2.0, which does not say.
+    pub max_past_htlcs: u64,
+    pub channels_near_limit: u64,
+    /// The id of the one among them that has had the most, and its count.
+    pub fullest: Option<(u64, u64)>,
+}
+
+impl HistoryReport {
+    /// At half of the limit, an operator has as long to act as the channel has been open.
+    pub fn is_near(past_htlcs: u64, max_past_htlcs: u64) -> bool {
+        past_htlcs >= max_past_htlcs.div_ceil(2)
+    }
 }
 
 /// Whether a replica's work is getting through. A release that does not say shows nothing wrong.

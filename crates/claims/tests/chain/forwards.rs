@@ -42,7 +42,7 @@ impl World {
         cause(self.run(Operation::MayForward(self.onward(payments))))
     }
 
-    /// A wallet of 1,500,000 sat at 50 sat/vB. Forty HTLCs on one channel take about 530,000 sat of it.
+    /// A wallet of 1,500,000 sat at 50 sat/vB. Each HTLC takes about 10,000 sat of it.
     fn with_small_wallet() -> Self {
         let mut world = Self::with_wallet(&[Reserve::COIN_SAT / 5; 30]);
         world.set_fees(50, 1);
@@ -53,6 +53,11 @@ impl World {
 
 #[test]
 fn a_flood_is_forwarded_only_as_far_as_the_wallet_can_claim_it() {
+    flood(|_| {});
+    flood(|world| _ = world.new_writer());
+}
+
+fn flood(between_batches: fn(&mut World)) {
     let mut world = World::with_small_wallet();
     let (onward, incoming) = (world.open(), world.open_many(4));
     let (mut taken, mut owed_sat) = (Vec::new(), 0);
@@ -60,6 +65,7 @@ fn a_flood_is_forwarded_only_as_far_as_the_wallet_can_claim_it() {
     for (first, id) in (0..).step_by(25).zip(incoming) {
         let payments = first..first + 25;
         world.receive(id, payments.clone());
+        between_batches(&mut world);
         match world.offer(onward, payments.clone()) {
             None => {
                 world.save_preimages(id, payments);
@@ -74,7 +80,7 @@ fn a_flood_is_forwarded_only_as_far_as_the_wallet_can_claim_it() {
             }
         }
     }
-    assert_eq!(taken.len(), 2);
+    assert_eq!(taken.len(), 3);
     world.mine(30);
     assert!(!world.is_sealed_anywhere(onward));
     world.assert_coins_add_up(owed_sat);

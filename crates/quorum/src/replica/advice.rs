@@ -8,7 +8,10 @@ use std::{
 use channel::{ChannelId, Flag, Limits};
 
 use super::{core::Core, hashes::received_by};
-use crate::{Advice, Answer, Channel, Cover, Inquiry, Insight, Outlook, Time, job::ReplyTo};
+use crate::{
+    Advice, Answer, Channel, Cover, DiskStatus, HistoryReport, Image, Inquiry, Insight, Outlook, Time,
+    job::ReplyTo,
+};
 
 /// In each answer to a ping, so a new writer learns of 5,000 a second.
 const PAGE: usize = 256;
@@ -20,7 +23,11 @@ const COVER_LASTS: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Adviser {
-    pub limits: Limits,
+    settings: Limits,
+    /// The room on the disk, once the store has said.
+    available_bytes: Option<u64>,
+    /// The open channels that had half of their limit of HTLCs when they last changed, and how many.
+    nearly_full: BTreeMap<ChannelId, u64>,
     pub unfunded_channels: u64,
     /// The watcher's last report, and when it came.
     pub cover: Option<(Time, Cover)>,
@@ -65,12 +72,43 @@ impl Adviser {
         adviser
     }
 
+    fn limits(&self) -> Limits {
+        self.settings.on_disk(self.available_bytes.unwrap_or(u64::MAX))
+    }
+
+    pub fn set_limits(&mut self, settings: Limits, image: &Image) {
+        self.settings = settings;
+        image.channels.unordered().for_each(|record| self.note(record));
+    }
+
+    pub fn set_disk(&mut self, disk: &DiskStatus, image: &Image) {
+        if disk.total_bytes > 0 && self.available_bytes.replace(disk.available_bytes).is_none() {
+            self.set_limits(self.settings, image);
+        }
+    }
+
+    pub fn history_report(&self) -> HistoryReport {
+        let max_past_htlcs = self.limits().max_past_htlcs;
+        let near =
+            self.nearly_full.iter().filter(|(_, count)| HistoryReport::is_near(**count, max_past_htlcs));
+        let fullest = near.clone().max_by_key(|(_, count)| **count).map(|(id, count)| (id.0, *count));
+        HistoryReport { max_past_htlcs, channels_near_limit: near.count() as u64, fullest }
+    }
+
     pub fn note(&mut self, record: &Channel) {
-        if record.is_closing() {
-            self.flagged.remove(&(record.id, Flag::Full));
-            self.flagged.remove(&(record.id, Flag::Misfunded));
-        } else if record.past_htlcs >= self.limits.max_past_htlcs {
+        let most = self.limits().max_past_htlcs;
+        if !record.is_closing() && HistoryReport::is_near(record.past_htlcs, most) {
+            self.nearly_full.insert(record.id, record.past_htlcs);
+        } else {
+            self.nearly_full.remove(&record.id);
+        }
+        if !record.is_closing() && record.past_htlcs >= most {
             self.flag(record, Flag::Full);
+        } else {
+            self.flagged.remove(&(record.id, Flag::Full));
+        }
+        if record.is_closing() {
+            self.flagged.remove(&(record.id, Flag::Misfunded));
         }
         if record.is_closing() || self.closed.places.contains_key(&record.id) {
             self.note_closed(record);
@@ -95,7 +133,7 @@ impl Adviser {
         let page = self.flagged.range(from..).chain(self.flagged.range(..from)).take(PAGE);
         let flagged: Vec<_> = page.copied().collect();
         self.listed_up_to = flagged.last().copied();
-        Advice { limits: self.limits, unfunded_channels: self.unfunded_channels, value_bytes, flagged }
+        Advice { limits: self.limits(), unfunded_channels: self.unfunded_channels, value_bytes, flagged }
     }
 }
 

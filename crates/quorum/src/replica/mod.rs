@@ -306,14 +306,14 @@ impl Replica {
         if disk.is_hung {
             self.undelivered.fail(&mut self.core);
         }
+        self.core.adviser.set_disk(&disk, &self.core.image);
         self.core.disk = disk;
         self.mender.take_up(&mut self.core, gaps);
     }
 
     /// The limits that this replica names to the writer.
     pub fn set_limits(&mut self, limits: Limits) {
-        self.core.adviser.limits = limits;
-        self.core.image.channels.values().for_each(|record| self.core.adviser.note(record));
+        self.core.adviser.set_limits(limits, &self.core.image);
     }
 
     /// The chain shows another output than the one that the channel names. Once three replicas have said so,
@@ -381,6 +381,7 @@ impl Replica {
             chain,
             settings: self.settings.clone(),
             disk: core.disk.clone(),
+            history: core.adviser.history_report(),
             vitals: self.pulses.report(now, self.freezer.stalled_since()),
             recovery,
         }

@@ -103,12 +103,12 @@ impl Admission {
         if terms.flag == Some(Flag::Misfunded) {
             return Err(OverLimit::Misfunded.into());
         }
-        let next = ledger.admit(step, &terms.limits, !self.node_asks_first)?;
-
         let offered = if self.node_asks_first { Vec::new() } else { ledger.offered_by(step) };
         if !offered.is_empty() && ledger.is_full(&terms.limits) {
             return Err(Refusal::Forward(Undefended::ChannelFull));
         }
+        let next = ledger.admit(step, &terms.limits, !self.node_asks_first)?;
+
         let (htlcs, since) = (case.forwards.as_ref().unwrap_or(&offered), *case.since.get_or_insert(now));
         let verdict =
             if htlcs.is_empty() { Verdict::Defended(0) } else { self.forwards.judge(now, since, htlcs) };
@@ -210,7 +210,8 @@ impl Admission {
         self.accounts.remove(&channel);
     }
 
-    pub fn forget_all(&mut self, now: Time) {
+    pub fn change_epoch(&mut self, now: Time) {
+        self.forwards.took_over_at = now;
         let in_flight =
             std::mem::take(&mut self.accounts).into_values().filter_map(|account| account.in_flight);
         self.forwards.end(now, in_flight.map(|(_, cost_sat)| cost_sat).sum());

@@ -48,6 +48,8 @@ pub(super) struct Forwards {
     saved: Bookings,
     promised: Bookings,
     refusing_until: Time,
+    /// When this writer's epoch began. What an earlier one admitted shows only in a later measure.
+    pub took_over_at: Time,
     /// The callers that have asked beforehand, and when.
     questions: VecDeque<(Ticket, Vec<Htlc>, Time)>,
 }
@@ -76,10 +78,11 @@ impl Forwards {
         }
         let may_wait = now < since + LONGEST_WAIT;
         let (cover, as_of) = match self.outlooks.view(now) {
-            View::Known { cover, as_of } => (cover, as_of),
+            View::Known { cover, as_of } if as_of >= self.took_over_at => (cover, as_of),
+            View::Known { .. } if may_wait => return Verdict::Wait,
             // After a start or a burst of blocks, the replicas are soon current again.
             View::Unknown { since } if may_wait && now < since + LONGEST_WAIT => return Verdict::Wait,
-            View::Unknown { .. } => return Verdict::Refused(Undefended::ChainUnknown),
+            View::Known { .. } | View::Unknown { .. } => return Verdict::Refused(Undefended::ChainUnknown),
         };
         let cost_sat = cover.cost_of_forwards(htlcs.iter().map(Htlc::amount_sat));
         let uncounted_sat = self.in_flight_sat + self.saved.since(as_of) + self.promised.since(as_of);

@@ -196,7 +196,7 @@ impl Lanes {
     /// Nothing learned under one epoch holds under the next, so every channel is read again.
     pub fn change_epoch(&mut self, link: &mut Link, epoch: Option<Epoch>) {
         (self.epoch, self.tips) = (epoch, Tips::default());
-        self.admission.forget_all(link.now);
+        self.admission.change_epoch(link.now);
         for channel in self.lanes.keys().copied().collect::<Vec<_>>() {
             self.end_task(link, channel);
             self.drive(link, channel);

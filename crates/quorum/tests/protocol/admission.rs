@@ -212,6 +212,31 @@ fn a_full_history_takes_no_htlc_of_ours_and_few_of_theirs_even_after_every_resta
 }
 
 #[test]
+fn the_default_history_limit_follows_the_free_disk_and_is_warned_of_at_half() {
+    let mut bench = Bench::new();
+    bench.disks.iter_mut().for_each(|disk| {
+        let aged = Channel { past_htlcs: 20_000_000, ..Channel::clone(&disk.image.channels[&A]) };
+        let saved =
+            disk.image.channels.values().filter(|record| record.id != A).cloned().chain([aged.into()]);
+        disk.image.channels = saved.map(|record| (record.id, record)).collect();
+    });
+    replicas().for_each(|index| bench.start(index, Condition::Witnessed));
+    let writer = bench.new_writer();
+    let offer = |bench: &mut Bench, free_gb: u64| {
+        let disk =
+            DiskStatus { available_bytes: free_gb << 30, total_bytes: 1 << 42, ..DiskStatus::default() };
+        bench.tell(&[0, 1, 2, 3, 4], |replica| replica.set_disk(disk.clone(), &Gaps::default()));
+        let htlc = Routed { payment: 1, direction: Direction::Offered, amount_sat: 1_000, expiry: 1_000 };
+        let step = bench.peers[&A].state().next_with(&[htlc]).step(bench.signer().commitment_point(A, 1));
+        (bench.status(0).history.fullest, bench.save(writer, A, step).map(drop))
+    };
+    let warned = Some((A.0, 20_000_000));
+    assert_eq!(offer(&mut bench, 10), (warned, Err(Refusal::Forward(Undefended::ChannelFull).into())));
+    assert_eq!(offer(&mut bench, 20), (warned, Ok(())));
+    assert_eq!(offer(&mut bench, 1_000), (None, Ok(())));
+}
+
+#[test]
 fn unfunded_channels_stop_only_more_of_the_counterpartys_and_only_on_a_majoritys_word() {
     let mut bench = Bench::new();
     let signer = bench.signers[0].clone();

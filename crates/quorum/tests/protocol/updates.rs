@@ -16,6 +16,8 @@ fn any_three_replicas_save_an_update() {
 #[test]
 fn two_replicas_release_nothing_and_the_same_step_goes_through_later() {
     let mut bench = Bench::new();
+    // Until a new writer has a measure of the fee wallet, it asks before it sends, and is refused outright.
+    bench.wait(200);
     bench.connect_only(&[0, 1]);
     let step = bench.next_step(A, 1);
     assert_eq!(bench.save(0, A, step.clone()), Err(Error::Unknown));

@@ -2,11 +2,12 @@
 
 use anyhow::Context;
 use channel::{Commitment, Direction};
-use quorum::{Channel, ChannelBrief};
+use quorum::{Channel, ChannelBrief, HistoryReport};
 use serde::Serialize;
 
 use crate::{
     channel_names::ChannelName,
+    commands::status::history,
     operator::{Bundle, Directory, all_channels, outpoint},
     output,
     text::{count, grouped, table},
@@ -86,6 +87,8 @@ struct Details {
     #[serde(flatten)]
     line: Line,
     holder_is_funder: Option<bool>,
+    past_htlcs: u64,
+    max_past_htlcs: Option<u64>,
     close: Option<Close>,
     commitments: Vec<CommitmentView>,
 }
@@ -136,7 +139,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
                 }
             };
             let record = operator.read(id).await.with_context(|| format!("cannot read channel {id}"))?;
-            let details = Details::new(&record);
+            let statuses = operator.status().await;
+            let limit = history::in_force(statuses.iter().flatten()).map(|report| report.max_past_htlcs);
+            let details = Details::new(&record, limit);
             vec![if args.json { serde_json::to_string(&details)? } else { details.render() }]
         }
     };
@@ -188,7 +193,7 @@ impl CommitmentView {
 }
 
 impl Details {
-    fn new(record: &Channel) -> Self {
+    fn new(record: &Channel, max_past_htlcs: Option<u64>) -> Self {
         let state = record.current();
         let ours = state.and_then(|state| state.holder.as_ref());
         let ours = ours.map(|holder| CommitmentView::new("holder", &holder.commitment, record.is_outdated()));
@@ -200,6 +205,8 @@ impl Details {
         Self {
             line: Line::new(&ChannelBrief::of(record)),
             holder_is_funder: state.map(|state| state.params.holder_is_funder),
+            past_htlcs: record.past_htlcs,
+            max_past_htlcs,
             close: intent
                 .map(|intent| Close { cooperative: intent.cooperative, deadline_height: intent.deadline }),
             commitments: ours.into_iter().chain(theirs).collect(),
@@ -217,6 +224,19 @@ impl Details {
             let funder = if ours { "us" } else { "them" };
             lines.push(format!("Funding   {funding}"));
             lines.push(format!("Capacity  {} sat, funded by {funder}", grouped(line.capacity_sat)));
+        }
+        if let Some(most) = self.max_past_htlcs.filter(|_| line.phase == Phase::Open) {
+            lines.push(format!(
+                "History   {} HTLCs so far, of at most {}",
+                grouped(self.past_htlcs),
+                grouped(most)
+            ));
+            if HistoryReport::is_near(self.past_htlcs, most) {
+                lines.push(
+                    "          Half of limits.max_past_htlcs is used up. Plan a cooperative close."
+                        .to_owned(),
+                );
+            }
         }
         for view in &self.commitments {
             let [ours, theirs, fee] =

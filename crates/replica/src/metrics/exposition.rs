@@ -50,6 +50,11 @@ pub(super) fn render(status: &Status, flushes: &Flushes, certificate_expires: Op
         ("channels_sealed", "Channels whose freeze has begun and not finished", status.sealed as f64),
         ("channels_frozen", "Channels that are frozen and not yet buried", status.frozen as f64),
         ("channels_pruned", "Channels that are closed and buried", status.pruned as f64),
+        (
+            "channels_near_max_past_htlcs",
+            "Open channels that have had half of the HTLCs that they may",
+            status.history.channels_near_limit as f64,
+        ),
         ("updates_saved", "Saved updates of all unpruned channels", status.updates_saved as f64),
         ("values", "The node's values that are not empty", status.values as f64),
         ("value_bytes", "What the node's values add up to", status.value_bytes as f64),

@@ -170,6 +170,7 @@ impl Assessment {
                 .flat_map(|chain| chain.warnings(open))
                 .chain(answered.iter().flat_map(|status| disks::warnings(status)))
                 .chain(births::warnings(&answered))
+                .chain(super::history::warning(&answered))
                 .collect(),
             replicas,
             channels,

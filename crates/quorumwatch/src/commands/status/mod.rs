@@ -3,6 +3,7 @@
 mod assessment;
 mod births;
 mod disks;
+pub mod history;
 mod recovery;
 mod screen;
 #[cfg(test)]

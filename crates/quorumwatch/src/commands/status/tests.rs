@@ -50,6 +50,7 @@ fn statuses(states: &str) -> [Option<Status>; 5] {
             chain,
             disk: DiskStatus::default(),
             settings: Default::default(),
+            history: Default::default(),
             vitals: Default::default(),
             recovery: Default::default(),
         })

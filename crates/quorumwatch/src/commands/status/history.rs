@@ -1,0 +1,27 @@
+//! What to say of channels that are using up their limit of past HTLCs.
+
+use channel::ChannelId;
+use quorum::{HistoryReport, Status};
+
+use crate::text::{count, grouped};
+
+/// The report of the replica with the middle limit, which is the one that the writer goes by.
+pub fn in_force<'a>(answered: impl Iterator<Item = &'a Status>) -> Option<&'a HistoryReport> {
+    let mut reports: Vec<_> =
+        answered.map(|status| &status.history).filter(|one| one.max_past_htlcs > 0).collect();
+    reports.sort_by_key(|report| report.max_past_htlcs);
+    reports.get(reports.len().checked_sub(1)? / 2).copied()
+}
+
+pub fn warning(answered: &[&Status]) -> Option<String> {
+    let report = in_force(answered.iter().copied())?;
+    let (id, past_htlcs) = report.fullest?;
+    Some(format!(
+        "Half of limits.max_past_htlcs is used up in {}: {} has had {} of {} HTLCs. \
+         Add disk or raise the limit, or close such channels cooperatively.",
+        count(report.channels_near_limit, "channel"),
+        ChannelId(id),
+        grouped(past_htlcs),
+        grouped(report.max_past_htlcs),
+    ))
+}
