@@ -13,8 +13,8 @@ pub(crate) struct Liveness {
     /// Only answers count: hearing a replica's requests does not show that it hears ours.
     answered: [Time; REPLICAS],
     serving: [bool; REPLICAS],
-    /// Those of which the last thing heard was part of an answer.
-    partway: ReplicaSet,
+    /// Until then, each is taken to be in the middle of a long answer.
+    sending_until: [Time; REPLICAS],
     pinged: Option<Time>,
 }
 
@@ -24,7 +24,7 @@ impl Liveness {
         Self {
             answered: [now; REPLICAS],
             serving: [true; REPLICAS],
-            partway: ReplicaSet::default(),
+            sending_until: Default::default(),
             pinged: None,
         }
     }
@@ -45,18 +45,17 @@ impl Liveness {
 
     pub fn heard(&mut self, replica: u8, now: Time) {
         self.answered[usize::from(replica)] = now;
-        self.partway.remove(replica);
     }
 
     /// On a thin line a long answer takes seconds, and the pongs wait behind it.
     pub fn heard_part(&mut self, replica: u8, now: Time) {
-        self.answered[usize::from(replica)] = now;
-        self.partway.insert(replica);
+        self.heard(replica, now);
+        self.sending_until[usize::from(replica)] = now + SILENT_AFTER;
     }
 
     /// Whether an answer is arriving. Asking again would then only queue a second copy behind it.
     pub fn is_sending(&self, replica: u8, now: Time) -> bool {
-        self.partway.contains(replica) && self.is_live(replica, now)
+        now < self.sending_until[usize::from(replica)]
     }
 
     pub fn set_serving(&mut self, replica: u8, serving: bool) {

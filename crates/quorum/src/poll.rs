@@ -74,6 +74,10 @@ impl<T> Poll<T> {
         due
     }
 
+    pub fn was_asked(&self, replica: u8) -> bool {
+        self.asked[usize::from(replica)] > 0
+    }
+
     /// When [`Poll::take_due`] will next say yes for this replica.
     pub fn next_due(&self, replica: u8) -> Option<Time> {
         self.answers[usize::from(replica)].is_none().then(|| self.ask_at[usize::from(replica)])

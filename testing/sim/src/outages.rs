@@ -22,7 +22,7 @@ pub enum Trouble {
     Overlapping,
     /// One machine or zone after another is down for 1 to 3 minutes, with a fault of 1 to 30 s about every 30 s
     Repairs,
-    /// The same for four hours, with repairs of 1 to 2 hours
+    /// The same for four hours, with repairs of 1 to 2 hours and a short fault about every 15 minutes
     LongRepairs,
     /// As `repairs`, but they are cut off and keep running
     LongPartitions,
@@ -62,6 +62,7 @@ impl Trouble {
         let short = (ms(1_000), ms(30_000));
         let long =
             if let Self::LongRepairs = self { (MINUTE * 60, MINUTE * 120) } else { (MINUTE, MINUTE * 3) };
+        let between = if let Self::LongRepairs = self { MINUTE * 30 } else { MINUTE };
         let any = [Harm::Crash, Harm::PowerCut, Harm::PowerCut, Harm::Pause, Harm::Partition];
         let mut series = |harms: &[Harm], zones_percent, (shortest, longest), gap: Gap| {
             let (mut outages, mut from) = (Vec::new(), ms(5_000));
@@ -81,7 +82,7 @@ impl Trouble {
         };
         let mut with_short_ones = |harm| {
             let mut outages = series(&[harm], 50, long, Gap::AfterEach(ms(60_000)));
-            outages.extend(series(&any, 40, short, Gap::BetweenStarts(ms(60_000))));
+            outages.extend(series(&any, 40, short, Gap::BetweenStarts(between)));
             outages
         };
         match self {

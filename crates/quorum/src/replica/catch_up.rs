@@ -120,7 +120,8 @@ impl CatchUp {
         for replica in followed.into_iter().take(FOLLOWED).filter(|peer| self.listed.is_done(*peer)) {
             let peer = &mut self.peers[usize::from(replica)];
             peer.current_as_of = peer.listed_as_of.take().or(peer.current_as_of);
-            if peer.list_at <= now && !core.liveness.is_sending(replica, now) {
+            let may_be_arriving = peer.asked.is_some() && core.liveness.is_sending(replica, now);
+            if peer.list_at <= now && !may_be_arriving {
                 peer.timeouts = peer.timeouts.saturating_add(peer.asked.is_some().into());
                 let id = core.next_id();
                 peer.asked = Some((id, now));

@@ -4,11 +4,12 @@
 //! then copies from a majority, and from then on *excludes* it. The delay only picks the moment: retiring an
 //! incarnation is safe at any time.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use super::{core::Core, merge::Merge};
 use crate::{
-    Change, Incarnation, MAJORITY, Meta, REPLICAS, RecordId, ReplicaSet, Scope, Time, Vector, liveness::QUIET,
+    Change, Incarnation, MAJORITY, Meta, REPLICAS, RecordId, ReplicaSet, Scope, Time, Vector,
+    liveness::QUIET, replicas,
 };
 
 /// How long a replica may be absent before it is excluded, unless the cluster file says otherwise. Pauses, partitions
@@ -21,14 +22,20 @@ const UNHEARD_AFTER: Duration = Duration::from_millis(500);
 
 pub(super) struct Exclusion {
     pub delay: Duration,
-    /// When this replica last lacked a serving majority. Silence before then says little about a peer.
-    majority_since: Time,
+    ticked_at: Time,
     /// Whom each peer does not hear.
     unheard_by: [ReplicaSet; REPLICAS],
-    /// Each peer's newest life, and when this replica learned of it. A life that others relay gets its full time too.
-    lives: [(Incarnation, Time); REPLICAS],
+    absences: [Absence; REPLICAS],
     ordered_until: [Time; REPLICAS],
     sweep: Option<Sweep>,
+}
+
+#[derive(Default)]
+struct Absence {
+    /// A new life that others relay gets its full time too.
+    life: Incarnation,
+    /// The silence while a majority was serving. Any other says little about a peer, and only pauses the count.
+    length: Duration,
 }
 
 /// Copying every page from two trusted peers.
@@ -39,8 +46,8 @@ struct Sweep {
 
 impl Exclusion {
     pub fn new(now: Time) -> Self {
-        let (unheard_by, lives, ordered_until) = Default::default();
-        Self { delay: EXCLUDE_AFTER, majority_since: now, unheard_by, lives, ordered_until, sweep: None }
+        let (unheard_by, absences, ordered_until) = Default::default();
+        Self { delay: EXCLUDE_AFTER, ticked_at: now, unheard_by, absences, ordered_until, sweep: None }
     }
 
     /// The operator's word stands in for the delay.
@@ -70,22 +77,24 @@ impl Exclusion {
     }
 
     pub fn tick(&mut self, core: &mut Core) {
-        for (known, life) in
-            self.lives.iter_mut().zip(core.vector().0).filter(|(known, life)| known.0 != *life)
-        {
-            *known = (life, core.now);
+        // A longer gap is a pause of this process.
+        let elapsed = core.now.saturating_sub(mem::replace(&mut self.ticked_at, core.now)).min(QUIET);
+        for ((peer, absence), life) in replicas().zip(&mut self.absences).zip(core.vector().0) {
+            if absence.life != life || !core.liveness.is_quiet(peer, core.now) {
+                *absence = Absence { life, length: Duration::ZERO };
+            }
         }
         let unheard = self.unheard(core);
         let present = core.peers().filter(|peer| !unheard.contains(*peer));
         let serving = present.clone().filter(|peer| core.liveness.is_serving(*peer, core.now)).count();
         // On a full disk, copies would use up the room that is kept for freezes.
         if !core.trusted.everything() || core.disk.is_full || 1 + serving < MAJORITY {
-            (self.majority_since, self.sweep) = (core.now, None);
+            self.sweep = None;
             return;
         }
+        self.absences.iter_mut().for_each(|absence| absence.length += elapsed);
         for absent in unheard.iter() {
-            let since = self.majority_since.max(self.lives[usize::from(absent)].1);
-            let absence = core.liveness.silence(absent, core.now).min(core.now.saturating_sub(since));
+            let absence = self.absences[usize::from(absent)].length;
             let is_ordered = core.now < self.ordered_until[usize::from(absent)]
                 && !core.image.meta.excluded.contains(absent);
             // One that others hear would only rejoin through them, again and again.

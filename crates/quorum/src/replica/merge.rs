@@ -71,10 +71,11 @@ impl Merge {
         // A peer that was doubted may be trusted by now, and then fewer answers will do.
         self.poll.ask_again_where(core.now, |page| page.is_rejoining);
         for peer in core.peers() {
+            let may_be_arriving = self.poll.was_asked(peer) && core.liveness.is_sending(peer, core.now);
             if !core.liveness.is_live(peer, core.now) {
                 // So that it is asked the moment it is back.
                 self.poll.ask_again(peer);
-            } else if !core.liveness.is_sending(peer, core.now) && self.poll.take_due(peer, core.now) {
+            } else if !may_be_arriving && self.poll.take_due(peer, core.now) {
                 let (scope, rejoined) = (self.scope.clone(), Box::new(core.image.meta.rejoined));
                 let request = Request::Page { scope, rejoined, readmit: self.asks_readmission };
                 core.ask_after_flush(peer, self.id, request);

@@ -76,6 +76,18 @@ fn a_replica_is_excluded_after_ten_minutes() {
 }
 
 #[test]
+fn a_moment_without_a_majority_does_not_start_the_delay_again() {
+    let mut bench = impatient();
+    for _ in 0..3 {
+        bench.connect_only(&[2, 3, 4]);
+        bench.wait(DELAY_MS / 2);
+        bench.connect_only(&[2, 3]);
+        bench.wait(DELAY_MS / 2);
+    }
+    assert_eq!(bench.status(2).excluded, [0, 1]);
+}
+
+#[test]
 fn one_that_returns_after_a_minute_makes_a_majority_with_two_others() {
     let mut bench = Bench::new();
     bench.kill(0);
