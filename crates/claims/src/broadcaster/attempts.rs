@@ -38,9 +38,9 @@ const PAUSE_WITHOUT_MAJORITY: Duration = Duration::from_millis(100);
 /// Another close in the mempool is left to confirm until our own deadline is this near.
 const RIVAL_PATIENCE: u32 = 1;
 
-/// Each announcement raises a fee by 1%, so a claim with no HTLC at risk stops after this many blocks. Peers have
-/// forgotten its first bytes by then. Where blocks do not say that they took less, it stops once a penalty is late.
-const ANNOUNCED_MISSES: u32 = 18;
+/// Each announcement raises a fee by 1%, so a claim with no HTLC at risk stops once that has added half. Where blocks
+/// do not say that they took less, it stops once a penalty is late.
+const ANNOUNCED_MISSES: u32 = 40;
 
 #[derive(Default)]
 pub(crate) struct Attempts {

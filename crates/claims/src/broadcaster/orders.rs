@@ -76,6 +76,11 @@ impl Engine {
     /// Settles the fee and takes the coins for it. With `None` the attempt has ended.
     fn make_order(&mut self, claim: &Arc<Claim>, mut tender: Tender, market: &Market) -> Option<Order> {
         let entry = self.docket.current(claim)?;
+        // A large batch takes a while to sign, and the higher bid that has to follow would wait behind it.
+        if entry.bid.is_some_and(|bid| !bid.is_priced_out && bid.going_rate > tender.bid.rate) {
+            entry.retry_later(self.now);
+            return None;
+        }
         if let Some(payment) = tender.copy.clone() {
             entry.coins.clone_from(&payment.coins);
             entry.progress.enter(State::Sending);

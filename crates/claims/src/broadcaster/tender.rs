@@ -47,7 +47,7 @@ impl Tender {
             copy: None,
             was_skipped: false,
             evicted_fee: None,
-            watch: Watch { rate: bid.rate, height, probes: sighting.probes.clone() },
+            watch: Watch { rate: bid.capped_rate(&entry.claim), height, probes: sighting.probes.clone() },
         };
         let Some(theirs) = sighting.theirs else { return replacing };
         let anchored = Self {
@@ -72,7 +72,11 @@ impl Tender {
 
     /// The same at an earlier bid and height.
     pub fn as_of(&self, bid: Bid, height: u32) -> Self {
-        Self { bid, watch: Watch { rate: bid.rate, height, ..self.watch.clone() }, ..self.clone() }
+        Self {
+            bid,
+            watch: Watch { rate: bid.capped_rate(&self.priced), height, ..self.watch.clone() },
+            ..self.clone()
+        }
     }
 
     /// For a part that has to replace our transaction on the whole, which may take more than the part brings.

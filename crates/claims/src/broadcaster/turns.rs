@@ -37,7 +37,7 @@ impl<'a> Turns<'a> {
         entry.is_deputy = place > 0;
 
         if let Some(watch) = entry.progress.watch() {
-            if watch.rate >= bid.rate && watch.height == self.height {
+            if watch.rate >= bid.capped_rate(&entry.claim) && watch.height == self.height {
                 return false;
             }
             entry.progress.wake();

@@ -68,7 +68,9 @@ impl Engine {
             fee_coins: self.wallet.unspent().count() as u64,
             fee_reserve_sat: self.wallet.unspent().map(|coin| coin.value).sum::<Amount>().to_sat(),
             fee_coin_sizes: self.wallet.sizes(),
-            fee_reserve_needed_sat: self.reserve_needed().to_sat(),
+            fee_reserve_needed_sat: self
+                .agreed_reserve_needed()
+                .map_or(self.reporter.last.fee_reserve_needed_sat, Amount::to_sat),
             pending_htlcs: self.forecast.exposure.htlcs,
             fee_script: self.fee_script.to_bytes(),
             claims_pending: (owed + waiting) as u64,

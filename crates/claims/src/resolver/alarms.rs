@@ -12,6 +12,11 @@ const NEW_PLAN: Duration = Duration::from_millis(100);
 const NEW_FORECAST: Duration = Duration::from_millis(750);
 
 impl Engine {
+    /// What the pending claims and HTLCs need, unless that may rest on one node's wild estimate.
+    pub(crate) fn agreed_reserve_needed(&self) -> Option<Amount> {
+        self.roster.has_heard_a_majority_for(NEW_FORECAST, self.now).then(|| self.reserve_needed())
+    }
+
     pub(crate) fn resolver_alarms(&self) -> Vec<Alarm> {
         let plan = &self.attempts.plan;
         let mut alarms = Vec::new();

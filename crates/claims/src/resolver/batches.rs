@@ -196,8 +196,8 @@ pub(crate) fn batches(
         matches!(bond, Bond::Sent(..)) && grouping.was_attacked(members, mined)
     });
     let mut batches: Vec<_> = attacked.flat_map(|(_, members)| grouping.divide(members)).collect();
-    grouping.add_newcomers(&mut groups);
     grouping.add_riders(&mut groups);
+    grouping.add_newcomers(&mut groups);
     batches.extend(groups.into_values());
     batches.iter_mut().for_each(|batch| batch.sort_by_key(|output| output.position));
     batches
@@ -269,10 +269,10 @@ impl Grouping<'_> {
         // The further transactions may cost a quarter of what the bid leaves, so that the rest can still raise it.
         let spare = less(budget, for_whole(self.opening_fee(weight(&members) - OVERHEAD_WEIGHT))) / 4;
         let affordable = spare.to_sat() / self.opening_fee(OVERHEAD_WEIGHT).to_sat().max(1);
-        // While the batch is in our mempool, one part has to replace it, out of what it need not lend.
+        // While the batch is in our mempool, one part has to replace it, out of what it need not lend or hold back.
         let to_replace =
             if batch.setback == Some(Setback::PassedOver) { batch.fee * 9 / 8 } else { Amount::ZERO };
-        let sure = if self.is_penalty { budget } else { budget / 2 };
+        let sure = if self.is_penalty { budget * 2 / 3 } else { budget / 2 };
         let able_to_replace = sure.to_sat().checked_div(to_replace.to_sat()).unwrap_or(MAX_PARTS);
         let count = affordable.min(able_to_replace).clamp(1, MAX_PARTS) as usize;
 
@@ -303,17 +303,16 @@ impl Grouping<'_> {
         }
     }
 
-    /// An output may be worth its input and yet not a transaction.
+    /// An output may be worth its input and yet not a transaction. It joins only outputs that it would have gone with
+    /// at a lower rate, so that it never undoes a division.
     fn add_riders(&self, groups: &mut BTreeMap<Group, Vec<Claimable>>) {
-        let is_free = |bond: &Bond| !matches!(bond, Bond::Rival { .. });
-        let thin = groups.iter().filter(|((_, worth, bond), members)| {
+        let thin = groups.iter().filter(|((_, worth, _), members)| {
             let is_short = value(members) * WHOLE / 100 < just_above(self.rate, weight(members));
-            *worth == Worth::Thin && is_free(bond) && members.len() <= MAX_RIDERS && is_short
+            *worth == Worth::Thin && members.len() <= MAX_RIDERS && is_short
         });
         for group @ (path, _, bond) in Vec::from_iter(thin.map(|(group, _)| *group)) {
-            let hosts =
-                groups.keys().filter(|host| (host.0, host.1) == (path, Worth::Ample) && is_free(&host.2));
-            if let Some(&host) = hosts.min_by_key(|host| host.2 != bond) {
+            let host = (path, Worth::Ample, bond);
+            if groups.contains_key(&host) {
                 let riders = groups.remove(&group).unwrap_or_default();
                 groups.entry(host).or_default().extend(riders);
             }
@@ -398,7 +397,7 @@ mod tests {
         let (outputs, mut spends) = (revoked(&[100_000; 16]), Spends::default());
         send(&mut spends, 0..16, 300_000);
         spends.record_passed_over(outpoint(0));
-        assert_eq!(grouped(&outputs, &spends, 2).len(), 4);
+        assert_eq!(grouped(&outputs, &spends, 2).len(), 2);
     }
 
     #[test]

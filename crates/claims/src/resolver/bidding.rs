@@ -5,7 +5,7 @@ use bitcoin::{Amount, FeeRate};
 
 use crate::broadcaster::survey::Standing;
 use crate::resolver::budget::{just_above, less};
-use crate::resolver::claim::{Claim, Slot};
+use crate::resolver::claim::{Claim, Recipe, Slot};
 use crate::resolver::market::{HIGHEST_BELIEVED, Market, fee_at};
 use crate::tracker::deadlines::LEISURELY;
 
@@ -199,6 +199,67 @@ fn rival_limit(claim: &Claim, urgency: &Urgency, opening_rate: FeeRate, going_ra
     }
 }
 
+/// The rate that one claim takes block space to cost.
+#[derive(Clone, Copy)]
+struct Price {
+    /// For the blocks that the claim can count on, and for the next.
+    going_rate: FeeRate,
+    next_block: FeeRate,
+    heeds_block: bool,
+    is_priced_out: bool,
+    /// Nothing is lost by sending it only once fees have fallen.
+    waits: bool,
+}
+
+/// As much of `rate` as a claim pays on the market's word alone.
+fn believed(rate: FeeRate, claim: &Claim, market: &Market, height: u32, going_rate: FeeRate) -> FeeRate {
+    // A penalty is owed on every output that is worth it, so it believes what the estimates and a block both say.
+    let shown = market.block_took.filter(|_| claim.is_penalty).map(|took| took.min(market.estimate(1)));
+    let at_risk = claim.stake.at_risk(height, going_rate) / claim.usual_weight();
+    rate.min(HIGHEST_BELIEVED.max(at_risk).max(scaled(shown.unwrap_or(FeeRate::ZERO), 1100)))
+}
+
+impl Price {
+    fn of(claim: &Claim, market: &Market, urgency: &Urgency) -> Self {
+        let (height, weight, target) = (urgency.height, claim.usual_weight(), urgency.target(claim));
+        let affords = |rate| {
+            believed(rate, claim, market, height, rate) == rate
+                && claim.limit(height, rate, rate) + claim.parent.fee >= fee_at(rate, weight)
+        };
+        let (estimate, shown) = (market.estimate(target), market.going_rate(target));
+        let cannot_wait = claim.is_penalty
+            || claim.key.slot != Slot::Split && urgency.has_no_block_to_spare()
+            || claim.stake.at_risk(height, shown) / weight >= shown;
+        let at = |going_rate, next_block, is_priced_out| Self {
+            going_rate,
+            next_block,
+            heeds_block: false,
+            is_priced_out,
+            waits: false,
+        };
+        if cannot_wait && affords(shown) {
+            return Self { heeds_block: true, ..at(shown, market.going_rate(1), false) };
+        }
+        // A bid that follows the blocks and still falls short gains nothing, and is paid when rates fall.
+        let by_estimate = at(estimate, market.estimate(1), cannot_wait || !affords(estimate));
+        let loses_nothing = claim.stake.contested.is_empty() && matches!(claim.recipe, Recipe::Sweep { .. });
+        match market.block_took.filter(|_| loses_nothing && !affords(estimate)) {
+            Some(took) if affords(took) => at(took, took, true),
+            Some(_) => Self { waits: true, ..by_estimate },
+            None => by_estimate,
+        }
+    }
+
+    fn limit(&self, claim: &Claim, market: &Market, height: u32, opening_rate: FeeRate) -> Amount {
+        // An HTLC is not given up for what a stale estimate says that its later transactions will cost.
+        let for_later = market
+            .block_took
+            .filter(|_| self.is_priced_out)
+            .map_or(self.going_rate, |took| took.min(self.going_rate));
+        if self.waits { Amount::ZERO } else { claim.limit(height, opening_rate, for_later) }
+    }
+}
+
 impl Bid {
     /// A penalty stays a tenth above `others`, the highest opening rate of our other claims.
     pub fn new(
@@ -209,31 +270,17 @@ impl Bid {
         others: FeeRate,
     ) -> Self {
         let Urgency { height, blocks_left, slack, missed, .. } = urgency;
-        let (weight, target) = (claim.usual_weight(), urgency.target(claim));
-        let at_risk = |going_rate| claim.stake.at_risk(height, going_rate) / weight;
-        let believed = |rate: FeeRate, going_rate| match rate <= HIGHEST_BELIEVED {
-            true => rate,
-            false => rate.min(at_risk(going_rate)).max(HIGHEST_BELIEVED),
-        };
-        let affords = |rate| {
-            believed(rate, rate) == rate
-                && claim.limit(height, rate, rate) + claim.parent.fee >= fee_at(rate, weight)
-        };
-        let shown = market.going_rate(target);
-        let cannot_wait = claim.is_penalty
-            || claim.key.slot != Slot::Split && urgency.has_no_block_to_spare()
-            || at_risk(shown) >= shown;
-        let is_priced_out = !affords(if cannot_wait { shown } else { market.estimate(target) });
-        // A bid that follows the blocks and still falls short gains nothing, and is paid when rates fall.
-        let heeds_block = cannot_wait && !is_priced_out;
-        let going_rate =
-            |blocks| if heeds_block { market.going_rate(blocks) } else { market.estimate(blocks) };
-        let (going_rate, next_block) = (going_rate(target), going_rate(1));
-
+        let price = Price::of(claim, market, &urgency);
+        let Price { going_rate, next_block, heeds_block, is_priced_out, .. } = price;
         let follows_block = market.is_corrected() && heeds_block;
         let above = if claim.is_penalty { scaled(others, 1100) } else { FeeRate::ZERO };
-        let opening_rate =
-            believed(urgency.opening_rate(claim, going_rate, follows_block).max(above), going_rate);
+        let opening_rate = believed(
+            urgency.opening_rate(claim, going_rate, follows_block).max(above),
+            claim,
+            market,
+            height,
+            going_rate,
+        );
         // A miss that the block's own rate explains is mended by following that rate.
         let unexplained = if follows_block { missed.saturating_sub(urgency.sat_out + 1) } else { missed };
         let rate = if urgency.has_one_chance {
@@ -241,7 +288,9 @@ impl Bid {
         } else if unexplained == 0 {
             opening_rate
         } else {
-            let at_risk = allowance.map_or(at_risk(going_rate), |allowance| allowance.at_risk / weight);
+            let at_risk = allowance
+                .map_or(claim.stake.at_risk(height, going_rate), |allowance| allowance.at_risk)
+                / claim.usual_weight();
             let top = reach(claim, market, next_block).min(HIGHEST_BELIEVED).max(at_risk);
             Urgency { missed: unexplained, ..urgency }.climb(
                 claim,
@@ -255,7 +304,7 @@ impl Bid {
             opening_rate,
             going_rate,
             limit: allowance
-                .map_or(claim.limit(height, opening_rate, going_rate), |allowance| allowance.limit),
+                .map_or(price.limit(claim, market, height, opening_rate), |allowance| allowance.limit),
             rival_limit: rival_limit(claim, &urgency, opening_rate, going_rate),
             is_priced_out: is_priced_out && (claim.has_anchor || !claim.is_commitment()),
             heeds_block,
@@ -289,11 +338,22 @@ impl Bid {
     /// The fee that reaches this bid, not counting a parent's.
     pub fn fee(&self, claim: &Claim, coins: usize) -> Amount {
         let weight = claim.weight_with(coins);
-        // A twentieth of the limit is held back for replacements, which are the only way to announce it again.
+        // Part of the limit is held back for replacements, which are the only way to announce it again. With money at
+        // risk that is enough for its last few blocks, and a revoked HTLC can spare enough for all of its announcements.
+        let held_back =
+            self.limit / if claim.is_penalty && claim.stake.contested.is_empty() { 3 } else { 20 };
         let to_confirm = less(just_above(self.going_rate, weight), claim.parent.fee);
         let needed = if self.is_priced_out { Amount::ZERO } else { to_confirm.min(self.limit) };
-        let most = (self.limit - self.limit / 20).max(needed);
-        let fee = fee_at(self.rate, weight).checked_sub(claim.parent.fee).max(self.place_in_cluster(claim));
+        // What is at risk sets the rate for one coin. It does not grow with the further coins that it takes to pay it.
+        let usual = claim.weight_with(coins.min(1));
+        let for_coins = self.rate.min(scaled(self.going_rate, 1000 * REACH).max(self.opening_rate));
+        let whole = if for_coins == self.rate {
+            fee_at(self.rate, weight)
+        } else {
+            fee_at(self.rate, usual) + fee_at(for_coins, weight - usual)
+        };
+        let most = (self.limit - held_back).max(needed);
+        let fee = whole.checked_sub(claim.parent.fee).max(self.place_in_cluster(claim));
         fee.unwrap_or(Amount::ZERO).min(most)
     }
 
@@ -320,9 +380,11 @@ impl Bid {
         (coins, limit): (usize, Amount),
         refusals: u32,
     ) -> Offer {
-        // Whatever is left of an output that the peer would otherwise get is a gain, and one step is small.
-        let is_last_resort =
-            standing.needs_announcing && !claim.takes_coins() && !claim.stake.contested.is_empty();
+        // The going rate may have taken a small HTLC's whole budget. What is left of it is still better than nothing.
+        let is_last_resort = standing.needs_announcing
+            && claim.is_for_htlcs()
+            && !claim.takes_coins()
+            && standing.conflicts <= fee_at(self.going_rate, claim.weight) * 2;
         let (weight, limit) =
             (claim.weight_with(coins), if is_last_resort { limit } else { limit.min(self.limit) });
         let wanted = self.fee(claim, coins).min(limit);

@@ -113,8 +113,11 @@ fn share_budget(members: &[(&Bidder, Bid)], height: u32) -> Vec<Allowance> {
     let allowance = |member @ (bidder, bid): &(&Bidder, Bid)| {
         let (wanted, at_risk) = if richest.is_some_and(|(_, key)| key == bidder.claim.key) {
             (kept(member).max(paid(bidder).min(bid.limit)) + lent, late_at_risk)
+        } else if is_late(bidder) {
+            // One that already pays more than its half may still be announced again.
+            (kept(member).max(paid(bidder) * 21 / 20).min(bid.limit), at_risk(member))
         } else {
-            (if is_late(bidder) { kept(member) } else { bid.limit }, at_risk(member))
+            (bid.limit, at_risk(member))
         };
         let limit = wanted.min(less(whole, all_paid - paid(bidder))).max(kept(member));
         Allowance { limit, at_risk: at_risk.min(limit) }

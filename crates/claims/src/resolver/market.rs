@@ -39,6 +39,8 @@ pub(crate) struct Market {
     /// The rate that would have got into the last block, or zero if the estimate would. `None` while blocks
     /// tell nothing.
     pub last_block: Option<FeeRate>,
+    /// The same whatever the estimate, which lags a fall in rates too.
+    pub block_took: Option<FeeRate>,
     /// The least that gets into this replica's mempool.
     pub floor: FeeRate,
     /// What a replacement pays on its own size, on top of the fees that it replaces.
@@ -71,6 +73,7 @@ impl Market {
             estimates,
             has_estimate: answers.iter().any(Option::is_some),
             last_block: None,
+            block_took: None,
             floor: mempool.floor,
             increment: mempool.replacement_increment,
         }
@@ -184,6 +187,7 @@ impl Gauge {
             median(known().map(|rates| rates[target])).unwrap_or(node.estimates[target].max(recent))
         });
         let last_block = median(quotes.iter().filter_map(|quote| quote.last_block));
+        let block_took = last_block.map(|rate| rounded_up(rate).max(node.floor));
         let last_block = last_block.map(|rate| {
             if rate > estimates[0] || self.was_wrong && rate > FeeRate::ZERO {
                 rounded_up(rate)
@@ -191,7 +195,7 @@ impl Gauge {
                 FeeRate::ZERO
             }
         });
-        Market { estimates, has_estimate: known().next().is_some(), last_block, ..*node }
+        Market { estimates, has_estimate: known().next().is_some(), last_block, block_took, ..*node }
     }
 
     pub fn take_change(&mut self, agreed: Market) -> bool {

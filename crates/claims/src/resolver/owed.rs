@@ -96,7 +96,7 @@ impl Engine {
         };
 
         for (outpoint, _) in case.fates.extract_if(.., |outpoint, _| !assessment.watched.contains(outpoint)) {
-            watched.remove(&outpoint);
+            watched.remove(outpoint, id);
         }
         for outpoint in assessment.watched {
             case.fates.entry(outpoint).or_insert_with(|| {

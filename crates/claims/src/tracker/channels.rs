@@ -34,7 +34,7 @@ pub(crate) struct Channels {
     /// For channels whose close a reorg undid: the height up to which it is left to confirm again.
     pub undone: BTreeMap<ChannelId, u32>,
     /// The outputs that cases watch.
-    pub watched: FxHashMap<OutPoint, ChannelId>,
+    pub watched: Watched,
     /// Those whose claims have to be worked out again.
     pub stale: BTreeSet<ChannelId>,
     /// Suspected cheats are at the front.
@@ -48,6 +48,28 @@ pub(crate) struct Channels {
     openness: openness::Openness,
 }
 
+/// Both ends of a channel may be ours, and then two cases watch the same outputs.
+#[derive(Default)]
+pub(crate) struct Watched(FxHashMap<OutPoint, Vec<ChannelId>>);
+
+impl Watched {
+    pub fn insert(&mut self, outpoint: OutPoint, id: ChannelId) {
+        self.0.entry(outpoint).or_default().push(id);
+    }
+
+    pub fn remove(&mut self, outpoint: OutPoint, id: ChannelId) {
+        let Some(ids) = self.0.get_mut(&outpoint) else { return };
+        ids.retain(|other| *other != id);
+        if ids.is_empty() {
+            self.0.remove(&outpoint);
+        }
+    }
+
+    pub fn channels(&self, outpoint: OutPoint) -> impl Iterator<Item = ChannelId> {
+        self.0.get(&outpoint).into_iter().flatten().copied()
+    }
+}
+
 /// Whether a close may be a cheat: it does not bear the number of the commitment that we froze at.
 pub(crate) fn is_suspect(record: &Channel, spend: &Spend) -> bool {
     let is_ours = |state: &ChannelState| {
@@ -58,7 +80,7 @@ pub(crate) fn is_suspect(record: &Channel, spend: &Spend) -> bool {
 
 impl Channels {
     pub fn concerned_with(&self, outpoint: OutPoint) -> Vec<ChannelId> {
-        self.index.funded_by(outpoint).chain(self.watched.get(&outpoint).copied()).collect()
+        self.index.funded_by(outpoint).chain(self.watched.channels(outpoint)).collect()
     }
 }
 
@@ -297,7 +319,7 @@ impl Engine {
         let Some(case) = self.channels.cases.remove(&id) else { return };
         self.channels.incomplete.remove(&id);
         for outpoint in case.fates.keys() {
-            self.channels.watched.remove(outpoint);
+            self.channels.watched.remove(*outpoint, id);
         }
         for hash in &case.revealed {
             self.channels.preimages.remove(hash);

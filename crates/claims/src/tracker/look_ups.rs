@@ -172,7 +172,9 @@ impl Engine {
             match (past.filter(|_| era == self.tracker.follower.era), channel) {
                 (None, _) => batch.questions.push((outpoint, channel)),
                 // A confirmed transaction made it, so something has spent it.
-                (Some(Past::Missing), Some(_)) if self.channels.watched.contains_key(&outpoint) => {
+                (Some(Past::Missing), Some(_))
+                    if self.channels.watched.channels(outpoint).next().is_some() =>
+                {
                     index_lags = true;
                     batch.questions.push((outpoint, channel));
                 }

@@ -151,6 +151,29 @@ fn htlcs_worth_less_than_their_fee_wait_for_lower_fees() {
     }
 }
 
+/// Had it bid its budget meanwhile, most of the outputs would go on fees as soon as those fell.
+#[test]
+fn a_penalty_that_has_waited_pays_the_lower_rate() {
+    let mut world = World::new();
+    world.set_fees(100, 1);
+    world.mine(1);
+    let cheat = cheat_with(&mut world, &[5_000; 50]);
+    world.mine(3);
+    let before = world.fees_and_anchors().0;
+    world.set_fees(2, 1);
+    world.mine(2);
+    assert!(world.is_punished(&cheat) && world.fees_and_anchors().0 - before < 50 * 500);
+}
+
+#[test]
+fn a_penalty_pays_any_rate_that_blocks_and_estimates_agree_on_and_that_leaves_a_gain() {
+    let mut world = World::new();
+    world.set_fees(3_000, 1);
+    let cheat = cheat_with(&mut world, &[1_000_000]);
+    world.mine(4);
+    assert!(world.is_punished(&cheat));
+}
+
 /// An input costs 10,400 sat. Some bring far more, some a little more, and some less.
 #[test]
 fn every_output_that_is_worth_taking_is_taken_and_none_pays_for_another() {

@@ -212,6 +212,7 @@ fn a_replica_that_is_cut_off_with_a_wild_estimate_raises_no_alarm_about_fees() {
     world.connected = vec![1, 2, 3, 4];
     world.wait(5000);
     assert_eq!(world.status(0).alarms, [""; 0]);
+    assert!(world.status(0).fee_reserve_needed_sat < 100_000);
     world.heal();
     world.wait(3000);
     assert!(!world.has_alarm(""));
