@@ -51,7 +51,7 @@ fn the_first_sieges_lose_and_burn_nothing_and_meet_every_move() {
         assert_eq!(outcome.violation, None, "siege {seed}");
         met.extend(outcome.coverage);
     }
-    let moves = ["Evict", "Cycle", "Pin", "Pad", "Flood", "Lie"].map(|name| ("move", name));
+    let moves = ["Evict", "Cycle", "Bluff", "Pin", "Pad", "Flood", "Lie"].map(|name| ("move", name));
     let estimates = ["Lagging", "Half", "Missing", "Blind", "OneWild"].map(|name| ("siege", name));
     let outcomes = [
         ("stake", "a chance is taken"),

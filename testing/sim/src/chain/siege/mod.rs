@@ -1,16 +1,19 @@
 //! A run in which the cluster is mostly well, and the channel peer is out for our money.
 //!
 //! [`plots`] sets the channels up, [`peer`] attacks between blocks, [`stakes`] judges what we keep and when,
-//! and [`fees`] judges what we pay. The judges know the stated budget, and nothing of the claims engine.
+//! [`fees`] judges what each transaction pays, and [`outcome`] what they come to.
+//! The judges know the stated budget, and nothing of the claims engine.
 
 mod fees;
+mod outcome;
 mod peer;
 mod plots;
 mod stakes;
 
-use std::{mem, time::Duration};
+use std::{collections::BTreeSet, mem, time::Duration};
 
-use bitcoin::{FeeRate, Transaction};
+use bitcoin::{FeeRate, Transaction, Txid};
+use channel::ChannelId;
 use quorum::{ReplicaSet, Time, replicas};
 use simchain::{Chain, Node};
 
@@ -20,7 +23,7 @@ use self::{
     plots::Front,
     stakes::{Claim, Stake},
 };
-use super::{ChainPlan, Nodes, OnChain};
+use super::{ChainPlan, Nodes, OnChain, nodes::Estimates};
 use crate::{
     dice::ms,
     network::{Weather, parties},
@@ -28,6 +31,8 @@ use crate::{
 };
 
 const SAT_PER_VB: [u32; 6] = [2, 3, 8, 20, 50, 150];
+/// What a miner that is in with the peer makes one block ask.
+const DEAR_SAT_PER_VB: u64 = 1_000;
 /// Small enough for the peer to flood.
 const SMALL_MEMPOOL_VB: u64 = 30_000;
 const STEP: Duration = ms(100);
@@ -46,9 +51,14 @@ struct Siege<'w> {
     away: ReplicaSet,
     fronts: Vec<Front>,
     stakes: Vec<Stake>,
+    /// The channels that the peer has tried to make us close, and that have to stay open.
+    bystanders: Vec<ChannelId>,
+    mined: BTreeSet<Txid>,
     attacker: Attacker,
     spending: Spending,
     sat_per_vb: u32,
+    floor: u32,
+    last_block_sat_per_vb: u32,
     /// The last block, move of the peer's or restart.
     disturbed_at: Time,
 }
@@ -72,9 +82,13 @@ impl World {
             away: ReplicaSet::default(),
             fronts: Vec::new(),
             stakes: Vec::new(),
+            bystanders: Vec::new(),
+            mined: BTreeSet::new(),
             attacker: Attacker::draw(&mut self.dice),
             spending: Spending::default(),
             sat_per_vb: 0,
+            floor: 0,
+            last_block_sat_per_vb: 0,
             disturbed_at: self.now,
             world: self,
         };
@@ -86,7 +100,7 @@ impl Siege<'_> {
     fn run(&mut self) {
         self.world.record.hit("siege", self.nodes.estimates.name());
         self.change_fees();
-        self.world.mine();
+        self.mine();
         self.lay_plots();
         if self.world.dice.percent(30) {
             self.away = self.world.dice.replicas(1..3);
@@ -106,6 +120,7 @@ impl Siege<'_> {
             self.block(round, is_deaf);
         }
         self.count_stakes();
+        self.compare_with_waiting();
     }
 
     fn block(&mut self, round: u32, is_deaf: bool) {
@@ -116,17 +131,41 @@ impl Siege<'_> {
         }
         self.attacker.plan_block(&mut self.world.dice, round, self.world.now);
         let claims = self.wait_for_block(is_deaf);
-        let is_fair = !is_deaf && (!has_risen || self.nodes.foresee_a_rise());
+        self.check_one_budget();
+        let is_dear = !is_deaf && self.takes_dear_block();
+        let is_fair = !is_deaf && !is_dear && (!has_risen || self.nodes.foresee_a_rise());
         if is_deaf {
             self.world.record.hit("siege", "a block ignores us");
             note!(self.world.record, "BLOCK that ignores us");
             self.chain_mut().reorg(0).expect("no block is replaced");
+        } else if is_dear {
+            self.world.set_fees(DEAR_SAT_PER_VB as u32, self.floor);
+            self.mine();
+            self.world.set_fees(self.sat_per_vb, self.floor);
+            self.spending.dear_block = Some(self.height());
         } else {
-            self.count_fees();
-            self.world.mine();
+            self.mine();
         }
         self.spending.block_mined();
         self.judge_block(&claims, is_fair);
+    }
+
+    fn mine(&mut self) {
+        self.count_fees();
+        self.last_block_sat_per_vb = self.sat_per_vb;
+        self.mined.extend(self.chain().next_block());
+        self.world.mine();
+    }
+
+    /// Once in a siege at most. It takes estimates that stay as they were: a lagging one would repeat it later.
+    fn takes_dear_block(&mut self) -> bool {
+        let has_estimates =
+            !matches!(self.nodes.estimates, Estimates::Missing | Estimates::Blind | Estimates::Lagging);
+        let is_dear = has_estimates && self.spending.dear_block.is_none() && self.world.dice.percent(4);
+        if is_dear {
+            self.world.record.hit("siege", "one block is dear");
+        }
+        is_dear
     }
 
     /// Lets the peer make its moves, and the replicas answer the last. Returns what is then left to claim.
@@ -158,8 +197,8 @@ impl Siege<'_> {
     /// Returns whether they rose.
     fn change_fees(&mut self) -> bool {
         let rate = self.world.dice.pick(&SAT_PER_VB);
-        let floor = self.world.dice.pick(&[1, 1, rate / 2]);
-        self.world.set_fees(rate, floor);
+        self.floor = self.world.dice.pick(&[1, 1, rate / 2]);
+        self.world.set_fees(rate, self.floor);
         let has_risen = rate > mem::replace(&mut self.sat_per_vb, rate);
         self.note_market();
         has_risen

@@ -20,6 +20,8 @@ use crate::{
 const COIN_SAT: u64 = 100_000_000;
 /// The largest leaves room in its cluster for a child of ours.
 const PADDING_VB: [u64; 6] = [1_000, 1_000, 4_000, 4_000, 15_000, 80_000];
+/// From a little of the largest HTLC to more than all of it.
+const BLUFF_SAT: [u64; 4] = [100_000, 800_000, 4_000_000, 20_000_000];
 
 weighted!(Move {
     /// Outbids a transaction of ours for one of its inputs, and so takes it from all the others.
@@ -28,6 +30,8 @@ weighted!(Move {
     Cycle = 4,
     /// Holds outputs with a transaction that pays much, at a rate that does not confirm.
     Pin = 4,
+    /// Offers far more than we do, and withdraws the offer unless we outbid it.
+    Bluff = 3,
     /// Hangs a large, slow child on a commitment or on a claim of its own.
     Pad = 3,
     /// Fills our nodes' mempools with what pays more than we do.
@@ -53,9 +57,11 @@ pub struct Attacker {
     /// When it makes each of this block's moves, the last first.
     planned: Vec<Time>,
     withdrawal: Option<(Time, Transaction)>,
+    /// What its standing bluff spends.
+    bluffed: Vec<OutPoint>,
     /// The change of its last transaction, to hang a child on.
     change: Option<(OutPoint, u64)>,
-    /// What it has knocked out of the miner's mempool since the last block.
+    /// What it has knocked or kept out of the miner's mempool since the last block.
     pub displaced: Vec<Txid>,
     /// The last transaction of its last flood.
     pub junk: Option<Txid>,
@@ -73,8 +79,8 @@ impl Attacker {
             Reach::MinerOnly,
         ]);
         let rounds = dice.pick(&[3, 6, 6, 12, u32::MAX]);
-        let (planned, withdrawal, change, displaced, junk) = Default::default();
-        Self { moves, reach, rounds, planned, withdrawal, change, displaced, junk }
+        let (planned, withdrawal, bluffed, change, displaced, junk) = Default::default();
+        Self { moves, reach, rounds, planned, withdrawal, bluffed, change, displaced, junk }
     }
 
     pub fn plan_block(&mut self, dice: &mut Dice, round: u32, now: Time) {
@@ -104,6 +110,12 @@ impl Siege<'_> {
     pub(super) fn peer_acts(&mut self) {
         let now = self.world.now;
         if let Some((_, withdrawal)) = self.attacker.withdrawal.take_if(|(at, _)| *at <= now) {
+            let bluffed = std::mem::take(&mut self.attacker.bluffed);
+            let kept_out = self
+                .our_nodes()
+                .flat_map(|node| bluffed.iter().filter_map(move |at| node.mempool_spender(*at)));
+            let kept_out = Vec::from_iter(kept_out);
+            self.attacker.displaced.extend(kept_out);
             self.send(&[withdrawal]);
         }
         while self.attacker.withdrawal.is_none() && self.attacker.planned.pop_if(|at| *at <= now).is_some() {
@@ -135,6 +147,15 @@ impl Siege<'_> {
                     return self.send(&[withdrawal]);
                 }
                 self.attacker.withdrawal = Some((self.world.now + held, withdrawal));
+                Some(())
+            }
+            Move::Bluff => {
+                let (grab, coin) = (self.grab(front, usize::MAX)?, self.coin());
+                let fee = self.world.dice.pick(&BLUFF_SAT);
+                let package = self.package(front, &grab, pay(coin, fee, 0));
+                self.send(&package)?;
+                self.attacker.bluffed = package[0].input.iter().map(|input| input.previous_output).collect();
+                self.attacker.withdrawal = Some((self.world.now + ms(1_000), pay(coin, fee + fee / 10, 0)));
                 Some(())
             }
             Move::Pin => {

@@ -37,6 +37,8 @@ weighted!(Plot {
     Payment = 3,
     /// The operator closes a channel whose only HTLC is the peer's own money.
     Order = 1,
+    /// The peer pays us with an HTLC that is due as it arrives, and the node settles it in good time.
+    ShortExpiry = 1,
 });
 
 /// One channel, with the two commitments that can close it.
@@ -61,6 +63,8 @@ enum Ending {
     Signed,
     Unanswered,
     Revoked,
+    /// As `Revoked`, once the node has saved the preimages and taken its time.
+    Settled,
 }
 
 impl Siege<'_> {
@@ -111,7 +115,15 @@ impl Siege<'_> {
                 self.ask(self.node(), Operation::Facts { channel: self.fronts[front].id, facts });
                 self.stakes.extend(htlcs.into_iter().map(|htlc| Stake::new(front, Kind::Payment(htlc))));
             }
+            Plot::ShortExpiry => {
+                let expiry = height + self.world.dice.within(1..19);
+                let htlcs = self.draw_htlcs(Direction::Received, expiry);
+                let front = self.open(&htlcs, Ending::Settled)?;
+                self.bystanders.push(self.fronts[front].id);
+            }
             Plot::Order => {
+                // A replica that has yet to learn the height takes any deadline for overdue.
+                self.world.run_for(ms(1_000));
                 let bait = self.htlc(Direction::Received, 20_000_000, height + FAR_OFF);
                 let front = self.open(&[bait], Ending::Signed)?;
                 let channel = self.fronts[front].id;
@@ -151,9 +163,15 @@ impl Siege<'_> {
         let held = match ending {
             Ending::Signed => loaded.clone(),
             Ending::Unanswered => before.clone(),
-            Ending::Revoked => loaded.next_with(&[]),
+            Ending::Revoked | Ending::Settled => loaded.next_with(&[]),
         };
-        if ending == Ending::Revoked {
+        if ending == Ending::Settled {
+            let facts = htlcs.iter().map(|htlc| Fact::Preimage(htlc.preimage())).collect();
+            self.ask(self.node(), Operation::Facts { channel: id, facts });
+            let delay = self.world.dice.up_to(ms(3_000));
+            self.world.run_for(delay);
+        }
+        if matches!(ending, Ending::Revoked | Ending::Settled) {
             self.save(&held, |_| {});
             let facts = vec![Fact::Revocation(loaded.revocation())];
             self.ask(self.node(), Operation::Facts { channel: id, facts });
