@@ -23,7 +23,7 @@ mod simulated;
 mod task;
 mod tracker;
 
-pub use broadcaster::roster::Heartbeat;
+pub use broadcaster::peers::Heartbeat;
 pub use chronicle::{Confirmed, Milestone};
 pub use command::Command;
 pub use engine::{Effects, Engine};

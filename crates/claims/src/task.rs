@@ -8,8 +8,8 @@ use channel::{ChannelId, ChannelParams};
 use quorum::{Channel, History};
 use signer::Signer;
 
-use crate::broadcaster::coins::{CoinUse, check_coins};
-use crate::broadcaster::patrol::{Changes, Probe, patrol};
+use crate::broadcaster::coins::check_coins;
+use crate::broadcaster::mempool_watch::{Changes, Probe, probe};
 use crate::broadcaster::preimages::{Offered, Reading, read_spenders};
 use crate::broadcaster::send::{Order, Verdict, send};
 use crate::broadcaster::survey::{Survey, survey};
@@ -17,6 +17,7 @@ use crate::node::Node;
 use crate::resolver::case::Vetting;
 use crate::resolver::claim::{Claim, Key};
 use crate::resolver::market::Market;
+use crate::resolver::wallet::CoinUse;
 use crate::resolver::withdrawal::leaving;
 use crate::tracker::agreement::Lead;
 use crate::tracker::fitness::{self, Checkup};
@@ -43,20 +44,20 @@ pub(crate) enum Work {
     Identify { closes: Vec<(Arc<Channel>, Arc<ChannelParams>, Spend, Vetting)>, has_suspects: bool },
     Survey(Vec<Arc<Claim>>),
     Send(Vec<Order>),
-    Patrol(Vec<(Key, Probe)>),
+    Probe(Vec<(Key, Probe)>),
     ReadSpenders(Vec<Offered>),
 }
 
 pub(crate) enum Finding {
     Followed(Result<Step, Error>),
     WalletScanned { era: u64, coins: Result<Vec<Coin>, Error> },
-    CoinsChecked(Vec<OutPoint>, Result<Vec<CoinUse>, Error>),
+    CoinsChecked(Vec<OutPoint>, Result<Vec<Option<CoinUse>>, Error>),
     FoundLeaving(Result<Vec<OutPoint>, Error>),
     Checked(Checkup),
     LookedUp { era: u64, tip: Tip, batch: Batch, answers: Answers },
     Identified(Vec<(ChannelId, Spend, Closure, Vetting)>),
     Surveyed(Vec<Arc<Claim>>, Result<(Market, Survey), Error>),
-    Patrolled(Result<Option<Changes>, Error>),
+    Probed(Result<Option<Changes>, Error>),
     SpendersRead(Result<Vec<Reading>, Error>),
     Sent(Vec<Order>, Result<Vec<Verdict>, Error>),
 }
@@ -74,12 +75,12 @@ impl Task {
     /// Whether a penalty may be waiting for it. The others can give way to updates.
     pub fn is_urgent(&self) -> bool {
         match &self.0 {
-            Work::Follow(_) | Work::Check { .. } | Work::Patrol(_) | Work::ReadSpenders(_) => true,
+            Work::Follow(_) | Work::Check { .. } | Work::Probe(_) | Work::ReadSpenders(_) => true,
             Work::ScanWallet { .. } | Work::CheckCoins(_) | Work::FindLeaving(_) => false,
             Work::LookUp { batch, .. } => batch.lane != Lane::Routine,
             Work::Identify { has_suspects, .. } => *has_suspects,
             Work::Survey(claims) => claims.iter().any(|claim| claim.is_penalty),
-            Work::Send(orders) => orders.iter().any(|order| order.claim.is_penalty),
+            Work::Send(orders) => orders.iter().any(Order::is_penalty),
         }
     }
 
@@ -110,7 +111,7 @@ impl Task {
                 let standings = survey(node, signer, &claims).map(|survey| (market, survey));
                 Finding::Surveyed(claims, standings)
             }
-            Work::Patrol(probes) => Finding::Patrolled(patrol(node, probes)),
+            Work::Probe(probes) => Finding::Probed(probe(node, probes)),
             Work::ReadSpenders(outputs) => Finding::SpendersRead(read_spenders(node, outputs)),
             Work::Send(orders) => {
                 let verdicts = send(node, signer, &orders);

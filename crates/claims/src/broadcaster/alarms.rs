@@ -1,14 +1,14 @@
 //! What the broadcaster tells the operator.
 
 use crate::alarm::Alarm;
-use crate::broadcaster::docket::Trouble;
+use crate::broadcaster::pending::Trouble;
 use crate::engine::Engine;
 
 impl Engine {
     pub(crate) fn broadcaster_alarms(&self) -> Vec<Alarm> {
         let mut alarms = Vec::new();
         let late = self
-            .docket
+            .pending
             .of_channels()
             .filter(|entry| !entry.is_provisional && !entry.is_negligible())
             // A cheater's rival is left to confirm, since we take its output too.
@@ -20,7 +20,7 @@ impl Engine {
         if late > 0 {
             alarms.push(Alarm::Late { claims: late });
         }
-        alarms.extend(self.docket.entries.values().find_map(|entry| match &entry.trouble {
+        alarms.extend(self.pending.entries.values().find_map(|entry| match &entry.trouble {
             Some(Trouble::Refused(cause)) => Some(Alarm::Refused { cause: cause.clone() }),
             _ => None,
         }));

@@ -9,19 +9,19 @@ use bitcoind::{Error, Tip};
 use quorum::Time;
 use signer::onchain::Payment;
 
-use crate::broadcaster::docket::{Entry, Trouble};
-use crate::broadcaster::patrol::Patrol;
+use crate::broadcaster::mempool_watch::MempoolWatch;
+use crate::broadcaster::pending::{Entry, Trouble};
 
+use crate::broadcaster::draft::Draft;
 use crate::broadcaster::preimages::PreimageWatch;
 use crate::broadcaster::shared::Shared;
 use crate::broadcaster::state::State;
 use crate::broadcaster::survey::{Sighting, Survey};
-use crate::broadcaster::tender::Tender;
 use crate::engine::{Engine, Purpose};
 
+use crate::broadcaster::plan::{Plan, Planner};
 use crate::resolver::claim::Claim;
 use crate::resolver::market::Market;
-use crate::resolver::plan::{Plan, Planner};
 use crate::task::{MAX_SENDS, MAX_SURVEYS, Work};
 use crate::tracker::deadlines::{PENALTY, PROMPT};
 
@@ -44,35 +44,39 @@ const ANNOUNCED_MISSES: u32 = 40;
 
 #[derive(Default)]
 pub(crate) struct Attempts {
-    pub plan: Plan,
+    pub(super) plan: Plan,
     planned: Option<Time>,
     is_outdated: bool,
     wallet_changed: bool,
-    pub running: usize,
+    pub(super) running: usize,
     surveys: usize,
-    pub sends: usize,
+    pub(super) sends: usize,
     /// Those that a majority round has cleared, and when.
-    pub cleared: Vec<(Cleared, Time)>,
+    pub(super) cleared: Vec<(Cleared, Time)>,
     paused_until: Time,
-    pub has_sent: bool,
-    pub checking_coins: bool,
-    pub wants_coin_check: bool,
+    pub(super) has_sent: bool,
+    pub(super) checking_coins: bool,
+    pub(super) wants_coin_check: bool,
     /// A claim found no coin where the plan had counted one.
-    pub ran_short: bool,
+    pub(super) ran_short: bool,
     /// The height at which the mempool was last searched for withdrawals.
-    pub searched_at: Option<u32>,
-    pub patrol: Patrol,
-    pub preimage_watch: PreimageWatch,
-    pub shared: Shared,
+    pub(super) searched_at: Option<u32>,
+    pub(super) mempool_watch: MempoolWatch,
+    pub(super) preimage_watch: PreimageWatch,
+    pub(super) shared: Shared,
 }
 
 /// A claim that the mempool lacks at its bid.
 pub(crate) struct Cleared {
-    pub claim: Arc<Claim>,
-    pub tender: Tender,
+    pub(super) claim: Arc<Claim>,
+    pub(super) draft: Draft,
 }
 
 impl Attempts {
+    pub fn plan(&self) -> &Plan {
+        &self.plan
+    }
+
     pub fn replan(&mut self) {
         self.is_outdated = true;
     }
@@ -91,31 +95,31 @@ impl Engine {
     /// `had_room` is false if the new blocks were full of our own claims, which a higher bid cannot mend.
     pub(crate) fn block_passed(&mut self, had_room: bool) {
         let height = self.tracker.height();
-        for entry in self.docket.entries.values_mut() {
+        for entry in self.pending.entries.values_mut() {
             entry.missed = if had_room { entry.missed + u32::from(entry.was_offered()) } else { 0 };
         }
-        self.docket.entries.values_mut().for_each(|entry| entry.block_passed(self.gauge.last_block));
+        self.pending.entries.values_mut().for_each(|entry| entry.block_passed(self.gauge.last_block()));
         self.attempts.shared.block_passed(height);
-        self.attempts.wants_coin_check |= !self.wallet.taken.is_empty() || !self.wallet.idle.is_empty();
+        self.attempts.wants_coin_check |= self.wallet.spent_in_mempool().next().is_some();
         self.attempts.wallet_changed();
         self.retry_claims();
     }
 
     pub(crate) fn retry_claims(&mut self) {
-        self.docket.entries.values_mut().for_each(|entry| entry.retry_now());
+        self.pending.entries.values_mut().for_each(|entry| entry.retry_now());
         self.attempts.replan();
     }
 
     /// Takes the market that claims are now to go by.
     pub(crate) fn follow_market(&mut self, market: Market) {
         let rates = |market: Market| [true, false].map(|is_penalty| market.grouping_rate(is_penalty));
-        let before = self.gauge.planned_for.map(rates);
+        let before = self.gauge.planned_for().map(rates);
         if self.gauge.take_change(market) {
             self.attempts.replan();
         }
         if before != Some(rates(market)) {
             let may_regroup = self
-                .docket
+                .pending
                 .of_channels()
                 .filter(|entry| entry.claim.outpoints.len() > 1 || entry.claim.is_penalty);
             let channels: BTreeSet<_> = may_regroup.filter_map(|entry| entry.claim.key.channel).collect();
@@ -128,7 +132,7 @@ impl Engine {
         if self.attempts.planned.is_none_or(|planned| self.now >= planned + gap) {
             self.make_plan(market);
         }
-        self.start_patrol();
+        self.start_mempool_watch();
         self.start_coin_check();
         self.start_withdrawal_search();
         while self.attempts.sends < MAX_SENDS && self.start_send(market) {}
@@ -139,12 +143,12 @@ impl Engine {
         if std::mem::take(&mut self.attempts.wallet_changed) {
             let wanted = self.coins_wanted();
             let split = self.wallet.plan_split(wanted, self.tracker.height());
-            self.docket.set(None, split.into_iter().collect());
+            self.pending.set(None, split.into_iter().collect());
         }
-        let (wallet, roster, height) = (&self.wallet, &self.roster, self.tracker.height());
+        let (wallet, peers, height) = (&self.wallet, &self.peers, self.tracker.height());
         let coming_cost = self.cost_of_unread_closes(market.planning_rate());
         self.attempts.plan =
-            Planner { wallet, roster, market, coming_cost, height, now: self.now }.plan(&mut self.docket);
+            Planner { wallet, peers, market, coming_cost, height, now: self.now }.plan(&mut self.pending);
         (self.attempts.planned, self.attempts.is_outdated) = (Some(self.now), false);
     }
 
@@ -159,7 +163,7 @@ impl Engine {
             && let Some(key) = attempts.plan.queue.front()
         {
             if let Some(entry) = self
-                .docket
+                .pending
                 .entries
                 .get_mut(key)
                 .filter(|entry| entry.progress.is_ready(self.now) && entry.bid.is_some())
@@ -197,17 +201,17 @@ impl Engine {
             if let Some((id, sighting)) = claim.key.channel.zip(sighting.as_ref()) {
                 self.saw_preimages(id, &sighting.shown);
             }
-            let tender = if let Some((sighting, market)) = sighting.zip(market) {
+            let draft = if let Some((sighting, market)) = sighting.zip(market) {
                 self.judge(&claim, &sighting, &market)
             } else {
                 self.fail(&claim, refusal.clone());
                 None
             };
-            self.attempts.running -= usize::from(tender.is_none());
-            if let Some(tender) = tender {
+            self.attempts.running -= usize::from(draft.is_none());
+            if let Some(draft) = draft {
                 // The fee wallet belongs to no channel, and a round for any id shows that a majority is there.
                 let (id, cleared) =
-                    (claim.key.channel.unwrap_or_default(), Cleared { claim: claim.clone(), tender });
+                    (claim.key.channel.unwrap_or_default(), Cleared { claim: claim.clone(), draft });
                 self.look(id, claim.is_commitment(), Purpose::Send(Box::new(cleared)));
             }
         }
@@ -219,33 +223,33 @@ impl Engine {
     }
 
     /// What is to be sent, once a majority round has cleared it. With `None` the attempt has ended.
-    fn judge(&mut self, claim: &Arc<Claim>, sighting: &Sighting, market: &Market) -> Option<Tender> {
-        let mut tender = self.take_sighting(claim, sighting, market)?;
-        self.record_spends(claim, sighting, &tender, market);
-        self.docket.current(claim)?;
-        if self.replaces_batch(claim, sighting, &tender) {
-            tender = tender.outbidding_our_own();
+    fn judge(&mut self, claim: &Arc<Claim>, sighting: &Sighting, market: &Market) -> Option<Draft> {
+        let mut draft = self.take_sighting(claim, sighting, market)?;
+        self.record_spends(claim, sighting, &draft, market);
+        self.pending.current(claim)?;
+        if self.replaces_batch(claim, sighting, &draft) {
+            draft = draft.outbidding_our_own();
         }
-        let yields = self.yields(claim, sighting, &tender);
-        let entry = self.docket.current(claim)?;
+        let yields = self.yields(claim, sighting, &draft);
+        let entry = self.pending.current(claim)?;
         if yields {
             // Blocks that pass over their close say nothing of our bid.
             entry.paid.take_if(|paid| *paid == Amount::ZERO);
-            entry.rest(State::Blocked(tender.watch));
+            entry.rest(State::Blocked(draft.watch));
             return None;
         }
         // A sender that met its bid as of when the wait began is alive, and is not raced for a newer one.
         let overdue = entry.progress.owed.filter(|_| entry.is_deputy);
-        let as_met = |tender: &Tender| {
-            let earlier = tender.standing.paid.and(overdue).map(|owed| tender.as_of(owed.bid, owed.height));
-            [Some(tender.clone()), earlier].into_iter().flatten().find(|bid| !bid.would_pay(entry, market))
+        let as_met = |draft: &Draft| {
+            let earlier = draft.standing.paid.and(overdue).map(|owed| draft.as_of(owed.bid, owed.height));
+            [Some(draft.clone()), earlier].into_iter().flatten().find(|bid| !bid.would_pay(entry, market))
         };
-        if let Some(met) = as_met(&tender) {
+        if let Some(met) = as_met(&draft) {
             return Self::leave_or_announce(entry, sighting, met);
         }
         if let Some(latest) = self.attempts.shared.latest(claim, &self.wallet) {
-            if let Some(behind) = tender.behind(latest, market) {
-                tender = match as_met(&behind) {
+            if let Some(behind) = draft.behind(latest, market) {
+                draft = match as_met(&behind) {
                     Some(met) => met.copying(latest.payment.clone()),
                     None => behind,
                 };
@@ -254,60 +258,60 @@ impl Engine {
                 entry.coins.clone_from(&latest.payment.coins);
             }
         }
-        entry.rival_price = tender.rival_price(market, entry.refusals);
+        entry.rival_price = draft.rival_price(market, entry.refusals);
         // With no coins, all that can be done is to send a commitment alone.
         let has_coins = entry.funded || !entry.coins.is_empty();
-        if !has_coins && tender.copy.is_none() && !tender.would_pay_with(0, market, entry.refusals) {
-            entry.rest(tender.into_rest());
+        if !has_coins && draft.copy.is_none() && !draft.would_pay_with(0, market, entry.refusals) {
+            entry.rest(draft.into_rest());
             entry.trouble = Some(Trouble::NoCoins);
             self.attempts.replan();
             return None;
         }
         entry.progress.enter(State::Clearing);
-        Some(tender)
+        Some(draft)
     }
 
     /// For a claim that can or need pay no more. With no budget left for a replacement, it is sent again as it is,
     /// which reaches the peers that are new or have forgotten it.
-    fn leave_or_announce(entry: &mut Entry, sighting: &Sighting, tender: Tender) -> Option<Tender> {
-        let is_one_transaction = sighting.holders.len() == 1
+    fn leave_or_announce(entry: &mut Entry, sighting: &Sighting, draft: Draft) -> Option<Draft> {
+        let is_one_transaction = sighting.spends.len() == 1
             && sighting.inputs.len() <= entry.claim.outpoints.len() + entry.coins.len()
             && !(sighting.is_contested() && entry.coins.is_empty());
-        let Some(fee) = tender.standing.paid.filter(|_| tender.was_skipped && is_one_transaction) else {
-            entry.rest(tender.into_rest());
+        let Some(fee) = draft.standing.paid.filter(|_| draft.was_skipped && is_one_transaction) else {
+            entry.rest(draft.into_rest());
             return None;
         };
         entry.progress.enter(State::Clearing);
-        Some(tender.copying(Payment { fee, coins: entry.coins.clone() }))
+        Some(draft.copying(Payment { fee, coins: entry.coins.clone() }))
     }
 
     /// Brings the claim's entry up to date with the mempool.
-    fn take_sighting(&mut self, claim: &Arc<Claim>, sighting: &Sighting, market: &Market) -> Option<Tender> {
-        let entry = self.docket.current(claim)?;
-        let mut tender = Tender::cheapest(entry, entry.bid?, sighting, market, self.tracker.height());
-        if entry.refusals > 0 && sighting.holders.is_empty() {
+    fn take_sighting(&mut self, claim: &Arc<Claim>, sighting: &Sighting, market: &Market) -> Option<Draft> {
+        let entry = self.pending.current(claim)?;
+        let mut draft = Draft::cheapest(entry, entry.bid?, sighting, market, self.tracker.height());
+        if entry.refusals > 0 && sighting.spends.is_empty() {
             // Whatever outbid us has gone, or is out of sight. It may be there again when we send.
-            tender.standing.conflicts = tender.bid.fee(claim, entry.coins.len()).max(Amount::ONE_SAT);
+            draft.standing.conflicts = draft.bid.fee(claim, entry.coins.len()).max(Amount::ONE_SAT);
         }
         let is_pressing = !claim.stake.contested.is_empty()
             || claim.is_penalty
             || claim.deadline <= self.tracker.height() + 1
             || entry.missed >= PROMPT;
-        let paid = tender.standing.paid;
-        tender.was_skipped = is_pressing
+        let paid = draft.standing.paid;
+        draft.was_skipped = is_pressing
             && entry
                 .passed_over_at
                 .is_some_and(|(fee, rate)| paid == Some(fee) && rate > self.gauge.block_took(market));
         // The parts of a batch leave that to the one that replaces it.
-        let is_whole = sighting.holders.len() == 1
+        let is_whole = sighting.spends.len() == 1
             && sighting.inputs.iter().all(|input| {
                 claim.is_commitment() || claim.outpoints.contains(input) || self.wallet.coin(*input).is_some()
             });
         let most_misses = if market.last_block.is_some() { ANNOUNCED_MISSES } else { PENALTY + 1 };
         let is_worth_it =
             entry.missed <= most_misses || !claim.is_penalty && !claim.stake.contested.is_empty();
-        tender.standing.needs_announcing =
-            tender.was_skipped && is_whole && is_worth_it && !sighting.inputs.is_empty();
+        draft.standing.needs_announcing =
+            draft.was_skipped && is_whole && is_worth_it && !sighting.inputs.is_empty();
         // The coins of a transaction that is being split stay with one part, or the parts would conflict.
         let is_heir = claim.is_commitment()
             || sighting.inputs.first().is_some_and(|first| claim.outpoints.contains(first));
@@ -315,21 +319,21 @@ impl Engine {
         entry.coins = inputs.filter_map(|input| self.wallet.coin(*input)).collect();
         entry.was_evicted |= entry.paid.is_some() && paid.is_none();
         (entry.paid, entry.trouble, entry.rival_price) = (paid, None, None);
-        entry.spends_nothing &= sighting.holders.is_empty();
+        entry.spends_nothing &= sighting.spends.is_empty();
         if let Some(latest) = self.attempts.shared.latest(claim, &self.wallet) {
             latest.has_arrived |= paid >= Some(latest.payment.fee);
-            tender.evicted_fee =
-                (latest.has_arrived && sighting.holders.is_empty()).then_some(latest.payment.fee);
+            draft.evicted_fee =
+                (latest.has_arrived && sighting.spends.is_empty()).then_some(latest.payment.fee);
         }
-        Some(tender)
+        Some(draft)
     }
 
     /// Whether another close in the mempool is left to confirm by itself.
-    fn yields(&self, claim: &Claim, sighting: &Sighting, tender: &Tender) -> bool {
+    fn yields(&self, claim: &Claim, sighting: &Sighting, draft: &Draft) -> bool {
         let height = self.tracker.height();
         let undone = claim.key.channel.and_then(|id| self.channels.undone.get(&id));
         // With HTLCs at stake, a child at the going rate is cheap beside the blocks that waiting would use up.
-        let can_wait = tender.their_anchor.is_none() || claim.stake.contested.is_empty();
+        let can_wait = draft.their_anchor.is_none() || claim.stake.contested.is_empty();
         // A close that a reorg has undone usually confirms again, but no HTLC waits for that.
         let is_left_to_reconfirm = undone.is_some_and(|until| {
             height < *until && claim.stake.contested.iter().all(|htlc| *until + PROMPT <= htlc.due)
@@ -344,7 +348,7 @@ impl Engine {
         }
         self.attempts.paused_until = self.now + PAUSE_WITHOUT_MAJORITY;
         self.attempts.running -= 1;
-        if let Some(entry) = self.docket.current(&cleared.claim) {
+        if let Some(entry) = self.pending.current(&cleared.claim) {
             // It is no fault of this claim's, so its own waits do not grow.
             entry.retry_now();
             entry.retry_later(self.now);
@@ -353,7 +357,7 @@ impl Engine {
 
     /// Ends an attempt, to be made again.
     pub(crate) fn fail(&mut self, claim: &Arc<Claim>, trouble: Option<Trouble>) {
-        if let Some(entry) = self.docket.current(claim) {
+        if let Some(entry) = self.pending.current(claim) {
             entry.retry_later(self.now);
             entry.trouble = trouble;
         }

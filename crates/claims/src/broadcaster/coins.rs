@@ -9,22 +9,15 @@ use signer::Signer;
 
 use crate::engine::Engine;
 use crate::node::Node;
-use crate::resolver::wallet::IdleSpend;
+use crate::resolver::wallet::{CoinUse, IdleSpend};
 use crate::task::Work;
 
-/// What the mempool does with a fee coin.
-#[derive(Clone, Copy)]
-pub(crate) enum CoinUse {
-    Free,
-    Idle(IdleSpend),
-    Taken,
-}
-
+/// `None` for a coin that nothing spends.
 pub(crate) fn check_coins(
     node: &dyn Node,
     signer: &Signer,
     coins: &[OutPoint],
-) -> Result<Vec<CoinUse>, Error> {
+) -> Result<Vec<Option<CoinUse>>, Error> {
     let spenders = node.mempool_spenders(coins)?;
     let samples: BTreeMap<_, _> =
         spenders.iter().zip(coins).filter_map(|(txid, coin)| Some(((*txid)?, *coin))).collect();
@@ -47,7 +40,7 @@ pub(crate) fn check_coins(
         idle.extend(is_idle.then_some((txid, IdleSpend { txid, fee: entry.fees.descendant, rate })));
     }
     let use_of = |txid| idle.get(&txid).copied().map_or(CoinUse::Taken, CoinUse::Idle);
-    Ok(spenders.into_iter().map(|spender| spender.map_or(CoinUse::Free, use_of)).collect())
+    Ok(spenders.into_iter().map(|spender| spender.map(use_of)).collect())
 }
 
 impl Engine {
@@ -58,21 +51,14 @@ impl Engine {
         }
         self.attempts.checking_coins = true;
         let free = self.attempts.plan.free_coins.iter().map(|coin| coin.outpoint);
-        let spent = self.wallet.taken.iter().chain(self.wallet.idle.keys()).copied();
+        let spent = self.wallet.spent_in_mempool();
         self.start(Work::CheckCoins(free.chain(spent).collect()));
     }
 
-    pub(crate) fn coins_checked(&mut self, coins: Vec<OutPoint>, uses: Result<Vec<CoinUse>, Error>) {
+    pub(crate) fn coins_checked(&mut self, coins: Vec<OutPoint>, uses: Result<Vec<Option<CoinUse>>, Error>) {
         self.attempts.checking_coins = false;
         for (coin, used) in coins.into_iter().zip(uses.into_iter().flatten()) {
-            self.wallet.taken.remove(&coin);
-            self.wallet.idle.remove(&coin);
-            match used {
-                _ if self.wallet.coin(coin).is_none() => {}
-                CoinUse::Free => {}
-                CoinUse::Idle(spend) => drop(self.wallet.idle.insert(coin, spend)),
-                CoinUse::Taken => drop(self.wallet.taken.insert(coin)),
-            }
+            self.wallet.set_use(coin, used);
         }
         self.attempts.replan();
     }
@@ -84,12 +70,12 @@ impl Engine {
         if attempts.checking_coins {
             return;
         }
-        let is_called_for = std::mem::take(&mut attempts.ran_short) || !self.wallet.leaving.is_empty();
+        let is_called_for = std::mem::take(&mut attempts.ran_short) || self.wallet.is_being_withdrawn_from();
         if is_called_for && attempts.searched_at != height {
             (attempts.checking_coins, attempts.searched_at) = (true, height);
-            let held = self.docket.entries.values().flat_map(|entry| &entry.coins);
+            let held = self.pending.entries.values().flat_map(|entry| &entry.coins);
             let held: FxHashSet<_> =
-                held.map(|coin| coin.outpoint).filter(|coin| !self.wallet.taken.contains(coin)).collect();
+                held.map(|coin| coin.outpoint).filter(|coin| !self.wallet.is_taken(*coin)).collect();
             let coins = self.wallet.unspent().map(|coin| coin.outpoint).filter(|coin| !held.contains(coin));
             self.start(Work::FindLeaving(coins.collect()));
         }
@@ -99,7 +85,7 @@ impl Engine {
         self.attempts.checking_coins = false;
         // After a failure, the next shortage asks again.
         self.attempts.searched_at.take_if(|_| coins.is_err());
-        self.wallet.leaving = coins.into_iter().flatten().collect();
+        self.wallet.set_leaving(coins.into_iter().flatten());
         self.attempts.replan();
     }
 }

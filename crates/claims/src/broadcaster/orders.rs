@@ -8,11 +8,11 @@ use quorum::Time;
 use signer::onchain::{FeeCoin, Payment};
 
 use super::attempts::{BATCH_CLAIMS, BATCH_WEIGHT, Cleared};
-use crate::broadcaster::docket::Trouble;
-use crate::broadcaster::patrol::Probe;
+use crate::broadcaster::draft::Draft;
+use crate::broadcaster::mempool_watch::Probe;
+use crate::broadcaster::pending::Trouble;
 use crate::broadcaster::send::Order;
 use crate::broadcaster::state::State;
-use crate::broadcaster::tender::Tender;
 use crate::engine::Engine;
 use crate::resolver::bidding::Offer;
 use crate::resolver::claim::Claim;
@@ -52,10 +52,10 @@ impl Engine {
         let (mut orders, mut weight) = (Vec::new(), Weight::ZERO);
         while orders.len() < BATCH_CLAIMS
             && weight < BATCH_WEIGHT
-            && let Some((Cleared { claim, tender }, at)) = waiting.next()
+            && let Some((Cleared { claim, draft }, at)) = waiting.next()
         {
             let order = if self.now < at + CLEARANCE {
-                self.make_order(&claim, tender, market)
+                self.make_order(&claim, draft, market)
             } else {
                 self.fail(&claim, None);
                 None
@@ -74,25 +74,25 @@ impl Engine {
     }
 
     /// Settles the fee and takes the coins for it. With `None` the attempt has ended.
-    fn make_order(&mut self, claim: &Arc<Claim>, mut tender: Tender, market: &Market) -> Option<Order> {
-        let entry = self.docket.current(claim)?;
+    fn make_order(&mut self, claim: &Arc<Claim>, mut draft: Draft, market: &Market) -> Option<Order> {
+        let entry = self.pending.current(claim)?;
         // A large batch takes a while to sign, and the higher bid that has to follow would wait behind it.
-        if entry.bid.is_some_and(|bid| !bid.is_priced_out && bid.going_rate > tender.bid.rate) {
+        if entry.bid.is_some_and(|bid| !bid.is_priced_out && bid.going_rate > draft.bid.rate) {
             entry.retry_later(self.now);
             return None;
         }
-        if let Some(payment) = tender.copy.clone() {
+        if let Some(payment) = draft.copy.clone() {
             entry.coins.clone_from(&payment.coins);
             entry.progress.enter(State::Sending);
-            return Some(Order { claim: claim.clone(), tender, payment, new_coins: Vec::new() });
+            return Some(Order { claim: claim.clone(), draft, payment, new_coins: Vec::new() });
         }
         let (funded, refusals) = (entry.funded, entry.refusals);
         let mut coins = entry.coins.clone();
         let may_grow = coins.is_empty() || !entry.cannot_grow;
         let mut new_coins = Vec::new();
-        let (needs_coins, mut is_short) = (may_grow && tender.needs_coins(market, refusals), false);
+        let (needs_coins, mut is_short) = (may_grow && draft.needs_coins(market, refusals), false);
         while needs_coins
-            && let Offer::Pay(fee) = tender.offer(market, (coins.len().max(1), Amount::MAX_MONEY), refusals)
+            && let Offer::Pay(fee) = draft.offer(market, (coins.len().max(1), Amount::MAX_MONEY), refusals)
             && (coins.is_empty() || fee > means(claim, &coins))
         {
             is_short = true;
@@ -103,34 +103,35 @@ impl Engine {
                 if coins.contains(&coin) {
                     continue;
                 }
-                let idle = self.wallet.idle.get(&coin.outpoint);
+                let idle = self.wallet.idle_spend(coin.outpoint);
                 let spender = idle.map(|idle| idle.txid);
                 if let Some(idle) =
                     idle.filter(|_| new_coins.iter().all(|new: &Probe| new.spender != spender))
                 {
-                    tender.standing.conflicts += idle.fee;
-                    tender.standing.top_rate = tender.standing.top_rate.max(Some(idle.rate));
+                    draft.standing.conflicts += idle.fee;
+                    draft.standing.top_rate = draft.standing.top_rate.max(Some(idle.rate));
                 }
                 new_coins.push(Probe { outpoint: coin.outpoint, spender });
                 coins.push(coin);
             } else if let Some(key) = self.attempts.plan.yielding.pop() {
                 // Taking a less urgent claim's coins replaces its transaction.
-                let Some(other) = self.docket.entries.get_mut(&key).filter(|other| !other.progress.is_busy())
+                let Some(other) =
+                    self.pending.entries.get_mut(&key).filter(|other| !other.progress.is_busy())
                 else {
                     continue;
                 };
                 other.coins.retain(|coin| !coins.contains(coin));
                 coins.append(&mut other.coins);
-                tender.standing.conflicts += other.paid.take().unwrap_or(Amount::ZERO);
+                draft.standing.conflicts += other.paid.take().unwrap_or(Amount::ZERO);
             } else {
                 break;
             }
             is_short = false;
         }
 
-        self.attempts.ran_short |= is_short && funded && !self.wallet.taken.is_empty();
-        let offer = tender.offer(market, (coins.len(), means(claim, &coins)), refusals);
-        let entry = self.docket.current(claim)?;
+        self.attempts.ran_short |= is_short && funded && self.wallet.spent_in_mempool().next().is_some();
+        let offer = draft.offer(market, (coins.len(), means(claim, &coins)), refusals);
+        let entry = self.pending.current(claim)?;
         entry.trouble = is_short.then_some(Trouble::NoCoins);
         let since = entry.ran_short.map_or(self.now, |(since, _)| since);
         entry.ran_short = (is_short && funded && self.wallet.is_ready()).then_some((since, self.now));
@@ -138,16 +139,16 @@ impl Engine {
             Offer::Pay(fee) => {
                 entry.coins.clone_from(&coins);
                 entry.progress.enter(State::Sending);
-                let fee = varied(fee, means(claim, &coins).min(tender.bid.limit), tender.evicted_fee);
+                let fee = varied(fee, means(claim, &coins).min(draft.bid.limit), draft.evicted_fee);
                 return Some(Order {
                     claim: claim.clone(),
-                    tender,
+                    draft,
                     payment: Payment { fee, coins },
                     new_coins,
                 });
             }
             _ if is_short && funded => entry.retry_later(self.now),
-            _ => entry.rest(tender.into_rest()),
+            _ => entry.rest(draft.into_rest()),
         }
         None
     }

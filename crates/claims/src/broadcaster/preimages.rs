@@ -7,7 +7,7 @@ use bitcoind::Error;
 use channel::{ChannelId, Direction, PaymentHash, Preimage};
 use quorum::Time;
 
-use crate::broadcaster::patrol::{Laps, ROUND_EVERY};
+use crate::broadcaster::mempool_watch::{Laps, ROUND_EVERY};
 use crate::broadcaster::shared::News;
 use crate::engine::Engine;
 use crate::node::Node;

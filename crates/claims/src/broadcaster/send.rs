@@ -7,8 +7,8 @@ use bitcoind::{Error, Rejection, RejectionKind};
 use signer::Signer;
 use signer::onchain::{ClaimError, Payment};
 
-use crate::broadcaster::patrol::Probe;
-use crate::broadcaster::tender::Tender;
+use crate::broadcaster::draft::Draft;
+use crate::broadcaster::mempool_watch::Probe;
 use crate::node::Node;
 use crate::resolver::claim::{Claim, Recipe};
 use crate::tracker::identify::is_only_promised;
@@ -16,12 +16,12 @@ use crate::tracker::identify::is_only_promised;
 /// A claim with its fee settled, cleared by a majority round.
 #[derive(Clone, Debug)]
 pub(crate) struct Order {
-    pub claim: Arc<Claim>,
-    pub tender: Tender,
-    pub payment: Payment,
+    pub(super) claim: Arc<Claim>,
+    pub(super) draft: Draft,
+    pub(super) payment: Payment,
     /// The coins that are believed free, each with the idle transaction that spends it. If another replica has just
     /// used one, nothing is sent.
-    pub new_coins: Vec<Probe>,
+    pub(super) new_coins: Vec<Probe>,
 }
 
 #[derive(Debug)]
@@ -38,9 +38,13 @@ pub(crate) enum Verdict {
 }
 
 impl Order {
+    pub fn is_penalty(&self) -> bool {
+        self.claim.is_penalty
+    }
+
     /// Their commitment is never sent along with its child: it may be a revoked one.
     fn sign(&self, signer: &Signer) -> Result<Vec<Transaction>, ClaimError> {
-        match (&self.claim.recipe, self.tender.their_anchor) {
+        match (&self.claim.recipe, self.draft.their_anchor) {
             (Recipe::Commitment { state, .. }, Some(anchor)) => {
                 Ok(vec![signer.sign_anchor_child(state, anchor, &self.payment)?])
             }
@@ -51,13 +55,13 @@ impl Order {
     /// What must still be so when it is sent.
     fn premises(&self) -> impl Iterator<Item = Probe> {
         let outpoint = self.claim.outpoints[0];
-        let parent = self.tender.their_anchor.map(|anchor| Probe { outpoint, spender: Some(anchor.txid) });
+        let parent = self.draft.their_anchor.map(|anchor| Probe { outpoint, spender: Some(anchor.txid) });
         self.new_coins.iter().copied().chain(parent)
     }
 
     fn lacks_funding(&self, package: &[Transaction], rejection: &Rejection) -> bool {
         let Recipe::Commitment { state, .. } = &self.claim.recipe else { return false };
-        self.tender.their_anchor.is_none()
+        self.draft.their_anchor.is_none()
             && rejection.txid == package[0].compute_txid()
             && match rejection.kind() {
                 RejectionKind::MissingInputs => true,

@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use signer::onchain::Payment;
 
 use crate::Command;
-use crate::broadcaster::roster::fingerprint;
+use crate::broadcaster::peers::fingerprint;
 use crate::broadcaster::send::Order;
 use crate::engine::Engine;
 use crate::resolver::claim::{Claim, Slot};
@@ -97,13 +97,13 @@ impl ClaimPrint {
 }
 
 impl Sent {
-    pub fn of(Order { claim, payment, tender, .. }: &Order) -> Self {
+    pub fn of(Order { claim, payment, draft, .. }: &Order) -> Self {
         Self {
             channel: claim.key.channel,
             claim: ClaimPrint::of(claim),
             batch: matches!(claim.key.slot, Slot::Batch { .. })
                 .then(|| (Label::of(claim), claim.outpoints.iter().map(Spent::from).collect())),
-            their_anchor: tender.their_anchor.as_ref().map(Spent::from),
+            their_anchor: draft.their_anchor.as_ref().map(Spent::from),
             fee_sat: payment.fee.to_sat(),
             coins: payment.coins.iter().map(|coin| Spent::from(&coin.outpoint)).collect(),
         }
@@ -188,7 +188,7 @@ impl Engine {
             );
         }
         // Should the sender fail, its coins pass to the others, who must not take these for free.
-        let mut entries = self.docket.of_channel(id);
+        let mut entries = self.pending.of_channel(id);
         if let Some(entry) = entries.find(|entry| ClaimPrint::of(&entry.claim) == sent.claim)
             && !entry.progress.is_busy()
             && let Some(latest) = self.attempts.shared.latest(&entry.claim, &self.wallet)

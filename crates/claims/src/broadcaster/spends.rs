@@ -7,9 +7,9 @@ use std::sync::Arc;
 use bitcoin::{Amount, OutPoint};
 use channel::ChannelId;
 
+use crate::broadcaster::draft::Draft;
 use crate::broadcaster::shared::News;
-use crate::broadcaster::survey::{Holder, Sighting};
-use crate::broadcaster::tender::Tender;
+use crate::broadcaster::survey::{MempoolSpend, Sighting};
 use crate::engine::Engine;
 use crate::resolver::claim::Claim;
 use crate::resolver::market::{Market, fee_at};
@@ -24,11 +24,12 @@ impl Engine {
         &mut self,
         claim: &Arc<Claim>,
         sighting: &Sighting,
-        tender: &Tender,
+        draft: &Draft,
         market: &Market,
     ) {
         let Some(id) = claim.key.channel.filter(|_| !claim.is_commitment()) else { return };
-        let (Some(case), Some(entry)) = (self.channels.cases.get_mut(&id), self.docket.current(claim)) else {
+        let (Some(case), Some(entry)) = (self.channels.cases.get_mut(&id), self.pending.current(claim))
+        else {
             return;
         };
         let mut is_news = false;
@@ -36,22 +37,22 @@ impl Engine {
         // Another replica's transaction may be about to replace what our node holds.
         let is_outdated =
             self.attempts.shared.latest(claim, &self.wallet).is_some_and(|sent| !sent.has_arrived);
-        for holder in &sighting.holders {
-            if holder.is_ours {
-                let batch: BTreeSet<_> = holder
+        for spend in &sighting.spends {
+            if spend.is_ours {
+                let batch: BTreeSet<_> = spend
                     .inputs
                     .iter()
                     .copied()
                     .filter(|input| !claim.takes_coins() || input.txid == case.spend.txid)
                     .collect();
                 if !is_outdated && !case.spends.is_superseded(&batch) {
-                    is_news |= case.spends.record_ours(batch.into_iter().collect(), holder.fee);
+                    is_news |= case.spends.record_ours(batch.into_iter().collect(), spend.fee);
                 }
                 continue;
             }
-            for outpoint in &holder.outpoints {
+            for outpoint in &spend.outpoints {
                 unopposed.remove(outpoint);
-                is_news |= case.spends.record_rival(*outpoint, Some(holder.txid));
+                is_news |= case.spends.record_rival(*outpoint, Some(spend.txid));
             }
         }
         for outpoint in unopposed {
@@ -59,8 +60,8 @@ impl Engine {
         }
 
         // A penalty has too few blocks to wait for better evidence.
-        let may_be_pinned = tender.was_skipped
-            && matches!(sighting.holders.as_slice(), [only] if only.inputs.starts_with(&claim.outpoints))
+        let may_be_pinned = draft.was_skipped
+            && matches!(sighting.spends.as_slice(), [only] if only.inputs.starts_with(&claim.outpoints))
             && claim.outpoints.len() > 1
             && (claim.is_penalty
                 || claim.is_for_htlcs() && (market.last_block.is_some() || entry.missed >= BLIND_MISSES));
@@ -68,10 +69,10 @@ impl Engine {
         if is_news || was_passed_over {
             self.refresh(id);
         }
-        if was_passed_over && self.docket.current(claim).is_none() {
+        if was_passed_over && self.pending.current(claim).is_none() {
             let outpoints: BTreeSet<_> = claim.outpoints.iter().collect();
             let parts =
-                self.docket.of_channel(id).filter(|part| outpoints.contains(&part.claim.outpoints[0]));
+                self.pending.of_channel(id).filter(|part| outpoints.contains(&part.claim.outpoints[0]));
             let news = News::divided(id, parts.map(|part| &*part.claim));
             self.tell(&news);
         }
@@ -80,7 +81,7 @@ impl Engine {
     /// Records a transaction of ours that some replica's node has accepted.
     pub(super) fn record_sent(&mut self, id: ChannelId, outpoints: Vec<OutPoint>, fee: Amount) {
         let Some(case) = self.channels.cases.get_mut(&id) else { return };
-        let is_grouped_so = self.docket.of_channel(id).any(|entry| entry.claim.outpoints == outpoints);
+        let is_grouped_so = self.pending.of_channel(id).any(|entry| entry.claim.outpoints == outpoints);
         if case.spends.record_ours(outpoints, fee) && !is_grouped_so {
             self.refresh(id);
         }
@@ -96,17 +97,17 @@ impl Engine {
 
     /// Whether this claim is to replace a transaction of ours that is not getting mined, and whose outputs are now
     /// several claims. The richest does, and the others follow once it is gone, so that its fee is paid only once.
-    pub(super) fn replaces_batch(&mut self, claim: &Claim, sighting: &Sighting, tender: &Tender) -> bool {
-        let (Some(id), [Holder { is_ours: true, inputs, fee, weight, .. }]) =
-            (claim.key.channel, sighting.holders.as_slice())
+    pub(super) fn replaces_batch(&mut self, claim: &Claim, sighting: &Sighting, draft: &Draft) -> bool {
+        let (Some(id), [MempoolSpend { is_ours: true, inputs, fee, weight, .. }]) =
+            (claim.key.channel, sighting.spends.as_slice())
         else {
             return false;
         };
         let spent: BTreeSet<_> = inputs.iter().collect();
         let parts: Vec<_> =
-            self.docket.of_channel(id).filter(|part| spent.contains(&part.claim.outpoints[0])).collect();
+            self.pending.of_channel(id).filter(|part| spent.contains(&part.claim.outpoints[0])).collect();
         let richest = parts.iter().max_by_key(|part| part.claim.stake.value());
-        let is_outpriced = *fee <= fee_at(tender.bid.going_rate, *weight);
+        let is_outpriced = *fee <= fee_at(draft.bid.going_rate, *weight);
         parts.len() > 1
             && richest.is_some_and(|part| part.claim.key == claim.key && (part.missed > 0 || is_outpriced))
     }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use bitcoin::FeeRate;
 use quorum::{Time, doubled};
 
-use crate::broadcaster::patrol::Probe;
+use crate::broadcaster::mempool_watch::Probe;
 use crate::resolver::bidding::Bid;
 
 const FIRST_RETRY: Duration = Duration::from_millis(50);

@@ -8,7 +8,7 @@ use bitcoind::{Error, MempoolEntry, Tip};
 use channel::{ChannelState, Preimage, Side, tx};
 use signer::Signer;
 
-use crate::broadcaster::patrol::Probe;
+use crate::broadcaster::mempool_watch::Probe;
 use crate::broadcaster::preimages::shown_by;
 use crate::node::Node;
 use crate::resolver::claim::{Claim, Parent, Recipe};
@@ -31,7 +31,7 @@ pub(crate) struct Standing {
 
 /// A mempool transaction, and which of a claim's outputs it spends.
 #[derive(Clone, Debug)]
-pub(crate) struct Holder {
+pub(crate) struct MempoolSpend {
     pub txid: Txid,
     pub is_ours: bool,
     pub outpoints: Vec<OutPoint>,
@@ -41,7 +41,7 @@ pub(crate) struct Holder {
     pub weight: Weight,
 }
 
-impl Holder {
+impl MempoolSpend {
     fn new(
         (txid, transaction, entry): (Txid, &Transaction, &MempoolEntry),
         is_ours: bool,
@@ -72,7 +72,7 @@ pub(crate) struct TheirCommitment {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Sighting {
     pub standing: Standing,
-    pub holders: Vec<Holder>,
+    pub spends: Vec<MempoolSpend>,
     pub theirs: Option<TheirCommitment>,
     /// The inputs of our transactions. The fee coins among them stay with the claim.
     pub inputs: Vec<OutPoint>,
@@ -145,7 +145,7 @@ impl Standing {
 
 impl Sighting {
     pub fn is_contested(&self) -> bool {
-        self.holders.iter().any(|holder| !holder.is_ours)
+        self.spends.iter().any(|spend| !spend.is_ours)
     }
 
     fn add_inputs(&mut self, ours: &Transaction) {
@@ -159,7 +159,7 @@ impl Sighting {
         };
         let is_ours = is_our_commitment(signer, state, close);
         let mut sighting = Self {
-            holders: vec![Holder::new((txid, close, entry), is_ours, funding)],
+            spends: vec![MempoolSpend::new((txid, close, entry), is_ours, funding)],
             probes: vec![Probe { outpoint: funding, spender: Some(txid) }],
             ..Self::default()
         };
@@ -188,14 +188,14 @@ impl Sighting {
                 sighting.standing.paid = None;
                 continue;
             };
-            if let Some(holder) = sighting.holders.iter_mut().rfind(|holder| holder.txid == txid) {
-                holder.outpoints.push(outpoint);
+            if let Some(spend) = sighting.spends.iter_mut().rfind(|spend| spend.txid == txid) {
+                spend.outpoints.push(outpoint);
                 continue;
             }
             let is_ours = is_ours(claim, transaction, outpoint, [signer.sweep_script(), signer.fee_script()]);
             sighting.standing.add(entry, is_ours);
             sighting.standing.has_rival |= !is_ours;
-            sighting.holders.push(Holder::new((txid, transaction, entry), is_ours, outpoint));
+            sighting.spends.push(MempoolSpend::new((txid, transaction, entry), is_ours, outpoint));
             sighting.probes.push(Probe { outpoint, spender: Some(txid) });
             if is_ours {
                 sighting.add_inputs(transaction);

@@ -5,8 +5,8 @@ use std::time::Duration;
 use channel::ChannelId;
 use quorum::Time;
 
-use crate::broadcaster::docket::Entry;
-use crate::broadcaster::roster::{Crew, Roster};
+use crate::broadcaster::peers::{Peers, Rotation};
+use crate::broadcaster::pending::Entry;
 use crate::broadcaster::state::Owed;
 use crate::resolver::bidding::Bid;
 
@@ -16,15 +16,15 @@ const PENALTY_PATIENCE: Duration = Duration::from_millis(200);
 pub(crate) const PATIENCE: Duration = Duration::from_millis(1500);
 
 pub(crate) struct Turns<'a> {
-    roster: &'a Roster,
-    senders: Crew,
+    peers: &'a Peers,
+    senders: Rotation,
     height: u32,
     now: Time,
 }
 
 impl<'a> Turns<'a> {
-    pub fn new(roster: &'a Roster, height: u32, now: Time) -> Self {
-        Self { roster, senders: roster.senders(now), height, now }
+    pub fn new(peers: &'a Peers, height: u32, now: Time) -> Self {
+        Self { peers, senders: peers.senders(now), height, now }
     }
 
     /// Whether to look at the mempool for this claim now. The replica whose coins are to pay goes first.
@@ -32,8 +32,8 @@ impl<'a> Turns<'a> {
         let subject = entry.claim.key.channel.unwrap_or(ChannelId(0));
         let others = self.senders.in_turn(subject).filter(|next| Some(*next) != payer);
         let mut order = payer.into_iter().chain(others).peekable();
-        let first = order.peek().copied().unwrap_or(self.roster.me);
-        let place = order.take_while(|next| *next != self.roster.me).count() as u32;
+        let first = order.peek().copied().unwrap_or(self.peers.me);
+        let place = order.take_while(|next| *next != self.peers.me).count() as u32;
         entry.is_deputy = place > 0;
 
         if let Some(watch) = entry.progress.watch() {
@@ -48,7 +48,7 @@ impl<'a> Turns<'a> {
         let is_our_turn = if place == 0 {
             true
         } else if entry.claim.is_penalty {
-            self.now >= since.max(self.roster.last_punishing(first)) + PENALTY_PATIENCE * place
+            self.now >= since.max(self.peers.last_punishing(first)) + PENALTY_PATIENCE * place
                 || blocks_waited > 0
         } else if entry.progress.is_disturbed {
             // The sender's node may not have seen the rival.
@@ -56,7 +56,7 @@ impl<'a> Turns<'a> {
         } else {
             // A slow sender is busy for a long time, and must not be left the last block too.
             let is_last_chance = blocks_waited > 0 && entry.deadline(self.height) <= self.height + 1;
-            self.now >= since.max(self.roster.last_sending(first)) + PATIENCE * place
+            self.now >= since.max(self.peers.last_sending(first)) + PATIENCE * place
                 || blocks_waited > place && self.now >= since + PENALTY_PATIENCE * place
                 || is_last_chance
         };

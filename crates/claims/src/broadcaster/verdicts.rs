@@ -2,12 +2,13 @@
 
 use bitcoind::{Error, Rejection, RejectionKind};
 
-use crate::broadcaster::docket::Trouble;
-use crate::broadcaster::patrol::Probe;
+use crate::broadcaster::mempool_watch::Probe;
+use crate::broadcaster::pending::Trouble;
 use crate::broadcaster::send::{Order, Verdict};
 use crate::broadcaster::shared::{News, Sent};
 use crate::broadcaster::state::{State, Watch};
 use crate::engine::Engine;
+use crate::resolver::wallet::CoinUse;
 
 impl Engine {
     pub(crate) fn sent(&mut self, orders: Vec<Order>, verdicts: Result<Vec<Verdict>, Error>) {
@@ -20,7 +21,7 @@ impl Engine {
                 Some(Verdict::Accepted(probe)) => {
                     let sent = Sent::of(&order);
                     self.attempts.shared.record(&sent, &self.wallet, self.tracker.height(), true);
-                    news.extend(order.tender.copy.is_none().then_some(sent));
+                    news.extend(order.draft.copy.is_none().then_some(sent));
                     let (claim, fee) = (order.claim.clone(), order.payment.fee);
                     self.accepted(order, probe);
                     if let Some(id) = claim.key.channel.filter(|_| !claim.is_commitment()) {
@@ -30,8 +31,7 @@ impl Engine {
                 Some(Verdict::Rejected(rejection)) => self.rejected(order, &rejection),
                 Some(Verdict::NoFunding) => self.lacks_funding(order),
                 Some(Verdict::CoinsTaken(coins)) => {
-                    coins.iter().for_each(|coin| _ = self.wallet.idle.remove(coin));
-                    self.wallet.taken.extend(coins);
+                    coins.into_iter().for_each(|coin| self.wallet.set_use(coin, Some(CoinUse::Taken)));
                     self.attempts.wants_coin_check = true;
                     self.fail(&order.claim, None);
                 }
@@ -47,38 +47,38 @@ impl Engine {
         }
     }
 
-    fn accepted(&mut self, Order { claim, tender, payment, .. }: Order, probe: Probe) {
-        let Some(entry) = self.docket.current(&claim) else { return };
-        self.attempts.has_sent |= tender.copy.is_none();
+    fn accepted(&mut self, Order { claim, draft, payment, .. }: Order, probe: Probe) {
+        let Some(entry) = self.pending.current(&claim) else { return };
+        self.attempts.has_sent |= draft.copy.is_none();
         (entry.paid, entry.spends_nothing) = (Some(payment.fee), false);
         if entry.trouble == Some(Trouble::NoCoins) && entry.funded {
             entry.retry_later(self.now);
         } else {
-            entry.rest(State::InMempool(Watch { probes: vec![probe], ..tender.watch }));
+            entry.rest(State::InMempool(Watch { probes: vec![probe], ..draft.watch }));
         }
     }
 
     /// It is tried again at once only if the next transaction will differ.
-    fn rejected(&mut self, Order { claim, tender, payment, new_coins }: Order, rejection: &Rejection) {
+    fn rejected(&mut self, Order { claim, draft, payment, new_coins }: Order, rejection: &Rejection) {
         self.attempts.shared.forget(&claim);
-        let Some(entry) = self.docket.current(&claim) else { return };
+        let Some(entry) = self.pending.current(&claim) else { return };
         entry.spends_nothing = false;
         match rejection.kind() {
             RejectionKind::ReplacementUnderpaid => {
                 entry.refusals += 1;
                 entry.retry_later(self.now);
             }
-            RejectionKind::ClusterTooLarge if tender.their_anchor.is_some() => {
-                entry.full_cluster = tender.their_anchor;
+            RejectionKind::ClusterTooLarge if draft.their_anchor.is_some() => {
+                entry.full_cluster = draft.their_anchor;
                 entry.retry_later(self.now);
             }
             RejectionKind::ClusterTooLarge if (1..payment.coins.len()).contains(&new_coins.len()) => {
                 entry.cannot_grow = true;
                 entry.retry_later(self.now);
             }
-            RejectionKind::FeeTooLow if tender.copy.is_some() => entry.retry_later(self.now),
+            RejectionKind::FeeTooLow if draft.copy.is_some() => entry.retry_later(self.now),
             kind => {
-                entry.rest(State::Rejected(tender.watch));
+                entry.rest(State::Rejected(draft.watch));
                 entry.trouble =
                     (kind == RejectionKind::Invalid).then(|| Trouble::Refused(rejection.to_string()));
                 if matches!(kind, RejectionKind::MissingInputs | RejectionKind::AlreadyConfirmed) {
@@ -92,11 +92,11 @@ impl Engine {
         }
     }
 
-    fn lacks_funding(&mut self, Order { claim, tender, .. }: Order) {
+    fn lacks_funding(&mut self, Order { claim, draft, .. }: Order) {
         self.attempts.shared.forget(&claim);
-        let Some(entry) = self.docket.current(&claim) else { return };
+        let Some(entry) = self.pending.current(&claim) else { return };
         entry.coins.clear();
-        entry.rest(State::Rejected(tender.watch));
+        entry.rest(State::Rejected(draft.watch));
         if !std::mem::replace(&mut entry.spends_nothing, true) {
             self.tracker.ask(claim.outpoints[0], claim.key.channel);
         }

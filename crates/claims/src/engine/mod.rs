@@ -13,8 +13,8 @@ use signer::Signer;
 
 use self::status::Reporter;
 use crate::broadcaster::attempts::{Attempts, Cleared};
-use crate::broadcaster::docket::Docket;
-use crate::broadcaster::roster::{Heartbeat, Roster};
+use crate::broadcaster::peers::{Heartbeat, Peers};
+use crate::broadcaster::pending::Pending;
 use crate::broadcaster::shared::News;
 use crate::chronicle::{Chronicle, Milestone};
 use crate::resolver::case::Vetting;
@@ -39,9 +39,9 @@ pub struct Engine {
     pub(crate) forecast: Forecast,
     pub(crate) gauge: Gauge,
     pub(crate) wallet: Wallet,
-    pub(crate) docket: Docket,
+    pub(crate) pending: Pending,
     pub(crate) attempts: Attempts,
-    pub(crate) roster: Roster,
+    pub(crate) peers: Peers,
     pub(crate) chronicle: Chronicle,
     /// The cluster is proven to have lost updates, so any commitment of ours may be revoked.
     pub(crate) is_cluster_behind: bool,
@@ -92,9 +92,9 @@ impl Engine {
             forecast: Forecast::default(),
             gauge: Gauge::default(),
             wallet: Wallet::default(),
-            docket: Docket::default(),
+            pending: Pending::default(),
             attempts: Attempts::default(),
-            roster: Roster::new(replica, now),
+            peers: Peers::new(replica, now),
             chronicle: Chronicle::default(),
             is_cluster_behind: false,
             reporter: Reporter::default(),
@@ -140,7 +140,7 @@ impl Engine {
                 if let Some(beat) = Heartbeat::decode(&bytes) {
                     self.tracker.hear(now, from, beat.chain);
                 }
-                if self.roster.hear(now, from, &bytes, self.tracker.height()) {
+                if self.peers.hear(now, from, &bytes, self.tracker.height()) {
                     // It may hold what some claim lacks, or complete a majority.
                     self.review_doubtful_cases();
                     self.retry_claims();
@@ -160,7 +160,7 @@ impl Engine {
             Finding::LookedUp { era, tip, batch, answers } => self.looked_up(era, tip, batch, answers),
             Finding::Identified(closures) => self.identified(closures),
             Finding::Surveyed(claims, standings) => self.surveyed(claims, standings),
-            Finding::Patrolled(changes) => self.patrolled(changes),
+            Finding::Probed(changes) => self.mempool_probed(changes),
             Finding::SpendersRead(readings) => self.spenders_read(readings),
             Finding::Sent(orders, verdicts) => self.sent(orders, verdicts),
         }
@@ -171,7 +171,7 @@ impl Engine {
         self.now = now;
         let has_news = self.gauge.read_node(self.tracker.market(now));
         let (chain, chain_changed) = self.tracker.take_view(now);
-        if self.roster.take_beat(now, has_news || chain_changed) {
+        if self.peers.take_beat(now, has_news || chain_changed) {
             let sending = self.attempts.take_sending();
             self.command(Command::Beat(Heartbeat {
                 height: self.tracker.height(),
@@ -179,18 +179,18 @@ impl Engine {
                 has_wallet: self.wallet.is_ready(),
                 quote: self.tracker.market(now).map(|_| self.gauge.quote).unwrap_or_default(),
                 sending,
-                punishing: self.attempts.plan.is_punishing,
+                punishing: self.attempts.plan().is_punishing,
                 chain,
             }));
         }
-        let woke = self.roster.awake_since();
+        let woke = self.peers.awake_since();
         while let Some(late) = self.looks.first_entry().filter(|look| woke >= look.get().began + LOOK_KEEPS) {
             let look = late.remove();
             self.looked(look, None);
         }
         self.track();
         self.start_preimage_watch();
-        if let Some(market) = self.market().filter(|_| self.roster.is_settled(now)) {
+        if let Some(market) = self.market().filter(|_| self.peers.is_settled(now)) {
             self.start_reviews();
             self.advance_forecast(&market);
             self.follow_market(market);
@@ -208,7 +208,7 @@ impl Engine {
 
     /// What bids rest on. `None` while nothing may be sent.
     pub(crate) fn market(&self) -> Option<Market> {
-        Some(self.gauge.agreed(&self.tracker.market(self.now)?, self.roster.quotes(self.now)))
+        Some(self.gauge.agreed(&self.tracker.market(self.now)?, self.peers.quotes(self.now)))
     }
 
     pub(crate) fn command(&mut self, command: Command) {

@@ -48,16 +48,10 @@ impl Engine {
         self.reporter.raised = alarms;
 
         let rate = self.market().map(|market| market.going_rate(1));
-        let pressing = self.docket.of_channels().filter(|entry| !entry.is_negligible());
+        let pressing = self.pending.of_channels().filter(|entry| !entry.is_negligible());
         let deadlines = pressing.map(|entry| entry.deadline(self.tracker.height()));
         let waiting = self.channels.cases.values().filter(|case| case.waiting).count();
-        // A peer may never fund its channel, and must not hold up withdrawals from the fee wallet for ever.
-        let owed = self
-            .docket
-            .entries
-            .values()
-            .filter(|entry| !entry.spends_nothing && !entry.is_negligible())
-            .count();
+        let owed = self.pending.count_owed();
         let near = self.tracker.height() + NEAR_DEADLINE;
         let at_risk = self.htlcs_at_risk();
         let status = ChainStatus {

@@ -14,14 +14,14 @@ const NEW_FORECAST: Duration = Duration::from_millis(750);
 impl Engine {
     /// What the pending claims and HTLCs need, unless that may rest on one node's wild estimate.
     pub(crate) fn agreed_reserve_needed(&self) -> Option<Amount> {
-        self.roster.has_heard_a_majority_for(NEW_FORECAST, self.now).then(|| self.reserve_needed())
+        self.peers.has_heard_a_majority_for(NEW_FORECAST, self.now).then(|| self.reserve_needed())
     }
 
     pub(crate) fn resolver_alarms(&self) -> Vec<Alarm> {
-        let plan = &self.attempts.plan;
+        let plan = self.attempts.plan();
         let mut alarms = Vec::new();
         // All of these rest on the going rate, which in a minority may be one node's wild estimate.
-        if !self.roster.has_heard_a_majority_for(NEW_PLAN, self.now) {
+        if !self.peers.has_heard_a_majority_for(NEW_PLAN, self.now) {
             return alarms;
         }
         alarms.extend(plan.short_of_coins.map(Alarm::TooFewCoins));
@@ -32,7 +32,7 @@ impl Engine {
         if htlcs > 0
             && held < needed
             && self.wallet.is_ready()
-            && self.roster.has_heard_a_majority_for(NEW_FORECAST, self.now)
+            && self.peers.has_heard_a_majority_for(NEW_FORECAST, self.now)
         {
             alarms.push(Alarm::ReserveShort { htlcs, missing: needed - held });
         }

@@ -5,38 +5,45 @@ use bitcoin::{Amount, FeeRate};
 
 use crate::broadcaster::survey::Standing;
 use crate::resolver::budget::{just_above, less};
-use crate::resolver::claim::{Claim, Recipe, Slot};
+use crate::resolver::claim::{Claim, Slot};
 use crate::resolver::market::{HIGHEST_BELIEVED, Market, fee_at};
+use crate::resolver::price::{Price, believed};
 use crate::tracker::deadlines::LEISURELY;
 
 // Premiums over the going rate, in thousandths.
 /// Paying exactly the going rate loses the tie.
 const BASE_PREMIUM: u64 = 20;
 /// Reached at the deadline, and shared out as 1/(blocks left + 1) before it. Since it falls with every
-/// block of time left, miners take our own claims in order of deadline.
+/// block of time left, miners take our own claims in order of deadline. With the backlog's premium it covers a
+/// rise of a half in the last block, and it costs a tenth with the usual six blocks left.
 const DEADLINE_PREMIUM: u64 = 600;
 /// Keeps that order among claims that are already late.
 const PREMIUM_PER_BLOCK_LATE: u64 = 10;
+/// By then lateness has added half, and a claim that still waits is held up by something other than its fee.
 const MAX_BLOCKS_LATE: u64 = 50;
 /// Reached when our own claims need every block that is left: then a rise in fees must not cost a block.
 const BACKLOG_PREMIUM: u64 = 300;
 /// The same once a block has proved the estimate wrong. Blocks full of our claims will not show a further rise.
 const UNWARNED_BACKLOG_PREMIUM: u64 = 600;
+/// A penalty is small beside what it takes and has three blocks, so it insures against fees doubling in one.
 const PENALTY_PREMIUM: u64 = 1000;
 /// A wallet with nothing to spare still pays this many thousandths of each premium, which keeps the order.
 const LEAST_HEADROOM: u64 = 30;
 
 // How far a claim climbs when blocks pass it over, while nothing is at risk.
-/// Times the going rate. Blocks have shown their price, so this only allows for a further rise.
+/// Times the going rate. Blocks have shown their price, so this only allows for it to double twice more.
 const REACH: u64 = 4;
 /// With only estimates to go by, which may be far too low: so many times the estimate, and this much more.
+/// The factor meets a tenfold jump, and the sum a jump from the floor to a busy day's rate.
 const BLIND_REACH: (u64, FeeRate) = (12, FeeRate::from_sat_per_vb_u32(50));
-/// With no estimate either.
+/// With no estimate either. Blocks have seldom asked more, and one fee coin pays for a close at this rate.
 const UNGUIDED_REACH: FeeRate = FeeRate::from_sat_per_vb_u32(500);
 /// A penalty has a promise to keep: up to this rate, while that is under so many thousandths of what it takes.
+/// That keeps a penalty that no block ever wanted under 1% of the channel.
 const BLIND_PENALTY_REACH: (FeeRate, u64) = (FeeRate::from_sat_per_vb_u32(1_000), 8);
-// The most that one block multiplies a bid by.
+/// The most that one block multiplies a bid by, so that it pays at most twice what would have beaten a hidden rival.
 const STEP: f64 = 2.0;
+/// The same where blocks tell nothing. Two steps take a penalty from the floor to its reach, for its third block.
 const BLIND_STEP: f64 = 24.0;
 
 /// Far past any budget, and far from overflow.
@@ -98,20 +105,20 @@ pub(crate) enum Offer {
     Unaffordable,
 }
 
-fn scaled(rate: FeeRate, thousandths: u64) -> FeeRate {
+pub(super) fn scaled(rate: FeeRate, thousandths: u64) -> FeeRate {
     FeeRate::from_sat_per_kwu(rate.to_sat_per_kwu().saturating_mul(thousandths).div_ceil(1000))
 }
 
 impl Urgency {
     /// The blocks that the claim can count on.
-    fn target(&self, claim: &Claim) -> u32 {
+    pub(super) fn target(&self, claim: &Claim) -> u32 {
         let blocks = self.slack.map_or(self.blocks_left, |slack| slack + 1);
         if claim.is_penalty { 1 } else { blocks.try_into().unwrap_or(0) }
     }
 
     /// Whether one more block that leaves the claim out would make it late, or one that is behind it. A backlog keeps
     /// its last spare block in hand, since blocks that are full of our claims show no further rise.
-    fn has_no_block_to_spare(&self) -> bool {
+    pub(super) fn has_no_block_to_spare(&self) -> bool {
         self.blocks_left <= 1 || self.slack.is_some_and(|slack| slack <= 1)
     }
 
@@ -196,67 +203,6 @@ fn rival_limit(claim: &Claim, urgency: &Urgency, opening_rate: FeeRate, going_ra
     } else {
         // Another close ends the channel as well as ours would, and whatever spends a split's coin needs it more.
         stake.for_outbidding(urgency.height, going_rate)
-    }
-}
-
-/// The rate that one claim takes block space to cost.
-#[derive(Clone, Copy)]
-struct Price {
-    /// For the blocks that the claim can count on, and for the next.
-    going_rate: FeeRate,
-    next_block: FeeRate,
-    heeds_block: bool,
-    is_priced_out: bool,
-    /// Nothing is lost by sending it only once fees have fallen.
-    waits: bool,
-}
-
-/// As much of `rate` as a claim pays on the market's word alone.
-fn believed(rate: FeeRate, claim: &Claim, market: &Market, height: u32, going_rate: FeeRate) -> FeeRate {
-    // A penalty is owed on every output that is worth it, so it believes what the estimates and a block both say.
-    let shown = market.block_took.filter(|_| claim.is_penalty).map(|took| took.min(market.estimate(1)));
-    let at_risk = claim.stake.at_risk(height, going_rate) / claim.usual_weight();
-    rate.min(HIGHEST_BELIEVED.max(at_risk).max(scaled(shown.unwrap_or(FeeRate::ZERO), 1100)))
-}
-
-impl Price {
-    fn of(claim: &Claim, market: &Market, urgency: &Urgency) -> Self {
-        let (height, weight, target) = (urgency.height, claim.usual_weight(), urgency.target(claim));
-        let affords = |rate| {
-            believed(rate, claim, market, height, rate) == rate
-                && claim.limit(height, rate, rate) + claim.parent.fee >= fee_at(rate, weight)
-        };
-        let (estimate, shown) = (market.estimate(target), market.going_rate(target));
-        let cannot_wait = claim.is_penalty
-            || claim.key.slot != Slot::Split && urgency.has_no_block_to_spare()
-            || claim.stake.at_risk(height, shown) / weight >= shown;
-        let at = |going_rate, next_block, is_priced_out| Self {
-            going_rate,
-            next_block,
-            heeds_block: false,
-            is_priced_out,
-            waits: false,
-        };
-        if cannot_wait && affords(shown) {
-            return Self { heeds_block: true, ..at(shown, market.going_rate(1), false) };
-        }
-        // A bid that follows the blocks and still falls short gains nothing, and is paid when rates fall.
-        let by_estimate = at(estimate, market.estimate(1), cannot_wait || !affords(estimate));
-        let loses_nothing = claim.stake.contested.is_empty() && matches!(claim.recipe, Recipe::Sweep { .. });
-        match market.block_took.filter(|_| loses_nothing && !affords(estimate)) {
-            Some(took) if affords(took) => at(took, took, true),
-            Some(_) => Self { waits: true, ..by_estimate },
-            None => by_estimate,
-        }
-    }
-
-    fn limit(&self, claim: &Claim, market: &Market, height: u32, opening_rate: FeeRate) -> Amount {
-        // An HTLC is not given up for what a stale estimate says that its later transactions will cost.
-        let for_later = market
-            .block_took
-            .filter(|_| self.is_priced_out)
-            .map_or(self.going_rate, |took| took.min(self.going_rate));
-        if self.waits { Amount::ZERO } else { claim.limit(height, opening_rate, for_later) }
     }
 }
 

@@ -121,10 +121,10 @@ impl Engine {
         report.next_report = self.now + REPORT_EVERY;
         let cover = measure.map(|(Liability { cost_sat, offered, upstream }, prices, began)| {
             let Prices { rate, close_sat, output_sat, claim_sat } = prices;
-            let coins = self.wallet.unspent().filter(|coin| !self.wallet.leaving.contains(&coin.outpoint));
+            let coins = self.wallet.unspent().filter(|coin| !self.wallet.is_leaving(coin.outpoint));
             Cover {
                 held_sat: coins.map(|coin| worth(coin.value, rate).to_sat()).sum(),
-                needed_sat: self.attempts.plan.cost.to_sat() + cost_sat + offered.min(upstream) * close_sat,
+                needed_sat: self.attempts.plan().cost.to_sat() + cost_sat + offered.min(upstream) * close_sat,
                 close_sat,
                 output_sat,
                 claim_sat,

@@ -125,7 +125,7 @@ impl Engine {
 
     /// What the pending claims and HTLCs cost at the going rate.
     pub(crate) fn reserve_needed(&self) -> Amount {
-        self.attempts.plan.cost + self.forecast.exposure.cost
+        self.attempts.plan().cost + self.forecast.exposure.cost
     }
 
     pub(crate) fn coins_wanted(&self) -> usize {

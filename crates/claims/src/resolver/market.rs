@@ -117,15 +117,14 @@ pub(crate) struct Quote {
 #[derive(Default)]
 pub(crate) struct Gauge {
     /// What others paid at the cheap end of the last block that had room for them.
-    pub last_block: Option<FeeRate>,
+    last_block: Option<FeeRate>,
     /// The same of the last few such blocks, the newest last.
     recent: VecDeque<FeeRate>,
     /// That block proved the estimate wrong. One that then catches up with it is still as far behind the market.
     was_wrong: bool,
     /// This replica's own view, which it tells the others.
     pub quote: Quote,
-    /// The market that the claims were last planned for.
-    pub planned_for: Option<Market>,
+    planned_for: Option<Market>,
     /// Since when this replica has seen a higher rate than most.
     ahead_since: Option<Time>,
 }
@@ -138,6 +137,15 @@ fn median(rates: impl Iterator<Item = u64>) -> Option<FeeRate> {
 }
 
 impl Gauge {
+    pub fn last_block(&self) -> Option<FeeRate> {
+        self.last_block
+    }
+
+    /// The market that the claims were last planned for.
+    pub fn planned_for(&self) -> Option<Market> {
+        self.planned_for
+    }
+
     /// Takes what a new tip paid. `ours` is the weight of our own transactions in it.
     pub fn read_block(&mut self, rates: Option<BlockRates>, ours: Weight) {
         // Our commitments are the cheapest in a block, and our other claims the dearest. Neither is the market's

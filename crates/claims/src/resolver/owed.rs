@@ -33,15 +33,13 @@ impl Engine {
             self.watch_deadlines(&record);
             Some(self.commitment_claim(&record).into_iter().collect())
         };
-        let mut changed = claims.is_some_and(|claims| self.docket.set(Some(id), claims));
+        let mut changed = claims.is_some_and(|claims| self.pending.set(Some(id), claims));
         if let Some(case) = self.channels.cases.get(&id) {
             let is_guess =
                 case.vetting == Vetting::Own && (case.is_incomplete() || case.is_in_doubt(&record));
-            let is_spent = |outpoint| matches!(case.fates.get(outpoint), Some(Fate::Spent(_)));
-            for entry in self.docket.of_channel(id) {
-                let is_provisional = is_guess || entry.claim.outpoints.iter().any(is_spent);
-                changed |= std::mem::replace(&mut entry.is_provisional, is_provisional) != is_provisional;
-            }
+            let is_spent = |outpoint: &_| matches!(case.fates.get(outpoint), Some(Fate::Spent(_)));
+            changed |=
+                self.pending.mark_provisional(id, |claim| is_guess || claim.outpoints.iter().any(is_spent));
         }
         if changed {
             self.attempts.replan();
@@ -76,7 +74,7 @@ impl Engine {
             if may_be_cheat { to_identify.push_front(id) } else { to_identify.push_back(id) }
         }
         let (height, sweep_script) = (self.tracker.height(), &*self.sweep_script);
-        let (market, fees_paid) = (self.gauge.planned_for, self.chronicle.fees_paid(id));
+        let (market, fees_paid) = (self.gauge.planned_for(), self.chronicle.fees_paid(id));
         let assessment = case.assess(&Circumstances {
             record,
             params,

@@ -49,18 +49,24 @@ pub(crate) struct IdleSpend {
     pub rate: FeeRate,
 }
 
+/// What a mempool transaction does with a fee coin.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum CoinUse {
+    /// A claim may take the coin, by replacing the transaction.
+    Idle(IdleSpend),
+    Taken,
+}
+
 #[derive(Default)]
 pub(crate) struct Wallet {
     coins: BTreeMap<OutPoint, Coin>,
     /// The height of the last scan. Spends before it are not known, so a reorg past it needs another.
     scanned: Option<u32>,
     unverified: usize,
-    /// Coins that some mempool transaction was last seen spending.
-    pub taken: BTreeSet<OutPoint>,
-    /// Coins that a claim may take from such a transaction, by replacing it.
-    pub idle: BTreeMap<OutPoint, IdleSpend>,
+    /// What the mempool was last seen doing with the coins that it spends.
+    in_mempool: BTreeMap<OutPoint, CoinUse>,
     /// Coins that a withdrawal was last seen spending in the mempool.
-    pub leaving: BTreeSet<OutPoint>,
+    leaving: BTreeSet<OutPoint>,
     /// The coin being split, which claims leave alone unless the split is stuck.
     splitting: Option<OutPoint>,
 }
@@ -110,10 +116,44 @@ impl Wallet {
         }
         if let Some(height) = spent_at {
             coin.state = State::Spent { height };
-            self.taken.remove(&outpoint);
-            self.idle.remove(&outpoint);
+            self.in_mempool.remove(&outpoint);
         }
         true
+    }
+
+    /// `None` for a coin that the mempool does not spend.
+    pub fn set_use(&mut self, coin: OutPoint, used: Option<CoinUse>) {
+        match used.filter(|_| self.coin(coin).is_some()) {
+            Some(used) => self.in_mempool.insert(coin, used),
+            None => self.in_mempool.remove(&coin),
+        };
+    }
+
+    pub fn spent_in_mempool(&self) -> impl Iterator<Item = OutPoint> {
+        self.in_mempool.keys().copied()
+    }
+
+    pub fn is_taken(&self, coin: OutPoint) -> bool {
+        self.in_mempool.get(&coin) == Some(&CoinUse::Taken)
+    }
+
+    pub fn idle_spend(&self, coin: OutPoint) -> Option<IdleSpend> {
+        match self.in_mempool.get(&coin)? {
+            CoinUse::Idle(spend) => Some(*spend),
+            CoinUse::Taken => None,
+        }
+    }
+
+    pub fn set_leaving(&mut self, coins: impl IntoIterator<Item = OutPoint>) {
+        self.leaving = coins.into_iter().collect();
+    }
+
+    pub fn is_being_withdrawn_from(&self) -> bool {
+        !self.leaving.is_empty()
+    }
+
+    pub fn is_leaving(&self, coin: OutPoint) -> bool {
+        self.leaving.contains(&coin)
     }
 
     pub fn undo_above(&mut self, fork: u32) {

@@ -26,7 +26,7 @@ impl Engine {
     }
 
     fn node_alarm(&self, raised: &[Alarm]) -> Option<Alarm> {
-        let is_starting = self.now < self.roster.awake_since() + START_GRACE
+        let is_starting = self.now < self.peers.awake_since() + START_GRACE
             && !raised.iter().any(|alarm| matches!(alarm, Alarm::ChainUnreachable { .. }));
         if !self.tracker.is_reachable(self.now) && !is_starting {
             let cause = match &self.tracker.follower.contact {
@@ -58,7 +58,7 @@ impl Engine {
     fn close_alarm(&self, channel: ChannelId) -> Option<Alarm> {
         let case = self.channels.cases.get(&channel)?;
         let txid = case.spend.txid;
-        let is_overdue = self.now >= case.unexplained_since?.max(self.roster.awake_since()) + TRUST_PATIENCE;
+        let is_overdue = self.now >= case.unexplained_since?.max(self.peers.awake_since()) + TRUST_PATIENCE;
         match case.read_against {
             Vetting::TrustedMajority => Some(Alarm::Unexplained { channel, txid }),
             // With more history on its way, an explanation may be too.

@@ -12,7 +12,7 @@ use crate::tracker::follow::{Spend, Step};
 
 impl Engine {
     pub(super) fn follow(&mut self) {
-        if let Some(ask) = self.tracker.follower.take_poll(self.now, self.docket.entries.is_empty()) {
+        if let Some(ask) = self.tracker.follower.take_poll(self.now, self.pending.is_empty()) {
             self.start(Work::Follow(ask));
         }
     }

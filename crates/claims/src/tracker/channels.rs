@@ -333,7 +333,7 @@ impl Engine {
         self.channels.openness.unchecked.remove(&id);
         self.tracker.expiries.forget(id);
         self.clear_funding_fault(id);
-        if self.docket.set(Some(id), Vec::new()) {
+        if self.pending.set(Some(id), Vec::new()) {
             self.attempts.replan();
         }
     }

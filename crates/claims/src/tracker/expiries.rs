@@ -189,14 +189,14 @@ impl Engine {
             .filter(|(due, htlc)| *due <= height && has_had_its_grace(htlc))
             .any(|(_, htlc)| node_had_its_chance || is_about_to_be_lost(htlc, height));
         let is_overdue = fallback_due(record).is_some_and(|due| due <= height)
-            && self.gauge.planned_for.is_none_or(|market| is_worth_forcing(record, market.estimate(1)));
+            && self.gauge.planned_for().is_none_or(|market| is_worth_forcing(record, market.estimate(1)));
         !is_forced(record) && (for_htlcs || is_overdue)
     }
 
     pub(super) fn tend_expiries(&mut self) {
         let (height, believed) = (self.tracker.height(), self.tracker.believed_height(self.now));
         let expiries = &mut self.tracker.expiries;
-        if expiries.outages.tend(self.now, self.roster.awake_since(), height, believed) {
+        if expiries.outages.tend(self.now, self.peers.awake_since(), height, believed) {
             self.channels.stale.extend(expiries.near.keys());
         }
         while let Some((_, id)) = expiries.graces.pop_front_if(|(end, _)| *end <= self.now) {
@@ -224,7 +224,7 @@ impl Engine {
         self.tracker.shown_height(self.now)?;
         let expiries = &self.tracker.expiries;
         let has_lasted = |since: Option<Time>, patience| {
-            since.is_some_and(|since| self.now >= since.max(self.roster.awake_since()) + patience)
+            since.is_some_and(|since| self.now >= since.max(self.peers.awake_since()) + patience)
         };
         let cannot_freeze = has_lasted(expiries.untrusted_since, PATIENCE);
         let is_stuck = |near: &&Near| cannot_freeze || has_lasted(near.close_due_since, FREEZE_PATIENCE);

@@ -8,7 +8,7 @@ use bitcoin::{FeeRate, OutPoint};
 use channel::{ChannelId, ChannelParams, tx};
 use quorum::Channel;
 
-use crate::broadcaster::roster::fingerprint;
+use crate::broadcaster::peers::fingerprint;
 use crate::resolver::forecast::Exposure;
 
 /// When a record came.

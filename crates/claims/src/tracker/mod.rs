@@ -155,6 +155,6 @@ impl Engine {
     }
 
     fn judge_chain(&mut self) {
-        self.tracker.agreement.judge(self.now, self.roster.me, self.tracker.follower.level_tip(self.now));
+        self.tracker.agreement.judge(self.now, self.peers.me, self.tracker.follower.level_tip(self.now));
     }
 }

@@ -97,7 +97,7 @@ impl Engine {
     pub(crate) fn schedule_review(&mut self, id: ChannelId) {
         let Some(concern) = self.concern(id) else { return };
         let ahead =
-            self.roster.senders(self.now).in_turn(id).take_while(|next| *next != self.roster.me).count();
+            self.peers.senders(self.now).in_turn(id).take_while(|next| *next != self.peers.me).count();
         let at = self.now + if concern == Concern::Uninformed { Duration::ZERO } else { TURN * ahead as u32 };
         let planned = self.tracker.reviews.planned.get(&id);
         if planned.is_none_or(|review| review.tries == 0 && review.at.is_some_and(|planned| at < planned)) {

@@ -24,42 +24,42 @@ const LONGEST_URGENT_RETRY: Duration = Duration::from_millis(400);
 const NEGLIGIBLE: Amount = Amount::from_sat(100_000);
 
 pub(crate) struct Entry {
-    pub claim: Arc<Claim>,
+    pub(super) claim: Arc<Claim>,
     /// Set by each plan.
-    pub bid: Option<Bid>,
+    pub(super) bid: Option<Bid>,
     /// Set by each plan: the wallet has coins for this claim once the more urgent ones have theirs.
-    pub funded: bool,
-    pub progress: Progress,
+    pub(super) funded: bool,
+    pub(super) progress: Progress,
     /// Set by each plan: another replica sends this claim, and this one only checks that it has.
-    pub is_deputy: bool,
+    pub(super) is_deputy: bool,
     /// What it was last known to pay in the mempool.
-    pub paid: Option<Amount>,
+    pub(super) paid: Option<Amount>,
     /// The fee coins that it holds, there or in an attempt.
-    pub coins: Vec<FeeCoin>,
-    pub missed: u32,
+    pub(super) coins: Vec<FeeCoin>,
+    pub(super) missed: u32,
     /// Those of the misses that it chose, by not following a dear block.
-    pub sat_out: u32,
+    pub(super) sat_out: u32,
     /// Set by its first plan: it had one block left, or none.
-    pub came_late: Option<bool>,
+    pub(super) came_late: Option<bool>,
     /// Replacements that the node found underpaid, in a row.
-    pub refusals: u32,
-    pub trouble: Option<Trouble>,
+    pub(super) refusals: u32,
+    pub(super) trouble: Option<Trouble>,
     /// The first and the last time, in a row, that this replica's share was too small for it.
-    pub ran_short: Option<(Time, Time)>,
+    pub(super) ran_short: Option<(Time, Time)>,
     /// A block has spent one of its outputs, or it rests on this replica's record alone. It raises no alarm.
-    pub is_provisional: bool,
+    pub(super) is_provisional: bool,
     /// A commitment whose funding output the node did not know. A peer may never publish it.
-    pub spends_nothing: bool,
+    pub(super) spends_nothing: bool,
     /// What it paid when the last block passed it over, in all and for its weight.
-    pub passed_over_at: Option<(Amount, FeeRate)>,
+    pub(super) passed_over_at: Option<(Amount, FeeRate)>,
     /// It has lost its place in the mempool since the last block.
-    pub was_evicted: bool,
+    pub(super) was_evicted: bool,
     /// What outbidding a rival, or paying for their commitment, would take from the fee wallet.
-    pub rival_price: Option<Amount>,
+    pub(super) rival_price: Option<Amount>,
     /// Our anchor on a commitment of theirs whose mempool cluster had no room for a child, since the last block.
-    pub full_cluster: Option<OutPoint>,
+    pub(super) full_cluster: Option<OutPoint>,
     /// Our child's cluster had no room for a further coin, since the last block.
-    pub cannot_grow: bool,
+    pub(super) cannot_grow: bool,
 }
 
 /// Why a claim is not in the mempool at its bid.
@@ -168,15 +168,15 @@ impl Entry {
 }
 
 #[derive(Default)]
-pub(crate) struct Docket {
-    pub entries: BTreeMap<Key, Entry>,
+pub(crate) struct Pending {
+    pub(super) entries: BTreeMap<Key, Entry>,
 }
 
 fn keys_of(channel: Option<ChannelId>) -> RangeInclusive<Key> {
     Key { channel, slot: Slot::Commitment }..=Key { channel, slot: Slot::Split }
 }
 
-impl Docket {
+impl Pending {
     /// Makes `claims` the channel's only ones. Returns whether anything changed.
     pub fn set(&mut self, channel: Option<ChannelId>, claims: Vec<Claim>) -> bool {
         let mut old: BTreeMap<_, _> = self.entries.extract_if(keys_of(channel), |_, _| true).collect();
@@ -221,7 +221,26 @@ impl Docket {
         changed || !old.is_empty()
     }
 
-    pub fn of_channel(&mut self, id: ChannelId) -> impl Iterator<Item = &mut Entry> {
+    /// Returns whether anything changed.
+    pub fn mark_provisional(&mut self, id: ChannelId, is_provisional: impl Fn(&Claim) -> bool) -> bool {
+        let mut changed = false;
+        for entry in self.of_channel(id) {
+            let now = is_provisional(&entry.claim);
+            changed |= std::mem::replace(&mut entry.is_provisional, now) != now;
+        }
+        changed
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    /// Leaves out those that may wait for ever, which must not hold up withdrawals from the fee wallet.
+    pub fn count_owed(&self) -> usize {
+        self.entries.values().filter(|entry| !entry.spends_nothing && !entry.is_negligible()).count()
+    }
+
+    pub(super) fn of_channel(&mut self, id: ChannelId) -> impl Iterator<Item = &mut Entry> {
         self.entries.range_mut(keys_of(Some(id))).map(|(_, entry)| entry)
     }
 

@@ -5,7 +5,7 @@ use quorum::REPLICAS;
 use rustc_hash::FxHashSet;
 use signer::onchain::FeeCoin;
 
-use crate::broadcaster::roster::Crew;
+use crate::broadcaster::peers::Rotation;
 use crate::resolver::wallet::{Wallet, worth};
 
 /// Every replica's coins, as every replica counts them.
@@ -50,7 +50,7 @@ impl Shares {
         wallet: &Wallet,
         is_split_stuck: bool,
         held: &FxHashSet<OutPoint>,
-        spenders: Crew,
+        spenders: Rotation,
         rate: FeeRate,
     ) -> Self {
         let mut shares = Self::default();
@@ -62,7 +62,7 @@ impl Shares {
             let share = &mut shares.0[usize::from(user)];
             share.left.push(worth);
             share.worth += worth;
-            if !held.contains(&coin.outpoint) && !wallet.taken.contains(&coin.outpoint) {
+            if !held.contains(&coin.outpoint) && !wallet.is_taken(coin.outpoint) {
                 share.free.push(coin);
             }
         }
@@ -97,7 +97,7 @@ impl Shares {
         let Share { free: mut own, lenders, .. } = std::mem::take(&mut self.0[usize::from(replica)]);
         let lent = self.0.into_iter().zip(lenders).filter(|(_, lends)| *lends);
         let mut coins: Vec<_> = lent.flat_map(|(share, _)| share.free).collect();
-        let rank = |coin: &FeeCoin| (!wallet.idle.contains_key(&coin.outpoint), coin.value);
+        let rank = |coin: &FeeCoin| (wallet.idle_spend(coin.outpoint).is_none(), coin.value);
         coins.sort_by_key(rank);
         own.sort_by_key(rank);
         coins.append(&mut own);

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bitcoin::{Amount, FeeRate, OutPoint};
 use signer::onchain::Payment;
 
-use crate::broadcaster::docket::Entry;
 use crate::broadcaster::orders::means;
+use crate::broadcaster::pending::Entry;
 use crate::broadcaster::shared::Latest;
 use crate::broadcaster::state::{State, Watch};
 use crate::broadcaster::survey::{Sighting, Standing};
@@ -16,26 +16,26 @@ use crate::resolver::market::{HIGHEST_BELIEVED, Market, fee_at};
 
 /// One way to get a claim mined.
 #[derive(Clone, Debug)]
-pub(crate) struct Tender {
+pub(crate) struct Draft {
     /// The claim, or the same with their commitment for its parent.
-    pub priced: Arc<Claim>,
+    pub(super) priced: Arc<Claim>,
     /// Our anchor on their commitment, if the fee is to go through it.
-    pub their_anchor: Option<OutPoint>,
-    pub standing: Standing,
+    pub(super) their_anchor: Option<OutPoint>,
+    pub(super) standing: Standing,
     /// Fixed before the majority round, so that the round follows whatever called for it.
-    pub bid: Bid,
+    pub(super) bid: Bid,
     /// A rival has to be replaced.
     is_outbidding: bool,
     /// That of a transaction which has been sent before, and is to be sent as it is.
-    pub copy: Option<Payment>,
+    pub(super) copy: Option<Payment>,
     /// What the claim paid when it was last in this mempool, if it has been evicted since.
-    pub evicted_fee: Option<Amount>,
+    pub(super) evicted_fee: Option<Amount>,
     /// The claim cannot wait or has waited long, and the last block took less than it paid, so miners may lack it or hold a rival.
-    pub was_skipped: bool,
-    pub watch: Watch,
+    pub(super) was_skipped: bool,
+    pub(super) watch: Watch,
 }
 
-impl Tender {
+impl Draft {
     /// The cheaper of replacing what is there, and paying for their commitment.
     pub fn cheapest(entry: &Entry, bid: Bid, sighting: &Sighting, market: &Market, height: u32) -> Self {
         let replacing = Self {

@@ -9,7 +9,7 @@ use bitcoin::{OutPoint, Txid};
 use bitcoind::{Error, Tip};
 use quorum::Time;
 
-use crate::broadcaster::docket::Docket;
+use crate::broadcaster::pending::Pending;
 use crate::engine::Engine;
 use crate::node::Node;
 use crate::resolver::claim::Key;
@@ -52,7 +52,7 @@ impl<T> Laps<T> {
 }
 
 #[derive(Default)]
-pub(crate) struct Patrol {
+pub(crate) struct MempoolWatch {
     own: Laps<(Key, Probe)>,
     as_deputy: Laps<(Key, Probe)>,
     is_out: bool,
@@ -65,7 +65,7 @@ pub(crate) struct Changes {
     broken: Vec<(Key, Probe)>,
 }
 
-pub(crate) fn patrol(node: &dyn Node, probes: Vec<(Key, Probe)>) -> Result<Option<Changes>, Error> {
+pub(crate) fn probe(node: &dyn Node, probes: Vec<(Key, Probe)>) -> Result<Option<Changes>, Error> {
     let outpoints: Vec<_> = probes.iter().map(|(_, probe)| probe.outpoint).collect();
     let answered = probes.into_iter().zip(node.mempool_spenders(&outpoints)?);
     let broken: Vec<_> =
@@ -73,9 +73,9 @@ pub(crate) fn patrol(node: &dyn Node, probes: Vec<(Key, Probe)>) -> Result<Optio
     Ok(if broken.is_empty() { None } else { Some(Changes { tip: node.tip()?, broken }) })
 }
 
-fn probes_of(docket: &Docket, as_deputy: bool) -> VecDeque<(Key, Probe)> {
+fn probes_of(pending: &Pending, as_deputy: bool) -> VecDeque<(Key, Probe)> {
     let mut probes = VecDeque::new();
-    for (key, entry) in docket.entries.iter().filter(|(_, entry)| entry.is_deputy == as_deputy) {
+    for (key, entry) in pending.entries.iter().filter(|(_, entry)| entry.is_deputy == as_deputy) {
         let watched = entry.progress.watch().into_iter().flat_map(|watch| &watch.probes);
         probes.extend(watched.map(|probe| (*key, *probe)));
     }
@@ -83,29 +83,29 @@ fn probes_of(docket: &Docket, as_deputy: bool) -> VecDeque<(Key, Probe)> {
 }
 
 impl Engine {
-    pub(crate) fn start_patrol(&mut self) {
-        let (patrol, now) = (&mut self.attempts.patrol, self.now);
-        if patrol.is_out || now < patrol.next_round {
+    pub(crate) fn start_mempool_watch(&mut self) {
+        let (watch, now) = (&mut self.attempts.mempool_watch, self.now);
+        if watch.is_out || now < watch.next_round {
             return;
         }
-        patrol.next_round = now + ROUND_EVERY;
-        let mut probes = patrol.own.take(now, OWN_PROBES, || probes_of(&self.docket, false));
-        probes.extend(patrol.as_deputy.take(now, DEPUTY_PROBES, || probes_of(&self.docket, true)));
+        watch.next_round = now + ROUND_EVERY;
+        let mut probes = watch.own.take(now, OWN_PROBES, || probes_of(&self.pending, false));
+        probes.extend(watch.as_deputy.take(now, DEPUTY_PROBES, || probes_of(&self.pending, true)));
         if !probes.is_empty() {
-            patrol.is_out = true;
-            self.start(Work::Patrol(probes));
+            watch.is_out = true;
+            self.start(Work::Probe(probes));
         }
     }
 
     /// A round that failed is made good by the next lap.
-    pub(crate) fn patrolled(&mut self, changes: Result<Option<Changes>, Error>) {
-        self.attempts.patrol.is_out = false;
+    pub(crate) fn mempool_probed(&mut self, changes: Result<Option<Changes>, Error>) {
+        self.attempts.mempool_watch.is_out = false;
         let Some(changes) = changes.ok().flatten().filter(|changes| !self.has_unread_block(changes.tip))
         else {
             return;
         };
         for (key, probe) in changes.broken {
-            let Some(progress) = self.docket.entries.get_mut(&key).map(|entry| &mut entry.progress) else {
+            let Some(progress) = self.pending.entries.get_mut(&key).map(|entry| &mut entry.progress) else {
                 continue;
             };
             if progress.watch().is_some_and(|watch| watch.probes.contains(&probe)) {

@@ -57,11 +57,11 @@ struct Peer {
     quote: Quote,
 }
 
-/// A set of replicas.
+/// The replicas that take turns at something.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Crew([bool; REPLICAS]);
+pub(crate) struct Rotation([bool; REPLICAS]);
 
-impl Crew {
+impl Rotation {
     /// In the order in which they take turns at `subject`.
     pub fn in_turn(self, subject: ChannelId) -> impl Iterator<Item = u8> {
         let mut order = [None; REPLICAS];
@@ -83,14 +83,14 @@ pub(crate) fn fingerprint(outpoint: OutPoint) -> u64 {
     u64::from_le_bytes(*head) ^ u64::from(outpoint.vout)
 }
 
-pub(crate) struct Roster {
+pub(crate) struct Peers {
     pub me: u8,
     peers: [Peer; REPLICAS],
     beat: Option<Time>,
     started: Time,
 }
 
-impl Roster {
+impl Peers {
     pub fn new(me: u8, now: Time) -> Self {
         Self { me, peers: Default::default(), beat: None, started: now }
     }
@@ -144,13 +144,13 @@ impl Roster {
     }
 
     /// Those who can send. This replica counts itself: when it cannot, it starts nothing.
-    pub fn senders(&self, now: Time) -> Crew {
-        self.crew(|peer| is_recent(peer.able, now))
+    pub fn senders(&self, now: Time) -> Rotation {
+        self.rotation(|peer| is_recent(peer.able, now))
     }
 
     /// Those who can send and have found the fee coins.
-    pub fn spenders(&self, now: Time) -> Crew {
-        self.crew(|peer| is_recent(peer.able, now) && peer.has_wallet)
+    pub fn spenders(&self, now: Time) -> Rotation {
+        self.rotation(|peer| is_recent(peer.able, now) && peer.has_wallet)
     }
 
     /// What the others make of the fee market. Those without a majority count too: the first to regain one
@@ -172,8 +172,8 @@ impl Roster {
         self.peers[usize::from(replica)].punishing
     }
 
-    fn crew(&self, qualifies: impl Fn(&Peer) -> bool) -> Crew {
-        Crew(std::array::from_fn(|replica| {
+    fn rotation(&self, qualifies: impl Fn(&Peer) -> bool) -> Rotation {
+        Rotation(std::array::from_fn(|replica| {
             replica == usize::from(self.me) || qualifies(&self.peers[replica])
         }))
     }

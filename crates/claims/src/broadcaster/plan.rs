@@ -11,13 +11,13 @@ use quorum::{REPLICAS, Time};
 use signer::onchain::FeeCoin;
 
 use crate::alarm::Tally;
-use crate::broadcaster::docket::{Docket, Entry};
-use crate::broadcaster::roster::Roster;
+use crate::broadcaster::peers::Peers;
+use crate::broadcaster::pending::{Entry, Pending};
+use crate::broadcaster::shares::{Funding, Shares};
 use crate::broadcaster::turns::{PATIENCE, Turns};
 use crate::resolver::bids::{Bidder, bids};
 use crate::resolver::claim::Key;
 use crate::resolver::market::{Market, fee_at};
-use crate::resolver::shares::{Funding, Shares};
 use crate::resolver::wallet::{Wallet, worth};
 
 /// What this replica is to do, until the next plan.
@@ -41,9 +41,9 @@ pub(crate) struct Plan {
 
 pub(crate) struct Planner<'a> {
     pub wallet: &'a Wallet,
-    pub roster: &'a Roster,
+    pub peers: &'a Peers,
     pub market: &'a Market,
-    /// What claims that are not in the docket yet will take from the wallet.
+    /// What claims that are not pending yet will take from the wallet.
     pub coming_cost: Amount,
     pub height: u32,
     pub now: Time,
@@ -58,10 +58,10 @@ fn headroom(held: Amount, cost: Amount, doubled: Amount) -> u64 {
 }
 
 impl Planner<'_> {
-    pub fn plan(&self, docket: &mut Docket) -> Plan {
-        let mut ranked: Vec<&mut Entry> = docket.entries.values_mut().collect();
+    pub fn plan(&self, pending: &mut Pending) -> Plan {
+        let mut ranked: Vec<&mut Entry> = pending.entries.values_mut().collect();
         ranked.sort_by_cached_key(|entry| (!entry.claim.is_penalty, entry.deadline(self.height)));
-        let (going_rate, spenders) = (self.market.planning_rate(), self.roster.spenders(self.now));
+        let (going_rate, spenders) = (self.market.planning_rate(), self.peers.spenders(self.now));
         let owed = ranked.iter().filter(|entry| !entry.spends_nothing);
         let costs = owed.map(|entry| entry.claim.costs_to_wallet(self.height, going_rate));
         let [cost, doubled] = costs
@@ -82,7 +82,7 @@ impl Planner<'_> {
         // Each replica takes back its own share first, or they would all reach for the same coins.
         let mut yielding = [Vec::new(), Vec::new()];
         let mut due = Vec::new();
-        let turns = Turns::new(self.roster, self.height, self.now);
+        let turns = Turns::new(self.peers, self.height, self.now);
         for entry in ranked {
             let (claim, Some(bid)) = (&entry.claim, entry.bid) else { continue };
             let deadline = entry.deadline(self.height);
@@ -112,7 +112,7 @@ impl Planner<'_> {
                     Tally::add(&mut plan.short_of_coins, needed, deadline);
                 }
                 if let Some(coin) = entry.coins.first().filter(|_| payer.is_none()) {
-                    let is_ours = spenders.user_of(coin.outpoint) == Some(self.roster.me);
+                    let is_ours = spenders.user_of(coin.outpoint) == Some(self.peers.me);
                     yielding[usize::from(is_ours)].push(claim.key);
                 }
             }
@@ -129,7 +129,7 @@ impl Planner<'_> {
         due.sort_by_key(|(rank, _)| *rank);
         plan.queue = due.into_iter().map(|(_, key)| key).collect();
         plan.yielding = yielding.concat();
-        plan.free_coins = shares.into_free_coins(self.roster.me, self.wallet);
+        plan.free_coins = shares.into_free_coins(self.peers.me, self.wallet);
         plan
     }
 

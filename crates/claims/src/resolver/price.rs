@@ -1,0 +1,74 @@
+//! Which of the market's rates a claim goes by: the estimate, or what the last block took.
+
+use bitcoin::{Amount, FeeRate};
+
+use crate::resolver::bidding::{Urgency, scaled};
+use crate::resolver::claim::{Claim, Recipe, Slot};
+use crate::resolver::market::{HIGHEST_BELIEVED, Market, fee_at};
+
+/// The rate that one claim takes block space to cost.
+#[derive(Clone, Copy)]
+pub(super) struct Price {
+    /// For the blocks that the claim can count on, and for the next.
+    pub going_rate: FeeRate,
+    pub next_block: FeeRate,
+    pub heeds_block: bool,
+    pub is_priced_out: bool,
+    /// Nothing is lost by sending it only once fees have fallen.
+    waits: bool,
+}
+
+/// As much of `rate` as a claim pays on the market's word alone.
+pub(super) fn believed(
+    rate: FeeRate,
+    claim: &Claim,
+    market: &Market,
+    height: u32,
+    going_rate: FeeRate,
+) -> FeeRate {
+    // A penalty is owed on every output that is worth it, so it believes what the estimates and a block both say.
+    let shown = market.block_took.filter(|_| claim.is_penalty).map(|took| took.min(market.estimate(1)));
+    let at_risk = claim.stake.at_risk(height, going_rate) / claim.usual_weight();
+    rate.min(HIGHEST_BELIEVED.max(at_risk).max(scaled(shown.unwrap_or(FeeRate::ZERO), 1100)))
+}
+
+impl Price {
+    pub fn of(claim: &Claim, market: &Market, urgency: &Urgency) -> Self {
+        let (height, weight, target) = (urgency.height, claim.usual_weight(), urgency.target(claim));
+        let affords = |rate| {
+            believed(rate, claim, market, height, rate) == rate
+                && claim.limit(height, rate, rate) + claim.parent.fee >= fee_at(rate, weight)
+        };
+        let (estimate, shown) = (market.estimate(target), market.going_rate(target));
+        let cannot_wait = claim.is_penalty
+            || claim.key.slot != Slot::Split && urgency.has_no_block_to_spare()
+            || claim.stake.at_risk(height, shown) / weight >= shown;
+        let at = |going_rate, next_block, is_priced_out| Self {
+            going_rate,
+            next_block,
+            heeds_block: false,
+            is_priced_out,
+            waits: false,
+        };
+        if cannot_wait && affords(shown) {
+            return Self { heeds_block: true, ..at(shown, market.going_rate(1), false) };
+        }
+        // A bid that follows the blocks and still falls short gains nothing, and is paid when rates fall.
+        let by_estimate = at(estimate, market.estimate(1), cannot_wait || !affords(estimate));
+        let loses_nothing = claim.stake.contested.is_empty() && matches!(claim.recipe, Recipe::Sweep { .. });
+        match market.block_took.filter(|_| loses_nothing && !affords(estimate)) {
+            Some(took) if affords(took) => at(took, took, true),
+            Some(_) => Self { waits: true, ..by_estimate },
+            None => by_estimate,
+        }
+    }
+
+    pub fn limit(&self, claim: &Claim, market: &Market, height: u32, opening_rate: FeeRate) -> Amount {
+        // An HTLC is not given up for what a stale estimate says that its later transactions will cost.
+        let for_later = market
+            .block_took
+            .filter(|_| self.is_priced_out)
+            .map_or(self.going_rate, |took| took.min(self.going_rate));
+        if self.waits { Amount::ZERO } else { claim.limit(height, opening_rate, for_later) }
+    }
+}
