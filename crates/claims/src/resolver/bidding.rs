@@ -1,7 +1,7 @@
 //! What a claim pays. Replicas that see the same market and the same claims work out the same fee, and none
 //! replaces a transaction that already pays it, so they never bid against each other.
 
-use bitcoin::{Amount, FeeRate};
+use bitcoin::{Amount, FeeRate, Weight};
 
 use crate::broadcaster::survey::Standing;
 use crate::resolver::budget::{just_above, less};
@@ -236,7 +236,7 @@ impl Bid {
         } else {
             let at_risk = allowance
                 .map_or(claim.stake.at_risk(height, going_rate), |allowance| allowance.at_risk)
-                / claim.usual_weight();
+                / Weight::from_wu(4 * claim.usual_weight().to_vbytes_ceil());
             let top = reach(claim, market, next_block).min(HIGHEST_BELIEVED).max(at_risk);
             Urgency { missed: unexplained, ..urgency }.climb(
                 claim,

@@ -105,21 +105,24 @@ fn share_budget(members: &[(&Bidder, Bid)], height: u32) -> Vec<Allowance> {
     };
     let late = || members.iter().filter(|(bidder, _)| is_late(bidder));
     let richest = late().map(|(bidder, _)| (bidder.claim.stake.contested_value(), bidder.claim.key)).max();
+    let is_richest = |bidder: &Bidder| richest.is_some_and(|(_, key)| key == bidder.claim.key);
+    // A late one that already pays more than its half still needs room to be announced again.
+    let needed = |member @ (bidder, bid): &(&Bidder, Bid)| {
+        if is_late(bidder) { kept(member).max(paid(bidder) * 51 / 50).min(bid.limit) } else { bid.limit }
+    };
     let whole: Amount = members.iter().map(|(_, bid)| bid.limit).sum();
-    let all_paid: Amount = members.iter().map(|(bidder, _)| paid(bidder)).sum();
-    let lent: Amount = late().map(|member| less(member.1.limit, kept(member).max(paid(member.0)))).sum();
+    let taken = |member: &(&Bidder, Bid)| needed(member).max(paid(member.0));
+    let all_taken: Amount = members.iter().map(taken).sum();
     let late_at_risk = late().map(at_risk).sum();
 
-    let allowance = |member @ (bidder, bid): &(&Bidder, Bid)| {
-        let (wanted, at_risk) = if richest.is_some_and(|(_, key)| key == bidder.claim.key) {
-            (kept(member).max(paid(bidder).min(bid.limit)) + lent, late_at_risk)
-        } else if is_late(bidder) {
-            // One that already pays more than its half may still be announced again.
-            (kept(member).max(paid(bidder) * 21 / 20).min(bid.limit), at_risk(member))
+    let allowance = |member @ (bidder, _): &(&Bidder, Bid)| {
+        let left = less(whole, all_taken - taken(member));
+        let (limit, at_risk) = if is_richest(bidder) {
+            (left, late_at_risk)
         } else {
-            (bid.limit, at_risk(member))
+            (left.min(needed(member)), at_risk(member))
         };
-        let limit = wanted.min(less(whole, all_paid - paid(bidder))).max(kept(member));
+        let limit = limit.max(kept(member));
         Allowance { limit, at_risk: at_risk.min(limit) }
     };
     members.iter().map(allowance).collect()
