@@ -25,6 +25,7 @@ Replicas of 0.2.0 need whole states, so that path was measured by itself: 20 cha
 The wrong guess was that resends and catching up filled the line. The rivals did: each look that found a choice fetched the whole record, and no round had yet ended to show that the line was slow.
 
 On slow disks the channels then froze, but the operator was never told. Each repeated order flushed the same seal again, and its answer missed the client's 10 s. A repeat of a frozen channel's seal now writes nothing.
+Twenty closes are then confirmed in 11 s with flushes of 1.6 s, and in 15 s with 2.8 s. Past the 3 s at which a disk counts as hung, a minute froze all 20 at 4.5 s and 8 at 8 s, but most confirmations were late.
 
 ## The Bitcoin node
 

@@ -52,14 +52,15 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         None => args.channels.iter().map(|&name| (String::new(), name)).collect(),
     };
     let (_, operator) = args.bundle.connect().await?;
-    let ids = resolve(&operator, &names).await?;
+    let patience = Duration::from_secs(args.timeout.into());
+    let ids = resolve(&operator, &names, patience).await?;
     if args.dry_run {
         output::print(ids.iter().map(ChannelId::to_string).collect::<Vec<_>>().join("\n"))?;
         return Ok(());
     }
 
     let started = Instant::now();
-    let failures = close_all(&operator, &ids, args.within, Duration::from_secs(args.timeout.into())).await?;
+    let failures = close_all(&operator, &ids, args.within, patience).await?;
     ensure!(
         failures.is_empty(),
         "froze {} of {}. Running this again is safe. Not known to be frozen:\n{}",
@@ -80,8 +81,25 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 async fn resolve(
     operator: &Operator,
     names: &[(String, ChannelName)],
+    patience: Duration,
 ) -> anyhow::Result<BTreeSet<ChannelId>> {
-    let directory = Directory::of(&all_channels(operator).await.context("nothing was closed")?);
+    // Very slow disks count as hung for a part of each flush, and closes get through in between.
+    let (give_up, told) = (Instant::now() + patience, Once::new());
+    let channels = loop {
+        match all_channels(operator).await {
+            Err(error)
+                if Instant::now() < give_up
+                    && error.downcast_ref().is_some_and(client::Error::is_transient) =>
+            {
+                told.call_once(|| {
+                    output::note(format_args!("Retrying for up to {patience:?}, after: {error:#}"))
+                });
+                sleep(RETRY_AFTER).await;
+            }
+            listed => break listed.context("nothing was closed")?,
+        }
+    };
+    let directory = Directory::of(&channels);
     let (mut ids, mut unknown) = (BTreeSet::new(), Vec::new());
     let found = stream::iter(names).map(async |(place, name)| (place, directory.find(operator, *name).await));
     for (place, found) in found.buffered(IN_FLIGHT).collect::<Vec<_>>().await {
