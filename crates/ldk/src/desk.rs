@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use bitcoin::ScriptBuf;
+use bitcoin::{ScriptBuf, secp256k1::PublicKey};
 use channel::{ChannelId, ChannelParams, tx};
 use client::{Error, Event};
 use lightning::types::payment::PaymentPreimage;
@@ -18,11 +18,14 @@ use tokio::{
 use crate::{
     Notice,
     adopted::Adopted,
+    announcing::Announcing,
     cluster::Cluster,
     contested::Contested,
     convert::LdkChannelId,
+    directory::Directory,
     durability::Persister,
     facts::Barrier,
+    forwarding::Forwarding,
     inbound::Inbound,
     ledger::{Ledger, Stage},
     news::News,
@@ -44,6 +47,9 @@ pub(crate) struct Desk {
     pub may_sign: watch::Sender<bool>,
     pub contested: Mutex<Contested>,
     pub adopted: Mutex<Adopted>,
+    pub announcing: Announcing,
+    pub forwarding: Mutex<Forwarding>,
+    pub directory: Mutex<Directory>,
     channels: Mutex<HashMap<ChannelId, Slot>>,
     /// By the scripts of their funding outputs, which is how a monitor names its channel.
     by_funding: Mutex<HashMap<ScriptBuf, ChannelId>>,
@@ -93,6 +99,7 @@ impl Desk {
         if_behind: IfBehind,
     ) -> Arc<Self> {
         let (inbound, barrier, may_sign, contested, adopted, channels, by_funding) = Default::default();
+        let (announcing, forwarding, directory) = Default::default();
         Arc::new(Self {
             cluster,
             store,
@@ -104,6 +111,9 @@ impl Desk {
             may_sign,
             contested,
             adopted,
+            announcing,
+            forwarding,
+            directory,
             channels,
             by_funding,
         })
@@ -140,6 +150,20 @@ impl Desk {
         self.channels.lock().get(&id).map(|slot| slot.channel.clone())
     }
 
+    /// The guarded channel that LDK has with this peer under this id.
+    pub fn named(&self, peer: PublicKey, id: LdkChannelId) -> Option<Arc<Guarded>> {
+        let script = self.directory.lock().with_id(id).find(|(_, with)| *with == peer)?.0.to_p2wsh();
+        self.funded_by(&script)
+    }
+
+    pub fn has_channel_with(&self, peer: PublicKey, id: LdkChannelId) -> bool {
+        self.directory.lock().with_id(id).any(|(_, with)| with == peer)
+    }
+
+    pub fn has_channels(&self) -> bool {
+        !self.by_funding.lock().is_empty()
+    }
+
     /// Each channel, and whether LDK holds a signer for it.
     pub fn all(&self) -> Vec<(Arc<Guarded>, bool)> {
         self.channels
@@ -150,6 +174,7 @@ impl Desk {
     }
 
     fn remove(&self, id: ChannelId) {
+        self.announcing.forget(id);
         if let Some(slot) = self.channels.lock().remove(&id) {
             slot.worker.abort();
             let params = slot.channel.ledger.lock().params.clone();

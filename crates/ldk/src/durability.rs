@@ -29,16 +29,17 @@ pub(crate) enum Persister {
     Nodes,
 }
 
-/// What a call for a secret says about the monitor.
+/// A call for a secret.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Evidence {
-    None,
-    PersisterReported,
+pub(crate) enum Call {
+    Retry,
+    /// With the persister whose reports LDK has waited for.
+    First(Persister),
 }
 
 impl Persister {
-    pub fn evidence_of_this_call(self) -> Evidence {
-        if self == Self::Nodes && !IS_RETRYING.get() { Evidence::PersisterReported } else { Evidence::None }
+    pub fn this_call(self) -> Call {
+        if IS_RETRYING.get() { Call::Retry } else { Call::First(self) }
     }
 }
 
@@ -59,6 +60,8 @@ pub(crate) struct Durability {
     /// Of our newest commitment.
     holder: Progress,
     holder_has_moved: bool,
+    /// LDK has only retried since. If that got the secret, the revocation could overtake a commitment that is due first.
+    awaits_first_call: bool,
     /// The number of their newest commitment that is durable.
     theirs: Option<u64>,
     theirs_has_moved: bool,
@@ -74,7 +77,7 @@ impl Durability {
     }
 
     pub fn holder_shown(&mut self) {
-        (self.holder, self.holder_has_moved) = (Progress::InNode, true);
+        (self.holder, self.holder_has_moved, self.awaits_first_call) = (Progress::InNode, true, true);
     }
 
     pub fn revocation_shown(&mut self) {
@@ -90,10 +93,15 @@ impl Durability {
     }
 
     /// LDK wants the secret that our newest commitment replaces.
-    pub fn secret_asked(&mut self, evidence: Evidence) {
-        if evidence == Evidence::PersisterReported || !self.holder_has_moved {
+    pub fn secret_asked(&mut self, call: Call) {
+        self.awaits_first_call &= call == Call::Retry;
+        if call == Call::First(Persister::Nodes) || !self.holder_has_moved {
             self.holder_reached(Progress::Durable);
         }
+    }
+
+    pub fn may_release_secret(&self) -> bool {
+        self.holder == Progress::Durable && !self.awaits_first_call
     }
 
     /// LDK wants a signature on that commitment of theirs, which is not the first. Here even a retry passes the
@@ -108,13 +116,6 @@ impl Durability {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn only_a_first_call_to_a_node_with_its_own_persister_is_evidence() {
-        assert_eq!(Persister::Nodes.evidence_of_this_call(), Evidence::PersisterReported);
-        assert_eq!(Persister::Guards.evidence_of_this_call(), Evidence::None);
-        retrying(|| assert_eq!(Persister::Nodes.evidence_of_this_call(), Evidence::None));
-    }
 
     #[test]
     fn the_guards_persister_alone_vouches_for_a_commitment_that_follows_a_revocation() {

@@ -1,13 +1,14 @@
 //! The node's handle: LDK's signer provider, and the way back from the cluster to LDK.
 
 use std::{
-    collections::BTreeMap,
+    ops::Deref,
     sync::{Arc, Once},
+    time::Duration,
 };
 
 use bitcoin::{ScriptBuf, Transaction, hashes::Hash, secp256k1::PublicKey};
 use channel::Preimage;
-use client::ClientConfig;
+use client::{ClientConfig, Writer};
 use lightning::{
     ln::{
         channelmanager::AChannelManager,
@@ -21,16 +22,17 @@ use lightning::{
         wakers::Future,
     },
 };
-use parking_lot::Mutex;
 
 use crate::{
-    ClusterStore, EarlierSigner, GuardedSigner, Notice, PeerGate, StartError,
+    ChannelHandler, ClusterStore, EarlierSigner, GuardedSigner, Notice, PeerGate, StartError,
     adopted::{Adoption, Keeper},
     claimed,
     cluster::Connection,
-    convert::{self, LdkChannelId, LdkName},
+    convert::{self, LdkChannelId},
     desk::Desk,
+    directory::Directory,
     durability::{self, Persister},
+    forwarding,
     keys::KeyPool,
     ledger::Ledger,
     news::{News, Unread},
@@ -41,6 +43,9 @@ use crate::{
     store::{self, Commits, Move, Staging},
 };
 
+/// `process` has to notice new blocks, of which LDK does not tell the guard.
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+
 type OwnStore = Arc<dyn KVStoreSync + Send + Sync>;
 
 /// The `SignerProvider` of a node whose channels a cluster guards. Dropping it disconnects its signers and its store.
@@ -48,8 +53,6 @@ pub struct Guard {
     desk: Arc<Desk>,
     keys: KeyPool,
     sweep: ShutdownScript,
-    /// Each channel's peer, which LDK wants to be told and never tells its signer.
-    peers: Mutex<BTreeMap<LdkName, PublicKey>>,
     compared: Once,
     /// Neither is there if the node has a store of its own.
     commits: Option<Arc<Commits>>,
@@ -120,12 +123,9 @@ impl Guard {
         }
         let staging = Store(Arc::new(Staging(commits.clone())));
         let desk = Desk::new(connection.cluster.clone(), news, staging, Persister::Guards, if_behind);
-        let guard = Self::start(config, connection, desk.clone(), commits.has_run())?;
-        let store = ClusterStore { desk, commits: commits.clone() };
-        Ok((
-            Self { commits: Some(commits), adoption: Some(Adoption::new(earlier, store.clone())?), ..guard },
-            store,
-        ))
+        let guard = Self::start(config, connection, desk.clone(), Some(commits.clone()))?;
+        let store = ClusterStore { desk, commits };
+        Ok((Self { adoption: Some(Adoption::new(earlier, store.clone())?), ..guard }, store))
     }
 
     fn with_own_store(
@@ -138,27 +138,35 @@ impl Guard {
             return Err(StartError::Moved);
         }
         let desk = Desk::new(connection.cluster.clone(), news, Store(store), Persister::Nodes, if_behind);
-        Self::start(config, connection, desk, false)
+        Self::start(config, connection, desk, None)
     }
 
     fn start(
         config: &ClientConfig,
         connection: Connection,
         desk: Arc<Desk>,
-        is_current: bool,
+        commits: Option<Arc<Commits>>,
     ) -> Result<Self, StartError> {
         let sweep = config.cluster.sweep_script().try_into().map_err(|_| StartError::SweepAddress)?;
-        resume::resume(&desk, is_current)?;
+        desk.cluster.block_on(async |cluster| cluster.insist(Writer::ask_before_forwarding).await)?;
+        resume::resume(&desk, commits.as_ref().is_some_and(|commits| commits.has_run()))?;
+        desk.cluster.runtime.spawn(desk.clone().follow_admission(commits.clone()));
+        let news = desk.news.clone();
+        desk.cluster.runtime.spawn(async move {
+            loop {
+                tokio::time::sleep(LOOK_EVERY).await;
+                news.notifier.notify();
+            }
+        });
         desk.cluster.runtime.spawn(desk.clone().follow_events());
         desk.cluster.runtime.spawn(desk.clone().await_successor());
-        let (keys, peers) = (KeyPool::start(desk.cluster.clone()), Mutex::default());
+        let keys = KeyPool::start(desk.cluster.clone());
         Ok(Self {
             desk,
             keys,
             sweep,
-            peers,
             compared: Once::new(),
-            commits: None,
+            commits,
             adoption: None,
             _connection: connection,
         })
@@ -167,6 +175,11 @@ impl Guard {
     /// For the node's `PeerManager`.
     pub fn peer_gate(&self) -> PeerGate {
         PeerGate(self.desk.clone())
+    }
+
+    /// For the node's `PeerManager`, in place of the manager itself.
+    pub fn channel_handler<M: Deref<Target: AChannelManager>>(&self, manager: M) -> ChannelHandler<M> {
+        ChannelHandler::new(manager, self.desk.clone(), self.commits.clone())
     }
 
     /// Completes when [`process`](Self::process) has something to do. Await it, or wait on it.
@@ -179,14 +192,20 @@ impl Guard {
     pub fn process(&self, manager: &impl AChannelManager) -> Vec<Notice> {
         let cm = manager.get_cm();
         self.compared.call_once(|| {
-            self.desk.compare_with(&cm.list_channels());
+            let channels = cm.list_channels();
+            self.desk.compare_with(&channels);
+            *self.desk.directory.lock() = Directory::of(&channels);
             durability::retrying(|| cm.signer_unblocked(None));
-            if self.commits.is_some() {
+            if let Some(commits) = &self.commits {
+                // So a manager that an older release saved with a repeated claim is mended.
+                commits.staged.lock().is_urgent = true;
                 // LDK collects what `read_monitors` has reported as saved. No peer is there to get a message yet.
                 drop(cm.get_and_clear_pending_msg_events());
             }
         });
         let notices = self.pass_on(self.desk.news.take(), manager);
+        forwarding::apply(&self.desk.forwarding, manager);
+        self.desk.prepare_announcements(manager);
         if let Some(commits) = self.commits.as_ref().filter(|_| *self.desk.may_sign.borrow()) {
             if cm.get_and_clear_needs_persistence() {
                 commits.commit_soon();
@@ -199,54 +218,39 @@ impl Guard {
     fn pass_on(&self, unread: Unread, manager: &impl AChannelManager) -> Vec<Notice> {
         let manager = manager.get_cm();
         let to_close = unread.notices.iter().filter_map(|(_, name)| name.as_ref());
-        let mut peers = self.peers.lock();
-        if !unread
-            .answered
-            .iter()
-            .chain(&unread.stalled)
-            .chain(&unread.closed)
-            .chain(to_close)
-            .all(|name| peers.contains_key(name))
-        {
-            let named = manager
-                .list_channels()
-                .into_iter()
-                .filter_map(|channel| Some((convert::name_of(&channel)?, channel.counterparty.node_id)));
-            *peers = named.collect();
+        let peer_of = |name| self.desk.directory.lock().peer_of(name);
+        let mut named = unread.answered.iter().chain(&unread.stalled).chain(&unread.closed).chain(to_close);
+        if named.any(|name| peer_of(name).is_none()) {
+            let directory = Directory::of(&manager.list_channels());
+            *self.desk.directory.lock() = directory;
+            self.desk.forwarding.lock().note_new_channels();
         }
         for name in &unread.answered {
-            if let Some(peer) = peers.get(name) {
-                durability::retrying(|| manager.signer_unblocked(Some((*peer, name.0))));
+            if let Some(peer) = peer_of(name) {
+                durability::retrying(|| manager.signer_unblocked(Some((peer, name.0))));
             }
         }
         for name in &unread.stalled {
-            if let Some(peer) = peers.get(name) {
-                // The manager has no call to hang up. It does so, and nothing else, on a message out of place.
-                manager.handle_tx_remove_input(*peer, &TxRemoveInput { channel_id: name.0, serial_id: 0 });
-            }
+            peer_of(name).into_iter().for_each(|peer| hang_up(manager, peer, name.0));
         }
         // It fails only if LDK has closed the channel already.
         let close = |id, peer| {
-            drop(manager.force_close_broadcasting_latest_txn(&id, peer, "closed by signer".into()))
+            drop(manager.force_close_broadcasting_latest_txn(&id, &peer, "closed by signer".into()))
         };
         for name in &unread.closed {
-            peers.get(name).into_iter().for_each(|peer| close(name.0, peer));
+            peer_of(name).into_iter().for_each(|peer| close(name.0, peer));
         }
         let mut notices = Vec::with_capacity(unread.notices.len());
-        for (notice, to_close) in unread.notices {
-            if let Some(name @ (id, _)) = &to_close {
-                if let Some(peer) = peers.get(name) {
+        for (notice, to_close) in &unread.notices {
+            if let Some(name @ (id, _)) = to_close {
+                if let Some(peer) = peer_of(name) {
                     close(*id, peer);
-                } else if peers
-                    .range((*id, ScriptBuf::new())..)
-                    .next()
-                    .is_some_and(|(other, _)| other.0 == *id)
-                {
+                } else if self.desk.directory.lock().with_id(*id).next().is_some() {
                     // The node would take it for news of the channel that has this id in LDK.
                     continue;
                 }
             }
-            notices.push(notice);
+            notices.push(notice.clone());
         }
         notices
     }
@@ -277,6 +281,11 @@ impl Guard {
             is_funded_by_it && (number.is_none() || number == Some(0) && ledger.holder_is_unsaved)
         })
     }
+}
+
+/// The manager has no call for this. It hangs up, and does nothing else, on a message out of place.
+pub(crate) fn hang_up(manager: &impl ChannelMessageHandler, peer: PublicKey, channel_id: LdkChannelId) {
+    manager.handle_tx_remove_input(peer, &TxRemoveInput { channel_id, serial_id: 0 });
 }
 
 impl SignerProvider for Guard {

@@ -3,15 +3,15 @@
 use std::sync::Arc;
 
 use channel::{
-    Announcement, Basepoints, ChannelParams, ChannelState, Closing, CommitmentSignatures,
-    CounterpartyCommitment, HolderCommitment, Secret, Signature, Step,
+    Basepoints, ChannelParams, ChannelState, Closing, CommitmentSignatures, CounterpartyCommitment,
+    HolderCommitment, Secret, Signature, Step,
 };
 use client::Saved;
 
 use crate::{
     behind::Age,
     convert::{self, LdkName},
-    durability::{Durability, Evidence, Progress},
+    durability::{Call, Durability, Progress},
     keys::Points,
     outbox::Outbox,
 };
@@ -79,8 +79,8 @@ pub(crate) struct Ledger {
     /// The outbox's commitment has yet to be saved, or sent again for its secret.
     pub holder_is_unsaved: bool,
     pub durability: Durability,
-    /// The peer has opened the channel, and may fund it as soon as it has our signature. So the first step waits
-    /// until a standby would find the monitor.
+    /// Once our first commitment is saved, LDK sends `funding_signed` or `channel_ready` without waiting for the
+    /// monitor, and the peer may use the channel. So that step waits until a standby would find the monitor.
     pub awaits_first_monitor: bool,
     pub secret: Option<(u64, Secret)>,
     pub signing: Ask<Arc<CounterpartyCommitment>, CommitmentSignatures>,
@@ -89,7 +89,6 @@ pub(crate) struct Ledger {
     pub closing: Ask<Closing, Signature>,
     /// The signature on a close is waiting for a majority.
     pub closing_is_stalled: bool,
-    pub announcing: Ask<Announcement, Signature>,
     pub wants_force_close: bool,
     /// LDK has been told "later", and asks again only when it is woken. Waking it costs a write of the manager.
     pub is_awaited: bool,
@@ -165,7 +164,7 @@ impl Ledger {
         })
     }
 
-    /// The first has no HTLCs, so it need not wait for the monitor.
+    /// The first has no HTLCs, so it can go without a report from the node's own persister.
     fn unsaved_holder(&self) -> Option<Arc<HolderCommitment>> {
         let may_go = self.durability.holder() >= Progress::Sent || self.outbox.holder_number() == Some(0);
         let holder = self.outbox.holder.as_ref().filter(|_| self.holder_is_unsaved && may_go)?;
@@ -212,10 +211,10 @@ impl Ledger {
 
     /// After a crash, the peer may send another commitment under the same number. The secret of the one before
     /// must wait until the cluster has the replacement.
-    pub fn ask_for_secret(&mut self, number: u64, evidence: Evidence) -> Option<Secret> {
+    pub fn ask_for_secret(&mut self, number: u64, call: Call) -> Option<Secret> {
         if self.outbox.holder_number() == Some(number + 1) {
-            self.durability.secret_asked(evidence);
-            if self.holder_is_unsaved || self.durability.holder() < Progress::Durable {
+            self.durability.secret_asked(call);
+            if self.holder_is_unsaved || !self.durability.may_release_secret() {
                 return None;
             }
         }
@@ -228,7 +227,7 @@ mod tests {
     use super::*;
     use crate::samples::{POINT, holder, params, theirs};
 
-    const REPORTED: Evidence = Evidence::PersisterReported;
+    const REPORTED: Call = Call::First(crate::durability::Persister::Nodes);
 
     fn show_holder(ledger: &mut Ledger, number: u64, signature: u8) {
         ledger.show_holder(holder(number, signature));
@@ -275,13 +274,26 @@ mod tests {
     fn a_retry_neither_sends_a_new_commitment_nor_gets_the_secret_before_it() {
         let mut ledger = open();
         show_holder(&mut ledger, 5, 1);
-        assert_eq!(ledger.ask_for_secret(4, Evidence::None), None);
+        assert_eq!(ledger.ask_for_secret(4, Call::Retry), None);
         assert!(ledger.next_work().is_none());
         ledger.send_ahead(Some(5), None);
         ledger.saved(&ledger.next_step().unwrap(), revoking(4));
-        assert_eq!(ledger.ask_for_secret(4, Evidence::None), None);
         ledger.monitor_saved(Some(5), None);
-        assert_eq!(ledger.ask_for_secret(4, Evidence::None), Some(Secret([1; 32])));
+        assert_eq!(ledger.ask_for_secret(4, Call::Retry), None);
+        assert_eq!(ledger.ask_for_secret(4, REPORTED), Some(Secret([1; 32])));
+    }
+
+    #[test]
+    fn with_the_guards_persister_no_call_is_taken_for_its_report() {
+        let (mut ledger, first) = (open(), Call::First(crate::durability::Persister::Guards));
+        show_holder(&mut ledger, 5, 1);
+        assert_eq!(ledger.ask_for_secret(4, first), None);
+        assert!(ledger.next_work().is_none());
+        ledger.send_ahead(Some(5), None);
+        ledger.saved(&ledger.next_step().unwrap(), revoking(4));
+        assert_eq!(ledger.ask_for_secret(4, first), None);
+        ledger.monitor_saved(Some(5), None);
+        assert_eq!(ledger.ask_for_secret(4, Call::Retry), Some(Secret([1; 32])));
     }
 
     #[test]

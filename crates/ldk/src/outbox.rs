@@ -13,7 +13,8 @@ use crate::node_store::Store;
 
 /// The primary namespace of the node's store that holds one small record for each channel.
 pub const NAMESPACE: &str = "quorumwatch";
-const VERSION: u8 = 2;
+/// Format 3 is format 2 and then [`Outbox::released`]. A record without that stays in format 2.
+const VERSION: u8 = 3;
 
 /// Only the newest of each is needed: the peer cannot send another until the cluster has saved this one.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -27,6 +28,9 @@ pub(crate) struct Outbox {
     pub asked: Option<Asked>,
     /// The node was behind on this channel, and has recovered by closing it.
     pub is_given_up: bool,
+    /// A secret of ours that the cluster has released, which proves it to be behind if it ever forgets that.
+    #[borsh(skip)]
+    pub released: Option<Revocation>,
 }
 
 /// The last commitment of theirs that LDK wanted signed.
@@ -70,12 +74,20 @@ impl Outbox {
     }
 
     fn encode(&self) -> Vec<u8> {
-        borsh::to_vec(&(VERSION, self)).expect("encoding to memory cannot fail")
+        match self.released {
+            Some(released) => borsh::to_vec(&(VERSION, self, released)),
+            None => borsh::to_vec(&(2u8, self)),
+        }
+        .expect("encoding to memory cannot fail")
     }
 
     fn decode(bytes: &[u8]) -> Result<Self, String> {
         match bytes.split_first() {
-            Some((&VERSION, record)) => borsh::from_slice(record).map_err(|cause| cause.to_string()),
+            Some((&VERSION, record)) => {
+                let (outbox, released) = borsh::from_slice(record).map_err(|cause| cause.to_string())?;
+                Ok(Self { released: Some(released), ..outbox })
+            }
+            Some((2, record)) => borsh::from_slice(record).map_err(|cause| cause.to_string()),
             Some((1, record)) => {
                 let (holder, preimages, revocation) =
                     borsh::from_slice(record).map_err(|cause| cause.to_string())?;
@@ -99,10 +111,12 @@ mod tests {
         let outbox = Outbox { preimages: vec![Preimage([2; 32])], revocation, ..Outbox::default() };
         let mut bytes = outbox.encode();
         assert_eq!(Outbox::decode(&bytes), Ok(outbox.clone()));
+        let with_secret = Outbox { released: revocation, ..outbox.clone() };
+        assert_eq!(Outbox::decode(&with_secret.encode()), Ok(with_secret));
         let format_1 = [&[1, 0, 1, 0, 0, 0][..], &[2; 32], &[1, 5, 0, 0, 0, 0, 0, 0, 0], &[1; 32]].concat();
         assert_eq!(Outbox::decode(&format_1), Ok(outbox));
         assert!((0..bytes.len()).all(|length| Outbox::decode(&bytes[..length]).is_err()));
-        bytes[0] = 3;
-        assert_eq!(Outbox::decode(&bytes), Err("it has format 3, and this build reads up to 2".to_owned()));
+        bytes[0] = 4;
+        assert_eq!(Outbox::decode(&bytes), Err("it has format 4, and this build reads up to 3".to_owned()));
     }
 }

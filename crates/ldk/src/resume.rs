@@ -3,7 +3,7 @@
 use std::{collections::HashSet, sync::Arc};
 
 use channel::ChannelId;
-use client::{Channel, ConnectError, Error, Fact, Invalid, Refusal};
+use client::{Channel, ConnectError, Error, Fact, Invalid, Refusal, Verdict};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::{
@@ -79,6 +79,14 @@ pub(crate) fn resume(desk: &Arc<Desk>, is_current: bool) -> Result<(), StartErro
             continue;
         }
         ledger.params = Some(state.params.clone());
+        desk.note_funding(id, &state.params);
+        if ledger.stage == Stage::Refused {
+            let cause = "it has lost updates of the channel, so only the peer can close it".to_owned();
+            desk.news
+                .tell_ended(convert::ldk_name(&state.params), |channel| Notice::Refused { channel, cause });
+            ledgers.push((id, ledger));
+            continue;
+        }
         ledger.stage = match &record.seal {
             None => Stage::Open,
             Some(seal) if seal.intent.cooperative => Stage::Cooperating,
@@ -99,7 +107,6 @@ pub(crate) fn resume(desk: &Arc<Desk>, is_current: bool) -> Result<(), StartErro
         if ledger.age == Age::Behind && !ledger.outbox.is_given_up {
             behind.push(convert::ldk_name(&state.params).0);
         }
-        desk.note_funding(id, &state.params);
         ledgers.push((id, ledger));
     }
     if !behind.is_empty() && desk.if_behind == IfBehind::Stop {
@@ -131,6 +138,14 @@ async fn look_up(cluster: &Cluster, id: ChannelId, outbox: Outbox) -> Result<(Ar
         Err(Error::Refused(Refusal::Invalid(Invalid::UnknownChannel))) => Arc::new(Channel::empty(id)),
         record => record?,
     };
+    let newest = record.newest().and_then(|state| state.holder_number());
+    if let Some(released) =
+        outbox.released.filter(|released| newest.is_some_and(|newest| newest <= released.number))
+        && cluster.insist(|writer| writer.check_secret(id, released)).await? == Verdict::Behind
+    {
+        // The cluster keeps the proof, and from then on publishes no commitment.
+        return Ok((record, Ledger { stage: Stage::Refused, outbox, points: points?, ..Ledger::default() }));
+    }
     // A tail may be on one replica alone, and the node is about to rely on it.
     if let Some(tail) = record.tail.as_ref().filter(|_| !record.is_closing()) {
         match cluster.insist(|writer| writer.update(id, tail.update.step.clone())).await {

@@ -37,7 +37,7 @@ pub fn collect(node: &Node<impl Signing>) -> Result<Mail> {
     Ok(mail)
 }
 
-fn greet(node: &Node<impl Signing>, peer: &Node<impl Signing>) -> Result<ChannelReestablish> {
+pub fn greet(node: &Node<impl Signing>, peer: &Node<impl Signing>) -> Result<ChannelReestablish> {
     let init = Init { features: peer.manager.init_features(), networks: None, remote_network_address: None };
     node.manager.peer_connected(peer.id(), &init, false).ok().context("the peer was turned away")?;
     collect(node)?.greeting.context("the node sent no channel_reestablish")

@@ -1,7 +1,7 @@
 //! A peer says that it lacks a message which it has, and moves on while B's signer is fetching that message again.
 //! LDK's retry then asks about a commitment that its monitor lacks.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use lightning::ln::msgs::{ChannelMessageHandler, ChannelReestablish};
@@ -17,25 +17,6 @@ fn numbers(world: &World<Guard>, hop: &Hop) -> Result<[Option<u64>; 2]> {
     let record = world.cluster.observer().read(world.cluster_id(hop)?).wait()?;
     let state = record.newest().context("the cluster has no state")?;
     Ok([state.holder_number(), state.counterparty_number()])
-}
-
-/// B hears the cluster, but LDK gets no report of a finished write, so whatever it holds back stays held.
-fn let_the_signer_answer(world: &World<Guard>) {
-    let started = Instant::now();
-    while started.elapsed() < TO_SETTLE {
-        world.b().signing.process(&*world.b().manager);
-        std::thread::sleep(Duration::from_millis(5));
-    }
-}
-
-/// Gives turns to B alone, which so gets no answer to what it sends.
-fn let_b_finish(world: &mut World<Guard>) -> Result<()> {
-    let started = Instant::now();
-    while started.elapsed() < TO_SETTLE {
-        world.turn_of_b()?;
-        std::thread::sleep(Duration::from_millis(1));
-    }
-    Ok(())
 }
 
 /// C settles one payment, and B restarts before it has C's last revocation. C then asks for B's last messages again,
@@ -56,7 +37,7 @@ fn move_on_during_a_retry(
 
     world.c.claim(small[0].preimage);
     (0..3).try_for_each(|_| world.turn_of_a_and_c())?;
-    let_b_finish(world)?;
+    world.run_b_for(TO_SETTLE)?;
     world.turn_of_a_and_c()?;
     let image = world.crash_b();
     world.start_b(image)?;
@@ -72,7 +53,7 @@ fn move_on_during_a_retry(
     b.handle_update_fulfill_htlc(c, update.update_fulfill_htlcs.remove(0));
     b.handle_revoke_and_ack(c, &revocation);
     b.handle_commitment_signed(c, &update.commitment_signed[0]);
-    let_the_signer_answer(world);
+    world.let_the_guard_work(TO_SETTLE);
     let after = numbers(world, &path.bc)?;
     ensure!(
         after == before,

@@ -11,7 +11,7 @@ use bitcoin::{OutPoint, Transaction, hashes::Hash};
 use lab::Cluster;
 use lightning::{
     events::Event,
-    ln::types::ChannelId,
+    ln::{channel_state::ChannelDetails, types::ChannelId},
     sign::{KeysManager, SpendableOutputDescriptor},
     types::payment::PaymentHash,
 };
@@ -157,6 +157,25 @@ impl<S: Signing> World<S> {
         self.run_until("time to pass", |_| started.elapsed() > time)
     }
 
+    /// Gives turns to B alone, which so gets no answer to what it sends.
+    pub fn run_b_for(&mut self, time: Duration) -> Result<()> {
+        let started = Instant::now();
+        while started.elapsed() < time {
+            self.turn_of_b()?;
+            std::thread::sleep(NAP);
+        }
+        Ok(())
+    }
+
+    /// B's guard saves and hears the cluster, but LDK takes up no finished write, so what it holds back stays held.
+    pub fn let_the_guard_work(&self, time: Duration) {
+        let started = Instant::now();
+        while started.elapsed() < time {
+            self.b().signing.process(&*self.b().manager);
+            std::thread::sleep(NAP);
+        }
+    }
+
     /// In a plain turn B forwards only while every peer is connected. A real node does not wait for that.
     pub fn forward_for(&mut self, time: Duration) -> Result<()> {
         let started = Instant::now();
@@ -181,30 +200,43 @@ impl<S: Signing> World<S> {
 
     /// Opens a public channel from A to B, and one from B to C.
     pub fn open_path(&mut self) -> Result<Path> {
+        let label = self.offer_path()?;
+        self.mine(6)?;
+        self.await_announcement(label)
+    }
+
+    fn funded_with(&self, label: u128) -> Vec<ChannelDetails> {
+        let all = self.a.manager.list_channels().into_iter().chain(self.b().manager.list_channels());
+        all.filter(|channel| channel.user_channel_id == label).collect()
+    }
+
+    /// Gets both fundings into the mempool, and returns the label that their funders know the channels by.
+    pub fn offer_path(&mut self) -> Result<u128> {
         let refused = |cause| anyhow!("LDK refused to open a channel: {cause:?}");
         let (label, b) = (rand::random(), self.b());
         self.a.manager.create_channel(b.id(), CHANNEL_SAT, 0, label, None, None).map_err(refused)?;
         b.manager.create_channel(self.c.id(), CHANNEL_SAT, 0, label, None, None).map_err(refused)?;
-        let (a, b) = (self.a.manager.clone(), b.manager.clone());
-        let channels = || {
-            let all = a.list_channels().into_iter().chain(b.list_channels());
-            all.filter(|channel| channel.user_channel_id == label).collect::<Vec<_>>()
-        };
         self.run_until("the funding to be broadcast", |world| {
-            let txids: Vec<_> =
-                channels().iter().filter_map(|channel| Some(channel.funding_txo?.txid)).collect();
+            let txids: Vec<_> = world
+                .funded_with(label)
+                .iter()
+                .filter_map(|channel| Some(channel.funding_txo?.txid))
+                .collect();
             let entries = world.cluster.chain().node(async |node| node.mempool_entries(&txids).await);
             entries.is_ok_and(|entries| entries.iter().flatten().count() == 2)
         })?;
-        self.mine(6)?;
-        // A checks the signatures of both ends' funding keys before it adds a channel to its graph.
+        Ok(label)
+    }
+
+    /// A checks the signatures of both ends' funding keys before it adds a channel to its graph.
+    pub fn await_announcement(&mut self, label: u128) -> Result<Path> {
         self.run_until("the channels to be announced", |world| {
-            let graph = world.a.graph.read_only();
-            let is_known = |id| graph.channel(id).is_some();
-            channels().iter().all(|channel| channel.is_usable)
-                && channels()[0].short_channel_id.is_some_and(is_known)
+            let (graph, channels) = (world.a.graph.read_only(), world.funded_with(label));
+            channels.iter().all(|channel| channel.is_usable)
+                && channels[0].short_channel_id.is_some_and(|id| graph.channel(id).is_some())
         })?;
-        Path::new(&channels()[0], &channels()[1])
+        let channels = self.funded_with(label);
+        Path::new(&channels[0], &channels[1])
     }
 
     /// The cluster's name for a channel of B's.

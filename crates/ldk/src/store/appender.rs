@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, mem, sync::Arc, time::Duration};
 
-use client::{Error, ValueId};
+use client::{Error, Refusal, VALUE_RESERVE_BYTES, ValueId};
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
@@ -11,6 +11,7 @@ use super::{
     delta::Bytes,
     log::{Change, Key, Log},
     pages::{Blob, Kind, Page},
+    room::{Room, Warned},
 };
 use crate::{Notice, cluster::Cluster, news::News};
 
@@ -20,6 +21,17 @@ const PAGES_AT_ONCE: usize = 4;
 const ERASURES_AT_ONCE: usize = 64;
 /// Between tries of a write that the cluster refuses until its operator acts.
 const REFUSED_PAUSE: Duration = Duration::from_secs(5);
+
+/// While the cluster says that it is full, an empty entry asks this often whether it still is.
+const ROOM_PROBE: Duration = Duration::from_secs(1);
+
+/// What becomes of a page for which the cluster has no room.
+#[derive(Clone, Copy, PartialEq)]
+enum IfFull {
+    Fail,
+    /// For the guard's own writes, without which nothing could be removed and no payment under way could end.
+    UseReserve,
+}
 
 /// The number of an entry, counted from this writer's first.
 #[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
@@ -37,7 +49,8 @@ struct Upload {
     key: Key,
     bytes: Bytes,
     with: Vec<Change>,
-    appended: oneshot::Sender<Ticket>,
+    if_full: IfFull,
+    appended: oneshot::Sender<Result<Ticket, Error>>,
 }
 
 struct State {
@@ -49,12 +62,29 @@ struct State {
     /// The uploads that no small write or removal of their key has overtaken.
     wanted: HashMap<Key, Vec<u64>>,
     erasable: Vec<ValueId>,
+    /// What the queue and the uploads will add to the store.
+    queued_bytes: usize,
+    upload_bytes: usize,
+    room: Room,
+    warned: Warned,
 }
 
 impl State {
     fn enqueue(&mut self, changes: Vec<Change>) -> Ticket {
+        for change in &changes {
+            if let Change::Put(_, bytes) | Change::PutLarge(_, bytes, _) = change {
+                self.queued_bytes += bytes.len();
+            }
+        }
         self.queue.get_or_insert_default().extend(changes);
         Ticket(self.last.0 + 1)
+    }
+
+    fn room(&self) -> Room {
+        Room {
+            used_bytes: (self.log.peak_bytes() + self.queued_bytes + self.upload_bytes) as u64,
+            ..self.room
+        }
     }
 }
 
@@ -71,12 +101,28 @@ impl Appender {
     pub fn start(cluster: Cluster, news: Arc<News>, log: Log) -> Arc<Self> {
         let ((uploads, to_upload), (report, progress)) =
             (mpsc::unbounded_channel(), watch::channel(<_>::default()));
-        let (queue, last, wanted, erasable) = Default::default();
-        let state = Mutex::new(State { log, queue, last, uploads: 0, wanted, erasable });
+        let (queue, last, wanted, erasable, queued_bytes, upload_bytes, warned) = Default::default();
+        let state = Mutex::new(State {
+            log,
+            queue,
+            last,
+            uploads: 0,
+            wanted,
+            erasable,
+            queued_bytes,
+            upload_bytes,
+            room: Room::empty(),
+            warned,
+        });
         let appender = Arc::new(Self { cluster, news, state, queued: Notify::new(), uploads, progress });
         let this = appender.clone();
         appender.cluster.runtime.spawn(async move {
-            let failure = tokio::try_join!(this.write_entries(&report), this.upload(to_upload), this.tidy());
+            let failure = tokio::try_join!(
+                this.write_entries(&report),
+                this.upload(to_upload),
+                this.tidy(),
+                this.probe_room()
+            );
             if let Err(Error::Fenced) = failure {
                 report.send_modify(|progress| progress.is_fenced = true);
             }
@@ -100,14 +146,58 @@ impl Appender {
         state.enqueue(changes)
     }
 
-    /// Saves a large value at its own pace, and then appends it together `with` other changes.
-    pub fn append_large(&self, key: Key, bytes: Bytes, with: Vec<Change>) -> oneshot::Receiver<Ticket> {
+    pub fn room(&self) -> Room {
+        self.state.lock().room()
+    }
+
+    pub fn set_quota(&self, bytes: u64) {
+        self.state.lock().room.quota_bytes = bytes;
+    }
+
+    /// A value that is no longer than the one that it replaces always has room.
+    pub fn check_room(&self, key: &str, bytes: &[u8]) -> Result<(), String> {
+        let state = self.state.lock();
+        let (growth, room) =
+            (bytes.len().saturating_sub(state.log.get(key).map_or(0, |old| old.len())), state.room());
+        if growth == 0 || room.fits(growth as u64) {
+            Ok(())
+        } else {
+            Err(format!("no room for {key}: {}", room.describe()))
+        }
+    }
+
+    /// Writes one of the node's own keys. It takes its place among the others in this call.
+    pub fn put(self: &Arc<Self>, key: Key, bytes: Bytes) -> impl Future<Output = Result<(), Error>> + use<> {
+        let ticket = if bytes.len() > LARGE_BYTES {
+            self.append_large(key, bytes, Vec::new(), IfFull::Fail)
+                .map(|sent| sent.unwrap_or(Err(Error::Stopped)))
+                .left_future()
+        } else {
+            std::future::ready(Ok(self.append(vec![Change::Put(key, bytes)]))).right_future()
+        };
+        let this = self.clone();
+        async move { this.saved(ticket.await?).await }
+    }
+
+    /// Saves a large monitor at its own pace, and then appends it together `with` other changes.
+    pub fn append_monitor(&self, key: Key, bytes: Bytes, with: Vec<Change>) {
+        drop(self.append_large(key, bytes, with, IfFull::UseReserve));
+    }
+
+    fn append_large(
+        &self,
+        key: Key,
+        bytes: Bytes,
+        with: Vec<Change>,
+        if_full: IfFull,
+    ) -> oneshot::Receiver<Result<Ticket, Error>> {
         let ((appended, ticket), mut state) = (oneshot::channel(), self.state.lock());
         state.uploads += 1;
+        state.upload_bytes += bytes.len();
         let serial = state.uploads;
         state.wanted.entry(key.clone()).or_default().push(serial);
         // If the writer has stopped, the receiver says so.
-        let _ = self.uploads.send(Upload { serial, key, bytes, with, appended });
+        let _ = self.uploads.send(Upload { serial, key, bytes, with, if_full, appended });
         ticket
     }
 
@@ -136,6 +226,7 @@ impl Appender {
                 let mut state = self.state.lock();
                 let Some(changes) = state.queue.take() else { continue };
                 state.last.0 += 1;
+                state.queued_bytes = 0;
                 (state.log.append(changes), state.last)
             };
             let say_sent = async {
@@ -143,28 +234,59 @@ impl Appender {
                     report.send_modify(|progress| progress.sent = ticket);
                 }
             };
-            tokio::join!(biased; self.put_all(entry.blob.pages(&entry.bytes), PAGES_AT_ONCE), say_sent).0?;
+            tokio::join!(biased; self.put_entry(&entry.blob, &entry.bytes), say_sent).0?;
             self.state.lock().erasable.extend(entry.obsolete);
             report.send_modify(|progress| (progress.sent, progress.saved) = (ticket, ticket));
+            self.warn_of_room();
+        }
+    }
+
+    /// Every later entry waits for this one, so it is tried until the operator has made room.
+    async fn put_entry(&self, blob: &Blob, bytes: &[u8]) -> Result<(), Error> {
+        while let Err(error) = self.put_all(blob.pages(bytes), PAGES_AT_ONCE, IfFull::UseReserve).await {
+            let Error::Refused(cause) = error else { return Err(error) };
+            self.news.tell(Notice::Alarm { text: format!("the node's store cannot be written: {cause}") });
+            tokio::time::sleep(REFUSED_PAUSE).await;
+        }
+        Ok(())
+    }
+
+    fn warn_of_room(&self) {
+        let mut state = self.state.lock();
+        let room = state.room();
+        state.warned.follow(&room).into_iter().for_each(|text| self.news.tell(Notice::Alarm { text }));
+    }
+
+    async fn probe_room(&self) -> Result<(), Error> {
+        loop {
+            tokio::time::sleep(ROOM_PROBE).await;
+            if self.room().is_refused {
+                self.saved(self.append(Vec::new())).await?;
+            }
         }
     }
 
     async fn upload(&self, mut uploads: mpsc::UnboundedReceiver<Upload>) -> Result<(), Error> {
-        while let Some(Upload { serial, key, bytes, mut with, appended }) = uploads.recv().await {
-            let blob = self.put_bulk(&bytes).await?;
+        while let Some(Upload { serial, key, bytes, mut with, if_full, appended }) = uploads.recv().await {
+            let blob = self.put_bulk(&bytes, if_full).await?;
             let mut state = self.state.lock();
+            state.upload_bytes -= bytes.len();
             let mut wanted = state.wanted.remove(&key).unwrap_or_default();
-            if wanted.first() == Some(&serial) {
-                wanted.remove(0);
-                with.push(Change::PutLarge(key.clone(), bytes, blob));
-            } else {
-                state.log.discard(blob);
-            }
+            let is_wanted = wanted.first() == Some(&serial);
+            wanted.retain(|other| *other != serial);
             if !wanted.is_empty() {
-                state.wanted.insert(key, wanted);
+                state.wanted.insert(key.clone(), wanted);
             }
-            self.queued.notify_one();
-            let _ = appended.send(state.enqueue(with));
+            let ticket = blob.map(|blob| {
+                if is_wanted {
+                    with.push(Change::PutLarge(key, bytes, blob));
+                } else {
+                    state.log.discard(blob);
+                }
+                self.queued.notify_one();
+                state.enqueue(with)
+            });
+            let _ = appended.send(ticket.map_err(Error::Refused));
         }
         Ok(())
     }
@@ -174,39 +296,58 @@ impl Appender {
         let mut progress = self.progress.clone();
         while progress.changed().await.is_ok() {
             let erasable = mem::take(&mut self.state.lock().erasable);
-            self.put_all(erasable.iter().map(|id| (*id, Arc::from([]))), ERASURES_AT_ONCE).await?;
-            self.log().space.free(erasable);
+            self.erase(erasable).await?;
 
             let Some(snapshot) = self.log().snapshot_if_due() else { continue };
             let as_of = snapshot.as_of;
             let bytes =
                 tokio::task::spawn_blocking(move || snapshot.encode()).await.map_err(|_| Error::Stopped)?;
-            let blob = self.put_bulk(&bytes).await?;
-            self.saved(self.append(vec![Change::Rebase(blob, as_of)])).await?;
+            match self.put_bulk(&bytes, IfFull::UseReserve).await? {
+                Ok(blob) => self.saved(self.append(vec![Change::Rebase(blob, as_of)])).await?,
+                Err(_) => tokio::time::sleep(REFUSED_PAUSE).await,
+            }
         }
         Ok(())
     }
 
-    async fn put_bulk(&self, bytes: &[u8]) -> Result<Blob, Error> {
+    async fn erase(&self, ids: Vec<ValueId>) -> Result<(), Error> {
+        self.put_all(ids.iter().map(|id| (*id, Arc::from([]))), ERASURES_AT_ONCE, IfFull::Fail).await?;
+        self.log().space.free(ids);
+        Ok(())
+    }
+
+    /// One that is refused leaves nothing behind. None may take so much of the reserve that entries have to wait.
+    async fn put_bulk(&self, bytes: &[u8], if_full: IfFull) -> Result<Result<Blob, Refusal>, Error> {
+        let if_full = if bytes.len() as u64 > VALUE_RESERVE_BYTES / 2 { IfFull::Fail } else { if_full };
         let blob = self.log().space.place(Kind::Bulk, bytes.len());
-        self.put_all(blob.pages(bytes), PAGES_AT_ONCE).await?;
-        Ok(blob)
-    }
-
-    async fn put_all(&self, pages: impl Iterator<Item = Page> + Send, at_once: usize) -> Result<(), Error> {
-        stream::iter(pages).map(Ok).try_for_each_concurrent(at_once, |page| self.put(page)).boxed().await
-    }
-
-    async fn put(&self, (id, bytes): Page) -> Result<(), Error> {
-        loop {
-            match self.cluster.insist(|writer| writer.put_value(id, bytes.clone())).await {
-                Err(Error::Refused(cause)) => {
-                    self.news
-                        .tell(Notice::Alarm { text: format!("the node's store cannot be written: {cause}") });
-                    tokio::time::sleep(REFUSED_PAUSE).await;
-                }
-                outcome => return outcome,
-            }
+        match self.put_all(blob.pages(bytes), PAGES_AT_ONCE, if_full).await {
+            Err(Error::Refused(cause)) => self.erase(blob.ids).await.map(|()| Err(cause)),
+            outcome => outcome.map(|()| Ok(blob)),
         }
+    }
+
+    async fn put_all(
+        &self,
+        pages: impl Iterator<Item = Page> + Send,
+        at_once: usize,
+        if_full: IfFull,
+    ) -> Result<(), Error> {
+        stream::iter(pages)
+            .map(Ok)
+            .try_for_each_concurrent(at_once, |page| self.put_page(page, if_full))
+            .boxed()
+            .await
+    }
+
+    async fn put_page(&self, (id, bytes): Page, if_full: IfFull) -> Result<(), Error> {
+        let outcome = self.cluster.insist(|writer| writer.put_value(id, bytes.clone())).await;
+        let is_refused = outcome == Err(Error::Refused(Refusal::ValuesFull));
+        if !bytes.is_empty() {
+            self.state.lock().room.is_refused = is_refused;
+        }
+        if is_refused && if_full == IfFull::UseReserve {
+            return self.cluster.insist(|writer| writer.put_value_in_reserve(id, bytes.clone())).await;
+        }
+        outcome
     }
 }

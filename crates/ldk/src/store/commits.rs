@@ -28,10 +28,13 @@ use parking_lot::Mutex;
 
 use super::{
     appender::Appender,
+    caches::Caches,
+    completions::Completions,
     delta::{Bytes, Chunked},
     keys,
     log::{Change, Key},
     monitors::Prepared,
+    repeated_claims::{Fields, RepeatedClaims},
 };
 use crate::{convert::LdkChannelId, desk::Desk};
 
@@ -59,10 +62,9 @@ pub(crate) struct Staged {
 pub(crate) struct Commits {
     pub appender: Arc<Appender>,
     pub staged: Mutex<Staged>,
-    /// Updates that are saved, until LDK collects them.
-    completed: Mutex<Vec<(LdkChannelId, u64)>>,
-    /// The same, from before the start.
-    found_saved: Mutex<Vec<(LdkChannelId, u64)>>,
+    pub completions: Completions,
+    pub caches: Arc<Caches>,
+    repeated_claims: Mutex<RepeatedClaims>,
     manager: Mutex<Chunked>,
     /// How long LDK took to encode it.
     encoding: Mutex<Duration>,
@@ -75,8 +77,18 @@ impl Commits {
     pub fn new(appender: Arc<Appender>) -> Self {
         let manager = Mutex::new(Chunked::of(appender.log().get(&keys::manager()).unwrap_or_default()));
         let has_run = AtomicBool::new(appender.log().get(keys::HAS_RUN).is_some());
-        let (staged, completed, found_saved, encoding, is_in_flight) = Default::default();
-        Self { appender, staged, completed, found_saved, manager, encoding, is_in_flight, has_run }
+        let (staged, completions, caches, repeated_claims, encoding, is_in_flight) = Default::default();
+        Self {
+            appender,
+            staged,
+            completions,
+            caches,
+            repeated_claims,
+            manager,
+            encoding,
+            is_in_flight,
+            has_run,
+        }
     }
 
     pub fn has_run(&self) -> bool {
@@ -92,12 +104,6 @@ impl Commits {
 
     pub fn is_moving(&self) -> bool {
         self.appender.log().get(keys::MOVING).is_some()
-    }
-
-    /// The manager that is saved with a new monitor is still waiting for it, and a start does not end that wait.
-    /// The channel's next update would, and LDK would then send `channel_ready` with a later point than the first.
-    pub fn report_saved(&self, channel: LdkChannelId, update: u64) {
-        self.found_saved.lock().push((channel, update));
     }
 
     /// Sees to it that a commit follows before long.
@@ -124,11 +130,11 @@ impl Commits {
     }
 
     pub fn collect_completed(&self) -> Vec<(LdkChannelId, u64)> {
-        let mut completed = mem::take(&mut *self.completed.lock());
+        let mut completed = self.completions.take_of_commit();
         if !completed.is_empty() {
             self.end_flight();
         }
-        completed.append(&mut self.found_saved.lock());
+        completed.extend(self.completions.take_from_before_start());
         completed
     }
 
@@ -143,12 +149,17 @@ impl Commits {
             return;
         }
         let mut last = self.manager.lock();
-        let mut cut =
-            Cut { staged: &self.staged, taken: None, manager: Vec::with_capacity(last.len() * 9 / 8) };
+        let mut cut = Cut {
+            staged: &self.staged,
+            taken: None,
+            fields: Fields::default(),
+            manager: Vec::with_capacity(last.len() * 9 / 8),
+        };
         manager.write(&mut cut).expect("encoding to memory cannot fail");
         let (staged, started) = cut.taken.expect("a manager has a first byte");
         *self.encoding.lock() = started.elapsed();
 
+        self.repeated_claims.lock().blank_out(&mut cut.manager, cut.fields);
         let manager = Arc::new(cut.manager);
         let mut changes = vec![Change::Patch(keys::manager(), manager.clone(), last.replace(manager))];
         changes.extend(staged.writes.into_iter().map(|(key, bytes)| match bytes {
@@ -161,7 +172,7 @@ impl Commits {
         }
         let ticket = self.appender.append(changes);
         for (key, monitor, updates) in staged.large {
-            self.appender.append_large(key, monitor, updates.into_iter().map(Change::Remove).collect());
+            self.appender.append_monitor(key, monitor, updates.into_iter().map(Change::Remove).collect());
         }
 
         // No signature stands between a guarded channel's revocation and a forward on an adopted one.
@@ -185,7 +196,7 @@ impl Commits {
             if staged.updates.is_empty() {
                 commits.end_flight();
             } else {
-                *commits.completed.lock() = staged.updates;
+                commits.completions.add(staged.updates);
                 appender.news.notifier.notify();
             }
             Ok::<_, client::Error>(())
@@ -199,12 +210,14 @@ struct Cut<'a> {
     staged: &'a Mutex<Staged>,
     taken: Option<(Staged, Instant)>,
     manager: Vec<u8>,
+    fields: Fields,
 }
 
 impl Writer for Cut<'_> {
     #[inline]
     fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
         self.taken.get_or_insert_with(|| (mem::take(&mut *self.staged.lock()), Instant::now()));
+        self.fields.note(self.manager.len(), bytes.len());
         self.manager.extend_from_slice(bytes);
         Ok(())
     }

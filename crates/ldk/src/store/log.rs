@@ -19,6 +19,8 @@ use super::{
 
 /// Replaying an entry costs as much as reading this many bytes more.
 const ENTRY_WEIGHT: usize = 4 << 10;
+/// The most that a snapshot takes for one key, beside its value.
+const KEY_BYTES: usize = 400;
 /// A shorter log is not worth a snapshot.
 const SHORT_LOG_BYTES: usize = if cfg!(test) { 64 << 10 } else { 4 << 20 };
 
@@ -151,10 +153,12 @@ impl Log {
         NextEntry { blob, bytes, obsolete: mem::take(&mut self.obsolete) }
     }
 
-    /// The store as of the last entry, if the log has grown to half its size.
+    /// The store as of the last entry, if the log has grown to half its size, or it has shrunk to half its snapshot.
     pub fn snapshot_if_due(&self) -> Option<Snapshot> {
-        let (last, _) =
-            self.entries.back().filter(|_| self.weight > SHORT_LOG_BYTES.max(self.small_bytes / 2))?;
+        let snapshot_bytes = self.base.as_ref().map_or(0, |(_, blob)| blob.most_bytes());
+        let is_due = self.weight > SHORT_LOG_BYTES.max(self.small_bytes / 2)
+            || snapshot_bytes > 2 * (self.small_bytes + self.values.len() * KEY_BYTES + SHORT_LOG_BYTES);
+        let (last, _) = self.entries.back().filter(|_| is_due)?;
         let ops = self.values.iter().map(|(key, value)| match &value.blob {
             Some(blob) => Op::PutLarge(key.clone(), blob.name),
             None => Op::Put(key.clone(), value.bytes.clone()),

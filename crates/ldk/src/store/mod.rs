@@ -1,7 +1,9 @@
 //! The node's store, kept in the cluster.
 
 mod appender;
+mod caches;
 mod commits;
+mod completions;
 mod delta;
 mod keys;
 mod log;
@@ -10,11 +12,13 @@ mod moving;
 mod old_store;
 mod pages;
 mod reading;
+mod repeated_claims;
+mod room;
 mod update_bytes;
 
 use std::{pin::Pin, sync::Arc, time::Duration};
 
-use futures_util::FutureExt;
+use futures_util::{FutureExt, TryFutureExt};
 use lightning::{
     io,
     util::persist::{
@@ -25,19 +29,19 @@ use lightning::{
 };
 
 pub use self::monitors::MonitorPersister;
-pub(crate) use self::{appender::Ticket, commits::Commits, moving::Move};
 use self::{
-    appender::{Appender, LARGE_BYTES},
+    appender::Appender,
     log::{Change, Log},
 };
+pub(crate) use self::{appender::Ticket, commits::Commits, moving::Move};
 use crate::{StartError, cluster::Cluster, desk::Desk, news::News};
 
 type Eventually<T> = Pin<Box<dyn Future<Output = io::Result<T>> + Send>>;
 
 /// LDK's `KVStore` and `KVStoreSync` in the cluster, from [`Guard::open`]. It reads from the node's memory. A write
-/// returns once a majority has flushed it, and fails once another node has taken over.
+/// returns once a majority has flushed it, and fails once another node has taken over, or if the store has no room for it.
 ///
-/// The manager is the exception. It is saved only together with the monitors, by [`Guard::process`], so a write of it
+/// A write of the network graph or the scorer returns at once, and is saved behind the rest. The manager is saved only together with the monitors, by [`Guard::process`], so a write of it
 /// just asks for that. Monitors are written through the [`persister`](Self::persister) alone.
 #[derive(Clone)]
 pub struct ClusterStore {
@@ -49,6 +53,12 @@ impl ClusterStore {
     /// For the node's one `ChainMonitor`.
     pub fn persister(&self) -> MonitorPersister {
         MonitorPersister { desk: self.desk.clone(), commits: self.commits.clone(), stored: <_>::default() }
+    }
+
+    /// Keeps the store to less than the 4 GiB that the cluster allows, for replicas with less memory to spare. The
+    /// warnings and the stops are then at shares of this. It is not saved, so call it at each start.
+    pub fn set_quota(&self, bytes: u64) {
+        self.commits.appender.set_quota(bytes.min(client::MAX_TOTAL_VALUE_BYTES));
     }
 
     pub(crate) fn append(&self, namespace: &str, key: &str, value: Vec<u8>) -> Ticket {
@@ -68,6 +78,7 @@ impl ClusterStore {
         key: &str,
         value: Option<Vec<u8>>,
     ) -> io::Result<Eventually<()>> {
+        let is_cache = caches::is_cache(primary, key);
         let (key, appender) = (keys::checked(primary, secondary, key)?, self.commits.appender.clone());
         if [MONITORS, UPDATES, crate::NAMESPACE].contains(&primary)
             || key == keys::manager() && value.is_none()
@@ -76,25 +87,22 @@ impl ClusterStore {
                 "{key} is the guard's to write: give the ChainMonitor store.persister()"
             )));
         }
-        let ticket = match value.map(Arc::new) {
-            Some(_) if key == keys::manager() => {
-                self.commits.commit_soon();
-                return Ok(self.commits.pace_manager_writes().map(Ok).boxed());
-            }
-            Some(bytes) if bytes.len() > LARGE_BYTES => Err(appender.append_large(key, bytes, Vec::new())),
-            Some(bytes) => Ok(appender.append(vec![Change::Put(key, bytes)])),
-            None => Ok(appender.append(vec![Change::Remove(key)])),
+        let failed = |cause| io::Error::new(io::ErrorKind::Other, cause);
+        let Some(bytes) = value.map(Arc::new) else {
+            self.commits.caches.forget(&key);
+            let ticket = appender.append(vec![Change::Remove(key)]);
+            return Ok(async move { appender.saved(ticket).await.map_err(failed) }.boxed());
         };
-        Ok(Box::pin(async move {
-            let saved = async {
-                let ticket = match ticket {
-                    Ok(ticket) => ticket,
-                    Err(upload) => upload.await.map_err(|_| client::Error::Stopped)?,
-                };
-                appender.saved(ticket).await
-            };
-            saved.await.map_err(|cause| io::Error::new(io::ErrorKind::Other, cause))
-        }))
+        if key == keys::manager() {
+            self.commits.commit_soon();
+            return Ok(self.commits.pace_manager_writes().map(Ok).boxed());
+        }
+        appender.check_room(&key, &bytes).map_err(|cause| io::Error::new(io::ErrorKind::Other, cause))?;
+        if is_cache {
+            self.commits.caches.write(&appender, key, bytes);
+            return Ok(Box::pin(std::future::ready(Ok(()))));
+        }
+        Ok(appender.put(key, bytes).map_err(failed).boxed())
     }
 }
 
@@ -105,13 +113,21 @@ fn wait<T>(outcome: impl Future<Output = T>) -> T {
 
 impl Commits {
     fn read(&self, primary: &str, secondary: &str, key: &str) -> io::Result<Vec<u8>> {
-        let bytes = self.appender.log().get(&keys::checked(primary, secondary, key)?);
+        let key = keys::checked(primary, secondary, key)?;
+        let bytes = self.caches.get(&key).or_else(|| self.appender.log().get(&key));
         bytes.map(|bytes| bytes.to_vec()).ok_or_else(|| io::ErrorKind::NotFound.into())
     }
 
     fn list(&self, primary: &str, secondary: &str) -> io::Result<Vec<String>> {
         let prefix = keys::prefix(primary, secondary)?;
-        Ok(self.appender.log().keys_under(&prefix).map(str::to_owned).collect())
+        Ok(self.keys_under(&prefix))
+    }
+
+    fn keys_under(&self, prefix: &str) -> Vec<String> {
+        let (caches, log) = (self.caches.keys(), self.appender.log());
+        let unsaved =
+            caches.iter().filter(|key| log.get(key).is_none()).filter_map(|key| key.strip_prefix(prefix));
+        log.keys_under(prefix).chain(unsaved).map(str::to_owned).collect()
     }
 }
 
@@ -160,7 +176,7 @@ impl MigratableKVStore for ClusterStore {
             let (secondary, key) = rest.split_once('/')?;
             Some((primary.to_owned(), secondary.to_owned(), key.to_owned()))
         };
-        Ok(self.commits.appender.log().keys_under("").filter_map(split).collect())
+        Ok(self.commits.keys_under("").iter().filter_map(|key| split(key)).collect())
     }
 }
 

@@ -30,9 +30,8 @@ use crate::{
     outbox::Asked,
 };
 
-/// A monitor grows with every commitment for ever, and a peer can make it grow fast. While the store is past the
-/// first size, of the 4 GiB that the cluster holds, a channel that adds to a monitor past the second is closed.
-const CROWDED_STORE_BYTES: u64 = 3 << 30;
+/// A monitor grows with every commitment for ever, and a peer can make it grow fast. While the store is crowded, a
+/// channel that adds to a monitor past this size is closed.
 const HEAVY_MONITOR_BYTES: usize = 1 << 20;
 
 type Monitor = ChannelMonitor<GuardedSigner>;
@@ -170,7 +169,7 @@ impl MonitorPersister {
 
     /// A full store would stop every channel.
     fn close_if_crowded(&self, monitor: &Monitor) {
-        if self.commits.appender.log().peak_bytes() as u64 <= CROWDED_STORE_BYTES {
+        if !self.commits.appender.room().is_crowded() {
             return;
         }
         let cause = "the node's store is nearly full, and this channel's monitor is large";

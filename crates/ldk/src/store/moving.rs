@@ -6,14 +6,17 @@
 
 use std::{thread, time::Duration};
 
+use futures_util::future::try_join_all;
 use lightning::util::persist::MigratableKVStore;
 
 use super::{
     Commits,
+    appender::LARGE_BYTES,
     delta::Bytes,
     keys,
     log::Change,
     old_store::{Contents, OldStore},
+    room::Room,
     wait,
 };
 use crate::StartError;
@@ -42,16 +45,25 @@ impl<'a, S: MigratableKVStore + 'static> Move<'a, S> {
         if commits.is_in_use() {
             return Err(StartError::Moved);
         }
+        let peak_bytes =
+            |bytes: &Bytes| if bytes.len() > LARGE_BYTES { bytes.len() } else { bytes.len() * 5 / 2 };
+        let needed_bytes = self.contents.values().map(peak_bytes).sum::<usize>() as u64;
+        if !Room::empty().fits(needed_bytes) {
+            let cause =
+                format!("it would take {} MiB in the cluster, which is more than fits", needed_bytes >> 20);
+            return Err(StartError::Store(cause));
+        }
         let save = |changes| wait(commits.appender.saved(commits.appender.append(changes)));
         let mark = || Change::Put(keys::MOVING.into(), Bytes::default());
         save(vec![mark()])?;
         self.expect_no_change_within(QUIET)?;
 
-        let mut changes: Vec<_> =
-            commits.appender.log().keys_under("").map(|key| Change::Remove(key.into())).collect();
-        changes.extend(self.contents.iter().map(|(key, value)| Change::Put(key.clone(), value.clone())));
-        changes.push(mark());
-        save(changes)?;
+        let stale =
+            commits.appender.log().keys_under("").map(|key| Change::Remove(key.into())).collect::<Vec<_>>();
+        save(stale.into_iter().chain([mark()]).collect())?;
+        let copies =
+            self.contents.iter().map(|(key, value)| commits.appender.put(key.clone(), value.clone()));
+        wait(try_join_all(copies))?;
 
         self.expect_no_change_within(Duration::ZERO)?;
         self.source.retire(&self.contents)?;

@@ -56,6 +56,10 @@ impl Kind {
 }
 
 impl Blob {
+    pub fn most_bytes(&self) -> usize {
+        self.ids.len() * self.kind.page_bytes()
+    }
+
     pub fn pages<'a>(&'a self, bytes: &'a [u8]) -> impl Iterator<Item = Page> + 'a {
         let (name, kind, parts) = (self.name, self.kind, self.ids.len() as u32);
         self.ids.iter().zip(bytes.chunks(kind.page_bytes())).zip(0..).map(move |((id, body), part)| {

@@ -52,7 +52,7 @@ impl ClusterStore {
                 self.desk.adopted.lock().insert(monitor.channel_id(), *keys_id, name.clone());
             }
             if monitor.get_latest_update_id() == 0 {
-                self.commits.report_saved(monitor.channel_id(), 0);
+                self.commits.completions.add_first_of(monitor.channel_id());
             }
             Ok((block, monitor))
         };

@@ -1,0 +1,163 @@
+//! Declines the node's forwards while the cluster could not defend them, or its store could not hold them.
+//!
+//! LDK cannot take an HTLC back once it is in a commitment, and asks nobody before it forwards. What it does check is
+//! the onward channel's `cltv_expiry_delta`. So each channel's is raised to more than any HTLC can meet, which fails
+//! every forward back and tells the network to route elsewhere. The raised value holds the old one, so a standby can
+//! put that back.
+
+use std::{
+    collections::HashMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use client::{Error, Refusal};
+use lightning::{ln::channelmanager::AChannelManager, util::config::ChannelConfigUpdate};
+use parking_lot::Mutex;
+
+use crate::{Notice, desk::Desk, store::Commits};
+
+/// The writer answers from memory. A flood gets this long after the cluster has stopped covering it.
+const ASK_EVERY: Duration = Duration::from_millis(50);
+/// Each change sends gossip for every channel, so forwards resume only after this long without a refusal. It doubles
+/// with each relapse, up to the second, and starts again after twice that.
+const SHORTEST_PAUSE: Duration = Duration::from_secs(5);
+const LONGEST_PAUSE: Duration = Duration::from_secs(600);
+
+/// LDK forwards no HTLC that expires later than this.
+const LONGEST_DELTA: u16 = 2016;
+const DECLINED: u16 = 0x8000;
+/// LDK honours the delta before the last for five minutes, so the first of two changes raises that one too.
+const DECLINING: u16 = 0xc000;
+
+#[derive(Default)]
+pub(crate) struct Forwarding {
+    /// `None` until the cluster has answered.
+    is_open: Option<bool>,
+    /// Whether LDK's channels follow that.
+    is_applied: bool,
+    refused_at: Option<Instant>,
+    pause: Duration,
+}
+
+impl Forwarding {
+    /// Returns whether that changes anything.
+    fn hear(&mut self, may_forward: bool, now: Instant) -> bool {
+        let since_refusal = self.refused_at.map_or(Duration::MAX, |then| now - then);
+        if !may_forward && self.is_open != Some(false) {
+            let is_relapse = since_refusal < 2 * LONGEST_PAUSE;
+            self.pause = if is_relapse { LONGEST_PAUSE.min(2 * self.pause) } else { SHORTEST_PAUSE };
+        }
+        if !may_forward {
+            self.refused_at = Some(now);
+        }
+        let is_open = Some(may_forward && since_refusal >= self.pause);
+        let has_changed = std::mem::replace(&mut self.is_open, is_open) != is_open;
+        self.is_applied &= !has_changed;
+        has_changed
+    }
+
+    pub fn note_new_channels(&mut self) {
+        self.is_applied &= self.is_open != Some(false);
+    }
+}
+
+/// The deltas to set in turn.
+fn changes(delta: u16, is_open: bool) -> Vec<u16> {
+    let own = delta & !DECLINING;
+    let is_raised = delta & DECLINED != 0;
+    match is_open {
+        // The node has shut this channel to forwards itself.
+        _ if own > LONGEST_DELTA || !is_raised && delta != own => vec![],
+        true if is_raised => vec![own],
+        false if delta != own | DECLINED => vec![own | DECLINING, own | DECLINED],
+        _ => vec![],
+    }
+}
+
+pub(crate) fn apply(forwarding: &Mutex<Forwarding>, manager: &impl AChannelManager) {
+    let is_open = {
+        let mut forwarding = forwarding.lock();
+        let was_applied = std::mem::replace(&mut forwarding.is_applied, true);
+        forwarding.is_open.filter(|_| !was_applied)
+    };
+    let (Some(is_open), manager) = (is_open, manager.get_cm()) else { return };
+    let mut alike = HashMap::<_, Vec<_>>::new();
+    for channel in manager.list_channels() {
+        if let Some(config) = channel.config {
+            alike
+                .entry((channel.counterparty.node_id, config.cltv_expiry_delta))
+                .or_default()
+                .push(channel.channel_id);
+        }
+    }
+    for ((peer, delta), channels) in alike {
+        for delta in changes(delta, is_open) {
+            let update =
+                ChannelConfigUpdate { cltv_expiry_delta: Some(delta), ..ChannelConfigUpdate::default() };
+            // It fails if one of them has closed meanwhile.
+            if manager.update_partial_channel_config(&peer, &channels, &update).is_err() {
+                forwarding.lock().is_applied = false;
+            }
+        }
+    }
+}
+
+impl Desk {
+    pub async fn follow_admission(self: Arc<Self>, commits: Option<Arc<Commits>>) {
+        loop {
+            let room = commits.as_ref().map(|commits| commits.appender.room());
+            let objection = match room.filter(|room| !room.fits_forwards()) {
+                Some(room) => Ok(Some(room.describe())),
+                // The cluster has no part in a forward between adopted channels.
+                None if !self.has_channels() => Ok(None),
+                None => match self.cluster.writer.may_forward(Vec::new()).await {
+                    Err(Error::Refused(Refusal::Forward(cause))) => Ok(Some(cause.to_string())),
+                    answer => answer.map(|()| None),
+                },
+            };
+            // With no majority nothing is signed anyway.
+            if let Ok(objection) = objection
+                && self.forwarding.lock().hear(objection.is_none(), Instant::now())
+            {
+                match objection {
+                    Some(cause) => {
+                        self.news.tell(Notice::Alarm { text: format!("forwards are declined: {cause}") })
+                    }
+                    None => self.news.notifier.notify(),
+                }
+            }
+            tokio::time::sleep(ASK_EVERY).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_delta_comes_back_from_any_step_and_the_nodes_own_block_is_left_alone() {
+        for raised in changes(72, false) {
+            assert!(raised > LONGEST_DELTA);
+            assert_eq!(changes(raised, true), [72]);
+        }
+        assert!(changes(72, true).is_empty() && changes(72 | DECLINED, false).is_empty());
+        for own_block in [u16::MAX, 0x4000 + 72, 3000] {
+            assert!(changes(own_block, true).is_empty() && changes(own_block, false).is_empty());
+        }
+    }
+
+    #[test]
+    fn forwards_stop_at_once_and_resume_later_after_each_relapse() {
+        let (mut forwarding, start) = (Forwarding::default(), Instant::now());
+        let mut is_open_after = |may_forward, seconds| {
+            forwarding.hear(may_forward, start + Duration::from_secs(seconds));
+            forwarding.is_open == Some(true)
+        };
+        assert!(is_open_after(true, 0) && !is_open_after(false, 1));
+        assert!(!is_open_after(true, 5) && is_open_after(true, 6));
+        assert!(!is_open_after(false, 7) && !is_open_after(true, 16) && is_open_after(true, 17));
+        assert!(!is_open_after(false, 2000) && is_open_after(true, 2005));
+    }
+}

@@ -1,0 +1,189 @@
+//! Stands between the `PeerManager` and the `ChannelManager`, for what LDK shows neither its signer nor its store.
+
+#[macro_use]
+mod pass_on;
+
+use std::{
+    collections::{HashMap, HashSet, hash_map::Entry},
+    mem,
+    ops::Deref,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use bitcoin::secp256k1::PublicKey;
+use channel::{Revocation, Secret};
+use client::Verdict;
+use lightning::{
+    ln::{
+        channelmanager::AChannelManager,
+        msgs::{self, BaseMessageHandler, ChannelMessageHandler, MessageSendEvent},
+    },
+    types::features::{InitFeatures, NodeFeatures},
+};
+use parking_lot::{Mutex, RwLock};
+
+use crate::{Notice, convert::LdkChannelId, desk::Desk, recovery::IfBehind, store::Commits};
+
+/// The peer's messages wait meanwhile. One that is hung up on can connect again.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// The one that the peer had sent, and the one for the updates that it had sent after that.
+const REPEATED_COMMITMENTS: u8 = 2;
+
+/// The `PeerManager`'s `chan_handler`, from [`Guard::channel_handler`](crate::Guard::channel_handler).
+///
+/// It shows the cluster a peer's proof that the node is behind, on which LDK would panic. And it keeps a repeated
+/// fulfil from reaching a channel whose holding cell is due to be freed, on which LDK 0.2 would panic too.
+pub struct ChannelHandler<M> {
+    manager: M,
+    desk: Arc<Desk>,
+    commits: Option<Arc<Commits>>,
+    /// The channels whose peer may be repeating messages: each with how many commitments that can go on for.
+    repeating: Mutex<HashMap<(PublicKey, LdkChannelId), u8>>,
+    /// Shared by the calls that let a channel sign again, and exclusive for a repeated fulfil.
+    holding_cells: RwLock<()>,
+    has_cells_to_free: AtomicBool,
+    early: Mutex<Early>,
+}
+
+/// LDK frees its holding cells only as it hands out messages, so those wait here for the `PeerManager`.
+#[derive(Default)]
+struct Early {
+    messages: Vec<MessageSendEvent>,
+    /// The peers that have left since. They must not get these on another connection.
+    gone: HashSet<PublicKey>,
+}
+
+impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
+    pub(crate) fn new(manager: M, desk: Arc<Desk>, commits: Option<Arc<Commits>>) -> Self {
+        commits.iter().for_each(|commits| commits.completions.hand_out_only_when_asked(true));
+        let (repeating, holding_cells, has_cells_to_free, early) = Default::default();
+        Self { manager, desk, commits, repeating, holding_cells, has_cells_to_free, early }
+    }
+
+    fn ldk(&self) -> &impl ChannelMessageHandler {
+        self.manager.get_cm()
+    }
+
+    /// LDK takes up finished writes, and frees every cell that it can, in this one call.
+    fn take_messages(&self) -> Vec<MessageSendEvent> {
+        self.has_cells_to_free.store(false, Ordering::Relaxed);
+        let take = || self.ldk().get_and_clear_pending_msg_events();
+        self.commits.as_ref().map_or_else(take, |commits| commits.completions.ask(take))
+    }
+
+    /// A secret that the node has not released yet is either false, or proof that it has lost state.
+    fn admits(&self, peer: PublicKey, greeting: &msgs::ChannelReestablish) -> bool {
+        let Some(number) = greeting.next_remote_commitment_number.checked_sub(1) else { return true };
+        let Some(channel) = self.desk.named(peer, greeting.channel_id) else { return true };
+        if Some(number) < channel.ledger.lock().outbox.holder_number() {
+            return true;
+        }
+        let (id, revocation) =
+            (channel.id, Revocation { number, secret: Secret(greeting.your_last_per_commitment_secret) });
+        let verdict = self.desk.cluster.block_on(async move |cluster| {
+            let verdict = cluster.insist(|writer| writer.check_secret(id, revocation));
+            tokio::time::timeout(PATIENCE, verdict).await.unwrap_or(Err(client::Error::Unknown))
+        });
+        match verdict {
+            Ok(Verdict::NotOurs) => return true,
+            // LDK then tells the peer, which closes from its side.
+            Ok(_) if self.desk.if_behind == IfBehind::Recover => {
+                self.desk.refuse(id, "the peer has proved that the node has lost state".to_owned());
+            }
+            Ok(Verdict::Current | Verdict::Behind) => {
+                self.desk.may_sign.send_replace(false);
+                self.desk.news.tell(Notice::Behind { channel: greeting.channel_id });
+            }
+            Err(_) => {}
+        }
+        false
+    }
+}
+
+impl<M> Drop for ChannelHandler<M> {
+    fn drop(&mut self) {
+        self.commits.iter().for_each(|commits| commits.completions.hand_out_only_when_asked(false));
+    }
+}
+
+impl<M: Deref<Target: AChannelManager>> ChannelMessageHandler for ChannelHandler<M> {
+    fn handle_channel_reestablish(&self, peer: PublicKey, greeting: &msgs::ChannelReestablish) {
+        if !self.admits(peer, greeting) {
+            return crate::guard::hang_up(self.ldk(), peer, greeting.channel_id);
+        }
+        let _shared = self.holding_cells.read_recursive();
+        self.ldk().handle_channel_reestablish(peer, greeting);
+        self.has_cells_to_free.store(true, Ordering::Relaxed);
+        if self.desk.has_channel_with(peer, greeting.channel_id) {
+            self.repeating.lock().insert((peer, greeting.channel_id), REPEATED_COMMITMENTS);
+        }
+    }
+
+    fn handle_update_fulfill_htlc(&self, peer: PublicKey, fulfil: msgs::UpdateFulfillHTLC) {
+        let may_be_repeated = self.repeating.lock().contains_key(&(peer, fulfil.channel_id));
+        let _exclusive = may_be_repeated.then(|| self.holding_cells.write());
+        if may_be_repeated && self.has_cells_to_free.load(Ordering::Relaxed) {
+            let mut early = self.early.lock();
+            early.messages.extend(self.take_messages());
+        }
+        self.ldk().handle_update_fulfill_htlc(peer, fulfil);
+    }
+
+    fn handle_commitment_signed(&self, peer: PublicKey, commitment: &msgs::CommitmentSigned) {
+        if let Entry::Occupied(mut left) = self.repeating.lock().entry((peer, commitment.channel_id)) {
+            *left.get_mut() -= 1;
+            if *left.get() == 0 {
+                left.remove();
+            }
+        }
+        self.ldk().handle_commitment_signed(peer, commitment);
+    }
+
+    pass_on! { ldk:
+        handle_update_add_htlc(&msgs::UpdateAddHTLC),
+        handle_update_fail_htlc(&msgs::UpdateFailHTLC),
+        handle_update_fail_malformed_htlc(&msgs::UpdateFailMalformedHTLC),
+        handle_update_fee(&msgs::UpdateFee),
+        handle_revoke_and_ack(&msgs::RevokeAndACK),
+    }
+
+    pass_on_all_but_updates!(ldk);
+}
+
+impl<M: Deref<Target: AChannelManager>> BaseMessageHandler for ChannelHandler<M> {
+    fn get_and_clear_pending_msg_events(&self) -> Vec<MessageSendEvent> {
+        let _shared = self.holding_cells.read_recursive();
+        let mut messages = mem::take(&mut *self.early.lock()).messages;
+        messages.extend(self.take_messages());
+        messages
+    }
+
+    fn peer_connected(&self, peer: PublicKey, init: &msgs::Init, inbound: bool) -> Result<(), ()> {
+        if self.early.lock().gone.contains(&peer) {
+            return Err(());
+        }
+        self.ldk().peer_connected(peer, init, inbound)
+    }
+
+    fn peer_disconnected(&self, peer: PublicKey) {
+        self.ldk().peer_disconnected(peer);
+        self.repeating.lock().retain(|(other, _), _| *other != peer);
+        let mut early = self.early.lock();
+        if !early.messages.is_empty() {
+            early.gone.insert(peer);
+        }
+    }
+
+    fn provided_node_features(&self) -> NodeFeatures {
+        self.ldk().provided_node_features()
+    }
+
+    fn provided_init_features(&self, peer: PublicKey) -> InitFeatures {
+        self.ldk().provided_init_features(peer)
+    }
+}
