@@ -1,6 +1,7 @@
 # A signer for LDK that survives the node's crashes
 
-The manual is [docs/ldk.md](../docs/ldk.md). Everything here was checked against `lightning` 0.2.9.
+The manual is [docs/ldk.md](../docs/ldk.md). Everything here was checked against `lightning` 0.2.9. [A later entry](ldk-faults.md) corrects what
+this one infers from the order of LDK's calls.
 
 ## LDK shows some things only once
 
