@@ -19,8 +19,7 @@ use crate::{
     history::RecentRows,
     log::Position,
     medium::{Disk, Edit, Order, Remains, Table, TableKind},
-    parallel,
-    rows::{self, FIRST, LAST},
+    parallel, rows,
     sealed::encode,
     stored_history::{self, StoredHistory},
 };
@@ -29,9 +28,6 @@ use crate::{
 const HEAD: u8 = 0;
 const CHANNEL: u8 = 1;
 const VALUE: u8 = 2;
-
-/// How many of a pruned channel's keys are held in memory at once.
-const KEYS_AT_A_TIME: usize = 4096;
 
 /// The records that have changed since a checkpoint. They are shared with the replica, not copied.
 pub(crate) type Dirty = FxHashMap<RecordId, Record>;
@@ -189,45 +185,14 @@ pub(crate) fn commit_values(records: &dyn Table, values: &[Value]) -> Result<()>
 impl Tables<'_> {
     /// May be called again after it has failed.
     pub fn commit(&self, checkpoint: &Checkpoint) -> Result<()> {
-        self.history.commit(checkpoint.position.link, self.history_edits(&checkpoint.history))?;
+        let RecentRows { rows, pruned } = &*checkpoint.history;
+        let in_order = rows.iter().sorted_unstable_by_key(|(channel, _)| **channel);
+        let edits = in_order.flat_map(|(channel, rows)| {
+            rows.iter().map(|row| Ok((rows::key(*channel, rows::place(row)), Some(rows::value(&row.htlcs)))))
+        });
+        self.history.commit(checkpoint.position.link, edits)?;
+        self.history.table.prune(&Vec::from_iter(pruned.iter().copied()));
         commit_records(self.records, checkpoint)
-    }
-
-    fn history_edits(&self, recent: &RecentRows) -> impl Iterator<Item = Result<Edit>> {
-        let added = recent.rows.iter().sorted_unstable_by_key(|(channel, _)| **channel).flat_map(
-            |(channel, rows)| {
-                rows.iter()
-                    .map(|row| Ok((rows::key(*channel, rows::place(row)), Some(rows::value(&row.htlcs)))))
-            },
-        );
-        let deleted = recent.pruned.iter().flat_map(|channel| self.deletions(*channel));
-        // Only a deletion can be an error, and it goes first.
-        let edits =
-            itertools::merge_join_by(added, deleted, |a: &Result<Edit>, b: &Result<Edit>| match (a, b) {
-                (Ok(a), Ok(b)) => a.0 < b.0,
-                _ => false,
-            });
-        edits.map(|edit| edit.into_inner())
-    }
-
-    /// An edit for each stored row of a channel.
-    fn deletions(&self, channel: ChannelId) -> impl Iterator<Item = Result<Edit>> {
-        let (mut from, last) = (Some(rows::key(channel, FIRST)), rows::key(channel, LAST));
-        let next_keys = move || {
-            let mut keys = Vec::new();
-            let scanned = self.history.table.scan(&from.take()?, &last, Order::Ascending, &mut |key, _| {
-                if keys.len() == KEYS_AT_A_TIME {
-                    from = Some(key.to_vec());
-                    return Ok(false);
-                }
-                keys.push(Ok((key.to_vec(), None)));
-                Ok(true)
-            });
-            // Rows left behind damage cost only space.
-            keys.extend(scanned.err().filter(|error| !matches!(error, Error::Damaged(_))).map(Err));
-            Some(keys)
-        };
-        iter::from_fn(next_keys).flatten()
     }
 }
 

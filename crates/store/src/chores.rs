@@ -67,6 +67,7 @@ impl Chores {
     pub fn stop(self) {
         self.shared.stopping.store(true, Ordering::Release);
         self.shared.upkeep.disk.hurry(true);
+        self.shared.upkeep.stored_history.table.stop_compacting();
         for handle in self.threads.into_iter().map(|(_, handle)| handle).chain([self.scrubber]) {
             handle.thread().unpark();
             handle.join().expect("an upkeep thread panicked");

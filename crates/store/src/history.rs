@@ -106,6 +106,11 @@ impl HistoryReader {
         growing.pruned.insert(channel);
     }
 
+    /// Whether a channel has been pruned since the last checkpoint began.
+    pub(crate) fn has_pruned(&self) -> bool {
+        !self.recent.read().growing.pruned.is_empty()
+    }
+
     /// The rows for a checkpoint. They stay readable here until `forget_frozen`.
     pub(crate) fn freeze(&self) -> Arc<RecentRows> {
         self.stored.freeze();

@@ -8,6 +8,8 @@ use std::{
     time::Duration,
 };
 
+use channel::ChannelId;
+
 use crate::Result;
 
 /// Hears how many bytes each read of a scrub took. It may sleep, or fail to end the scrub.
@@ -142,6 +144,12 @@ pub enum Flaw {
     /// Files are gone, and nothing says which keys they held.
     LostFiles,
     File(u64),
+    /// The history's catalog is gone, or the whole of an earlier release's table.
+    LostPart,
+    /// A file of an earlier release's history, or with none its lost files.
+    Earlier(Option<u64>),
+    /// Pages of one of a channel's files.
+    Pages(ChannelId, u32),
 }
 
 /// What is left of the part of a table that has a flaw.
@@ -202,10 +210,21 @@ pub trait Table: Send + Sync {
         Ok(())
     }
 
+    /// Hides these channels' history, for `compact` to delete. It writes nothing, so each start must say it again.
+    fn prune(&self, _channels: &[ChannelId]) {}
+
     /// Reclaims space, if that is due.
     fn compact(&self) -> Result<()> {
         Ok(())
     }
+
+    /// Whether `compact` has left work for another call.
+    fn has_more_to_compact(&self) -> bool {
+        false
+    }
+
+    /// Has `compact` return soon, now and from now on.
+    fn stop_compacting(&self) {}
 }
 
 /// Memory that outlives the process but not the boot, and that no disk restore can bring back.

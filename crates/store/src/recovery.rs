@@ -173,6 +173,8 @@ fn recover(disk: &dyn Disk, salt: Salt, testimony: Option<Testimony>) -> Result<
         .or(other_signs.iter().find(|(holds, _)| *holds).map(|(_, what)| (*what).to_owned()));
 
     let Loaded { mut image, position, in_doubt, .. } = loaded;
+    let pruned = image.channels.values().filter(|record| record.pruned);
+    history.table.prune(&Vec::from_iter(pruned.map(|record| record.id)));
     let history = Arc::new(history);
     let mut backlog = Backlog::new(&image, trail.bytes, HistoryReader::new(history.clone()));
     for (number, entries) in std::mem::take(&mut trail.frames) {

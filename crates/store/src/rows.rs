@@ -5,12 +5,15 @@ use std::ops::RangeInclusive;
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{ChannelId, HistoryRow, PastHtlc};
 
-use quorum::Gap;
+use quorum::{Gap, RowKey};
 
 use crate::{Result, error::damaged};
 
 /// A row's commitment number and `seq`.
 pub(crate) type Place = (u64, u64);
+
+/// The key of the head, which names the log frame that the table reflects and then any gaps.
+pub(crate) const HEAD: &[u8] = &[0];
 
 pub(crate) const FIRST: Place = (0, 0);
 pub(crate) const LAST: Place = (u64::MAX, u64::MAX);
@@ -42,16 +45,18 @@ fn take_number(bytes: &mut &[u8]) -> Option<u64> {
     Some(bytes.split_off(..len)?.iter().fold(0, |number, byte| number << 8 | u64::from(*byte)))
 }
 
-/// The rows among these keys. The head's key lies before them all, and a key that is no row's after them.
+pub(crate) fn parse_key(key: &[u8]) -> Option<RowKey> {
+    let (channel, mut place) = key.split_first_chunk()?;
+    Some((ChannelId(u64::from_be_bytes(*channel)), (take_number(&mut place)?, take_number(&mut place)?)))
+}
+
+/// The rows among these keys. Keys shorter than a channel id lie before them all, and other keys that are no
+/// row's after them.
 pub(crate) fn gap(keys: &RangeInclusive<Vec<u8>>) -> Option<Gap> {
-    let row = |key: &[u8]| {
-        let (channel, mut place) = key.split_first_chunk()?;
-        Some((ChannelId(u64::from_be_bytes(*channel)), (take_number(&mut place)?, take_number(&mut place)?)))
-    };
-    let first = row(keys.start()).unwrap_or(Gap::EVERYTHING.first);
-    let end = match row(keys.end()) {
+    let first = parse_key(keys.start()).unwrap_or(Gap::EVERYTHING.first);
+    let end = match parse_key(keys.end()) {
         Some((channel, (number, seq))) => (channel, (number, seq + 1)),
-        None if keys.end().len() == 1 => return None,
+        None if keys.end().len() < size_of::<ChannelId>() => return None,
         None => Gap::EVERYTHING.end,
     };
     Some(Gap { first, end })

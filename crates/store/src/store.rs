@@ -17,6 +17,10 @@ use crate::{
 /// Writes that could wait for another's flush get their own beyond this.
 const MOST_UNFLUSHED_BYTES: usize = 64 << 10;
 
+/// A pruned channel's room comes back after a checkpoint. With too little traffic for one, it is made after this many
+/// calls of [`Store::tend`], which is a minute's worth.
+const TENDS_BEFORE_PRUNING: u32 = 300;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Sizes {
     pub segment_bytes: u64,
@@ -43,6 +47,7 @@ pub struct Store {
     pub(crate) witnessing: Option<Incarnation>,
     checkpoint_bytes: u64,
     urgent: bool,
+    tends_since_pruning: u32,
 }
 
 impl Store {
@@ -57,7 +62,18 @@ impl Store {
         // Replicas log the same changes, and should not all checkpoint at the same moment.
         let checkpoint_bytes = sizes.checkpoint_bytes - sizes.checkpoint_bytes / 16 * u64::from(replica % 8);
         let (upkeep, name) = (Arc::new(upkeep), name_of(&log.salt));
-        Self { log, witness, name, backlog, upkeep, replica, witnessing, checkpoint_bytes, urgent: true }
+        Self {
+            log,
+            witness,
+            name,
+            backlog,
+            upkeep,
+            replica,
+            witnessing,
+            checkpoint_bytes,
+            urgent: true,
+            tends_since_pruning: 0,
+        }
     }
 
     /// Flushes a random record first. It parts this life's chain from whatever an earlier life, or another
@@ -133,6 +149,8 @@ impl Store {
     /// damage calls for a checkpoint, it makes a flush due.
     pub fn tend(&mut self) -> Result<()> {
         self.upkeep.health.set_witness_failure(self.witness.restore().err());
+        self.tends_since_pruning =
+            if self.backlog.history.has_pruned() { self.tends_since_pruning + 1 } else { 0 };
         if self.owes_checkpoint() && !self.upkeep.is_due(Chore::Checkpoint) && !self.urgent {
             // The checkpoint's own frame must be a sound one.
             self.log.push(&(OPENED, [0u8; 32]));
@@ -164,6 +182,7 @@ impl Store {
 
     fn owes_checkpoint(&self) -> bool {
         self.backlog.has_every_record
+            || (self.tends_since_pruning >= TENDS_BEFORE_PRUNING && self.backlog.history.has_pruned())
             || self.upkeep.health.log_is_damaged()
             || self.upkeep.stored_history.head_is_outdated()
     }

@@ -12,12 +12,9 @@ use crate::{
     Error, Result,
     frame::Link,
     medium::{Edit, Order, Table},
-    rows,
+    rows::{self, HEAD},
     sealed::encode,
 };
-
-/// The key of the head, which names the log frame that the table reflects and then any gaps.
-const HEAD: &[u8] = &[0];
 
 /// Each adds a run to the table, which has room for only so many.
 const FLAWS_AT_A_TIME: usize = 64;

@@ -27,7 +27,7 @@ pub enum Chore {
     Segments,
     /// Commits the checkpoint that a flush has begun, and frees the log before it.
     Checkpoint,
-    /// Merges the tables' files.
+    /// Merges the records' files, moves history to the channels' own files, and deletes those of pruned channels.
     Compaction,
     /// Saves what is left of damaged history files, and leaves gaps for peers to fill.
     Salvage,
@@ -141,10 +141,25 @@ impl Upkeep {
             }
             Chore::Compaction => {
                 self.compaction_due.store(false, Ordering::Release);
-                self.stored_history.table.compact()?;
-                self.records.compact()
+                let history = &self.stored_history.table;
+                // Damage in the one must not hold up the other.
+                let of_records = self.records.compact();
+                if of_records
+                    .as_ref()
+                    .is_err_and(|error| !error.is_passing() && !matches!(error, Error::Damaged(_)))
+                {
+                    return of_records;
+                }
+                history.compact()?;
+                self.compaction_due.fetch_or(history.has_more_to_compact(), Ordering::AcqRel);
+                of_records
             }
-            Chore::Salvage => self.stored_history.salvage(),
+            Chore::Salvage => {
+                self.stored_history.salvage()?;
+                self.compaction_due
+                    .fetch_or(self.stored_history.table.has_more_to_compact(), Ordering::AcqRel);
+                Ok(())
+            }
             Chore::Reclaim => self.reclaim(),
         }
     }

@@ -17,7 +17,9 @@ use rustix::{
 };
 
 use super::{
-    FolderLock, create_folder, create_whole, lock_folder,
+    FolderLock, create_folder, create_whole,
+    history::{HistoryTable, ON_THE_WAY, YOUNG as HISTORY},
+    lock_folder,
     lsm::LsmTable,
     pace::Pace,
     reading::{BLOCK, Reading, Source, may_be_bad_sector},
@@ -36,7 +38,6 @@ const IDENTITY: &str = "identity";
 const IDENTITY_COPY: &str = "log/identity";
 const LOG: &str = "log";
 const RECORDS: &str = "records";
-const HISTORY: &str = "history";
 
 /// A file this far past the number of segments is somebody else's, and no sign that the others are missing.
 const MOST_MISSING_SEGMENTS: u32 = 64;
@@ -116,7 +117,7 @@ impl Folder {
         Ok(log)
     }
 
-    fn move_aside(&self, names: &[&str]) -> Result<()> {
+    fn move_aside(&self, names: &[&str]) -> Result<PathBuf> {
         let mut unused = (1..).map(|n| self.path.join(format!("damaged-{n}"))).filter(|path| !path.exists());
         let aside = unused.next().expect("the range has no end");
         for name in names {
@@ -128,7 +129,7 @@ impl Folder {
                 tracing::warn!("moved {} into {}", shown(&path).display(), shown(&aside).display());
             }
         }
-        Ok(())
+        Ok(aside)
     }
 
     fn reserve_path(&self, number: u32) -> PathBuf {
@@ -200,7 +201,7 @@ impl Disk for Folder {
 
     fn set_aside(&self) -> Result<()> {
         (*self.writing.lock(), *self.identity.lock()) = (None, None);
-        self.move_aside(&[IDENTITY, LOG, RECORDS, HISTORY])
+        self.move_aside(&[IDENTITY, LOG, RECORDS, HISTORY, ON_THE_WAY]).map(drop)
     }
 
     fn segment_count(&self) -> Result<u32> {
@@ -304,20 +305,11 @@ impl Disk for Folder {
     }
 
     fn open_table(&self, kind: TableKind) -> Result<Arc<dyn Table>> {
-        let name = match kind {
-            TableKind::Records => RECORDS,
-            TableKind::History => HISTORY,
-        };
-        let open = || LsmTable::open(self.root.clone(), name, kind, self.pace.clone());
-        match open() {
-            // An empty history has no head, so all of it counts as a gap.
-            Err(Error::Damaged(what)) if kind == TableKind::History => {
-                tracing::error!("the history cannot be opened: {what}");
-                self.move_aside(&[HISTORY])?;
-                Ok(Arc::new(open()?))
-            }
-            opened => Ok(Arc::new(opened?)),
-        }
+        let (root, pace) = (&self.root, &self.pace);
+        Ok(match kind {
+            TableKind::Records => Arc::new(LsmTable::open(root.clone(), RECORDS, kind, pace.clone())?),
+            TableKind::History => Arc::new(HistoryTable::open(root, pace, || self.move_aside(&[HISTORY]))?),
+        })
     }
 
     fn threads(&self) -> usize {

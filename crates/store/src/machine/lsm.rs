@@ -12,7 +12,6 @@ use std::{
 use lsm_tree::{
     AbstractTree, AnyTree, Cache, Config, Guard, InternalValue, SeqNo, SequenceNumberCounter, Slice,
     Table as EngineFile,
-    compaction::Leveled,
     config::{BlockSizePolicy, FilterPolicy, PinningPolicy, RestartIntervalPolicy},
 };
 use parking_lot::{Mutex, RwLock};
@@ -30,6 +29,7 @@ use crate::{
     Error, Result,
     error::{Doing, damaged, is_no_room, shown},
     medium::{Edit, Flaw, Order, Pacer, Patience, Remains, Salvage, Table, TableKind, Visitor},
+    parallel,
 };
 
 /// An empty file that stands for [`Flaw::LostFiles`] until it is discarded.
@@ -40,9 +40,6 @@ const CACHE_BYTES: u64 = 8 << 20;
 
 const FILE_BYTES: u64 = 16 << 20;
 
-/// History files that may overlap before they are merged. More means less rewriting and slower reads.
-const HISTORY_RUNS: u8 = 8;
-
 /// Records are merged when they have doubled, so each is written about twice. Below this size that saves
 /// too little at open to be worth the writes, except on a slow disk, where a quarter is worth it.
 const LEAST_RECORD_BYTES_TO_MERGE: u64 = 96 << 20;
@@ -51,8 +48,8 @@ const LEAST_RECORD_BYTES_TO_MERGE: u64 = 96 << 20;
 const RECORD_RUNS: usize = 48;
 
 /// With this many runs a commit waits for the merge. The engine counts runs in one byte.
-const MOST_RUNS: usize = 128;
-const MOST_RUNS_WHILE_DAMAGED: usize = 250;
+pub(super) const MOST_RUNS: usize = 128;
+pub(super) const MOST_RUNS_WHILE_DAMAGED: usize = 250;
 
 /// Files are written again together while they hold less than this, which is all the free room that it takes.
 const BYTES_REWRITTEN_AT_A_TIME: u64 = 4 << 20;
@@ -81,10 +78,8 @@ fn open_engine(
     writeback: &Writeback,
     (files, listed): (&SortedFiles, &[Listed]),
 ) -> Result<AnyTree> {
-    let mut lost = Vec::new();
-    for file in listed {
-        lost.extend(files.has_lost_its_index(file)?.then_some(file.id));
-    }
+    let if_lost = |file: &Listed| Ok(files.has_lost_its_index(file)?.then_some(file.id));
+    let lost = Vec::from_iter(parallel::map(super::threads(), listed, if_lost)?.into_iter().flatten());
     if !lost.is_empty() {
         create_whole(&path.join(LOST_FILES), |_| Ok(()))?;
         let Some(manifest) = Manifest::read(&files.root, path, Patience::Long)? else {
@@ -164,7 +159,7 @@ impl LsmTable {
     }
 
     /// Finds out whether a failed read of these keys is some file's fault.
-    fn explain(&self, tree: &AnyTree, keys: RangeInclusive<Slice>, error: lsm_tree::Error) -> Result<()> {
+    fn explain<T>(&self, tree: &AnyTree, keys: RangeInclusive<Slice>, error: lsm_tree::Error) -> Result<T> {
         let mut is_explained = false;
         for file in tree.current_version().iter_tables() {
             let Some(failure) = file.range(keys.clone()).find_map(|entry| entry.err()) else { continue };
@@ -239,30 +234,81 @@ impl LsmTable {
 
     fn merge_if_due(&self) -> lsm_tree::Result<()> {
         let (_merging, tree) = (self.merging.lock(), self.tree.read_recursive());
-        match self.kind {
-            TableKind::Records => {
-                let version = tree.current_version();
-                let (unmerged, all) = (version.l0().size(), tree.disk_space());
-                drop(version);
-                let slow = self.writeback.pace.disk_is_slow();
-                if records_have_grown(unmerged, all, slow) || tree.l0_run_count() >= RECORD_RUNS {
-                    tree.major_compact(FILE_BYTES, NEWEST)?;
-                }
-            }
-            TableKind::History => {
-                let strategy =
-                    Leveled::default().with_l0_threshold(HISTORY_RUNS).with_table_target_size(FILE_BYTES);
-                let strategy = Arc::new(strategy);
-                loop {
-                    let before = tree.current_version().id();
-                    tree.compact(strategy.clone(), NEWEST)?;
-                    if tree.current_version().id() == before {
-                        break;
-                    }
-                }
-            }
+        let version = tree.current_version();
+        let (unmerged, all) = (version.l0().size(), tree.disk_space());
+        drop(version);
+        let slow = self.writeback.pace.disk_is_slow();
+        if records_have_grown(unmerged, all, slow) || tree.l0_run_count() >= RECORD_RUNS {
+            tree.major_compact(FILE_BYTES, NEWEST)?;
         }
         Ok(())
+    }
+
+    pub fn runs(&self) -> usize {
+        self.tree.read_recursive().l0_run_count()
+    }
+
+    pub fn file_ids(&self) -> Vec<u64> {
+        self.tree.read_recursive().current_version().iter_tables().map(EngineFile::id).collect()
+    }
+
+    /// The keys from `first` through `last` as of this instant. It ends after an error.
+    pub fn entries<'a>(
+        &'a self,
+        first: &[u8],
+        last: &[u8],
+        order: Order,
+    ) -> impl Iterator<Item = Result<(Slice, Slice)>> + use<'a> {
+        let (tree, keys) = (self.tree.read_recursive(), Slice::from(first)..=Slice::from(last));
+        let mut range = Some(tree.range(first..=last, NEWEST, None));
+        std::iter::from_fn(move || {
+            let entries = range.as_mut()?;
+            let entry = match self.has_noted(Flaw::LostFiles) {
+                true => damaged(format!("{} has lost files", shown(&self.path).display())),
+                false => order
+                    .next(entries)?
+                    .into_inner()
+                    .or_else(|error| self.explain(&tree, keys.clone(), error)),
+            };
+            Some(entry.inspect_err(|_| range = None))
+        })
+    }
+
+    /// Drops these files, durably, and gives their room back at a pace.
+    pub fn drop_files(&self, ids: &[u64]) -> Result<()> {
+        let open = |id: &u64| OpenOptions::new().write(true).open(self.writeback.folder.join(id.to_string()));
+        let opened: Vec<_> = ids.iter().flat_map(open).collect();
+        self.reopen_without(ids)?;
+        opened.iter().for_each(|file| _ = self.writeback.pace.free_in_steps(file));
+        Ok(())
+    }
+
+    /// Drops the files that hold only keys before this one, without opening the others again.
+    pub fn drop_files_before(&self, key: &[u8]) -> Result<()> {
+        self.replacing_files(|| {
+            let tree = self.tree.read_recursive();
+            tree.drop_range(..key)?;
+            // The engine keeps the older versions, and so their files, until a merge that will never come.
+            tree.get_version_history_lock().maintenance(&self.path, NEWEST)
+        })
+    }
+
+    /// Gives back the room of the files that `work` replaces, at a pace.
+    fn replacing_files(&self, work: impl FnOnce() -> lsm_tree::Result<()>) -> Result<()> {
+        // Holding the old version keeps the engine from deleting them.
+        let before = self.tree.read_recursive().current_version();
+        let done = self.merged(work());
+        let kept = BTreeSet::from_iter(self.file_ids());
+        let replaced: Vec<_> =
+            before.iter_tables().filter(|file| !kept.contains(&file.id())).cloned().collect();
+        drop(before);
+        for file in replaced {
+            let opened = OpenOptions::new().write(true).open(&*file.path);
+            drop(file);
+            // Only the pace is at stake: closing the file frees whatever is left.
+            _ = opened.and_then(|file| self.writeback.pace.free_in_steps(&file));
+        }
+        self.tidy_after(done)
     }
 
     /// The entries of a file that no other file has a newer version of.
@@ -286,7 +332,7 @@ impl LsmTable {
     }
 }
 
-fn every_key() -> RangeInclusive<Vec<u8>> {
+pub(super) fn every_key() -> RangeInclusive<Vec<u8>> {
     Vec::new()..=vec![u8::MAX; 32]
 }
 
@@ -298,23 +344,15 @@ impl Table for LsmTable {
     fn commit(&self, edits: &mut dyn Iterator<Item = Result<Edit>>) -> Result<()> {
         // A merge cannot get past damage until a commit has replaced it.
         let most_runs = if self.has_flaws() { MOST_RUNS_WHILE_DAMAGED } else { MOST_RUNS };
-        if self.tree.read_recursive().l0_run_count() >= most_runs {
+        if self.kind == TableKind::Records && self.runs() >= most_runs {
             self.compact()?;
         }
         self.tidy_after(self.ingest(edits))
     }
 
     fn scan(&self, first: &[u8], last: &[u8], order: Order, visit: &mut Visitor<'_>) -> Result<()> {
-        let tree = self.tree.read_recursive();
-        if self.has_noted(Flaw::LostFiles) {
-            return damaged(format!("{} has lost files", shown(&self.path).display()));
-        }
-        let mut range = tree.range(first..=last, NEWEST, None);
-        while let Some(entry) = order.next(&mut range) {
-            let (key, value) = match entry.into_inner() {
-                Ok(entry) => entry,
-                Err(error) => return self.explain(&tree, Slice::from(first)..=Slice::from(last), error),
-            };
+        for entry in self.entries(first, last, order) {
+            let (key, value) = entry?;
             if !visit(&key, &value)? {
                 break;
             }
@@ -351,10 +389,10 @@ impl Table for LsmTable {
 
     fn salvage(&self, flaw: Flaw) -> Result<Salvage> {
         let file = match flaw {
-            Flaw::Manifest => None,
             Flaw::LostFiles => return Ok(Salvage { entries: Vec::new(), lost: vec![every_key()] }),
             // If it is gone, a merge has read all of it, or it is among the lost files.
             Flaw::File(id) => self.file(id),
+            _ => None,
         };
         let found = file.map(|file| self.files.salvage(&file)).transpose()?.unwrap_or_default();
         Ok(Salvage { entries: found.entries.into_iter().map(edit_of).collect(), lost: found.lost })
@@ -389,11 +427,11 @@ impl Table for LsmTable {
         let mut files = Vec::new();
         for flaw in flaws {
             match flaw {
-                Flaw::Manifest => {}
                 Flaw::LostFiles => {
                     fs::remove_file(self.path.join(LOST_FILES)).doing("tidy", &self.path)?;
                 }
                 Flaw::File(id) => files.push(*id),
+                _ => {}
             }
             self.flaws.lock().0.retain(|known| known != flaw || matches!(known, Flaw::File(_)));
         }
@@ -451,21 +489,7 @@ impl Table for LsmTable {
     }
 
     fn compact(&self) -> Result<()> {
-        // Holding the old version keeps the engine from deleting the files that the merge replaces.
-        let before = self.tree.read_recursive().current_version();
-        let merged = self.merged(self.merge_if_due());
-        let after = self.tree.read_recursive().current_version();
-        let kept: BTreeSet<_> = after.iter_tables().map(EngineFile::id).collect();
-        let replaced: Vec<_> =
-            before.iter_tables().filter(|file| !kept.contains(&file.id())).cloned().collect();
-        drop((before, after));
-        for file in replaced {
-            let opened = OpenOptions::new().write(true).open(&*file.path);
-            drop(file);
-            // Only the pace is at stake: closing the file frees whatever is left.
-            _ = opened.and_then(|file| self.writeback.free_in_steps(&file));
-        }
-        self.tidy_after(merged)
+        self.replacing_files(|| self.merge_if_due())
     }
 }
 

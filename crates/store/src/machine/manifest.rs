@@ -64,6 +64,18 @@ impl Manifest {
         self.levels.iter().flatten().flatten().copied()
     }
 
+    pub fn has_merged_files(&self) -> bool {
+        self.levels.iter().skip(1).flatten().any(|run| !run.is_empty())
+    }
+
+    /// For a table with no files left.
+    pub fn remove(root: &Root, table: &Path) -> Result<()> {
+        let manifest = Self::read(root, table, Patience::Brief)?;
+        fs::remove_file(table.join(CURRENT)).doing("tidy", table)?;
+        _ = manifest.map(|manifest| fs::remove_file(table.join(format!("v{}", manifest.number))));
+        Ok(())
+    }
+
     /// Atomic and durable. The engine deletes the files when it is next opened.
     pub fn write_without(mut self, table: &Path, dropped: &[u64]) -> Result<()> {
         for runs in &mut self.levels {

@@ -2,6 +2,7 @@
 
 mod flaws;
 mod folder;
+mod history;
 mod lsm;
 mod manifest;
 mod pace;

@@ -1,7 +1,9 @@
 //! Keeps background writes from queueing ahead of the log's flushes.
 
 use std::{
+    fs::File,
     io,
+    os::unix::fs::MetadataExt,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed},
@@ -12,6 +14,8 @@ use std::{
 /// Background writers flush a chunk at a time: the most that a log flush finds ahead of it from each.
 pub(super) const LEAST_CHUNK: usize = 256 << 10;
 const MOST_CHUNK: usize = 8 << 20;
+
+const CHUNKS_FREED_AT_A_TIME: u64 = 16;
 
 /// With the least chunk, about 90 MB/s: three times what checkpoints write at 30,000 updates a second.
 const PAUSE: Duration = Duration::from_millis(2);
@@ -61,6 +65,19 @@ impl Pace {
         self.learn(start.elapsed());
         if !self.0.hurry.load(Relaxed) {
             std::thread::sleep(PAUSE);
+        }
+        Ok(())
+    }
+
+    /// Gives back a deleted file's space. All at once, the discards would hold up the log for milliseconds.
+    pub fn free_in_steps(&self, file: &File) -> io::Result<()> {
+        let found = file.metadata()?;
+        // With a name left, a reader is still using it.
+        let mut left = if found.nlink() == 0 { found.len() } else { 0 };
+        while left > 0 {
+            left = left.saturating_sub(CHUNKS_FREED_AT_A_TIME * self.chunk() as u64);
+            file.set_len(left)?;
+            self.flush(|| file.sync_all())?;
         }
         Ok(())
     }

@@ -4,15 +4,12 @@
 use std::{
     fs::{self, File},
     io::{self, ErrorKind},
-    os::unix::fs::MetadataExt,
     path::PathBuf,
 };
 
 use lsm_tree::compaction::{CompactionFilter, Factory, ItemAccessor, Verdict, filter::Context};
 
 use super::pace::Pace;
-
-const CHUNKS_FREED_AT_A_TIME: u64 = 16;
 
 #[derive(Clone)]
 pub(super) struct Writeback {
@@ -32,19 +29,6 @@ pub(super) struct Meter {
 }
 
 impl Writeback {
-    /// Gives back a deleted file's space. All at once, the discards would hold up the log for milliseconds.
-    pub fn free_in_steps(&self, file: &File) -> io::Result<()> {
-        let found = file.metadata()?;
-        // With a name left, a reader is still using it.
-        let mut left = if found.nlink() == 0 { found.len() } else { 0 };
-        while left > 0 {
-            left = left.saturating_sub(CHUNKS_FREED_AT_A_TIME * self.pace.chunk() as u64);
-            file.set_len(left)?;
-            self.pace.flush(|| file.sync_all())?;
-        }
-        Ok(())
-    }
-
     pub fn meter(&self) -> Meter {
         Meter { writeback: self.clone(), uncounted: 0, growing: Vec::new(), next_name: None }
     }

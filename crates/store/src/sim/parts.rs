@@ -7,6 +7,7 @@ use std::{
     sync::Arc,
 };
 
+use channel::ChannelId;
 use parking_lot::Mutex;
 use rand::Rng;
 
@@ -18,6 +19,7 @@ use crate::{
         Disk, Edit, Flaw, Order, Pacer, Patience, Remains, Salvage, Sectors, Space, Table, TableKind,
         Visitor, WitnessMemory,
     },
+    rows,
 };
 
 #[derive(Clone)]
@@ -244,6 +246,18 @@ impl Table for TableHandle {
         })?;
         noted.clear();
         Ok(())
+    }
+
+    fn prune(&self, channels: &[ChannelId]) {
+        let state = &mut *self.state.lock();
+        let FakeTable { entries, unreadable } = &mut state.files.tables[self.index];
+        for channel in channels {
+            let keys = rows::key(*channel, rows::FIRST)..=rows::key(*channel, rows::LAST);
+            if entries.range(keys.clone()).next().is_some() {
+                Arc::make_mut(entries).retain(|key, _| !keys.contains(key));
+                unreadable.retain(|key| !keys.contains(key));
+            }
+        }
     }
 
     fn bytes(&self) -> u64 {

@@ -1,3 +1,4 @@
+mod ageing;
 mod crashes;
 mod files;
 mod full;

@@ -18,7 +18,7 @@ use crate::{
     values::value,
 };
 
-fn flip(file: &Path, at: u64) {
+pub fn flip(file: &Path, at: u64) {
     let (file, mut byte) = (OpenOptions::new().read(true).write(true).open(file).unwrap(), [0]);
     file.read_exact_at(&mut byte, at).unwrap();
     file.write_all_at(&[byte[0] ^ 1], at).unwrap();

@@ -1,0 +1,185 @@
+//! Packs rows into pages, and adds those to the channels' files.
+
+use std::{
+    fs::{File, OpenOptions},
+    iter::Peekable,
+    os::unix::fs::FileExt,
+    sync::Arc,
+};
+
+use channel::ChannelId;
+use quorum::Place;
+
+use super::{
+    archive::{Archive, file_name},
+    catalog::Run,
+    page::{Address, Draft, HTLC_BYTES, PAGE},
+    runs::{Row, merged},
+};
+use crate::{
+    Result,
+    error::{Doing, damaged},
+    medium::{Edit, Order},
+    rows::{self, LAST},
+};
+
+/// What becomes of a channel's last rows, which do not fill a page.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Remainder {
+    /// They are handed back to wait for more.
+    Kept,
+    Padded,
+}
+
+/// Takes rows in the order of their keys. Readers see none of its pages before [`Mover::publish`].
+pub(super) struct Mover<'a> {
+    archive: &'a Archive,
+    remainder: Remainder,
+    filling: Option<Filling<'a>>,
+    /// Not yet in the catalog.
+    added: Vec<(ChannelId, Run)>,
+    pub kept: Vec<Edit>,
+    pub kept_bytes: usize,
+}
+
+/// The channel whose rows are coming.
+struct Filling<'a> {
+    channel: ChannelId,
+    /// The archive's rows. Replay, mending and a move that was cut short all bring some again.
+    held: Peekable<Box<dyn Iterator<Item = Result<Row>> + 'a>>,
+    /// The pages that have been sealed.
+    run: Option<Run>,
+    file: Option<File>,
+    unwritten: Vec<u8>,
+    draft: Draft,
+    /// The rows that end in the draft.
+    drafted: Vec<Edit>,
+}
+
+impl<'a> Mover<'a> {
+    pub fn new(archive: &'a Archive, remainder: Remainder) -> Self {
+        Self { archive, remainder, filling: None, added: Vec::new(), kept: Vec::new(), kept_bytes: 0 }
+    }
+
+    pub fn push(&mut self, key: &[u8], row: &[u8]) -> Result<()> {
+        let Some((channel, place)) = rows::parse_key(key).filter(|_| row.len().is_multiple_of(HTLC_BYTES))
+        else {
+            return damaged("a history row is malformed");
+        };
+        if self.filling.as_ref().is_none_or(|filling| filling.channel != channel) {
+            self.end_channel()?;
+            if self.archive.is_pruned(channel) {
+                return Ok(());
+            }
+        }
+        let archive = self.archive;
+        let filling = self.filling.get_or_insert_with(|| Filling::new(archive, channel, place));
+        if filling.holds(place)? {
+            return Ok(());
+        }
+        filling.run.get_or_insert_with(|| archive.shelf(channel).room_for(place));
+        let mut done = 0;
+        while let Some(more) = filling.draft.add(place, row, done) {
+            filling.seal_page();
+            done = more;
+        }
+        if self.remainder == Remainder::Kept {
+            filling.drafted.push((key.to_vec(), Some(row.to_vec())));
+        }
+        if filling.unwritten.len() >= archive.pace.chunk() { self.write() } else { Ok(()) }
+    }
+
+    /// Flushes the pages that have been sealed.
+    fn write(&mut self) -> Result<()> {
+        let Some(Filling { channel, run: Some(run), file, unwritten, .. }) = &mut self.filling else {
+            return Ok(());
+        };
+        if unwritten.is_empty() {
+            return Ok(());
+        }
+        let path = self.archive.root.pinned(file_name(*channel, run.file));
+        self.added.pop_if(|(last, _)| last == channel);
+        self.added.push((*channel, run.clone()));
+        let file = match file {
+            Some(file) => file,
+            None => {
+                self.archive.create_folder()?;
+                let opened = OpenOptions::new().write(true).create(true).truncate(false).open(&path);
+                file.insert(opened.doing("open", &path)?)
+            }
+        };
+        let offset = run.pages.end * PAGE as u64 - unwritten.len() as u64;
+        file.write_all_at(unwritten, offset).doing("write", &path)?;
+        unwritten.clear();
+        self.archive.pace.flush(|| file.sync_data()).doing("flush", &path)
+    }
+
+    pub fn end_channel(&mut self) -> Result<()> {
+        let Some(filling) = &mut self.filling else { return Ok(()) };
+        if self.remainder == Remainder::Kept && filling.draft.starts_with_a_row() {
+            self.kept_bytes += filling.drafted.iter().flat_map(|(_, row)| row).map(Vec::len).sum::<usize>();
+            self.kept.append(&mut filling.drafted);
+        } else if !filling.draft.is_empty() {
+            filling.seal_page();
+        }
+        self.write()?;
+        self.filling = None;
+        Ok(())
+    }
+
+    /// Lists the new pages in the catalog, with whatever else `unmoved` says there.
+    pub fn publish(&mut self, unmoved: impl FnOnce(&mut Option<Vec<u8>>)) -> Result<()> {
+        self.end_channel()?;
+        // After a failure from here on, either copy of the catalog may list them.
+        let added = std::mem::take(&mut self.added);
+        if added.is_empty() && self.remainder == Remainder::Kept {
+            return Ok(());
+        }
+        self.archive.edit(|catalog| {
+            for (channel, run) in added {
+                Arc::make_mut(catalog.shelves.entry(channel).or_default()).add(run);
+            }
+            unmoved(&mut catalog.unmoved);
+        })
+    }
+
+    /// After a failure. On a full disk, pages that no catalog lists must not keep the last of the room.
+    pub fn take_back(self) {
+        for (channel, run) in self.added {
+            let file =
+                OpenOptions::new().write(true).open(self.archive.root.pinned(file_name(channel, run.file)));
+            _ = file.and_then(|file| file.set_len(run.pages.start * PAGE as u64));
+        }
+    }
+}
+
+impl<'a> Filling<'a> {
+    fn new(archive: &'a Archive, channel: ChannelId, from: Place) -> Self {
+        let held: Box<dyn Iterator<Item = _>> =
+            Box::new(merged(archive.readers(channel, from..=LAST, Order::Ascending), Order::Ascending));
+        let (run, file, unwritten, draft, drafted) = Default::default();
+        Self { channel, held: held.peekable(), run, file, unwritten, draft, drafted }
+    }
+
+    fn holds(&mut self, place: Place) -> Result<bool> {
+        while let Some(row) = self.held.next_if(|row| !matches!(row, Ok((held, _)) if *held > place)) {
+            if row?.0 == place {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn seal_page(&mut self) {
+        let (run, draft) =
+            (self.run.as_mut().expect("a row has chosen the run"), std::mem::take(&mut self.draft));
+        run.last = draft.last();
+        self.unwritten.extend(draft.seal(Address {
+            channel: self.channel,
+            file: run.file,
+            page: run.pages.end,
+        }));
+        run.pages.end += 1;
+        self.drafted.clear();
+    }
+}
