@@ -11,6 +11,7 @@ use quorum::Channel;
 use quorumwatch_claims::{Engine, Reserve, close_cost};
 use simchain::{Chain, NodeSettings};
 
+use crate::cheats::revoked;
 use crate::reserve::{flooded_until, unclaimed};
 use crate::world::World;
 
@@ -114,6 +115,27 @@ studies! {
     coins_for_one_block_with_a_zone_down: Study { coins: 2500, down: &[0, 1], ..MASS_CLOSE },
     coins_for_half_a_block: Study { coins: 1000, coin_sat: 1_000_000, ..MASS_CLOSE },
     coins_when_the_urgent_come_last: Study { coins: 100, closes: &[(200, 6), (100, 1)], ..MASS_CLOSE },
+}
+
+/// 1,000 cheats, half of which race us with their HTLC transactions. Fees rise tenfold after the block that confirms them.
+#[test]
+#[ignore = "a measurement"]
+fn bids_for_a_mass_cheat_with_a_lagging_estimate() {
+    let mut world = World::on(Chain::without_script_checks(), &[Reserve::COIN_SAT; 1100]);
+    let node = NodeSettings { estimate_lag: 3, relay_ms: 2000, ..NodeSettings::default() };
+    quorum::replicas().for_each(|replica| world.chain.set_node(replica, node));
+    let ids = Vec::from_iter((0..1000).map(|_| revoked(&mut world, 2)));
+    let cheats = Vec::from_iter(ids.iter().map(|id| world.publish(*id, 1)));
+    world.chain.mine();
+    cheats[500..].iter().for_each(|cheat| world.give_to_miner(cheat.second_stage(world.height(), true)));
+    world.set_fees(20, 1);
+    let mut blocks = 0;
+    while blocks < MAX_BLOCKS && !cheats.iter().all(|cheat| world.is_punished(&cheat.tx)) {
+        world.wait(BLOCK_GAP_MS);
+        world.chain.mine();
+        blocks += 1;
+    }
+    println!("\nmass cheat: punished in {blocks} blocks, for {} sat", world.fees_and_anchors().0);
 }
 
 /// 200 channels with 483 HTLCs each fill 20 blocks.
