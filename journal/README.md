@@ -37,8 +37,9 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | --- | --- | --- |
 | [fee-bumping](fee-bumping.md) | A small premium that rises with the deadline and our backlog | 10,000 closes in time at 1.28 times the going rate, against 7.85 for a climb to the budget |
 | [budgets](budgets.md) | Budgets follow what we would lose, and bids the last block | On stale estimates, 1.42 times the least fee, against 2.55 for a blind climb |
+| [overpaying](overpaying.md) | No claim pays more than it can save, and a channel's HTLCs share one budget | A cheater's bluff costs 1,517 sat, against 8,001,011 |
 | [fee-coins](fee-coins.md) | One address, with coins shared out among the replicas that are up | With a zone down no close was late, against 6,426 with fixed shares |
-| [mempool](mempool.md) | Patrol the mempool, regroup around rivals, and share what was sent | A contested penalty takes 1 block, against 8 |
+| [mempool](mempool.md) | Watch the mempool, regroup around rivals, and share what was sent | A contested penalty takes 1 block, against 8 |
 | [doubting-the-node](doubting-the-node.md) | Doubt in a Bitcoin node stops only what cannot be undone | With slow look-ups 10 of 10 cheats are punished, against none |
 | [slowness](slowness.md) | Work ends for want of a majority or an answer, and never at a fixed time | 250 large channels froze in 1 s and 30 MB, against 54 in 60 s and 3.5 GB |
 | [alarms](alarms.md) | An alarm waits for its evidence, not for a timer | No false alarm in 20,000 seeds, against 3 in 5,000 |

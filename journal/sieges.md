@@ -93,9 +93,9 @@ One block shows the jump in fees before the closes are ordered. Without it nothi
 With blocks 5 s apart and 2 s of relay, a replica has 3 s to sign its raises, so the run measures the machine as much as the rule. In the
 first two, over 3,000 claims were raised from 87 to 88 sat/vB, which gains nothing. That waste is still there.
 
-## Open: scattering gives up the joint budget against an unseen pin
+## Scattering gave up the joint budget against an unseen pin
 
-Seeds 41079 and 237099 of a million (at 5ef8401) fail "nothing is lost within the budget". The judge is right, and the engine is not mended.
+Seeds 41079 and 237099 of a million (at 5ef8401) fail "nothing is lost within the budget". The judge is right. [One budget](overpaying.md#one-budget-against-a-hidden-pin) has since mended it.
 
 In both, the peer gives only the miner one preimage claim of 83,433 vB on all 25 HTLCs of our commitment. It pays 158,486 and 237,729 sat.
 After a skipped block `scatter_pinned` sets the larger HTLCs apart, one each, and nothing joins them again. Each part climbs to its own
