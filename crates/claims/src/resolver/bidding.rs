@@ -207,7 +207,7 @@ fn rival_limit(claim: &Claim, urgency: &Urgency, opening_rate: FeeRate, going_ra
 }
 
 impl Bid {
-    /// A penalty stays a tenth above `others`, the highest opening rate of our other claims.
+    /// A penalty that can pay the going rate stays a tenth above `others`, the highest opening rate of our other claims.
     pub fn new(
         claim: &Claim,
         market: &Market,
@@ -219,7 +219,7 @@ impl Bid {
         let price = Price::of(claim, market, &urgency);
         let Price { going_rate, next_block, heeds_block, is_priced_out, .. } = price;
         let follows_block = market.is_corrected() && heeds_block;
-        let above = if claim.is_penalty { scaled(others, 1100) } else { FeeRate::ZERO };
+        let above = if claim.is_penalty && !is_priced_out { scaled(others, 1100) } else { FeeRate::ZERO };
         let opening_rate = believed(
             urgency.opening_rate(claim, going_rate, follows_block).max(above),
             claim,

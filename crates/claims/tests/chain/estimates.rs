@@ -91,6 +91,21 @@ fn dear_blocks_set_no_fee_for_a_claim_that_can_wait() {
     }
 }
 
+/// The close has one block left, and so follows the dear one.
+#[test]
+fn a_penalty_that_cannot_follow_a_dear_block_does_not_chase_a_close_that_does() {
+    let mut world = world_of(node(100, 144, true));
+    let id = world.open();
+    let cheat = cheat_with(&mut world, &[20_000; 5]);
+    world.set_fees(1_000, 1);
+    world.chain.mine();
+    world.close(&[id], 1);
+    world.wait(1000);
+    let vout = cheat.output.iter().position(|output| output.value.to_sat() == 20_000).unwrap() as u32;
+    let penalty = world.chain.mempool_spender(OutPoint::new(cheat.compute_txid(), vout)).unwrap();
+    assert!(world.chain.mempool_entry(penalty).unwrap().fees.base.to_sat() < 5_000);
+}
+
 /// Those whose estimate is right when a block comes must still say what the block paid.
 #[test]
 fn a_block_corrects_the_median_though_some_nodes_estimated_it_well() {
