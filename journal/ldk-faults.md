@@ -68,12 +68,13 @@ has none. So the writer got a reserve beyond its limit, inside what replicas hav
 
 ## What the storm found
 
-The gentler examples passed throughout. The storm failed three ways in its first 150 kills.
+The gentler examples passed throughout. The storm failed in four ways.
 
 | after | fault | fix |
 | --- | --- | --- |
 | 15 kills | A retry got a secret just after the commit and before LDK had heard of it, so the revocation overtook a commitment, and the peer closed | A new commitment's secret waits for LDK's first call too |
 | 3 and 53 kills | A debug build of LDK panicked on an action in its own manager, at every start | The action is saved as one that LDK skips |
-| 16 kills | The zero-conf opening above | |
+| 16 kills | The zero-conf opening above | The first step waits for the monitor |
+| 94 kills | An honest peer reconnected while a signature was deferred and a monitor was being written. LDK sent the commitment on the retry, still meant to send it after the write, and closed on the peer's revocation | After a reconnect, a retry gets no signature until LDK has made a first call |
 
 Its peers do not deny having a signature. After a start the guard has to fetch that again, and LDK closes the channel if the revocation comes first, which only a liar can bring about.

@@ -20,6 +20,7 @@ use crate::{
     adopted::Adopted,
     announcing::Announcing,
     cluster::Cluster,
+    connections::Connections,
     contested::Contested,
     convert::LdkChannelId,
     directory::Directory,
@@ -47,6 +48,7 @@ pub(crate) struct Desk {
     pub may_sign: watch::Sender<bool>,
     pub contested: Mutex<Contested>,
     pub adopted: Mutex<Adopted>,
+    pub connections: Connections,
     pub announcing: Announcing,
     pub forwarding: Mutex<Forwarding>,
     pub directory: Mutex<Directory>,
@@ -99,7 +101,7 @@ impl Desk {
         if_behind: IfBehind,
     ) -> Arc<Self> {
         let (inbound, barrier, may_sign, contested, adopted, channels, by_funding) = Default::default();
-        let (announcing, forwarding, directory) = Default::default();
+        let (connections, announcing, forwarding, directory) = Default::default();
         Arc::new(Self {
             cluster,
             store,
@@ -111,6 +113,7 @@ impl Desk {
             may_sign,
             contested,
             adopted,
+            connections,
             announcing,
             forwarding,
             directory,

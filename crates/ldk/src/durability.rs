@@ -8,15 +8,21 @@
 
 use std::cell::Cell;
 
+use bitcoin::secp256k1::PublicKey;
+
 thread_local! {
-    static IS_RETRYING: Cell<bool> = const { Cell::new(false) };
+    static RETRYING_FOR: Cell<Option<PublicKey>> = const { Cell::new(None) };
 }
 
-/// Marks whatever LDK asks of its signers during `wake` as a retry.
-pub(crate) fn retrying(wake: impl FnOnce()) {
-    IS_RETRYING.set(true);
+/// Marks whatever LDK asks of its signers during `wake` as a retry, on a channel with that peer.
+pub(crate) fn retrying(peer: PublicKey, wake: impl FnOnce()) {
+    RETRYING_FOR.set(Some(peer));
     wake();
-    IS_RETRYING.set(false);
+    RETRYING_FOR.set(None);
+}
+
+pub(crate) fn retrying_for() -> Option<PublicKey> {
+    RETRYING_FOR.get()
 }
 
 /// Who persists the node's monitors.
@@ -39,7 +45,7 @@ pub(crate) enum Call {
 
 impl Persister {
     pub fn this_call(self) -> Call {
-        if IS_RETRYING.get() { Call::Retry } else { Call::First(self) }
+        if retrying_for().is_some() { Call::Retry } else { Call::First(self) }
     }
 }
 

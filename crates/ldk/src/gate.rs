@@ -21,14 +21,18 @@ const PATIENCE: Duration = Duration::from_secs(2);
 pub struct PeerGate(pub(crate) Arc<Desk>);
 
 impl BaseMessageHandler for PeerGate {
-    fn peer_connected(&self, _: PublicKey, _: &Init, _: bool) -> Result<(), ()> {
+    fn peer_connected(&self, peer: PublicKey, _: &Init, _: bool) -> Result<(), ()> {
         if !*self.0.may_sign.borrow() {
             return Err(());
         }
-        self.0.cluster.block_on_within(PATIENCE, self.0.cluster.writer.confirm()).map_err(drop)
+        self.0.cluster.block_on_within(PATIENCE, self.0.cluster.writer.confirm()).map_err(drop)?;
+        self.0.connections.connected(peer);
+        Ok(())
     }
 
-    fn peer_disconnected(&self, _: PublicKey) {}
+    fn peer_disconnected(&self, peer: PublicKey) {
+        self.0.connections.disconnected(peer);
+    }
 
     fn get_and_clear_pending_msg_events(&self) -> Vec<MessageSendEvent> {
         Vec::new()

@@ -195,7 +195,8 @@ impl Guard {
             let channels = cm.list_channels();
             self.desk.compare_with(&channels);
             *self.desk.directory.lock() = Directory::of(&channels);
-            durability::retrying(|| cm.signer_unblocked(None));
+            // No peer has connected, so no secret or signature is owed, but an opening may lack a point.
+            cm.signer_unblocked(None);
             if let Some(commits) = &self.commits {
                 // So a manager that an older release saved with a repeated claim is mended.
                 commits.staged.lock().is_urgent = true;
@@ -227,7 +228,7 @@ impl Guard {
         }
         for name in &unread.answered {
             if let Some(peer) = peer_of(name) {
-                durability::retrying(|| manager.signer_unblocked(Some((peer, name.0))));
+                durability::retrying(peer, || manager.signer_unblocked(Some((peer, name.0))));
             }
         }
         for name in &unread.stalled {

@@ -10,6 +10,7 @@ use client::Saved;
 
 use crate::{
     behind::Age,
+    connections::Moment,
     convert::{self, LdkName},
     durability::{Call, Durability, Progress},
     keys::Points,
@@ -79,6 +80,8 @@ pub(crate) struct Ledger {
     /// The outbox's commitment has yet to be saved, or sent again for its secret.
     pub holder_is_unsaved: bool,
     pub durability: Durability,
+    /// When LDK last asked for a secret or a signature, other than in a retry.
+    pub first_call_at: Moment,
     /// Once our first commitment is saved, LDK sends `funding_signed` or `channel_ready` without waiting for the
     /// monitor, and the peer may use the channel. So that step waits until a standby would find the monitor.
     pub awaits_first_monitor: bool,

@@ -17,7 +17,7 @@ use crate::{node::Node, signing::Signing};
 pub struct Mail {
     pub greeting: Option<ChannelReestablish>,
     pub revocation: Option<RevokeAndACK>,
-    pub update: Option<CommitmentUpdate>,
+    pub updates: Vec<CommitmentUpdate>,
 }
 
 /// Lets the node finish its writes, if it has a disk, and takes what it would send.
@@ -28,7 +28,7 @@ pub fn collect(node: &Node<impl Signing>) -> Result<Mail> {
             match event {
                 MessageSendEvent::SendChannelReestablish { msg, .. } => mail.greeting = Some(msg),
                 MessageSendEvent::SendRevokeAndACK { msg, .. } => mail.revocation = Some(msg),
-                MessageSendEvent::UpdateHTLCs { updates, .. } => mail.update = Some(updates),
+                MessageSendEvent::UpdateHTLCs { updates, .. } => mail.updates.push(updates),
                 _ => {}
             }
         }
@@ -37,15 +37,23 @@ pub fn collect(node: &Node<impl Signing>) -> Result<Mail> {
     Ok(mail)
 }
 
+fn init_of(node: &Node<impl Signing>) -> Init {
+    Init { features: node.manager.init_features(), networks: None, remote_network_address: None }
+}
+
 pub fn greet(node: &Node<impl Signing>, peer: &Node<impl Signing>) -> Result<ChannelReestablish> {
-    let init = Init { features: peer.manager.init_features(), networks: None, remote_network_address: None };
-    node.manager.peer_connected(peer.id(), &init, false).ok().context("the peer was turned away")?;
+    node.manager.peer_connected(peer.id(), &init_of(peer), false).ok().context("the peer was turned away")?;
     collect(node)?.greeting.context("the node sent no channel_reestablish")
 }
 
 /// Connects a peer that has one channel with B, and returns its greeting, which B has yet to get.
 pub fn connect(peer: &Node<KeysManager>, b: &Node<Guard>) -> Result<ChannelReestablish> {
     let greeting = greet(peer, b)?;
+    b.signing
+        .peer_gate()
+        .peer_connected(peer.id(), &init_of(peer), false)
+        .ok()
+        .context("B has shut its gate")?;
     peer.manager.handle_channel_reestablish(b.id(), &greet(b, peer)?);
     Ok(greeting)
 }
@@ -60,4 +68,5 @@ pub fn rehearse(peer: &Node<KeysManager>, b: &Node<Guard>) -> Result<ChannelRees
 pub fn hang_up(peer: &Node<KeysManager>, b: &Node<Guard>) {
     peer.manager.peer_disconnected(b.id());
     b.manager.peer_disconnected(peer.id());
+    b.signing.peer_gate().peer_disconnected(peer.id());
 }

@@ -29,7 +29,7 @@ fn repeat_a_fulfil(world: &mut World<Guard>, has_handler: bool) -> Result<(Path,
     // The second comes while the claim is still being saved.
     for _ in 0..2 {
         world.b().manager.handle_channel_reestablish(c, &by_hand::connect(&world.c, world.b())?);
-        let mut update = by_hand::collect(&world.c)?.update.context("C has sent no fulfil")?;
+        let mut update = by_hand::collect(&world.c)?.updates.pop().context("C has sent no fulfil")?;
         world
             .b()
             .manager
@@ -74,6 +74,38 @@ pub fn repeated_fulfil_through_the_handler(world: &mut World<Guard>) -> Result<(
     let (path, payment) = repeat_a_fulfil(world, true)?;
     finish(world, path, &payment)?;
     println!("Behind the guard's handler, the same fulfil was claimed once.");
+    Ok(())
+}
+
+/// A reconnects while B owes it a signature and is writing the channel's monitor, and the signature comes first.
+pub fn reconnect_with_a_signature_owed(world: &mut World<Guard>) -> Result<()> {
+    let path = world.open_path()?;
+    let payments = [closes::send_held(world, &path, 10_000)?, closes::send_held(world, &path, 10_000)?];
+    world.run_for(TO_SAVE)?;
+    let (a, c) = (world.a.id(), world.c.id());
+    world.c.disconnect();
+    world.b.as_mut().context("B is off")?.lose_peer(1);
+    payments.iter().for_each(|payment| world.c.claim(payment.preimage));
+    world.b().manager.handle_channel_reestablish(c, &by_hand::connect(&world.c, world.b())?);
+    let mut fulfils =
+        by_hand::collect(&world.c)?.updates.pop().context("C has sent no fulfil")?.update_fulfill_htlcs;
+    world.b().manager.handle_update_fulfill_htlc(c, fulfils.remove(0));
+    by_hand::hang_up(&world.c, world.b());
+    // A never reads the commitment that this leads to, so the standby has to fetch the signature again.
+    world.run_b_for(TO_SAVE)?;
+    let image = world.crash_b();
+    world.start_b(image)?;
+
+    let b = world.b();
+    b.manager.handle_channel_reestablish(a, &by_hand::connect(&world.a, b)?);
+    by_hand::hang_up(&world.a, b);
+    b.manager.handle_channel_reestablish(c, &by_hand::connect(&world.c, b)?);
+    b.manager.handle_update_fulfill_htlc(c, fulfils.remove(0));
+    b.manager.handle_channel_reestablish(a, &by_hand::connect(&world.a, b)?);
+    world.let_the_guard_work(TO_SAVE);
+    let sent = by_hand::collect(b)?.updates.len();
+    ensure!(sent == 1, "B sent its commitment {sent} times");
+    println!("A reconnected while B owed it a signature, and got the commitment once.");
     Ok(())
 }
 

@@ -46,8 +46,9 @@ fn move_on_during_a_retry(
     world.c.claim(small[1].preimage);
     let mut greeting = by_hand::connect(&world.c, world.b())?;
     lie(&mut greeting, &earlier);
-    let mail = by_hand::collect(&world.c)?;
-    let (revocation, mut update) = mail.revocation.zip(mail.update).context("C has nothing to send")?;
+    let mut mail = by_hand::collect(&world.c)?;
+    let (revocation, mut update) =
+        mail.revocation.zip(mail.updates.pop()).context("C has nothing to send")?;
     let (b, c) = (world.b().manager.clone(), world.c.id());
     b.handle_channel_reestablish(c, &greeting);
     b.handle_update_fulfill_htlc(c, update.update_fulfill_htlcs.remove(0));

@@ -167,11 +167,14 @@ impl<M: Deref<Target: AChannelManager>> BaseMessageHandler for ChannelHandler<M>
         if self.early.lock().gone.contains(&peer) {
             return Err(());
         }
-        self.ldk().peer_connected(peer, init, inbound)
+        self.ldk().peer_connected(peer, init, inbound)?;
+        self.desk.connections.connected(peer);
+        Ok(())
     }
 
     fn peer_disconnected(&self, peer: PublicKey) {
         self.ldk().peer_disconnected(peer);
+        self.desk.connections.disconnected(peer);
         self.repeating.lock().retain(|(other, _), _| *other != peer);
         let mut early = self.early.lock();
         if !early.messages.is_empty() {
