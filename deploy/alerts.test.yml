@@ -192,6 +192,15 @@ tests:
         eval_time: 97h2m
         exp_samples: [*filling, {labels: '{alertname="QuorumwatchDiskNearlyFull",instance="r2"}', value: 1}]
 
+  - name: history that grows steadily is a ticket four weeks ahead
+    interval: 1h
+    input_series:
+      - {series: 'quorumwatch_disk_size_bytes{instance="r2"}', values: 800x400}
+      - {series: 'quorumwatch_disk_available_bytes{instance="r2"}', values: 800-1x400}
+    promql_expr_test:
+      - {expr: *disks, eval_time: 120h, exp_samples: []}
+      - {expr: *disks, eval_time: 140h, exp_samples: [*filling]}
+
   - name: a trusted replica whose disk is damaged, hung or full is not counted
     interval: 1m
     input_series:

@@ -98,10 +98,12 @@ groups:
         expr: >
           quorumwatch_disk_available_bytes < quorumwatch_disk_size_bytes / 5
           or predict_linear(quorumwatch_disk_available_bytes[6h], 3 * 86400) < 0
+          or (predict_linear(quorumwatch_disk_available_bytes[7d], 28 * 86400) < 0
+              and last_over_time(quorumwatch_disk_available_bytes[2h] offset 2d))
         for: 30m
         labels: {severity: ticket}
         annotations:
-          summary: "The disk of {{ $labels.instance }} is over 80% full, or will fill within three days."
+          summary: "The disk of {{ $labels.instance }} is over 80% full, or will fill within four weeks."
           action: Enlarge all five disks, since they hold the same data.
 
       # The others hold the same data, so they are about to follow.
