@@ -34,7 +34,8 @@ pub struct PastHtlc {
     pub cltv_expiry: u32,
 }
 
-/// The HTLCs that first appeared in the counterparty's commitment `number`, by update `seq`.
+/// The HTLCs that first appeared in the counterparty's commitment `number`, by update `seq`. Now and then a
+/// row lists the older ones of that commitment too.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct HistoryRow {
     pub number: u64,

@@ -1,10 +1,11 @@
 //! Working out which transaction closed a channel, and whose each of its outputs is.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bitcoin::{Amount, Script, ScriptBuf, Transaction};
 use channel::tx::{self, CommitmentTx, Scripts};
-use channel::{ChannelId, ChannelParams, ChannelState, Closing, PastHtlc, Point, Side};
+use channel::{ChannelId, ChannelParams, ChannelState, Closing, Htlc, PastHtlc, Point, Side};
 use quorum::{Channel, Gap, History};
 use rustc_hash::FxHashMap;
 use signer::Signer;
@@ -202,6 +203,12 @@ fn of_counterparty(
     listed.sort_unstable_by_key(|htlc| (htlc.cltv_expiry, *htlc));
     listed.dedup();
     matcher.assign_htlcs(&scripts, &listed);
+    if record.revocation(number).is_some() && !matcher.open.is_empty() {
+        // Releases before 0.3.0 listed an HTLC only once, however long it was pending. A later twin's expiry does
+        // no harm here, since a penalty does not depend on it.
+        let pending = record.states().flat_map(|state| state.live_htlcs());
+        matcher.assign_htlcs(&scripts, &Vec::from_iter(pending.map(Htlc::past).collect::<BTreeSet<_>>()));
+    }
     matcher.search_history(history, record.id, number, &scripts);
 
     // The number alone proves nothing: it may be that of a commitment of ours which this replica lacks.
@@ -243,7 +250,8 @@ impl<'a> Matcher<'a> {
         }
     }
 
-    /// Every HTLC of a commitment was added by it or before it, so walking backwards finds them all.
+    /// Every HTLC of a commitment was added by it or before it, so walking backwards finds them all, at the latest
+    /// in a row that lists every pending one.
     fn search_history(&mut self, history: &dyn History, id: ChannelId, number: u64, scripts: &Scripts) {
         let mut through = Some((number, u64::MAX));
         while let Some(end) = through.filter(|_| !self.open.is_empty()) {

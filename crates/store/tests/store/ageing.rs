@@ -173,6 +173,17 @@ fn the_archive_takes_under_36_bytes_an_htlc_and_a_pruned_channel_s_file_goes_wit
 }
 
 #[test]
+fn an_htlc_that_stays_pending_is_listed_again_so_that_a_penalty_need_not_read_far_back() {
+    let (mut model, id) = (Model::default(), ChannelId(1));
+    model.update(id.0);
+    let record = Channel { past_htlcs: (1 << 16) - 2, ..Channel::clone(&model.image.channels[&id]) };
+    model.image.channels = [(id, Arc::new(record))].into_iter().collect();
+    (0..3).for_each(|_| _ = model.update(id.0));
+    assert_eq!(Vec::from_iter(model.rows[&id].iter().map(|row| row.htlcs.len())), [2, 1, 2, 1]);
+    assert_eq!(model.image.channels[&id].past_htlcs, (1 << 16) + 1);
+}
+
+#[test]
 fn a_reader_misses_no_row_while_rows_move() {
     let mut aged = Aged::of_an_earlier_release(3);
     let (mut store, is_done) = (aged.reopen(), AtomicBool::new(false));
