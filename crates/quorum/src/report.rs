@@ -233,6 +233,12 @@ pub struct DiskStatus {
     pub is_hung: bool,
     /// What room is left is kept for freezes and facts.
     pub is_full: bool,
+    /// Checkpoints have fallen behind the log, so values and copies from peers are tried again later.
+    #[serde(default)]
+    pub is_behind: bool,
+    /// They have fallen further, so updates are too. Facts and freezes never are.
+    #[serde(default)]
+    pub is_far_behind: bool,
     /// The parts of the store with damage that is not mended yet.
     pub damaged: Vec<String>,
     /// How often damage has been found since the process started.

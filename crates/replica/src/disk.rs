@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use store::Upkeep;
+use store::{Lag, Upkeep};
 use tracing::{error, info};
 
 use crate::Handle;
@@ -21,6 +21,8 @@ pub(crate) async fn watch(upkeep: Arc<Upkeep>, replica: Handle) {
         last_progress = progress;
         let (mut disk, gaps) = upkeep.status();
         disk.is_hung |= checks_stuck >= CHECKS_UNTIL_HUNG || replica.is_about_to_stall();
+        let lag = upkeep.lag();
+        (disk.is_behind, disk.is_far_behind) = (lag >= Lag::Behind, lag >= Lag::FarBehind);
         match (std::mem::replace(&mut was_hung, disk.is_hung), disk.is_hung) {
             (false, true) => {
                 error!("the log is not being flushed, so this replica takes part only in penalties")

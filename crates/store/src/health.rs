@@ -14,8 +14,20 @@ pub(crate) enum Writer {
     Checkpoint,
 }
 
+/// How far the log has got beyond a checkpoint that is still being written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lag {
+    #[default]
+    None,
+    /// One and a half intervals. Values and copies should wait.
+    Behind,
+    /// Two. Updates should wait too.
+    FarBehind,
+}
+
 #[derive(Default)]
 pub(crate) struct Health {
+    pub lag: Mutex<Lag>,
     pub space: Mutex<Space>,
     out_of_room: [AtomicBool; 3],
     pub lacks_witness: AtomicBool,

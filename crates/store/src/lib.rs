@@ -38,6 +38,7 @@ use std::{path::PathBuf, sync::Arc};
 
 pub use error::{Error, Result};
 pub use flusher::{FlushReport, Flusher};
+pub use health::Lag;
 pub use history::HistoryReader;
 pub use identity::{FORMAT_VERSION, Owner};
 pub use recovery::Opened;

@@ -9,7 +9,7 @@ use crate::{
     backlog::Backlog,
     checkpoint::{Checkpoint, with_room_of},
     entry::{ABRIDGED_CHANGE, CHANGE, OPENED, abridge},
-    health::Writer,
+    health::{Lag, Writer},
     log::Log,
     witness::{StoreName, Witness, name_of},
 };
@@ -94,9 +94,10 @@ impl Store {
 
     /// Adds writes to the next flush. Their history rows can be read at once.
     ///
-    /// If checkpoints have fallen far behind, this waits for one rather than let memory and the log grow.
+    /// A caller that does not heed [`Upkeep::lag`] ends up waiting for a checkpoint here, so that memory and the log
+    /// stay bounded.
     pub fn append(&mut self, writes: impl IntoIterator<Item = Write>) -> Result<()> {
-        if self.backlog.weight() >= 2 * self.checkpoint_bytes && !self.upkeep.health.any_out_of_room() {
+        if self.backlog.weight() >= 4 * self.checkpoint_bytes && !self.upkeep.health.any_out_of_room() {
             self.upkeep.run(Chore::Checkpoint)?;
         }
         for write in writes {
@@ -142,6 +143,7 @@ impl Store {
         if has_frame {
             self.begin_checkpoint_if_due(log_damage_found);
         }
+        *self.upkeep.health.lag.lock() = self.lag();
         Ok(())
     }
 
@@ -149,6 +151,7 @@ impl Store {
     /// damage calls for a checkpoint, it makes a flush due.
     pub fn tend(&mut self) -> Result<()> {
         self.upkeep.health.set_witness_failure(self.witness.restore().err());
+        *self.upkeep.health.lag.lock() = self.lag();
         self.tends_since_pruning =
             if self.backlog.history.has_pruned() { self.tends_since_pruning + 1 } else { 0 };
         if self.owes_checkpoint() && !self.upkeep.is_due(Chore::Checkpoint) && !self.urgent {
@@ -180,9 +183,21 @@ impl Store {
         Ok(())
     }
 
+    fn lag(&self) -> Lag {
+        match 2 * self.backlog.weight() / self.checkpoint_bytes.max(1) {
+            // A full disk has rules of its own, which let a rejoin use the reserve.
+            _ if self.upkeep.health.any_out_of_room() => Lag::None,
+            0..3 => Lag::None,
+            3 => Lag::Behind,
+            _ => Lag::FarBehind,
+        }
+    }
+
     fn owes_checkpoint(&self) -> bool {
         self.backlog.has_every_record
             || (self.tends_since_pruning >= TENDS_BEFORE_PRUNING && self.backlog.history.has_pruned())
+            // What a lag turns away brings no flush, and so no checkpoint that would end it.
+            || self.lag() != Lag::None
             || self.upkeep.health.log_is_damaged()
             || self.upkeep.stored_history.head_is_outdated()
     }

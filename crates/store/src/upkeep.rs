@@ -11,7 +11,7 @@ use quorum::{DiskStatus, Gaps};
 use crate::{
     Error, HistoryReader, Result, Sizes,
     checkpoint::{Checkpoint, Tables},
-    health::{Health, Writer},
+    health::{Health, Lag, Writer},
     identity::Salt,
     log::{Log, Position},
     medium::{Disk, Table},
@@ -195,8 +195,14 @@ impl Upkeep {
             witness_folder_is_full: health.witness_folder_is_full.load(Ordering::Relaxed),
             available_bytes: space.available,
             total_bytes: space.total,
+            ..DiskStatus::default()
         };
         (status, history.with_gaps(Gaps::clone))
+    }
+
+    /// For a caller whose chores keep pace with a clock.
+    pub fn lag(&self) -> Lag {
+        *self.health.lag.lock()
     }
 
     /// Whether the records table is damaged, and waits for [`Store::rewrite`](crate::Store::rewrite).

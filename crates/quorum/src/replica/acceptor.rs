@@ -184,7 +184,9 @@ fn hold(
             Some(tail) if tail.stamp >= *stamp => Err(core.superseded().into()),
             // Not a refusal that ends the update: replicas with room may hold it. A tail that is here
             // already may have been saved, and a later writer must be able to save it again.
-            tail if core.disk.is_full && tail.as_ref().is_none_or(|tail| tail.state.digest != digest) => {
+            tail if (core.disk.is_full || core.disk.is_far_behind)
+                && tail.as_ref().is_none_or(|tail| tail.state.digest != digest) =>
+            {
                 Err(Answer::Refused(Refusal::Overloaded).into())
             }
             _ => {

@@ -142,6 +142,9 @@ impl Fetcher {
                 self.land(peer, flight, 0);
             }
         }
+        if core.disk.is_behind && !self.is_urgent {
+            return;
+        }
         // Those who were late go last, or they would get the same records again.
         for late in [false, true] {
             for peer in core.peers() {

@@ -38,7 +38,8 @@ fn hold(core: &mut Core, epoch: Epoch, value: Value) -> Result<(), Refusal> {
     }
     let grows = value.bytes.len() > held.get(value.id).map_or(0, |old| old.bytes.len());
     // Not a refusal that ends the put: replicas with room may hold it.
-    if (core.disk.is_full && !value.bytes.is_empty()) || (grows && held.bytes() >= MOST_BYTES_HELD) {
+    let is_pressed = core.disk.is_full || core.disk.is_behind;
+    if (is_pressed && !value.bytes.is_empty()) || (grows && held.bytes() >= MOST_BYTES_HELD) {
         return Err(Refusal::Overloaded);
     }
     core.commit(Change::PutValue(value));

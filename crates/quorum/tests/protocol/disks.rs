@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use channel::ChannelId;
 use quorumwatch_quorum::*;
 
 use crate::bench::*;
@@ -239,4 +240,29 @@ fn a_gap_is_not_given_up_while_two_disks_may_only_be_unmounted() {
     bench.wait(100);
     mend_for_two_seconds(&mut bench);
     assert!(bench.disks[2..].iter().all(has_gaps));
+}
+
+#[test]
+fn checkpoints_that_lag_put_off_values_and_then_updates_but_no_fact_or_freeze() {
+    let mut bench = Bench::new();
+    (1..4).for_each(|htlcs| bench.advance(0, A, htlcs));
+    let set_all = |bench: &mut Bench, is_behind, is_far_behind| {
+        let status = DiskStatus { is_behind, is_far_behind, ..DiskStatus::default() };
+        (0..5).for_each(|index| set_disk(bench, index, &status));
+    };
+    set_all(&mut bench, true, false);
+    let put = bench.submit(0, Operation::PutValue { id: ValueId(1), bytes: b"value"[..].into() });
+    bench.advance(0, A, 1);
+
+    set_all(&mut bench, true, true);
+    let facts = vec![Fact::Revocation(bench.peers[&A].state_at(3).unwrap().revocation())];
+    bench.run(0, Operation::Facts { channel: A, facts }).unwrap();
+    let step = bench.opening(ChannelId(77));
+    let update = bench.submit(0, Operation::Update { channel: ChannelId(77), step });
+    bench.close(0, A).unwrap();
+    bench.wait(200);
+    assert!(!bench.has_ended(put) && !bench.has_ended(update));
+
+    set_all(&mut bench, false, false);
+    assert!(bench.result(put).is_ok() && bench.result(update).is_ok());
 }

@@ -2,7 +2,7 @@
 
 use channel::{ChannelId, Preimage};
 use quorum::{Change, Condition, Fact, Image};
-use quorumwatch_store::{Chore, sim::Machine};
+use quorumwatch_store::{Chore, Lag, sim::Machine};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -92,6 +92,26 @@ fn neglected_checkpoints_are_done_by_the_writer() {
     }
     assert!(machine.edit_segments(|segments| segments.iter().map(Vec::len).sum::<usize>()) < 200_000);
     assert_eq!(machine.open().unwrap().image, model.image);
+}
+
+#[test]
+fn a_slow_checkpoint_shows_as_a_growing_lag_which_ends_with_no_more_traffic() {
+    let mut came_about = false;
+    for seed in 0..20 {
+        let (_machine, mut store, mut model) = trusted_replica(seed);
+        let mut lags = vec![store.upkeep().lag()];
+        while store.upkeep().lag() != Lag::FarBehind {
+            save(&mut store, &mut model);
+            lags.push(store.upkeep().lag());
+        }
+        assert!(lags.is_sorted());
+        came_about |= lags.contains(&Lag::Behind);
+        store.upkeep().run(Chore::Checkpoint).unwrap();
+        store.tend().unwrap();
+        store.flush().unwrap();
+        assert_eq!(store.upkeep().lag(), Lag::None);
+    }
+    assert!(came_about);
 }
 
 #[test]
