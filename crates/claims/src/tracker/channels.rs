@@ -95,6 +95,13 @@ impl Engine {
                 case.closure.as_ref().is_none_or(|closure| !closure.is_complete()) && record != *held;
         }
         self.tell_of_record(&record, self.tracker.started.is_none());
+        // A close pays nothing while its funding is missing, so that must not rest on an old answer.
+        let begins_to_close =
+            record.is_closing() && self.channels.index.get(id).is_some_and(|held| !held.is_closing());
+        if let Some(outpoint) = funding(&record).filter(|_| begins_to_close && self.lacks_funding_output(id))
+        {
+            self.tracker.ask(outpoint, Some(id));
+        }
         if !self.channels.index.update(&record) {
             if record.pruned && self.channels.cases.contains_key(&id) {
                 self.command(Command::Publish(Event::Resolved { channel: id }));

@@ -250,6 +250,22 @@ fn a_close_pays_nothing_towards_the_peers_unconfirmed_funding() {
 }
 
 #[test]
+fn a_close_asks_again_for_a_funding_that_was_missing() {
+    let mut world = World::new();
+    let id = ChannelId(1);
+    let peer = Peer::new(1, id, world.signer().basepoints(id), false);
+    let output = peer.funding_output();
+    world.open_unfunded(peer);
+    world.wait(1000);
+    world.mint(world.funding(id), output);
+    world.set_fees(50, 1);
+    world.close(&[id], 1);
+    world.wait(1000);
+    world.mine(1);
+    assert!(world.is_closed(id));
+}
+
+#[test]
 fn no_fee_coins_are_split_off_for_unfunded_channels() {
     let mut world = World::with_wallet(&[vec![Reserve::COIN_SAT; 100], vec![100_000_000]].concat());
     for number in 1..50 {
