@@ -9,6 +9,7 @@ use std::{
     sync::Arc,
 };
 
+use itertools::Itertools;
 use lsm_tree::{
     AbstractTree, AnyTree, Cache, Config, Guard, InternalValue, SeqNo, SequenceNumberCounter, Slice,
     Table as EngineFile,
@@ -53,6 +54,9 @@ pub(super) const MOST_RUNS_WHILE_DAMAGED: usize = 250;
 
 /// Files are written again together while they hold less than this, which is all the free room that it takes.
 const BYTES_REWRITTEN_AT_A_TIME: u64 = 4 << 20;
+
+/// Readers wait while the engine searches all of its files for each one that it drops.
+const MOST_FILES_DROPPED: usize = 64;
 
 /// Reads always want the newest version, so no older one is kept for them.
 const NEWEST: SeqNo = SeqNo::MAX;
@@ -283,8 +287,30 @@ impl LsmTable {
         Ok(())
     }
 
-    /// Drops the files that hold only keys before this one, without opening the others again.
+    /// Deletes the whole table, which nobody may begin to read any more. Files that are not its own stay.
+    pub fn remove(&self) -> Result<()> {
+        // Waits for the last readers.
+        drop(self.tree.write());
+        for path in self.file_ids().iter().map(|id| self.writeback.folder.join(id.to_string())) {
+            let opened = OpenOptions::new().write(true).open(&path);
+            _ = fs::remove_file(&path).and(opened).and_then(|file| self.writeback.pace.free_in_steps(&file));
+        }
+        _ = fs::remove_file(self.path.join(LOST_FILES));
+        Manifest::remove(&self.files.root, &self.path)?;
+        _ = fs::remove_dir(&self.writeback.folder).and_then(|()| fs::remove_dir(&self.path));
+        Ok(())
+    }
+
+    /// Drops some of the files that hold only keys before this one, without opening the others again.
     pub fn drop_files_before(&self, key: &[u8]) -> Result<()> {
+        let version = self.tree.read_recursive().current_version();
+        let ends = version.iter_tables().map(|file| file.metadata.key_range.max().to_vec());
+        let key = ends
+            .k_smallest(MOST_FILES_DROPPED + 1)
+            .nth(MOST_FILES_DROPPED)
+            .into_iter()
+            .fold(key.to_vec(), Vec::min);
+        drop(version);
         self.replacing_files(|| {
             let tree = self.tree.read_recursive();
             tree.drop_range(..key)?;

@@ -188,6 +188,7 @@ fn a_reader_misses_no_row_while_rows_move() {
     let mut aged = Aged::of_an_earlier_release(3);
     let (mut store, is_done) = (aged.reopen(), AtomicBool::new(false));
     let history = store.history();
+    aged.assert_whole(&store);
     std::thread::scope(|scope| {
         scope.spawn(|| {
             while !is_done.load(Relaxed) {

@@ -62,7 +62,7 @@ impl Earlier {
     /// Opening takes longer the more files there are, so a start leaves it to the first who needs them.
     pub fn open(&self) -> Result<&LsmTable> {
         let _turn = self.opening.lock();
-        if let Some(table) = self.table.get() {
+        if let Some(table) = self.opened() {
             return Ok(table);
         }
         if !self.is_there()? {
@@ -72,16 +72,17 @@ impl Earlier {
         Ok(self.table.get_or_init(|| table))
     }
 
+    pub fn is_being_opened(&self) -> bool {
+        self.table.get().is_none() && self.opening.is_locked()
+    }
+
     pub fn opened(&self) -> Option<&LsmTable> {
         self.table.get()
     }
 
-    /// Once all of it has been moved. A folder with somebody else's files in it stays.
+    /// Once all of it has been moved.
     pub fn remove(&self) -> Result<()> {
-        let folder = self.root.pinned(FOLDER);
-        self.open()?.drop_files_before(&[u8::MAX; 32])?;
-        Manifest::remove(&self.root, &folder)?;
-        _ = fs::remove_dir(folder.join("tables")).and_then(|()| fs::remove_dir(&folder));
+        self.open()?.remove()?;
         tracing::info!("the history of the earlier release has been moved");
         Ok(())
     }

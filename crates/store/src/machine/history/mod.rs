@@ -15,7 +15,7 @@ mod runs;
 
 use std::{
     collections::BTreeMap,
-    fs, iter,
+    fs, io, iter,
     path::Path,
     sync::{
         Arc,
@@ -180,7 +180,12 @@ impl HistoryTable {
         }
         let mut sources = vec![of(&self.young, (first, last), order)];
         if let Some(unmoved) = self.archive.catalog().unmoved.as_deref().filter(|unmoved| *unmoved <= last) {
-            sources.push(match self.open_earlier() {
+            // A copy for a peer can come from another, and would hold up a worker. A penalty, which reads back, waits.
+            let opened = match order == Order::Ascending && self.earlier.is_being_opened() {
+                true => Err(io::ErrorKind::WouldBlock).reading(Path::new(earlier::FOLDER)),
+                false => self.open_earlier(),
+            };
+            sources.push(match opened {
                 Ok(table) => of(table, (first.max(unmoved), last), order),
                 Err(error) => Box::new(iter::once(Err(error))),
             });
@@ -306,7 +311,7 @@ impl Table for HistoryTable {
     }
 
     fn bytes(&self) -> u64 {
-        self.young.bytes() + self.archive.bytes() + self.earlier.opened().map_or(0, Table::bytes)
+        self.young.bytes() + self.archive.bytes() + self.earlier_in_use().map_or(0, Table::bytes)
     }
 
     fn prune(&self, channels: &[ChannelId]) {
