@@ -42,9 +42,6 @@ const RECORDS: &str = "records";
 /// A file this far past the number of segments is somebody else's, and no sign that the others are missing.
 const MOST_MISSING_SEGMENTS: u32 = 64;
 
-/// Keeps all history in one merged table with large files and range deletion, to time it against the archive.
-const IS_TRIAL_OF_RANGES: bool = true;
-
 pub(crate) struct Folder {
     lock: FolderLock,
     root: Arc<Root>,
@@ -311,9 +308,6 @@ impl Disk for Folder {
         let (root, pace) = (&self.root, &self.pace);
         Ok(match kind {
             TableKind::Records => Arc::new(LsmTable::open(root.clone(), RECORDS, kind, pace.clone())?),
-            TableKind::History if IS_TRIAL_OF_RANGES => {
-                Arc::new(LsmTable::open(root.clone(), HISTORY, kind, pace.clone())?)
-            }
             TableKind::History => Arc::new(HistoryTable::open(root, pace, || self.move_aside(&[HISTORY]))?),
         })
     }

@@ -9,7 +9,6 @@ use std::{
     sync::Arc,
 };
 
-use channel::ChannelId;
 use itertools::Itertools;
 use lsm_tree::{
     AbstractTree, AnyTree, Cache, Config, Guard, InternalValue, SeqNo, SequenceNumberCounter, Slice,
@@ -31,7 +30,7 @@ use crate::{
     Error, Result,
     error::{Doing, damaged, is_no_room, shown},
     medium::{Edit, Flaw, Order, Pacer, Patience, Remains, Salvage, Table, TableKind, Visitor},
-    parallel, rows,
+    parallel,
 };
 
 /// An empty file that stands for [`Flaw::LostFiles`] until it is discarded.
@@ -70,7 +69,6 @@ pub(super) struct LsmTable {
     writeback: Writeback,
     /// Held throughout a merge.
     merging: Mutex<()>,
-    to_drop: Mutex<Vec<ChannelId>>,
     /// With how many there have ever been.
     flaws: Mutex<(BTreeSet<Flaw>, u64)>,
     /// Last, because the engine needs its root to delete files as it is dropped.
@@ -126,7 +124,7 @@ fn damaged_manifest<T>(path: &Path) -> Result<T> {
 impl LsmTable {
     pub fn open(root: Arc<Root>, name: &str, kind: TableKind, pace: Pace) -> Result<Self> {
         let path = root.pinned(name);
-        let writeback = Writeback { folder: path.join("tables"), pace, pruned: Arc::default() };
+        let writeback = Writeback { folder: path.join("tables"), pace };
         let listed = match Manifest::read(&root, &path, Patience::Long)? {
             Some(manifest) => manifest.files().collect(),
             // The engine would start afresh over the files. An empty table is caught as lacking a head.
@@ -137,8 +135,8 @@ impl LsmTable {
         let unsound = files.unsound(&listed)?;
 
         let tree = RwLock::new(open_engine(&path, kind, &writeback, (&files, &listed))?);
-        let (merging, to_drop, flaws) = Default::default();
-        let table = Self { tree, kind, path, writeback, merging, to_drop, flaws, files };
+        let (merging, flaws) = Default::default();
+        let table = Self { tree, kind, path, writeback, merging, flaws, files };
         unsound.into_iter().for_each(|id| table.note(Flaw::File(id)));
         table.note_lost_files()?;
         Ok(table)
@@ -240,27 +238,6 @@ impl LsmTable {
 
     fn merge_if_due(&self) -> lsm_tree::Result<()> {
         let (_merging, tree) = (self.merging.lock(), self.tree.read_recursive());
-        if self.kind == TableKind::History {
-            for channel in std::mem::take(&mut *self.to_drop.lock()) {
-                let keys = rows::key(channel, rows::FIRST)..=rows::key(channel, rows::LAST);
-                let is_within = |file: &EngineFile| {
-                    let held = &file.metadata.key_range;
-                    keys.contains(&held.min().to_vec()) && keys.contains(&held.max().to_vec())
-                };
-                if tree.current_version().iter_tables().any(is_within) {
-                    tree.drop_range(keys)?;
-                }
-            }
-            let strategy = lsm_tree::compaction::Leveled::default().with_l0_threshold(8);
-            let strategy = Arc::new(strategy.with_table_target_size(256 << 20));
-            loop {
-                let before = tree.current_version().id();
-                tree.compact(strategy.clone(), NEWEST)?;
-                if tree.current_version().id() == before {
-                    return tree.get_version_history_lock().maintenance(&self.path, NEWEST);
-                }
-            }
-        }
         let version = tree.current_version();
         let (unmerged, all) = (version.l0().size(), tree.disk_space());
         drop(version);
@@ -489,11 +466,6 @@ impl Table for LsmTable {
             self.flaws.lock().0.retain(|known| !matches!(known, Flaw::File(id) if files.contains(id)));
         }
         Ok(())
-    }
-
-    fn prune(&self, channels: &[ChannelId]) {
-        self.writeback.pruned.write().unwrap().extend(channels);
-        self.to_drop.lock().extend(channels);
     }
 
     fn bytes(&self) -> u64 {

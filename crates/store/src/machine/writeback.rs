@@ -2,28 +2,20 @@
 //! and the log waits behind all of it.
 
 use std::{
-    collections::BTreeSet,
     fs::{self, File},
     io::{self, ErrorKind},
     path::PathBuf,
-    sync::Arc,
 };
 
-use channel::ChannelId;
 use lsm_tree::compaction::{CompactionFilter, Factory, ItemAccessor, Verdict, filter::Context};
 
-use std::sync::RwLock;
-
 use super::pace::Pace;
-use crate::rows;
 
 #[derive(Clone)]
 pub(super) struct Writeback {
     /// Where the engine keeps its sorted files, which it names by a counter.
     pub folder: PathBuf,
     pub pace: Pace,
-    /// Merges drop these channels' rows.
-    pub pruned: Arc<RwLock<BTreeSet<ChannelId>>>,
 }
 
 /// Follows one commit or merge.
@@ -107,8 +99,6 @@ impl Factory for Writeback {
 impl CompactionFilter for Meter {
     fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> lsm_tree::Result<Verdict> {
         self.count(item.key().len() + item.value()?.len())?;
-        let is_pruned = rows::parse_key(item.key())
-            .is_some_and(|(id, _)| self.writeback.pruned.read().unwrap().contains(&id));
-        Ok(if is_pruned { Verdict::Destroy } else { Verdict::Keep })
+        Ok(Verdict::Keep)
     }
 }
