@@ -10,7 +10,9 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [protocol](protocol.md) | A Paxos instance for each channel, with no leader | By argument: one round trip and not two, and no election |
 | [shares](shares.md) | Replicas share a key, and the answers are locked under it | Sharing the secret itself has all five spend 280 µs on a check before they answer |
 | [births](births.md) | A cluster is bootstrapped once, and its keys derive from that birth | The old rule signs a revoked state in 8 steps |
-| [exclusion](exclusion.md) | Survivors exclude a replica that is away for 25 s | Stalled time during long repairs falls from 21.8% to 12.0%. Under a moving partition it rises from 0 to 32.7% |
+| [replace](replace.md) | Without three trusted peers, a lost store counts only on the operator's word | Two unmounted disks and one zeroed block signed a revoked state |
+| [proofs](proofs.md) | A later receipt or secret stops all our commitments, until three stores return or the operator decides | The replicas held the evidence, and published a revoked state |
+| [exclusion](exclusion.md) | Survivors exclude a replica that is away for 10 minutes, or on the operator's word | Stalled time in repairs of hours falls from 36.1% to 18.5%. With 25 s it is 16.6%, but a moving partition stalls 34.7% and not 0 |
 | [fencing](fencing.md) | Every message carries the newest epoch, and no node's word raises a vector | One ping could stop the cluster for good |
 | [closing](closing.md) | "No state" is voted on like any other choice | Without the vote, two freezes differ in 10 steps |
 | [lost-receipts](lost-receipts.md) | The writer asks for tails, and a look can find one saved | Needless closes in 6,000 removals fell from 9 to 0 |

@@ -84,9 +84,9 @@ also miss the same update. With that sequence as a fault of its own, seed 26 cat
 The aim was: no revoked signature unless *three* disks are silently rolled back. The model refutes that in five steps (`no-silent-third-disk`). An update is
 saved on three replicas, two of them are wiped, and the third is rolled back across a reboot. Every byte on every disk is then what it would be if the update had never
 been sent, and two machines had been replaced after a blackout. A rule that stops there also stops, for good, after any blackout that kills a disk. By the same argument,
-one silent disk could be met only by refusing that recovery. We kept the recovery, and the promise names the exception: three bad disks, of which at least one is silently old.
+one silent disk could be met only by refusing that recovery. We kept the recovery, and the promise named the exception: three bad disks, of which at least one is silently old. That recovery has since come to need [the operator's word](replace.md).
 
 The node holds the missing evidence, since it knows each channel's newest state. A rejoin that must hear from the node would close the gap, and would
 stop HTLCs from being claimed while the node is down. It was not tried.
 
-Two clusters that formed under disk format 1 with one seed both have the birth 0, and cannot be told apart.
+Two clusters that formed under disk format 1 with one seed both have the birth 0. [Their incarnations](replace.md#the-first-releases-hidden-stores) tell them apart.

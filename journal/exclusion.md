@@ -64,7 +64,7 @@ stays excluded through the following moves too. That row needs the next zone to 
 
 A single delay of 3 s was built first (29229ff). An exclusion pays only if a machine reboots, so the last column came next (65a8888): 2 s for ten minutes after a reboot, and otherwise 25 s.
 It kept most of the gain. But after one reboot a plain rolling pattern, with two away for a few seconds and one returning as a third leaves, stopped a cluster that c3ff13a kept serving. The LDK node's failover test
-met just that. The gain was two points on a goal that is missed either way, so **the delay is 25 s**, as long as the 30 s goal allows. Any shorter absence is treated as before.
+met just that. The gain was two points on a goal that is missed either way, so the delay became 25 s, as long as the 30 s goal allowed. [That goal was a mistake](#ten-minutes).
 
 A refused connection looked like a better sign than silence, and was not built. It shows a running machine, whose replica will come back with its witness: the very case in which exclusion costs.
 
@@ -95,3 +95,42 @@ The largest part of the rest, 1.8 points, is an excluded replica that returns to
 | with two excluded, one trusted peer may readmit. This is unsafe | 4.6% |
 
 Each peer that a rejoin can do without is one that a readmission must reach, so these only move the waiting. Going much lower would take trusting a disk across a reboot.
+
+## Ten minutes
+
+With 25 s, a plan of rolling stops and partitions stalled a connected majority on separate machines for 30.6% of the time, against 0.1% with no exclusion. The table above had shown that price, and the goal had
+been allowed to outweigh it. Pauses, partitions and upgrades are short and keep the memory. Repairs are long and end in a rejoin anyway. So **the default is 600 s**, and `quorumwatch exclude` covers a planned repair at once.
+
+| plans | no exclusion | 600 s | 25 s |
+| --- | --- | --- | --- |
+| a partition that moves between zones | 0 | 0 | 34.7% |
+| repairs of 1 to 2 hours, and a short fault about every 15 minutes | 36.1% | 18.5% | 16.6% |
+| repairs of 1 to 3 minutes, and a short fault about every 30 s | 21.8% | 21.8% | 10.9% |
+
+The long delay keeps nine tenths of the gain on long repairs, and none of the price. It does not hold if faults are dense. My first long plan had a short fault every 30 s, and there 600 s was no better than no exclusion:
+98.1% stalled, against 23.3% with 25 s, in 3 plans. A reboot in the first ten minutes stalls the rest of the repair. That run also started the delay again at each moment without a majority. It now only pauses,
+which by itself took the last row's 25 s from 12.0% to 10.9%, and the first row's from 32.7% to 34.7%. The dense plan was not run again.
+
+## One replica voiding the others' votes
+
+Every new incarnation voids all votes in flight, and two things made hundreds of them.
+
+**A cut-off replica that the node still reached** was told of its retirement, took a new life, had that carried back, and was retired again: 700 lives in a minute. The writer now ignores the vector of a replica that does not serve,
+and the same run takes 2. A writer of 0.2.0 still carries it, so a doubted replica also ignores relays, and each new life gets the whole delay.
+
+**A disk image booted beside its replica** outbid it without end, and 7 to 9% of updates were saved within a second.
+
+| option | verdict |
+| --- | --- |
+| Limit how often peers take a new life | It also slows a replica that really reboots, and lets the twins take turns. Not built. |
+| Have the outbid process wait | It does not say which should win. Kept only for an address that leads to both. |
+| **Believe the process that answers at the address** | Kept. The image run takes no new life, and saves all 87,020 updates within a second. A reboot costs one more round trip. |
+
+## Thin lines and full disks
+
+At 10 Mbit/s, 10 MB never arrived: 42 MB crossed the line in 34 s for under half the channels. Pongs queued behind the copies, so peers looked dead, pages were voided, and every late answer was asked for again.
+Timeouts that learn were the first idea, but a peer that was down teaches them the wrong thing. Counting the bytes of an unfinished answer as a sign of life needs no estimate, and the rejoin then took 9 s and 10 MB.
+At 2 Mbit/s it still sent 24 MB, because requests timed out in the gap between two frames. With that gap covered it sends 12 MB in 48 s.
+
+A full disk that rejoined copied until its reserve was gone, and could then flush nothing. Forbidding all copies would stop a blackout's recovery on five full disks, which differ by the updates that were in flight.
+So it copies nothing while three peers have room, and otherwise only a page that lacks at most 1,024 updates.

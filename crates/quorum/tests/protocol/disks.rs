@@ -110,8 +110,8 @@ fn a_row_that_no_disk_has_does_not_stop_every_rejoin() {
     for (index, mut disk) in (0..).zip(early).skip(1) {
         disk.image.meta.blank = index > 2;
         bench.restore(index, disk);
-        bench.replace(index);
     }
+    (3..5).for_each(|index| bench.replace(index));
     bench.wait(1000);
     assert!((1..5).all(|index| bench.status(index).trust != Trust::Trusted));
     mend_for_two_seconds(&mut bench);
