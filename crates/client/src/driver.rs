@@ -8,8 +8,8 @@ use std::{mem, sync::Arc, thread, time::Instant};
 use futures_channel::oneshot;
 use parking_lot::{Mutex, MutexGuard};
 use quorum::{
-    Answer, Birth, Body, Head, Message, REPLICAS, Refusal, ReplicaSet, Request, Role, Succession, Ticket,
-    Time,
+    Answer, Birth, Body, Head, Message, REPLICAS, Refusal, ReplicaSet, Request, Role, StageWaits, Succession,
+    Ticket, Time,
 };
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, watch};
@@ -24,9 +24,20 @@ use crate::{
 
 pub(crate) struct Driver {
     state: Mutex<State>,
+    /// Held from taking calls until they are sent, so that they leave in order.
+    sender: Mutex<Sender>,
     pub inbox: Arc<Inbox>,
     started: Instant,
     fenced: watch::Sender<bool>,
+}
+
+#[derive(Default)]
+struct Sender {
+    commands: Vec<Command>,
+    batches: [Batch; REPLICAS],
+    item: Item,
+    /// The last turn found so little in flight that nothing need wait to share a packet.
+    is_light: bool,
 }
 
 struct State {
@@ -36,6 +47,14 @@ struct State {
     subscribers: Vec<mpsc::Sender<Event>>,
     busy_since: Option<Time>,
     sender_wakes_at: Time,
+}
+
+/// When the sending thread is next needed.
+struct Turn {
+    rests_until: Time,
+    wake_at: Time,
+    /// Than it was last told.
+    wakes_sooner: bool,
 }
 
 impl Driver {
@@ -49,7 +68,7 @@ impl Driver {
         let (streams, callers, subscribers, inbox) = Default::default();
         let state =
             State { machine, streams, callers, subscribers, busy_since: None, sender_wakes_at: Time::ZERO };
-        Self { state: Mutex::new(state), inbox, started: Instant::now(), fenced }
+        Self { state: Mutex::new(state), sender: Mutex::default(), inbox, started: Instant::now(), fenced }
     }
 
     pub fn set_link(&self, replica: u8, stream: usize, link: Option<Link>) {
@@ -78,37 +97,63 @@ impl Driver {
         self.unlock_for_sender(state);
     }
 
+    /// Under a light load an ordinary update leaves from its caller's thread, which saves it a wake-up.
+    pub fn submit(&self, command: Command) -> Result<(), Refusal> {
+        let is_ordinary = quorum::trial!("QW_DIRECT", 1) == 1
+            && matches!(&command, Command::Submit(operation, _) if operation.is_ordinary_update());
+        let is_first = self.inbox.push(command)?;
+        match (is_ordinary && is_first).then(|| self.sender.try_lock()).flatten() {
+            Some(mut sender) if sender.is_light => {
+                if self.take_turn(&mut sender).wakes_sooner {
+                    self.inbox.wake();
+                }
+            }
+            _ => self.inbox.wake(),
+        }
+        Ok(())
+    }
+
     /// The sending thread. It ends when the inbox closes.
     pub fn send_until_closed(&self) {
-        let (mut commands, mut wake_at) = (Vec::new(), Time::ZERO);
-        let (mut batches, mut item) = Default::default();
-        while let Some(is_behind) = self.inbox.take(self.started + wake_at, &mut commands) {
-            let (mut state, now) = self.lock();
-            commands.drain(..).for_each(|command| state.obey(now, command));
-            if state.machine.poll_timeout() <= now {
-                state.machine.tick(now);
-            }
-            let (sends, probes) = (state.machine.take_sends(), state.take_probes(now));
-            let links = state.streams.each_ref().map(|streams| streams.active().cloned());
-            let pause = state.machine.pause_after_send();
-            let next_probes = state
-                .streams
-                .iter()
-                .map(|streams| streams.next_probe(state.busy_since, state.machine.usual_wait()));
-            wake_at = next_probes.fold(state.machine.poll_timeout(), Time::min);
-            state.sender_wakes_at = wake_at;
-            self.unlock(state);
-
-            let may_pause = !sends.is_empty() && !is_behind;
-            self.send(sends, &links, &mut batches, &mut item);
-            for (link, number) in probes {
-                let _ = link.queue(number, &(Head::default(), Body::Request(Request::Echo)));
-                link.flush();
-            }
-            if may_pause {
-                thread::sleep(pause.saturating_sub(self.started.elapsed() - now));
-            }
+        let mut wake_at = Time::ZERO;
+        while self.inbox.wait(self.started + wake_at) {
+            let turn = self.take_turn(&mut self.sender.lock());
+            thread::sleep(turn.rests_until.saturating_sub(self.started.elapsed()));
+            wake_at = turn.wake_at;
         }
+    }
+
+    /// Takes the calls that wait, does what is due, and sends.
+    fn take_turn(&self, sender: &mut Sender) -> Turn {
+        let is_behind = self.inbox.take(&mut sender.commands);
+        let (mut state, now) = self.lock();
+        sender.commands.drain(..).for_each(|command| state.obey(now, command));
+        if state.machine.poll_timeout() <= now {
+            state.machine.tick(now);
+        }
+        let (sends, probes) = (state.machine.take_sends(), state.take_probes(now));
+        let links = state.streams.each_ref().map(|streams| streams.active().cloned());
+        let pause = state.machine.pause_after_send();
+        let next_probes = state
+            .streams
+            .iter()
+            .map(|streams| streams.next_probe(state.busy_since, state.machine.usual_wait()));
+        let wake_at = next_probes.fold(state.machine.poll_timeout(), Time::min);
+        let wakes_sooner = wake_at < mem::replace(&mut state.sender_wakes_at, wake_at);
+        self.unlock(state);
+
+        sender.is_light = pause.is_zero();
+        let rests_until = if sends.is_empty() || is_behind { now } else { now + pause };
+        self.send(sends, &links, &mut sender.batches, &mut sender.item);
+        for (link, number) in probes {
+            let _ = link.queue(number, &(Head::default(), Body::Request(Request::Echo)));
+            link.flush();
+        }
+        Turn { rests_until, wake_at, wakes_sooner }
+    }
+
+    pub fn stage_waits(&self) -> StageWaits {
+        self.state.lock().machine.stage_waits().clone()
     }
 
     /// The machine sends again what a slow replica missed, if it is still needed.

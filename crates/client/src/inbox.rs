@@ -37,8 +37,9 @@ struct State {
 }
 
 impl Inbox {
-    /// A closed inbox drops the command, which its caller reads as `Error::Stopped`.
-    pub fn push(&self, command: Command) -> Result<(), Refusal> {
+    /// Returns whether no other command waits. Wakes nobody. A closed inbox drops the command, which its caller
+    /// reads as `Error::Stopped`.
+    pub fn push(&self, command: Command) -> Result<bool, Refusal> {
         let mut state = self.state.lock();
         if let Command::Submit(operation, _) = &command
             && state.commands.len() >= MAX_QUEUED / 2
@@ -54,9 +55,7 @@ impl Inbox {
         if !state.is_closed {
             state.commands.push_back(command);
         }
-        drop(state);
-        self.changed.notify_one();
-        Ok(())
+        Ok(state.commands.len() == 1)
     }
 
     pub fn is_closed(&self) -> bool {
@@ -74,15 +73,21 @@ impl Inbox {
         drop(dropped);
     }
 
-    /// Waits for calls, a wake or the deadline. Returns whether it has left calls behind, or `None` once closed.
-    pub fn take(&self, deadline: Instant, commands: &mut Vec<Command>) -> Option<bool> {
+    /// Waits for calls, a wake or the deadline. False once closed.
+    pub fn wait(&self, deadline: Instant) -> bool {
         let mut state = self.state.lock();
         let is_idle = |state: &mut State| state.commands.is_empty() && !state.is_woken && !state.is_closed;
         self.changed.wait_while_until(&mut state, is_idle, deadline);
         state.is_woken = false;
+        !state.is_closed
+    }
+
+    /// Returns whether it has left calls behind.
+    pub fn take(&self, commands: &mut Vec<Command>) -> bool {
+        let mut state = self.state.lock();
         let count = state.commands.len().min(BATCH);
         commands.extend(state.commands.drain(..count));
-        (!state.is_closed).then_some(!state.commands.is_empty())
+        !state.commands.is_empty()
     }
 }
 

@@ -1,9 +1,13 @@
 //! The client's threads, and the callers' handle to them.
 
-use std::{sync::Arc, thread, time::Duration};
+use std::{
+    sync::{Arc, Weak},
+    thread,
+    time::Duration,
+};
 
 use futures_channel::oneshot;
-use quorum::{Birth, MAJORITY, Operation, REPLICAS, Reply, Role, Succession};
+use quorum::{Birth, MAJORITY, Operation, REPLICAS, Refusal, Reply, Role, StageWaits, Succession};
 use tokio::{sync::watch, task::JoinSet};
 use wire::{Credentials, Dialer};
 
@@ -29,6 +33,8 @@ enum LinkState {
 
 /// The callers' side of the threads, which end when this is dropped.
 pub(crate) struct Handle {
+    /// It ends with the threads, and so does every call that still waits.
+    driver: Weak<Driver>,
     inbox: Closing,
     links: watch::Receiver<[LinkState; REPLICAS]>,
     fenced: watch::Receiver<bool>,
@@ -58,7 +64,11 @@ impl Handle {
         let (inbox, for_sender) = (closing(), closing());
 
         let (streams, readers) = match role {
-            Role::Node => (STREAMS, (thread::available_parallelism()?.get() / 4).clamp(1, MAX_READERS)),
+            Role::Node => (
+                quorum::trial!("QW_STREAMS", STREAMS),
+                (thread::available_parallelism()?.get() / 4)
+                    .clamp(1, quorum::trial!("QW_READERS", MAX_READERS)),
+            ),
             _ => (1, 1),
         };
         let mut sending = Vec::new();
@@ -82,11 +92,12 @@ impl Handle {
                 });
             })?;
         }
+        let weak = Arc::downgrade(&driver);
         thread::Builder::new().name("quorum-sender".to_owned()).spawn(move || {
             let _until_it_ends = (for_sender, sending);
             driver.send_until_closed();
         })?;
-        Ok(Self { inbox, links, fenced })
+        Ok(Self { driver: weak, inbox, links, fenced })
     }
 
     /// Queues an operation. `finish` picks its kind of reply.
@@ -96,16 +107,20 @@ impl Handle {
         finish: impl FnOnce(Reply) -> Option<Result<T, Error>> + Send + Sync + 'static,
     ) -> Pending<T> {
         let (sender, outcome) = oneshot::channel();
-        match self.inbox.0.push(Command::Submit(operation, sender)) {
+        match self.queue(Command::Submit(operation, sender)) {
             Ok(()) => Pending::new(outcome, Box::new(finish)),
             Err(refusal) => Pending::refused(refusal),
         }
     }
 
+    fn queue(&self, command: Command) -> Result<(), Refusal> {
+        self.driver.upgrade().map_or(Ok(()), |driver| driver.submit(command))
+    }
+
     pub fn subscribe(&self) -> Events {
         let (sender, events) = Events::new();
         // On failure the stream ends at once, which tells the caller.
-        let _ = self.inbox.0.push(Command::Subscribe(sender));
+        let _ = self.queue(Command::Subscribe(sender));
         events
     }
 
@@ -134,6 +149,10 @@ impl Handle {
             LinkState::Untried => Some("still connecting".to_owned()),
             LinkState::Down(cause) => Some(cause),
         })
+    }
+
+    pub fn stage_waits(&self) -> StageWaits {
+        self.driver.upgrade().map(|driver| driver.stage_waits()).unwrap_or_default()
     }
 
     pub fn stop(&self) {

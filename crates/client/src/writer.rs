@@ -3,7 +3,7 @@
 use std::{collections::HashSet, ops::Deref, sync::Arc};
 
 use channel::{Announcement, Basepoints, Htlc, Invalid, Limits, Point, Preimage, Secret, Signature};
-use quorum::{Birth, Operation, Reply, Role, Succession};
+use quorum::{Birth, Operation, Reply, Role, StageWaits, Succession};
 use wire::Member;
 
 use crate::{
@@ -74,6 +74,11 @@ impl Writer {
     /// learns that it is fenced about 50 ms after any replica that it reaches does. Cancel-safe.
     pub async fn finished(&self) -> Error {
         self.thread.finished().await
+    }
+
+    /// Where the wait of this writer's updates has gone since it connected.
+    pub fn stage_waits(&self) -> StageWaits {
+        self.thread.stage_waits()
     }
 
     /// Asks a majority, and succeeds only if no later writer had connected when it was called.

@@ -181,6 +181,11 @@ impl Job {
         self.reply.to
     }
 
+    /// The request that it answers. An update's check and its signing have the same.
+    pub fn request(&self) -> (Address, u64) {
+        (self.reply.to, self.reply.id)
+    }
+
     /// Whether its only use is an answer to this asker.
     pub fn only_serves(&self, asker: Address) -> bool {
         self.reply.to == asker

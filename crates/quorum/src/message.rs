@@ -237,6 +237,8 @@ pub enum Answer {
         unheard: ReplicaSet,
         /// For a client.
         advice: Option<Box<Advice>>,
+        #[borsh(deserialize_with = "extensible::trailing")]
+        load: Load,
     } = 6,
     Status(
         #[borsh(serialize_with = "extensible::json::write", deserialize_with = "extensible::json::read")]
@@ -382,6 +384,14 @@ pub struct Advice {
     pub value_bytes: u64,
     /// Some of the channels that it has flagged. A flag stays for as long as the replica runs.
     pub flagged: Vec<(ChannelId, Flag)>,
+}
+
+/// How much curve work there is, and how much of it a replica can do. All zero from one that does not say.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Load {
+    /// The workers, in thousandths, that it would take to check and sign every writer's updates once.
+    pub needed_milliworkers: u32,
+    pub workers: u16,
 }
 
 /// One channel's facts.

@@ -7,7 +7,7 @@ use quorum::{Action, Effects, Job, Replica, Status, Time};
 use signer::Signer;
 use store::{Flusher, HistoryReader};
 
-use crate::{dispatch::Dispatcher, settings::Agreement};
+use crate::{dispatch::Dispatcher, metrics::Timings, settings::Agreement};
 
 /// Writes waiting for the flusher: about 150 ms of them at 30,000 updates a second.
 const BUSY_WRITES: usize = 1 << 14;
@@ -30,11 +30,12 @@ pub struct Handle(Arc<Shared>);
 
 struct Shared {
     /// `None` once stopped.
-    running: Mutex<Option<(Replica, Flusher<Vec<Action>>)>>,
+    running: Mutex<Option<(Replica, Flusher<Action>)>>,
     dispatcher: Arc<Dispatcher>,
     /// Replaced whenever a peer names its settings.
     signer: RwLock<Arc<Signer>>,
     history: HistoryReader,
+    timings: Timings,
     started: Instant,
 }
 
@@ -42,10 +43,11 @@ impl Handle {
     /// The machine's time starts now, at zero.
     pub(crate) fn new(
         machine: Replica,
-        flusher: Flusher<Vec<Action>>,
+        flusher: Flusher<Action>,
         dispatcher: Arc<Dispatcher>,
         signer: Arc<Signer>,
         history: HistoryReader,
+        timings: Timings,
     ) -> Self {
         let running = Mutex::new(Some((machine, flusher)));
         Self(Arc::new(Shared {
@@ -53,6 +55,7 @@ impl Handle {
             dispatcher,
             signer: RwLock::new(signer),
             history,
+            timings,
             started: Instant::now(),
         }))
     }
@@ -63,18 +66,28 @@ impl Handle {
     pub fn drive<T>(&self, step: impl FnOnce(&mut Replica, Time) -> T) -> Option<T> {
         let mut running = self.0.running.lock();
         let (machine, flusher) = running.as_mut()?;
-        let result = step(machine, self.0.started.elapsed());
-        let Effects { writes, now, after_flush } = machine.take_effects();
+        let began = self.0.started.elapsed();
+        let result = step(machine, began);
+        let Effects { writes, now, after_flush } = machine.effects();
         // Still under the lock, so that the log has the machine's order and no answer overtakes a write.
-        self.0.dispatcher.watcher.written(&writes);
-        if !after_flush.is_empty() || writes.iter().any(|write| write.change.needs_flush()) {
-            flusher.submit(writes, after_flush);
-        } else if !writes.is_empty() {
-            flusher.submit_quietly(writes, after_flush);
+        self.0.dispatcher.watcher.written(writes);
+        if writes.is_empty() && (after_flush.is_empty() || flusher.pending() == 0) {
+            now.append(after_flush);
+        } else if after_flush.is_empty() && !writes.iter().any(|write| write.change.needs_flush()) {
+            flusher.submit_quietly(writes.drain(..));
+        } else {
+            flusher.submit(writes.drain(..), after_flush.drain(..));
         }
+        let now: Vec<_> = now.drain(..).collect();
+        let held = self.0.started.elapsed() - began;
         drop(running);
         self.0.dispatcher.perform(now);
+        self.0.timings.lock_hold.observe(held.as_secs_f64());
         Some(result)
+    }
+
+    pub(crate) fn timings(&self) -> &Timings {
+        &self.0.timings
     }
 
     /// `None` once the replica has stopped.

@@ -24,6 +24,9 @@ const RUSH_GAP: Duration = Duration::from_micros(150);
 const MAX_HELD_ANSWERS: usize = 8;
 /// With this many waiting, an update takes several milliseconds anyway.
 const BACKLOG_JOBS: usize = 128;
+/// A wake-up costs the waker a fifth of what an update does. So the thread that reads wakes this many workers at most,
+/// and those wake more.
+const MAX_WAKING: usize = 2;
 /// By now the asker has asked again or asked elsewhere, so a replica that wakes from a pause skips its backlog.
 const STALE_AFTER: Duration = Duration::from_secs(2);
 
@@ -44,7 +47,7 @@ pub(crate) fn new_client(purpose: Purpose) -> Address {
 impl Lanes {
     pub fn new() -> Self {
         Self {
-            light: Lane::new(MAX_LIGHT_JOBS, MAX_HELD_ANSWERS),
+            light: Lane::new(MAX_LIGHT_JOBS, quorum::trial!("QW_HELD", MAX_HELD_ANSWERS)),
             heavy: Lane::new(MAX_HEAVY_JOBS, 0),
             observers: Lane::new(MAX_OBSERVER_JOBS, 0),
         }
@@ -94,10 +97,24 @@ struct Queues {
     updates: VecDeque<(Instant, Job)>,
     /// The last to go idle is woken first, because its core still has the curve's tables in cache.
     idle: Vec<Thread>,
-    running: usize,
+    /// Those that have been woken, and have yet to look for a job.
+    waking: usize,
+    /// The request of each job that is running.
+    running: Vec<(Address, u64)>,
     arrivals: Cadence,
     /// They wait for those of the other jobs, to share a packet.
     answers: Vec<Action>,
+}
+
+impl Queues {
+    /// A worker to wake, if more jobs wait than workers are on their way.
+    fn next_to_wake(&mut self) -> Option<Thread> {
+        let waiting = self.first.len() + self.reads.len() + self.updates.len();
+        let worker =
+            self.idle.pop_if(|_| self.waking < waiting.min(quorum::trial!("QW_WAKING", MAX_WAKING)))?;
+        self.waking += 1;
+        Some(worker)
+    }
 }
 
 impl Lane {
@@ -131,44 +148,56 @@ impl Lane {
         let now = Instant::now();
         queue.push_back((now, job));
         queues.arrivals.beat(now - self.started);
-        let idle = queues.idle.pop();
+        let idle = queues.next_to_wake();
         drop(guard);
         idle.inspect(Thread::unpark);
         None
     }
 
-    /// Waits for a job, which must then be reported to [`Lane::finish`]. `None` once closed.
-    pub fn pop(&self) -> Option<Job> {
-        let (mut guard, me) = (self.queues.lock(), thread::current());
+    /// Waits for a job, which must then be reported to [`Lane::finish`], and says when it came. `None` once closed.
+    pub fn pop(&self) -> Option<(Instant, Job)> {
+        let mut guard = self.queues.lock();
         loop {
             let queues = guard.as_mut()?;
-            // A thread can wake unasked, and must then not be counted as idle.
-            queues.idle.retain(|thread| thread.id() != me.id());
             let next = [&mut queues.first, &mut queues.reads, &mut queues.updates]
                 .into_iter()
                 .find_map(VecDeque::pop_front);
             match next {
                 Some((queued, job)) if queued.elapsed() < STALE_AFTER => {
-                    queues.running += 1;
-                    return Some(job);
+                    queues.running.push(job.request());
+                    let helpers = [(); MAX_WAKING].map(|()| queues.next_to_wake());
+                    drop(guard);
+                    helpers.iter().flatten().for_each(Thread::unpark);
+                    return Some((queued, job));
                 }
                 Some(_) => {}
                 None => {
+                    let me = thread::current();
                     queues.idle.push(me.clone());
-                    MutexGuard::unlocked(&mut guard, thread::park);
+                    // A thread can wake unasked.
+                    while guard.as_ref()?.idle.iter().any(|thread| thread.id() == me.id()) {
+                        MutexGuard::unlocked(&mut guard, thread::park);
+                    }
+                    guard.as_mut()?.waking -= 1;
                 }
             }
         }
     }
 
-    /// Returns the answers to send now. They wait only in a rush, and while more than their own number are on
-    /// the way, so the last job to finish sends them all.
-    pub fn finish(&self, answer: Option<Action>) -> Vec<Action> {
+    /// Returns the answers to send now. An ordinary update's two go together, since neither is of use alone. Others
+    /// wait only in a rush, and while more than their own number are on the way, so the last job sends them all.
+    pub fn finish(&self, request: (Address, u64), answer: Option<Action>) -> Vec<Action> {
         let mut guard = self.queues.lock();
         let Some(queues) = guard.as_mut() else { return Vec::new() };
-        queues.running -= 1;
+        let place = queues.running.iter().position(|running| *running == request);
+        queues.running.swap_remove(place.expect("the job was running"));
         queues.answers.extend(answer);
-        let on_the_way = queues.running + queues.updates.len();
+        let next = queues.updates.front().map(|(_, job)| job.request());
+        let has_twin = queues.running.contains(&request) || next == Some(request);
+        if has_twin && queues.answers.len() < self.max_held && quorum::trial!("QW_PAIR", 1) == 1 {
+            return Vec::new();
+        }
+        let on_the_way = queues.running.len() + queues.updates.len();
         let is_rush = queues.arrivals.is_faster_than(RUSH_GAP, self.started.elapsed());
         if is_rush && queues.answers.len() < on_the_way.min(self.max_held) {
             return Vec::new();
@@ -242,7 +271,7 @@ mod tests {
         lanes.light.queues.lock().as_mut().unwrap().answers.push(held);
         assert_eq!(lanes.forget(Address::Client(1)).len(), 1);
         assert_eq!(waiting(&lanes.light), (0, 1));
-        assert!(lanes.light.pop().unwrap().only_serves(Address::Client(2)));
+        assert!(lanes.light.pop().unwrap().1.only_serves(Address::Client(2)));
     }
 
     #[test]
@@ -254,7 +283,7 @@ mod tests {
         assert_eq!(refused.count(), 1);
         lanes.push(job(new_client(Purpose::Writer), read.clone()));
         lanes.push(job(Address::Replica(1), read));
-        assert_eq!(lanes.light.pop().unwrap().asker(), Address::Replica(1));
+        assert_eq!(lanes.light.pop().unwrap().1.asker(), Address::Replica(1));
     }
 
     /// How many answers leave as each of these running jobs ends.
@@ -263,10 +292,23 @@ mod tests {
         let queues = guard.as_mut().unwrap();
         // An hour ahead, so that the test's own pace cannot make a lull.
         (0..500).for_each(|beat| queues.arrivals.beat(Duration::from_secs(3600) + gap * beat));
-        queues.running = jobs;
+        queues.running = (0..jobs as u64).map(|id| (Address::Client(0), id)).collect();
         drop(guard);
         let answer = || Some(Action::Send(Address::Client(0), Message::refusal(0, Refusal::Overloaded)));
-        (0..jobs).map(|_| lane.finish(answer()).len()).collect()
+        (0..jobs as u64).map(|id| lane.finish((Address::Client(0), id), answer()).len()).collect()
+    }
+
+    #[test]
+    fn the_two_answers_to_one_request_leave_together() {
+        let lanes = Lanes::new();
+        [1, 1, 2].into_iter().for_each(|client| drop(lanes.push(job(Address::Client(client), KEYS))));
+        let sent = [(); 3].map(|()| {
+            let (_, job) = lanes.light.pop().unwrap();
+            let request = job.request();
+            let (to, answer) = job.shed();
+            lanes.light.finish(request, Some(Action::Send(to, answer))).len()
+        });
+        assert_eq!(sent, [0, 2, 1]);
     }
 
     #[test]

@@ -92,8 +92,10 @@ async fn converse(
     debug!(%peer, "connected");
     let answer_here = || routes.point(route(from), &link);
     let is_writer = connection.purpose() == Purpose::Writer;
+    let mut admitted = Vec::new();
     let take = |frames: &mut Deframer| {
-        let has_whole_frame = take_frames(replica, (from, role, is_writer), frames, answer_here);
+        let has_whole_frame =
+            take_frames(replica, (from, role, is_writer), frames, &mut admitted, answer_here);
         if let (false, Route::Asking(Address::Replica(peer))) = (has_whole_frame, route(from)) {
             replica.drive(|machine, now| machine.hear_part_of_answer(now, peer));
         }
@@ -115,10 +117,11 @@ fn take_frames(
     replica: &Handle,
     (from, role, is_writer): (Address, Role, bool),
     frames: &mut Deframer,
+    admitted: &mut Vec<Message>,
     if_any: impl Fn(),
 ) -> bool {
     let load = replica.load();
-    let (mut admitted, mut refusals) = (Vec::new(), Vec::new());
+    let mut refusals = Vec::new();
     let mut pages = 0;
     while let Some((id, frame)) = frames.next_frame() {
         let is_page = matches!(frame, Ok((_, Body::Request(Request::List { .. } | Request::Events { .. }))));
@@ -139,7 +142,7 @@ fn take_frames(
         if_any();
     }
     let has_ping = admitted.iter().any(|message| matches!(message.body, Body::Request(Request::Ping)));
-    feed(replica, from, admitted.into_iter());
+    feed(replica, from, admitted);
     if is_writer && has_ping {
         replica.drive(|machine, now| machine.hear_node(now));
     }
@@ -171,10 +174,11 @@ fn screen(
     }
 }
 
-fn feed(replica: &Handle, from: Address, messages: impl ExactSizeIterator<Item = Message>) {
-    if messages.len() > 0 {
-        replica.drive(|machine, now| messages.for_each(|message| machine.receive(now, from, message)));
+fn feed(replica: &Handle, from: Address, messages: &mut Vec<Message>) {
+    if !messages.is_empty() {
+        replica.drive(|machine, now| machine.receive_all(now, from, messages));
     }
+    messages.clear();
 }
 
 async fn feed_back(replica: Handle, index: u8, mut own_messages: mpsc::Receiver<Message>) {
@@ -183,7 +187,7 @@ async fn feed_back(replica: Handle, index: u8, mut own_messages: mpsc::Receiver<
         if replica.load() == Load::Stalled {
             batch.clear();
         }
-        feed(&replica, Address::Replica(index), batch.drain(..));
+        feed(&replica, Address::Replica(index), &mut batch);
         tokio::task::yield_now().await;
     }
 }

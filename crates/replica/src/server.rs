@@ -114,17 +114,18 @@ impl Server {
         let dispatcher = Arc::new(dispatcher);
         let after_flush = dispatcher.clone();
         let records = image.channels.values().cloned().collect();
-        let flushes = metrics::Flushes::default();
-        let flusher = Flusher::start(store, move |actions| after_flush.perform(actions), flushes.observer());
+        let timings = metrics::Timings::default();
+        let flusher =
+            Flusher::start(store, move |actions| after_flush.perform(actions), timings.flush_observer());
         let mut machine =
             Replica::new(config.index, signer.clone(), image, condition, rand::random(), Time::ZERO);
         machine.set_limits(config.cluster.limits);
         machine.set_exclusion_delay(config.cluster.exclude_after.unwrap_or(quorum::EXCLUDE_AFTER));
         let (lanes, inbox) = (dispatcher.lanes.clone(), dispatcher.watcher.clone());
-        let replica = Handle::new(machine, flusher, dispatcher, signer, history.clone());
+        let replica = Handle::new(machine, flusher, dispatcher, signer, history.clone(), timings);
         let workers = Workers::start(lanes, &replica)?;
         let watcher = Some(Watcher::start(&config, replica.clone(), inbox, history, records)?);
-        let sources = metrics::Sources { replica: replica.clone(), flushes, bundle: config.bundle.clone() };
+        let sources = metrics::Sources { replica: replica.clone(), bundle: config.bundle.clone() };
         let metrics =
             metrics_listener.map(|listener| metrics::Endpoint::start(listener, sources)).transpose()?;
 

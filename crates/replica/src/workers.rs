@@ -4,6 +4,7 @@ use std::{
     io, iter, ptr,
     sync::Arc,
     thread::{self, JoinHandle},
+    time::Instant,
 };
 
 use channel::Cores;
@@ -30,9 +31,10 @@ pub(crate) struct Workers {
 
 impl Workers {
     pub fn start(lanes: Arc<Lanes>, replica: &Handle) -> io::Result<Self> {
-        // The I/O thread and the flusher each want a core. Past 8 workers, the I/O thread is the limit.
-        let cores = thread::available_parallelism()?.get();
-        let (light, heavy) = (cores.saturating_sub(2).clamp(2, 8), cores.clamp(2, 8));
+        // Past 8 workers, the I/O thread is the limit.
+        let heavy = thread::available_parallelism()?.get().clamp(2, 8);
+        let light = quorum::trial!("QW_WORKERS", 8).min(heavy);
+        replica.drive(|machine, _| machine.set_workers(heavy as u16));
         let mut workers = Self { lanes, threads: Vec::new() };
         let crews: [(&str, usize, LaneOf); 3] = [
             ("worker", light, |lanes| &lanes.light),
@@ -43,14 +45,24 @@ impl Workers {
             let (lanes, replica) = (workers.lanes.clone(), replica.clone());
             let work = move || {
                 let lane = lane_of(&lanes);
-                if !ptr::eq(lane, &lanes.light) {
+                let is_light = ptr::eq(lane, &lanes.light);
+                if !is_light {
                     lower_priority();
+                } else {
+                    let _ = rustix::process::nice(quorum::trial!("QW_NICE", 0) as i32);
                 }
-                while let Some(job) = lane.pop() {
-                    let checked = job.checked_channel();
+                while let Some((queued, job)) = lane.pop() {
+                    let (began, checked) = (Instant::now(), job.checked_channel());
+                    let request = job.request();
                     let answer = replica.run(job);
-                    replica.dispatcher().perform(lane.finish(answer));
-                    if let Some(channel) = checked.filter(|_| lane.has_idle_worker()) {
+                    replica.dispatcher().perform(lane.finish(request, answer));
+                    if is_light {
+                        replica.timings().job_wait.observe((began - queued).as_secs_f64());
+                        replica.timings().job_run.observe(began.elapsed().as_secs_f64());
+                    }
+                    if let Some(channel) =
+                        checked.filter(|_| quorum::trial!("QW_AHEAD", 0) == 1 && lane.has_idle_worker())
+                    {
                         replica.signer().derive_ahead(channel);
                     }
                 }

@@ -1,7 +1,14 @@
-//! 3-of-5 Shamir sharing of a 32-byte key.
+//! 3-of-5 Shamir sharing of a 32-byte key, byte by byte in GF(2⁸). Replica `n` holds the value at `n + 1`.
+//!
+//! Every replica makes a share for every update, so this allocates nothing.
 
-use blahaj::Sharks;
-use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
+use std::array;
+
+use gf256::gf256;
+use rand_chacha::{
+    ChaCha20Rng,
+    rand_core::{Rng, SeedableRng},
+};
 
 use crate::{Share, is_majority};
 
@@ -19,11 +26,11 @@ impl Polynomial {
         self.0[0]
     }
 
+    /// Shares of different releases must combine, so the coefficients are always drawn in this way.
     pub fn share(&self, replica: u8) -> Share {
-        let mut rng = ChaCha20Rng::from_seed(self.0[1]);
-        let share =
-            Sharks(3).dealer_rng(&self.0[0], &mut rng).nth(replica.into()).expect("there are 255 shares");
-        Share(Vec::from(&share)[1..].try_into().expect("a share is as long as the key"))
+        let (mut rng, x) = (ChaCha20Rng::from_seed(self.0[1]), place(replica));
+        let mut coefficient = || gf256(rng.next_u32().to_le_bytes()[0]);
+        Share(self.key().map(|byte| ((coefficient() * x + coefficient()) * x + gf256(byte)).0))
     }
 }
 
@@ -32,9 +39,35 @@ pub(crate) fn combine(shares: &[(u8, Share); 3]) -> Option<[u8; 32]> {
     if !is_majority(shares) {
         return None;
     }
-    let parse = |(replica, share): &(u8, Share)| {
-        blahaj::Share::try_from(&[&[replica + 1][..], &share.0].concat()[..]).ok()
-    };
-    let shares: Vec<_> = shares.iter().map(parse).collect::<Option<_>>()?;
-    Sharks(3).recover(&shares).ok()?.try_into().ok()
+    let places = shares.each_ref().map(|(replica, _)| place(*replica));
+    // Lagrange's weights for the value at 0. The library's `product` starts from 0, and so is of no use.
+    let weight =
+        |own| places.iter().filter(|x| **x != own).fold(gf256(1), |weight, x| weight * *x / (*x - own));
+    let weights = places.map(weight);
+    let terms =
+        |at: usize| shares.iter().zip(weights).map(move |((_, share), weight)| gf256(share.0[at]) * weight);
+    Some(array::from_fn(|at| terms(at).sum::<gf256>().0))
+}
+
+fn place(replica: u8) -> gf256 {
+    gf256(replica + 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shares_are_those_of_the_library_that_earlier_releases_use() {
+        for seed in 0..200u8 {
+            let polynomial = Polynomial::from_hash(blake3::Hasher::new().update(&[seed]).finalize_xof());
+            let mut rng = ChaCha20Rng::from_seed(polynomial.0[1]);
+            for (replica, theirs) in (0..5).zip(blahaj::Sharks(3).dealer_rng(&polynomial.key(), &mut rng)) {
+                assert_eq!(polynomial.share(replica).0, Vec::from(&theirs)[1..]);
+            }
+            let three = [seed % 5, (seed + 1) % 5, (seed + 3) % 5]
+                .map(|replica| (replica, polynomial.share(replica)));
+            assert_eq!(combine(&three), Some(polynomial.key()));
+        }
+    }
 }

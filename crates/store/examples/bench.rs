@@ -64,7 +64,7 @@ fn update(image: &mut Image, id: ChannelId) -> Vec<quorum::Write> {
 fn drive(args: &Args, config: &Config, together: &Barrier, waits: mpsc::Sender<Duration>) {
     let Opened { store, mut image, .. } = open(config).unwrap();
     let done =
-        move |sent: Option<Instant>| sent.into_iter().for_each(|sent| waits.send(sent.elapsed()).unwrap());
+        move |sent: std::vec::Drain<Instant>| sent.for_each(|sent| waits.send(sent.elapsed()).unwrap());
     let flusher = Flusher::start(store, done, |_| {});
     flusher.submit(vec![image.apply(traffic::meta(1, true))], None);
     for index in 0..args.channels {

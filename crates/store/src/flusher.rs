@@ -4,6 +4,7 @@ use std::{
     sync::Arc,
     thread::{self, JoinHandle},
     time::{Duration, Instant},
+    vec::Drain,
 };
 
 use parking_lot::{Condvar, Mutex};
@@ -39,7 +40,7 @@ pub struct FlushReport {
     pub bytes: usize,
 }
 
-/// Group commit. It takes writes in order, and hands back the value that came with each once those writes
+/// Group commit. It takes writes in order, and hands back the values that came with them once those writes
 /// and all before them are flushed. If the store fails, it ends the process.
 ///
 /// Dropping it flushes what is queued and stops the threads.
@@ -52,12 +53,13 @@ struct Shared<T> {
     queue: Mutex<Queue<T>>,
     filled: Condvar,
     drained: Condvar,
-    done: Box<dyn Fn(T) + Send + Sync>,
 }
 
 struct Queue<T> {
-    items: Vec<(Vec<Write>, T)>,
-    /// Items and their writes, counting those that the thread has taken and not yet handed back.
+    /// The thread swaps these two for its own, so that their memory stays in the processor's cache.
+    writes: Vec<Write>,
+    waiting: Vec<T>,
+    /// Submissions and their writes, counting those that the thread has taken and not yet handed back.
     pending: usize,
     closing: bool,
     every_record: Option<Vec<Record>>,
@@ -66,18 +68,19 @@ struct Queue<T> {
 }
 
 impl<T: Send + 'static> Flusher<T> {
-    /// `done` runs on the flushing thread, or on the submitter's when there is nothing to wait for. It must
-    /// be quick, and must never wait for a thread that submits. `observe` sees each flush.
+    /// `done` runs on the flushing thread, with all that one flush has freed. It must be quick, and must never wait
+    /// for a thread that submits. `observe` sees each flush.
     pub fn start(
         store: Store,
-        done: impl Fn(T) + Send + Sync + 'static,
+        done: impl FnMut(Drain<T>) + Send + 'static,
         observe: impl FnMut(FlushReport) + Send + 'static,
     ) -> Self {
         // A store that started on a full disk has a flush to make before any answer.
         let unflushed = usize::from(store.needs_flush());
         let shared = Arc::new(Shared {
             queue: Mutex::new(Queue {
-                items: Vec::new(),
+                writes: Vec::new(),
+                waiting: Vec::new(),
                 pending: unflushed,
                 closing: false,
                 every_record: None,
@@ -85,29 +88,31 @@ impl<T: Send + 'static> Flusher<T> {
             }),
             filled: Condvar::new(),
             drained: Condvar::new(),
-            done: Box::new(done),
         });
         let theirs = shared.clone();
-        let thread = spawn("store-flush", move || theirs.flush_until_closed(store, observe));
+        let thread = spawn("store-flush", move || theirs.flush_until_closed(store, done, observe));
         Self { shared, thread: Some(thread) }
     }
 
     /// Writes that do not need a flush are only appended before `then` comes back. Blocks while the queue
     /// is full.
-    pub fn submit(&self, writes: Vec<Write>, then: T) {
-        if writes.is_empty() && self.pending() == 0 {
-            return (self.shared.done)(then);
-        }
-        self.submit_quietly(writes, then);
+    pub fn submit(&self, writes: impl IntoIterator<Item = Write>, then: impl IntoIterator<Item = T>) {
+        self.enqueue(writes, then);
         self.shared.filled.notify_one();
     }
 
-    /// The same, for writes that nobody waits for. They go with the next ones, or within 200 ms.
-    pub fn submit_quietly(&self, writes: Vec<Write>, then: T) {
+    /// For writes that nobody waits for. They go with the next ones, or within 200 ms.
+    pub fn submit_quietly(&self, writes: impl IntoIterator<Item = Write>) {
+        self.enqueue(writes, None);
+    }
+
+    fn enqueue(&self, writes: impl IntoIterator<Item = Write>, then: impl IntoIterator<Item = T>) {
         let mut queue = self.shared.queue.lock();
         self.shared.drained.wait_while(&mut queue, |queue| queue.pending >= MOST_QUEUED);
-        queue.pending += 1 + writes.iter().map(weight).sum::<usize>();
-        queue.items.push((writes, then));
+        let earlier = queue.writes.len();
+        queue.writes.extend(writes);
+        queue.waiting.extend(then);
+        queue.pending += 1 + queue.writes[earlier..].iter().map(weight).sum::<usize>();
     }
 
     /// See [`Store::rewrite`]. The records must reflect exactly what has been submitted.
@@ -120,7 +125,7 @@ impl<T: Send + 'static> Flusher<T> {
         self.shared.queue.lock().rounds
     }
 
-    /// How many submissions and writes are waiting, for a caller that sheds load.
+    /// How many submissions and writes are waiting. With none, all that was submitted is as durable as it needs.
     pub fn pending(&self) -> usize {
         self.shared.queue.lock().pending
     }
@@ -137,9 +142,14 @@ impl<T> Drop for Flusher<T> {
 }
 
 impl<T> Shared<T> {
-    fn flush_until_closed(&self, mut store: Store, mut observe: impl FnMut(FlushReport)) -> Result<()> {
+    fn flush_until_closed(
+        &self,
+        mut store: Store,
+        mut done: impl FnMut(Drain<T>),
+        mut observe: impl FnMut(FlushReport),
+    ) -> Result<()> {
         let chores = Chores::start(store.upkeep(), store.replica, store.witnessing.is_none());
-        let (mut items, mut waiting, mut taken) = (Vec::new(), Vec::new(), 0);
+        let (mut writes, mut waiting, mut taken) = (Vec::new(), Vec::new(), 0);
         let mut spacing = Spacing::new(Instant::now());
         let (mut tend_at, mut probe_at) = (Instant::now(), Instant::now() + PROBE_EVERY);
         loop {
@@ -150,17 +160,14 @@ impl<T> Shared<T> {
             if queue.pending == 0 && queue.closing {
                 break;
             }
-            std::mem::swap(&mut items, &mut queue.items);
+            std::mem::swap(&mut writes, &mut queue.writes);
+            std::mem::swap(&mut waiting, &mut queue.waiting);
             let every_record = queue.every_record.take();
             taken = queue.pending;
             drop(queue);
 
-            let next_batch_at =
-                spacing.after(items.iter().map(|(writes, _)| writes.len()).sum(), Instant::now());
-            for (writes, then) in items.drain(..) {
-                store.append(writes)?;
-                if store.needs_flush() { waiting.push(then) } else { (self.done)(then) }
-            }
+            let next_batch_at = spacing.after(writes.len(), Instant::now());
+            store.append(writes.drain(..))?;
             every_record.into_iter().for_each(|records| store.rewrite(records));
             if store.needs_flush() {
                 let (start, bytes) = (Instant::now(), store.unflushed_bytes());
@@ -168,10 +175,14 @@ impl<T> Shared<T> {
                     break;
                 }
                 let took = start.elapsed();
-                waiting.drain(..).for_each(&self.done);
+                done(waiting.drain(..));
                 observe(FlushReport { took, bytes });
                 probe_at = Instant::now() + PROBE_EVERY;
-                thread::sleep(next_batch_at.saturating_duration_since(Instant::now()));
+                if quorum::trial!("QW_SPACING", 1) == 1 {
+                    thread::sleep(next_batch_at.saturating_duration_since(Instant::now()));
+                }
+            } else {
+                done(waiting.drain(..));
             }
             let now = Instant::now();
             if now >= tend_at {

@@ -26,6 +26,8 @@ use crate::tracker::Tracker;
 use crate::tracker::channels::Channels;
 use crate::{Command, Report, Task};
 
+/// With the records that they replace, these fit a core's cache.
+const RECORDS_READ_AHEAD: usize = 32;
 /// A replica answers every look, however long it takes. But one that this process slept through is void after this.
 const LOOK_KEEPS: Duration = Duration::from_secs(5);
 
@@ -114,6 +116,15 @@ impl Engine {
         let (id, stored) = (record.id, record.saved_count());
         self.take_record(record);
         self.channels.index.set_stored(id, stored);
+    }
+
+    /// The same for many records, which costs less than taking each alone.
+    pub fn changed_all(&mut self, records: &[Arc<Channel>]) {
+        for some in records.chunks(RECORDS_READ_AHEAD) {
+            let held = some.iter().filter_map(|record| self.channels.index.get(record.id));
+            quorum::read_ahead(some.iter().chain(held).map(Arc::as_ref));
+            some.iter().for_each(|record| self.changed(record.clone()));
+        }
     }
 
     pub fn notice(&mut self, now: Time, notice: Notice) {

@@ -68,9 +68,11 @@ impl Engine {
             return;
         }
         let mut walk = std::mem::take(&mut self.forecast.walk);
-        let (rate, mut records) = (market.planning_rate(), self.channels.index.exposures_from(walk.next));
+        let ids: Vec<_> = self.channels.index.ids_from(walk.next).take(CHANNELS_PER_STEP + 1).collect();
+        let (rate, mut ids) = (market.planning_rate(), ids.into_iter());
         let (prices, began) = (Prices::at(rate), *walk.began.get_or_insert(self.now));
-        for (id, record, known) in records.by_ref().take(CHANNELS_PER_STEP) {
+        for id in ids.by_ref().take(CHANNELS_PER_STEP) {
+            let Some((record, known)) = self.channels.index.exposure(id) else { continue };
             if self.channels.cases.contains_key(&id) {
                 continue;
             }
@@ -100,8 +102,7 @@ impl Engine {
                 None => *known = Some((rate, exposure)),
             }
         }
-        let next = records.next().map(|(id, ..)| id);
-        drop(records);
+        let next = ids.next();
         if let Some(next) = next {
             (self.forecast.walk, self.forecast.next_step) = (Walk { next, ..walk }, self.now + STEP_EVERY);
             return;

@@ -128,7 +128,7 @@ impl Engine {
         }
         let for_htlcs = first_near.map(|near| near.max(height.saturating_add(1)));
         let for_fallback = fallback_due(record).map(|due| due.max(height.saturating_add(1)));
-        self.channels.index.set_wake(id, for_htlcs.into_iter().chain(for_fallback).min());
+        for_htlcs.into_iter().chain(for_fallback).for_each(|height| self.channels.index.wake_by(id, height));
 
         let is_due = (first_near.is_some_and(|near| near <= height) || record.seal.is_some())
             && self.is_close_due(record);

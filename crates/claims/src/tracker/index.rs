@@ -1,12 +1,13 @@
 //! Every channel, findable by its funding output and by the height at which it next needs attention.
 //! A block costs only what it touches.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bitcoin::{FeeRate, OutPoint};
 use channel::{ChannelId, ChannelParams, tx};
 use quorum::Channel;
+use rustc_hash::FxHashMap;
 
 use crate::broadcaster::peers::fingerprint;
 use crate::resolver::forecast::Exposure;
@@ -36,7 +37,9 @@ pub(crate) type KnownExposure = Option<(FeeRate, Exposure)>;
 
 #[derive(Default)]
 pub(crate) struct Index {
-    channels: BTreeMap<ChannelId, Entry>,
+    /// Every update finds its channel here, which in an ordered map took a cache miss at each level.
+    channels: FxHashMap<ChannelId, Entry>,
+    in_order: BTreeSet<ChannelId>,
     by_funding: BTreeSet<(u64, ChannelId)>,
     by_wake: BTreeSet<(u32, ChannelId)>,
 }
@@ -59,14 +62,15 @@ impl Index {
     }
 
     pub fn records_from(&self, first: ChannelId) -> impl Iterator<Item = &Arc<Channel>> {
-        self.channels.range(first..).map(|(_, entry)| &entry.record)
+        self.in_order.range(first..).map(|id| &self.channels[id].record)
     }
 
-    pub fn exposures_from(
-        &mut self,
-        first: ChannelId,
-    ) -> impl Iterator<Item = (ChannelId, &Channel, &mut KnownExposure)> {
-        self.channels.range_mut(first..).map(|(id, entry)| (*id, &*entry.record, &mut entry.exposure))
+    pub fn ids_from(&self, first: ChannelId) -> impl Iterator<Item = ChannelId> {
+        self.in_order.range(first..).copied()
+    }
+
+    pub fn exposure(&mut self, id: ChannelId) -> Option<(&Channel, &mut KnownExposure)> {
+        self.channels.get_mut(&id).map(|entry| (&*entry.record, &mut entry.exposure))
     }
 
     /// Replaces the record of a channel, unless the channel or its parameters are new.
@@ -76,6 +80,7 @@ impl Index {
     }
 
     pub fn insert(&mut self, record: Arc<Channel>, funding: OutPoint) {
+        self.in_order.insert(record.id);
         self.by_funding.insert((fingerprint(funding), record.id));
         self.channels.insert(
             record.id,
@@ -92,6 +97,7 @@ impl Index {
 
     pub fn remove(&mut self, id: ChannelId) {
         self.set_wake(id, None);
+        self.in_order.remove(&id);
         if let Some(outpoint) = self.channels.remove(&id).and_then(|entry| funding(&entry.record)) {
             self.by_funding.remove(&(fingerprint(outpoint), id));
         }
@@ -133,6 +139,14 @@ impl Index {
             self.by_wake.remove(&(old, id));
         }
         self.by_wake.extend(wake.map(|height| (height, id)));
+    }
+
+    /// Keeps an earlier wake. Most HTLCs are gone long before they are due, and one needless look costs less than
+    /// moving the wake with every update.
+    pub fn wake_by(&mut self, id: ChannelId, height: u32) {
+        if self.channels.get(&id).is_some_and(|entry| entry.wake.is_none_or(|wake| height < wake)) {
+            self.set_wake(id, Some(height));
+        }
     }
 
     pub fn take_woken(&mut self, height: u32) -> Option<ChannelId> {

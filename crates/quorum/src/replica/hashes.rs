@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use channel::{ChannelId, Direction, Htlc, PaymentHash, Preimage};
+use smallvec::SmallVec;
 
 use super::{core::Core, facts};
 use crate::{
@@ -185,8 +186,8 @@ fn count_each<'a>(lists: &[&[Htlc]], htlcs: impl Iterator<Item = &'a Htlc>) -> B
 }
 
 /// The HTLCs of each commitment in the record. Commitments often share one list, which then comes once.
-fn lists(record: &Channel) -> Vec<&[Htlc]> {
-    let mut lists: Vec<&[Htlc]> = Vec::new();
+fn lists(record: &Channel) -> SmallVec<[&[Htlc]; 6]> {
+    let mut lists = SmallVec::<[&[Htlc]; 6]>::new();
     for commitment in record.states().flat_map(|state| state.live_commitments()) {
         if !commitment.htlcs.is_empty() && !lists.iter().any(|list| std::ptr::eq(*list, &*commitment.htlcs)) {
             lists.push(&commitment.htlcs);
@@ -196,14 +197,14 @@ fn lists(record: &Channel) -> Vec<&[Htlc]> {
 }
 
 /// Sorted, and each once.
-fn received(lists: &[&[Htlc]]) -> Vec<HashPrefix> {
+fn received(lists: &[&[Htlc]]) -> SmallVec<[HashPrefix; 16]> {
     let htlcs = lists.iter().copied().flatten().filter(|htlc| htlc.direction == Direction::Received);
-    let mut hashes: Vec<_> = htlcs.map(|htlc| prefix(&htlc.payment_hash)).collect();
+    let mut hashes: SmallVec<_> = htlcs.map(|htlc| prefix(&htlc.payment_hash)).collect();
     hashes.sort_unstable();
     hashes.dedup();
     hashes
 }
 
 pub(super) fn received_by(record: &Channel) -> Vec<HashPrefix> {
-    received(&lists(record))
+    received(&lists(record)).into_vec()
 }

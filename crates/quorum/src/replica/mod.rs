@@ -8,6 +8,7 @@ mod census;
 mod change_log;
 mod core;
 mod decisions;
+mod demand;
 mod epochs;
 mod event_log;
 mod exclusion;
@@ -83,6 +84,7 @@ pub struct Replica {
     strangers: ReplicaSet,
     unborn: Option<Unborn>,
     facts: facts::Incoming,
+    demand: demand::Demand,
     saving: saving::Saving,
     events: EventLog,
     findings: on_chain::Findings,
@@ -120,6 +122,7 @@ impl Replica {
             strangers: ReplicaSet::default(),
             unborn: None,
             facts: facts::Incoming::default(),
+            demand: demand::Demand::default(),
             saving: saving::Saving::default(),
             events: EventLog::new(core.run),
             findings: on_chain::Findings::default(),
@@ -174,6 +177,19 @@ impl Replica {
         self.follow_up();
     }
 
+    /// Takes the messages of one packet, which costs less than taking each alone.
+    pub fn receive_all(&mut self, now: Time, from: Address, messages: &mut Vec<Message>) {
+        if messages.len() > 1 {
+            let named = messages.iter().filter_map(|message| match &message.body {
+                Body::Request(Request::Update(proposal, _)) => Some(proposal.update.channel),
+                Body::Request(Request::Facts(set)) => Some(set.channel),
+                _ => None,
+            });
+            crate::read_ahead(named.filter_map(|id| self.core.image.channels.get(&id)).map(Arc::as_ref));
+        }
+        messages.drain(..).for_each(|message| self.receive(now, from, message));
+    }
+
     /// To be called every few milliseconds.
     pub fn tick(&mut self, now: Time) {
         let core = &mut self.core;
@@ -188,6 +204,7 @@ impl Replica {
         if self.unborn.is_some() {
             return;
         }
+        self.demand.tick(now);
         self.facts.write(core);
         self.saving.tick(core);
         self.rounds.tick(core);
@@ -224,9 +241,14 @@ impl Replica {
     }
 
     pub fn take_effects(&mut self) -> Effects {
+        mem::take(self.effects())
+    }
+
+    /// The same in place, for a shell that empties the lists and so lets their memory be used again.
+    pub fn effects(&mut self) -> &mut Effects {
         self.facts.send_on(&mut self.core);
         hashes::follow_up(&mut self.core);
-        mem::take(&mut self.core.effects)
+        &mut self.core.effects
     }
 
     /// Starts a majority round that ends in [`Notice::Looked`]. Without `trusted_only`, doubted replicas
@@ -309,6 +331,11 @@ impl Replica {
         self.core.adviser.set_disk(&disk, &self.core.image);
         self.core.disk = disk;
         self.mender.take_up(&mut self.core, gaps);
+    }
+
+    /// How many threads run its ordinary jobs, which tells writers how to share those out.
+    pub fn set_workers(&mut self, workers: u16) {
+        self.demand.load.workers = workers;
     }
 
     /// The limits that this replica names to the writer.
@@ -501,6 +528,7 @@ impl Replica {
             Request::Read { channel, epoch } => acceptor::read(core, reply, channel, epoch),
             Request::Update(proposal, duties) => {
                 self.facts.updates.beat(core.now);
+                self.demand.note(&proposal.update.step);
                 acceptor::accept(core, reply, proposal, duties);
             }
             Request::Settle(saved) => {
@@ -646,7 +674,17 @@ impl Replica {
         let endorsement = self.core.endorse(&reply.vector);
         self.core.answer_now(
             reply,
-            Answer::Pong { serving, has_room, height, events, promised, endorsement, unheard, advice },
+            Answer::Pong {
+                serving,
+                has_room,
+                height,
+                events,
+                promised,
+                endorsement,
+                unheard,
+                advice,
+                load: self.demand.load,
+            },
         );
     }
 }

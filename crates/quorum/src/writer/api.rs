@@ -102,6 +102,11 @@ pub enum Operation {
 }
 
 impl Operation {
+    /// Whether it is an update that takes only microseconds to encode and send.
+    pub fn is_ordinary_update(&self) -> bool {
+        matches!(self, Self::Update { step, .. } | Self::UpdateAfter { step, .. } if super::window::Place::of(step).is_ordinary())
+    }
+
     pub fn channel(&self) -> Option<ChannelId> {
         match self {
             Self::Keys { channel, .. }

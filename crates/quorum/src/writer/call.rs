@@ -1,5 +1,7 @@
 //! One request to all five replicas, until a majority agrees or it is clear that none will.
 
+use std::time::Duration;
+
 use super::{GIVE_UP, link::Link};
 use crate::{Answer, MAJORITY, Refusal, ReplicaSet, Request, Time, Vector, poll::Poll, replicas};
 
@@ -85,6 +87,10 @@ impl Call {
     pub fn next_due(&self, link: &Link) -> Time {
         let live = replicas().filter(|replica| link.peers.is_live(*replica, link.now));
         live.filter_map(|replica| self.poll.next_due(replica)).min().unwrap_or(Time::MAX)
+    }
+
+    pub fn age(&self, link: &Link) -> Duration {
+        link.now.saturating_sub(self.started)
     }
 
     pub fn give_up_at(&self) -> Time {

@@ -20,6 +20,7 @@ use super::{
     proofs::Receipts,
     quota::Quota,
     save::{Save, SaveEnding},
+    stages::Stage,
     tips::{Tips, holder_number_of},
     tracker::Owner,
     window::{Place, Window},
@@ -324,7 +325,9 @@ impl Lanes {
                         false => self.admission.review(link.now, channel, &first.step, &mut first.case),
                     };
                     if let Next::Send(terms) = next {
-                        first.sent = true;
+                        if !mem::replace(&mut first.sent, true) {
+                            link.stages.note(Stage::Queue, link.now.saturating_sub(first.since));
+                        }
                         self.begin_save(link, epoch, update, receipt, terms, true);
                     } else if let Some(again) = self.hold_back(link, channel, next) {
                         break again;
@@ -344,7 +347,7 @@ impl Lanes {
                 },
                 (Some(Task::Save { save, .. }), ..) => {
                     let id = *lane.id.get_or_insert_with(|| link.next_id());
-                    match save.drive(link, &self.duty_times, id) {
+                    match save.drive(link, &mut self.duty_times, id) {
                         Some(ending) => self.saved(link, channel, ending),
                         None => break save.next_due(link),
                     }

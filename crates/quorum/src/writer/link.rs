@@ -3,7 +3,7 @@
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{Error, Reply, Ticket, peers::Peers, tracker::Tracker};
+use super::{Error, Reply, Ticket, peers::Peers, stages::StageWaits, tracker::Tracker};
 use crate::{
     Birth, Body, Epoch, Head, MAJORITY, Message, REPLICAS, Refusal, ReplicaSet, Request, Time, Vector,
     replicas,
@@ -20,6 +20,7 @@ pub(super) struct Link {
     pub vector: Vector,
     pub peers: Peers,
     pub tracker: Tracker,
+    pub stages: StageWaits,
     pub random: ChaCha8Rng,
     pub sends: Vec<(ReplicaSet, Message)>,
     pub results: Vec<(Ticket, Result<Reply, Error>)>,
@@ -40,6 +41,7 @@ impl Link {
             vector,
             peers: Peers::new(now),
             tracker,
+            stages: StageWaits::default(),
             random,
             sends,
             results,

@@ -17,6 +17,7 @@ mod proofs;
 mod queries;
 mod quota;
 mod save;
+mod stages;
 mod subscription;
 mod takeover;
 mod tips;
@@ -31,6 +32,7 @@ use std::{mem, time::Duration};
 use channel::ChannelId;
 
 pub use api::{Error, Operation, Reply, Saved, Ticket, Values};
+pub use stages::{Stage, StageWaits};
 pub use takeover::Succession;
 
 use self::{
@@ -171,7 +173,8 @@ impl Writer {
         }
         match answer {
             _ if self.takeover.is_fenced() => {}
-            Answer::Pong { endorsement, serving, has_room, events, advice, .. } => {
+            Answer::Pong { endorsement, serving, has_room, events, advice, load, .. } => {
+                link.peers.of(from).load = load;
                 link.peers.of(from).is_full = !has_room;
                 advice.into_iter().for_each(|advice| self.lanes.admission.hear(from, events.run, *advice));
                 link.peers.set_serving(from, serving);
@@ -277,6 +280,10 @@ impl Writer {
         self.lanes.duty_times.usual()
     }
 
+    pub fn stage_waits(&self) -> &StageWaits {
+        &self.link.stages
+    }
+
     /// Whether any request waits for an answer.
     pub fn is_busy(&self) -> bool {
         self.link.tracker.len() > 0 || self.values.is_busy()
@@ -292,8 +299,9 @@ impl Writer {
     /// A packet and a flush cost much the same for one update as for ten. The pause follows the updates in flight,
     /// so it is a small part of the wait at any load, and nothing at a light one.
     pub fn pause_after_send(&self) -> Duration {
-        let pause = (PAUSE_PER_CHANNEL * self.lanes.len() as u32).min(LONGEST_HOLD);
-        if pause < SHORTEST_PAUSE { Duration::ZERO } else { pause }
+        let pause = (PAUSE_PER_CHANNEL / 4 * crate::trial!("QW_PACE", 4) as u32 * self.lanes.len() as u32)
+            .min(LONGEST_HOLD * crate::trial!("QW_HOLD", 100) as u32 / 100);
+        if pause < SHORTEST_PAUSE * crate::trial!("QW_SHORTEST", 1) as u32 { Duration::ZERO } else { pause }
     }
 
     /// Whether [`Writer::take_sends`] has something new to look at.
@@ -306,7 +314,7 @@ impl Writer {
     pub fn take_sends(&mut self) -> Vec<(ReplicaSet, Message)> {
         let now = self.link.now;
         if self.updates.is_brisk(now) && !self.link.sends.is_empty() {
-            self.facts_held_until.get_or_insert(now + LONGEST_HOLD);
+            self.facts_held_until.get_or_insert(now + LONGEST_HOLD * crate::trial!("QW_GATHER", 1) as u32);
         }
         if !self.has_sends() && self.facts_held_until.is_none_or(|until| now < until) {
             return Vec::new();

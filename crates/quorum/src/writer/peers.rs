@@ -7,27 +7,34 @@ use std::{
     time::Duration,
 };
 
-use crate::{MAJORITY, REPLICAS, ReplicaSet, Time, liveness::Liveness, replicas};
+use channel::ChannelId;
+
+use crate::{Load, MAJORITY, REPLICAS, ReplicaSet, Time, liveness::Liveness, replicas, turn};
 
 /// A slow pong may only have met a queue, so it takes about a second of them to move a replica away.
 const RISE_SHARE: u32 = 16;
-/// How long a replica that was late or unwilling is passed over.
-const PASS_OVER: Duration = Duration::from_millis(100);
 /// What each duty that a replica already has adds to the next one's wait, shared among its workers.
 const DELAY_PER_DUTY: Duration = Duration::from_micros(50);
 /// A replica with this many has no worker to spare. More would slow its shares too, however near it is.
-const BUSY_LOAD: usize = 8;
-/// Its load also counts the duties that are on their way, and it can end one about this often.
+const BUSY_DUTIES: usize = 8;
+/// The writer also counts the duties that are on their way, and it can end one about this often.
 const DUTY_GAP: Duration = Duration::from_micros(250);
 /// A replica is near if its round trip is within this of the shortest.
 const NEAR: Duration = Duration::from_micros(500);
 
+/// Two replicas get each duty while the load needs less than this share of all workers. With five machines of eight
+/// cores that is 5,000 updates a second. At 10,000 asking two made the p99 worse.
+const IDLE_SHARE: f32 = 0.055;
+/// Near replicas get the duties that fill this share of their workers. The rest of their cores go to shares.
+const NEAR_SHARE: f32 = 0.4;
+
 #[derive(Default)]
 pub(super) struct Peer {
     round_trip: Option<Duration>,
-    /// The duties that it has, by their weight.
-    pub load: usize,
-    passed_over_until: Time,
+    /// This writer's duties that it has, by their weight.
+    pub duties: usize,
+    /// What it last reported.
+    pub load: Load,
     /// Its disk has no room for new updates.
     pub is_full: bool,
 }
@@ -60,10 +67,6 @@ impl Peers {
         *round_trip = took.min(*round_trip + took.saturating_sub(*round_trip) / RISE_SHARE);
     }
 
-    pub fn failed(&mut self, replica: u8, now: Time) {
-        self.of(replica).passed_over_until = now + PASS_OVER;
-    }
-
     /// Whether a replica has come or gone since the last call.
     pub fn take_change(&mut self, now: Time) -> bool {
         let standing =
@@ -85,33 +88,57 @@ impl Peers {
 
     /// What a new duty should wait behind those that a usual replica has.
     pub fn queueing(&self) -> Duration {
-        DELAY_PER_DUTY * self.median(|peer| peer.load) as u32
+        DELAY_PER_DUTY * self.median(|peer| peer.duties) as u32
     }
 
-    /// The candidate that should answer first. Where it makes little difference, that is the one with the lowest
-    /// `rank`, so that a channel returns to the replica that has its keys at hand.
+    /// Whether cores would go unused even if each duty were done twice. It goes by all writers' load, which their
+    /// choices do not change, so many small writers cannot stampede.
+    pub fn are_mostly_idle(&self, available: ReplicaSet) -> bool {
+        crate::trial!("QW_WIDE", 1) == 1 && self.needed_workers() < IDLE_SHARE * self.workers(available)
+            || crate::trial!("QW_WIDE", 1) == 2
+    }
+
+    /// The candidate that should answer first. Where it makes little difference, a channel returns to the replica that
+    /// has its keys at hand.
     pub fn choose(
         &self,
         candidates: ReplicaSet,
-        rank: impl Fn(u8) -> u8,
+        silent: ReplicaSet,
+        channel: ChannelId,
         is_heavy: bool,
-        tolerated_lag: Duration,
-        now: Time,
     ) -> Option<u8> {
-        let round_trip = |replica: u8| self.peers[usize::from(replica)].round_trip.unwrap_or_default();
+        let peer = |replica: u8| &self.peers[usize::from(replica)];
+        let heard: ReplicaSet = candidates.iter().filter(|replica| !silent.contains(*replica)).collect();
+        let candidates = if heard.is_empty() { candidates } else { heard };
+        let round_trip = |replica: u8| peer(replica).round_trip.unwrap_or_default();
         let nearest = candidates.iter().map(round_trip).min()?;
-        let busy = BUSY_LOAD + nearest.div_duration_f32(DUTY_GAP) as usize;
-        let crowded = (self.median(|peer| peer.load) * 3 / 2 + 4).max(busy);
-        // All five answer every update, so silence shows before any duty is late. Otherwise a late duty would
-        // often move to the other replica of a zone that has failed.
-        let silent = self.lagging(tolerated_lag);
+        let near: ReplicaSet = candidates.iter().filter(|one| round_trip(*one) <= nearest + NEAR).collect();
+        let stays_near =
+            place_of(channel) < self.share_for(near, candidates) && crate::trial!("QW_NEAR", 1) == 1;
+        // A slow host, or a burst that no report shows yet, is seen in the duties that pile up.
+        let least = candidates.iter().map(|replica| peer(replica).duties).min()?;
+        let crowded = (least + least / 8 + 2).max(BUSY_DUTIES + nearest.div_duration_f32(DUTY_GAP) as usize);
         candidates.iter().min_by_key(|replica| {
-            let Peer { load, passed_over_until, .. } = self.peers[usize::from(*replica)];
-            let is_near = round_trip(*replica) <= nearest + NEAR && load < busy;
+            let (duties, is_near) = (peer(*replica).duties, near.contains(*replica));
             // A heavy duty hardly notices the way, and leaves the near replicas to those that do.
-            let burden = if is_heavy || load >= crowded { load } else { 0 };
-            (silent.contains(*replica), now < passed_over_until, burden, is_near == is_heavy, rank(*replica))
+            let is_misplaced = if is_heavy { is_near } else { stays_near && !is_near };
+            (if is_heavy || duties >= crowded { duties } else { 0 }, is_misplaced, turn(channel, *replica))
         })
+    }
+
+    /// The share of channels that can keep to the near replicas, if the rest are spread over all.
+    fn share_for(&self, near: ReplicaSet, all: ReplicaSet) -> f32 {
+        let (near, all, needed) = (self.workers(near), self.workers(all), self.needed_workers());
+        let room = NEAR_SHARE * all - needed;
+        if room > 0.0 { room * near / (needed * (all - near)).max(f32::MIN_POSITIVE) } else { 0.0 }
+    }
+
+    fn needed_workers(&self) -> f32 {
+        self.median(|peer| peer.load.needed_milliworkers) as f32 / 1000.0
+    }
+
+    fn workers(&self, of: ReplicaSet) -> f32 {
+        of.iter().map(|replica| f32::from(self.peers[usize::from(replica)].load.workers)).sum()
     }
 
     fn median<T: Copy + Ord>(&self, value: impl Fn(&Peer) -> T) -> T {
@@ -119,6 +146,11 @@ impl Peers {
         values.sort_unstable();
         values[MAJORITY - 1]
     }
+}
+
+/// From 0 to 1, and unrelated to the channel's [`turn`].
+fn place_of(channel: ChannelId) -> f32 {
+    f32::from((channel.0.wrapping_mul(0xd6e8_feb8_6659_fd93) >> 48) as u16) / 65_536.0
 }
 
 impl Deref for Peers {

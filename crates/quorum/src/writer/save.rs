@@ -9,14 +9,19 @@ use super::{
     call::{Call, Ending},
     duties::{Duty, DutyTimes},
     link::Link,
+    stages::Stage,
 };
-use crate::{Answer, Duties, Proposal, Refusal, ReplicaSet, Request, Time, Vector};
+use crate::{
+    Answer, Duties, Proposal, REPLICAS, Refusal, ReplicaSet, Request, Time, Vector, job::HEAVY_SIGNATURES,
+};
 
 pub(super) struct Save {
     pub call: Call,
     proposal: Proposal,
-    check: Option<Duty>,
-    sign: Option<Duty>,
+    /// One replica checks and signs an ordinary update, so that it waits for one and not for the slower of two.
+    /// A heavy one has a duty for each.
+    duties: [Option<(Duties, Duty)>; 2],
+    wants_signatures: bool,
     /// It opens only with shares of the same vector.
     release: Option<(Vector, LockedRelease)>,
     signatures: Option<LockedSignatures>,
@@ -32,16 +37,17 @@ pub(super) enum SaveEnding {
 
 impl Save {
     pub fn new(link: &Link, proposal: Proposal, sign: bool) -> Self {
-        let theirs = proposal.update.step.counterparty.as_ref().filter(|_| sign);
-        Self {
+        let mut save = Self {
             call: Call::new(link, Request::Update(proposal.clone(), Duties::default())),
-            check: Some(check_duty(&proposal.update)),
-            sign: theirs.map(|theirs| Duty::sign(proposal.update.channel, 1 + theirs.commitment.htlcs.len())),
+            duties: Default::default(),
+            wants_signatures: sign && proposal.update.step.counterparty.is_some(),
             proposal,
             release: None,
             signatures: None,
             invalid: None,
-        }
+        };
+        save.draw_up_duties();
+        save
     }
 
     pub fn update(&self) -> &Arc<Update> {
@@ -57,43 +63,49 @@ impl Save {
         vector: &Vector,
         answer: Answer,
     ) -> Option<Duration> {
+        let (lacking, had_shares) = (self.lacking(), self.call.poll.has_majority());
         match answer {
-            Answer::Checked(release) if *vector == link.vector => {
+            Answer::Checked(release) if lacking.check && *vector == link.vector => {
                 self.release = Some((*vector, release));
-                return self.check.take()?.done(link, times, from);
+                link.stages.note(Stage::Check, self.call.age(link));
             }
-            Answer::Checked(_) => {}
-            Answer::Signed(signatures) => {
-                let duty = self.sign.take()?;
+            Answer::Signed(signatures) if lacking.sign => {
                 self.signatures = Some(signatures);
-                return duty.done(link, times, from);
+                link.stages.note(Stage::Signatures, self.call.age(link));
             }
+            Answer::Checked(_) | Answer::Signed(_) => {}
             // Validity and the terms are the same everywhere, so one replica's word is enough.
             Answer::Refused(refusal @ (Refusal::Invalid(_) | Refusal::OverLimit(_))) => {
                 self.invalid = Some(refusal)
             }
             answer => {
                 if !self.call.hear(link, from, vector, answer) {
-                    self.duties().for_each(|duty| duty.declined(link, from));
+                    self.duties.iter_mut().flatten().for_each(|(_, duty)| duty.declined(link, from));
+                } else if !had_shares && self.call.poll.has_majority() {
+                    link.stages.note(Stage::Shares, self.call.age(link));
                 }
             }
         }
-        None
+        let lacking = self.lacking();
+        let is_done = |(parts, _): &mut (Duties, Duty)| parts.among(lacking) == Duties::default();
+        let (_, done) = self.duties.iter_mut().find_map(|duty| duty.take_if(is_done))?;
+        done.done(link, times, from)
     }
 
     /// Until then, only an answer can give it anything to do.
     pub fn next_due(&self, link: &Link) -> Time {
-        self.check.iter().chain(&self.sign).map(|duty| duty.late_at).fold(self.call.next_due(link), Time::min)
+        self.duties.iter().flatten().map(|(_, duty)| duty.late_at).fold(self.call.next_due(link), Time::min)
     }
 
     pub fn has_all_answers(&self) -> bool {
-        self.check.is_none() && self.sign.is_none() && self.call.poll.has_majority()
+        self.lacking() == Duties::default() && self.call.poll.has_majority()
     }
 
     /// Ends the save, or sends whatever is due.
-    pub fn drive(&mut self, link: &mut Link, times: &DutyTimes, id: u64) -> Option<SaveEnding> {
+    pub fn drive(&mut self, link: &mut Link, times: &mut DutyTimes, id: u64) -> Option<SaveEnding> {
         if self.release.take_if(|(vector, _)| *vector != link.vector).is_some() {
-            self.check = Some(check_duty(self.update()));
+            self.abandon(link);
+            self.draw_up_duties();
         }
         let ending = match (self.invalid.take(), self.call.ending(link)) {
             (Some(refusal), _) | (_, Some(Ending::Refused(refusal))) => Some(SaveEnding::Refused(refusal)),
@@ -107,11 +119,30 @@ impl Save {
     }
 
     pub fn abandon(&mut self, link: &mut Link) {
-        self.duties().for_each(|duty| duty.release(link));
+        self.duties.iter_mut().flatten().for_each(|(_, duty)| duty.release(link));
     }
 
-    fn duties(&mut self) -> impl Iterator<Item = &mut Duty> {
-        self.check.iter_mut().chain(&mut self.sign)
+    fn lacking(&self) -> Duties {
+        Duties { check: self.release.is_none(), sign: self.wants_signatures && self.signatures.is_none() }
+    }
+
+    fn draw_up_duties(&mut self) {
+        let (Update { channel, step, .. }, lacking) = (&**self.update(), self.lacking());
+        let to_check = step.holder.as_ref().map_or(0, |ours| 1 + ours.commitment.htlcs.len());
+        let theirs = step.counterparty.as_ref().filter(|_| lacking.sign);
+        let to_sign = theirs.map_or(0, |theirs| 1 + theirs.commitment.htlcs.len());
+        let duty = |check, sign, signatures| Some((Duties { check, sign }, Duty::new(*channel, signatures)));
+        self.duties = if lacking.sign && to_check.max(to_sign) > HEAVY_SIGNATURES {
+            [duty(true, false, to_check), duty(false, true, to_sign)]
+        } else if lacking.sign && crate::trial!("QW_APART", 0) == 1 {
+            let other = channel::ChannelId(!channel.0);
+            [
+                duty(true, false, to_check),
+                Some((Duties { check: false, sign: true }, Duty::new(other, to_sign))),
+            ]
+        } else {
+            [duty(true, lacking.sign, to_check.max(to_sign)), None]
+        };
     }
 
     fn open(&self) -> Option<SaveEnding> {
@@ -127,34 +158,33 @@ impl Save {
         Some(SaveEnding::Saved(release, signatures))
     }
 
-    fn ask(&mut self, link: &mut Link, times: &DutyTimes, id: u64) {
-        let due = self.call.take_due(link);
-        // A replica that is sent the update again is reminded of its duty too.
-        let mut asked = |duty: &mut Option<Duty>| -> ReplicaSet {
-            let Some(duty) = duty else { return ReplicaSet::default() };
-            let new = duty.assign(link, times);
-            duty.holders.iter().filter(|holder| new == Some(*holder) || due.contains(*holder)).collect()
-        };
-        let (checkers, signers) = (asked(&mut self.check), asked(&mut self.sign));
-        if due.is_empty() && checkers.is_empty() && signers.is_empty() {
-            return;
+    fn ask(&mut self, link: &mut Link, times: &mut DutyTimes, id: u64) {
+        let (due, lacking) = (self.call.take_due(link), self.lacking());
+        let mut asked = [None::<Duties>; REPLICAS];
+        due.iter().for_each(|replica| asked[usize::from(replica)] = Some(Duties::default()));
+        for (parts, duty) in self.duties.iter_mut().flatten() {
+            let (new, parts) = (duty.assign(link, times), parts.among(lacking));
+            // A replica that is sent the update again is reminded of its duty too.
+            for holder in duty.holders.iter().filter(|one| new.contains(*one) || due.contains(*one)) {
+                let Duties { check, sign } = asked[usize::from(holder)].unwrap_or_default();
+                asked[usize::from(holder)] =
+                    Some(Duties { check: check || parts.check, sign: sign || parts.sign });
+            }
         }
+        // Duties go first, since they take longest.
         for (check, sign) in [(true, true), (true, false), (false, true), (false, false)] {
-            let candidates = if check || sign { ReplicaSet::ALL } else { due };
-            let to: ReplicaSet = candidates
-                .iter()
-                .filter(|to| checkers.contains(*to) == check && signers.contains(*to) == sign)
-                .collect();
+            let duties = Duties { check, sign };
+            let to: ReplicaSet =
+                ReplicaSet::ALL.iter().filter(|to| asked[usize::from(*to)] == Some(duties)).collect();
             if !to.is_empty() {
-                link.send(to, id, Request::Update(self.proposal.clone(), Duties { check, sign }));
+                link.send(to, id, Request::Update(self.proposal.clone(), duties));
             }
         }
     }
 }
 
-fn check_duty(update: &Update) -> Duty {
-    Duty::check(
-        update.channel,
-        update.step.holder.as_ref().map_or(0, |holder| 1 + holder.commitment.htlcs.len()),
-    )
+impl Duties {
+    fn among(self, wanted: Self) -> Self {
+        Self { check: self.check && wanted.check, sign: self.sign && wanted.sign }
+    }
 }

@@ -46,7 +46,7 @@ impl Vouching {
         let id = newest.map_or_else(|| link.next_id(), |(id, _)| *id);
         let batch = self.batches.entry(id).or_insert_with(|| Batch {
             sets: Vec::new(),
-            gathers_until: link.now + LONGEST_HOLD,
+            gathers_until: link.now + LONGEST_HOLD * crate::trial!("QW_GATHER", 1) as u32,
             duty: None,
             tries: 0,
         });
@@ -63,14 +63,14 @@ impl Vouching {
             return Sets::new();
         };
         // A multiplication costs half of what a signature does.
-        let duty = batch.duty.get_or_insert_with(|| Duty::check(ChannelId(id), batch.sets.len() / 2));
+        let duty = batch.duty.get_or_insert_with(|| Duty::new(ChannelId(id), batch.sets.len() / 2));
         let is_over = batch.tries == TRIES && link.now >= duty.late_at;
-        if batch.tries < TRIES
-            && let Some(replica) = duty.assign(link, &self.times)
-        {
+        let asked =
+            if batch.tries < TRIES { duty.assign(link, &mut self.times) } else { ReplicaSet::default() };
+        if !asked.is_empty() {
             batch.tries += 1;
             let secrets = batch.sets.iter().filter_map(|(_, set)| lone_secret(set)).collect();
-            link.send(ReplicaSet::of(replica), id, Request::Vouch(secrets));
+            link.send(asked, id, Request::Vouch(secrets));
         }
         if is_over || duty.holders.is_empty() {
             return self.end(link, id);

@@ -6,17 +6,16 @@ use bitcoin::FeeRate;
 use prometheus_client::{encoding::text::encode, metrics::gauge::ConstGauge, registry::Registry};
 use quorum::{Status, Trust};
 
-use super::{Flushes, unready};
+use super::{Timings, unready};
 
-pub(super) fn render(status: &Status, flushes: &Flushes, certificate_expires: Option<SystemTime>) -> String {
+pub(super) fn render(status: &Status, timings: &Timings, certificate_expires: Option<SystemTime>) -> String {
     let mut registry = Registry::with_prefix("quorumwatch");
     let build = [("version", env!("CARGO_PKG_VERSION").to_owned()), ("replica", status.replica.to_string())];
     // A gauge, because older scrapers do not know the info type.
     let labelled =
         registry.sub_registry_with_labels(build.into_iter().map(|(name, value)| (name.into(), value.into())));
     labelled.register("build_info", "The running version", ConstGauge::new(1));
-    registry.register("flush_seconds", "Time to flush one batch of the log", flushes.seconds.clone());
-    registry.register("flushed_bytes", "Bytes flushed to the log", flushes.bytes.clone());
+    timings.register(&mut registry);
 
     let (chain, disk, recovery) = (&status.chain, &status.disk, &status.recovery);
     let flag = |holds| f64::from(u8::from(holds));

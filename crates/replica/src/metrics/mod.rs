@@ -2,6 +2,7 @@
 
 mod exposition;
 mod readiness;
+mod timings;
 
 use std::{
     convert::Infallible,
@@ -14,16 +15,12 @@ use std::{
 
 use hyper::{Response, StatusCode, header::CONTENT_TYPE, server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
-use prometheus_client::metrics::{
-    counter::Counter,
-    histogram::{Histogram, exponential_buckets},
-};
-use store::FlushReport;
 use tokio::{net::TcpListener, sync::oneshot, time::timeout};
 use wire::Newcomer;
 
 use crate::Handle;
 pub use readiness::{Unready, unready};
+pub(crate) use timings::Timings;
 
 /// One more pushes out an idle one.
 const MAX_CONNECTIONS: usize = 128;
@@ -34,34 +31,9 @@ const CONNECTION_LIMIT: Duration = Duration::from_secs(5);
 const TEXT: &str = "text/plain; charset=utf-8";
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-/// What the disk has done. Clones share their counts.
-#[derive(Clone)]
-pub(crate) struct Flushes {
-    seconds: Histogram,
-    bytes: Counter,
-}
-
-impl Default for Flushes {
-    fn default() -> Self {
-        // From 125 microseconds to 4 seconds.
-        Self { seconds: Histogram::new(exponential_buckets(125e-6, 2.0, 16)), bytes: Counter::default() }
-    }
-}
-
-impl Flushes {
-    pub(crate) fn observer(&self) -> impl FnMut(FlushReport) + use<> {
-        let Self { seconds, bytes } = self.clone();
-        move |flush| {
-            seconds.observe(flush.took.as_secs_f64());
-            bytes.inc_by(flush.bytes as u64);
-        }
-    }
-}
-
 /// Where the answers come from.
 pub(crate) struct Sources {
     pub replica: Handle,
-    pub flushes: Flushes,
     /// Holds the certificate, which may be replaced at any time.
     pub bundle: PathBuf,
 }
@@ -127,7 +99,7 @@ impl Sources {
             },
             ("/metrics", Some(status)) => {
                 let expires = wire::Identity::load(&self.bundle).ok().map(|identity| identity.expires);
-                (StatusCode::OK, OPEN_METRICS, exposition::render(&status, &self.flushes, expires))
+                (StatusCode::OK, OPEN_METRICS, exposition::render(&status, self.replica.timings(), expires))
             }
             _ => (StatusCode::NOT_FOUND, TEXT, "try /metrics, /healthz or /readyz\n".to_owned()),
         };

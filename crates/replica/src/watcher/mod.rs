@@ -96,7 +96,7 @@ fn watch(mut engine: Engine, replica: &Handle, [urgent, routine]: [&Runtime; 2],
         }
         let now = started.elapsed();
         engine.follow_sweep_address(&replica.signer());
-        mail.records.into_values().for_each(|record| engine.changed(record));
+        engine.changed_all(&mail.records.into_values().collect::<Vec<_>>());
         mail.notices.into_iter().for_each(|notice| engine.notice(now, notice));
         mail.reports.into_iter().for_each(|report| engine.finished(now, report));
         engine.tick(now);

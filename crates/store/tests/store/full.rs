@@ -76,8 +76,9 @@ fn a_store_starts_with_no_room_at_all_and_answers_only_once_there_is_some() {
     let opened = (0..100).map(|_| machine.open().unwrap()).find(|opened| opened.store.needs_flush()).unwrap();
     assert_eq!(opened.condition, Condition::Witnessed);
     let (upkeep, (sender, answers)) = (opened.store.upkeep().clone(), mpsc::channel());
-    let flusher = Flusher::start(opened.store, move |()| sender.send(()).unwrap(), |_| {});
-    flusher.submit(Vec::new(), ());
+    let flusher =
+        Flusher::start(opened.store, move |freed| freed.for_each(|()| sender.send(()).unwrap()), |_| {});
+    flusher.submit(Vec::new(), [()]);
     assert!(answers.recv_timeout(Duration::from_millis(300)).is_err() && upkeep.status().0.is_full);
     machine.set_full(false);
     answers.recv().unwrap();
@@ -87,7 +88,7 @@ fn a_store_starts_with_no_room_at_all_and_answers_only_once_there_is_some() {
 #[test]
 fn an_idle_flusher_makes_progress_until_its_disk_hangs() {
     let (machine, store, _) = trusted_replica(1);
-    let flusher = Flusher::start(store, |()| {}, |_| {});
+    let flusher = Flusher::<()>::start(store, |_| {}, |_| {});
     until(|| flusher.progress() > 2);
     let stuck_at = machine.hang(|| {
         until(|| {

@@ -185,13 +185,13 @@ fn a_witness_that_is_deleted_cut_or_replaced_is_written_again_with_no_traffic() 
     let file = folders.config.witness.join("witness");
     let old = fs::read(&file).unwrap();
     work(&mut store, &mut model, 1);
-    let (current, flusher) = (fs::read(&file).unwrap(), Flusher::start(store, |()| {}, |_| {}));
+    let (current, flusher) = (fs::read(&file).unwrap(), Flusher::<()>::start(store, |_| {}, |_| {}));
     for spoil in spoilers {
         spoil(&file, &old);
         let mut tries = (0..4000).inspect(|_| std::thread::sleep(Duration::from_millis(10)));
         assert!(tries.any(|_| fs::read(&file).is_ok_and(|found| found == current)));
     }
-    flusher.submit(model.update(1), ());
+    flusher.submit(model.update(1), [()]);
     drop(flusher);
     assert_ne!(fs::read(&file).unwrap(), current, "later flushes must reach the new file");
     assert_eq!(open(&folders.config).unwrap().condition, Condition::Witnessed);

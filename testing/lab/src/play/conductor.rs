@@ -32,6 +32,7 @@ use super::{
     script::Script,
     settle,
     stage::Stage,
+    stages,
     traffic::Traffic,
 };
 use crate::{Cluster, poll_until};
@@ -159,10 +160,12 @@ impl Conductor<'_> {
         account: &mut Account,
     ) {
         let &Self { options, stage, traffic, .. } = self;
+        let has_restarts = script.has(|op| matches!(op, Op::RestartClient));
         let Script { cues, updates, duration_ms, .. } = script;
         let (primed, started) = (AtomicBool::new(false), Instant::now());
         // The window bounds this queue.
         let (jobs, batches) = unbounded();
+        let mut waits_before = None;
         let lateness = thread::scope(|scope| {
             scope.spawn(|| feed::run(stage, planner, trace, jobs, &primed));
             self.wait_while_moving(|| primed.load(SeqCst), || batches.len() as u64);
@@ -175,6 +178,7 @@ impl Conductor<'_> {
             self.say(&format!("playing {updates} updates over {:.1} s", duration_ms / 1000.0));
 
             stage.workers.timed.store(true, SeqCst);
+            waits_before = stage.session.stage_waits();
             let dispatcher = scope.spawn(move || Dispatcher { stage, traffic, hands }.run(cues, batches));
             poll_until(Duration::MAX, || stage.clock.is_started());
             account.start_unix_ms = stage.clock.start_unix_ms();
@@ -198,6 +202,10 @@ impl Conductor<'_> {
             lateness.p99, lateness.max
         ));
         account.dispatch_late_ms = Some(lateness);
+        if let Some((before, after)) = waits_before.zip(stage.session.stage_waits()).filter(|_| !has_restarts)
+        {
+            self.say(&format!("the wait by stage, in ms: {}", stages::describe(&before, &after)));
+        }
     }
 
     fn wait_for_catch_up(&self, catch_up: &Mutex<CatchUp>) {

@@ -26,6 +26,7 @@ mod script;
 mod session;
 mod settle;
 mod stage;
+mod stages;
 mod traffic;
 mod venue;
 mod window;

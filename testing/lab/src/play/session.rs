@@ -123,6 +123,10 @@ impl Session {
         self.replace(Link::Over);
     }
 
+    pub fn stage_waits(&self) -> Option<client::StageWaits> {
+        if let Link::Connected(writer) = &*self.link.borrow() { Some(writer.stage_waits()) } else { None }
+    }
+
     pub fn is_over(&self) -> bool {
         matches!(*self.link.borrow(), Link::Over)
     }

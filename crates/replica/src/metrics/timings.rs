@@ -1,0 +1,56 @@
+//! Where an update's time on a replica goes.
+
+use prometheus_client::{
+    metrics::{
+        counter::Counter,
+        histogram::{Histogram, exponential_buckets},
+    },
+    registry::Registry,
+};
+use store::FlushReport;
+
+/// Clones share their counts.
+#[derive(Clone)]
+pub(crate) struct Timings {
+    pub lock_hold: Histogram,
+    pub job_wait: Histogram,
+    pub job_run: Histogram,
+    flush: Histogram,
+    flushed_bytes: Counter,
+}
+
+impl Default for Timings {
+    fn default() -> Self {
+        // From 125 microseconds to 4 seconds.
+        let [lock_hold, job_wait, job_run, flush] =
+            [(); 4].map(|()| Histogram::new(exponential_buckets(125e-6, 2.0, 16)));
+        Self { lock_hold, job_wait, job_run, flush, flushed_bytes: Counter::default() }
+    }
+}
+
+impl Timings {
+    pub(crate) fn flush_observer(&self) -> impl FnMut(FlushReport) + use<> {
+        let Self { flush, flushed_bytes, .. } = self.clone();
+        move |report| {
+            flush.observe(report.took.as_secs_f64());
+            flushed_bytes.inc_by(report.bytes as u64);
+        }
+    }
+
+    pub(super) fn register(&self, registry: &mut Registry) {
+        let Self { lock_hold, job_wait, job_run, flush, flushed_bytes } = self.clone();
+        registry.register(
+            "lock_hold_seconds",
+            "Time of one turn at the lock that every update needs",
+            lock_hold,
+        );
+        registry.register(
+            "job_wait_seconds",
+            "Time that an ordinary check or signing waits for a worker",
+            job_wait,
+        );
+        registry.register("job_run_seconds", "Time that a worker spends on one", job_run);
+        registry.register("flush_seconds", "Time to flush one batch of the log", flush);
+        registry.register("flushed_bytes", "Bytes flushed to the log", flushed_bytes);
+    }
+}
