@@ -99,8 +99,7 @@ impl Driver {
 
     /// Under a light load an ordinary update leaves from its caller's thread, which saves it a wake-up.
     pub fn submit(&self, command: Command) -> Result<(), Refusal> {
-        let is_ordinary = quorum::trial!("QW_DIRECT", 1) == 1
-            && matches!(&command, Command::Submit(operation, _) if operation.is_ordinary_update());
+        let is_ordinary = matches!(&command, Command::Submit(operation, _) if operation.is_ordinary_update());
         let is_first = self.inbox.push(command)?;
         match (is_ordinary && is_first).then(|| self.sender.try_lock()).flatten() {
             Some(mut sender) if sender.is_light => {

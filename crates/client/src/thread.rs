@@ -64,11 +64,7 @@ impl Handle {
         let (inbox, for_sender) = (closing(), closing());
 
         let (streams, readers) = match role {
-            Role::Node => (
-                quorum::trial!("QW_STREAMS", STREAMS),
-                (thread::available_parallelism()?.get() / 4)
-                    .clamp(1, quorum::trial!("QW_READERS", MAX_READERS)),
-            ),
+            Role::Node => (STREAMS, (thread::available_parallelism()?.get() / 4).clamp(1, MAX_READERS)),
             _ => (1, 1),
         };
         let mut sending = Vec::new();

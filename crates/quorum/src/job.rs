@@ -172,11 +172,6 @@ impl Job {
         matches!(&self.work, Work::Copies { exports, .. } if !exports.iter().any(|(_, export)| has_large_tail(&export.record)))
     }
 
-    /// The channel whose next keys are worth [deriving ahead](Signer::derive_ahead) once this job has answered.
-    pub fn checked_channel(&self) -> Option<ChannelId> {
-        if let Work::Check { state, .. } = &self.work { Some(state.id) } else { None }
-    }
-
     pub fn asker(&self) -> Address {
         self.reply.to
     }

@@ -11,9 +11,6 @@ use crate::Channel;
 
 /// It changes nothing. More than about a hundred records would push each other out of the cache.
 pub fn read_ahead<'a>(records: impl Iterator<Item = &'a Channel>) {
-    if crate::trial!("QW_WARM", 1) == 0 {
-        return;
-    }
     let records: Vec<_> = records.collect();
     touch(records.iter().map(|record| record.id.0 ^ record.past_htlcs));
     touch(records.iter().flat_map(|record| &record.tail).map(|tail| tail.stamp.attempt));

@@ -78,6 +78,7 @@ impl Handle {
         } else {
             flusher.submit(writes.drain(..), after_flush.drain(..));
         }
+        #[expect(clippy::drain_collect, reason = "the machine's list keeps its memory")]
         let now: Vec<_> = now.drain(..).collect();
         let held = self.0.started.elapsed() - began;
         drop(running);

@@ -47,7 +47,7 @@ pub(crate) fn new_client(purpose: Purpose) -> Address {
 impl Lanes {
     pub fn new() -> Self {
         Self {
-            light: Lane::new(MAX_LIGHT_JOBS, quorum::trial!("QW_HELD", MAX_HELD_ANSWERS)),
+            light: Lane::new(MAX_LIGHT_JOBS, MAX_HELD_ANSWERS),
             heavy: Lane::new(MAX_HEAVY_JOBS, 0),
             observers: Lane::new(MAX_OBSERVER_JOBS, 0),
         }
@@ -110,8 +110,7 @@ impl Queues {
     /// A worker to wake, if more jobs wait than workers are on their way.
     fn next_to_wake(&mut self) -> Option<Thread> {
         let waiting = self.first.len() + self.reads.len() + self.updates.len();
-        let worker =
-            self.idle.pop_if(|_| self.waking < waiting.min(quorum::trial!("QW_WAKING", MAX_WAKING)))?;
+        let worker = self.idle.pop_if(|_| self.waking < waiting.min(MAX_WAKING))?;
         self.waking += 1;
         Some(worker)
     }
@@ -126,11 +125,6 @@ impl Lane {
     fn has_backlog(&self) -> bool {
         let is_long = |queue: &VecDeque<_>| queue.len() >= BACKLOG_JOBS;
         self.queues.lock().as_ref().is_some_and(|queues| is_long(&queues.updates) && !is_long(&queues.first))
-    }
-
-    /// Whether a job that came now would start at once.
-    pub fn has_idle_worker(&self) -> bool {
-        self.queues.lock().as_ref().is_some_and(|queues| !queues.idle.is_empty())
     }
 
     /// Gives the job back if there is no room.
@@ -194,7 +188,7 @@ impl Lane {
         queues.answers.extend(answer);
         let next = queues.updates.front().map(|(_, job)| job.request());
         let has_twin = queues.running.contains(&request) || next == Some(request);
-        if has_twin && queues.answers.len() < self.max_held && quorum::trial!("QW_PAIR", 1) == 1 {
+        if has_twin && queues.answers.len() < self.max_held {
             return Vec::new();
         }
         let on_the_way = queues.running.len() + queues.updates.len();

@@ -32,13 +32,12 @@ pub(crate) struct Workers {
 impl Workers {
     pub fn start(lanes: Arc<Lanes>, replica: &Handle) -> io::Result<Self> {
         // Past 8 workers, the I/O thread is the limit.
-        let heavy = thread::available_parallelism()?.get().clamp(2, 8);
-        let light = quorum::trial!("QW_WORKERS", 8).min(heavy);
-        replica.drive(|machine, _| machine.set_workers(heavy as u16));
+        let count = thread::available_parallelism()?.get().clamp(2, 8);
+        replica.drive(|machine, _| machine.set_workers(count as u16));
         let mut workers = Self { lanes, threads: Vec::new() };
         let crews: [(&str, usize, LaneOf); 3] = [
-            ("worker", light, |lanes| &lanes.light),
-            ("heavy-worker", heavy, |lanes| &lanes.heavy),
+            ("worker", count, |lanes| &lanes.light),
+            ("heavy-worker", count, |lanes| &lanes.heavy),
             ("observer-worker", 1, |lanes| &lanes.observers),
         ];
         for (name, _, lane_of) in crews.into_iter().flat_map(|crew| iter::repeat_n(crew, crew.1)) {
@@ -48,22 +47,14 @@ impl Workers {
                 let is_light = ptr::eq(lane, &lanes.light);
                 if !is_light {
                     lower_priority();
-                } else {
-                    let _ = rustix::process::nice(quorum::trial!("QW_NICE", 0) as i32);
                 }
                 while let Some((queued, job)) = lane.pop() {
-                    let (began, checked) = (Instant::now(), job.checked_channel());
-                    let request = job.request();
+                    let (began, request) = (Instant::now(), job.request());
                     let answer = replica.run(job);
                     replica.dispatcher().perform(lane.finish(request, answer));
                     if is_light {
                         replica.timings().job_wait.observe((began - queued).as_secs_f64());
                         replica.timings().job_run.observe(began.elapsed().as_secs_f64());
-                    }
-                    if let Some(channel) =
-                        checked.filter(|_| quorum::trial!("QW_AHEAD", 0) == 1 && lane.has_idle_worker())
-                    {
-                        replica.signer().derive_ahead(channel);
                     }
                 }
             };

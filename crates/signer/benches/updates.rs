@@ -69,26 +69,6 @@ fn check_and_lock_release(bencher: Bencher, htlcs: usize) {
     });
 }
 
-#[divan::bench(args = HTLCS, sample_size = 1)]
-fn check_with_keys_derived_ahead(bencher: Bencher, htlcs: usize) {
-    let Case { signer, previous, update, state, attempt, .. } = &Case::new(htlcs);
-    let mut update = update.clone();
-    // The revocation has usually come as a fact.
-    update.step.revocation = None;
-    let previous = previous.as_ref().unwrap();
-    let mut earlier = previous.clone();
-    std::sync::Arc::make_mut(earlier.holder.as_mut().unwrap()).commitment.number -= 1;
-    let derive = || {
-        signer.lock_release(attempt, &earlier);
-        signer.lock_release(attempt, previous);
-        assert!(signer.derive_ahead(ID));
-    };
-    bencher.with_inputs(derive).bench_values(|()| {
-        signer.check(Some(previous), &update, state).unwrap();
-        signer.lock_release(attempt, state)
-    });
-}
-
 #[divan::bench(args = HTLCS)]
 fn lock_signatures(bencher: Bencher, htlcs: usize) {
     let Case { signer, state, .. } = &Case::new(htlcs);

@@ -30,8 +30,8 @@ impl Signer {
         }
         if let Some(holder) = &step.holder {
             let known = self.upcoming.get(&secrets, state, holder.commitment.number);
-            let (keys, scripts) = (known.keys(&secrets), known.scripts.clone());
-            let built = CommitmentTx::assemble(&keys, scripts, &holder.commitment, &self.cores)?;
+            let keys = known.keys(&secrets, &state.params);
+            let built = CommitmentTx::assemble(&keys, &holder.commitment, &self.cores)?;
             built.verify_on(&state.params, &holder.counterparty_signatures, &self.cores)?;
         }
         Ok(())

@@ -80,7 +80,7 @@ impl Signer {
     ) -> Result<CommitmentSignatures, Invalid> {
         let secrets = self.secrets(state.id);
         let keys = secrets.other_keys(&state.params, theirs.point);
-        let built = CommitmentTx::assemble(&keys, None, &theirs.commitment, &self.cores)?;
+        let built = CommitmentTx::assemble(&keys, &theirs.commitment, &self.cores)?;
         Ok(built.sign(&state.params, &secrets, &self.cores))
     }
 

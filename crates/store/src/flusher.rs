@@ -178,9 +178,8 @@ impl<T> Shared<T> {
                 done(waiting.drain(..));
                 observe(FlushReport { took, bytes });
                 probe_at = Instant::now() + PROBE_EVERY;
-                if quorum::trial!("QW_SPACING", 1) == 1 {
-                    thread::sleep(next_batch_at.saturating_duration_since(Instant::now()));
-                }
+
+                thread::sleep(next_batch_at.saturating_duration_since(Instant::now()));
             } else {
                 done(waiting.drain(..));
             }

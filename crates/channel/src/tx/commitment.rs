@@ -1,7 +1,5 @@
 //! Commitment transactions, and the HTLC transactions that spend them.
 
-use std::sync::Arc;
-
 use bitcoin::{
     Amount, EcdsaSighashType, OutPoint, ScriptBuf, Sequence, Transaction, TxIn, TxOut, Txid,
     absolute::LockTime,
@@ -65,20 +63,12 @@ impl CommitmentTx {
     }
 
     pub fn with_keys(keys: &Derivation, commitment: &Commitment) -> Result<Self, Invalid> {
-        Self::assemble(keys, None, commitment, &Cores::default())
+        Self::assemble(keys, commitment, &Cores::default())
     }
 
-    /// `derived` must come from the same `keys`.
-    pub fn assemble(
-        keys: &Derivation,
-        derived: Option<Arc<Scripts>>,
-        commitment: &Commitment,
-        cores: &Cores,
-    ) -> Result<Self, Invalid> {
+    pub fn assemble(keys: &Derivation, commitment: &Commitment, cores: &Cores) -> Result<Self, Invalid> {
         let &Derivation { params, owner, point, .. } = keys;
-        let needs_htlc_keys = derived.is_none() && !commitment.htlcs.is_empty();
-        let derived_now = needs_htlc_keys.then(|| Scripts::with_keys(keys)).transpose()?;
-        let scripts = derived.or(derived_now.map(Arc::new));
+        let scripts = (!commitment.htlcs.is_empty()).then(|| Scripts::with_keys(keys)).transpose()?;
         let to_local_script = match &scripts {
             Some(scripts) => scripts.to_local.clone(),
             None => ToLocal::derive(keys)?.script,

@@ -36,12 +36,10 @@ impl DutyTimes {
         let (mean, deviation) = self.by_size[size_of(signatures)];
         // A burst shows in the queues before it does in the mean, which a new writer does not have at all. And
         // quick duties nearby must not make every one in another zone look late.
-        let usual = match crate::trial!("QW_PATIENCE", 0) {
-            0 => (mean + deviation) * 2,
-            1 => mean * 2,
-            k => mean + deviation * k as u32,
-        };
-        usual.max(link.peers.queueing() * 3).max(link.peers.round_trip_to_majority() * 2).max(LEAST_PATIENCE)
+        ((mean + deviation) * 2)
+            .max(link.peers.queueing() * 3)
+            .max(link.peers.round_trip_to_majority() * 2)
+            .max(LEAST_PATIENCE)
             + PATIENCE_PER_SIGNATURE * signatures as u32
     }
 

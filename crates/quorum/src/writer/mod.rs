@@ -299,9 +299,8 @@ impl Writer {
     /// A packet and a flush cost much the same for one update as for ten. The pause follows the updates in flight,
     /// so it is a small part of the wait at any load, and nothing at a light one.
     pub fn pause_after_send(&self) -> Duration {
-        let pause = (PAUSE_PER_CHANNEL / 4 * crate::trial!("QW_PACE", 4) as u32 * self.lanes.len() as u32)
-            .min(LONGEST_HOLD * crate::trial!("QW_HOLD", 100) as u32 / 100);
-        if pause < SHORTEST_PAUSE * crate::trial!("QW_SHORTEST", 1) as u32 { Duration::ZERO } else { pause }
+        let pause = (PAUSE_PER_CHANNEL * self.lanes.len() as u32).min(LONGEST_HOLD);
+        if pause < SHORTEST_PAUSE { Duration::ZERO } else { pause }
     }
 
     /// Whether [`Writer::take_sends`] has something new to look at.
@@ -314,7 +313,7 @@ impl Writer {
     pub fn take_sends(&mut self) -> Vec<(ReplicaSet, Message)> {
         let now = self.link.now;
         if self.updates.is_brisk(now) && !self.link.sends.is_empty() {
-            self.facts_held_until.get_or_insert(now + LONGEST_HOLD * crate::trial!("QW_GATHER", 1) as u32);
+            self.facts_held_until.get_or_insert(now + LONGEST_HOLD);
         }
         if !self.has_sends() && self.facts_held_until.is_none_or(|until| now < until) {
             return Vec::new();

@@ -14,7 +14,7 @@ use crate::{Load, MAJORITY, REPLICAS, ReplicaSet, Time, liveness::Liveness, repl
 /// A slow pong may only have met a queue, so it takes about a second of them to move a replica away.
 const RISE_SHARE: u32 = 16;
 /// What each duty that a replica already has adds to the next one's wait, shared among its workers.
-const DELAY_PER_DUTY: Duration = Duration::from_micros(50);
+const DELAY_PER_DUTY: Duration = Duration::from_micros(100);
 /// A replica with this many has no worker to spare. More would slow its shares too, however near it is.
 const BUSY_DUTIES: usize = 8;
 /// The writer also counts the duties that are on their way, and it can end one about this often.
@@ -92,10 +92,10 @@ impl Peers {
     }
 
     /// Whether cores would go unused even if each duty were done twice. It goes by all writers' load, which their
-    /// choices do not change, so many small writers cannot stampede.
+    /// choices do not change, so many small writers cannot stampede. A burst shows sooner in this writer's duties.
     pub fn are_mostly_idle(&self, available: ReplicaSet) -> bool {
-        crate::trial!("QW_WIDE", 1) == 1 && self.needed_workers() < IDLE_SHARE * self.workers(available)
-            || crate::trial!("QW_WIDE", 1) == 2
+        self.needed_workers() < IDLE_SHARE * self.workers(available)
+            && self.median(|peer| peer.duties) < busy_duties(self.round_trip_to_majority())
     }
 
     /// The candidate that should answer first. Where it makes little difference, a channel returns to the replica that
@@ -113,11 +113,10 @@ impl Peers {
         let round_trip = |replica: u8| peer(replica).round_trip.unwrap_or_default();
         let nearest = candidates.iter().map(round_trip).min()?;
         let near: ReplicaSet = candidates.iter().filter(|one| round_trip(*one) <= nearest + NEAR).collect();
-        let stays_near =
-            place_of(channel) < self.share_for(near, candidates) && crate::trial!("QW_NEAR", 1) == 1;
+        let stays_near = place_of(channel) < self.share_for(near, candidates);
         // A slow host, or a burst that no report shows yet, is seen in the duties that pile up.
         let least = candidates.iter().map(|replica| peer(replica).duties).min()?;
-        let crowded = (least + least / 8 + 2).max(BUSY_DUTIES + nearest.div_duration_f32(DUTY_GAP) as usize);
+        let crowded = (least + least / 8 + 2).max(busy_duties(nearest));
         candidates.iter().min_by_key(|replica| {
             let (duties, is_near) = (peer(*replica).duties, near.contains(*replica));
             // A heavy duty hardly notices the way, and leaves the near replicas to those that do.
@@ -146,6 +145,10 @@ impl Peers {
         values.sort_unstable();
         values[MAJORITY - 1]
     }
+}
+
+fn busy_duties(round_trip: Duration) -> usize {
+    BUSY_DUTIES + round_trip.div_duration_f32(DUTY_GAP) as usize
 }
 
 /// From 0 to 1, and unrelated to the channel's [`turn`].

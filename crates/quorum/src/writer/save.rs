@@ -134,12 +134,6 @@ impl Save {
         let duty = |check, sign, signatures| Some((Duties { check, sign }, Duty::new(*channel, signatures)));
         self.duties = if lacking.sign && to_check.max(to_sign) > HEAVY_SIGNATURES {
             [duty(true, false, to_check), duty(false, true, to_sign)]
-        } else if lacking.sign && crate::trial!("QW_APART", 0) == 1 {
-            let other = channel::ChannelId(!channel.0);
-            [
-                duty(true, false, to_check),
-                Some((Duties { check: false, sign: true }, Duty::new(other, to_sign))),
-            ]
         } else {
             [duty(true, lacking.sign, to_check.max(to_sign)), None]
         };

@@ -46,7 +46,7 @@ impl Vouching {
         let id = newest.map_or_else(|| link.next_id(), |(id, _)| *id);
         let batch = self.batches.entry(id).or_insert_with(|| Batch {
             sets: Vec::new(),
-            gathers_until: link.now + LONGEST_HOLD * crate::trial!("QW_GATHER", 1) as u32,
+            gathers_until: link.now + LONGEST_HOLD,
             duty: None,
             tries: 0,
         });

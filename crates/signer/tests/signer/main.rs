@@ -1,6 +1,5 @@
 //! Five signers and a real counterparty, with every rule of a channel tried from both sides.
 
-mod ahead;
 mod certificates;
 mod closes;
 mod compatibility;
@@ -10,3 +9,4 @@ mod locks;
 mod onchain;
 mod refusals;
 mod sequences;
+mod shortcuts;

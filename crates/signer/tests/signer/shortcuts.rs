@@ -1,4 +1,4 @@
-//! What a signer remembers, derives ahead or spreads over threads changes none of its answers.
+//! What a signer remembers or spreads over threads changes none of its answers.
 
 use std::sync::Arc;
 
@@ -12,21 +12,20 @@ fn fresh() -> Signer {
     signer
 }
 
-/// Does what a worker does after a check, and says whether it derived keys.
-fn release_and_derive(channel: &Channel) -> bool {
+/// Has the signer remember the next point.
+fn lock_release(channel: &Channel) {
     let (attempt, state) = (channel.attempt(), channel.state());
     assert_eq!(channel.signers[0].lock_release(&attempt, state), fresh().lock_release(&attempt, state));
-    channel.signers[0].derive_ahead(state.id)
 }
 
 #[test]
-fn keys_derived_ahead_pass_the_right_signatures_and_no_others() {
+fn a_remembered_point_passes_the_right_signatures_and_no_others() {
     let mut channel = Channel::after(0, &[]);
     for htlcs in [2, 0, 0, 5] {
-        assert!(release_and_derive(&channel));
+        lock_release(&channel);
         let repeat = channel.holder_step(channel.peer.state().commitment());
         channel.save(repeat);
-        assert!(!release_and_derive(&channel));
+        lock_release(&channel);
         let step = channel.next_step(htlcs);
         let stale = channel.peer.state().sign(channel.point(0), channel.peer.state().commitment());
         channel.refuses(Step { holder: Some(stale), ..step.clone() }, Invalid::BadCommitmentSignature);
@@ -40,24 +39,11 @@ fn every_release_is_right_across_the_end_of_a_run_of_secrets() {
     for number in 1..260 {
         let step = channel.next_step(0);
         channel.save(step);
-        release_and_derive(&channel);
+        lock_release(&channel);
         let release = crate::locks::release(&channel);
         assert_eq!(release.secret.unwrap().1.point(), Some(channel.point(number - 1)));
         assert_eq!(release.next_point, channel.point(number + 1));
     }
-}
-
-#[test]
-fn keys_are_derived_only_for_a_channel_that_keeps_coming_here() {
-    let mut channel = Channel::after(0, &[1]);
-    let mut derives_after = |updates| {
-        for _ in 0..updates {
-            let step = channel.next_step(1);
-            channel.save(step);
-        }
-        release_and_derive(&channel)
-    };
-    assert_eq!([1, 1, 2, 1].map(&mut derives_after), [false, true, false, true]);
 }
 
 #[test]
@@ -66,7 +52,7 @@ fn an_opening_that_was_never_saved_leaves_no_keys_for_its_successor() {
     let mut abandoned = Step { holder: None, ..channel.step() };
     Arc::make_mut(abandoned.open.as_mut().unwrap()).holder.to_self_delay += 1;
     channel.save(abandoned);
-    assert!(release_and_derive(&channel));
+    lock_release(&channel);
     channel.saved = None;
     channel.save(channel.step());
 }
