@@ -71,5 +71,5 @@ after 40 blocks unless an HTLC is at risk, and every bid holds back room for it.
 
 ## What the stricter sieges found
 
-The peer now bluffs, buys a dear block and sends HTLCs that are due at once, and six excuses are gone from the judges. Besides the above, they found that a timeout after a slow commitment waited
+The peer now bluffs, buys a dear block and sends HTLCs that are due at once, and the judges have lost four excuses and keep two in a narrower form. Besides the above, they found that a timeout after a slow commitment waited
 six more blocks on a low estimate, that a penalty too small to follow a dear block still bid above a close that did, and that the further coins of a large bid were each paid for at the rate that the risk had set for one.
