@@ -9,9 +9,10 @@ use std::{
 
 use channel::ChannelId;
 use quorum::Place;
+use rustix::fs::{Advice, fadvise};
 
 use super::{
-    archive::{Archive, file_name},
+    archive::{Archive, FOLDER, file_name},
     catalog::Run,
     page::{Address, Draft, HTLC_BYTES, PAGE},
     runs::{Row, merged},
@@ -22,6 +23,9 @@ use crate::{
     medium::{Edit, Order},
     rows::{self, LAST},
 };
+
+/// Most files get a page or two at a time. A log flush may find this many ahead of it.
+const FILES_FLUSHED_TOGETHER: usize = 16;
 
 /// What becomes of a channel's last rows, which do not fill a page.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -38,6 +42,8 @@ pub(super) struct Mover<'a> {
     filling: Option<Filling<'a>>,
     /// Not yet in the catalog.
     added: Vec<(ChannelId, Run)>,
+    unflushed: Vec<File>,
+    unflushed_bytes: usize,
     pub kept: Vec<Edit>,
     pub kept_bytes: usize,
 }
@@ -49,7 +55,6 @@ struct Filling<'a> {
     held: Peekable<Box<dyn Iterator<Item = Result<Row>> + 'a>>,
     /// The pages that have been sealed.
     run: Option<Run>,
-    file: Option<File>,
     unwritten: Vec<u8>,
     draft: Draft,
     /// The rows that end in the draft.
@@ -58,7 +63,8 @@ struct Filling<'a> {
 
 impl<'a> Mover<'a> {
     pub fn new(archive: &'a Archive, remainder: Remainder) -> Self {
-        Self { archive, remainder, filling: None, added: Vec::new(), kept: Vec::new(), kept_bytes: 0 }
+        let (filling, added, unflushed, kept) = Default::default();
+        Self { archive, remainder, filling, added, unflushed, unflushed_bytes: 0, kept, kept_bytes: 0 }
     }
 
     pub fn push(&mut self, key: &[u8], row: &[u8]) -> Result<()> {
@@ -89,9 +95,9 @@ impl<'a> Mover<'a> {
         if filling.unwritten.len() >= archive.pace.chunk() { self.write() } else { Ok(()) }
     }
 
-    /// Flushes the pages that have been sealed.
+    /// Writes the pages that have been sealed.
     fn write(&mut self) -> Result<()> {
-        let Some(Filling { channel, run: Some(run), file, unwritten, .. }) = &mut self.filling else {
+        let Some(Filling { channel, run: Some(run), unwritten, .. }) = &mut self.filling else {
             return Ok(());
         };
         if unwritten.is_empty() {
@@ -100,18 +106,33 @@ impl<'a> Mover<'a> {
         let path = self.archive.root.pinned(file_name(*channel, run.file));
         self.added.pop_if(|(last, _)| last == channel);
         self.added.push((*channel, run.clone()));
-        let file = match file {
-            Some(file) => file,
-            None => {
-                self.archive.create_folder()?;
-                let opened = OpenOptions::new().write(true).create(true).truncate(false).open(&path);
-                file.insert(opened.doing("open", &path)?)
-            }
-        };
-        let offset = run.pages.end * PAGE as u64 - unwritten.len() as u64;
+        self.archive.create_folder()?;
+        let opened = OpenOptions::new().write(true).create(true).truncate(false).open(&path);
+        let (file, offset) =
+            (opened.doing("open", &path)?, run.pages.end * PAGE as u64 - unwritten.len() as u64);
         file.write_all_at(unwritten, offset).doing("write", &path)?;
+        // This starts the writing, so that the file system can flush a batch of files with one entry in its journal.
+        _ = fadvise(&file, offset, None, Advice::DontNeed);
+        self.unflushed_bytes += unwritten.len();
         unwritten.clear();
-        self.archive.pace.flush(|| file.sync_data()).doing("flush", &path)
+        self.unflushed.push(file);
+        let is_batch = self.unflushed.len() == FILES_FLUSHED_TOGETHER
+            || self.unflushed_bytes >= self.archive.pace.chunk();
+        if is_batch { self.flush() } else { Ok(()) }
+    }
+
+    fn flush(&mut self) -> Result<()> {
+        if self.unflushed.is_empty() {
+            return Ok(());
+        }
+        self.unflushed_bytes = 0;
+        let flushed =
+            self.archive.pace.flush(|| self.unflushed.drain(..).try_for_each(|file| file.sync_data()));
+        flushed.doing("flush a file in", &self.archive.root.pinned(FOLDER))
+    }
+
+    pub fn channels_written(&self) -> usize {
+        self.added.len()
     }
 
     pub fn end_channel(&mut self) -> Result<()> {
@@ -130,6 +151,7 @@ impl<'a> Mover<'a> {
     /// Lists the new pages in the catalog, with whatever else `unmoved` says there.
     pub fn publish(&mut self, unmoved: impl FnOnce(&mut Option<Vec<u8>>)) -> Result<()> {
         self.end_channel()?;
+        self.flush()?;
         // After a failure from here on, either copy of the catalog may list them.
         let added = std::mem::take(&mut self.added);
         if added.is_empty() && self.remainder == Remainder::Kept {
@@ -157,8 +179,8 @@ impl<'a> Filling<'a> {
     fn new(archive: &'a Archive, channel: ChannelId, from: Place) -> Self {
         let held: Box<dyn Iterator<Item = _>> =
             Box::new(merged(archive.readers(channel, from..=LAST, Order::Ascending), Order::Ascending));
-        let (run, file, unwritten, draft, drafted) = Default::default();
-        Self { channel, held: held.peekable(), run, file, unwritten, draft, drafted }
+        let (run, unwritten, draft, drafted) = Default::default();
+        Self { channel, held: held.peekable(), run, unwritten, draft, drafted }
     }
 
     fn holds(&mut self, place: Place) -> Result<bool> {

@@ -28,6 +28,8 @@ const KEPT_BYTES_AT_A_TIME: usize = 4 << 20;
 
 /// One step through an earlier release's table, which is all the free room that moving it takes.
 const EARLIER_BYTES_AT_A_TIME: usize = 256 << 20;
+/// The young table waits for a step, and each channel's file takes a flush.
+const EARLIER_CHANNELS_AT_A_TIME: usize = 8192;
 
 #[derive(Default)]
 pub(super) struct Moving {
@@ -159,6 +161,7 @@ impl HistoryTable {
                         return Ok(false);
                     }
                     if bytes >= EARLIER_BYTES_AT_A_TIME
+                        || mover.channels_written() >= EARLIER_CHANNELS_AT_A_TIME
                         || !self.moving.may_go_on()
                         || table.has_flaws() && bytes > 0
                     {
