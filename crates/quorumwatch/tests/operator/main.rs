@@ -1,5 +1,6 @@
 //! The program as an operator uses it, against real processes.
 
+mod ageing;
 mod bootstrap;
 mod commands;
 mod decisions;
