@@ -5,15 +5,30 @@ use std::{collections::BTreeMap, ops::Index, sync::Arc};
 use channel::ChannelId;
 use rustc_hash::FxHashMap;
 
-use crate::Channel;
+use crate::{Channel, chunked::Chunked};
+
+/// A hash map grows by moving all that it holds. With this many, that is 0.2 ms at a million channels.
+const SHARDS: usize = 64;
 
 /// At a million channels, finding one in an ordered map takes a cache miss at most of its six levels, and
 /// listing them through the hash map takes two for each. So both maps lead to a place in one list.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct Channels {
-    records: Vec<Arc<Channel>>,
-    by_hash: FxHashMap<ChannelId, u32>,
+    records: Chunked<Arc<Channel>>,
+    by_hash: Box<[FxHashMap<ChannelId, u32>; SHARDS]>,
     in_order: BTreeMap<ChannelId, u32>,
+}
+
+impl Default for Channels {
+    fn default() -> Self {
+        let by_hash = Box::new(std::array::from_fn(|_| FxHashMap::default()));
+        Self { records: Chunked::default(), by_hash, in_order: BTreeMap::new() }
+    }
+}
+
+/// Its multiplier is not the maps' own, so one shard's ids still spread over all its buckets.
+fn shard_of(id: ChannelId) -> usize {
+    (id.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - SHARDS.ilog2())) as usize
 }
 
 impl Channels {
@@ -22,11 +37,20 @@ impl Channels {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.records.is_empty()
+        self.len() == 0
     }
 
     pub fn get(&self, id: &ChannelId) -> Option<&Arc<Channel>> {
-        self.by_hash.get(id).map(|place| &self.records[*place as usize])
+        self.place(*id).map(|place| &self.records[place])
+    }
+
+    /// Where [`Channels::unordered`] has the channel. That never changes, and a new channel comes last.
+    pub(crate) fn place(&self, id: ChannelId) -> Option<usize> {
+        self.by_hash[shard_of(id)].get(&id).map(|place| *place as usize)
+    }
+
+    pub(crate) fn places_from(&self, first: ChannelId) -> impl Iterator<Item = usize> {
+        self.in_order.range(first..).map(|(_, place)| *place as usize)
     }
 
     /// In the order of their ids.
@@ -39,12 +63,12 @@ impl Channels {
     }
 
     pub fn starting_at(&self, first: ChannelId) -> impl Iterator<Item = &Arc<Channel>> {
-        self.in_order.range(first..).map(|(_, place)| &self.records[*place as usize])
+        self.places_from(first).map(|place| &self.records[place])
     }
 
     /// The place of a channel's record, which is empty if the channel is new.
     pub fn slot(&mut self, id: ChannelId) -> &mut Arc<Channel> {
-        let place = *self.by_hash.entry(id).or_insert_with(|| {
+        let place = *self.by_hash[shard_of(id)].entry(id).or_insert_with(|| {
             let place = u32::try_from(self.records.len()).expect("no memory holds so many channels");
             self.records.push(Arc::new(Channel::empty(id)));
             self.in_order.insert(id, place);
@@ -66,17 +90,34 @@ impl Index<&ChannelId> for Channels {
     type Output = Arc<Channel>;
 
     fn index(&self, id: &ChannelId) -> &Arc<Channel> {
-        &self.records[self.by_hash[id] as usize]
+        self.get(id).expect("the channel has a record")
     }
 }
 
 /// No id may come twice.
 impl FromIterator<(ChannelId, Arc<Channel>)> for Channels {
     fn from_iter<I: IntoIterator<Item = (ChannelId, Arc<Channel>)>>(records: I) -> Self {
-        let (ids, records): (Vec<_>, Vec<_>) = records.into_iter().unzip();
-        let places = || ids.iter().copied().zip(0..);
-        let channels = Self { records, by_hash: places().collect(), in_order: places().collect() };
-        assert_eq!(channels.by_hash.len(), ids.len(), "a channel has two records");
-        channels
+        let mut channels = Self::default();
+        let mut places = Vec::new();
+        for (place, (id, record)) in (0..).zip(records) {
+            channels.records.push(record);
+            assert!(channels.by_hash[shard_of(id)].insert(id, place).is_none(), "a channel has two records");
+            places.push((id, place));
+        }
+        Self { in_order: places.into_iter().collect(), ..channels }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_growth_moves_more_than_a_small_share_of_the_channels() {
+        for stride in [1, 1 << 16, 1 << 40] {
+            let mut channels = Channels::default();
+            (0..20_000).for_each(|number| _ = channels.slot(ChannelId(number * stride)));
+            assert!(channels.by_hash.iter().all(|shard| shard.len() < 2 * 20_000 / SHARDS));
+        }
     }
 }

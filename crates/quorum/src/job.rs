@@ -68,6 +68,8 @@ pub(crate) enum Work {
         wanted: Gap,
         lacks_from: Place,
     },
+    /// Does nothing but come back, which gives the replica another turn after those who wait for it.
+    NextTurn,
     /// Tells the store, and answers nobody.
     Mended {
         era: u64,
@@ -119,6 +121,7 @@ pub(crate) enum Finding {
     Copied(ReplyTo, Box<Answer>, Vec<Verdict>),
     Facts(Vec<Offered>),
     Rows(ReplyTo, ChannelId, Rows),
+    NextTurn,
 }
 
 pub(crate) struct Verdict {
@@ -155,6 +158,7 @@ impl Job {
             | Work::Vouch(_)
             | Work::SignClosing { .. }
             | Work::SignAnnouncement { .. }
+            | Work::NextTurn
             | Work::Mended { .. } => false,
         }
     }
@@ -170,6 +174,11 @@ impl Job {
     /// Whether it copies records for a peer, and none of them has a large tail to check.
     pub fn is_plain_copying(&self) -> bool {
         matches!(&self.work, Work::Copies { exports, .. } if !exports.iter().any(|(_, export)| has_large_tail(&export.record)))
+    }
+
+    /// Whether it only lets the replica go on with work that did not fit in its last turn.
+    pub fn is_next_turn(&self) -> bool {
+        matches!(self.work, Work::NextTurn)
     }
 
     pub fn asker(&self) -> Address {
@@ -243,6 +252,7 @@ impl Job {
                 history.mended(era, gap);
                 return (None, None);
             }
+            Work::NextTurn => return (None, Some(Outcome(Finding::NextTurn))),
             Work::List(page) => runner.list(page),
             Work::Copies { exports, asked } => runner.copies(exports, asked),
             Work::Keys { channel, first, count } => Answer::Keys {

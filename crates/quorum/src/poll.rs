@@ -87,6 +87,10 @@ impl<T> Poll<T> {
         replicas().zip(&self.answers).filter_map(|(replica, answer)| Some((replica, answer.as_ref()?)))
     }
 
+    pub fn answers_mut(&mut self) -> impl Iterator<Item = (u8, &mut T)> {
+        replicas().zip(&mut self.answers).filter_map(|(replica, answer)| Some((replica, answer.as_mut()?)))
+    }
+
     pub fn has_majority(&self) -> bool {
         self.answers().count() >= MAJORITY
     }

@@ -10,7 +10,7 @@ use crate::Handle;
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 /// Three seconds. Checks are counted, not timed, so that a pause of the whole process is no hang.
 const CHECKS_UNTIL_HUNG: u32 = 30;
-/// Copying every record's pointer holds up updates, and the store needs a moment to act on them.
+/// The store needs a moment to act on the records.
 const CHECKS_BETWEEN_REWRITES: u32 = 20;
 
 /// Runs until the replica stops.
@@ -35,7 +35,7 @@ pub(crate) async fn watch(upkeep: Arc<Upkeep>, replica: Handle) {
         rewrite_in = rewrite_in.saturating_sub(1);
         if rewrite_in == 0 && upkeep.wants_every_record() {
             error!("the records table is damaged, and will be written again from memory");
-            replica.rewrite_records();
+            replica.rewrite_records().await;
             rewrite_in = CHECKS_BETWEEN_REWRITES;
         }
         tokio::time::sleep(CHECK_EVERY).await;

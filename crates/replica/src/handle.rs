@@ -2,8 +2,8 @@
 
 use std::{sync::Arc, time::Instant};
 
-use parking_lot::{Mutex, RwLock};
-use quorum::{Action, Effects, Job, Replica, Status, Time};
+use parking_lot::{Mutex, MutexGuard, RwLock};
+use quorum::{Action, Effects, Job, Replica, Snapshot, Status, Time};
 use signer::Signer;
 use store::{Flusher, HistoryReader};
 
@@ -81,7 +81,12 @@ impl Handle {
         #[expect(clippy::drain_collect, reason = "the machine's list keeps its memory")]
         let now: Vec<_> = now.drain(..).collect();
         let held = self.0.started.elapsed() - began;
-        drop(running);
+        // Work that goes on in the next turn would else take the lock again before a waiting thread woke.
+        if now.iter().any(|action| matches!(action, Action::Run(job) if job.is_next_turn())) {
+            MutexGuard::unlock_fair(running)
+        } else {
+            drop(running)
+        }
         self.0.dispatcher.perform(now);
         self.0.timings.lock_hold.observe(held.as_secs_f64());
         Some(result)
@@ -136,9 +141,18 @@ impl Handle {
         self.0.running.lock().as_ref().map(|(_, flusher)| flusher.progress())
     }
 
-    pub(crate) fn rewrite_records(&self) {
-        if let Some((machine, flusher)) = &*self.0.running.lock() {
-            flusher.rewrite(machine.image().records().collect());
+    /// Updates go on between the slices.
+    pub(crate) async fn rewrite_records(&self) {
+        let Some(mut snapshot) = self.drive(|machine, _| Snapshot::of(machine.image())) else { return };
+        loop {
+            match &*self.0.running.lock() {
+                Some((machine, flusher)) if let Some(records) = snapshot.advance(machine.image()) => {
+                    return flusher.rewrite(records);
+                }
+                Some(_) => {}
+                None => return,
+            }
+            tokio::task::yield_now().await;
         }
     }
 

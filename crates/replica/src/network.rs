@@ -143,6 +143,9 @@ fn take_frames(
     }
     let has_ping = admitted.iter().any(|message| matches!(message.body, Body::Request(Request::Ping)));
     feed(replica, from, admitted);
+    if is_writer && frames.has_backlog {
+        replica.drive(|machine, now| machine.hear_of_backlog(now));
+    }
     if is_writer && has_ping {
         replica.drive(|machine, now| machine.hear_node(now));
     }

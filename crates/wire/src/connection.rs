@@ -139,6 +139,7 @@ async fn read(
 ) -> Result<std::convert::Infallible, LinkError> {
     let (mut cipher, mut frames) = (Vec::with_capacity(READ_BYTES), Deframer::new(limit));
     loop {
+        frames.has_backlog = cipher.len() == cipher.capacity();
         // The first pass takes what arrived along with the handshake.
         let mut take = || {
             let decrypted = decrypt(&mut link.tls().lock(), &cipher, &mut frames);
@@ -148,7 +149,7 @@ async fn read(
             Some(pace) => pace.in_turn(take).await?,
             None => take()?,
         }
-        if cipher.len() == cipher.capacity() {
+        if frames.has_backlog {
             tokio::task::yield_now().await;
         }
         cipher.clear();

@@ -51,6 +51,8 @@ pub(crate) fn put_header(out: &mut Vec<u8>, length: u32, id: u64) {
 
 /// Cuts a byte stream into frames. It skips an oversized body without storing it.
 pub struct Deframer {
+    /// The last read filled its buffer, so more is most likely waiting.
+    pub has_backlog: bool,
     buffer: Vec<u8>,
     consumed: usize,
     to_skip: usize,
@@ -64,6 +66,7 @@ pub struct Deframer {
 impl Deframer {
     pub fn new(limit: usize) -> Self {
         Self {
+            has_backlog: false,
             buffer: Vec::new(),
             consumed: 0,
             to_skip: 0,

@@ -3,6 +3,7 @@
 use std::{mem, time::Duration};
 
 use super::{
+    Replica,
     change_log::HELD_BACK,
     core::Core,
     fetcher::{FORGIVEN_TIMEOUTS, Fetched, Fetcher},
@@ -14,6 +15,10 @@ const FOLLOWED: usize = MAJORITY - 1;
 const LIST_EVERY: Duration = Duration::from_millis(50);
 const FIRST_TIMEOUT: Duration = Duration::from_millis(250);
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(4);
+/// While a socket has a backlog, the next read comes sooner than this.
+const BETWEEN_READS: Duration = Duration::from_millis(10);
+/// A replica that never reaches the end of its socket must still find what it has missed.
+const LONGEST_BACKLOG: Duration = Duration::from_secs(1);
 /// Past this, a channel waits for the ordinary catch-up, or for the writer to ask again.
 const MAX_URGENT: usize = 1024;
 
@@ -36,6 +41,7 @@ pub(super) struct CatchUp {
     /// Channels that a request is waiting for, which must not queue behind the rest.
     urgent: Fetcher,
     urgent_turn: usize,
+    backlog_since: Option<Time>,
 }
 
 impl Default for CatchUp {
@@ -45,7 +51,15 @@ impl Default for CatchUp {
             listed: Fetcher::default(),
             urgent: Fetcher::urgent(),
             urgent_turn: 0,
+            backlog_since: None,
         }
+    }
+}
+
+impl Replica {
+    /// A read from the writer's socket has left more behind.
+    pub fn hear_of_backlog(&mut self, now: Time) {
+        self.core.backlog_until = now + BETWEEN_READS;
     }
 }
 
@@ -69,7 +83,7 @@ impl CatchUp {
         (peer.cursor, peer.timeouts) = (listing.next, 0);
         peer.list_at = if listing.complete { asked_at + LIST_EVERY } else { core.now };
         peer.listed_as_of = listing.complete.then(|| asked_at.saturating_sub(HELD_BACK));
-        self.listed.add(from, listing.summaries.into_iter().map(Into::into));
+        self.listed.add_listing(from, listing.summaries);
         self.follow(core);
     }
 
@@ -104,10 +118,17 @@ impl CatchUp {
 
     /// On a full disk, copies of updates would use up the room that is kept for freezes.
     fn follow(&mut self, core: &mut Core) {
-        if !core.disk.is_full {
+        self.listed.take_arrived(core);
+        if !core.disk.is_full && !self.awaits_own_socket(core) {
             self.listed.pump(core);
             self.list(core);
         }
+    }
+
+    /// What peers list is most likely among the writer's requests that this replica has yet to read.
+    fn awaits_own_socket(&mut self, core: &Core) -> bool {
+        self.backlog_since = (core.now < core.backlog_until).then(|| self.backlog_since.unwrap_or(core.now));
+        self.backlog_since.is_some_and(|since| core.now < since + LONGEST_BACKLOG)
     }
 
     fn list(&mut self, core: &mut Core) {

@@ -10,19 +10,17 @@ use signer::{Signer, Vote};
 
 use super::{
     advice::Adviser, census::Census, change_log::ChangeLog, epochs::EpochAllowance, fetcher::Want,
-    hashes::Hashes, height::Height, rejoin_quorum::Lack, setback::Suspicions, trusted::Trusted,
+    hashes::Hashes, height::Height, rejoin_quorum::Lack, setback::Suspicions, trusted::Trusted, turn::Turn,
     unsettled::Unsettled,
 };
 use crate::{
     Action, Address, Answer, Body, Change, Channel, DiskStatus, Effects, Epoch, Head, Image, Job, MAJORITY,
     Message, RecordCopy, RecordSummary, ReplicaSet, Request, Summary, Time, Vector,
+    chunked::Chunked,
     job::{ReplyTo, Work},
     liveness::Liveness,
     replicas,
 };
-
-/// A quarter of a second at the highest rate. Peers list a change within 75 ms.
-const RECENT_CHANNELS: usize = 14_000;
 
 pub(super) struct Core {
     pub index: u8,
@@ -38,6 +36,8 @@ pub(super) struct Core {
     pub announced_to_peers: Epoch,
     pub epochs: EpochAllowance,
     pub liveness: Liveness,
+    /// Until then, more of the writer's requests are taken to be waiting in the socket.
+    pub backlog_until: Time,
     /// Nothing was known against the store when this process started.
     pub started_whole: bool,
     /// Those whose last pong said that their disk is full.
@@ -58,9 +58,9 @@ pub(super) struct Core {
     pub lacking: Vec<(Option<u8>, Want)>,
     /// For each copy under way, the count of updates whose history has come ahead of their state.
     pub copied_ahead: FxHashMap<ChannelId, u64>,
-    /// The summaries of the channels that changed last, which are the ones that peers list. Working one out
-    /// again takes five cache misses.
-    recent: FxHashMap<ChannelId, Summary>,
+    pub turn: Turn,
+    /// Every channel's, at its place in the image. Working one out again takes five cache misses.
+    summaries: Chunked<Summary>,
     random: ChaCha8Rng,
     last_id: u64,
 }
@@ -79,12 +79,14 @@ impl Core {
             unsettled: image.channels.unordered().map(Arc::as_ref).collect(),
             hashes: Hashes::of(image.channels.unordered().map(Arc::as_ref)),
             adviser: Adviser::of(image.channels.unordered().map(Arc::as_ref)),
+            summaries: image.channels.unordered().map(|record| Summary::of(record)).collect(),
             image,
             effects: Effects::default(),
             trusted: Trusted::all(),
             announced_to_peers: Epoch::default(),
             epochs: EpochAllowance::default(),
             liveness: Liveness::new(now),
+            backlog_until: Time::ZERO,
             started_whole: false,
             full_replicas: ReplicaSet::default(),
             is_replaced: false,
@@ -95,7 +97,7 @@ impl Core {
             lacking: Vec::new(),
             disk: DiskStatus::default(),
             copied_ahead: FxHashMap::default(),
-            recent: FxHashMap::default(),
+            turn: Turn::default(),
             // A late answer to an earlier run must match no request of this one.
             last_id: random.random(),
             random,
@@ -162,10 +164,20 @@ impl Core {
     }
 
     fn lacks_of_channel(&self, theirs: &Summary) -> bool {
-        if let Some(mine) = self.recent.get(&theirs.id) {
-            return theirs.adds_to(mine);
+        match self.image.channels.place(theirs.id) {
+            Some(place) => theirs.adds_to(&self.summaries[place]),
+            None => theirs.adds_to(&Summary::default()),
         }
-        theirs.adds_to(&self.image.channels.get(&theirs.id).map(|mine| Summary::of(mine)).unwrap_or_default())
+    }
+
+    pub fn summary(&self, id: ChannelId) -> Summary {
+        let place = self.image.channels.place(id);
+        place.map_or_else(|| Summary::reaching(id, 0), |place| self.summaries[place].clone())
+    }
+
+    /// In the order of their ids.
+    pub fn summaries_from(&self, first: ChannelId) -> impl Iterator<Item = &Summary> {
+        self.image.channels.places_from(first).map(|place| &self.summaries[place])
     }
 
     pub fn commit(&mut self, change: Change) {
@@ -186,10 +198,10 @@ impl Core {
             if write.change.needs_flush() {
                 self.changes.push(self.now, RecordSummary::Channel(summary.clone()));
             }
-            if self.recent.len() == RECENT_CHANNELS {
-                self.recent.clear();
+            match self.image.channels.place(after.id).filter(|place| *place < self.summaries.len()) {
+                Some(place) => self.summaries[place] = summary,
+                None => self.summaries.push(summary),
             }
-            self.recent.insert(after.id, summary);
         }
         if let Some(value) = &write.value {
             self.changes.push(self.now, RecordSummary::Value(value.summary()));

@@ -1,5 +1,7 @@
 //! One page of a rejoin or an exclusion: first the peers' summaries, then the records that add to this replica's.
 
+use std::mem;
+
 use super::{
     core::Core,
     fetcher::{Fetched, Fetcher},
@@ -125,7 +127,7 @@ impl Merge {
 
     /// To be called only once the pages are a quorum.
     pub fn copy(&mut self, core: &mut Core) -> Step {
-        let copying = self.copying.get_or_insert_with(|| Copying::begin(core, &self.poll));
+        let copying = self.copying.get_or_insert_with(|| Copying::begin(core, &mut self.poll));
         if copying.has_room(core) {
             copying.fetcher.pump(core)
         } else {
@@ -150,18 +152,20 @@ impl Copying {
         !core.disk.is_full || (!core.spares_reserve() && *self.fits_reserve.get_or_insert_with(fits))
     }
 
-    fn begin(core: &mut Core, poll: &Poll<Page>) -> Self {
+    fn begin(core: &mut Core, poll: &mut Poll<Page>) -> Self {
         let end = poll.answers().filter_map(|(_, page)| page.end).min();
         let mut copying =
             Self { fetcher: Fetcher::default(), vector: core.vector(), end, channels: 0, fits_reserve: None };
         let mut meta = core.image.meta;
-        for (peer, page) in poll.answers() {
+        for (peer, page) in poll.answers_mut() {
             (meta.promised, meta.announced) =
                 (meta.promised.max(page.promised), meta.announced.max(page.announced));
-            let covered = page.summaries.iter().filter(|summary| end.is_none_or(|end| summary.id() < end));
-            let channels = covered.clone().filter(|summary| !summary.id().is_value());
-            copying.channels = copying.channels.max(channels.count() as u64);
-            copying.fetcher.add(peer, covered.cloned().map(Into::into));
+            // A page that has an end is in order, and holds only channels or only values.
+            let mut covered = mem::take(&mut page.summaries);
+            covered.truncate(covered.partition_point(|summary| end.is_none_or(|end| summary.id() < end)));
+            let channels = covered.partition_point(|summary| !summary.id().is_value());
+            copying.channels = copying.channels.max(channels as u64);
+            copying.fetcher.add_listing(peer, covered);
         }
         if meta != core.image.meta {
             core.commit(Change::Meta(meta));

@@ -23,6 +23,7 @@ mod mender;
 mod merge;
 mod on_chain;
 mod orders;
+mod pages;
 mod rejoin;
 mod rejoin_quorum;
 mod rounds;
@@ -30,6 +31,7 @@ mod saving;
 mod setback;
 mod source;
 mod trusted;
+mod turn;
 mod twins;
 mod unsettled;
 mod values;
@@ -53,17 +55,18 @@ use self::{
     mender::Mender,
     merge::Merge,
     orders::Order,
+    pages::Pages,
     rejoin::{Herald, Rejoin},
     rounds::{Phase, Purpose, Rounds},
     setback::Recovery,
     twins::Twins,
 };
-pub use self::{exclusion::EXCLUDE_AFTER, source::SCAN_CHANNELS};
+pub use self::{exclusion::EXCLUDE_AFTER, pages::SCAN_CHANNELS, turn::TURN_WORK};
 use crate::{
     Action, Address, Answer, Body, ChainStatus, Change, Condition, DiskStatus, Effects, Epoch, Event, Fact,
     Gaps, Image, Intent, Message, Meta, Notice, Outcome, Refusal, ReplicaSet, Request, SettingsReport,
     Status, Time, Trust, Vector,
-    job::{Finding, ReplyTo},
+    job::{Finding, ReplyTo, Work},
     replicas,
 };
 
@@ -75,6 +78,7 @@ pub struct Replica {
     mender: Mender,
     undelivered: hung::Undelivered,
     catch_up: CatchUp,
+    pages: Pages,
     rejoin: Option<Rejoin>,
     herald: Herald,
     exclusion: Exclusion,
@@ -114,6 +118,7 @@ impl Replica {
             catch_up: CatchUp::default(),
             mender: Mender::default(),
             undelivered: hung::Undelivered::default(),
+            pages: Pages::default(),
             rejoin: None,
             herald: Herald::default(),
             exclusion: Exclusion::new(now),
@@ -213,6 +218,7 @@ impl Replica {
         }
         self.mender.tick(core);
         self.freezer.tick(core, &mut self.rounds);
+        self.pages.go_on(core);
         if let Some(rejoin) = &mut self.rejoin {
             rejoin.tick(core);
         }
@@ -220,10 +226,24 @@ impl Replica {
         self.herald.tick(core);
         self.recovery.copy(core);
         setback::start_looks(core, &mut self.rounds);
-        // A rejoin that is getting on copies everything anyway.
-        let follow_peers = self.rejoin.as_ref().is_none_or(|rejoin| rejoin.is_stuck(now));
-        self.catch_up.tick(core, follow_peers);
+        self.catch_up();
         self.follow_up();
+    }
+
+    fn catch_up(&mut self) {
+        // A rejoin that is getting on copies everything anyway.
+        let follow_peers = self.rejoin.as_ref().is_none_or(|rejoin| rejoin.is_stuck(self.core.now));
+        self.catch_up.tick(&mut self.core, follow_peers);
+    }
+
+    /// Goes on with what did not fit in the last turn.
+    fn next_turn(&mut self) {
+        self.core.turn.hear_job();
+        if !self.core.disk.is_hung {
+            self.pages.go_on(&mut self.core);
+            self.catch_up();
+            self.turn_pages();
+        }
     }
 
     pub fn finished(&mut self, now: Time, outcome: Outcome) {
@@ -236,6 +256,7 @@ impl Replica {
             }
             Finding::Facts(offered) => self.facts.checked.extend(offered),
             Finding::Rows(reply, channel, rows) => mender::send(&mut self.core, reply, channel, rows),
+            Finding::NextTurn => self.next_turn(),
         }
         self.follow_up();
     }
@@ -248,6 +269,9 @@ impl Replica {
     pub fn effects(&mut self) -> &mut Effects {
         self.facts.send_on(&mut self.core);
         hashes::follow_up(&mut self.core);
+        if self.core.turn.end(self.core.now) {
+            self.core.work_now(self.core.reply_to(Address::Replica(self.core.index), 0), Work::NextTurn);
+        }
         &mut self.core.effects
     }
 
@@ -519,7 +543,7 @@ impl Replica {
                     exclusion::readmit(core, peer);
                 }
                 self.merge_rejoined(&rejoined);
-                source::page(&mut self.core, reply, scope);
+                self.pages.begin(&mut self.core, reply, scope);
             }
             Request::Lineage => self.tell_lineage(reply),
             Request::Found(founders) => self.found(reply, *founders),

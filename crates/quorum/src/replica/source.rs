@@ -4,21 +4,14 @@ use channel::ChannelId;
 
 use super::{acceptor, core::Core};
 use crate::{
-    Answer, Cursor, Have, Image, Listing, MAX_POINTS, Meta, Page, RecordCopy, RecordId, RecordSummary,
-    Refusal, Scope, Summary,
+    Answer, Cursor, Have, Listing, MAX_POINTS, RecordCopy, RecordId, RecordSummary, Refusal,
     job::{Export, ReplyTo, Work},
 };
 
-/// A page takes about half a millisecond of the replica's thread.
+/// The most channels that one request may name, or one list holds.
 pub(super) const PAGE_CHANNELS: usize = 1024;
-/// Serving replicas list each other's channels whenever one fails or returns, so both ends hold up updates.
+/// Listed at a time for a peer that has no place in the changes. Reading them in order takes about 100 µs.
 const LISTED_CHANNELS: usize = 2 * PAGE_CHANNELS;
-/// A rejoin's page takes a few milliseconds. Each one waits for a flush and its turn behind the updates, so
-/// with shorter pages a returning replica spends its time in queues.
-pub const SCAN_CHANNELS: usize = 8192;
-/// A rejoin's page from a replica that has only begun its own, and so has no updates to hold up. After a
-/// blackout every page waits for the slowest disk's flush, and this many channels need just one.
-const BLACKOUT_CHANNELS: usize = 8 * SCAN_CHANNELS;
 /// BOLT 3 numbers commitments with 48 bits.
 const COMMITMENT_NUMBERS: u64 = 1 << 48;
 
@@ -96,7 +89,8 @@ pub(super) fn changes(core: &mut Core, reply: ReplyTo, cursor: Cursor) {
     let cursor = if cursor.run == core.run { cursor } else { restart };
     let listing = match cursor.scan_from {
         Some(from) => {
-            let (summaries, scan_from) = scan(core, from, LISTED_CHANNELS);
+            let mut summaries = Vec::with_capacity(LISTED_CHANNELS);
+            let scan_from = scan(core, from, LISTED_CHANNELS, &mut summaries);
             Listing { summaries, next: Cursor { scan_from, ..cursor }, complete: false }
         }
         None => match core.changes.since(cursor.index, core.now) {
@@ -109,57 +103,31 @@ pub(super) fn changes(core: &mut Core, reply: ReplyTo, cursor: Cursor) {
     core.answer_now(reply, Answer::Changes(listing));
 }
 
-pub(super) fn page(core: &mut Core, reply: ReplyTo, scope: Scope) {
-    let (summaries, end, trusted) = match scope {
-        Scope::From(from) => {
-            let most = if core.trusted.has_a_page() { SCAN_CHANNELS } else { BLACKOUT_CHANNELS };
-            let (summaries, end) = scan(core, from, most);
-            (summaries, end, core.trusted.all_before(end))
-        }
-        Scope::Only(ids) => {
-            let summaries =
-                ids.iter().map(|id| RecordSummary::Channel(Summary::of(&core.record(*id)))).collect();
-            (summaries, None, ids.iter().all(|id| core.trusted.channel(*id)))
-        }
-    };
-    let Meta { promised, announced, blank, rejoined, excluded, setback, .. } = core.image.meta;
-    let page = Page {
-        summaries,
-        end,
-        promised,
-        announced,
-        doubted: !trusted,
-        is_rejoining: !core.trusted.everything(),
-        excluded,
-        blank,
-        rejoined: Box::new(rejoined),
-        is_replaced: core.is_replaced,
-        setback: setback.map(Box::new),
-    };
-    core.answer(reply, Answer::Page(page));
-}
-
 fn export(core: &Core, have: &Have) -> Option<Export> {
     let record = core.image.channels.get(&have.summary.id)?;
-    let adds = Summary::of(record).adds_to(&have.summary);
+    let adds = core.summary(have.summary.id).adds_to(&have.summary);
     adds.then(|| Export { record: record.clone(), history_from: have.history_from })
 }
 
-/// One page of summaries, and the first record that did not fit. Channels and values never share a page.
-fn scan(core: &Core, from: RecordId, most: usize) -> (Vec<RecordSummary>, Option<RecordId>) {
-    let Image { channels, values, .. } = &core.image;
+/// Adds summaries of one kind, channels or values, and returns the first record that did not fit.
+pub(super) fn scan(
+    core: &Core,
+    from: RecordId,
+    most: usize,
+    page: &mut Vec<RecordSummary>,
+) -> Option<RecordId> {
+    let values = &core.image.values;
     match from {
         RecordId::Channel(from) => {
-            let mut records = channels.starting_at(from);
-            let page = records.by_ref().take(most).map(|record| RecordSummary::Channel(Summary::of(record)));
-            let (summaries, next) =
-                (page.collect(), records.next().map(|record| RecordId::Channel(record.id)));
-            (summaries, next.or_else(|| values.iter().next().map(|value| RecordId::Value(value.id))))
+            let mut summaries = core.summaries_from(from);
+            page.extend(summaries.by_ref().take(most).cloned().map(RecordSummary::Channel));
+            let next = summaries.next().map(|summary| RecordId::Channel(summary.id));
+            next.or_else(|| values.iter().next().map(|value| RecordId::Value(value.id)))
         }
         RecordId::Value(from) => {
             let mut records = values.starting_at(from);
-            let page = records.by_ref().take(most).map(|value| RecordSummary::Value(value.summary()));
-            (page.collect(), records.next().map(|value| RecordId::Value(value.id)))
+            page.extend(records.by_ref().take(most).map(|value| RecordSummary::Value(value.summary())));
+            records.next().map(|value| RecordId::Value(value.id))
         }
     }
 }

@@ -25,6 +25,7 @@ mod rejoining;
 mod replacing;
 mod slowness;
 mod stalls;
+mod turns;
 mod twins;
 mod updates;
 mod values;

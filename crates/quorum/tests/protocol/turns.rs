@@ -1,0 +1,147 @@
+//! No page or copy may hold a replica for long, since every update waits meanwhile. These tests count work, not time.
+
+use channel::ChannelId;
+use quorumwatch_quorum::*;
+
+use crate::bench::*;
+
+const FIRST: u64 = 1000;
+const PAGE_ID: u64 = 7;
+const PEER: Address = Address::Replica(1);
+
+/// These replicas have a page's worth of tombstones besides `A` and `B`.
+fn with_ballast(holders: &[u8]) -> Bench {
+    let mut bench = Bench::new();
+    replicas().for_each(|index| bench.kill(index));
+    for index in holders {
+        let channels = &mut bench.disks[usize::from(*index)].image.channels;
+        for id in (FIRST..).take(SCAN_CHANNELS).map(ChannelId) {
+            *channels.slot(id) = Channel::tombstone(id).into();
+        }
+        bench.start(*index, Condition::Witnessed);
+    }
+    bench.wait(1);
+    bench
+}
+
+fn ask_for_page(bench: &mut Bench) {
+    let scope = Scope::From(RecordId::default());
+    let body = Body::Request(Request::Page { scope, rejoined: Box::default(), readmit: false });
+    let head = Head { vector: bench.disks[1].image.meta.vector, ..HEAD };
+    receive(bench, 0, PEER, Message { id: PAGE_ID, head, body });
+}
+
+/// Plays one replica's turns until it asks for no more, and gives each one's writes and messages.
+fn turns(bench: &mut Bench, index: usize) -> Vec<(usize, Vec<Message>)> {
+    let replica = bench.replicas[index].as_mut().unwrap();
+    let mut turns = Vec::new();
+    loop {
+        let Effects { writes, now, after_flush } = replica.take_effects();
+        let (mut sent, mut outcomes) = (Vec::new(), Vec::new());
+        for action in now.into_iter().chain(after_flush) {
+            match action {
+                Action::Send(_, message) => sent.push(message),
+                Action::Run(job) => outcomes.extend(job.run(&bench.signers[index], &bench.disks[index]).1),
+                Action::Notify(_) => {}
+            }
+        }
+        turns.push((writes.len(), sent));
+        if outcomes.is_empty() {
+            return turns;
+        }
+        outcomes.into_iter().for_each(|outcome| replica.finished(bench.now, outcome));
+    }
+}
+
+fn pages_in(turns: Vec<(usize, Vec<Message>)>) -> Vec<(Vector, Page)> {
+    let page = |message: Message| match message.body {
+        Body::Answer(Answer::Page(page)) => Some((message.head.vector, page)),
+        _ => None,
+    };
+    turns.into_iter().flat_map(|(_, sent)| sent).filter_map(page).collect()
+}
+
+fn receive(bench: &mut Bench, index: usize, from: Address, message: Message) {
+    bench.replicas[index].as_mut().unwrap().receive(bench.now, from, message);
+}
+
+#[test]
+fn a_page_is_listed_over_many_turns_and_once_however_often_it_is_asked_for() {
+    let mut bench = with_ballast(&[0, 1]);
+    (0..3).for_each(|_| ask_for_page(&mut bench));
+    let turns = turns(&mut bench, 0);
+    assert!(turns.len() >= SCAN_CHANNELS / TURN_WORK, "{} turns", turns.len());
+    let [(_, page)] = &pages_in(turns)[..] else { panic!("not one page") };
+    let records = bench.disks[0].image.channels.values();
+    let expected = records.take(SCAN_CHANNELS).map(|record| RecordSummary::Channel(Summary::of(record)));
+    assert!(page.summaries.iter().cloned().eq(expected));
+    assert_eq!(page.end, Some(RecordId::Channel(ChannelId(FIRST + SCAN_CHANNELS as u64 - 2))));
+}
+
+#[test]
+fn a_page_claims_nothing_that_became_true_while_it_was_listed() {
+    let mut bench = with_ballast(&[0, 1, 2, 3, 4]);
+    bench.start(0, Condition::Unproven);
+    bench.pass_only(|_, to, message| {
+        to != Address::Replica(0) || !matches!(message.body, Body::Answer(Answer::Page(_)))
+    });
+    bench.wait(100);
+    ask_for_page(&mut bench);
+    // The page waits for a job that never comes, while the rejoin ends.
+    drop(bench.replicas[0].as_mut().unwrap().take_effects());
+    bench.pass_only(|_, _, message| message.id != PAGE_ID);
+    bench.deliver_held();
+    bench.wait_until(|bench| bench.status(0).trust == Trust::Trusted);
+    let held = bench.held.drain(..).map(|(_, _, message)| message).collect();
+    let [(_, page)] = &pages_in(vec![(0, held)])[..] else { panic!("not one page") };
+    assert!(page.doubted && page.is_rejoining);
+}
+
+#[test]
+fn pages_are_compared_over_many_turns() {
+    let mut bench = with_ballast(&[0, 1, 2, 3, 4]);
+    bench.start(0, Condition::Unproven);
+    bench.pass_only(|_, _, message| !matches!(message.body, Body::Answer(Answer::Page(_))));
+    bench.wait(100);
+    for (from, _, page) in std::mem::take(&mut bench.held) {
+        receive(&mut bench, 0, from, page);
+    }
+    assert!(turns(&mut bench, 0).len() >= MAJORITY * SCAN_CHANNELS / TURN_WORK);
+    assert!(matches!(bench.status(0).trust, Trust::Doubted { channels_trusted: 8192, .. }));
+}
+
+#[test]
+fn copies_are_merged_a_few_in_a_turn() {
+    let mut bench = with_ballast(&[1, 2, 3, 4]);
+    bench.start(0, Condition::Unproven);
+    bench.pass_only(|_, _, message| !matches!(message.body, Body::Answer(Answer::Copies { .. })));
+    bench.wait(100);
+    let (from, _, copies) = bench.held.remove(0);
+    receive(&mut bench, 0, from, copies);
+    let writes: Vec<_> = turns(&mut bench, 0).into_iter().map(|(writes, _)| writes).collect();
+    assert!(writes.iter().sum::<usize>() == 256 && writes.iter().all(|writes| *writes <= 32), "{writes:?}");
+}
+
+#[test]
+fn a_rejoin_ends_even_if_every_job_that_gives_a_turn_is_dropped() {
+    let mut bench = with_ballast(&[0, 1, 2, 3, 4]);
+    bench.sheds = |_| true;
+    bench.start(0, Condition::Unproven);
+    bench.wait_until(|bench| bench.status(0).trust == Trust::Trusted);
+}
+
+#[test]
+fn a_replica_copies_nothing_while_its_socket_has_a_backlog_unless_that_lasts() {
+    let mut bench = Bench::new();
+    bench.pass_only(|from, to, _| !matches!((from, to), (Address::Client(_), Address::Replica(0))));
+    bench.advance(0, A, 1);
+    let has_it_after = |bench: &mut Bench, milliseconds| {
+        for _ in 0..milliseconds {
+            bench.replicas[0].as_mut().unwrap().hear_of_backlog(bench.now);
+            bench.wait(1);
+        }
+        bench.record(0, A).states().any(|state| state.seq == 1)
+    };
+    assert!(!has_it_after(&mut bench, 900));
+    assert!(has_it_after(&mut bench, 200));
+}
