@@ -93,7 +93,8 @@ impl Duty {
         let is_there = |replica: &u8| link.peers.is_serving(*replica, now) && !stopped.contains(*replica);
         let available: ReplicaSet = replicas().filter(is_there).collect();
         // All five answer every update, so a silence shows before any duty is late.
-        let silent = link.peers.lagging(patience / 2);
+        let silent = link.peers.lagging(patience / 2).iter().chain(link.peers.spared(available, now).iter());
+        let silent: ReplicaSet = silent.collect();
         let untried = |tried: ReplicaSet| available.iter().filter(|one| !tried.contains(*one)).collect();
         let has_tried_all = ReplicaSet::is_empty(untried(self.tried));
         // Congestion stretches the patience to seconds, so a holder that has gone is not waited for.

@@ -144,7 +144,7 @@ impl Writer {
             return;
         };
         self.link.now = now;
-        self.link.peers.heard(from, now);
+        self.link.peers.hear(from, &answer, now);
         // A shell that turns a request away does not know the birth.
         if !matches!(answer, Answer::Refused(_)) && self.link.hear_birth(from, birth) {
             ReplicaSet::ALL.iter().for_each(|replica| self.ask_again(replica));

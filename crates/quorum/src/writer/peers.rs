@@ -9,7 +9,7 @@ use std::{
 
 use channel::ChannelId;
 
-use crate::{Load, MAJORITY, REPLICAS, ReplicaSet, Time, liveness::Liveness, replicas, turn};
+use crate::{Answer, Load, MAJORITY, REPLICAS, ReplicaSet, Time, liveness::Liveness, replicas, turn};
 
 /// A slow pong may only have met a queue, so it takes about a second of them to move a replica away.
 const RISE_SHARE: u32 = 16;
@@ -28,8 +28,15 @@ const IDLE_SHARE: f32 = 0.055;
 /// Near replicas get the duties that fill this share of their workers. The rest of their cores go to shares.
 const NEAR_SHARE: f32 = 0.4;
 
+/// A replica is taken to be catching up for this long after the last sign of it. Pongs come twice as often.
+const CATCHING_UP_FOR: Duration = Duration::from_millis(100);
+/// A pong that is this much slower than usual has stood behind a backlog.
+const BACKLOG_DELAY: Duration = Duration::from_millis(10);
+
 #[derive(Default)]
 pub(super) struct Peer {
+    /// Until then it would probably decline a duty, or come to it late.
+    catching_up_until: Time,
     round_trip: Option<Duration>,
     /// This writer's duties that it has, by their weight.
     pub duties: usize,
@@ -61,9 +68,30 @@ impl Peers {
         now.as_micros() as u64
     }
 
+    /// One that wakes from a pause answers at once, but has yet to read all that was sent to it meanwhile.
+    pub fn hear(&mut self, replica: u8, answer: &Answer, now: Time) {
+        let has_woken = self.is_quiet(replica, now) && self.has_stopped(replica);
+        if has_woken || matches!(answer, Answer::Behind | Answer::Doubted) {
+            self.of(replica).catching_up_until = now + CATCHING_UP_FOR;
+        }
+        self.heard(replica, now);
+    }
+
+    /// Those that are catching up, if a majority can do their share of the duties. Two replicas could not.
+    pub fn spared(&self, available: ReplicaSet, now: Time) -> ReplicaSet {
+        let is_catching_up = |replica: &u8| now < self.peers[usize::from(*replica)].catching_up_until;
+        let spared: ReplicaSet = available.iter().filter(is_catching_up).collect();
+        if available.len() - spared.len() >= MAJORITY { spared } else { ReplicaSet::default() }
+    }
+
     pub fn hear_pong(&mut self, replica: u8, id: u64, now: Time) {
         let took = now.saturating_sub(Duration::from_micros(id));
-        let round_trip = self.of(replica).round_trip.get_or_insert(took);
+        let Peer { round_trip, catching_up_until, .. } = self.of(replica);
+        let round_trip = round_trip.get_or_insert(took);
+        // Alone this is no sign, because overload slows every replica's pongs.
+        if now < *catching_up_until && took > *round_trip + BACKLOG_DELAY {
+            *catching_up_until = now + CATCHING_UP_FOR;
+        }
         *round_trip = took.min(*round_trip + took.saturating_sub(*round_trip) / RISE_SHARE);
     }
 

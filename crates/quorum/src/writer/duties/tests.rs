@@ -106,3 +106,32 @@ fn every_duty_of_a_silent_zone_moves_to_a_replica_that_answers() {
         assert!(next.len() == 1 && next.iter().all(|replica| replica >= 2));
     }
 }
+
+#[test]
+fn replicas_that_are_catching_up_get_no_duties_while_three_others_can_do_them() {
+    let mut link = zones(20);
+    let mut idle_after = |behind: &[u8], ms| {
+        behind.iter().for_each(|replica| link.peers.hear(*replica, &crate::Answer::Behind, link.now));
+        link.now += Duration::from_millis(ms);
+        replicas().for_each(|replica| link.peers.heard(replica, link.now));
+        shares_of_a_small_writer(&mut link).map(|share| share == 0)
+    };
+    assert_eq!(idle_after(&[0, 1], 0), [true, true, false, false, false]);
+    assert_eq!(idle_after(&[], 100), [false; 5]);
+    assert_eq!(idle_after(&[0, 1, 2], 0), [false; 5]);
+}
+
+#[test]
+fn a_replica_that_wakes_gets_no_duties_until_its_pongs_are_prompt() {
+    let (mut link, woke) = (zones(20), Duration::from_secs(3));
+    let mut is_idle_after_pong = |ms, took_ms| {
+        link.now = woke + Duration::from_millis(ms);
+        (1..5).for_each(|replica| link.peers.heard(replica, link.now));
+        link.peers.hear(0, &crate::Answer::Echo, link.now);
+        let id = super::super::peers::Peers::ping_id(link.now - Duration::from_millis(took_ms));
+        link.peers.hear_pong(0, id, link.now);
+        shares_of_a_small_writer(&mut link)[0] == 0
+    };
+    let pongs = [(0, 900), (80, 500), (160, 200), (210, 20), (260, 20), (310, 200)];
+    assert_eq!(pongs.map(|(ms, took)| is_idle_after_pong(ms, took)), [true, true, true, true, false, false]);
+}
