@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Instant};
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
-use quorum::{Action, Effects, Job, Replica, Snapshot, Status, Time};
+use quorum::{Action, Address, Effects, Job, Message, Outcome, Replica, Snapshot, Status, Time};
 use signer::Signer;
 use store::{Flusher, HistoryReader};
 
@@ -13,6 +13,9 @@ use crate::{dispatch::Dispatcher, metrics::Timings, settings::Agreement};
 const BUSY_WRITES: usize = 1 << 14;
 /// Half of what the flusher holds before it blocks, which would block the I/O thread with it.
 const STALLED_WRITES: usize = 1 << 16;
+
+/// A job's answer, and what it has to tell the machine.
+pub(crate) type Finished = (Option<(Address, Message)>, Option<Outcome>);
 
 /// How far the disk is behind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -111,9 +114,13 @@ impl Handle {
         self.drive(|machine, _| machine.set_settings(signer, agreement.report()));
     }
 
+    /// Takes neither the machine's lock nor a socket's.
+    pub(crate) fn run(&self, job: Job) -> Finished {
+        job.run(&self.signer(), &self.0.history)
+    }
+
     /// Returns the job's answer, to be sent.
-    pub(crate) fn run(&self, job: Job) -> Option<Action> {
-        let (answer, outcome) = job.run(&self.signer(), &self.0.history);
+    pub(crate) fn hand_in(&self, (answer, outcome): Finished) -> Option<Action> {
         if let Some(outcome) = outcome {
             self.drive(|machine, now| machine.finished(now, outcome));
         }

@@ -22,8 +22,6 @@ const OBSERVER: u64 = 1 << 63;
 const RUSH_GAP: Duration = Duration::from_micros(150);
 /// About half a millisecond of a busy replica's work.
 const MAX_HELD_ANSWERS: usize = 8;
-/// With this many waiting, an update takes several milliseconds anyway.
-const BACKLOG_JOBS: usize = 128;
 /// A wake-up costs the waker a fifth of what an update does. So the thread that reads wakes this many workers at most,
 /// and those wake more.
 const MAX_WAKING: usize = 2;
@@ -34,6 +32,9 @@ const STALE_AFTER: Duration = Duration::from_secs(2);
 pub(crate) struct Lanes {
     pub light: Lane,
     pub heavy: Lane,
+    /// Large fetches, which get one core at most. They keep their priority, since they share the history's locks with
+    /// the flusher, and a full machine must not starve a peer's rejoin.
+    pub copies: Lane,
     /// So that no number of operators' lists and reads can hold up anything else.
     pub observers: Lane,
 }
@@ -49,18 +50,18 @@ impl Lanes {
         Self {
             light: Lane::new(MAX_LIGHT_JOBS, MAX_HELD_ANSWERS),
             heavy: Lane::new(MAX_HEAVY_JOBS, 0),
+            copies: Lane::new(MAX_HEAVY_JOBS, 0),
             observers: Lane::new(MAX_OBSERVER_JOBS, 0),
         }
     }
 
     /// With no room, returns the refusal that sends a client elsewhere. Replicas ask again.
     pub fn push(&self, job: Job) -> Option<(Address, Message)> {
-        // A backlog leaves the heavy threads almost no time, just when a peer must rejoin or catch up.
-        let is_heavy = job.is_heavy() && !(job.is_plain_copying() && self.light.has_backlog());
         let lane = match job.asker() {
             Address::Client(number) if number & OBSERVER != 0 => &self.observers,
-            _ if is_heavy => &self.heavy,
-            _ => &self.light,
+            _ if !job.is_heavy() => &self.light,
+            _ if job.is_plain_copying() => &self.copies,
+            _ => &self.heavy,
         };
         lane.push(job).filter(|job| matches!(job.asker(), Address::Client(_))).map(Job::shed)
     }
@@ -119,12 +120,6 @@ impl Queues {
 impl Lane {
     fn new(limit: usize, max_held: usize) -> Self {
         Self { queues: Mutex::new(Some(Queues::default())), limit, max_held, started: Instant::now() }
-    }
-
-    /// Whether many updates wait, and not because of a mass close.
-    fn has_backlog(&self) -> bool {
-        let is_long = |queue: &VecDeque<_>| queue.len() >= BACKLOG_JOBS;
-        self.queues.lock().as_ref().is_some_and(|queues| is_long(&queues.updates) && !is_long(&queues.first))
     }
 
     /// Gives the job back if there is no room.
@@ -242,19 +237,12 @@ mod tests {
     }
 
     #[test]
-    fn copying_for_a_peer_has_a_low_priority_except_in_a_backlog() {
+    fn copying_for_a_peer_takes_no_worker_from_updates() {
         let lanes = Lanes::new();
         let haves = (0..100)
             .map(|id| Have { summary: Summary::of(&Channel::empty(ChannelId(id))), history_from: None });
-        let fetch =
-            || job(Address::Replica(1), Request::Fetch(haves.clone().map(|have| (have, 0)).collect()));
-        lanes.push(fetch());
-        assert_eq!((waiting(&lanes.light), waiting(&lanes.heavy)), ((0, 0), (1, 0)));
-        (0..BACKLOG_JOBS).for_each(|_| drop(lanes.push(job(Address::Client(1), KEYS))));
-        lanes.push(fetch());
-        assert_eq!((waiting(&lanes.light), waiting(&lanes.heavy)), ((1, BACKLOG_JOBS), (1, 0)));
-        (0..BACKLOG_JOBS).for_each(|_| drop(lanes.push(fetch())));
-        assert_eq!((waiting(&lanes.light), waiting(&lanes.heavy)), ((BACKLOG_JOBS, BACKLOG_JOBS), (2, 0)));
+        lanes.push(job(Address::Replica(1), Request::Fetch(haves.map(|have| (have, 0)).collect())));
+        assert_eq!([&lanes.light, &lanes.heavy, &lanes.copies].map(waiting), [(0, 0), (0, 0), (1, 0)]);
     }
 
     #[test]

@@ -10,7 +10,7 @@ use std::{
 use channel::Cores;
 
 use crate::{
-    Handle,
+    Handle, courier,
     lanes::{Lane, Lanes},
 };
 
@@ -35,22 +35,32 @@ impl Workers {
         let count = thread::available_parallelism()?.get().clamp(2, 8);
         replica.drive(|machine, _| machine.set_workers(count as u16));
         let mut workers = Self { lanes, threads: Vec::new() };
-        let crews: [(&str, usize, LaneOf); 3] = [
+        let (courier, thread) = courier::start(replica.clone())?;
+        workers.threads.push(thread);
+        let crews: [(&str, usize, LaneOf); 4] = [
             ("worker", count, |lanes| &lanes.light),
+            ("copier", 1, |lanes| &lanes.copies),
             ("heavy-worker", count, |lanes| &lanes.heavy),
             ("observer-worker", 1, |lanes| &lanes.observers),
         ];
         for (name, _, lane_of) in crews.into_iter().flat_map(|crew| iter::repeat_n(crew, crew.1)) {
-            let (lanes, replica) = (workers.lanes.clone(), replica.clone());
+            let (lanes, replica, courier) = (workers.lanes.clone(), replica.clone(), courier.clone());
             let work = move || {
                 let lane = lane_of(&lanes);
                 let is_light = ptr::eq(lane, &lanes.light);
-                if !is_light {
+                let has_low_priority = !is_light && !ptr::eq(lane, &lanes.copies);
+                if has_low_priority {
                     lower_priority();
                 }
                 while let Some((queued, job)) = lane.pop() {
                     let (began, request) = (Instant::now(), job.request());
-                    let answer = replica.run(job);
+                    let finished = replica.run(job);
+                    let answer = if has_low_priority {
+                        courier.send(finished).expect("the courier outlives the workers");
+                        None
+                    } else {
+                        replica.hand_in(finished)
+                    };
                     replica.dispatcher().perform(lane.finish(request, answer));
                     if is_light {
                         replica.timings().job_wait.observe((began - queued).as_secs_f64());
@@ -67,6 +77,7 @@ impl Workers {
 impl Drop for Workers {
     fn drop(&mut self) {
         self.lanes.light.close();
+        self.lanes.copies.close();
         self.lanes.heavy.close();
         self.lanes.observers.close();
         self.threads.drain(..).for_each(|thread| thread.join().expect("a worker panicked"));
