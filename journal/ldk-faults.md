@@ -77,4 +77,9 @@ The gentler examples passed throughout. The storm failed in four ways.
 | 16 kills | The zero-conf opening above | The first step waits for the monitor |
 | 94 kills | An honest peer reconnected while a signature was deferred and a monitor was being written. LDK sent the commitment on the retry, still meant to send it after the write, and closed on the peer's revocation | After a reconnect, a retry gets no signature until LDK has made a first call |
 
-Its peers do not deny having a signature. After a start the guard has to fetch that again, and LDK closes the channel if the revocation comes first, which only a liar can bring about.
+With those fixed, eight seeds of 125 kills each, in a debug build on a busy 32-core machine, closed no channel and ended with the right coins. They made 62,481
+payments and told 11,269 lies. One seed first hung because a stock peer had no ping timer, and so never noticed a killed router. The peers now have one.
+
+A node without the handler, with 400 payments in flight, met LDK's panic once in 100 kills, and its standby went on.
+
+The storm's peers do not deny having a signature. After a start the guard has to fetch that again, and LDK closes the channel if the revocation comes first, which only a liar can bring about.
