@@ -274,6 +274,8 @@ fn rows_that_a_crash_leaves_in_both_places_are_archived_once() {
 fn an_earlier_release_s_history_serves_at_once_and_is_moved_in_the_background() {
     let mut aged = Aged::of_an_earlier_release(7);
     aged.assert_whole(&aged.reopen());
+    let young = fs::read_dir(aged.path("history/tables")).into_iter().flatten();
+    assert_eq!(young.count(), 0, "after a start that failed, the earlier release must find no head");
     let mut store = aged.reopen();
     store.append([aged.model.prune(2)]).unwrap();
     aged.checkpoint(&mut store);
@@ -296,7 +298,7 @@ fn damage_to_an_earlier_release_s_history_is_a_gap_whenever_it_comes() {
     ];
     for spoil in spoilers {
         let mut aged = Aged::of_an_earlier_release(8);
-        drop(aged.reopen());
+        aged.reopen().upkeep().run(Chore::Checkpoint).unwrap();
         spoil(aged.path("history/earlier"));
         let store = aged.reopen();
         store.upkeep().run(Chore::Compaction).unwrap();

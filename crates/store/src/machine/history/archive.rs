@@ -80,6 +80,11 @@ impl Archive {
         })
     }
 
+    /// For an archive with no catalog yet, beside an earlier release's table. It writes nothing.
+    pub fn begin_with(&self, unmoved: Vec<u8>) {
+        Arc::make_mut(&mut self.catalog.write()).unmoved = Some(unmoved);
+    }
+
     pub fn catalog(&self) -> Arc<Catalog> {
         self.catalog.read().clone()
     }

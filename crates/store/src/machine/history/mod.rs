@@ -120,19 +120,22 @@ impl HistoryTable {
             archive,
         };
         if named == 0 && table.archive.catalog().generation == 0 && table.earlier.is_there()? {
-            table.take_over_head()?;
+            tracing::info!("the history of an earlier release will be moved in the background");
+            table.archive.begin_with(rows::key(ChannelId(0), rows::FIRST));
         }
         Ok(table)
     }
 
-    /// The first start over an earlier release's table.
-    fn take_over_head(&self) -> Result<()> {
-        tracing::info!("the history of an earlier release will be moved in the background");
-        if self.young.file_ids().is_empty() {
-            let head = unless_damaged(self.earlier.open().and_then(|table| value_of(table, HEAD)))?;
-            self.commit(&mut head.into_iter().map(|head| Ok((HEAD.to_vec(), Some(head)))))?;
-        }
-        self.archive.edit(|catalog| catalog.unmoved = Some(rows::key(ChannelId(0), rows::FIRST)))
+    /// Whether nothing has been written since an earlier release's table was found. A start leaves it so: if it
+    /// fails, that release may run again, and would take a young table that has a head for the whole history.
+    fn is_taking_over(&self) -> bool {
+        let catalog = self.archive.catalog();
+        catalog.generation == 0 && catalog.unmoved.is_some()
+    }
+
+    fn head(&self) -> Result<Option<Vec<u8>>> {
+        let is_in_earlier = self.is_taking_over() && self.young.file_ids().is_empty();
+        value_of(if is_in_earlier { self.open_earlier()? } else { &self.young }, HEAD)
     }
 
     fn open_earlier(&self) -> Result<&LsmTable> {
@@ -150,7 +153,8 @@ impl HistoryTable {
         let generation = (GENERATION.to_vec(), Some(named.to_le_bytes().to_vec()));
         let mut edits = edits.filter(|edit| !matches!(edit, Ok((key, _)) if key == GENERATION)).peekable();
         let head = edits.next_if(|edit| matches!(edit, Ok((key, _)) if key == HEAD));
-        self.young.commit(&mut head.into_iter().chain([Ok(generation)]).chain(edits))
+        self.young.commit(&mut head.into_iter().chain([Ok(generation)]).chain(edits))?;
+        if self.is_taking_over() { self.archive.edit(|_| {}) } else { Ok(()) }
     }
 
     /// The sources of one channel's rows, taken in the order in which rows move.
@@ -229,7 +233,7 @@ impl Table for HistoryTable {
     /// It shows the rows that lie beyond damage too, and fails afterwards. A penalty can use them.
     fn scan(&self, first: &[u8], last: &[u8], order: Order, visit: &mut Visitor<'_>) -> Result<()> {
         let Some((channel, _)) = rows::parse_key(first) else {
-            return self.young.scan(first, last, order, visit);
+            return self.head()?.map_or(Ok(()), |head| visit(HEAD, &head).map(drop));
         };
         let mut outcome = Ok(());
         for row in runs::merged(self.sources(first, last, order), order) {

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use super::{
     HistoryTable,
     mover::{Mover, Remainder},
-    unless_damaged, value_of,
+    unless_damaged,
 };
 use crate::{
     Result,
@@ -62,6 +62,9 @@ impl HistoryTable {
         if self.has_lost_part.load(Relaxed) {
             return damaged("a part of the history is gone");
         }
+        if self.is_taking_over() {
+            self.renew_head()?;
+        }
         // First, since it is what makes room.
         if moving.has_pruned_files.swap(false, Relaxed) {
             let freed = self.archive.free_pruned(|| moving.may_go_on());
@@ -103,7 +106,7 @@ impl HistoryTable {
     /// Before any file is dropped: the head may lie in it, and the next start must know which catalog has its rows.
     fn renew_head(&self) -> Result<()> {
         let mut named = self.committing.lock();
-        let head = value_of(&self.young, HEAD)?.map(|head| Ok((HEAD.to_vec(), Some(head))));
+        let head = self.head()?.map(|head| Ok((HEAD.to_vec(), Some(head))));
         self.commit_young(&mut named, &mut head.into_iter())
     }
 
