@@ -123,7 +123,7 @@ impl Server {
         machine.set_exclusion_delay(config.cluster.exclude_after.unwrap_or(quorum::EXCLUDE_AFTER));
         let (lanes, inbox) = (dispatcher.lanes.clone(), dispatcher.watcher.clone());
         let replica = Handle::new(machine, flusher, dispatcher, signer, history.clone(), timings);
-        let workers = Workers::start(lanes, &replica)?;
+        let workers = Workers::start(lanes, &replica, config.entry().workers)?;
         let watcher = Some(Watcher::start(&config, replica.clone(), inbox, history, records)?);
         let sources = metrics::Sources { replica: replica.clone(), bundle: config.bundle.clone() };
         let metrics =

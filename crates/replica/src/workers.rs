@@ -1,7 +1,9 @@
 //! Threads for the work that must stay out of the replica's lock: signatures, and reading history.
 
 use std::{
-    io, iter, ptr,
+    io, iter,
+    num::NonZeroU8,
+    ptr,
     sync::Arc,
     thread::{self, JoinHandle},
     time::Instant,
@@ -30,9 +32,10 @@ pub(crate) struct Workers {
 }
 
 impl Workers {
-    pub fn start(lanes: Arc<Lanes>, replica: &Handle) -> io::Result<Self> {
+    pub fn start(lanes: Arc<Lanes>, replica: &Handle, setting: Option<NonZeroU8>) -> io::Result<Self> {
         // Past 8 workers, the I/O thread is the limit.
-        let count = thread::available_parallelism()?.get().clamp(2, 8);
+        let cores = thread::available_parallelism()?.get();
+        let count = setting.map_or(cores.clamp(2, 8), |count| count.get().into());
         replica.drive(|machine, _| machine.set_workers(count as u16));
         let mut workers = Self { lanes, threads: Vec::new() };
         let (courier, thread) = courier::start(replica.clone())?;

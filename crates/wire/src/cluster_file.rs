@@ -3,6 +3,7 @@
 use std::{
     fmt,
     net::SocketAddr,
+    num::NonZeroU8,
     path::{Path, PathBuf},
     str::FromStr,
     time::Duration,
@@ -61,6 +62,8 @@ pub struct ReplicaEntry {
     pub data: Option<PathBuf>,
     /// Must be memory-backed. Defaults to a folder in `/dev/shm`.
     pub witness: Option<PathBuf>,
+    /// Threads that check and sign, if not as many as suit the machine's cores.
+    pub workers: Option<NonZeroU8>,
     /// This replica's own chain endpoint, in place of the cluster's.
     pub chain: Option<ChainEntry>,
 }
@@ -81,7 +84,16 @@ impl ChainEntry {
 impl ReplicaEntry {
     pub fn new(address: impl Into<HostPort>, zone: impl Into<String>) -> Self {
         let (address, zone) = (address.into(), zone.into());
-        Self { address, zone, listen: None, metrics: None, data: None, witness: None, chain: None }
+        Self {
+            address,
+            zone,
+            listen: None,
+            metrics: None,
+            data: None,
+            witness: None,
+            workers: None,
+            chain: None,
+        }
     }
 }
 
