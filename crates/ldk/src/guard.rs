@@ -2,7 +2,7 @@
 
 use std::{
     ops::Deref,
-    sync::{Arc, Once},
+    sync::{Arc, Once, OnceLock},
     time::Duration,
 };
 
@@ -22,6 +22,7 @@ use lightning::{
         wakers::Future,
     },
 };
+use wire::ClusterId;
 
 use crate::{
     ChannelHandler, ClusterStore, EarlierSigner, GuardedSigner, Notice, PeerGate, StartError,
@@ -33,6 +34,7 @@ use crate::{
     directory::Directory,
     durability::{self, Persister},
     forwarding,
+    home::Home,
     keys::KeyPool,
     ledger::Ledger,
     news::{News, Unread},
@@ -53,6 +55,9 @@ pub struct Guard {
     desk: Arc<Desk>,
     keys: KeyPool,
     sweep: ShutdownScript,
+    cluster: ClusterId,
+    /// `None` if the node has another cluster's guard.
+    home: OnceLock<Option<Home>>,
     compared: Once,
     /// Neither is there if the node has a store of its own.
     commits: Option<Arc<Commits>>,
@@ -165,6 +170,8 @@ impl Guard {
             desk,
             keys,
             sweep,
+            cluster: config.identity.cluster,
+            home: OnceLock::new(),
             compared: Once::new(),
             commits,
             adoption: None,
@@ -189,8 +196,16 @@ impl Guard {
 
     /// Resumes the channels that the cluster has answered for, closes in LDK those that it has frozen or refused,
     /// and sends it what has changed in the monitors and the manager. It never waits for the network. Let the `PeerManager` process its events afterwards.
+    ///
+    /// A node lives in one cluster. A guard that is given a manager which another cluster's guard has raises an
+    /// [`Alarm`](Notice::Alarm), and never signs.
     pub fn process(&self, manager: &impl AChannelManager) -> Vec<Notice> {
         let cm = manager.get_cm();
+        let alarm = |text| self.desk.news.tell(Notice::Alarm { text });
+        if self.home.get_or_init(|| Home::claim(manager, self.cluster).map_err(alarm).ok()).is_none() {
+            let notices = self.desk.news.take().notices.into_iter().map(|(notice, _)| notice);
+            return notices.filter(|notice| matches!(notice, Notice::Alarm { .. })).collect();
+        }
         self.compared.call_once(|| {
             let channels = cm.list_channels();
             self.desk.compare_with(&channels);

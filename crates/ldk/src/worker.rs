@@ -1,11 +1,17 @@
 //! The task that takes one channel's requests to the cluster, one at a time.
 
-use std::{convert::Infallible, mem, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    mem,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use channel::{Closing, Step};
 use client::{Error, Refusal};
 
 use crate::{
+    TIMINGS,
     desk::{Desk, Guarded},
     keys,
     ledger::{Stage, Work},
@@ -65,9 +71,10 @@ async fn carry_out(desk: &Desk, channel: &Guarded, work: Option<Work>) -> Result
 }
 
 async fn save(desk: &Desk, channel: &Guarded, step: Step) -> Result<(), Error> {
-    let earlier_facts = desk.barrier.earlier_facts();
+    let (earlier_facts, began) = (desk.barrier.earlier_facts(), Instant::now());
     let saved = desk.cluster.insist(|writer| writer.update(channel.id, step.clone())).await?;
     earlier_facts.await;
+    tracing::trace!(target: TIMINGS, step_us = began.elapsed().as_micros());
     let mut ledger = channel.ledger.lock();
     ledger.saved(&step, saved);
     if step.holder.is_some() && !ledger.outbox.is_given_up {

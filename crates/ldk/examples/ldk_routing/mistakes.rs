@@ -3,12 +3,18 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use lightning::{chain::transaction::OutPoint, util::config::UserConfig};
+use lightning::{
+    chain::transaction::OutPoint,
+    ln::msgs::{BaseMessageHandler, Init},
+    types::features::InitFeatures,
+    util::config::UserConfig,
+};
 use quorumwatch_ldk::{Guard, NAMESPACE, Notice, StartError};
 
 use crate::{
     crashes,
     disk::Disk,
+    local_cluster,
     payments::{self, Path},
     world::{CHANNEL_SAT, World},
 };
@@ -17,10 +23,11 @@ pub fn all(world: &mut World<Guard>, path: &mut Path) -> Result<()> {
     channel_without_anchors(world).context("opening a channel without anchors")?;
     second_node(world, path).context("starting a second node")?;
     store_of_another_cluster(world).context("starting with another cluster's channel")?;
+    second_cluster(world, path).context("adding a guard of a second cluster")?;
     borrowed_funding(world, path).context("offering a channel with another's funding")?;
     println!(
-        "B refused a channel without anchors, one with another's funding and another cluster's store, \
-         and stopped for a second node."
+        "B refused a channel without anchors, one with another's funding, another cluster's store and a second \
+         cluster, and stopped for a second node."
     );
     Ok(())
 }
@@ -76,6 +83,23 @@ fn second_node(world: &mut World<Guard>, path: &mut Path) -> Result<()> {
     let image = world.crash_b();
     world.restart_b(image)?;
     crashes::complete(world, path, &payment)
+}
+
+fn second_cluster(world: &mut World<Guard>, path: &mut Path) -> Result<()> {
+    local_cluster::run(
+        |_| (),
+        |cluster, _| {
+            let second = Guard::connect(&cluster.node()?, Arc::new(Disk::holding(<_>::default())))?;
+            let notices = second.process(&*world.b().manager);
+            let is_it =
+                |notice: &Notice| matches!(notice, Notice::Alarm { text } if text.contains("two clusters"));
+            ensure!(notices.iter().any(is_it), "B was told only {notices:?}");
+            let init = Init { features: InitFeatures::empty(), networks: None, remote_network_address: None };
+            ensure!(second.peer_gate().peer_connected(world.c.id(), &init, true).is_err(), "it would sign");
+            let payment = payments::send(world, path, 5_000)?;
+            crashes::complete(world, path, &payment)
+        },
+    )
 }
 
 fn store_of_another_cluster(world: &mut World<Guard>) -> Result<()> {

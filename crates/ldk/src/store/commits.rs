@@ -36,7 +36,7 @@ use super::{
     monitors::Prepared,
     repeated_claims::{Fields, RepeatedClaims},
 };
-use crate::{convert::LdkChannelId, desk::Desk};
+use crate::{TIMINGS, convert::LdkChannelId, desk::Desk};
 
 /// How long a change of the manager alone waits for a monitor's, which would otherwise have to wait for it.
 const MANAGER_ALONE_AFTER: Duration = Duration::from_millis(100);
@@ -158,6 +158,7 @@ impl Commits {
         manager.write(&mut cut).expect("encoding to memory cannot fail");
         let (staged, started) = cut.taken.expect("a manager has a first byte");
         *self.encoding.lock() = started.elapsed();
+        tracing::trace!(target: TIMINGS, encoding_us = started.elapsed().as_micros());
 
         self.repeated_claims.lock().blank_out(&mut cut.manager, cut.fields);
         let manager = Arc::new(cut.manager);
@@ -170,7 +171,7 @@ impl Commits {
         if is_first {
             changes.push(Change::Put(keys::HAS_RUN.into(), Bytes::default()));
         }
-        let ticket = self.appender.append(changes);
+        let (ticket, began) = (self.appender.append(changes), Instant::now());
         for (key, monitor, updates) in staged.large {
             self.appender.append_monitor(key, monitor, updates.into_iter().map(Change::Remove).collect());
         }
@@ -188,6 +189,7 @@ impl Commits {
             };
             staged.steps.iter().for_each(Prepared::send);
             appender.saved(ticket).await?;
+            tracing::trace!(target: TIMINGS, commit_us = began.elapsed().as_micros());
             staged.steps.iter().for_each(Prepared::saved);
             if let Some(facts) = facts {
                 facts.await;
@@ -213,10 +215,20 @@ struct Cut<'a> {
     fields: Fields,
 }
 
+impl Cut<'_> {
+    #[cold]
+    fn take_staged(&mut self) {
+        self.taken = Some((mem::take(&mut *self.staged.lock()), Instant::now()));
+    }
+}
+
 impl Writer for Cut<'_> {
-    #[inline]
+    /// LDK calls this some 300 times for each channel, mostly with a few bytes whose number the compiler knows.
+    #[inline(always)]
     fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.taken.get_or_insert_with(|| (mem::take(&mut *self.staged.lock()), Instant::now()));
+        if self.taken.is_none() {
+            self.take_staged();
+        }
         self.fields.note(self.manager.len(), bytes.len());
         self.manager.extend_from_slice(bytes);
         Ok(())

@@ -13,6 +13,15 @@ use xxhash_rust::xxh3::xxh3_64;
 /// The least, the usual and the most bytes in a chunk.
 const CHUNK_BYTES: (u32, u32, u32) = (64, 256, 1024);
 
+/// A shorter match saves less than the 22 bytes that it takes to break a piece in two.
+const SHORTEST_MATCH: usize = 28;
+/// So every match that is long enough holds a seed.
+const SEED_EVERY: usize = 12;
+/// Each delta costs a step for each span, so past this many it is cheaper to copy the bytes.
+const MOST_SPANS: usize = 4096;
+
+type Seed = [u8; 16];
+
 pub(crate) type Bytes = Arc<Vec<u8>>;
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -67,7 +76,7 @@ impl Chunked {
             {
                 Ok(at) => {
                     expected = at + 1;
-                    keep(&mut pieces, self.chunks[at]);
+                    keep(&mut pieces, self.chunks[at].start, self.chunks[at].length);
                     Chunk { start, ..self.chunks[at] }
                 }
                 Err(cut) => {
@@ -78,28 +87,87 @@ impl Chunked {
             start += chunk.length;
             chunks.push(chunk);
         }
+        let pieces = refine(pieces, &self.bytes);
         *self = Self { bytes: new, chunks };
         pieces
     }
 }
 
-fn keep(pieces: &mut Vec<Piece>, old: Chunk) {
-    match pieces.last_mut() {
-        Some(Piece::Old { start, length }) if *start + *length == old.start as u64 => {
-            *length += old.length as u64
+/// Most of a changed chunk is in the chunk that it replaces, around a changed number. So this looks for the new
+/// pieces' bytes among the old ones that no piece keeps.
+fn refine(coarse: Vec<Piece>, old: &[u8]) -> Vec<Piece> {
+    let dropped = index_of_dropped(&coarse, old);
+    // Where the old value goes on after the last piece that was taken from it.
+    let (mut pieces, mut resumes_at) = (Vec::new(), 0);
+    for piece in coarse {
+        let new = match piece {
+            Piece::Old { start, length } => {
+                keep(&mut pieces, start as usize, length as usize);
+                resumes_at = (start + length) as usize;
+                continue;
+            }
+            Piece::New(new) => new,
+        };
+        let (mut done, mut at) = (0, 0);
+        while let Some(seed) = new[at..].first_chunk() {
+            let match_at = |there: usize| {
+                let (before, after) =
+                    old.split_at_checked(there).filter(|(_, after)| after.starts_with(seed))?;
+                let back = common(new[done..at].iter().rev(), before.iter().rev());
+                Some((back + common(new[at..].iter(), after.iter()), back, there))
+            };
+            let guesses = [Some(resumes_at + at - done), dropped.get(seed).copied()];
+            match guesses.into_iter().flatten().filter_map(match_at).max() {
+                Some((length @ SHORTEST_MATCH.., back, there)) => {
+                    add(&mut pieces, &new[done..at - back]);
+                    keep(&mut pieces, there - back, length);
+                    (done, resumes_at) = (at - back + length, there - back + length);
+                    at = done;
+                }
+                _ => at += 1,
+            }
         }
-        _ => pieces.push(Piece::Old { start: old.start as u64, length: old.length as u64 }),
+        add(&mut pieces, &new[done..]);
+    }
+    pieces
+}
+
+fn index_of_dropped(pieces: &[Piece], old: &[u8]) -> FxHashMap<Seed, usize> {
+    let mut kept = vec![(old.len(), old.len())];
+    kept.extend(pieces.iter().filter_map(|piece| match piece {
+        Piece::Old { start, length } => Some((*start as usize, (start + length) as usize)),
+        Piece::New(_) => None,
+    }));
+    kept.sort_unstable();
+    let (mut index, mut from) = (FxHashMap::default(), 0);
+    for (start, end) in kept {
+        let places = (from..start).step_by(SEED_EVERY);
+        index.extend(places.filter_map(|at| Some((*old[at..start].first_chunk()?, at))));
+        from = from.max(end);
+    }
+    index
+}
+
+fn common<'a>(one: impl Iterator<Item = &'a u8>, other: impl Iterator<Item = &'a u8>) -> usize {
+    one.zip(other).take_while(|(one, other)| one == other).count()
+}
+
+fn keep(pieces: &mut Vec<Piece>, from: usize, bytes: usize) {
+    match pieces.last_mut() {
+        Some(Piece::Old { start, length }) if *start + *length == from as u64 => *length += bytes as u64,
+        _ => pieces.push(Piece::Old { start: from as u64, length: bytes as u64 }),
     }
 }
 
 fn add(pieces: &mut Vec<Piece>, bytes: &[u8]) {
     match pieces.last_mut() {
+        _ if bytes.is_empty() => {}
         Some(Piece::New(earlier)) => earlier.extend(bytes),
         _ => pieces.push(Piece::New(bytes.to_vec())),
     }
 }
 
-/// A value while its deltas are replayed. No byte is copied until the last, however many there are.
+/// A value while its deltas are replayed. Its bytes are copied only once in many of them.
 #[derive(Default)]
 pub(crate) struct Patchwork {
     sources: Vec<Bytes>,
@@ -146,6 +214,9 @@ impl Patchwork {
             }
         }
         self.spans = spans;
+        if self.spans.len() > MOST_SPANS {
+            *self = Self::of(self.join());
+        }
         Some(())
     }
 
@@ -184,6 +255,25 @@ mod tests {
             patchwork.apply(delta).unwrap();
             assert_eq!(patchwork.join(), value);
         }
+    }
+
+    #[test]
+    fn a_changed_number_costs_a_few_dozen_bytes_however_many_deltas_are_replayed() {
+        let mut rng = StdRng::seed_from_u64(2);
+        let mut value: Vec<u8> = (0..400_000).map(|_| rng.random()).collect();
+        let first = Arc::new(value.clone());
+        let (mut chunked, mut patchwork) = (Chunked::of(first.clone()), Patchwork::of(first));
+        for _ in 0..MOST_SPANS / 20 {
+            for _ in 0..20 {
+                let at = rng.random_range(0..value.len() - 8);
+                rng.fill(&mut value[at..at + 8]);
+            }
+            let delta = chunked.replace(Arc::new(value.clone()));
+            assert!(borsh::object_length(&delta).unwrap() < 20 * 50);
+            patchwork.apply(delta).unwrap();
+            assert!(patchwork.spans.len() <= MOST_SPANS);
+        }
+        assert_eq!(*patchwork.join(), value);
     }
 
     #[test]

@@ -14,7 +14,7 @@ use client::ValueId;
 
 use super::{
     delta::{Bytes, Patchwork, Piece},
-    pages::{Blob, Found, Kind, Name, Page, Space},
+    pages::{Blob, Found, Kind, Name, Page, Space, pack},
 };
 
 /// Replaying an entry costs as much as reading this many bytes more.
@@ -23,6 +23,9 @@ const ENTRY_WEIGHT: usize = 4 << 10;
 const KEY_BYTES: usize = 400;
 /// A shorter log is not worth a snapshot.
 const SHORT_LOG_BYTES: usize = if cfg!(test) { 64 << 10 } else { 4 << 20 };
+
+/// A start replays this much in about a tenth of a second.
+const LONG_LOG_BYTES: usize = 8 * SHORT_LOG_BYTES;
 
 /// Both namespaces and the key, with a slash after each namespace.
 pub(crate) type Key = Arc<str>;
@@ -93,7 +96,7 @@ pub(crate) struct Snapshot {
 
 impl Snapshot {
     pub fn encode(&self) -> Vec<u8> {
-        borsh::to_vec(&self.ops).expect("encoding to memory cannot fail")
+        pack(&self.ops)
     }
 }
 
@@ -107,16 +110,15 @@ impl Log {
 
         let (mut next, mut base, mut newest_first) = (found.newest_entry(), None::<Base>, Vec::new());
         while let Some(name) = next.filter(|name| base.is_none_or(|base| base.as_of != *name)) {
-            let (blob, bytes) = found.take(name)?;
-            let entry: Entry = decode(&bytes)?;
+            let (blob, length, entry) = found.unpack::<Entry>(name)?;
             (next, base) = (entry.previous, base.or(entry.base));
             newest_first.push(entry.ops);
-            log.weight += bytes.len() + ENTRY_WEIGHT;
-            log.entries.push_front((blob, bytes.len() + ENTRY_WEIGHT));
+            log.weight += length + ENTRY_WEIGHT;
+            log.entries.push_front((blob, length + ENTRY_WEIGHT));
         }
         if let Some(base) = base {
-            let (blob, bytes) = found.take(base.snapshot)?;
-            newest_first.push(decode(&bytes)?);
+            let (blob, _, ops) = found.unpack(base.snapshot)?;
+            newest_first.push(ops);
             log.base = Some((base, blob));
         }
         for (key, replayed) in replay(newest_first.into_iter().rev().flatten())? {
@@ -146,17 +148,17 @@ impl Log {
         let previous = self.entries.back().map(|(blob, _)| blob.name);
         let ops = changes.into_iter().filter_map(|change| self.make(change)).collect();
         let entry = Entry { previous, base: self.base.as_ref().map(|(base, _)| *base), ops };
-        let bytes = borsh::to_vec(&entry).expect("encoding to memory cannot fail");
+        let bytes = pack(&entry);
         let blob = self.space.place(Kind::Entry, bytes.len());
         self.weight += bytes.len() + ENTRY_WEIGHT;
         self.entries.push_back((blob.clone(), bytes.len() + ENTRY_WEIGHT));
         NextEntry { blob, bytes, obsolete: mem::take(&mut self.obsolete) }
     }
 
-    /// The store as of the last entry, if the log has grown to half its size, or it has shrunk to half its snapshot.
+    /// The store as of the last entry, if the log has grown too long, or the store has shrunk to half its snapshot.
     pub fn snapshot_if_due(&self) -> Option<Snapshot> {
         let snapshot_bytes = self.base.as_ref().map_or(0, |(_, blob)| blob.most_bytes());
-        let is_due = self.weight > SHORT_LOG_BYTES.max(self.small_bytes / 2)
+        let is_due = self.weight > SHORT_LOG_BYTES.max(self.longest_log_bytes())
             || snapshot_bytes > 2 * (self.small_bytes + self.values.len() * KEY_BYTES + SHORT_LOG_BYTES);
         let (last, _) = self.entries.back().filter(|_| is_due)?;
         let ops = self.values.iter().map(|(key, value)| match &value.blob {
@@ -166,9 +168,14 @@ impl Log {
         Some(Snapshot { as_of: last.name, ops: ops.collect() })
     }
 
-    /// The most that the store takes in the cluster: with a log half the size of its snapshot, and a new snapshot.
+    /// A longer log spreads a snapshot's bytes over more commits. A large store has no room for that.
+    fn longest_log_bytes(&self) -> usize {
+        (2 * self.small_bytes).min(LONG_LOG_BYTES).max(self.small_bytes / 2)
+    }
+
+    /// The most that the store takes in the cluster: a snapshot, the longest log, and a new snapshot.
     pub fn peak_bytes(&self) -> usize {
-        self.large_bytes + self.small_bytes * 5 / 2
+        self.large_bytes + 2 * self.small_bytes + self.longest_log_bytes()
     }
 
     pub fn discard(&mut self, blob: Blob) {
@@ -258,10 +265,6 @@ fn replay(ops: impl Iterator<Item = Op>) -> Result<BTreeMap<Key, Replayed>, Stri
         };
     }
     Ok(values)
-}
-
-fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, String> {
-    borsh::from_slice(bytes).map_err(|cause| cause.to_string())
 }
 
 #[cfg(test)]

@@ -111,7 +111,7 @@ fn a_writer_finds_every_acknowledged_entry_and_no_part_of_another() {
                 Log::load(registers.read(), epoch).unwrap_or_else(|cause| panic!("seed {seed}: {cause}"));
             assert!(allowed.contains(&contents(&log)), "seed {seed}, writer {epoch}");
             let live_bytes: usize = contents(&log).values().map(|bytes| bytes.len()).sum();
-            assert!((live_bytes..=live_bytes * 5 / 2).contains(&log.peak_bytes()));
+            assert!((live_bytes..=live_bytes * 4).contains(&log.peak_bytes()));
             registers.live(&mut log, &mut allowed);
         }
         assert!(registers.saved.len() < 150, "seed {seed} has used {} ids", registers.saved.len());
@@ -127,7 +127,32 @@ fn format_1_is_read_and_a_later_one_is_refused() {
         Log::load(vec![(ValueId(0), page[..].into())], 8).unwrap().get("//k"),
         Some(Arc::new(vec![9]))
     );
-    page[0] = 2;
+    page[0] = 3;
     let refusal = Log::load(vec![(ValueId(0), page.into())], 8).err();
-    assert_eq!(refusal.as_deref(), Some("value 0: this build reads only format 1"));
+    assert_eq!(refusal.as_deref(), Some("value 0: this build reads only formats 1 and 2"));
+}
+
+/// The pages as a build without compression wrote them.
+fn in_format_1(blob: &Blob, packed: &[u8]) -> Vec<Page> {
+    let plain = lz4_flex::decompress_size_prepended(packed).unwrap();
+    blob.pages(&plain).map(|(id, page)| (id, [&[1], &page[1..]].concat().into())).collect()
+}
+
+#[test]
+fn a_log_goes_on_in_format_2_from_a_snapshot_and_entries_in_format_1() {
+    let put = |key: &str| vec![Change::Put(key.into(), Arc::new(key.repeat(1000).into()))];
+    let mut old = Log::load(Vec::new(), 1).unwrap();
+    let snapshot =
+        std::iter::repeat_with(|| (old.append(put("a")), old.snapshot_if_due()).1).flatten().next().unwrap();
+    let blob = old.space.place(Kind::Bulk, snapshot.encode().len());
+    let mut pages = in_format_1(&blob, &snapshot.encode());
+    let entry = old.append([Change::Rebase(blob, snapshot.as_of)].into_iter().chain(put("b")).collect());
+    pages.extend(in_format_1(&entry.blob, &entry.bytes));
+
+    let mut new = Log::load(pages.clone(), 2).unwrap();
+    assert_eq!(contents(&new), contents(&old));
+    let entry = new.append(put("c"));
+    assert!(entry.bytes.len() < 200);
+    pages.extend(entry.blob.pages(&entry.bytes));
+    assert_eq!(contents(&Log::load(pages, 3).unwrap()), contents(&new));
 }

@@ -2,13 +2,16 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    fmt::Display,
     sync::Arc,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use client::{MAX_VALUE_BYTES, ValueId};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
+/// It differs only in that entries and snapshots are not compressed.
+const PLAIN_VERSION: u8 = 1;
 const HEADER_BYTES: usize = 26;
 /// Small enough that a few of them on a link or in a flush do not delay an update.
 const BULK_PAGE_BYTES: usize = 64 << 10;
@@ -69,6 +72,11 @@ impl Blob {
     }
 }
 
+/// LDK's encodings are more than half zeros and repeats: a manager holds each monitor update in flight twice.
+pub(crate) fn pack(value: &impl BorshSerialize) -> Vec<u8> {
+    lz4_flex::compress_prepend_size(&borsh::to_vec(value).expect("encoding to memory cannot fail"))
+}
+
 /// Hands out names, and the lowest ids that hold nothing.
 pub(crate) struct Space {
     next_name: Name,
@@ -120,10 +128,10 @@ impl Found {
         let mut found = BTreeMap::new();
         for (id, bytes) in pages {
             let header = match bytes.split_first() {
-                Some((&VERSION, mut rest)) => {
+                Some((&(PLAIN_VERSION | VERSION), mut rest)) => {
                     Header::deserialize(&mut rest).map_err(|cause| cause.to_string())
                 }
-                _ => Err(format!("this build reads only format {VERSION}")),
+                _ => Err(format!("this build reads only formats {PLAIN_VERSION} and {VERSION}")),
             };
             let Header { name, kind, part, parts } =
                 header.map_err(|cause| format!("value {}: {cause}", id.0))?;
@@ -145,6 +153,18 @@ impl Found {
         let (ids, bodies): (_, Vec<_>) =
             parts.pages.values().map(|(id, page)| (*id, &page[HEADER_BYTES..])).unzip();
         Ok((Blob { name, kind: parts.kind, ids }, bodies.concat()))
+    }
+
+    /// For what was written by [`pack`]. Returns its length in the cluster too.
+    pub fn unpack<T: BorshDeserialize>(&mut self, name: Name) -> Result<(Blob, usize, T), String> {
+        let first_page = self.0.get(&name).and_then(|parts| parts.pages.values().next());
+        let is_plain = first_page.is_some_and(|(_, page)| page[0] == PLAIN_VERSION);
+        let (blob, stored) = self.take(name)?;
+        let unreadable = |cause: &dyn Display| format!("{}.{}: {cause}", name.epoch, name.serial);
+        let (length, plain) =
+            (stored.len(), if is_plain { Ok(stored) } else { lz4_flex::decompress_size_prepended(&stored) });
+        let plain = plain.map_err(|cause| unreadable(&cause))?;
+        Ok((blob, length, borsh::from_slice(&plain).map_err(|cause| unreadable(&cause))?))
     }
 
     pub fn rest(self) -> Vec<ValueId> {
