@@ -15,8 +15,9 @@ mod cluster;
 mod play;
 mod wallet;
 
-pub use cluster::{Cluster, ClusterOptions, Janitor, Ports, Process};
+pub use cluster::{Cluster, ClusterOptions, Janitor, Ports, Process, fee_script, is_ready};
 pub use play::{News, Pulse, Replay, ReplayOptions, Target};
+pub use wallet::top_up;
 
 use std::time::{Duration, Instant};
 

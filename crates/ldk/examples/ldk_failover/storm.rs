@@ -22,6 +22,7 @@ use crate::{
     network::{Network, ROUTER},
     node,
     process::Process,
+    serve,
     services::ROUTING_FEE_MSAT,
 };
 
@@ -80,7 +81,7 @@ fn move_with_kills(network: &mut Network, folder: &Path, rng: &mut StdRng) -> Re
         let _killed = Process::start(&settings, std::sync::mpsc::channel().0)?;
         std::thread::sleep(Duration::from_millis(rng.random_range(0..MOVE_MS)));
     }
-    node::move_in(folder, &bundle)?;
+    serve::move_in(folder, &bundle)?;
     network.storage = Storage::Cluster(bundle);
     Ok(())
 }

@@ -23,7 +23,7 @@ use simchain::Control;
 use trace::{Op, Party, REPLICAS};
 use wire::{ClusterFile, Member};
 
-pub use self::{janitor::Janitor, ports::Ports, process::Process};
+pub use self::{bundles::fee_script, janitor::Janitor, ports::Ports, process::Process};
 use self::{
     machine::Machine,
     network::{Host, Network},
@@ -149,10 +149,7 @@ impl Cluster {
             pollster::block_on(self.observer.bootstrap()).is_ok()
         })?;
         self.wait_for("all five replicas to be trusted and to see their fee coins", || {
-            (0..REPLICAS as u8).all(|replica| {
-                let status = self.observer.status_of(replica).wait();
-                status.is_ok_and(|status| status.trust == Trust::Trusted && status.chain.fee_coins > 0)
-            })
+            is_ready(&self.observer)
         })
     }
 
@@ -259,6 +256,14 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         self.stop();
     }
+}
+
+/// Whether all five replicas are trusted and see their fee coins.
+pub fn is_ready(operator: &Operator) -> bool {
+    (0..REPLICAS as u8).all(|replica| {
+        let status = operator.status_of(replica).wait();
+        status.is_ok_and(|status| status.trust == Trust::Trusted && status.chain.fee_coins > 0)
+    })
 }
 
 fn host(party: &Party) -> Host {

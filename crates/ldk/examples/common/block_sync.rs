@@ -18,13 +18,13 @@ use crate::{
     storage::Saved,
 };
 
-const POLL_EVERY: Duration = Duration::from_millis(200);
 /// The simulated chain takes any credentials. This is `node:` in base 64.
 const CREDENTIALS: &str = "bm9kZTo=";
 
 pub struct Chain {
     source: RpcClient,
     headers: UnboundedCache,
+    poll_every: Duration,
 }
 
 fn failed(cause: BlockSourceError) -> anyhow::Error {
@@ -32,11 +32,11 @@ fn failed(cause: BlockSourceError) -> anyhow::Error {
 }
 
 impl Chain {
-    pub fn at(url: &str) -> Result<Self> {
+    pub fn at(url: &str, poll_every: Duration) -> Result<Self> {
         let (host, port) =
             url.trim_start_matches("http://").trim_end_matches('/').split_once(':').context("no port")?;
         let endpoint = HttpEndpoint::for_host(host.to_owned()).with_port(port.parse()?);
-        Ok(Self { source: RpcClient::new(CREDENTIALS, endpoint), headers: UnboundedCache::new() })
+        Ok(Self { source: RpcClient::new(CREDENTIALS, endpoint), headers: UnboundedCache::new(), poll_every })
     }
 
     pub async fn best_block(&self) -> Result<BestBlock> {
@@ -92,7 +92,7 @@ impl Chain {
             if let Err(cause) = client.poll_best_tip().await {
                 tracing::warn!("{}", failed(cause));
             }
-            tokio::time::sleep(POLL_EVERY).await;
+            tokio::time::sleep(self.poll_every).await;
         }
     }
 }
