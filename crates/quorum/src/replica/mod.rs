@@ -269,7 +269,7 @@ impl Replica {
     pub fn effects(&mut self) -> &mut Effects {
         self.facts.send_on(&mut self.core);
         hashes::follow_up(&mut self.core);
-        if self.core.turn.end(self.core.now) {
+        if self.core.turn.end(self.core.now, !self.core.trusted.every_channel()) {
             self.core.work_now(self.core.reply_to(Address::Replica(self.core.index), 0), Work::NextTurn);
         }
         &mut self.core.effects

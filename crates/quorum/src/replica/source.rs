@@ -71,9 +71,14 @@ pub(super) fn list(core: &mut Core, reply: ReplyTo, from: ChannelId, limit: u32)
     if !core.trusted.every_channel() {
         return core.answer_now(reply, Answer::Doubted);
     }
+    let limit = PAGE_CHANNELS.min(limit as usize);
+    // One read from a socket can hold many such requests. The client asks again in a millisecond.
+    if !core.turn.spend(limit) {
+        return core.answer_now(reply, Answer::Refused(Refusal::Overloaded));
+    }
     let records = core.image.channels.starting_at(from);
     let known = records.filter(|record| record.exists());
-    let page = known.take(PAGE_CHANNELS.min(limit as usize)).cloned().collect();
+    let page = known.take(limit).cloned().collect();
     core.work(reply, Work::List(page));
 }
 

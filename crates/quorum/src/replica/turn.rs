@@ -12,12 +12,17 @@ pub(super) const ASKING_WORK: usize = 4;
 pub(super) const MERGING_WORK: usize = 48;
 pub(super) const ROW_WORK: usize = 1;
 
+/// A replica that is rejoining is either not needed for updates, or needed whole as soon as can be. On a busy machine
+/// each turn can wait a millisecond for a core, so its turns are this many times as long.
+const REJOINING_TURNS: usize = 16;
+
 /// A job may be dropped, so one that has not come back by now is made again.
 const JOB_TIMEOUT: Time = Time::from_millis(20);
 
 #[derive(Default)]
 pub(super) struct Turn {
     spent: usize,
+    is_rejoining: bool,
     is_cut_short: bool,
     job_expires: Time,
 }
@@ -25,7 +30,7 @@ pub(super) struct Turn {
 impl Turn {
     /// Whether a step of this cost may be taken now. A yes is taken as done, and a no brings about another turn.
     pub fn spend(&mut self, work: usize) -> bool {
-        let has_room = self.spent < TURN_WORK;
+        let has_room = self.spent < TURN_WORK * if self.is_rejoining { REJOINING_TURNS } else { 1 };
         if has_room {
             self.spent += work
         } else {
@@ -40,12 +45,12 @@ impl Turn {
     }
 
     /// Returns whether a job must now be made to bring about the next turn.
-    pub fn end(&mut self, now: Time) -> bool {
+    pub fn end(&mut self, now: Time, is_rejoining: bool) -> bool {
         let needs_job = self.is_cut_short && now >= self.job_expires;
         if needs_job {
             self.job_expires = now + JOB_TIMEOUT;
         }
-        (self.spent, self.is_cut_short) = (0, false);
+        (self.spent, self.is_cut_short, self.is_rejoining) = (0, false, is_rejoining);
         needs_job
     }
 

@@ -1,23 +1,27 @@
 //! No page or copy may hold a replica for long, since every update waits meanwhile. These tests count work, not time.
 
+use std::time::Duration;
+
 use channel::ChannelId;
 use quorumwatch_quorum::*;
 
 use crate::bench::*;
 
 const FIRST: u64 = 1000;
-const PAGE_ID: u64 = 7;
 const PEER: Address = Address::Replica(1);
+
+fn add_tombstones(disk: &mut Disk, count: usize) {
+    for id in (FIRST..).take(count).map(ChannelId) {
+        *disk.image.channels.slot(id) = Channel::tombstone(id).into();
+    }
+}
 
 /// These replicas have a page's worth of tombstones besides `A` and `B`.
 fn with_ballast(holders: &[u8]) -> Bench {
     let mut bench = Bench::new();
     replicas().for_each(|index| bench.kill(index));
     for index in holders {
-        let channels = &mut bench.disks[usize::from(*index)].image.channels;
-        for id in (FIRST..).take(SCAN_CHANNELS).map(ChannelId) {
-            *channels.slot(id) = Channel::tombstone(id).into();
-        }
+        add_tombstones(&mut bench.disks[usize::from(*index)], SCAN_CHANNELS);
         bench.start(*index, Condition::Witnessed);
     }
     bench.wait(1);
@@ -28,7 +32,7 @@ fn ask_for_page(bench: &mut Bench) {
     let scope = Scope::From(RecordId::default());
     let body = Body::Request(Request::Page { scope, rejoined: Box::default(), readmit: false });
     let head = Head { vector: bench.disks[1].image.meta.vector, ..HEAD };
-    receive(bench, 0, PEER, Message { id: PAGE_ID, head, body });
+    receive(bench, 0, PEER, Message { id: 7, head, body });
 }
 
 /// Plays one replica's turns until it asks for no more, and gives each one's writes and messages.
@@ -53,9 +57,9 @@ fn turns(bench: &mut Bench, index: usize) -> Vec<(usize, Vec<Message>)> {
     }
 }
 
-fn pages_in(turns: Vec<(usize, Vec<Message>)>) -> Vec<(Vector, Page)> {
+fn pages_in(turns: Vec<(usize, Vec<Message>)>) -> Vec<Page> {
     let page = |message: Message| match message.body {
-        Body::Answer(Answer::Page(page)) => Some((message.head.vector, page)),
+        Body::Answer(Answer::Page(page)) => Some(page),
         _ => None,
     };
     turns.into_iter().flat_map(|(_, sent)| sent).filter_map(page).collect()
@@ -71,7 +75,7 @@ fn a_page_is_listed_over_many_turns_and_once_however_often_it_is_asked_for() {
     (0..3).for_each(|_| ask_for_page(&mut bench));
     let turns = turns(&mut bench, 0);
     assert!(turns.len() >= SCAN_CHANNELS / TURN_WORK, "{} turns", turns.len());
-    let [(_, page)] = &pages_in(turns)[..] else { panic!("not one page") };
+    let [page] = &pages_in(turns)[..] else { panic!("not one page") };
     let records = bench.disks[0].image.channels.values();
     let expected = records.take(SCAN_CHANNELS).map(|record| RecordSummary::Channel(Summary::of(record)));
     assert!(page.summaries.iter().cloned().eq(expected));
@@ -80,40 +84,53 @@ fn a_page_is_listed_over_many_turns_and_once_however_often_it_is_asked_for() {
 
 #[test]
 fn a_page_claims_nothing_that_became_true_while_it_was_listed() {
-    let mut bench = with_ballast(&[0, 1, 2, 3, 4]);
-    bench.start(0, Condition::Unproven);
-    bench.pass_only(|_, to, message| {
-        to != Address::Replica(0) || !matches!(message.body, Body::Answer(Answer::Page(_)))
-    });
-    bench.wait(100);
+    let mut bench = with_ballast(&[0, 1]);
+    let promised = bench.disks[0].image.meta.promised;
     ask_for_page(&mut bench);
-    // The page waits for a job that never comes, while the rejoin ends.
-    drop(bench.replicas[0].as_mut().unwrap().take_effects());
-    bench.pass_only(|_, _, message| message.id != PAGE_ID);
-    bench.deliver_held();
-    bench.wait_until(|bench| bench.status(0).trust == Trust::Trusted);
-    let held = bench.held.drain(..).map(|(_, _, message)| message).collect();
-    let [(_, page)] = &pages_in(vec![(0, held)])[..] else { panic!("not one page") };
-    assert!(page.doubted && page.is_rejoining);
+    let later = Epoch { counter: promised.counter + 1, ..promised };
+    receive(
+        &mut bench,
+        0,
+        Address::Client(9),
+        Message { id: 0, head: HEAD, body: Body::Request(Request::Promise(later)) },
+    );
+    let [page] = &pages_in(turns(&mut bench, 0))[..] else { panic!("not one page") };
+    assert_eq!((page.promised, bench.replicas[0].as_ref().unwrap().image().meta.promised), (promised, later));
 }
 
 #[test]
-fn pages_are_compared_over_many_turns() {
-    let mut bench = with_ballast(&[0, 1, 2, 3, 4]);
-    bench.start(0, Condition::Unproven);
+fn the_pages_of_an_exclusion_are_compared_over_many_turns() {
+    let mut bench = with_ballast(&[0, 1, 2]);
+    bench.replicas[0].as_mut().unwrap().set_exclusion_delay(Duration::from_millis(200));
     bench.pass_only(|_, _, message| !matches!(message.body, Body::Answer(Answer::Page(_))));
-    bench.wait(100);
-    for (from, _, page) in std::mem::take(&mut bench.held) {
-        receive(&mut bench, 0, from, page);
+    bench.wait(1500);
+    assert!(bench.status(0).excluded.is_empty());
+    for (from, to, page) in std::mem::take(&mut bench.held) {
+        if to == Address::Replica(0) {
+            receive(&mut bench, 0, from, page);
+        }
     }
-    assert!(turns(&mut bench, 0).len() >= MAJORITY * SCAN_CHANNELS / TURN_WORK);
-    assert!(matches!(bench.status(0).trust, Trust::Doubted { channels_trusted: 8192, .. }));
+    assert!(turns(&mut bench, 0).len() >= 2 * SCAN_CHANNELS / TURN_WORK);
+    bench.heal();
+    bench.wait_until(|bench| bench.status(0).excluded == [3, 4]);
+}
+
+#[test]
+fn one_turn_lists_one_page_of_channels_for_clients() {
+    let mut bench = with_ballast(&[0]);
+    let body = Body::Request(Request::List { from: ChannelId(0), limit: u32::MAX });
+    (0..3).for_each(|id| {
+        receive(&mut bench, 0, Address::Client(9), Message { id, head: HEAD, body: body.clone() })
+    });
+    let is_refusal =
+        |sent: &&Message| matches!(sent.body, Body::Answer(Answer::Refused(Refusal::Overloaded)));
+    assert_eq!(turns(&mut bench, 0)[0].1.iter().filter(is_refusal).count(), 2);
 }
 
 #[test]
 fn copies_are_merged_a_few_in_a_turn() {
     let mut bench = with_ballast(&[1, 2, 3, 4]);
-    bench.start(0, Condition::Unproven);
+    bench.start(0, Condition::Witnessed);
     bench.pass_only(|_, _, message| !matches!(message.body, Body::Answer(Answer::Copies { .. })));
     bench.wait(100);
     let (from, _, copies) = bench.held.remove(0);
