@@ -27,6 +27,10 @@ fn go_back(world: &mut World<Guard>) -> Result<Path> {
     on_all(world, |replica| Op::PowerOff { replica })?;
     on_all(world, |replica| Op::Restore { replica })?;
     on_all(world, |replica| Op::Start { replica })?;
+    world.run_until("the replicas to be trusted", |world| {
+        let status = |replica| world.cluster.observer().status_of(replica).wait();
+        (0..5).all(|replica| status(replica).is_ok()) && world.cluster_id(&path.bc).is_ok()
+    })?;
     world.books.expects_closes = true;
     world.start_b(image)?;
     Ok(path)
