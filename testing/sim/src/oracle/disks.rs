@@ -74,8 +74,9 @@ impl Oracle {
                 saved.seq
             );
         }
-        if record.seal.is_some() {
+        if let Some(seal) = &record.seal {
             truth.sealed = true;
+            truth.was_sealed_undated |= !seal.intent.is_dated();
             require!(
                 self.record,
                 truth.reasons_to_close > 0,

@@ -83,6 +83,7 @@ struct Truth {
     /// Orders and reasons to close, less the orders that were refused.
     reasons_to_close: u32,
     sealed: bool,
+    was_sealed_undated: bool,
     /// A client has been told that its forced close is under way.
     is_forced: bool,
     /// Closed, with everything of ours swept and buried.
@@ -149,6 +150,10 @@ impl Oracle {
 
     pub fn close_ordered(&mut self, id: ChannelId) {
         self.truth(id).reasons_to_close += 1;
+    }
+
+    pub fn was_sealed_undated(&self, id: ChannelId) -> bool {
+        self.channels.get(&id).is_some_and(|truth| truth.was_sealed_undated)
     }
 
     pub fn frozen(&self, id: ChannelId) -> Option<&Arc<ChannelState>> {

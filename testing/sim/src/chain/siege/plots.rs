@@ -122,7 +122,7 @@ impl Siege<'_> {
                 self.bystanders.push(self.fronts[front].id);
             }
             Plot::Order => {
-                // A replica that has yet to learn the height takes any deadline for overdue.
+                // The deadline counts from the last block that the replicas have read.
                 self.world.run_for(ms(1_000));
                 let bait = self.htlc(Direction::Received, 20_000_000, height + FAR_OFF);
                 let front = self.open(&[bait], Ending::Signed)?;
