@@ -3,9 +3,12 @@
 //! The address that last worked is kept in a file. It is only a hint, since the handshake shows who answers.
 
 use std::{
-    fs, io,
+    fs::{self, File},
+    io,
     net::{SocketAddr, TcpListener, ToSocketAddrs},
+    os::fd::AsRawFd,
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
@@ -36,24 +39,33 @@ fn resolve(name: &str) -> io::Result<Vec<SocketAddr>> {
 /// Where one replica's last good address is kept.
 #[derive(Clone)]
 struct Memory {
-    file: PathBuf,
+    /// Held open, so that no rename or mount can lead the file to another disk.
+    folder: Option<Arc<File>>,
+    replica: u8,
     name: String,
 }
 
 impl Memory {
     fn new(folder: &Path, replica: u8, name: &str) -> Self {
-        Self { file: folder.join(format!("address-of-replica{replica}")), name: name.to_owned() }
+        let folder = File::open(Path::new(".").join(folder)).ok().map(Arc::new);
+        Self { folder, replica, name: name.to_owned() }
+    }
+
+    fn file(&self) -> Option<PathBuf> {
+        let folder = self.folder.as_ref()?.as_raw_fd();
+        Some(format!("/proc/self/fd/{folder}/address-of-replica{}", self.replica).into())
     }
 
     fn read(&self) -> Option<SocketAddr> {
-        let text = fs::read_to_string(&self.file).ok()?;
+        let text = fs::read_to_string(self.file()?).ok()?;
         text.trim_end().strip_prefix(&self.name)?.strip_prefix(' ')?.parse().ok()
     }
 
     fn write(&self, address: SocketAddr) {
         if self.name.parse::<SocketAddr>().is_err()
             && self.read() != Some(address)
-            && let Err(cause) = write_private(&self.file, &format!("{} {address}\n", self.name))
+            && let Some(file) = self.file()
+            && let Err(cause) = write_private(&file, &format!("{} {address}\n", self.name))
         {
             debug!(%cause, "a restart will need DNS to find this replica");
         }
@@ -235,6 +247,19 @@ mod tests {
         let mut waiting = new(|name| (thread::sleep(Duration::from_secs(2)), DOWN(name)).1);
         assert_eq!(reached(&mut waiting).await, right);
         assert!(waiting.look_up.is_some());
+    }
+
+    #[test]
+    fn an_address_is_not_written_to_a_disk_that_has_taken_the_folders_place() {
+        let (listener, name, parent) = replica();
+        let (folder, moved) = (parent.path().join("data"), parent.path().join("moved"));
+        fs::create_dir(&folder).unwrap();
+        let (memory, address) = (Memory::new(&folder, 0, name.as_str()), listener.local_addr().unwrap());
+        fs::rename(&folder, &moved).unwrap();
+        fs::create_dir(&folder).unwrap();
+        memory.write(address);
+        assert_eq!(fs::read_dir(&folder).unwrap().count(), 0);
+        assert_eq!(Memory::new(&moved, 0, name.as_str()).read(), Some(address));
     }
 
     #[test]
