@@ -70,9 +70,6 @@ impl Bookings {
 impl Forwards {
     /// Judges HTLCs that were first put to it at `since`.
     pub fn judge(&self, now: Time, since: Time, htlcs: &[Htlc]) -> Verdict {
-        if self.outlooks.has_old_replica() {
-            return Verdict::Defended(0);
-        }
         if htlcs.iter().any(|htlc| self.outlooks.is_closed(prefix(&htlc.payment_hash))) {
             return Verdict::Refused(Undefended::IncomingClosed);
         }
@@ -80,6 +77,7 @@ impl Forwards {
         let (cover, as_of) = match self.outlooks.view(now) {
             View::Known { cover, as_of } if as_of >= self.took_over_at => (cover, as_of),
             View::Known { .. } if may_wait => return Verdict::Wait,
+            View::Unknown { .. } if self.outlooks.is_mostly_old() => return Verdict::Defended(0),
             // After a start or a burst of blocks, the replicas are soon current again.
             View::Unknown { since } if may_wait && now < since + LONGEST_WAIT => return Verdict::Wait,
             View::Known { .. } | View::Unknown { .. } => return Verdict::Refused(Undefended::ChainUnknown),

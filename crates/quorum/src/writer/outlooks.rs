@@ -6,8 +6,8 @@ use rustc_hash::FxHashSet;
 
 use super::link::Link;
 use crate::{
-    Answer, Cover, HashPrefix, Inquiry, Insight, Outlook, REPLICAS, Refusal, ReplicaSet, Request, Time,
-    replicas,
+    Answer, Cover, HashPrefix, Inquiry, Insight, MAJORITY, Outlook, REPLICAS, Refusal, ReplicaSet, Request,
+    Time, replicas,
 };
 
 /// A block that closes a channel takes about as long to be read.
@@ -107,6 +107,12 @@ impl Outlooks {
 
     pub fn has_old_replica(&self) -> bool {
         self.sources.iter().any(|source| source.is_old)
+    }
+
+    /// Whether a lack of outlooks may be due to the release. One replica that is never upgraded must not excuse it.
+    pub fn is_mostly_old(&self) -> bool {
+        let upgraded = self.sources.iter().filter(|source| !source.is_old && source.last.is_some());
+        self.has_old_replica() && upgraded.count() < MAJORITY
     }
 
     pub fn foresee_closed(&mut self, now: Time, hashes: impl Iterator<Item = HashPrefix>) {
