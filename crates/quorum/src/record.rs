@@ -59,7 +59,7 @@ pub struct Seal {
 pub struct Intent {
     /// Our commitment goes out only if the cooperative close has not confirmed by the deadline.
     pub cooperative: bool,
-    /// The height by which the close should confirm.
+    /// The height by which the close should confirm, unless it is [undated](Intent::undated).
     pub deadline: u32,
 }
 
@@ -83,6 +83,27 @@ impl Fact {
 }
 
 impl Intent {
+    /// Far past any height, so that every dated deadline wins over an undated one.
+    const UNDATED: u32 = 1 << 31;
+
+    /// A forced close that is ordered before any replica knows the height. The first that does counts from there.
+    pub(crate) fn undated(within_blocks: u32) -> Self {
+        Self { cooperative: false, deadline: Self::UNDATED.saturating_add(within_blocks) }
+    }
+
+    pub fn is_dated(self) -> bool {
+        self.cooperative || self.deadline < Self::UNDATED
+    }
+
+    /// The same, with its blocks counted from `height` if it is undated.
+    pub fn dated(self, height: u32) -> Self {
+        if self.is_dated() {
+            return self;
+        }
+        let within_blocks = self.deadline - Self::UNDATED;
+        Self { deadline: height.saturating_add(within_blocks).min(Self::UNDATED - 1), ..self }
+    }
+
     /// Forced beats cooperative, and the earlier deadline wins.
     pub fn merged(self, other: Self) -> Self {
         Self {

@@ -50,6 +50,7 @@ impl Engine {
         let (state, certificate) =
             record.frozen().filter(|_| !self.is_cluster_behind && !record.is_outdated())?;
         let intent = record.seal.as_ref()?.intent;
+        let intent = self.tracker.shown_height(self.now).map_or(intent, |height| intent.dated(height));
         if intent.cooperative || !self.channels.index.may_be_funded(record.id) {
             return None;
         }

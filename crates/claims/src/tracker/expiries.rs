@@ -6,9 +6,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use channel::{ChannelId, Htlc, PastHtlc};
-use quorum::{Channel, MAJORITY, Time};
+use quorum::{Channel, Intent, MAJORITY, Time};
 
 use self::outages::Outages;
+use crate::Command;
 use crate::alarm::Alarm;
 use crate::engine::{Engine, Purpose};
 use crate::resolver::budget::is_worth_forcing;
@@ -71,6 +72,8 @@ pub(super) struct Expiries {
     near: BTreeMap<ChannelId, Near>,
     /// The received HTLCs that came after their preimage, as the replica has told them.
     late: BTreeMap<ChannelId, Vec<Htlc>>,
+    /// The closes that were ordered with no height known, until this replica has one to count their blocks from.
+    undated: BTreeMap<ChannelId, Intent>,
     outages: Outages,
     /// When each grace ends, in order.
     graces: VecDeque<(Time, ChannelId)>,
@@ -129,6 +132,13 @@ impl Engine {
         let for_htlcs = first_near.map(|near| near.max(height.saturating_add(1)));
         let for_fallback = fallback_due(record).map(|due| due.max(height.saturating_add(1)));
         for_htlcs.into_iter().chain(for_fallback).for_each(|height| self.channels.index.wake_by(id, height));
+
+        if let Some(seal) = record.seal.as_ref().filter(|seal| !seal.intent.is_dated()) {
+            self.tracker.expiries.undated.insert(id, seal.intent);
+            self.channels.index.wake_by(id, height.saturating_add(1));
+        } else {
+            self.tracker.expiries.undated.remove(&id);
+        }
 
         let is_due = (first_near.is_some_and(|near| near <= height) || record.seal.is_some())
             && self.is_close_due(record);
@@ -195,6 +205,11 @@ impl Engine {
 
     pub(super) fn tend_expiries(&mut self) {
         let (height, believed) = (self.tracker.height(), self.tracker.believed_height(self.now));
+        if let Some(height) = believed {
+            for (id, intent) in std::mem::take(&mut self.tracker.expiries.undated) {
+                self.command(Command::Freeze(id, intent.dated(height)));
+            }
+        }
         let expiries = &mut self.tracker.expiries;
         if expiries.outages.tend(self.now, self.peers.awake_since(), height, believed) {
             self.channels.stale.extend(expiries.near.keys());

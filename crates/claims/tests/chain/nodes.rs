@@ -162,6 +162,21 @@ fn a_node_that_is_wildly_ahead_sets_no_deadline_then_or_later() {
 }
 
 #[test]
+fn a_close_that_is_ordered_before_any_height_is_known_gets_all_of_its_blocks() {
+    let mut world = World::new();
+    let (id, height) = (world.open(), world.height());
+    world.machines.iter_mut().for_each(|machine| machine.reaches_chain = false);
+    world.restart_all();
+    world.wait(500);
+    world.close(&[id], 144);
+    world.machines.iter_mut().for_each(|machine| machine.reaches_chain = true);
+    world.wait(3000);
+    assert_eq!(deadline(&world, id), height + 144);
+    world.mine(6);
+    assert!(world.is_closed(id));
+}
+
+#[test]
 fn while_every_node_is_behind_a_cooperative_close_waits_and_a_forced_one_goes_ahead() {
     let mut world = World::new();
     let (forced, agreed, old_height) = (world.open(), world.open(), world.height());

@@ -96,7 +96,8 @@ struct Details {
 #[derive(Serialize)]
 struct Close {
     cooperative: bool,
-    deadline_height: u32,
+    /// `None` until a replica knows the height.
+    deadline_height: Option<u32>,
 }
 
 #[derive(Serialize)]
@@ -207,8 +208,10 @@ impl Details {
             holder_is_funder: state.map(|state| state.params.holder_is_funder),
             past_htlcs: record.past_htlcs,
             max_past_htlcs,
-            close: intent
-                .map(|intent| Close { cooperative: intent.cooperative, deadline_height: intent.deadline }),
+            close: intent.map(|intent| Close {
+                cooperative: intent.cooperative,
+                deadline_height: intent.is_dated().then_some(intent.deadline),
+            }),
             commitments: ours.into_iter().chain(theirs).collect(),
         }
     }
@@ -218,7 +221,10 @@ impl Details {
         let mut lines = vec![format!("Channel   {}", line.id), format!("Phase     {}", line.phase.name())];
         if let Some(Close { cooperative, deadline_height }) = self.close {
             let how = if cooperative { "cooperative" } else { "forced" };
-            lines.push(format!("Close     {how}, to confirm by height {deadline_height}"));
+            lines.push(match deadline_height {
+                Some(height) => format!("Close     {how}, to confirm by height {height}"),
+                None => format!("Close     {how}, with a deadline once a replica knows the height"),
+            });
         }
         if let Some((funding, ours)) = line.funding.as_ref().zip(self.holder_is_funder) {
             let funder = if ours { "us" } else { "them" };
