@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxBuildHasher, FxHashSet};
 
 use crate::{
     ChannelId, ChannelParams, Commitment, CounterpartyCommitment, Digest, Direction, HolderCommitment, Htlc,
@@ -94,7 +94,8 @@ impl ChannelState {
         if newest.htlcs.is_empty() || *newest.htlcs == *before {
             return None;
         }
-        let mut seen: FxHashSet<PastHtlc> = before.iter().map(Htlc::past).collect();
+        let mut seen = FxHashSet::with_capacity_and_hasher(before.len() + newest.htlcs.len(), FxBuildHasher);
+        seen.extend(before.iter().map(Htlc::past));
         let htlcs: Vec<_> = newest.htlcs.iter().map(Htlc::past).filter(|htlc| seen.insert(*htlc)).collect();
         (!htlcs.is_empty()).then_some(HistoryRow { number: newest.number, seq: self.seq, htlcs })
     }

@@ -3,7 +3,10 @@
 //! None of this is stored. A restart finds the hashes and preimages in the records again, and forgets only
 //! which HTLCs came late, so that they all count.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use channel::{ChannelId, Direction, Htlc, PaymentHash, Preimage};
 use smallvec::SmallVec;
@@ -53,8 +56,8 @@ impl Hashes {
     /// Follows a change to a record. HTLCs go first: one that comes with its preimage did not come after it.
     /// Records that are loaded, or copied in a rejoin, are not `in_order`, and none of their HTLCs is late.
     pub fn note(&mut self, before: &Channel, after: &Channel, in_order: bool) {
-        let (old, new) = (lists(before), lists(after));
-        if !(old.len() == new.len() && old.iter().zip(&new).all(|(old, new)| std::ptr::eq(*old, *new))) {
+        if before.states().map(Arc::as_ptr).ne(after.states().map(Arc::as_ptr)) {
+            let (old, new) = (lists(before), lists(after));
             self.note_received(after.id, &received(&old), &received(&new));
             if !self.known.is_empty() {
                 self.note_known_hashes(after.id, &old, &new, in_order);

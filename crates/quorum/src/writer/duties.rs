@@ -104,7 +104,10 @@ impl Duty {
             return ReplicaSet::default();
         }
         let is_worked_on = self.holders.iter().any(|one| available.contains(one) && !silent.contains(one));
-        if is_worked_on && now < self.late_at + OVERDUE && !times.take_second_request() {
+        if is_worked_on
+            && now < self.late_at + OVERDUE
+            && (link.peers.are_busy(available) || !times.take_second_request())
+        {
             self.late_at = now + patience;
             return ReplicaSet::default();
         }

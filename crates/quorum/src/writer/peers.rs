@@ -25,6 +25,8 @@ const NEAR: Duration = Duration::from_micros(500);
 /// Two replicas get each duty while the load needs less than this share of all workers. With five machines of eight
 /// cores that is 5,000 updates a second. At 10,000 asking two made the p99 worse.
 const IDLE_SHARE: f32 = 0.055;
+/// Above this share of all workers, a duty that is only late waits, since doing it twice would make others late.
+const BUSY_SHARE: f32 = 0.2;
 /// Near replicas get the duties that fill this share of their workers. The rest of their cores go to shares.
 const NEAR_SHARE: f32 = 0.4;
 
@@ -124,6 +126,10 @@ impl Peers {
     pub fn are_mostly_idle(&self, available: ReplicaSet) -> bool {
         self.needed_workers() < IDLE_SHARE * self.workers(available)
             && self.median(|peer| peer.duties) < busy_duties(self.round_trip_to_majority())
+    }
+
+    pub fn are_busy(&self, available: ReplicaSet) -> bool {
+        self.needed_workers() > BUSY_SHARE * self.workers(available)
     }
 
     /// The candidate that should answer first. Where it makes little difference, a channel returns to the replica that

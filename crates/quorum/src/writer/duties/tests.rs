@@ -83,16 +83,21 @@ fn a_heavy_duty_goes_to_one_replica_and_leaves_the_near_ones_to_the_rest() {
 }
 
 #[test]
-fn few_late_duties_are_asked_for_twice_until_they_are_overdue() {
-    let (mut link, mut times) = (zones(20), DutyTimes::default());
+fn few_late_duties_are_asked_for_twice_until_they_are_overdue_and_none_under_load() {
+    let allowed = MOST_SECOND_REQUESTS_AT_ONCE as usize;
+    assert_eq!(moved_as_time_passes(zones(5)), [0, allowed, 0, 500 - allowed]);
+    assert_eq!(moved_as_time_passes(zones(20)), [0, 0, 0, 500]);
+}
+
+fn moved_as_time_passes(mut link: Link) -> [usize; 4] {
+    let mut times = DutyTimes::default();
     let mut duties = assign(&mut link, &mut times, 500);
     let mut moved_after = |wait| {
         link.now += wait;
         replicas().for_each(|replica| link.peers.heard(replica, link.now));
         duties.extract_if(.., |duty| !duty.assign(&mut link, &mut times).is_empty()).count()
     };
-    let allowed = MOST_SECOND_REQUESTS_AT_ONCE as usize;
-    assert_eq!([FAR * 2, FAR, FAR, OVERDUE].map(&mut moved_after), [0, allowed, 0, 500 - allowed]);
+    [FAR * 2, FAR, FAR, OVERDUE].map(&mut moved_after)
 }
 
 #[test]
