@@ -128,8 +128,10 @@ impl Peers {
             && self.median(|peer| peer.duties) < busy_duties(self.round_trip_to_majority())
     }
 
+    /// False for replicas that do not report their load.
     pub fn are_busy(&self, available: ReplicaSet) -> bool {
-        self.needed_workers() > BUSY_SHARE * self.workers(available)
+        let workers = self.workers(available);
+        workers > 0.0 && self.needed_workers() > BUSY_SHARE * workers
     }
 
     /// The candidate that should answer first. Where it makes little difference, a channel returns to the replica that
