@@ -151,6 +151,10 @@ impl Driver {
         Turn { rests_until, wake_at, wakes_sooner }
     }
 
+    pub fn is_fenced(&self) -> bool {
+        *self.fenced.borrow()
+    }
+
     pub fn stage_waits(&self) -> StageWaits {
         self.state.lock().machine.stage_waits().clone()
     }

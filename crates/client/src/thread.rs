@@ -175,6 +175,11 @@ async fn keep_linked(
             let _ = states.subscribe().wait_for(|states| states[index] == LinkState::Up).await;
             tokio::time::sleep(DIAL_SPARES_AFTER).await;
         }
+        // A replica has only so many places for writers, and a new connection takes the oldest one's.
+        if driver.is_fenced() {
+            report(LinkState::Down(Error::Fenced.to_string()));
+            return std::future::pending().await;
+        }
         let cause = match dialer.dial().await {
             Ok(connection) => {
                 driver.set_link(replica, stream, Some(connection.link()));
