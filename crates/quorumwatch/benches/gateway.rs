@@ -21,7 +21,7 @@ use tonic::transport::Channel;
 use wire::Member;
 
 /// The two routes alternate this often, so that a machine's drift hits both alike.
-const DEFAULT_ROUNDS: usize = 3;
+const DEFAULT_ROUNDS: usize = 6;
 
 struct Load {
     htlcs: usize,
@@ -108,6 +108,8 @@ fn main() {
             let [first, second] = [(); 2].map(|()| prepare(&writer, load));
             let mut direct_now = play(&runtime, &Route::Direct(writer), load, &first);
 
+            // The writer above has replaced the last round's gateway.
+            site.run("gateway --allow-takeover").output();
             let gateway = site.gateway();
             let channel = runtime.block_on(gateway.connect(&site.cluster.bundle(Member::Node)));
             runtime.block_on(Gateway::wait_for_health(channel.clone(), true));
