@@ -25,6 +25,7 @@ use crate::{
     MAX_REQUEST_BYTES,
     errors::{busy, refused},
     overtaken::{Knowledge, Moment, Origin},
+    uncancellable::Uncancellable,
 };
 
 /// What each connection can count on, whatever the others do: over a hundred ordinary updates at once.
@@ -117,7 +118,7 @@ impl Caller {
             Err(refusal) => return refusal.into_http(),
         };
         // A cancelled call goes on in the writer, so it has to keep what it holds until then.
-        let answering = tokio::spawn(async move {
+        Uncancellable::new(async move {
             let is_large = request.body().size_hint().lower() > LARGE_BYTES;
             let mut answer = pin!(maybe_done(TowerToHyperService::new(routes).call(request)));
             if is_large {
@@ -129,8 +130,8 @@ impl Caller {
             let Ok(response) = answer.take_output().expect("it has just ended");
             let hold = move |bytes| Bytes::from_owner(Unread { bytes, _call: call.clone() });
             response.map(|body| Body::new(body.map_frame(move |frame| frame.map_data(&hold))))
-        });
-        answering.await.unwrap_or_else(|_| Status::unavailable("the gateway is stopping").into_http())
+        })
+        .await
     }
 }
 
@@ -145,8 +146,8 @@ impl Call {
         is_held.then_some(()).ok_or_else(|| busy("too many calls are unfinished, or their answers unread"))
     }
 
-    pub fn origin(&self, channel: ChannelId) -> Origin {
-        self.caller.knowledge.origin(channel, self.arrived)
+    pub fn origin(&self, channel: ChannelId, index: u32) -> Origin {
+        self.caller.knowledge.origin(channel, self.arrived, index)
     }
 
     pub fn note_read(&self, channel: ChannelId) {

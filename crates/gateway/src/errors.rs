@@ -3,7 +3,7 @@
 use client::{Error, Refusal};
 use tonic::{Code, Status, metadata::MetadataValue};
 
-use crate::{BadField, causes, pb};
+use crate::{BadField, causes, metrics, pb};
 
 /// The trailer that says what became of a failed call. Codes alone cannot, because gRPC libraries make up
 /// the same codes for a lost connection, after which the outcome is unknown.
@@ -11,6 +11,7 @@ pub const ERROR_TRAILER: &str = "quorumwatch-error";
 /// The trailer of a refusal that names its [`pb::Cause`].
 pub const CAUSE_TRAILER: &str = "quorumwatch-cause";
 
+/// Every failure passes through here once, and is counted.
 pub(crate) fn status(error: Error) -> Status {
     let (kind, code) = match &error {
         Error::Refused(
@@ -30,10 +31,11 @@ pub(crate) fn status(error: Error) -> Status {
         Error::Fenced => ("fenced", Code::Aborted),
     };
     let status = with_trailer(Status::new(code, error.to_string()), ERROR_TRAILER, kind);
-    match &error {
-        Error::Refused(refusal) => with_trailer(status, CAUSE_TRAILER, causes::of(refusal).as_str_name()),
-        _ => status,
-    }
+    metrics::count_failure(kind);
+    let Error::Refused(refusal) = &error else { return status };
+    let cause = causes::of(refusal);
+    metrics::count_refusal(cause);
+    with_trailer(status, CAUSE_TRAILER, cause.as_str_name())
 }
 
 /// A refusal by one of the gateway's own limits.

@@ -7,11 +7,13 @@ mod convert;
 mod errors;
 mod health;
 mod listener;
+mod metrics;
 mod overtaken;
 mod replies;
 mod service;
 mod tenure;
 mod turns;
+mod uncancellable;
 
 use std::time::Duration;
 
@@ -50,9 +52,15 @@ const CONNECT_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
 /// Becomes the cluster's writer, unless this gateway has been replaced, and serves callers that hold the node's
 /// certificate. Until a majority answers, calls are refused. Runs until dropped.
-pub async fn serve(listener: TcpListener, config: &ClientConfig, tenure: &Tenure) -> anyhow::Result<()> {
+pub async fn serve(
+    listener: TcpListener,
+    metrics: Option<std::net::TcpListener>,
+    config: &ClientConfig,
+    tenure: &Tenure,
+) -> anyhow::Result<()> {
     let credentials = Credentials::load(&config.bundle)?;
     let writer = service::Seat::default();
+    let _metrics = metrics.map(|listener| metrics::serve(listener, writer.clone())).transpose()?;
     let (reporter, health) = tonic_health::server::health_reporter();
     health::report(&reporter, false).await;
     let reflection = || {

@@ -32,7 +32,8 @@ pub(crate) struct Knowledge {
 pub(crate) struct Origin {
     connection: Moment,
     informed: Moment,
-    arrived: Moment,
+    /// With its place in the call, since the items of a batch arrive at one moment.
+    arrived: (Moment, u32),
 }
 
 /// A commitment that is saved, or may be.
@@ -67,10 +68,10 @@ impl Knowledge {
         self.reads.lock().expect("no holder panics").insert(channel, Moment::now());
     }
 
-    pub fn origin(&self, channel: ChannelId, arrived: Moment) -> Origin {
+    pub fn origin(&self, channel: ChannelId, arrived: Moment, index: u32) -> Origin {
         let read = self.reads.lock().expect("no holder panics").get(&channel).copied();
         let informed = read.filter(|answered| *answered < arrived).unwrap_or(self.opened);
-        Origin { connection: self.opened, informed, arrived }
+        Origin { connection: self.opened, informed, arrived: (arrived, index) }
     }
 }
 
@@ -145,4 +146,17 @@ impl Versions {
 fn outdates(saved: &Version, old: &Version) -> bool {
     saved.is_ours == old.is_ours
         && (old.number < saved.number || old.number == saved.number && old.origin.precedes(saved.origin))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_items_of_a_batch_stand_in_order_between_the_calls_around_it() {
+        let (knowledge, [before, batch, after]) = (Knowledge::new(), [(); 3].map(|()| Moment::now()));
+        let origins = [(before, 9), (batch, 0), (batch, 1), (after, 0)]
+            .map(|(arrived, index)| knowledge.origin(ChannelId(1), arrived, index));
+        assert!(origins.is_sorted_by(|earlier, later| earlier.precedes(*later) && !later.precedes(*earlier)));
+    }
 }

@@ -46,7 +46,13 @@ impl Service {
         Self { writer, turns: Arc::new(Turns::new()), versions: Arc::default() }
     }
 
-    pub async fn save_update(&self, call: &Call, request: pb::UpdateRequest) -> Result<pb::Saved, Status> {
+    /// `index` is the update's place in its call.
+    pub async fn save_update(
+        &self,
+        call: &Call,
+        index: u32,
+        request: pb::UpdateRequest,
+    ) -> Result<pb::Saved, Status> {
         let step: Step = field("step", request.step)?;
         let (writer, id) = (self.writer()?, ChannelId(request.channel));
         let _updating = self.turns.updating(id)?;
@@ -54,7 +60,7 @@ impl Service {
             Some(seq) => writer.update_after(id, seq, step),
             None => writer.update(id, step),
         };
-        let save = || self.versions.save(id, step, call.origin(id), request.follows.is_some(), submit);
+        let save = || self.versions.save(id, step, call.origin(id, index), request.follows.is_some(), submit);
         let saved = self.turns.updates.pass(save).await?;
         call.note_saved();
         Ok(replies::saved(&saved))
@@ -139,7 +145,7 @@ impl pb::gateway_server::Gateway for Service {
     }
 
     async fn update(&self, request: Request<pb::UpdateRequest>) -> Answer<pb::Saved> {
-        Ok(self.save_update(&Call::of(&request), request.into_inner()).await?.into())
+        Ok(self.save_update(&Call::of(&request), 0, request.into_inner()).await?.into())
     }
 
     async fn may_forward(&self, request: Request<pb::MayForwardRequest>) -> Answer<pb::MayForwardResponse> {

@@ -83,7 +83,7 @@ pub struct Server {
     io_thread: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
     watcher: Option<Watcher>,
     _workers: Workers,
-    _metrics: Option<metrics::Endpoint>,
+    _metrics: Option<wire::monitoring::Endpoint>,
 }
 
 impl Server {
@@ -126,8 +126,8 @@ impl Server {
         let workers = Workers::start(lanes, &replica, config.entry().workers)?;
         let watcher = Some(Watcher::start(&config, replica.clone(), inbox, history, records)?);
         let sources = metrics::Sources { replica: replica.clone(), bundle: config.bundle.clone() };
-        let metrics =
-            metrics_listener.map(|listener| metrics::Endpoint::start(listener, sources)).transpose()?;
+        let serve = |listener| wire::monitoring::Endpoint::start(listener, move |path| sources.page_at(path));
+        let metrics = metrics_listener.map(serve).transpose()?;
 
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let listener = {

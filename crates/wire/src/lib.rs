@@ -18,6 +18,7 @@ mod handshake;
 mod identity;
 mod link;
 mod lobby;
+pub mod monitoring;
 mod outbox;
 mod pace;
 mod seats;

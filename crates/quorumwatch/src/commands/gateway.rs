@@ -23,6 +23,9 @@ pub struct Args {
     /// Where to listen. Callers need the node's certificate wherever that is
     #[arg(long, default_value = "127.0.0.1:9770", value_name = "ADDRESS")]
     listen: SocketAddr,
+    /// Where to serve /metrics over plain HTTP, to anyone who can reach it [default: nowhere]
+    #[arg(long, value_name = "ADDRESS")]
+    metrics: Option<SocketAddr>,
     /// Where the gateway notes that it has served, if the bundle is read-only [default: the bundle]
     #[arg(long, value_name = "DIR")]
     state: Option<PathBuf>,
@@ -48,10 +51,14 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     // Bound first, so that a second gateway started by mistake fails before it fences the first.
     let listener =
         TcpListener::bind(args.listen).await.with_context(|| format!("cannot listen on {}", args.listen))?;
+    let bind = |address| {
+        std::net::TcpListener::bind(address).with_context(|| format!("cannot serve metrics on {address}"))
+    };
+    let metrics = args.metrics.map(bind).transpose()?;
     let mut terminate = signal(SignalKind::terminate())?;
     say!("listening on {}", listener.local_addr()?)?;
     tokio::select! {
-        result = gateway::serve(listener, &config, &tenure) => result,
+        result = gateway::serve(listener, metrics, &config, &tenure) => result,
         _ = terminate.recv() => Ok(()),
         interrupt = tokio::signal::ctrl_c() => Ok(interrupt?),
     }
