@@ -71,6 +71,7 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [ldk-store](ldk-store.md) | The cluster is the node's store, and takes only the manager's changed bytes | 6,900 bytes a commit, against 3,240,000. Twice LDK's speed was missed |
 | [ldk-faults](ldk-faults.md) | Only the persister vouches for a monitor, a move is marked and locks the old store, and LDK's races are kept out of the store | A storm of kills, lies and openings found four faults that the reports had not |
 | [gateway](gateway.md) | Other languages get the Rust writer behind gRPC | The hop adds 0.5 ms at the median. Batches carry 29,900 updates a second, against 22,800 |
+| [python-client](python-client.md) | An asyncio writer batches by itself, and the gateway groups its results | At 3,000 updates a second the p99 fell from 414 to 27 ms, over 4,000 channels |
 | [late-requests](late-requests.md) | A step names what it follows, and the gateway judges the rest by their connection | A request held across a restart lost 3,000,000 sat, and now loses none |
 | [gateway-restarts](gateway-restarts.md) | A restart takes over only from the gateway's own last run | A note that it was fenced misses the gateway that was down at the time |
 | [closing-answers](closing-answers.md) | A certificate opens the frozen state's answers, and failed HTLCs are found again from the chain | The node heard of a timeout 244 blocks late, and now at a depth of 6 |

@@ -69,5 +69,5 @@ pins the cluster.
 
 Replaying steps recorded from the Rust test peer would have been shorter. The test instead builds BOLT 3
 commitments in Python from the fields in the .proto, so it shows that those fields are enough for another
-language, and checks the cluster's signatures with code that shares nothing with it. It covers commitments
-without HTLCs; the Rust test sends one with 966.
+language, and checks the cluster's signatures with code that shares nothing with it. It covers the HTLCs
+that a peer offers; the Rust test sends 483 each way.

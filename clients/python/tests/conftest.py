@@ -39,11 +39,13 @@ class Cluster:
         subprocess.run([BINARY, "init", folder, "--layout", folder / "layout.toml"], check=True)
 
         self._start("chain", "--listen", self._chain)
-        for index in range(5):
-            self._start("replica", "--dir", folder / f"replica{index}")
-        wait = ["--wait", f"{PATIENCE:.0f}"]
+        self.replicas = [self._start("replica", "--dir", folder / f"replica{index}") for index in range(5)]
         for command in ("bootstrap", "status"):
-            subprocess.run([BINARY, command, "--dir", folder / "operator", *wait], check=True)
+            self.wait_for(command)
+
+    def wait_for(self, command: str) -> None:
+        wait = ["--wait", f"{PATIENCE:.0f}"]
+        subprocess.run([BINARY, command, "--dir", self.folder / "operator", *wait], check=True)
 
     def _free_address(self) -> str:
         # Stays bound, so that nothing else takes the port. A listener with SO_REUSEADDR can share it.
@@ -52,19 +54,22 @@ class Cluster:
         reserved.bind(("127.0.0.1", 0))
         return f"127.0.0.1:{reserved.getsockname()[1]}"
 
-    def _start(self, *arguments: str | Path) -> None:
+    def _start(self, *arguments: str | Path) -> subprocess.Popen[bytes]:
         process = subprocess.Popen([BINARY, *arguments])
         self._cleanup.callback(process.wait)
         self._cleanup.callback(process.kill)
-        self._newest = process
+        return process
 
-    def kill_newest_process(self) -> None:
-        self._newest.kill()
-        self._newest.wait()
+    def restart(self, process: subprocess.Popen[bytes]) -> subprocess.Popen[bytes]:
+        kill(process)
+        assert isinstance(process.args, list)
+        return self._start(*process.args[1:])
 
     def start_gateway(self) -> grpc.Channel:
         address = self.gateway_address = self._free_address()
-        self._start("gateway", "--dir", self.folder / "node", "--listen", address)
+        self.gateway_metrics = self._free_address()
+        addresses = ["--listen", address, "--metrics", self.gateway_metrics]
+        self.gateway = self._start("gateway", "--dir", self.folder / "node", *addresses)
         channel = self._cleanup.enter_context(quorumwatch.connect(address, self.folder / "node"))
         wait_for_health(channel, health_pb2.HealthCheckResponse.SERVING)
         return channel
@@ -74,6 +79,11 @@ class Cluster:
         headers = {"Authorization": "Basic " + base64.b64encode(b"counterparty:").decode()}
         request = urllib.request.Request(f"http://{self._chain}", body, headers)
         return json.loads(fetch(request))["result"]
+
+
+def kill(process: subprocess.Popen[bytes]) -> None:
+    process.kill()
+    process.wait()
 
 
 def fetch(request: urllib.request.Request) -> str:

@@ -12,7 +12,7 @@ import pytest
 import quorumwatch
 from coincurve import PublicKey
 from coincurve.ecdsa import cdata_to_der, deserialize_compact
-from conftest import PATIENCE, SWEEP_SCRIPT, Cluster, wait_for_health
+from conftest import PATIENCE, SWEEP_SCRIPT, Cluster, kill, wait_for_health
 from grpc_health.v1 import health_pb2
 from grpc_reflection.v1alpha.proto_reflection_descriptor_database import ProtoReflectionDescriptorDatabase
 from peer import FUNDING_SAT, Peer, p2wsh, point_of, push, sha256
@@ -154,7 +154,7 @@ def test_a_second_gateway_fences_the_first_and_repeats_its_last_answer(cluster: 
 def test_a_failure_that_the_gateway_did_not_report_is_unknown(cluster: Cluster) -> None:
     writer = Writer(cluster.start_gateway())
     writer.new_channel()
-    cluster.kill_newest_process()
+    kill(cluster.gateway)
     with pytest.raises(quorumwatch.Unknown) as failure:
         writer.new_channel()
     # The code that the gateway itself uses for "no majority, nothing changed".

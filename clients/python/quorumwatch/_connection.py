@@ -1,0 +1,24 @@
+"""How either writer reaches the gateway."""
+
+from pathlib import Path
+
+import grpc
+
+OPTIONS = [
+    # Certificates name roles, not hosts.
+    ("grpc.ssl_target_name_override", "node.quorumwatch"),
+    # The default back-off would keep a node waiting long after its gateway has restarted.
+    ("grpc.initial_reconnect_backoff_ms", 100),
+    ("grpc.max_reconnect_backoff_ms", 500),
+    # A gateway whose host has lost power closes nothing, and a stream of events would wait for ever.
+    ("grpc.keepalive_time_ms", 10_000),
+    ("grpc.keepalive_timeout_ms", 20_000),
+    ("grpc.http2.ping_timeout_ms", 20_000),
+    ("grpc.keepalive_permit_without_calls", 1),
+    ("grpc.http2.max_pings_without_data", 0),
+]
+
+
+def credentials(bundle: Path) -> grpc.ChannelCredentials:
+    identity = (bundle / "identity.pem").read_bytes()
+    return grpc.ssl_channel_credentials((bundle / "trusted.pem").read_bytes(), identity, identity)
