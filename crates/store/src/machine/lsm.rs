@@ -69,8 +69,9 @@ pub(super) struct LsmTable {
     writeback: Writeback,
     /// Held throughout a merge.
     merging: Mutex<()>,
-    /// With how many there have ever been.
-    flaws: Mutex<(BTreeSet<Flaw>, u64)>,
+    /// With how many there have ever been. Each entry of a scan looks here, and so does each flush of the log, which
+    /// must not wait for a scan that has lost its core.
+    flaws: RwLock<(BTreeSet<Flaw>, u64)>,
     /// Last, because the engine needs its root to delete files as it is dropped.
     files: SortedFiles,
 }
@@ -143,7 +144,7 @@ impl LsmTable {
     }
 
     fn note(&self, flaw: Flaw) {
-        let (flaws, found) = &mut *self.flaws.lock();
+        let (flaws, found) = &mut *self.flaws.write();
         *found += u64::from(flaws.insert(flaw));
     }
 
@@ -155,7 +156,7 @@ impl LsmTable {
     }
 
     fn has_noted(&self, flaw: Flaw) -> bool {
-        self.flaws.lock().0.contains(&flaw)
+        self.flaws.read().0.contains(&flaw)
     }
 
     fn manifest(&self, patience: Patience) -> Result<Option<Manifest>> {
@@ -406,11 +407,11 @@ impl Table for LsmTable {
     }
 
     fn flaws(&self) -> Vec<Flaw> {
-        self.flaws.lock().0.iter().copied().collect()
+        self.flaws.read().0.iter().copied().collect()
     }
 
     fn flaws_found(&self) -> u64 {
-        self.flaws.lock().1
+        self.flaws.read().1
     }
 
     fn salvage(&self, flaw: Flaw) -> Result<Salvage> {
@@ -459,11 +460,11 @@ impl Table for LsmTable {
                 Flaw::File(id) => files.push(*id),
                 _ => {}
             }
-            self.flaws.lock().0.retain(|known| known != flaw || matches!(known, Flaw::File(_)));
+            self.flaws.write().0.retain(|known| known != flaw || matches!(known, Flaw::File(_)));
         }
         if !files.is_empty() {
             self.reopen_without(&files)?;
-            self.flaws.lock().0.retain(|known| !matches!(known, Flaw::File(id) if files.contains(id)));
+            self.flaws.write().0.retain(|known| !matches!(known, Flaw::File(id) if files.contains(id)));
         }
         Ok(())
     }
