@@ -50,9 +50,9 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 
 | file | decision | what settled it |
 | --- | --- | --- |
-| [signature-duties](signature-duties.md) | One replica checks and one signs | 94 to 100 s of CPU, against 290 to 299 with all five |
+| [signature-duties](signature-duties.md) | The five do not all check and sign | 94 to 100 s of CPU, against 290 to 299 with all five |
 | [signature-cost](signature-cost.md) | Our own builder, which uses the secrets that we know | 12% off a check and 18% off signing, beside LDK's |
-| [curve-work](curve-work.md) | Vouchers, keys derived ahead, and large commitments on all cores | 966 HTLCs take 18 ms, against 52. An ordinary update's CPU hardly fell |
+| [curve-work](curve-work.md) | Vouchers, and large commitments on all cores. Keys were derived ahead too, and no longer are | 966 HTLCs take 18 ms, against 52. An ordinary update's CPU hardly fell |
 | [transport](transport.md) | Borsh frames on a raw TLS stream | A frame fails alone. A gRPC stream is only 30 to 40 µs slower |
 | [throughput](throughput.md) | The writer sends fewer packets, and gets no more threads for it | p99 at 30,000/s of 8.4 to 13 ms, against 38 to 64 |
 | [writer-pacing](writer-pacing.md) | Each size of update has its own line in the writer, and each replica three streams | Beside 1,500 heavy channels the others' p99 is 10 to 25 ms, against 29 s. 60,000/s was missed |
@@ -69,7 +69,7 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | --- | --- | --- |
 | [ldk](ldk.md) | The signer keeps an outbox, and refuses a revocation that skipped it | Without the outbox, payments stuck after 66 of 200 |
 | [ldk-store](ldk-store.md) | The cluster is the node's store, and takes only the manager's changed bytes | 6,900 bytes a commit, against 3,240,000. Twice LDK's speed was missed |
-| [ldk-faults](ldk-faults.md) | Only the persister vouches for a monitor, a move is marked and locks the old store, and LDK's races are kept out of the store | A storm of kills, lies and openings found four faults that the reports had not |
+| [ldk-faults](ldk-faults.md) | Only the persister vouches for a monitor, a move is marked and locks the old store, and LDK's races are kept out of the store | A storm of kills, lies and openings found four more faults |
 | [gateway](gateway.md) | Other languages get the Rust writer behind gRPC | The hop adds 0.5 ms at the median. Batches carry 29,900 updates a second, against 22,800 |
 | [python-client](python-client.md) | An asyncio writer batches by itself, and the gateway groups its results | At 3,000 updates a second the p99 fell from 414 to 27 ms, over 4,000 channels |
 | [late-requests](late-requests.md) | A step names what it follows, and the gateway judges the rest by their connection | A request held across a restart lost 3,000,000 sat, and now loses none |

@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is b4c7938faa2b7aee07a6e0dfca2cc12c41e5005b: the first commit with the whole main job, the
+The tag `baseline` is b4c7938faa2b7aee07a6e0dfca2cc12c41e5005b: the first commit with the whole path of an update, the
 demo, the checker and every test passing. An earlier candidate, 0a7ca85, fails one test.
 
 It is already fast, because the single checker and batched facts went in before that test was fixed. The plain

@@ -77,7 +77,7 @@ In a profile the workers' share fell by 11%, and the I/O threads' rose by 4%. Co
 for vouchers, and one in a hundred multiplied by all five. I expected 20% from the workers. The rest is probably channels changing
 their checker: in three zones at that rate, a third of the work went to the far replicas, which the writer chooses only when it takes the near ones for busy.
 
-Keys ahead show no gain here, where no core is idle, and I did not find why the p99 rose. They stay for the shorter check, and have yet to be timed on a machine with cores to spare.
+Keys ahead show no gain here, where no core is idle, and I did not find why the p99 rose. I kept them for the shorter check. They shortened no wait when they were timed again, and ff93474 removed them.
 On two cores, with 200 ordinary and 3 large updates a second, the ordinary ones' p99 was 19 ms against 18, in one run.
 
 ## Large commitments

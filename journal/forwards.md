@@ -26,7 +26,7 @@ These were compared by argument. The terms stay for openings and for a cluster w
 The first idea was any new offered HTLC. But a trace's HTLCs have no incoming side, and its wallet is sized for no HTLCs. By arithmetic, 1,000 full
 channels at 2 sat/vB would then have stopped for good. An own payment also risks no incoming money. So a forward needs a received HTLC with its hash.
 
-Asking the replicas that for each step would add a round to the main job. The writer asks only when it would otherwise decline. For closed channels it
+Asking the replicas that for each step would add a round to every update. The writer asks only when it would otherwise decline. For closed channels it
 follows a list of their hashes, so the usual case needs no round either.
 
 The replicas keep an index of received hashes under their lock. An index in the watcher would have been off the lock, but the watcher skips records,
