@@ -57,6 +57,7 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [throughput](throughput.md) | The writer sends fewer packets, and gets no more threads for it | p99 at 30,000/s of 8.4 to 13 ms, against 38 to 64 |
 | [writer-pacing](writer-pacing.md) | Each size of update has its own line in the writer, and each replica three streams | Beside 1,500 heavy channels the others' p99 is 10 to 25 ms, against 29 s. 60,000/s was missed |
 | [replica-load](replica-load.md) | Closes go out 512 at a time, and to a second replica after 50 ms | 100,000 closes hold up an update for 22 ms, against 3.4 s. The aim for CPU was missed |
+| [lock-holds](lock-holds.md) | Pages and copies go in short turns, and a replica that is catching up gets no duties | The longest wait in a zone's faults fell from 55 to 113 ms to 27 to 47, on one machine |
 | [backlog](backlog.md) | A duty leaves a replica that has fallen behind | The longest gap in saves fell from 1,383 to 186 ms |
 | [wake-ups](wake-ups.md) | No spinning, no pinning, and no lock for callers | Spinning doubled the p99, and the best design gained 6% |
 | [capacity](capacity.md) | A million channels stay in memory | 1,779 MiB after 50 million updates |
