@@ -117,7 +117,7 @@ impl Ledger {
         if let Some(counterparty) = &step.counterparty {
             let mut sheet = self.sheet_after(self.counterparty.as_ref(), &counterparty.commitment);
             if let Some(ours) = &next.holder {
-                sheet.count_trimmed(&ours.commitment);
+                sheet.count_trimmed(&ours.commitment, self.counterparty.as_ref());
                 if sheet.commitment.htlcs == ours.commitment.htlcs {
                     sheet.commitment.htlcs = Arc::clone(&ours.commitment.htlcs);
                 }
@@ -221,12 +221,22 @@ impl Ledger {
 
 impl Sheet {
     /// The holder's commitment shows the HTLCs that a higher dust limit hides in the counterparty's fee.
-    fn count_trimmed(&mut self, ours: &Commitment) {
+    fn count_trimmed(&mut self, ours: &Commitment, before: Option<&Self>) {
         let gap_sat = self.commitment.fee_sat.saturating_sub(ours.fee_sat);
         if gap_sat > 0 {
             let hidden = added(&self.commitment.htlcs, &ours.htlcs);
-            self.paid_sat = self.paid_sat.max(sum_sat(&hidden, Direction::Offered).min(gap_sat));
+            let offered_sat = sum_sat(&hidden, Direction::Offered).min(gap_sat);
+            self.paid_sat = self.paid_sat.max(offered_sat);
             self.trimmed_sat = sum_sat(&hidden, Direction::Received).min(gap_sat);
+            if let Some(before) = before {
+                // An HTLC that fails can make up for what the balance loses to the fee, and one that is settled looks
+                // the same. The holder's commitment tells them apart, since either reaches it first.
+                let lost_since = |other| own_sat(other).saturating_sub(own_sat(&self.commitment));
+                let new_sat =
+                    lost_since(ours).saturating_sub(offered_sat).min(lost_since(&before.commitment));
+                let paid_sat = before.paid_sat.saturating_add(new_sat.min(gap_sat));
+                self.paid_sat = self.paid_sat.max(paid_sat.min(self.commitment.fee_sat));
+            }
         }
     }
 
@@ -256,6 +266,11 @@ fn commitments(step: &Step) -> impl Iterator<Item = &Commitment> {
 
 fn listed(sheet: &Option<Sheet>) -> &[Htlc] {
     sheet.as_ref().map_or(&[], |sheet| &sheet.commitment.htlcs)
+}
+
+/// The holder's balance, with the HTLCs that it has offered.
+fn own_sat(commitment: &Commitment) -> u64 {
+    commitment.to_holder_sat.saturating_add(sum_sat(&commitment.htlcs, Direction::Offered))
 }
 
 fn sum_sat(htlcs: &[Htlc], direction: Direction) -> u64 {

@@ -30,24 +30,34 @@ struct Change {
     /// From the peer, as balance or as an HTLC.
     paid_sat: u64,
     htlc_sat: u64,
+    /// From our balance, as an HTLC.
+    offered_sat: u64,
 }
 
-const NONE: Change = Change { ours_sat: 0, theirs_sat: 0, paid_sat: 0, htlc_sat: 0 };
+const NONE: Change = Change { ours_sat: 0, theirs_sat: 0, paid_sat: 0, htlc_sat: 0, offered_sat: 0 };
 
 impl Bench {
     /// Returns whether the newest writer saves the step.
     fn takes_apart(&mut self, id: ChannelId, holder: Change, counterparty: Change) -> bool {
         let (state, first) =
             (self.peers[&id].state().next(0, 0), self.peers[&id].state_at(0).unwrap().commitment());
-        let commitment = |Change { ours_sat, theirs_sat, paid_sat, htlc_sat }| {
-            let (direction, payment_hash) = (Direction::Received, PaymentHash([1; 32]));
-            let htlc = Htlc { direction, amount_msat: htlc_sat * 1000, payment_hash, cltv_expiry: 900 };
+        let commitment = |Change { ours_sat, theirs_sat, paid_sat, htlc_sat, offered_sat }| {
+            let payment_hash = PaymentHash([1; 32]);
+            let htlc = |(direction, sat): (Direction, u64)| {
+                (sat > 0).then_some(Htlc {
+                    direction,
+                    amount_msat: sat * 1000,
+                    payment_hash,
+                    cltv_expiry: 900,
+                })
+            };
+            let htlcs = [(Direction::Received, htlc_sat), (Direction::Offered, offered_sat)];
             Commitment {
                 number: state.number(),
-                to_holder_sat: first.to_holder_sat + paid_sat - ours_sat,
+                to_holder_sat: first.to_holder_sat + paid_sat - ours_sat - offered_sat,
                 to_counterparty_sat: first.to_counterparty_sat - theirs_sat - paid_sat - htlc_sat,
                 fee_sat: first.fee_sat + ours_sat + theirs_sat,
-                htlcs: (htlc_sat > 0).then_some(htlc).into_iter().collect(),
+                htlcs: htlcs.into_iter().filter_map(htlc).collect(),
             }
         };
         let point = self.signer().commitment_point(id, state.number());
@@ -103,6 +113,22 @@ fn our_dust_cannot_hide_in_a_peers_high_fee() {
         assert!(!bench.takes(swapped(300_000)));
         assert!(bench.takes(swapped(LIMIT_SAT)));
     }
+}
+
+#[test]
+fn our_dust_cannot_hide_behind_an_htlc_that_comes_back_to_us() {
+    let mut bench = bench();
+    let pending = Change { paid_sat: 5_000_000, offered_sat: 3_000_000, ..NONE };
+    let failed = Change { offered_sat: 0, ..pending };
+    // The peer fails the HTLC, and its next commitment has as much of ours in trimmed ones. Our balance stands still.
+    assert!(bench.takes(pending));
+    assert!(!bench.takes_apart(THEIRS, failed, Change { ours_sat: 3_000_000, ..failed }));
+    assert!(bench.takes_apart(THEIRS, failed, Change { ours_sat: 200_000, ..failed }));
+
+    // The same figures are the peer's own fee if it settles the HTLC, as our commitment then shows.
+    let settled = Change { paid_sat: 2_000_000, ..NONE };
+    assert!(bench.takes(pending));
+    assert!(bench.takes_apart(THEIRS, settled, Change { theirs_sat: 3_000_000, ..settled }));
 }
 
 #[test]
