@@ -56,8 +56,10 @@ fn prepare(unit: &str, folder: &Path, mount_works: bool) -> (bool, String) {
         "if [ $1 = start ]; then echo mount $2; {mount_works}; elif [ $4 = /srv ]; then echo loaded; else echo not-found; fi"
     );
     for (name, script) in [("systemctl", &*systemctl), ("systemd-tmpfiles", "/bin/cat"), ("sleep", "")] {
-        fs::write(folder.join(name), format!("#!/bin/sh\n{script}\n")).unwrap();
-        fs::set_permissions(folder.join(name), fs::Permissions::from_mode(0o700)).unwrap();
+        // Written by another process. A file that this one has open when another test forks cannot be run.
+        let mut write = std::process::Command::new("/bin/sh");
+        write.args(["-c", r#"printf '#!/bin/sh\n%s\n' "$1" >"$0" && chmod 700 "$0""#]);
+        assert!(write.arg(folder.join(name)).arg(script).status().unwrap().success());
     }
     let steps = unit.lines().filter_map(|line| line.strip_prefix("ExecStartPre=+"));
     let script = steps.collect::<Vec<_>>().join(" && ").replace("$$", "$");
