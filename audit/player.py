@@ -5,6 +5,7 @@ import json
 import socket
 import subprocess
 import threading
+import time
 import urllib.request
 from pathlib import Path
 
@@ -17,7 +18,7 @@ from audit.record import Line, read_lines
 CHAIN_PORT = 8443
 ZONES = "aabbc"
 SWEEP_ADDRESS = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080"
-# Traffic outlasts the faults by this much, since the two start only about together, and the last rejoin must show.
+# Traffic outlasts the faults by this much, since the last rejoin must show.
 SLACK_S = 30
 
 
@@ -53,7 +54,7 @@ def trace(args: argparse.Namespace) -> None:
 
 
 def play(args: argparse.Namespace) -> None:
-    """Start the schedule once the record has its player.json, which is when the traffic begins."""
+    """Prepares the traffic, and holds it until the start file appears."""
     settings, cluster, run = _settings(args), args.plan / "cluster", args.out
     hosts, own = settings["hosts"], run.with_suffix(".diary")
     diary = probes.Diary(own)
@@ -66,9 +67,13 @@ def play(args: argparse.Namespace) -> None:
     try:
         subprocess.run([args.binary, "bootstrap", "--dir", cluster / "operator"], check=True)
         threading.Thread(target=operator.answer_status, daemon=True).start()
-        options = ["--cluster", cluster / "node", "--settle", "--window-mib", "20000"]
-        # Its own verdict knows of no outside fault.
-        subprocess.run([args.binary, "replay", args.trace, "--out", run, *options], check=False)
+        options = ["--cluster", cluster / "node", "--settle", "--window-mib", "20000", "--hold"]
+        command = [args.binary, "replay", args.trace, "--out", run, *options]
+        with subprocess.Popen(command, stdin=subprocess.PIPE) as replay:
+            while replay.poll() is None and not start_file.exists():
+                time.sleep(0.01)
+            # Its own verdict knows of no outside fault, so its exit status is of no use.
+            replay.communicate(b"\n")
     finally:
         chain.kill()
 
