@@ -14,14 +14,11 @@ import signal
 import tempfile
 import threading
 import time
-import tomllib
-import urllib.request
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
-from typing import Any
 
 import quorumwatch
 from drill import REPLICAS, Site
@@ -80,13 +77,6 @@ class Probe:
         self.channels: list[Channel] = []
         self.live: list[Channel] = []
         self.versions = itertools.count(1)
-        self.chain_url = tomllib.loads((site.folder / "layout.toml").read_text())["chain"]["url"]
-
-    def chain(self, method: str, *params: object) -> Any:  # noqa: ANN401
-        body = json.dumps({"jsonrpc": "2.0", "id": 0, "method": method, "params": params}).encode()
-        request = urllib.request.Request(self.chain_url, body, {"Authorization": "Basic YXVkaXQ6"})  # audit:
-        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
-            return json.load(response)["result"]
 
     def record(self, line: Line, call: Callable[[], Line]) -> Line:
         line = line | {"t": time.monotonic()}
@@ -100,12 +90,12 @@ class Probe:
     def record_broadcasts(self) -> None:
         """Waits until no more come."""
         seen = -1
-        while seen != (seen := self.chain("getmempoolinfo")["size"]):
+        while seen != (seen := self.site.chain("getmempoolinfo")["size"]):
             time.sleep(SENDERS_TURNS)
         funded = {channel.peer.funding_txid[::-1].hex(): channel for channel in self.channels}
         lines: list[Line] = []
         page: Line = {"next": 0}
-        while (page := self.chain("sim_record", page["next"]))["events"]:
+        while (page := self.site.chain("sim_record", page["next"]))["events"]:
             lines += page["events"]
         for line in lines:
             tx = decode(bytes.fromhex(line["hex"])) if line["event"] == "submit" else None
@@ -150,7 +140,7 @@ class Node:
                 "value": peer.params().funding.value_sat,
                 "script_pubkey": p2wsh(peer.funding_script).hex(),
             }
-            self.probe.chain("sim_fund", [[peer.funding_outpoint, output]])
+            self.probe.site.chain("sim_fund", [[peer.funding_outpoint, output]])
             channel = Channel(keys.channel, peer, list(self.writer.keys(keys.channel, 0, 1024).points))
             if self.update(channel, 0, 0) == "ok":
                 self.probe.channels.append(channel)

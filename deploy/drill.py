@@ -12,6 +12,7 @@ import socket
 import subprocess
 import tempfile
 import time
+import urllib.request
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -27,13 +28,15 @@ REST_SECONDS = 4
 class Site:
     """A folder stands for each host, and `backup` is what `init` wrote."""
 
-    def __init__(self, binary: Path, folder: Path, cleanup: ExitStack) -> None:
+    def __init__(
+        self, binary: Path, folder: Path, cleanup: ExitStack, chain_binary: Path | None = None
+    ) -> None:
         self.binary, self.folder, self.cleanup = binary, folder, cleanup
         self.backup, self.hosts = folder / "backup", folder / "hosts"
         self.memory = Path(cleanup.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
 
-        chain = self.free_address()
+        self.chain_address = chain = self.free_address()
         layout = f'version = 1\nnetwork = "regtest"\nsweep_address = "{SWEEP_ADDRESS}"\n'
         layout += f'[chain]\nurl = "http://{chain}"\n'
         for name, zone in zip(REPLICAS, "aabbc", strict=True):
@@ -41,12 +44,14 @@ class Site:
             layout += f'data = "data"\nwitness = "{self.memory / name}"\n'
         (folder / "layout.toml").write_text(layout)
         self.run("init", self.backup, "--layout", folder / "layout.toml")
-        self.spawn("chain", "chain", "--listen", chain)
+        self.spawn("chain", "chain", "--listen", chain, binary=chain_binary)
         for name in MEMBERS:
             self.install(name)
         for name in REPLICAS:
             self.start(name)
-        self.run("bootstrap", "--dir", self.hosts / "operator")
+        # Release 0.1.0 forms a cluster by itself.
+        if "bootstrap" in self.run("--help"):
+            self.run("bootstrap", "--dir", self.hosts / "operator")
         self.wait_until_ready()
 
     def free_address(self) -> str:
@@ -63,12 +68,20 @@ class Site:
             raise SystemExit(result.stdout + result.stderr)
         return result.stdout
 
-    def spawn(self, name: str, *arguments: str | Path) -> None:
+    def spawn(self, name: str, *arguments: str | Path, binary: Path | None = None) -> None:
         with (self.folder / f"{name}.log").open("ab") as log:
-            process = subprocess.Popen([self.binary, *arguments], stdout=log, stderr=log)
+            process = subprocess.Popen([binary or self.binary, *arguments], stdout=log, stderr=log)
         self.cleanup.callback(process.wait)
         self.cleanup.callback(process.kill)
         self.processes[name] = process
+
+    def chain(self, method: str, *params: object) -> Any:  # noqa: ANN401
+        body = json.dumps({"jsonrpc": "2.0", "id": 0, "method": method, "params": params}).encode()
+        request = urllib.request.Request(
+            f"http://{self.chain_address}", body, {"Authorization": "Basic YXVkaXQ6"}
+        )  # audit:
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
+            return json.load(response)["result"]
 
     def install(self, name: str) -> None:
         shutil.copytree(self.backup / name, self.hosts / name)
@@ -186,7 +199,7 @@ def main() -> None:
 
     with ExitStack() as cleanup:
         folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
-        site = Site(args.binary.resolve(), folder, cleanup)
+        site = Site(args.binary.resolve(), folder, cleanup, chain_binary=args.upgrade_to)
         trace, out = folder / "trace.jsonl", folder / "run"
         size = ["--channels", args.channels, "--rate", args.rate, "--seconds", args.seconds]
         site.run("trace", "generate", *size, "--out", trace)
