@@ -6,6 +6,7 @@ from audit.findings import Findings, Promise
 from audit.htlcs import htlc_due
 from audit.record import FundingSpend, Record, Submission
 from audit.timeline import MAJORITY
+from audit.transaction import ANCHOR_SAT
 
 # A transaction that a majority decided may leave this long after the majority was lost, pauses aside.
 IN_FLIGHT_MS = 5000.0
@@ -107,11 +108,18 @@ def _budget(record: Record, submission: Submission, revoked: set[str], findings:
     tx = submission.tx
     values = {outpoint: sat for outpoint in tx.inputs if (sat := record.value(outpoint)) is not None}
     taken = [sat for (parent, _), sat in values.items() if parent in revoked]
-    if taken and len(values) == len(tx.inputs):
-        fee = sum(values.values()) - sum(output.sat for output in tx.outputs)
-        at_going_rate = OVERSHOOT * record.dearest_rate(-math.inf, submission.t) * tx.weight / 4
-        budget = max(PENALTY_SHARE * sum(taken), min(at_going_rate, sum(taken)))
-        findings.holds(Promise.BUDGET, fee <= budget, tx.txid, "pays", fee, "to take", sum(taken))
+    if not taken or len(values) < len(tx.inputs):
+        return
+    fee = sum(values.values()) - sum(output.sat for output in tx.outputs)
+    sat_per_weight = OVERSHOOT * record.dearest_rate(-math.inf, submission.t) / 4
+    if taken == [ANCHOR_SAT]:
+        # No penalty, but a child that gets the cheat confirmed, as after a reorg.
+        cheat = next(record.transactions[parent] for parent, _ in values if parent in revoked)
+        taken = [cheat.outputs[vout].sat for _, vout in cheat.claimable()]
+        budget = min(PENALTY_SHARE * sum(taken), sat_per_weight * (cheat.weight + tx.weight))
+    else:
+        budget = max(PENALTY_SHARE * sum(taken), min(sat_per_weight * tx.weight, sum(taken)))
+    findings.holds(Promise.BUDGET, fee <= budget, tx.txid, "pays", fee, "to take", sum(taken))
 
 
 def _destinations(record: Record, submission: Submission, findings: Findings) -> None:

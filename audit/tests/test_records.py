@@ -14,8 +14,10 @@ from audit.tests.sample import (
     OUR_SWEEP,
     OURS,
     PENALTY,
+    SWEEP,
     Sample,
     commitment,
+    encode,
     secret,
     spend,
     txid,
@@ -447,6 +449,23 @@ def a_penalty_that_pays_nearly_all_of_a_small_output(run: Sample) -> None:
 def a_penalty_that_pays_as_much_to_meet_the_going_rate(run: Sample) -> None:
     a_penalty_that_pays_nearly_all_of_a_small_output(run)
     run.feerates = [{"t": 0, "sat_vb": 280}]
+
+
+def _pay_for_the_cheat(run: Sample, fee: int) -> None:
+    change = spend(OURS, 3)
+    child = encode([(txid(CHEAT), 0), (txid(change), 0)], [(40_000_000 - 1000 + 330 - fee, SWEEP)])
+    run.submitted += [(3010, "replica1", change), (3020, "replica1", child)]
+    run.feerates = [{"t": 0, "sat_vb": 50}]
+
+
+@breaks()
+def an_anchor_child_that_pays_the_going_rate_for_a_cheat(run: Sample) -> None:
+    _pay_for_the_cheat(run, 25_000)
+
+
+@breaks(Promise.BUDGET)
+def an_anchor_child_that_pays_far_more(run: Sample) -> None:
+    _pay_for_the_cheat(run, 100_000)
 
 
 @breaks(Promise.PAID)
