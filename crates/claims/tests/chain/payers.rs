@@ -133,3 +133,17 @@ fn an_htlc_that_is_about_to_be_lost_gets_no_grace_for_an_outage() {
         assert!(world.is_sealed_anywhere(id));
     }
 }
+
+#[test]
+fn a_late_htlc_is_claimed_when_its_forward_takes_the_place_of_a_twin() {
+    let mut world = World::new();
+    let onward = world.open();
+    let twin = world.htlc(Offered, 0, SAT, 100);
+    world.carry(onward, &[twin]).unwrap();
+    let (id, first, late) = with_known_preimage(&mut world);
+    world.carry(id, &[first, late]).unwrap();
+    // One step settles the first forward and offers the second, so the list stays as it was.
+    world.carry(onward, &[twin]).unwrap();
+    world.mine(5);
+    assert!(world.is_closed(id));
+}

@@ -87,12 +87,11 @@ impl Hashes {
         let mut forwarded = Vec::new();
         for (key, (htlc, count)) in &new {
             let had = old.get(key).map_or(0, |(_, count)| *count);
-            let Some(known) = self.known.get_mut(&htlc.payment_hash).filter(|_| *count > had) else {
-                continue;
-            };
+            let Some(known) = self.known.get_mut(&htlc.payment_hash) else { continue };
             match htlc.direction {
+                // Even one that was there before may be a new forward, in the place of a twin that has just gone.
                 Direction::Offered => {
-                    known.is_forwarded_again = true;
+                    known.is_forwarded_again |= *count > had;
                     forwarded.push(htlc.payment_hash);
                 }
                 // A twin of an HTLC that came in time cannot be told from it.
@@ -105,7 +104,9 @@ impl Hashes {
         }
         self.retold.extend((late != told).then_some(id));
         self.late.extend((!late.is_empty()).then_some((id, late)));
-        forwarded.iter().for_each(|hash| self.count_in(hash));
+        if self.has_late_htlcs() {
+            forwarded.iter().for_each(|hash| self.count_in(hash));
+        }
     }
 
     fn note_preimages(&mut self, before: &Channel, after: &Channel) {
