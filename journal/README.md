@@ -29,6 +29,7 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [store](store.md) | A pre-written log, with checkpoints in `lsm-tree` | 1,288 bytes written for an update, against 2,618 and 7,652 |
 | [sound-data](sound-data.md) | A failed read is no damage, a damaged store keeps what it can read, and a freeze logs no state | With one `EIO` on each replica, 10 of 10 cheats are fully punished, against 0. On full disks 600 of 600 large channels freeze, against 324 and 528 |
 | [disk-faults](disk-faults.md) | Damage is mended in place, and a full or hung disk stops no penalty | With 20 flipped bits on each of five replicas, all were whole 1.1 s after finding them |
+| [age](age.md) | Old history goes to a file for each channel, which is never merged and is deleted whole | 156 bytes written for an HTLC at any age, against 493 and rising. 30 bytes kept for an HTLC was missed |
 | [store-speed](store-speed.md) | Files are freed in steps, and flushes spaced out under load | The longest wait at 30,000/s fell from 18.4 to 5.0 ms. A million channels in 1 GiB was missed |
 | [slow-start](slow-start.md) | After a reboot a replica listened before it had checked its history, which [sound-data](sound-data.md) undoes | With one slow disk, service resumes in 1.17 to 1.27 s, against 2.7 to 5.7 |
 | [recovery](recovery.md) | A rejoin gets a head start on the backlog | The third replica was trusted after 0.8 and 2.0 s, against 1.3 and 14.6 |
