@@ -100,8 +100,7 @@ class Probe:
         for line in lines:
             tx = decode(bytes.fromhex(line["hex"])) if line["event"] == "submit" else None
             if tx and (channel := funded.get(tx.inputs[0][0])):
-                obscure = int.from_bytes(sha256(channel.peer.keys.payment + channel.peer.node.payment)[-6:])
-                number = tx.commitment_number(obscure)
+                number = tx.commitment_number(channel.peer.obscure)
                 self.calls.append({"op": "broadcast", "ch": channel.id, "number": number, "result": "ok"})
 
 

@@ -18,11 +18,11 @@ from pathlib import Path
 
 import quorumwatch
 from drill import REPLICAS, SWEEP_ADDRESS, Site, upgrade
-from peer import DELAY, FUNDING_SAT, p2wsh, point_of, sha256
+from peer import DELAY, FUNDING_SAT, p2wsh, point_of, push, sha256, to_remote_script
 from quorumwatch import Writer, pb
 
 from audit.findings import Findings, Promise
-from audit.htlc_peer import EXPIRY, HtlcPeer, serialize
+from audit.htlc_peer import EXPIRY, HtlcPeer
 from audit.transaction import Outpoint, Transaction, decode
 
 THREADS = 4
@@ -179,9 +179,9 @@ class Chain:
                     self.spenders |= dict.fromkeys(self._known[txid].inputs, self._known[txid])
 
     def fund_fee_wallet(self, address: str) -> None:
-        coins = [(2_000_000, script_of(address))] * 250
+        coins = [struct.pack("<Q", 2_000_000) + push(script_of(address))] * 250
         unchecked_input = b"\x01" + sha256(b"top-up") + bytes(9)
-        raw = struct.pack("<I", 2) + unchecked_input + bytes([len(coins)]) + serialize(coins) + bytes(4)
+        raw = struct.pack("<I", 2) + unchecked_input + bytes([len(coins)]) + b"".join(coins) + bytes(4)
         self._site.chain("sim_deposit", raw.hex())
         self.mine(6, 0)
 
@@ -249,7 +249,7 @@ def expect_penalties(chain: Chain, channels: list[Channel], findings: Findings) 
     for channel in channels:
         assert channel.cheat
         # Our own balance is not revoked, and may wait.
-        balance = p2wsh(channel.peer.to_node_script)
+        balance = p2wsh(to_remote_script(channel.peer.node))
         for outpoint in (
             o for o in channel.cheat.claimable() if channel.cheat.outputs[o[1]].script != balance
         ):
@@ -268,8 +268,8 @@ def judge_settled(chain: Chain, channels: list[Channel], findings: Findings) -> 
         if channel.cheat:
             owed = channel.cheat.claimable()
         elif close:
-            outputs = channel.peer.node_outputs(channel.newest, channel.points[channel.newest])
-            owed = [(close.txid, vout) for vout, output in enumerate(outputs) if output.is_the_nodes]
+            theirs = p2wsh(to_remote_script(channel.peer.keys))
+            owed = [outpoint for outpoint in close.claimable() if close.outputs[outpoint[1]].script != theirs]
         else:
             continue
         for outpoint in owed:

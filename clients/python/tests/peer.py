@@ -86,6 +86,21 @@ def htlc_sighash(outpoint: bytes, sat: int, script: bytes, paid: bytes, locktime
     )
 
 
+def to_remote_script(side: pb.Basepoints) -> bytes:
+    return push(side.payment) + b"\xad\x51\xb2"  # key CHECKSIGVERIFY 1 CSV
+
+
+@dataclass
+class Unsigned:
+    """A commitment transaction."""
+
+    # Its inputs and outputs, which lie between the version and any witness.
+    body: bytes
+    locktime: int
+    # What the other side signs: the commitment, and then each of its HTLCs' second stages.
+    sighashes: list[bytes]
+
+
 @dataclass
 class Peer:
     """Pays the node more in each state. Each state replaces its oldest HTLC."""
@@ -150,42 +165,49 @@ class Peer:
         spent = outpoint + push(self.funding_script) + struct.pack("<Q", FUNDING_SAT) + packed_sequence
         return sha256d(head + spent + sha256d(outputs) + struct.pack("<II", locktime, 1))
 
-    def sighashes(self, commitment: pb.Commitment, point: bytes, is_nodes: bool) -> list[bytes]:
-        """What the other side signs: one side's commitment, and then each of its HTLCs' second stages."""
+    @property
+    def obscure(self) -> int:
+        funder, fundee = (self.node, self.keys) if self.node_funds else (self.keys, self.node)
+        return int.from_bytes(sha256(funder.payment + fundee.payment)[-6:])
+
+    def build(self, commitment: pb.Commitment, point: bytes, is_nodes: bool) -> Unsigned:
         sides = [(self.node, commitment.to_holder_sat), (self.keys, commitment.to_counterparty_sat)]
         (owner, to_owner_sat), (other, to_other_sat) = sides if is_nodes else reversed(sides)
         revocation = revocation_key(other.revocation, point)
         to_local = b"\x63" + push(revocation)  # IF key
         to_local += b"\x67" + push(struct.pack("<H", DELAY)) + b"\xb2\x75"  # ELSE delay CSV DROP
         to_local += push(derived_key(owner.delayed_payment, point)) + b"\x68\xac"  # key ENDIF CHECKSIG
-        to_remote = push(other.payment) + b"\xad\x51\xb2"  # key CHECKSIGVERIFY 1 CSV
         anchor = b"\xac\x73\x64\x60\xb2\x68"  # CHECKSIG IFDUP NOTIF 16 CSV ENDIF
         htlc_keys = derived_key(owner.htlc, point), derived_key(other.htlc, point)
-        htlcs = {htlc_script(htlc, not is_nodes, revocation, *htlc_keys) for htlc in commitment.htlcs}
-        scripts = [(to_owner_sat, to_local), (to_other_sat, to_remote)]
+        # The locktime of each HTLC's second stage, by its script.
+        htlcs = {}
+        scripts = [(to_owner_sat, to_local), (to_other_sat, to_remote_script(other))]
         scripts += [(ANCHOR_SAT, push(side.funding) + anchor) for side in (owner, other)]
-        scripts += [(HTLC_SAT, script) for script in htlcs]
+        for htlc in commitment.htlcs:
+            is_offered = (htlc.direction == pb.Htlc.DIRECTION_OFFERED) == is_nodes
+            script = htlc_script(htlc, is_offered, revocation, *htlc_keys)
+            htlcs[script] = htlc.cltv_expiry if is_offered else 0
+            scripts.append((htlc.amount_msat // 1000, script))
         scripts.sort(key=lambda paid: (paid[0], p2wsh(paid[1])))
         outputs = b"".join(output(sat, script) for sat, script in scripts)
 
-        funder, fundee = (self.node, self.keys) if self.node_funds else (self.keys, self.node)
-        obscured = commitment.number ^ int.from_bytes(sha256(funder.payment + fundee.payment)[-6:])
+        obscured = commitment.number ^ self.obscure
         sequence, locktime = 0x80 << 24 | obscured >> 24, 0x20 << 24 | obscured & 0xFFFFFF
         count = bytes([len(scripts)]) if len(scripts) < 0xFD else struct.pack("<BH", 0xFD, len(scripts))
         inputs = b"\x01" + self.funding_input + struct.pack("<BI", 0, sequence)
-        txid = sha256d(struct.pack("<I", 2) + inputs + count + outputs + struct.pack("<I", locktime))
-        return [self.sighash(outputs, sequence, locktime)] + [
-            htlc_sighash(
-                txid + struct.pack("<I", vout), sat, script, output(sat, to_local), 0 if is_nodes else EXPIRY
-            )
+        body = inputs + count + outputs
+        txid = sha256d(struct.pack("<I", 2) + body + struct.pack("<I", locktime))
+        second_stages = [
+            htlc_sighash(txid + struct.pack("<I", vout), sat, script, output(sat, to_local), htlcs[script])
             for vout, (sat, script) in enumerate(scripts)
             if script in htlcs
         ]
+        return Unsigned(body, locktime, [self.sighash(outputs, sequence, locktime), *second_stages])
 
     def step(self, number: int, node_point: bytes) -> pb.Step:
         """Both sides' commitment `number`. Number 0 opens the channel."""
         commitment = self.commitment(number)
-        first, *htlcs = self.sighashes(commitment, node_point, is_nodes=True)
+        first, *htlcs = self.build(commitment, node_point, is_nodes=True).sighashes
         htlc_key = PrivateKey(self.secret("htlc")).add(sha256(node_point + self.keys.htlc))
         signatures = pb.Signatures(
             commitment=sign(PrivateKey(self.secret("funding")), first),
@@ -219,7 +241,7 @@ class Peer:
         self, number: int, signature: bytes, htlc_signatures: Sequence[bytes] = ()
     ) -> bool:
         point = point_of(self.commitment_secret(number))
-        first, *htlcs = self.sighashes(self.commitment(number), point, is_nodes=False)
+        first, *htlcs = self.build(self.commitment(number), point, is_nodes=False).sighashes
         htlc_key = derived_key(self.node.htlc, point)
         return self.node_signed(first, signature) and all(
             is_signed(htlc_key, *signed) for signed in zip(htlcs, htlc_signatures, strict=True)
