@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use channel::{ChannelId, Invalid};
+use channel::{ChannelId, ChannelState, Invalid};
 
 use crate::{Channel, Fact, Standing, job::ReplyTo};
 
@@ -56,9 +56,15 @@ impl Offered {
             // It can only make the limits stricter.
             Fact::Fee(_) => Ok(()),
             Fact::Revocation(_) if self.is_vouched_for => Ok(()),
-            // Only a saved commitment can be revoked. A tail may be junk, with any point in it.
+            // A tail may be junk, with any point in it. A freeze's choice is valid and follows a saved state, and the
+            // node may have been told that it is saved.
             Fact::Revocation(revocation) => {
-                record.saved.as_ref().ok_or(Invalid::UnknownCommitment)?.check_revocation(revocation)
+                let by = |state: Option<&Arc<ChannelState>>| {
+                    state.ok_or(Invalid::UnknownCommitment)?.check_revocation(revocation)
+                };
+                by(record.saved.as_ref()).or_else(|invalid| {
+                    by(record.choice().and_then(|choice| choice.state.as_ref())).or(Err(invalid))
+                })
             }
         }
     }

@@ -210,6 +210,32 @@ fn a_frozen_channel_answers_the_steps_that_its_state_includes_and_no_later_one()
     }
 }
 
+/// No replica gets the step's receipt, and the node is told that it is saved because the freeze chose it.
+#[test]
+fn a_frozen_channel_takes_the_revocation_that_only_its_frozen_state_calls_for() {
+    let mut bench = Bench::new();
+    bench.wait(100);
+    let step = bench.next_step(A, 1);
+    bench.pass_only(|_, to, _| matches!(to, Address::Replica(0..2)) || !matches!(to, Address::Replica(_)));
+    bench.submit(0, Operation::Update { channel: A, step: step.clone() });
+    bench.wait(50);
+    bench.silence_writers();
+    bench.held.clear();
+    bench.heal();
+    bench.request(0, Request::Close { channel: A, within_blocks: 6, closing: None });
+    bench.wait(500);
+    let writer = bench.new_writer();
+    bench.save(writer, A, step).unwrap();
+    assert!(replicas().all(|index| bench.record(index, A).saved_count() == 1));
+
+    let revocation = bench.peers[&A].state().revocation_of(0);
+    let save = |revocation| Operation::Facts { channel: A, facts: vec![Fact::Revocation(revocation)] };
+    let forged = channel::Revocation { secret: channel::Secret([1; 32]), ..revocation };
+    assert!(bench.run(writer, save(forged)).is_err());
+    bench.run(writer, save(revocation)).unwrap();
+    assert_eq!(bench.record(0, A).revocation(0), Some(revocation.secret));
+}
+
 #[test]
 fn replicas_of_the_last_release_leave_a_frozen_channel_readable_and_closing() {
     let mut bench = Bench::new();
