@@ -17,6 +17,10 @@ impl<E> Agenda<E> {
         Self { order: BinaryHeap::new(), slots: Vec::new(), free: Vec::new(), scheduled: 0 }
     }
 
+    pub fn len(&self) -> usize {
+        self.order.len()
+    }
+
     pub fn at(&mut self, time: Time, event: E) {
         let slot = self.free.pop().unwrap_or_else(|| {
             self.slots.push(None);

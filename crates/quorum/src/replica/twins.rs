@@ -21,12 +21,17 @@ const LONGEST_WAIT: Duration = Duration::from_secs(32);
 const ALTERNATING_FOR: Duration = Duration::from_secs(1);
 /// Ten pings.
 const LONGEST_GAP: Duration = Duration::from_millis(500);
+/// Two replicas that each doubt the other's life would otherwise answer ping with ping for ever. It is a fifth of the
+/// usual gap between pings.
+const ASKING_GAP: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub(super) struct Twins {
     pingers: [Pinger; REPLICAS],
     bids: u8,
     may_bid_at: Time,
+    /// When each peer may next be pinged out of turn.
+    may_ask_at: [Time; REPLICAS],
 }
 
 /// Who pings in one peer's name.
@@ -55,7 +60,11 @@ impl Twins {
             }
             // After a restart, the next pong confirms the new life.
             if theirs.of(peer) > core.vector().of(peer) && core.liveness.is_live(peer, core.now) {
-                core.ask(peer, core.run, Request::Ping);
+                let may_ask_at = &mut self.may_ask_at[usize::from(peer)];
+                if core.now >= *may_ask_at || !matches!(request, Request::Ping) {
+                    *may_ask_at = core.now + ASKING_GAP;
+                    core.ask(peer, core.run, Request::Ping);
+                }
                 core.answer_now(core.reply_to(Address::Replica(peer), message.id), Answer::Doubted);
                 return false;
             }

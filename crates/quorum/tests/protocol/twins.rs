@@ -38,6 +38,36 @@ impl Twin {
     }
 }
 
+/// Each has restarted with a new life, and the answers that would confirm it are lost.
+#[test]
+fn two_replicas_that_doubt_each_others_life_do_not_answer_ping_with_ping() {
+    let bench = Bench::new();
+    let start = |index: u8| {
+        let mut image = bench.disks[usize::from(index)].image.clone();
+        image.meta.vector.0[usize::from(index)].counter += 1;
+        Replica::new(index, new_signer(index), image, Condition::Witnessed, index.into(), bench.now)
+    };
+    let mut pair = [start(0), start(1)];
+    for (replica, other) in pair.iter_mut().zip([1, 0]) {
+        let head = Head { vector: bench.disks[0].image.meta.vector, ..HEAD };
+        let earlier = Message { id: 0, head, body: Body::Answer(Answer::Doubted) };
+        replica.receive(bench.now, Address::Replica(other), earlier);
+        replica.tick(bench.now);
+    }
+    let mut pings = 0;
+    for from in [0, 1].repeat(100) {
+        let Effects { now, after_flush, .. } = pair[usize::from(from)].take_effects();
+        for action in now.into_iter().chain(after_flush) {
+            let Action::Send(Address::Replica(to @ 0..2), message) = action else { continue };
+            if to != from && is_request(&message, |asked| matches!(asked, Request::Ping)) {
+                pings += 1;
+                pair[usize::from(to)].receive(bench.now, Address::Replica(from), message);
+            }
+        }
+    }
+    assert!((2..10).contains(&pings), "{pings}");
+}
+
 fn life(bench: &Bench, index: u8) -> u32 {
     bench.disks[0].image.meta.vector.of(index).counter
 }
