@@ -63,6 +63,8 @@ pub struct Attacker {
     change: Option<(OutPoint, u64)>,
     /// What it has knocked or kept out of the miner's mempool since the last block.
     pub displaced: Vec<Txid>,
+    /// What a rival that only the miner had was keeping out, until the peer replaced that rival since the last block.
+    pub kept_out: Vec<Txid>,
     /// The last transaction of its last flood.
     pub junk: Option<Txid>,
 }
@@ -79,12 +81,13 @@ impl Attacker {
             Reach::MinerOnly,
         ]);
         let rounds = dice.pick(&[3, 6, 6, 12, u32::MAX]);
-        let (planned, withdrawal, bluffed, change, displaced, junk) = Default::default();
-        Self { moves, reach, rounds, planned, withdrawal, bluffed, change, displaced, junk }
+        let (planned, withdrawal, bluffed, change, displaced, kept_out, junk) = Default::default();
+        Self { moves, reach, rounds, planned, withdrawal, bluffed, change, displaced, kept_out, junk }
     }
 
     pub fn plan_block(&mut self, dice: &mut Dice, round: u32, now: Time) {
         self.displaced.clear();
+        self.kept_out.clear();
         let mut at = now;
         for _ in 0..if round < self.rounds { dice.pick(&[1, 1, 2, 3]) } else { 0 } {
             at += dice.pick(&[Duration::ZERO, ms(200), ms(400), ms(1_200)]);
@@ -285,6 +288,7 @@ impl Siege<'_> {
 
     /// `None` if the miner refuses it.
     fn send_to(&mut self, reach: Reach, package: &[Transaction]) -> Option<()> {
+        let pinned = self.pinned_unseen();
         let chain = self.chain_mut();
         let outcome = match reach {
             Reach::MinerFirst => chain.broadcast(package),
@@ -298,6 +302,10 @@ impl Siege<'_> {
             // A node that holds something else keeps it.
             drop(self.chain_mut().plant(index, package));
         }
+        let freed =
+            pinned.into_iter().filter(|(outpoint, _)| self.chain().mempool_spender(*outpoint).is_none());
+        let freed = Vec::from_iter(freed.map(|(_, ours)| ours));
+        self.attacker.kept_out.extend(freed);
         let vout = last.output.len() - 1;
         self.attacker.change = Some((OutPoint::new(txid, vout as u32), last.output[vout].value.to_sat()));
         self.disturbed_at = self.disturbed_at.max(self.world.now);
