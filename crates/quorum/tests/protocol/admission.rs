@@ -116,6 +116,22 @@ fn a_minority_neither_loosens_nor_tightens_a_limit_and_stores_nothing_that_is_re
 }
 
 #[test]
+fn a_minority_neither_loosens_nor_tightens_the_limits_of_an_opening() {
+    let mut bench = Bench::new();
+    let least = |min_counterparty_delay| Limits { min_counterparty_delay, ..Limits::default() };
+    bench.tell(&[0, 1], |replica| replica.set_limits(least(1)));
+    bench.tell(&[3, 4], |replica| replica.set_limits(least(1000)));
+    let opening = bench.opening(NEW);
+    let mut hasty = Step { holder: None, ..opening.clone() };
+    Arc::make_mut(hasty.open.as_mut().unwrap()).counterparty.to_self_delay = 71;
+    assert_eq!(bench.refusal(0, NEW, hasty), OverLimit::DelayTooShort { blocks: 71, least: 72 });
+
+    bench.save(0, NEW, opening).unwrap();
+    bench.wait(100);
+    assert!(replicas().all(|index| bench.record(index, NEW).newest().is_some()));
+}
+
+#[test]
 fn a_later_writer_saves_a_tail_again_under_any_limits() {
     let mut bench = Bench::new();
     bench.limit_all(lax());
