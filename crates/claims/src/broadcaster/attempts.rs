@@ -21,7 +21,7 @@ use crate::engine::{Engine, Purpose};
 
 use crate::broadcaster::plan::{Plan, Planner};
 use crate::resolver::claim::Claim;
-use crate::resolver::market::Market;
+use crate::resolver::market::{Market, fee_at};
 use crate::task::{MAX_SENDS, MAX_SURVEYS, Work};
 use crate::tracker::deadlines::{PENALTY, PROMPT};
 
@@ -39,8 +39,11 @@ const PAUSE_WITHOUT_MAJORITY: Duration = Duration::from_millis(100);
 const RIVAL_PATIENCE: u32 = 1;
 
 /// Each announcement raises a fee by 1%, so a claim with no HTLC at risk stops once that has added half. Where blocks
-/// do not say that they took less, it stops once a penalty is late.
+/// do not say that they took less, it stops once a penalty is late, unless the cheater can evict it at any time.
 const ANNOUNCED_MISSES: u32 = 40;
+
+/// One block may have been made before the claim reached its miner.
+pub(super) const SKIPS_BEFORE_OUTBIDDING_SPLIT: u32 = 2;
 
 #[derive(Default)]
 pub(crate) struct Attempts {
@@ -136,7 +139,11 @@ impl Engine {
         self.start_coin_check();
         self.start_withdrawal_search();
         while self.attempts.sends < MAX_SENDS && self.start_send(market) {}
-        while self.attempts.surveys < MAX_SURVEYS && self.start_survey() {}
+        while self.attempts.surveys < MAX_SURVEYS && self.has_current_bids() && self.start_survey() {}
+    }
+
+    fn has_current_bids(&self) -> bool {
+        self.attempts.plan.height == self.tracker.height()
     }
 
     fn make_plan(&mut self, market: &Market) {
@@ -193,6 +200,7 @@ impl Engine {
             // If fees have risen since the bids were set, what went out now would only have to be replaced.
             self.tracker.market(self.now).is_some_and(|known| fresh.estimate(1) <= known.estimate(1))
                 && !self.has_unread_block(survey.tip)
+                && self.has_current_bids()
         });
         let market = self.market().filter(|_| is_current);
         let mut sightings = found.into_iter().flat_map(|(_, survey)| survey.sightings);
@@ -287,7 +295,13 @@ impl Engine {
 
     /// Brings the claim's entry up to date with the mempool.
     fn take_sighting(&mut self, claim: &Arc<Claim>, sighting: &Sighting, market: &Market) -> Option<Draft> {
+        let split = self.pending.split().map(|split| (split.outpoints[0], split.weight));
         let entry = self.pending.current(claim)?;
+        // A replica that lost a race with another has not been outbid.
+        let to_replace = |paid| paid + fee_at(market.increment, claim.weight);
+        if sighting.standing.paid.is_some_and(|paid| entry.refused_fee < to_replace(paid)) {
+            entry.refusals = 0;
+        }
         let mut draft = Draft::cheapest(entry, entry.bid?, sighting, market, self.tracker.height());
         if entry.refusals > 0 && sighting.spends.is_empty() {
             // Whatever outbid us has gone, or is out of sight. It may be there again when we send.
@@ -298,16 +312,20 @@ impl Engine {
             || claim.deadline <= self.tracker.height() + 1
             || entry.missed >= PROMPT;
         let paid = draft.standing.paid;
-        draft.was_skipped = is_pressing
-            && entry
-                .passed_over_at
-                .is_some_and(|(fee, rate)| paid == Some(fee) && rate > self.gauge.block_took(market));
+        let skipped =
+            entry.passed_over_at.filter(|(_, rate)| is_pressing && *rate > self.gauge.block_took(market));
+        draft.was_skipped = skipped.is_some_and(|(fee, _)| paid == Some(fee));
+        draft.was_skipped_and_dropped = skipped.is_some() && sighting.spends.is_empty();
         // The parts of a batch leave that to the one that replaces it.
         let is_whole = sighting.spends.len() == 1
             && sighting.inputs.iter().all(|input| {
                 claim.is_commitment() || claim.outpoints.contains(input) || self.wallet.coin(*input).is_some()
             });
-        let most_misses = if market.last_block.is_some() { ANNOUNCED_MISSES } else { PENALTY + 1 };
+        let most_misses = if market.last_block.is_some() || claim.takes_revoked_htlcs() {
+            ANNOUNCED_MISSES
+        } else {
+            PENALTY + 1
+        };
         let is_worth_it =
             entry.missed <= most_misses || !claim.is_penalty && !claim.stake.contested.is_empty();
         draft.standing.needs_announcing =
@@ -317,7 +335,18 @@ impl Engine {
             || sighting.inputs.first().is_some_and(|first| claim.outpoints.contains(first));
         let inputs = sighting.inputs.iter().filter(|_| claim.takes_coins() && is_heir);
         entry.coins = inputs.filter_map(|input| self.wallet.coin(*input)).collect();
+        // Miners may hold a split of its coin that our node never had. That pays less than blocks take.
+        if let Some(((coin, weight), took)) = split.zip(market.block_took)
+            && draft.standing.needs_announcing
+            && entry.missed >= SKIPS_BEFORE_OUTBIDDING_SPLIT
+            && entry.coins.iter().any(|held| held.outpoint == coin)
+            && fee_at(took, weight) * 2 <= draft.bid.limit
+        {
+            draft.standing.conflicts = draft.standing.conflicts.max(fee_at(took, weight));
+        }
+        draft.standing.coins = paid.filter(|_| is_whole).map(|_| entry.coins.len());
         entry.was_evicted |= entry.paid.is_some() && paid.is_none();
+        entry.is_coming_back = entry.was_evicted && sighting.spends.is_empty();
         (entry.paid, entry.trouble, entry.rival_price) = (paid, None, None);
         entry.spends_nothing &= sighting.spends.is_empty();
         if let Some(latest) = self.attempts.shared.latest(claim, &self.wallet) {

@@ -32,6 +32,8 @@ pub(crate) struct Draft {
     pub(super) evicted_fee: Option<Amount>,
     /// The claim cannot wait or has waited long, and the last block took less than it paid, so miners may lack it or hold a rival.
     pub(super) was_skipped: bool,
+    /// The same, but it has left our mempool since.
+    pub(super) was_skipped_and_dropped: bool,
     pub(super) watch: Watch,
 }
 
@@ -46,6 +48,7 @@ impl Draft {
             is_outbidding: sighting.is_contested(),
             copy: None,
             was_skipped: false,
+            was_skipped_and_dropped: false,
             evicted_fee: None,
             watch: Watch { rate: bid.capped_rate(&entry.claim), height, probes: sighting.probes.clone() },
         };
@@ -133,6 +136,7 @@ impl Draft {
             conflicts: *fee,
             has_rival: false,
             needs_announcing: false,
+            coins: Some(coins.len()),
             ..self.standing
         };
         is_on_its_way.then(|| Self { standing, ..self.clone() })

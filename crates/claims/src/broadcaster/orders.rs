@@ -33,13 +33,16 @@ pub(crate) fn means(claim: &Claim, coins: &[FeeCoin]) -> Amount {
 }
 
 /// Nodes do not announce a transaction to a peer twice, so one that was evicted has to come back as another.
-fn varied(fee: Amount, most: Amount, last: Option<Amount>) -> Amount {
+fn varied(fee: Amount, most: Amount, last: Option<Amount>, height: u32) -> Amount {
     const SPAN: Amount = Amount::from_sat(100);
+    let has_room = fee + SPAN <= most;
     match last {
-        Some(last) if (fee..fee + SPAN).contains(&last) && fee + SPAN <= most => last + Amount::ONE_SAT,
-        Some(last) if (last..last + SPAN).contains(&fee) && fee + SPAN > most => {
+        Some(last) if (fee..fee + SPAN).contains(&last) && has_room => last + Amount::ONE_SAT,
+        Some(last) if (last..last + SPAN).contains(&fee) && !has_room => {
             last.checked_sub(Amount::ONE_SAT).unwrap_or(fee)
         }
+        // It may have paid exactly this before it was last replaced, or before a block that passed it over.
+        _ if has_room => fee + Amount::from_sat(1 + u64::from(height) % (SPAN.to_sat() / 2)),
         _ => fee,
     }
 }
@@ -73,6 +76,23 @@ impl Engine {
         true
     }
 
+    /// Announcing a claim again takes 1% more, and a further coin would then have to be paid for at its whole rate. So
+    /// one that replaces a rival keeps a twentieth in hand.
+    fn wants_spare_coin(
+        &self,
+        draft: &Draft,
+        fee: Amount,
+        coins: &[FeeCoin],
+        market: &Market,
+        refusals: u32,
+    ) -> bool {
+        draft.standing.has_rival
+            && fee + fee / 20 > means(&draft.priced, coins)
+            && coins.len() < MAX_COINS
+            && self.attempts.plan.free_coins.last().is_some_and(|coin| !coins.contains(coin))
+            && draft.would_pay_with(coins.len() + 1, market, refusals)
+    }
+
     /// Settles the fee and takes the coins for it. With `None` the attempt has ended.
     fn make_order(&mut self, claim: &Arc<Claim>, mut draft: Draft, market: &Market) -> Option<Order> {
         let entry = self.pending.current(claim)?;
@@ -93,7 +113,9 @@ impl Engine {
         let (needs_coins, mut is_short) = (may_grow && draft.needs_coins(market, refusals), false);
         while needs_coins
             && let Offer::Pay(fee) = draft.offer(market, (coins.len().max(1), Amount::MAX_MONEY), refusals)
-            && (coins.is_empty() || fee > means(claim, &coins))
+            && (coins.is_empty()
+                || fee > means(claim, &coins)
+                || funded && self.wants_spare_coin(&draft, fee, &coins, market, refusals))
         {
             is_short = true;
             if !funded || coins.len() >= MAX_COINS {
@@ -139,7 +161,11 @@ impl Engine {
             Offer::Pay(fee) => {
                 entry.coins.clone_from(&coins);
                 entry.progress.enter(State::Sending);
-                let fee = varied(fee, means(claim, &coins).min(draft.bid.limit), draft.evicted_fee);
+                let returns =
+                    draft.evicted_fee.is_some() || entry.missed > 0 && draft.standing.paid.is_none();
+                let most = means(claim, &coins).min(draft.bid.limit);
+                let fee =
+                    if returns { varied(fee, most, draft.evicted_fee, self.tracker.height()) } else { fee };
                 return Some(Order {
                     claim: claim.clone(),
                     draft,

@@ -55,6 +55,7 @@ struct Peer {
     sending: Time,
     punishing: Time,
     quote: Quote,
+    height: u32,
 }
 
 /// The replicas that take turns at something.
@@ -133,7 +134,7 @@ impl Peers {
         } else if beat.height >= our_height {
             peer.able = Some(now);
         }
-        (peer.has_wallet, peer.quote) = (beat.has_wallet, beat.quote);
+        (peer.has_wallet, peer.quote, peer.height) = (beat.has_wallet, beat.quote, beat.height);
         if beat.sending {
             peer.sending = now;
         }
@@ -155,8 +156,9 @@ impl Peers {
 
     /// What the others make of the fee market. Those without a majority count too: the first to regain one
     /// would otherwise bid on its own estimate alone.
-    pub fn quotes(&self, now: Time) -> impl Iterator<Item = Quote> {
-        self.peers.iter().filter(move |peer| is_recent(peer.heard, now)).map(|peer| peer.quote)
+    /// Each comes with the height that it is for.
+    pub fn quotes(&self, now: Time) -> impl Iterator<Item = (Quote, u32)> {
+        self.peers.iter().filter(move |peer| is_recent(peer.heard, now)).map(|peer| (peer.quote, peer.height))
     }
 
     pub fn has_heard_a_majority_for(&self, span: Duration, now: Time) -> bool {

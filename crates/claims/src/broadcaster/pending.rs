@@ -43,6 +43,8 @@ pub(crate) struct Entry {
     pub(super) came_late: Option<bool>,
     /// Replacements that the node found underpaid, in a row.
     pub(super) refusals: u32,
+    /// What the last of them offered.
+    pub(super) refused_fee: Amount,
     pub(super) trouble: Option<Trouble>,
     /// The first and the last time, in a row, that this replica's share was too small for it.
     pub(super) ran_short: Option<(Time, Time)>,
@@ -54,6 +56,8 @@ pub(crate) struct Entry {
     pub(super) passed_over_at: Option<(Amount, FeeRate)>,
     /// It has lost its place in the mempool since the last block.
     pub(super) was_evicted: bool,
+    /// No rival has taken that place, so it is about to be sent again.
+    pub(super) is_coming_back: bool,
     /// What outbidding a rival, or paying for their commitment, would take from the fee wallet.
     pub(super) rival_price: Option<Amount>,
     /// Our anchor on a commitment of theirs whose mempool cluster had no room for a child, since the last block.
@@ -92,11 +96,13 @@ impl Entry {
             sat_out: 0,
             came_late: None,
             refusals: 0,
+            refused_fee: Amount::ZERO,
             trouble: None,
             ran_short: None,
             is_provisional: false,
             passed_over_at: None,
             was_evicted: false,
+            is_coming_back: false,
             rival_price: None,
             full_cluster: None,
             cannot_grow: false,
@@ -229,6 +235,10 @@ impl Pending {
             changed |= std::mem::replace(&mut entry.is_provisional, now) != now;
         }
         changed
+    }
+
+    pub fn split(&self) -> Option<&Claim> {
+        self.entries.get(&Key { channel: None, slot: Slot::Split }).map(|entry| &*entry.claim)
     }
 
     pub fn is_empty(&self) -> bool {

@@ -11,6 +11,7 @@ use quorum::{REPLICAS, Time};
 use signer::onchain::FeeCoin;
 
 use crate::alarm::Tally;
+use crate::broadcaster::attempts::SKIPS_BEFORE_OUTBIDDING_SPLIT;
 use crate::broadcaster::peers::Peers;
 use crate::broadcaster::pending::{Entry, Pending};
 use crate::broadcaster::shares::{Funding, Shares};
@@ -23,6 +24,8 @@ use crate::resolver::wallet::{Wallet, worth};
 /// What this replica is to do, until the next plan.
 #[derive(Default)]
 pub(crate) struct Plan {
+    /// Its bids hold only until the next block.
+    pub height: u32,
     /// The claims to attempt, most urgent first.
     pub queue: VecDeque<Key>,
     /// The coins that we may take, from the end.
@@ -66,7 +69,7 @@ impl Planner<'_> {
         let costs = owed.map(|entry| entry.claim.costs_to_wallet(self.height, going_rate));
         let [cost, doubled] = costs
             .fold([self.coming_cost, self.coming_cost * 2], |sum, each| [sum[0] + each[0], sum[1] + each[1]]);
-        let mut plan = Plan { cost, ..Plan::default() };
+        let mut plan = Plan { height: self.height, cost, ..Plan::default() };
         let mut shares = Shares::default();
         if ranked.iter().any(|entry| entry.claim.takes_coins()) {
             let held = ranked.iter().flat_map(|entry| &entry.coins).map(|coin| coin.outpoint).collect();
@@ -133,7 +136,24 @@ impl Planner<'_> {
         plan
     }
 
+    /// Whether a claim gets no further until the wallet's only coin has been split. Either it has no coin while blocks
+    /// pass the split over, or it has taken that coin, and cannot afford to outbid a split of ours that only miners have.
+    fn is_split_awaited(&self, ranked: &[&mut Entry]) -> bool {
+        let Some(split) = ranked.iter().find(|entry| entry.claim.key.channel.is_none()) else { return false };
+        let is_skipped = |entry: &Entry| {
+            let paid = entry.passed_over_at.map(|(_, rate)| rate);
+            entry.missed > SKIPS_BEFORE_OUTBIDDING_SPLIT
+                && self.market.block_took.is_some_and(|took| paid > Some(took))
+        };
+        let waits = |entry: &Entry| {
+            if entry.coins.is_empty() { entry.paid.is_none() && split.missed > 0 } else { is_skipped(entry) }
+        };
+        self.wallet.usable(false).next().is_none()
+            && ranked.iter().any(|entry| entry.claim.takes_coins() && waits(entry))
+    }
+
     fn set_bids(&self, ranked: &mut [&mut Entry], headroom: u64) {
+        let is_split_awaited = self.is_split_awaited(ranked);
         let bidders = ranked.iter_mut().map(|entry| {
             let deadline = entry.deadline(self.height);
             let came_late = *entry.came_late.get_or_insert(deadline <= self.height + 1);
@@ -141,9 +161,11 @@ impl Planner<'_> {
                 claim: &entry.claim,
                 deadline,
                 paid: entry.paid,
+                is_coming_back: entry.is_coming_back,
                 missed: entry.missed,
                 sat_out: entry.sat_out,
                 came_late,
+                holds_others_up: is_split_awaited && entry.claim.key.channel.is_none(),
             }
         });
         let bids = bids(&bidders.collect::<Vec<_>>(), self.market, self.height, headroom);

@@ -60,8 +60,9 @@ impl Engine {
         }
 
         // A penalty has too few blocks to wait for better evidence.
-        let may_be_pinned = draft.was_skipped
-            && matches!(sighting.spends.as_slice(), [only] if only.inputs.starts_with(&claim.outpoints))
+        let is_whole =
+            matches!(sighting.spends.as_slice(), [only] if only.inputs.starts_with(&claim.outpoints));
+        let may_be_pinned = (draft.was_skipped && is_whole || draft.was_skipped_and_dropped)
             && claim.outpoints.len() > 1
             && (claim.is_penalty
                 || claim.is_for_htlcs() && (market.last_block.is_some() || entry.missed >= BLIND_MISSES));

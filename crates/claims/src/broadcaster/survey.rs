@@ -27,6 +27,8 @@ pub(crate) struct Standing {
     pub has_rival: bool,
     /// Miners may lack what we paid for. A node tells no peer of the same bytes twice, so it takes a replacement.
     pub needs_announcing: bool,
+    /// If one transaction of ours pays for all of it and for nothing else: how many fee coins that has.
+    pub coins: Option<usize>,
 }
 
 /// A mempool transaction, and which of a claim's outputs it spends.
@@ -134,6 +136,7 @@ impl Standing {
         top_rate: None,
         has_rival: false,
         needs_announcing: false,
+        coins: None,
     };
 
     fn add(&mut self, entry: &MempoolEntry, is_ours: bool) {

@@ -65,7 +65,7 @@ impl Engine {
         entry.spends_nothing = false;
         match rejection.kind() {
             RejectionKind::ReplacementUnderpaid => {
-                entry.refusals += 1;
+                (entry.refusals, entry.refused_fee) = (entry.refusals + 1, payment.fee);
                 entry.retry_later(self.now);
             }
             RejectionKind::ClusterTooLarge if draft.their_anchor.is_some() => {

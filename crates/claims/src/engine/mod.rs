@@ -219,7 +219,10 @@ impl Engine {
 
     /// What bids rest on. `None` while nothing may be sent.
     pub(crate) fn market(&self) -> Option<Market> {
-        Some(self.gauge.agreed(&self.tracker.market(self.now)?, self.peers.quotes(self.now)))
+        let quotes = self.peers.quotes(self.now).map(|(quote, height)| {
+            if height < self.tracker.height() { self.gauge.superseded(quote) } else { quote }
+        });
+        Some(self.gauge.agreed(&self.tracker.market(self.now)?, quotes))
     }
 
     pub(crate) fn command(&mut self, command: Command) {

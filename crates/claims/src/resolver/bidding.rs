@@ -66,6 +66,8 @@ pub(crate) struct Urgency {
     pub headroom: u64,
     /// A penalty that gets one block at most, so no block can correct its bid in time.
     pub has_one_chance: bool,
+    /// A split of the wallet's only coin, which another claim is waiting for.
+    pub holds_others_up: bool,
 }
 
 /// A claim's part of a budget that it shares with the other claims on its channel's HTLCs.
@@ -200,6 +202,9 @@ fn rival_limit(claim: &Claim, urgency: &Urgency, opening_rate: FeeRate, going_ra
         fee_at(opening_rate, claim.weight).max(for_time).max(stake.at_risk(urgency.height, going_rate))
     } else if claim.is_for_htlcs() {
         Amount::MAX_MONEY
+    } else if urgency.holds_others_up {
+        // The claim that has its coin is not getting mined, and has climbed no further than this.
+        fee_at(scaled(opening_rate, 1000 * REACH), claim.weight)
     } else {
         // Another close ends the channel as well as ours would, and whatever spends a split's coin needs it more.
         stake.for_outbidding(urgency.height, going_rate)
@@ -342,6 +347,12 @@ impl Bid {
             // The rate has to rise too, and the new signatures may be a byte longer.
             if standing.needs_announcing {
                 replacing = replacing.max(standing.conflicts + standing.conflicts / 100);
+            }
+            // Each further coin has to be paid for at the old rate, or that would fall.
+            if let Some(fewer) = standing.coins.filter(|had| (1..coins).contains(had)) {
+                let (package, old_weight) = (standing.conflicts + claim.parent.fee, claim.weight_with(fewer));
+                let at_old_rate = less(package * weight.to_wu() / old_weight.to_wu(), claim.parent.fee);
+                replacing = replacing.max(at_old_rate + at_old_rate / 100);
             }
             // A large transaction can pay more than a small one in all, and still be worse for a miner.
             if let Some(rate) = standing.top_rate.filter(|_| standing.paid.is_none()) {

@@ -20,12 +20,16 @@ pub(crate) struct Bidder<'a> {
     pub deadline: u32,
     /// What it pays in the mempool.
     pub paid: Option<Amount>,
+    /// It has dropped out of the mempool, with no rival in its place.
+    pub is_coming_back: bool,
     /// The blocks in a row that left it there, and were not full of our own claims.
     pub missed: u32,
     /// Those of them that asked more than it paid, while it had time to go by the estimate.
     pub sat_out: u32,
     /// It had one block left, or none, when it first became possible.
     pub came_late: bool,
+    /// It is a split of the wallet's only coin, which another claim is waiting for.
+    pub holds_others_up: bool,
 }
 
 /// One for each of `ranked`, which has penalties first and is otherwise in order of deadline. `headroom` is the
@@ -74,7 +78,7 @@ fn urgencies(ranked: &[Bidder], height: u32, headroom: u64) -> Vec<Urgency> {
         slacks[place - 1] = slacks[place - 1].min(slacks[place]);
     }
     let urgency = |(bidder, slack): (&Bidder, i64)| {
-        let &Bidder { claim, missed, sat_out, came_late, .. } = bidder;
+        let &Bidder { claim, missed, sat_out, came_late, holds_others_up, .. } = bidder;
         Urgency {
             height,
             blocks_left: blocks_left(bidder),
@@ -83,6 +87,7 @@ fn urgencies(ranked: &[Bidder], height: u32, headroom: u64) -> Vec<Urgency> {
             sat_out,
             headroom,
             has_one_chance: claim.is_penalty && came_late && missed == 0 && backlog <= MOST_INSURED,
+            holds_others_up,
         }
     };
     ranked.iter().zip(slacks).map(urgency).collect()
@@ -95,7 +100,7 @@ fn urgencies(ranked: &[Bidder], height: u32, headroom: u64) -> Vec<Urgency> {
 /// nothing tells the two apart, so each keeps half. Were they all to confirm, they would pay no more than the whole.
 fn share_budget(members: &[(&Bidder, Bid)], height: u32) -> Vec<Allowance> {
     let paid = |bidder: &Bidder| bidder.paid.unwrap_or(Amount::ZERO);
-    let is_late = |bidder: &Bidder| bidder.missed > 0 && bidder.paid.is_some();
+    let is_late = |bidder: &Bidder| bidder.missed > 0 && (bidder.paid.is_some() || bidder.is_coming_back);
     let at_risk = |(bidder, bid): &(&Bidder, Bid)| bidder.claim.stake.at_risk(height, bid.going_rate);
     let kept = |(bidder, bid): &(&Bidder, Bid)| {
         let Claim { stake, .. } = bidder.claim;

@@ -241,6 +241,11 @@ impl Claim {
         !self.is_commitment() && !self.is_penalty && !self.stake.contested.is_empty()
     }
 
+    pub fn takes_revoked_htlcs(&self) -> bool {
+        let Recipe::Sweep { inputs, .. } = &self.recipe else { return false };
+        self.is_penalty && inputs.iter().any(|input| matches!(input.lock, Lock::Htlc(..)))
+    }
+
     /// Whether the fee wallet pays its fee.
     pub fn takes_coins(&self) -> bool {
         self.has_anchor || matches!(self.recipe, Recipe::Htlcs { .. })

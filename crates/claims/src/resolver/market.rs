@@ -41,6 +41,8 @@ pub(crate) struct Market {
     pub last_block: Option<FeeRate>,
     /// The same whatever the estimate, which lags a fall in rates too.
     pub block_took: Option<FeeRate>,
+    /// What each of the last [`RECENT_BLOCKS`] asked, or zero. No one miner sets it.
+    pub lasting: FeeRate,
     /// The least that gets into this replica's mempool.
     pub floor: FeeRate,
     /// What a replacement pays on its own size, on top of the fees that it replaces.
@@ -74,6 +76,7 @@ impl Market {
             has_estimate: answers.iter().any(Option::is_some),
             last_block: None,
             block_took: None,
+            lasting: FeeRate::ZERO,
             floor: mempool.floor,
             increment: mempool.replacement_increment,
         }
@@ -184,6 +187,13 @@ impl Gauge {
         }
     }
 
+    /// The quote of a replica that has yet to read our last block. A dear block before that one sets no fee.
+    pub fn superseded(&self, quote: Quote) -> Quote {
+        let newer = self.last_block.map_or(u64::MAX, FeeRate::to_sat_per_kwu);
+        let most = newer.max(quote.estimates.map_or(0, |rates| rates[0]));
+        Quote { last_block: quote.last_block.map(|rate| rate.min(most)), ..quote }
+    }
+
     /// The median of the replicas that have something to say.
     pub fn agreed(&self, node: &Market, others: impl Iterator<Item = Quote>) -> Market {
         let quotes: Vec<_> = others.chain([self.quote_of(node)]).collect();
@@ -203,7 +213,11 @@ impl Gauge {
                 FeeRate::ZERO
             }
         });
-        Market { estimates, has_estimate: known().next().is_some(), last_block, block_took, ..*node }
+        // The others vouch only for the last block, which is enough to keep a wild node out.
+        let lasting = last_block
+            .filter(|_| self.recent.len() == RECENT_BLOCKS)
+            .map_or(FeeRate::ZERO, |last| last.min(recent));
+        Market { estimates, has_estimate: known().next().is_some(), last_block, block_took, lasting, ..*node }
     }
 
     pub fn take_change(&mut self, agreed: Market) -> bool {

@@ -41,6 +41,7 @@ impl Price {
         };
         let (estimate, shown) = (market.estimate(target), market.going_rate(target));
         let cannot_wait = claim.is_penalty
+            || urgency.holds_others_up
             || claim.key.slot != Slot::Split && urgency.has_no_block_to_spare()
             || claim.stake.at_risk(height, shown) / weight >= shown;
         let at = |going_rate, next_block, is_priced_out| Self {
@@ -52,6 +53,10 @@ impl Price {
         };
         if cannot_wait && affords(shown) {
             return Self { heeds_block: true, ..at(shown, market.going_rate(1), false) };
+        }
+        // An HTLC is not left open for as long as an estimate lags a rise.
+        if claim.is_for_htlcs() && market.lasting > estimate && affords(market.lasting) {
+            return at(market.lasting, market.lasting.max(market.estimate(1)), cannot_wait);
         }
         // A bid that follows the blocks and still falls short gains nothing, and is paid when rates fall.
         let by_estimate = at(estimate, market.estimate(1), cannot_wait || !affords(estimate));

@@ -66,7 +66,7 @@ pub(super) struct LookUps {
     failing_since: Option<Time>,
     /// Why scans are failing. The first failure may be a pause's or an outage's, and a retry may take minutes.
     pub scan_failure: Option<String>,
-    last_scan_failed: bool,
+    scans_failing_since: Option<Time>,
     scanning: bool,
     scan_not_before: Time,
 }
@@ -85,7 +85,7 @@ impl LookUps {
     /// For when the node itself is away, which has an alarm of its own.
     pub fn excuse_failures(&mut self) {
         (self.failure, self.failing_since) = (None, None);
-        (self.scan_failure, self.last_scan_failed) = (None, false);
+        (self.scan_failure, self.scans_failing_since) = (None, None);
     }
 
     fn next_batch(&mut self, now: Time) -> Option<Batch> {
@@ -196,8 +196,12 @@ impl Engine {
     pub(crate) fn wallet_scanned(&mut self, era: u64, coins: Result<Vec<Coin>, Error>) {
         let look_ups = &mut self.tracker.look_ups;
         look_ups.scanning = false;
-        let failed_before = std::mem::replace(&mut look_ups.last_scan_failed, coins.is_err());
-        look_ups.scan_failure = coins.as_ref().err().filter(|_| failed_before).map(Error::to_string);
+        let since = look_ups.scans_failing_since;
+        let lasts = |error: &&Error| {
+            since.is_some_and(|since| error.is_refusal() || self.now >= since + PASSING_FAILURE)
+        };
+        look_ups.scan_failure = coins.as_ref().err().filter(lasts).map(Error::to_string);
+        look_ups.scans_failing_since = coins.is_err().then(|| since.unwrap_or(self.now));
         match coins {
             Ok(coins) if era == self.tracker.follower.era => {
                 for coin in self.wallet.add_scan(&coins, self.tracker.height()) {

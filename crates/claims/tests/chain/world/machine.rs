@@ -119,6 +119,7 @@ impl Machine {
             chain,
             is_read_only: self.is_read_only,
             is_scanning: self.is_scanning,
+            scans_time_out: self.node.scans_time_out,
             look_up_error: self.look_up_error,
             unfit: self.node.unfit.clone(),
             largest_look_up: self.node.largest_look_up,
