@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use channel::Direction::{Offered, Received};
-use channel::{ChannelId, Htlc};
-use quorum::{Condition, replicas};
+use channel::{ChannelId, Htlc, Invalid};
+use quorum::{Condition, Fact, Operation, Refusal, replicas};
 
-use crate::world::World;
+use crate::world::{World, payments::preimage};
 
 const SAT: u64 = 1_000_000;
 
@@ -146,4 +146,18 @@ fn a_late_htlc_is_claimed_when_its_forward_takes_the_place_of_a_twin() {
     world.carry(onward, &[twin]).unwrap();
     world.mine(5);
     assert!(world.is_closed(id));
+}
+
+#[test]
+fn the_preimage_of_a_trimmed_part_claims_the_other_parts() {
+    let mut world = World::new();
+    let [trimmed, other] = [world.open(), world.open()];
+    let commitment = world.carry(other, &[world.htlc(Received, 0, SAT, 25)]).unwrap();
+    let facts = vec![Fact::Preimage(preimage(0))];
+    let refusal = world.run(Operation::Facts { channel: trimmed, facts }).err();
+    assert_eq!(refusal, Some(Refusal::from(Invalid::UnknownPaymentHash).into()));
+    world.restart_all();
+    world.mine(12);
+    assert!(world.is_closed(other) && !world.is_sealed_anywhere(trimmed));
+    world.assert_coins_add_up(commitment.to_holder_sat + SAT);
 }

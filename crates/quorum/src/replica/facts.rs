@@ -59,13 +59,10 @@ impl Incoming {
             return core.answer_now(reply, Answer::Behind);
         }
         self.is_urgent |= set.has_preimage();
-        // The node saves a preimage before it settles with it, even one that the cluster has.
-        if core.hashes.has_late_htlcs() {
-            set.facts
-                .iter()
-                .filter_map(Fact::preimage)
-                .for_each(|settled| core.hashes.count_in(&settled.hash()));
-        }
+        set.facts
+            .iter()
+            .filter_map(Fact::preimage)
+            .for_each(|shown| core.hashes.note_settling(channel, shown));
         let mut offered = screen(core, reply, set);
         self.htlcs_searched += offered.htlcs_to_search();
         if self.htlcs_searched <= MAX_HTLCS_SEARCHED_IN_PLACE && !offered.needs_curve() {
@@ -152,6 +149,10 @@ fn conclude(core: &mut Core, Offered { reply, channel, trusted, facts, standing,
     }
     match &facts {
         Ok(_) if trusted => core.answer(reply, Answer::FactsSaved(standing)),
+        // Other channels may have kept a preimage that this one has no use for.
+        Err(unused @ Invalid::UnknownPaymentHash) if trusted => {
+            core.answer(reply, Answer::Refused(unused.clone().into()))
+        }
         Err(invalid) if trusted => core.answer_now(reply, Answer::Refused(invalid.clone().into())),
         _ => {
             core.trusted.want_soon(channel);

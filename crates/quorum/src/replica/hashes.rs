@@ -118,8 +118,7 @@ impl Hashes {
                 self.known.entry(hash).or_insert(Known { preimage, channels: 0, is_forwarded_again: false });
             known.channels += 1;
             if known.channels == 1 {
-                let others: Vec<_> = self.receivers(prefix(&hash)).filter(|id| *id != after.id).collect();
-                self.to_share.extend(others.into_iter().map(|id| (id, preimage)));
+                self.share(after.id, prefix(&hash), preimage);
             }
         }
         for hash in before.preimages().filter(|preimage| lacks(after, *preimage)).map(|gone| gone.hash()) {
@@ -132,8 +131,24 @@ impl Hashes {
         }
     }
 
+    /// The node shows a preimage before it settles with it, even one that the cluster has. The HTLC on that channel
+    /// may be trimmed, and settling it still gives the payer the preimage for every other part.
+    pub fn note_settling(&mut self, id: ChannelId, preimage: Preimage) {
+        let hash = preimage.hash();
+        if !self.known.contains_key(&hash) {
+            self.share(id, prefix(&hash), preimage);
+        } else if self.has_late_htlcs() {
+            self.count_in(&hash);
+        }
+    }
+
+    fn share(&mut self, from: ChannelId, hash: HashPrefix, preimage: Preimage) {
+        let others: Vec<_> = self.receivers(hash).filter(|id| *id != from).collect();
+        self.to_share.extend(others.into_iter().map(|id| (id, preimage)));
+    }
+
     /// Has every HTLC with this hash set its deadline: we may have paid for any of them.
-    pub fn count_in(&mut self, hash: &PaymentHash) {
+    fn count_in(&mut self, hash: &PaymentHash) {
         let channels: Vec<_> = self.receivers(prefix(hash)).filter(|id| self.late.contains_key(id)).collect();
         for id in channels {
             let late = self.late.entry(id).or_default();
@@ -145,7 +160,7 @@ impl Hashes {
         }
     }
 
-    pub fn has_late_htlcs(&self) -> bool {
+    fn has_late_htlcs(&self) -> bool {
         !self.late.is_empty()
     }
 }

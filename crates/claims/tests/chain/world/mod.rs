@@ -4,7 +4,7 @@ mod audit;
 mod channels;
 mod machine;
 mod moving;
-mod payments;
+pub mod payments;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
