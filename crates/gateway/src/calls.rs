@@ -16,6 +16,7 @@ use hyper::{
 };
 use hyper_util::service::TowerToHyperService;
 use tokio::{
+    runtime::Handle,
     sync::{OwnedSemaphorePermit, Semaphore},
     time::{Instant, timeout},
 };
@@ -54,6 +55,8 @@ pub(crate) struct Pool {
     bytes: Arc<Semaphore>,
     subscriptions: Arc<Semaphore>,
     decoding: Arc<Semaphore>,
+    /// Where a large request goes, so that it holds up no other call on its connection's thread.
+    workers: Handle,
 }
 
 /// One connection's allowance.
@@ -85,6 +88,7 @@ impl Pool {
             bytes: permits(SHARED_BYTES),
             subscriptions: permits(MAX_SUBSCRIPTIONS),
             decoding: permits(MAX_DECODING),
+            workers: Handle::current(),
         }
     }
 }
@@ -117,9 +121,9 @@ impl Caller {
             Ok(request) => request,
             Err(refusal) => return refusal.into_http(),
         };
-        // A cancelled call goes on in the writer, so it has to keep what it holds until then.
-        Uncancellable::new(async move {
-            let is_large = request.body().size_hint().lower() > LARGE_BYTES;
+        let is_large = request.body().size_hint().lower() > LARGE_BYTES;
+        let workers = is_large.then(|| call.caller.pool.workers.clone());
+        let answering = async move {
             let mut answer = pin!(maybe_done(TowerToHyperService::new(routes).call(request)));
             if is_large {
                 // The request is whole, so its first poll decodes it.
@@ -130,8 +134,13 @@ impl Caller {
             let Ok(response) = answer.take_output().expect("it has just ended");
             let hold = move |bytes| Bytes::from_owner(Unread { bytes, _call: call.clone() });
             response.map(|body| Body::new(body.map_frame(move |frame| frame.map_data(&hold))))
-        })
-        .await
+        };
+        // A cancelled call goes on in the writer, so it has to keep what it holds until then.
+        let Some(workers) = workers else { return Uncancellable::new(answering).await };
+        workers
+            .spawn(answering)
+            .await
+            .unwrap_or_else(|_| Status::unavailable("the gateway is stopping").into_http())
     }
 }
 

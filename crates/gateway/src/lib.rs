@@ -12,6 +12,7 @@ mod overtaken;
 mod replies;
 mod service;
 mod tenure;
+mod threads;
 mod turns;
 mod uncancellable;
 
@@ -76,6 +77,7 @@ pub async fn serve(
         .add_service(reflection().build_v1alpha()?.max_decoding_message_size(MAX_REFLECTION_BYTES))
         .prepare();
 
+    let threads = threads::Threads::start()?;
     let write = async {
         let connected = take_over(config, tenure).await?;
         if let Ok(writer) = writer.get_or_init(|| connected) {
@@ -89,7 +91,7 @@ pub async fn serve(
         std::future::pending().await
     };
     tokio::select! {
-        () = listener::serve(listener, credentials, routes) => Ok(()),
+        () = listener::serve(listener, credentials, routes, threads) => Ok(()),
         failure = write => failure,
     }
 }

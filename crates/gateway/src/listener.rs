@@ -24,6 +24,7 @@ use crate::{
     calls::{Caller, Pool},
     errors,
     overtaken::Moment,
+    threads::Threads,
 };
 
 /// Callers that have not shown the node's certificate.
@@ -43,12 +44,13 @@ struct Door {
     credentials: Credentials,
     routes: Routes,
     pool: Pool,
+    threads: Threads,
     /// Oldest first. Dropping a sender ends its connection.
     seated: Mutex<Vec<(Arc<Caller>, oneshot::Sender<Infallible>)>>,
 }
 
-pub(crate) async fn serve(listener: TcpListener, credentials: Credentials, routes: Routes) {
-    let door = Arc::new(Door { credentials, routes, pool: Pool::new(), seated: Mutex::default() });
+pub(crate) async fn serve(listener: TcpListener, credentials: Credentials, routes: Routes, threads: Threads) {
+    let door = Arc::new(Door { credentials, routes, pool: Pool::new(), threads, seated: Mutex::default() });
     let serve = move |socket, from: SocketAddr, newcomer| {
         let door = door.clone();
         async move {
@@ -83,8 +85,9 @@ impl Door {
                 }
             }
         };
+        let calls = self.threads.serve(stream, |stream| serve_calls(stream, caller, self.routes.clone()));
         tokio::select! {
-            ended = serve_calls(stream, caller, self.routes.clone()) => debug!(%from, ?ended, "its calls ended"),
+            ended = calls => debug!(%from, ?ended, "its calls ended"),
             _ = unseated => warn!(%from, "dropped a connection: the node has more than {MAX_CONNECTIONS}"),
             objection = distrusted => return Err(objection.into()),
         }

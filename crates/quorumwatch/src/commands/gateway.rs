@@ -12,8 +12,9 @@ use wire::ClientConfig;
 
 use crate::output::say;
 
-/// The allocator keeps freed memory for each thread, so the gateway's bound must not follow the number of cores.
-const MAX_THREADS: usize = 8;
+/// For handshakes and large requests. The allocator keeps freed memory for each thread, so the gateway's bound
+/// must not follow the number of cores.
+const MAX_THREADS: usize = 4;
 
 #[derive(clap::Args)]
 pub struct Args {
