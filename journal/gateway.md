@@ -19,13 +19,37 @@ replicas on it; median and range of three runs, in ms:
 | | p99 | 73.7 | -0.8 (-3.7 to 4.2) | 0.5 (0.3 to 3.6) |
 
 The guess was that one thread would win clearly, since a call passes through several tasks and none would have
-to wake another. It made no difference that these runs can show. The thread for each core stays: it is less
-code, and decoding a large update on it does not hold up other calls. With 966 HTLCs the signatures' own
+to wake another. It made no difference that these runs can show, though it did [later](#a-thread-for-each-connection). With 966 HTLCs the signatures' own
 spread hides the gateway, and 100 updates are too few for a p99. That load ran at 10 a second because 3,000
 of them would take some 180 cores of signature work.
 
 A first attempt on a machine with a load average over 100 gave a p99 that was 6 ms *better* through the
 gateway. That is why the benchmark prints each round.
+
+## A thread for each connection
+
+The aim was to add at most 0.3 ms to the p99 at 3,000 single calls a second, and it was missed. Each design below took turns of 2.5 s with the others, over 300 channels,
+on an idle 32-core virtual machine that also ran the replicas. The figures are the median of three runs, each of which gave the worse of its two turns. CPU and wake-ups come from
+the kernel's `schedstat`, for one update, and the first row includes the load's own threads.
+
+| design | p50, p99 in ms | µs of CPU | wake-ups |
+| --- | --- | --- | --- |
+| The Rust writer, with no gateway | 1.66, 3.12 | 412 | 5.8 |
+| A pool of eight threads, and a second task for each call | 3.10, 7.48 | 561 | 7.7 |
+| The second task only if the call is cancelled | 2.90, 6.81 | 553 | 7.7 |
+| That, on two threads | 2.34, 6.04 | 504 | 6.0 |
+| **That, on one thread** | 2.21, 5.11 | 433 | 4.4 |
+| One thread, which also reads the replicas' answers | 2.08, 5.08 | 333 | 1.4 |
+| One thread that never sleeps | 2.03, 4.62 | 556 | 3.8 |
+
+The guess was that the extra task mattered, but dropping it gained nothing beyond noise. The cost was the pool, which wakes a second thread whenever one task wakes
+another. So each connection now stays on one of four threads, and only requests over 16 KiB go to a pool, where decoding them holds up no other call.
+
+Reading the replicas on the same thread saves two thirds of the wake-ups that remain, but left the p99 where it was, and one run had 9.1. It would also put the whole
+gateway on one core. Spinning takes a core for half a millisecond. Neither was kept.
+
+Wake-ups in the gateway therefore do not explain the rest of the gap. The caller's own gRPC stack takes about 185 µs and 2.2 wake-ups for a call on this machine, so a call
+passes three more times through a thread that may be busy with another. The best design still adds 0.4 ms at the median. The target probably needs the writer in the node's process.
 
 ## 30,000 updates a second
 

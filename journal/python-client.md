@@ -22,7 +22,8 @@ loop. So `group_results` lets a result wait a millisecond or two for the others.
 but one stuck channel would then hold up the rest.
 
 With only 4,000 channels, each of the 40 busy ones gets 75 updates a second at the higher rate, and needs two round trips for each. That, and not the processor,
-bounds the last two rows.
+bounds the last two rows. Over 40,000 channels the chosen design saved 5,977 of 6,000 a second for 8 s, on 1.2 cores, with a p99 of 27 to 34 ms.
+At 3,000 a second its p50 was 6.6 and its p99 15.3 to 18.7. All of these runs came before the gateway had [a thread for each connection](gateway.md#a-thread-for-each-connection).
 
 ## Order and late requests
 
