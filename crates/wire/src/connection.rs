@@ -36,7 +36,7 @@ pub enum LinkError {
     #[error("cannot connect: {0}")]
     Unreachable(io::Error),
     /// One side did not accept the other's certificate or wire version.
-    #[error("TLS: {0}")]
+    #[error("{}", explain(.0))]
     Tls(#[from] rustls::Error),
     #[error(transparent)]
     Config(#[from] crate::ConfigError),
@@ -53,6 +53,17 @@ pub enum LinkError {
 impl From<io::Error> for LinkError {
     fn from(error: io::Error) -> Self {
         error.downcast().map_or_else(Self::Io, Self::Tls)
+    }
+}
+
+fn explain(error: &rustls::Error) -> String {
+    match error {
+        rustls::Error::NoApplicationProtocol
+        | rustls::Error::AlertReceived(rustls::AlertDescription::NoApplicationProtocol) => {
+            "it runs a release that shares no wire version with this one. The changelog has the upgrade steps"
+                .into()
+        }
+        other => format!("TLS: {other}"),
     }
 }
 

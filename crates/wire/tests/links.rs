@@ -156,7 +156,11 @@ async fn no_certificate_another_clusters_and_another_wire_version_are_refused() 
 
     let mut newer = config_of(&dir).await;
     newer.alpn_protocols = vec![[ALPN, b"0"].concat()];
-    assert_eq!(alert_for(newer).await, AlertDescription::NoApplicationProtocol);
+    let alert = alert_for(newer).await;
+    assert_eq!(alert, AlertDescription::NoApplicationProtocol);
+    assert!(
+        LinkError::Tls(rustls::Error::AlertReceived(alert)).to_string().contains("shares no wire version")
+    );
 }
 
 #[tokio::test]
