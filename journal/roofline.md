@@ -94,7 +94,31 @@ The machines were all about equally near, so the plain hash could not lose. The 
 Three changes had no switch, and were timed only together: a share that allocates nothing, lists that the core and the flusher use again, and one packet for all of a flush's answers.
 With reading ahead switched off, those brought the I/O thread from 1.12 times 0.2.0's cost, where the index of payment hashes had left it, to 1.07.
 
-RATE_SECTION
+## The rate
+
+The aim was 40,000 a second, and it is missed. At 30,000, on hosts where the yardstick itself barely kept its p99 under 25 ms:
+
+| 30,000/s | p99 | a later hour, with the hosts overloaded | kept |
+| --- | --- | --- | --- |
+| the floor, the yardstick | 6.2, 22 | 13, 64 | |
+| 0.2.0 | 467 | | |
+| new | 109 | 586 | |
+| workers at niceness 5, and later 8 | 199 | 1,014 | no |
+| the writer pauses twice as long | 305 | | no |
+| late duties go to a second replica under load too | | 802 | no |
+| six workers, not eight | | 822 | no |
+| a busier replica still gets duties | | 894 | no |
+
+A replica spends 172 to 192 µs on an update, against 177 to 211 in 0.2.0 and 147 in the yardstick. At 15,000 a second the five together spend 940, as 0.2.0 does, against the yardstick's 763.
+So the gain is in who waits for whom, and hardly in CPU.
+
+Two things are full. The cores are, with curve work and the tunnels. So is the I/O thread, at 21 to 33 µs an update, which was 99% of a core on the slowest host. Its profile is flat:
+
+| interrupts | copying | BLAKE3 | the index of payment hashes | the allocator |
+| --- | --- | --- | --- | --- |
+| 13% | 12% | 9% | 7% | 7% |
+
+A thread that decrypts, decodes and digests ahead of the lock is the next design, and is not built. It would move work between cores and save none, so it should help only where a core is idle.
 
 ## What failed
 
@@ -109,4 +133,5 @@ RATE_SECTION
 - I expected the check to be the last to arrive at 3,000 a second, as it had been. Once two are asked the third share is last, by 0.6 ms, and no choice of replica can help that.
 - The reported load is what replicas take in, not what is offered. Machines that something else overloads therefore look idle, and were asked for everything twice. The writer now also needs
   its own duties to be few.
+- Commit fd74f6b says that second requests were a tenth of the curve work under load. That was their budget. Counted, they were 4%.
 - The field library's `product` starts from 0, so the first build opened no channel. A test now compares each share with the library that earlier releases use.
