@@ -125,10 +125,12 @@ impl Planner<'_> {
             if is_due {
                 // Every replica checks every penalty after a block, and most are already on their way.
                 let can_wait = competes || entry.claim.is_penalty && entry.is_deputy;
-                due.push(((!entry.claim.is_penalty, can_wait), entry.claim.key));
+                // A premium that is due now goes before a first bid that has more blocks.
+                let urgency = (!entry.claim.is_penalty).then_some((bid.is_priced_out, deadline));
+                due.push(((urgency, can_wait), entry.claim.key));
             }
         }
-        // Signing thousands of claims takes seconds, so those that the next block would not take go first.
+        // Signing thousands of claims takes seconds. Among equals, those that the next block would not take go first.
         due.sort_by_key(|(rank, _)| *rank);
         plan.queue = due.into_iter().map(|(_, key)| key).collect();
         plan.yielding = yielding.concat();

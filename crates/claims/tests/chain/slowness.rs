@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use quorum::{Operation, replicas};
+use quorumwatch_claims::Reserve;
 
 use crate::cheats::revoked;
-use crate::world::World;
+use crate::world::{Sent, World};
 
 fn slow_disks(world: &mut World, flush_ms: u64) {
     world.machines.iter_mut().for_each(|machine| machine.flush_time = Duration::from_millis(flush_ms));
@@ -92,4 +93,33 @@ fn a_watcher_that_has_stopped_shows_in_its_replicas_status() {
     world.machine(0).is_paused = true;
     world.wait(5000);
     assert!(world.full_status(0).vitals.watcher_silent_ms >= 5000);
+}
+
+#[test]
+fn an_urgent_close_is_raised_before_a_backlog_of_relaxed_ones_is_sent() {
+    for rate in [54, 62] {
+        let mut world = World::with_wallet(&[Reserve::COIN_SAT; 300]);
+        let (urgent, relaxed) = (world.open_many(5), world.open_many(100));
+        world.set_fees(50, 10);
+        world.close(&urgent, 2);
+        world.wait(5000);
+        let sent_before = world.sent.len();
+
+        // Both are due when the nodes are back. The urgent ones may lack only their premium.
+        world.machines.iter_mut().for_each(|machine| machine.reaches_chain = false);
+        world.close(&relaxed, 6);
+        world.set_fees(rate, 10);
+        world.wait(5000);
+        world.machines.iter_mut().for_each(|machine| machine.reaches_chain = true);
+        world.wait(10_000);
+
+        let fundings: Vec<_> = urgent.iter().map(|&id| world.funding(id)).collect();
+        let is_urgent = |sent: &Sent| fundings.contains(&sent.package[0].input[0].previous_output);
+        let sent = &world.sent[sent_before..];
+        assert!(sent.iter().filter(|sent| is_urgent(sent)).count() >= urgent.len(), "{rate}");
+        for replica in replicas() {
+            let own = sent.iter().filter(|sent| sent.by == replica);
+            assert!(own.map(|sent| !is_urgent(sent)).is_sorted(), "{rate}, replica {replica}");
+        }
+    }
 }
