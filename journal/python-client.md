@@ -25,6 +25,10 @@ With only 4,000 channels, each of the 40 busy ones gets 75 updates a second at t
 bounds the last two rows. Over 40,000 channels the chosen design saved 5,977 of 6,000 a second for 8 s, on 1.2 cores, with a p99 of 27 to 34 ms.
 At 3,000 a second its p50 was 6.6 and its p99 15.3 to 18.7. All of these runs came before the gateway had [a thread for each connection](gateway.md#a-thread-for-each-connection).
 
+So the aim of 15 ms was missed in those runs. `py-spy --gil`, on a busy machine, put 37% of the samples in `grpc.aio`'s calls, 27% in this package and 14% in the event loop.
+The likely tail is a busy channel's update that waits behind that channel's last request, which doubles its wait. A longer gap between batches saves CPU and lengthens the wait.
+One long stream in both directions would save the cost of starting a call, and has not been tried.
+
 ## Order and late requests
 
 A batch's items are in no order, so the writer keeps one request of a channel with the gateway at a time. A queue in the client is also a new place for a request
