@@ -72,6 +72,7 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | --- | --- | --- |
 | [ldk](ldk.md) | The signer keeps an outbox, and refuses a revocation that skipped it | Without the outbox, payments stuck after 66 of 200 |
 | [ldk-store](ldk-store.md) | The cluster is the node's store, and takes only the manager's changed bytes | 6,900 bytes a commit, against 3,240,000. Twice LDK's speed was missed |
+| [fleet](fleet.md) | Forty LDK routers, each with its own cluster, on five shared machines | 750 payments a second, at 24 KB of log each against 220. The hop's and the cluster's waits were missed |
 | [ldk-faults](ldk-faults.md) | Only the persister vouches for a monitor, a move is marked and locks the old store, and LDK's races are kept out of the store | A storm of kills, lies and openings found four more faults |
 | [gateway](gateway.md) | Other languages get the Rust writer behind gRPC | The hop adds 0.5 ms at the median. Batches carry 29,900 updates a second, against 22,800 |
 | [python-client](python-client.md) | An asyncio writer batches by itself, and the gateway groups its results | At 3,000 updates a second the p99 fell from 414 to 27 ms, over 4,000 channels |

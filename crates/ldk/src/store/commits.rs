@@ -223,7 +223,7 @@ impl Cut<'_> {
 }
 
 impl Writer for Cut<'_> {
-    /// LDK calls this some 300 times for each channel, mostly with a few bytes whose number the compiler knows.
+    /// LDK calls this for each field of each channel, mostly with a few bytes whose number the compiler knows.
     #[inline(always)]
     fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
         if self.taken.is_none() {

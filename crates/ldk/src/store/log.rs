@@ -24,7 +24,7 @@ const KEY_BYTES: usize = 400;
 /// A shorter log is not worth a snapshot.
 const SHORT_LOG_BYTES: usize = if cfg!(test) { 64 << 10 } else { 4 << 20 };
 
-/// A start replays this much in about a tenth of a second.
+/// Some 5,000 commits. A standby has to read and replay them all.
 const LONG_LOG_BYTES: usize = 8 * SHORT_LOG_BYTES;
 
 /// Both namespaces and the key, with a slash after each namespace.
