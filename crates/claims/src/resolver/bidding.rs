@@ -255,7 +255,7 @@ impl Bid {
             opening_rate,
             going_rate,
             limit: allowance
-                .map_or(price.limit(claim, market, height, opening_rate), |allowance| allowance.limit),
+                .map_or(price.limit(claim, market, &urgency, opening_rate), |allowance| allowance.limit),
             rival_limit: rival_limit(claim, &urgency, opening_rate, going_rate),
             is_priced_out: is_priced_out && (claim.has_anchor || !claim.is_commitment()),
             heeds_block,
@@ -336,9 +336,13 @@ impl Bid {
             && claim.is_for_htlcs()
             && !claim.takes_coins()
             && standing.conflicts <= fee_at(self.going_rate, claim.weight) * 2;
+        // A further coin would have to be paid for at the whole rate, so those at hand keep room to announce it again.
+        let to_confirm = less(just_above(self.going_rate, claim.weight_with(coins)), claim.parent.fee);
+        let keeps_room = coins > 0 && !claim.stake.contested.is_empty();
+        let usable = if keeps_room { (limit - limit / 20).max(to_confirm) } else { limit };
         let (weight, limit) =
             (claim.weight_with(coins), if is_last_resort { limit } else { limit.min(self.limit) });
-        let wanted = self.fee(claim, coins).min(limit);
+        let wanted = self.fee(claim, coins).min(limit).min(usable);
         // A commitment with no coins goes out alone.
         let relayed = if claim.is_commitment() && coins == 0 { claim.parent.weight } else { weight };
         let mut least = fee_at(market.floor, relayed).checked_sub(claim.parent.fee).unwrap_or(Amount::ZERO);

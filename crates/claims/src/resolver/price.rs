@@ -68,12 +68,12 @@ impl Price {
         }
     }
 
-    pub fn limit(&self, claim: &Claim, market: &Market, height: u32, opening_rate: FeeRate) -> Amount {
+    pub fn limit(&self, claim: &Claim, market: &Market, urgency: &Urgency, opening_rate: FeeRate) -> Amount {
         // An HTLC is not given up for what a stale estimate says that its later transactions will cost.
         let for_later = market
             .block_took
-            .filter(|_| self.is_priced_out)
+            .filter(|_| self.is_priced_out || claim.is_for_htlcs() && urgency.missed > 0)
             .map_or(self.going_rate, |took| took.min(self.going_rate));
-        if self.waits { Amount::ZERO } else { claim.limit(height, opening_rate, for_later) }
+        if self.waits { Amount::ZERO } else { claim.limit(urgency.height, opening_rate, for_later) }
     }
 }

@@ -129,3 +129,21 @@ fn a_dear_block_sets_no_fee_once_a_replica_has_read_the_next() {
     world.mine(2);
     assert!(is_taken(&world, closed.targets[0].outpoint) && world.fees_and_anchors().0 < 20_000);
 }
+
+/// At some of these rates the fee comes to nearly all that its coins hold, and one more coin would pass the budget.
+#[test]
+fn a_claim_that_nearly_uses_up_its_coins_can_still_be_announced_again() {
+    for sat_vb in (810..900).step_by(15) {
+        let mut world = with_coins(NodeSettings { estimate_lag: 144, ..OWN_NODE });
+        let closed = closed(&mut world, Close::Ours, Offered, &[900_000]);
+        let target = closed.targets[0];
+        world.leap(closed.expiry - world.height());
+        (0..5).for_each(|_| ignore_us(&mut world));
+        world.set_fees(sat_vb, 1);
+        world.mine(1);
+        world.set_fees(2, 1);
+        knock_out(&mut world, target, 2_000_000, &[Place::Miner]);
+        world.mine(3);
+        assert!(is_taken(&world, target.outpoint), "{sat_vb}");
+    }
+}
