@@ -1,11 +1,11 @@
-# The brief's load from real nodes
+# The load of 40,000 channels, from real nodes
 
 The manual is [docs/fleet.md](../docs/fleet.md), and today's figures are in [docs/performance.md](../docs/performance.md#a-fleet-of-ldk-routers).
 
 ## The problem
 
-Every figure of speed came from a player that stands in for a node. One real LDK node with 40,000 channels made 26 payments a second, because LDK encodes its whole manager for each commit. We took the brief's
-load to be 750 payments a second, which is 4,500 steps, and tried 40 routers of 1,000 channels, each with its own cluster, on five shared machines.
+Every figure of speed came from a player that stands in for a node. One real LDK node with 40,000 channels made 26 payments a second, because LDK encodes its whole manager for each commit. We took the load
+of that many channels to be 750 payments a second, which is 4,500 steps, and tried 40 routers of 1,000 channels, each with its own cluster, on five shared machines.
 
 | aim | result | |
 | --- | --- | --- |
