@@ -77,6 +77,19 @@ Five replicas took over stores that 0.2.0 had aged, beside 3,000 updates a secon
 
 The longest waits were 3 to 45 s in these runs, and 25 s in a control with 43 files.
 
+Two more runs had a 32-core machine to themselves, but four clusters on it at once, which used 20 cores on average. That was a mistake: even the young cluster had a p99 of 345 and 428 ms, and waits up to 1.2 s. So no ratio to a quiet run is known. Waits are in ms.
+
+| cluster | first run | second run |
+| --- | --- | --- |
+| young, on tmpfs: p99; longest wait | 428; 1,156 | 345; 1,197 |
+| the 60 s after 12 channels of 15 million updates are pruned, on disk and during the move from 0.2.0's table: p99; longest wait | 286; 1,045 | 215; 705 |
+| its history by then, from about 8,850 MB | 194 MB | 4,899 MB |
+| a penalty after 15 million updates | 0.12 s | 0.13 s |
+| replacing a replica with 31 million HTLCs, on tmpfs; longest wait | 27.8 s; 140 | 30.9 s; 325 |
+| from a crash to ready with that history; with a young store | 1.4 s; 1.8 s | 1.3 s; 2.2 s |
+
+The cluster with 81,000 files did not finish within the 140 s that each was given, so a restart in the middle of such a move is not timed.
+
 ## Penalties
 
 | option | verdict |
@@ -99,6 +112,6 @@ A row is therefore no longer the same on every replica during an upgrade. Either
 ## Missed
 
 - **30 bytes for an HTLC.** That needs the hash's RIPEMD-160 in place of the hash, and a replica of 0.2.0 can take only whole hashes. It can be done once no such peer is left, with a new kind of row on the wire. A page's flags have room to say so.
-- **Replacing a replica at 80% of the disk's rate.** Copying is as it was. Rows go as pages of 16,384 HTLCs, one request to a peer at a time, and each page passes through the log and the young table. In a profile on a crowded machine no thread was busy: the taker's I/O thread ran 18% of the time and its flusher 9%. So the round trips are the limit. Sending archive pages as they lie would remove both, and needs a new request.
+- **Replacing a replica at 80% of the disk's rate.** Copying is as it was, at about a million HTLCs or 37 MB a second. Rows go as pages of 16,384 HTLCs, one request to a peer at a time, and each page passes through the log and the young table. In a profile on a crowded machine no thread was busy: the taker's I/O thread ran 18% of the time and its flusher 9%. So the round trips are the limit. Sending archive pages as they lie would remove both, and needs a new request.
 - **Values that do not grow in the replicas' memory.** Nothing was done. An LDK node's monitors still take 245 bytes a payment there.
 - **A resolved HTLC in the history of 0.2.0** still costs a penalty a read of every row during which it was pending.
