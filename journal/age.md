@@ -51,7 +51,7 @@ The young table is the old one with its merges taken out. So its salvage stays a
 | CPU for an HTLC | 27.9 µs | 7.7 µs | 2.6 µs |
 | longest merge or move | 26 s | 52 s | 5.0 s |
 
-The merged table's writes grow until its first level is full, at 2 GB or 12 GB, and each further level adds to them. Its first run was stopped early. With a file for each channel, 64.8 million HTLCs cost 153 bytes and 2.6 µs each, as 16 million did. Opening took 0.2 to 0.4 s throughout, but for 1.0 s the first time. Pruning 10,000 of the channels then took 4.9 s in the background and 12 ms of a checkpoint, and gave back 618 of 2,363 MB.
+The merged table's writes grow until its first level is full, at 2 GB or 12 GB, and each further level adds to them. Its first run was stopped early. Its second reached 805 bytes at 64.8 million HTLCs, and pruning 10,000 channels then gave back nothing at once, since no file lay within one channel. With a file for each channel, 64.8 million HTLCs cost 153 bytes and 2.6 µs each, as 16 million did. Opening took 0.2 to 0.4 s throughout, but for 1.0 s the first time. Pruning 10,000 of the channels then took 4.9 s in the background and 12 ms of a checkpoint, and gave back 618 of 2,363 MB.
 
 That is six hours at 3,000 HTLCs a second. **Anything said of 15 TB is extrapolated.** The store then has the same shape: 40,000 files, the same catalog and the same young table. Only the files are longer, which adds one read to a bisection for each doubling.
 
