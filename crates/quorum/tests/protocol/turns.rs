@@ -8,6 +8,7 @@ use quorumwatch_quorum::*;
 use crate::bench::*;
 
 const FIRST: u64 = 1000;
+const PAGE_ID: u64 = 7;
 const PEER: Address = Address::Replica(1);
 
 fn add_tombstones(disk: &mut Disk, count: usize) {
@@ -32,7 +33,7 @@ fn ask_for_page(bench: &mut Bench) {
     let scope = Scope::From(RecordId::default());
     let body = Body::Request(Request::Page { scope, rejoined: Box::default(), readmit: false });
     let head = Head { vector: bench.disks[1].image.meta.vector, ..HEAD };
-    receive(bench, 0, PEER, Message { id: 7, head, body });
+    receive(bench, 0, PEER, Message { id: PAGE_ID, head, body });
 }
 
 /// Plays one replica's turns until it asks for no more, and gives each one's writes and messages.
@@ -96,6 +97,30 @@ fn a_page_claims_nothing_that_became_true_while_it_was_listed() {
     );
     let [page] = &pages_in(turns(&mut bench, 0))[..] else { panic!("not one page") };
     assert_eq!((page.promised, bench.replicas[0].as_ref().unwrap().image().meta.promised), (promised, later));
+}
+
+#[test]
+fn a_page_that_was_begun_during_a_rejoin_stays_doubted() {
+    let mut bench = Bench::new();
+    bench.kill(0);
+    // A rejoining replica has long turns, and its page must outlast the rejoin.
+    add_tombstones(&mut bench.disks[0], 8 * SCAN_CHANNELS);
+    bench.start(0, Condition::Unproven);
+    bench.pass_only(|_, to, message| {
+        to != Address::Replica(0) || !matches!(message.body, Body::Answer(Answer::Page(_)))
+    });
+    bench.wait(100);
+    ask_for_page(&mut bench);
+    // The page waits for a job that never comes, while the rejoin ends.
+    drop(bench.replicas[0].as_mut().unwrap().take_effects());
+    bench.pass_only(|_, _, message| message.id != PAGE_ID);
+    bench.deliver_held();
+    bench.wait_until(|bench| bench.status(0).trust == Trust::Trusted);
+    assert!(bench.held.is_empty());
+    bench.wait_until(|bench| !bench.held.is_empty());
+    let held = bench.held.drain(..).map(|(_, _, message)| message).collect();
+    let [page] = &pages_in(vec![(0, held)])[..] else { panic!("not one page") };
+    assert!(page.doubted && page.is_rejoining);
 }
 
 #[test]
