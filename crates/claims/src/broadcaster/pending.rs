@@ -58,6 +58,8 @@ pub(crate) struct Entry {
     pub(super) was_evicted: bool,
     /// No rival has taken that place, so it is about to be sent again.
     pub(super) is_coming_back: bool,
+    /// Its last attempt could not get it into the mempool.
+    pub(super) was_blocked: bool,
     /// What outbidding a rival, or paying for their commitment, would take from the fee wallet.
     pub(super) rival_price: Option<Amount>,
     /// Our anchor on a commitment of theirs whose mempool cluster had no room for a child, since the last block.
@@ -103,6 +105,7 @@ impl Entry {
             passed_over_at: None,
             was_evicted: false,
             is_coming_back: false,
+            was_blocked: false,
             rival_price: None,
             full_cluster: None,
             cannot_grow: false,
@@ -122,6 +125,7 @@ impl Entry {
 
     /// Ends an attempt that leaves nothing to do for now.
     pub fn rest(&mut self, state: State) {
+        self.was_blocked = matches!(state, State::Blocked(_));
         self.progress.enter(state);
         (self.refusals, self.ran_short) = (0, None);
     }

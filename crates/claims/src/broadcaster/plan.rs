@@ -73,9 +73,10 @@ impl Planner<'_> {
         let mut shares = Shares::default();
         if ranked.iter().any(|entry| entry.claim.takes_coins()) {
             let held = ranked.iter().flat_map(|entry| &entry.coins).map(|coin| coin.outpoint).collect();
-            // A split that blocks pass over is of no use to the claims that wait for its coins.
-            let is_split_stuck =
-                ranked.iter().any(|entry| entry.claim.key.channel.is_none() && entry.missed > 0);
+            // A split that blocks pass over, or that cannot get in, is of no use to the claims that wait for its coins.
+            let is_split_stuck = ranked
+                .iter()
+                .any(|entry| entry.claim.key.channel.is_none() && (entry.missed > 0 || entry.was_blocked));
             shares = Shares::deal(self.wallet, is_split_stuck, &held, spenders, going_rate);
         }
         self.set_bids(&mut ranked, headroom(shares.worth(), cost, doubled));

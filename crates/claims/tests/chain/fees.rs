@@ -161,6 +161,32 @@ fn a_coin_that_only_a_leftover_child_spends_pays_for_the_htlc() {
     }
 }
 
+/// The split never gets into the mempool, since it does not outbid whatever spends its coin.
+#[test]
+fn a_lone_coin_that_a_leftover_child_keeps_from_being_split_pays_for_the_htlc() {
+    let mut world = World::with_wallet(&[1_000_000]);
+    let (id, expiry) = (world.open(), world.height() + 19);
+    world.set_fees(900, 1);
+    world.update_with(id, 0, 0, holding(4_000_000, &[htlc(Received, 0, 3_000_000, expiry)]));
+    world.save_facts(id, vec![quorum::Fact::Preimage(preimage(0))]);
+    world.wait(8_000);
+    world.mine(1);
+    world.close(&[id], 4);
+    world.wait(8_000);
+    let package =
+        world.sent.iter().rev().map(|sent| sent.package.clone()).find(|sent| sent.len() == 2).unwrap();
+    quorum::replicas().for_each(|replica| world.kill(replica));
+    world.set_fees(5_000, 1);
+    world.give_to_miner([package[0].clone()]);
+    world.chain.mine();
+    assert!(world.is_closed(id) && world.chain.mempool_entry(package[1].compute_txid()).is_some());
+    world.set_fees(900, 1);
+    world.restart_all();
+    world.wait(10_000);
+    let vout = package[0].output.iter().position(|output| output.value.to_sat() == 3_000_000).unwrap();
+    assert!(world.chain.mempool_spender(OutPoint::new(package[0].compute_txid(), vout as u32)).is_some());
+}
+
 /// Past 800 sat/vB the split is over its budget.
 #[test]
 fn a_coin_that_is_stuck_in_its_split_pays_for_a_close() {
