@@ -7,7 +7,7 @@ use quorum::{Answer, Body, Request};
 use crate::cluster::{Channel, Cluster};
 
 #[tokio::test]
-async fn a_burst_of_lists_gets_a_few_pages_and_refusals() {
+async fn a_burst_of_lists_gets_one_page_and_refusals() {
     let cluster = Cluster::running().await;
     let mut operator = cluster.raw("operator").await;
     for id in 1..=64 {
@@ -15,8 +15,8 @@ async fn a_burst_of_lists_gets_a_few_pages_and_refusals() {
     }
     let answers = operator.answers::<64>().await;
     let count = |is: fn(&Answer) -> bool| answers.iter().filter(|answer| is(answer)).count();
-    assert_eq!(count(|answer| matches!(answer, Answer::List(_))), 8);
-    assert_eq!(count(|answer| matches!(answer, Answer::Refused(Refusal::Overloaded))), 56);
+    assert_eq!(count(|answer| matches!(answer, Answer::List(_))), 1);
+    assert_eq!(count(|answer| matches!(answer, Answer::Refused(Refusal::Overloaded))), 63);
 }
 
 #[tokio::test]
