@@ -93,17 +93,20 @@ impl Replicas {
         if let Some(bytes) = written_to(self.device) {
             self.written.note(Metric::Written, self.machine, bytes);
         }
+        let (mut memory, mut all_values) = (0, 0);
         for Replica { process, metrics, meters: [cpu, logged] } in &mut self.all {
             ensure!(process.is_alive(), "a replica has stopped. {}", ended(process));
             let usage = process.usage();
             cpu.note(Metric::ReplicaCpu, self.machine, usage.cpu.as_micros() as u64);
-            samples::note(Metric::ReplicaMemory, self.machine, usage.rss_max_bytes);
+            memory += usage.rss_max_bytes;
             // It fails while the replica starts.
             if let Ok([flushed, values]) = scrape(*metrics, ["flushed_bytes_total", "value_bytes"]) {
                 logged.note(Metric::Logged, self.machine, flushed);
-                samples::note(Metric::Values, self.machine, values);
+                all_values += values;
             }
         }
+        samples::note(Metric::ReplicaMemory, self.machine, memory);
+        samples::note(Metric::Values, self.machine, all_values);
         Ok(())
     }
 }

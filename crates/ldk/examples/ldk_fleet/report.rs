@@ -66,12 +66,11 @@ impl<'a> Period<'a> {
         wanted.flat_map(|(_, values)| values).copied().collect()
     }
 
-    /// The largest of the sums for each source, or for each source and second.
-    fn most(&self, metric: Metric, by_second: bool) -> f64 {
+    /// The largest of the sums for each source.
+    fn most(&self, metric: Metric) -> f64 {
         let mut sums = BTreeMap::<_, u64>::new();
         for (label, values) in self.samples.iter().filter(|(label, _)| label.metric == metric) {
-            *sums.entry((label.source, by_second.then_some(label.second))).or_default() +=
-                values.iter().sum::<u64>();
+            *sums.entry(label.source).or_default() += values.iter().sum::<u64>();
         }
         sums.into_values().max().unwrap_or(0) as f64
     }
@@ -93,8 +92,8 @@ impl<'a> Period<'a> {
         ] {
             self.print_times(name, self.values(metric, |router| !killed.contains(&router)));
         }
-        let per_second = |metric| self.most(metric, false) / self.seconds / 1e6;
-        let peak_mb = |metric| self.most(metric, true) / 1e6;
+        let per_second = |metric| self.most(metric) / self.seconds / 1e6;
+        let peak_mb = |metric| self.values(metric, |_| true).into_iter().max().unwrap_or(0) as f64 / 1e6;
         println!(
             "  The busiest router: {:.2} cores, {:.0} MB of memory.",
             per_second(Metric::RouterCpu),
@@ -103,7 +102,7 @@ impl<'a> Period<'a> {
         println!(
             "  The busiest replicas' machine: {:.1} KB logged for a payment, {:.1} MB/s written to disk, {:.2} cores, \
              {:.0} MB of memory, {:.0} MB of the routers' values.",
-            self.most(Metric::Logged, false) / count / 1e3,
+            self.most(Metric::Logged) / count / 1e3,
             per_second(Metric::Written),
             per_second(Metric::ReplicaCpu),
             peak_mb(Metric::ReplicaMemory),
