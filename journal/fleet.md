@@ -10,12 +10,12 @@ of that many channels to be 750 payments a second, which is 4,500 steps, and tri
 | aim | result | |
 | --- | --- | --- |
 | 750 payments a second, all checked | 746 to 751 | met |
-| 25 KB logged for a payment, and 80 MB/s of disk writes | 20 to 24 KB, and 55 to 59 MB/s | met |
+| 25 KB logged for a payment, and 80 MB/s of disk writes | 20 to 24 KB, and 54 to 78 MB/s | met, but a lone router reached 27 KB after some minutes |
 | no close and no loss with a zone down and five routers killed | none in three runs | met |
 | the cluster's p99 under 15 ms | 27 to 38 for steps, 24 to 31 for commits | missed |
 | a hop's p50 of 40 ms and p99 of 100 | 152 to 173, and 319 to 361 | missed |
 | in that fault, waits under 50 ms and standbys within 3 s | 217 to 390 ms at most, and 3.2 to 6.6 s | missed |
-| no drift in 30 minutes | only shorter runs were made | not shown |
+| no drift in 30 minutes | in 270 s the waits held and memory grew; one router alone ran for 21 minutes | not shown |
 
 ## Bytes
 
@@ -34,6 +34,7 @@ Each helps twice, since a lighter entry also puts the next snapshot off. None mo
 - LZ4 is the only one that needs a new format.
 - A longer log would have cut the largest store from 1.5 GiB to 1 GiB, so it stops at 32 MiB, and a large store keeps the old rule.
 - Finer deltas cut a value into more spans at a start, and each delta visits every span. So the replay joins them whenever there are 4,096.
+- The bytes grow with age. In 21 minutes a lone router went from 24 to 27 KB, while its store grew. It also makes twice as many commits for each payment as a router in the fleet, whose commits are slower and so larger.
 - Not tried: writing over obsolete entries in place of erasing them, which would save one put for each commit.
 
 ## The hop
@@ -46,6 +47,7 @@ Payments also queue on the busy channels.
 | --- | --- | --- | --- |
 | 100 channels, one machine, a single run of 10 s | 0.7 | 1.2 | 14 |
 | 1,000 channels, one machine, before the loop's order was mended | 6.1 | 2.1 | 61 |
+| the same after that, on a busy machine, in a single run | 6.4 | not noted | 52 |
 | 1,000 channels, separate machines, with 8 routers on 8 virtual cores | 10 | 12 | 155 |
 
 The next table is from one run on separate machines, in which each of five machines had one router of each variant. One of those hosts was losing 40% of its time, so only the medians mean much.
