@@ -70,7 +70,16 @@ impl Oracle {
         let unrevoked = theirs.filter(|theirs| !self.shown_revocations.contains(&(id, theirs.number)));
         let htlcs = unrevoked.chain([&state.holder.as_ref()?.commitment]).flat_map(|any| any.htlcs.iter());
         let has_preimage = |hash| self.holds_preimage(id, hash);
-        htlcs.filter_map(|htlc| due(htlc, has_preimage)).min()
+        // A node that has forgotten a step signs its payments again with other expiries. Such an HTLC may have come
+        // after its preimage, and then sets no deadline.
+        let is_signed_again = |htlc: &Htlc| {
+            let mut earlier = truth.saved.iter().flat_map(|state| state.live_htlcs());
+            htlc.direction == Direction::Received
+                && earlier
+                    .find(|first| first.payment_hash == htlc.payment_hash)
+                    .is_some_and(|first| first != htlc)
+        };
+        htlcs.filter(|htlc| !is_signed_again(htlc)).filter_map(|htlc| due(htlc, has_preimage)).min()
     }
 
     /// Whether the record keeps an HTLC's deadline only for want of a saved update's receipt.
