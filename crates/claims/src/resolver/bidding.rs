@@ -340,8 +340,14 @@ impl Bid {
         let to_confirm = less(just_above(self.going_rate, claim.weight_with(coins)), claim.parent.fee);
         let keeps_room = coins > 0 && !claim.stake.contested.is_empty();
         let usable = if keeps_room { (limit - limit / 20).max(to_confirm) } else { limit };
-        let (weight, limit) =
-            (claim.weight_with(coins), if is_last_resort { limit } else { limit.min(self.limit) });
+        // A commitment that miners never hear of again loses all of its HTLCs. A tenth of them lasts until they expire.
+        let to_announce = if standing.needs_announcing && claim.is_commitment() {
+            claim.stake.contested_value() / 10
+        } else {
+            Amount::ZERO
+        };
+        let limit = if is_last_resort { limit } else { limit.min(self.limit + to_announce) };
+        let weight = claim.weight_with(coins);
         let wanted = self.fee(claim, coins).min(limit).min(usable);
         // A commitment with no coins goes out alone.
         let relayed = if claim.is_commitment() && coins == 0 { claim.parent.weight } else { weight };

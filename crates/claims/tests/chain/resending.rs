@@ -8,7 +8,7 @@ use quorum::{Fact, replicas};
 use quorumwatch_claims::Reserve;
 use simchain::{Chain, NodeSettings, Place};
 
-use crate::budgets::preimage;
+use crate::budgets::{holding, htlc, preimage};
 use crate::cheats::in_turn;
 use crate::mempool::{Close, closed, is_taken};
 use crate::rival::{self, Target};
@@ -145,5 +145,20 @@ fn a_claim_that_nearly_uses_up_its_coins_can_still_be_announced_again() {
         knock_out(&mut world, target, 2_000_000, &[Place::Miner]);
         world.mine(3);
         assert!(is_taken(&world, target.outpoint), "{sat_vb}");
+    }
+}
+
+/// The peer may evict it at the miners for as long as it likes, and stop once we can no longer replace it.
+#[test]
+fn a_commitment_at_its_limit_is_announced_again_until_its_forward_is_lost() {
+    let mut world = with_coins(OWN_NODE);
+    let (id, expiry) = (world.open(), world.height() + 5);
+    world.update_with(id, 0, 0, holding(1_000_000, &[htlc(Offered, 0, 5_000_000, expiry)]));
+    world.mine(7);
+    let mut children = BTreeSet::new();
+    while world.height() < expiry + 24 {
+        let child = world.sent.iter().rfind(|sent| sent.outcome.is_ok()).unwrap().package.last().unwrap();
+        assert!(children.insert(child.compute_txid()), "{} blocks after its expiry", world.height() - expiry);
+        ignore_us(&mut world);
     }
 }
