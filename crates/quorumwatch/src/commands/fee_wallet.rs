@@ -56,7 +56,7 @@ pub fn run(Args { action: Action::Withdraw(args) }: Args) -> anyhow::Result<()> 
     let address = Address::from_script(&sweep, network)?;
     let signer = Signer::new(&Seed(config.seed.0), config.index, sweep);
     let (_keep_running, running) = watch::channel(());
-    let node = RpcNode::new(&config.chain, network, runtime.handle().clone(), running)?;
+    let node = RpcNode::new(&config.chain, network, runtime.handle().clone(), running)?.with_full_patience();
 
     let reserve = || {
         let height = node.tip().context("cannot ask the Bitcoin node")?.height;

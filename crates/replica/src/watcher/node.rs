@@ -54,6 +54,12 @@ impl RpcNode {
         Ok(Self { needed, look_ups, sends, delay: Mutex::default(), network, runtime, running })
     }
 
+    /// For a caller that asks once, and so cannot learn how slow the node is. Repeats would only add to its work.
+    pub fn with_full_patience(self) -> Self {
+        let patient = self.needed.with_timeout(*NEEDED.end());
+        Self { needed: patient.clone(), look_ups: patient.clone(), sends: patient, ..self }
+    }
+
     fn optional(&self) -> Client {
         self.needed.with_limit(OPTIONAL + 2 * *self.delay.lock())
     }
