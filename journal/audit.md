@@ -384,6 +384,13 @@ The first run with the operator's acts was of a build from shortly before `eea51
 | 9 of 14,972 closes were late | The five that I followed were due within 2 blocks, and went out at 62 sat/vB against a going rate of 50. Then 10,000 closes with 6 blocks to go bid 71, and filled five blocks. A claim that beat the going rate was queued behind every unsent one, so its sender did not raise it for 10 s. | `af1fd10` orders that queue by deadline first. |
 | 13 penalties were over their budget | The three that I followed were no penalties. A reorg had put a cheat back in the mempool, and an anchor child paid the going rate for it. The checker saw 24,050 sat paid to take 330. | The checker holds such a child to twice the going rate for both transactions, and all 13 pass. |
 
+A run at 30,000/s followed, at `eca7133` with seed 13002. Its machines saved about 18,000 a second, and 6,372,130 in all. It kept every safety promise, and broke two deadlines.
+
+| verdict | cause |
+| --- | --- |
+| 18 of 1,562 cheats had an output taken after the third block | In the five that I followed, the cheater's second stage split the penalty, and left HTLCs of 20,000 to 35,000 sat to pay for themselves. Such a claim keeps a third of its budget back, so it bids little over the going rate. Two missed a block in which that rate went from 50 to 120 sat/vB. Three bid 126 just after 10,000 of our own closes had begun to fill the blocks. All were taken within 5 blocks. |
+| 25 of 14,916 closes were late | The three that I followed were ordered within 2 blocks during the blackout. The rejoin took 3.4 s, and fees went from 2 to 120 just before the freeze. |
+
 The traffic used to start by itself, and the faults had to be started within 30 s of it. The player now holds it until the start file appears.
 
 The upgrade check first had a few thousand updates, which never left the old release's log, so it would not have touched the move of history. A run of 750,000 more left seven files, and
