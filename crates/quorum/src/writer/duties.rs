@@ -20,6 +20,8 @@ const DUTIES_PER_SECOND_REQUEST: u32 = 10;
 const MOST_SECOND_REQUESTS_AT_ONCE: u32 = 32;
 /// By now the request or its answer is probably lost, so it goes out again whatever that adds.
 const OVERDUE: Duration = Duration::from_millis(250);
+/// An ordinary duty that finds an idle core is done within this.
+const PROMPT: Duration = Duration::from_millis(1);
 
 /// How long duties take, and how many have been asked for twice.
 #[derive(Default)]
@@ -46,6 +48,11 @@ impl DutyTimes {
     /// What an ordinary duty takes.
     pub fn usual(&self) -> Duration {
         self.by_size[0].0
+    }
+
+    /// Replicas cannot report what else runs on their cores, such as each other. It shows in how long duties take.
+    fn are_prompt(&self, link: &Link) -> bool {
+        self.usual() < link.peers.round_trip_to_majority() * 5 / 4 + PROMPT
     }
 
     fn record(&mut self, signatures: usize, took: Duration) {
@@ -119,7 +126,8 @@ impl Duty {
             (self.tried, self.laps) = (ReplicaSet::default(), self.laps.saturating_add(1));
         }
         (self.since, self.late_at) = (now, now + wait(self.laps));
-        let width = if is_new && !is_heavy && link.peers.are_mostly_idle(available) { 2 } else { 1 };
+        let has_idle_cores = || link.peers.are_mostly_idle(available) && times.are_prompt(link);
+        let width = if is_new && !is_heavy && has_idle_cores() { 2 } else { 1 };
         let mut chosen = ReplicaSet::default();
         for _ in 0..width {
             let Some(one) = link.peers.choose(untried(self.tried), silent, self.channel, is_heavy) else {

@@ -40,6 +40,19 @@ fn a_small_writer_goes_by_the_whole_clusters_load() {
 }
 
 #[test]
+fn no_duty_is_done_twice_on_cores_that_something_else_fills() {
+    let (mut link, mut times) = (zones(1), DutyTimes::default());
+    let mut holders_after = |took| {
+        (0..100).for_each(|_| times.record(3, took));
+        let mut duty = Duty::new(ChannelId(0), 3);
+        let holders = duty.assign(&mut link, &mut times).len();
+        duty.release(&mut link);
+        holders
+    };
+    assert_eq!([FAR, FAR * 2, FAR].map(&mut holders_after), [2, 1, 2]);
+}
+
+#[test]
 fn replicas_that_report_no_load_get_even_shares_and_no_duty_twice() {
     let mut link = zones(0);
     replicas().for_each(|replica| link.peers.of(replica).load = Load::default());
