@@ -1,4 +1,4 @@
-//! Giving an update's curve work to one replica or two, and asking another when it is late.
+//! Giving an update's curve work to one replica, and asking another when it is late.
 
 use std::{mem, time::Duration};
 
@@ -20,8 +20,6 @@ const DUTIES_PER_SECOND_REQUEST: u32 = 10;
 const MOST_SECOND_REQUESTS_AT_ONCE: u32 = 32;
 /// By now the request or its answer is probably lost, so it goes out again whatever that adds.
 const OVERDUE: Duration = Duration::from_millis(250);
-/// An ordinary duty that finds an idle core is done within this.
-const PROMPT: Duration = Duration::from_millis(1);
 
 /// How long duties take, and how many have been asked for twice.
 #[derive(Default)]
@@ -48,11 +46,6 @@ impl DutyTimes {
     /// What an ordinary duty takes.
     pub fn usual(&self) -> Duration {
         self.by_size[0].0
-    }
-
-    /// Replicas cannot report what else runs on their cores, such as each other. It shows in how long duties take.
-    fn are_prompt(&self, link: &Link) -> bool {
-        self.usual() < link.peers.round_trip_to_majority() * 5 / 4 + PROMPT
     }
 
     fn record(&mut self, signatures: usize, took: Duration) {
@@ -92,7 +85,7 @@ impl Duty {
         Self { channel, signatures, ..Self::default() }
     }
 
-    /// The replicas that get the duty now: one at first, or two while cores are idle, and one more when it is late.
+    /// The replica that gets the duty now: one at first, and one more when it is late.
     pub fn assign(&mut self, link: &mut Link, times: &mut DutyTimes) -> ReplicaSet {
         let (now, patience) = (link.now, times.patience(link, self.signatures));
         let wait = |laps: u8| doubled(patience, laps, MOST_PATIENCE.max(patience));
@@ -126,18 +119,14 @@ impl Duty {
             (self.tried, self.laps) = (ReplicaSet::default(), self.laps.saturating_add(1));
         }
         (self.since, self.late_at) = (now, now + wait(self.laps));
-        let has_idle_cores = || link.peers.are_mostly_idle(available) && times.are_prompt(link);
-        let width = if is_new && !is_heavy && has_idle_cores() { 2 } else { 1 };
-        let mut chosen = ReplicaSet::default();
-        for _ in 0..width {
-            let Some(one) = link.peers.choose(untried(self.tried), silent, self.channel, is_heavy) else {
-                break;
-            };
+        let chosen = link.peers.choose(untried(self.tried), silent, self.channel, is_heavy);
+        if let Some(one) = chosen {
             link.peers.of(one).duties += self.weight();
-            [&mut chosen, &mut self.holders, &mut self.tried].into_iter().for_each(|set| set.insert(one));
+            self.holders.insert(one);
+            self.tried.insert(one);
             self.asked_at[usize::from(one)].get_or_insert(now);
         }
-        chosen
+        chosen.into_iter().collect()
     }
 
     pub fn declined(&mut self, link: &mut Link, replica: u8) {

@@ -22,9 +22,6 @@ const DUTY_GAP: Duration = Duration::from_micros(250);
 /// A replica is near if its round trip is within this of the shortest.
 const NEAR: Duration = Duration::from_micros(500);
 
-/// Two replicas get each duty while the load needs less than this share of all workers. With five machines of eight
-/// cores that is 5,000 updates a second. At 10,000 asking two made the p99 worse.
-const IDLE_SHARE: f32 = 0.055;
 /// Above this share of all workers, a duty that is only late waits, since doing it twice would make others late.
 const BUSY_SHARE: f32 = 0.2;
 /// Near replicas get the duties that fill this share of their workers. The rest of their cores go to shares.
@@ -119,13 +116,6 @@ impl Peers {
     /// What a new duty should wait behind those that a usual replica has.
     pub fn queueing(&self) -> Duration {
         DELAY_PER_DUTY * self.median(|peer| peer.duties) as u32
-    }
-
-    /// Whether cores would go unused even if each duty were done twice. It goes by all writers' load, which their
-    /// choices do not change, so many small writers cannot stampede. A burst shows sooner in this writer's duties.
-    pub fn are_mostly_idle(&self, available: ReplicaSet) -> bool {
-        self.needed_workers() < IDLE_SHARE * self.workers(available)
-            && self.median(|peer| peer.duties) < busy_duties(self.round_trip_to_majority())
     }
 
     /// False for replicas that do not report their load.

@@ -32,24 +32,12 @@ fn shares_of_a_small_writer(link: &mut Link) -> [usize; REPLICAS] {
 
 #[test]
 fn a_small_writer_goes_by_the_whole_clusters_load() {
-    assert_eq!(shares_of_a_small_writer(&mut zones(1)), [0, 1000, 0, 1000, 0]);
-    let at_half = shares_of_a_small_writer(&mut zones(5));
-    assert_eq!([at_half[0], at_half[1] + at_half[3], at_half[2], at_half[4]], [0, 1000, 0, 0]);
+    for needed_workers in [1, 5] {
+        let light = shares_of_a_small_writer(&mut zones(needed_workers));
+        assert_eq!([light[0], light[1] + light[3], light[2], light[4]], [0, 1000, 0, 0]);
+    }
     let under_load = shares_of_a_small_writer(&mut zones(20));
     assert!(under_load.iter().all(|share| (180..=220).contains(share)), "{under_load:?}");
-}
-
-#[test]
-fn no_duty_is_done_twice_on_cores_that_something_else_fills() {
-    let (mut link, mut times) = (zones(1), DutyTimes::default());
-    let mut holders_after = |took| {
-        (0..100).for_each(|_| times.record(3, took));
-        let mut duty = Duty::new(ChannelId(0), 3);
-        let holders = duty.assign(&mut link, &mut times).len();
-        duty.release(&mut link);
-        holders
-    };
-    assert_eq!([FAR, FAR * 2, FAR].map(&mut holders_after), [2, 1, 2]);
 }
 
 #[test]
