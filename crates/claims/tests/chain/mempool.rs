@@ -301,6 +301,20 @@ fn their_commitment_is_replaced_if_its_cluster_has_no_room_for_our_child() {
 }
 
 #[test]
+fn a_close_that_pays_the_going_rate_by_itself_takes_a_coin_to_replace_a_pin() {
+    let mut world = rival::world();
+    let id = world.open();
+    world.set_fees(1, 1);
+    let outpoint = world.funding(id);
+    let sat = world.chain.unspent_output(outpoint).unwrap().0.value.to_sat();
+    let pin = rival::claim(&mut world, &[Target { outpoint, sat, preimage: None }], 50_000, 1_000);
+    world.chain.broadcast(&[pin]).unwrap();
+    world.close(&[id], 1);
+    world.wait(2000);
+    assert!(is_waiting(&world, world.funding(id)));
+}
+
+#[test]
 fn their_commitment_is_replaced_if_that_is_cheaper() {
     let mut world = rival::world();
     let id = crate::cheats::revoked(&mut world, 100);

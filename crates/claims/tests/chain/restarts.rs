@@ -179,24 +179,24 @@ fn a_stale_replica_does_not_report_our_own_close_as_a_cheat() {
 }
 
 #[test]
-fn a_channel_is_not_pruned_on_the_word_of_an_old_disk() {
+fn a_buried_close_is_pruned_only_once_three_replicas_are_trusted() {
     let mut world = World::new();
     let id = world.open();
-    world.wait(500);
-    let backup = world.machine(2).disk.clone();
-    (3..5).for_each(|replica| world.kill(replica));
-    world.update(id, 0, 0);
-    // None of the three that are now up knows that the first commitment has been replaced.
-    (0..3).for_each(|replica| world.kill(replica));
-    world.machine(2).disk = backup;
-    let cheat = world.publish(id, 0).tx;
-    (2..5).for_each(|replica| world.start(replica, Condition::Unproven));
+    world.close(&[id], 1);
     world.mine(3);
-    world.leap(110);
+    world.leap(150);
     world.mine(3);
-    (0..2).for_each(|replica| world.start(replica, Condition::Witnessed));
-    world.mine(3);
-    assert!(world.is_punished(&cheat));
+    (1..5).for_each(|replica| world.kill(replica));
+    (1..3).for_each(|replica| world.start(replica, Condition::Unproven));
+    world.wait(2000);
+    world.leap(160);
+    world.mine(5);
+    let is_pruned =
+        |world: &World| world.machines.iter().any(|machine| machine.disk.image.channels[&id].pruned);
+    assert!(!is_pruned(&world));
+    (3..5).for_each(|replica| world.start(replica, Condition::Witnessed));
+    world.mine(15);
+    assert!(is_pruned(&world));
 }
 
 #[test]

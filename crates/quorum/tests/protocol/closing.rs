@@ -210,30 +210,40 @@ fn a_frozen_channel_answers_the_steps_that_its_state_includes_and_no_later_one()
     }
 }
 
-/// No replica gets the step's receipt, and the node is told that it is saved because the freeze chose it.
+/// Three replicas have neither of the last two steps as saved, and hold the last as the freeze's choice.
 #[test]
 fn a_frozen_channel_takes_the_revocation_that_only_its_frozen_state_calls_for() {
     let mut bench = Bench::new();
     bench.wait(100);
+    let is_catching_up = |message: &Message| {
+        is_request(message, |asked| matches!(asked, Request::Fetch(_) | Request::Settle(_)))
+    };
+    let reach = move |bench: &mut Bench, updated: u8| {
+        bench.pass_only(move |_, to, message| {
+            let is_update = is_request(message, |asked| matches!(asked, Request::Update(..)));
+            !is_catching_up(message) && (!is_update || to < Address::Replica(updated))
+        });
+    };
+    reach(&mut bench, 3);
+    bench.advance(0, A, 1);
+    reach(&mut bench, 2);
     let step = bench.next_step(A, 1);
-    bench.pass_only(|_, to, _| matches!(to, Address::Replica(0..2)) || !matches!(to, Address::Replica(_)));
     bench.submit(0, Operation::Update { channel: A, step: step.clone() });
     bench.wait(50);
     bench.silence_writers();
-    bench.held.clear();
-    bench.heal();
     bench.request(0, Request::Close { channel: A, within_blocks: 6, closing: None });
     bench.wait(500);
     let writer = bench.new_writer();
     bench.save(writer, A, step).unwrap();
-    assert!(replicas().all(|index| bench.record(index, A).saved_count() == 1));
+    assert!((2..5).all(|index| bench.record(index, A).saved_count() == 1));
 
-    let revocation = bench.peers[&A].state().revocation_of(0);
-    let save = |revocation| Operation::Facts { channel: A, facts: vec![Fact::Revocation(revocation)] };
+    let revocation = bench.peers[&A].state().revocation_of(1);
+    let first = Fact::Revocation(bench.peers[&A].state().revocation_of(0));
+    let save = |revocation| Operation::Facts { channel: A, facts: vec![first, Fact::Revocation(revocation)] };
     let forged = channel::Revocation { secret: channel::Secret([1; 32]), ..revocation };
     assert!(bench.run(writer, save(forged)).is_err());
     bench.run(writer, save(revocation)).unwrap();
-    assert_eq!(bench.record(0, A).revocation(0), Some(revocation.secret));
+    assert_eq!(bench.record(4, A).revocation(1), Some(revocation.secret));
 }
 
 #[test]
