@@ -162,6 +162,8 @@ fn a_state_is_not_held_before_all_of_a_long_history() {
 #[test]
 fn a_rejoin_takes_no_copy_from_a_peer_that_has_lost_its_disk_since_its_page() {
     let mut bench = Bench::new();
+    bench.wait(100);
+    let backups = bench.disks.clone();
     bench.connect_only(&[0, 1, 2]);
     bench.advance(0, A, 1);
     // Of those that answer replica 0, only 1 holds the update. Nobody catches up, and 0's fetch is held.
@@ -169,7 +171,7 @@ fn a_rejoin_takes_no_copy_from_a_peer_that_has_lost_its_disk_since_its_page() {
         |message: &Message| is_request(message, |r| matches!(r, Request::Changes(_) | Request::Fetch(_)));
     let is_cut_off = |address| matches!(address, Address::Replica(2) | Address::Client(_));
     bench.pass_only(move |from, to, message| !is_cut_off(from) && !is_cut_off(to) && !is_copying(message));
-    bench.restore(0, Disk::default());
+    bench.restore(0, backups[0].clone());
     bench.wait(20);
     bench.held.retain(|(from, to, message)| {
         (*from, *to) == (Address::Replica(0), Address::Replica(1))
@@ -179,12 +181,15 @@ fn a_rejoin_takes_no_copy_from_a_peer_that_has_lost_its_disk_since_its_page() {
     let (from, _, fetch) = bench.held.remove(0);
 
     // The first that 0 hears of 1's new life is the empty answer to that fetch.
-    bench.restore(1, Disk::default());
-    bench.replicas[1].as_mut().unwrap().receive(bench.now, from, fetch);
     bench.pass_only(move |from, to, message| {
         let is_answer = matches!(message.body, Body::Answer(Answer::Copies { .. }));
         !is_cut_off(from) && !is_cut_off(to) && (from != Address::Replica(1) || is_answer)
     });
+    let mut old = backups[1].clone();
+    old.image.meta.vector = fetch.head.vector;
+    bench.restore(1, old);
+    bench.wait(1);
+    bench.replicas[1].as_mut().unwrap().receive(bench.now, from, fetch);
     bench.deliver();
     bench.wait(200);
     assert_ne!(bench.status(0).trust, Trust::Trusted);
