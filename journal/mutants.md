@@ -5,6 +5,22 @@
 Each table gives the first failing seed and its rule, and how many of the edited crate's tests fail. Seed numbers move with any change to the code,
 and each row is from that mutant's latest run.
 
+## As a set, for 0.3.0
+
+The mutants ran in 24 shares at af24317 and 39e76ce, with 5,000 seeds each. Of 242, directed tests caught 208 and the simulator 28. The other six were still among the tests of
+dependent crates when the run was stopped, and each was then applied alone. `voucher-for-any-point` fails a test in `quorum`. The rest needed work, as did one from an earlier run of the set.
+
+| mutant | why it survived | now |
+| --- | --- | --- |
+| `limits-of-each-replica` | Only openings still carry terms, and the test used later steps. | A test of an opening catches it. |
+| `prune-on-a-doubted-look` | A peer's close is first vetted by trusted replicas, which hid the rule. | A test with our own close catches it. |
+| `outbid-from-own-means-only` | Every test's close needed a coin anyway. | A test in which the commitment pays the going rate by itself catches it. |
+| `copy-from-a-later-life` | An empty store no longer answers a fetch. It also passed 20,000 seeds. | The test uses an old disk, and catches it. |
+| `revocation-needs-a-receipt` | The new test revoked a commitment that the saved state had too. | The test is mended, and catches it. |
+| `preimage-serves-one-channel` | A second way to share a preimage backed up the first. | The mutant removes both, and two tests catch it. No test needs the first way alone. |
+
+`accept-any-saved-seq` was marked harmless, and the model's test of the acceptor now catches it. A mutant that only a dependent crate's test catches took over ten minutes, mostly in builds.
+
 ## Up to the first release, c3ff13a
 
 Of 94 mutants the simulator caught 78, and directed tests caught the 15 that it missed. One is harmless, since another rule backs it up.
@@ -122,13 +138,3 @@ These ran with the change that [births.md](births.md) describes.
 | `replacement-votes-unannounced` | A rebuilt store votes before a quorum knows that it has taken another's place. | missed in 600 | 1 |
 | `keys-of-any-birth` | Every birth has the same keys for a channel. | missed in 600 | 1 |
 | `witness-exposes-nothing` | A store that stops short of its own witness does not count as lost. | missed in 600 | 3 |
-
-## Others
-
-- Directed tests caught all 11 in `exclusion.toml`, and the first 600 seeds caught four.
-- Directed tests caught the five on gaps in history, in `disks.toml`. The three on copying, mending and salvage were tried against unit tests, without `run.py`.
-- Of the 13 in `values.toml`, the simulator caught 10 and directed tests the other three.
-- A directed test caught each of these, most with the edit applied without `run.py`: 16 on the mempool, 7 on fees, 7 on the Bitcoin node, 5 on LDK,
-  4 on admission and 3 on curve work.
-- Ten have no run on record: four in `writers.toml`, three in `ldk.toml`, one in `updates.toml`, and two on the Bitcoin node, of which
-  `deadline-from-a-doubted-height` is one.

@@ -159,3 +159,44 @@ and run, and is now as narrow as its one case.
 | A disk was old after any vote by its stand-in | None of those failed, and once 2 of a million had | Only after a vote by an old copy that had yet to rejoin. |
 | A death in the calm, from a crash that struck in the storm | None of those failed | Not excused. The process stops when the storm ends. |
 | The network never repeated an order to close | Seed 1641: an order was refused, and its copy sealed the channel | Repeated like any message. TLS never does that, so a copy counts as an order. |
+
+## New seeds for 0.3.0
+
+A million seeds from 10,000,000 ran at 2b81129 in sixteen shares, and twelve of the shares ran out of memory before they ended. At least 27 seeds had failed by then,
+and 6 of 100,000 sieges. Each later run, on new seeds, found fewer and rarer kinds.
+
+| seed | what had happened | the fix |
+| --- | --- | --- |
+| 13061220 | Two replicas each had a life that the other had not confirmed, and answered ping with ping. The network's duplicates made that grow until the memory was gone. I took the silent shares for slow ones for ten minutes. | A ping is answered by one at most every 10 ms. A seed fails once 200,000 events wait. |
+| 10321904 | A step was reported saved because a freeze had chosen it, and the peer's revocation for it was refused as unknown. | The choice counts for a revocation. |
+| siege 14099140 | A claim had spent 746,583 sat of its three coins. Announcing it again took a fourth at the same rate, which passed its limit. An HTLC of 1,000,000 sat was lost. | A contested claim keeps a twentieth of its coins. |
+| 15393619 | Five evictions at the miner used up a commitment's room, and an HTLC of 5,000,000 sat was lost. | A commitment may spend 10% more of its HTLCs on announcements. |
+| 15470062 | A leftover child kept the wallet's only coin from being split, and the split kept it from every claim. | A split that cannot get in gives its coin up. |
+| 10948358, 10097607 | An HTLC waited for a split on a stale estimate, or had taken its coin while the miner held the split. | The split follows the blocks, and either may outbid the other. |
+| 10106229, siege 12204353 | A claim came back as bytes that the nodes had announced before it was last replaced. | Its fee varies with the height. |
+| 10513179 | With no rate known, a revoked HTLC was no longer announced after its fourth block. | It goes on for 40. Doing so for every penalty raised one on a balance from under 250,000 sat to 313,116. |
+| siege 11084639 | A flood took a batch out of our nodes just after a block had passed it over, so it was not divided. | It is. |
+| siege 11078232 | A replica paid 296,000 sat for an HTLC of 300,000 on a dear block that two cheap ones had followed. | Bids and quotes from before the last block raise no fee. |
+| siege 11033574 | Losing a race to another replica counted as being outbid, and added a quarter. | It does not. |
+| 10129669 | The richest late claim expired from the mempool for a moment, and a second borrowed the same budget. | It counts as late while it comes back. |
+| 10331490 | An HTLC sat out six blocks that asked more than a lagging estimate. | It follows the cheapest of three. |
+| 15120179 | A stale estimate of a small HTLC's sweep left it no room to be announced. | Once it has missed a block, the blocks price the sweep. |
+| 10490524 | Two outages of 15 and 80 ms each hit a scan, and raised its alarm. | Timeouts must last 2 s. |
+
+The fixes for 10948358, 10097607, 11033574, 10129669 and 15120179 have no directed test, and rest on the seeds.
+
+In five cases a judge asked for what no replica could know or the docs do not promise, and was narrowed to leave out that case. None lost money.
+
+| seed | the judge now |
+| --- | --- |
+| siege 11042834 | counts no chance in a block before which the peer lifted a pin that only the miner had. It still counts towards the ten blocks before a loss. |
+| siege 14062276 | counts no chance for a penalty while all our nodes hold a rival that the miner has lost |
+| 10701009 | lets a replacement pay for a further coin at the old rate, since nodes refuse a lower one |
+| 13300197, 15099960 | makes a block wait for a freeze that has three votes and no certificate. After a storm that lost a fifth of all messages, the next replica waited over 6 s for a proposer that was away, and the calm mined 20 blocks meanwhile. |
+| 13414456 | owes no close for an HTLC that a forgetful node signed again after its preimage was saved |
+
+Siege 12218591 was not fixed. The preimage of a forward came four blocks before the incoming HTLC expired, and no node knew any rate. The HTLC's grace of 10 s outlasted a block
+of 8.6 s, and the next two bids were too low.
+
+The last run, at 39e76ce, still failed 3 of a million seeds and 2 of 100,000 sieges, which [Testing](../docs/testing.md#the-simulator) lists. They are not fixed. In two, the cheapest of
+three blocks trailed a rate that rose twice. I did not find the cause of the other three.
