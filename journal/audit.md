@@ -391,6 +391,12 @@ A run at 30,000/s followed, at `eca7133` with seed 13002. Its machines saved abo
 | 18 of 1,562 cheats had an output taken after the third block | In the five that I followed, the cheater's second stage split the penalty, and left HTLCs of 20,000 to 35,000 sat to pay for themselves. Such a claim keeps a third of its budget back, so it bids little over the going rate. Two missed a block in which that rate went from 50 to 120 sat/vB. Three bid 126 just after 10,000 of our own closes had begun to fill the blocks. All were taken within 5 blocks. |
 | 25 of 14,916 closes were late | The three that I followed were ordered within 2 blocks during the blackout. The rejoin took 3.4 s, and fees went from 2 to 120 just before the freeze. |
 
+Both runs were repeated with the same seeds at `35a11ac`, and [the manual](../docs/audit.md#results) has their figures. The one at 3,000/s passed, with no late close. The one at 30,000/s had 51 late cheats
+and 23 late closes. The late revoked outputs held 20,000 to 40,000 sat each. I did not find out why there were more than before. One balance of our own was swept in the fourth block, across the last blackout.
+
+The replay's own checker, which knows of no outside fault, called one close of that run needless. The channel had held an overdue HTLC until a second or so before it was sealed, and its commitment went out 14 s later, after an outage.
+It also counted a fourth block for 4 cheats of the run at 3,000/s, which the audit's rules for counting blocks do not.
+
 The traffic used to start by itself, and the faults had to be started within 30 s of it. The player now holds it until the start file appears.
 
 The upgrade check first had a few thousand updates, which never left the old release's log, so it would not have touched the move of history. A run of 750,000 more left seven files, and
