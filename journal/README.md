@@ -51,7 +51,7 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 
 | file | decision | what settled it |
 | --- | --- | --- |
-| [roofline](roofline.md) | One replica checks and signs, two are asked while the cores are idle, and replicas report their load | With a zone down the p99 at 15,000/s fell from 97 to 50 ms. 40,000/s was missed |
+| [roofline](roofline.md) | One replica checks and signs, and replicas report their load | With a zone down the p99 at 15,000/s fell from 97 to 50 ms in one experiment, and from 44 to 40 in another. 40,000/s was missed |
 | [signature-duties](signature-duties.md) | The five do not all check and sign | 94 to 100 s of CPU, against 290 to 299 with all five |
 | [signature-cost](signature-cost.md) | Our own builder, which uses the secrets that we know | 12% off a check and 18% off signing, beside LDK's |
 | [curve-work](curve-work.md) | Vouchers, and large commitments on all cores. Keys were derived ahead too, and no longer are | 966 HTLCs take 18 ms, against 52. An ordinary update's CPU hardly fell |

@@ -77,7 +77,7 @@ Five replicas took over stores that 0.2.0 had aged, beside 3,000 updates a secon
 
 The longest waits were 3 to 45 s in these runs, and 25 s in a control with 43 files.
 
-Two more runs had a 32-core machine to themselves, but four clusters on it at once, which used 20 cores on average. That was a mistake: even the young cluster had a p99 of 345 and 428 ms, and waits up to 1.2 s. So no ratio to a quiet run is known. Waits are in ms.
+Two more runs had a 32-core machine to themselves, but four clusters on it at once, which used 20 cores on average. That was a mistake: even the young cluster had a p99 of 345 and 428 ms, and waits up to 1.2 s. So these give no ratio to a quiet run. Waits are in ms.
 
 | cluster | first run | second run |
 | --- | --- | --- |
@@ -89,6 +89,8 @@ Two more runs had a 32-core machine to themselves, but four clusters on it at on
 | from a crash to ready with that history; with a young store | 1.4 s; 1.8 s | 1.3 s; 2.2 s |
 
 The cluster with 81,000 files did not finish within the 140 s that each was given, so a restart in the middle of such a move is not timed.
+
+With one cluster alone on an 8-core machine, both stores stayed under the limit of 3 s. [Performance](../docs/performance.md#old-stores) has those runs, and their controls.
 
 ## Penalties
 

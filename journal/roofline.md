@@ -48,19 +48,19 @@ two replicas to do the work of three. Three rules replace it.
 1. One replica checks and signs an ordinary update, on two workers, and sends both answers in one packet.
 2. Each replica reports the curve work that all writers' updates need. Near replicas get what fills 40% of their workers, and a hash of the channel spreads the rest.
    A replica with an eighth more duties than the least busy gets none.
-3. Two replicas are asked while the load needs under 5.5% of all workers. Up to 20%, a tenth of the duties may go to a second replica for being late. Above that none does.
+3. While the load needs under 20% of all workers, a tenth of the duties may go to a second replica for being late. Above that none does.
    A silent replica's duties always move, and no lateness is remembered.
 
 ## What each change gains by itself
 
-Each row is the new build with one change undone or added.
+Each row is the new build with one change undone or added. That build also asked two replicas for every duty at a light load, which [was then removed](#asking-two-replicas).
 
 | 3,000/s | p50 | p99 | p99.9 | kept |
 | --- | --- | --- | --- | --- |
 | **first experiment:** the floor, the yardstick | 2.36, 2.83 | 3.9, 5.1 | 6.1, 6.8 | |
 | 0.2.0 | 3.45 | 7.0 (5.5 to 31) | 10.5 | |
 | new, before the answers shared a packet | 3.36 | 6.0 (5.4 to 9.8) | 6.9 | |
-| one replica is asked, not two | 3.03 | 6.0 (5.2 to 13) | 8.7 | no |
+| one replica is asked, not two | 3.03 | 6.0 (5.2 to 13) | 8.7 | yes |
 | that, and another replica signs | 3.13 | 7.2 (4.8 to 9.2) | 9.5 | no |
 | the sending thread writes each update, not its caller | 3.48 | 6.9 (5.0 to 12) | 9.5 | no |
 | keys are derived ahead | 3.23 | 5.9 (4.8 to 11) | 7.8 | no |
@@ -69,12 +69,10 @@ Each row is the new build with one change undone or added.
 | 0.2.0 | 2.72 | 5.2 (4.1 to 7.0) | 6.9 | |
 | new | 2.76 | 4.7 (4.0 to 17) | 5.9 | |
 | each answer has its own packet | 2.75 | 5.0 (4.1 to 7.1) | 6.2 | no |
-| one replica is asked, not two | 2.62 | 5.6 (3.7 to 7.1) | 8.1 | no |
+| one replica is asked, not two | 2.62 | 5.6 (3.7 to 7.1) | 8.1 | yes |
 | facts wait 4 ms for company, not 1 | 2.75 | 5.0 (3.6 to 6.7) | 7.2 | no |
 | the writer pauses from 60 updates in flight, not 15 | 2.71 | 4.6 (3.6 to 6.3) | 5.4 | no |
 | one reading thread, and no spare streams | 2.59 | 5.1 (3.7 to 7.1) | 6.9 | no |
-
-Asking two is a real trade. It costs 0.15 to 0.3 ms at the median and half as much CPU again, and takes a quarter off the p99.9 in both experiments. The cores are idle at that load, and the tail is what we promise.
 
 | 15,000/s | p99, five up | p99, a zone down | a replica's I/O thread and watcher, µs an update |
 | --- | --- | --- | --- |
@@ -94,6 +92,22 @@ The machines were all about equally near, so the plain hash could not lose. The 
 Three changes had no switch, and were timed only together: a share that allocates nothing, lists that the core and the flusher use again, and one packet for all of a flush's answers.
 With reading ahead switched off, those brought the I/O thread from 1.12 times 0.2.0's cost, where the index of payment hashes had left it, to 1.07.
 
+## Asking two replicas
+
+On separate machines, asking two cost 0.15 to 0.3 ms at the median and half as much CPU again, and took a quarter off the p99.9 in both experiments. I kept it, for loads under 5.5% of the reported workers.
+
+That was wrong. Five replicas on one 8-core machine each report eight workers, so the writer took a full machine for an idle one. It showed when the mass close on five mempools missed its deadline.
+
+| one 8-core machine, 3,000/s | p50 in two runs of 6 s | p99 | `mass-close-five-nodes`: runs in time, and the others' p50 |
+| --- | --- | --- | --- |
+| 0.2.0 | 3.2, 2.4 | 9.0, 7.6 | 4 of 4; 7.4 to 14 |
+| two are asked (af24317) | 13, 14 | 44, 60 | 2 of 5; 26 to 39 |
+| two, but only while duties take about a round trip (e085aab) | 4.1, 3.5 | 23, 16 | 1 of 1; 15 |
+| **one is asked** (587da03) | 2.5, and 80 | 11, and 322 | 4 of 4; 2.9 to 17 |
+
+The host stalled from the last row's second run on: 0.2.0's next p50 was 97. The rule of e085aab helps only in part, presumably because a full machine also lengthens the round trip that it compares with.
+A gain of 2 ms in the slowest thousandth is not worth a late close, so one replica is asked at any load.
+
 ## The rate
 
 The aim was 40,000 a second, and it is missed. At 30,000, on hosts where the yardstick itself barely kept its p99 under 25 ms:
@@ -110,7 +124,7 @@ The aim was 40,000 a second, and it is missed. At 30,000, on hosts where the yar
 | a busier replica still gets duties | | 894 | no |
 
 A replica spends 172 to 192 µs on an update, against 177 to 211 in 0.2.0 and 147 in the yardstick. At 15,000 a second the five together spend 940, as 0.2.0 does, against the yardstick's 763.
-So the gain is in who waits for whom, and hardly in CPU.
+So the gain is in who waits for whom, and hardly in CPU. Nor did it repeat on the finished release, an hour later: [Performance](../docs/performance.md#against-the-floor) has it level with 0.2.0 at 15,000 a second, with a zone down too.
 
 Two things are full. The cores are, with curve work and the tunnels. So is the I/O thread, at 21 to 33 µs an update, which was 99% of a core on the slowest host. Its profile is flat:
 
