@@ -28,6 +28,8 @@ gateway. That is why the benchmark prints each round.
 
 ## A thread for each connection
 
+Commit 0596598 has the trial's switches and its benchmark.
+
 The aim was to add at most 0.3 ms to the p99 at 3,000 single calls a second, and it was missed. Each design below took turns of 2.5 s with the others, over 300 channels,
 on an idle 32-core virtual machine that also ran the replicas. The figures are the median of three runs, each of which gave the worse of its two turns. CPU and wake-ups come from
 the kernel's `schedstat`, for one update, and the first row includes the load's own threads.
