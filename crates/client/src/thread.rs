@@ -76,7 +76,7 @@ impl Handle {
                     let dialer = Dialer::new(credentials.clone(), replica, entry.address.clone());
                     let dialer = dialer.to_write(role == Role::Node);
                     let task = keep_linked(driver.clone(), replica, stream, dialer, states.clone());
-                    tasks.spawn_on(task, runtime.handle());
+                    if std::env::var("G_SHARE").is_ok() { tokio::spawn(task); tasks.spawn_on(std::future::pending(), runtime.handle()); } else { tasks.spawn_on(task, runtime.handle()); }
                 }
             }
             let ((is_sending, sender_ended), closing) = (oneshot::channel::<()>(), closing());

@@ -30,6 +30,7 @@ use crate::{
 
 /// What each connection can count on, whatever the others do: over a hundred ordinary updates at once.
 const OWN_BYTES: usize = 2 << 20;
+static SPAWN: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("G_SPAWN").is_ok());
 /// What connections may take beyond that, between them.
 const SHARED_BYTES: usize = 160 << 20;
 /// A call's task, headers and buffers.
@@ -118,7 +119,7 @@ impl Caller {
             Err(refusal) => return refusal.into_http(),
         };
         // A cancelled call goes on in the writer, so it has to keep what it holds until then.
-        Uncancellable::new(async move {
+        let answering = async move {
             let is_large = request.body().size_hint().lower() > LARGE_BYTES;
             let mut answer = pin!(maybe_done(TowerToHyperService::new(routes).call(request)));
             if is_large {
@@ -130,8 +131,8 @@ impl Caller {
             let Ok(response) = answer.take_output().expect("it has just ended");
             let hold = move |bytes| Bytes::from_owner(Unread { bytes, _call: call.clone() });
             response.map(|body| Body::new(body.map_frame(move |frame| frame.map_data(&hold))))
-        })
-        .await
+        };
+        if *SPAWN { tokio::spawn(answering).await.unwrap() } else { Uncancellable::new(answering).await }
     }
 }
 

@@ -21,7 +21,7 @@ use tonic::transport::Channel;
 use wire::Member;
 
 /// The two routes alternate this often, so that a machine's drift hits both alike.
-const DEFAULT_ROUNDS: usize = 6;
+const DEFAULT_ROUNDS: usize = 3;
 
 struct Load {
     htlcs: usize,
@@ -97,33 +97,47 @@ fn percentiles_ms(waits: &mut [Duration]) -> [f64; 2] {
     [50, 99].map(|percent| waits[(waits.len() - 1) * percent / 100].as_secs_f64() * 1e3)
 }
 
+fn usage(pid: u32) -> [f64; 2] {
+    let mut t = [0.0; 2];
+    for e in std::fs::read_dir(format!("/proc/{pid}/task")).unwrap() {
+        let s = std::fs::read_to_string(e.unwrap().path().join("schedstat")).unwrap_or("0 0 0".into());
+        let w: Vec<f64> = s.split_whitespace().map(|x| x.parse().unwrap()).collect();
+        t[0] += w[0] / 1e3; t[1] += w[2];
+    }
+    t
+}
 fn main() {
-    let rounds = std::env::args().find_map(|argument| argument.parse().ok()).unwrap_or(DEFAULT_ROUNDS);
+    let rounds: usize = std::env::args().find_map(|argument| argument.parse().ok()).unwrap_or(DEFAULT_ROUNDS);
+    let variants = std::env::var("VARIANTS").unwrap();
+    let variants: Vec<_> = variants.split(' ').collect();
     let site = Site::start();
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-    for load in &LOADS {
-        let (mut direct, mut through) = (Vec::new(), Vec::new());
-        for round in 1..=rounds {
+    let load = &Load { channels: 300, steps_each: 25, ..LOADS[0] };
+    let mut rows = vec![vec![]; variants.len()];
+    for _ in 0..rounds {
+        for (v, rows) in variants.iter().zip(&mut rows) {
             let writer = site.writer();
-            let [first, second] = [(); 2].map(|()| prepare(&writer, load));
-            let mut direct_now = play(&runtime, &Route::Direct(writer), load, &first);
-
-            // The writer above has replaced the last round's gateway.
+            let channels = prepare(&writer, load);
             site.run("gateway --allow-takeover").output();
-            let gateway = site.gateway();
-            let channel = runtime.block_on(gateway.connect(&site.cluster.bundle(Member::Node)));
-            runtime.block_on(Gateway::wait_for_health(channel.clone(), true));
-            let mut through_now = play(&runtime, &Route::Gateway(GatewayClient::new(channel)), load, &second);
-
-            let [a, b] = [&mut direct_now, &mut through_now].map(|waits| percentiles_ms(waits));
-            eprintln!("round {round}, [p50, p99] in ms: writer {a:.2?}, gateway {b:.2?}");
-            direct.extend(direct_now);
-            through.extend(through_now);
+            let gateway = (*v != "direct").then(|| site.gateway_with(v));
+            let (route, pid) = match &gateway {
+                None => (Route::Direct(writer), std::process::id()),
+                Some(gateway) => {
+                    drop(writer);
+                    let channel = runtime.block_on(gateway.connect(&site.cluster.bundle(Member::Node)));
+                    runtime.block_on(Gateway::wait_for_health(channel.clone(), true));
+                    (Route::Gateway(GatewayClient::new(channel)), gateway.process.id())
+                }
+            };
+            std::thread::sleep(Duration::from_millis(350));
+            let (a, own) = (usage(pid), usage(std::process::id()));
+            let [p50, p99] = percentiles_ms(&mut play(&runtime, &route, load, &channels));
+            let (b, own2) = (usage(pid), usage(std::process::id()));
+            rows.push([p50, p99, (b[0] - a[0]) / 7800., (b[1] - a[1]) / 7800., (own2[0] - own[0]) / 7800., (own2[1] - own[1]) / 7800.]);
         }
-        println!("{} HTLCs at {}/s, {} updates each way", load.htlcs, load.per_second, direct.len());
-        let [direct, through] = [&mut direct, &mut through].map(|waits| percentiles_ms(waits));
-        for ((name, direct), through) in ["p50", "p99"].into_iter().zip(direct).zip(through) {
-            println!("  {name}: writer {direct:.2} ms, gateway {through:.2} ms, {:+.2} ms", through - direct);
-        }
+    }
+    for (v, rows) in variants.iter().zip(&mut rows) {
+        let m = [0, 1, 2, 3, 4, 5].map(|i| { rows.sort_by(|a, b| a[i].total_cmp(&b[i])); rows[rows.len() / 2][i] });
+        println!("{v:22} p50 {:.2} p99 {:.2} cpu {:.0} wakes {:.1} caller {:.0} {:.1}", m[0], m[1], m[2], m[3], m[4], m[5]);
     }
 }

@@ -36,6 +36,12 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let threads = std::thread::available_parallelism()?.get().min(MAX_THREADS);
+    if std::env::var("G_ONE").is_ok() {
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        if std::env::var("G_SPIN").is_ok() { runtime.spawn(async { loop { tokio::task::yield_now().await } }); }
+        return runtime.block_on(serve(args));
+    }
+    let threads = if std::env::var("G_TWO").is_ok() { 2 } else { threads };
     Builder::new_multi_thread().worker_threads(threads).enable_all().build()?.block_on(serve(args))
 }
 

@@ -89,10 +89,12 @@ impl Site {
         self.cluster.chain().node(async |node| node.mempool_info().await).unwrap().transactions
     }
 
-    pub fn gateway(&self) -> Gateway {
+    pub fn gateway(&self) -> Gateway { self.gateway_with("") }
+    pub fn gateway_with(&self, env: &str) -> Gateway {
         let mut process = Command::new(BINARY)
             .args(["gateway", "--log", "error", "--listen", "127.0.0.1:0", "--dir"])
             .arg(self.cluster.bundle(Member::Node))
+            .envs(env.split('+').map(|k| (format!("G_{k}"), "1")))
             .stdout(Stdio::piped())
             .spawn()
             .unwrap();
@@ -111,7 +113,7 @@ pub fn open(writer: &Writer, seed: u64, htlcs: usize) -> Peer {
 }
 
 pub struct Gateway {
-    process: Child,
+    pub process: Child,
     pub address: SocketAddr,
 }
 
