@@ -17,6 +17,9 @@ def judge(folder: Path, trace: Path | None = None) -> Findings:
     broadcasts.check(record, findings)
     deadlines.check(record, findings)
     alarms.check(record, folder, findings)
+    # A `replace` may come just after its store has rejoined. One that was needed shows as a stall.
+    for fault in (fault for fault in record.faults if fault["op"] != "replace_failed"):
+        findings.holds(Promise.PLAYED, not fault["op"].endswith("_failed"), fault["op"], "at", fault["t"])
     if trace:
         offered = Counter(event["ch"] for event in read_lines(trace) if event.get("op") == "update")
         for ch, count in offered.items():

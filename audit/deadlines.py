@@ -9,7 +9,7 @@ from audit.findings import Findings, Promise
 from audit.htlcs import OFFERED_GRACE
 from audit.record import Block, Line, Record
 from audit.timeline import Phase
-from audit.transaction import Outpoint, Transaction, is_balance_script
+from audit.transaction import Outpoint, Transaction, is_balance_script, is_to_remote_script
 
 PENALTY_BLOCKS = 3
 CLOSE_BLOCKS = 6
@@ -100,14 +100,25 @@ class Chain:
         return all(phase.can_claim(holders) for phase in timeline.during(start, link.block.t))
 
     def owed(self, cheat: Transaction) -> list[Outpoint]:
-        """The untaken outputs that would have brought more than they cost in the last block."""
-        costs = {cheat.txid: INPUT_VBYTES}
+        """The untaken outputs that would have brought more than they cost in the last block.
+
+        A cheat must have some penalty, so until it has one they are all owed.
+        """
+        costs, untaken = {cheat.txid: INPUT_VBYTES}, self.untaken(cheat)
+        if not self._has_penalty(cheat, untaken):
+            return untaken
         return [
             outpoint
-            for outpoint in self.untaken(cheat)
+            for outpoint in untaken
             if (self.record.value(outpoint) or 0)
             > self.links[-1].sat_vb * costs.get(outpoint[0], LONE_PENALTY_VBYTES)
         ]
+
+    def _has_penalty(self, cheat: Transaction, untaken: list[Outpoint]) -> bool:
+        """Sweeping our own balance is none."""
+        spends = ((outpoint, self.spenders.get(outpoint)) for outpoint in cheat.claimable())
+        own = sum(is_to_remote_script(tx.scripts[tx.inputs.index(outpoint)]) for outpoint, tx in spends if tx)
+        return len(cheat.claimable()) - len(untaken) > own
 
     def is_stalled(self, order: Line) -> bool:
         """Whether it is overdue by the blocks in which any three were connected."""

@@ -25,6 +25,7 @@ class Promise(Enum):
     BUDGET = "a penalty pays no more than its budget"
     CARRIED_OUT = "a channel that was reported closing is closed"
     ALARMS = "an alarm about an unknown close or fee coins is true"
+    PLAYED = "the run made every fault and order that it planned"
     ONE_WRITER = "an earlier writer gets nothing for a request sent after a later one connected"
     ONE_VERSION = "a stale or second node gets nothing for a number that is behind"
     REFUSED = "a refused request changed nothing"

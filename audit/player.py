@@ -7,6 +7,7 @@ import subprocess
 import threading
 import time
 import urllib.request
+from dataclasses import replace
 from pathlib import Path
 
 from audit import diaries, probes, schedule
@@ -25,6 +26,7 @@ SLACK_S = 30
 def plan(args: argparse.Namespace) -> None:
     """Writes the bundles and the schedule, and prints the faults that the hosts cannot make."""
     layout = f'version = 1\nnetwork = "regtest"\nsweep_address = "{SWEEP_ADDRESS}"\n'
+    layout += f"exclude_after_s = {schedule.EXCLUDE_AFTER_S}\n"
     layout += f'[chain]\nurl = "http://{args.hosts[-1]}:{CHAIN_PORT}"\n'
     for host, zone in zip(args.hosts, ZONES, strict=False):
         layout += f'[[replica]]\naddress = "{host}:9750"\nzone = "{zone}"\n'
@@ -34,7 +36,9 @@ def plan(args: argparse.Namespace) -> None:
     init = [args.binary, "init", args.plan / "cluster", "--layout", args.plan / "layout.toml"]
     subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
     faults = schedule.draw(args.seed, schedule.SHORT if args.short else schedule.LONG, args.gap_s)
-    settings = {name: getattr(args, name) for name in ("hosts", "disk", "seed", "rate", "start_file")}
+    settings = {
+        name: getattr(args, name) for name in ("hosts", "disk", "seed", "rate", "nodes", "start_file")
+    }
     (args.plan / "plan.json").write_text(json.dumps(settings | {"faults": faults}))
     for fault in (fault for fault in faults if fault["op"] in schedule.OUTSIDE):
         print(json.dumps(fault))
@@ -45,11 +49,13 @@ def _settings(args: argparse.Namespace) -> Line:
 
 
 def trace(args: argparse.Namespace) -> None:
-    """Prints the trace. It has closes, cheats, reorgs, fee spikes, five mempools and restarts of the client."""
+    """Prints the trace. It has closes, cheats, reorgs, fee spikes, five mempools and restarts of nodes."""
     settings = _settings(args)
     storm_ms = (settings["faults"][-1]["s"] + SLACK_S) * 1000
     shape = Shape(40_000, settings["rate"], storm_ms, block_ms=4000, scale=50, crowd=10_000, mempools=True)
-    for event in generate(settings["seed"], shape, has_outside_faults=True):
+    shape = replace(shape, nodes=settings["nodes"])
+    header, *events = generate(settings["seed"], shape, has_outside_faults=True)
+    for event in [header | {"exclude_after_s": schedule.EXCLUDE_AFTER_S}, *events]:
         print(json.dumps(event))
 
 
@@ -105,9 +111,10 @@ def main() -> None:
     planning.add_argument("--disk", required=True, help="where each replica has a file system of its own")
     planning.add_argument("--seed", type=int, required=True)
     planning.add_argument("--rate", type=int, default=3000, help="updates a second")
+    planning.add_argument("--nodes", type=int, default=5, help="writers that share the channels")
     planning.add_argument("--start-file", required=True, help="a machine's schedule begins when this appears")
     planning.add_argument("--short", action="store_true", help="nine acts in place of fifteen")
-    planning.add_argument("--gap-s", type=float, default=8, help="between two acts, for rejoins to end")
+    planning.add_argument("--gap-s", type=float, default=3, help="the time between two acts")
     playing.add_argument("trace", type=Path)
     playing.add_argument("out", type=Path, help="the record's folder")
     args = parser.parse_args()

@@ -13,6 +13,8 @@ OUTSIDE = {"power_cut", "power_on", "partition", "heal"}
 OPERATOR = {"exclude", "withhold_replace", "allow_replace"}
 # Time for every earlier rejoin to end, around an act that ruins a disk.
 CALM_S = 12.0
+# In the cluster file. Only the lost zone is away for this long, so one run meets absences on both sides of it.
+EXCLUDE_AFTER_S = 50
 # Its time in seconds, the fault, and a replica or the fields of a partition.
 Step = tuple[float, str, int | Line]
 Act = Callable[[random.Random, list[int]], Iterator[Step]]
@@ -45,11 +47,12 @@ def sleeper(_: random.Random, cast: list[int]) -> Iterator[Step]:
 
 
 def lost_zone(dice: random.Random, _: list[int]) -> Iterator[Step]:
-    """A zone is dark for over 40 s, and a third machine reboots before it returns."""
-    zone = dice.choice([(0, 1), (2, 3)])
+    """A zone is dark until it is excluded. A third machine then reboots, and the three must go on."""
+    zone, reboot = dice.choice([(0, 1), (2, 3)]), EXCLUDE_AFTER_S + 9
     for replica in zone:
-        yield from _spell(0, 42, "power_cut", "power_on", replica)
-    yield from _spell(34, 35, "power_cut", "power_on", dice.choice([r for r in range(5) if r not in zone]))
+        yield from _spell(0, reboot + 12, "power_cut", "power_on", replica)
+    third = dice.choice([r for r in range(5) if r not in zone])
+    yield from _spell(reboot, reboot + 1, "power_cut", "power_on", third)
 
 
 def short_absence(_: random.Random, cast: list[int]) -> Iterator[Step]:

@@ -75,7 +75,11 @@ def decode(raw: bytes) -> Transaction:
 
 def is_balance_script(script: bytes) -> bool:
     """BOLT 3's to_local (IF ... ENDIF CHECKSIG) or to_remote (key CHECKSIGVERIFY 1 CSV)."""
-    return script.startswith(b"\x63\x21") or script.endswith(b"\xad\x51\xb2")
+    return script.startswith(b"\x63\x21") or is_to_remote_script(script)
+
+
+def is_to_remote_script(script: bytes) -> bool:
+    return script.endswith(b"\xad\x51\xb2")
 
 
 def parent_secret_number(number: int) -> tuple[int, int]:

@@ -214,6 +214,9 @@ def age(site: Site, node: Node, seconds: int) -> None:
         "--cluster",
         site.hosts / "node",
     )
+    # The player has fenced the gateway, which from 0.3.0 on stays so across restarts.
+    if "--allow-takeover" in site.run("gateway", "--help"):
+        site.run("gateway", "--dir", site.hosts / "node", "--allow-takeover")
     node.start_gateway()
 
 

@@ -138,6 +138,21 @@ tests:
         eval_time: 18m
         exp_samples: [{labels: '{}', value: 1}]
 
+  - name: a node with channels is gone, while one that reaches a replica and one with no channels are not
+    interval: 1m
+    input_series:
+      - {series: 'quorumwatch_node_connected{instance="r0",node_id="a"}', values: 0x10}
+      - {series: 'quorumwatch_node_channels_open{instance="r0",node_id="a"}', values: 7x10}
+      - {series: 'quorumwatch_node_connected{instance="r0",node_id="b"}', values: 0x10}
+      - {series: 'quorumwatch_node_connected{instance="r1",node_id="b"}', values: 1x10}
+      - {series: 'quorumwatch_node_channels_open{instance="r0",node_id="b"}', values: 7x10}
+      - {series: 'quorumwatch_node_connected{instance="r0",node_id="c"}', values: 0x10}
+      - {series: 'quorumwatch_node_channels_open{instance="r0",node_id="c"}', values: 0x10}
+    promql_expr_test:
+      - expr: count by (node_id) (ALERTS{alertstate="firing", alertname="QuorumwatchNodeGone"})
+        eval_time: 6m
+        exp_samples: [{labels: '{node_id="a"}', value: 1}]
+
   - name: two writers, and three lost stores
     interval: 1m
     input_series:
@@ -169,10 +184,27 @@ tests:
   - name: the node's values near their limit
     interval: 1m
     input_series:
-      - {series: 'quorumwatch_value_bytes{instance="r2"}', values: 3000000000x20 3300000000x20}
+      - {series: 'quorumwatch_largest_value_bytes{instance="r0"}', values: 3000000000x20 3300000000x20}
+      - {series: 'quorumwatch_value_quota_bytes{instance="r0"}', values: 4294967296x40}
+      - {series: 'quorumwatch_largest_value_bytes{instance="r1"}', values: 3000000000x20 3300000000x20}
+      - {series: 'quorumwatch_value_quota_bytes{instance="r1"}', values: 4294967296x40}
+      - {series: 'quorumwatch_largest_value_bytes{instance="r2"}', values: 3000000000x20 3300000000x20}
+      - {series: 'quorumwatch_value_quota_bytes{instance="r2"}', values: 4294967296x40}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="QuorumwatchValuesNearLimit"})', eval_time: 20m, exp_samples: []}
       - expr: 'count(ALERTS{alertname="QuorumwatchValuesNearLimit", alertstate="firing"})'
+        eval_time: 35m
+        exp_samples: [{labels: '{}', value: 1}]
+
+  - name: failed payments are rationed once three disks are half full
+    interval: 1m
+    input_series:
+      - {series: 'quorumwatch_failed_payments_rationed{instance="r0"}', values: 1x40}
+      - {series: 'quorumwatch_failed_payments_rationed{instance="r1"}', values: 1x40}
+      - {series: 'quorumwatch_failed_payments_rationed{instance="r2"}', values: 0x20 1x20}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="QuorumwatchFailedPaymentsRationed"})', eval_time: 20m, exp_samples: []}
+      - expr: 'count(ALERTS{alertname="QuorumwatchFailedPaymentsRationed", alertstate="firing"})'
         eval_time: 35m
         exp_samples: [{labels: '{}', value: 1}]
 

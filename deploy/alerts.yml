@@ -182,6 +182,14 @@ groups:
           summary: If fees rose by half, the fee reserve could not pay for the pending HTLCs and claims.
           action: Send coins to the fee address that `quorumwatch status` shows.
 
+      - alert: QuorumwatchFailedPaymentsRationed
+        expr: count(quorumwatch_failed_payments_rationed == 1) >= 3
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: History and values take over half of the disks, so channels with many failed payments are slowed.
+          action: Enlarge all five disks, or close old channels, which gives their history back.
+
       - alert: QuorumwatchChannelHistoryNearLimit
         expr: count(quorumwatch_channels_near_max_past_htlcs > 0) >= 3
         for: 10m
@@ -200,15 +208,23 @@ groups:
           action: Run `quorumwatch status` to read it.
 
       - alert: QuorumwatchValuesNearLimit
-        expr: max(quorumwatch_value_bytes) > 3 * 2^30
+        expr: count(quorumwatch_largest_value_bytes > 0.75 * quorumwatch_value_quota_bytes) >= 3
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: The node's own state in the cluster is over 3 GiB. At 4 GiB it can save nothing more.
-          action: Have the node remove what it no longer needs, such as old payments and closed channels.
+          summary: A node's own state in the cluster is over three quarters of its quota. At the quota it can save nothing more.
+          action: Enlarge the disks, or have the node remove what it no longer needs, such as old payments and closed channels.
+
+      - alert: QuorumwatchNodeGone
+        expr: max by (node_id) (quorumwatch_node_connected) == 0 and max by (node_id) (quorumwatch_node_channels_open) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The node {{ $labels.node_id }} has open channels, and reaches no replica."
+          action: Run `quorumwatch node list` for its name, and check the node or its gateway. Its channels stay guarded.
 
       - alert: QuorumwatchWritersDuel
-        expr: max(changes(quorumwatch_writer_epoch[10m])) > 3
+        expr: max(changes(quorumwatch_writer_epoch[10m]) or changes(quorumwatch_node_writer_epoch[10m])) > 3
         labels: {severity: page}
         annotations:
           summary: Writers keep taking over from each other.

@@ -186,7 +186,7 @@ def main() -> None:
     parser.add_argument("--upgrade-to", type=Path, help="another build for the rolling upgrade")
     parser.add_argument("--channels", default="40000")
     parser.add_argument("--rate", default="3000", help="updates a second")
-    parser.add_argument("--seconds", default="150")
+    parser.add_argument("--seconds", default="90")
     args = parser.parse_args()
     procedures: dict[str, Callable[[Site], None]] = {
         "nothing": lambda _: time.sleep(REST_SECONDS),

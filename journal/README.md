@@ -29,7 +29,10 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [store](store.md) | A pre-written log, with checkpoints in `lsm-tree` | 1,288 bytes written for an update, against 2,618 and 7,652 |
 | [sound-data](sound-data.md) | A failed read is no damage, a damaged store keeps what it can read, and a freeze logs no state | With one `EIO` on each replica, 10 of 10 cheats are fully punished, against 0. On full disks 600 of 600 large channels freeze, against 324 and 528 |
 | [disk-faults](disk-faults.md) | Damage is mended in place, and a full or hung disk stops no penalty | With 20 flipped bits on each of five replicas, all were whole 1.1 s after finding them |
-| [age](age.md) | Old history goes to a file for each channel, which is never merged and is deleted whole | 156 bytes written for an HTLC at any age, against 493 and rising. 30 bytes kept for an HTLC was missed |
+| [shipping](shipping.md) | A replacement copies the archive's pages as they lie | Long files go at 83 to 97% of the disk's rate. A store of short ones reached 36 to 71% |
+| [age](age.md) | Old history goes to a file for each channel, which is never merged and is deleted whole | 156 bytes written for an HTLC at any age, against 493 and rising. Short hashes keep 25.5 bytes of it, against 36.5 |
+| [values-on-disk](values-on-disk.md) | A checkpoint writes values to files of their own, and only their places stay in memory | 1,261 MiB of values take at most 314 MiB of a replica's memory, where 310 MiB took up to 409 |
+| [rations](rations.md) | On half-full disks the writer is slow to sign for HTLCs that nothing has paid for | A flood on 100 channels stops with a third of the disk free, and closes nothing |
 | [store-speed](store-speed.md) | Files are freed in steps, and flushes spaced out under load | The longest wait at 30,000/s fell from 18.4 to 5.0 ms. A million channels in 1 GiB was missed |
 | [slow-start](slow-start.md) | After a reboot a replica listened before it had checked its history, which [sound-data](sound-data.md) undoes | With one slow disk, service resumes in 1.17 to 1.27 s, against 2.7 to 5.7 |
 | [recovery](recovery.md) | A rejoin gets a head start on the backlog | The third replica was trusted after 0.8 and 2.0 s, against 1.3 and 14.6 |
@@ -38,9 +41,11 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 
 | file | decision | what settled it |
 | --- | --- | --- |
+| [penalties-first](penalties-first.md) | A penalty has its own place in every queue, and nothing is done twice for it | On two busy cores, 26 of 30 mass cheats were punished in time, against none of 6 |
 | [fee-bumping](fee-bumping.md) | A small premium that rises with the deadline and our backlog | 10,000 closes in time at 1.28 times the going rate, against 7.85 for a climb to the budget |
 | [budgets](budgets.md) | Budgets follow what we would lose, and bids the last block | On stale estimates, 1.42 times the least fee, against 2.55 for a blind climb |
 | [overpaying](overpaying.md) | No claim pays more than it can save, and a channel's HTLCs share one budget | A cheater's bluff costs 1,517 sat, against 8,001,011 |
+| [deadlines-in-a-spike](deadlines-in-a-spike.md) | Urgent claims outbid our own backlog, small outputs ride with our balance, and skipped claims are announced between blocks | 0 of 160 cheats late in a mass close, against 18. The mass close pays 1.35 times the least, against 1.46 |
 | [fee-coins](fee-coins.md) | One address, with coins shared out among the replicas that are up | With a zone down no close was late, against 6,426 with fixed shares |
 | [mempool](mempool.md) | Watch the mempool, regroup around rivals, and share what was sent | A contested penalty takes 1 block, against 8 |
 | [doubting-the-node](doubting-the-node.md) | Doubt in a Bitcoin node stops only what cannot be undone | With slow look-ups 10 of 10 cheats are punished, against none |
@@ -52,6 +57,7 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | file | decision | what settled it |
 | --- | --- | --- |
 | [roofline](roofline.md) | One replica checks and signs, and replicas report their load | With a zone down the p99 at 15,000/s fell from 97 to 50 ms in one experiment, and from 44 to 40 in another. 40,000/s was missed |
+| [heavy-load](heavy-load.md) | Batches stay small, workers yield to the kernel, and no thread is added | At 30,000/s the p99 in short turns is 64 ms against 0.2.0's 499. The CPU is 1.2 times the yardstick's, and 40,000/s was missed |
 | [signature-duties](signature-duties.md) | The five do not all check and sign | 94 to 100 s of CPU, against 290 to 299 with all five |
 | [signature-cost](signature-cost.md) | Our own builder, which uses the secrets that we know | 12% off a check and 18% off signing, beside LDK's |
 | [curve-work](curve-work.md) | Vouchers, and large commitments on all cores. Keys were derived ahead too, and no longer are | 966 HTLCs take 18 ms, against 52. An ordinary update's CPU hardly fell |
@@ -59,9 +65,10 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [throughput](throughput.md) | The writer sends fewer packets, and gets no more threads for it | p99 at 30,000/s of 8.4 to 13 ms, against 38 to 64 |
 | [writer-pacing](writer-pacing.md) | Each size of update has its own line in the writer, and each replica three streams | Beside 1,500 heavy channels the others' p99 is 10 to 25 ms, against 29 s. 60,000/s was missed |
 | [replica-load](replica-load.md) | Closes go out 512 at a time, and to a second replica after 50 ms | 100,000 closes hold up an update for 22 ms, against 3.4 s. The aim for CPU was missed |
+| [fault-waits](fault-waits.md) | A silent replica's duties move sooner, and a woken one fetches from a peer that delivers | The wait as two zones swap fell by a third or more. The 50 ms at 15,000 updates a second were missed |
 | [lock-holds](lock-holds.md) | Pages and copies go in short turns, and a replica that is catching up gets no duties | The longest wait in a zone's faults fell from 55 to 113 ms to 27 to 47, on one machine |
 | [backlog](backlog.md) | A duty leaves a replica that has fallen behind | The longest gap in saves fell from 1,383 to 186 ms |
-| [wake-ups](wake-ups.md) | No spinning, no pinning, and no lock for callers | Spinning doubled the p99, and the best design gained 6% |
+| [wake-ups](wake-ups.md) | The threads that every update passes take short time slices. No spinning, and no pinning | At 15,000 a second on one machine the p99 fell from 11.6 to 7.1 ms |
 | [capacity](capacity.md) | A million channels stay in memory | 1,779 MiB after 50 million updates |
 | [baseline](baseline.md) | The first whole version is kept to measure against | The wait for a replica that is behind is 23 to 37 ms, against 429 to 513 |
 | [comparison](comparison.md) | Every doubt goes to PostgreSQL and etcd | Tuning cut etcd's failover from 1,239 to 223 ms |
@@ -73,9 +80,11 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [ldk](ldk.md) | The signer keeps an outbox, and refuses a revocation that skipped it | Without the outbox, payments stuck after 66 of 200 |
 | [ldk-store](ldk-store.md) | The cluster is the node's store, and takes only the manager's changed bytes | 6,900 bytes a commit, against 3,240,000. Twice LDK's speed was missed |
 | [fleet](fleet.md) | Forty LDK routers, each with its own cluster, on five shared machines | 750 payments a second, at 24 KB of log each against 220. The hop's and the cluster's waits were missed |
+| [fleet-waits](fleet-waits.md) | Idle replicas rest, a commit travels in one packet, and the routers share one cluster | A step's p99 fell from 32 to 11 ms, and the replicas' cores from 20 to 7.7. The hop fell from 155 to 64 ms, which still misses 40 |
+| [nodes](nodes.md) | A channel is named by its node and its id, and each node has its own epochs | Ownership then needs no stored state, and no stored byte changed |
 | [ldk-faults](ldk-faults.md) | Only the persister vouches for a monitor, a move is marked and locks the old store, and LDK's races are kept out of the store | A storm of kills, lies and openings found four more faults |
-| [gateway](gateway.md) | Other languages get the Rust writer behind gRPC | The hop adds 0.5 ms at the median. Batches carry 29,900 updates a second, against 22,800 |
-| [python-client](python-client.md) | An asyncio writer batches by itself, and the gateway groups its results | At 3,000 updates a second the p99 fell from 414 to 27 ms, over 4,000 channels |
+| [gateway](gateway.md) | Other languages get the Rust writer behind gRPC | The hop adds about what an empty call does. Batches carry 29,900 updates a second, against 22,800 |
+| [python-client](python-client.md) | An asyncio writer batches by itself on one stream, whose results come at its own pace | In turns at 3,000 updates a second, the stream took the p99 from 35 to 21 ms |
 | [late-requests](late-requests.md) | A step names what it follows, and the gateway judges the rest by their connection | A request held across a restart lost 3,000,000 sat, and now loses none |
 | [gateway-restarts](gateway-restarts.md) | A restart takes over only from the gateway's own last run | A note that it was fenced misses the gateway that was down at the time |
 | [closing-answers](closing-answers.md) | A certificate opens the frozen state's answers, and failed HTLCs are found again from the chain | The node heard of a timeout 244 blocks late, and now at a depth of 6 |

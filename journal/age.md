@@ -17,7 +17,7 @@ History is written once, read only for a cheat or a copy, and dropped a channel 
 
 | cost | least possible | reached |
 | --- | --- | --- |
-| bytes kept for an HTLC | 32 for the hash and about 2 for the rest. 22 with the hash's RIPEMD-160 | 35 |
+| bytes kept for an HTLC | 32 for the hash and about 2 for the rest. 22 with the hash's RIPEMD-160 | 35, and 24 with [short hashes](#short-hashes) |
 | bytes written for an HTLC | 35. But a checkpoint brings a quiet channel one row and a disk writes 4 KiB, so rows must wait somewhere else first: 49 and 35 | 153 |
 | pruning | One `unlink` for a channel, and no read | That, and one emptying of the young table |
 | a start | One list with an entry for each channel: 2.3 MB | That, and verifying a young table of at most 256 MiB |
@@ -90,7 +90,7 @@ Two more runs had a 32-core machine to themselves, but four clusters on it at on
 
 The cluster with 81,000 files did not finish within the 140 s that each was given, so a restart in the middle of such a move is not timed.
 
-With one cluster alone on an 8-core machine, both stores stayed under the limit of 3 s. [Performance](../docs/performance.md#old-stores) has those runs, and their controls.
+With one cluster alone on an 8-core machine, at af24317, both stores stayed under the limit of 3 s: the longest waits were 95 ms with the 81,000 files, and 1.7 s after the pruning.
 
 ## Penalties
 
@@ -103,6 +103,51 @@ With one cluster alone on an 8-core machine, both stores stayed under the limit 
 
 A row is therefore no longer the same on every replica during an upgrade. Either version is enough for a penalty.
 
+## Short hashes
+
+An output's script holds only the RIPEMD-160 of the payment hash, so a penalty needs no more. The mover shortens each hash as it packs a page. The log, the young table and the wire keep their 37 bytes, so an update's path is as it was.
+
+| option | verdict |
+| --- | --- |
+| Mark a short hash by a prefix inside the 32 bytes | A peer chooses its hashes, so it could forge the mark and hide an output from the penalty |
+| Shorten from the first start | A peer of 0.3.0 that had fallen behind could not read what it copies, and the upgrade would not roll |
+| **A bit beside the direction, once all four peers have answered as 0.4.0** | Chosen. An earlier release fails to decode such a row, and so never takes it for a whole one |
+
+| 64.8 million HTLCs on 40,000 channels | whole hashes | short ones |
+| --- | --- | --- |
+| size, with the young table | 2,363 MB, or 36.5 bytes each | 1,654 MB, or 25.5 bytes each |
+| bytes written for an HTLC | 153 | 137 |
+| CPU for an HTLC | 2.6 µs | 2.7 µs |
+
+The cost is small. If a cheater shows the preimage of a long-resolved HTLC in the mempool, we no longer look for it there, and learn it only from the block. No payment can depend on it, since an HTLC that is still pending is known by its whole hash.
+
+## Pruning in turns
+
+The first measure of pruning was one run on one busy machine, with a p99 of 500 ms against a control's 187. On separate machines, in windows of 10 s, the cause showed: the wait rose only while the files were being freed.
+All five replicas prune on the same block, so all five disks were discarding at once, and no three were quick.
+
+| 12 channels of 15 million updates, on the same machines | p99 of the worst 10 s | longest wait | the p99 of the quiet minutes beside it |
+| --- | --- | --- | --- |
+| All five free at once | 174 ms | 369 ms | 28 and 33 ms |
+| Each frees in its own second of five, twice | 36 and 45 ms | 106 and 103 ms | 36, 44 and 30 ms |
+
+Turns make the freeing two or three times as long. The same change stopped a pruning from emptying the young table on all five together, and the two were not timed apart.
+
+Reading that code found two more faults. Freeing held the compaction chore until it was done, which for terabytes would have stopped checkpoints. And the table heard of a pruning only from a checkpoint, so a disk too full for one could never get its room back.
+
+The move from an earlier release's table had the same fault in CPU. Five replicas on one 8-core machine, which the updates alone kept 80% busy, all moved at once, and an update waited 21 s. A lower priority brought that to 4.4 s.
+The host's speed changed between those runs, and a young store failed beside the first. A step of the move now also ends after 1.5 s, so that at most two replicas move at a time.
+
+| the 81,000 files of 1.4 TB, while they move, on one 8-core machine | p50, ms | p99 | longest |
+| --- | --- | --- | --- |
+| The first machine, before the lower priority | 559 | 13,646 | 20,929 |
+| with it | 78 | 1,274 | 4,399 |
+| 0.3.0 | 18 | 443 | 1,510 |
+| A second machine, with short steps too | 16 | 63 | 208 |
+| 0.3.0 | 7.9 | 89 | 307 |
+
+Each is one run. On the second machine, pruning 12 channels during such a move had a p99 of 150 ms and a longest wait of 640, with all five replicas on one disk and no control.
+
 ## Wrong guesses
 
 - The engine's `drop_range` freed nothing at first. It keeps older versions, and their files, until some merge ends.
@@ -113,7 +158,5 @@ A row is therefore no longer the same on every replica during an upgrade. Either
 
 ## Missed
 
-- **30 bytes for an HTLC.** That needs the hash's RIPEMD-160 in place of the hash, and a replica of 0.2.0 can take only whole hashes. It can be done once no such peer is left, with a new kind of row on the wire. A page's flags have room to say so.
-- **Replacing a replica at 80% of the disk's rate.** Copying is as it was, at about a million HTLCs or 37 MB a second. Rows go as pages of 16,384 HTLCs, one request to a peer at a time, and each page passes through the log and the young table. In a profile on a crowded machine no thread was busy: the taker's I/O thread ran 18% of the time and its flusher 9%. So the round trips are the limit. Sending archive pages as they lie would remove both, and needs a new request.
-- **Values that do not grow in the replicas' memory.** Nothing was done. An LDK node's monitors still take 245 bytes a payment there.
 - **A resolved HTLC in the history of 0.2.0** still costs a penalty a read of every row during which it was pending.
+- **The first start on a store of 0.2.0** opens every file of its table, as that release did.

@@ -373,7 +373,7 @@ A lost disk used to excuse a penalty whenever the other two had been away, thoug
 has those times, and a save that needed an empty store during one breaks the majority's promise. Four acts are new: a short absence, a planned repair, a third bad disk and two dead disks.
 
 In a trial on one overloaded machine a rejoin took over the 3 s between two acts, and the next act cut off the zone that it needed. The cluster then rightly waited for 67 s,
-through two acts that tested nothing, and the checker, which allows a rejoin 2 s, called that broken. The checker is unchanged, and the acts are now 8 s apart.
+through two acts that tested nothing, and the checker, which allows a rejoin 2 s, called that broken. The acts were then put 8 s apart, which could hide a slow rejoin, so they are 3 s apart again.
 
 ## The runs before 0.3.0
 
@@ -391,8 +391,8 @@ A run at 30,000/s followed, at `eca7133` with seed 13002. Its machines saved abo
 | 18 of 1,562 cheats had an output taken after the third block | In the five that I followed, the cheater's second stage split the penalty, and left HTLCs of 20,000 to 35,000 sat to pay for themselves. Such a claim keeps a third of its budget back, so it bids little over the going rate. Two missed a block in which that rate went from 50 to 120 sat/vB. Three bid 126 just after 10,000 of our own closes had begun to fill the blocks. All were taken within 5 blocks. |
 | 25 of 14,916 closes were late | The three that I followed were ordered within 2 blocks during the blackout. The rejoin took 3.4 s, and fees went from 2 to 120 just before the freeze. |
 
-Both runs were repeated with the same seeds at `35a11ac`, and [the manual](../docs/audit.md#results) has their figures. The one at 3,000/s passed, with no late close. The one at 30,000/s had 51 late cheats
-and 23 late closes. The late revoked outputs held 20,000 to 40,000 sat each. I did not find out why there were more than before. One balance of our own was swept in the fourth block, across the last blackout.
+Both runs were repeated with the same seeds at `35a11ac`, and saved 1,329,509 and 6,479,819 updates. The one at 3,000/s passed, with no late close. The one at 30,000/s had 51 late cheats of 1,590,
+and 23 late closes of 14,882. The late revoked outputs held 20,000 to 40,000 sat each. I did not find out why there were more than before. One balance of our own was swept in the fourth block, across the last blackout.
 
 The replay's own checker, which knows of no outside fault, called one close of that run needless. The channel had held an overdue HTLC until a second or so before it was sealed, and its commitment went out 14 s later, after an outage.
 It also counted a fourth block for 4 cheats of the run at 3,000/s, which the audit's rules for counting blocks do not.
@@ -401,6 +401,29 @@ The traffic used to start by itself, and the faults had to be started within 30 
 
 The upgrade check first had a few thousand updates, which never left the old release's log, so it would not have touched the move of history. A run of 750,000 more left seven files, and
 the old releases merge at eight. With 1,100,000 the history is merged before the upgrade.
+
+## The runs before 0.4.0
+
+These were the first on separate machines with five nodes, and with acts 3 s apart. A rehearsal of `b0ff5ea`, `--short` at 3,000/s with seed 14011, saved 625,732 updates and kept every safety promise. Three verdicts were broken.
+
+| verdict | what the record shows | now |
+| --- | --- | --- |
+| 3 of 2,020 cheats had a small HTLC taken in the fourth block or later | HTLCs of 30,000 to 37,000 sat left their batch, and bid 129 to 155 sat/vB and then 183 to 220. The going rate was 120, but our own 10,000 closes filled the blocks at more. | It is a stated limit. |
+| 1 cheat had its balance taken in the fourth block | It confirmed during a blackout in the mass close. The three sound replicas logged it only 6 to 8 s after their start, which was two blocks, and the first bid then met a rise in fees. | Not mended. |
+| 4 of 14,939 closes were a block late | The three that I followed were due within 2 blocks. They were frozen just after an outage, and first sent 7 s later, while one disk was full and another hung. I did not find the cause. | Not mended. |
+| 9 of 16,690 penalties were over their budget | Small HTLCs paid 90 to 98% of their value, at over twice the going rate. One was raised after each of three reorgs. | `4f066cf` bounds what a backlog asks of a penalty. It has not been played. |
+
+[The manual](../docs/audit.md#results) has the figures of the two runs of `21661bf`. The one at 3,000/s passed. Its one slow cheat was revoked just before the act "third bad disk", so only the unmounted disks held the secret.
+
+The one at 30,000/s had 9,064 late closes, where `35a11ac` had 23. The seed differs, and here the 10,000 closes were ordered amid three reboots, and 4,000 more 28 s later. Bad disks, partitions and two blackouts followed within 80 s.
+But the replicas were slow between the faults too. They never sent 9,000 transactions in 10 s, and the blocks that I looked at were at most about half full, while the machines were 70 to 90% busy in one sample. The player's host withheld a third of its CPU in the one sample that I took, and the chain runs there too, so that may have added to it.
+
+Its four late cheats each spanned one of those blackouts, and fees played no part. Their penalties went out 14 to 31 s after the restart. My guess is that a replica that starts goes through the 15,000 closing channels with no regard to which hold a new cheat. I did not confirm it.
+
+The replay's own checker called three closes of that run needless. Each channel had held an overdue HTLC until its last update, which had queued in the player for 38 s or more.
+
+`audit.rivals --load` with seed 14002, on a machine with a load of 80, found that a gateway that was long fenced answered 2 of 1,716 calls as refused. It judged whether a step was overtaken before it asked the writer. Nothing was saved or signed.
+`ed1cf09` mends it, and the same seed then passed. The upgrade check could not start from 0.3.0, because its own filler traffic fences the gateway, which stays so from that release on. It now gives `--allow-takeover`.
 
 ## The tests, from `4bd93d2` to `b12e5a8`
 

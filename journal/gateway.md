@@ -6,7 +6,7 @@ so other languages get the same Rust writer behind gRPC, at the price of one mor
 
 ## What the hop costs
 
-`cargo bench -p quorumwatch --bench gateway -- 1` sends the same open-loop load through the Rust writer and
+An early form of `cargo bench -p quorumwatch --bench gateway` sent the same open-loop load through the Rust writer and
 through a gateway process, on one cluster. Waits count from when an update was due. The caller is tonic over
 mutual TLS on loopback, so its own encoding is included. An otherwise idle 32-core AMD EPYC, with all five
 replicas on it; median and range of three runs, in ms:
@@ -53,6 +53,34 @@ gateway on one core. Spinning takes a core for half a millisecond. Neither was k
 Wake-ups in the gateway therefore do not explain the rest of the gap. The caller's own gRPC stack takes about 185 µs and 2.2 wake-ups for a call on this machine, so a call
 passes three more times through a thread that may be busy with another. The best design still adds 0.4 ms at the median. The target probably needs the writer in the node's process.
 
+## The least that a call costs
+
+The benchmark now has a third route: the Rust writer, and then an empty health check through the same TLS, HTTP/2 and tonic. That is about the least that a gateway could add.
+It is not an exact floor, since the writer's work and the call then share the caller's thread. [On separate machines](../docs/performance.md#the-gateway) the empty call added 1.0 to 1.8 ms to the p50, and the gateway
+added 0.03 to 0.10 more. At the p99 the empty call added 2.3 to 4.6, and the gateway was from 1.0 under that to 0.7 over. So no change inside the gateway can reach 0.3 ms there.
+
+| a thread is woken | the Rust writer | through the gateway |
+| --- | --- | --- |
+| for the request | | the connection's thread |
+| to send to the replicas, unless the load is light | the sender | the sender |
+| for their answers | a reader | a reader |
+| for the result | the caller | the connection's thread |
+| for the response | | the caller |
+
+The gateway adds two wake-ups to the path, and any other process would need both. For each update its readers took 129 to 141 µs and 1.0 to 1.5 wake-ups, and its sender 85 to 97 µs and 0.8 to 0.9.
+The connections' threads took 235 to 260 µs and 0.6 to 0.9 wake-ups for an update and an empty call together. Their profile is flat. The largest part is the check of the secret against its point,
+at about a tenth, which the Rust writer does too.
+
+The second design read the replicas on the connection's thread (e2b5f28), which takes the reader off the path. It took turns of 1 s with the first, at 3,000 a second in three zones, on busy hosts:
+
+| design | p50, p99 in ms, in runs of 12, 8 and 5 s |
+| --- | --- |
+| **Readers of their own** | 14.2, 31.5; 18.9, 53.0; 11.6, 24.4 |
+| The connection's thread reads | 15.4, 33.3; 18.8, 53.8; 12.5, 28.0 |
+
+The guess was that it would win where wake-ups are slow. It left the gateway with 1.2 wake-ups for an update, but that one thread was then three quarters busy, and calls queued for it. It was not kept.
+That commit also has a switch for spinning, which was not run again.
+
 ## 30,000 updates a second
 
 `gateway_capacity` sends updates with two HTLCs evenly over the channels, each followed by its revocation, and checks every answer afterwards.
@@ -65,8 +93,8 @@ Five 8-core replicas in one zone, with the gateway and its caller together on a 
 | the same for 60 s, over 40,000 channels | 29,985 | 14, 33 | 2.5 |
 
 With a call for each, the machine was full and the profile flat: tasks, wake-ups and HTTP/2 frames, twice for each update. So `Batch` takes many
-requests in one call (86d6dd5). Its results are a stream, so that a stuck channel delays no other. One long stream in both directions
-would save a little more, but a batch arrives whole and ends, so every limit on a call's memory and time holds for it unchanged.
+requests in one call (86d6dd5). Its results are a stream, so that a stuck channel delays no other. A batch arrives whole and ends,
+so every limit on a call's memory and time holds for it unchanged. One long stream in both directions came later, [for Python](python-client.md#one-stream-and-no-timers).
 
 ## Errors are told apart by a trailer
 

@@ -80,6 +80,8 @@ The gentler examples passed throughout. The storm failed in four ways.
 With those fixed, eight seeds of 125 kills each, in a debug build on a busy 32-core machine, closed no channel and ended with the right coins. They made 62,481
 payments and told 11,269 lies. One seed first hung because a stock peer had no ping timer, and so never noticed a killed router. The peers now have one.
 
-A node without the handler, with 400 payments in flight, met LDK's panic once in 100 kills, and its standby went on.
+A node without the handler, with 400 payments in flight, met LDK's panic one to four times in 100 kills, and each standby went on. The one that we traced is the `unreachable!` at `channel.rs:8540` of 0.2.9, where LDK
+frees a holding cell whose HTLC it has claimed again. That path asks nothing of the signer or the store, but a takeover makes it likely, since every peer then repeats its fulfils at once. The same node with only
+`guard.channel_handler` added had no panic in 300 kills.
 
 The storm's peers do not deny having a signature. After a start the guard has to fetch that again, and LDK closes the channel if the revocation comes first, which only a liar can bring about.

@@ -5,6 +5,20 @@
 Each table gives the first failing seed and its rule, and how many of the edited crate's tests fail. Seed numbers move with any change to the code,
 and each row is from that mutant's latest run.
 
+## As a set, for 0.4.0
+
+The mutants ran in six shares at 8b84855, with 5,000 seeds each. The run with no mutant now tries all of those seeds, since a seed that fails anyway had passed for a catch.
+Of 334, the edited crate's tests or a dependent's caught 294 and the simulator 32. Three more were applied alone to save their builds, and tests of `quorum` and of the model caught them.
+Five survived their crate's tests and the seeds, all in bidding. Each test had caught its mutant when it was written.
+
+| mutant | why it survived | the test now |
+| --- | --- | --- |
+| `diluted-child-offers-more` | A refusal of our own replacement now adds half a percent, where it added a quarter. | counts the refusals |
+| `lost-race-counts-as-outbid` | The same. | wants the fee within 0.1% of the bid |
+| `outbid-from-own-means-only` | A close with one chance bids so high that it needed a coin anyway. | also has a commitment that pays even that |
+| `return-at-an-earlier-fee` | With an eviction every third block, no fee came round twice. | also evicts after every block |
+| `commitment-stops-announcing` | The ordinary budget lasted the test's 24 blocks. | runs for 36 |
+
 ## As a set, for 0.3.0
 
 The mutants ran in 24 shares at af24317 and 39e76ce, with 5,000 seeds each. Of 242, directed tests caught 208 and the simulator 28. The other six were still among the tests of

@@ -44,7 +44,23 @@ So they need `replace`, and do not count towards the three.
 
 After `accept-loss`, each peer that reconnects brings another proof. If each stopped all closes again, a peer could choose the moment. A new loss takes three new incarnations, so the decision covers every proof until then.
 
+## Waiting for the receipts
+
+With all five stores restored, an HTLC 40 blocks overdue and the gateway paused for 4 s, a revoked commitment went out: the grace after an outage is skipped for an HTLC that is about to be lost.
+
+| rule for a replica that has rejoined | what goes wrong |
+| --- | --- |
+| wait for the node as long as the HTLC's deadline allows | It allows nothing in this very case. A backup that is some hours old has HTLCs at every distance from their deadlines, so any exemption leaves some channel exposed. |
+| wait for the node without limit | A node that died in the same blackout would cost every pending HTLC, and the replicas are meant to work with no node. |
+| end the wait at the node's first ping, or at any proof | The receipts follow the ping by a round trip. A peer can bring about a true proof for its own idle channel, and so choose the moment. |
+| **wait for the node's receipts, for 30 s or one block** | Kept. |
+
+A running node ends the wait before the rejoin does, so it costs nothing. Without one, a close goes out 30 s later, and so misses a block in one blackout of twenty, and never two. A peer can neither start the wait, which takes a rejoin of every
+replica that could close, nor lengthen it. By staying away for 30 s it keeps its own proof from a restarted node, but any other peer's proof stops all closes.
+
+The wait narrows the case and does not close it. A node that stays away longer, or a Bitcoin node that is still reading blocks when it is first believed, lets the close go ahead. So the runbook still stops the Bitcoin nodes first.
+
 ## Not done
 
-Updates go on during a setback, so that HTLCs can still be resolved off chain. A node that has restarted and whose peers have not reconnected has no proof, and an overdue HTLC does not wait for one.
+Updates go on during a setback, so that HTLCs can still be resolved off chain.
 The rules here only add refusals, and are tested on the real replicas, not in the model.

@@ -183,9 +183,7 @@ and 6 of 100,000 sieges. Each later run, on new seeds, found fewer and rarer kin
 | 15120179 | A stale estimate of a small HTLC's sweep left it no room to be announced. | Once it has missed a block, the blocks price the sweep. |
 | 10490524 | Two outages of 15 and 80 ms each hit a scan, and raised its alarm. | Timeouts must last 2 s. |
 
-The fixes for 10948358, 10097607, 11033574, 10129669 and 15120179 have no directed test, and rest on the seeds.
-
-In five cases a judge asked for what no replica could know or the docs do not promise, and was narrowed to leave out that case. None lost money.
+In five cases a judge asked for what no replica could know or the docs do not promise, and was narrowed to leave out that case. None lost money. [Most of that was taken back](#taking-the-excuses-back).
 
 | seed | the judge now |
 | --- | --- |
@@ -200,3 +198,35 @@ of 8.6 s, and the next two bids were too low.
 
 The last run, at 39e76ce, still failed 3 of a million seeds and 2 of 100,000 sieges, which [Testing](../docs/testing.md#the-simulator) lists. They are not fixed. In two, the cheapest of
 three blocks trailed a rate that rose twice. I did not find the cause of the other three.
+
+## Taking the excuses back
+
+A second reader found that the judges above excused more than the one case each was meant for, and always after a seed had failed. Each was put back first, to see what failed.
+
+| excuse | now | what failed with it gone |
+| --- | --- | --- |
+| A block before which the peer lifted a hidden pin, and a claim that we had made too dear to replace | Gone. | 2 of 90,000 sieges had a late claim. |
+| A penalty whose batch was evicted unseen, or whose output only our nodes saw held | Only an output that the cheater's own transaction held since the last block. | 3 of 90,000: an HTLC that the cheater could not yet spend was evicted with one that it could. |
+| Blocks before which the peer evicted our claim at the miner did not count towards a loss | They count, and the loss stands only if miners had over 30% of the HTLC from the peer. | None. |
+| A further coin at the old rate | Only if the other coins could not pay. | None that I traced to it. |
+| Up to 200 s for a freeze with three votes | Gone. A ballot names its proposer, and one that is silent for a round is not waited for. | None of 150,000 seeds, with that fix. |
+| Any HTLC that was signed again | Only one whose preimage came first. | None of those. |
+| Any deadline for an order that was sealed with none | No earlier than the order asked. | 76 of those counted from before a block that was some tens of milliseconds old. A block under a second old now need not count. |
+
+Seed 43811513 pruned nothing, because the harness mined 110 blocks every 20 ms for as long as any mempool held anything. The miner held three cheap anchor children for ever, and no two replicas ever agreed on a tip.
+
+Seed 70443645 never finished a freeze. Only replica 4 held the tombstone, and no replica was catching up from it, since each follows only two peers. Its copy came fourth in every look, and its refusal ended every seal. A refused seal now fetches the tombstone.
+
+One excuse came back, at first for siege 51205437. A penalty is owed on two revoked HTLCs of 20,000 sat when the going rate takes 38,813. If the miner then lacks it and fees fall, our own nodes take no replacement that gains anything.
+That excuse is gone again, because it was written after the failure that it excused. The seed passes without it, though later changes may only have moved its story. The case itself is not mended.
+
+A revocation was checked against a freeze's choice before that was certified. I expected to show that this is safe, since a choice is valid and follows a saved state. That holds for every commitment but the one that
+the choice's last step adds, for which a rival may have another point. It would take a node that passes on the revocation of a commitment with no successor. Such a revocation now waits for the certificate.
+
+## The last million for 0.4.0
+
+Seed 100162519 left a pinned batch of penalties whole. A batch that was sent just before a block is not taken for pinned, and each announcement between blocks made it look newly sent. Only the first now counts.
+I found no directed test that fails without this, so it rests on that seed.
+
+Seed 100825257 broke the rule that three disks hold a saved update, and the oracle was at fault. Replica 3's disk took a new incarnation and was unplugged before any peer heard of it. An old copy took the same counter and voted.
+The first disk won the tie by its random part, so the oracle called it sound when it came back. It is an old disk, and now counts among the bad ones. When it is put back all the same, the rejoin brings it the update.

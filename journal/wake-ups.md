@@ -51,7 +51,7 @@ Then the scheduler, with the second row's build and the threads' settings change
 
 ## The choice
 
-None of it is kept.
+None of it was kept then. [A second look](#a-second-look-on-linux-73) kept the short slices.
 
 - The caller's lock gains about 3%, which is within the spread. It makes a call block: at 30,000 a second the player ran
   1.2 ms late at p99 instead of 0.2, and on a full machine by hundreds of milliseconds.
@@ -68,6 +68,62 @@ So the target is missed on that machine. On a newer one the p99 is 0.47 to 0.57 
   the p99, presumably because woken threads were put behind the spinner. That sent me to the scheduler's counters.
 - Pinning did lower the median, and I expected it to cure the tail. It made it up to fifteen times worse, and I did not find out why.
 - I suspected the log's spare segments, which a new store writes during the first minute. Making them all ahead changed nothing.
+
+## A second look, on Linux 7.3
+
+The builds took turns of 2 s on one idle 32-core machine, beside the [floor and the yardstick](roofline.md). Each figure is a run's median turn, in ms.
+
+| 3,000/s, six runs | p50 | p99 |
+| --- | --- | --- |
+| the floor | 0.66 to 0.76 | 1.10 to 1.29 |
+| the yardstick, unpinned | 1.38 to 1.61 | 3.75 to 4.56 |
+| 0.3.0 | 1.51 to 1.78 | 3.30 to 4.06 |
+
+So the product is level with the yardstick there, and both are far from the floor. The kernel's counters show where an update's 2,050 µs of CPU go, and that its threads spend another 1,450 waiting for a core.
+
+| for each update | running, µs | waiting for a core, µs | times scheduled |
+| --- | --- | --- | --- |
+| the workers | 830 | 385 | 3.7 |
+| the five flushers | 400 | 420 | 7.0 |
+| the five I/O threads | 350 | 310 | 4.1 |
+| the writer's readers and sender | 220 | 255 | 3.9 |
+| the player | 190 | 135 | 2.6 |
+
+Each change was timed by itself, in turns with the same build without it. Commit 053a6aa has the first three behind variables of the environment, and the others were set from outside.
+
+| change | p50, against the control | p99, against the control | kept |
+| --- | --- | --- | --- |
+| All duties go to one replica while the load is light | 1.76, 1.69, 1.63 against 1.89, 1.76, 1.77 | 4.46, 4.19, 4.27 against 4.83, 4.34, 4.20 | no |
+| Vouchers wait 3 ms for an update's packet, and facts leave from their caller's thread | 1.80, 1.78, 1.72 against the same | 4.51, 4.32, 4.39 | no |
+| The player takes its answer on the reading thread | 1.76, 1.65, 1.64 against the same | 4.82, 4.43, 3.93 | no |
+| Each worker has a core of its own | 1.81, 1.82, 1.78 against 1.85, 1.81, 1.78 | 4.46, 4.22, 4.46 against 4.56, 4.51, 4.19 | no |
+| Slices of 100 µs for the I/O, flushing and writer's threads | 3% lower, in six runs of six | 3.15 to 3.61 against 3.30 to 4.06, lower in six of six | **yes** |
+| The same on a later build, in two runs | 1.96, 1.52 against 2.06, 1.57 | 4.39, 3.31 against 4.76, 3.18 | |
+| The same at 15,000/s | 7.8, 2.3 against 10.5, 2.8 | 21, 7.1 against 32, 11.6 | |
+| The same at 3,000/s on eight cores | 1.73, 1.65 against 1.88, 1.44 | 5.4, 4.7 against 9.6, 4.9 | |
+| Workers as batch jobs, beside the short slices, at 15,000/s | 8.0, 2.4 against 7.8, 2.3 | 36, 8.0 against 21, 7.1 | no |
+
+Short slices had shown nothing in the first look. They cost 3 to 5% more CPU at 3,000 a second, since more wake-ups preempt, and they need the one `unsafe` call in the project, because no kept library wraps it.
+The first three changes move the median and hardly the p99, which is the figure that counts. The third would also flatter us, since a real node takes its answers on a thread of its own.
+
+I expected one busy replica's workers to run faster for their warm caches. They took 830 µs either way.
+
+## Why the first version is still faster at this rate
+
+At 3,000 a second on one machine, the [first whole version](baseline.md) has a p99 of 2.6 to 2.8 where we have 3.2, though it uses more CPU. Its client had one thread, which was 70% busy and so
+waited 20 µs an update for a core. Our three wait 190. I took that for the cause, and tried to undo each difference (commit 51d7ac1). Each row took turns with its control.
+
+| change | p99, in each run | the control's |
+| --- | --- | --- |
+| The workers keep the usual time slice | 3.18, 3.86, 3.39, 3.31 | 3.46, 3.65, 3.64, 3.36 |
+| One replica checks, and another signs | 3.35, 3.99, 3.46, 3.21 | the same |
+| No vouchers, for 150 to 230 µs more CPU | 3.56, 3.56, 3.49, 3.25 | the same |
+| The sending thread writes every update | 3.44, 3.74, 3.39, 3.48 | the same |
+| One reading thread, and the usual slice for workers | 5.79, 5.02, 3.47 | 5.22, 5.15, 3.28 |
+| That thread also sends | 7.42, 5.94, 3.92 | the same |
+
+The host was busy in the first two runs of the last two rows. No row gains more than the runs differ, and the one thread loses: its wait for a core fell to 64 µs, but answers then queue behind its sending.
+So none is kept, and the cause of the gap is not known.
 
 ## Facts at a quiet node
 

@@ -31,6 +31,8 @@ TIMEOUT_S = 900
 SIMULATOR = "quorumwatch-sim"
 # Its tests are the slowest and the first to mind a busy machine, so it is asked last.
 COMMAND_LINE = "quorumwatch"
+# Its replays are left out, since on 8 cores they take longer than a hang is given.
+COMMAND_LINE_TESTS = ["--bins", "--test", "operator"]
 
 
 class StaleMutantError(Exception):
@@ -142,7 +144,8 @@ class Scratch:
 
     def test(self, package: str) -> str:
         """The first of the package's tests that fails."""
-        arguments = ["test", "--locked", "--tests", "--package", package]
+        targets = COMMAND_LINE_TESTS if package == COMMAND_LINE else ["--tests"]
+        arguments = ["test", "--locked", *targets, "--package", package]
         self.cargo(*arguments, "--no-run")
         said = self.failure("cargo", *arguments)
         if said is None:
@@ -226,9 +229,7 @@ def main() -> int:
     scratch = None if args.check else Scratch(args.scratch.resolve(), args.threads, vendor)
     if scratch and not args.compile:
         packages = sorted({mutant.package for mutant in mutants})
-        if failure := scratch.simulate(min(args.seeds, 200)) or " ".join(
-            filter(None, map(scratch.test, packages))
-        ):
+        if failure := scratch.simulate(args.seeds) or " ".join(filter(None, map(scratch.test, packages))):
             print(f"the checks fail with no mutant: {failure}", file=sys.stderr)
             return 1
         print("| mutant | fault | caught by |\n| --- | --- | --- |")

@@ -122,6 +122,32 @@ def a_stall_of_twenty_seconds(run: Sample) -> None:
     run.update(2, 4)["done"] = 20_400
 
 
+@breaks()
+def a_slow_channel_beside_others_of_its_node(run: Sample) -> None:
+    run.update(2, 4)["done"] = 8400
+    for state in range(1, 20):
+        save = {"op": "update", "ch": 3, "t": 500 * state, "done": 500 * state + 2, "result": "saved"}
+        run.client.append(save | {"state": state, "secret": secret(bytes([3]) * 32, state - 1)})
+
+
+@breaks(Promise.SERVES)
+def a_stall_of_one_node_while_another_saves(run: Sample) -> None:
+    a_slow_channel_beside_others_of_its_node(run)
+    run.nodes = 2
+
+
+@breaks()
+def a_stall_of_a_node_that_restarts(run: Sample) -> None:
+    a_stall_of_one_node_while_another_saves(run)
+    run.faults.append({"t": 4400, "op": "restart_client", "node": 0})
+
+
+@breaks(Promise.SERVES)
+def a_stall_of_one_node_while_another_restarts(run: Sample) -> None:
+    a_stall_of_one_node_while_another_saves(run)
+    run.faults.append({"t": 4400, "op": "restart_client", "node": 1})
+
+
 @breaks(Promise.SERVES)
 def a_stall_after_a_short_absence(run: Sample) -> None:
     run.update(2, 4).update(t=50_000, done=70_000)
@@ -291,6 +317,13 @@ def a_close_for_a_removed_htlc_amid_restarts(run: Sample) -> None:
     run.faults += [{"t": t, "op": "restart_client"} for t in range(403, 5000, 47)]
 
 
+@breaks(Promise.NOT_NEEDLESS)
+def a_close_for_a_removed_htlc_amid_another_nodes_restarts(run: Sample) -> None:
+    a_close_for_an_htlc_that_the_last_update_removed(run)
+    run.nodes = 2
+    run.faults += [{"t": t, "op": "restart_client", "node": 1} for t in range(403, 5000, 47)]
+
+
 @breaks(Promise.CLOSED)
 def an_expired_htlc_that_closed_nothing(run: Sample) -> None:
     run.update(2, 4)["stake"]["offered_expiry"] = 199
@@ -365,6 +398,19 @@ def an_htlc_left_that_is_just_worth_its_fee(run: Sample) -> None:
 def an_htlc_left_that_costs_more_than_it_brings(run: Sample) -> None:
     an_htlc_left_to_the_cheater(run)
     run.feerates = [{"t": 0, "sat_vb": 290}]
+
+
+@breaks(Promise.PUNISHED)
+def no_penalty_at_all_when_no_output_is_worth_its_fee(run: Sample) -> None:
+    our_balance = spend(CHEAT, 4, script=b"\xad\x51\xb2")
+    run.submitted.append((2010, "replica1", our_balance))
+    run.blocks[3000] = [our_balance, OUR_SWEEP]
+    run.feerates = [{"t": 0, "sat_vb": 500_000}]
+
+
+@breaks(Promise.PLAYED)
+def a_backup_that_was_never_taken(run: Sample) -> None:
+    run.fault(500, "backup_failed", 2)
 
 
 @breaks(Promise.PUNISHED)

@@ -1,14 +1,14 @@
-"""Sends the steps and facts of many channels in one call, which costs Python far more than an item does."""
+"""Sends the steps and facts of many channels in one message, which costs Python far more than an item does."""
 
 import asyncio
 from collections import deque
 from collections.abc import Callable, Coroutine
-from dataclasses import dataclass
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING
 
 import grpc
 
-from quorumwatch._errors import Error, Refused, Unknown, of_call, of_item
+from quorumwatch._batch_stream import Item, Outcome, Stream
+from quorumwatch._errors import Refused, Unknown, of_call
 from quorumwatch.v1 import gateway_pb2 as pb
 
 if TYPE_CHECKING:
@@ -21,23 +21,13 @@ MAX_BYTES = 64 << 10
 FRAMING_BYTES = 4
 # The gateway works on this many updates at once, and refuses a backlog that it has no memory for.
 MAX_IN_FLIGHT = 4096
-# The least time between two batches. A call that follows a quiet spell leaves at once.
-GAP_SECONDS = 0.001
-
-Request = pb.UpdateRequest | pb.SaveFactsRequest
-Outcome = pb.Saved | pb.SaveFactsResponse | Error
-
-
-@dataclass(slots=True, eq=False)
-class Item:
-    request: Request
-    answer: asyncio.Future[Any]
-    # By the event loop's clock.
-    send_by: float
 
 
 class Batcher:
-    """Calls `ended` once for each item. Items are independent, and end in any order."""
+    """Calls `ended` once for each item. Items are independent, and end in any order.
+
+    A batch is whatever came while gRPC took the last one, so batches grow with the load and no timer delays them.
+    """
 
     def __init__(
         self, stub: "GatewayAsyncStub", timeout: float, ended: Callable[[Item, Outcome], None]
@@ -47,8 +37,8 @@ class Batcher:
         self._ended = ended
         self._waiting: deque[Item] = deque()
         self._in_flight = 0
-        self._is_scheduled = False
-        self._next_send = 0.0
+        self._is_sending = False
+        self._stream: Stream | None = None
         # The event loop holds its tasks only weakly.
         self._tasks: set[asyncio.Task[None]] = set()
 
@@ -56,16 +46,39 @@ class Batcher:
         self._waiting.append(item)
         self._schedule()
 
-    def _schedule(self) -> None:
-        if self._waiting and not self._is_scheduled and self._in_flight < MAX_IN_FLIGHT:
-            self._is_scheduled = True
-            asyncio.get_running_loop().call_at(self._next_send, self._send_waiting)
+    def renew_stream(self) -> None:
+        """The gateway takes a stream's steps to be as old as the stream, so later ones need a new one."""
+        if self._stream is not None:
+            self._stream.retire()
 
-    def _send_waiting(self) -> None:
+    def _can_send(self) -> bool:
+        return bool(self._waiting) and self._in_flight < MAX_IN_FLIGHT
+
+    def _schedule(self) -> None:
+        if not self._is_sending and self._can_send():
+            self._is_sending = True
+            self._start(self._send_waiting())
+
+    def _start(self, work: Coroutine[None, None, None]) -> None:
+        task = asyncio.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    async def _send_waiting(self) -> None:
+        try:
+            while self._can_send():
+                updates, facts = self._take_batch()
+                if updates or facts:
+                    await self._send_together(updates, facts)
+        finally:
+            self._is_sending = False
+
+    def _take_batch(self) -> tuple[list[Item], list[Item]]:
         now = asyncio.get_running_loop().time()
-        batch: list[Item] = []
+        updates: list[Item] = []
+        facts: list[Item] = []
         room = MAX_BYTES - FRAMING_BYTES
-        while self._waiting and self._in_flight < MAX_IN_FLIGHT and len(batch) < MAX_ITEMS:
+        while self._can_send() and len(updates) + len(facts) < MAX_ITEMS:
             item = self._waiting[0]
             size = item.request.ByteSize() + FRAMING_BYTES
             is_large = size > MAX_BYTES // 2
@@ -73,77 +86,45 @@ class Batcher:
                 break
             self._waiting.popleft()
             # Its caller has moved on, so sending it now would make it a late request.
-            if item.answer.cancelled() or now > item.send_by:
+            if item.answer.cancelled() or now > item.deadline:
                 cause = "refused, and nothing changed: it waited too long to be sent"
                 self._ended(item, Refused(grpc.StatusCode.RESOURCE_EXHAUSTED, cause, pb.CAUSE_OVERLOADED))
                 continue
             self._in_flight += 1
             if is_large:
-                self._start(self._send_alone, [item])
+                self._start(self._send_alone(item))
             else:
-                batch.append(item)
+                (updates if isinstance(item.request, pb.UpdateRequest) else facts).append(item)
                 room -= size
-        if batch:
-            self._start(self._send_together, batch)
-        self._next_send = now if self._waiting else now + GAP_SECONDS
-        self._is_scheduled = False
-        self._schedule()
+        return updates, facts
 
-    def _start(
-        self, send: Callable[[dict[int, Item]], Coroutine[None, None, None]], items: list[Item]
-    ) -> None:
-        # A result's index counts the updates first.
-        items.sort(key=lambda item: isinstance(item.request, pb.SaveFactsRequest))
-        task = asyncio.create_task(self._see_through(send, dict(enumerate(items))))
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
+    async def _send_together(self, updates: list[Item], facts: list[Item]) -> None:
+        if self._stream is None or not self._stream.takes_more:
+            try:
+                self._stream = Stream(self._stub, self._timeout, self._end)
+            except grpc.aio.UsageError as failure:
+                for item in updates + facts:
+                    self._end(item, Unknown(grpc.StatusCode.CANCELLED, str(failure)))
+                return
+            self._start(self._stream.read())
+        await self._stream.write(updates, facts)
 
-    async def _see_through(
-        self, send: Callable[[dict[int, Item]], Coroutine[None, None, None]], unanswered: dict[int, Item]
-    ) -> None:
-        error: Error = Unknown(grpc.StatusCode.CANCELLED, "the call ended without a result")
+    async def _send_alone(self, item: Item) -> None:
+        outcome: Outcome = Unknown(grpc.StatusCode.CANCELLED, "the call ended without a result")
         try:
-            await send(unanswered)
+            if isinstance(item.request, pb.UpdateRequest):
+                outcome = await self._stub.Update(item.request, timeout=self._timeout)
+            else:
+                outcome = await self._stub.SaveFacts(item.request, timeout=self._timeout)
         except grpc.RpcError as failure:
-            error = of_call(failure)
+            outcome = of_call(failure)
         except grpc.aio.UsageError as failure:
-            error = Unknown(grpc.StatusCode.CANCELLED, str(failure))
+            outcome = Unknown(grpc.StatusCode.CANCELLED, str(failure))
         finally:
-            for item in unanswered.values():
-                self._end(item, type(error)(error.code, str(error), error.cause))
-
-    async def _send_alone(self, unanswered: dict[int, Item]) -> None:
-        request = unanswered[0].request
-        outcome: Outcome
-        if isinstance(request, pb.UpdateRequest):
-            outcome = await self._stub.Update(request, timeout=self._timeout)
-        else:
-            outcome = await self._stub.SaveFacts(request, timeout=self._timeout)
-        self._end(unanswered.pop(0), outcome)
-
-    async def _send_together(self, unanswered: dict[int, Item]) -> None:
-        requests = [item.request for item in unanswered.values()]
-        batch = pb.BatchRequest(
-            updates=[request for request in requests if isinstance(request, pb.UpdateRequest)],
-            facts=[request for request in requests if isinstance(request, pb.SaveFactsRequest)],
-            group_results=True,
-        )
-        async for first in self._stub.Batch(batch, timeout=self._timeout):
-            for result in (first, *first.others):
-                outcome = _outcome(result)
-                self._end(unanswered.pop(result.index), outcome)
+            self.renew_stream()
+            self._end(item, outcome)
 
     def _end(self, item: Item, outcome: Outcome) -> None:
         self._in_flight -= 1
         self._ended(item, outcome)
         self._schedule()
-
-
-def _outcome(result: pb.BatchResult) -> Outcome:
-    match result.WhichOneof("outcome"):
-        case "saved":
-            return result.saved
-        case "facts_saved":
-            return result.facts_saved
-        case _:
-            return of_item(result.failure)

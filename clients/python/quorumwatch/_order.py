@@ -1,12 +1,14 @@
 """Keeps each channel's calls in order, which neither gRPC nor a batch does."""
 
 import asyncio
-from collections import deque
+from collections import defaultdict, deque
+from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any
 
 import grpc
 
-from quorumwatch._batches import Batcher, Item, Outcome, Request
+from quorumwatch._batch_stream import Item, Outcome, Request
+from quorumwatch._batches import Batcher
 from quorumwatch._errors import Closing, Error, Fenced, Refused
 from quorumwatch.v1 import gateway_pb2 as pb
 
@@ -14,43 +16,73 @@ if TYPE_CHECKING:
     from quorumwatch.v1.gateway_pb2_grpc import GatewayAsyncStub
 
 
+@dataclass(slots=True)
+class _Lane:
+    """One busy channel's calls."""
+
+    sent: list[Item] = field(default_factory=list)
+    # A bare future waits only for its turn.
+    behind: deque[Item | asyncio.Future[None]] = field(default_factory=deque)
+
+
 class Queues:
-    """A channel has one request with the gateway at a time."""
+    """A channel's request goes to the gateway once those before it have ended, or it saves what they do."""
 
     def __init__(self, stub: "GatewayAsyncStub", timeout: float) -> None:
         self._batcher = Batcher(stub, timeout, self._ended)
         self._timeout = timeout
-        # What waits behind each busy channel's request. A bare future waits only for its turn.
-        self._behind: dict[int, deque[Item | asyncio.Future[None]]] = {}
+        self._lanes: defaultdict[int, _Lane] = defaultdict(_Lane)
 
     def submit(self, request: Request) -> asyncio.Future[Any]:
         loop = asyncio.get_running_loop()
         item = Item(request, loop.create_future(), loop.time() + self._timeout)
-        if request.channel in self._behind:
-            self._behind[request.channel].append(item)
-        else:
-            self._behind[request.channel] = deque()
-            self._batcher.add(item)
+        lane = self._lanes[request.channel]
+        lane.behind.append(item)
+        self._advance(lane)
         return item.answer
 
     async def wait_for_earlier_calls(self, channel: int) -> None:
-        if channel in self._behind:
+        if channel in self._lanes:
             turn = asyncio.get_running_loop().create_future()
-            self._behind[channel].append(turn)
+            self._lanes[channel].behind.append(turn)
             await turn
+
+    def note_read(self) -> None:
+        self._batcher.renew_stream()
+
+    def _advance(self, lane: _Lane) -> None:
+        while lane.behind and (not lane.sent or all(_covers(lane.behind[0], sent) for sent in lane.sent)):
+            following = lane.behind.popleft()
+            if isinstance(following, Item):
+                lane.sent.append(following)
+                self._batcher.add(following)
+            else:
+                _answer(following, None)
 
     def _ended(self, item: Item, outcome: Outcome) -> None:
         _answer(item.answer, outcome)
-        behind = self._behind[item.request.channel]
+        lane = self._lanes[item.request.channel]
+        lane.sent.remove(item)
         if isinstance(outcome, Error):
-            _drop_steps(behind, item.request, outcome)
-        while behind:
-            following = behind.popleft()
-            if isinstance(following, Item):
-                self._batcher.add(following)
-                return
-            _answer(following, None)
-        del self._behind[item.request.channel]
+            _drop_steps(lane.behind, item.request, outcome)
+        self._advance(lane)
+        if not lane.sent:
+            del self._lanes[item.request.channel]
+
+
+def _covers(later: Item | asyncio.Future[None], earlier: Item) -> bool:
+    """Whether `later` is a step that carries the one fact in `earlier`, and so cannot be saved without it.
+
+    A busy cluster takes two round trips over a lone revocation, which the channel's next step would wait out.
+    """
+    return (
+        isinstance(later, Item)
+        and isinstance(later.request, pb.UpdateRequest)
+        and isinstance(earlier.request, pb.SaveFactsRequest)
+        and later.request.step.HasField("revocation")
+        and not earlier.request.preimages
+        and list(earlier.request.revocations) == [later.request.step.revocation]
+    )
 
 
 def _drop_steps(behind: deque[Item | asyncio.Future[None]], failed: Request, error: Error) -> None:

@@ -6,7 +6,7 @@ from typing import TypeVar
 
 import grpc
 
-from quorumwatch._connection import OPTIONS, credentials
+from quorumwatch._connection import credentials, options
 from quorumwatch._errors import typed_errors
 from quorumwatch._order import Queues
 from quorumwatch.v1 import gateway_pb2 as pb
@@ -19,7 +19,7 @@ Message = TypeVar("Message")
 
 def connect(address: str, bundle: Path) -> grpc.aio.Channel:
     """A mutual TLS channel to the gateway at host:port. Call it in the event loop that will use it."""
-    return grpc.aio.secure_channel(address, credentials(bundle), OPTIONS)
+    return grpc.aio.secure_channel(address, credentials(bundle), options(bundle))
 
 
 async def _call(call: Awaitable[Message]) -> Message:
@@ -87,7 +87,9 @@ class Writer:
         """The channel, once its earlier steps and facts have ended."""
         # The gateway takes a step that arrives after a read to be built on it, so a read must overtake none.
         await self._queues.wait_for_earlier_calls(channel)
-        return await _call(self._stub.Read(pb.ReadRequest(channel=channel), timeout=self._timeout))
+        read = await _call(self._stub.Read(pb.ReadRequest(channel=channel), timeout=self._timeout))
+        self._queues.note_read()
+        return read
 
     async def close(self, channel: int, within_blocks: int = 6) -> pb.CloseResponse:
         """Waits for no earlier call, since a close may be urgent. A step that it overtakes gets `Closing`."""

@@ -1,6 +1,7 @@
 """The asyncio writer against a real gateway and five replicas."""
 
 import asyncio
+import os
 import signal
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator
@@ -46,6 +47,7 @@ async def opened(writer: aio.Writer, *steps: int) -> list[Script]:
 @contextmanager
 def paused_gateway(cluster: Cluster) -> Iterator[None]:
     cluster.gateway.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, cluster.gateway.pid, os.WSTOPPED)
     try:
         yield
     finally:
@@ -138,6 +140,43 @@ async def test_a_read_does_not_vouch_for_a_step_that_was_called_before_it(
 
 
 @with_writer
+async def test_a_step_that_follows_a_read_or_a_large_step_replaces_it(
+    cluster: Cluster, writer: aio.Writer
+) -> None:
+    [script] = await opened(writer, 1)
+    small, large = (replace(script.peer(), htlcs=htlcs).step(1, script.points[1]) for htlcs in (1, 483))
+    await connect(cluster).update(script.channel, small)
+    await writer.read(script.channel)
+    for step in (script.step(1), large, small):
+        await writer.update(script.channel, step)
+    assert (await writer.read(script.channel)).holder == small.holder
+
+
+@with_writer
+async def test_a_writer_goes_on_after_a_result_came_too_late(cluster: Cluster, writer: aio.Writer) -> None:
+    [script] = await opened(writer, 2)
+    hasty = connect(cluster, timeout=2)
+    await hasty.update(script.channel, script.step(1), follows=0)
+    with paused_gateway(cluster), pytest.raises(Unknown) as failure:
+        await hasty.update(script.channel, script.step(2), follows=1)
+    assert failure.value.code == grpc.StatusCode.DEADLINE_EXCEEDED
+    assert (await hasty.update(script.channel, script.step(2), follows=1)).seq == 2
+
+
+@with_writer
+async def test_closing_the_connection_ends_every_call(cluster: Cluster, writer: aio.Writer) -> None:
+    [script] = await opened(writer, 1)
+    with paused_gateway(cluster):
+        async with aio.connect(cluster.gateway_address, cluster.folder / "node") as link:
+            closed = aio.Writer(link)
+            sent = asyncio.create_task(closed.update(script.channel, script.step(1)))
+            await asyncio.sleep(0.1)
+        for call in (sent, closed.update(script.channel, script.step(1))):
+            with pytest.raises(Unknown):
+                await call
+
+
+@with_writer
 async def test_a_step_whose_caller_gave_up_is_never_sent(cluster: Cluster, writer: aio.Writer) -> None:
     [script] = await opened(writer, 2)
     with paused_gateway(cluster):
@@ -146,6 +185,29 @@ async def test_a_step_whose_caller_gave_up_is_never_sent(cluster: Cluster, write
         sent.cancel()
         waiting.cancel()
     assert (await writer.read(script.channel)).seq == 1
+
+
+@with_writer
+async def test_a_step_waits_for_every_fact_but_the_revocation_that_it_carries(
+    cluster: Cluster, writer: aio.Writer
+) -> None:
+    scripts = carried, other, more = await opened(writer, 2, 2, 2)
+    for script in scripts:
+        await writer.update(script.channel, script.step(1))
+    with paused_gateway(cluster):
+        facts = asyncio.gather(
+            writer.save_facts(carried.channel, revocations=[carried.revocation(0)]),
+            writer.save_facts(other.channel, revocations=[carried.revocation(0)]),
+            writer.save_facts(more.channel, [bytes(32)], [more.revocation(0)]),
+            return_exceptions=True,
+        )
+        steps = [asyncio.create_task(writer.update(script.channel, script.step(2))) for script in scripts]
+        await asyncio.sleep(0.1)
+        # This stops only those that have not been sent.
+        for step in steps:
+            step.cancel()
+    assert [(await writer.read(script.channel)).seq for script in scripts] == [2, 1, 1]
+    assert (await facts)[0] == pb.SaveFactsResponse()
 
 
 @with_writer

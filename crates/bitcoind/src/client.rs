@@ -58,6 +58,11 @@ impl Client {
         Self { rpc: self.rpc.with_limit(limit) }
     }
 
+    /// The same connection, for work that can wait. It and its clones never take all that this client needs.
+    pub fn giving_way(&self) -> Self {
+        Self { rpc: self.rpc.giving_way() }
+    }
+
     pub fn rpc(&self) -> &Rpc {
         &self.rpc
     }
@@ -112,7 +117,7 @@ impl Client {
         &self,
         packages: &[P],
     ) -> Result<Vec<Result<(), Rejection>>, Error> {
-        let hex = |transaction: &Transaction| hex::encode(serialize(transaction));
+        let hex = |transaction: &Transaction| const_hex::encode(serialize(transaction));
         let mut calls = Vec::with_capacity(packages.len());
         for package in packages {
             calls.push(match package.as_ref() {
@@ -258,5 +263,5 @@ fn none_on<T>(code: i32, result: Result<T, Error>) -> Result<Option<T>, Error> {
 }
 
 fn decode<T: Decodable>(hex: String) -> Result<T, Error> {
-    deserialize(&hex::decode(hex).map_err(Error::malformed)?).map_err(Error::malformed)
+    deserialize(&const_hex::decode(hex).map_err(Error::malformed)?).map_err(Error::malformed)
 }

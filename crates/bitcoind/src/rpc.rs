@@ -24,6 +24,8 @@ const MAX_BATCH_BYTES: usize = 4 << 20;
 /// Core 32 serves 16 connections at a time. These two leave four for the operator's own tools.
 const MAX_CONNECTIONS: usize = 8;
 const MAX_CONNECTIONS_FOR_REPEATS: usize = 4;
+/// Calls that give way may be slow to read their answers, and a scan takes minutes. They leave three connections free.
+const MAX_CONNECTIONS_GIVING_WAY: usize = MAX_CONNECTIONS - 3;
 /// Core closes an idle connection after 30 s, and a request that met that moment would fail.
 const KEEP_IDLE: Duration = Duration::from_secs(20);
 
@@ -33,6 +35,8 @@ pub struct Rpc {
     first: Connections,
     /// These are never kept, so a repeat cannot meet a connection that has died unnoticed.
     repeats: Connections,
+    /// What calls that give way must also hold, if these are such calls.
+    share: Option<Arc<Semaphore>>,
     url: Url,
     login: Login,
     /// The limit on a request stays at its start unless the node has lately needed more.
@@ -87,6 +91,7 @@ impl Rpc {
         Ok(Self {
             first: Connections::new(MAX_CONNECTIONS, MAX_CONNECTIONS)?,
             repeats: Connections::new(MAX_CONNECTIONS_FOR_REPEATS, 0)?,
+            share: None,
             url,
             login,
             limit: DEFAULT_TIMEOUT..=DEFAULT_TIMEOUT,
@@ -101,6 +106,10 @@ impl Rpc {
 
     pub(crate) fn with_patience(&self, limit: RangeInclusive<Duration>) -> Self {
         Self { limit, patience: Some(Arc::default()), ..self.clone() }
+    }
+
+    pub(crate) fn giving_way(&self) -> Self {
+        Self { share: Some(Arc::new(Semaphore::new(MAX_CONNECTIONS_GIVING_WAY))), ..self.clone() }
     }
 
     pub(crate) fn with_limit(&self, limit: Duration) -> Self {
@@ -141,6 +150,11 @@ impl Rpc {
     }
 
     async fn post<T: DeserializeOwned>(&self, method: &str, body: &[u8]) -> Result<T, Error> {
+        // Waiting here is no sign of a slow node or a lost request, so it is not timed.
+        let _share = match &self.share {
+            Some(share) => Some(share.acquire().await.expect("nothing closes it")),
+            None => None,
+        };
         let (first, shortest) = (self.send(&self.first, body), *self.limit.start());
         let Some(patience) = &self.patience else {
             return Ok(timeout(shortest, first).await.map_err(|_| Error::Timeout)??.0);

@@ -1,12 +1,13 @@
 //! Logging in with Core's cookie file.
 
+mod mock;
+
 use std::fs;
 use std::sync::{Arc, Mutex};
 
 use axum::http::{HeaderMap, StatusCode, header::AUTHORIZATION};
 use quorumwatch_bitcoind::{Client, Error, Login};
 use serde_json::json;
-use tokio::net::TcpListener;
 
 #[tokio::test]
 async fn the_cookie_is_followed_across_a_restart_of_the_node() {
@@ -18,9 +19,7 @@ async fn the_cookie_is_followed_across_a_restart_of_the_node() {
         let is_known = headers[AUTHORIZATION] == *wanted.lock().unwrap();
         (if is_known { StatusCode::OK } else { StatusCode::UNAUTHORIZED }, r#"{"result":7,"id":0}"#)
     };
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let url = format!("http://{}", listener.local_addr().unwrap());
-    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    let url = mock::serve(answer).await;
     let folder = tempfile::tempdir().unwrap();
     let cookie = folder.path().join(".cookie");
     let client = Client::with_login(&url, Login::Cookie(cookie.clone())).unwrap();

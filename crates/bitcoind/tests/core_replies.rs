@@ -1,6 +1,8 @@
 //! The client against replies in Bitcoin Core's own layout, written out here and not made by the
 //! simulator, which shares the client's types.
 
+mod mock;
+
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -22,17 +24,13 @@ async fn node_with(
     status: StatusCode,
     body: impl Fn(&str) -> String + Clone + Send + Sync + 'static,
 ) -> (Client, Arc<Mutex<Value>>) {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let client =
-        Client::new(&format!("http://{}", listener.local_addr().unwrap()), "user", "hunter2").unwrap();
     let request = Arc::new(Mutex::new(Value::Null));
     let seen = request.clone();
     let answer = async move |request: String| {
         *seen.lock().unwrap() = serde_json::from_str(&request).unwrap();
         (status, body(&request))
     };
-    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
-    (client, request)
+    (mock::client_of(answer).await, request)
 }
 
 async fn answering(result: &str) -> Client {
@@ -176,7 +174,7 @@ async fn a_node_that_is_starting_has_rejected_nothing() {
 async fn failures_name_their_cause_and_never_the_password() {
     let (client, _) = node(StatusCode::UNAUTHORIZED, String::new()).await;
     assert!(matches!(client.tip().await, Err(Error::Unauthorized)));
-    assert!(!format!("{client:?}").contains("hunter2"));
+    assert!(!format!("{client:?}").contains(mock::PASSWORD));
     let (client, _) = node(StatusCode::FORBIDDEN, String::new()).await;
     assert!(client.tip().await.unwrap_err().to_string().contains("rpcallowip"));
     let (client, _) = node(StatusCode::SERVICE_UNAVAILABLE, "Work queue depth exceeded".into()).await;

@@ -4,16 +4,17 @@
 //! The client does not parse with those types itself, because they require every field: a release of Core that
 //! dropped one which no claim uses would stop the watcher.
 
+mod mock;
+
 use std::time::Duration;
 
 use bitcoin::consensus::encode::serialize_hex;
 use bitcoin::constants::genesis_block;
 use bitcoin::{Network, OutPoint, ScriptBuf, Transaction};
 use corepc_types::v31 as core;
-use quorumwatch_bitcoind::{Client, RejectionKind};
+use quorumwatch_bitcoind::RejectionKind;
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
-use tokio::net::TcpListener;
 
 const HASH: &str = "00000000000000000001a3f0c6c1f9d2f4b1c05e5f6a7b8c9d0e1f2a3b4c5d6e";
 const ZEROS: &str = "0000000000000000000000000000000000000000000000000000000000000000";
@@ -89,17 +90,7 @@ fn result(method: &str) -> Value {
 
 #[tokio::test]
 async fn every_field_that_the_client_reads_is_one_of_cores() {
-    let answer = async |body: String| {
-        let reply =
-            |call: &Value| json!({"id": call["id"], "result": result(call["method"].as_str().unwrap())});
-        match serde_json::from_str(&body).unwrap() {
-            Value::Array(calls) => calls.iter().map(reply).collect::<Value>().to_string(),
-            call => reply(&call).to_string(),
-        }
-    };
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let client = Client::new(&format!("http://{}", listener.local_addr().unwrap()), "user", "").unwrap();
-    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    let client = mock::with_results(|method| Some(result(method))).await;
     let (hash, outputs) = (HASH.parse().unwrap(), [OutPoint::new(ZEROS.parse().unwrap(), 0)]);
 
     client.check_fitness(Duration::from_secs(NOW)).await.unwrap();

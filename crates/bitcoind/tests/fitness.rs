@@ -1,11 +1,12 @@
 //! Which nodes pass for fit, from replies in Bitcoin Core's own layout.
 
+mod mock;
+
 use std::time::Duration;
 
 use bitcoin::{Amount, OutPoint};
 use quorumwatch_bitcoind::{Client, Error, Unfit};
 use serde_json::{Value, json};
-use tokio::net::TcpListener;
 
 const NOW: u64 = 1_800_000_000;
 
@@ -19,20 +20,7 @@ async fn node(edit: impl Fn(&mut Value)) -> Client {
         "gettxspendingprevout": [{"txid": "0".repeat(64), "vout": 0}],
     });
     edit(&mut results);
-    let answer = async move |body: String| {
-        let reply = |call: &Value| match results.get(call["method"].as_str().unwrap()) {
-            Some(result) => json!({"result": result, "id": call["id"]}),
-            None => json!({"error": {"code": -1, "message": "unavailable"}, "id": call["id"]}),
-        };
-        match serde_json::from_str(&body).unwrap() {
-            Value::Array(calls) => calls.iter().map(reply).collect::<Value>().to_string(),
-            call => reply(&call).to_string(),
-        }
-    };
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let client = Client::new(&format!("http://{}", listener.local_addr().unwrap()), "user", "").unwrap();
-    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
-    client
+    mock::with_results(move |method| results.get(method).cloned()).await
 }
 
 async fn check(edit: impl Fn(&mut Value)) -> Result<(), Error> {

@@ -1,5 +1,7 @@
 //! Nodes that are slow, that lose a request, or that have few connections to give.
 
+mod mock;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
@@ -7,7 +9,6 @@ use std::time::Duration;
 use bitcoin::FeeRate;
 use quorumwatch_bitcoind::{Client, Error};
 use serde_json::{Value, json};
-use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -21,10 +22,7 @@ async fn node<F: Future<Output = Value> + Send>(
     let serve = move |body: String| async move {
         answer(count.fetch_add(1, SeqCst), serde_json::from_str(&body).unwrap()).await.to_string()
     };
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let client = Client::new(&format!("http://{}", listener.local_addr().unwrap()), "user", "").unwrap();
-    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(serve)).into_future());
-    client
+    mock::client_of(serve).await
 }
 
 /// Answers each request with its number, after the time that `delay` gives for that.
@@ -75,6 +73,20 @@ async fn many_calls_at_once_keep_within_the_16_connections_of_core_32() {
         std::iter::repeat_n(client, 50).map(|client| async move { ask(&client).await.unwrap() }),
     );
     assert!(calls.join_all().await.into_iter().max().unwrap() <= 12);
+}
+
+#[tokio::test]
+async fn calls_that_give_way_leave_a_connection_free_however_long_they_take() {
+    let client = node(async |_, call: Value| {
+        sleep(if call["method"] == "scantxoutset" { MINUTE } else { Duration::ZERO }).await;
+        json!({"id": 0, "result": 0})
+    });
+    let client = client.await;
+    let routine = std::iter::repeat_n(client.giving_way(), 20);
+    let _scans = JoinSet::from_iter(routine.map(|client| async move { client.scan(&[]).await }));
+    // They all ask for a connection first.
+    tokio::task::yield_now().await;
+    ask(&client).await.unwrap();
 }
 
 #[tokio::test]

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Invalid, curve};
 
-/// Names a channel. All of the holder's keys derive from the seed and this id.
+/// Names a channel among those of one node.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct ChannelId(pub u64);
 

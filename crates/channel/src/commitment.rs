@@ -98,7 +98,11 @@ impl Htlc {
     }
 
     pub fn past(&self) -> PastHtlc {
-        PastHtlc { direction: self.direction, payment_hash: self.payment_hash, cltv_expiry: self.cltv_expiry }
+        PastHtlc {
+            direction: self.direction,
+            payment_hash: self.payment_hash.into(),
+            cltv_expiry: self.cltv_expiry,
+        }
     }
 }
 

@@ -28,8 +28,19 @@ impl Cores {
         per_helper: usize,
         work: impl Fn(usize) -> T + Send + Sync + 'static,
     ) -> Vec<T> {
+        self.map_beside(htlcs, per_helper, work, || ()).0
+    }
+
+    /// The same, for a caller that has work of its `own` to do while the helpers wake.
+    pub(crate) fn map_beside<T: Clone + Send + Sync + 'static, Own>(
+        &self,
+        htlcs: usize,
+        per_helper: usize,
+        work: impl Fn(usize) -> T + Send + Sync + 'static,
+        own: impl FnOnce() -> Own,
+    ) -> (Vec<T>, Own) {
         let Some(pool) = self.0.as_ref().filter(|_| htlcs > MAX_HTLCS_ON_ONE_THREAD.max(per_helper)) else {
-            return (0..htlcs).map(work).collect();
+            return ((0..htlcs).map(work).collect(), own());
         };
         let results = (0..htlcs).map(|_| OnceLock::new()).collect();
         let shared = Arc::new(Shared { work, next: AtomicUsize::new(0), results });
@@ -37,9 +48,12 @@ impl Cores {
             let shared = shared.clone();
             pool.spawn(move || shared.work_while_any_is_left());
         }
+        let own = own();
         shared.work_while_any_is_left();
         let results = shared.results.iter().enumerate();
-        results.map(|(index, result)| result.get().cloned().unwrap_or_else(|| (shared.work)(index))).collect()
+        let redone =
+            results.map(|(index, result)| result.get().cloned().unwrap_or_else(|| (shared.work)(index)));
+        (redone.collect(), own)
     }
 }
 

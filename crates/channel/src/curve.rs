@@ -6,6 +6,7 @@
 use std::sync::LazyLock;
 
 use bitcoin::secp256k1::{Message, PublicKey, Scalar, Secp256k1, SecretKey, VerifyOnly};
+use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 
 use crate::{Point, Signature};
@@ -17,7 +18,7 @@ static SECRET_CONTEXT: LazyLock<secp256k1::Secp256k1<secp256k1::SignOnly>> =
     LazyLock::new(secp256k1::Secp256k1::signing_only);
 
 /// About 16 MiB. A check needs three of the counterparty's basepoints, and signing two.
-const MAX_PARSED_BASEPOINTS: usize = 1 << 17;
+const MAX_PARSED_BASEPOINTS: usize = 1 << 18;
 
 static PARSED_BASEPOINTS: LazyLock<Cache<Point, PublicKey>> =
     LazyLock::new(|| Cache::new(MAX_PARSED_BASEPOINTS));
@@ -41,6 +42,14 @@ pub fn verify(message: &Message, signature: &Signature, key: &PublicKey) -> bool
 
 pub(crate) fn parse(point: &Point) -> Option<PublicKey> {
     PublicKey::from_slice(&point.0).ok()
+}
+
+/// For a commitment's point, which its signing and its check both parse within a millisecond.
+pub fn parse_commitment_point(point: &Point) -> Option<PublicKey> {
+    static RECENT: [Mutex<Option<(Point, PublicKey)>>; 256] = [const { Mutex::new(None) }; 256];
+    let slot = &RECENT[usize::from(point.0[1])];
+    let known = slot.lock().filter(|(known, _)| known == point);
+    known.map(|(_, key)| key).or_else(|| parse(point).inspect(|key| *slot.lock() = Some((*point, *key))))
 }
 
 /// For a point that every commitment of a channel uses. Parsing takes a square root.

@@ -14,7 +14,7 @@
 
 use crate::{
     Basepoints, ChannelParams, ChannelState, Commitment, CommitmentSignatures, CounterpartyCommitment,
-    Funding, HistoryRow, HolderCommitment, Htlc, Party, PastHtlc, Revocation, Step, Update,
+    Funding, HistoryRow, HolderCommitment, Htlc, Party, Revocation, Step, Update, state::share_htlcs,
 };
 
 /// Encodes a struct as these fields, in this order. It does not compile once the struct gains a field.
@@ -42,7 +42,7 @@ macro_rules! fixed_encoding {
 }
 
 fixed_encoding!(Update { channel, seq, previous, step });
-fixed_encoding!(Step { open, holder, counterparty, revocation });
+fixed_encoding!(Step { open, holder, counterparty, revocation } then sharing_step_htlcs);
 fixed_encoding!(
     ChannelState { id, seq, digest, previous, params, holder, counterparty, revocations } then sharing_htlcs
 );
@@ -60,9 +60,14 @@ fixed_encoding!(Htlc { direction, amount_msat, payment_hash, cltv_expiry });
 fixed_encoding!(Revocation { number, secret });
 
 fixed_encoding!(HistoryRow { number, seq, htlcs });
-fixed_encoding!(PastHtlc { direction, payment_hash, cltv_expiry });
 
 fn sharing_htlcs(mut state: ChannelState) -> ChannelState {
-    state.share_htlcs();
+    share_htlcs(state.holder.as_deref(), state.counterparty.last_mut());
     state
+}
+
+/// Nobody else holds the commitments yet, so this copies nothing.
+fn sharing_step_htlcs(mut step: Step) -> Step {
+    share_htlcs(step.holder.as_deref(), step.counterparty.as_mut());
+    step
 }

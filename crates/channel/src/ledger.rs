@@ -10,6 +10,9 @@ use rustc_hash::FxHashMap;
 
 use crate::{ChannelState, Commitment, Direction, Htlc, Limits, MAX_HTLCS, OverLimit, Step};
 
+/// How many HTLCs in a row may leave a list before [`added`] loses its place, and looks up the rest.
+const MAX_HTLCS_PASSED: usize = 8;
+
 /// What outlives the commitments whose fees were over the limit. Both figures only ever rise.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
@@ -105,7 +108,7 @@ impl Ledger {
 
     /// Whether the step's commitments add up. If not, the replicas say why.
     pub fn can_judge(&self, step: &Step) -> bool {
-        commitments(step).all(|commitment| commitment.validate(self.funding_sat).is_ok())
+        step.commitments().all(|commitment| commitment.validate(self.funding_sat).is_ok())
     }
 
     /// The ledger once `step` is saved, but for its mark.
@@ -148,10 +151,24 @@ impl Ledger {
 
     /// The HTLCs that the holder offers with this step. It can still take them back.
     pub fn offered_by(&self, step: &Step) -> Vec<Htlc> {
+        self.signed_by(step, Direction::Offered)
+    }
+
+    /// How many of the counterparty's HTLCs this step adds to the history.
+    pub fn received_by(&self, step: &Step) -> usize {
+        self.signed_by(step, Direction::Received).len()
+    }
+
+    fn signed_by(&self, step: &Step, direction: Direction) -> Vec<Htlc> {
         let Some(theirs) = &step.counterparty else { return Vec::new() };
         let mut new = added(listed(&self.counterparty), &theirs.commitment.htlcs);
-        new.retain(|htlc| htlc.direction == Direction::Offered);
+        new.retain(|htlc| htlc.direction == direction);
         new
+    }
+
+    /// Each side's newest.
+    pub fn commitments(&self) -> impl Iterator<Item = &Commitment> {
+        self.sheets().map(|sheet| &sheet.commitment)
     }
 
     /// One that both sides list comes twice.
@@ -194,7 +211,7 @@ impl Ledger {
         }
         next.full_at = self.is_full(limits).then(|| self.full_at.unwrap_or(self.past_htlcs));
         if next.full_at.is_some_and(|full_at| self.past_htlcs - full_at >= allowance(limits))
-            && commitments(step).any(|new| self.lacks_an_htlc_of(new))
+            && step.commitments().any(|new| self.lacks_an_htlc_of(new))
         {
             return Err(OverLimit::PastHtlcs { most: limits.max_past_htlcs });
         }
@@ -259,11 +276,6 @@ fn allowance(limits: &Limits) -> u64 {
     (limits.max_past_htlcs / 16).max(2 * MAX_HTLCS as u64)
 }
 
-fn commitments(step: &Step) -> impl Iterator<Item = &Commitment> {
-    let ours = step.holder.iter().map(|holder| &holder.commitment);
-    ours.chain(step.counterparty.iter().map(|theirs| &theirs.commitment))
-}
-
 fn listed(sheet: &Option<Sheet>) -> &[Htlc] {
     sheet.as_ref().map_or(&[], |sheet| &sheet.commitment.htlcs)
 }
@@ -279,19 +291,30 @@ fn sum_sat(htlcs: &[Htlc], direction: Direction) -> u64 {
 
 /// The HTLCs that `after` has beyond `before`. Twins count each.
 pub fn added(before: &[Htlc], after: &[Htlc]) -> Vec<Htlc> {
-    let shared = before.iter().zip(after).take_while(|(old, new)| old == new).count();
-    let (before, after) = (&before[shared..], &after[shared..]);
-    if before.is_empty() || after.is_empty() {
-        return after.to_vec();
+    // Lists mostly keep their order, so walking both in step leaves few to look up.
+    let (mut rest, mut passed, mut new) = (before, Vec::new(), Vec::new());
+    for htlc in after {
+        match rest.iter().take(MAX_HTLCS_PASSED).position(|old| old == htlc) {
+            Some(place) => {
+                passed.extend(&rest[..place]);
+                rest = &rest[place + 1..];
+            }
+            None => new.push(*htlc),
+        }
     }
-    let mut unmatched: FxHashMap<Htlc, usize> = FxHashMap::default();
-    before.iter().for_each(|htlc| *unmatched.entry(*htlc).or_default() += 1);
-    let is_new = |htlc: &&Htlc| match unmatched.get_mut(*htlc) {
+    passed.extend(rest);
+    if new.len() <= 1 {
+        new.retain(|htlc| !passed.contains(&htlc));
+        return new;
+    }
+    let mut unmatched: FxHashMap<&Htlc, usize> = FxHashMap::default();
+    passed.into_iter().for_each(|htlc| *unmatched.entry(htlc).or_default() += 1);
+    new.retain(|htlc| match unmatched.get_mut(htlc) {
         Some(count @ 1..) => {
             *count -= 1;
             false
         }
         _ => true,
-    };
-    after.iter().filter(is_new).copied().collect()
+    });
+    new
 }

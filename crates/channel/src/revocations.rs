@@ -41,6 +41,11 @@ impl Revocations {
         self.count
     }
 
+    /// Those from which all the others derive.
+    pub fn kept_secrets(&self) -> &[Secret] {
+        &self.secrets
+    }
+
     pub fn get(&self, number: u64) -> Option<Secret> {
         self.kept().find(|kept| kept.number >= number).map(|kept| kept.derive(number))
     }

@@ -2,17 +2,17 @@
 
 use std::sync::Arc;
 
-use rustc_hash::{FxBuildHasher, FxHashSet};
+use rustc_hash::FxHashSet;
 
 use crate::{
-    ChannelId, ChannelParams, Commitment, CounterpartyCommitment, Digest, Direction, HolderCommitment, Htlc,
-    PaymentHash, Revocations, Step,
+    ChannelName, ChannelParams, Commitment, CounterpartyCommitment, Digest, HolderCommitment, Htlc, PastHtlc,
+    Revocations, Signature, Step, added,
 };
 
 /// A function of the channel's updates alone, so replicas that hold the same digest hold the same state.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct ChannelState {
-    pub id: ChannelId,
+    pub id: ChannelName,
     pub seq: u64,
     /// The digest of update `seq`.
     pub digest: Digest,
@@ -24,14 +24,6 @@ pub struct ChannelState {
     /// Every version of every commitment of theirs that no update has revoked, oldest first.
     pub counterparty: Vec<Arc<CounterpartyCommitment>>,
     pub revocations: Revocations,
-}
-
-/// What a penalty needs to know of an HTLC.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct PastHtlc {
-    pub direction: Direction,
-    pub payment_hash: PaymentHash,
-    pub cltv_expiry: u32,
 }
 
 /// The HTLCs that first appeared in the counterparty's commitment `number`, by update `seq`. Now and then a
@@ -76,14 +68,12 @@ impl ChannelState {
         ours.chain(self.counterparty.iter().map(|version| &version.commitment))
     }
 
-    /// At rest both sides have the same HTLCs, which are then held once.
-    pub(crate) fn share_htlcs(&mut self) {
-        if let (Some(ours), Some(theirs)) = (&self.holder, self.counterparty.last_mut())
-            && !Arc::ptr_eq(&ours.commitment.htlcs, &theirs.commitment.htlcs)
-            && ours.commitment.htlcs == theirs.commitment.htlcs
-        {
-            Arc::make_mut(theirs).commitment.htlcs = ours.commitment.htlcs.clone();
-        }
+    /// Of its encoding.
+    pub fn estimated_bytes(&self) -> u64 {
+        const BARE_BYTES: usize = 1000;
+        const HTLC_BYTES: usize = 45;
+        let signatures = self.holder.as_ref().map_or(0, |holder| holder.commitment.htlcs.len());
+        (BARE_BYTES + self.live_htlc_count() * HTLC_BYTES + signatures * size_of::<Signature>()) as u64
     }
 
     /// What the update from `previous` to this state adds to the history, if anything.
@@ -91,12 +81,24 @@ impl ChannelState {
         let newest = &self.counterparty.last()?.commitment;
         let before = previous.and_then(|state| state.counterparty.last());
         let before = before.map_or(&[][..], |version| &version.commitment.htlcs);
-        if newest.htlcs.is_empty() || *newest.htlcs == *before {
-            return None;
+        let mut htlcs: Vec<_> = added(before, &newest.htlcs).iter().map(Htlc::past).collect();
+        // Another amount makes no new script.
+        if let [only] = htlcs[..] {
+            htlcs.retain(|_| before.iter().all(|old| old.past() != only));
+        } else if !htlcs.is_empty() {
+            let mut seen: FxHashSet<_> = before.iter().map(Htlc::past).collect();
+            htlcs.retain(|htlc| seen.insert(*htlc));
         }
-        let mut seen = FxHashSet::with_capacity_and_hasher(before.len() + newest.htlcs.len(), FxBuildHasher);
-        seen.extend(before.iter().map(Htlc::past));
-        let htlcs: Vec<_> = newest.htlcs.iter().map(Htlc::past).filter(|htlc| seen.insert(*htlc)).collect();
         (!htlcs.is_empty()).then_some(HistoryRow { number: newest.number, seq: self.seq, htlcs })
+    }
+}
+
+/// At rest both sides have the same HTLCs, which are then held once.
+pub(crate) fn share_htlcs(ours: Option<&HolderCommitment>, theirs: Option<&mut Arc<CounterpartyCommitment>>) {
+    if let (Some(ours), Some(theirs)) = (ours, theirs)
+        && !Arc::ptr_eq(&ours.commitment.htlcs, &theirs.commitment.htlcs)
+        && ours.commitment.htlcs == theirs.commitment.htlcs
+    {
+        Arc::make_mut(theirs).commitment.htlcs = ours.commitment.htlcs.clone();
     }
 }

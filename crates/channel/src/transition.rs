@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{ChannelState, Digest, Invalid, Revocations, Update};
+use crate::{ChannelState, Digest, Invalid, Revocations, Update, state::share_htlcs};
 
 impl ChannelState {
     /// The state after an update that was once found valid. It fails only if the update has no place here.
@@ -29,7 +29,7 @@ impl ChannelState {
         let unrevoked = versions.filter(|version| version.commitment.number >= revoked);
         state.counterparty.reserve_exact(unrevoked.clone().count());
         state.counterparty.extend(unrevoked.cloned());
-        state.share_htlcs();
+        share_htlcs(state.holder.as_deref(), state.counterparty.last_mut());
         Ok(state)
     }
 

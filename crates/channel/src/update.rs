@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use crate::{
-    ChannelId, ChannelParams, ChannelState, CounterpartyCommitment, Digest, HolderCommitment, Revocation,
+    ChannelName, ChannelParams, ChannelState, Commitment, CounterpartyCommitment, Digest, HolderCommitment,
+    Revocation,
 };
 
 /// What a node asks to save: a commitment for either side, or both.
@@ -22,7 +23,7 @@ pub struct Step {
 /// A step, placed in its channel's sequence.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Update {
-    pub channel: ChannelId,
+    pub channel: ChannelName,
     /// 0 for the update that opens the channel.
     pub seq: u64,
     /// The digest of the update before, or [`Digest::NONE`].
@@ -30,9 +31,16 @@ pub struct Update {
     pub step: Step,
 }
 
+impl Step {
+    pub fn commitments(&self) -> impl Iterator<Item = &Commitment> {
+        let ours = self.holder.iter().map(|holder| &holder.commitment);
+        ours.chain(self.counterparty.iter().map(|theirs| &theirs.commitment))
+    }
+}
+
 impl Update {
     /// Places `step` after `previous`, or first in a new channel.
-    pub fn after(channel: ChannelId, previous: Option<&ChannelState>, step: Step) -> Self {
+    pub fn after(channel: ChannelName, previous: Option<&ChannelState>, step: Step) -> Self {
         let (seq, previous) = previous.map_or((0, Digest::NONE), |state| (state.seq + 1, state.digest));
         Self { channel, seq, previous, step }
     }

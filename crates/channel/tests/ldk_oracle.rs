@@ -18,7 +18,7 @@ fn random_commitment(rng: &mut impl Rng) -> Commitment {
         direction: if rng.random() { Direction::Offered } else { Direction::Received },
         amount_msat: *[330_000, 5_000_000, 5_000_999].choose(rng).unwrap(),
         payment_hash: PaymentHash([rng.random_range(0..2); 32]),
-        cltv_expiry: *[1, 200, 800_000].choose(rng).unwrap(),
+        cltv_expiry: *[0, 1, 17, 200, 800_000, 499_999_999].choose(rng).unwrap(),
     });
     Commitment {
         htlcs: htlcs.collect(),

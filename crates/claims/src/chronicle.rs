@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bitcoin::{Amount, OutPoint, Script, Transaction, Txid};
-use channel::{ANCHOR_SAT, ChannelId, Direction};
+use channel::{ANCHOR_SAT, ChannelName, Direction};
 use quorum::{Channel, Spender};
 
 use crate::engine::Engine;
@@ -56,14 +56,14 @@ pub struct Confirmed {
 
 #[derive(Default)]
 pub(crate) struct Chronicle {
-    stories: BTreeMap<ChannelId, Story>,
+    stories: BTreeMap<ChannelName, Story>,
     /// The spends of funding outputs that blocks have shown. They have the anchors.
-    closes: BTreeMap<Txid, ChannelId>,
+    closes: BTreeMap<Txid, ChannelName>,
 }
 
 impl Chronicle {
     /// A claim whose coins this replica never saw counts as having spent its own budget and no more.
-    pub fn fees_paid(&self, id: ChannelId) -> FeesPaid {
+    pub fn fees_paid(&self, id: ChannelName) -> FeesPaid {
         let mut paid = FeesPaid::default();
         for told in self.stories.get(&id).into_iter().flat_map(|story| story.told.values()) {
             match (told.kind, told.fee_sat.map(Amount::from_sat)) {
@@ -93,11 +93,11 @@ struct Story {
 }
 
 impl Chronicle {
-    pub fn note_cause(&mut self, id: ChannelId, cause: &'static str) {
+    pub fn note_cause(&mut self, id: ChannelName, cause: &'static str) {
         self.stories.entry(id).or_default().cause = Some(cause);
     }
 
-    pub fn note_close(&mut self, id: ChannelId, txid: Txid) {
+    pub fn note_close(&mut self, id: ChannelName, txid: Txid) {
         if self.closes.insert(txid, id).is_none() {
             self.stories.entry(id).or_default().closes.push(txid);
         }
@@ -127,7 +127,7 @@ impl Engine {
         self.effects.milestones.push((record.id, Milestone::Frozen { cause, holder_number, deadline }));
     }
 
-    fn tell_outcome(&mut self, id: ChannelId) {
+    fn tell_outcome(&mut self, id: ChannelName) {
         let story = self.chronicle.stories.remove(&id).unwrap_or_default();
         for txid in &story.closes {
             self.chronicle.closes.remove(txid);
@@ -185,8 +185,15 @@ impl Engine {
 
         let sweep_script = &*self.sweep_script;
         let funding = (channel::tx::funding_outpoint(params), Amount::from_sat(params.funding.value_sat));
-        let value_of =
-            |outpoint| if outpoint == funding.0 { Some(funding.1) } else { value_in(case, outpoint) };
+        let spends: BTreeMap<_, _> = spends(case).map(|spend| (spend.txid, spend)).collect();
+        // An input is the funding output, an output of the close, or one of an HTLC transaction on it.
+        let value_of = |outpoint: OutPoint| {
+            if outpoint == funding.0 {
+                return Some(funding.1);
+            }
+            let parent = if outpoint.txid == txid { &case.spend } else { spends.get(&outpoint.txid)? };
+            Some(parent.transaction.output.get(outpoint.vout as usize)?.value)
+        };
         let account = |kind, spend: &Spend, payout: &Script| {
             let inputs = || spent_by(&spend.transaction);
             let taken: Option<Amount> =
@@ -208,10 +215,10 @@ impl Engine {
         };
         let children = std::mem::take(&mut story.anchor_children);
         let children = children.iter().map(|child| ("anchor", child, sweep_script));
-        let mut claims: BTreeMap<_, _> =
-            spends(case).map(|spend| ((spend.height, spend.txid), spend)).collect();
-        claims.retain(|(_, txid), _| !story.told.contains_key(txid));
-        let claims = claims.into_values().filter_map(|spend| {
+        let mut claims =
+            Vec::from_iter(spends.values().copied().filter(|spend| !story.told.contains_key(&spend.txid)));
+        claims.sort_by_key(|spend| spend.height);
+        let claims = claims.into_iter().filter_map(|spend| {
             Some((kind_of_claim(case, closure, by, spend, sweep_script)?, spend, sweep_script))
         });
         for (kind, spend, payout) in close.into_iter().chain(children).chain(claims) {
@@ -257,12 +264,6 @@ fn spends(case: &Case) -> impl Iterator<Item = &Spend> {
         Fate::Spent(spend) => Some(spend),
         Fate::Unknown | Fate::Unspent => None,
     })
-}
-
-/// Of an output of the close, or of an HTLC transaction on it.
-fn value_in(case: &Case, outpoint: OutPoint) -> Option<Amount> {
-    let parent = [&case.spend].into_iter().chain(spends(case)).find(|spend| spend.txid == outpoint.txid)?;
-    Some(parent.transaction.output.get(outpoint.vout as usize)?.value)
 }
 
 fn spent_by(transaction: &Transaction) -> impl Iterator<Item = OutPoint> {

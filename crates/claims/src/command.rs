@@ -1,27 +1,30 @@
 //! What the engine asks of its replica.
 
-use channel::{ChannelId, Preimage};
-use quorum::{ChainStatus, Cover, Event, FailedHtlc, Intent, MAJORITY, Replica, Time, Trust, replicas};
+use channel::{ChannelName, NodeId, Preimage};
+use quorum::{ChainStatus, Covers, Event, FailedHtlc, Intent, MAJORITY, Replica, Time, Trust, replicas};
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::Heartbeat;
 
 #[derive(Clone, Debug)]
 pub enum Command {
     Look {
-        id: ChannelId,
+        id: ChannelName,
         trusted_only: bool,
         token: u64,
     },
-    Freeze(ChannelId, Intent),
-    LearnPreimage(ChannelId, Preimage),
-    Prune(ChannelId),
-    FlagMisfunded(ChannelId),
-    FlagSpent(ChannelId),
-    SetCover(Option<Cover>),
-    ReportFinalClose(ChannelId, Vec<FailedHtlc>),
-    ForgetFindings(ChannelId),
-    SetUnfunded(u64),
+    Freeze(ChannelName, Intent),
+    LearnPreimages(ChannelName, BTreeSet<Preimage>),
+    Prune(ChannelName),
+    FlagMisfunded(ChannelName),
+    FlagSpent(ChannelName),
+    SetCover(Option<Covers>),
+    ReportFinalClose(ChannelName, Vec<FailedHtlc>),
+    ForgetFindings(ChannelName),
+    SetUnfunded(BTreeMap<NodeId, u64>),
     Beat(Heartbeat),
+    /// The watcher is running, and has nothing to tell its peers.
+    Pulse,
     /// For the other replicas' engines.
     Tell(Vec<u8>),
     Publish(Event),
@@ -33,7 +36,7 @@ impl Command {
         match self {
             Self::Look { id, trusted_only, token } => replica.look(now, id, trusted_only, token),
             Self::Freeze(id, intent) => replica.freeze(now, id, intent),
-            Self::LearnPreimage(id, preimage) => replica.learn_preimage(id, preimage),
+            Self::LearnPreimages(id, preimages) => replica.learn_preimages(id, preimages),
             Self::Prune(id) => replica.prune(id),
             Self::FlagMisfunded(id) => replica.flag_misfunded(id),
             Self::ReportFinalClose(id, failed) => replica.report_final_close(id, failed),
@@ -44,6 +47,7 @@ impl Command {
             Self::Publish(event) => replica.publish(event),
             Self::SetStatus(status) => replica.set_chain(status),
             Self::Tell(news) => tell_peers(replica, now, &news),
+            Self::Pulse => replica.hear_watcher(now),
             Self::Beat(mut beat) => {
                 replica.hear_watcher(now);
                 // Only the replica knows whether a majority answers it, and whether it has its channels.

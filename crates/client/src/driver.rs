@@ -3,24 +3,33 @@
 //! One thread takes calls and sends, and others read and hand out results. They hold the machine's lock only
 //! to feed it, so encoding, encryption, system calls and waking callers all run side by side.
 
-use std::{mem, sync::Arc, thread, time::Instant};
+use std::{
+    mem,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Instant,
+};
 
 use futures_channel::oneshot;
 use parking_lot::{Mutex, MutexGuard};
 use quorum::{
-    Answer, Birth, Body, Head, Message, REPLICAS, Refusal, ReplicaSet, Request, Role, StageWaits, Succession,
-    Ticket, Time,
+    Answer, Birth, Body, Digested, Event, Head, Message, REPLICAS, Refusal, ReplicaSet, Request, Role,
+    StageWaits, Succession, Ticket, Time,
 };
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, watch};
 use wire::{Batch, Deframer, FrameError, Item, Link, MAX_REQUEST_BYTES};
 
 use crate::{
-    Event,
     inbox::{Command, Inbox},
     pending::Outcome,
     streams::Streams,
 };
+
+/// So many calls already share their packet's cost well.
+const MOST_CORKED: usize = 32;
 
 pub(crate) struct Driver {
     state: Mutex<State>,
@@ -29,6 +38,9 @@ pub(crate) struct Driver {
     pub inbox: Arc<Inbox>,
     started: Instant,
     fenced: watch::Sender<bool>,
+    /// It has been in demand at some time.
+    pub has_been_busy: watch::Sender<bool>,
+    is_corked: AtomicBool,
 }
 
 #[derive(Default)]
@@ -36,8 +48,11 @@ struct Sender {
     commands: Vec<Command>,
     batches: [Batch; REPLICAS],
     item: Item,
+    /// Of the updates that the last turn sent.
+    digests: Vec<Digested>,
     /// The last turn found so little in flight that nothing need wait to share a packet.
     is_light: bool,
+    has_been_busy: bool,
 }
 
 struct State {
@@ -63,12 +78,25 @@ impl Driver {
         birth: Option<Birth>,
         succession: Option<Succession>,
         fenced: watch::Sender<bool>,
+        inbox: Inbox,
     ) -> Self {
         let machine = quorum::Writer::in_succession(succession, birth, role, rand::random(), Time::ZERO);
-        let (streams, callers, subscribers, inbox) = Default::default();
+        let (streams, callers, subscribers) = Default::default();
         let state =
             State { machine, streams, callers, subscribers, busy_since: None, sender_wakes_at: Time::ZERO };
-        Self { state: Mutex::new(state), sender: Mutex::default(), inbox, started: Instant::now(), fenced }
+        Self {
+            state: Mutex::new(state),
+            sender: Mutex::default(),
+            inbox: Arc::new(inbox),
+            has_been_busy: watch::Sender::new(false),
+            started: Instant::now(),
+            fenced,
+            is_corked: false.into(),
+        }
+    }
+
+    pub fn be_one_of_many(&self) {
+        self.state.lock().machine.be_one_of_many();
     }
 
     pub fn set_link(&self, replica: u8, stream: usize, link: Option<Link>) {
@@ -90,7 +118,7 @@ impl Driver {
             }
         }
         let (mut state, now) = self.lock();
-        answers.drain(..).for_each(|answer| state.machine.receive(now, replica, answer));
+        state.machine.receive_all(now, replica, answers);
         if state.streams[usize::from(replica)].heard(stream, probe, now) {
             state.machine.connected(now, replica);
         }
@@ -100,8 +128,26 @@ impl Driver {
     /// Under a light load an ordinary update leaves from its caller's thread, which saves it a wake-up.
     pub fn submit(&self, command: Command) -> Result<(), Refusal> {
         let is_ordinary = matches!(&command, Command::Submit(operation, _) if operation.is_ordinary_update());
-        let is_first = self.inbox.push(command)?;
-        match (is_ordinary && is_first).then(|| self.sender.try_lock()).flatten() {
+        let waiting = self.inbox.push(command)?;
+        if waiting > MOST_CORKED || !self.is_corked.load(Ordering::SeqCst) {
+            self.send_waiting(is_ordinary && waiting == 1);
+        }
+        Ok(())
+    }
+
+    pub fn cork(&self) {
+        self.is_corked.store(true, Ordering::SeqCst);
+    }
+
+    pub fn uncork(&self) {
+        self.is_corked.store(false, Ordering::SeqCst);
+        if !self.inbox.is_empty() {
+            self.send_waiting(true);
+        }
+    }
+
+    fn send_waiting(&self, may_send_here: bool) {
+        match may_send_here.then(|| self.sender.try_lock()).flatten() {
             Some(mut sender) if sender.is_light => {
                 if self.take_turn(&mut sender).wakes_sooner {
                     self.inbox.wake();
@@ -109,23 +155,20 @@ impl Driver {
             }
             _ => self.inbox.wake(),
         }
-        Ok(())
     }
 
-    /// The sending thread. It ends when the inbox closes.
-    pub fn send_until_closed(&self) {
-        let mut wake_at = Time::ZERO;
-        while self.inbox.wait(self.started + wake_at) {
-            let turn = self.take_turn(&mut self.sender.lock());
-            thread::sleep(turn.rests_until.saturating_sub(self.started.elapsed()));
-            wake_at = turn.wake_at;
-        }
+    /// A turn on the sending thread. Returns the earliest and the latest time for the next.
+    pub fn send_unless_closed(&self) -> Option<(Instant, Instant)> {
+        let turn = self.inbox.begin_turn().then(|| self.take_turn(&mut self.sender.lock()))?;
+        Some((self.started + turn.rests_until, self.started + turn.wake_at))
     }
 
     /// Takes the calls that wait, does what is due, and sends.
     fn take_turn(&self, sender: &mut Sender) -> Turn {
         let is_behind = self.inbox.take(&mut sender.commands);
         let (mut state, now) = self.lock();
+        state.machine.take_digests(&mut sender.digests);
+        state.machine.read_ahead(sender.commands.iter().map(Command::operation));
         sender.commands.drain(..).for_each(|command| state.obey(now, command));
         if state.machine.poll_timeout() <= now {
             state.machine.tick(now);
@@ -133,6 +176,10 @@ impl Driver {
         let (sends, probes) = (state.machine.take_sends(), state.take_probes(now));
         let links = state.streams.each_ref().map(|streams| streams.active().cloned());
         let pause = state.machine.pause_after_send();
+        if !sender.has_been_busy && state.machine.is_in_demand() {
+            sender.has_been_busy = true;
+            self.has_been_busy.send_replace(true);
+        }
         let next_probes = state
             .streams
             .iter()
@@ -143,10 +190,15 @@ impl Driver {
 
         sender.is_light = pause.is_zero();
         let rests_until = if sends.is_empty() || is_behind { now } else { now + pause };
-        self.send(sends, &links, &mut sender.batches, &mut sender.item);
+        self.send(&sends, &links, &mut sender.batches, &mut sender.item);
         for (link, number) in probes {
             let _ = link.queue(number, &(Head::default(), Body::Request(Request::Echo)));
             link.flush();
+        }
+        if !sender.is_light {
+            // An update is listed once for each kind of duty.
+            let each_once = sends.chunk_by(|(_, one), (_, next)| one.id == next.id);
+            sender.digests.extend(each_once.filter_map(|same| Digested::of(&same[0].1)));
         }
         Turn { rests_until, wake_at, wakes_sooner }
     }
@@ -162,15 +214,15 @@ impl Driver {
     /// The machine sends again what a slow replica missed, if it is still needed.
     fn send(
         &self,
-        sends: Vec<(ReplicaSet, Message)>,
+        sends: &[(ReplicaSet, Message)],
         links: &[Option<Link>; REPLICAS],
         batches: &mut [Batch; REPLICAS],
         item: &mut Item,
     ) {
         // In the machine's order, which puts the replicas with a duty first.
         let mut used = Vec::with_capacity(REPLICAS);
-        for (to, Message { id, head, body }) in sends {
-            let bytes = item.encode(id, &head, &body);
+        for &(to, Message { id, ref head, ref body }) in sends {
+            let bytes = item.encode(id, head, body);
             if bytes > MAX_REQUEST_BYTES {
                 self.refuse_oversized(to, id, bytes);
                 continue;
@@ -255,7 +307,8 @@ impl State {
     }
 
     fn take_probes(&mut self, now: Time) -> Vec<(Link, u64)> {
-        self.busy_since = self.machine.is_busy().then(|| self.busy_since.unwrap_or(now));
+        let is_waiting = self.machine.is_busy() && self.machine.needs_every_stream();
+        self.busy_since = is_waiting.then(|| self.busy_since.unwrap_or(now));
         let mut probes = Vec::new();
         for streams in self
             .streams

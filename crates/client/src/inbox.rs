@@ -1,14 +1,14 @@
-//! Where calls wait for the client's sending thread, and where that thread sleeps.
+//! Where calls wait for the client's turn on the sending thread.
 
-use std::{collections::VecDeque, mem, time::Instant};
+use std::{collections::VecDeque, mem};
 
 use futures_channel::oneshot;
-use parking_lot::{Condvar, Mutex};
-use quorum::{Operation, Refusal};
+use parking_lot::Mutex;
+use quorum::{Event, Operation, Refusal};
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 
-use crate::{ChannelId, Event, pending::Outcome};
+use crate::{ChannelName, crew::Bell, pending::Outcome};
 
 /// Enough to open every channel of a large node at once.
 const MAX_QUEUED: usize = 1 << 18;
@@ -22,24 +22,33 @@ pub(crate) enum Command {
     Subscribe(mpsc::Sender<Event>),
 }
 
-#[derive(Default)]
+impl Command {
+    pub fn operation(&self) -> Option<&Operation> {
+        if let Self::Submit(operation, _) = self { Some(operation) } else { None }
+    }
+}
+
 pub(crate) struct Inbox {
     state: Mutex<State>,
-    changed: Condvar,
+    pub bell: Bell,
 }
 
 #[derive(Default)]
 struct State {
     commands: VecDeque<Command>,
-    added_when_crowded: FxHashMap<Option<ChannelId>, u8>,
+    added_when_crowded: FxHashMap<Option<ChannelName>, u8>,
     is_woken: bool,
     is_closed: bool,
 }
 
 impl Inbox {
-    /// Returns whether no other command waits. Wakes nobody. A closed inbox drops the command, which its caller
+    pub fn new(bell: Bell) -> Self {
+        Self { state: Mutex::default(), bell }
+    }
+
+    /// Returns how many commands wait now. Wakes nobody. A closed inbox drops the command, which its caller
     /// reads as `Error::Stopped`.
-    pub fn push(&self, command: Command) -> Result<bool, Refusal> {
+    pub fn push(&self, command: Command) -> Result<usize, Refusal> {
         let mut state = self.state.lock();
         if let Command::Submit(operation, _) = &command
             && state.commands.len() >= MAX_QUEUED / 2
@@ -55,7 +64,11 @@ impl Inbox {
         if !state.is_closed {
             state.commands.push_back(command);
         }
-        Ok(state.commands.len() == 1)
+        Ok(state.commands.len())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.state.lock().commands.is_empty()
     }
 
     pub fn is_closed(&self) -> bool {
@@ -63,21 +76,26 @@ impl Inbox {
     }
 
     pub fn wake(&self) {
-        self.state.lock().is_woken = true;
-        self.changed.notify_one();
+        let was_woken = mem::replace(&mut self.state.lock().is_woken, true);
+        if !was_woken {
+            self.bell.ring();
+        }
     }
 
     pub fn close(&self) {
         let dropped = mem::replace(&mut *self.state.lock(), State { is_closed: true, ..State::default() });
-        self.changed.notify_one();
+        self.bell.ring();
         drop(dropped);
     }
 
-    /// Waits for calls, a wake or the deadline. False once closed.
-    pub fn wait(&self, deadline: Instant) -> bool {
+    pub fn needs_turn(&self) -> bool {
+        let state = self.state.lock();
+        !state.commands.is_empty() || state.is_woken || state.is_closed
+    }
+
+    /// Takes the wake that brought a turn about. False once closed.
+    pub fn begin_turn(&self) -> bool {
         let mut state = self.state.lock();
-        let is_idle = |state: &mut State| state.commands.is_empty() && !state.is_woken && !state.is_closed;
-        self.changed.wait_while_until(&mut state, is_idle, deadline);
         state.is_woken = false;
         !state.is_closed
     }
@@ -97,9 +115,12 @@ mod tests {
 
     #[test]
     fn one_channels_flood_leaves_room_for_the_others() {
-        let inbox = Inbox::default();
+        let inbox = Inbox::new(crate::crew::Crew::least_busy().unwrap().new_bell());
         let push = |id| {
-            inbox.push(Command::Submit(Operation::Read { channel: ChannelId(id) }, oneshot::channel().0))
+            inbox.push(Command::Submit(
+                Operation::Read { channel: ChannelName::of_first_node(id) },
+                oneshot::channel().0,
+            ))
         };
         assert!((0..MAX_QUEUED).any(|_| push(0) == Err(Refusal::Overloaded)));
         assert!((1..100_000).all(|id| push(id).is_ok()));

@@ -1,7 +1,7 @@
 //! The library through which a Lightning node or an operator uses a quorumwatch cluster.
 //!
-//! A node connects a [`Writer`], and an operator's tool an [`Operator`]. Each runs its I/O on threads of its
-//! own, and needs no particular async runtime, or any. A call queues its request at once and returns a
+//! A node connects a [`Writer`], and an operator's tool an [`Operator`]. Their I/O runs on the library's own threads, which
+//! the clients of one process share, and needs no particular async runtime, or any. A call queues its request at once and returns a
 //! [`Pending`] result, to be awaited, [waited for](Pending::wait) or [polled](Pending::try_take).
 //!
 //! ```no_run
@@ -22,6 +22,7 @@
 //! ```
 
 mod birth;
+mod crew;
 mod driver;
 mod error;
 mod events;
@@ -33,15 +34,22 @@ mod thread;
 mod writer;
 
 pub use birth::BootstrapError;
-pub use channel::{ChannelId, Closing, Invalid, Limits, OverLimit, Revocation, Step, Undefended};
+pub use channel::{
+    ChannelId, ChannelName, Closing, Invalid, Limits, NodeId, OverLimit, Revocation, Step, Undefended,
+};
 pub use error::{ConnectError, Error};
 pub use events::Events;
 pub use operator::{Frozen, Operator};
 pub use pending::Pending;
 pub use quorum::{
-    Birth, Channel, ChannelBrief, Decision, Event, Fact, FailedHtlc, MAX_TOTAL_VALUE_BYTES, MAX_VALUE_BYTES,
-    MAX_VALUES, OnChain, Refusal, Saved, SignError, Stage, StageWaits, Status, Succession,
+    Birth, Channel, Decision, Fact, FailedHtlc, LEAST_VALUE_QUOTA, MAX_TOTAL_VALUE_BYTES, MAX_VALUE_BYTES,
+    MAX_VALUES, NodeReport, OnChain, Refusal, Saved, SignError, Stage, StageWaits, Status, Succession,
     VALUE_RESERVE_BYTES, ValueId, Values, Verdict,
 };
 pub use wire::ClientConfig;
 pub use writer::{ChannelKeys, Writer};
+
+/// Something that a node should know. It may be told more than once.
+pub type Event = quorum::Event<ChannelId>;
+/// One line of a list of channels.
+pub type ChannelBrief = quorum::ChannelBrief<ChannelId>;

@@ -14,8 +14,10 @@ const PROBE_AFTER: Duration = Duration::from_millis(3);
 const TAKEOVERS_APART: Duration = Duration::from_millis(100);
 /// A longer silence is the replica's own.
 const QUICK_PROBES: u32 = 8;
-/// Keeps the spare streams from being closed as silent.
-const KEEP_ALIVE: Duration = Duration::from_millis(250);
+/// Keeps the spare streams from being closed as silent, which takes twice as long.
+const KEEP_ALIVE: Duration = Duration::from_secs(1);
+/// Just longer than an idle writer's pings are apart.
+const IDLE_SILENCE: Duration = Duration::from_millis(300);
 
 pub(crate) struct Streams<L> {
     links: [Option<L>; STREAMS],
@@ -64,15 +66,17 @@ impl<L> Streams<L> {
         takes_over
     }
 
-    /// Requests have been waiting without a break `busy_since` then. A busy replica gets its `usual_wait`.
+    /// Requests have been waiting without a break `busy_since` then. A busy replica gets twice its `usual_wait`,
+    /// since about half of all answers take longer than that.
     pub fn next_probe(&self, busy_since: Option<Time>, usual_wait: Duration) -> Time {
+        let silent_since = self.heard_at.max(self.probed_at);
+        let latest = (silent_since + IDLE_SILENCE).min(self.probed_at + KEEP_ALIVE);
         match busy_since {
             _ if self.links.iter().flatten().count() < 2 => Time::MAX,
             Some(since) if self.probes - self.probes_when_heard < QUICK_PROBES.into() => {
-                (since.max(self.heard_at).max(self.probed_at) + PROBE_AFTER.max(usual_wait))
-                    .min(self.probed_at + KEEP_ALIVE)
+                (since.max(silent_since) + PROBE_AFTER.max(2 * usual_wait)).min(latest)
             }
-            _ => self.probed_at + KEEP_ALIVE,
+            _ => latest,
         }
     }
 

@@ -1,25 +1,23 @@
-//! The client's threads, and the callers' handle to them.
+//! A client's connections, and the callers' handle to it.
 
 use std::{
     sync::{Arc, Weak},
-    thread,
     time::Duration,
 };
 
 use futures_channel::oneshot;
 use quorum::{Birth, MAJORITY, Operation, REPLICAS, Refusal, Reply, Role, StageWaits, Succession};
 use tokio::{sync::watch, task::JoinSet};
-use wire::{Credentials, Dialer};
+use wire::{Credentials, Dialer, Member};
 
 use crate::{
-    ClientConfig, ConnectError, Error, Events, Pending,
+    ClientConfig, ConnectError, Error, Events, NodeId, Pending,
+    crew::Crew,
     driver::Driver,
     inbox::{Command, Inbox},
     streams::STREAMS,
 };
 
-/// One for every four cores, up to this many.
-const MAX_READERS: usize = 2;
 /// The spare streams' handshakes stay out of a takeover's way.
 const DIAL_SPARES_AFTER: Duration = Duration::from_millis(300);
 
@@ -31,16 +29,17 @@ enum LinkState {
     Down(String),
 }
 
-/// The callers' side of the threads, which end when this is dropped.
+/// The callers' side of a client, which ends when this is dropped.
 pub(crate) struct Handle {
-    /// It ends with the threads, and so does every call that still waits.
+    /// It ends once the inbox is closed, and so does every call that still waits.
     driver: Weak<Driver>,
     inbox: Closing,
     links: watch::Receiver<[LinkState; REPLICAS]>,
     fenced: watch::Receiver<bool>,
+    _crew: Arc<Crew>,
 }
 
-/// Closes the inbox when dropped, which ends the sending thread and so the reading ones.
+/// Closes the inbox when dropped, which ends the driver and its connections.
 struct Closing(Arc<Inbox>);
 
 impl Drop for Closing {
@@ -59,41 +58,36 @@ impl Handle {
         let credentials = Credentials::load(&config.bundle)?;
         let (states, links) = watch::channel(Default::default());
         let (fence, fenced) = watch::channel(false);
-        let driver = Arc::new(Driver::new(role, birth, succession, fence));
+        let crew = Crew::least_busy()?;
+        let driver = Arc::new(Driver::new(role, birth, succession, fence, Inbox::new(crew.new_bell())));
         let closing = || Closing(driver.inbox.clone());
-        let (inbox, for_sender) = (closing(), closing());
 
-        let (streams, readers) = match role {
-            Role::Node => (STREAMS, (thread::available_parallelism()?.get() / 4).clamp(1, MAX_READERS)),
-            _ => (1, 1),
-        };
-        let mut sending = Vec::new();
-        for reader in 0..readers {
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-            let mut tasks = JoinSet::new();
-            for (replica, entry) in (0..).zip(&config.cluster.replicas).skip(reader).step_by(readers) {
-                for stream in 0..streams {
-                    let dialer = Dialer::new(credentials.clone(), replica, entry.address.clone());
-                    let dialer = dialer.to_write(role == Role::Node);
-                    let task = keep_linked(driver.clone(), replica, stream, dialer, states.clone());
-                    tasks.spawn_on(task, runtime.handle());
-                }
-            }
-            let ((is_sending, sender_ended), closing) = (oneshot::channel::<()>(), closing());
-            sending.push(is_sending);
-            thread::Builder::new().name("quorum-reader".to_owned()).spawn(move || {
-                let _until_it_ends = closing;
-                runtime.block_on(async {
-                    tokio::select! { _ = sender_ended => {}, _ = tasks.join_next() => {} }
-                });
-            })?;
+        let is_added = matches!(credentials.member(), Member::AddedNode(_));
+        if is_added {
+            driver.be_one_of_many();
         }
-        let weak = Arc::downgrade(&driver);
-        thread::Builder::new().name("quorum-sender".to_owned()).spawn(move || {
-            let _until_it_ends = (for_sender, sending);
-            driver.send_until_closed();
-        })?;
-        Ok(Self { driver: weak, inbox, links, fenced })
+        let mut tasks = JoinSet::new();
+        for (replica, entry) in (0..).zip(&config.cluster.replicas) {
+            for stream in 0..if role == Role::Node { STREAMS } else { 1 } {
+                let dialer = Dialer::new(credentials.clone(), replica, entry.address.clone());
+                let dialer = dialer.to_write(role == Role::Node);
+                let task = keep_linked(driver.clone(), replica, stream, dialer, is_added, states.clone());
+                let (until_it_ends, driver) = (closing(), driver.clone());
+                // A cluster may have a thousand added nodes, and the idle ones are not worth three connections each.
+                let must_earn_it = stream > 0 && is_added;
+                let task = async move {
+                    let _until_it_ends = until_it_ends;
+                    if must_earn_it {
+                        _ = driver.has_been_busy.subscribe().wait_for(|has_been| *has_been).await;
+                    }
+                    task.await
+                };
+                tasks.spawn_on(task, crew.reader_of(replica));
+            }
+        }
+        let (weak, inbox) = (Arc::downgrade(&driver), closing());
+        crew.take_on(driver, tasks);
+        Ok(Self { driver: weak, inbox, links, fenced, _crew: crew })
     }
 
     /// Queues an operation. `finish` picks its kind of reply.
@@ -113,8 +107,8 @@ impl Handle {
         self.driver.upgrade().map_or(Ok(()), |driver| driver.submit(command))
     }
 
-    pub fn subscribe(&self) -> Events {
-        let (sender, events) = Events::new();
+    pub fn subscribe(&self, node: NodeId) -> Events {
+        let (sender, events) = Events::new(node);
         // On failure the stream ends at once, which tells the caller.
         let _ = self.queue(Command::Subscribe(sender));
         events
@@ -134,9 +128,13 @@ impl Handle {
         let _ = self.links.clone().wait_for(|links| !links.contains(&LinkState::Untried)).await;
     }
 
-    /// Waits until another node has taken over, or the thread has ended.
+    /// Waits until another node has taken over, or the client has ended.
     pub async fn finished(&self) -> Error {
         self.fenced.clone().wait_for(|fenced| *fenced).await.map_or(Error::Stopped, |_| Error::Fenced)
+    }
+
+    pub fn is_fenced(&self) -> bool {
+        *self.fenced.borrow()
     }
 
     pub fn link_errors(&self) -> [Option<String>; REPLICAS] {
@@ -151,6 +149,14 @@ impl Handle {
         self.driver.upgrade().map(|driver| driver.stage_waits()).unwrap_or_default()
     }
 
+    pub fn cork(&self) {
+        self.driver.upgrade().inspect(|driver| driver.cork());
+    }
+
+    pub fn uncork(&self) {
+        self.driver.upgrade().inspect(|driver| driver.uncork());
+    }
+
     pub fn stop(&self) {
         self.inbox.0.close();
     }
@@ -161,6 +167,7 @@ async fn keep_linked(
     replica: u8,
     stream: usize,
     mut dialer: Dialer,
+    is_added: bool,
     states: watch::Sender<[LinkState; REPLICAS]>,
 ) {
     let (index, is_spare) = (usize::from(replica), stream > 0);
@@ -180,6 +187,7 @@ async fn keep_linked(
             report(LinkState::Down(Error::Fenced.to_string()));
             return std::future::pending().await;
         }
+        dialer.set_patient(is_added && !*driver.has_been_busy.borrow());
         let cause = match dialer.dial().await {
             Ok(connection) => {
                 driver.set_link(replica, stream, Some(connection.link()));

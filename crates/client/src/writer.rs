@@ -4,7 +4,6 @@ use std::{collections::HashSet, ops::Deref, sync::Arc};
 
 use channel::{Announcement, Basepoints, Htlc, Invalid, Limits, Point, Preimage, Secret, Signature};
 use quorum::{Birth, Operation, Reply, Role, StageWaits, Succession};
-use wire::Member;
 
 use crate::{
     ChannelId, ClientConfig, Closing, ConnectError, Error, Fact, Operator, Pending, Refusal, Revocation,
@@ -44,12 +43,11 @@ impl Writer {
     }
 
     async fn start(config: &ClientConfig, succession: Option<Succession>) -> Result<Self, ConnectError> {
-        if config.identity.member != Member::Node {
-            return Err(ConnectError::NotNode(config.identity.member));
-        }
+        let node = config.identity.member.node().ok_or(ConnectError::NotNode(config.identity.member))?;
         let memory = birth::path(&config.bundle);
         let known = birth::recall(&memory)?;
-        let operator = Operator { thread: Arc::new(Handle::start(config, Role::Node, known, succession)?) };
+        let operator =
+            Operator { thread: Arc::new(Handle::start(config, Role::Node, known, succession)?), node };
         operator.thread.dialled().await;
         let connected = operator.thread.submit(Operation::Connect, |reply| match reply {
             Reply::Connected(birth) => Some(Ok(birth)),
@@ -71,14 +69,30 @@ impl Writer {
     }
 
     /// Waits until this writer can do nothing more: [`Error::Fenced`] or [`Error::Stopped`]. An idle writer
-    /// learns that it is fenced about 50 ms after any replica that it reaches does. Cancel-safe.
+    /// learns that it is fenced within about 250 ms after any replica that it reaches does. Cancel-safe.
     pub async fn finished(&self) -> Error {
         self.thread.finished().await
+    }
+
+    /// Whether it has learned that a later writer has taken over. It is true before any call ends as fenced.
+    pub fn is_fenced(&self) -> bool {
+        self.thread.is_fenced()
     }
 
     /// Where the wait of this writer's updates has gone since it connected.
     pub fn stage_waits(&self) -> StageWaits {
         self.thread.stage_waits()
+    }
+
+    /// Lets the next few calls wait for [`uncork`](Self::uncork), so that they share one packet and one flush on each
+    /// replica. Without that they leave with the writer's next ping at the latest. It holds for every clone.
+    pub fn cork(&self) {
+        self.thread.cork();
+    }
+
+    /// Sends the calls that wait, from this thread if it can.
+    pub fn uncork(&self) {
+        self.thread.uncork();
     }
 
     /// Asks a majority, and succeeds only if no later writer had connected when it was called.
@@ -93,25 +107,33 @@ impl Writer {
 
     /// A channel's keys, which depend on its id and the cluster's seed and birth alone.
     pub fn keys(&self, id: ChannelId) -> Pending<ChannelKeys> {
-        self.thread.submit(Operation::Keys { channel: id, first: 0, count: 2 }, move |reply| match reply {
-            Reply::Keys { basepoints, points } => {
-                Some(Ok(ChannelKeys { id, basepoints: *basepoints, points: points.try_into().ok()? }))
-            }
-            _ => None,
-        })
+        self.thread.submit(
+            Operation::Keys { channel: self.node.channel(id), first: 0, count: 2 },
+            move |reply| match reply {
+                Reply::Keys { basepoints, points } => {
+                    Some(Ok(ChannelKeys { id, basepoints: *basepoints, points: points.try_into().ok()? }))
+                }
+                _ => None,
+            },
+        )
     }
 
     /// Our per-commitment points from number `first` on, at most [`quorum::MAX_POINTS`] of them.
     pub fn points(&self, channel: ChannelId, first: u64, count: u32) -> Pending<Vec<Point>> {
-        self.thread.submit(Operation::Keys { channel, first, count }, |reply| match reply {
-            Reply::Keys { points, .. } => Some(Ok(points)),
-            _ => None,
+        self.thread.submit(Operation::Keys { channel: self.node.channel(channel), first, count }, |reply| {
+            match reply {
+                Reply::Keys { points, .. } => Some(Ok(points)),
+                _ => None,
+            }
         })
     }
 
     /// Our funding key's signature on a channel's announcement, which makes the channel public.
     pub fn sign_announcement(&self, channel: ChannelId, announcement: Announcement) -> Pending<Signature> {
-        let sign = Operation::SignAnnouncement { channel, announcement: Box::new(announcement) };
+        let sign = Operation::SignAnnouncement {
+            channel: self.node.channel(channel),
+            announcement: Box::new(announcement),
+        };
         self.thread.submit(sign, |reply| match reply {
             Reply::AnnouncementSigned(signature) => Some(Ok(signature)),
             _ => None,
@@ -134,13 +156,13 @@ impl Writer {
     /// Sending the newest step again returns the same answer, also from a later writer, and also once the
     /// channel is frozen at a state that includes it.
     pub fn update(&self, channel: ChannelId, step: Step) -> Pending<Saved> {
-        self.save(Operation::Update { channel, step })
+        self.save(Operation::Update { channel: self.node.channel(channel), step })
     }
 
     /// [`update`](Self::update), for a step that was built on the update whose `seq` is `follows`. If the
     /// channel has moved on to any other step, this one is refused as [`OutOfOrder`](crate::Invalid::OutOfOrder).
     pub fn update_after(&self, channel: ChannelId, follows: u64, step: Step) -> Pending<Saved> {
-        self.save(Operation::UpdateAfter { channel, follows, step })
+        self.save(Operation::UpdateAfter { channel: self.node.channel(channel), follows, step })
     }
 
     fn save(&self, update: Operation) -> Pending<Saved> {
@@ -166,7 +188,7 @@ impl Writer {
 
     /// Saves preimages and the counterparty's revocations on a majority. A closing channel takes them too.
     pub fn save_facts(&self, channel: ChannelId, facts: Vec<Fact>) -> Pending<()> {
-        self.thread.submit(Operation::Facts { channel, facts }, |_| Some(Ok(())))
+        self.thread.submit(Operation::Facts { channel: self.node.channel(channel), facts }, |_| Some(Ok(())))
     }
 
     /// Shows the cluster the secret of ours that a peer sends in `channel_reestablish`. Its number is the message's
@@ -175,10 +197,13 @@ impl Writer {
     /// After [`Verdict::Behind`], send the peer an `error`, so that it closes from its side. A peer cannot bring
     /// that verdict about.
     pub fn check_secret(&self, channel: ChannelId, revocation: Revocation) -> Pending<Verdict> {
-        self.thread.submit(Operation::CheckSecret { channel, revocation }, |reply| match reply {
-            Reply::Verdict(verdict) => Some(Ok(verdict)),
-            _ => None,
-        })
+        self.thread.submit(
+            Operation::CheckSecret { channel: self.node.channel(channel), revocation },
+            |reply| match reply {
+                Reply::Verdict(verdict) => Some(Ok(verdict)),
+                _ => None,
+            },
+        )
     }
 
     /// [`save_facts`](Self::save_facts), but a preimage that unlocks no HTLC of the channel, such as a trimmed
@@ -223,6 +248,14 @@ impl Writer {
         })
     }
 
+    /// The bytes that all values may add up to. It follows the room on the disks of three replicas.
+    pub fn value_quota(&self) -> Pending<u64> {
+        self.thread.submit(Operation::ValueQuota, |reply| match reply {
+            Reply::ValueQuota(bytes) => Some(Ok(bytes)),
+            _ => None,
+        })
+    }
+
     /// Replaces a value, and succeeds once a majority has flushed it. Empty bytes free it.
     ///
     /// Puts to one id take effect in the order of these calls. One that ends as [`Error::Unknown`] may show up
@@ -231,7 +264,7 @@ impl Writer {
         self.thread.submit(Operation::PutValue { id, bytes }, |_| Some(Ok(())))
     }
 
-    /// [`put_value`](Self::put_value), which may also use the reserve beyond the values' limit. It is for a put that
+    /// [`put_value`](Self::put_value), which may also use the reserve beyond the values' quota. It is for a put that
     /// has been refused as [`Refusal::ValuesFull`], and without which nothing could be freed.
     pub fn put_value_in_reserve(&self, id: ValueId, bytes: Arc<[u8]>) -> Pending<()> {
         self.thread.submit(Operation::PutValueInReserve { id, bytes }, |_| Some(Ok(())))
@@ -254,7 +287,11 @@ impl Writer {
         closing: Closing,
         within_blocks: u32,
     ) -> Pending<Signature> {
-        let close = Operation::Close { channel, within_blocks, closing: Some(Arc::new(closing)) };
+        let close = Operation::Close {
+            channel: self.node.channel(channel),
+            within_blocks,
+            closing: Some(Arc::new(closing)),
+        };
         self.thread.submit(close, |reply| match reply {
             Reply::Frozen { signature, .. } => Some(signature.ok_or(Error::Closing)),
             _ => None,

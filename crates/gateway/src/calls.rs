@@ -1,6 +1,7 @@
 //! What calls may hold of the gateway's memory, from their first byte until their answer has been read.
 
 use std::{
+    mem,
     pin::pin,
     sync::{Arc, Mutex},
     time::Duration,
@@ -23,7 +24,7 @@ use tokio::{
 use tonic::{Status, body::Body, service::Routes};
 
 use crate::{
-    MAX_REQUEST_BYTES,
+    MAX_BATCH_BYTES, MAX_REQUEST_BYTES,
     errors::{busy, refused},
     overtaken::{Knowledge, Moment, Origin},
     uncancellable::Uncancellable,
@@ -40,8 +41,6 @@ const PREFIX_BYTES: usize = 5;
 /// Decoding a larger request can take 15 ms and 30 times its size, so only this many are decoded at once.
 const LARGE_BYTES: u64 = 16 << 10;
 const MAX_DECODING: usize = 2;
-/// Empty updates decode to 300 times their size.
-const MAX_BATCH_BYTES: usize = 64 << 10;
 const REQUEST_LIMIT: Duration = Duration::from_secs(10);
 /// Streams of lists, health and reflection on one connection.
 const MAX_STREAMS: usize = 16;
@@ -74,12 +73,15 @@ pub(crate) struct Call {
     caller: Arc<Caller>,
     arrived: Moment,
     held: Mutex<Vec<OwnedSemaphorePermit>>,
+    /// What goes with the next piece of the answer.
+    held_until_read: Mutex<Vec<Arc<OwnedSemaphorePermit>>>,
 }
 
 /// A piece of an answer, which HTTP/2 keeps until the caller makes room for it.
 struct Unread {
     bytes: Bytes,
     _call: Arc<Call>,
+    _held: Vec<Arc<OwnedSemaphorePermit>>,
 }
 
 impl Pool {
@@ -116,7 +118,8 @@ impl Caller {
         arrived: Moment,
         request: Request<Incoming>,
     ) -> Response<Body> {
-        let call = Arc::new(Call { caller: self, arrived, held: Mutex::default() });
+        let (held, held_until_read) = Default::default();
+        let call = Arc::new(Call { caller: self, arrived, held, held_until_read });
         let request = match call.take_in(request).await {
             Ok(request) => request,
             Err(refusal) => return refusal.into_http(),
@@ -132,7 +135,10 @@ impl Caller {
             }
             answer.as_mut().await;
             let Ok(response) = answer.take_output().expect("it has just ended");
-            let hold = move |bytes| Bytes::from_owner(Unread { bytes, _call: call.clone() });
+            let hold = move |bytes| {
+                let _held = mem::take(&mut *call.held_until_read.lock().expect("no holder panics"));
+                Bytes::from_owner(Unread { bytes, _call: call.clone(), _held })
+            };
             response.map(|body| Body::new(body.map_frame(move |frame| frame.map_data(&hold))))
         };
         // A cancelled call goes on in the writer, so it has to keep what it holds until then.
@@ -149,10 +155,23 @@ impl Call {
         request.extensions().get().cloned().expect("every request passes through `take_in`")
     }
 
+    /// For as long as the call lasts.
     pub fn hold_bytes(&self, bytes: usize) -> Result<(), Status> {
+        let permit = self.take_bytes(bytes)?;
+        self.held.lock().expect("no holder panics").push(permit);
+        Ok(())
+    }
+
+    pub fn take_bytes(&self, bytes: usize) -> Result<OwnedSemaphorePermit, Status> {
         let bytes = u32::try_from(bytes).unwrap_or(u32::MAX);
-        let is_held = self.hold(&self.caller.bytes, bytes) || self.hold(&self.caller.pool.bytes, bytes);
-        is_held.then_some(()).ok_or_else(|| busy("too many calls are unfinished, or their answers unread"))
+        let take = |from: &Arc<Semaphore>| from.clone().try_acquire_many_owned(bytes);
+        let permit = take(&self.caller.bytes).or_else(|_| take(&self.caller.pool.bytes));
+        permit.map_err(|_| busy("too many calls are unfinished, or their answers unread"))
+    }
+
+    /// Until the caller has made room for the next piece of the answer.
+    pub fn hold_until_read(&self, memory: Arc<OwnedSemaphorePermit>) {
+        self.held_until_read.lock().expect("no holder panics").push(memory);
     }
 
     pub fn origin(&self, channel: ChannelId, index: u32) -> Origin {
@@ -186,7 +205,7 @@ impl Call {
             return Err(busy("too many streams are open"));
         }
         self.hold_bytes(CALL_BYTES)?;
-        let body = if method == "ServerReflectionInfo" {
+        let body = if matches!(method, "Batches" | "ServerReflectionInfo") {
             // Its requests come one by one, for as long as the call lasts.
             Body::new(body)
         } else {

@@ -17,13 +17,13 @@ pub(crate) fn status(error: Error) -> Status {
         Error::Refused(
             Refusal::Invalid(_) | Refusal::BadRequest(_) | Refusal::BadClosing(_) | Refusal::OverLimit(_),
         ) => ("refused", Code::InvalidArgument),
-        Error::Refused(Refusal::NoMajority | Refusal::OtherBirth | Refusal::ClusterBehind) => {
-            ("refused", Code::Unavailable)
-        }
+        Error::Refused(
+            Refusal::NoMajority | Refusal::OtherBirth | Refusal::ClusterBehind | Refusal::UpgradeUnfinished,
+        ) => ("refused", Code::Unavailable),
         Error::Refused(
             Refusal::Overloaded | Refusal::DisksFull | Refusal::ValuesFull | Refusal::Forward(_),
         ) => ("refused", Code::ResourceExhausted),
-        Error::Refused(Refusal::Forbidden) => ("refused", Code::PermissionDenied),
+        Error::Refused(Refusal::Forbidden | Refusal::NodeRemoved) => ("refused", Code::PermissionDenied),
         Error::Unknown => ("unknown", Code::DeadlineExceeded),
         Error::Stopped => ("unknown", Code::Unavailable),
         Error::WrongSecret => ("unknown", Code::Internal),
@@ -46,6 +46,12 @@ pub(crate) fn busy(cause: &str) -> Status {
         format!("refused, and nothing changed: {cause}"),
         overloaded.metadata().clone(),
     )
+}
+
+/// Ends a stream whose earlier batches went ahead.
+pub(crate) fn after_changes(refusal: &Status) -> Status {
+    let message = format!("earlier batches may have been saved, but the last was {}", refusal.message());
+    with_trailer(Status::new(refusal.code(), message), ERROR_TRAILER, "unknown")
 }
 
 /// For one item of a batch.

@@ -47,6 +47,8 @@ pub mod pb {
 const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");
 /// Three times the largest update, which has 966 HTLCs on each side.
 const MAX_REQUEST_BYTES: usize = 512 << 10;
+/// Empty updates decode to 300 times their size.
+const MAX_BATCH_BYTES: usize = 64 << 10;
 /// Such a request holds one name.
 const MAX_REFLECTION_BYTES: usize = 4 << 10;
 const CONNECT_AGAIN_AFTER: Duration = Duration::from_millis(200);
@@ -70,7 +72,9 @@ pub async fn serve(
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
     let gateway = pb::gateway_server::GatewayServer::new(service::Service::new(writer.clone()));
-    let routes = Routes::new(gateway.max_decoding_message_size(MAX_REQUEST_BYTES))
+    let batches = gateway.clone().max_decoding_message_size(MAX_BATCH_BYTES);
+    let routes = Routes::new(gateway.max_decoding_message_size(MAX_REQUEST_BYTES)).into_axum_router();
+    let routes = Routes::from(routes.route_service("/quorumwatch.v1.Gateway/Batches", batches))
         .add_service(health)
         .add_service(reflection().build_v1()?.max_decoding_message_size(MAX_REFLECTION_BYTES))
         // Python's reflection client, among others, knows only this version.

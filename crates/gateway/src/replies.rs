@@ -2,7 +2,8 @@
 
 use bitcoin::Address;
 use channel::{Basepoints, ChannelId, Limits, Point, Revocation};
-use quorum::{Channel, ChannelBrief, Event, FailedHtlc, OnChain, Saved, Spender, Status, Trust};
+use client::{ChannelBrief, Event};
+use quorum::{Channel, FailedHtlc, OnChain, Saved, Spender, Status, Trust};
 
 use crate::{
     Proto, health,
@@ -49,8 +50,8 @@ pub(crate) fn settings(statuses: &[Option<Status>], limits: Limits) -> Option<pb
 pub(crate) fn channel(record: &Channel, on_chain: &OnChain) -> pb::Channel {
     let state = record.current();
     pb::Channel {
-        channel: record.id.0,
-        phase: phase(&ChannelBrief::of(record)).into(),
+        channel: record.id.id.0,
+        phase: phase(&quorum::ChannelBrief::of(record)).into(),
         seq: state.map_or(0, |state| state.seq),
         params: state.map(|state| state.params.to_proto()),
         holder: state.and_then(|state| state.holder.to_proto()),
@@ -77,11 +78,11 @@ pub(crate) fn brief(brief: &ChannelBrief) -> pb::ChannelBrief {
     }
 }
 
-fn phase(brief: &ChannelBrief) -> pb::Phase {
+fn phase<Id>(brief: &quorum::ChannelBrief<Id>) -> pb::Phase {
     match brief {
-        ChannelBrief { pruned: true, .. } => pb::Phase::Closed,
-        ChannelBrief { frozen: true, .. } => pb::Phase::Frozen,
-        ChannelBrief { sealed: true, .. } => pb::Phase::Sealed,
+        quorum::ChannelBrief { pruned: true, .. } => pb::Phase::Closed,
+        quorum::ChannelBrief { frozen: true, .. } => pb::Phase::Frozen,
+        quorum::ChannelBrief { sealed: true, .. } => pb::Phase::Sealed,
         _ => pb::Phase::Open,
     }
 }

@@ -12,7 +12,7 @@ use futures_util::{
     stream::{self, BoxStream},
 };
 use quorum::MAX_FACTS;
-use tonic::{Request, Response, Status};
+use tonic::{Request, Response, Status, Streaming};
 
 use crate::{
     Proto, batch,
@@ -84,9 +84,20 @@ impl Service {
         Ok(pb::SaveFactsResponse { unknown_payment_hashes })
     }
 
+    /// What `work` submits leaves in one packet to each replica, and from this thread under a light load.
+    pub fn in_one_packet<T>(&self, work: impl FnOnce() -> T) -> T {
+        let Some(Ok(writer)) = self.writer.get() else { return work() };
+        writer.cork();
+        let done = work();
+        writer.uncork();
+        done
+    }
+
     fn writer(&self) -> Result<&Writer, Status> {
         let seated = self.writer.get().ok_or_else(|| refused(Refusal::NoMajority))?;
-        seated.as_ref().map_err(|error| status(error.clone()))
+        let writer = seated.as_ref().map_err(|error| status(error.clone()))?;
+        // Before any refusal of the gateway's own, which would tell a replaced node to carry on.
+        if writer.is_fenced() { Err(status(client::Error::Fenced)) } else { Ok(writer) }
     }
 }
 
@@ -107,6 +118,7 @@ fn read_out<T: prost::Message>(call: &Call, answer: T) -> Answer<T> {
 #[tonic::async_trait]
 impl pb::gateway_server::Gateway for Service {
     type BatchStream = batch::Results;
+    type BatchesStream = batch::Results;
     type ListStream = BoxStream<'static, Result<pb::ChannelBrief, Status>>;
     type EventsStream = BoxStream<'static, Result<pb::Event, Status>>;
 
@@ -179,6 +191,10 @@ impl pb::gateway_server::Gateway for Service {
 
     async fn batch(&self, request: Request<pb::BatchRequest>) -> Answer<Self::BatchStream> {
         Ok(batch::begin(self.clone(), Call::of(&request), request.into_inner())?.into())
+    }
+
+    async fn batches(&self, request: Request<Streaming<pb::BatchRequest>>) -> Answer<Self::BatchesStream> {
+        Ok(batch::begin_stream(self.clone(), Call::of(&request), request.into_inner())?.into())
     }
 
     async fn read(&self, request: Request<pb::ReadRequest>) -> Answer<pb::Channel> {

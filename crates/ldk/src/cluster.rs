@@ -27,6 +27,9 @@ impl Connection {
     pub fn open(config: &ClientConfig) -> Result<Self, StartError> {
         let writer = Writer::connect_blocking(config)?;
         let mut builder = tokio::runtime::Builder::new_multi_thread();
+        // A commit and its steps are called for by many tasks, and leave together once those have all run.
+        let (waking, resting) = (writer.clone(), writer.clone());
+        builder.on_thread_unpark(move || waking.cork()).on_thread_park(move || resting.uncork());
         let runtime = builder.worker_threads(1).thread_name("quorum-ldk").enable_time().build()?;
         Ok(Self { cluster: Cluster { writer, runtime: runtime.handle().clone() }, runtime: Some(runtime) })
     }

@@ -22,7 +22,7 @@ impl Contested {
     pub fn insert(&mut self, saved: &ChannelState, known_to_node: &[Htlc]) {
         let claimable = hashes(saved.live_htlcs(), Direction::Offered);
         let handled = &claimable | &hashes(known_to_node.iter(), Direction::Received);
-        self.0.insert(saved.id, Payments { claimable, handled });
+        self.0.insert(saved.id.id, Payments { claimable, handled });
     }
 
     /// The cluster would close at a commitment of ours that LDK has lost, and LDK would then fail all its HTLCs.

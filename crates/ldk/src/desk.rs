@@ -3,6 +3,7 @@
 use std::{
     collections::HashMap,
     sync::{Arc, Weak},
+    time::Instant,
 };
 
 use bitcoin::{ScriptBuf, secp256k1::PublicKey};
@@ -52,6 +53,8 @@ pub(crate) struct Desk {
     pub announcing: Announcing,
     pub forwarding: Mutex<Forwarding>,
     pub directory: Mutex<Directory>,
+    /// Held by the close whose turn it is to ask.
+    pub majority_missed_at: tokio::sync::Mutex<Option<Instant>>,
     channels: Mutex<HashMap<ChannelId, Slot>>,
     /// By the scripts of their funding outputs, which is how a monitor names its channel.
     by_funding: Mutex<HashMap<ScriptBuf, ChannelId>>,
@@ -117,6 +120,7 @@ impl Desk {
             announcing,
             forwarding,
             directory,
+            majority_missed_at: <_>::default(),
             channels,
             by_funding,
         })

@@ -2,23 +2,30 @@
 //!
 //! LDK acts on one channel's revocation by forwarding on another, and gives up an outgoing HTLC for a
 //! preimage that earns on another. So no signature or secret leaves the node, on any channel, until the facts
-//! that the node knew when it asked are saved. They set out first, so this seldom adds a wait.
+//! that the node knew when it asked are saved. They set out with it at the latest, so this seldom adds a wait.
 
 use std::{
     collections::{BTreeSet, HashMap},
     sync::Arc,
+    time::Duration,
 };
 
 use channel::{ChannelId, Preimage};
 use client::{Error, Fact};
 use tokio::sync::watch;
 
-use crate::desk::Desk;
+use crate::{desk::Desk, durability::Persister};
+
+/// With the guard's store a commit follows each fact, so the two can share a packet and a flush. The node does not
+/// act on the fact before that, and a peer repeats it after a crash. This is for a commit that does not come.
+const WAIT_FOR_COMMIT: Duration = Duration::from_millis(25);
 
 #[derive(Default)]
 struct Tickets {
     next: u64,
     open: BTreeSet<u64>,
+    /// The facts before this must set out now.
+    wanted: u64,
 }
 
 /// Tells when every fact sent before some moment is saved.
@@ -41,8 +48,19 @@ impl Barrier {
         self.0.send_if_modified(|tickets| tickets.open.remove(&ticket));
     }
 
+    /// Has every fact that is waiting set out.
+    pub fn hurry(&self) {
+        self.0
+            .send_if_modified(|tickets| std::mem::replace(&mut tickets.wanted, tickets.next) < tickets.next);
+    }
+
+    async fn wanted(&self, ticket: u64) {
+        let _ = self.0.subscribe().wait_for(|tickets| ticket < tickets.wanted).await;
+    }
+
     /// Ends once the facts sent before this call are saved.
     pub fn earlier_facts(&self) -> impl Future<Output = ()> + use<> {
+        self.hurry();
         let mut tickets = self.0.subscribe();
         let mark = tickets.borrow().next;
         async move {
@@ -68,6 +86,9 @@ impl Desk {
     pub fn send_facts(self: &Arc<Self>, id: ChannelId, facts: Vec<Fact>) {
         let (desk, ticket) = (self.clone(), self.barrier.open());
         self.cluster.runtime.spawn(async move {
+            if desk.persister == Persister::Guards {
+                let _ = tokio::time::timeout(WAIT_FOR_COMMIT, desk.barrier.wanted(ticket)).await;
+            }
             match desk.cluster.insist(|writer| writer.save_facts(id, facts.clone())).await {
                 Ok(()) => {}
                 // One preimage whose HTLC has gone spoils the whole request.

@@ -22,7 +22,7 @@ use lightning::{
         wakers::Future,
     },
 };
-use wire::ClusterId;
+use wire::Identity;
 
 use crate::{
     ChannelHandler, ClusterStore, EarlierSigner, GuardedSigner, Notice, PeerGate, StartError,
@@ -55,8 +55,8 @@ pub struct Guard {
     desk: Arc<Desk>,
     keys: KeyPool,
     sweep: ShutdownScript,
-    cluster: ClusterId,
-    /// `None` if the node has another cluster's guard.
+    bundle: Identity,
+    /// `None` if the node has a guard with another bundle.
     home: OnceLock<Option<Home>>,
     compared: Once,
     /// Neither is there if the node has a store of its own.
@@ -170,7 +170,7 @@ impl Guard {
             desk,
             keys,
             sweep,
-            cluster: config.identity.cluster,
+            bundle: config.identity,
             home: OnceLock::new(),
             compared: Once::new(),
             commits,
@@ -197,12 +197,12 @@ impl Guard {
     /// Resumes the channels that the cluster has answered for, closes in LDK those that it has frozen or refused,
     /// and sends it what has changed in the monitors and the manager. It never waits for the network. Let the `PeerManager` process its events afterwards.
     ///
-    /// A node lives in one cluster. A guard that is given a manager which another cluster's guard has raises an
+    /// A node lives in one cluster. A guard that is given a manager which a guard with another bundle has raises an
     /// [`Alarm`](Notice::Alarm), and never signs.
     pub fn process(&self, manager: &impl AChannelManager) -> Vec<Notice> {
         let cm = manager.get_cm();
         let alarm = |text| self.desk.news.tell(Notice::Alarm { text });
-        if self.home.get_or_init(|| Home::claim(manager, self.cluster).map_err(alarm).ok()).is_none() {
+        if self.home.get_or_init(|| Home::claim(manager, self.bundle).map_err(alarm).ok()).is_none() {
             let notices = self.desk.news.take().notices.into_iter().map(|(notice, _)| notice);
             return notices.filter(|notice| matches!(notice, Notice::Alarm { .. })).collect();
         }
@@ -219,14 +219,16 @@ impl Guard {
                 drop(cm.get_and_clear_pending_msg_events());
             }
         });
-        let notices = self.pass_on(self.desk.news.take(), manager);
+        let unread = self.desk.news.take();
+        let has_unsent_answers = !unread.answered.is_empty();
+        let notices = self.pass_on(unread, manager);
         forwarding::apply(&self.desk.forwarding, manager);
         self.desk.prepare_announcements(manager);
         if let Some(commits) = self.commits.as_ref().filter(|_| *self.desk.may_sign.borrow()) {
             if cm.get_and_clear_needs_persistence() {
                 commits.commit_soon();
             }
-            commits.commit_if_due(&self.desk, cm);
+            commits.commit_if_due(&self.desk, cm, has_unsent_answers);
         }
         notices
     }

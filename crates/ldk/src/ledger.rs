@@ -156,6 +156,10 @@ impl Ledger {
         })
     }
 
+    pub fn has_step(&self) -> bool {
+        self.next_step().is_some()
+    }
+
     fn next_step(&self) -> Option<Step> {
         let params = self.params.as_ref().filter(|_| !self.awaits_first_monitor)?;
         let (holder, counterparty) = (self.unsaved_holder(), self.signing.unanswered());

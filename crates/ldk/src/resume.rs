@@ -66,7 +66,7 @@ pub(crate) fn resume(desk: &Arc<Desk>, is_current: bool) -> Result<(), StartErro
 
     let (mut ledgers, mut behind) = (Vec::new(), Vec::new());
     for (record, mut ledger) in found {
-        let id = record.id;
+        let id = record.id.id;
         let Some(state) = record.current() else {
             // Unless it is buried, the node crashed while accepting it, and the peer never got our signature.
             if !record.pruned && ledger.outbox.holder_number() > Some(0) {
@@ -135,7 +135,9 @@ async fn look_up(cluster: &Cluster, id: ChannelId, outbox: Outbox) -> Result<(Ar
     let points = keys::points_at_start(cluster, id, outbox.holder_number().unwrap_or(0));
     let (record, points) = tokio::join!(cluster.insist(|writer| writer.read(id)), points);
     let mut record = match record {
-        Err(Error::Refused(Refusal::Invalid(Invalid::UnknownChannel))) => Arc::new(Channel::empty(id)),
+        Err(Error::Refused(Refusal::Invalid(Invalid::UnknownChannel))) => {
+            Arc::new(Channel::empty(cluster.writer.node().channel(id)))
+        }
         record => record?,
     };
     let newest = record.newest().and_then(|state| state.holder_number());

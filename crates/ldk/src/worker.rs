@@ -21,7 +21,8 @@ use crate::{
 const FORCE_CLOSE_BLOCKS: u32 = 6;
 /// A day for the fee to be agreed and the close to confirm, after which the cluster force-closes.
 const COOPERATIVE_CLOSE_BLOCKS: u32 = 144;
-/// How often a close that is waiting for its signature asks whether there is a majority.
+/// How often the closes that are waiting for their signatures ask whether there is a majority. They take turns, since
+/// a thousand that each asked would keep the cluster from signing any.
 const MAJORITY_PROBE: Duration = Duration::from_millis(50);
 /// Past this a close counts as stalled, whatever the cause. LDK's ticks are a minute apart.
 const CLOSING_PATIENCE: Duration = Duration::from_secs(10);
@@ -102,12 +103,17 @@ async fn sign_closing(desk: &Desk, channel: &Guarded, closing: Closing) -> Resul
 /// LDK force-closes a channel whose closing fee is not agreed in two ticks of its timer, and so may the peer.
 /// Neither counts the ticks while they are disconnected, so the node hangs up on a close that has to wait.
 async fn report_stall(desk: &Desk, channel: &Guarded) -> Infallible {
+    let began = Instant::now();
     let no_majority = async {
         loop {
+            let mut missed_at = desk.majority_missed_at.lock().await;
+            if *missed_at > Some(began) {
+                return;
+            }
             tokio::time::sleep(MAJORITY_PROBE).await;
             let answer = tokio::time::timeout(MAJORITY_PROBE, desk.cluster.writer.read(channel.id)).await;
             if let Ok(Err(Error::Refused(Refusal::NoMajority))) = answer {
-                return;
+                *missed_at = Some(Instant::now());
             }
         }
     };

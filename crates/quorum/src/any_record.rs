@@ -3,15 +3,15 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::ChannelId;
+use channel::ChannelName;
 
-use crate::{Channel, Summary, Value, ValueId, ValueSummary};
+use crate::{Channel, Summary, Value, ValueName, ValueSummary};
 
 /// Channels come first, so a replica that returns can vote on them while it still copies values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub enum RecordId {
-    Channel(ChannelId),
-    Value(ValueId),
+    Channel(ChannelName),
+    Value(ValueName),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,7 +29,7 @@ pub enum RecordSummary {
 /// The first of all.
 impl Default for RecordId {
     fn default() -> Self {
-        Self::Channel(ChannelId::default())
+        Self::Channel(ChannelName::default())
     }
 }
 

@@ -3,12 +3,12 @@
 use std::{mem, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::{ChannelId, ChannelState, Digest, HistoryRow, Update};
+use channel::{ChannelName, ChannelState, Digest, HistoryRow, NodeId, Update};
 use signer::Certificate;
 
 use crate::{
-    Birth, Breach, BrokenInvariant, Channel, Channels, Epoch, Fact, Lives, Record, Registers, ReplicaSet,
-    Seal, Setback, Stamp, Tail, Value, Vector, invariants,
+    Birth, Breach, BrokenInvariant, Channel, Channels, Epoch, Fact, Lives, Promises, PromisesByNode, Record,
+    Registers, ReplicaSet, Seal, Setback, Stamp, Tail, Value, ValueSummary, Vector, invariants,
 };
 
 /// After this many new HTLCs a channel's history row lists the older pending ones again. A penalty reads back only
@@ -59,23 +59,23 @@ pub enum Change {
         stamp: Stamp,
     } = 1,
     /// The tail is known saved.
-    Settle(ChannelId) = 2,
+    Settle(ChannelName) = 2,
     /// A signer has checked the tail.
     Judge {
-        channel: ChannelId,
+        channel: ChannelName,
         valid: bool,
     } = 3,
     Facts {
-        channel: ChannelId,
+        channel: ChannelName,
         facts: Vec<Fact>,
     } = 4,
     Seal {
-        channel: ChannelId,
+        channel: ChannelName,
         seal: Seal,
     } = 5,
     /// The accepted choice has its certificate.
     Certify {
-        channel: ChannelId,
+        channel: ChannelName,
         certificate: Certificate,
     } = 6,
     /// A peer's record, with the history rows that lead up to its saved state.
@@ -87,6 +87,10 @@ pub enum Change {
     PutValue(Value) = 8,
     /// From a peer, which is no vote.
     CopyValue(Value) = 9,
+    /// Its bytes are damaged, and no peer has them. Only a store that is lost may forget what it held.
+    ForgetValue(ValueSummary) = 10,
+    /// Of any node but the first.
+    Promises(NodeId, Promises) = 11,
 }
 
 /// A change, with what it did to the image.
@@ -95,17 +99,21 @@ pub struct Write {
     pub change: Change,
     /// The record after the change. Once it is pruned, the channel's history may go.
     pub channel: Option<Arc<Channel>>,
+    /// That record's [`Channel::state_bytes`], worked out while it is in this thread's cache.
+    pub state_bytes: u64,
     /// New rows of that channel's history. A row may be written more than once, always with the same contents.
     pub history: Vec<HistoryRow>,
-    /// The value after the change.
+    /// The value after the change, unless a later one stands.
     pub value: Option<Value>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Image {
     pub meta: Meta,
+    pub promises: PromisesByNode,
     pub channels: Channels,
-    pub values: Registers,
+    /// Their bytes are in the store alone.
+    pub values: Registers<ValueSummary>,
 }
 
 impl Change {
@@ -114,9 +122,13 @@ impl Change {
         !matches!(self, Self::Settle(_) | Self::Judge { .. })
     }
 
-    pub fn channel(&self) -> Option<ChannelId> {
+    pub fn channel(&self) -> Option<ChannelName> {
         match self {
-            Self::Meta(_) | Self::PutValue(_) | Self::CopyValue(_) => None,
+            Self::Meta(_)
+            | Self::Promises(..)
+            | Self::PutValue(_)
+            | Self::CopyValue(_)
+            | Self::ForgetValue(_) => None,
             Self::Accept { update, .. } => Some(update.channel),
             Self::Merge { record, .. } => Some(record.id),
             Self::Settle(channel)
@@ -135,7 +147,11 @@ impl Change {
     ) -> Result<(Channel, Vec<HistoryRow>), Breach> {
         let mut rows = Vec::new();
         match self {
-            Self::Meta(_) | Self::PutValue(_) | Self::CopyValue(_) => {}
+            Self::Meta(_)
+            | Self::Promises(..)
+            | Self::PutValue(_)
+            | Self::CopyValue(_)
+            | Self::ForgetValue(_) => {}
             _ if record.pruned => {}
             Self::Accept { update, stamp } => {
                 // The update was judged when it was taken, perhaps by a release with other rules.
@@ -187,9 +203,9 @@ pub(crate) fn next_state(
 }
 
 impl Image {
+    /// The channels' records. The store itself knows where each value lies.
     pub fn records(&self) -> impl Iterator<Item = Record> {
-        let channels = self.channels.values().cloned().map(Record::Channel);
-        channels.chain(self.values.iter().cloned().map(Record::Value))
+        self.channels.values().cloned().map(Record::Channel)
     }
 
     /// Applies a change. Changes must be applied exactly once and in order.
@@ -219,23 +235,33 @@ impl Image {
         change: Change,
         state: Option<Arc<ChannelState>>,
     ) -> Result<(Write, Option<Arc<Channel>>), BrokenInvariant> {
-        if let Change::Meta(meta) = change {
-            self.meta = meta;
+        match change {
+            Change::Meta(meta) => self.meta = meta,
+            Change::Promises(node, promises) => _ = self.promises.insert(node, promises),
+            _ => {}
         }
         let value = match &change {
             Change::PutValue(value) | Change::CopyValue(value) => {
-                Some(self.values.merge(value.clone()).clone())
+                (self.values.merge(value.summary()).stamp == value.stamp).then(|| value.clone())
+            }
+            Change::ForgetValue(lost) if self.values.get(lost.id) == Some(lost) => {
+                let never_put = Value { id: lost.id, stamp: Stamp::default(), bytes: Arc::default() };
+                self.values.replace(never_put.summary());
+                Some(never_put)
             }
             _ => None,
         };
         let Some(id) = change.channel() else {
-            return Ok((Write { change, channel: None, history: Vec::new(), value }, None));
+            return Ok((Write { change, channel: None, state_bytes: 0, history: Vec::new(), value }, None));
         };
         let broken = |what| BrokenInvariant { channel: id, what };
         let slot = self.channels.slot(id);
         let (record, history) = change.applied_to(Channel::clone(slot), state).map_err(broken)?;
         invariants::check(slot, &record).map_err(broken)?;
         let before = mem::replace(slot, Arc::new(record));
-        Ok((Write { change, channel: Some(slot.clone()), history, value }, Some(before)))
+        Ok((
+            Write { change, channel: Some(slot.clone()), state_bytes: slot.state_bytes(), history, value },
+            Some(before),
+        ))
     }
 }

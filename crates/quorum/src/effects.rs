@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use channel::{ChannelId, Htlc};
+use channel::{ChannelName, Htlc, NodeId};
 
 use crate::{Address, Channel, Job, Message, Write};
 
@@ -32,14 +32,14 @@ pub enum Notice {
     /// `None` means that no majority answered.
     Looked {
         token: u64,
-        id: ChannelId,
+        id: ChannelName,
         view: Option<Arc<Channel>>,
         /// All that was written before the look began can be read. A hung disk does not wait for that.
         is_flushed: bool,
     },
     /// All of a channel's received HTLCs that came after their preimage, and that nothing of ours rests on.
     LateHtlcs {
-        id: ChannelId,
+        id: ChannelName,
         htlcs: Vec<Htlc>,
     },
     /// Whether a majority takes updates.
@@ -50,4 +50,8 @@ pub enum Notice {
     },
     /// While this holds, none of our commitments may be published.
     ClusterBehind(bool),
+    /// True from the start of a rejoin, after which the stores may have gone back in time. False if they hold no channel.
+    AwaitsReceipts(bool),
+    /// This node's receipts have since shown that they did not.
+    ReceiptsHeld(NodeId),
 }

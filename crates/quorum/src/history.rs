@@ -1,13 +1,15 @@
 //! The HTLCs of the counterparty's past commitments, and the gaps that damage leaves in them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::{ChannelId, HistoryRow};
+use channel::{ChannelName, HistoryRow};
+
+use crate::{Unreadable, Value, ValueName, ValueSummary};
 
 /// A row's commitment number and `seq`, which is the order of a channel's rows.
 pub type Place = (u64, u64);
 
 /// A channel and a place in it, which is the order of all rows.
-pub type RowKey = (ChannelId, Place);
+pub type RowKey = (ChannelName, Place);
 
 /// A reader sees every row whose write was flushed, except in a gap.
 ///
@@ -15,18 +17,52 @@ pub type RowKey = (ChannelId, Place);
 /// that no penalty takes, so whatever is copied to a peer must come from [`History::page_from`].
 pub trait History {
     /// The rows at or after `from`, oldest first.
-    fn rows_from(&self, channel: ChannelId, from: Place, max_htlcs: usize) -> Vec<HistoryRow>;
+    fn rows_from(&self, channel: ChannelName, from: Place, max_htlcs: usize) -> Vec<HistoryRow>;
 
     /// The rows at or before `through`, newest first.
-    fn rows_back(&self, channel: ChannelId, through: Place, max_htlcs: usize) -> Vec<HistoryRow>;
+    fn rows_back(&self, channel: ChannelName, through: Place, max_htlcs: usize) -> Vec<HistoryRow>;
 
     /// As [`History::rows_from`], with the channel's first gap at or after `from`.
-    fn page_from(&self, channel: ChannelId, from: Place, max_htlcs: usize) -> (Vec<HistoryRow>, Option<Gap>) {
+    fn page_from(
+        &self,
+        channel: ChannelName,
+        from: Place,
+        max_htlcs: usize,
+    ) -> (Vec<HistoryRow>, Option<Gap>) {
         (self.rows_from(channel, from, max_htlcs), None)
     }
 
     /// Every row of `gap` has been written again, unless there has been more damage since `era`.
     fn mended(&self, _era: u64, _gap: Gap) {}
+
+    /// About that many bytes from the start of `wanted`, which lies in one channel. `None` if there is a gap there, or if
+    /// those rows are not packed yet.
+    fn pack(&self, _wanted: Gap, _bytes: usize) -> Option<Shipment> {
+        None
+    }
+
+    /// Stores a peer's shipments, which are in the order of their rows. Returns whether all are durable.
+    fn adopt(&self, _shipments: &[Shipment]) -> bool {
+        false
+    }
+
+    /// Every replica can read short hashes, so old history need keep no whole ones from now on.
+    fn shorten_hashes(&self) {}
+
+    /// The newest put to one of the node's values. As with history, only the store has its bytes.
+    fn value(&self, _id: ValueName) -> Result<Option<Value>, Unreadable> {
+        Err(Unreadable)
+    }
+}
+
+/// Every row of a channel from `from` up to but not including `end`.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Shipment {
+    pub channel: ChannelName,
+    pub from: Place,
+    pub end: Place,
+    /// As a store of disk format 4 packs them. Another packing would need another request.
+    pub pages: Vec<u8>,
 }
 
 /// Rows from `first` up to but not including `end` may be missing. No row has the highest key.
@@ -40,10 +76,10 @@ impl Gap {
     pub const FIRST_PLACE: Place = (0, 0);
     pub const END_PLACE: Place = (u64::MAX, u64::MAX);
     pub const EVERYTHING: Self =
-        Self { first: (ChannelId(0), Self::FIRST_PLACE), end: (ChannelId(u64::MAX), Self::END_PLACE) };
+        Self { first: (ChannelName::MIN, Self::FIRST_PLACE), end: (ChannelName::MAX, Self::END_PLACE) };
 
     /// A channel's rows, starting at `from`.
-    pub fn rest_of(channel: ChannelId, from: Place) -> Self {
+    pub fn rest_of(channel: ChannelName, from: Place) -> Self {
         Self { first: (channel, from), end: (channel, Self::END_PLACE) }
     }
 
@@ -62,6 +98,8 @@ pub struct Gaps {
     /// Goes up with each new damage, which voids the mending that is under way.
     pub era: u64,
     list: Vec<Gap>,
+    /// Some of the values whose bytes are damaged.
+    pub values: Vec<ValueSummary>,
 }
 
 impl Gaps {
@@ -131,7 +169,10 @@ mod tests {
     use super::*;
 
     fn gap(first: u64, end: u64) -> Gap {
-        Gap { first: (ChannelId(1), (first, 0)), end: (ChannelId(1), (end, 0)) }
+        Gap {
+            first: (ChannelName::of_first_node(1), (first, 0)),
+            end: (ChannelName::of_first_node(1), (end, 0)),
+        }
     }
 
     #[test]

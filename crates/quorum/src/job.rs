@@ -6,19 +6,22 @@
 use std::sync::Arc;
 
 use channel::{
-    Announcement, ChannelId, ChannelState, Closing, Commitment, Digest, Invalid, Secret, Step, Update,
+    Announcement, ChannelName, ChannelState, Closing, Commitment, Digest, Invalid, NodeId, Secret, Step,
+    Update,
 };
 use signer::{Attempt, Signer};
 
 use crate::{
     Address, Answer, Birth, Body, Channel, ChannelBrief, Epoch, Gap, Head, History, Message, Place, Position,
-    RecordCopy, Refusal, Rows, Stamp, Vector, offered::Offered,
+    RecordCopy, Refusal, Rows, Shipment, Stamp, ValueName, Vector, offered::Offered, replica::read_values,
 };
 
 /// Above this many signatures or points, a job would hold up its neighbours by a millisecond or more.
 pub(crate) const HEAVY_SIGNATURES: usize = channel::MAX_HTLCS_ON_ONE_THREAD;
 /// Keeps an answer to a fetch near a megabyte, so that it does not block its stream for long.
 const HTLCS_PER_ANSWER: usize = 16_384;
+/// For the same reason.
+pub(crate) const SHIPMENT_BYTES: usize = 1 << 20;
 
 /// Where an answer goes, and the vector that the replica held when it took the request.
 #[derive(Clone, Copy, Debug)]
@@ -28,9 +31,18 @@ pub(crate) struct ReplyTo {
     pub birth: Option<Birth>,
     pub writer: Epoch,
     pub vector: Vector,
+    /// The node that asks. For an operator or a peer it is the first.
+    pub node: NodeId,
+    pub is_for_node: bool,
+    /// For a look or a seal, the newest writer of the channel's node.
+    pub owners_writer: Epoch,
 }
 
 impl ReplyTo {
+    pub fn record(self, copy: Option<RecordCopy>, accepts: Option<Stamp>) -> Answer {
+        Answer::Record { copy, accepts, announced: Some(self.owners_writer) }
+    }
+
     pub fn with(self, answer: Answer) -> (Address, Message) {
         let head = Head { birth: self.birth, writer: Some(self.writer), vector: self.vector };
         (self.to, Message { id: self.id, head, body: Body::Answer(answer) })
@@ -68,6 +80,12 @@ pub(crate) enum Work {
         wanted: Gap,
         lacks_from: Place,
     },
+    Ship(Gap),
+    /// Stores shipments, and answers nobody.
+    Adopt(Arc<[Shipment]>),
+    Values(Vec<ValueName>),
+    /// Tells the store, and answers nobody.
+    ShortenHashes,
     /// Does nothing but come back, which gives the replica another turn after those who wait for it.
     NextTurn,
     /// Tells the store, and answers nobody.
@@ -82,12 +100,12 @@ pub(crate) enum Work {
         asked: u32,
     },
     Keys {
-        channel: ChannelId,
+        channel: ChannelName,
         first: u64,
         count: u32,
     },
     SignAnnouncement {
-        channel: ChannelId,
+        channel: ChannelName,
         announcement: Box<Announcement>,
     },
     /// The record must be frozen.
@@ -120,12 +138,17 @@ pub(crate) enum Finding {
     /// An answer with history in it, which the replica must approve.
     Copied(ReplyTo, Box<Answer>, Vec<Verdict>),
     Facts(Vec<Offered>),
-    Rows(ReplyTo, ChannelId, Rows),
+    Rows(ReplyTo, ChannelName, Rows),
+    Packed(ReplyTo, Option<Shipment>),
+    Adopted {
+        id: u64,
+        is_stored: bool,
+    },
     NextTurn,
 }
 
 pub(crate) struct Verdict {
-    pub channel: ChannelId,
+    pub channel: ChannelName,
     pub tail: Digest,
     pub valid: bool,
 }
@@ -153,12 +176,13 @@ impl Job {
                 exports.len() > HEAVY_SIGNATURES
                     || exports.iter().any(|(_, export)| has_large_tail(&export.record))
             }
-            Work::Rows { .. } => true,
+            Work::Rows { .. } | Work::Ship(_) | Work::Adopt(_) | Work::Values(_) => true,
             Work::CheckFacts(_)
             | Work::Vouch(_)
             | Work::SignClosing { .. }
             | Work::SignAnnouncement { .. }
             | Work::NextTurn
+            | Work::ShortenHashes
             | Work::Mended { .. } => false,
         }
     }
@@ -171,14 +195,49 @@ impl Job {
         )
     }
 
-    /// Whether it copies records for a peer, and none of them has a large tail to check.
+    /// Whether it copies records or history between peers, with no large tail to check.
     pub fn is_plain_copying(&self) -> bool {
-        matches!(&self.work, Work::Copies { exports, .. } if !exports.iter().any(|(_, export)| has_large_tail(&export.record)))
+        match &self.work {
+            Work::Copies { exports, .. } => !exports.iter().any(|(_, export)| has_large_tail(&export.record)),
+            work => matches!(work, Work::Ship(_)) || self.is_adoption(),
+        }
+    }
+
+    /// Whether it writes shipments to the disk, which can take a second.
+    pub fn is_adoption(&self) -> bool {
+        matches!(self.work, Work::Adopt(_))
     }
 
     /// Whether it only lets the replica go on with work that did not fit in its last turn.
     pub fn is_next_turn(&self) -> bool {
         matches!(self.work, Work::NextTurn)
+    }
+
+    /// The node whose work it is. An operator's and a peer's count as the first node's.
+    pub fn node(&self) -> NodeId {
+        self.reply.node
+    }
+
+    /// About how many signatures take as long. It is at least one.
+    pub fn signatures(&self) -> usize {
+        let of_update =
+            |update: &Update| update.step.holder.as_ref().map_or(0, |ours| ours.commitment.htlcs.len());
+        let of_tail = |record: &Channel| record.unchecked_tail().map_or(0, |tail| of_update(&tail.update));
+        1 + match &self.work {
+            Work::Check { unchecked, .. } => {
+                unchecked.as_ref().map_or(0, |unchecked| of_update(&unchecked.update))
+            }
+            Work::Sign(state) => state.counterparty.last().map_or(0, |newest| newest.commitment.htlcs.len()),
+            Work::Judge(record) | Work::Tip(record) | Work::Record { export: Export { record, .. }, .. } => {
+                of_tail(record)
+            }
+            Work::List(page) => page.len() / 16,
+            Work::CheckFacts(offered) => offered.len() / 2,
+            Work::Vouch(secrets) => secrets.len() / 2,
+            // Five basepoints come with the points, and each is half a signature.
+            Work::Keys { count, .. } => (5 + *count as usize) / 2,
+            _ => 0,
+        }
     }
 
     pub fn asker(&self) -> Address {
@@ -237,12 +296,12 @@ impl Job {
                 return (None, runner.outcome());
             }
             Work::Tip(record) => tip(signer, &runner.checked(record)),
-            Work::Record { export, accepts } => Answer::Record { copy: Some(runner.copy(export)), accepts },
+            Work::Record { export, accepts } => self.reply.record(Some(runner.copy(export)), accepts),
             Work::RecordAlone { record, history_from } => {
                 let record = runner.checked(record);
                 let more_from = history_from.filter(|from| from.1 < record.saved_count());
                 let copy = RecordCopy { record, history: Vec::new(), more_from };
-                Answer::Record { copy: Some(copy), accepts: None }
+                self.reply.record(Some(copy), None)
             }
             Work::Rows { wanted, lacks_from } => {
                 let rows = Rows::read(history, wanted, lacks_from, HTLCS_PER_ANSWER);
@@ -251,6 +310,23 @@ impl Job {
             Work::Mended { era, gap } => {
                 history.mended(era, gap);
                 return (None, None);
+            }
+            Work::Ship(wanted) => {
+                return (
+                    None,
+                    Some(Outcome(Finding::Packed(self.reply, history.pack(wanted, SHIPMENT_BYTES)))),
+                );
+            }
+            Work::Adopt(shipments) => {
+                let is_stored = history.adopt(&shipments);
+                return (None, Some(Outcome(Finding::Adopted { id: self.reply.id, is_stored })));
+            }
+            Work::ShortenHashes => {
+                history.shorten_hashes();
+                return (None, None);
+            }
+            Work::Values(ids) => {
+                return (read_values(history, self.reply, &ids).map(|answer| self.reply.with(answer)), None);
             }
             Work::NextTurn => return (None, Some(Outcome(Finding::NextTurn))),
             Work::List(page) => runner.list(page),

@@ -7,17 +7,18 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{
-    Announcement, Basepoints, ChannelId, ChannelState, Closing, Digest, Flag, HistoryRow, Invalid, Limits,
-    OverLimit, Point, Secret, Signature, Step, Terms, Undefended, Update,
+    Announcement, Basepoints, ChannelName, ChannelState, Closing, Digest, Flag, HistoryRow, Invalid, Limits,
+    NodeId, OverLimit, Point, Secret, Signature, Step, Terms, Undefended, Update,
 };
 use signer::{
     Certificate, LockedRelease, LockedSignatures, Recalled, Receipt, Share, SignError, Vote, Voucher,
 };
 
 use crate::{
-    Background, Ballot, Birth, Channel, ChannelBrief, Epoch, Event, Fact, Gap, Inquiry, Insight, Intent,
-    Lineage, OnChain, Proof, RecordId, RecordSummary, ReplicaSet, Rows, Setback, Stamp, Status, Summary,
-    Value, ValueId, ValueSummary, Vector, Verdict, extensible,
+    Background, Ballot, Birth, Channel, ChannelBrief, DiskUse, Epoch, Event, Fact, Gap, Inquiry, Insight,
+    Intent, Lineage, NodeReport, OnChain, Place, Promises, PromisesByNode, Proof, RecordId, RecordSummary,
+    ReplicaSet, Rows, Setback, Shipment, Stamp, Status, Summary, Value, ValueName, ValueSummary, Vector,
+    Verdict, extensible,
 };
 
 /// A preimage for each HTLC, and the revocations, with room to spare.
@@ -77,7 +78,7 @@ pub enum Request {
     } = 2,
 
     List {
-        from: ChannelId,
+        from: ChannelName,
         limit: u32,
     } = 3,
     Events {
@@ -85,13 +86,13 @@ pub enum Request {
     } = 4,
     /// Freezes the channel. With `closing`, also signs that cooperative close.
     Close {
-        channel: ChannelId,
+        channel: ChannelName,
         within_blocks: u32,
         closing: Option<Arc<Closing>>,
     } = 5,
 
     Keys {
-        channel: ChannelId,
+        channel: ChannelName,
         first: u64,
         count: u32,
     } = 6,
@@ -99,15 +100,15 @@ pub enum Request {
     Announce(Epoch) = 8,
     /// Where a channel stands, for a writer that has not touched it under this epoch.
     Read {
-        channel: ChannelId,
+        channel: ChannelName,
         epoch: Epoch,
     } = 9,
     Update(Proposal, Duties) = 10,
     Facts(FactSet) = 11,
     /// These tails are saved. Not answered.
-    Settle(Vec<(ChannelId, Receipt)>) = 12,
+    Settle(Vec<(ChannelName, Receipt)>) = 12,
     /// This channel's tail failed its check elsewhere. Not answered.
-    Withdraw(ChannelId) = 13,
+    Withdraw(ChannelName) = 13,
 
     Seal {
         have: Have,
@@ -115,14 +116,14 @@ pub enum Request {
         intent: Intent,
     } = 14,
     Choose {
-        channel: ChannelId,
+        channel: ChannelName,
         state: Option<Arc<ChannelState>>,
         ballot: Ballot,
         intent: Intent,
     } = 15,
     /// Not answered.
     Certify {
-        channel: ChannelId,
+        channel: ChannelName,
         certificate: Certificate,
     } = 16,
     Changes(Cursor) = 17,
@@ -135,11 +136,14 @@ pub enum Request {
         rejoined: Box<Vector>,
         /// Ends the asker's exclusion first.
         readmit: bool,
+        /// False from a release before 0.4.0.
+        #[borsh(deserialize_with = "extensible::trailing")]
+        knows_nodes: bool,
     } = 19,
     /// Between chain watchers. Not answered.
     Gossip(Vec<u8>) = 20,
     SignAnnouncement {
-        channel: ChannelId,
+        channel: ChannelName,
         announcement: Box<Announcement>,
     } = 21,
     /// Which channels need a receipt to lift an HTLC's deadline. Not answered if none does.
@@ -165,10 +169,10 @@ pub enum Request {
     } = 27,
     ListValues {
         epoch: Epoch,
-        from: ValueId,
+        from: ValueName,
     } = 28,
     /// Answered with copies.
-    FetchValues(Vec<ValueId>) = 29,
+    FetchValues(Vec<ValueName>) = 29,
     /// Has one replica do the curve arithmetic for these revocation secrets. It changes nothing.
     Vouch(Vec<Secret>) = 30,
     /// Shows that a stream works.
@@ -184,19 +188,27 @@ pub enum Request {
 
     /// The answer to a step that the channel's frozen state includes.
     Recall {
-        channel: ChannelId,
+        channel: ChannelName,
         step: Box<Step>,
     } = 40,
-    OnChain(ChannelId) = 41,
+    OnChain(ChannelName) = 41,
     Inquire(Inquiry) = 48,
 
     /// [`Request::Choose`] for a large state that the replica should hold already. If not, it is behind.
     ChooseHeld {
-        channel: ChannelId,
+        channel: ChannelName,
         state: Digest,
         ballot: Ballot,
         intent: Intent,
     } = 52,
+
+    /// A channel's history from this place on, in bulk. A replica that has none of it is behind.
+    Ship {
+        channel: ChannelName,
+        from: Place,
+    } = 60,
+
+    Nodes = 80,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -239,6 +251,12 @@ pub enum Answer {
         advice: Option<Box<Advice>>,
         #[borsh(deserialize_with = "extensible::trailing")]
         load: Load,
+        /// `None` from a release before 0.4.0.
+        #[borsh(deserialize_with = "extensible::trailing")]
+        disk_use: Option<DiskUse>,
+        /// For a peer.
+        #[borsh(deserialize_with = "extensible::trailing")]
+        promises: Option<Box<(NodeId, Promises)>>,
     } = 6,
     Status(
         #[borsh(serialize_with = "extensible::json::write", deserialize_with = "extensible::json::read")]
@@ -250,6 +268,9 @@ pub enum Answer {
         copy: Option<RecordCopy>,
         /// The tail's stamp, if its writer would get a share for it now.
         accepts: Option<Stamp>,
+        /// The newest writer of the channel's node. `None` from a release before 0.4.0, which misreads other nodes' names.
+        #[borsh(deserialize_with = "extensible::trailing")]
+        announced: Option<Epoch>,
     } = 8,
     List(Vec<ChannelBrief>) = 9,
     Events {
@@ -294,7 +315,7 @@ pub enum Answer {
     } = 21,
     Page(Page) = 22,
     AnnouncementSigned(Signature) = 23,
-    Unsettled(Vec<ChannelId>) = 24,
+    Unsettled(Vec<ChannelName>) = 24,
     Lineage(Box<Lineage>) = 25,
     Rows(Rows) = 26,
 
@@ -303,7 +324,7 @@ pub enum Answer {
     ValuePage {
         summaries: Vec<ValueSummary>,
         /// The first value that did not fit.
-        end: Option<ValueId>,
+        end: Option<ValueName>,
     } = 28,
     /// One for each secret.
     Vouchers(Vec<Voucher>) = 29,
@@ -314,6 +335,10 @@ pub enum Answer {
     OnChain(OnChain) = 41,
 
     Insight(Insight) = 48,
+
+    Shipment(Shipment) = 60,
+
+    Nodes(Vec<NodeReport>) = 80,
 }
 
 impl Answer {
@@ -341,11 +366,13 @@ pub enum Refusal {
     BadRequest(String),
     #[error("the replicas run on stores of another birth, so this is not the cluster that this client knew")]
     OtherBirth,
-    #[error("the replicas' disks are too full for new updates")]
+    #[error(
+        "the replicas' disks are too full for new updates, or for more of this channel's failed payments"
+    )]
     DisksFull,
     #[error(transparent)]
     OverLimit(#[from] OverLimit),
-    #[error("the node's values add up to the limit of {} GiB, so none may grow", crate::MAX_TOTAL_VALUE_BYTES >> 30)]
+    #[error("the node's values have reached their quota of the replicas' disks, so none may grow")]
     ValuesFull,
     #[error("the cooperative close cannot be signed: {0}")]
     BadClosing(SignError),
@@ -353,6 +380,12 @@ pub enum Refusal {
     ClusterBehind,
     #[error("a forward is declined, which closes nothing: {0}")]
     Forward(Undefended),
+    #[error("the operator has removed this node from the cluster")]
+    NodeRemoved,
+    #[error(
+        "the cluster takes a second node only once all five replicas have been seen to run 0.4.0 or later"
+    )]
+    UpgradeUnfinished,
 }
 
 /// What only the operator can know. Each names what it is about, so a late copy decides nothing else.
@@ -364,6 +397,8 @@ pub enum Decision {
     Exclude(u8),
     /// The stores that were lost in this setback will not return.
     AcceptLoss { setback: u32 },
+    /// This node is shut out for good. Its channels stay guarded.
+    RemoveNode(NodeId),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -381,9 +416,10 @@ pub struct Proposal {
 pub struct Advice {
     pub limits: Limits,
     pub unfunded_channels: u64,
+    /// Of the asker's node alone.
     pub value_bytes: u64,
     /// Some of the channels that it has flagged. A flag stays for as long as the replica runs.
-    pub flagged: Vec<(ChannelId, Flag)>,
+    pub flagged: Vec<(ChannelName, Flag)>,
 }
 
 /// How much curve work there is, and how much of it a replica can do. All zero from one that does not say.
@@ -397,7 +433,7 @@ pub struct Load {
 /// One channel's facts.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct FactSet {
-    pub channel: ChannelId,
+    pub channel: ChannelName,
     /// Proves that the channel's newest update is saved.
     pub receipt: Option<Receipt>,
     pub facts: Vec<Fact>,
@@ -472,7 +508,7 @@ pub struct Listing {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Scope {
     From(RecordId),
-    Only(Vec<ChannelId>),
+    Only(Vec<ChannelName>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -494,6 +530,8 @@ pub struct Page {
     pub is_replaced: bool,
     #[borsh(deserialize_with = "extensible::trailing")]
     pub setback: Option<Box<Setback>>,
+    #[borsh(deserialize_with = "extensible::trailing")]
+    pub promises: Box<PromisesByNode>,
 }
 
 impl Message {
@@ -535,7 +573,7 @@ impl Request {
             | Self::Lineage
             | Self::Look { trusted_only: true, .. } => true,
             Self::FetchValues(_) => role != Role::Operator,
-            Self::Found(_) | Self::Decide(_) => role == Role::Operator,
+            Self::Found(_) | Self::Decide(_) | Self::Nodes => role == Role::Operator,
             Self::Close { closing: None, .. }
             | Self::List { .. }
             | Self::OnChain(_)
@@ -566,6 +604,7 @@ impl Request {
             | Self::Changes(_)
             | Self::Fetch(_)
             | Self::Rows { .. }
+            | Self::Ship { .. }
             | Self::Page { .. }
             | Self::Setback(_)
             | Self::Rejoined(_)

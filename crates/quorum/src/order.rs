@@ -1,7 +1,7 @@
 //! The numbers that order writers, freezes and a replica's lives.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::ChannelId;
+use channel::ChannelName;
 
 use crate::REPLICAS;
 
@@ -43,6 +43,18 @@ impl Epoch {
     /// Whether `announced` is a later writer's. All of one writer's epochs have the same random half.
     pub fn is_fenced_by(self, announced: Self) -> bool {
         announced > self && announced.random != self.random
+    }
+}
+
+impl Ballot {
+    /// The next ballot, with its proposer in the random half.
+    pub(crate) fn next_by(self, proposer: u8, random: u64) -> Self {
+        self.next((random >> 8) * REPLICAS as u64 + u64::from(proposer))
+    }
+
+    /// Only a hint of whom to wait for: the ballots of 0.3.0 and earlier name anyone.
+    pub(crate) fn proposer(self) -> u8 {
+        (self.random % REPLICAS as u64) as u8
     }
 }
 
@@ -116,9 +128,9 @@ impl Lives {
 }
 
 /// A replica's place, 0 to 4, in the order in which replicas take turns at a channel.
-pub fn turn(channel: ChannelId, replica: u8) -> u8 {
+pub fn turn(channel: ChannelName, replica: u8) -> u8 {
     // Fibonacci hashing, so that consecutive ids spread too.
-    let hash = channel.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+    let hash = channel.folded().wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
     let count = REPLICAS as u64;
     // Varying the stride shares a dead replica's turns among all the others.
     let (first, stride) = (hash % count, hash / count % (count - 1) + 1);

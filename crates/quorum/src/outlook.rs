@@ -1,9 +1,9 @@
 //! What the writer asks the replicas, to decide whether a forward could be defended on chain.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::{ChannelId, FeeMark, Ledger, PaymentHash};
+use channel::{ChannelName, FeeMark, Ledger, NodeId, PaymentHash};
 
 /// The start of a payment hash. A payer who makes two collide gains no more than by using one hash twice.
 pub type HashPrefix = u64;
@@ -33,7 +33,7 @@ pub struct Outlook {
     /// `None` unless the replica knows which channels are open and what the fee wallet holds.
     pub cover: Option<Cover>,
     /// The next of the channels that are closed or closing, with the hashes of the HTLCs that they received.
-    pub closed: Vec<(ChannelId, Vec<HashPrefix>)>,
+    pub closed: Vec<(ChannelName, Vec<HashPrefix>)>,
     /// The places in the list that those follow and reach.
     pub after: u64,
     pub read: u64,
@@ -57,6 +57,14 @@ pub struct Cover {
     pub least_htlc_sat: u64,
     /// The need counts every update that the replica held this long ago.
     pub age_ms: u64,
+}
+
+/// The cover as each node sees it: its own need, against its part of the wallet.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Covers {
+    pub by_node: BTreeMap<NodeId, Cover>,
+    /// For a node that had no channel when they were measured.
+    pub newcomer: Cover,
 }
 
 /// What one replica knows of a channel's past, for a writer that is new to it.

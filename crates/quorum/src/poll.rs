@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{MAJORITY, REPLICAS, Time, Vector, replicas};
+use crate::{MAJORITY, REPLICAS, ReplicaSet, Time, Vector, replicas};
 
 /// Streams lose messages only when they break or overflow, so asking again sooner would mostly add load.
 const FIRST_WAIT: Duration = Duration::from_millis(250);
@@ -15,13 +15,16 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(64);
 pub(crate) struct Poll<T> {
     vector: Vector,
     answers: [Option<T>; REPLICAS],
+    /// Those in `answers`, which are too large to look through for each new one.
+    answered: ReplicaSet,
     ask_at: [Time; REPLICAS],
     asked: [u8; REPLICAS],
 }
 
 impl<T> Poll<T> {
     pub fn new(vector: Vector) -> Self {
-        Self { vector, answers: Default::default(), ask_at: Default::default(), asked: Default::default() }
+        let (answers, answered, ask_at, asked) = Default::default();
+        Self { vector, answers, answered, ask_at, asked }
     }
 
     /// Starts again if the asker's vector has moved on, and says whether it did.
@@ -37,6 +40,7 @@ impl<T> Poll<T> {
     pub fn count(&mut self, from: u8, vector: &Vector, answer: T) {
         if self.vector == *vector {
             self.answers[usize::from(from)] = Some(answer);
+            self.answered.insert(from);
         } else {
             self.ask_again(from);
         }
@@ -51,9 +55,11 @@ impl<T> Poll<T> {
     }
 
     /// Forgets the answers that may have improved since they were given, so that they are asked for again.
-    pub fn ask_again_where(&mut self, now: Time, may_improve: impl Fn(&T) -> bool) {
-        for (answer, ask_at) in self.answers.iter_mut().zip(self.ask_at) {
-            answer.take_if(|answer| ask_at <= now && may_improve(answer));
+    pub fn ask_again_where(&mut self, now: Time, may_improve: impl Fn(u8, &T) -> bool) {
+        for ((replica, answer), ask_at) in replicas().zip(&mut self.answers).zip(self.ask_at) {
+            if answer.take_if(|answer| ask_at <= now && may_improve(replica, answer)).is_some() {
+                self.answered.remove(replica);
+            }
         }
     }
 
@@ -65,8 +71,8 @@ impl<T> Poll<T> {
 
     /// Whether to send the request to this replica now. A yes is taken as sent.
     pub fn take_due(&mut self, replica: u8, now: Time) -> bool {
+        let due = self.next_due(replica).is_some_and(|at| at <= now);
         let replica = usize::from(replica);
-        let due = self.answers[replica].is_none() && self.ask_at[replica] <= now;
         if due {
             self.ask_at[replica] = now + doubled(FIRST_WAIT, self.asked[replica], LONGEST_WAIT);
             self.asked[replica] = self.asked[replica].saturating_add(1);
@@ -80,7 +86,7 @@ impl<T> Poll<T> {
 
     /// When [`Poll::take_due`] will next say yes for this replica.
     pub fn next_due(&self, replica: u8) -> Option<Time> {
-        self.answers[usize::from(replica)].is_none().then(|| self.ask_at[usize::from(replica)])
+        (!self.answered.contains(replica)).then(|| self.ask_at[usize::from(replica)])
     }
 
     pub fn answers(&self) -> impl Iterator<Item = (u8, &T)> {
@@ -91,8 +97,17 @@ impl<T> Poll<T> {
         replicas().zip(&mut self.answers).filter_map(|(replica, answer)| Some((replica, answer.as_mut()?)))
     }
 
+    pub fn answered(&self) -> ReplicaSet {
+        self.answered
+    }
+
+    /// A word that depends on all that an answer will read.
+    pub fn read_ahead(&self) -> u64 {
+        self.vector.of(0).random ^ self.vector.of(4).random ^ self.answered.len() as u64
+    }
+
     pub fn has_majority(&self) -> bool {
-        self.answers().count() >= MAJORITY
+        self.answered.len() >= MAJORITY
     }
 
     pub fn majority(&self) -> Option<[(u8, T); MAJORITY]>

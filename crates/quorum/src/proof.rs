@@ -1,7 +1,7 @@
 //! Proof that the cluster once saved more than it holds, and what the replicas keep of it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::{ChannelId, ChannelState, Digest, Revocation};
+use channel::{ChannelName, ChannelState, Digest, Revocation};
 use signer::{Receipt, Signer};
 
 use crate::{Lives, MAJORITY, ReplicaSet, Vector};
@@ -13,14 +13,14 @@ pub(crate) const MAX_PROOFS: usize = 32;
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Proof {
     Receipt {
-        channel: ChannelId,
+        channel: ChannelName,
         seq: u64,
         digest: Digest,
         receipt: Receipt,
     },
     /// One of our own per-commitment secrets, as a peer shows it in `channel_reestablish`.
     Secret {
-        channel: ChannelId,
+        channel: ChannelName,
         revocation: Revocation,
     },
 }
@@ -50,7 +50,7 @@ pub struct Proven {
 pub struct Setback {
     /// Counts the cluster's setbacks, from 1.
     pub number: u32,
-    pub channel: ChannelId,
+    pub channel: ChannelName,
     pub proven: Proven,
     /// The replicas that have since started on a store with that state, and so on one from before the loss.
     pub returned: ReplicaSet,
@@ -61,7 +61,7 @@ pub struct Setback {
 }
 
 impl Proof {
-    pub(crate) fn claim(&self) -> (ChannelId, Proven) {
+    pub(crate) fn claim(&self) -> (ChannelName, Proven) {
         match *self {
             Self::Receipt { channel, seq, .. } => {
                 (channel, Proven { saved_count: seq.saturating_add(1), revoked_count: 0 })

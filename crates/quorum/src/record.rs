@@ -3,7 +3,7 @@
 use std::{cmp::Ordering, mem, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::{ChannelId, ChannelState, FeeMark, PaymentHash, Preimage, Revocation, Secret, Update};
+use channel::{ChannelName, ChannelState, FeeMark, PaymentHash, Preimage, Revocation, Secret, Update};
 use rustc_hash::FxHashSet;
 use signer::Certificate;
 
@@ -11,7 +11,7 @@ use crate::{Ballot, Proven, Stamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Channel {
-    pub id: ChannelId,
+    pub id: ChannelName,
     /// The newest state known to be on a majority.
     pub saved: Option<Arc<ChannelState>>,
     pub tail: Option<Arc<Tail>>,
@@ -134,12 +134,12 @@ impl Seal {
 }
 
 impl Channel {
-    pub fn empty(id: ChannelId) -> Self {
+    pub fn empty(id: ChannelName) -> Self {
         let (facts, proven) = Default::default();
         Self { id, saved: None, tail: None, facts, seal: None, pruned: false, past_htlcs: 0, proven }
     }
 
-    pub fn tombstone(id: ChannelId) -> Self {
+    pub fn tombstone(id: ChannelName) -> Self {
         Self { pruned: true, ..Self::empty(id) }
     }
 
@@ -168,6 +168,11 @@ impl Channel {
     pub fn valid_states(&self) -> impl Iterator<Item = &Arc<ChannelState>> {
         let tail = self.tail.as_ref().filter(|tail| tail.checked).map(|tail| &tail.state);
         self.saved.iter().chain(tail).chain(self.chosen())
+    }
+
+    /// About what one copy of its state takes when it is encoded, or 0 if it has none.
+    pub fn state_bytes(&self) -> u64 {
+        self.states().next().map_or(0, |state| state.estimated_bytes())
     }
 
     pub fn choice(&self) -> Option<&Choice> {

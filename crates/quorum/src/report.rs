@@ -1,43 +1,70 @@
 //! What the cluster tells nodes and operators.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::{ChannelId, Funding, PaymentHash, Preimage};
+use channel::{ChannelId, ChannelName, Funding, NodeId, PaymentHash, Preimage};
 use serde::{Deserialize, Serialize};
 
 use crate::{Birth, Channel};
 
 /// Something that a node should know. It may be told more than once.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub enum Event {
+pub enum Event<Id = ChannelName> {
     /// The channel is frozen for good, at this commitment of ours.
     Frozen {
-        channel: ChannelId,
+        channel: Id,
         holder_number: Option<u64>,
     },
     /// A spend of the funding output has confirmed. The txid is in wire order.
     FundingSpent {
-        channel: ChannelId,
+        channel: Id,
         txid: [u8; 32],
         by: Spender,
     },
     /// The counterparty showed a preimage on the chain.
     Preimage {
-        channel: ChannelId,
+        channel: Id,
         preimage: Preimage,
     },
     /// Everything of ours is claimed and buried.
     Resolved {
-        channel: ChannelId,
+        channel: Id,
     },
     Alarm {
-        channel: Option<ChannelId>,
+        channel: Option<Id>,
         text: String,
     },
     /// The node may now fail the HTLC upstream.
     HtlcFailed {
-        channel: ChannelId,
+        channel: Id,
         htlc: FailedHtlc,
     },
+}
+
+impl Event {
+    /// `None` for an alarm about the whole cluster.
+    pub fn channel(&self) -> Option<ChannelName> {
+        match self {
+            Self::Frozen { channel, .. }
+            | Self::FundingSpent { channel, .. }
+            | Self::Preimage { channel, .. }
+            | Self::Resolved { channel }
+            | Self::HtlcFailed { channel, .. } => Some(*channel),
+            Self::Alarm { channel, .. } => *channel,
+        }
+    }
+
+    /// The event as that node knows it, unless it is about another's channel.
+    pub fn seen_by(self, node: NodeId) -> Option<Event<ChannelId>> {
+        Some(match self {
+            _ if self.channel().is_some_and(|channel| channel.node != node) => return None,
+            Self::Frozen { channel, holder_number } => Event::Frozen { channel: channel.id, holder_number },
+            Self::FundingSpent { channel, txid, by } => Event::FundingSpent { channel: channel.id, txid, by },
+            Self::Preimage { channel, preimage } => Event::Preimage { channel: channel.id, preimage },
+            Self::Resolved { channel } => Event::Resolved { channel: channel.id },
+            Self::Alarm { channel, text } => Event::Alarm { channel: channel.map(|name| name.id), text },
+            Self::HtlcFailed { channel, htlc } => Event::HtlcFailed { channel: channel.id, htlc },
+        })
+    }
 }
 
 /// Every HTLC with this hash and expiry that we offered on a channel, once the counterparty can no longer claim
@@ -136,6 +163,8 @@ pub struct HistoryReport {
     pub channels_near_limit: u64,
     /// The id of the one among them that has had the most, and its count.
     pub fullest: Option<(u64, u64)>,
+    #[serde(default)]
+    pub node_of_fullest: u64,
 }
 
 impl HistoryReport {
@@ -196,6 +225,8 @@ pub struct SetbackStatus {
     pub number: u32,
     /// The channel of the first proof.
     pub channel: u64,
+    #[serde(default)]
+    pub node: u64,
     /// The replicas that are back on a store from before the loss.
     pub returned: Vec<u8>,
 }
@@ -203,10 +234,10 @@ pub struct SetbackStatus {
 impl RecoveryStatus {
     pub fn alarm(&self) -> Option<String> {
         match (&self.setback, self.outdated_channels) {
-            (Some(SetbackStatus { channel, .. }), _) => Some(format!(
+            (Some(SetbackStatus { channel, node, .. }), _) => Some(format!(
                 "The cluster is behind: channel {} is proven to have had a later state than the stores hold. \
                  None of our commitments is published, on any channel.",
-                ChannelId(*channel)
+                NodeId(*node).channel(ChannelId(*channel))
             )),
             (None, 0) => None,
             (None, channels) => Some(format!(
@@ -253,6 +284,32 @@ pub struct DiskStatus {
     pub available_bytes: u64,
     /// The size of the file system. Zero until it is known.
     pub total_bytes: u64,
+    /// What the history of HTLCs takes of it.
+    #[serde(default)]
+    pub history_bytes: u64,
+    /// The nodes that share its room with the first.
+    #[serde(default)]
+    pub added_nodes: u32,
+    /// What the values of the node with the most add up to.
+    #[serde(default)]
+    pub largest_value_bytes: u64,
+}
+
+impl Status {
+    /// What this replica's disk lets one node's values add up to. The writer goes by what three allow.
+    pub fn value_quota_bytes(&self) -> u64 {
+        self.disk_use().value_quota()
+    }
+
+    /// Whether its disk is so full that failed payments are rationed, once three say so.
+    pub fn rations_failed_payments(&self) -> bool {
+        self.disk_use().is_half_full()
+    }
+
+    fn disk_use(&self) -> crate::DiskUse {
+        let DiskStatus { available_bytes, history_bytes, added_nodes, .. } = self.disk;
+        crate::DiskUse { available_bytes, history_bytes, value_bytes: self.value_bytes, added_nodes }
+    }
 }
 
 impl DiskStatus {
@@ -291,8 +348,8 @@ pub struct ChainStatus {
 
 /// One line of a list of channels.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ChannelBrief {
-    pub id: ChannelId,
+pub struct ChannelBrief<Id = ChannelName> {
+    pub id: Id,
     pub holder_number: Option<u64>,
     pub funding: Option<Funding>,
     pub to_holder_sat: u64,
@@ -300,6 +357,15 @@ pub struct ChannelBrief {
     pub sealed: bool,
     pub frozen: bool,
     pub pruned: bool,
+}
+
+impl ChannelBrief {
+    /// The line as that node knows it, unless the channel is another's.
+    pub fn seen_by(self, node: NodeId) -> Option<ChannelBrief<ChannelId>> {
+        let Self { id, holder_number, funding, to_holder_sat, htlcs, sealed, frozen, pruned } = self;
+        let id = (id.node == node).then_some(id.id)?;
+        Some(ChannelBrief { id, holder_number, funding, to_holder_sat, htlcs, sealed, frozen, pruned })
+    }
 }
 
 impl ChannelBrief {

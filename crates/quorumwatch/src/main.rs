@@ -3,7 +3,7 @@
 // These panic on a closed pipe, and `output` does not.
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
-mod channel_names;
+mod channel_refs;
 mod commands;
 mod interrupt;
 mod operator;

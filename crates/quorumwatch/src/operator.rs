@@ -4,12 +4,12 @@ use std::{collections::HashMap, path::PathBuf};
 
 use anyhow::{Context, bail};
 use bitcoin::{OutPoint, Txid, hashes::Hash};
-use channel::{ChannelId, Funding};
+use channel::{ChannelId, Funding, NodeId};
+use client::ChannelBrief;
 use client::Operator;
-use quorum::ChannelBrief;
 use wire::ClientConfig;
 
-use crate::channel_names::ChannelName;
+use crate::{channel_refs::ChannelRef, commands::status::nodes};
 
 #[derive(clap::Args)]
 pub struct Bundle {
@@ -26,19 +26,43 @@ impl Bundle {
     }
 }
 
+/// For the commands that name channels.
+#[derive(clap::Args)]
+pub struct NodeChoice {
+    /// The node whose channels are meant, by its name or its id. By default it is the bundle's, or else the first
+    #[arg(long, global = true, value_name = "NAME")]
+    node: Option<String>,
+}
+
+impl NodeChoice {
+    /// A name that the cluster has never seen is refused, or a slip would read as a node with no channels.
+    pub async fn view(&self, operator: &Operator) -> anyhow::Result<Operator> {
+        let Some(text) = &self.node else { return Ok(operator.clone()) };
+        let named = NodeId::named(text);
+        if named == operator.node() {
+            return Ok(operator.clone());
+        }
+        let known = nodes::gather(operator).await;
+        let node = known.keys().find(|node| **node == named || node.to_string() == *text);
+        let node =
+            node.with_context(|| format!("no replica that answers this bundle knows a node {text:?}"))?;
+        Ok(operator.of_node(*node))
+    }
+}
+
 pub async fn all_channels(operator: &Operator) -> anyhow::Result<Vec<ChannelBrief>> {
     operator.list_all().await.context("cannot list the channels (`quorumwatch status` may say why)")
 }
 
 /// The channels under each of their names.
-pub struct Directory(HashMap<ChannelName, Vec<ChannelId>>);
+pub struct Directory(HashMap<ChannelRef, Vec<ChannelId>>);
 
 impl Directory {
     pub fn of(channels: &[ChannelBrief]) -> Self {
         let mut named = HashMap::<_, Vec<_>>::new();
         for brief in channels {
-            let funding = brief.funding.as_ref().map(|funding| ChannelName::Funding(outpoint(funding)));
-            for name in funding.into_iter().chain([ChannelName::Id(brief.id)]) {
+            let funding = brief.funding.as_ref().map(|funding| ChannelRef::Funding(outpoint(funding)));
+            for name in funding.into_iter().chain([ChannelRef::Id(brief.id)]) {
                 named.entry(name).or_default().push(brief.id);
             }
         }
@@ -47,9 +71,9 @@ impl Directory {
 
     /// A peer can open a channel that names another's funding output, and update it too. So only the chain says
     /// whose an output is.
-    pub async fn find(&self, operator: &Operator, name: ChannelName) -> anyhow::Result<ChannelId> {
+    pub async fn find(&self, operator: &Operator, name: ChannelRef) -> anyhow::Result<ChannelId> {
         let named = self.0.get(&name).with_context(|| format!("the cluster has no channel {name}"))?;
-        if let ChannelName::Id(id) = name {
+        if let ChannelRef::Id(id) = name {
             return Ok(id);
         }
         let mut owners = Vec::new();

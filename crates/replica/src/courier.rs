@@ -17,7 +17,9 @@ const MAX_WAITING: usize = 64;
 /// The thread ends when the last sender is dropped.
 pub(crate) fn start(replica: Handle) -> io::Result<(SyncSender<Finished>, JoinHandle<()>)> {
     let (sender, results) = sync_channel(MAX_WAITING);
-    let hand_in =
-        move || results.iter().for_each(|result| replica.dispatcher().perform(replica.hand_in(result)));
+    let hand_in = move || {
+        wire::take_short_slices();
+        results.iter().for_each(|result| replica.dispatcher().perform(replica.hand_in(result)));
+    };
     Ok((sender, thread::Builder::new().name("courier".to_owned()).spawn(hand_in)?))
 }

@@ -6,9 +6,12 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 use quorum::{Action, Address, Effects, Job, Message, Outcome, Replica, Snapshot, Status, Time};
 use signer::Signer;
 use store::{Flusher, HistoryReader};
+use tokio::sync::Notify;
 
 use crate::{dispatch::Dispatcher, metrics::Timings, settings::Agreement};
 
+/// Writes waiting for the flusher beyond which one node's backlog would delay the others: about 10 ms of them.
+const CONGESTED_WRITES: usize = 1 << 10;
 /// Writes waiting for the flusher: about 150 ms of them at 30,000 updates a second.
 const BUSY_WRITES: usize = 1 << 14;
 /// Half of what the flusher holds before it blocks, which would block the I/O thread with it.
@@ -40,6 +43,7 @@ struct Shared {
     history: HistoryReader,
     timings: Timings,
     started: Instant,
+    rest_ended: Notify,
 }
 
 impl Handle {
@@ -60,6 +64,7 @@ impl Handle {
             history,
             timings,
             started: Instant::now(),
+            rest_ended: Notify::new(),
         }))
     }
 
@@ -70,6 +75,7 @@ impl Handle {
         let mut running = self.0.running.lock();
         let (machine, flusher) = running.as_mut()?;
         let began = self.0.started.elapsed();
+        let was_resting = machine.rests_until().is_some();
         let result = step(machine, began);
         let Effects { writes, now, after_flush } = machine.effects();
         // Still under the lock, so that the log has the machine's order and no answer overtakes a write.
@@ -83,6 +89,7 @@ impl Handle {
         }
         #[expect(clippy::drain_collect, reason = "the machine's list keeps its memory")]
         let now: Vec<_> = now.drain(..).collect();
+        let has_woken = was_resting && machine.rests_until().is_none();
         let held = self.0.started.elapsed() - began;
         // Work that goes on in the next turn would else take the lock again before a waiting thread woke.
         if now.iter().any(|action| matches!(action, Action::Run(job) if job.is_next_turn())) {
@@ -91,8 +98,20 @@ impl Handle {
             drop(running)
         }
         self.0.dispatcher.perform(now);
+        if has_woken {
+            self.0.rest_ended.notify_waiters();
+        }
         self.0.timings.lock_hold.observe(held.as_secs_f64());
         Some(result)
+    }
+
+    /// Waits for as long as the machine needs no tick.
+    pub(crate) async fn rest(&self) {
+        let ended = self.0.rest_ended.notified();
+        let until = self.0.running.lock().as_ref().and_then(|(machine, _)| machine.rests_until());
+        if let Some(until) = until {
+            let _ = tokio::time::timeout_at((self.0.started + until).into(), ended).await;
+        }
     }
 
     pub(crate) fn timings(&self) -> &Timings {
@@ -136,6 +155,10 @@ impl Handle {
         } else {
             Load::Normal
         }
+    }
+
+    pub(crate) fn is_congested(&self) -> bool {
+        self.0.running.lock().as_ref().is_some_and(|(_, flusher)| flusher.pending() >= CONGESTED_WRITES)
     }
 
     /// Whether a disk that hangs under load must be given up before every request is refused.

@@ -2,13 +2,17 @@
 
 use std::{
     collections::VecDeque,
+    ptr,
     thread::{self, Thread},
     time::{Duration, Instant},
 };
 
+use channel::NodeId;
 use parking_lot::{Mutex, MutexGuard};
 use quorum::{Action, Address, Cadence, Job, Message};
 use wire::Purpose;
+
+use crate::fair_queue::FairQueue;
 
 /// Room to check the tail of every channel in a mass close.
 const MAX_LIGHT_JOBS: usize = 16_384;
@@ -22,9 +26,6 @@ const OBSERVER: u64 = 1 << 63;
 const RUSH_GAP: Duration = Duration::from_micros(150);
 /// About half a millisecond of a busy replica's work.
 const MAX_HELD_ANSWERS: usize = 8;
-/// A wake-up costs the waker a fifth of what an update does. So the thread that reads wakes this many workers at most,
-/// and those wake more.
-const MAX_WAKING: usize = 2;
 /// By now the asker has asked again or asked elsewhere, so a replica that wakes from a pause skips its backlog.
 const STALE_AFTER: Duration = Duration::from_secs(2);
 
@@ -35,6 +36,9 @@ pub(crate) struct Lanes {
     /// Large fetches, which get one core at most. They keep their priority, since they share the history's locks with
     /// the flusher, and a full machine must not starve a peer's rejoin.
     pub copies: Lane,
+    /// Heavy jobs that a round waits for. They get one core at most, and keep their priority, or a cheater could hold
+    /// up its penalty on a full machine by keeping a large update in flight.
+    pub rounds: Lane,
     /// So that no number of operators' lists and reads can hold up anything else.
     pub observers: Lane,
 }
@@ -51,6 +55,7 @@ impl Lanes {
             light: Lane::new(MAX_LIGHT_JOBS, MAX_HELD_ANSWERS),
             heavy: Lane::new(MAX_HEAVY_JOBS, 0),
             copies: Lane::new(MAX_HEAVY_JOBS, 0),
+            rounds: Lane::new(MAX_HEAVY_JOBS, 0),
             observers: Lane::new(MAX_OBSERVER_JOBS, 0),
         }
     }
@@ -61,18 +66,24 @@ impl Lanes {
             Address::Client(number) if number & OBSERVER != 0 => &self.observers,
             _ if !job.is_heavy() => &self.light,
             _ if job.is_plain_copying() => &self.copies,
+            _ if job.is_for_round() => &self.rounds,
             _ => &self.heavy,
         };
         lane.push(job).filter(|job| matches!(job.asker(), Address::Client(_))).map(Job::shed)
     }
 
+    /// Whether a lane's threads run at low priority.
+    pub fn gives_way(&self, lane: &Lane) -> bool {
+        ptr::eq(lane, &self.heavy) || ptr::eq(lane, &self.observers)
+    }
+
     /// Drops the work of a client that has gone, which its successor would have to wait behind. Returns the
     /// answers that were waiting for that work.
-    pub fn forget(&self, client: Address) -> Vec<Action> {
+    pub fn forget(&self, node: NodeId, client: Address) -> Vec<Action> {
         let mut answers = Vec::new();
         for lane in [&self.light, &self.heavy] {
             if let Some(queues) = lane.queues.lock().as_mut() {
-                queues.updates.retain(|(_, job)| !job.only_serves(client));
+                queues.of_nodes.retain(node, |(_, job)| !job.only_serves(client));
                 answers.append(&mut queues.answers);
             }
         }
@@ -83,7 +94,7 @@ impl Lanes {
 pub(crate) struct Lane {
     /// `None` once closed.
     queues: Mutex<Option<Queues>>,
-    /// For each queue.
+    /// For the first queue, and for all the nodes' together.
     limit: usize,
     max_held: usize,
     started: Instant,
@@ -93,9 +104,8 @@ pub(crate) struct Lane {
 #[derive(Default)]
 struct Queues {
     first: VecDeque<(Instant, Job)>,
-    /// The node's other work, of which an update may be waiting for some.
-    reads: VecDeque<(Instant, Job)>,
-    updates: VecDeque<(Instant, Job)>,
+    /// Each node's updates come after its other work, for some of which an update may be waiting.
+    of_nodes: FairQueue<(Instant, Job)>,
     /// The last to go idle is woken first, because its core still has the curve's tables in cache.
     idle: Vec<Thread>,
     /// Those that have been woken, and have yet to look for a job.
@@ -108,10 +118,11 @@ struct Queues {
 }
 
 impl Queues {
-    /// A worker to wake, if more jobs wait than workers are on their way.
+    /// A worker to wake, if more jobs wait than workers are on their way. None is left to wake the next, since on a
+    /// busy machine it may take milliseconds to get a core.
     fn next_to_wake(&mut self) -> Option<Thread> {
-        let waiting = self.first.len() + self.reads.len() + self.updates.len();
-        let worker = self.idle.pop_if(|_| self.waking < waiting.min(MAX_WAKING))?;
+        let waiting = self.first.len() + self.of_nodes.len();
+        let worker = self.idle.pop_if(|_| self.waking < waiting)?;
         self.waking += 1;
         Some(worker)
     }
@@ -122,20 +133,21 @@ impl Lane {
         Self { queues: Mutex::new(Some(Queues::default())), limit, max_held, started: Instant::now() }
     }
 
-    /// Gives the job back if there is no room.
+    /// If there is no room, gives back this job or one of the node that has the most.
     fn push(&self, job: Job) -> Option<Job> {
         let mut guard = self.queues.lock();
         let queues = guard.as_mut()?;
-        let queue = match job.asker() {
-            _ if job.is_for_update() => &mut queues.updates,
-            Address::Client(_) => &mut queues.reads,
-            Address::Replica(_) => &mut queues.first,
-        };
-        if queue.len() >= self.limit {
+        let now = Instant::now();
+        if job.is_for_update() || matches!(job.asker(), Address::Client(_)) {
+            queues.of_nodes.push(job.node(), !job.is_for_update(), job.signatures(), (now, job));
+        } else if queues.first.len() < self.limit {
+            queues.first.push_back((now, job));
+        } else {
             return Some(job);
         }
-        let now = Instant::now();
-        queue.push_back((now, job));
+        if queues.of_nodes.len() > self.limit {
+            return queues.of_nodes.shed().map(|(_, job)| job);
+        }
         queues.arrivals.beat(now - self.started);
         let idle = queues.next_to_wake();
         drop(guard);
@@ -148,15 +160,9 @@ impl Lane {
         let mut guard = self.queues.lock();
         loop {
             let queues = guard.as_mut()?;
-            let next = [&mut queues.first, &mut queues.reads, &mut queues.updates]
-                .into_iter()
-                .find_map(VecDeque::pop_front);
-            match next {
+            match queues.first.pop_front().or_else(|| queues.of_nodes.pop()) {
                 Some((queued, job)) if queued.elapsed() < STALE_AFTER => {
                     queues.running.push(job.request());
-                    let helpers = [(); MAX_WAKING].map(|()| queues.next_to_wake());
-                    drop(guard);
-                    helpers.iter().flatten().for_each(Thread::unpark);
                     return Some((queued, job));
                 }
                 Some(_) => {}
@@ -181,14 +187,16 @@ impl Lane {
         let place = queues.running.iter().position(|running| *running == request);
         queues.running.swap_remove(place.expect("the job was running"));
         queues.answers.extend(answer);
-        let next = queues.updates.front().map(|(_, job)| job.request());
+        let next = queues.of_nodes.peek().map(|(_, job)| job.request());
         let has_twin = queues.running.contains(&request) || next == Some(request);
         if has_twin && queues.answers.len() < self.max_held {
             return Vec::new();
         }
-        let on_the_way = queues.running.len() + queues.updates.len();
+        let on_the_way = queues.running.len() + queues.of_nodes.len();
+        let is_own = queues.running.iter().copied().chain(next).any(|(asker, _)| asker == request.0);
         let is_rush = queues.arrivals.is_faster_than(RUSH_GAP, self.started.elapsed());
-        if is_rush && queues.answers.len() < on_the_way.min(self.max_held) {
+        // Answers to several nodes share no packet, and a quiet one must not wait for a flood's.
+        if is_rush && is_own && queues.answers.len() < on_the_way.min(self.max_held) {
             return Vec::new();
         }
         std::mem::take(&mut queues.answers)
@@ -203,21 +211,31 @@ impl Lane {
 #[cfg(test)]
 mod tests {
     use bitcoin::{ScriptBuf, WPubkeyHash, hashes::Hash};
-    use channel::ChannelId;
-    use quorum::{Body, Channel, Condition, Have, Image, Refusal, Replica, Request, Summary, Time};
+    use channel::{ChannelName, ChannelState, Update};
+    use counterparty::Peer;
+    use quorum::{
+        Body, Channel, Condition, Have, Image, Refusal, Replica, Request, Stamp, Summary, Tail, Time,
+    };
     use signer::{Seed, Signer};
 
     use super::*;
 
-    const KEYS: Request = Request::Keys { channel: ChannelId(0), first: 0, count: 1 };
+    const KEYS: Request = Request::Keys { channel: ChannelName::of_first_node(0), first: 0, count: 1 };
 
-    /// What a replica with 100 tombstones makes of a request.
+    fn signer() -> Signer {
+        Signer::new(&Seed([7; 32]), 0, ScriptBuf::new_p2wpkh(&WPubkeyHash::all_zeros()))
+    }
+
     fn job(from: Address, request: Request) -> Job {
-        let signer = Signer::new(&Seed([7; 32]), 0, ScriptBuf::new_p2wpkh(&WPubkeyHash::all_zeros()));
-        let (mut image, birth) = (Image::default(), Some(quorum::Birth([1; 16])));
+        job_with(Image::default(), from, request)
+    }
+
+    /// What a replica with these records and 100 tombstones makes of a request.
+    fn job_with(mut image: Image, from: Address, request: Request) -> Job {
+        let birth = Some(quorum::Birth([1; 16]));
         image.meta.birth = birth;
-        let mut replica = Replica::new(0, signer.into(), image, Condition::Blank, 0, Time::ZERO);
-        (0..100).for_each(|id| replica.prune(ChannelId(id)));
+        let mut replica = Replica::new(0, signer().into(), image, Condition::Blank, 0, Time::ZERO);
+        (0..100).for_each(|id| replica.prune(ChannelName::of_first_node(id)));
         replica.receive(
             Time::ZERO,
             from,
@@ -233,16 +251,43 @@ mod tests {
     }
 
     fn waiting(lane: &Lane) -> (usize, usize) {
-        lane.queues.lock().as_ref().map(|queues| (queues.first.len(), queues.updates.len())).unwrap()
+        lane.queues.lock().as_ref().map(|queues| (queues.first.len(), queues.of_nodes.len())).unwrap()
     }
 
     #[test]
     fn copying_for_a_peer_takes_no_worker_from_updates() {
         let lanes = Lanes::new();
-        let haves = (0..100)
-            .map(|id| Have { summary: Summary::of(&Channel::empty(ChannelId(id))), history_from: None });
+        let haves = (0..100).map(|id| Have {
+            summary: Summary::of(&Channel::empty(ChannelName::of_first_node(id))),
+            history_from: None,
+        });
         lanes.push(job(Address::Replica(1), Request::Fetch(haves.map(|have| (have, 0)).collect())));
         assert_eq!([&lanes.light, &lanes.heavy, &lanes.copies].map(waiting), [(0, 0), (0, 0), (1, 0)]);
+    }
+
+    /// A channel with an update of 200 HTLCs that nobody has checked yet.
+    fn with_large_tail(id: ChannelName) -> Channel {
+        let signer = signer();
+        let mut peer = Peer::named(1, id, signer.basepoints(id), true);
+        let [opening, large] = [peer.state(), peer.advance(200, 1000)]
+            .map(|state| state.step(signer.commitment_point(id, state.number())));
+        let opening = Update::after(id, None, opening);
+        let saved = ChannelState::after(None, &opening, opening.digest()).unwrap();
+        let update = Update::after(id, Some(&saved), large);
+        let state = ChannelState::after(Some(&saved), &update, update.digest()).unwrap();
+        let tail =
+            Tail { update: update.into(), state: state.into(), stamp: Stamp::default(), checked: false };
+        Channel { saved: Some(saved.into()), tail: Some(tail.into()), ..Channel::empty(id) }
+    }
+
+    #[test]
+    fn a_look_for_a_penalty_keeps_its_priority_while_the_cheater_has_a_large_update_in_flight() {
+        let (id, mut image, lanes) = (ChannelName::of_first_node(100), Image::default(), Lanes::new());
+        *image.channels.slot(id) = with_large_tail(id).into();
+        let have = Have { summary: Summary::of(&Channel::empty(id)), history_from: None };
+        lanes.push(job_with(image, Address::Replica(1), Request::Look { have, trusted_only: false }));
+        assert_eq!([&lanes.light, &lanes.heavy, &lanes.rounds].map(waiting), [(0, 0), (0, 0), (1, 0)]);
+        assert!(!lanes.gives_way(&lanes.rounds) && lanes.gives_way(&lanes.heavy));
     }
 
     #[test]
@@ -251,14 +296,15 @@ mod tests {
         [1, 2, 1].into_iter().for_each(|client| drop(lanes.push(job(Address::Client(client), KEYS))));
         let held = Action::Send(Address::Client(2), Message::refusal(0, Refusal::Overloaded));
         lanes.light.queues.lock().as_mut().unwrap().answers.push(held);
-        assert_eq!(lanes.forget(Address::Client(1)).len(), 1);
+        assert_eq!(lanes.forget(NodeId::FIRST, Address::Client(1)).len(), 1);
         assert_eq!(waiting(&lanes.light), (0, 1));
         assert!(lanes.light.pop().unwrap().1.only_serves(Address::Client(2)));
     }
 
     #[test]
     fn no_flood_of_reads_takes_a_peers_place() {
-        let have = Have { summary: Summary::of(&Channel::empty(ChannelId(0))), history_from: None };
+        let have =
+            Have { summary: Summary::of(&Channel::empty(ChannelName::of_first_node(0))), history_from: None };
         let (lanes, read) = (Lanes::new(), Request::Look { have, trusted_only: false });
         let observer = new_client(Purpose::Observer);
         let refused = (0..=MAX_OBSERVER_JOBS).filter_map(|_| lanes.push(job(observer, read.clone())));

@@ -7,6 +7,7 @@
 mod courier;
 mod disk;
 mod dispatch;
+mod fair_queue;
 mod handle;
 mod lanes;
 pub mod metrics;

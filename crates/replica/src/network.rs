@@ -5,11 +5,14 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
+use channel::NodeId;
 use parking_lot::Mutex;
 use quorum::{Action, Address, Body, Head, Message, Refusal, Request, Role, Trust};
 use tokio::{net::TcpListener, sync::mpsc, task::JoinSet, time::MissedTickBehavior};
 use tracing::{debug, error, info, warn};
-use wire::{Connection, Credentials, Deframer, Dialer, FrameError, Member, Pace, Purpose, ReplicaConfig};
+use wire::{
+    Connection, Credentials, Deframer, Dialer, FrameError, Member, Pace, Purpose, ReplicaConfig, Rota,
+};
 
 use crate::{Handle, handle::Load, lanes::new_client, routes::Route, settings::Agreement};
 
@@ -17,6 +20,8 @@ const TICK: Duration = Duration::from_millis(5);
 const LOG_TRUST_EVERY: Duration = Duration::from_millis(250);
 /// Own messages fed back at a time, about as many as one read from a socket gives.
 const OWN_BATCH: usize = 128;
+/// About 0.3 ms under the lock. A whole read of 100 updates would keep the workers and the disk idle until its end.
+const MESSAGES_PER_TURN: usize = 48;
 /// Pages of channels or events for one read from a socket, which could hold hundreds of such requests. Each page
 /// is made under the lock.
 const PAGES_PER_READ: usize = 8;
@@ -39,10 +44,20 @@ pub(crate) async fn serve(
         tasks.spawn(keep_asking(replica.clone(), peer, dialer, agreement.clone()));
     }
     let (answering, observers) = (replica.clone(), Arc::new(Pace::default()));
-    tasks.spawn(wire::accept(listener, credentials, config.cluster.settings(), async move |connection| {
-        let pace = (connection.purpose() == Purpose::Observer).then_some(&*observers);
-        converse(&answering, connection, Route::Answering, pace).await;
-    }));
+    let watched = replica.clone();
+    let nodes = Rota::new(move || watched.is_congested());
+    tasks.spawn(wire::accept(
+        listener,
+        credentials,
+        config.cluster.settings(),
+        async move |mut connection: Connection| {
+            if connection.purpose() == Purpose::Writer {
+                connection.take_turns(nodes.join(connection.peer()));
+            }
+            let pace = (connection.purpose() == Purpose::Observer).then_some(&*observers);
+            converse(&answering, connection, Route::Answering, pace).await;
+        },
+    ));
     tasks.spawn(feed_back(replica.clone(), config.index, own_messages));
     tasks.spawn(tick(replica.clone()));
     tasks.spawn(log_trust(replica.clone()));
@@ -82,28 +97,32 @@ async fn converse(
     let (peer, link) = (connection.peer(), connection.link());
     let (from, role) = match peer {
         Member::Replica(index) => (Address::Replica(index), Role::Replica),
-        Member::Node => (client, Role::Node),
+        Member::Node | Member::AddedNode(_) => (client, Role::Node),
         Member::Operator => (client, Role::Operator),
     };
     let routes = &replica.dispatcher().routes;
-    if let Route::Asking(_) = route(from) {
+    if let Route::Asking(Address::Replica(peer)) = route(from) {
         routes.point(route(from), &link);
+        replica.drive(|machine, now| machine.hear_of_connection(now, peer));
     }
     debug!(%peer, "connected");
     let answer_here = || routes.point(route(from), &link);
-    let is_writer = connection.purpose() == Purpose::Writer;
+    let (node, is_writer) = (peer.node(), connection.purpose() == Purpose::Writer);
+    if let Some(node) = node {
+        replica.drive(|machine, _| machine.name_node(node, peer.to_string()));
+    }
     let mut admitted = Vec::new();
     let take = |frames: &mut Deframer| {
         let has_whole_frame =
-            take_frames(replica, (from, role, is_writer), frames, &mut admitted, answer_here);
+            take_frames(replica, (from, role, node, is_writer), frames, &mut admitted, answer_here);
         if let (false, Route::Asking(Address::Replica(peer))) = (has_whole_frame, route(from)) {
             replica.drive(|machine, now| machine.hear_part_of_answer(now, peer));
         }
     };
     let cause = connection.run_paced(pace, take).await;
     routes.remove(route(from), &link);
-    if role == Role::Node {
-        replica.dispatcher().perform(replica.dispatcher().lanes.forget(from));
+    if let Some(node) = node {
+        replica.dispatcher().perform(replica.dispatcher().lanes.forget(node, from));
     }
     if role == Role::Operator {
         debug!(%peer, %cause, "disconnected")
@@ -112,17 +131,17 @@ async fn converse(
     }
 }
 
-/// Decodes outside the lock, then feeds the whole batch to the machine at once. Returns whether there was any.
+/// Decodes outside the lock, then feeds the machine in turns. Returns whether there was any.
 fn take_frames(
     replica: &Handle,
-    (from, role, is_writer): (Address, Role, bool),
+    (from, role, node, is_writer): (Address, Role, Option<NodeId>, bool),
     frames: &mut Deframer,
     admitted: &mut Vec<Message>,
     if_any: impl Fn(),
 ) -> bool {
     let load = replica.load();
     let mut refusals = Vec::new();
-    let mut pages = 0;
+    let (mut pages, mut has_any, mut has_ping) = (0, false, false);
     while let Some((id, frame)) = frames.next_frame() {
         let is_page = matches!(frame, Ok((_, Body::Request(Request::List { .. } | Request::Events { .. }))));
         pages += usize::from(is_page);
@@ -132,22 +151,26 @@ fn take_frames(
             screen(frame, role, load)
         };
         match screened {
-            Ok(Some((head, body))) => admitted.push(Message { id, head, body }),
-            Ok(None) => {}
+            Ok(Some((head, body))) => {
+                has_ping |= matches!(body, Body::Request(Request::Ping));
+                admitted.push(Message { id, head, body });
+            }
+            Ok(None) => continue,
             Err(refusal) => refusals.push(Action::Send(from, Message::refusal(id, refusal))),
         }
+        if !std::mem::replace(&mut has_any, true) {
+            if_any();
+        }
+        if admitted.len() == MESSAGES_PER_TURN {
+            feed(replica, from, node, admitted);
+        }
     }
-    let has_any = !admitted.is_empty() || !refusals.is_empty();
-    if has_any {
-        if_any();
-    }
-    let has_ping = admitted.iter().any(|message| matches!(message.body, Body::Request(Request::Ping)));
-    feed(replica, from, admitted);
+    feed(replica, from, node, admitted);
     if is_writer && frames.has_backlog {
         replica.drive(|machine, now| machine.hear_of_backlog(now));
     }
-    if is_writer && has_ping {
-        replica.drive(|machine, now| machine.hear_node(now));
+    if let Some(node) = node.filter(|_| is_writer && has_ping) {
+        replica.drive(|machine, now| machine.hear_node(now, node));
     }
     replica.dispatcher().perform(refusals);
     has_any
@@ -177,9 +200,9 @@ fn screen(
     }
 }
 
-fn feed(replica: &Handle, from: Address, messages: &mut Vec<Message>) {
+fn feed(replica: &Handle, from: Address, node: Option<NodeId>, messages: &mut Vec<Message>) {
     if !messages.is_empty() {
-        replica.drive(|machine, now| machine.receive_all(now, from, messages));
+        replica.drive(|machine, now| machine.receive_all(now, from, node, messages));
     }
     messages.clear();
 }
@@ -190,7 +213,7 @@ async fn feed_back(replica: Handle, index: u8, mut own_messages: mpsc::Receiver<
         if replica.load() == Load::Stalled {
             batch.clear();
         }
-        feed(&replica, Address::Replica(index), &mut batch);
+        feed(&replica, Address::Replica(index), None, &mut batch);
         tokio::task::yield_now().await;
     }
 }
@@ -200,6 +223,7 @@ async fn tick(replica: Handle) {
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
     let mut stalled = false;
     loop {
+        replica.rest().await;
         ticks.tick().await;
         let was_stalled = std::mem::replace(&mut stalled, replica.load() == Load::Stalled);
         match (was_stalled, stalled) {
@@ -247,14 +271,14 @@ async fn log_trust(replica: Handle) {
 
 #[cfg(test)]
 mod tests {
-    use channel::{ChannelId, Digest, Update};
+    use channel::{ChannelName, Digest, Update};
     use quorum::{Answer, Duties, Proposal, Stamp};
 
     use super::*;
 
     #[test]
     fn a_busy_disk_costs_updates_and_a_stalled_one_everything() {
-        let channel = ChannelId(1);
+        let channel = ChannelName::of_first_node(1);
         let update = Update { channel, seq: 0, previous: Digest::NONE, step: Default::default() }.into();
         let update = Request::Update(
             Proposal { update, stamp: Stamp::default(), receipt: None, terms: None },

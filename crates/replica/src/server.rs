@@ -10,6 +10,7 @@ use std::{
 };
 
 use quorum::{Replica, Time};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use store::{Flusher, Opened, Owner};
 use tokio::{
     net::TcpListener,
@@ -48,6 +49,7 @@ pub enum Error {
 
 /// Runs a replica until SIGTERM or SIGINT.
 pub fn run(config: ReplicaConfig) -> Result<(), Error> {
+    allow_many_connections();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?; // From before the start, so that a replica that has said it listens always stops cleanly.
     let (mut terminate, mut interrupt) = {
         let _inside = runtime.enter();
@@ -115,8 +117,12 @@ impl Server {
         let after_flush = dispatcher.clone();
         let records = image.channels.values().cloned().collect();
         let timings = metrics::Timings::default();
-        let flusher =
-            Flusher::start(store, move |actions| after_flush.perform(actions), timings.flush_observer());
+        let flusher = Flusher::start(
+            store,
+            wire::take_short_slices,
+            move |actions| after_flush.perform(actions),
+            timings.flush_observer(),
+        );
         let mut machine =
             Replica::new(config.index, signer.clone(), image, condition, rand::random(), Time::ZERO);
         machine.set_limits(config.cluster.limits);
@@ -136,6 +142,7 @@ impl Server {
         };
         let ((stop, stopped), served) = (oneshot::channel(), replica.clone());
         let thread = thread::Builder::new().name("io".to_owned()).spawn(move || {
+            wire::take_short_slices();
             runtime.spawn(disk::watch(upkeep, served.clone()));
             runtime.block_on(async {
                 tokio::select! {
@@ -160,6 +167,14 @@ impl Drop for Server {
             thread.join().expect("the I/O thread panicked");
         }
         self.replica.stop();
+    }
+}
+
+/// A shell allows 1,024 files unless asked, and a thousand nodes may have three connections each.
+fn allow_many_connections() {
+    let limit = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
+        warn!(%error, files = limit.current, "the limit on open files stays as it is");
     }
 }
 

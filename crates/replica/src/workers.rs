@@ -40,9 +40,10 @@ impl Workers {
         let mut workers = Self { lanes, threads: Vec::new() };
         let (courier, thread) = courier::start(replica.clone())?;
         workers.threads.push(thread);
-        let crews: [(&str, usize, LaneOf); 4] = [
+        let crews: [(&str, usize, LaneOf); 5] = [
             ("worker", count, |lanes| &lanes.light),
             ("copier", 1, |lanes| &lanes.copies),
+            ("round-worker", 1, |lanes| &lanes.rounds),
             ("heavy-worker", count, |lanes| &lanes.heavy),
             ("observer-worker", 1, |lanes| &lanes.observers),
         ];
@@ -51,12 +52,16 @@ impl Workers {
             let work = move || {
                 let lane = lane_of(&lanes);
                 let is_light = ptr::eq(lane, &lanes.light);
-                let has_low_priority = !is_light && !ptr::eq(lane, &lanes.copies);
+                let has_low_priority = lanes.gives_way(lane);
                 if has_low_priority {
                     lower_priority();
                 }
-                while let Some((queued, job)) = lane.pop() {
+                wire::take_long_slices();
+                while let Some((queued, mut job)) = lane.pop() {
                     let (began, request) = (Instant::now(), job.request());
+                    if ptr::eq(lane, &lanes.rounds) || ptr::eq(lane, &lanes.copies) {
+                        replica.drive(|machine, _| machine.pass_on_verdict(&mut job));
+                    }
                     let finished = replica.run(job);
                     let answer = if has_low_priority {
                         courier.send(finished).expect("the courier outlives the workers");
@@ -81,6 +86,7 @@ impl Drop for Workers {
     fn drop(&mut self) {
         self.lanes.light.close();
         self.lanes.copies.close();
+        self.lanes.rounds.close();
         self.lanes.heavy.close();
         self.lanes.observers.close();
         self.threads.drain(..).for_each(|thread| thread.join().expect("a worker panicked"));
@@ -92,7 +98,10 @@ pub(crate) fn spare_cores() -> io::Result<Cores> {
     let pool = rayon::ThreadPoolBuilder::new()
         .num_threads(thread::available_parallelism()?.get().clamp(2, MAX_SPARE_CORES) - 1)
         .thread_name(|_| "htlc-worker".to_owned())
-        .start_handler(|_| lower_priority());
+        .start_handler(|_| {
+            lower_priority();
+            wire::take_long_slices();
+        });
     pool.build().map(Cores::new).map_err(io::Error::other)
 }
 

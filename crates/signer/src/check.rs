@@ -1,6 +1,6 @@
 //! The checks of an update that need curve arithmetic.
 
-use channel::{ChannelState, Invalid, Update, tx::CommitmentTx};
+use channel::{ChannelState, Invalid, Update, curve, tx::CommitmentTx};
 
 use crate::Signer;
 
@@ -22,9 +22,6 @@ impl Signer {
                 point.parse()?;
             }
         }
-        if let Some(counterparty) = &step.counterparty {
-            counterparty.point.parse()?;
-        }
         if let Some(revocation) = &step.revocation {
             previous.ok_or(Invalid::UnknownCommitment)?.check_revocation(revocation)?;
         }
@@ -33,6 +30,10 @@ impl Signer {
             let keys = known.keys(&secrets, &state.params);
             let built = CommitmentTx::assemble(&keys, &holder.commitment, &self.cores)?;
             built.verify_on(&state.params, &holder.counterparty_signatures, &self.cores)?;
+        }
+        // Last, since by now the signing beside this has parsed it.
+        if let Some(counterparty) = &step.counterparty {
+            curve::parse_commitment_point(&counterparty.point).ok_or(Invalid::BadPoint)?;
         }
         Ok(())
     }

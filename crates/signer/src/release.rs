@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{
-    ChannelId, ChannelState, CommitmentSignatures, CounterpartyCommitment, Digest, Invalid, Point, Secret,
+    ChannelName, ChannelState, CommitmentSignatures, CounterpartyCommitment, Digest, Invalid, Point, Secret,
     tx::CommitmentTx,
 };
 
@@ -15,7 +15,7 @@ use crate::{
 /// One try at saving an update. Shares combine only within one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Attempt {
-    pub channel: ChannelId,
+    pub channel: ChannelName,
     pub update: Digest,
     /// The digest of the writer's epoch and the incarnation vector.
     pub context: Digest,
@@ -92,7 +92,8 @@ impl Signer {
 
     fn polynomial(&self, attempt: &Attempt) -> Polynomial {
         let mut hasher = blake3::Hasher::new_keyed(&self.share_key);
-        hasher.update(&attempt.channel.0.to_le_bytes()).update(&attempt.update.0).update(&attempt.context.0);
+        attempt.channel.serialize(&mut hasher).expect("hashing cannot fail");
+        hasher.update(&attempt.update.0).update(&attempt.context.0);
         Polynomial::from_hash(hasher.finalize_xof())
     }
 }

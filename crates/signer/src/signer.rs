@@ -3,7 +3,8 @@
 use std::sync::{Arc, OnceLock};
 
 use bitcoin::{Script, ScriptBuf};
-use channel::{Basepoints, ChannelId, Cores, Point, Revocation, Side, SideSecrets};
+use borsh::BorshSerialize;
+use channel::{Basepoints, ChannelName, Cores, Point, Revocation, Side, SideSecrets};
 use zeroize::Zeroizing;
 
 use crate::{REPLICAS, Seed, onchain::FeeKey, upcoming::UpcomingByChannel};
@@ -91,16 +92,16 @@ impl Signer {
         if self.is_sweep_agreed { &self.sweep_script } else { self.fee_script() }
     }
 
-    pub fn basepoints(&self, channel: ChannelId) -> Basepoints {
+    pub fn basepoints(&self, channel: ChannelName) -> Basepoints {
         self.secrets(channel).basepoints()
     }
 
-    pub fn commitment_point(&self, channel: ChannelId, number: u64) -> Point {
+    pub fn commitment_point(&self, channel: ChannelName, number: u64) -> Point {
         self.secrets(channel).commitment_point(number)
     }
 
     /// Whether this is the holder's secret for that commitment. A counterparty may have chosen both.
-    pub fn is_own_revocation(&self, channel: ChannelId, revocation: &Revocation) -> bool {
+    pub fn is_own_revocation(&self, channel: ChannelName, revocation: &Revocation) -> bool {
         // A larger number would wrap round, and pass an old secret off as a later one.
         let is_numbered = revocation.number < 1 << 48;
         // Hashes compare in constant time.
@@ -108,9 +109,10 @@ impl Signer {
         is_numbered && blake3::hash(&ours.0) == blake3::hash(&shown.0)
     }
 
-    pub(crate) fn secrets(&self, channel: ChannelId) -> SideSecrets {
+    pub(crate) fn secrets(&self, channel: ChannelName) -> SideSecrets {
         let key = self.birth_key.get().unwrap_or(&self.channel_key);
-        let output = blake3::Hasher::new_keyed(key).update(&channel.0.to_le_bytes()).finalize_xof();
-        SideSecrets::from_hash(Side::Holder, output)
+        let mut hasher = blake3::Hasher::new_keyed(key);
+        channel.serialize(&mut hasher).expect("hashing cannot fail");
+        SideSecrets::from_hash(Side::Holder, hasher.finalize_xof())
     }
 }

@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use channel::{ChannelId, Direction, HistoryRow, PastHtlc, PaymentHash};
+use channel::{ChannelName, Direction, HistoryRow, PastHtlc, PaymentHash};
 use clap::Parser;
 use quorum::{Change, Channel, History, Write};
 use quorumwatch_store::{Chore, Config, Owner, Sizes, Store, open};
@@ -39,8 +39,8 @@ struct Options {
     folder: PathBuf,
 }
 
-fn id(channel: usize) -> ChannelId {
-    ChannelId((channel as u64 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15))
+fn id(channel: usize) -> ChannelName {
+    ChannelName::of_first_node((channel as u64 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15))
 }
 
 /// The room that a folder takes, and its count of files.
@@ -94,7 +94,7 @@ impl Traffic {
             *number += 1;
             let htlc = PastHtlc {
                 direction: if rng.random() { Direction::Offered } else { Direction::Received },
-                payment_hash: PaymentHash(rng.random()),
+                payment_hash: PaymentHash(rng.random()).into(),
                 cltv_expiry: rng.random_range(900_000..901_000),
             };
             rows[channel].push(HistoryRow { number: *number, seq: *number, htlcs: vec![htlc] });
@@ -106,10 +106,17 @@ impl Traffic {
 
 /// The log and the records get next to nothing, so that the costs are those of history.
 fn write(record: Channel, history: Vec<HistoryRow>) -> Write {
-    Write { change: Change::Settle(record.id), channel: Some(Arc::new(record)), history, value: None }
+    Write {
+        change: Change::Settle(record.id),
+        state_bytes: record.state_bytes(),
+        channel: Some(Arc::new(record)),
+        history,
+        value: None,
+    }
 }
 
 fn checkpoint(store: &mut Store, writes: Vec<Write>, costs: &mut Costs) {
+    store.history().shorten_hashes();
     store.append(writes).unwrap();
     store.flush().unwrap();
     store.upkeep().run(Chore::Segments).unwrap();

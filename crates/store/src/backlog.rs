@@ -1,6 +1,6 @@
 //! What the store keeps in memory between two checkpoints.
 
-use quorum::{Change, Image, Meta, Record, RecordId, Write};
+use quorum::{Change, Image, Meta, PromisesByNode, Record, RecordId, Write};
 
 use crate::{HistoryReader, checkpoint::Dirty, holdings::Holdings, reclaim::Freed};
 
@@ -11,6 +11,7 @@ const DIRTY_CHANNEL_BYTES: u64 = 256;
 /// What the log holds beyond the newest checkpoint begun.
 pub(crate) struct Backlog {
     pub meta: Meta,
+    pub promises: PromisesByNode,
     pub dirty: Dirty,
     pub has_every_record: bool,
     pub log_bytes: u64,
@@ -24,21 +25,33 @@ impl Backlog {
     /// `image` is the checkpoint's.
     pub fn new(image: &Image, log_bytes: u64, history: HistoryReader) -> Self {
         let (holdings, dirty, freed) = (Holdings::of(image), Dirty::default(), Freed::default());
-        Self { meta: image.meta, dirty, has_every_record: false, log_bytes, history, holdings, freed }
+        Self {
+            meta: image.meta,
+            promises: image.promises.clone(),
+            dirty,
+            has_every_record: false,
+            log_bytes,
+            history,
+            holdings,
+            freed,
+        }
     }
 
     pub fn add(&mut self, write: Write) {
-        if let Change::Meta(meta) = write.change {
-            self.meta = meta;
+        match write.change {
+            Change::Meta(meta) => self.meta = meta,
+            Change::Promises(node, promises) => _ = self.promises.insert(node, promises),
+            _ => {}
         }
         if let Some(value) = write.value {
             if let Some(bytes) = self.holdings.put_value(&value) {
                 self.freed.add(value.clone(), bytes);
             }
+            self.history.values.add(value.clone());
             self.dirty.insert(RecordId::Value(value.id), Record::Value(value));
         }
         let Some(record) = write.channel else { return };
-        self.holdings.put_channel(record.clone());
+        self.holdings.put_channel(record.clone(), write.state_bytes);
         if record.pruned {
             self.history.prune(record.id);
         } else {

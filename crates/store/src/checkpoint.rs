@@ -6,9 +6,9 @@
 use std::{iter, ops::RangeInclusive, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::ChannelId;
+use channel::{ChannelName, NodeId};
 use itertools::Itertools;
-use quorum::{Image, Meta, Record, RecordId, Registers, Value};
+use quorum::{Channel, Image, Meta, Promises, PromisesByNode, Record, RecordId};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -22,12 +22,17 @@ use crate::{
     parallel, rows,
     sealed::encode,
     stored_history::{self, StoredHistory},
+    values::{Filed, Values},
 };
 
 /// The first byte of a key in the records table, which says what kind of value it has, and in which version.
 const HEAD: u8 = 0;
 const CHANNEL: u8 = 1;
 const VALUE: u8 = 2;
+const PROMISES: u8 = 3;
+
+/// As many as stay in a core's cache until they are encoded.
+const RECORDS_READ_AHEAD: usize = 32;
 
 /// The records that have changed since a checkpoint. They are shared with the replica, not copied.
 pub(crate) type Dirty = FxHashMap<RecordId, Record>;
@@ -41,6 +46,8 @@ pub(crate) fn with_room_of<K, V>(last: &FxHashMap<K, V>) -> FxHashMap<K, V> {
 pub(crate) struct Checkpoint {
     pub position: Position,
     pub meta: Meta,
+    /// All of them, since they are few.
+    pub promises: PromisesByNode,
     pub dirty: Dirty,
     pub history: Arc<RecentRows>,
     pub has_every_record: bool,
@@ -51,6 +58,7 @@ pub(crate) struct Checkpoint {
 pub(crate) struct Tables<'a> {
     pub records: &'a dyn Table,
     pub history: &'a StoredHistory,
+    pub values: &'a Values,
 }
 
 /// What the records table holds.
@@ -58,6 +66,7 @@ pub(crate) struct Loaded {
     pub position: Position,
     pub head_is_newest: bool,
     pub image: Image,
+    pub values: Vec<Filed>,
     pub in_doubt: InDoubt,
 }
 
@@ -65,41 +74,59 @@ pub(crate) struct Loaded {
 #[derive(Default)]
 pub(crate) struct InDoubt {
     lost: Vec<RangeInclusive<Vec<u8>>>,
-    known_newest: FxHashSet<ChannelId>,
+    known_newest: FxHashSet<ChannelName>,
 }
 
 impl InDoubt {
-    pub fn holds(&self, id: ChannelId) -> bool {
+    pub fn holds(&self, id: ChannelName) -> bool {
         self.lost.iter().any(|keys| keys.contains(&channel_key(id))) && !self.known_newest.contains(&id)
     }
 }
 
-fn channel_key(id: ChannelId) -> Vec<u8> {
-    [&[CHANNEL][..], &id.0.to_be_bytes()].concat()
+fn channel_key(id: ChannelName) -> Vec<u8> {
+    let mut key = vec![CHANNEL];
+    crate::rows::put_name(&mut key, id);
+    key
 }
 
-fn decode_record(key: &[u8], value: &[u8]) -> Result<Record> {
+enum Found {
+    Channel(Arc<Channel>),
+    Value(Filed),
+    Promises((NodeId, Promises)),
+}
+
+fn decode_record(key: &[u8], value: &[u8]) -> Result<Found> {
     match key[0] {
-        CHANNEL => decode(value).map(Record::Channel),
-        VALUE => decode(value).map(Record::Value),
+        CHANNEL => decode(value).map(Found::Channel),
+        VALUE => Filed::decode(value).map(Found::Value).map_err(unreadable),
+        PROMISES => decode(value).map(Found::Promises),
         other => Err(Error::Unreadable(format!("a checkpoint record of the kind {other}"))),
     }
 }
 
-fn image_of(meta: Meta, records: impl Iterator<Item = Record>) -> Image {
-    let mut values = Registers::default();
+fn image_of(meta: Meta, records: impl Iterator<Item = Found>) -> (Image, Vec<Filed>) {
+    let (mut filed, mut promises) = (Vec::new(), PromisesByNode::new());
     let channels = records.filter_map(|record| match record {
-        Record::Channel(channel) => Some((channel.id, channel)),
-        Record::Value(value) => {
-            values.merge(value);
+        Found::Channel(channel) => Some((channel.id, channel)),
+        Found::Promises(of_node) => {
+            promises.extend([of_node]);
+            None
+        }
+        Found::Value(value) => {
+            filed.push(value);
             None
         }
     });
-    Image { meta, channels: channels.collect(), values }
+    let channels = channels.collect();
+    (Image { meta, promises, channels, values: filed.iter().map(Filed::summary).collect() }, filed)
+}
+
+fn unreadable(cause: std::io::Error) -> Error {
+    Error::Unreadable(format!("a checkpoint record: {cause}"))
 }
 
 fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T> {
-    T::try_from_slice(bytes).map_err(|cause| Error::Unreadable(format!("a checkpoint record: {cause}")))
+    T::try_from_slice(bytes).map_err(unreadable)
 }
 
 /// The log position that the records table reflects.
@@ -135,8 +162,8 @@ pub(crate) fn load(
         })?;
         Ok(found)
     })?;
-    let image = image_of(meta, shares.into_iter().flatten());
-    Ok(Loaded { position, head_is_newest: true, image, in_doubt: InDoubt::default() })
+    let (image, values) = image_of(meta, shares.into_iter().flatten());
+    Ok(Loaded { position, head_is_newest: true, image, values, in_doubt: InDoubt::default() })
 }
 
 /// The same for a damaged table. Each record is one that the store once held.
@@ -149,37 +176,48 @@ pub(crate) fn salvage(records: &dyn Table) -> Result<Loaded> {
     let (mut found, mut known_newest) = (Vec::new(), FxHashSet::default());
     for (key, (value, is_newest)) in entries {
         let record = decode_record(&key, &value)?;
-        if let (Record::Channel(channel), true) = (&record, is_newest) {
+        if let (Found::Channel(channel), true) = (&record, is_newest) {
             known_newest.insert(channel.id);
         }
         found.push(record);
     }
-    let (image, in_doubt) = (image_of(meta, found.into_iter()), InDoubt { lost, known_newest });
-    Ok(Loaded { position, head_is_newest, image, in_doubt })
+    let ((image, values), in_doubt) = (image_of(meta, found.into_iter()), InDoubt { lost, known_newest });
+    Ok(Loaded { position, head_is_newest, image, values, in_doubt })
 }
 
 /// Gives a new store its first checkpoint, of nothing.
 pub(crate) fn create(disk: &dyn Disk) -> Result<()> {
     let history = disk.open_table(TableKind::History)?;
     history.commit(&mut iter::once(Ok(stored_history::head(Link::default(), &[]))))?;
-    commit_records(&*disk.open_table(TableKind::Records)?, &Checkpoint::default())
+    commit_records(&*disk.open_table(TableKind::Records)?, &Checkpoint::default(), &[])
 }
 
-fn commit_records(records: &dyn Table, checkpoint: &Checkpoint) -> Result<()> {
-    let Checkpoint { position, meta, dirty, has_every_record, .. } = checkpoint;
+fn commit_records(records: &dyn Table, checkpoint: &Checkpoint, values: &[Filed]) -> Result<()> {
+    let Checkpoint { position, meta, promises, dirty, has_every_record, .. } = checkpoint;
     // Only the files that are older than these records can be done without.
     let replaced = if *has_every_record { records.flaws() } else { Vec::new() };
     let head = (vec![HEAD], Some(encode(&(position, meta))));
-    let edits = dirty.iter().sorted_unstable_by_key(|(id, _)| **id).map(|(_, record)| edit_for(record));
+    let channels = dirty.iter().filter_map(|(id, record)| match record {
+        Record::Channel(channel) => Some((*id, &**channel)),
+        Record::Value(_) => None,
+    });
+    let channels: Vec<_> =
+        channels.sorted_unstable_by_key(|(id, _)| *id).map(|(_, channel)| channel).collect();
+    let channels = channels.chunks(RECORDS_READ_AHEAD).flat_map(|some| {
+        quorum::read_ahead(some.iter().copied());
+        some.iter().copied().map(channel_edit)
+    });
+    let edits = channels.chain(values.iter().map(value_edit)).chain(promises.iter().map(promises_edit));
     records.commit(&mut iter::once(head).chain(edits).map(Ok))?;
     records.discard(&replaced)
 }
 
 /// Leaves the head as it is.
-pub(crate) fn commit_values(records: &dyn Table, values: &[Value]) -> Result<()> {
-    let sorted = values.iter().sorted_unstable_by_key(|value| value.id);
-    let mut edits = sorted.map(|value| Ok(edit_for(&Record::Value(value.clone()))));
-    if values.is_empty() { Ok(()) } else { records.commit(&mut edits) }
+pub(crate) fn commit_values(records: &dyn Table, values: &Values) -> Result<()> {
+    values.record(false, |values| match values {
+        [] => Ok(()),
+        values => records.commit(&mut values.iter().map(value_edit).map(Ok)),
+    })
 }
 
 impl Tables<'_> {
@@ -192,19 +230,29 @@ impl Tables<'_> {
         });
         self.history.commit(checkpoint.position.link, edits)?;
         self.history.table.prune(&Vec::from_iter(pruned.iter().copied()));
-        commit_records(self.records, checkpoint)
+        self.values.file(checkpoint.dirty.values().filter_map(|record| match record {
+            Record::Channel(_) => None,
+            Record::Value(value) => Some(value),
+        }))?;
+        self.values
+            .record(checkpoint.has_every_record, |values| commit_records(self.records, checkpoint, values))
     }
 }
 
-/// Keys sort as [`RecordId`]s do.
-fn edit_for(record: &Record) -> Edit {
-    match record {
-        Record::Channel(channel) => {
-            // Room for most, since growing from less would copy it.
-            let mut bytes = Vec::with_capacity(2048);
-            channel.serialize(&mut bytes).expect("encoding to memory cannot fail");
-            (channel_key(channel.id), Some(bytes))
-        }
-        Record::Value(value) => ([&[VALUE][..], &value.id.0.to_be_bytes()].concat(), Some(encode(value))),
-    }
+fn channel_edit(channel: &Channel) -> Edit {
+    // Room for most, since growing from less would copy it.
+    let mut bytes = Vec::with_capacity(2048);
+    channel.serialize(&mut bytes).expect("encoding to memory cannot fail");
+    (channel_key(channel.id), Some(bytes))
+}
+
+fn value_edit(value: &Filed) -> Edit {
+    // No id of the first node begins with so high a byte.
+    let node = [&[u8::MAX][..], &value.id.node.0.to_be_bytes()].concat();
+    let node = if value.id.node == NodeId::FIRST { &[][..] } else { &node };
+    ([&[VALUE], node, &value.id.id.0.to_be_bytes()].concat(), Some(value.encode()))
+}
+
+fn promises_edit(of_node @ (node, _): (&NodeId, &Promises)) -> Edit {
+    ([&[PROMISES][..], &node.0.to_be_bytes()].concat(), Some(encode(&of_node)))
 }

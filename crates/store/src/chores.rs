@@ -25,6 +25,10 @@ const TURN: Duration = Duration::from_secs(1);
 /// Where checkpoints come more often, waiting for a turn would add too much to the log that a start replays.
 const CHECKPOINTS_TAKE_TURNS_ABOVE: Duration = Duration::from_secs(15);
 
+/// A merge or a move can fill a core for minutes. On a busy machine it then gets a tenth of what an update's thread
+/// does. Checkpoints keep their priority, and do a merge themselves if it falls too far behind.
+const COMPACTION_NICENESS: i32 = 10;
+
 /// The most that a scrub reads. It also pauses nine times as long as each read took, which spares a slow disk.
 const SCRUB_BYTES_A_SECOND: f64 = 8e6;
 const SCRUB_PAUSE_FOR_EACH_READ: u32 = 9;
@@ -91,6 +95,11 @@ impl Shared {
 
     fn do_when_due(&self, chore: Chore) -> Result<()> {
         let upkeep = &self.upkeep;
+        if chore == Chore::Compaction
+            && let Err(error) = rustix::process::nice(COMPACTION_NICENESS)
+        {
+            tracing::warn!(%error, "merges run at normal priority");
+        }
         if self.is_rejoining {
             thread::sleep((upkeep.disk.open_for() / 2).min(HELD_BACK));
         }
@@ -114,7 +123,9 @@ impl Shared {
                 // It is what makes room, so it waits for none. Each turn reads the whole table.
                 self.sleep(RETRY_AFTER);
             } else if !is_done {
-                while self.sleep(RETRY_AFTER) && upkeep.has_little_room() {}
+                let makes_room =
+                    || chore == Chore::Compaction && upkeep.stored_history.table.has_room_to_give_back();
+                while self.sleep(RETRY_AFTER) && upkeep.has_little_room() && !makes_room() {}
             }
             last_done = Instant::now();
         }

@@ -13,6 +13,8 @@ use quorum::{Change, Channel, Seal, Stamp, Tail};
 pub(crate) const OPENED: u8 = 0;
 pub(crate) const CHANGE: u8 = 1;
 pub(crate) const ABRIDGED_CHANGE: u8 = 2;
+/// Later changes rely on rows that were shipped into this generation of the history table, and are in no log.
+pub(crate) const SHIPPED: u8 = 3;
 
 /// What was left out of a change, because the record that it was made to holds it.
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -28,12 +30,17 @@ pub(crate) struct Entry {
     left_out: Option<Box<LeftOut>>,
 }
 
-pub(crate) fn decode_all(mut payload: &[u8]) -> io::Result<Vec<Entry>> {
+/// Raises `generation` to any that the records name.
+pub(crate) fn decode_all(mut payload: &[u8], generation: &mut u64) -> io::Result<Vec<Entry>> {
     let mut entries = Vec::new();
     while let Some(&kind) = payload.split_off_first() {
         let left_out = match kind {
             OPENED => {
                 <[u8; 32]>::deserialize(&mut payload)?;
+                continue;
+            }
+            SHIPPED => {
+                *generation = u64::deserialize(&mut payload)?.max(*generation);
                 continue;
             }
             CHANGE => None,

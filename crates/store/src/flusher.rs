@@ -72,6 +72,7 @@ impl<T: Send + 'static> Flusher<T> {
     /// for a thread that submits. `observe` sees each flush.
     pub fn start(
         store: Store,
+        prepare_thread: fn(),
         done: impl FnMut(Drain<T>) + Send + 'static,
         observe: impl FnMut(FlushReport) + Send + 'static,
     ) -> Self {
@@ -90,7 +91,8 @@ impl<T: Send + 'static> Flusher<T> {
             drained: Condvar::new(),
         });
         let theirs = shared.clone();
-        let thread = spawn("store-flush", move || theirs.flush_until_closed(store, done, observe));
+        let thread =
+            spawn("store-flush", move || theirs.flush_until_closed(store, prepare_thread, done, observe));
         Self { shared, thread: Some(thread) }
     }
 
@@ -145,10 +147,13 @@ impl<T> Shared<T> {
     fn flush_until_closed(
         &self,
         mut store: Store,
+        prepare_thread: fn(),
         mut done: impl FnMut(Drain<T>),
         mut observe: impl FnMut(FlushReport),
     ) -> Result<()> {
         let chores = Chores::start(store.upkeep(), store.replica, store.witnessing.is_none());
+        // Only now, or the chores' threads would inherit its settings.
+        prepare_thread();
         let (mut writes, mut waiting, mut taken) = (Vec::new(), Vec::new(), 0);
         let mut spacing = Spacing::new(Instant::now());
         let (mut tend_at, mut probe_at) = (Instant::now(), Instant::now() + PROBE_EVERY);

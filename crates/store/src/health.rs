@@ -35,6 +35,7 @@ pub(crate) struct Health {
     /// A merge has met damage, in a file that it cannot name.
     pub suspects_damage: AtomicBool,
     pub scrubs: AtomicU64,
+    pub history_bytes: AtomicU64,
     /// Not counting the tables', which keep their own count.
     pub damage_found: AtomicU64,
     log_damage_found: AtomicU64,

@@ -1,10 +1,13 @@
 //! Reads history: the table, under the rows that no checkpoint has reached yet.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering},
+};
 
-use channel::{ChannelId, HistoryRow};
+use channel::{ChannelName, HistoryRow};
 use parking_lot::RwLock;
-use quorum::{Gap, History};
+use quorum::{Gap, History, Shipment, Unreadable, Value, ValueName};
 use rustc_hash::FxHashMap;
 
 use crate::{
@@ -14,20 +17,21 @@ use crate::{
     medium::Order,
     rows::{self, FIRST, LAST, Place},
     stored_history::StoredHistory,
+    values::Values,
 };
 
 /// What has happened to history since a checkpoint.
 #[derive(Default)]
 pub(crate) struct RecentRows {
     /// Each channel's are in order.
-    pub rows: FxHashMap<ChannelId, Vec<HistoryRow>>,
-    pub pruned: BTreeSet<ChannelId>,
+    pub rows: FxHashMap<ChannelName, Vec<HistoryRow>>,
+    pub pruned: BTreeSet<ChannelName>,
 }
 
 impl RecentRows {
     fn of(
         &self,
-        channel: ChannelId,
+        channel: ChannelName,
         first: Place,
         last: Place,
     ) -> impl DoubleEndedIterator<Item = HistoryRow> {
@@ -47,12 +51,13 @@ struct Recent {
 /// A read that meets damage salvages the file and starts again, this many times.
 const SALVAGES_FOR_A_READ: usize = 3;
 
-/// Reads history from any thread. What damage or a failed read hides counts as a gap, and any other error ends
+/// Reads history and values from any thread. What damage or a failed read hides counts as a gap, and any other error ends
 /// the process.
 #[derive(Clone)]
 pub struct HistoryReader {
     recent: Arc<RwLock<Recent>>,
     stored: Arc<StoredHistory>,
+    pub(crate) values: Arc<Values>,
 }
 
 /// Collects rows through the one that reaches a limit.
@@ -80,11 +85,11 @@ impl Page {
 }
 
 impl HistoryReader {
-    pub(crate) fn new(stored: Arc<StoredHistory>) -> Self {
-        Self { recent: Arc::default(), stored }
+    pub(crate) fn new(stored: Arc<StoredHistory>, values: Arc<Values>) -> Self {
+        Self { recent: Arc::default(), stored, values }
     }
 
-    pub(crate) fn add(&self, channel: ChannelId, rows: Vec<HistoryRow>) {
+    pub(crate) fn add(&self, channel: ChannelName, rows: Vec<HistoryRow>) {
         if rows.is_empty() {
             return;
         }
@@ -100,7 +105,7 @@ impl HistoryReader {
         }
     }
 
-    pub(crate) fn prune(&self, channel: ChannelId) {
+    pub(crate) fn prune(&self, channel: ChannelName) {
         let growing = &mut self.recent.write().growing;
         growing.rows.remove(&channel);
         growing.pruned.insert(channel);
@@ -109,6 +114,15 @@ impl HistoryReader {
     /// Whether a channel has been pruned since the last checkpoint began.
     pub(crate) fn has_pruned(&self) -> bool {
         !self.recent.read().growing.pruned.is_empty()
+    }
+
+    /// Has the table delete the channels that no checkpoint has told it of. Their tombstones must be flushed.
+    pub(crate) fn prune_ahead(&self) {
+        let recent = self.recent.read();
+        let layers = recent.frozen.as_deref().into_iter().chain([&recent.growing]);
+        let pruned = Vec::from_iter(layers.flat_map(|layer| &layer.pruned).copied());
+        drop(recent);
+        self.stored.table.prune(&pruned);
     }
 
     /// The rows for a checkpoint. They stay readable here until `forget_frozen`.
@@ -128,7 +142,7 @@ impl HistoryReader {
     /// The rows that can be read, and the first gap among those asked for.
     fn read_around_damage(
         &self,
-        channel: ChannelId,
+        channel: ChannelName,
         (first, last): (Place, Place),
         order: Order,
         max: usize,
@@ -154,7 +168,7 @@ impl HistoryReader {
     /// Also says whether damage or a failed read cut the table's part short.
     fn read(
         &self,
-        channel: ChannelId,
+        channel: ChannelName,
         first: Place,
         last: Place,
         order: Order,
@@ -195,21 +209,57 @@ impl HistoryReader {
 }
 
 impl History for HistoryReader {
-    fn rows_from(&self, channel: ChannelId, from: Place, max_htlcs: usize) -> Vec<HistoryRow> {
+    fn rows_from(&self, channel: ChannelName, from: Place, max_htlcs: usize) -> Vec<HistoryRow> {
         self.page_from(channel, from, max_htlcs).0
     }
 
-    fn rows_back(&self, channel: ChannelId, through: Place, max_htlcs: usize) -> Vec<HistoryRow> {
+    fn rows_back(&self, channel: ChannelName, through: Place, max_htlcs: usize) -> Vec<HistoryRow> {
         let page = self.read_around_damage(channel, (FIRST, through), Order::Descending, max_htlcs);
         page.unwrap_or_else(|error| end_process(&error)).0
     }
 
-    fn page_from(&self, channel: ChannelId, from: Place, max_htlcs: usize) -> (Vec<HistoryRow>, Option<Gap>) {
+    fn page_from(
+        &self,
+        channel: ChannelName,
+        from: Place,
+        max_htlcs: usize,
+    ) -> (Vec<HistoryRow>, Option<Gap>) {
         self.read_around_damage(channel, (from, LAST), Order::Ascending, max_htlcs)
             .unwrap_or_else(|error| end_process(&error))
     }
 
+    fn pack(&self, wanted: Gap, bytes: usize) -> Option<Shipment> {
+        let (channel, from) = wanted.first;
+        // In the order of a read: the gaps, then memory, then the table.
+        let (era, gap) = self.stored.with_gaps(|gaps| (gaps.era, gaps.first_within(wanted)));
+        let mut end = gap.map_or(wanted.end, |gap| gap.first).1;
+        let recent = self.recent.read();
+        for layer in recent.frozen.as_deref().into_iter().chain([&recent.growing]) {
+            end = layer.of(channel, from, end).next().map_or(end, |row| rows::place(&row));
+        }
+        drop(recent);
+        let shipment = self
+            .stored
+            .unless_failed((from < end).then(|| self.stored.table.pack(channel, from..end, bytes))?);
+        shipment.filter(|_| self.stored.with_gaps(|gaps| gaps.era) == era)
+    }
+
+    fn adopt(&self, shipments: &[Shipment]) -> bool {
+        let generation = self.stored.unless_failed(self.stored.table.adopt(shipments));
+        generation
+            .inspect(|generation| _ = self.stored.adopted.fetch_max(*generation, Ordering::AcqRel))
+            .is_some()
+    }
+
     fn mended(&self, era: u64, gap: Gap) {
         self.stored.close(era, gap);
+    }
+
+    fn shorten_hashes(&self) {
+        self.stored.table.shorten_hashes();
+    }
+
+    fn value(&self, id: ValueName) -> std::result::Result<Option<Value>, Unreadable> {
+        self.values.read(id)
     }
 }

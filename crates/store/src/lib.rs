@@ -32,6 +32,7 @@ mod store;
 mod stored_history;
 mod trail;
 mod upkeep;
+mod values;
 mod witness;
 
 use std::{path::PathBuf, sync::Arc};

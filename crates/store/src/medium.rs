@@ -8,7 +8,8 @@ use std::{
     time::Duration,
 };
 
-use channel::ChannelId;
+use channel::ChannelName;
+use quorum::{Place, Shipment};
 
 use crate::Result;
 
@@ -90,6 +91,22 @@ pub trait Disk: Send + Sync {
     /// Opens a table and notes the flaws that a quick check finds, or makes an empty one.
     fn open_table(&self, kind: TableKind) -> Result<Arc<dyn Table>>;
 
+    /// The number and the length of each file of values.
+    fn value_files(&self) -> Result<Vec<(u64, u64)>>;
+
+    /// Whole or not at all, and durable on return.
+    fn write_value_file(&self, file: u64, values: &[&[u8]]) -> Result<()>;
+
+    /// What is missing or unreadable is zeros. With a pacer it reads from beneath any cache, with brief patience.
+    fn read_value_file(
+        &self,
+        file: u64,
+        wanted: Range<usize>,
+        pace: Option<&mut Pacer<'_>>,
+    ) -> Result<Vec<u8>>;
+
+    fn remove_value_file(&self, file: u64) -> Result<()>;
+
     /// How many threads a start may use.
     fn threads(&self) -> usize {
         1
@@ -149,7 +166,7 @@ pub enum Flaw {
     /// A file of an earlier release's history, or with none its lost files.
     Earlier(Option<u64>),
     /// Pages of one of a channel's files.
-    Pages(ChannelId, u32),
+    Pages(ChannelName, u32),
 }
 
 /// What is left of the part of a table that has a flaw.
@@ -210,8 +227,24 @@ pub trait Table: Send + Sync {
         Ok(())
     }
 
+    /// About that many bytes of a channel's history, from the start of `wanted`. It fails rather than skip a row.
+    fn pack(&self, _channel: ChannelName, _wanted: Range<Place>, _bytes: usize) -> Result<Shipment> {
+        unreachable!("only history is shipped")
+    }
+
+    /// Adds the rows that [`Table::pack`] made elsewhere, durably. Returns the table's generation, which has them.
+    fn adopt(&self, _shipments: &[Shipment]) -> Result<u64> {
+        unreachable!("only history is shipped")
+    }
+
+    /// Notes a flaw if the table is older than this generation.
+    fn expect_generation(&self, _generation: u64) {}
+
     /// Hides these channels' history, for `compact` to delete. It writes nothing, so each start must say it again.
-    fn prune(&self, _channels: &[ChannelId]) {}
+    fn prune(&self, _channels: &[ChannelName]) {}
+
+    /// Lets `compact` keep only the RIPEMD-160 of each payment hash. Each start must say it again.
+    fn shorten_hashes(&self) {}
 
     /// Reclaims space, if that is due.
     fn compact(&self) -> Result<()> {
@@ -220,6 +253,11 @@ pub trait Table: Send + Sync {
 
     /// Whether `compact` has left work for another call.
     fn has_more_to_compact(&self) -> bool {
+        false
+    }
+
+    /// Whether pruned channels still take room, which `compact` needs none to give back.
+    fn has_room_to_give_back(&self) -> bool {
         false
     }
 

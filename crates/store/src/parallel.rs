@@ -1,4 +1,4 @@
-//! Spreading a start's work over the cores. With one thread it starts none, as the simulator needs.
+//! Spreading the work of a start or a shipment over the cores. With one thread it starts none, as the simulator needs.
 
 use std::thread;
 

@@ -18,6 +18,7 @@ use crate::{
     parallel,
     stored_history::StoredHistory,
     trail::{Trail, undecodable},
+    values::Values,
     witness::{Testimony, Witness},
 };
 
@@ -53,9 +54,9 @@ pub(crate) fn open(
     let testimony = witness.read()?;
     let existing = disk.read_identity()?.map(|bytes| {
         let salt = identity::check(&bytes, owner)?;
-        let mut recovered = recover(&*disk, salt, testimony)?;
+        let mut recovered = recover(&disk, salt, testimony)?;
         if let Some(what) = recovered.damage.take() {
-            recovered = Recovered { damage: Some(what), ..rescue(&*disk, recovered, sizes, random)? };
+            recovered = Recovered { damage: Some(what), ..rescue(&disk, recovered, sizes, random)? };
         }
         // Before any new record, which an earlier release would take for damage.
         let current = identity::encode(owner, salt);
@@ -67,10 +68,10 @@ pub(crate) fn open(
     let recovered = match existing {
         Some(Ok(recovered)) => recovered,
         Some(Err(Error::Damaged(what))) => {
-            Recovered { damage: Some(what), ..create(&*disk, owner, sizes, random)? }
+            Recovered { damage: Some(what), ..create(&disk, owner, sizes, random)? }
         }
         Some(Err(refusal)) => return Err(refusal),
-        None => create(&*disk, owner, sizes, random)?,
+        None => create(&disk, owner, sizes, random)?,
     };
     let Recovered { salt, image, checkpoint, trail, backlog, records, history, damage } = recovered;
 
@@ -101,29 +102,30 @@ fn lost(meta: Meta) -> Meta {
 }
 
 /// The identity comes last, so a folder that has one has everything else.
-fn create(disk: &dyn Disk, owner: Owner, sizes: Sizes, random: [u8; 32]) -> Result<Recovered> {
+fn create(disk: &Arc<dyn Disk>, owner: Owner, sizes: Sizes, random: [u8; 32]) -> Result<Recovered> {
     let salt = blake3::derive_key("quorumwatch store salt", &random);
     // Or each try on a full disk would set aside what the last one had begun.
     disk.check_room(2 * sizes.segment_bytes)?;
     disk.set_aside()?;
     disk.create_segment(0, sizes.segment_bytes)?;
-    checkpoint::create(disk)?;
+    checkpoint::create(&**disk)?;
     disk.write_identity(&identity::encode(owner, salt))?;
     recover_whole(disk, salt)
 }
 
 /// Keeps all that a damaged store could read, as the checkpoint of a store that is lost and has a new log.
-fn rescue(disk: &dyn Disk, found: Recovered, sizes: Sizes, random: [u8; 32]) -> Result<Recovered> {
+fn rescue(disk: &Arc<dyn Disk>, found: Recovered, sizes: Sizes, random: [u8; 32]) -> Result<Recovered> {
     let Recovered { salt, image, trail, backlog, records, history, .. } = found;
     let checkpoint = Checkpoint {
         position: Position { link: Link::far_beyond(trail.end.link, random), segment: 0, offset: 0 },
         meta: lost(image.meta),
-        dirty: image.records().map(|record| (record.id(), record)).collect(),
+        promises: image.promises.clone(),
+        dirty: image.records().map(|record| (record.id(), record)).chain(backlog.dirty.clone()).collect(),
         history: backlog.history.freeze(),
         has_every_record: true,
         log_damage_found: 0,
     };
-    Tables { records: &*records, history: &history }.commit(&checkpoint)?;
+    Tables { records: &*records, history: &history, values: &backlog.history.values }.commit(&checkpoint)?;
     drop((checkpoint, image, backlog, records, history));
 
     // Only now, since the state of these files may be all that shows the damage.
@@ -136,16 +138,16 @@ fn rescue(disk: &dyn Disk, found: Recovered, sizes: Sizes, random: [u8; 32]) -> 
     recover_whole(disk, salt)
 }
 
-fn recover_whole(disk: &dyn Disk, salt: Salt) -> Result<Recovered> {
+fn recover_whole(disk: &Arc<dyn Disk>, salt: Salt) -> Result<Recovered> {
     let mut recovered = recover(disk, salt, None)?;
     recovered.damage.take().map_or(Ok(recovered), damaged)
 }
 
 /// Fails as damaged only if nothing can be kept.
-fn recover(disk: &dyn Disk, salt: Salt, testimony: Option<Testimony>) -> Result<Recovered> {
+fn recover(disk: &Arc<dyn Disk>, salt: Salt, testimony: Option<Testimony>) -> Result<Recovered> {
     // A log that reaches the witness holds all that was answered for, whatever may lie beyond it.
     let is_witnessed = |trail: &Trail| testimony.is_some_and(|testimony| testimony.vouches_for(&trail.chain));
-    let follow = |start| Trail::follow(disk, &salt, start, is_witnessed);
+    let follow = |start| Trail::follow(&**disk, &salt, start, is_witnessed);
     let records = disk.open_table(TableKind::Records)?;
     let read_checkpoint_and_log = || {
         let whole = checkpoint::head(&*records).and_then(|head| {
@@ -162,6 +164,7 @@ fn recover(disk: &dyn Disk, salt: Salt, testimony: Option<Testimony>) -> Result<
     };
     let (table, (loaded, mut trail)) =
         parallel::join(disk.threads(), || disk.open_table(TableKind::History), read_checkpoint_and_log)?;
+    table.expect_generation(trail.history_generation);
     let (history, history_is_ahead) = StoredHistory::open(table, &trail.chain)?;
     let other_signs = [
         (trail.may_go_on && !is_witnessed(&trail), "a sector at the end of the log is unreadable"),
@@ -172,11 +175,12 @@ fn recover(disk: &dyn Disk, salt: Salt, testimony: Option<Testimony>) -> Result<
         .take()
         .or(other_signs.iter().find(|(holds, _)| *holds).map(|(_, what)| (*what).to_owned()));
 
-    let Loaded { mut image, position, in_doubt, .. } = loaded;
+    let Loaded { mut image, position, in_doubt, values, .. } = loaded;
     let pruned = image.channels.values().filter(|record| record.pruned);
     history.table.prune(&Vec::from_iter(pruned.map(|record| record.id)));
     let history = Arc::new(history);
-    let mut backlog = Backlog::new(&image, trail.bytes, HistoryReader::new(history.clone()));
+    let reader = HistoryReader::new(history.clone(), Values::open(disk.clone(), values)?.into());
+    let mut backlog = Backlog::new(&image, trail.bytes, reader);
     for (number, entries) in std::mem::take(&mut trail.frames) {
         // A change means something only on the record that it was made to.
         for entry in

@@ -1,6 +1,6 @@
 //! Appending and flushing.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering};
 
 use quorum::{Change, Incarnation, Meta, Record, Write};
 
@@ -8,7 +8,7 @@ use crate::{
     Chore, Error, HistoryReader, Result, Upkeep,
     backlog::Backlog,
     checkpoint::{Checkpoint, with_room_of},
-    entry::{ABRIDGED_CHANGE, CHANGE, OPENED, abridge},
+    entry::{ABRIDGED_CHANGE, CHANGE, OPENED, SHIPPED, abridge},
     health::{Lag, Writer},
     log::Log,
     witness::{StoreName, Witness, name_of},
@@ -48,6 +48,14 @@ pub struct Store {
     checkpoint_bytes: u64,
     urgent: bool,
     tends_since_pruning: u32,
+}
+
+fn could_have_waited(change: &Change) -> bool {
+    match change {
+        Change::Accept { .. } | Change::PutValue(_) | Change::CopyValue(_) => true,
+        Change::Merge { history, .. } => !history.is_empty(),
+        _ => false,
+    }
 }
 
 impl Store {
@@ -95,12 +103,18 @@ impl Store {
     /// Adds writes to the next flush. Their history rows can be read at once.
     ///
     /// A caller that does not heed [`Upkeep::lag`] ends up waiting for a checkpoint here, so that memory and the log
-    /// stay bounded.
+    /// stay bounded. Facts and freezes never do: without new updates there can be only so many of those.
     pub fn append(&mut self, writes: impl IntoIterator<Item = Write>) -> Result<()> {
-        if self.backlog.weight() >= 4 * self.checkpoint_bytes && !self.upkeep.health.any_out_of_room() {
-            self.upkeep.run(Chore::Checkpoint)?;
+        let mut is_overdue =
+            self.backlog.weight() >= 4 * self.checkpoint_bytes && !self.upkeep.health.any_out_of_room();
+        if let generation @ 1.. = self.upkeep.stored_history.adopted.swap(0, Ordering::AcqRel) {
+            self.log.push(&(SHIPPED, generation));
         }
         for write in writes {
+            if is_overdue && could_have_waited(&write.change) {
+                self.upkeep.run(Chore::Checkpoint)?;
+                is_overdue = false;
+            }
             match abridge(&write.change, || self.backlog.holdings.channel(write.change.channel()?)) {
                 Some(abridged) => self.log.push(&(ABRIDGED_CHANGE, abridged)),
                 None => self.log.push(&(CHANGE, &write.change)),
@@ -154,6 +168,10 @@ impl Store {
         *self.upkeep.health.lag.lock() = self.lag();
         self.tends_since_pruning =
             if self.backlog.history.has_pruned() { self.tends_since_pruning + 1 } else { 0 };
+        // The checkpoint that would give their room back needs room itself.
+        if self.upkeep.health.is_out_of_room(Writer::Checkpoint) && self.log.unflushed_bytes() == 0 {
+            self.backlog.history.prune_ahead();
+        }
         if self.owes_checkpoint() && !self.upkeep.is_due(Chore::Checkpoint) && !self.urgent {
             // The checkpoint's own frame must be a sound one.
             self.log.push(&(OPENED, [0u8; 32]));
@@ -217,6 +235,7 @@ impl Store {
                 Checkpoint {
                     position: log.end(),
                     meta: backlog.meta,
+                    promises: backlog.promises.clone(),
                     dirty,
                     history,
                     has_every_record,

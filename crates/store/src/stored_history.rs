@@ -2,7 +2,10 @@
 //!
 //! A row is lost in only one way: its file is discarded. A head that lists the gap is durable before that.
 
-use std::{iter, sync::Arc};
+use std::{
+    iter,
+    sync::{Arc, OnceLock, atomic::AtomicU64},
+};
 
 use borsh::BorshDeserialize;
 use parking_lot::Mutex;
@@ -21,6 +24,10 @@ const FLAWS_AT_A_TIME: usize = 64;
 
 pub(crate) struct StoredHistory {
     pub table: Arc<dyn Table>,
+    /// The table's generation after the last shipments, or 0 once the log names it.
+    pub adopted: AtomicU64,
+    /// What stops the whole store.
+    pub failure: OnceLock<String>,
     /// The frame in the head. Held while the head is written.
     link: Mutex<Link>,
     gaps: Mutex<GapLists>,
@@ -72,7 +79,22 @@ impl StoredHistory {
             now.open(listed);
         }
         let gaps = GapLists { at_last_freeze: now.clone(), in_head: now.clone(), now };
-        Ok((Self { table, link: Mutex::new(link), gaps: Mutex::new(gaps) }, is_ahead))
+        Ok((
+            Self {
+                table,
+                adopted: AtomicU64::new(0),
+                failure: OnceLock::new(),
+                link: Mutex::new(link),
+                gaps: Mutex::new(gaps),
+            },
+            is_ahead,
+        ))
+    }
+
+    /// For work on shipments. Their rows then go with the record, and meet any damage or full disk in the usual way.
+    pub fn unless_failed<T>(&self, result: Result<T>) -> Option<T> {
+        let is_lasting = |error: &Error| !error.is_passing() && !matches!(error, Error::Damaged(_));
+        result.map_err(|error| is_lasting(&error).then(|| self.failure.set(error.to_string()))).ok()
     }
 
     pub fn with_gaps<T>(&self, read: impl FnOnce(&Gaps) -> T) -> T {

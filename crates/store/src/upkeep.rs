@@ -18,6 +18,7 @@ use crate::{
     reclaim::Reclaim,
     segments::Segments,
     stored_history::StoredHistory,
+    values::Values,
 };
 
 /// Different chores may run at the same time.
@@ -47,12 +48,13 @@ pub struct Upkeep {
     pub(crate) segments: Arc<Segments>,
     pub(crate) records: Arc<dyn Table>,
     pub(crate) stored_history: Arc<StoredHistory>,
+    pub(crate) values: Arc<Values>,
     pub(crate) health: Health,
     pub(crate) salt: Salt,
     /// The log that a start would replay: from the checkpoint to the newest flush.
     pub(crate) log_span: Mutex<(Position, Position)>,
     /// With less free than this, the disk counts as full.
-    least_free: u64,
+    pub(crate) least_free: u64,
     /// Held while the checkpoint is committed.
     pub(crate) waiting: Mutex<Option<Checkpoint>>,
     pub(crate) reclaim: Mutex<Reclaim>,
@@ -70,6 +72,7 @@ impl Upkeep {
         history: HistoryReader,
         sizes: Sizes,
     ) -> Self {
+        let values = history.values.clone();
         Self {
             disk,
             history,
@@ -78,7 +81,8 @@ impl Upkeep {
             salt: log.salt,
             log_span: Mutex::new((checkpoint, log.end())),
             least_free: sizes.checkpoint_bytes,
-            reclaim: Mutex::new(Reclaim::new(records.bytes())),
+            reclaim: Mutex::new(Reclaim::new(values.is_untidy(false, sizes.checkpoint_bytes))),
+            values,
             records,
             stored_history,
             waiting: Mutex::new(None),
@@ -93,7 +97,10 @@ impl Upkeep {
             // A checkpoint may have freed spares since it failed, and only another run can say that there is room.
             Chore::Segments => self.segments.wants_spares() || self.health.is_out_of_room(Writer::Segments),
             Chore::Checkpoint => self.checkpoint_due.load(Ordering::Acquire),
-            Chore::Compaction => self.compaction_due.load(Ordering::Acquire),
+            Chore::Compaction => {
+                self.compaction_due.load(Ordering::Acquire)
+                    || self.stored_history.table.has_room_to_give_back()
+            }
             Chore::Salvage => self.stored_history.table.has_flaws(),
             Chore::Reclaim => self.reclaim.lock().is_due(self.is_full(), self.least_free),
         }
@@ -150,7 +157,9 @@ impl Upkeep {
                 {
                     return of_records;
                 }
-                history.compact()?;
+                let of_history = history.compact();
+                self.health.history_bytes.store(history.bytes(), Ordering::Relaxed);
+                of_history?;
                 self.compaction_due.fetch_or(history.has_more_to_compact(), Ordering::AcqRel);
                 of_records
             }
@@ -164,7 +173,7 @@ impl Upkeep {
         }
     }
 
-    fn is_full(&self) -> bool {
+    pub(crate) fn is_full(&self) -> bool {
         self.health.any_out_of_room() || self.has_little_room()
     }
 
@@ -177,10 +186,13 @@ impl Upkeep {
     /// tell whether a write hangs.
     pub fn status(&self) -> (DiskStatus, Gaps) {
         let (health, history) = (&self.health, &self.stored_history);
+        let mut gaps = history.with_gaps(Gaps::clone);
+        gaps.values = self.values.damaged();
         let parts = [
             ("log", health.log_is_damaged()),
             ("records", self.records.has_flaws()),
             ("history", history.is_damaged()),
+            ("values", !gaps.values.is_empty()),
         ];
         let space = *health.space.lock();
         let status = DiskStatus {
@@ -189,15 +201,17 @@ impl Upkeep {
             damaged: parts.into_iter().filter(|(_, is)| *is).map(|(part, _)| part.to_owned()).collect(),
             damage_found: health.damage_found.load(Ordering::Relaxed)
                 + self.records.flaws_found()
-                + history.table.flaws_found(),
+                + history.table.flaws_found()
+                + self.values.damage_found(),
             scrubs: health.scrubs.load(Ordering::Relaxed),
             lacks_witness: health.lacks_witness.load(Ordering::Relaxed),
             witness_folder_is_full: health.witness_folder_is_full.load(Ordering::Relaxed),
             available_bytes: space.available,
             total_bytes: space.total,
+            history_bytes: health.history_bytes.load(Ordering::Relaxed),
             ..DiskStatus::default()
         };
-        (status, history.with_gaps(Gaps::clone))
+        (status, gaps)
     }
 
     /// For a caller whose chores keep pace with a clock.
@@ -211,11 +225,11 @@ impl Upkeep {
     }
 
     fn commit(&self, checkpoint: &Checkpoint) -> Result<()> {
-        Tables { records: &*self.records, history: &self.stored_history }.commit(checkpoint)?;
+        Tables { records: &*self.records, history: &self.stored_history, values: &self.values }
+            .commit(checkpoint)?;
         self.log_span.lock().0 = checkpoint.position;
         self.health.pass_log_damage(checkpoint.log_damage_found);
-        let table_bytes = self.records.bytes();
-        self.reclaim.lock().committed(checkpoint, table_bytes);
+        self.note_waste();
         self.history.forget_frozen();
         self.segments.release_before(checkpoint.position.segment);
         self.compaction_due.store(true, Ordering::Release);
@@ -235,7 +249,7 @@ impl Upkeep {
 
     /// Runs `work` unless something has failed for good. A retry could succeed while the first write stays lost.
     pub(crate) fn guarded(&self, work: impl FnOnce() -> Result<()>) -> Result<()> {
-        if let Some(failure) = self.failure.get() {
+        if let Some(failure) = self.failure.get().or(self.stored_history.failure.get()) {
             return Err(Error::Stopped(failure.clone()));
         }
         work().inspect_err(|error| {

@@ -23,11 +23,13 @@ use crate::{HostPort, ReplicaConfig, files::write_private};
 
 /// Between attempts that run side by side. One whose packets vanished would be retried only after a second.
 const ATTEMPT_EVERY: Duration = Duration::from_millis(15);
+/// The same for a dialer that can wait. At the pace above, a thousand would hold 67,000 sockets to each machine that is off.
+const PATIENT_ROUND_EVERY: Duration = Duration::from_millis(500);
 /// When the kernel would send its second SYN. Fresh attempts have replaced this one by then.
 const CONNECT_LIMIT: Duration = Duration::from_secs(1);
 /// A resolver that is up answers within this. One that is down takes many seconds to say so.
 const LOOK_UP_PATIENCE: Duration = Duration::from_millis(50);
-/// A replica that is away is dialled 60 times a second, which the resolver need not notice.
+/// A replica that is away is dialled up to 60 times a second, which the resolver need not notice.
 const LOOK_UP_EVERY: Duration = Duration::from_millis(250);
 
 type Resolver = fn(&str) -> io::Result<Vec<SocketAddr>>;
@@ -39,21 +41,33 @@ fn resolve(name: &str) -> io::Result<Vec<SocketAddr>> {
 /// Where one replica's last good address is kept.
 #[derive(Clone)]
 struct Memory {
-    /// Held open, so that no rename or mount can lead the file to another disk.
-    folder: Option<Arc<File>>,
+    folder: Option<PathBuf>,
+    /// Keeps `folder` valid.
+    _held: Option<Arc<File>>,
     replica: u8,
     name: String,
 }
 
 impl Memory {
     fn new(folder: &Path, replica: u8, name: &str) -> Self {
-        let folder = File::open(Path::new(".").join(folder)).ok().map(Arc::new);
-        Self { folder, replica, name: name.to_owned() }
+        Self {
+            folder: std::path::absolute(Path::new(".").join(folder)).ok(),
+            _held: None,
+            replica,
+            name: name.to_owned(),
+        }
+    }
+
+    /// Holds the folder open, so that no rename or mount can lead the file to another disk. That takes a
+    /// file descriptor, which a process with many nodes cannot spare for each dialer.
+    fn on_one_disk(self) -> Self {
+        let held = self.folder.and_then(|folder| File::open(folder).ok());
+        let folder = held.as_ref().map(|held| format!("/proc/self/fd/{}", held.as_raw_fd()).into());
+        Self { folder, _held: held.map(Arc::new), ..self }
     }
 
     fn file(&self) -> Option<PathBuf> {
-        let folder = self.folder.as_ref()?.as_raw_fd();
-        Some(format!("/proc/self/fd/{folder}/address-of-replica{}", self.replica).into())
+        Some(self.folder.as_ref()?.join(format!("address-of-replica{}", self.replica)))
     }
 
     fn read(&self) -> Option<SocketAddr> {
@@ -74,7 +88,7 @@ impl Memory {
 
 /// Listens on the replica's address. The data folder must exist.
 pub fn bind(config: &ReplicaConfig) -> io::Result<TcpListener> {
-    bind_with(&Memory::new(&config.data, config.index, &config.listen()), resolve)
+    bind_with(&Memory::new(&config.data, config.index, &config.listen()).on_one_disk(), resolve)
 }
 
 fn bind_with(memory: &Memory, resolve: Resolver) -> io::Result<TcpListener> {
@@ -95,6 +109,7 @@ pub(crate) struct Addresses {
     passed_over: Vec<SocketAddr>,
     look_up: Option<JoinHandle<io::Result<Vec<SocketAddr>>>>,
     next_look_up: Instant,
+    pub is_patient: bool,
 }
 
 impl Addresses {
@@ -102,7 +117,21 @@ impl Addresses {
         let memory = Memory::new(folder, replica, name.as_str());
         let (resolved, passed_over, look_up) = Default::default();
         let (last_good, next_look_up) = (memory.read(), Instant::now());
-        Self { memory, resolver: resolve, resolved, last_good, passed_over, look_up, next_look_up }
+        Self {
+            memory,
+            resolver: resolve,
+            resolved,
+            last_good,
+            passed_over,
+            look_up,
+            next_look_up,
+            is_patient: false,
+        }
+    }
+
+    /// For a replica's data folder, whose disk may be unmounted.
+    pub fn on_one_disk(self) -> Self {
+        Self { memory: self.memory.on_one_disk(), ..self }
     }
 
     pub async fn connect(&mut self) -> io::Result<TcpStream> {
@@ -112,7 +141,8 @@ impl Addresses {
         } else {
             self.passed_over.clear();
         }
-        let connected = timeout(CONNECT_LIMIT, connect_to_any(&candidates)).await;
+        let round_gap = if self.is_patient { PATIENT_ROUND_EVERY } else { ATTEMPT_EVERY };
+        let connected = timeout(CONNECT_LIMIT, connect_to_any(&candidates, round_gap)).await;
         connected
             .unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()))
             .inspect_err(|_| self.passed_over.clear())
@@ -165,12 +195,13 @@ impl Addresses {
     }
 }
 
-/// Starts attempts side by side, on each address in turn. Fails once every address has.
-async fn connect_to_any(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
+/// Starts attempts side by side, on each address in turn, with `round_gap` after the last. Fails once every address has.
+async fn connect_to_any(addresses: &[SocketAddr], round_gap: Duration) -> io::Result<TcpStream> {
     let (mut attempts, mut unrefused) = (JoinSet::new(), addresses.to_vec());
     for &address in addresses.iter().cycle() {
         attempts.spawn(async move { (address, TcpStream::connect(address).await) });
-        let next_at = Instant::now() + ATTEMPT_EVERY;
+        let next_at =
+            Instant::now() + if addresses.last() == Some(&address) { round_gap } else { ATTEMPT_EVERY };
         while let Ok(Some(finished)) = timeout_at(next_at, attempts.join_next()).await {
             let (address, outcome) = finished?;
             unrefused.retain(|other| *other != address);
@@ -254,7 +285,8 @@ mod tests {
         let (listener, name, parent) = replica();
         let (folder, moved) = (parent.path().join("data"), parent.path().join("moved"));
         fs::create_dir(&folder).unwrap();
-        let (memory, address) = (Memory::new(&folder, 0, name.as_str()), listener.local_addr().unwrap());
+        let (memory, address) =
+            (Memory::new(&folder, 0, name.as_str()).on_one_disk(), listener.local_addr().unwrap());
         fs::rename(&folder, &moved).unwrap();
         fs::create_dir(&folder).unwrap();
         memory.write(address);

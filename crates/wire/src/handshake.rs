@@ -18,6 +18,10 @@ use crate::{
 };
 
 const REDIAL_AFTER: Duration = Duration::from_millis(15);
+/// The pause grows by an eighth with each failure, up to this. Many clusters may have lost the same machine.
+const LONGEST_REDIAL: Duration = Duration::from_millis(100);
+/// About what a replica needs for the handshakes of a thousand nodes. Those that come sooner push each other out of its lobby.
+const LONGEST_PATIENT_REDIAL: Duration = Duration::from_secs(1);
 /// A refused certificate is not mended in milliseconds, and each try costs both sides a handshake.
 const REDIAL_AFTER_REFUSAL: Duration = Duration::from_millis(500);
 /// Callers that have not yet shown a certificate.
@@ -58,12 +62,17 @@ impl Dialer {
 
     /// Keeps the replica's last good address in this folder, and not in the bundle.
     pub fn remembering_in(self, folder: &Path) -> Self {
-        Self { addresses: Addresses::new(folder, self.replica, &self.address), ..self }
+        Self { addresses: Addresses::new(folder, self.replica, &self.address).on_one_disk(), ..self }
     }
 
     /// Whether to ask for a writer's seat, which no number of observers can take.
     pub fn to_write(self, to_write: bool) -> Self {
         Self { to_write, ..self }
+    }
+
+    /// A patient dialer tries an absent replica about twice a second, and so finds it back up to a second later.
+    pub fn set_patient(&mut self, is_patient: bool) {
+        self.addresses.is_patient = is_patient;
     }
 
     /// What the replica named in the last handshake.
@@ -74,7 +83,9 @@ impl Dialer {
     /// Tries once. Meant to be called in a loop: it paces itself, and logs only when the outcome changes.
     pub async fn dial(&mut self) -> Result<Connection, LinkError> {
         if !self.pause.is_zero() {
-            sleep(self.pause).await;
+            // A thousand that lost a replica together must not all come back to it together.
+            let spread = if self.addresses.is_patient { rand::random_range(0.0..=1.0) } else { 1.0 };
+            sleep(self.pause.mul_f64(spread)).await;
         }
         let result = self.connect().await;
         let (replica, address) = (self.replica, &self.address);
@@ -86,7 +97,14 @@ impl Dialer {
             Some(cause) => info!(replica, %address, cause, "a replica is out of reach"),
             None => info!(replica, %address, "reached a replica"),
         }
-        self.pause = if refused { REDIAL_AFTER_REFUSAL } else { REDIAL_AFTER };
+        self.pause = match failure {
+            _ if refused => REDIAL_AFTER_REFUSAL,
+            Some(_) if self.addresses.is_patient => {
+                (self.pause * 4).clamp(LONGEST_REDIAL, LONGEST_PATIENT_REDIAL)
+            }
+            Some(_) => (self.pause * 9 / 8).clamp(REDIAL_AFTER, LONGEST_REDIAL),
+            None => REDIAL_AFTER,
+        };
         self.last_failure = failure;
         result
     }
@@ -162,7 +180,7 @@ impl Door {
         let mut stream = self.credentials.accept_tls(socket, ALPN, &newcomer).await?;
         let (peer, _) = self.credentials.peer_of(stream.get_ref().1)?;
         let purpose = Purpose::of(peer.member, stream.read_u8().await? == TO_WRITE);
-        let seat = match (purpose == Purpose::Observer).then(|| self.seats.seat_observer()) {
+        let seat = match (purpose == Purpose::Observer).then(|| self.seats.seat_observer(peer.member)) {
             Some(None) => {
                 stream.write_u8(FULL).await?;
                 stream.shutdown().await?;
@@ -176,7 +194,7 @@ impl Door {
         stream.flush().await?;
         let (socket, tls) = stream.into_inner();
         let connection = Connection::new(socket, tls.into(), self.credentials.clone(), purpose)?;
-        self.seats.seat(purpose, connection.link());
+        self.seats.seat(peer.member, purpose, connection.link());
         Ok((connection, seat))
     }
 }

@@ -6,6 +6,7 @@
 //! A [`Dialer`] and [`accept`] make [`Connection`]s. A connection's task reads frames, and any thread can
 //! send on its [`Link`].
 
+mod added_nodes;
 mod addresses;
 mod authority;
 mod batch;
@@ -19,12 +20,16 @@ mod identity;
 mod link;
 mod lobby;
 pub mod monitoring;
+mod node_name;
 mod outbox;
 mod pace;
 mod seats;
 mod settings;
+mod slice;
 mod tls;
+mod turns;
 
+pub use added_nodes::{MAX_NODES, add_node, added_nodes, note_removal, removed_nodes};
 pub use addresses::bind;
 pub use authority::{RotationStep, renew_certificates, rotate_authority};
 pub use batch::{Batch, Item};
@@ -39,7 +44,10 @@ pub use handshake::{Dialer, accept};
 pub use identity::{ClusterId, IDENTITY_FILE, Identity, Member, TRUSTED_FILE};
 pub use link::{Dropped, Link};
 pub use lobby::{Newcomer, listen};
+pub use node_name::{BadNodeName, NodeName};
 pub use pace::Pace;
 pub use seats::{MAX_OBSERVERS, Purpose};
 pub use settings::Settings;
+pub use slice::{take_long_slices, take_short_slices};
 pub use tls::{ALPN, Credentials};
+pub use turns::{Rota, Turns};

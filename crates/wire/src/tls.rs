@@ -20,7 +20,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::{LazyConfigAcceptor, server::TlsStream};
 
 use crate::{
-    ClusterId, IDENTITY_FILE, Identity, LinkError, Newcomer, TRUSTED_FILE,
+    ClusterId, IDENTITY_FILE, Identity, LinkError, Member, Newcomer, TRUSTED_FILE,
     files::{ConfigError, InFile},
 };
 
@@ -33,16 +33,22 @@ pub const ALPN: &[u8] = b"quorumwatch/3";
 pub struct Credentials {
     bundle: PathBuf,
     cluster: ClusterId,
+    member: Member,
 }
 
 impl Credentials {
     pub fn load(bundle: &Path) -> Result<Self, ConfigError> {
         client_config(bundle)?;
-        Ok(Self { bundle: bundle.to_owned(), cluster: Identity::load(bundle)?.cluster })
+        let Identity { cluster, member, .. } = Identity::load(bundle)?;
+        Ok(Self { bundle: bundle.to_owned(), cluster, member })
     }
 
     pub fn cluster(&self) -> ClusterId {
         self.cluster
+    }
+
+    pub fn member(&self) -> Member {
+        self.member
     }
 
     pub(crate) fn bundle(&self) -> &Path {
@@ -81,6 +87,11 @@ impl Credentials {
         let peer =
             peer.ok_or_else(|| rustls::Error::General("the peer is not of this cluster".to_owned()))?;
         Ok((peer, certificate))
+    }
+
+    /// The file as it is now, if it can be read.
+    pub(crate) async fn trusted_authorities(&self) -> Option<Vec<u8>> {
+        self.read(|bundle| std::fs::read(bundle.join(TRUSTED_FILE)).in_file(bundle)).await.ok()
     }
 
     /// Why a certificate that once passed would be refused now. A file that cannot be read is no reason.

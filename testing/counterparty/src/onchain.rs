@@ -30,8 +30,14 @@ pub struct Published {
 impl State {
     /// Completes the peer's commitment with the holder's signatures, which it checks.
     pub fn publish(&self, holders: &CommitmentSignatures) -> Result<Published, Invalid> {
+        let published = self.publish_unchecked(holders)?;
+        published.built.verify(&self.params, holders)?;
+        Ok(published)
+    }
+
+    /// The same, for a caller that checks the holder's signatures at another time.
+    pub fn publish_unchecked(&self, holders: &CommitmentSignatures) -> Result<Published, Invalid> {
         let built = self.own_commitment()?;
-        built.verify(&self.params, holders)?;
         let tx = self.spend_funding(built.tx.clone(), &holders.commitment)?;
         Ok(Published { tx, state: self.clone(), built, holders_htlc_signatures: holders.htlcs.clone() })
     }

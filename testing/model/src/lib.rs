@@ -10,6 +10,7 @@ mod disks;
 mod exclusion;
 mod freezing;
 mod looking;
+mod nodes;
 mod properties;
 mod pruning;
 pub mod record;
@@ -22,6 +23,7 @@ mod values;
 mod writing;
 
 pub use bounds::{Bounds, Focus};
+pub use nodes::{NodeRule, ShutOut, explore_nodes};
 pub use properties::Property;
 pub use rules::{Rule, Rules};
 pub use search::{Outcome, Violation, explore};

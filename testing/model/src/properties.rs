@@ -17,6 +17,10 @@ pub enum Property {
     OneUpdatePerSeq,
     /// Some disk holds the newest saved update, and any three trusted replicas would show it.
     SavedNeverLost,
+    /// A writer gets nothing once its successor, or the operator who removed its node, has been told that it is shut out.
+    OneWriter,
+    /// No writer is fenced for another node's sake.
+    NodesApart,
 }
 
 impl State {

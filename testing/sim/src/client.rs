@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use channel::NodeId;
 use quorum::{Address, Error, Operation, Reply, Role, Ticket, Time, Writer, replicas};
 
 use crate::{
@@ -13,7 +14,6 @@ use crate::{
 pub const OPERATOR: u64 = 0;
 
 pub struct Client {
-    pub role: Role,
     pub books: Books,
     pub fenced: bool,
     pub waiting: BTreeMap<Ticket, Asked>,
@@ -24,7 +24,20 @@ pub struct Client {
 }
 
 impl World {
-    pub fn start_client(&mut self, role: Role, mut books: Books) {
+    pub fn start_writer(&mut self, node: NodeId, books: Books) {
+        let number = self.start_client(Role::Node, books);
+        self.oracle.writer_started(number, node);
+        self.submit(number, Operation::Connect);
+    }
+
+    /// Ends all of the node's writers but `survivor`, and starts another.
+    pub fn restart_writer(&mut self, node: NodeId, books: Books, survivor: Option<u64>) {
+        let is_nodes = |number| self.oracle.node_of(Address::Client(number)) == Some(node);
+        self.clients.retain(|number, _| !is_nodes(*number) || Some(*number) == survivor);
+        self.start_writer(node, books);
+    }
+
+    pub fn start_client(&mut self, role: Role, mut books: Books) -> u64 {
         let number = self.clients_started;
         self.clients_started += 1;
         books.forget_requests();
@@ -34,13 +47,10 @@ impl World {
             (Writer::for_birth(birth, role, self.dice.bits(), Time::ZERO), self.new_clock());
         self.clients.insert(
             number,
-            Client { role, books, fenced: false, waiting: BTreeMap::new(), writer, clock, tick_at: self.now },
+            Client { books, fenced: false, waiting: BTreeMap::new(), writer, clock, tick_at: self.now },
         );
         self.after(Duration::ZERO, Event::ClientTick(number));
-        if role == Role::Node {
-            self.oracle.node_started(number);
-            self.submit(number, Operation::Connect);
-        }
+        number
     }
 
     pub fn tick_client(&mut self, number: u64) {
@@ -82,11 +92,17 @@ impl World {
                 messages.into_iter().for_each(|message| self.send(from, Address::Replica(to), message));
             }
         }
+        sends.iter().for_each(|(_, message)| self.maybe_trespass(message));
         self.plan_tick(number, false);
     }
 
     pub fn submit(&mut self, number: u64, operation: Operation) {
         let Some(client) = self.clients.get_mut(&number) else { return };
+        if let (Some(on_chain), Operation::Close { channel, within_blocks, .. }) =
+            (&mut self.chain, &operation)
+        {
+            on_chain.note_order(*channel, *within_blocks, self.now);
+        }
         let asked = self.oracle.asked(number, operation.clone());
         let ticket = client.writer.submit(client.clock.read(self.now), operation);
         note!(self.record, "c{number} asks #{:04x} {asked}", ticket as u16);

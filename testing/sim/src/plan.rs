@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use channel::NodeId;
 use quorum::{EXCLUDE_AFTER, SCAN_CHANNELS};
 
 use crate::{
@@ -9,6 +10,7 @@ use crate::{
     dice::{Dice, Mix, ms, us},
     faults::{Fault, Moment},
     network::Weather,
+    nodes,
     traffic::Kind,
     values::ValuePlan,
     work::Deed,
@@ -51,6 +53,8 @@ pub struct Plan {
     /// A chain costs several times as much as the rest, so most runs have none.
     pub chain: Option<ChainPlan>,
     pub values: Option<ValuePlan>,
+    /// The first node, and any that are added.
+    pub nodes: Vec<NodeId>,
 }
 
 impl Plan {
@@ -82,6 +86,13 @@ impl Plan {
                 _ => {}
             }
             plan.values = dice.percent(50).then(|| ValuePlan::draw(dice));
+        }
+        if !plan.past_fault_model {
+            plan.nodes = nodes::draw(dice);
+        }
+        if plan.nodes.len() > 1 {
+            plan.open_channels = plan.open_channels.max(plan.nodes.len());
+            plan.deeds.0.extend([(Deed::Pry, 2), (Deed::RemoveNode, dice.pick(&[0, 0, 1, 3]))]);
         }
         plan
     }
@@ -116,6 +127,7 @@ impl Plan {
             past_fault_model: false,
             chain,
             values: None,
+            nodes: vec![NodeId::FIRST],
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use channel::NodeId;
 use quorum::{Address, MAX_VALUE_BYTES, Operation, ValueId};
 
 use crate::{client::OPERATOR, dice::Dice, settle::Pending, world::World};
@@ -46,14 +47,14 @@ impl World {
 
     /// A node that has taken over reads at once, while the last one's puts may still be on their way.
     pub fn take_over_values(&mut self, node: u64) {
-        if self.plan.values.is_some() && self.dice.percent(70) {
+        if self.plan.values.is_some() && self.is_writer_of(node, NodeId::FIRST) && self.dice.percent(70) {
             self.submit(node, Operation::ReadValues);
         }
     }
 
     /// Has the first node put the next large value. They go one at a time, as the writer's queue is short.
     pub fn has_large_values(&mut self) -> Pending {
-        let (node, saved) = (self.clients_started - 1, self.oracle.values_saved());
+        let (node, saved) = (self.newest_writer(NodeId::FIRST), self.oracle.values_saved());
         if saved >= LARGE_VALUES {
             return Ok(());
         }
@@ -65,7 +66,7 @@ impl World {
 
     /// Has the newest node save one more value, and read them all.
     pub fn values_move_on(&mut self, before: &mut Option<(usize, usize)>) -> Pending {
-        let (node, (puts, reads)) = (self.clients_started - 1, self.oracle.value_successes());
+        let (node, (puts, reads)) = (self.newest_writer(NodeId::FIRST), self.oracle.value_successes());
         let (puts_before, reads_before) = *before.get_or_insert((puts, reads));
         if puts > puts_before && reads > reads_before {
             return Ok(());

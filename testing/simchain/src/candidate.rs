@@ -3,7 +3,7 @@
 use std::sync::OnceLock;
 
 use bitcoin::consensus::{serialize, verify_script};
-use bitcoin::{OutPoint, Transaction, TxOut, Txid, Wtxid};
+use bitcoin::{OutPoint, Transaction, TxIn, TxOut, Txid, Witness, Wtxid};
 use bitcoind::Rejection;
 use rayon::prelude::*;
 
@@ -18,13 +18,13 @@ pub(crate) struct Candidate {
     pub wtxid: Wtxid,
     pub weight: u64,
     /// An outpoint always names the same output, so one verdict holds for every state of the chain.
-    scripts: OnceLock<Result<(), String>>,
+    input_fails: Vec<OnceLock<bool>>,
 }
 
 impl Candidate {
     pub fn new(tx: Transaction) -> Self {
         let (txid, wtxid, weight) = (tx.compute_txid(), tx.compute_wtxid(), tx.weight().to_wu());
-        Self { tx, txid, wtxid, weight, scripts: OnceLock::new() }
+        Self { input_fails: vec![OnceLock::new(); tx.input.len()], tx, txid, wtxid, weight }
     }
 
     pub fn vsize(&self) -> u64 {
@@ -50,19 +50,30 @@ impl Candidate {
     /// Runs the scripts against the outputs they spend. With `parallel`, the caller must hold no
     /// lock, because a waiting rayon thread picks up other work.
     pub fn check_scripts(&self, spent: &[TxOut], parallel: bool) -> Result<(), Rejection> {
-        if self.scripts.get().is_none() {
-            let bytes = serialize(&self.tx);
-            let fails = |&index: &usize| {
-                verify_script(&spent[index].script_pubkey, index, spent[index].value, &bytes).is_err()
-            };
-            let failed = if parallel && spent.len() >= PARALLEL_INPUTS {
-                (0..spent.len()).into_par_iter().find_first(fails)
-            } else {
-                (0..spent.len()).find(fails)
-            };
-            let reason = |index| format!("mempool-script-verify-flag-failed (input {index})");
-            self.scripts.get_or_init(|| failed.map(reason).map_or(Ok(()), Err));
-        }
-        self.scripts.wait().clone().map_err(|reason| self.reject(reason))
+        // A thread that wants the verdict on an input which another is checking waits for it.
+        let fails = |&index: &usize| {
+            let TxOut { script_pubkey, value } = &spent[index];
+            let verify =
+                || verify_script(script_pubkey, index, *value, &self.with_one_witness(index)).is_err();
+            *self.input_fails[index].get_or_init(verify)
+        };
+        let failed = if parallel && spent.len() >= PARALLEL_INPUTS {
+            (0..spent.len()).into_par_iter().find_first(fails)
+        } else {
+            (0..spent.len()).find(fails)
+        };
+        failed.map_or(Ok(()), |index| {
+            Err(self.reject(format!("mempool-script-verify-flag-failed (input {index})")))
+        })
+    }
+
+    /// Core's library parses and hashes all that it is given for each input, and no script can see another's witness.
+    fn with_one_witness(&self, index: usize) -> Vec<u8> {
+        let inputs = self.tx.input.iter().enumerate().map(|(place, input)| TxIn {
+            witness: if place == index { input.witness.clone() } else { Witness::new() },
+            script_sig: input.script_sig.clone(),
+            ..*input
+        });
+        serialize(&Transaction { input: inputs.collect(), output: self.tx.output.clone(), ..self.tx })
     }
 }

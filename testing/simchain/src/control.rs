@@ -60,7 +60,7 @@ impl Control {
 
     /// See [`Chain::deposit`](crate::Chain::deposit).
     pub fn deposit(&self, tx: &Transaction) -> Result<(), Error> {
-        self.call("sim_deposit", json!([hex::encode(serialize(tx))]))
+        self.call("sim_deposit", json!([const_hex::encode(serialize(tx))]))
     }
 
     pub fn mine(&self, blocks: u32) -> Result<Tip, Error> {
@@ -85,7 +85,7 @@ impl Control {
     /// Hands each transaction to the miner, in order. See
     /// [`Chain::submit_to_miner`](crate::Chain::submit_to_miner).
     pub fn submit(&self, transactions: &[Transaction]) -> Result<Vec<Result<(), Rejection>>, Error> {
-        let calls = transactions.iter().map(|tx| ("sim_submit", json!([hex::encode(serialize(tx))])));
+        let calls = transactions.iter().map(|tx| ("sim_submit", json!([const_hex::encode(serialize(tx))])));
         let outcomes = self.node(async |node| node.rpc().batch(calls).await)?;
         let verdict = |(outcome, tx): (Result<Value, RpcError>, &Transaction)| {
             outcome.map(drop).map_err(|error| Rejection::new(tx.compute_txid(), error.message))

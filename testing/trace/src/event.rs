@@ -9,6 +9,7 @@ use crate::NodeChange;
 pub const REPLICAS: usize = 5;
 /// BOLT 2 allows 483 in each direction.
 pub const MAX_HTLCS: u16 = 966;
+pub(crate) const MAX_NODES: u32 = 1000;
 pub(crate) const VERSION: u32 = 1;
 pub(crate) const DEFAULT_EXPIRY: u32 = 1000;
 pub(crate) const DEFAULT_WITHIN: u32 = 6;
@@ -21,6 +22,9 @@ pub struct Header {
     /// Channels below this number are open before the clock starts.
     pub channels: u32,
     pub seed: u64,
+    /// Channel `c` belongs to node `c % nodes`.
+    #[serde(default = "number::<1>", skip_serializing_if = "is::<1>")]
+    pub nodes: u32,
     /// Goes into the cluster file.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub exclude_after_s: Option<f64>,
@@ -115,10 +119,14 @@ pub enum Op {
         replica: u8,
     },
     Heal,
-    RestartClient,
+    RestartClient {
+        /// Absent for all of them.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        node: Option<u32>,
+    },
 }
 
-fn number<const N: u32>() -> u32 {
+pub(crate) fn number<const N: u32>() -> u32 {
     N
 }
 
@@ -133,7 +141,7 @@ fn default_floor() -> f64 {
 impl Op {
     /// Whether this belongs in `faults.jsonl`.
     pub fn is_fault(&self) -> bool {
-        self.replica().is_some() || matches!(self, Op::Partition { .. } | Op::Heal | Op::RestartClient)
+        self.replica().is_some() || matches!(self, Op::Partition { .. } | Op::Heal | Op::RestartClient { .. })
     }
 
     /// The replica that a fault hits, if it hits just one.
@@ -179,6 +187,7 @@ impl fmt::Display for Op {
                 let sides: Vec<_> = sides.iter().map(names).collect();
                 write!(f, " {}{}", sides.join(" | "), if *one_way { " (one way)" } else { "" })
             }
+            Op::RestartClient { node: Some(node) } => write!(f, " {node}"),
             _ => self.replica().map_or(Ok(()), |replica| write!(f, " {replica}")),
         }
     }

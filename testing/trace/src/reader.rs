@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use crate::event::VERSION;
+use crate::event::{MAX_NODES, VERSION};
 use crate::lines::LineReader;
 use crate::{Error, Event, Header, MAX_HTLCS, Op, REPLICAS};
 
@@ -87,6 +87,7 @@ pub fn validate(path: &Path) -> Result<Summary, Error> {
 /// What earlier events allow the next one to be.
 pub(crate) struct Rules {
     channels: u32,
+    nodes: u32,
     t: f64,
     stopped: [bool; REPLICAS],
     has_snapshot: [bool; REPLICAS],
@@ -98,9 +99,11 @@ impl Rules {
             return Err(format!("this is trace format {}, and only {VERSION} is known", header.trace));
         }
         within("channels", header.channels, 0, MAX_CHANNELS)?;
+        within("nodes", header.nodes, 1, MAX_NODES)?;
         within("exclude_after_s", header.exclude_after_s.unwrap_or(0.0), 0.0, MAX_T)?;
         Ok(Self {
             channels: header.channels,
+            nodes: header.nodes,
             t: 0.0,
             stopped: [false; REPLICAS],
             has_snapshot: [false; REPLICAS],
@@ -121,6 +124,9 @@ impl Rules {
         }
         if let Some(ch) = event.op.channels().iter().find(|ch| **ch >= self.channels) {
             return Err(format!("there is no channel {ch}: {} are open, numbered from 0", self.channels));
+        }
+        if let Op::RestartClient { node: Some(node) } = event.op {
+            within("node", node, 0, self.nodes - 1)?;
         }
         if let Some(replica) = event.op.replica() {
             within("replica", replica.into(), 0, REPLICAS - 1)?;

@@ -3,6 +3,7 @@
 //! Fields and files marked *extra* go beyond the trace format. The checker judges the five promises
 //! without them, and uses them for needless closes, fees and the final count of coins.
 
+use std::num::NonZero;
 use std::path::Path;
 
 use bitcoin::{OutPoint, ScriptBuf, Txid};
@@ -173,6 +174,8 @@ pub struct LagLine {
 pub struct Run {
     /// The trace's name, for the page's title.
     pub name: String,
+    /// The header's number of nodes. Absent means one.
+    pub nodes: Option<NonZero<u32>>,
     /// The trace's `feerate` events, as they took effect.
     pub feerates: Vec<Feerate>,
     /// The operator's address.
@@ -207,6 +210,10 @@ pub struct Usage {
 }
 
 impl Run {
+    pub fn nodes(&self) -> u32 {
+        self.nodes.map_or(1, NonZero::get)
+    }
+
     pub fn write(&self, dir: &Path) -> Result<(), Error> {
         let mut file = LineWriter::create(&dir.join(RUN))?;
         file.write(self)?;

@@ -5,17 +5,20 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::Event;
+use crate::event::number;
 use crate::record::{LagLine, Usage};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     pub name: String,
+    #[serde(default = "number::<1>")]
+    pub nodes: u32,
     pub updates: Updates,
     /// Of saved updates, from the event's time to the answer.
     pub wait_ms: Waits,
     /// The same, leaving out channels that were closed or held 100 HTLCs or more.
     pub other_channels_wait_ms: Waits,
-    /// Each time that a connected majority, trusted or not, kept updates waiting and saved none for a second or more.
+    /// Each time that a connected majority, trusted or not, kept a node's updates waiting and saved none for a second or more.
     #[serde(default)]
     pub stalls: Vec<Stall>,
     pub closes: Closes,
@@ -220,6 +223,9 @@ impl Report {
             "{saved} of {offered} saved, {refused_closing} refused as closing, {unfinished} unfinished"
         );
         let mut figures = vec![("updates", updates)];
+        if self.nodes > 1 {
+            figures.push(("nodes", self.nodes.to_string()));
+        }
         if saved > 0 {
             figures.push(("wait", self.wait_ms.to_string()));
         }

@@ -10,7 +10,7 @@ use std::path::Path;
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
-use crate::event::{DEFAULT_EXPIRY, VERSION};
+use crate::event::{DEFAULT_EXPIRY, VERSION, number};
 use crate::lines::{LineReader, write_line};
 use crate::reader::{Rules, within};
 use crate::traffic::{MAX_RATE, Traffic};
@@ -33,6 +33,7 @@ pub enum Size {
 pub struct Scenario {
     pub load: Load,
     pub seed: u64,
+    pub nodes: u32,
     exclude_after_s: Option<f64>,
     /// The length that the steps' times were written for.
     written_seconds: f64,
@@ -59,6 +60,8 @@ struct Heading {
     #[serde(rename = "scenario")]
     _about: String,
     seed: u64,
+    #[serde(default = "number::<1>")]
+    nodes: u32,
     exclude_after_s: Option<f64>,
     ci: Load,
     full: Load,
@@ -82,17 +85,24 @@ impl Scenario {
             Size::Ci => Load { channels: 1000, rate: 200.0, seconds: 5.0, huge: 0, hot: 0 },
             Size::Full => Load { channels: 40_000, rate: 3000.0, seconds: 60.0, huge: 0, hot: 0 },
         };
-        Self { load, seed: 1, exclude_after_s: None, written_seconds: load.seconds, steps: Vec::new() }
+        Self {
+            load,
+            seed: 1,
+            nodes: 1,
+            exclude_after_s: None,
+            written_seconds: load.seconds,
+            steps: Vec::new(),
+        }
     }
 
     pub fn read(path: &Path, size: Size) -> Result<Self, Error> {
         let mut lines = LineReader::open(path)?;
-        let Heading { seed, exclude_after_s, ci, full, .. } =
+        let Heading { seed, nodes, exclude_after_s, ci, full, .. } =
             lines.next()?.ok_or_else(|| Error::file(path, "the file is empty"))?;
         ci.validate().and(full.validate()).map_err(|cause| lines.error(cause))?;
         let load = if size == Size::Ci { ci } else { full };
         let mut scenario =
-            Self { load, seed, exclude_after_s, written_seconds: full.seconds, steps: Vec::new() };
+            Self { load, seed, nodes, exclude_after_s, written_seconds: full.seconds, steps: Vec::new() };
         while let Some(mut line) = lines.next::<Value>()? {
             pick_size(&mut line, size);
             scenario.expand(line, lines.number()).map_err(|cause| lines.error(cause))?;
@@ -144,8 +154,8 @@ impl Scenario {
         self.load.validate()?;
         within("huge times seconds", f64::from(huge) * seconds, 0.0, MAX_EVENTS as f64)?;
         within("the hot channels' updates", f64::from(hot) * HOT_RATE * seconds, 0.0, MAX_EVENTS as f64)?;
-        let Self { seed, exclude_after_s, .. } = *self;
-        let header = Header { trace: VERSION, channels: channels + huge + hot, seed, exclude_after_s };
+        let Self { seed, nodes, exclude_after_s, .. } = *self;
+        let header = Header { trace: VERSION, channels: channels + huge + hot, seed, nodes, exclude_after_s };
         let stretch = seconds / self.written_seconds;
         let mut steps: Vec<Step> =
             self.steps.iter().map(|step| Step { t: step.t * stretch, ..step.clone() }).collect();

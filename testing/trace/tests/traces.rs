@@ -71,6 +71,7 @@ fn a_bad_line_is_named_with_its_cause() {
         (r#"{"t": 9, "op": "restore", "replica": 0}"#, "no snapshot"),
         (r#"{"t": 9, "op": "partition", "sides": [[0], [0]]}"#, "0 is listed twice"),
         (r#"{"t": 9, "op": "partition", "sides": [["node"]]}"#, "not \"node\""),
+        (r#"{"t": 9, "op": "restart_client", "node": 1}"#, "node is 1, but must be from 0 to 0"),
         (r#"{"t": 9, "op": "mine""#, "not one JSON object"),
     ] {
         let kill = r#"{"t": 5, "op": "kill", "replica": 0}"#;
@@ -81,6 +82,8 @@ fn a_bad_line_is_named_with_its_cause() {
         ("", "empty"),
         (r#"{"t": 0, "op": "mine"}"#, "starts with a header"),
         (r#"{"trace": 2, "channels": 1, "seed": 1}"#, "format 2"),
+        (r#"{"trace": 1, "channels": 1, "seed": 1, "nodes": 0}"#, "nodes is 0"),
+        (r#"{"trace": 1, "channels": 1, "seed": 1, "nodes": 1001}"#, "from 1 to 1000"),
         (r#"{"scenario": "x"}"#, "trace generate"),
     ] {
         assert!(read(text).unwrap_err().to_string().contains(cause), "{cause}");

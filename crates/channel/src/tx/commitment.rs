@@ -1,5 +1,7 @@
 //! Commitment transactions, and the HTLC transactions that spend them.
 
+use std::sync::Arc;
+
 use bitcoin::{
     Amount, EcdsaSighashType, OutPoint, ScriptBuf, Sequence, Transaction, TxIn, TxOut, Txid,
     absolute::LockTime,
@@ -25,8 +27,9 @@ const SEQUENCE_TAG: u32 = 0x80 << 24;
 const LOCK_TIME_TAG: u32 = 0x20 << 24;
 const LOW_24_BITS: u32 = (1 << 24) - 1;
 
-// Each is about 400 µs of work, which is worth waking a thread for.
-const SCRIPTS_PER_HELPER: usize = 250;
+/// Under 100 µs of work, but the helper is then awake for the signatures.
+const SCRIPTS_PER_HELPER: usize = 64;
+/// About 400 µs of work, which is worth waking a thread for.
 const SIGNATURES_PER_HELPER: usize = 12;
 
 /// An unsigned commitment transaction, and where its outputs are.
@@ -40,6 +43,8 @@ pub struct CommitmentTx {
     pub to_local_script: ScriptBuf,
     /// In output order, which is also the order of the HTLC signatures.
     pub htlcs: Vec<HtlcOutput>,
+    /// What each HTLC transaction pays to.
+    to_local_output: ScriptBuf,
     /// The key behind the other side's HTLC signatures. With no HTLCs it may not be derived.
     others_htlc_key: Option<PublicKey>,
 }
@@ -105,7 +110,8 @@ impl CommitmentTx {
             tx.output.push(output);
             htlcs.extend(htlc.map(|(htlc, script)| HtlcOutput { htlc, vout, script }));
         }
-        Ok(Self { owner, point, txid: tx.compute_txid(), tx, to_local_script, htlcs, others_htlc_key })
+        let (txid, to_local_output) = (tx.compute_txid(), to_local_script.to_p2wsh());
+        Ok(Self { owner, point, txid, tx, to_local_script, htlcs, to_local_output, others_htlc_key })
     }
 
     /// The index of the output that `witness_script` guards.
@@ -123,11 +129,12 @@ impl CommitmentTx {
     pub fn htlc_tx(&self, output: &HtlcOutput) -> Transaction {
         let times_out = output.htlc.direction.payer() == self.owner;
         let previous_output = OutPoint { txid: self.txid, vout: output.vout };
+        let value = Amount::from_sat(output.htlc.amount_sat());
         Transaction {
             version: Version::TWO,
             lock_time: LockTime::from_consensus(if times_out { output.htlc.cltv_expiry } else { 0 }),
             input: vec![TxIn { previous_output, sequence: Sequence(1), ..TxIn::default() }],
-            output: vec![pay(output.htlc.amount_sat(), &self.to_local_script)],
+            output: vec![TxOut { value, script_pubkey: self.to_local_output.clone() }],
         }
     }
 
@@ -147,12 +154,15 @@ impl CommitmentTx {
     /// Signs it and its HTLC transactions, with the secrets of the side that does not own it.
     pub fn sign(self, params: &ChannelParams, others: &SideSecrets, cores: &Cores) -> CommitmentSignatures {
         let htlc_key = others.htlc_key(params, &self.point);
-        CommitmentSignatures {
-            commitment: curve::sign(&self.sighash(params), &others.funding),
-            htlcs: cores.map(self.htlcs.len(), SIGNATURES_PER_HELPER, move |index| {
-                curve::sign(&self.htlc_sighash(&self.htlcs[index]), &htlc_key)
-            }),
-        }
+        let built = Arc::new(self);
+        let shared = built.clone();
+        let (htlcs, commitment) = cores.map_beside(
+            built.htlcs.len(),
+            SIGNATURES_PER_HELPER,
+            move |index| curve::sign(&shared.htlc_sighash(&shared.htlcs[index]), &htlc_key),
+            || curve::sign(&built.sighash(params), &others.funding),
+        );
+        CommitmentSignatures { commitment, htlcs }
     }
 
     /// Checks the other side's signatures.
@@ -171,14 +181,18 @@ impl CommitmentTx {
         }
         let funding_key = curve::parse_basepoint(&params.party(self.owner.other()).keys.funding)
             .ok_or(Invalid::BadPoint)?;
-        if !curve::verify(&self.sighash(params), &signatures.commitment, &funding_key) {
+        let built = Arc::new(self);
+        let (shared, for_htlcs) = (built.clone(), signatures.htlcs.clone());
+        let passes = move |index: usize| {
+            let sighash = shared.htlc_sighash(&shared.htlcs[index]);
+            shared.others_htlc_key.is_some_and(|key| curve::verify(&sighash, &for_htlcs[index], &key))
+        };
+        let (passed, is_signed) = cores.map_beside(built.htlcs.len(), SIGNATURES_PER_HELPER, passes, || {
+            curve::verify(&built.sighash(params), &signatures.commitment, &funding_key)
+        });
+        if !is_signed {
             return Err(Invalid::BadCommitmentSignature);
         }
-        let Some(htlc_key) = self.others_htlc_key else { return Ok(()) };
-        let signatures = signatures.htlcs.clone();
-        let passed = cores.map(signatures.len(), SIGNATURES_PER_HELPER, move |index| {
-            curve::verify(&self.htlc_sighash(&self.htlcs[index]), &signatures[index], &htlc_key)
-        });
         match (0..).zip(passed).find(|(_, passed)| !passed) {
             Some((index, _)) => Err(Invalid::BadHtlcSignature { index }),
             None => Ok(()),

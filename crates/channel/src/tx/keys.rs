@@ -45,7 +45,8 @@ impl<'a> Derivation<'a> {
         let point = &self.point;
         let multiple_of_base =
             || curve::multiply(curve::parse_basepoint(base)?, &hash_pair(base, point).into());
-        let multiple_of_point = || curve::multiply(curve::parse(point)?, &hash_pair(point, base).into());
+        let multiple_of_point =
+            || curve::multiply(curve::parse_commitment_point(point)?, &hash_pair(point, base).into());
         let plus_share = |term: Option<PublicKey>, secret: &SecretKey, point, other| {
             (self.add_multiple)(Some(term?), &revocation_share(secret, point, other))
         };

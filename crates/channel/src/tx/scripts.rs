@@ -1,29 +1,32 @@
 //! The witness scripts of a commitment's outputs.
 //!
-//! LDK builds those that hold derived keys. The ones over basepoints are written out here, because LDK's
-//! builders take parsed points, and parsing one costs a square root.
+//! LDK builds the delayed output's. The others are written out here, and tested against LDK's. Its builders take parsed
+//! points, which cost a square root, and they encode and hash the same keys again for each HTLC.
 
 use std::sync::LazyLock;
 
 use bitcoin::{
     ScriptBuf, Witness,
-    opcodes::all::{OP_CHECKSIG, OP_CHECKSIGVERIFY, OP_CSV, OP_ENDIF, OP_IFDUP, OP_NOTIF},
+    hashes::{Hash, hash160},
+    opcodes::all::*,
     script::Builder,
     secp256k1::PublicKey,
 };
 use lightning::{
     ln::{
-        chan_utils::{self, HTLCOutputInCommitment, TxCreationKeys},
-        channel_keys::{DelayedPaymentKey, HtlcKey, RevocationKey},
+        chan_utils,
+        channel_keys::{DelayedPaymentKey, RevocationKey},
     },
-    types::{
-        features::ChannelTypeFeatures,
-        payment::{PaymentHash, PaymentPreimage},
-    },
+    types::{features::ChannelTypeFeatures, payment::PaymentPreimage},
 };
 
 use super::keys::{Derivation, Known};
 use crate::{ChannelParams, Invalid, PastHtlc, Point, Preimage, Side, Signature};
+
+/// The most that an HTLC's script takes.
+const HTLC_SCRIPT_BYTES: usize = 144;
+/// The most that a script over one basepoint takes.
+const KEY_SCRIPT_BYTES: usize = 40;
 
 static ANCHORS: LazyLock<ChannelTypeFeatures> =
     LazyLock::new(ChannelTypeFeatures::anchors_zero_htlc_fee_and_dependencies);
@@ -34,7 +37,12 @@ pub struct Scripts {
     owner: Side,
     /// Guards the owner's balance, and the output of each of its HTLC transactions.
     pub to_local: ScriptBuf,
-    keys: TxCreationKeys,
+    revocation_key: PublicKey,
+    /// The owner's, and then the other side's.
+    htlc_keys: [PublicKey; 2],
+    /// What every HTLC's script begins with.
+    htlc_opening: ScriptBuf,
+    owners_htlc_key: Point,
 }
 
 impl Scripts {
@@ -44,49 +52,76 @@ impl Scripts {
 
     pub fn with_keys(keys: &Derivation) -> Result<Self, Invalid> {
         let to_local = ToLocal::derive(keys)?;
+        let (revocation_key, htlc_keys) =
+            (to_local.revocation.0, [keys.htlc(keys.owner)?, keys.htlc(keys.owner.other())?]);
+        let htlc_opening = with_room(HTLC_SCRIPT_BYTES, &[])
+            .push_opcode(OP_DUP)
+            .push_opcode(OP_HASH160)
+            .push_slice(hash160::Hash::hash(&revocation_key.serialize()).to_byte_array())
+            .push_opcode(OP_EQUAL)
+            .push_opcode(OP_IF)
+            .push_opcode(OP_CHECKSIG)
+            .push_opcode(OP_ELSE)
+            .push_slice(htlc_keys[1].serialize())
+            .push_opcode(OP_SWAP)
+            .push_opcode(OP_SIZE)
+            .push_int(32)
+            .push_opcode(OP_EQUAL)
+            .into_script();
+        let (owner, owners_htlc_key) = (keys.owner, htlc_keys[0].into());
         Ok(Self {
-            owner: keys.owner,
+            owner,
             to_local: to_local.script,
-            keys: TxCreationKeys {
-                // No script holds the point, so any key that is already parsed can fill its place.
-                per_commitment_point: to_local.delayed.0,
-                revocation_key: to_local.revocation,
-                broadcaster_htlc_key: HtlcKey(keys.htlc(keys.owner)?),
-                countersignatory_htlc_key: HtlcKey(keys.htlc(keys.owner.other())?),
-                broadcaster_delayed_payment_key: to_local.delayed,
-            },
+            revocation_key,
+            htlc_keys,
+            htlc_opening,
+            owners_htlc_key,
         })
     }
 
+    /// BOLT 3's offered or received HTLC output, with `option_anchors`.
     pub fn htlc(&self, htlc: &PastHtlc) -> ScriptBuf {
-        let output = HTLCOutputInCommitment {
-            offered: htlc.direction.payer() == self.owner,
-            amount_msat: 0,
-            cltv_expiry: htlc.cltv_expiry,
-            payment_hash: PaymentHash(htlc.payment_hash.0),
-            transaction_output_index: None,
+        let both_sign = |script: Builder| {
+            let keys = script.push_int(2).push_opcode(OP_SWAP).push_slice(self.owners_htlc_key.0);
+            keys.push_int(2).push_opcode(OP_CHECKMULTISIG)
         };
-        chan_utils::get_htlc_redeemscript(&output, &ANCHORS, &self.keys)
+        let shows_preimage = |script: Builder| {
+            let hash = htlc.payment_hash.ripemd160();
+            script.push_opcode(OP_HASH160).push_slice(hash).push_opcode(OP_EQUALVERIFY)
+        };
+        let opening = with_room(HTLC_SCRIPT_BYTES, self.htlc_opening.as_bytes());
+        let branches = if htlc.direction.payer() == self.owner {
+            let timeout = both_sign(opening.push_opcode(OP_NOTIF).push_opcode(OP_DROP));
+            shows_preimage(timeout.push_opcode(OP_ELSE))
+        } else {
+            let success = both_sign(shows_preimage(opening.push_opcode(OP_IF)));
+            let timeout = success.push_opcode(OP_ELSE).push_opcode(OP_DROP);
+            timeout.push_int(htlc.cltv_expiry.into()).push_opcode(OP_CLTV).push_opcode(OP_DROP)
+        };
+        let unrevoked = branches.push_opcode(OP_CHECKSIG).push_opcode(OP_ENDIF);
+        unrevoked.push_int(1).push_opcode(OP_CSV).push_opcode(OP_DROP).push_opcode(OP_ENDIF).into_script()
     }
 
     /// A penalty on an HTLC output shows this key in its witness.
     pub fn revocation_key(&self) -> PublicKey {
-        self.keys.revocation_key.0
+        self.revocation_key
     }
 
     pub fn htlc_key(&self, side: Side) -> PublicKey {
-        if side == self.owner {
-            self.keys.broadcaster_htlc_key.0
-        } else {
-            self.keys.countersignatory_htlc_key.0
-        }
+        self.htlc_keys[usize::from(side != self.owner)]
     }
+}
+
+/// A builder that need not grow.
+fn with_room(bytes: usize, opening: &[u8]) -> Builder {
+    let mut script = Vec::with_capacity(bytes);
+    script.extend_from_slice(opening);
+    script.into()
 }
 
 /// All that a commitment without HTLCs needs derived.
 pub(super) struct ToLocal {
     revocation: RevocationKey,
-    delayed: DelayedPaymentKey,
     pub script: ScriptBuf,
 }
 
@@ -95,13 +130,13 @@ impl ToLocal {
         let (revocation, delayed) = (RevocationKey(keys.revocation()?), DelayedPaymentKey(keys.delayed()?));
         let delay = keys.params.party(keys.owner).to_self_delay;
         let script = chan_utils::get_revokeable_redeemscript(&revocation, delay, &delayed);
-        Ok(Self { revocation, delayed, script })
+        Ok(Self { revocation, script })
     }
 }
 
 /// Guards the balance of `payee` in the other side's commitments.
 pub fn to_remote_script(params: &ChannelParams, payee: Side) -> ScriptBuf {
-    Builder::new()
+    with_room(KEY_SCRIPT_BYTES, &[])
         .push_slice(params.party(payee).keys.payment.0)
         .push_opcode(OP_CHECKSIGVERIFY)
         .push_int(1)
@@ -111,7 +146,7 @@ pub fn to_remote_script(params: &ChannelParams, payee: Side) -> ScriptBuf {
 
 /// Guards the anchor of `side`, in either side's commitments.
 pub fn anchor_script(params: &ChannelParams, side: Side) -> ScriptBuf {
-    Builder::new()
+    with_room(KEY_SCRIPT_BYTES, &[])
         .push_slice(params.party(side).keys.funding.0)
         .push_opcode(OP_CHECKSIG)
         .push_opcode(OP_IFDUP)

@@ -13,16 +13,17 @@ use crate::broadcaster::mempool_watch::MempoolWatch;
 use crate::broadcaster::pending::{Entry, Trouble};
 
 use crate::broadcaster::draft::Draft;
+use crate::broadcaster::echoes::Echoes;
 use crate::broadcaster::preimages::PreimageWatch;
 use crate::broadcaster::shared::Shared;
 use crate::broadcaster::state::State;
 use crate::broadcaster::survey::{Sighting, Survey};
-use crate::engine::{Engine, Purpose};
+use crate::engine::Engine;
 
 use crate::broadcaster::plan::{Plan, Planner};
 use crate::resolver::claim::Claim;
 use crate::resolver::market::{Market, fee_at};
-use crate::task::{MAX_SENDS, MAX_SURVEYS, Work};
+use crate::task::{MAX_SURVEYS, Slots, Work};
 use crate::tracker::deadlines::{PENALTY, PROMPT};
 
 /// Enough to keep the node busy, and few enough that a penalty or a higher bid waits only briefly.
@@ -38,9 +39,13 @@ const PAUSE_WITHOUT_MAJORITY: Duration = Duration::from_millis(100);
 /// Another close in the mempool is left to confirm until our own deadline is this near.
 const RIVAL_PATIENCE: u32 = 1;
 
-/// Each announcement raises a fee by 1%, so a claim with no HTLC at risk stops once that has added half. Where blocks
+/// Each announcement raises a fee a little, so a claim with no HTLC at risk stops after so many blocks. Where blocks
 /// do not say that they took less, it stops once a penalty is late, unless the cheater can evict it at any time.
 const ANNOUNCED_MISSES: u32 = 40;
+
+/// A transaction reaches nearly every miner within this. A block that came sooner says nothing of it, unless the
+/// transaction had most of the time that there was since the block before.
+const LONGEST_RELAY: Duration = Duration::from_secs(15);
 
 /// One block may have been made before the claim reached its miner.
 pub(super) const SKIPS_BEFORE_OUTBIDDING_SPLIT: u32 = 2;
@@ -52,8 +57,8 @@ pub(crate) struct Attempts {
     is_outdated: bool,
     wallet_changed: bool,
     pub(super) running: usize,
-    surveys: usize,
-    pub(super) sends: usize,
+    surveys: Slots,
+    pub(super) sends: Slots,
     /// Those that a majority round has cleared, and when.
     pub(super) cleared: Vec<(Cleared, Time)>,
     paused_until: Time,
@@ -64,6 +69,7 @@ pub(crate) struct Attempts {
     pub(super) ran_short: bool,
     /// The height at which the mempool was last searched for withdrawals.
     pub(super) searched_at: Option<u32>,
+    pub(super) echoes: Echoes,
     pub(super) mempool_watch: MempoolWatch,
     pub(super) preimage_watch: PreimageWatch,
     pub(super) shared: Shared,
@@ -73,6 +79,12 @@ pub(crate) struct Attempts {
 pub(crate) struct Cleared {
     pub(super) claim: Arc<Claim>,
     pub(super) draft: Draft,
+}
+
+impl Cleared {
+    pub fn is_penalty(&self) -> bool {
+        self.claim.is_penalty
+    }
 }
 
 impl Attempts {
@@ -90,7 +102,7 @@ impl Attempts {
 
     /// Whether anything got into the mempool since the last call.
     pub fn take_sending(&mut self) -> bool {
-        std::mem::take(&mut self.has_sent) || self.sends > 0
+        std::mem::take(&mut self.has_sent) || self.sends.is_any_taken()
     }
 }
 
@@ -101,8 +113,16 @@ impl Engine {
         for entry in self.pending.entries.values_mut() {
             entry.missed = if had_room { entry.missed + u32::from(entry.was_offered()) } else { 0 };
         }
-        self.pending.entries.values_mut().for_each(|entry| entry.block_passed(self.gauge.last_block()));
+        let relay_time = LONGEST_RELAY.min((self.now - self.attempts.echoes.block_read) / 2);
+        for entry in self.pending.entries.values_mut() {
+            let latest = self.attempts.shared.latest(&entry.claim, &self.wallet);
+            // Announcing it again does not make it new.
+            let sent_at = entry.first_echo.take().or(latest.map(|latest| latest.sent_at));
+            let is_recent = sent_at.is_some_and(|sent_at| self.now < sent_at + relay_time);
+            entry.block_passed(self.gauge.last_block(), is_recent);
+        }
         self.attempts.shared.block_passed(height);
+        self.attempts.echoes = Echoes::after_block(self.now);
         self.attempts.wants_coin_check |= self.wallet.spent_in_mempool().next().is_some();
         self.attempts.wallet_changed();
         self.retry_claims();
@@ -131,6 +151,7 @@ impl Engine {
     }
 
     pub(crate) fn advance_attempts(&mut self, market: &Market) {
+        self.echo_skipped_claims(market);
         let gap = if self.attempts.is_outdated { MIN_PLAN_GAP } else { MAX_PLAN_GAP };
         if self.attempts.planned.is_none_or(|planned| self.now >= planned + gap) {
             self.make_plan(market);
@@ -138,8 +159,8 @@ impl Engine {
         self.start_mempool_watch();
         self.start_coin_check();
         self.start_withdrawal_search();
-        while self.attempts.sends < MAX_SENDS && self.start_send(market) {}
-        while self.attempts.surveys < MAX_SURVEYS && self.has_current_bids() && self.start_survey() {}
+        while self.start_send(market) {}
+        while self.has_current_bids() && self.start_survey() {}
     }
 
     fn has_current_bids(&self) -> bool {
@@ -153,9 +174,9 @@ impl Engine {
             self.pending.set(None, split.into_iter().collect());
         }
         let (wallet, peers, height) = (&self.wallet, &self.peers, self.tracker.height());
-        let coming_cost = self.cost_of_unread_closes(market.planning_rate());
+        let coming_costs = &self.cost_of_unread_closes(market.planning_rate());
         self.attempts.plan =
-            Planner { wallet, peers, market, coming_cost, height, now: self.now }.plan(&mut self.pending);
+            Planner { wallet, peers, market, coming_costs, height, now: self.now }.plan(&mut self.pending);
         (self.attempts.planned, self.attempts.is_outdated) = (Some(self.now), false);
     }
 
@@ -164,7 +185,7 @@ impl Engine {
         // Waiting for room for a whole batch saves calls to the node.
         let has_room = attempts.running + BATCH_CLAIMS <= MAX_ATTEMPTS && self.now >= attempts.paused_until;
         let has_room_for_penalties = attempts.running < 2 * MAX_ATTEMPTS;
-        let (mut batch, mut weight) = (Vec::new(), Weight::ZERO);
+        let (mut batch, mut weight) = (Vec::<Arc<Claim>>::new(), Weight::ZERO);
         while batch.len() < BATCH_CLAIMS
             && weight < BATCH_WEIGHT
             && let Some(key) = attempts.plan.queue.front()
@@ -175,7 +196,11 @@ impl Engine {
                 .get_mut(key)
                 .filter(|entry| entry.progress.is_ready(self.now) && entry.bid.is_some())
             {
-                if !(has_room || entry.claim.is_penalty && has_room_for_penalties) {
+                let is_penalty = entry.claim.is_penalty;
+                if !(has_room || is_penalty && has_room_for_penalties)
+                    || attempts.surveys.taken(is_penalty) >= MAX_SURVEYS
+                    || batch.first().is_some_and(|first| first.is_penalty != is_penalty)
+                {
                     break;
                 }
                 entry.progress.enter(State::Surveying);
@@ -188,13 +213,13 @@ impl Engine {
             return false;
         }
         attempts.running += batch.len();
-        attempts.surveys += 1;
+        attempts.surveys.take(batch[0].is_penalty);
         self.start(Work::Survey(batch));
         true
     }
 
     pub(crate) fn surveyed(&mut self, claims: Vec<Arc<Claim>>, found: Result<(Market, Survey), Error>) {
-        self.attempts.surveys -= 1;
+        self.attempts.surveys.free(claims[0].is_penalty);
         let refusal = Trouble::of(&found);
         let is_current = found.as_ref().is_ok_and(|(fresh, survey)| {
             // If fees have risen since the bids were set, what went out now would only have to be replaced.
@@ -217,10 +242,11 @@ impl Engine {
             };
             self.attempts.running -= usize::from(draft.is_none());
             if let Some(draft) = draft {
-                // The fee wallet belongs to no channel, and a round for any id shows that a majority is there.
-                let (id, cleared) =
-                    (claim.key.channel.unwrap_or_default(), Cleared { claim: claim.clone(), draft });
-                self.look(id, claim.is_commitment(), Purpose::Send(Box::new(cleared)));
+                // A round for any id shows that a majority is there. The fee wallet belongs to no channel, and no view
+                // can make a penalty wrong, while the cheater could keep its own channel's slow to come.
+                let id = claim.key.channel.filter(|_| !claim.is_penalty).unwrap_or_default();
+                let cleared = Cleared { claim: claim.clone(), draft };
+                self.look_to_send(id, claim.is_commitment(), cleared);
             }
         }
     }
@@ -303,8 +329,9 @@ impl Engine {
             entry.refusals = 0;
         }
         let mut draft = Draft::cheapest(entry, entry.bid?, sighting, market, self.tracker.height());
-        if entry.refusals > 0 && sighting.spends.is_empty() {
-            // Whatever outbid us has gone, or is out of sight. It may be there again when we send.
+        if entry.refusals > 0 && sighting.spends.is_empty() && !claim.is_penalty {
+            // Whatever outbid us has gone, or is out of sight. It may be there again when we send, which costs a
+            // penalty only time.
             draft.standing.conflicts = draft.bid.fee(claim, entry.coins.len()).max(Amount::ONE_SAT);
         }
         let is_pressing = !claim.stake.contested.is_empty()
@@ -312,8 +339,9 @@ impl Engine {
             || claim.deadline <= self.tracker.height() + 1
             || entry.missed >= PROMPT;
         let paid = draft.standing.paid;
-        let skipped =
-            entry.passed_over_at.filter(|(_, rate)| is_pressing && *rate > self.gauge.block_took(market));
+        let skipped = (entry.passed_over_at).filter(|(_, rate)| {
+            is_pressing && !entry.was_on_its_way && *rate > self.gauge.block_took(market)
+        });
         draft.was_skipped = skipped.is_some_and(|(fee, _)| paid == Some(fee));
         draft.was_skipped_and_dropped = skipped.is_some() && sighting.spends.is_empty();
         // The parts of a batch leave that to the one that replaces it.
@@ -328,8 +356,8 @@ impl Engine {
         };
         let is_worth_it =
             entry.missed <= most_misses || !claim.is_penalty && !claim.stake.contested.is_empty();
-        draft.standing.needs_announcing =
-            draft.was_skipped && is_whole && is_worth_it && !sighting.inputs.is_empty();
+        let is_due = draft.was_skipped && is_worth_it || paid.is_some() && paid == entry.to_echo;
+        draft.standing.needs_announcing = is_due && is_whole && !sighting.inputs.is_empty();
         // The coins of a transaction that is being split stay with one part, or the parts would conflict.
         let is_heir = claim.is_commitment()
             || sighting.inputs.first().is_some_and(|first| claim.outpoints.contains(first));
@@ -342,7 +370,10 @@ impl Engine {
             && entry.coins.iter().any(|held| held.outpoint == coin)
             && fee_at(took, weight) * 2 <= draft.bid.limit
         {
-            draft.standing.conflicts = draft.standing.conflicts.max(fee_at(took, weight));
+            // After a reorg, what was paid from the split's pieces hangs on it too.
+            let times = if entry.missed > SKIPS_BEFORE_OUTBIDDING_SPLIT { 2 } else { 1 };
+            let hidden = (fee_at(took, weight) * times).min(draft.bid.limit * 3 / 4);
+            draft.standing.conflicts = draft.standing.conflicts.max(hidden);
         }
         draft.standing.coins = paid.filter(|_| is_whole).map(|_| entry.coins.len());
         entry.was_evicted |= entry.paid.is_some() && paid.is_none();

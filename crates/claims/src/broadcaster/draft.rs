@@ -5,14 +5,16 @@ use std::sync::Arc;
 use bitcoin::{Amount, FeeRate, OutPoint};
 use signer::onchain::Payment;
 
+use crate::broadcaster::mempool_watch::Probe;
 use crate::broadcaster::orders::means;
 use crate::broadcaster::pending::Entry;
 use crate::broadcaster::shared::Latest;
 use crate::broadcaster::state::{State, Watch};
 use crate::broadcaster::survey::{Sighting, Standing};
-use crate::resolver::bidding::{Bid, Offer};
+use crate::resolver::bidding::Bid;
 use crate::resolver::claim::Claim;
 use crate::resolver::market::{HIGHEST_BELIEVED, Market, fee_at};
+use crate::resolver::offer::Offer;
 
 /// One way to get a claim mined.
 #[derive(Clone, Debug)]
@@ -87,12 +89,28 @@ impl Draft {
         Self { standing: Standing { paid: None, ..self.standing }, is_outbidding: true, ..self }
     }
 
+    pub fn first_output_as_surveyed(&self) -> Probe {
+        let outpoint = self.priced.outpoints[0];
+        let seen = self.watch.probes.iter().find(|probe| probe.outpoint == outpoint);
+        seen.copied().unwrap_or(Probe { outpoint, spender: None })
+    }
+
     pub fn copying(self, payment: Payment) -> Self {
         Self { copy: Some(payment), ..self }
     }
 
     pub fn offer(&self, market: &Market, coins: (usize, Amount), refusals: u32) -> Offer {
         self.bid.offer(&self.priced, &self.standing, market, coins, refusals)
+    }
+
+    /// Whether a raise is better made with the coins at hand, which can pay `means`. A further one has to be paid for
+    /// at the old rate, and that may pass the bid.
+    pub fn would_overshoot(&self, market: &Market, (coins, means): (usize, Amount), refusals: u32) -> bool {
+        let with_one_more = self.offer(market, (coins + 1, Amount::MAX_MONEY), refusals);
+        self.standing.coins == Some(coins)
+            && coins > 0
+            && matches!(with_one_more, Offer::Pay(fee) if fee > self.bid.fee(&self.priced, coins + 1))
+            && matches!(self.offer(market, (coins, means), refusals), Offer::Pay(_))
     }
 
     pub fn would_pay_with(&self, coins: usize, market: &Market, refusals: u32) -> bool {

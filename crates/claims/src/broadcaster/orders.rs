@@ -14,10 +14,10 @@ use crate::broadcaster::pending::Trouble;
 use crate::broadcaster::send::Order;
 use crate::broadcaster::state::State;
 use crate::engine::Engine;
-use crate::resolver::bidding::Offer;
 use crate::resolver::claim::Claim;
 use crate::resolver::market::Market;
-use crate::task::Work;
+use crate::resolver::offer::Offer;
+use crate::task::{MAX_SENDS, Work};
 
 /// A claim that has waited this long since its majority round needs a new one.
 const CLEARANCE: Duration = Duration::from_secs(1);
@@ -51,11 +51,17 @@ impl Engine {
     pub(crate) fn start_send(&mut self, market: &Market) -> bool {
         let urgency = |(cleared, _): &(Cleared, Time)| (!cleared.claim.is_penalty, cleared.claim.deadline);
         self.attempts.cleared.sort_by_key(urgency);
-        let mut waiting = std::mem::take(&mut self.attempts.cleared).into_iter();
+        let are_penalties = self.attempts.cleared.first().is_some_and(|(first, _)| first.claim.is_penalty);
+        if self.attempts.sends.taken(are_penalties) >= MAX_SENDS {
+            return false;
+        }
+        // A batch goes out only when all of it is signed, so a penalty shares none with other claims.
+        let is_alike = |(next, _): &(Cleared, Time)| next.claim.is_penalty == are_penalties;
+        let mut waiting = std::mem::take(&mut self.attempts.cleared).into_iter().peekable();
         let (mut orders, mut weight) = (Vec::new(), Weight::ZERO);
         while orders.len() < BATCH_CLAIMS
             && weight < BATCH_WEIGHT
-            && let Some((Cleared { claim, draft }, at)) = waiting.next()
+            && let Some((Cleared { claim, draft }, at)) = waiting.next_if(is_alike)
         {
             let order = if self.now < at + CLEARANCE {
                 self.make_order(&claim, draft, market)
@@ -69,9 +75,9 @@ impl Engine {
         }
         self.attempts.cleared = waiting.collect();
         if orders.is_empty() {
-            return false;
+            return !self.attempts.cleared.is_empty();
         }
-        self.attempts.sends += 1;
+        self.attempts.sends.take(are_penalties);
         self.start(Work::Send(orders));
         true
     }
@@ -101,10 +107,11 @@ impl Engine {
             entry.retry_later(self.now);
             return None;
         }
+        let surveyed = entry.is_stepping_in().then(|| draft.first_output_as_surveyed());
         if let Some(payment) = draft.copy.clone() {
             entry.coins.clone_from(&payment.coins);
             entry.progress.enter(State::Sending);
-            return Some(Order { claim: claim.clone(), draft, payment, new_coins: Vec::new() });
+            return Some(Order { claim: claim.clone(), draft, payment, new_coins: Vec::new(), surveyed });
         }
         let (funded, refusals) = (entry.funded, entry.refusals);
         let mut coins = entry.coins.clone();
@@ -117,6 +124,9 @@ impl Engine {
                 || fee > means(claim, &coins)
                 || funded && self.wants_spare_coin(&draft, fee, &coins, market, refusals))
         {
+            if draft.would_overshoot(market, (coins.len(), means(claim, &coins)), refusals) {
+                break;
+            }
             is_short = true;
             if !funded || coins.len() >= MAX_COINS {
                 break;
@@ -171,6 +181,7 @@ impl Engine {
                     draft,
                     payment: Payment { fee, coins },
                     new_coins,
+                    surveyed,
                 });
             }
             _ if is_short && funded => entry.retry_later(self.now),

@@ -6,13 +6,15 @@ use std::time::Duration;
 use bitcoin::OutPoint;
 use bitcoin::hashes::Hash;
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::{MAJORITY, REPLICAS, Time, replicas, turn};
 
 use crate::resolver::market::Quote;
 use crate::tracker::agreement::ChainView;
 
 const BEAT_EVERY: Duration = Duration::from_millis(100);
+/// With no claim pending there are no turns to take. One of these can still be lost without a silence.
+const IDLE_BEAT_EVERY: Duration = Duration::from_millis(250);
 /// Long enough that a busy machine is not taken for dead. Penalties do not wait for it.
 const SILENT_AFTER: Duration = Duration::from_millis(750);
 
@@ -64,7 +66,7 @@ pub(crate) struct Rotation([bool; REPLICAS]);
 
 impl Rotation {
     /// In the order in which they take turns at `subject`.
-    pub fn in_turn(self, subject: ChannelId) -> impl Iterator<Item = u8> {
+    pub fn in_turn(self, subject: ChannelName) -> impl Iterator<Item = u8> {
         let mut order = [None; REPLICAS];
         for replica in replicas().filter(|replica| self.0[usize::from(*replica)]) {
             order[usize::from(turn(subject, replica))] = Some(replica);
@@ -74,7 +76,7 @@ impl Rotation {
 
     /// A coin passes down an order of its own, as a channel does, so no failure strands it.
     pub fn user_of(self, coin: OutPoint) -> Option<u8> {
-        self.in_turn(ChannelId(fingerprint(coin))).next()
+        self.in_turn(ChannelName::of_first_node(fingerprint(coin))).next()
     }
 }
 
@@ -97,12 +99,13 @@ impl Peers {
     }
 
     /// Whether to send a heartbeat now. News does not wait. A yes is taken as done.
-    pub fn take_beat(&mut self, now: Time, has_news: bool) -> bool {
+    pub fn take_beat(&mut self, now: Time, has_news: bool, is_idle: bool) -> bool {
         if self.beat.is_some_and(|beat| now > beat + SILENT_AFTER) {
             // It was this process that slept, so it knows as little as one that has just started.
             self.started = now;
         }
-        let due = has_news || self.beat.is_none_or(|beat| now >= beat + BEAT_EVERY);
+        let gap = if is_idle { IDLE_BEAT_EVERY } else { BEAT_EVERY };
+        let due = has_news || self.beat.is_none_or(|beat| now >= beat + gap);
         if due {
             self.beat = Some(now);
         }
@@ -116,7 +119,8 @@ impl Peers {
 
     /// Until the others have had time to speak, every claim and coin would seem to be ours.
     pub fn is_settled(&self, now: Time) -> bool {
-        now >= self.started + 2 * BEAT_EVERY
+        let heard = self.peers.iter().filter(|peer| peer.heard >= Some(self.started)).count();
+        now >= self.started + BEAT_EVERY + if heard == REPLICAS - 1 { BEAT_EVERY } else { IDLE_BEAT_EVERY }
     }
 
     /// Returns whether the peer has come back from silence.

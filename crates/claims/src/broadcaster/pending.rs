@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::{Amount, FeeRate, OutPoint};
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::Time;
 use signer::onchain::FeeCoin;
 
@@ -54,6 +54,19 @@ pub(crate) struct Entry {
     pub(super) spends_nothing: bool,
     /// What it paid when the last block passed it over, in all and for its weight.
     pub(super) passed_over_at: Option<(Amount, FeeRate)>,
+    /// That block asked less than it paid, or than the batch did that it was then a part of.
+    paid_enough: bool,
+    /// A penalty that had been sent too shortly before that block to have reached its miner. Dividing it, as if it were
+    /// pinned, would replace what the next block is about to take.
+    pub(super) was_on_its_way: bool,
+    /// The rate at which it was passed over, or that of the batch that it was then a part of.
+    pub(super) missed_at: Option<FeeRate>,
+    /// The fee at which it is to be announced again, before the next block.
+    pub(super) to_echo: Option<Amount>,
+    /// When it was first due for that since the last block. It had been sent by then.
+    pub(super) first_echo: Option<Time>,
+    /// When another replica sent this penalty, if that was since the last block. This one may not have looked for it yet.
+    pub(super) heard_of_at: Option<Time>,
     /// It has lost its place in the mempool since the last block.
     pub(super) was_evicted: bool,
     /// No rival has taken that place, so it is about to be sent again.
@@ -64,7 +77,7 @@ pub(crate) struct Entry {
     pub(super) rival_price: Option<Amount>,
     /// Our anchor on a commitment of theirs whose mempool cluster had no room for a child, since the last block.
     pub(super) full_cluster: Option<OutPoint>,
-    /// Our child's cluster had no room for a further coin, since the last block.
+    /// The node has refused it with a further coin, since the last block.
     pub(super) cannot_grow: bool,
 }
 
@@ -103,6 +116,12 @@ impl Entry {
             ran_short: None,
             is_provisional: false,
             passed_over_at: None,
+            paid_enough: false,
+            was_on_its_way: false,
+            missed_at: None,
+            to_echo: None,
+            first_echo: None,
+            heard_of_at: None,
             was_evicted: false,
             is_coming_back: false,
             was_blocked: false,
@@ -143,17 +162,23 @@ impl Entry {
 
     /// Whether miners could have taken it since the last block, but for a rival.
     pub fn was_offered(&self) -> bool {
-        self.paid.is_some() || self.was_evicted
+        self.paid.is_some() || self.was_evicted || self.heard_of_at.is_some()
     }
 
     /// `asked` is the rate that got into it, if that is known.
-    pub fn block_passed(&mut self, asked: Option<FeeRate>) {
+    pub fn block_passed(&mut self, asked: Option<FeeRate>, was_just_sent: bool) {
+        // Not if a rival or an earlier miss had it sent again, or a peer could keep it new for ever.
+        self.was_on_its_way =
+            self.claim.is_penalty && was_just_sent && !self.was_evicted && !self.paid_enough;
         let paid = self.paid.filter(|_| self.missed > 0);
         self.passed_over_at = paid
             .map(|paid| (paid, (paid + self.claim.parent.fee) / self.claim.weight_with(self.coins.len())));
+        (self.missed_at, self.to_echo) = (self.passed_over_at.map(|(_, rate)| rate), None);
         let was_too_cheap = self.passed_over_at.is_some_and(|(_, rate)| Some(rate) <= asked);
+        self.paid_enough = self.passed_over_at.is_some() && !was_too_cheap;
         let has_sat_out = was_too_cheap && self.bid.is_some_and(|bid| !bid.heeds_block);
         self.sat_out = self.missed.min(self.sat_out + u32::from(has_sat_out));
+        self.heard_of_at = None;
         self.progress.wake();
         (self.was_evicted, self.full_cluster, self.cannot_grow) = (false, None, false);
     }
@@ -164,11 +189,21 @@ impl Entry {
         self.rival_price.or_else(usual)
     }
 
+    /// Whether its last bid needs the fee wallet, and it holds no coin.
+    pub fn lacks_coins(&self) -> bool {
+        self.coins.is_empty() && self.bid.is_some_and(|bid| self.fee_from_coins(bid).is_some())
+    }
+
     pub fn set_funded(&mut self, funded: bool) {
         if funded && !self.funded && !self.progress.is_rejected() {
             self.progress.wake();
         }
         self.funded = funded;
+    }
+
+    /// This replica is making its first attempt at another's claim on the outputs of a close.
+    pub fn is_stepping_in(&self) -> bool {
+        self.is_deputy && self.progress.is_under_way() && !self.claim.is_commitment()
     }
 
     /// A penalty that is this replica's to send, is not known to be out, and is not failing.
@@ -182,19 +217,19 @@ pub(crate) struct Pending {
     pub(super) entries: BTreeMap<Key, Entry>,
 }
 
-fn keys_of(channel: Option<ChannelId>) -> RangeInclusive<Key> {
+fn keys_of(channel: Option<ChannelName>) -> RangeInclusive<Key> {
     Key { channel, slot: Slot::Commitment }..=Key { channel, slot: Slot::Split }
 }
 
 impl Pending {
     /// Makes `claims` the channel's only ones. Returns whether anything changed.
-    pub fn set(&mut self, channel: Option<ChannelId>, claims: Vec<Claim>) -> bool {
+    pub fn set(&mut self, channel: Option<ChannelName>, claims: Vec<Claim>) -> bool {
         let mut old: BTreeMap<_, _> = self.entries.extract_if(keys_of(channel), |_, _| true).collect();
         // Regrouping outputs must not take their bid back to its start, or lower its end.
         let late = old.values().filter(|entry| entry.missed > 0);
         let climbs: BTreeMap<_, _> = late
             .flat_map(|entry| {
-                let climb = (entry.missed, promised_reach(&entry.claim));
+                let climb = (entry.missed, promised_reach(&entry.claim), entry.missed_at, entry.paid_enough);
                 entry.claim.outpoints.iter().map(move |outpoint| (*outpoint, climb))
             })
             .collect();
@@ -202,7 +237,8 @@ impl Pending {
         let mut changed = false;
         for mut claim in claims {
             let climb = claim.outpoints.iter().filter_map(|outpoint| climbs.get(outpoint)).max();
-            let (missed, reach) = climb.copied().unwrap_or((0, FeeRate::ZERO));
+            let (missed, reach, missed_at, paid_enough) =
+                climb.copied().unwrap_or((0, FeeRate::ZERO, None, false));
             let earlier = old.remove(&claim.key);
             let same = earlier.as_ref().filter(|entry| entry.claim.outpoints == claim.outpoints);
             if claim.is_penalty {
@@ -215,12 +251,23 @@ impl Pending {
                 Some(entry) if entry.claim.outpoints == claim.outpoints => {
                     changed = true;
                     let Entry { coins, sat_out, paid, passed_over_at, came_late, .. } = entry;
-                    Entry { coins, missed, sat_out, paid, passed_over_at, came_late, ..Entry::new(claim) }
+                    Entry {
+                        coins,
+                        missed,
+                        missed_at,
+                        sat_out,
+                        paid,
+                        passed_over_at,
+                        paid_enough,
+                        was_on_its_way: entry.was_on_its_way,
+                        came_late,
+                        ..Entry::new(claim)
+                    }
                 }
                 earlier => {
                     changed = true;
                     let coins = earlier.map_or(Vec::new(), |entry| entry.coins);
-                    let mut entry = Entry { coins, missed, ..Entry::new(claim) };
+                    let mut entry = Entry { coins, missed, missed_at, paid_enough, ..Entry::new(claim) };
                     // The many parts of a batch may be more than their sender has coins for.
                     entry.progress.is_disturbed = is_regrouped && entry.claim.takes_coins();
                     entry
@@ -232,7 +279,7 @@ impl Pending {
     }
 
     /// Returns whether anything changed.
-    pub fn mark_provisional(&mut self, id: ChannelId, is_provisional: impl Fn(&Claim) -> bool) -> bool {
+    pub fn mark_provisional(&mut self, id: ChannelName, is_provisional: impl Fn(&Claim) -> bool) -> bool {
         let mut changed = false;
         for entry in self.of_channel(id) {
             let now = is_provisional(&entry.claim);
@@ -254,7 +301,7 @@ impl Pending {
         self.entries.values().filter(|entry| !entry.spends_nothing && !entry.is_negligible()).count()
     }
 
-    pub(super) fn of_channel(&mut self, id: ChannelId) -> impl Iterator<Item = &mut Entry> {
+    pub(super) fn of_channel(&mut self, id: ChannelName) -> impl Iterator<Item = &mut Entry> {
         self.entries.range_mut(keys_of(Some(id))).map(|(_, entry)| entry)
     }
 

@@ -22,6 +22,8 @@ pub(crate) struct Order {
     /// The coins that are believed free, each with the idle transaction that spends it. If another replica has just
     /// used one, nothing is sent.
     pub(super) new_coins: Vec<Probe>,
+    /// For a deputy. If this no longer holds, the sender was only slow, and nothing is signed a second time.
+    pub(super) surveyed: Option<Probe>,
 }
 
 #[derive(Debug)]
@@ -29,8 +31,8 @@ pub(crate) enum Verdict {
     /// The probe holds for as long as the mempool keeps it.
     Accepted(Probe),
     CoinsTaken(Vec<OutPoint>),
-    /// Their commitment has left the mempool, so a child would pay for nothing.
-    ParentGone,
+    /// Their commitment has left the mempool, so a child would pay for nothing, or another replica has come first.
+    Outdated,
     /// The funding output of a commitment is neither in the mempool nor unspent on the chain, or is not the channel's.
     NoFunding,
     Rejected(Rejection),
@@ -38,8 +40,8 @@ pub(crate) enum Verdict {
 }
 
 impl Order {
-    pub fn is_penalty(&self) -> bool {
-        self.claim.is_penalty
+    pub fn claim(&self) -> &Claim {
+        &self.claim
     }
 
     /// Their commitment is never sent along with its child: it may be a revoked one.
@@ -56,7 +58,7 @@ impl Order {
     fn premises(&self) -> impl Iterator<Item = Probe> {
         let outpoint = self.claim.outpoints[0];
         let parent = self.draft.their_anchor.map(|anchor| Probe { outpoint, spender: Some(anchor.txid) });
-        self.new_coins.iter().copied().chain(parent)
+        self.new_coins.iter().copied().chain(parent).chain(self.surveyed)
     }
 
     fn lacks_funding(&self, package: &[Transaction], rejection: &Rejection) -> bool {
@@ -81,7 +83,7 @@ pub(crate) fn send(node: &dyn Node, signer: &Signer, orders: &[Order]) -> Result
         });
         let broken: Vec<_> = broken.map(|(probe, _)| probe.outpoint).collect();
         let verdict = if broken.contains(&order.claim.outpoints[0]) {
-            Verdict::ParentGone
+            Verdict::Outdated
         } else if !broken.is_empty() {
             Verdict::CoinsTaken(broken)
         } else {

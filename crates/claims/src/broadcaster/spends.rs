@@ -4,8 +4,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use bitcoin::{Amount, OutPoint};
-use channel::ChannelId;
+use bitcoin::{Amount, FeeRate, OutPoint};
+use channel::ChannelName;
 
 use crate::broadcaster::draft::Draft;
 use crate::broadcaster::shared::News;
@@ -34,9 +34,10 @@ impl Engine {
         };
         let mut is_news = false;
         let mut unopposed: BTreeSet<_> = claim.outpoints.iter().collect();
-        // Another replica's transaction may be about to replace what our node holds.
-        let is_outdated =
-            self.attempts.shared.latest(claim, &self.wallet).is_some_and(|sent| !sent.has_arrived);
+        // Another replica's transaction may be about to replace what our node holds, if it pays a higher rate.
+        let to_match = fee_at(sighting.standing.top_rate.unwrap_or(FeeRate::ZERO), claim.weight);
+        let latest = self.attempts.shared.latest(claim, &self.wallet);
+        let is_outdated = latest.is_some_and(|sent| !sent.has_arrived && sent.payment.fee >= to_match);
         for spend in &sighting.spends {
             if spend.is_ours {
                 let batch: BTreeSet<_> = spend
@@ -62,10 +63,11 @@ impl Engine {
         // A penalty has too few blocks to wait for better evidence.
         let is_whole =
             matches!(sighting.spends.as_slice(), [only] if only.inputs.starts_with(&claim.outpoints));
+        // One half has to replace the whole, which it cannot once that pays over a fifth of the outputs.
+        let is_last_call = entry.missed >= BLIND_MISSES || draft.bid.fee(claim, 1) > claim.stake.value() / 5;
         let may_be_pinned = (draft.was_skipped && is_whole || draft.was_skipped_and_dropped)
             && claim.outpoints.len() > 1
-            && (claim.is_penalty
-                || claim.is_for_htlcs() && (market.last_block.is_some() || entry.missed >= BLIND_MISSES));
+            && (claim.is_penalty || claim.is_for_htlcs() && (market.last_block.is_some() || is_last_call));
         let was_passed_over = may_be_pinned && case.spends.record_passed_over(claim.outpoints[0]);
         if is_news || was_passed_over {
             self.refresh(id);
@@ -80,7 +82,7 @@ impl Engine {
     }
 
     /// Records a transaction of ours that some replica's node has accepted.
-    pub(super) fn record_sent(&mut self, id: ChannelId, outpoints: Vec<OutPoint>, fee: Amount) {
+    pub(super) fn record_sent(&mut self, id: ChannelName, outpoints: Vec<OutPoint>, fee: Amount) {
         let Some(case) = self.channels.cases.get_mut(&id) else { return };
         let is_grouped_so = self.pending.of_channel(id).any(|entry| entry.claim.outpoints == outpoints);
         if case.spends.record_ours(outpoints, fee) && !is_grouped_so {
@@ -89,7 +91,7 @@ impl Engine {
     }
 
     /// Records another replica's word that blocks pass over the batch with these outputs.
-    pub(super) fn record_passed_over(&mut self, id: ChannelId, outpoints: Vec<OutPoint>) {
+    pub(super) fn record_passed_over(&mut self, id: ChannelName, outpoints: Vec<OutPoint>) {
         let Some(case) = self.channels.cases.get_mut(&id) else { return };
         if outpoints.first().is_some_and(|first| case.spends.record_passed_over(*first)) {
             self.refresh(id);
@@ -108,7 +110,7 @@ impl Engine {
         let parts: Vec<_> =
             self.pending.of_channel(id).filter(|part| spent.contains(&part.claim.outpoints[0])).collect();
         let richest = parts.iter().max_by_key(|part| part.claim.stake.value());
-        let is_outpriced = *fee <= fee_at(draft.bid.going_rate, *weight);
+        let is_outpriced = *fee <= fee_at(draft.bid.to_beat, *weight);
         parts.len() > 1
             && richest.is_some_and(|part| part.claim.key == claim.key && (part.missed > 0 || is_outpriced))
     }

@@ -50,6 +50,8 @@ pub(crate) struct Owed {
     pub since: Time,
     pub height: u32,
     pub bid: Bid,
+    /// When the first block since then was seen.
+    pub passed: Option<Time>,
 }
 
 pub(crate) struct Progress {

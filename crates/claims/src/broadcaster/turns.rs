@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::Time;
 
 use crate::broadcaster::peers::{Peers, Rotation};
@@ -12,7 +12,12 @@ use crate::resolver::bidding::Bid;
 
 /// How long each replica waits for an idle sender, before it looks for the transaction itself.
 const PENALTY_PATIENCE: Duration = Duration::from_millis(200);
-/// The same for a claim that is no penalty, and has not been evicted.
+/// Once a block has passed, a busy sender's deputies step in this far apart. All at once would only slow a shared node.
+const DEPUTY_PATIENCE: Duration = Duration::from_secs(1);
+/// A penalty that a sender's node has taken is left to the relay for this long, so that copies of it do not hold up
+/// those that nobody has sent yet. Any longer, and a node that relays nothing might cost a block.
+const HEAD_START: Duration = Duration::from_millis(500);
+/// How long each waits for an idle sender of a claim that is no penalty, and has not been evicted.
 pub(crate) const PATIENCE: Duration = Duration::from_millis(1500);
 
 pub(crate) struct Turns<'a> {
@@ -29,7 +34,7 @@ impl<'a> Turns<'a> {
 
     /// Whether to look at the mempool for this claim now. The replica whose coins are to pay goes first.
     pub fn is_due(&self, entry: &mut Entry, bid: Bid, payer: Option<u8>) -> bool {
-        let subject = entry.claim.key.channel.unwrap_or(ChannelId(0));
+        let subject = entry.claim.key.channel.unwrap_or(ChannelName::MIN);
         let others = self.senders.in_turn(subject).filter(|next| Some(*next) != payer);
         let mut order = payer.into_iter().chain(others).peekable();
         let first = order.peek().copied().unwrap_or(self.peers.me);
@@ -42,14 +47,24 @@ impl<'a> Turns<'a> {
             }
             entry.progress.wake();
         }
-        let Owed { since, height: since_height, .. } =
-            *entry.progress.owed.get_or_insert(Owed { since: self.now, height: self.height, bid });
-        let blocks_waited = self.height.saturating_sub(since_height);
+        let owed = entry.progress.owed.get_or_insert(Owed {
+            since: self.now,
+            height: self.height,
+            bid,
+            passed: None,
+        });
+        let (since, blocks_waited) = (owed.since, self.height.saturating_sub(owed.height));
+        let passed = (blocks_waited > 0).then(|| *owed.passed.get_or_insert(self.now));
         let is_our_turn = if place == 0 {
             true
+        } else if !entry.progress.is_disturbed
+            && entry.heard_of_at.is_some_and(|at| self.now < at + HEAD_START)
+        {
+            false
         } else if entry.claim.is_penalty {
             self.now >= since.max(self.peers.last_punishing(first)) + PENALTY_PATIENCE * place
-                || blocks_waited > 0
+                || blocks_waited >= place
+                || passed.is_some_and(|passed| self.now >= passed + DEPUTY_PATIENCE * (place - 1))
         } else if entry.progress.is_disturbed {
             // The sender's node may not have seen the rival.
             self.now >= since + PENALTY_PATIENCE * place

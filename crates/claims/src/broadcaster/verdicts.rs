@@ -12,7 +12,7 @@ use crate::resolver::wallet::CoinUse;
 
 impl Engine {
     pub(crate) fn sent(&mut self, orders: Vec<Order>, verdicts: Result<Vec<Verdict>, Error>) {
-        self.attempts.sends -= 1;
+        self.attempts.sends.free(orders[0].claim.is_penalty);
         self.attempts.running -= orders.len();
         let refusal = Trouble::of(&verdicts);
         let (mut verdicts, mut news) = (verdicts.into_iter().flatten(), Vec::new());
@@ -20,7 +20,12 @@ impl Engine {
             match verdicts.next() {
                 Some(Verdict::Accepted(probe)) => {
                     let sent = Sent::of(&order);
-                    self.attempts.shared.record(&sent, &self.wallet, self.tracker.height(), true);
+                    self.attempts.shared.record(
+                        &sent,
+                        &mut self.wallet,
+                        (self.tracker.height(), self.now),
+                        true,
+                    );
                     news.extend(order.draft.copy.is_none().then_some(sent));
                     let (claim, fee) = (order.claim.clone(), order.payment.fee);
                     self.accepted(order, probe);
@@ -35,7 +40,7 @@ impl Engine {
                     self.attempts.wants_coin_check = true;
                     self.fail(&order.claim, None);
                 }
-                Some(Verdict::ParentGone) => self.fail(&order.claim, None),
+                Some(Verdict::Outdated) => self.fail(&order.claim, None),
                 Some(Verdict::Unsignable(error)) => {
                     self.fail(&order.claim, Some(Trouble::Refused(error.to_string())));
                 }
@@ -59,12 +64,15 @@ impl Engine {
     }
 
     /// It is tried again at once only if the next transaction will differ.
-    fn rejected(&mut self, Order { claim, draft, payment, new_coins }: Order, rejection: &Rejection) {
+    fn rejected(&mut self, Order { claim, draft, payment, new_coins, .. }: Order, rejection: &Rejection) {
         self.attempts.shared.forget(&claim);
         let Some(entry) = self.pending.current(&claim) else { return };
         entry.spends_nothing = false;
+        let has_grown = (1..payment.coins.len()).contains(&new_coins.len());
+        // If the peer's child pays for the parent, a node rates ours alone, and a further coin dilutes that rate.
+        let is_diluted = has_grown && draft.standing.coins.is_some();
         match rejection.kind() {
-            RejectionKind::ReplacementUnderpaid => {
+            RejectionKind::ReplacementUnderpaid if !is_diluted => {
                 (entry.refusals, entry.refused_fee) = (entry.refusals + 1, payment.fee);
                 entry.retry_later(self.now);
             }
@@ -72,7 +80,7 @@ impl Engine {
                 entry.full_cluster = draft.their_anchor;
                 entry.retry_later(self.now);
             }
-            RejectionKind::ClusterTooLarge if (1..payment.coins.len()).contains(&new_coins.len()) => {
+            RejectionKind::ClusterTooLarge | RejectionKind::ReplacementUnderpaid if has_grown => {
                 entry.cannot_grow = true;
                 entry.retry_later(self.now);
             }

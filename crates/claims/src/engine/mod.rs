@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::ScriptBuf;
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::{Channel, Notice, Time};
 use signer::Signer;
 
@@ -19,7 +19,7 @@ use crate::broadcaster::shared::News;
 use crate::chronicle::{Chronicle, Milestone};
 use crate::resolver::case::Vetting;
 use crate::resolver::forecast::Forecast;
-use crate::resolver::market::{Gauge, Market};
+use crate::resolver::market::{Gauge, Market, Quote};
 use crate::resolver::wallet::Wallet;
 use crate::task::{Finding, Work};
 use crate::tracker::Tracker;
@@ -60,17 +60,19 @@ pub struct Effects {
     pub commands: Vec<Command>,
     pub tasks: Vec<Task>,
     /// For the log.
-    pub milestones: Vec<(ChannelId, Milestone)>,
+    pub milestones: Vec<(ChannelName, Milestone)>,
 }
 
 pub(crate) struct Look {
-    id: ChannelId,
+    id: ChannelName,
     began: Time,
     /// What its view will show about the channel's close. Nothing, if it began before that was seen.
     pub vetting: Vetting,
     /// The saved updates that the replica had written by then. They are flushed before a view comes.
     pub stored: u64,
     purpose: Purpose,
+    /// The penalties that came after it had begun.
+    next: Vec<Cleared>,
 }
 
 pub(crate) enum Purpose {
@@ -79,7 +81,7 @@ pub(crate) enum Purpose {
     },
     /// Only to learn whether three trusted replicas answer.
     Probe,
-    Send(Box<Cleared>),
+    Send(Vec<Cleared>),
 }
 
 impl Engine {
@@ -138,10 +140,15 @@ impl Engine {
             }
             Notice::ClusterBehind(is_behind) => {
                 self.is_cluster_behind = is_behind;
-                let frozen =
-                    self.channels.index.records_from(ChannelId(0)).filter(|record| record.frozen().is_some());
+                let frozen = self
+                    .channels
+                    .index
+                    .records_from(ChannelName::MIN)
+                    .filter(|record| record.frozen().is_some());
                 Vec::from_iter(frozen.map(|record| record.id)).into_iter().for_each(|id| self.refresh(id));
             }
+            Notice::AwaitsReceipts(awaits_receipts) => self.set_awaits_receipts(awaits_receipts),
+            Notice::ReceiptsHeld(node) => self.receipts_held(node),
             Notice::LateHtlcs { id, htlcs } => self.set_late_htlcs(id, htlcs),
             Notice::Saving(is_saving) => self.set_saving(is_saving),
             Notice::Gossip { from, bytes } => {
@@ -169,7 +176,7 @@ impl Engine {
             Finding::FoundLeaving(coins) => self.found_leaving(coins),
             Finding::Checked(checkup) => self.checked(checkup),
             Finding::LookedUp { era, tip, batch, answers } => self.looked_up(era, tip, batch, answers),
-            Finding::Identified(closures) => self.identified(closures),
+            Finding::Identified { are_suspects, closures } => self.identified(are_suspects, closures),
             Finding::Surveyed(claims, standings) => self.surveyed(claims, standings),
             Finding::Probed(changes) => self.mempool_probed(changes),
             Finding::SpendersRead(readings) => self.spenders_read(readings),
@@ -177,22 +184,30 @@ impl Engine {
         }
     }
 
-    /// To be called after each batch of events, and at least every 20 ms.
+    /// No channel is closing, and nothing is waiting to be sent.
+    pub fn is_idle(&self) -> bool {
+        self.pending.is_empty() && self.looks.is_empty() && self.channels.cases.is_empty()
+    }
+
+    /// To be called after each batch of events, and at least every 20 ms, or every 50 while it [is idle](Self::is_idle).
     pub fn tick(&mut self, now: Time) {
         self.now = now;
         let has_news = self.gauge.read_node(self.tracker.market(now));
         let (chain, chain_changed) = self.tracker.take_view(now);
-        if self.peers.take_beat(now, has_news || chain_changed) {
+        if self.peers.take_beat(now, has_news || chain_changed, self.is_idle()) {
             let sending = self.attempts.take_sending();
             self.command(Command::Beat(Heartbeat {
                 height: self.tracker.height(),
                 able: self.tracker.takes_turns(now),
                 has_wallet: self.wallet.is_ready(),
-                quote: self.tracker.market(now).map(|_| self.gauge.quote).unwrap_or_default(),
+                // Also while it reads the market afresh, or a wild node would for that moment have the only voice.
+                quote: if self.tracker.is_reachable(now) { self.gauge.quote } else { Quote::default() },
                 sending,
                 punishing: self.attempts.plan().is_punishing,
                 chain,
             }));
+        } else if self.is_idle() {
+            self.command(Command::Pulse);
         }
         let woke = self.peers.awake_since();
         while let Some(late) = self.looks.first_entry().filter(|look| woke >= look.get().began + LOOK_KEEPS) {
@@ -230,10 +245,10 @@ impl Engine {
     }
 
     pub(crate) fn start(&mut self, work: Work) {
-        self.effects.tasks.push(Task(work));
+        self.effects.tasks.push(Task::new(work, self.tracker.height(), self.attempts.plan().blocks_queued));
     }
 
-    pub(crate) fn look(&mut self, id: ChannelId, trusted_only: bool, purpose: Purpose) {
+    pub(crate) fn look(&mut self, id: ChannelName, trusted_only: bool, purpose: Purpose) {
         let token = self.next_token;
         self.next_token += 1;
         let vetting = match (self.channels.cases.contains_key(&id), trusted_only) {
@@ -242,18 +257,38 @@ impl Engine {
             (true, true) => Vetting::TrustedMajority,
         };
         let stored = self.channels.index.stored(id);
-        self.looks.insert(token, Look { id, began: self.now, vetting, stored, purpose });
+        self.looks.insert(token, Look { id, began: self.now, vetting, stored, purpose, next: Vec::new() });
         self.command(Command::Look { id, trusted_only, token });
+    }
+
+    /// Has a majority round clear a claim. The round must begin after whatever called for the claim, so penalties that
+    /// find one under way share the next.
+    pub(crate) fn look_to_send(&mut self, id: ChannelName, trusted_only: bool, cleared: Cleared) {
+        let is_for_penalties =
+            |look: &Look| matches!(&look.purpose, Purpose::Send(all) if all[0].is_penalty());
+        let shared = self.looks.iter_mut().find(|(_, look)| cleared.is_penalty() && is_for_penalties(look));
+        let Some((&token, look)) = shared else {
+            return self.look(id, trusted_only, Purpose::Send(vec![cleared]));
+        };
+        let is_asked_for =
+            |command: &Command| matches!(command, Command::Look { token: its, .. } if *its == token);
+        match &mut look.purpose {
+            Purpose::Send(all) if self.effects.commands.iter().any(is_asked_for) => all.push(cleared),
+            _ => look.next.push(cleared),
+        }
     }
 
     fn looked(&mut self, look: Look, view: Option<Arc<Channel>>) {
         if let Some(view) = &view {
             self.take_view(&look, view);
         }
+        if !look.next.is_empty() {
+            self.look(look.id, false, Purpose::Send(look.next));
+        }
         match look.purpose {
             Purpose::Review { trusted_only } => self.reviewed(look.id, view.as_deref(), trusted_only),
             Purpose::Probe => self.probed(view.is_some()),
-            Purpose::Send(cleared) => self.cleared(*cleared, view.is_some()),
+            Purpose::Send(all) => all.into_iter().for_each(|cleared| self.cleared(cleared, view.is_some())),
         }
     }
 }

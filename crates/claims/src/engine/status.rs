@@ -1,9 +1,12 @@
 //! Telling the operator how the chain, the fee wallet and the claims stand.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bitcoin::Amount;
 use quorum::{ChainStatus, Event, Time};
+
+use channel::NodeId;
 
 use super::Engine;
 use crate::Command;
@@ -16,7 +19,7 @@ const NEAR_DEADLINE: u32 = 2;
 pub(super) struct Reporter {
     last: ChainStatus,
     at: Option<Time>,
-    unfunded: u64,
+    unfunded: BTreeMap<NodeId, u64>,
     raised: Vec<Alarm>,
 }
 
@@ -32,7 +35,7 @@ impl Engine {
         }
         self.reporter.at = Some(self.now);
         let unfunded = self.unfunded();
-        if std::mem::replace(&mut self.reporter.unfunded, unfunded) != unfunded {
+        if std::mem::replace(&mut self.reporter.unfunded, unfunded.clone()) != unfunded {
             self.command(Command::SetUnfunded(unfunded));
         }
 

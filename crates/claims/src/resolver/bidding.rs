@@ -3,7 +3,6 @@
 
 use bitcoin::{Amount, FeeRate, Weight};
 
-use crate::broadcaster::survey::Standing;
 use crate::resolver::budget::{just_above, less};
 use crate::resolver::claim::{Claim, Slot};
 use crate::resolver::market::{HIGHEST_BELIEVED, Market, fee_at};
@@ -23,8 +22,11 @@ const PREMIUM_PER_BLOCK_LATE: u64 = 10;
 const MAX_BLOCKS_LATE: u64 = 50;
 /// Reached when our own claims need every block that is left: then a rise in fees must not cost a block.
 const BACKLOG_PREMIUM: u64 = 300;
-/// The same once a block has proved the estimate wrong. Blocks full of our claims will not show a further rise.
-const UNWARNED_BACKLOG_PREMIUM: u64 = 600;
+/// Once a block has proved the estimate wrong, only blocks tell the rate, and those that are full of our claims do not.
+/// The first of those brings the premium to this, in one step, since a busy machine cannot raise a backlog every block.
+const UNREAD_BACKLOG_PREMIUM: u64 = 500;
+/// What a claim's last block gets.
+const UNWARNED_PREMIUM: u64 = 600;
 /// A penalty is small beside what it takes and has three blocks, so it insures against fees doubling in one.
 const PENALTY_PREMIUM: u64 = 1000;
 /// A wallet with nothing to spare still pays this many thousandths of each premium, which keeps the order.
@@ -45,9 +47,6 @@ const BLIND_PENALTY_REACH: (FeeRate, u64) = (FeeRate::from_sat_per_vb_u32(1_000)
 const STEP: f64 = 2.0;
 /// The same where blocks tell nothing. Two steps take a penalty from the floor to its reach, for its third block.
 const BLIND_STEP: f64 = 24.0;
-
-/// Far past any budget, and far from overflow.
-const MAX_REFUSALS: u32 = 40;
 
 /// How pressed a claim is.
 #[derive(Clone, Copy, Debug)]
@@ -78,6 +77,15 @@ pub(crate) struct Allowance {
     pub at_risk: Amount,
 }
 
+/// What our less urgent claims offer miners.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Competition {
+    /// The highest opening rate among them.
+    pub highest: FeeRate,
+    /// The rate at which they fill the blocks that this claim has left, or zero if they leave it room.
+    pub backlog: FeeRate,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Bid {
     pub rate: FeeRate,
@@ -85,6 +93,8 @@ pub(crate) struct Bid {
     pub opening_rate: FeeRate,
     /// The market's rate that both rest on.
     pub going_rate: FeeRate,
+    /// What it has to beat to be mined: that, or the rate of our own backlog if it can afford to.
+    pub to_beat: FeeRate,
     /// The most that the claim may pay now, on top of what a parent does.
     pub limit: Amount,
     /// The part of that which it may pay to replace a transaction of the peer's.
@@ -95,16 +105,8 @@ pub(crate) struct Bid {
     pub heeds_block: bool,
     /// There is time and room, so a commitment that beats the going rate needs no child.
     pub relaxed: bool,
-}
-
-/// What to do about a claim, given what is in the mempool.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Offer {
-    /// What is there pays enough, or as much as it may.
-    Leave,
-    Pay(Amount),
-    /// No fee within the limit gets it into the mempool.
-    Unaffordable,
+    /// The next block is the last in time.
+    is_last_chance: bool,
 }
 
 pub(super) fn scaled(rate: FeeRate, thousandths: u64) -> FeeRate {
@@ -124,21 +126,24 @@ impl Urgency {
         self.blocks_left <= 1 || self.slack.is_some_and(|slack| slack <= 1)
     }
 
-    fn premium(&self, claim: &Claim, follows_block: bool) -> u64 {
+    fn premium(&self, claim: &Claim, market: &Market, follows_block: bool) -> u64 {
         let left = self.blocks_left.max(0).unsigned_abs();
         let late = self.blocks_left.min(0).unsigned_abs().min(MAX_BLOCKS_LATE);
         if claim.is_penalty {
             return PENALTY_PREMIUM + PREMIUM_PER_BLOCK_LATE * late;
         }
-        let most = if follows_block { UNWARNED_BACKLOG_PREMIUM } else { BACKLOG_PREMIUM };
+        let most = match (follows_block, left) {
+            (true, 0 | 1) => UNWARNED_PREMIUM,
+            (true, _) if market.unread_blocks > 0 => UNREAD_BACKLOG_PREMIUM,
+            _ => BACKLOG_PREMIUM,
+        };
         // The tail of a backlog fits in one block, and must not lose its insurance just when it has none to spare.
         let slack = self.slack.or((follows_block && left <= 1).then_some(0));
         let backlog = slack.map_or(0, |slack| most / (slack.max(0).unsigned_abs() + 1));
         BASE_PREMIUM + DEADLINE_PREMIUM / (left + 1) + PREMIUM_PER_BLOCK_LATE * late + backlog
     }
 
-    fn opening_rate(&self, claim: &Claim, going_rate: FeeRate, follows_block: bool) -> FeeRate {
-        let premium = self.premium(claim, follows_block);
+    fn opening_rate(&self, claim: &Claim, going_rate: FeeRate, premium: u64) -> FeeRate {
         let in_full = scaled(going_rate, 1000 + premium);
         if !claim.takes_coins() {
             return in_full;
@@ -191,6 +196,21 @@ pub(crate) fn promised_reach(claim: &Claim) -> FeeRate {
     (claim.stake.value() / 1000 * thousandths / claim.usual_weight()).min(most).max(claim.inherited_reach)
 }
 
+/// The limit with which a claim can get ahead of our own backlog, if that leaves it worth sending.
+fn limit_against(
+    backlog: FeeRate,
+    going_rate: FeeRate,
+    claim: &Claim,
+    market: &Market,
+    height: u32,
+) -> Option<Amount> {
+    // A backlog takes a penalty past 90% of its outputs only within the usual premium, less room for rounding.
+    let most = if claim.is_penalty { scaled(going_rate, 900 + PENALTY_PREMIUM) } else { backlog };
+    let limit = claim.limit(height, backlog, backlog.min(most));
+    let is_affordable = limit + claim.parent.fee > fee_at(backlog, claim.usual_weight());
+    (is_affordable && believed(backlog, claim, market, height, backlog) == backlog).then_some(limit)
+}
+
 /// The most that a claim pays to replace a transaction of the peer's.
 fn rival_limit(claim: &Claim, urgency: &Urgency, opening_rate: FeeRate, going_rate: FeeRate) -> Amount {
     let stake = &claim.stake;
@@ -212,26 +232,32 @@ fn rival_limit(claim: &Claim, urgency: &Urgency, opening_rate: FeeRate, going_ra
 }
 
 impl Bid {
-    /// A penalty that can pay the going rate stays a tenth above `others`, the highest opening rate of our other claims.
+    /// A penalty that can pay the going rate stays a tenth above our other claims, and any claim just above a backlog.
     pub fn new(
         claim: &Claim,
         market: &Market,
         urgency: Urgency,
         allowance: Option<Allowance>,
-        others: FeeRate,
+        competition: Competition,
     ) -> Self {
         let Urgency { height, blocks_left, slack, missed, .. } = urgency;
         let price = Price::of(claim, market, &urgency);
         let Price { going_rate, next_block, heeds_block, is_priced_out, .. } = price;
         let follows_block = market.is_corrected() && heeds_block;
-        let above = if claim.is_penalty && !is_priced_out { scaled(others, 1100) } else { FeeRate::ZERO };
-        let opening_rate = believed(
-            urgency.opening_rate(claim, going_rate, follows_block).max(above),
-            claim,
-            market,
-            height,
-            going_rate,
-        );
+        let backlog_limit = Some(competition.backlog)
+            .filter(|backlog| *backlog > going_rate && !is_priced_out)
+            .and_then(|backlog| limit_against(backlog, going_rate, claim, market, height));
+        let to_beat = if backlog_limit.is_some() { competition.backlog } else { going_rate };
+        let above = match (claim.is_penalty && !is_priced_out, backlog_limit) {
+            (true, _) => scaled(competition.highest.max(to_beat), 1100),
+            (false, Some(_)) => scaled(to_beat, 1000 + BASE_PREMIUM),
+            (false, None) => FeeRate::ZERO,
+        };
+        let usual = urgency.opening_rate(claim, going_rate, urgency.premium(claim, market, follows_block));
+        let opening_rate = believed(usual.max(above), claim, market, height, going_rate);
+        let at_risk = allowance
+            .map_or(claim.stake.at_risk(height, going_rate), |allowance| allowance.at_risk)
+            / Weight::from_wu(4 * claim.usual_weight().to_vbytes_ceil());
         // A miss that the block's own rate explains is mended by following that rate.
         let unexplained = if follows_block { missed.saturating_sub(urgency.sat_out + 1) } else { missed };
         let rate = if urgency.has_one_chance {
@@ -239,9 +265,6 @@ impl Bid {
         } else if unexplained == 0 {
             opening_rate
         } else {
-            let at_risk = allowance
-                .map_or(claim.stake.at_risk(height, going_rate), |allowance| allowance.at_risk)
-                / Weight::from_wu(4 * claim.usual_weight().to_vbytes_ceil());
             let top = reach(claim, market, next_block).min(HIGHEST_BELIEVED).max(at_risk);
             Urgency { missed: unexplained, ..urgency }.climb(
                 claim,
@@ -250,22 +273,29 @@ impl Bid {
                 market.last_block.is_none(),
             )
         };
+        // With nothing to go by, a climb from the floor takes blocks that money at risk does not have.
+        let rate = if market.is_unguided() { rate.max(at_risk.min(UNGUIDED_REACH)) } else { rate };
+        let alone = price.limit(claim, market, &urgency, opening_rate).max(backlog_limit.unwrap_or_default());
+        // What it borrows beyond its own outputs it cannot pay, and must not count as held back.
+        let means = if claim.takes_coins() { Amount::MAX_MONEY } else { claim.own_means };
         Self {
             rate,
             opening_rate,
             going_rate,
-            limit: allowance
-                .map_or(price.limit(claim, market, &urgency, opening_rate), |allowance| allowance.limit),
+            to_beat,
+            limit: allowance.map_or(alone, |allowance| allowance.limit.min(means)),
             rival_limit: rival_limit(claim, &urgency, opening_rate, going_rate),
             is_priced_out: is_priced_out && (claim.has_anchor || !claim.is_commitment()),
             heeds_block,
             relaxed: slack.is_none() && blocks_left > 0 && missed == 0 && !claim.is_penalty,
+            is_last_chance: blocks_left == 1,
         }
     }
 
     /// The rate once the claim's limit has capped it.
     pub fn capped_rate(&self, claim: &Claim) -> FeeRate {
-        self.rate.min((self.limit + claim.parent.fee) / claim.usual_weight())
+        let weight = claim.usual_weight();
+        self.rate.min((self.most(claim, weight) + claim.parent.fee) / weight)
     }
 
     /// Whether the claim has to draw on the fee wallet.
@@ -286,15 +316,25 @@ impl Bid {
         (claim.is_commitment() && !claim.stake.contested.is_empty() && fee <= self.limit).then_some(fee)
     }
 
+    /// Part of the limit is kept for replacements, which are the only way to announce a claim again. A twentieth is
+    /// enough for money at risk, and a revoked HTLC can spare enough to outlast a pin.
+    pub(super) fn held_back(&self, claim: &Claim) -> Amount {
+        self.limit / if claim.is_penalty && claim.stake.contested.is_empty() { 3 } else { 20 }
+    }
+
+    /// The most that it bids at this weight. Nothing that it needs to get into a block is held back, and in its last
+    /// block in time little of its premium is.
+    fn most(&self, claim: &Claim, weight: Weight) -> Amount {
+        let to_confirm = less(just_above(self.to_beat, weight), claim.parent.fee);
+        let needed = if self.is_priced_out { Amount::ZERO } else { to_confirm.min(self.limit) };
+        let most = (self.limit - self.held_back(claim)).max(needed);
+        let opening = less(fee_at(self.opening_rate, weight), claim.parent.fee);
+        if self.is_last_chance { most.max(opening.min(self.limit - self.limit / 20)) } else { most }
+    }
+
     /// The fee that reaches this bid, not counting a parent's.
     pub fn fee(&self, claim: &Claim, coins: usize) -> Amount {
         let weight = claim.weight_with(coins);
-        // Part of the limit is held back for replacements, which are the only way to announce it again. With money at
-        // risk that is enough for its last few blocks, and a revoked HTLC can spare enough for all of its announcements.
-        let held_back =
-            self.limit / if claim.is_penalty && claim.stake.contested.is_empty() { 3 } else { 20 };
-        let to_confirm = less(just_above(self.going_rate, weight), claim.parent.fee);
-        let needed = if self.is_priced_out { Amount::ZERO } else { to_confirm.min(self.limit) };
         // What is at risk sets the rate for one coin. It does not grow with the further coins that it takes to pay it.
         let usual = claim.weight_with(coins.min(1));
         let for_coins = self.rate.min(scaled(self.going_rate, 1000 * REACH).max(self.opening_rate));
@@ -303,82 +343,7 @@ impl Bid {
         } else {
             fee_at(self.rate, usual) + fee_at(for_coins, weight - usual)
         };
-        let most = (self.limit - held_back).max(needed);
         let fee = whole.checked_sub(claim.parent.fee).max(self.place_in_cluster(claim));
-        fee.unwrap_or(Amount::ZERO).min(most)
-    }
-
-    /// Whether anything would be sent, given so many coins of any size.
-    pub fn would_pay(
-        &self,
-        claim: &Claim,
-        standing: &Standing,
-        market: &Market,
-        coins: usize,
-        refusals: u32,
-    ) -> bool {
-        let limit = if coins == 0 { claim.own_means } else { Amount::MAX_MONEY };
-        matches!(self.offer(claim, standing, market, (coins, limit), refusals), Offer::Pay(_))
-    }
-
-    /// `limit` is what the claim and the coins at hand can pay. Each earlier `refusal` adds a quarter to what a
-    /// replacement pays, since a node may ask for more than the fees it loses.
-    pub fn offer(
-        &self,
-        claim: &Claim,
-        standing: &Standing,
-        market: &Market,
-        (coins, limit): (usize, Amount),
-        refusals: u32,
-    ) -> Offer {
-        // The going rate may have taken a small HTLC's whole budget. What is left of it is still better than nothing.
-        let is_last_resort = standing.needs_announcing
-            && claim.is_for_htlcs()
-            && !claim.takes_coins()
-            && standing.conflicts <= fee_at(self.going_rate, claim.weight) * 2;
-        // A further coin would have to be paid for at the whole rate, so those at hand keep room to announce it again.
-        let to_confirm = less(just_above(self.going_rate, claim.weight_with(coins)), claim.parent.fee);
-        let keeps_room = coins > 0 && !claim.stake.contested.is_empty();
-        let usable = if keeps_room { (limit - limit / 20).max(to_confirm) } else { limit };
-        // A commitment that miners never hear of again loses all of its HTLCs. A tenth of them lasts until they expire.
-        let to_announce = if standing.needs_announcing && claim.is_commitment() {
-            claim.stake.contested_value() / 10
-        } else {
-            Amount::ZERO
-        };
-        let limit = if is_last_resort { limit } else { limit.min(self.limit + to_announce) };
-        let weight = claim.weight_with(coins);
-        let wanted = self.fee(claim, coins).min(limit).min(usable);
-        // A commitment with no coins goes out alone.
-        let relayed = if claim.is_commitment() && coins == 0 { claim.parent.weight } else { weight };
-        let mut least = fee_at(market.floor, relayed).checked_sub(claim.parent.fee).unwrap_or(Amount::ZERO);
-        if standing.conflicts > Amount::ZERO {
-            let mut replacing = standing.conflicts + fee_at(market.increment, weight);
-            // The rate has to rise too, and the new signatures may be a byte longer.
-            if standing.needs_announcing {
-                replacing = replacing.max(standing.conflicts + standing.conflicts / 100);
-            }
-            // Each further coin has to be paid for at the old rate, or that would fall.
-            if let Some(fewer) = standing.coins.filter(|had| (1..coins).contains(had)) {
-                let (package, old_weight) = (standing.conflicts + claim.parent.fee, claim.weight_with(fewer));
-                let at_old_rate = less(package * weight.to_wu() / old_weight.to_wu(), claim.parent.fee);
-                replacing = replacing.max(at_old_rate + at_old_rate / 100);
-            }
-            // A large transaction can pay more than a small one in all, and still be worse for a miner.
-            if let Some(rate) = standing.top_rate.filter(|_| standing.paid.is_none()) {
-                replacing = replacing.max(fee_at(rate, weight));
-            }
-            least = least.max((0..refusals.min(MAX_REFUSALS)).fold(replacing, |fee, _| fee + fee / 4));
-        }
-        if let Some(paid) = standing.paid {
-            let competes = paid + claim.parent.fee > fee_at(self.going_rate, weight);
-            let is_enough = paid >= wanted || (least > wanted && competes);
-            if least > limit || is_enough && !standing.needs_announcing {
-                return Offer::Leave;
-            }
-        }
-        let lacks_coins = limit == Amount::ZERO && !claim.is_commitment();
-        let is_too_dear = least > limit || standing.has_rival && least > self.rival_limit;
-        if is_too_dear || lacks_coins { Offer::Unaffordable } else { Offer::Pay(wanted.max(least)) }
+        fee.unwrap_or(Amount::ZERO).min(self.most(claim, weight))
     }
 }

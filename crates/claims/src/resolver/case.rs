@@ -1,6 +1,6 @@
 //! A channel whose funding output is spent: what is left to claim, and when.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use bitcoin::{Amount, FeeRate, OutPoint, Script};
@@ -90,10 +90,12 @@ pub(crate) struct Circumstances<'a> {
     pub height: u32,
     pub sweep_script: &'a Script,
     /// Preimages that any channel has shown on the chain.
-    pub preimages: &'a BTreeMap<PaymentHash, Preimage>,
+    pub preimages: &'a HashMap<PaymentHash, Preimage>,
     /// `None` until the node has first answered.
     pub market: Option<Market>,
     pub fees_paid: FeesPaid,
+    /// The record of the channel's other end, if that is ours too.
+    pub other_end: Option<&'a Channel>,
 }
 
 impl Case {
@@ -165,6 +167,9 @@ impl Case {
             circumstances,
             basis,
             facts: circumstances.record.preimages().map(|preimage| (preimage.hash(), preimage)).collect(),
+            known_to_other_end: (circumstances.other_end.into_iter().flat_map(Channel::preimages))
+                .map(|preimage| preimage.hash())
+                .collect(),
             claimable: Vec::new(),
             waiting_htlcs: Amount::ZERO,
             buried_at: self.spend.height + BURIED,
@@ -181,6 +186,7 @@ struct Assessor<'a> {
     circumstances: &'a Circumstances<'a>,
     basis: Basis,
     facts: BTreeMap<PaymentHash, Preimage>,
+    known_to_other_end: BTreeSet<PaymentHash>,
     claimable: Vec<Claimable>,
     /// The HTLCs that we offered and that have yet to expire.
     waiting_htlcs: Amount,
@@ -196,7 +202,7 @@ impl<'a> Assessor<'a> {
             Role::ToRemote => {
                 let Some(Fate::Unspent) = self.watch(outpoint) else { return };
                 let (path, allowed) =
-                    if self.is_revoked() { (Path::RevokedHtlc, PENALTY) } else { (Path::Balance, LEISURELY) };
+                    if self.is_revoked() { (Path::Locked, PENALTY) } else { (Path::Balance, LEISURELY) };
                 let swept = Swept { outpoint, value: output.value, lock: Lock::ToRemote };
                 self.add((path, output.vout), swept, confirmed + allowed, None);
             }
@@ -256,10 +262,13 @@ impl<'a> Assessor<'a> {
         let swept = |preimage| Swept { outpoint, value, lock: Lock::Htlc(htlc, preimage) };
         if self.is_revoked() {
             // It is never at risk. The cheater can only move it, whole, to an output that has the delay to run.
-            return self.add((Path::RevokedHtlc, outpoint.vout), swept(None), confirmed + PENALTY, None);
+            let is_locked =
+                htlc.direction == Direction::Received && expiry > self.circumstances.height + PENALTY;
+            let path = if is_locked { Path::Locked } else { Path::RevokedHtlc };
+            return self.add((path, outpoint.vout), swept(None), confirmed + PENALTY, None);
         }
-        let hash = &htlc.payment_hash;
-        match (htlc.direction, self.facts.get(hash).or(self.circumstances.preimages.get(hash)).copied()) {
+        let preimage_of = |hash| self.facts.get(&hash).or(self.circumstances.preimages.get(&hash)).copied();
+        match (htlc.direction, htlc.payment_hash.whole().and_then(preimage_of)) {
             (Direction::Received, Some(preimage)) => {
                 let due = expiry.saturating_sub(PREIMAGE_MARGIN);
                 self.add(
@@ -273,6 +282,9 @@ impl<'a> Assessor<'a> {
             (Direction::Received, None) => {
                 self.buried_at = self.buried_at.max(self.last_expiry(htlc).saturating_add(BURIED));
             }
+            // Both claims would pay us, and each would outbid the other.
+            (Direction::Offered, _)
+                if htlc.payment_hash.whole().is_some_and(|hash| self.other_end_claims(&hash)) => {}
             (Direction::Offered, _) if self.has_reached(expiry) => {
                 // After a slow commitment it has one block to go by the estimate, and then one to follow the blocks.
                 let deadline = (expiry + PROMPT).max(confirmed + 2);
@@ -283,11 +295,18 @@ impl<'a> Assessor<'a> {
         }
     }
 
+    fn other_end_claims(&self, hash: &PaymentHash) -> bool {
+        let is_shown = self.circumstances.preimages.contains_key(hash);
+        self.circumstances.other_end.is_some_and(|_| is_shown || self.known_to_other_end.contains(hash))
+    }
+
     /// On their commitment, twins that we received share a script, and all bear the earliest expiry.
     fn last_expiry(&self, htlc: PastHtlc) -> u32 {
         let listed = self.circumstances.record.states().flat_map(|state| state.live_htlcs());
         listed
-            .filter(|twin| twin.direction == htlc.direction && twin.payment_hash == htlc.payment_hash)
+            .filter(|twin| {
+                twin.direction == htlc.direction && htlc.payment_hash.stands_for(twin.payment_hash)
+            })
             .fold(htlc.cltv_expiry, |last, twin| last.max(twin.cltv_expiry))
     }
 
@@ -297,7 +316,7 @@ impl<'a> Assessor<'a> {
             return;
         };
         let mut shown = input.witness.iter().filter_map(|item| item.try_into().ok().map(Preimage));
-        self.result.preimages.extend(shown.find(|preimage| preimage.hash() == htlc.payment_hash));
+        self.result.preimages.extend(shown.find(|preimage| htlc.payment_hash.stands_for(preimage.hash())));
 
         // The signature that an HTLC transaction needs ties its output to its input's position, however
         // many of them one transaction merges.
@@ -338,7 +357,7 @@ impl<'a> Assessor<'a> {
             (Path::HtlcTransaction { .. }, Lock::Htlc(_, preimage)) => {
                 HtlcClaim { vout: position, preimage }.weight() + DELAYED_INPUT_WEIGHT
             }
-            _ => swept.lock.input_weight(),
+            _ => swept.lock.input_weight(self.basis),
         };
         self.claimable.push(Claimable { swept, path, position, weight, deadline, due });
     }
@@ -376,7 +395,13 @@ impl<'a> Assessor<'a> {
         let fees_paid = if is_penalty { FeesPaid::default() } else { self.circumstances.fees_paid };
         let mined = self.case.fates.iter().filter(|(_, fate)| matches!(fate, Fate::Spent(_)));
         let mined = mined.map(|(outpoint, _)| *outpoint).collect();
-        let batches = batches(&self.claimable, &self.case.spends, &mined, rate, is_penalty);
+        let batches = batches(
+            &self.claimable,
+            &self.case.spends,
+            &mined,
+            (rate, self.circumstances.height),
+            is_penalty,
+        );
         self.result.claims =
             batches.iter().filter_map(|batch| self.claim(batch, fees_paid.percent_left(open))).collect();
         self.result.waiting = self.result.wake.is_some() || self.result.is_partial;

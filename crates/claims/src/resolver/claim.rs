@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bitcoin::{Amount, FeeRate, OutPoint, Script, Transaction, Weight};
-use channel::{ChannelId, ChannelParams, ChannelState, Side, commitment_weight, tx};
+use channel::{ChannelName, ChannelParams, ChannelState, Side, commitment_weight, tx};
 use signer::onchain::{
     ANCHOR_INPUT_WEIGHT, BARE_WEIGHT, Basis, ClaimError, FeeCoin, HtlcClaim, Lock, Payment, Swept,
 };
@@ -21,12 +21,12 @@ pub(crate) const CHANGE_WEIGHT: Weight = Weight::from_wu(124);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Key {
     /// `None` for the fee wallet's own transaction.
-    pub channel: Option<ChannelId>,
+    pub channel: Option<ChannelName>,
     pub slot: Slot,
 }
 
 impl Key {
-    pub fn of_batch(channel: ChannelId, first: Swept) -> Self {
+    pub fn of_batch(channel: ChannelName, first: Swept) -> Self {
         Self {
             channel: Some(channel),
             slot: Slot::Batch { size_class: size_class(first.value), first: first.outpoint },
@@ -49,7 +49,7 @@ pub(crate) enum Slot {
 pub(crate) enum Recipe {
     Commitment { state: Arc<ChannelState>, certificate: Box<Certificate> },
     Htlcs { state: Arc<ChannelState>, claims: Vec<HtlcClaim> },
-    Sweep { channel: ChannelId, params: Arc<ChannelParams>, basis: Basis, inputs: Vec<Swept> },
+    Sweep { channel: ChannelName, params: Arc<ChannelParams>, basis: Basis, inputs: Vec<Swept> },
     Split { coin: FeeCoin, pieces: usize },
 }
 
@@ -128,7 +128,7 @@ impl Claim {
         let own_means = value.checked_sub(destination.minimal_non_dust())?;
         let weight = BARE_WEIGHT
             + signer::onchain::output_weight(destination)
-            + inputs.iter().map(|swept| swept.lock.input_weight()).sum();
+            + inputs.iter().map(|swept| swept.lock.input_weight(*basis)).sum();
         let is_penalty = matches!(basis, Basis::Revoked { .. });
         let outpoints = inputs.iter().map(|swept| swept.outpoint).collect();
         Self {

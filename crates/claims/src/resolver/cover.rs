@@ -1,18 +1,21 @@
-//! What the HTLCs that hold our money would take of the fee wallet. The writer admits forwards by this.
+//! What the HTLCs that hold our money would take of the fee wallet. Each node's writer admits forwards by
+//! its own part of this.
 //!
 //! An incoming HTLC counts only once we can claim it. Until then it is the payer's money, and the offered HTLC
 //! that pays it onward stands for it. So no peer can stop our forwards by what it sends.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bitcoin::{Amount, FeeRate};
-use channel::{Commitment, Direction, Htlc, commitment_weight};
-use quorum::{Channel, Cover, Time};
+use channel::{Commitment, Direction, Htlc, NodeId, commitment_weight};
+use quorum::{Channel, Cover, Covers, Time};
 use rustc_hash::FxHashSet;
 use signer::onchain::HtlcClaim;
 
 use crate::Command;
 use crate::engine::Engine;
+use crate::resolver::allotment::{Demand, allot, guaranteed_sat};
 use crate::resolver::budget::second_stage_cost;
 use crate::resolver::market::fee_at;
 use crate::resolver::reserve::close_cost;
@@ -37,12 +40,19 @@ pub(crate) struct Liability {
     offered: u64,
     /// Channels that cost nothing yet, but have a received HTLC that an offered one may be paying onward.
     upstream: u64,
+    open_channels: u64,
+}
+
+/// A whole walk of the channels.
+struct Measure {
+    liabilities: BTreeMap<NodeId, Liability>,
+    prices: Prices,
+    began: Time,
 }
 
 #[derive(Default)]
 pub(crate) struct CoverReport {
-    /// The last whole walk of the channels, and when it began.
-    measure: Option<(Liability, Prices, Time)>,
+    measure: Option<Measure>,
     was_known: bool,
     next_report: Time,
 }
@@ -90,48 +100,69 @@ impl Liability {
             }
             let close_sat = (prices.close_sat + ours * prices.output_sat).saturating_sub(commitment.fee_sat);
             let cost_sat = close_sat + ours * prices.claim_sat + offered * prices.output_sat;
-            Self { cost_sat, offered, upstream: 0 }
+            Self { cost_sat, offered, ..Self::default() }
         };
         let commitments = record.states().flat_map(|state| unrevoked_commitments(record, state));
-        commitments.map(of_commitment).max_by_key(|one| (one.cost_sat, one.upstream)).unwrap_or_default()
+        let dearest = commitments.map(of_commitment).max_by_key(|one| (one.cost_sat, one.upstream));
+        Self { open_channels: 1, ..dearest.unwrap_or_default() }
     }
 
     pub fn add(&mut self, other: Self) {
         self.cost_sat += other.cost_sat;
         self.offered += other.offered;
         self.upstream += other.upstream;
+        self.open_channels += other.open_channels;
     }
 }
 
 impl CoverReport {
-    pub fn measured(&mut self, liability: Liability, prices: Prices, began: Time) {
-        (self.measure, self.next_report) = (Some((liability, prices, began)), Time::ZERO);
+    pub fn measured(&mut self, liabilities: BTreeMap<NodeId, Liability>, prices: Prices, began: Time) {
+        (self.measure, self.next_report) = (Some(Measure { liabilities, prices, began }), Time::ZERO);
     }
 }
 
 impl Engine {
     pub(crate) fn report_cover(&mut self) {
-        let is_known = self.knows_open_channels() && self.wallet.is_ready();
+        let is_known =
+            self.knows_open_channels() && self.wallet.is_ready() && self.forecast.cover.measure.is_some();
         let report = &mut self.forecast.cover;
-        let measure = report.measure.filter(|_| is_known);
-        let was_known = std::mem::replace(&mut report.was_known, measure.is_some());
-        if was_known == measure.is_some() && (!was_known || self.now < report.next_report) {
+        let was_known = std::mem::replace(&mut report.was_known, is_known);
+        if was_known == is_known && (!was_known || self.now < report.next_report) {
             return;
         }
         report.next_report = self.now + REPORT_EVERY;
-        let cover = measure.map(|(Liability { cost_sat, offered, upstream }, prices, began)| {
-            let Prices { rate, close_sat, output_sat, claim_sat } = prices;
-            let coins = self.wallet.unspent().filter(|coin| !self.wallet.is_leaving(coin.outpoint));
-            Cover {
-                held_sat: coins.map(|coin| worth(coin.value, rate).to_sat()).sum(),
-                needed_sat: self.attempts.plan().cost.to_sat() + cost_sat + offered.min(upstream) * close_sat,
-                close_sat,
-                output_sat,
-                claim_sat,
-                least_htlc_sat: prices.least_htlc_sat(),
-                age_ms: self.now.saturating_sub(began).as_millis() as u64,
-            }
-        });
-        self.command(Command::SetCover(cover));
+        let covers =
+            self.forecast.cover.measure.as_ref().filter(|_| is_known).map(|measure| self.covers(measure));
+        self.command(Command::SetCover(covers));
+    }
+
+    fn covers(&self, Measure { liabilities, prices, began }: &Measure) -> Covers {
+        let Prices { rate, close_sat, output_sat, claim_sat } = *prices;
+        let coins = self.wallet.unspent().filter(|coin| !self.wallet.is_leaving(coin.outpoint));
+        let whole = Cover {
+            held_sat: coins.map(|coin| worth(coin.value, rate).to_sat()).sum(),
+            needed_sat: 0,
+            close_sat,
+            output_sat,
+            claim_sat,
+            least_htlc_sat: prices.least_htlc_sat(),
+            age_ms: self.now.saturating_sub(*began).as_millis() as u64,
+        };
+        let mut by_node = BTreeMap::new();
+        for (node, Liability { cost_sat, offered, upstream, .. }) in liabilities {
+            by_node
+                .insert(*node, Cover { needed_sat: cost_sat + offered.min(upstream) * close_sat, ..whole });
+        }
+        for (node, cost) in &self.attempts.plan().costs {
+            by_node.entry(*node).or_insert(whole).needed_sat += cost.to_sat();
+        }
+        let demand = |(node, cover): (&NodeId, &Cover)| {
+            let open_channels = liabilities.get(node).map_or(0, |liability| liability.open_channels);
+            (*node, Demand { wanted_sat: cover.wanted_sat(0), open_channels })
+        };
+        let parts = allot(whole.held_sat, &by_node.iter().map(demand).collect());
+        by_node.values_mut().zip(parts.into_values()).for_each(|(cover, part)| cover.held_sat = part);
+        let newcomer = Cover { held_sat: guaranteed_sat(whole.held_sat, by_node.len() + 1), ..whole };
+        Covers { by_node, newcomer }
     }
 }

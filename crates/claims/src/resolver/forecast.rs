@@ -1,9 +1,10 @@
 //! What the pending HTLCs would take of the fee wallet and of blocks, if every peer fell silent now.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bitcoin::{Amount, FeeRate};
-use channel::{ChannelId, Commitment, commitment_weight};
+use channel::{ChannelName, Commitment, NodeId, commitment_weight};
 use quorum::Time;
 
 use crate::engine::Engine;
@@ -17,6 +18,9 @@ use crate::resolver::rush::{Crowd, Rush};
 const WALK_EVERY: Duration = Duration::from_millis(500);
 const CHANNELS_PER_STEP: usize = 500;
 const STEP_EVERY: Duration = Duration::from_millis(20);
+/// An idle watcher's ticks are further apart than the steps, so it makes up for them. A new writer forwards only on a
+/// measure that began after it did, and does not wait long for that.
+const MOST_STEPS_AT_ONCE: f32 = 4.0;
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Exposure {
@@ -39,11 +43,12 @@ pub(crate) struct Forecast {
 #[derive(Default)]
 struct Walk {
     began: Option<Time>,
-    next: ChannelId,
+    next: ChannelName,
     exposure: Exposure,
+    liabilities: BTreeMap<NodeId, Liability>,
     crowd: Crowd,
     /// The open channels that have both HTLCs and preimages.
-    in_crowd: Vec<ChannelId>,
+    in_crowd: Vec<ChannelName>,
 }
 
 impl Exposure {
@@ -55,11 +60,19 @@ impl Exposure {
         let unpaid = close.checked_sub(Amount::from_sat(commitment.fee_sat)).unwrap_or(Amount::ZERO);
         Self { htlcs: commitment.htlcs.len() as u64, cost: unpaid + claims.sum(), ..Self::default() }
     }
+}
 
-    fn add(&mut self, other: Self) {
-        (self.htlcs, self.cost) = (self.htlcs + other.htlcs, self.cost + other.cost);
-        self.liability.add(other.liability);
+impl Walk {
+    fn add(&mut self, node: NodeId, exposure: Exposure) {
+        self.exposure.htlcs += exposure.htlcs;
+        self.exposure.cost += exposure.cost;
+        self.liabilities.entry(node).or_default().add(exposure.liability);
     }
+}
+
+fn channels_in_step(late_by: Duration) -> usize {
+    let steps = (1.0 + late_by.div_duration_f32(STEP_EVERY)).min(MOST_STEPS_AT_ONCE);
+    (steps * CHANNELS_PER_STEP as f32) as usize
 }
 
 impl Engine {
@@ -68,17 +81,18 @@ impl Engine {
             return;
         }
         let mut walk = std::mem::take(&mut self.forecast.walk);
-        let ids: Vec<_> = self.channels.index.ids_from(walk.next).take(CHANNELS_PER_STEP + 1).collect();
+        let count = channels_in_step(self.now - self.forecast.next_step);
+        let ids: Vec<_> = self.channels.index.ids_from(walk.next).take(count + 1).collect();
         let (rate, mut ids) = (market.planning_rate(), ids.into_iter());
         let (prices, began) = (Prices::at(rate), *walk.began.get_or_insert(self.now));
-        for id in ids.by_ref().take(CHANNELS_PER_STEP) {
+        for id in ids.by_ref().take(count) {
             let Some((record, known)) = self.channels.index.exposure(id) else { continue };
             if self.channels.cases.contains_key(&id) {
                 continue;
             }
             // Most channels are as they were, and reading a record takes several cache misses.
             if let Some((_, exposure)) = known.filter(|(at, _)| *at == rate) {
-                walk.exposure.add(exposure);
+                walk.add(id.node, exposure);
                 continue;
             }
             let holder = record.current().and_then(|state| state.holder.as_ref());
@@ -91,7 +105,7 @@ impl Engine {
             if is_open {
                 exposure.liability = Liability::of(record, late, &prices);
             }
-            walk.exposure.add(exposure);
+            walk.add(id.node, exposure);
             match commitment.filter(|_| record.preimages().next().is_some()) {
                 Some(commitment) => {
                     walk.crowd.add(record, commitment, late);
@@ -111,26 +125,41 @@ impl Engine {
         if std::mem::replace(&mut self.forecast.rush, rush) != rush {
             self.channels.stale.extend(walk.in_crowd);
         }
-        self.forecast.cover.measured(walk.exposure.liability, prices, began);
+        self.forecast.cover.measured(walk.liabilities, prices, began);
         (self.forecast.exposure, self.forecast.next_step) = (walk.exposure, self.now + WALK_EVERY);
     }
 
     /// For the HTLCs of closes that have just confirmed. They have no claims until their outputs are looked up.
-    pub(crate) fn cost_of_unread_closes(&self, rate: FeeRate) -> Amount {
+    pub(crate) fn cost_of_unread_closes(&self, rate: FeeRate) -> BTreeMap<NodeId, Amount> {
         let unread = self.channels.cases.iter().filter(|(_, case)| case.is_unread);
         let records = unread.filter_map(|(id, _)| self.channels.index.get(*id));
-        records
-            .filter_map(|record| Some(Stake::of_channel(record, record.frozen()?.0).later_cost(rate)))
-            .sum()
+        let mut costs = BTreeMap::new();
+        for (record, (state, _)) in records.filter_map(|record| Some((record, record.frozen()?))) {
+            *costs.entry(record.id.node).or_default() += Stake::of_channel(record, state).later_cost(rate);
+        }
+        costs
     }
 
     /// What the pending claims and HTLCs cost at the going rate.
     pub(crate) fn reserve_needed(&self) -> Amount {
-        self.attempts.plan().cost + self.forecast.exposure.cost
+        self.attempts.plan().costs.values().copied().sum::<Amount>() + self.forecast.exposure.cost
     }
 
     pub(crate) fn coins_wanted(&self) -> usize {
         let (channels, htlcs) = (self.funded_channels(), self.forecast.exposure.htlcs);
         Reserve::covering(channels, htlcs, self.reserve_needed().to_sat()).coins
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_walk_of_40_000_channels_takes_as_long_on_an_idle_watcher_as_on_a_busy_one() {
+        for tick in [20, 35, 50, 70].map(Duration::from_millis) {
+            let ticks = 40_000_usize.div_ceil(channels_in_step(tick - STEP_EVERY));
+            assert!(tick * ticks as u32 <= Duration::from_millis(1650), "{ticks} ticks of {tick:?}");
+        }
     }
 }

@@ -17,7 +17,7 @@ pub(crate) const HIGHEST_BELIEVED: FeeRate = FeeRate::from_sat_per_vb_u32(2_000)
 const TARGETS: [u32; 5] = [1, 3, 6, 24, 144];
 /// Where no node has an estimate, the cheapest of so many blocks stands in for one. One dear block then sets no fee,
 /// and a lasting rise is followed within half an hour.
-const RECENT_BLOCKS: usize = 3;
+pub(super) const RECENT_BLOCKS: usize = 3;
 /// Time for the others to see a rise that this replica saw first.
 const SETTLING: Duration = Duration::from_millis(150);
 /// A lighter block took whatever it was offered.
@@ -43,6 +43,10 @@ pub(crate) struct Market {
     pub block_took: Option<FeeRate>,
     /// What each of the last [`RECENT_BLOCKS`] asked, or zero. No one miner sets it.
     pub lasting: FeeRate,
+    /// The same of the last two.
+    pub twice_asked: FeeRate,
+    /// The blocks in a row that were too full of our own claims to show the rate.
+    pub unread_blocks: u32,
     /// The least that gets into this replica's mempool.
     pub floor: FeeRate,
     /// What a replacement pays on its own size, on top of the fees that it replaces.
@@ -77,6 +81,8 @@ impl Market {
             last_block: None,
             block_took: None,
             lasting: FeeRate::ZERO,
+            twice_asked: FeeRate::ZERO,
+            unread_blocks: 0,
             floor: mempool.floor,
             increment: mempool.replacement_increment,
         }
@@ -95,6 +101,11 @@ impl Market {
     /// The rate at which an output has to be worth its fee, to share a transaction with those that are.
     pub fn grouping_rate(&self, is_penalty: bool) -> FeeRate {
         if is_penalty { self.planning_rate() } else { self.estimate(1).min(HIGHEST_BELIEVED) }
+    }
+
+    /// Whether no node has an estimate, or says what blocks paid.
+    pub fn is_unguided(&self) -> bool {
+        !self.has_estimate && self.last_block.is_none()
     }
 
     /// Whether the last block asked more than the estimate.
@@ -123,6 +134,8 @@ pub(crate) struct Gauge {
     last_block: Option<FeeRate>,
     /// The same of the last few such blocks, the newest last.
     recent: VecDeque<FeeRate>,
+    /// The blocks since then.
+    unread_blocks: u32,
     /// That block proved the estimate wrong. One that then catches up with it is still as far behind the market.
     was_wrong: bool,
     /// This replica's own view, which it tells the others.
@@ -159,6 +172,7 @@ impl Gauge {
         };
         let cheapest = BlockRates::PERCENTILES.into_iter().position(is_others);
         self.was_wrong &= cheapest.is_none();
+        self.unread_blocks = if cheapest.is_none() { self.unread_blocks + 1 } else { 0 };
         self.last_block = rates.map(|rates| match cheapest.map(|place| rates.sat_vb[place]) {
             None => self.last_block.unwrap_or(FeeRate::ZERO),
             Some(_) if rates.weight < FULL_BLOCK.to_wu() => FeeRate::ZERO,
@@ -214,10 +228,20 @@ impl Gauge {
             }
         });
         // The others vouch only for the last block, which is enough to keep a wild node out.
-        let lasting = last_block
-            .filter(|_| self.recent.len() == RECENT_BLOCKS)
-            .map_or(FeeRate::ZERO, |last| last.min(recent));
-        Market { estimates, has_estimate: known().next().is_some(), last_block, block_took, lasting, ..*node }
+        let asked_by_last = |blocks: usize| {
+            let cheapest = self.recent.iter().rev().take(blocks).copied().min().map(rounded_up);
+            last_block.min(cheapest).filter(|_| self.recent.len() >= blocks).unwrap_or(FeeRate::ZERO)
+        };
+        Market {
+            estimates,
+            has_estimate: known().next().is_some(),
+            last_block,
+            block_took,
+            lasting: asked_by_last(RECENT_BLOCKS),
+            twice_asked: asked_by_last(2),
+            unread_blocks: self.unread_blocks,
+            ..*node
+        }
     }
 
     pub fn take_change(&mut self, agreed: Market) -> bool {

@@ -1,6 +1,7 @@
 //! Deciding what is owed, and what each claim may pay.
 
 mod alarms;
+pub(crate) mod allotment;
 pub(crate) mod batches;
 pub(crate) mod bidding;
 pub(crate) mod bids;
@@ -10,6 +11,7 @@ pub(crate) mod claim;
 pub(crate) mod cover;
 pub(crate) mod forecast;
 pub(crate) mod market;
+pub(crate) mod offer;
 mod owed;
 mod price;
 pub(crate) mod reserve;

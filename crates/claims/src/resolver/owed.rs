@@ -1,6 +1,8 @@
 //! Working out a channel's claims again, when its record or the chain has changed.
 
-use channel::{ChannelId, Preimage};
+use std::sync::Arc;
+
+use channel::{ChannelName, Preimage, tx};
 use quorum::{Channel, Event};
 
 use crate::Command;
@@ -10,11 +12,11 @@ use crate::resolver::case::{Circumstances, Fate, Vetting};
 use crate::resolver::claim::Claim;
 use crate::tracker::channels::{Channels, is_suspect};
 use crate::tracker::deadlines::{PROMPT, htlcs_due};
-use crate::tracker::index::params;
+use crate::tracker::index::{Arrival, params};
 
 impl Engine {
     /// Tells the node of a preimage that a closed channel has shown, and has it saved wherever it is of use.
-    pub(crate) fn reveal(&mut self, id: ChannelId, preimage: Preimage) {
+    pub(crate) fn reveal(&mut self, id: ChannelName, preimage: Preimage) {
         let (channels, hash) = (&mut self.channels, preimage.hash());
         if channels.cases.get_mut(&id).is_some_and(|case| case.revealed.insert(hash)) {
             channels.search_again |= channels.preimages.insert(hash, preimage).is_none();
@@ -22,7 +24,33 @@ impl Engine {
         }
     }
 
-    pub(crate) fn refresh(&mut self, id: ChannelId) {
+    pub(crate) fn refresh(&mut self, id: ChannelName) {
+        self.refresh_end(id);
+        // What one end claims depends on the other's record.
+        if let Some(other) = self.other_end(id).map(|other| other.id) {
+            self.refresh_end(other);
+        }
+    }
+
+    /// Two of our channels may be the two ends of one. A peer that only names another's funding output lacks the keys.
+    fn other_end(&self, id: ChannelName) -> Option<&Arc<Channel>> {
+        let index = &self.channels.index;
+        let ours = params(index.get(id)?)?;
+        let others = index.funded_by(tx::funding_outpoint(ours)).filter(|other| *other != id);
+        others.filter_map(|other| index.get(other)).find(|other| {
+            params(other)
+                .is_some_and(|its| its.holder == ours.counterparty && its.counterparty == ours.holder)
+        })
+    }
+
+    /// Either end's commitment closes the channel, so only the more urgent is sent.
+    fn close_to_send(&self, record: &Channel) -> Option<Claim> {
+        let ours = self.commitment_claim(record)?;
+        let other = self.other_end(record.id).and_then(|other| self.commitment_claim(other));
+        other.is_none_or(|other| (ours.deadline, ours.key) < (other.deadline, other.key)).then_some(ours)
+    }
+
+    fn refresh_end(&mut self, id: ChannelName) {
         let Some(record) = self.channels.index.get(id).cloned() else { return };
         let claims = if self.channels.cases.contains_key(&id) {
             if !record.is_closing() {
@@ -31,7 +59,7 @@ impl Engine {
             self.assess_case(&record)
         } else {
             self.watch_deadlines(&record);
-            Some(self.commitment_claim(&record).into_iter().collect())
+            Some(self.close_to_send(&record).into_iter().collect())
         };
         let mut changed = claims.is_some_and(|claims| self.pending.set(Some(id), claims));
         if let Some(case) = self.channels.cases.get(&id) {
@@ -56,7 +84,11 @@ impl Engine {
         }
         let for_htlcs = htlcs_due(record, state).map_or(u32::MAX, |due| due.saturating_add(PROMPT));
         // A close for an HTLC is given a deadline no earlier than that HTLC's.
-        let stake = Stake { is_ordered: intent.deadline < for_htlcs, ..Stake::of_channel(record, state) };
+        let is_ordered = intent.deadline < for_htlcs;
+        let arrival = self.channels.index.arrival(record.id);
+        let is_rushed =
+            is_ordered && matches!(arrival, Arrival::AtHeight(height) if intent.deadline <= height + 2);
+        let stake = Stake { is_ordered, is_rushed, ..Stake::of_channel(record, state) };
         let mut claim = Claim::commitment(state, certificate, stake, intent.deadline.min(for_htlcs))?;
         // A child would pay for the peer's funding transaction too.
         claim.is_unfunded = self.lacks_funding_output(record.id) && claim.stake.contested.is_empty();
@@ -66,13 +98,14 @@ impl Engine {
 
     /// `None` until every output is looked up: a claim on some of them would only get in the way.
     fn assess_case(&mut self, record: &Channel) -> Option<Vec<Claim>> {
-        let id = record.id;
-        let Channels { index, cases, incomplete, watched, to_identify, preimages, .. } = &mut self.channels;
+        let (id, other_end) = (record.id, self.other_end(record.id).cloned());
+        let Channels { index, cases, incomplete, watched, unread, witnessed, preimages, .. } =
+            &mut self.channels;
         let (case, params) = (cases.get_mut(&id)?, params(record)?);
         let may_be_cheat = is_suspect(record, &case.spend);
         if case.outdated && !case.identifying {
             case.identifying = true;
-            if may_be_cheat { to_identify.push_front(id) } else { to_identify.push_back(id) }
+            unread.add(record, &case.spend, self.peers.me);
         }
         let (height, sweep_script) = (self.tracker.height(), &*self.sweep_script);
         let (market, fees_paid) = (self.gauge.planned_for(), self.chronicle.fees_paid(id));
@@ -84,6 +117,7 @@ impl Engine {
             preimages,
             market,
             fees_paid,
+            other_end: other_end.as_deref(),
         });
         index.set_wake(id, assessment.wake);
         (case.resolved, case.waiting) = (assessment.resolved, assessment.waiting);
@@ -97,9 +131,14 @@ impl Engine {
         for (outpoint, _) in case.fates.extract_if(.., |outpoint, _| !assessment.watched.contains(outpoint)) {
             watched.remove(outpoint, id);
         }
+        let mut knows_more = false;
         for outpoint in assessment.watched {
             case.fates.entry(outpoint).or_insert_with(|| {
                 watched.insert(outpoint, id);
+                if let Some(fate) = witnessed.fate(outpoint) {
+                    knows_more = true;
+                    return fate;
+                }
                 if may_be_cheat {
                     self.tracker.ask_first(outpoint, id);
                 } else {
@@ -107,6 +146,9 @@ impl Engine {
                 }
                 Fate::Unknown
             });
+        }
+        if knows_more {
+            return self.assess_case(record);
         }
 
         let mut events = Vec::new();

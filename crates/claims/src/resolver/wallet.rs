@@ -29,6 +29,8 @@ struct Coin {
     value: Amount,
     height: u32,
     state: State,
+    /// A transaction of ours has spent it, which miners may still hold after our nodes have dropped it.
+    was_offered: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -102,7 +104,7 @@ impl Wallet {
     fn add(&mut self, outpoint: OutPoint, value: Amount, height: u32, state: State) -> bool {
         let is_new = value >= MIN_COIN && !self.coins.contains_key(&outpoint);
         if is_new {
-            self.coins.insert(outpoint, Coin { value, height, state });
+            self.coins.insert(outpoint, Coin { value, height, state, was_offered: false });
         }
         is_new
     }
@@ -127,6 +129,17 @@ impl Wallet {
             Some(used) => self.in_mempool.insert(coin, used),
             None => self.in_mempool.remove(&coin),
         };
+    }
+
+    pub fn record_offered(&mut self, coin: OutPoint) {
+        self.coins.entry(coin).and_modify(|coin| coin.was_offered = true);
+    }
+
+    /// A claim takes the highest first. A coin that takes a replacement to get comes last, and one that may take a
+    /// replacement at the miners comes after any other of half its size.
+    pub fn preference(&self, coin: &FeeCoin) -> (bool, Amount) {
+        let was_offered = self.coins.get(&coin.outpoint).is_some_and(|coin| coin.was_offered);
+        (self.idle_spend(coin.outpoint).is_none(), if was_offered { coin.value / 2 } else { coin.value })
     }
 
     pub fn spent_in_mempool(&self) -> impl Iterator<Item = OutPoint> {

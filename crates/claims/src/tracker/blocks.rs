@@ -66,6 +66,7 @@ impl Engine {
         self.tracker.follower.tip = Some(step.tip);
         self.tracker.agreement.add_block(step.tip);
         self.wallet.forget_buried(step.tip.height);
+        self.channels.witnessed.forget_old(step.tip.height);
         self.block_passed(had_room);
         self.review_incomplete_cases();
     }
@@ -91,6 +92,11 @@ impl Engine {
         for input in &transaction.input {
             let concerned = self.channels.concerned_with(input.previous_output);
             is_ours |= !concerned.is_empty() | self.wallet.settle(input.previous_output, Some(height));
+            self.channels.witnessed.note_spent(input.previous_output, &mut spend);
+            if !concerned.is_empty() {
+                let is_close = self.channels.index.funded_by(input.previous_output).next().is_some();
+                self.channels.witnessed.add(&spend(), is_close);
+            }
             for id in concerned {
                 self.settle_output(id, input.previous_output, Some(spend()));
             }

@@ -2,62 +2,61 @@
 
 mod openness;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use bitcoin::OutPoint;
-use channel::{ChannelId, ChannelState, PaymentHash, Preimage, tx};
+use channel::{ChannelName, ChannelState, PaymentHash, Preimage, tx};
 use quorum::{Channel, Event};
 use rustc_hash::FxHashMap;
 
 use crate::Command;
 use crate::engine::{Engine, Look};
 use crate::resolver::case::{Case, Fate, Vetting};
-use crate::task::{MAX_IDENTIFIES, Work};
 use crate::tracker::deadlines::RECONFIRM;
 use crate::tracker::follow::Spend;
 use crate::tracker::identify::Closure;
-use crate::tracker::index::{Arrival, Index, funding, params};
+use crate::tracker::index::{Arrival, Index, funding};
 use crate::tracker::look_ups::Lane;
+use crate::tracker::unread::Unread;
+use crate::tracker::witnessed::Witnessed;
 
-/// In outputs, each of which takes a script to be built.
-const IDENTIFY_BATCH: usize = 256;
 /// How many channels one tick searches for a new preimage's hash.
 const SEARCH_BATCH: usize = 10_000;
 
 #[derive(Default)]
 pub(crate) struct Channels {
     pub index: Index,
-    pub cases: BTreeMap<ChannelId, Case>,
+    pub cases: BTreeMap<ChannelName, Case>,
     /// The cases that lack data.
-    pub incomplete: BTreeSet<ChannelId>,
+    pub incomplete: BTreeSet<ChannelName>,
     /// For channels whose close a reorg undid: the height up to which it is left to confirm again.
-    pub undone: BTreeMap<ChannelId, u32>,
+    pub undone: BTreeMap<ChannelName, u32>,
     /// The outputs that cases watch.
     pub watched: Watched,
     /// Those whose claims have to be worked out again.
-    pub stale: BTreeSet<ChannelId>,
-    /// Suspected cheats are at the front.
-    pub to_identify: VecDeque<ChannelId>,
-    identifying: usize,
-    /// Seen on the chain, and kept as long as the channel that showed them.
-    pub preimages: BTreeMap<PaymentHash, Preimage>,
+    pub stale: BTreeSet<ChannelName>,
+    pub unread: Unread,
+    pub witnessed: Witnessed,
+    /// Seen on the chain, and kept as long as the channel that showed them. Every HTLC of every update is
+    /// looked for here. Peers choose the keys, so the hasher is the keyed one.
+    pub preimages: HashMap<PaymentHash, Preimage>,
     /// How far the search of all channels for those hashes has come, and whether another must follow.
-    search: Option<ChannelId>,
+    search: Option<ChannelName>,
     pub search_again: bool,
     openness: openness::Openness,
 }
 
 /// Both ends of a channel may be ours, and then two cases watch the same outputs.
 #[derive(Default)]
-pub(crate) struct Watched(FxHashMap<OutPoint, Vec<ChannelId>>);
+pub(crate) struct Watched(FxHashMap<OutPoint, Vec<ChannelName>>);
 
 impl Watched {
-    pub fn insert(&mut self, outpoint: OutPoint, id: ChannelId) {
+    pub fn insert(&mut self, outpoint: OutPoint, id: ChannelName) {
         self.0.entry(outpoint).or_default().push(id);
     }
 
-    pub fn remove(&mut self, outpoint: OutPoint, id: ChannelId) {
+    pub fn remove(&mut self, outpoint: OutPoint, id: ChannelName) {
         let Some(ids) = self.0.get_mut(&outpoint) else { return };
         ids.retain(|other| *other != id);
         if ids.is_empty() {
@@ -65,7 +64,7 @@ impl Watched {
         }
     }
 
-    pub fn channels(&self, outpoint: OutPoint) -> impl Iterator<Item = ChannelId> {
+    pub fn channels(&self, outpoint: OutPoint) -> impl Iterator<Item = ChannelName> {
         self.0.get(&outpoint).into_iter().flatten().copied()
     }
 }
@@ -79,7 +78,7 @@ pub(crate) fn is_suspect(record: &Channel, spend: &Spend) -> bool {
 }
 
 impl Channels {
-    pub fn concerned_with(&self, outpoint: OutPoint) -> Vec<ChannelId> {
+    pub fn concerned_with(&self, outpoint: OutPoint) -> Vec<ChannelName> {
         self.index.funded_by(outpoint).chain(self.watched.channels(outpoint)).collect()
     }
 }
@@ -95,11 +94,12 @@ impl Engine {
                 case.closure.as_ref().is_none_or(|closure| !closure.is_complete()) && record != *held;
         }
         self.tell_of_record(&record, self.tracker.started.is_none());
-        // A close pays nothing while its funding is missing, so that must not rest on an old answer.
+        // A close pays nothing while its funding is missing, so that must not rest on an old answer. Nor may
+        // it wait for a first answer behind those for all the open channels.
         let begins_to_close =
             record.is_closing() && self.channels.index.get(id).is_some_and(|held| !held.is_closing());
-        if let Some(outpoint) = funding(&record).filter(|_| begins_to_close && self.lacks_funding_output(id))
-        {
+        let is_unsure = || self.lacks_funding_output(id) || !self.channels.index.may_be_funded(id);
+        if let Some(outpoint) = funding(&record).filter(|_| begins_to_close && is_unsure()) {
             self.tracker.ask(outpoint, Some(id));
         }
         if !self.channels.index.update(&record) {
@@ -146,7 +146,7 @@ impl Engine {
         }
     }
 
-    fn reconsider(&mut self, id: ChannelId) {
+    fn reconsider(&mut self, id: ChannelName) {
         self.refresh(id);
         if self.channels.cases.contains_key(&id) {
             self.tracker.refunds.reconsider(id);
@@ -154,7 +154,7 @@ impl Engine {
     }
 
     /// Records what a block or a look-up says of an output. `None` is older news than any spend.
-    pub(crate) fn settle_output(&mut self, id: ChannelId, outpoint: OutPoint, spend: Option<Spend>) {
+    pub(crate) fn settle_output(&mut self, id: ChannelName, outpoint: OutPoint, spend: Option<Spend>) {
         let Channels { index, cases, stale, openness, .. } = &mut self.channels;
         let Some(record) = index.get(id) else { return };
         let mut matters = record.is_closing() || spend.is_some();
@@ -184,6 +184,7 @@ impl Engine {
 
     pub(crate) fn undo_cases_above(&mut self, fork: u32) {
         self.tell_of_reorg(fork);
+        self.channels.witnessed = Witnessed::default();
         let mut undone = Vec::new();
         for (id, case) in &mut self.channels.cases {
             undone.extend((case.spend.height > fork).then_some(*id));
@@ -203,7 +204,8 @@ impl Engine {
 
     /// For when blocks have gone by unread.
     pub(super) fn look_up_everything(&mut self) {
-        let records: Vec<_> = self.channels.index.records_from(ChannelId(0)).cloned().collect();
+        self.channels.witnessed = Witnessed::default();
+        let records: Vec<_> = self.channels.index.records_from(ChannelName::MIN).cloned().collect();
         for record in records {
             let Some(case) = self.channels.cases.get_mut(&record.id) else {
                 self.channels.openness.unchecked.insert(record.id);
@@ -239,15 +241,19 @@ impl Engine {
     }
 
     /// Has a case read again, with whatever history has arrived since.
-    pub(crate) fn identify_again(&mut self, id: ChannelId) {
+    pub(crate) fn identify_again(&mut self, id: ChannelName) {
         if let Some(case) = self.channels.cases.get_mut(&id) {
             case.outdated = true;
             self.channels.stale.insert(id);
         }
     }
 
-    pub(crate) fn identified(&mut self, closures: Vec<(ChannelId, Spend, Closure, Vetting)>) {
-        self.channels.identifying -= 1;
+    pub(crate) fn identified(
+        &mut self,
+        are_suspects: bool,
+        closures: Vec<(ChannelName, Spend, Closure, Vetting)>,
+    ) {
+        self.channels.unread.slots.free(are_suspects);
         for (id, spend, closure, evidence) in closures {
             if let Some(case) = self.channels.cases.get_mut(&id).filter(|case| case.spend.txid == spend.txid)
             {
@@ -262,32 +268,10 @@ impl Engine {
         }
     }
 
-    fn start_identifying(&mut self) {
-        while self.channels.identifying < MAX_IDENTIFIES {
-            let Channels { index, cases, to_identify, .. } = &mut self.channels;
-            let (mut batch, mut outputs) = (Vec::new(), 0);
-            while outputs < IDENTIFY_BATCH
-                && let Some(id) = to_identify.pop_front()
-            {
-                let (Some(case), Some(record)) = (cases.get_mut(&id), index.get(id)) else { continue };
-                case.outdated = false;
-                outputs += case.spend.transaction.output.len();
-                let (spend, evidence) = (case.spend.clone(), case.evidence(record));
-                batch.extend(params(record).map(|params| (record.clone(), params.clone(), spend, evidence)));
-            }
-            if batch.is_empty() {
-                return;
-            }
-            self.channels.identifying += 1;
-            let has_suspects = batch.iter().any(|(record, _, spend, _)| is_suspect(record, spend));
-            self.start(Work::Identify { closes: batch, has_suspects });
-        }
-    }
-
     /// Preimages reach the chain rarely, so they are searched for. An index by hash would cost every update.
     fn search_for_preimages(&mut self) {
         if self.channels.search.is_none() && std::mem::take(&mut self.channels.search_again) {
-            self.channels.search = Some(ChannelId(0));
+            self.channels.search = Some(ChannelName::MIN);
         }
         let Some(first) = self.channels.search else { return };
         let mut records = self.channels.index.records_from(first);
@@ -317,12 +301,13 @@ impl Engine {
     }
 
     fn share_preimages(&mut self, record: &Channel) {
-        for preimage in self.lacked_preimages(record).collect::<BTreeSet<_>>() {
-            self.command(Command::LearnPreimage(record.id, preimage));
+        let preimages: BTreeSet<_> = self.lacked_preimages(record).collect();
+        if !preimages.is_empty() {
+            self.command(Command::LearnPreimages(record.id, preimages));
         }
     }
 
-    fn drop_case(&mut self, id: ChannelId) {
+    fn drop_case(&mut self, id: ChannelName) {
         let Some(case) = self.channels.cases.remove(&id) else { return };
         self.channels.incomplete.remove(&id);
         for outpoint in case.fates.keys() {
@@ -333,7 +318,7 @@ impl Engine {
         }
     }
 
-    fn forget(&mut self, id: ChannelId) {
+    fn forget(&mut self, id: ChannelName) {
         self.drop_case(id);
         self.channels.undone.remove(&id);
         self.channels.index.remove(id);

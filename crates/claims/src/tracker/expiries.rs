@@ -5,7 +5,7 @@ mod outages;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use channel::{ChannelId, Htlc, PastHtlc};
+use channel::{ChannelName, Htlc, NodeId, PastHtlc};
 use quorum::{Channel, Intent, MAJORITY, Time};
 
 use self::outages::Outages;
@@ -69,14 +69,14 @@ struct Near {
 
 #[derive(Default)]
 pub(super) struct Expiries {
-    near: BTreeMap<ChannelId, Near>,
+    near: BTreeMap<ChannelName, Near>,
     /// The received HTLCs that came after their preimage, as the replica has told them.
-    late: BTreeMap<ChannelId, Vec<Htlc>>,
+    late: BTreeMap<ChannelName, Vec<Htlc>>,
     /// The closes that were ordered with no height known, until this replica has one to count their blocks from.
-    undated: BTreeMap<ChannelId, Intent>,
+    undated: BTreeMap<ChannelName, Intent>,
     outages: Outages,
     /// When each grace ends, in order.
-    graces: VecDeque<(Time, ChannelId)>,
+    graces: VecDeque<(Time, ChannelName)>,
     probing_since: Option<Time>,
     next_probe: Time,
     /// Since when no look has found three trusted replicas.
@@ -93,19 +93,19 @@ pub(crate) struct AtRisk {
 }
 
 impl Expiries {
-    pub fn forget(&mut self, id: ChannelId) {
+    pub fn forget(&mut self, id: ChannelName) {
         self.near.remove(&id);
     }
 }
 
 impl Tracker {
-    pub fn late_htlcs(&self, id: ChannelId) -> &[Htlc] {
+    pub fn late_htlcs(&self, id: ChannelName) -> &[Htlc] {
         self.expiries.late.get(&id).map_or(&[], Vec::as_slice)
     }
 }
 
 impl Engine {
-    pub(crate) fn set_late_htlcs(&mut self, id: ChannelId, htlcs: Vec<Htlc>) {
+    pub(crate) fn set_late_htlcs(&mut self, id: ChannelName, htlcs: Vec<Htlc>) {
         let late = &mut self.tracker.expiries.late;
         if htlcs.is_empty() {
             late.remove(&id)
@@ -117,6 +117,17 @@ impl Engine {
 
     pub(crate) fn set_saving(&mut self, is_saving: bool) {
         self.tracker.expiries.outages.is_saving = is_saving;
+    }
+
+    pub(crate) fn set_awaits_receipts(&mut self, awaits_receipts: bool) {
+        self.tracker.expiries.outages.with_receipts = awaits_receipts.then(Default::default);
+    }
+
+    pub(crate) fn receipts_held(&mut self, node: NodeId) {
+        let Expiries { outages, near, .. } = &mut self.tracker.expiries;
+        if outages.with_receipts.as_mut().is_some_and(|nodes| nodes.insert(node)) {
+            self.channels.stale.extend(near.keys().filter(|id| id.node == node));
+        }
     }
 
     pub(crate) fn watch_deadlines(&mut self, record: &Channel) {
@@ -200,7 +211,8 @@ impl Engine {
             .any(|(_, htlc)| node_had_its_chance || is_about_to_be_lost(htlc, height));
         let is_overdue = fallback_due(record).is_some_and(|due| due <= height)
             && self.gauge.planned_for().is_none_or(|market| is_worth_forcing(record, market.estimate(1)));
-        !is_forced(record) && (for_htlcs || is_overdue)
+        !is_forced(record)
+            && (for_htlcs && !self.tracker.expiries.outages.awaits_receipts(record.id.node) || is_overdue)
     }
 
     pub(super) fn tend_expiries(&mut self) {

@@ -44,7 +44,7 @@ pub(crate) struct Step {
     pub tip: Tip,
     /// Absent while the node has more blocks.
     pub market: Option<Market>,
-    /// What the last of `blocks` paid, if it is the node's tip and the node says.
+    /// What the new tip paid, if it is the node's and the node says. A replica that has just started needs that too.
     pub rates: Option<BlockRates>,
     /// Why the blocks could not be read, and why the market is incomplete.
     pub block_failure: Option<Error>,
@@ -54,16 +54,7 @@ pub(crate) struct Step {
 pub(crate) fn step(node: &dyn Node, ask: Ask) -> Result<Step, Error> {
     let from = ask.from;
     let best = node.tip()?;
-    if from != Some(best) && node.header(best.hash)?.is_none_or(|header| header.height != best.height) {
-        return Err(Error::Malformed(format!(
-            "its newest block is not at height {}, as it says",
-            best.height
-        )));
-    }
-    let fork = match from {
-        Some(from) if from != best => last_shared_block(node, from)?,
-        same_or_none => same_or_none,
-    };
+    let fork = if from == Some(best) { from } else { fork_before(node, from, best)? };
     let mut has_skipped = fork.is_some_and(|fork| best.height.saturating_sub(fork.height) > MAX_BLOCKS_READ);
     let mut tip = fork.filter(|_| !has_skipped).unwrap_or(best);
     let (mut blocks, mut transactions, mut block_failure) = (Vec::new(), 0, None);
@@ -85,12 +76,24 @@ pub(crate) fn step(node: &dyn Node, ask: Ask) -> Result<Step, Error> {
         blocks.push(block);
     }
     // Bids do without these, so a node that refuses the calls is still followed.
-    let rates = (tip == best && !blocks.is_empty()).then(|| node.block_rates(tip.hash).ok()).flatten();
+    let rates = (tip == best && from != Some(best)).then(|| node.block_rates(tip.hash).ok()).flatten();
     let known = ask.market.filter(|_| from == Some(best)).map(|market| (market, None));
     let (market, market_failure) =
         (tip == best).then(|| known.unwrap_or_else(|| Market::read_what_there_is(node))).unzip();
     let (fork_height, market_failure) = (fork.map(|fork| fork.height), market_failure.flatten());
     Ok(Step { fork_height, has_skipped, blocks, tip, market, rates, block_failure, market_failure })
+}
+
+fn fork_before(node: &dyn Node, from: Option<Tip>, best: Tip) -> Result<Option<Tip>, Error> {
+    let header = node.header(best.hash)?.filter(|header| header.height == best.height).ok_or_else(|| {
+        Error::Malformed(format!("its newest block is not at height {}, as it says", best.height))
+    })?;
+    match from {
+        Some(from) if header.previous != Some(from.hash) || from.height + 1 != best.height => {
+            last_shared_block(node, from)
+        }
+        parent_or_none => Ok(parent_or_none),
+    }
 }
 
 fn last_shared_block(node: &dyn Node, from: Tip) -> Result<Option<Tip>, Error> {

@@ -8,10 +8,13 @@ use quorum::Time;
 use crate::resolver::market::Market;
 use crate::tracker::follow::{Ask, Step};
 
-/// While claims are pending, whose bids follow every block and every move of the market.
+/// While claims are pending, whose bids follow every block.
 const POLL_EVERY: Duration = Duration::from_millis(40);
+/// The market is two of a poll's three calls. It seldom moves between blocks, and each survey reads it afresh.
+const MARKET_EVERY: Duration = Duration::from_millis(160);
 /// Otherwise only a block is news, and a fifth of a second is nothing beside the ten minutes until the next.
-const IDLE_POLL_EVERY: Duration = Duration::from_millis(200);
+/// An idle watcher's tick adds to this.
+const IDLE_POLL_EVERY: Duration = Duration::from_millis(170);
 const IDLE_MARKET_EVERY: Duration = Duration::from_millis(800);
 /// A view of the chain is void once the next is this late, or once this process has been paused for as long.
 const STALE_AFTER: Duration = Duration::from_secs(3);
@@ -101,9 +104,9 @@ impl Follower {
             Poll::EndedAt(_) | Poll::RunningSince(_) => return None,
         }
         self.poll = Poll::RunningSince(now);
-        let is_recent =
-            is_idle && now < self.market_read + IDLE_MARKET_EVERY && self.market_failure.is_none();
-        let market = self.market(now).filter(|_| is_recent);
+        let every = if is_idle { IDLE_MARKET_EVERY } else { MARKET_EVERY };
+        let is_recent = now < self.market_read + every && self.market_failure.is_none();
+        let market = self.market_for_bids(now).filter(|_| is_recent);
         self.is_reading_market = market.is_none();
         let may_skip =
             matches!(self.contact, Contact::Failed { since, .. } if now >= since + LASTING_FAILURE);

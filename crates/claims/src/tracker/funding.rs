@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{Amount, OutPoint, TxOut};
-use channel::{ChannelId, ChannelState, tx};
+use channel::{ChannelName, ChannelState, NodeId, tx};
 use quorum::Channel;
 
 use crate::Command;
@@ -17,9 +17,9 @@ use crate::tracker::past::Past;
 
 #[derive(Default)]
 pub(super) struct Fundings {
-    lacking: BTreeMap<ChannelId, Lack>,
+    lacking: BTreeMap<ChannelName, Lack>,
     /// What is to be looked up again once the chain has passed this height.
-    to_recheck: BTreeSet<(u32, ChannelId)>,
+    to_recheck: BTreeSet<(u32, ChannelName)>,
 }
 
 struct Lack {
@@ -58,7 +58,7 @@ pub(super) fn holds_nothing_of_ours(state: &ChannelState) -> bool {
 
 impl Engine {
     /// Takes the answer to a look-up that was made at height `as_of`.
-    pub(super) fn check_funding(&mut self, id: ChannelId, outpoint: OutPoint, past: &Past, as_of: u32) {
+    pub(super) fn check_funding(&mut self, id: ChannelName, outpoint: OutPoint, past: &Past, as_of: u32) {
         let record = self.channels.index.get(id).filter(|record| funding(record) == Some(outpoint));
         let Some(params) = record.and_then(|record| params(record)) else { return };
         let (fault, is_final) = match past {
@@ -97,14 +97,14 @@ impl Engine {
         self.schedule_review(id);
     }
 
-    pub(super) fn clear_funding_fault(&mut self, id: ChannelId) {
+    pub(super) fn clear_funding_fault(&mut self, id: ChannelName) {
         if self.tracker.fundings.lacking.remove(&id).is_some() {
             self.channels.stale.insert(id);
         }
     }
 
     /// Whether the funding output is known to be in no block, or wrong.
-    pub(crate) fn lacks_funding_output(&self, id: ChannelId) -> bool {
+    pub(crate) fn lacks_funding_output(&self, id: ChannelName) -> bool {
         self.tracker.fundings.lacking.contains_key(&id)
     }
 
@@ -137,10 +137,14 @@ impl Engine {
         })
     }
 
-    /// How many of them a peer was to fund.
-    pub(crate) fn unfunded(&self) -> u64 {
+    /// How many of them a peer was to fund, for each node.
+    pub(crate) fn unfunded(&self) -> BTreeMap<NodeId, u64> {
         let confirmed = self.lacking_funding().filter(|(lack, _)| lack.seen.is_some());
-        confirmed.filter(|(_, state)| !state.params.holder_is_funder).count() as u64
+        let mut counts = BTreeMap::new();
+        for (_, state) in confirmed.filter(|(_, state)| !state.params.holder_is_funder) {
+            *counts.entry(state.id.node).or_default() += 1;
+        }
+        counts
     }
 
     /// A mere promise raises none: any peer could then raise as many as it liked.

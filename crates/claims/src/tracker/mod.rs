@@ -19,9 +19,11 @@ pub(crate) mod look_ups;
 pub(crate) mod past;
 mod refunds;
 mod reviews;
+mod unread;
+mod witnessed;
 
 use bitcoin::OutPoint;
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::Time;
 
 use self::agreement::{Agreement, ChainView, Verdict};
@@ -92,12 +94,12 @@ impl Tracker {
     }
 
     /// As [`Tracker::ask`], for an output that a penalty may be waiting for.
-    pub fn ask_first(&mut self, outpoint: OutPoint, channel: ChannelId) {
+    pub fn ask_first(&mut self, outpoint: OutPoint, channel: ChannelName) {
         self.look_ups.ask(Lane::Suspect, (outpoint, Some(channel)));
     }
 
     /// Has the node asked what spent an output of a channel, or else of the fee wallet.
-    pub fn ask(&mut self, outpoint: OutPoint, channel: Option<ChannelId>) {
+    pub fn ask(&mut self, outpoint: OutPoint, channel: Option<ChannelName>) {
         self.look_ups.ask(Lane::Urgent, (outpoint, channel));
     }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::OutPoint;
-use channel::{ChannelId, Direction};
+use channel::{ChannelName, Direction};
 use quorum::{Channel, FailedHtlc};
 
 use crate::Command;
@@ -20,13 +20,13 @@ const CHANNELS_PER_TICK: usize = 256;
 #[derive(Default)]
 pub(super) struct Refunds {
     /// The channels whose record or outputs have changed.
-    changed: BTreeSet<ChannelId>,
+    changed: BTreeSet<ChannelName>,
     /// The heights at which a spend becomes final.
-    waiting: BTreeSet<(u32, ChannelId)>,
+    waiting: BTreeSet<(u32, ChannelName)>,
 }
 
 impl Refunds {
-    pub fn reconsider(&mut self, id: ChannelId) {
+    pub fn reconsider(&mut self, id: ChannelName) {
         self.changed.insert(id);
     }
 }
@@ -36,12 +36,12 @@ impl Engine {
     pub(super) fn report_refunds(&mut self) {
         let Some(height) = self.tracker.believed_height(self.now) else { return };
         let Refunds { changed, waiting } = &mut self.tracker.refunds;
-        changed.extend(waiting.extract_if(..=(height, ChannelId(u64::MAX)), |_| true).map(|(_, id)| id));
+        changed.extend(waiting.extract_if(..=(height, ChannelName::MAX), |_| true).map(|(_, id)| id));
         let due: Vec<_> = std::iter::from_fn(|| changed.pop_first()).take(CHANNELS_PER_TICK).collect();
         due.into_iter().for_each(|id| self.report_refunds_of(id, height));
     }
 
-    fn report_refunds_of(&mut self, id: ChannelId, height: u32) {
+    fn report_refunds_of(&mut self, id: ChannelName, height: u32) {
         let Some((case, record)) = self.channels.cases.get(&id).zip(self.channels.index.get(id)) else {
             return;
         };
@@ -75,9 +75,10 @@ fn unclaimable(record: &Channel, case: &Case, closure: &Closure) -> impl Iterato
     for output in &closure.outputs {
         if let Role::Htlc(htlc) = output.role
             && htlc.direction == Direction::Offered
+            && let Some(hash) = htlc.payment_hash.whole()
         {
             let this = spent_at(case, output.vout);
-            let all = taken_back.entry((htlc.payment_hash, htlc.cltv_expiry)).or_insert(this);
+            let all = taken_back.entry((hash, htlc.cltv_expiry)).or_insert(this);
             *all = all.zip(this).map(|(others, this)| others.max(this));
         }
     }

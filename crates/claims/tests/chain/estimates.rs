@@ -232,3 +232,21 @@ fn a_replica_that_is_cut_off_with_a_wild_estimate_raises_no_alarm_about_fees() {
     world.wait(3000);
     assert!(!world.has_alarm(""));
 }
+
+/// An idle replica reads the market afresh when it gets a claim, and a slow node takes a while to answer.
+#[test]
+fn a_wild_node_is_outvoted_while_the_others_read_the_market_afresh() {
+    let mut world = World::new();
+    let id = world.open();
+    let order = in_turn(id);
+    world.chain.set_node(order[0], node(5_000, 0, true));
+    order[1..]
+        .iter()
+        .for_each(|other| world.machine(*other).node.delay = std::time::Duration::from_millis(150));
+    world.set_fees(20, 1);
+    world.wait(10_000);
+    world.close(&[id], 6);
+    world.wait(3000);
+    world.mine(1);
+    assert!(world.is_closed(id) && world.fees_and_anchors().0 < cost_of_closes(1, 40));
+}

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bitcoind::Unfit;
 use channel::Direction::{Offered, Received};
-use channel::{ChannelId, Htlc, Undefended};
+use channel::{ChannelName, Htlc, Undefended};
 use quorum::{Condition, Error, Operation, Refusal, replicas};
 use quorumwatch_claims::Reserve;
 
@@ -20,12 +20,12 @@ fn cause<T>(result: Result<T, Error>) -> Option<Undefended> {
     }
 }
 
-fn is_short(cause: Option<Undefended>) -> bool {
+pub fn is_short(cause: Option<Undefended>) -> bool {
     matches!(cause, Some(Undefended::FeeWallet { needed_sat, held_sat }) if needed_sat > held_sat)
 }
 
 impl World {
-    fn receive(&mut self, id: ChannelId, payments: Range<u32>) {
+    pub fn receive(&mut self, id: ChannelName, payments: Range<u32>) {
         let htlcs = Vec::from_iter(payments.map(|payment| self.htlc(Received, payment, SAT, 40)));
         self.carry(id, &htlcs).unwrap();
     }
@@ -34,16 +34,16 @@ impl World {
         payments.map(|payment| self.htlc(Offered, payment, SAT, 30)).collect()
     }
 
-    fn offer(&mut self, id: ChannelId, payments: Range<u32>) -> Option<Undefended> {
+    pub fn offer(&mut self, id: ChannelName, payments: Range<u32>) -> Option<Undefended> {
         cause(self.carry(id, &self.onward(payments)))
     }
 
-    fn ask(&mut self, payments: Range<u32>) -> Option<Undefended> {
+    pub fn ask(&mut self, payments: Range<u32>) -> Option<Undefended> {
         cause(self.run(Operation::MayForward(self.onward(payments))))
     }
 
     /// A wallet of 1,500,000 sat at 50 sat/vB. Each HTLC takes about 10,000 sat of it.
-    fn with_small_wallet() -> Self {
+    pub fn with_small_wallet() -> Self {
         let mut world = Self::with_wallet(&[Reserve::COIN_SAT / 5; 30]);
         world.set_fees(50, 1);
         world.mine(1);

@@ -1,7 +1,7 @@
 //! Bitcoin nodes that answer, and are wrong.
 
 use bitcoind::Unfit;
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::{Condition, Operation, replicas};
 use simchain::Chain;
 
@@ -25,7 +25,7 @@ fn unready(world: &World) -> Vec<u8> {
     replicas().filter(|replica| !world.status(*replica).reachable).collect()
 }
 
-fn with_htlcs(world: &mut World, expiry: u32) -> ChannelId {
+fn with_htlcs(world: &mut World, expiry: u32) -> ChannelName {
     let id = world.open();
     world.update(id, 4, expiry);
     id
@@ -139,7 +139,7 @@ fn blocks_and_reorgs_that_reach_the_nodes_a_moment_apart_are_no_fault() {
     assert!(!world.has_alarm(""));
 }
 
-fn deadline(world: &World, id: ChannelId) -> u32 {
+fn deadline(world: &World, id: ChannelName) -> u32 {
     world.machines[0].disk.image.channels[&id].seal.as_ref().unwrap().intent.deadline
 }
 

@@ -1,11 +1,11 @@
 //! When the node is told that it may fail an HTLC upstream.
 
-use channel::{ChannelId, Direction::Offered, Htlc};
+use channel::{ChannelName, Direction::Offered, Htlc};
 use quorum::{Event, FailedHtlc, OnChain, Operation, Reply};
 
 use crate::world::World;
 
-fn on_chain(world: &mut World, channel: ChannelId) -> OnChain {
+fn on_chain(world: &mut World, channel: ChannelName) -> OnChain {
     let Ok(Reply::OnChain(found)) = world.run(Operation::OnChain { channel }) else { panic!("no answer") };
     found
 }
@@ -19,7 +19,7 @@ fn told(world: &World) -> Vec<FailedHtlc> {
 }
 
 /// A channel with HTLCs both ways that expire in 20 blocks, and those that we offered.
-fn forwarding(world: &mut World) -> (ChannelId, Vec<Htlc>) {
+fn forwarding(world: &mut World) -> (ChannelName, Vec<Htlc>) {
     let id = world.open();
     let step = world.next_step(id, 8, 20);
     world.save(id, step).unwrap();
@@ -29,7 +29,7 @@ fn forwarding(world: &mut World) -> (ChannelId, Vec<Htlc>) {
 }
 
 /// The block at the tip has settled them. They must be told five blocks later, and again after a restart.
-fn assert_told_at_depth_six(world: &mut World, id: ChannelId, offered: &[Htlc], is_absent: bool) {
+fn assert_told_at_depth_six(world: &mut World, id: ChannelName, offered: &[Htlc], is_absent: bool) {
     let failed = |htlc: &Htlc| FailedHtlc {
         payment_hash: htlc.payment_hash,
         cltv_expiry: htlc.cltv_expiry,

@@ -14,7 +14,7 @@ use crate::mempool::{Close, closed, is_taken};
 use crate::rival::{self, Target};
 use crate::world::World;
 
-const OWN_NODE: NodeSettings = NodeSettings {
+pub const OWN_NODE: NodeSettings = NodeSettings {
     relay_ms: 100,
     estimate_lag: 0,
     estimate_percent: 100,
@@ -23,53 +23,55 @@ const OWN_NODE: NodeSettings = NodeSettings {
     expiry: 2016,
 };
 
-fn world_of(nodes: NodeSettings, coins: &[u64]) -> World {
+pub fn world_of(nodes: NodeSettings, coins: &[u64]) -> World {
     let mut world = World::on(Chain::without_script_checks(), coins);
     replicas().for_each(|replica| world.chain.set_node(replica, nodes));
     world
 }
 
-fn with_coins(nodes: NodeSettings) -> World {
+pub fn with_coins(nodes: NodeSettings) -> World {
     world_of(nodes, &[Reserve::COIN_SAT; 60])
 }
 
 /// A rival replaces whatever spends the target in these mempools, and is withdrawn.
-fn knock_out(world: &mut World, target: Target, fee_sat: u64, places: &[Place]) {
+pub fn knock_out(world: &mut World, target: Target, fee_sat: u64, places: &[Place]) {
     let rival = rival::claim(world, &[target], fee_sat, 1);
     for sent in [rival.clone(), rival::withdrawal(&rival, fee_sat + 1_000)] {
         places.iter().for_each(|place| world.chain.plant(*place, std::slice::from_ref(&sent)).unwrap());
     }
 }
 
-fn our_nodes() -> Vec<Place> {
+pub fn our_nodes() -> Vec<Place> {
     replicas().map(Place::from).collect()
 }
 
 /// A block that takes nothing from the mempool.
-fn ignore_us(world: &mut World) {
+pub fn ignore_us(world: &mut World) {
     world.chain.reorg(0).unwrap();
     world.wait(1500);
 }
 
-fn waiting(world: &World, outpoint: OutPoint) -> Option<Txid> {
+pub fn waiting(world: &World, outpoint: OutPoint) -> Option<Txid> {
     world.chain.node(0).mempool_spender(outpoint)
 }
 
 #[test]
 fn a_claim_that_expires_from_the_mempool_never_returns_as_an_earlier_transaction() {
-    let mut world = with_coins(NodeSettings { expiry: 2, ..OWN_NODE });
-    let target = closed(&mut world, Close::Revoked, Offered, &[300_000]).targets[0];
-    world.wait(1000);
-    let mut txids = BTreeSet::new();
-    for block in 0..12 {
-        assert!(
-            txids.insert(waiting(&world, target.outpoint).unwrap()),
-            "no peer is told after {block} blocks"
-        );
-        ignore_us(&mut world);
-        if block % 3 == 2 {
-            knock_out(&mut world, target, 50_000, &our_nodes());
-            world.wait(1000);
+    for blocks_between in [1, 3] {
+        let mut world = with_coins(NodeSettings { expiry: 2, ..OWN_NODE });
+        let target = closed(&mut world, Close::Revoked, Offered, &[300_000]).targets[0];
+        world.wait(1000);
+        let mut txids = BTreeSet::new();
+        for block in 0..12 {
+            assert!(
+                txids.insert(waiting(&world, target.outpoint).unwrap()),
+                "no peer is told after {block} blocks"
+            );
+            ignore_us(&mut world);
+            if (block + 1) % blocks_between == 0 {
+                knock_out(&mut world, target, 50_000, &our_nodes());
+                world.wait(1000);
+            }
         }
     }
 }
@@ -156,9 +158,294 @@ fn a_commitment_at_its_limit_is_announced_again_until_its_forward_is_lost() {
     world.update_with(id, 0, 0, holding(1_000_000, &[htlc(Offered, 0, 5_000_000, expiry)]));
     world.mine(7);
     let mut children = BTreeSet::new();
-    while world.height() < expiry + 24 {
+    while world.height() < expiry + 36 {
         let child = world.sent.iter().rfind(|sent| sent.outcome.is_ok()).unwrap().package.last().unwrap();
         assert!(children.insert(child.compute_txid()), "{} blocks after its expiry", world.height() - expiry);
         ignore_us(&mut world);
     }
+}
+
+/// The peer evicts the claim once in every block, after the announcement that follows the block before.
+#[test]
+fn a_claim_that_is_evicted_at_the_miner_before_every_block_is_announced_between_blocks() {
+    for (close, direction) in [(Close::Revoked, Offered), (Close::Theirs, Received), (Close::Ours, Received)]
+    {
+        let mut world = with_coins(OWN_NODE);
+        let closed = closed(&mut world, close, direction, &[5_000_000]);
+        if direction == Received {
+            world.save_facts(closed.id, vec![Fact::Preimage(preimage(0))]);
+        }
+        for _ in 0..2 {
+            world.wait(3_000);
+            knock_out(&mut world, closed.targets[0], 100_000, &[Place::Miner]);
+            world.wait(7_000);
+            world.chain.mine();
+        }
+        assert!(is_taken(&world, closed.targets[0].outpoint), "{close:?}");
+    }
+}
+
+#[test]
+fn a_hidden_pin_cannot_run_up_a_penalty_by_having_it_announced() {
+    let mut world = with_coins(OWN_NODE);
+    let target = closed(&mut world, Close::Revoked, Offered, &[5_000_000]).targets[0];
+    let pin = rival::claim(&mut world, &[target], 150_000, 2_200);
+    world.chain.plant(Place::Miner, &[pin]).unwrap();
+    for _ in 0..36 {
+        world.wait(33_000);
+        world.chain.mine();
+    }
+    let fee = world.chain.node(0).mempool_entry(waiting(&world, target.outpoint).unwrap()).unwrap().fees.base;
+    assert!(fee.to_sat() < 145 * 28, "{fee}");
+}
+
+/// The estimate trails each rise by three blocks.
+#[test]
+fn an_htlc_waits_less_for_a_second_rise_where_no_node_has_an_estimate() {
+    let mut world = with_coins(NodeSettings { estimate_percent: 0, ..OWN_NODE });
+    world.mine(3);
+    let closed = closed(&mut world, Close::Theirs, Received, &[30_000]);
+    world.save_facts(closed.id, vec![Fact::Preimage(preimage(0))]);
+    world.wait(1000);
+    for sat_vb in [6, 6, 6, 13, 13, 13] {
+        world.set_fees(sat_vb, 1);
+        world.mine(1);
+    }
+    assert!(is_taken(&world, closed.targets[0].outpoint));
+}
+
+#[test]
+fn money_at_risk_does_not_climb_from_the_floor_where_no_node_knows_any_rate() {
+    let mut world = with_coins(NodeSettings { estimate_percent: 0, block_stats: false, ..OWN_NODE });
+    let closed = closed(&mut world, Close::Theirs, Received, &[900_000]);
+    world.leap(closed.expiry - 1 - world.height());
+    world.set_fees(150, 1);
+    world.save_facts(closed.id, vec![Fact::Preimage(preimage(0))]);
+    world.wait(1000);
+    world.mine(1);
+    assert!(is_taken(&world, closed.targets[0].outpoint));
+}
+
+/// A blind climb would soon pay so much that no half of the batch could replace it.
+#[test]
+fn small_htlcs_are_divided_before_their_fee_is_too_high_for_that() {
+    let mut world = with_coins(NodeSettings { estimate_percent: 0, block_stats: false, ..OWN_NODE });
+    let closed = closed(&mut world, Close::Theirs, Offered, &[20_000, 20_001]);
+    let pin = rival::claim(&mut world, &closed.targets[..1], 150_000, 2_200);
+    world.chain.plant(Place::Miner, &[pin]).unwrap();
+    world.wait(1000);
+    world.leap(closed.expiry + 4 - world.height());
+    world.mine(5);
+    assert!(is_taken(&world, closed.targets[1].outpoint));
+}
+
+/// Our nodes drop the first claim after two blocks, and the miner keeps it.
+#[test]
+fn a_claim_does_not_take_a_coin_that_miners_may_see_spent() {
+    let mut world = world_of(NodeSettings { expiry: 2, ..OWN_NODE }, &[Reserve::COIN_SAT; 60]);
+    let first = closed(&mut world, Close::Ours, Received, &Vec::from_iter(5_000..5_020));
+    let id = (0..).map(|_| world.open()).find(|id| in_turn(*id)[0] == in_turn(first.id)[0]).unwrap();
+    world.set_fees(20, 1);
+    world.save_facts(first.id, (0..20).map(|n| Fact::Preimage(preimage(n))).collect());
+    world.wait(1000);
+    world.set_fees(40, 30);
+    world.chain.plant(Place::Miner, &world.sent.last().unwrap().package.clone()).ok();
+    world.mine(3);
+    world.close(&[id], 1);
+    world.wait(1000);
+    let coins =
+        |sent: &crate::world::Sent| sent.package.last().unwrap().input.last().unwrap().previous_output;
+    let spends_htlc = |sent: &&crate::world::Sent| sent.package[0].input.len() > 20;
+    let offered = BTreeSet::from_iter(world.sent.iter().filter(spends_htlc).map(coins));
+    assert!(!offered.is_empty() && !offered.contains(&coins(world.sent.last().unwrap())));
+}
+
+#[test]
+fn an_htlc_that_the_cheater_cannot_spend_is_not_held_up_by_one_that_it_can() {
+    let mut world = with_coins(OWN_NODE);
+    let (id, expiry) = (world.open(), world.height() + 500);
+    let htlcs =
+        (0..64).map(|n| htlc(if n % 2 == 0 { Offered } else { Received }, n, 100_000 + n as u64, expiry));
+    let commitment = world.update_with(id, 0, 0, holding(1_000_000, &Vec::from_iter(htlcs)));
+    world.update(id, 0, 0);
+    let cheat = world.publish_edited(id, &commitment);
+    world.chain.mine();
+    let target = |n: usize| {
+        let sat = 100_000 + n as u64;
+        let vout = cheat.output.iter().position(|output| output.value.to_sat() == sat).unwrap() as u32;
+        Target { outpoint: OutPoint::new(cheat.compute_txid(), vout), sat, preimage: Some(preimage(n)) }
+    };
+    let pin = rival::claim(&mut world, &Vec::from_iter((0..64).step_by(2).map(target)), 150_000, 2_100);
+    world.chain.plant(Place::Miner, &[pin]).unwrap();
+    world.wait(1000);
+    world.mine(2);
+    assert!((1..64).step_by(2).all(|n| is_taken(&world, target(n).outpoint)));
+}
+
+/// One replica's node shows a bluff on one HTLC, and the others' a bluff on all of them.
+#[test]
+fn our_answer_to_a_rival_on_one_output_does_not_set_the_rate_for_its_batch() {
+    let mut world = with_coins(NodeSettings { relay_ms: 10_000, ..OWN_NODE });
+    let closed = closed(&mut world, Close::Theirs, Received, &Vec::from_iter(3_000_000..3_000_006));
+    let [sender, other] = in_turn(closed.id)[..2].try_into().unwrap();
+    let on_one = rival::claim(&mut world, &closed.targets[5..], 800_000, 1);
+    let on_all = rival::claim(&mut world, &closed.targets, 800_000, 10);
+    world.chain.plant(other, &[on_one]).unwrap();
+    world.machine(sender).is_paused = true;
+    world.save_facts(closed.id, (0..6).map(|n| Fact::Preimage(preimage(n))).collect());
+    world.wait(2000);
+    world.chain.plant(sender, &[on_all]).unwrap();
+    world.machine(sender).is_paused = false;
+    while !world.sent.iter().any(|sent| sent.package[0].input.len() == 6) {
+        world.step();
+    }
+    knock_out(&mut world, closed.targets[0], 50_000, &[other.into()]);
+    world.wait(25_000);
+    world.mine(2);
+    assert!(closed.targets.iter().all(|target| is_taken(&world, target.outpoint)));
+    assert!(world.fees_and_anchors().0 < 1_000_000, "{:?}", world.fees_and_anchors());
+}
+
+/// It pays nearly all of its budget, so it has only what it held back.
+#[test]
+fn a_small_htlc_at_its_limit_is_announced_for_as_long_as_its_forward_can_be_saved() {
+    let mut world = with_coins(OWN_NODE);
+    let closed = closed(&mut world, Close::Theirs, Offered, &[60_000]);
+    world.leap(closed.expiry - world.height());
+    let mut txids = BTreeSet::new();
+    while world.height() < closed.expiry + 28 {
+        let txid = waiting(&world, closed.targets[0].outpoint).unwrap();
+        assert!(txids.insert(txid), "{} blocks after its expiry", world.height() - closed.expiry);
+        ignore_us(&mut world);
+    }
+}
+
+#[test]
+fn a_claim_that_borrows_more_than_its_own_output_can_still_be_announced_again() {
+    let mut world = with_coins(OWN_NODE);
+    let closed = closed(&mut world, Close::Theirs, Received, &[900_000, 800_000, 700_000]);
+    world.save_facts(closed.id, (0..3).map(|n| Fact::Preimage(preimage(n))).collect());
+    world.wait(1000);
+    let mut txids = BTreeSet::new();
+    while world.height() < closed.expiry {
+        let txid = waiting(&world, closed.targets[0].outpoint).unwrap();
+        assert!(txids.insert(txid), "{} blocks before its expiry", closed.expiry - world.height());
+        ignore_us(&mut world);
+    }
+}
+
+/// Eight coins just pay its bid, until a rise in fees adds less to that than a ninth coin's input would cost.
+#[test]
+fn a_raise_takes_no_coin_whose_input_would_carry_it_past_its_bid() {
+    let mut world = with_coins(OWN_NODE);
+    let (id, expiry) = (world.open(), world.height() + 5);
+    world.update_with(id, 0, 0, holding(40_000_000, &[htlc(Offered, 0, 4_900_000, expiry)]));
+    world.set_fees(20, 1);
+    world.mine(7);
+    (0..7).for_each(|_| ignore_us(&mut world));
+    world.set_fees(25, 1);
+    ignore_us(&mut world);
+    world.mine(1);
+    assert!((1_900_000..2_020_000).contains(&world.fees_and_anchors().0), "{:?}", world.fees_and_anchors());
+}
+
+/// The peer's child pays for its commitment, so a node rates ours alone, and a further coin dilutes that rate.
+#[test]
+fn a_child_that_is_refused_with_a_further_coin_is_announced_without_it() {
+    let mut world = with_coins(OWN_NODE);
+    let (id, expiry) = (world.open(), world.height() + 5);
+    let contents = world.update_with(id, 0, 0, holding(40_000_000, &[htlc(Offered, 0, 4_850_000, expiry)]));
+    world.set_fees(20, 1);
+    world.mine(6);
+    let theirs = rival::commitment(&world, id, &contents);
+    let [child, _] = rival::children(&mut world, id, &theirs, 400, 8_000_000);
+    world.chain.broadcast(&[theirs, child]).unwrap();
+    (0..8).for_each(|_| ignore_us(&mut world));
+    let accepted = |world: &World| world.sent.iter().filter(|sent| sent.outcome.is_ok()).count();
+    for sat_vb in [40, 70, 100] {
+        let before = accepted(&world);
+        world.set_fees(sat_vb, 1);
+        ignore_us(&mut world);
+        assert!(accepted(&world) > before, "{sat_vb}");
+    }
+    let refused = world.sent.len() - accepted(&world);
+    assert!((1..=3).contains(&refused), "offering more does not help, yet {refused} were refused");
+    world.mine(1);
+    assert!(world.fees_and_anchors().0 < 2_300_000, "{:?}", world.fees_and_anchors());
+}
+
+/// The bluff comes between a look at the mempool and the broadcast, and is gone by the next look.
+#[test]
+fn a_penalty_that_a_passing_bluff_refused_pays_no_more_for_that() {
+    let mut refused = 0;
+    for steps in 0..30 {
+        let mut world = with_coins(OWN_NODE);
+        world.set_fees(20, 1);
+        let target = closed(&mut world, Close::Revoked, Offered, &[300_000]).targets[0];
+        (0..steps).for_each(|_| world.step());
+        let bluff = rival::claim(&mut world, &[target], 200_000, 1);
+        let plant = |world: &mut World, sent: &bitcoin::Transaction| {
+            our_nodes().iter().for_each(|node| world.chain.plant(*node, std::slice::from_ref(sent)).unwrap());
+        };
+        plant(&mut world, &bluff);
+        world.wait(10);
+        plant(&mut world, &rival::withdrawal(&bluff, 201_000));
+        world.wait(1000);
+        if world.sent.iter().any(|sent| sent.outcome.is_err()) {
+            refused += 1;
+            let entry = world.chain.node(0).mempool_entry(waiting(&world, target.outpoint).unwrap()).unwrap();
+            assert!(entry.fees.base.to_sat() * 4 / entry.weight < 45, "{entry:?}");
+        }
+    }
+    assert!(refused > 0);
+}
+
+/// The others leave a penalty to its sender at first, and so have not looked at it when the block comes.
+#[test]
+fn a_penalty_goes_on_climbing_after_its_sender_dies() {
+    let mut world = with_coins(NodeSettings { estimate_percent: 0, block_stats: false, ..OWN_NODE });
+    world.set_fees(150, 1);
+    let closed = closed(&mut world, Close::Revoked, Offered, &[3_000_000]);
+    while world.sent.is_empty() {
+        world.step();
+    }
+    world.wait(20);
+    world.mine(1);
+    world.kill(in_turn(closed.id)[0]);
+    world.mine(1);
+    world.wait(1000);
+    world.chain.mine();
+    assert!(is_taken(&world, closed.targets[0].outpoint));
+}
+
+#[test]
+fn a_timeout_pays_for_no_preimage() {
+    let mut world = with_coins(OWN_NODE);
+    let closed = closed(&mut world, Close::Theirs, Offered, &[300_000]);
+    world.set_fees(100, 1);
+    world.leap(closed.expiry - world.height());
+    let entry = world.chain.mempool_entry(waiting(&world, closed.targets[0].outpoint).unwrap()).unwrap();
+    assert!((101..114).contains(&(entry.fees.base.to_sat() * 4 / entry.weight)), "{entry:?}");
+}
+
+/// The stand-in at the miner pays what the split would with a few children, at too low a rate to confirm.
+#[test]
+fn a_close_outbids_a_split_and_its_children_that_only_the_miner_holds() {
+    let mut world = world_of(OWN_NODE, &[25_000_000]);
+    world.wait(1000);
+    let coin = Target {
+        outpoint: world.sent[0].package[0].input[0].previous_output,
+        sat: 25_000_000,
+        preimage: None,
+    };
+    world.set_fees(15, 1);
+    let ghost = rival::claim(&mut world, &[coin], 75_000, 130);
+    world.chain.plant(Place::Miner, &[ghost]).unwrap();
+    let id = world.open();
+    world.close(&[id], 6);
+    for _ in 0..6 {
+        world.wait(8000);
+        world.chain.mine();
+    }
+    assert!(world.is_closed(id));
 }

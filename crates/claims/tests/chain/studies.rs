@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bitcoin::FeeRate;
-use channel::{ChannelId, ChannelState, Digest};
+use channel::{ChannelName, ChannelState, Digest};
 use quorum::Channel;
 use quorumwatch_claims::{Engine, Reserve, close_cost};
 use simchain::{Chain, NodeSettings};
@@ -61,7 +61,8 @@ impl Study {
             world.wait(1000);
         }
 
-        let closed = |world: &World, ids: &[ChannelId]| ids.iter().filter(|id| world.is_closed(**id)).count();
+        let closed =
+            |world: &World, ids: &[ChannelName]| ids.iter().filter(|id| world.is_closed(**id)).count();
         let (all, mut done, mut least, mut late) = (groups.concat(), 0, 0, 0);
         let mut blocks = 0;
         while done < all.len() && blocks < MAX_BLOCKS {
@@ -162,8 +163,10 @@ fn index_of_a_million_channels() {
     world.update(id, 2, 1000);
     let model = world.machines[0].disk.image.channels[&id].newest().unwrap().clone();
     let record = |number: u64| {
-        let (id, mut state) =
-            (ChannelId(number.wrapping_mul(0x9e37_79b9_7f4a_7c15)), ChannelState::clone(&model));
+        let (id, mut state) = (
+            ChannelName::of_first_node(number.wrapping_mul(0x9e37_79b9_7f4a_7c15)),
+            ChannelState::clone(&model),
+        );
         Arc::make_mut(&mut state.params).funding.txid = Digest::of(&number).0;
         Arc::new(Channel { saved: Some(Arc::new(ChannelState { id, ..state })), ..Channel::empty(id) })
     };
@@ -179,4 +182,92 @@ fn index_of_a_million_channels() {
         println!("\n{pass}: {:?} a record", began.elapsed() / CHANNELS as u32);
     }
     println!("{} bytes a channel, with its look-up waiting", (resident_bytes() - before) / CHANNELS);
+}
+
+/// 20 cheats come with each block of a mass close at 120 sat/vB, and race us with their HTLC transactions.
+#[test]
+#[ignore = "a measurement that takes about a minute"]
+fn small_revoked_htlcs_in_a_mass_close() {
+    let mut world = World::on(Chain::without_script_checks(), &vec![Reserve::COIN_SAT; 15_000]);
+    let node = NodeSettings { estimate_lag: 3, relay_ms: 200, ..NodeSettings::default() };
+    quorum::replicas().for_each(|replica| world.chain.set_node(replica, node));
+    let cheated = Vec::from_iter((0..160).map(|n| revoked(&mut world, 1 + n % 4)));
+    let crowd = world.open_many(10_000);
+    world.set_fees(120, 1);
+    let (mut waves, mut late) = (Vec::new(), 0);
+    for block in 0..11 {
+        let ids = cheated.chunks(20).nth(block).unwrap_or_default();
+        waves.push(Vec::from_iter(ids.iter().map(|id| world.publish(*id, 1))));
+        world.chain.mine();
+        waves[block].iter().for_each(|cheat| world.give_to_miner(cheat.second_stage(world.height(), true)));
+        let due = block.checked_sub(3).into_iter().flat_map(|wave| &waves[wave]);
+        late += due.filter(|cheat| !world.is_punished(&cheat.tx)).count();
+        if block == 1 {
+            world.close(&crowd, 6);
+        }
+        world.wait(BLOCK_GAP_MS);
+    }
+    println!("\n{late} of {} cheats had an output left after three blocks", cheated.len());
+}
+
+/// So many clusters on one chain and its five Bitcoin nodes close 10,000 channels between them.
+fn clusters_close_together(clusters: usize, estimate_lag: u32) {
+    let (each, mut chain) = (10_000 / clusters, Chain::without_script_checks());
+    let node = NodeSettings { estimate_lag, relay_ms: 500, ..NodeSettings::default() };
+    quorum::replicas().for_each(|replica| chain.set_node(replica, node));
+    let mut worlds = Vec::new();
+    for seed in 0..clusters as u8 {
+        let mut world = World::seeded(chain, &vec![Reserve::COIN_SAT; each * 3 / 2], seed);
+        let ids = world.open_many(each);
+        chain = std::mem::replace(&mut world.chain, Chain::new());
+        worlds.push((world, ids));
+    }
+    let mut in_turn = |chain: &mut Chain, act: &mut dyn FnMut(&mut World, &[ChannelName])| {
+        for (world, ids) in &mut worlds {
+            std::mem::swap(&mut world.chain, chain);
+            act(world, ids);
+            std::mem::swap(&mut world.chain, chain);
+        }
+    };
+    let rate_of = |block: usize| MASS_CLOSE.rates[block.min(MASS_CLOSE.rates.len() - 1)];
+    let set_rate = |chain: &mut Chain, block| {
+        chain.set_feerate(FeeRate::from_sat_per_vb_u32(rate_of(block)), FeeRate::from_sat_per_vb_u32(10));
+    };
+    set_rate(&mut chain, 0);
+    chain.mine();
+    (0..20).for_each(|_| in_turn(&mut chain, &mut |world, _| world.wait(50)));
+    in_turn(&mut chain, &mut |world, ids| world.close(ids, 6));
+    let (mut done, mut least, mut late, mut blocks) = (0, 0, 0, 0);
+    while done < each * clusters && blocks < MAX_BLOCKS {
+        for slice in 0..BLOCK_GAP_MS / 50 {
+            if slice == BLOCK_GAP_MS / 100 {
+                set_rate(&mut chain, blocks);
+            }
+            in_turn(&mut chain, &mut |world, _| world.wait(50));
+        }
+        chain.mine();
+        let before = std::mem::take(&mut done);
+        in_turn(&mut chain, &mut |world, ids| done += ids.iter().filter(|id| world.is_closed(**id)).count());
+        least += (done - before) as u64 * close_cost(FeeRate::from_sat_per_vb_u32(rate_of(blocks))).to_sat();
+        blocks += 1;
+        late += if blocks == 6 { each * clusters - done } else { 0 };
+    }
+    let mut paid = 0;
+    in_turn(&mut chain, &mut |world, ids| {
+        paid += world.fees_and_anchors().0 + world.state(ids[0]).commitment().fee_sat * ids.len() as u64;
+    });
+    let ratio = paid as f64 / least as f64;
+    println!(
+        "\n{clusters} clusters, estimates {estimate_lag} blocks old: {blocks} blocks, {late} late, {ratio:.2} times the least fee"
+    );
+}
+
+#[test]
+#[ignore = "a measurement that takes minutes"]
+fn clusters_on_one_chain() {
+    std::thread::scope(|scope| {
+        for estimate_lag in [0, 3] {
+            scope.spawn(move || [1, 2, 4].map(|clusters| clusters_close_together(clusters, estimate_lag)));
+        }
+    });
 }

@@ -34,7 +34,7 @@ impl Role {
     }
 }
 
-/// A cluster serves one node, so each check gets its own, and a scratch folder.
+/// Each check gets a cluster of its own, and a scratch folder.
 pub fn run<T>(
     adjust: impl FnOnce(&mut ClusterOptions),
     check: impl FnOnce(&Arc<Cluster>, &Path) -> Result<T>,

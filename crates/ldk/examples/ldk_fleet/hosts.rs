@@ -74,7 +74,7 @@ pub struct Replicas {
 impl Replicas {
     pub fn start(plan: &Plan, machine: usize, janitor: &Janitor) -> Result<Self> {
         ensure!(machine < REPLICAS, "the replicas' machines are numbered 0 to 4");
-        let all = (0..plan.routers.len()).map(|router| {
+        let all = (0..plan.clusters()).map(|router| {
             let bundle = plan.bundle(router, Member::Replica(machine as u8));
             let metrics =
                 ReplicaConfig::load(&bundle)?.entry().metrics.context("a replica has no metrics")?;
@@ -148,7 +148,9 @@ impl Routers {
         let started = Instant::now();
         let all = plan.share(machine, plan.router_machines)?.map(|number| {
             let operator = Operator::start(&ClientConfig::load(&plan.bundle(number, Member::Operator))?)?;
-            while pollster::block_on(operator.bootstrap()).is_err() || !lab::is_ready(&operator) {
+            while !lab::is_ready(&operator) {
+                // It fails until all five are up, and for all but one of a cluster's routers.
+                drop(pollster::block_on(operator.bootstrap()));
                 ensure!(started.elapsed() < START_PATIENCE, "cluster {number} has not come up");
                 std::thread::sleep(Duration::from_millis(100));
             }

@@ -1,8 +1,10 @@
-//! Many LDK routers with no disks, each with a cluster of its own, between stock peers. See docs/fleet.md.
+//! Many LDK routers with no disks between stock peers, on a cluster each or all on one. See docs/fleet.md.
 
 mod account;
+#[allow(dead_code, reason = "the other examples use the rest")]
 #[path = "../common/block_sync.rs"]
 mod block_sync;
+mod blocks;
 #[allow(dead_code, reason = "the other examples use the rest")]
 #[path = "../common/chain.rs"]
 mod chain;
@@ -83,6 +85,11 @@ enum Role {
         #[command(flatten)]
         machines: Machines,
     },
+    /// Runs the one chain of a plan with --shared until it is stopped, on the first of the peers' machines
+    Chain {
+        #[arg(long)]
+        dir: PathBuf,
+    },
     /// Runs one replica of each cluster, until it is stopped
     Replicas(Place),
     /// Runs a share of the routers until it is stopped, and starts a standby for any that is killed
@@ -99,7 +106,7 @@ enum Role {
         /// Every machine's `samples` folder
         #[arg(required = true)]
         folders: Vec<PathBuf>,
-        /// Give the figures for each period of this many seconds
+        /// Give the figures for each period of this many seconds, and not for before and after the first kill
         #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
         every: Option<u64>,
     },
@@ -114,6 +121,7 @@ fn main() -> Result<()> {
     match cli.role {
         None => on_one_machine(&cli),
         Some(Role::Plan { dir, size, machines }) => Plan::spread(&dir, size, &machines).map(drop),
+        Some(Role::Chain { dir }) => neighbours::run_shared_chain(&Plan::enter(&dir)?),
         Some(Role::Replicas(Place { dir, machine })) => {
             let (plan, janitor) = (Plan::enter(&dir)?, Janitor::start(&[])?);
             let mut replicas = Replicas::start(&plan, machine, &janitor)?;
@@ -151,6 +159,10 @@ fn on_one_machine(cli: &Cli) -> Result<()> {
     let janitor = Janitor::start(&[folder.path(), &witnesses])?;
     let plan = Plan::enter(folder.path())?;
 
+    if plan.is_shared {
+        let plan = plan.clone();
+        thread::spawn(move || neighbours::run_shared_chain(&plan).expect("the chain is served"));
+    }
     let (load, (half_way, is_half_way)) = (cli.load, std::sync::mpsc::channel());
     let peers = thread::spawn({
         let plan = plan.clone();

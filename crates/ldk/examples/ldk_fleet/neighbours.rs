@@ -8,12 +8,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use bitcoin::{OutPoint, ScriptBuf};
+use bitcoin::{OutPoint, ScriptBuf, Transaction};
 use clap::{Args, value_parser};
 use lightning::{ln::channel_state::ChannelDetails, sign::SignerProvider};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use simchain::Control;
 use tokio::{
     net::TcpListener,
     sync::Barrier,
@@ -23,7 +22,8 @@ use tokio::{
 
 use crate::{
     account::Account,
-    chain, node,
+    blocks::Blocks,
+    node,
     peer::{self, CHANNEL_SAT, PUSHED_SAT, Peer},
     plan::{self, Plan},
     report::WARM_UP_S,
@@ -55,7 +55,7 @@ pub struct Load {
 struct Neighbours {
     router: usize,
     peers: Vec<Arc<Peer>>,
-    chain: Arc<Control>,
+    blocks: Arc<Blocks>,
     account: Arc<Mutex<Account>>,
     /// Each with the place of its peer.
     channels: Vec<(usize, ChannelDetails)>,
@@ -67,11 +67,13 @@ pub fn run(plan: Plan, machine: usize, load: Load, half_way: impl FnOnce() + Sen
     let routers: Vec<_> = plan.share(machine, plan.peer_machines)?.collect();
     let (runtime, all_open) = (tokio::runtime::Runtime::new()?, Arc::new(Barrier::new(routers.len() + 1)));
     let (plan, (finished, outcomes)) = (Arc::new(plan), mpsc::channel());
+    let shared = plan.is_shared.then(|| Blocks::start(&plan.routers[0].chain_url())).transpose()?;
     for &router in &routers {
+        let shared = shared.clone();
         let (plan, all_open, finished) = (plan.clone(), all_open.clone(), finished.clone());
         let runtime = runtime.handle().clone();
         std::thread::spawn(move || {
-            let outcome = runtime.block_on(attend(&plan, router, load, &all_open));
+            let outcome = runtime.block_on(attend(&plan, router, shared, load, &all_open));
             finished.send(outcome.with_context(|| format!("router {router}"))).is_ok()
         });
     }
@@ -86,42 +88,67 @@ pub fn run(plan: Plan, machine: usize, load: Load, half_way: impl FnOnce() + Sen
     samples::flush().and(outcome)
 }
 
-async fn attend(plan: &Plan, router: usize, load: Load, all_open: &Barrier) -> Result<()> {
-    let mut neighbours = Neighbours::start(plan, router).await?;
+/// Never returns, unless it fails.
+pub fn run_shared_chain(plan: &Plan) -> Result<()> {
+    ensure!(plan.is_shared, "this plan's chains are run by the peers");
+    tokio::runtime::Runtime::new()?.block_on(async {
+        start_chain(plan, 0).await?;
+        std::future::pending().await
+    })
+}
+
+/// Fills the fee wallet of that router's cluster too.
+async fn start_chain(plan: &Plan, router: usize) -> Result<Arc<Blocks>> {
+    let surroundings = &plan.routers[router];
+    tokio::spawn(simchain::serve(TcpListener::bind(plan::to_bind(surroundings.chain)).await?, None));
+    let channels = usize::from(plan.channels) * plan.routers.len() / plan.clusters();
+    block_in_place(|| {
+        let blocks = Blocks::start(&surroundings.chain_url())?;
+        lab::top_up(&blocks.chain, &lab::fee_script(&plan.cluster(router))?, channels.try_into()?)?;
+        Ok(blocks)
+    })
+}
+
+async fn attend(
+    plan: &Plan,
+    router: usize,
+    shared: Option<Arc<Blocks>>,
+    load: Load,
+    all_open: &Barrier,
+) -> Result<()> {
+    let blocks = match shared {
+        Some(blocks) => blocks,
+        None => start_chain(plan, router).await?,
+    };
+    let mut neighbours = Neighbours::start(plan, router, blocks).await?;
     neighbours.open(plan.channels).await?;
     all_open.wait().await;
     samples::note(Metric::Began, router, plan.routers.len() as u64);
     neighbours.pay(load, f64::from(load.rate) / plan.routers.len() as f64).await?;
     samples::note(Metric::Ended, router, 0);
-    neighbours.close().await?;
-    block_in_place(|| neighbours.count_coins())?;
+    neighbours.count_coins(&neighbours.close().await?)?;
     samples::note(Metric::Counted, router, plan.channels.into());
     Ok(())
 }
 
 impl Neighbours {
-    async fn start(plan: &Plan, router: usize) -> Result<Self> {
+    async fn start(plan: &Plan, router: usize, blocks: Arc<Blocks>) -> Result<Self> {
         let (surroundings, account) = (&plan.routers[router], Arc::new(Mutex::new(Account::of(router))));
-        tokio::spawn(simchain::serve(TcpListener::bind(plan::to_bind(surroundings.chain)).await?, None));
         let (url, mut peers) = (surroundings.chain_url(), Vec::new());
-        let chain = Arc::new(block_in_place(|| Control::new(&url))?);
-        block_in_place(|| {
-            lab::top_up(&chain, &lab::fee_script(&plan.cluster(router))?, plan.channels.into())
-        })?;
         for (name, &address) in (1..).zip(&surroundings.peers) {
-            peers.push(Peer::start(name, address, (&url, chain.clone()), account.clone()).await?);
+            peers.push(Peer::start(name, address, (&url, &blocks), account.clone()).await?);
         }
-        Ok(Self { router, peers, chain, account, channels: Vec::new() })
+        Ok(Self { router, peers, blocks, account, channels: Vec::new() })
     }
 
     fn check(&self) -> Result<()> {
         self.account.lock().miss.take().map_or(Ok(()), Err)
     }
 
-    async fn until(&self, what: &str, is_done: impl Fn() -> Result<bool>) -> Result<()> {
+    async fn until(&self, what: &str, mut is_done: impl FnMut() -> Result<bool>) -> Result<()> {
         let started = Instant::now();
         loop {
-            let is_done = block_in_place(&is_done)?;
+            let is_done = block_in_place(&mut is_done)?;
             block_in_place(|| self.peers.iter().try_for_each(|peer| peer.broadcast()))?;
             self.check()?;
             if is_done {
@@ -148,9 +175,11 @@ impl Neighbours {
             peer.open((count + place) / self.peers.len() as u16)?;
         }
         self.until_all("the channels to open", count.into(), |channel| channel.is_usable).await?;
-        block_in_place(|| self.chain.mine(1))?;
-        self.until_all("the fundings to confirm", count.into(), |channel| channel.confirmations > Some(0))
-            .await?;
+        self.until("the fundings to confirm", || {
+            let are_confirmed = self.list().iter().all(|(_, channel)| channel.confirmations > Some(0));
+            if are_confirmed { Ok(true) } else { self.blocks.mine().map(|()| false) }
+        })
+        .await?;
         sleep(SETTLING_PER_CHANNEL * count.into()).await;
         self.channels = self.list();
         Ok(())
@@ -179,7 +208,7 @@ impl Neighbours {
             self.check()?;
             if next > next_block {
                 next_block += BLOCK_EVERY;
-                block_in_place(|| self.chain.mine(1))?;
+                block_in_place(|| self.blocks.mine())?;
             }
             next += Duration::from_secs_f64(-(1.0 - rng.random::<f64>()).ln() / rate);
         }
@@ -187,7 +216,8 @@ impl Neighbours {
         Ok(())
     }
 
-    async fn close(&self) -> Result<()> {
+    /// Returns the closes that are on chain.
+    async fn close(&self) -> Result<Vec<Transaction>> {
         self.until("the last payments", || Ok(self.account.lock().under_way() == 0)).await?;
         let is_quiet = |channel: &ChannelDetails| {
             channel.is_usable
@@ -195,15 +225,18 @@ impl Neighbours {
         };
         self.until_all("the channels to be quiet", self.channels.len(), is_quiet).await?;
         self.account.lock().expects_closes = true;
+        let (mut new_blocks, mut closes) = (self.blocks.subscribe(), Vec::new());
         self.peers.iter().try_for_each(|peer| peer.close_all())?;
         let fundings: Vec<_> = self.fundings().into_keys().collect();
-        let are_spent = || Ok(self.chain.spenders(&fundings)?.iter().all(Option::is_some));
         self.until("the channels to close", || Ok(self.list().is_empty())).await?;
         self.until("the closes to confirm", || {
-            self.chain.mine(1).map_err(Into::into).and_then(|_| are_spent())
+            while let Ok(block) = new_blocks.try_recv() {
+                closes.extend(fundings.iter().filter_map(|funding| block.close_of(funding)).cloned());
+            }
+            if closes.len() >= fundings.len() { Ok(true) } else { self.blocks.mine().map(|()| false) }
         })
         .await?;
-        Ok(block_in_place(|| self.chain.mine(1)).map(drop)?)
+        Ok(closes)
     }
 
     /// Each with the place of its peer.
@@ -215,23 +248,21 @@ impl Neighbours {
     }
 
     /// Each peer, and the router on its channels with that peer, must have on chain just what the account says.
-    fn count_coins(&self) -> Result<()> {
+    fn count_coins(&self, closes: &[Transaction]) -> Result<()> {
         let (fundings, sweep) = (self.fundings(), plan::sweep_script());
         // What the peer has got or paid in fees, what the router has got, and the number of closes.
         let mut found = vec![(0, 0, 0); self.peers.len()];
         let scripts: Vec<_> = self.peers.iter().map(|peer| shutdown_script(peer)).collect::<Result<_>>()?;
-        for height in 1..=self.chain.tip()?.height {
-            for tx in chain::block(&self.chain, height)?.txdata {
-                let Some(&place) = fundings.get(&tx.input[0].previous_output) else { continue };
-                let paid = |test: &dyn Fn(&ScriptBuf) -> bool| -> i64 {
-                    let outputs = tx.output.iter().filter(|output| test(&output.script_pubkey));
-                    outputs.map(|output| output.value.to_sat() as i64).sum()
-                };
-                let (peer, router, closes) = &mut found[place];
-                *peer += CHANNEL_SAT as i64 - paid(&|script| *script != scripts[place]);
-                *router += paid(&|script| *script == sweep);
-                *closes += 1;
-            }
+        for tx in closes {
+            let place = fundings[&tx.input[0].previous_output];
+            let paid = |test: &dyn Fn(&ScriptBuf) -> bool| -> i64 {
+                let outputs = tx.output.iter().filter(|output| test(&output.script_pubkey));
+                outputs.map(|output| output.value.to_sat() as i64).sum()
+            };
+            let (peer, router, closes) = &mut found[place];
+            *peer += CHANNEL_SAT as i64 - paid(&|script| *script != scripts[place]);
+            *router += paid(&|script| *script == sweep);
+            *closes += 1;
         }
         for (place, (peer, found)) in self.peers.iter().zip(found).enumerate() {
             let channels = fundings.values().filter(|other| **other == place).count() as i64;

@@ -26,6 +26,7 @@ use tokio::{net::TcpListener, task::block_in_place, time::sleep};
 use crate::{
     account::{Account, Payment},
     block_sync::Chain,
+    blocks::{self, Blocks},
     chain,
     lookout::Lookout,
     node::{self, Host, Keys, Name, Node, Signer, Stages},
@@ -41,8 +42,6 @@ pub const PUSHED_SAT: u64 = CHANNEL_SAT / 2;
 const OFFERS_AT_ONCE: usize = 4;
 /// Outlasts the blocks that a run mines.
 const EXPIRY_BLOCKS: u32 = 144;
-/// Hundreds of peers share a machine.
-const POLL_EVERY: Duration = Duration::from_secs(3);
 /// As in the background processor.
 const PING_EVERY: Duration = Duration::from_secs(10);
 const PINGS_PER_TICK: u32 = 6;
@@ -88,14 +87,15 @@ impl Peer {
     pub async fn start(
         name: Name,
         address: SocketAddr,
-        (chain_url, chain): (&str, Arc<Control>),
+        (chain_url, blocks): (&str, &Blocks),
         account: Arc<Mutex<Account>>,
     ) -> Result<Arc<Self>> {
-        let (basics, source) = (basics(name), Chain::at(chain_url, POLL_EVERY)?);
+        let (basics, source) = (basics(name), Chain::at(chain_url, Duration::MAX)?);
+        let (chain, new_blocks) = (blocks.chain.clone(), blocks.subscribe());
         let (stored, watched) = (storage::none(&basics.0), account.clone());
         let wrap = |handler| Arc::new(Lookout(handler, watched)) as _;
-        let (node, follow) = Node::assemble(stored, basics, source, wrap, &mut Stages::begin()).await?;
-        tokio::spawn(follow);
+        let (node, _) = Node::assemble(stored, basics, source, wrap, &mut Stages::begin()).await?;
+        tokio::spawn(blocks::follow(new_blocks, node.clone()));
         tokio::spawn(keep_time(node.clone()));
         tokio::spawn(node.clone().listen(TcpListener::bind(plan::to_bind(address)).await?));
         let peer =

@@ -3,15 +3,16 @@
 use std::{
     fs,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    num::NonZeroU8,
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use bitcoin::{Address, Network, ScriptBuf, WPubkeyHash, hashes::Hash};
 use clap::{Args, value_parser};
 use serde::{Deserialize, Serialize};
 use trace::REPLICAS;
-use wire::{ClusterFile, Member};
+use wire::{ClusterFile, Member, NodeName};
 
 use crate::{node::Name, samples};
 
@@ -27,9 +28,12 @@ pub struct Size {
     /// Of each router. LDK has no aliases for more on a young chain
     #[arg(long, default_value_t = 100, value_parser = value_parser!(u16).range(2..=2000))]
     pub channels: u16,
-    /// Of each replica, since many share a machine
-    #[arg(long, default_value_t = 2, value_parser = value_parser!(u8).range(1..))]
-    pub workers: u8,
+    /// Make every router a node of one cluster, on one chain
+    #[arg(long)]
+    pub shared: bool,
+    /// Of each replica. Without --shared the default is 2, since many replicas share a machine
+    #[arg(long)]
+    pub workers: Option<NonZeroU8>,
 }
 
 #[derive(Args)]
@@ -55,14 +59,15 @@ pub struct Plan {
     /// Tells this run's witnesses from another's.
     id: u64,
     pub channels: u16,
+    pub is_shared: bool,
     pub router_machines: usize,
     pub peer_machines: usize,
     pub routers: Vec<Surroundings>,
 }
 
-/// Each router has a chain of its own, because LDK shows every transaction of a block to every monitor.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Surroundings {
+    /// Each cluster has a chain of its own.
     pub chain: SocketAddr,
     /// They are named from 1 on.
     pub peers: Vec<SocketAddr>,
@@ -86,6 +91,10 @@ pub fn to_bind(address: SocketAddr) -> SocketAddr {
 /// Nobody has its key: what arrives there is only counted.
 pub fn sweep_script() -> ScriptBuf {
     ScriptBuf::new_p2wpkh(&WPubkeyHash::hash(b"the fleet's operator"))
+}
+
+fn node_name(router: usize) -> Result<NodeName> {
+    format!("router{router}").parse().map_err(|cause| anyhow!("{cause}"))
 }
 
 impl Plan {
@@ -114,13 +123,20 @@ impl Plan {
             dir: dir.to_owned(),
             id: rand::random(),
             channels: size.channels,
+            is_shared: size.shared,
             router_machines: machines.router_machines.into(),
             peer_machines: machines.peers.len(),
             routers: Vec::new(),
         };
         for (number, &ip) in (0..size.routers.into()).zip(machines.peers.iter().cycle()) {
             let peers = (0..(size.channels / CHANNELS_PER_PEER).max(2)).map(|_| place(ip));
-            let surroundings = Surroundings { peers: peers.collect::<Result<_>>()?, chain: place(ip)? };
+            let peers = peers.collect::<Result<_>>()?;
+            if let Some(first) = plan.routers.first().filter(|_| size.shared) {
+                plan.routers.push(Surroundings { peers, chain: first.chain });
+                wire::add_node(&plan.cluster(number), node_name(number)?)?;
+                continue;
+            }
+            let surroundings = Surroundings { peers, chain: place(ip)? };
             let addresses = machines.replicas.iter().map(|ip| place(*ip)).collect::<Result<Vec<_>>>()?;
             let sweep = Address::from_script(&sweep_script(), Network::Regtest)?;
             let mut layout =
@@ -129,8 +145,11 @@ impl Plan {
                 replica.listen = Some(to_bind(address));
                 replica.metrics = Some(place(Ipv4Addr::LOCALHOST.into())?);
                 replica.witness = Some(plan.witnesses().join(format!("{number}-{index}")));
-                replica.workers = size.workers.try_into().ok();
+                replica.workers = size.workers.or(NonZeroU8::new(2).filter(|_| !size.shared));
             }
+            // The peers open all of their channels at once.
+            let unfunded = &mut layout.limits.max_unfunded_channels;
+            *unfunded = (*unfunded).max((u32::from(size.routers) * u32::from(size.channels)).into());
             wire::provision(&layout, &plan.cluster(number))?;
             plan.routers.push(surroundings);
         }
@@ -154,7 +173,17 @@ impl Plan {
     }
 
     pub fn cluster(&self, router: usize) -> PathBuf {
-        self.dir.join(format!("cluster{router}"))
+        self.dir.join(format!("cluster{}", if self.is_shared { 0 } else { router }))
+    }
+
+    pub fn clusters(&self) -> usize {
+        if self.is_shared { 1 } else { self.routers.len() }
+    }
+
+    /// The first router of each cluster is the node that the cluster was made with.
+    pub fn node_bundle(&self, router: usize) -> Result<PathBuf> {
+        let is_added = self.is_shared && router > 0;
+        Ok(self.bundle(router, if is_added { Member::AddedNode(node_name(router)?) } else { Member::Node }))
     }
 
     pub fn bundle(&self, router: usize, member: Member) -> PathBuf {

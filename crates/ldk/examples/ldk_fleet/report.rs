@@ -30,9 +30,17 @@ pub fn print(folders: &[PathBuf], every: Option<u64>) -> Result<()> {
     ensure!(start < end, "the routers never had their load at the same time");
 
     let killed: BTreeSet<_> = of(&samples, Metric::Takeover).map(|(label, _)| label.source).collect();
-    let length = every.unwrap_or(end - start);
-    for first in (start..end).step_by(length as usize) {
-        let span = first..end.min(first + length);
+    // A takeover is noted as it ends.
+    let kills =
+        of(&samples, Metric::Takeover).map(|(label, took)| label.second - took[0].div_ceil(1_000_000));
+    let mut cuts: Vec<_> = match every {
+        Some(every) => (start..end).step_by(every as usize).collect(),
+        None => {
+            [start].into_iter().chain(kills.filter(|kill| (start + 1..end).contains(kill)).min()).collect()
+        }
+    };
+    cuts.push(end);
+    for span in cuts.windows(2).map(|cuts| cuts[0]..cuts[1]) {
         println!("Seconds {} to {}:", span.start - start, span.end - start);
         Period::of(&samples, span).print(&killed);
     }
@@ -107,6 +115,12 @@ impl<'a> Period<'a> {
             per_second(Metric::ReplicaCpu),
             peak_mb(Metric::ReplicaMemory),
             peak_mb(Metric::Values),
+        );
+        let cores = |metric| self.values(metric, |_| true).iter().sum::<u64>() as f64 / self.seconds / 1e6;
+        println!(
+            "  In all: {:.2} cores in the routers, and {:.2} in the replicas.",
+            cores(Metric::RouterCpu),
+            cores(Metric::ReplicaCpu),
         );
     }
 

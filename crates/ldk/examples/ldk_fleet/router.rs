@@ -1,9 +1,9 @@
 //! One router: a guarded node with a loop of its own. It accepts channels and forwards, and takes no orders.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use lightning::events::Event;
+use lightning::events::{Event, EventsProvider};
 use quorumwatch_ldk::{Guard, Notice, TIMINGS};
 
 use tracing::{
@@ -11,10 +11,10 @@ use tracing::{
     field::{Field, Visit},
 };
 use tracing_subscriber::{Layer, filter::Targets, fmt, layer::Context, prelude::*};
-use wire::Member;
 
 use crate::{
     block_sync::Chain,
+    blocks::{self, Blocks},
     node::{self, Node, Stages},
     peer,
     plan::{Plan, ROUTER},
@@ -31,15 +31,19 @@ pub fn run(plan: &Plan, number: usize) -> Result<()> {
         .with(Timings(number).with_filter(Targets::new().with_target(TIMINGS, Level::TRACE)))
         .init();
     let (basics, mut stages) = (peer::basics(ROUTER), Stages::begin());
-    let stored = storage::cluster(&plan.bundle(number, Member::Node), &basics.0, &basics.1, &mut stages)?;
+    let mut stored = storage::cluster(&plan.node_bundle(number)?, &basics.0, &basics.1, &mut stages)?;
+    let blocks = Blocks::start(&plan.routers[number].chain_url())?;
+    let new_blocks = blocks.subscribe();
+    blocks.catch_up::<Guard>(&mut stored.monitors, &basics.1)?;
+    stages.end("bringing the monitors to the tip");
     // The worker has the sockets, and this thread the loop.
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     runtime.block_on(async {
         let (guard, surroundings) = (stored.signer.clone(), &plan.routers[number]);
         let chain = Chain::at(&surroundings.chain_url(), POLL_EVERY)?;
-        let (node, follow) = Node::assemble(stored, basics, chain, |handler| handler, &mut stages).await?;
+        let (node, _) = Node::assemble(stored, basics, chain, |handler| handler, &mut stages).await?;
         attend_to(&guard, &node)?;
-        tokio::spawn(follow);
+        tokio::spawn(blocks::follow(new_blocks, node.clone()));
         tokio::spawn(peer::keep_time(node.clone()));
         for (name, &address) in (1..).zip(&surroundings.peers) {
             tokio::spawn(node.clone().stay_connected(node::id_of(name), address));
@@ -71,6 +75,8 @@ async fn route(guard: &Guard, node: &Node<Guard>) -> Result<()> {
         }
         Ok(())
     };
+    // The monitors' own events come only from the chain.
+    let mut monitors_visited = Instant::now();
     loop {
         // LDK takes up a finished commit here, and the forwards that this frees must not miss the next.
         node.peers.process_events();
@@ -78,8 +84,12 @@ async fn route(guard: &Guard, node: &Node<Guard>) -> Result<()> {
             node.manager.process_pending_htlc_forwards();
         }
         attend_to(guard, node)?;
-        // The rest visits every channel three times, so it comes once the commit is on its way.
-        node.take_turn(&handle);
+        // Each of these visits every monitor, so they come once the commit is on its way.
+        node.manager.process_pending_events(&handle);
+        if monitors_visited.elapsed() >= POLL_EVERY {
+            monitors_visited = Instant::now();
+            node.monitors.process_pending_events(&handle);
+        }
         // The router funds nothing, and each peer broadcasts its own close.
         node.host.outgoing.lock().clear();
         tokio::select! {

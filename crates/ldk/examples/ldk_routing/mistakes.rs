@@ -24,10 +24,11 @@ pub fn all(world: &mut World<Guard>, path: &mut Path) -> Result<()> {
     second_node(world, path).context("starting a second node")?;
     store_of_another_cluster(world).context("starting with another cluster's channel")?;
     second_cluster(world, path).context("adding a guard of a second cluster")?;
+    second_bundle(world, path).context("adding a guard with another node's bundle")?;
     borrowed_funding(world, path).context("offering a channel with another's funding")?;
     println!(
-        "B refused a channel without anchors, one with another's funding, another cluster's store and a second \
-         cluster, and stopped for a second node."
+        "B refused a channel without anchors, one with another's funding, another cluster's store, a second \
+         cluster and a second bundle, and stopped for a second node."
     );
     Ok(())
 }
@@ -86,20 +87,24 @@ fn second_node(world: &mut World<Guard>, path: &mut Path) -> Result<()> {
 }
 
 fn second_cluster(world: &mut World<Guard>, path: &mut Path) -> Result<()> {
-    local_cluster::run(
-        |_| (),
-        |cluster, _| {
-            let second = Guard::connect(&cluster.node()?, Arc::new(Disk::holding(<_>::default())))?;
-            let notices = second.process(&*world.b().manager);
-            let is_it =
-                |notice: &Notice| matches!(notice, Notice::Alarm { text } if text.contains("two clusters"));
-            ensure!(notices.iter().any(is_it), "B was told only {notices:?}");
-            let init = Init { features: InitFeatures::empty(), networks: None, remote_network_address: None };
-            ensure!(second.peer_gate().peer_connected(world.c.id(), &init, true).is_err(), "it would sign");
-            let payment = payments::send(world, path, 5_000)?;
-            crashes::complete(world, path, &payment)
-        },
-    )
+    local_cluster::run(|_| (), |cluster, _| second_guard(world, path, &cluster.node()?))
+}
+
+fn second_bundle(world: &mut World<Guard>, path: &mut Path) -> Result<()> {
+    let folder = world.cluster.node()?.bundle.join("..");
+    let bundle = wire::add_node(&folder, "other".parse().map_err(|cause| anyhow!("{cause}"))?)?;
+    second_guard(world, path, &wire::ClientConfig::load(&bundle)?)
+}
+
+fn second_guard(world: &mut World<Guard>, path: &mut Path, config: &wire::ClientConfig) -> Result<()> {
+    let second = Guard::connect(config, Arc::new(Disk::holding(<_>::default())))?;
+    let notices = second.process(&*world.b().manager);
+    let is_it = |notice: &Notice| matches!(notice, Notice::Alarm { text } if text.contains("two clusters"));
+    ensure!(notices.iter().any(is_it), "B was told only {notices:?}");
+    let init = Init { features: InitFeatures::empty(), networks: None, remote_network_address: None };
+    ensure!(second.peer_gate().peer_connected(world.c.id(), &init, true).is_err(), "it would sign");
+    let payment = payments::send(world, path, 5_000)?;
+    crashes::complete(world, path, &payment)
 }
 
 fn store_of_another_cluster(world: &mut World<Guard>) -> Result<()> {

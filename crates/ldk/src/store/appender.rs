@@ -101,6 +101,9 @@ impl Appender {
     pub fn start(cluster: Cluster, news: Arc<News>, log: Log) -> Arc<Self> {
         let ((uploads, to_upload), (report, progress)) =
             (mpsc::unbounded_channel(), watch::channel(<_>::default()));
+        // Known from the start, or a large store would count as crowded, and close channels.
+        let quota = cluster.block_on(async |cluster| cluster.insist(client::Writer::value_quota).await);
+        let room = Room { cluster_quota_bytes: quota.unwrap_or(client::LEAST_VALUE_QUOTA), ..Room::empty() };
         let (queue, last, wanted, erasable, queued_bytes, upload_bytes, warned) = Default::default();
         let state = Mutex::new(State {
             log,
@@ -111,7 +114,7 @@ impl Appender {
             erasable,
             queued_bytes,
             upload_bytes,
-            room: Room::empty(),
+            room,
             warned,
         });
         let appender = Arc::new(Self { cluster, news, state, queued: Notify::new(), uploads, progress });
@@ -257,8 +260,16 @@ impl Appender {
         state.warned.follow(&room).into_iter().for_each(|text| self.news.tell(Notice::Alarm { text }));
     }
 
+    /// The writer answers from what it has heard, so this sends nothing.
+    async fn follow_cluster_quota(&self) {
+        if let Ok(bytes) = self.cluster.writer.value_quota().await {
+            self.state.lock().room.cluster_quota_bytes = bytes;
+        }
+    }
+
     async fn probe_room(&self) -> Result<(), Error> {
         loop {
+            self.follow_cluster_quota().await;
             tokio::time::sleep(ROOM_PROBE).await;
             if self.room().is_refused {
                 self.saved(self.append(Vec::new())).await?;

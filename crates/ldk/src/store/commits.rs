@@ -31,6 +31,7 @@ use super::{
     caches::Caches,
     completions::Completions,
     delta::{Bytes, Chunked},
+    follow_ups::FollowUps,
     keys,
     log::{Change, Key},
     monitors::Prepared,
@@ -56,7 +57,8 @@ pub(crate) struct Staged {
     pub steps: Vec<Prepared>,
     /// Something here holds a channel up.
     pub is_urgent: bool,
-    has_timer: bool,
+    /// When the first change came that holds no channel up.
+    waiting_since: Option<Instant>,
 }
 
 pub(crate) struct Commits {
@@ -68,6 +70,7 @@ pub(crate) struct Commits {
     manager: Mutex<Chunked>,
     /// How long LDK took to encode it.
     encoding: Mutex<Duration>,
+    follow_ups: Mutex<FollowUps<Prepared>>,
     is_in_flight: AtomicBool,
     /// The store says that the node has run on it.
     has_run: AtomicBool,
@@ -86,6 +89,7 @@ impl Commits {
             repeated_claims,
             manager,
             encoding,
+            follow_ups: <_>::default(),
             is_in_flight,
             has_run,
         }
@@ -108,14 +112,17 @@ impl Commits {
 
     /// Sees to it that a commit follows before long.
     pub fn commit_soon(self: &Arc<Self>) {
-        if !mem::replace(&mut self.staged.lock().has_timer, true) {
+        let now = Instant::now();
+        if *self.staged.lock().waiting_since.get_or_insert(now) == now {
             let commits = self.clone();
             self.appender.cluster.runtime.spawn(async move {
                 tokio::time::sleep(MANAGER_ALONE_AFTER).await;
                 let mut staged = commits.staged.lock();
-                // A commit since then has taken the timer with it.
-                staged.is_urgent |= staged.has_timer;
-                commits.appender.news.notifier.notify();
+                // Otherwise a commit has taken that change, and any later one has a timer of its own.
+                if staged.waiting_since == Some(now) {
+                    staged.is_urgent = true;
+                    commits.appender.news.notifier.notify();
+                }
             });
         }
     }
@@ -143,8 +150,23 @@ impl Commits {
         self.appender.news.notifier.notify();
     }
 
-    /// One is in flight at a time, so a busy node's commits grow and do not multiply.
-    pub fn commit_if_due(self: &Arc<Self>, desk: &Arc<Desk>, manager: &impl Writeable) {
+    /// One is in flight at a time, so a busy node's commits grow and do not multiply. `has_unsent_answers` is whether LDK
+    /// has just been given any of the cluster's.
+    pub fn commit_if_due(
+        self: &Arc<Self>,
+        desk: &Arc<Desk>,
+        manager: &impl Writeable,
+        has_unsent_answers: bool,
+    ) {
+        if self.is_in_flight.load(Ordering::Acquire) {
+            return;
+        }
+        if self.follow_ups.lock().wait(has_unsent_answers, Instant::now()) {
+            if has_unsent_answers {
+                self.appender.news.notifier.notify();
+            }
+            return;
+        }
         if !self.staged.lock().is_urgent || self.is_in_flight.swap(true, Ordering::Acquire) {
             return;
         }
@@ -179,6 +201,7 @@ impl Commits {
         // No signature stands between a guarded channel's revocation and a forward on an adopted one.
         let facts = (!desk.adopted.lock().is_empty()).then(|| desk.barrier.earlier_facts());
         let commits = self.clone();
+        desk.barrier.hurry();
         desk.cluster.runtime.spawn(async move {
             let appender = &commits.appender;
             // Until the store says that it has run, a step that outlived its commit would look like an old backup.
@@ -194,12 +217,20 @@ impl Commits {
             if let Some(facts) = facts {
                 facts.await;
             }
+            let encoding = *commits.encoding.lock();
+            let until = commits.follow_ups.lock().expect(staged.steps, encoding, Instant::now());
             // The flight lasts until LDK has taken these up, or they would wait out the next encoding.
             if staged.updates.is_empty() {
                 commits.end_flight();
             } else {
                 commits.completions.add(staged.updates);
                 appender.news.notifier.notify();
+            }
+            if let Some(until) = until {
+                tokio::time::sleep_until(until.into()).await;
+                if commits.follow_ups.lock().is_waiting() {
+                    appender.news.notifier.notify();
+                }
             }
             Ok::<_, client::Error>(())
         });

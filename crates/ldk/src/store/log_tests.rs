@@ -119,6 +119,18 @@ fn a_writer_finds_every_acknowledged_entry_and_no_part_of_another() {
 }
 
 #[test]
+fn a_large_store_peaks_at_two_and_a_half_times_its_size() {
+    let mut log = Log::load(Vec::new(), 1).unwrap();
+    let value = Arc::new(vec![7; 1000]);
+    for count in 1..=4 * LONG_LOG_BYTES / value.len() {
+        log.append(vec![Change::Put(count.to_string().as_str().into(), value.clone())]);
+        let live_bytes = count * value.len();
+        let halves = if live_bytes < 2 * LONG_LOG_BYTES { 8 } else { 5 };
+        assert!((live_bytes..=live_bytes * halves / 2).contains(&log.peak_bytes()), "{live_bytes}");
+    }
+}
+
+#[test]
 fn format_1_is_read_and_a_later_one_is_refused() {
     let header = [&[1][..], &7u64.to_le_bytes(), &1u64.to_le_bytes(), &[0, 0, 0, 0, 0, 1, 0, 0, 0]].concat();
     let put = [0, 0, 1, 0, 0, 0, 0, 3, 0, 0, 0, b'/', b'/', b'k', 1, 0, 0, 0, 9];

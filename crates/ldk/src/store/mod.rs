@@ -5,6 +5,7 @@ mod caches;
 mod commits;
 mod completions;
 mod delta;
+mod follow_ups;
 mod keys;
 mod log;
 mod monitors;

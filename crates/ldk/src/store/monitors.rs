@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use channel::{CounterpartyCommitment, Preimage};
+use channel::{CounterpartyCommitment, Direction, Preimage};
 use lightning::{
     chain::{
         ChannelMonitorUpdateStatus,
@@ -21,12 +21,13 @@ use lightning::{
 };
 use parking_lot::Mutex;
 
-use super::{appender::LARGE_BYTES, commits::Commits, keys, log::Key, update_bytes};
+use super::{appender::LARGE_BYTES, commits::Commits, follow_ups::Step, keys, log::Key, update_bytes};
 use crate::{
     GuardedSigner, Notice,
     convert::{self, LdkChannelId},
     desk::{Desk, Guarded},
     durability::Progress,
+    ledger::Stage,
     outbox::Asked,
 };
 
@@ -62,6 +63,21 @@ pub(crate) struct Prepared {
     their_number: Option<u64>,
     /// That commitment, unless it has to wait for LDK to ask.
     theirs: Option<Arc<CounterpartyCommitment>>,
+    /// It takes on an HTLC of the peer's, which LDK can forward once the peer has revoked the commitment before.
+    takes_on_htlc: bool,
+}
+
+impl Step for Prepared {
+    fn awaits_peer(&self) -> bool {
+        self.takes_on_htlc
+    }
+
+    fn has_more_to_come(&self) -> bool {
+        let ledger = self.channel.ledger.lock();
+        let revoked = ledger.outbox.revocation.map(|revocation| revocation.number + 1);
+        ledger.stage == Stage::Open
+            && (ledger.has_step() || self.takes_on_htlc && revoked < self.their_number)
+    }
 }
 
 impl Prepared {
@@ -140,7 +156,13 @@ impl MonitorPersister {
 
     fn prepare_first(&self, monitor: &Monitor) -> Option<Prepared> {
         let channel = self.desk.funded_by(&monitor.get_funding_script())?;
-        Some(Prepared { channel, holder_number: None, their_number: None, theirs: None })
+        Some(Prepared {
+            channel,
+            holder_number: None,
+            their_number: None,
+            theirs: None,
+            takes_on_htlc: false,
+        })
     }
 
     fn prepare(&self, monitor: &Monitor, update: &ChannelMonitorUpdate, encoded: &[u8]) -> Option<Prepared> {
@@ -163,8 +185,13 @@ impl MonitorPersister {
                 && update_bytes::has_holder(encoded, &holder.counterparty_signatures.commitment)
         });
         let holder_number = holder.map(|holder| holder.commitment.number);
+        let takes_on_htlc = theirs.as_ref().zip(ledger.signed.as_ref()).is_some_and(|(new, old)| {
+            let mut received =
+                new.commitment.htlcs.iter().filter(|htlc| htlc.direction == Direction::Received);
+            received.any(|htlc| !old.commitment.htlcs.contains(htlc))
+        });
         drop(ledger);
-        Some(Prepared { channel, holder_number, their_number, theirs })
+        Some(Prepared { channel, holder_number, their_number, theirs, takes_on_htlc })
     }
 
     /// A full store would stop every channel.

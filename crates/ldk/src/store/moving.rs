@@ -48,7 +48,7 @@ impl<'a, S: MigratableKVStore + 'static> Move<'a, S> {
         let peak_bytes =
             |bytes: &Bytes| if bytes.len() > LARGE_BYTES { bytes.len() } else { bytes.len() * 5 / 2 };
         let needed_bytes = self.contents.values().map(peak_bytes).sum::<usize>() as u64;
-        if !Room::empty().fits(needed_bytes) {
+        if !(Room { used_bytes: 0, ..commits.appender.room() }).fits(needed_bytes) {
             let cause =
                 format!("it would take {} MiB in the cluster, which is more than fits", needed_bytes >> 20);
             return Err(StartError::Store(cause));

@@ -1,6 +1,6 @@
 //! How near the store is to what the cluster can hold, and what stops as it gets nearer. It does no I/O.
 
-use client::MAX_TOTAL_VALUE_BYTES;
+use client::{LEAST_VALUE_QUOTA, MAX_TOTAL_VALUE_BYTES};
 
 /// From here the node is warned, and again at each further step.
 const WARNED_PERCENT: u64 = 50;
@@ -12,8 +12,14 @@ const FULL_PERCENT: u64 = 90;
 /// From here it forwards nothing. The rest is for the payments under way.
 const NO_FORWARDS_PERCENT: u64 = 95;
 
+/// The node holds each monitor as LDK has it and as the store does, and a start reads a third copy.
+const MEMORY_FOR_A_BYTE: u64 = 4;
+
 pub(crate) struct Room {
+    /// What the node's memory allows, unless it has set another.
     pub quota_bytes: u64,
+    /// What the replicas' disks allow.
+    pub cluster_quota_bytes: u64,
     /// The most that the store takes in the cluster, with the writes that are on their way.
     pub used_bytes: u64,
     /// The cluster has refused the last page that would have added to it.
@@ -22,11 +28,18 @@ pub(crate) struct Room {
 
 impl Room {
     pub fn empty() -> Self {
-        Self { quota_bytes: MAX_TOTAL_VALUE_BYTES, used_bytes: 0, is_refused: false }
+        let memory = rustix::system::sysinfo();
+        let memory_bytes = memory.totalram * u64::from(memory.mem_unit);
+        let quota_bytes = (memory_bytes / MEMORY_FOR_A_BYTE).clamp(LEAST_VALUE_QUOTA, MAX_TOTAL_VALUE_BYTES);
+        Self { quota_bytes, cluster_quota_bytes: LEAST_VALUE_QUOTA, used_bytes: 0, is_refused: false }
+    }
+
+    pub fn most_bytes(&self) -> u64 {
+        self.quota_bytes.min(self.cluster_quota_bytes)
     }
 
     fn percent_with(&self, more_bytes: u64) -> u64 {
-        (self.used_bytes + more_bytes) * 100 / self.quota_bytes.max(1)
+        (self.used_bytes + more_bytes) * 100 / self.most_bytes().max(1)
     }
 
     pub fn fits(&self, more_bytes: u64) -> bool {
@@ -49,7 +62,7 @@ impl Room {
             "the node's store takes {}% of its {} MiB, and its own writes stop at {FULL_PERCENT}% and its forwards \
              at {NO_FORWARDS_PERCENT}%: remove keys, or close old channels",
             self.percent_with(0),
-            self.quota_bytes >> 20
+            self.most_bytes() >> 20
         )
     }
 }
@@ -75,7 +88,7 @@ mod tests {
     use super::*;
 
     fn room(used_bytes: u64) -> Room {
-        Room { quota_bytes: 100, used_bytes, is_refused: false }
+        Room { quota_bytes: 100, used_bytes, ..Room::empty() }
     }
 
     #[test]

@@ -2,39 +2,40 @@
 
 use std::{cmp::Ordering, sync::Arc};
 
-use channel::{ChannelId, ChannelState, Digest, Step, Update};
+use channel::{ChannelName, ChannelState, Digest, NodeId, Step, Update};
 use signer::{Attempt, Receipt};
 
 use super::{core::Core, fetcher::Want, setback};
 use crate::{
-    Answer, Change, Channel, Duties, Epoch, Fact, Meta, Proof, Proposal, Refusal, Request, Stamp,
+    Answer, Change, Channel, Duties, Epoch, Fact, Promises, Proof, Proposal, Refusal, Request, Stamp,
     durable::next_state,
     job::{self, ReplyTo, Unchecked, Verdict, Work},
 };
 
 /// False if the request names an epoch that is too far ahead for now.
-pub(super) fn may_raise_promise(core: &mut Core, request: &Request) -> bool {
+pub(super) fn may_raise_promise(core: &mut Core, node: NodeId, request: &Request) -> bool {
     let epoch = match request {
         Request::Promise(epoch) | Request::Announce(epoch) | Request::Read { epoch, .. } => *epoch,
         Request::PutValues { epoch, .. } | Request::ListValues { epoch, .. } => *epoch,
         Request::Update(proposal, _) => proposal.stamp.epoch,
         _ => return true,
     };
-    core.epochs.take(core.image.meta.promised, epoch, core.now)
+    let promised = core.promises(node).promised;
+    core.epochs.entry(node).or_default().take(promised, epoch, core.now)
 }
 
 pub(super) fn promise(core: &mut Core, reply: ReplyTo, epoch: Epoch, announce: bool) {
     if !vouches_for_promise(core, reply) {
         return;
     }
-    if raise_promise(core, epoch) && announce && core.image.meta.announced != epoch {
-        core.commit(Change::Meta(Meta { announced: epoch, ..core.image.meta }));
+    if raise_promise(core, reply.node, epoch) && announce {
+        core.raise_promises(reply.node, Promises { promised: epoch, announced: epoch });
     }
-    let Meta { promised, announced, .. } = core.image.meta;
+    let Promises { promised, announced } = core.promises(reply.node);
     core.answer(reply, Answer::Epochs { promised, announced });
 }
 
-pub(super) fn read(core: &mut Core, reply: ReplyTo, id: ChannelId, epoch: Epoch) {
+pub(super) fn read(core: &mut Core, reply: ReplyTo, id: ChannelName, epoch: Epoch) {
     match admit(core, reply, id, epoch) {
         Some(record) if record.unchecked_tail().is_some() => core.work(reply, Work::Tip(record)),
         Some(record) => core.answer(reply, job::tip(&core.signer, &record)),
@@ -67,7 +68,7 @@ pub(super) fn accept(core: &mut Core, reply: ReplyTo, proposal: Proposal, duties
 }
 
 /// A certificate is true whoever holds it, so this needs no trust.
-pub(super) fn recall(core: &mut Core, reply: ReplyTo, id: ChannelId, step: Box<Step>) {
+pub(super) fn recall(core: &mut Core, reply: ReplyTo, id: ChannelName, step: Box<Step>) {
     let record = core.record(id);
     match record.frozen() {
         Some((state, _)) if state.includes(&step) => core.work(reply, Work::Recall { record, step }),
@@ -77,7 +78,7 @@ pub(super) fn recall(core: &mut Core, reply: ReplyTo, id: ChannelId, step: Box<S
 }
 
 /// A receipt exists only for an update that three replicas flushed and one checked.
-pub(super) fn settle(core: &mut Core, id: ChannelId, receipt: &Receipt) {
+pub(super) fn settle(core: &mut Core, id: ChannelName, receipt: &Receipt) {
     let tail = core.image.channels.get(&id).and_then(|record| record.tail.as_ref());
     if tail.is_some_and(|tail| core.signer.receipt(&tail.state.digest) == *receipt) {
         core.commit(Change::Settle(id));
@@ -86,14 +87,14 @@ pub(super) fn settle(core: &mut Core, id: ChannelId, receipt: &Receipt) {
 
 /// Takes the tail as [`accept`] would if it came again, and gives its stamp. A tail that was copied under a
 /// higher promise, or after a seal, is no acceptance: a rival may have been told that it was not there.
-pub(super) fn accept_tail_again(core: &mut Core, id: ChannelId) -> Option<Stamp> {
+pub(super) fn accept_tail_again(core: &mut Core, id: ChannelName) -> Option<Stamp> {
     let record =
         core.image.channels.get(&id).filter(|record| core.trusted.channel(id) && !record.is_closing());
-    Some(record?.tail.as_ref()?.stamp).filter(|stamp| raise_promise(core, stamp.epoch))
+    Some(record?.tail.as_ref()?.stamp).filter(|stamp| raise_promise(core, id.node, stamp.epoch))
 }
 
 /// The writer's word is only a hint: the tail is dropped if it fails its check here too.
-pub(super) fn withdraw(core: &mut Core, reply: ReplyTo, id: ChannelId) {
+pub(super) fn withdraw(core: &mut Core, reply: ReplyTo, id: ChannelName) {
     let record = core.record(id);
     if record.unchecked_tail().is_some() {
         core.work_now(reply, Work::Judge(record));
@@ -115,11 +116,9 @@ fn left_to_check(record: &Channel, mut update: Arc<Update>) -> Unchecked {
 }
 
 /// Whether the epoch is now the one promised.
-fn raise_promise(core: &mut Core, epoch: Epoch) -> bool {
-    if epoch > core.image.meta.promised {
-        core.commit(Change::Meta(Meta { promised: epoch, ..core.image.meta }));
-    }
-    epoch == core.image.meta.promised
+fn raise_promise(core: &mut Core, node: NodeId, epoch: Epoch) -> bool {
+    core.raise_promises(node, Promises { promised: epoch, ..Promises::default() });
+    epoch == core.promises(node).promised
 }
 
 /// Answers `Doubted` if this replica may have forgotten a promise.
@@ -133,15 +132,15 @@ pub(super) fn vouches_for_promise(core: &mut Core, reply: ReplyTo) -> bool {
 
 /// Promises the epoch, or tells the writer that a higher one is promised.
 pub(super) fn follows_writer(core: &mut Core, reply: ReplyTo, epoch: Epoch) -> bool {
-    if !raise_promise(core, epoch) {
-        core.answer(reply, core.superseded());
+    if !raise_promise(core, reply.node, epoch) {
+        core.answer(reply, core.superseded(reply.node));
         return false;
     }
     true
 }
 
 /// The channel's record, if this writer may touch it. Otherwise the writer is told why not.
-fn admit(core: &mut Core, reply: ReplyTo, id: ChannelId, epoch: Epoch) -> Option<Arc<Channel>> {
+fn admit(core: &mut Core, reply: ReplyTo, id: ChannelName, epoch: Epoch) -> Option<Arc<Channel>> {
     if !core.vouches_for(reply, id) || !follows_writer(core, reply, epoch) {
         return None;
     }
@@ -175,13 +174,13 @@ fn hold(
         }
         Ordering::Less => match &record.saved {
             Some(saved) if saved.digest == digest => Ok((saved.clone(), true)),
-            _ => Err(core.superseded().into()),
+            _ => Err(core.superseded(record.id.node).into()),
         },
         Ordering::Equal => match &record.tail {
             Some(tail) if tail.stamp == *stamp && tail.state.digest == digest => {
                 Ok((tail.state.clone(), tail.checked))
             }
-            Some(tail) if tail.stamp >= *stamp => Err(core.superseded().into()),
+            Some(tail) if tail.stamp >= *stamp => Err(core.superseded(record.id.node).into()),
             // Not a refusal that ends the update: replicas with room may hold it. A tail that is here
             // already may have been saved, and a later writer must be able to save it again.
             tail if (core.disk.is_full || core.disk.is_far_behind)

@@ -5,12 +5,12 @@ use std::{
     time::Duration,
 };
 
-use channel::{ChannelId, Flag, Limits};
+use channel::{ChannelId, ChannelName, Flag, Limits, NodeId};
 
 use super::{core::Core, hashes::received_by};
 use crate::{
-    Advice, Answer, Channel, Cover, DiskStatus, HistoryReport, Image, Inquiry, Insight, Outlook, Time,
-    job::ReplyTo,
+    Advice, Answer, Channel, Cover, Covers, DiskStatus, HistoryReport, Image, Inquiry, Insight, Outlook,
+    Time, job::ReplyTo,
 };
 
 /// In each answer to a ping, so a new writer learns of 5,000 a second.
@@ -24,25 +24,25 @@ const COVER_LASTS: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub(super) struct Adviser {
     settings: Limits,
-    /// The room on the disk, once the store has said.
-    available_bytes: Option<u64>,
+    /// The room that history has, used or free, once the store has said.
+    room_bytes: Option<u64>,
     /// The open channels that had half of their limit of HTLCs when they last changed, and how many.
-    nearly_full: BTreeMap<ChannelId, u64>,
-    pub unfunded_channels: u64,
+    nearly_full: BTreeMap<ChannelName, u64>,
+    pub unfunded_channels: BTreeMap<NodeId, u64>,
     /// The watcher's last report, and when it came.
-    pub cover: Option<(Time, Cover)>,
-    flagged: BTreeSet<(ChannelId, Flag)>,
+    pub cover: Option<(Time, Covers)>,
+    flagged: BTreeSet<(ChannelName, Flag)>,
     /// Pages go round.
-    listed_up_to: Option<(ChannelId, Flag)>,
-    closed: ClosedList,
+    listed_up_to: BTreeMap<NodeId, (ChannelName, Flag)>,
+    closed: BTreeMap<NodeId, ClosedList>,
 }
 
 /// The unpruned channels that are not known to be open, in the order in which that was learned.
 #[derive(Default)]
 struct ClosedList {
-    by_place: BTreeMap<u64, ChannelId>,
+    by_place: BTreeMap<u64, ChannelName>,
     /// With the count of updates that each had then.
-    places: BTreeMap<ChannelId, (u64, u64)>,
+    places: BTreeMap<ChannelName, (u64, u64)>,
     end: u64,
 }
 
@@ -58,7 +58,7 @@ impl ClosedList {
         }
     }
 
-    fn remove(&mut self, id: ChannelId) {
+    fn remove(&mut self, id: ChannelName) {
         if let Some((place, _)) = self.places.remove(&id) {
             self.by_place.remove(&place);
         }
@@ -73,7 +73,7 @@ impl Adviser {
     }
 
     fn limits(&self) -> Limits {
-        self.settings.on_disk(self.available_bytes.unwrap_or(u64::MAX))
+        self.settings.on_disk(self.room_bytes.unwrap_or(u64::MAX))
     }
 
     pub fn set_limits(&mut self, settings: Limits, image: &Image) {
@@ -82,7 +82,9 @@ impl Adviser {
     }
 
     pub fn set_disk(&mut self, disk: &DiskStatus, image: &Image) {
-        if disk.total_bytes > 0 && self.available_bytes.replace(disk.available_bytes).is_none() {
+        if disk.total_bytes > 0
+            && self.room_bytes.replace(disk.available_bytes + disk.history_bytes).is_none()
+        {
             self.set_limits(self.settings, image);
         }
     }
@@ -91,8 +93,13 @@ impl Adviser {
         let max_past_htlcs = self.limits().max_past_htlcs;
         let near =
             self.nearly_full.iter().filter(|(_, count)| HistoryReport::is_near(**count, max_past_htlcs));
-        let fullest = near.clone().max_by_key(|(_, count)| **count).map(|(id, count)| (id.0, *count));
-        HistoryReport { max_past_htlcs, channels_near_limit: near.count() as u64, fullest }
+        let fullest = near.clone().max_by_key(|(_, count)| **count);
+        HistoryReport {
+            max_past_htlcs,
+            channels_near_limit: near.count() as u64,
+            fullest: fullest.map(|(name, count)| (name.id.0, *count)),
+            node_of_fullest: fullest.map_or(0, |(name, _)| name.node.0),
+        }
     }
 
     pub fn note(&mut self, record: &Channel) {
@@ -110,7 +117,8 @@ impl Adviser {
         if record.is_closing() {
             self.flagged.remove(&(record.id, Flag::Misfunded));
         }
-        if record.is_closing() || self.closed.places.contains_key(&record.id) {
+        let is_listed = |list: &ClosedList| list.places.contains_key(&record.id);
+        if record.is_closing() || self.closed.get(&record.id.node).is_some_and(is_listed) {
             self.note_closed(record);
         }
     }
@@ -125,34 +133,38 @@ impl Adviser {
     }
 
     pub fn note_closed(&mut self, record: &Channel) {
-        if record.pruned { self.closed.remove(record.id) } else { self.closed.list(record) }
+        let list = self.closed.entry(record.id.node).or_default();
+        if record.pruned { list.remove(record.id) } else { list.list(record) }
     }
 
-    pub fn next_advice(&mut self, value_bytes: u64) -> Advice {
-        let from = self.listed_up_to.unwrap_or((ChannelId::default(), Flag::Full));
-        let page = self.flagged.range(from..).chain(self.flagged.range(..from)).take(PAGE);
-        let flagged: Vec<_> = page.copied().collect();
-        self.listed_up_to = flagged.last().copied();
-        Advice { limits: self.limits(), unfunded_channels: self.unfunded_channels, value_bytes, flagged }
+    pub fn next_advice(&mut self, node: NodeId, value_bytes: u64) -> Advice {
+        let first = (node.channel(ChannelId(0)), Flag::Full);
+        let from = self.listed_up_to.remove(&node).unwrap_or(first);
+        let rest = self.flagged.range(from..).take_while(|(channel, _)| channel.node == node);
+        let flagged: Vec<_> = rest.chain(self.flagged.range(first..from)).take(PAGE).copied().collect();
+        self.listed_up_to.extend(flagged.last().map(|last| (node, *last)));
+        let unfunded_channels = self.unfunded_channels.get(&node).copied().unwrap_or(0);
+        Advice { limits: self.limits(), unfunded_channels, value_bytes, flagged }
     }
 }
 
 pub(super) fn answer(core: &mut Core, reply: ReplyTo, inquiry: Inquiry) {
     let answer = match inquiry {
-        Inquiry::Outlook { run, read } => {
-            Answer::Insight(Insight::Outlook(outlook(core, if run == core.run { read } else { 0 }).into()))
-        }
+        Inquiry::Outlook { run, read } => Answer::Insight(Insight::Outlook(
+            outlook(core, reply.node, if run == core.run { read } else { 0 }).into(),
+        )),
         // A saved HTLC is on a majority, but only of disks that are current.
         Inquiry::Incoming(_) if !core.trusted.every_channel() => Answer::Doubted,
         Inquiry::Incoming(hashes) => Answer::Insight(Insight::Incoming(
-            hashes.iter().map(|hash| core.hashes.is_received(*hash)).collect(),
+            hashes.iter().map(|hash| core.hashes.is_received_by(reply.node, *hash)).collect(),
         )),
     };
     core.answer_now(reply, answer);
 }
 
-fn outlook(core: &Core, after: u64) -> Outlook {
-    let Adviser { cover, closed: list, .. } = &core.adviser;
+fn outlook(core: &Core, node: NodeId, after: u64) -> Outlook {
+    let (cover, none) = (&core.adviser.cover, ClosedList::default());
+    let list = core.adviser.closed.get(&node).unwrap_or(&none);
     let (mut closed, mut hashes, mut read) = (Vec::new(), 0, list.end);
     for (place, id) in list.by_place.range(after.saturating_add(1)..) {
         if closed.len() == CLOSED_PER_PAGE || hashes >= HASHES_PER_PAGE {
@@ -163,10 +175,10 @@ fn outlook(core: &Core, after: u64) -> Outlook {
         hashes += received.len();
         closed.push((*id, received));
     }
-    let cover = cover.filter(|(at, _)| core.now < *at + COVER_LASTS && core.trusted.every_channel());
-    let aged = |(at, cover): (Time, Cover)| Cover {
-        age_ms: cover.age_ms + core.now.saturating_sub(at).as_millis() as u64,
-        ..cover
+    let cover = cover.as_ref().filter(|(at, _)| core.now < *at + COVER_LASTS && core.trusted.every_channel());
+    let aged = |(at, covers): &(Time, Covers)| {
+        let cover = *covers.by_node.get(&node).unwrap_or(&covers.newcomer);
+        Cover { age_ms: cover.age_ms + core.now.saturating_sub(*at).as_millis() as u64, ..cover }
     };
     let closed_channels = list.places.len() as u64;
     Outlook { run: core.run, cover: cover.map(aged), closed, after, read, end: list.end, closed_channels }

@@ -1,5 +1,7 @@
 //! How an empty store comes to belong to a cluster, and how a replica treats those that are not of its birth.
 
+use channel::NodeId;
+
 use super::{Replica, core::Core, kinship, trusted::Trusted};
 use crate::{
     Address, Answer, Birth, Body, Change, FOUNDER, Head, Incarnation, Lineage, Lives, MAJORITY, Message,
@@ -68,9 +70,9 @@ impl Replica {
     }
 
     /// Takes a message between different births, or to or from an empty store. It changes no store that has a birth.
-    pub(super) fn receive_from_stranger(&mut self, from: Address, message: Message) {
+    pub(super) fn receive_from_stranger(&mut self, from: Address, node: Option<NodeId>, message: Message) {
         let Message { id, head: Head { birth, vector, .. }, body } = message;
-        let (reply, is_unborn) = (self.core.reply_to(from, id), self.unborn.is_some());
+        let (reply, is_unborn) = (self.core.reply_to_node(node, from, id), self.unborn.is_some());
         match (body, from) {
             (
                 Body::Request(
@@ -95,8 +97,7 @@ impl Replica {
             // Holding nothing is the oldest of old data, which such a look allows. So two replicas and an empty
             // one can punish a cheat.
             (Body::Request(Request::Look { trusted_only: false, .. }), _) if is_unborn => {
-                self.core
-                    .answer_now(ReplyTo { vector, ..reply }, Answer::Record { copy: None, accepts: None });
+                self.core.answer_now(ReplyTo { vector, ..reply }, reply.record(None, None));
             }
             (Body::Request(_), _) => self.core.answer_now(reply, Answer::Doubted),
             (Body::Answer(Answer::Lineage(lineage)), Address::Replica(peer)) => {

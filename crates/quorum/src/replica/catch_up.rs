@@ -6,13 +6,15 @@ use super::{
     Replica,
     change_log::HELD_BACK,
     core::Core,
-    fetcher::{FORGIVEN_TIMEOUTS, Fetched, Fetcher},
+    fetcher::{FORGIVEN_TIMEOUTS, Fetched, Fetcher, Want},
 };
-use crate::{Cursor, Listing, MAJORITY, REPLICAS, Request, Time, poll::doubled};
+use crate::{Cursor, Listing, MAJORITY, REPLICAS, RecordId, Request, Time, poll::doubled};
 
 /// With this replica they are a majority, so between them they hold everything saved.
 const FOLLOWED: usize = MAJORITY - 1;
 const LIST_EVERY: Duration = Duration::from_millis(50);
+/// A resting replica lists only when it pings. Under load, such long listings would hold up its updates.
+const MOST_LISTED_AT_REST: usize = 100;
 const FIRST_TIMEOUT: Duration = Duration::from_millis(250);
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(4);
 /// While a socket has a backlog, the next read comes sooner than this.
@@ -42,6 +44,8 @@ pub(super) struct CatchUp {
     urgent: Fetcher,
     urgent_turn: usize,
     backlog_since: Option<Time>,
+    /// False while a rejoin is getting on.
+    follows_peers: bool,
 }
 
 impl Default for CatchUp {
@@ -52,8 +56,14 @@ impl Default for CatchUp {
             urgent: Fetcher::urgent(),
             urgent_turn: 0,
             backlog_since: None,
+            follows_peers: true,
         }
     }
+}
+
+fn is_left_to_rejoin(core: &Core, want: &Want) -> bool {
+    let RecordId::Channel(id) = want.summary.id() else { return false };
+    core.image.meta.blank && !core.trusted.channel(id) && core.summary(id).saved_count() == 0
 }
 
 impl Replica {
@@ -70,8 +80,15 @@ impl CatchUp {
         times[REPLICAS - FOLLOWED]
     }
 
+    /// One batch on its way needs no tick, and under load a few always turn out to be needless.
+    pub fn is_idle(&self, core: &Core) -> bool {
+        let is_done = |peer| self.listed.queued(peer) == 0 && self.urgent.is_done(peer);
+        core.peers().all(|peer| is_done(peer) || !core.liveness.is_live(peer, core.now))
+    }
+
     pub fn tick(&mut self, core: &mut Core, follow_peers: bool) {
         self.urgent.pump(core);
+        self.follows_peers = follow_peers;
         if follow_peers {
             self.follow(core);
         }
@@ -83,6 +100,9 @@ impl CatchUp {
         (peer.cursor, peer.timeouts) = (listing.next, 0);
         peer.list_at = if listing.complete { asked_at + LIST_EVERY } else { core.now };
         peer.listed_as_of = listing.complete.then(|| asked_at.saturating_sub(HELD_BACK));
+        if !listing.complete || listing.summaries.len() > MOST_LISTED_AT_REST {
+            core.liveness.stir(core.now);
+        }
         self.listed.add_listing(from, listing.summaries);
         self.follow(core);
     }
@@ -100,15 +120,21 @@ impl CatchUp {
         if core.spares_reserve() {
             core.lacking.clear();
         }
+        if !self.follows_peers {
+            // The rejoin ships such a channel's history, which a fetch would bring row by row.
+            let mut lacking = mem::take(&mut core.lacking);
+            lacking.retain(|(_, want)| !is_left_to_rejoin(core, want));
+            core.lacking = lacking;
+        }
         if core.lacking.is_empty() {
             return;
         }
         let live: Vec<_> = core.peers().filter(|peer| core.liveness.is_live(*peer, core.now)).collect();
         for (peer, want) in mem::take(&mut core.lacking) {
-            // Any one peer may be behind too, so each try goes to the next. One that has stopped grows a queue.
+            // Any one peer may be behind too, so among equals each try goes to the next.
             self.urgent_turn += 1;
             let in_turn = (0..live.len()).map(|place| live[(self.urgent_turn + place) % live.len()]);
-            let peer = peer.or_else(|| in_turn.min_by_key(|peer| self.urgent.queued(*peer)));
+            let peer = peer.or_else(|| in_turn.min_by_key(|peer| self.urgent.rank(core, *peer)));
             if let Some(peer) = peer.filter(|peer| self.urgent.queued(*peer) < MAX_URGENT) {
                 self.urgent.add(peer, [want]);
             }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use channel::{ChannelId, ChannelState, Digest};
+use channel::{ChannelName, ChannelState, Digest, NodeId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustc_hash::FxHashMap;
@@ -10,12 +10,12 @@ use signer::{Signer, Vote};
 
 use super::{
     advice::Adviser, census::Census, change_log::ChangeLog, epochs::EpochAllowance, fetcher::Want,
-    hashes::Hashes, height::Height, rejoin_quorum::Lack, setback::Suspicions, trusted::Trusted, turn::Turn,
-    unsettled::Unsettled,
+    hashes::Hashes, height::Height, rejoin_quorum::Lack, setback::Suspicions, shipping::Shipping,
+    trusted::Trusted, turn::Turn, unsettled::Unsettled,
 };
 use crate::{
     Action, Address, Answer, Body, Change, Channel, DiskStatus, Effects, Epoch, Head, Image, Job, MAJORITY,
-    Message, RecordCopy, RecordSummary, ReplicaSet, Request, Summary, Time, Vector,
+    Message, REPLICAS, RecordCopy, RecordSummary, ReplicaSet, Request, Summary, Time, Vector,
     chunked::Chunked,
     job::{ReplyTo, Work},
     liveness::Liveness,
@@ -34,7 +34,11 @@ pub(super) struct Core {
     pub effects: Effects,
     pub trusted: Trusted,
     pub announced_to_peers: Epoch,
-    pub epochs: EpochAllowance,
+    pub epochs: FxHashMap<NodeId, EpochAllowance>,
+    /// The last node whose promises went to each peer.
+    pub promises_told: [NodeId; REPLICAS],
+    /// Those that have answered as 0.4.0 or later since this process started.
+    pub upgraded_peers: ReplicaSet,
     pub liveness: Liveness,
     /// Until then, more of the writer's requests are taken to be waiting in the socket.
     pub backlog_until: Time,
@@ -53,11 +57,12 @@ pub(super) struct Core {
     pub changes: ChangeLog,
     pub unsettled: Unsettled,
     /// Channels whose seal has changed, and whether each was frozen before.
-    pub seal_changes: Vec<(ChannelId, bool)>,
+    pub seal_changes: Vec<(ChannelName, bool)>,
     /// Channels to fetch at once, with the peer to ask if it matters.
     pub lacking: Vec<(Option<u8>, Want)>,
     /// For each copy under way, the count of updates whose history has come ahead of their state.
-    pub copied_ahead: FxHashMap<ChannelId, u64>,
+    pub copied_ahead: FxHashMap<ChannelName, u64>,
+    pub shipping: Shipping,
     pub turn: Turn,
     /// Every channel's, at its place in the image. Working one out again takes five cache misses.
     summaries: Chunked<Summary>,
@@ -84,7 +89,9 @@ impl Core {
             effects: Effects::default(),
             trusted: Trusted::all(),
             announced_to_peers: Epoch::default(),
-            epochs: EpochAllowance::default(),
+            epochs: FxHashMap::default(),
+            promises_told: Default::default(),
+            upgraded_peers: ReplicaSet::default(),
             liveness: Liveness::new(now),
             backlog_until: Time::ZERO,
             started_whole: false,
@@ -97,6 +104,7 @@ impl Core {
             lacking: Vec::new(),
             disk: DiskStatus::default(),
             copied_ahead: FxHashMap::default(),
+            shipping: Shipping::default(),
             turn: Turn::default(),
             // A late answer to an earlier run must match no request of this one.
             last_id: random.random(),
@@ -118,20 +126,22 @@ impl Core {
     }
 
     pub fn reply_to(&self, to: Address, id: u64) -> ReplyTo {
-        ReplyTo { to, id, birth: self.image.meta.birth, writer: self.newest_writer(), vector: self.vector() }
+        self.reply_to_node(None, to, id)
     }
 
-    pub fn newest_writer(&self) -> Epoch {
-        self.image.meta.announced.max(self.announced_to_peers)
-    }
-
-    /// Whether another node has announced itself since this one did.
-    pub fn is_fenced(&self, writer: Option<Epoch>) -> bool {
-        writer.is_some_and(|writer| writer.is_fenced_by(self.newest_writer()))
-    }
-
-    pub fn superseded(&self) -> Answer {
-        Answer::Superseded { promised: self.image.meta.promised, announced: self.newest_writer() }
+    pub fn reply_to_node(&self, node: Option<NodeId>, to: Address, id: u64) -> ReplyTo {
+        let (is_for_node, node) = (node.is_some(), node.unwrap_or(NodeId::FIRST));
+        let (birth, writer) = (self.image.meta.birth, self.newest_writer(node));
+        ReplyTo {
+            to,
+            id,
+            birth,
+            writer,
+            vector: self.vector(),
+            node,
+            is_for_node,
+            owners_writer: Epoch::default(),
+        }
     }
 
     /// Lets a client carry this vector to a peer.
@@ -152,7 +162,7 @@ impl Core {
         self.disk.is_full && self.peers().filter(can_save).count() >= MAJORITY
     }
 
-    pub fn record(&self, id: ChannelId) -> Arc<Channel> {
+    pub fn record(&self, id: ChannelName) -> Arc<Channel> {
         self.image.channels.get(&id).cloned().unwrap_or_else(|| Arc::new(Channel::empty(id)))
     }
 
@@ -170,13 +180,13 @@ impl Core {
         }
     }
 
-    pub fn summary(&self, id: ChannelId) -> Summary {
+    pub fn summary(&self, id: ChannelName) -> Summary {
         let place = self.image.channels.place(id);
         place.map_or_else(|| Summary::reaching(id, 0), |place| self.summaries[place].clone())
     }
 
     /// In the order of their ids.
-    pub fn summaries_from(&self, first: ChannelId) -> impl Iterator<Item = &Summary> {
+    pub fn summaries_from(&self, first: ChannelName) -> impl Iterator<Item = &Summary> {
         self.image.channels.places_from(first).map(|place| &self.summaries[place])
     }
 
@@ -188,7 +198,7 @@ impl Core {
         let (write, before) = self.image.apply_with(change, state);
         if let (Some(before), Some(after)) = (before, &write.channel) {
             self.census.replace(&before, after);
-            self.unsettled.note(after);
+            self.unsettled.note(&before, after);
             self.adviser.note(after);
             self.hashes.note(&before, after, self.trusted.every_channel());
             if before.seal.as_ref().map(Arc::as_ptr) != after.seal.as_ref().map(Arc::as_ptr) || after.pruned {
@@ -209,8 +219,9 @@ impl Core {
         self.effects.writes.push(write);
     }
 
-    pub fn prune(&mut self, id: ChannelId) {
+    pub fn prune(&mut self, id: ChannelName) {
         if !self.record(id).pruned {
+            self.shipping.forget(id);
             self.commit(Change::Merge { record: Arc::new(Channel::tombstone(id)), history: Vec::new() });
         }
     }
@@ -231,12 +242,16 @@ impl Core {
         let ahead = self.copied_ahead.remove(&record.id).max(history.last().map(|row| row.seq + 1));
         let saved_count = record.saved_count().max(self.record(record.id).saved_count());
         self.copied_ahead.extend(ahead.filter(|ahead| *ahead > saved_count).map(|ahead| (record.id, ahead)));
+        match more_from {
+            Some(place) => self.shipping.go_on_from(record.id, place),
+            None => self.shipping.forget(record.id),
+        }
         self.commit(Change::Merge { record, history });
         more_from.map(|from| Want { summary: RecordSummary::Channel(summary), history_from: from })
     }
 
     /// Answers `Doubted` unless this replica may vote on the channel.
-    pub fn vouches_for(&mut self, reply: ReplyTo, id: ChannelId) -> bool {
+    pub fn vouches_for(&mut self, reply: ReplyTo, id: ChannelName) -> bool {
         let trusted = self.trusted.channel(id);
         if !trusted {
             self.trusted.want_soon(id);
@@ -278,8 +293,11 @@ impl Core {
     }
 
     fn request(&self, replica: u8, id: u64, request: Request) -> Action {
-        let head =
-            Head { birth: self.image.meta.birth, writer: Some(self.newest_writer()), vector: self.vector() };
+        let head = Head {
+            birth: self.image.meta.birth,
+            writer: Some(self.newest_writer(NodeId::FIRST)),
+            vector: self.vector(),
+        };
         Action::Send(Address::Replica(replica), Message { id, head, body: Body::Request(request) })
     }
 }

@@ -1,7 +1,9 @@
 //! What the operator may decide, and what a replica shows the operator to decide by.
 
-use super::{Replica, rejoin_quorum::Lack, setback};
-use crate::{Answer, Decision, RecoveryStatus, Setback, SetbackStatus, Time, job::ReplyTo};
+use channel::NodeId;
+
+use super::{Replica, nodes, rejoin_quorum::Lack, setback};
+use crate::{Answer, Decision, Promises, RecoveryStatus, Setback, SetbackStatus, Time, job::ReplyTo};
 
 impl Replica {
     /// A decision that does not apply changes nothing, which the status in the answer shows.
@@ -10,6 +12,12 @@ impl Replica {
         match decision {
             Decision::Replace { run } => core.is_replaced |= run == core.run && core.image.meta.blank,
             Decision::Exclude(absent) => self.exclusion.order(absent, core.now),
+            Decision::RemoveNode(node)
+                if node != NodeId::FIRST && self.unborn.is_none() && nodes::may_have_many(core) =>
+            {
+                core.raise_promises(node, Promises::REMOVED)
+            }
+            Decision::RemoveNode(_) => {}
             Decision::AcceptLoss { setback } => setback::accept(core, setback),
         }
         let status = Box::new(self.status(self.core.now));
@@ -20,7 +28,8 @@ impl Replica {
         let core = &self.core;
         let shown = |Setback { number, channel, returned, .. }| SetbackStatus {
             number,
-            channel: channel.0,
+            channel: channel.id.0,
+            node: channel.node.0,
             returned: returned.iter().collect(),
         };
         RecoveryStatus {
@@ -32,7 +41,7 @@ impl Replica {
             twins: self.twins.known(core, now),
             strangers: self.strangers.iter().collect(),
             setback: core.image.meta.setback.filter(Setback::is_open).map(shown),
-            outdated_channels: core.census.outdated,
+            outdated_channels: core.census.all.outdated,
         }
     }
 }

@@ -6,7 +6,7 @@
 
 use std::{mem, time::Duration};
 
-use super::{core::Core, merge::Merge};
+use super::{core::Core, merge::Merge, rest::REST};
 use crate::{
     Change, Incarnation, MAJORITY, Meta, REPLICAS, RecordId, ReplicaSet, Scope, Time, Vector,
     liveness::QUIET, replicas,
@@ -72,16 +72,31 @@ impl Exclusion {
         }
     }
 
+    /// Nobody is being excluded, or about to be.
+    pub fn is_idle(&self, core: &Core) -> bool {
+        let is_due = |peer: u8| {
+            let is_overdue = self.absences[usize::from(peer)].length + REST >= self.delay;
+            let is_ordered = core.now < self.ordered_until[usize::from(peer)];
+            is_ordered
+                || is_overdue && core.liveness.is_quiet(peer, core.now)
+                || core.vector().of(peer).is_retired()
+        };
+        core.peers().all(|peer| core.image.meta.excluded.contains(peer) || !is_due(peer))
+    }
+
     pub fn page(&mut self) -> Option<&mut Merge> {
         self.sweep.as_mut().map(|sweep| &mut sweep.page)
     }
 
     pub fn tick(&mut self, core: &mut Core) {
         // A longer gap is a pause of this process.
-        let elapsed = core.now.saturating_sub(mem::replace(&mut self.ticked_at, core.now)).min(QUIET);
+        let elapsed = core.now.saturating_sub(mem::replace(&mut self.ticked_at, core.now)).min(REST + QUIET);
         for ((peer, absence), life) in replicas().zip(&mut self.absences).zip(core.vector().0) {
             if absence.life != life || !core.liveness.is_quiet(peer, core.now) {
-                *absence = Absence { life, length: Duration::ZERO };
+                let rested =
+                    core.liveness.since_answer(peer, core.now) - core.liveness.silence(peer, core.now);
+                *absence =
+                    Absence { life, length: if absence.life == life { rested } else { Duration::ZERO } };
             }
         }
         let unheard = self.unheard(core);

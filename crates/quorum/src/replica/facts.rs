@@ -5,9 +5,9 @@
 
 use std::{collections::BTreeMap, mem};
 
-use channel::{ChannelId, Invalid, Secret};
+use channel::{ChannelName, Invalid, Preimage, Secret};
 
-use super::{acceptor, core::Core, fetcher::Want};
+use super::{Replica, acceptor, core::Core, fetcher::Want};
 use crate::{
     Answer, Change, Channel, Fact, FactSet, MAX_FACTS, Refusal, Standing,
     cadence::Cadence,
@@ -17,6 +17,8 @@ use crate::{
 
 /// About 30 µs of searching for preimages' HTLCs. More would hold up every update, and goes to a worker.
 const MAX_HTLCS_SEARCHED_IN_PLACE: usize = 16_384;
+/// So few revocations take about 100 µs to check, and a worker would bring them back too late for their packet's flush.
+const MAX_CHECKED_IN_PLACE: usize = 6;
 /// Checking this many takes one worker about half a millisecond.
 const FACTS_PER_JOB: usize = 32;
 
@@ -70,21 +72,30 @@ impl Incoming {
             return self.checked.push(offered);
         }
         self.unchecked.push(offered);
-        if self.unchecked.iter().flat_map(|offered| &offered.facts).map(Vec::len).sum::<usize>()
-            >= FACTS_PER_JOB
-        {
+        if self.unchecked_facts() >= FACTS_PER_JOB {
             self.begin_check(core);
         }
     }
 
+    fn unchecked_facts(&self) -> usize {
+        self.unchecked.iter().flat_map(|offered| &offered.facts).map(Vec::len).sum()
+    }
+
     /// Amid many updates, a flush for facts alone would hold up the next. They then wait for it, or the tick.
     pub fn send_on(&mut self, core: &mut Core) {
+        let is_brisk = self.updates.is_brisk(core.now);
+        let has_flush = core.effects.writes.iter().any(|write| write.change.needs_flush());
+        if has_flush
+            && !is_brisk
+            && self.unchecked_facts() <= MAX_CHECKED_IN_PLACE
+            && self.htlcs_searched <= MAX_HTLCS_SEARCHED_IN_PLACE
+        {
+            self.unchecked.iter_mut().for_each(Offered::check);
+            self.checked.append(&mut self.unchecked);
+        }
         self.begin_check(core);
         self.htlcs_searched = 0;
-        if mem::take(&mut self.is_urgent)
-            || !self.updates.is_brisk(core.now)
-            || core.effects.writes.iter().any(|write| write.change.needs_flush())
-        {
+        if mem::take(&mut self.is_urgent) || !is_brisk || has_flush {
             self.write(core);
         }
     }
@@ -106,7 +117,17 @@ impl Incoming {
     }
 }
 
-pub(super) fn keep(core: &mut Core, channel: ChannelId, mut facts: Vec<Fact>) {
+impl Replica {
+    /// Keeps those of a chain watcher's preimages that open an HTLC of the channel. One block can show hundreds, and
+    /// each change copies the record, so they come together.
+    pub fn learn_preimages(&mut self, id: ChannelName, preimages: impl IntoIterator<Item = Preimage>) {
+        let live = self.core.record(id).live_hashes();
+        let useful = preimages.into_iter().filter(|preimage| live.contains(&preimage.hash()));
+        keep(&mut self.core, id, useful.map(Fact::Preimage).collect());
+    }
+}
+
+pub(super) fn keep(core: &mut Core, channel: ChannelName, mut facts: Vec<Fact>) {
     let record = core.record(channel);
     facts.retain(|fact| is_new(&record, fact));
     if !facts.is_empty() {

@@ -2,12 +2,13 @@
 
 use std::{collections::VecDeque, mem, time::Duration};
 
-use channel::ChannelId;
+use channel::ChannelName;
 use rustc_hash::FxHashSet;
 
 use super::{
     Replica,
     core::Core,
+    shipping,
     turn::{ASKING_WORK, MERGING_WORK, ROW_WORK},
     values,
 };
@@ -35,7 +36,7 @@ pub(super) struct Want {
 }
 
 impl Want {
-    pub fn reaching(id: ChannelId, saved_count: u64) -> Self {
+    pub fn reaching(id: ChannelName, saved_count: u64) -> Self {
         RecordSummary::Channel(Summary::reaching(id, saved_count)).into()
     }
 }
@@ -82,12 +83,17 @@ struct Source {
     queue: VecDeque<Want>,
     /// Those that wait for some flight to end.
     put_off: Vec<Want>,
+    /// Those that wait for shipments of their history.
+    held_back: Vec<Want>,
     next_batch: Batch,
     flight: Option<Flight>,
     arrived: VecDeque<Arrival>,
     /// The ids of flights that timed out. Their copies are as good as any.
     late: VecDeque<u64>,
     timeouts: u8,
+    timed_out_at: Option<Time>,
+    /// Its last batch of urgent wants left one unmet.
+    fell_short: bool,
     rests_until: Time,
 }
 
@@ -102,13 +108,15 @@ impl Source {
 
     /// Every record that is wanted and has not been asked for.
     fn unasked(&self) -> impl Iterator<Item = &RecordSummary> {
-        let wants = self.queue.iter().chain(&self.put_off).chain(&self.next_batch.wants);
+        let wants =
+            self.queue.iter().chain(&self.put_off).chain(&self.held_back).chain(&self.next_batch.wants);
         self.listed.iter().chain(wants.map(|want| &want.summary))
     }
 
     /// Puts all of those but the listed ones back in the queue.
     fn regroup(&mut self) {
         self.queue.extend(mem::take(&mut self.next_batch).wants.into_iter().chain(self.put_off.drain(..)));
+        self.queue.extend(self.held_back.drain(..));
     }
 
     /// Returns whether all that has come is merged.
@@ -146,6 +154,8 @@ impl Arrival {
 pub(super) struct Fetcher {
     sources: [Source; REPLICAS],
     is_urgent: bool,
+    /// The count of releases when the wants that were held back were last looked at.
+    releases: u64,
 }
 
 impl Replica {
@@ -173,13 +183,21 @@ impl Fetcher {
     }
 
     pub fn queued(&self, peer: u8) -> usize {
-        let Source { listed, queue, put_off, next_batch, .. } = &self.sources[usize::from(peer)];
-        listed.len() + queue.len() + put_off.len() + next_batch.wants.len()
+        let Source { listed, queue, put_off, held_back, next_batch, .. } = &self.sources[usize::from(peer)];
+        listed.len() + queue.len() + put_off.len() + held_back.len() + next_batch.wants.len()
     }
 
     /// How many batches have timed out since this peer last answered one quickly.
     pub fn timeouts(&self, peer: u8) -> u8 {
         self.sources[usize::from(peer)].timeouts
+    }
+
+    /// Lower for a peer that is likelier to bring a record soon. When one zone wakes as another stops, only one of four can.
+    pub fn rank(&self, core: &Core, peer: u8) -> impl Ord + use<> {
+        let source = &self.sources[usize::from(peer)];
+        let has_stopped =
+            source.timed_out_at.is_some_and(|at| core.liveness.silence(peer, core.now) >= core.now - at);
+        (has_stopped, source.fell_short, self.queued(peer))
     }
 
     /// Whether everything wanted from this peer has been merged.
@@ -224,6 +242,8 @@ impl Fetcher {
             if source.take_arrived(core)
                 && let Some(flight) = source.flight.take_if(|flight| flight.covered.is_some())
             {
+                source.fell_short =
+                    self.is_urgent && flight.batch.wants.iter().any(|want| core.lacks(&want.summary));
                 self.land(peer, flight);
             }
         }
@@ -237,11 +257,15 @@ impl Fetcher {
             let may_be_arriving = !self.is_urgent && core.liveness.is_sending(peer, core.now);
             let is_late = |flight: &mut Flight| flight.covered.is_none() && flight.expires <= core.now;
             if let Some(flight) = source.flight.take_if(|flight| is_late(flight) && !may_be_arriving) {
-                source.timeouts = source.timeouts.saturating_add(1);
+                (source.timeouts, source.timed_out_at) = (source.timeouts.saturating_add(1), Some(core.now));
+                source.fell_short = true;
                 source.late.truncate(LATE_BATCHES - 1);
                 source.late.push_front(flight.id);
                 self.land(peer, flight);
             }
+        }
+        if mem::replace(&mut self.releases, core.shipping.releases) != self.releases {
+            self.sources.iter_mut().for_each(|source| source.queue.extend(source.held_back.drain(..)));
         }
         if core.disk.is_behind && !self.is_urgent {
             return;
@@ -256,6 +280,7 @@ impl Fetcher {
                 }
             }
         }
+        shipping::pump(core);
     }
 
     pub fn copied(&mut self, core: &mut Core, peer: u8, id: u64, fetched: Fetched) {
@@ -312,6 +337,10 @@ impl Fetcher {
             let Some(want) = self.sources[at].next_want().filter(|want| core.lacks(&want.summary)) else {
                 continue;
             };
+            if shipping::holds_back(core, &want.summary) {
+                self.sources[at].held_back.push(want);
+                continue;
+            }
             let id = want.summary.id();
             // A copy that is on its way will most likely make this one needless.
             let is_on_its_way = self.waits_for(id);
@@ -350,7 +379,10 @@ fn request_for(core: &Core, wants: &[Want]) -> Request {
         match &want.summary {
             RecordSummary::Channel(wanted) => {
                 let have = Have::of(&core.record(wanted.id));
-                let history_from = have.history_from.max(Some(want.history_from));
+                let history_from = have
+                    .history_from
+                    .max(Some(want.history_from))
+                    .max(core.shipping.stored_before(wanted.id));
                 haves.push((Have { history_from, ..have }, wanted.update_count()));
             }
             RecordSummary::Value(wanted) => values.push(wanted.id),

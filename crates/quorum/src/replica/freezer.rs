@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc, time::Duration};
 
-use channel::{ChannelId, ChannelState, Invalid};
+use channel::{ChannelName, ChannelState, Invalid};
 use rustc_hash::FxHashMap;
 use signer::Certificate;
 
@@ -55,9 +55,9 @@ struct Task {
 
 #[derive(Default)]
 pub(super) struct Freezer {
-    tasks: FxHashMap<ChannelId, Task>,
+    tasks: FxHashMap<ChannelName, Task>,
     /// Every time that a task has been due at, soonest first. The task knows whether it still holds.
-    deadlines: BinaryHeap<Reverse<(Time, ChannelId)>>,
+    deadlines: BinaryHeap<Reverse<(Time, ChannelName)>>,
     /// When the first of the tasks came, or a task last ended with its channel frozen.
     progressed: Time,
 }
@@ -67,7 +67,7 @@ impl Freezer {
         (!self.tasks.is_empty()).then_some(self.progressed)
     }
 
-    pub fn order(&mut self, core: &mut Core, rounds: &mut Rounds, id: ChannelId, order: Order) {
+    pub fn order(&mut self, core: &mut Core, rounds: &mut Rounds, id: ChannelName, order: Order) {
         if !core.vouches_for(order.reply, id) {
             return;
         }
@@ -86,7 +86,7 @@ impl Freezer {
         self.start_if_due(core, rounds, id);
     }
 
-    pub fn want(&mut self, core: &mut Core, rounds: &mut Rounds, id: ChannelId, intent: Intent) {
+    pub fn want(&mut self, core: &mut Core, rounds: &mut Rounds, id: ChannelName, intent: Intent) {
         let task = self.task(core, id, core.now + TURN * place(core, id));
         task.wanted = Some(task.wanted.map_or(intent, |wanted| wanted.merged(intent)));
         task.wanted_at = core.now;
@@ -94,7 +94,7 @@ impl Freezer {
     }
 
     /// A seal with no certificate is a freeze that somebody must finish.
-    pub fn seal_changed(&mut self, core: &mut Core, id: ChannelId) {
+    pub fn seal_changed(&mut self, core: &mut Core, id: ChannelName) {
         let record = core.record(id);
         if let Some(seal) = record.seal.as_ref().filter(|_| record.frozen().is_none()) {
             let task = self.task(core, id, core.now);
@@ -171,20 +171,20 @@ impl Freezer {
         }
     }
 
-    fn task(&mut self, core: &Core, id: ChannelId, due: Time) -> &mut Task {
+    fn task(&mut self, core: &Core, id: ChannelName, due: Time) -> &mut Task {
         if self.tasks.is_empty() {
             self.progressed = core.now;
         }
         self.tasks.entry(id).or_insert_with(|| Task { due: Some(due), ..Task::default() })
     }
 
-    fn start_if_due(&mut self, core: &mut Core, rounds: &mut Rounds, id: ChannelId) {
+    fn start_if_due(&mut self, core: &mut Core, rounds: &mut Rounds, id: ChannelName) {
         self.conclude(core, id);
         let Some(task) = self.tasks.get_mut(&id) else { return };
         if task.due.take_if(|due| *due <= core.now).is_none() {
             return;
         }
-        if task.is_left_to_another(core.now, rounds.usual_time(core.now) * ROUNDS_OF_PATIENCE)
+        if task.is_left_to_another(core, rounds.usual_time(core.now) * ROUNDS_OF_PATIENCE)
             && core.record(id).frozen().is_none()
         {
             task.due = Some(core.now + TURN);
@@ -201,7 +201,7 @@ impl Freezer {
     }
 
     /// Answers the orders that the record now meets, and drops a task with nothing left to do or queues its deadline.
-    fn conclude(&mut self, core: &mut Core, id: ChannelId) {
+    fn conclude(&mut self, core: &mut Core, id: ChannelName) {
         let Some(task) = self.tasks.get_mut(&id) else { return };
         let record = core.record(id);
         let is_frozen = record.frozen().is_some();
@@ -224,11 +224,15 @@ impl Freezer {
 }
 
 impl Task {
-    fn is_left_to_another(&self, now: Time, patience: Duration) -> bool {
-        self.seal_changed.is_some_and(|changed| now < changed + patience)
+    /// On a thin line a proposer's pongs wait behind its states, but for no longer than a round takes.
+    fn is_left_to_another(&self, core: &Core, patience: Duration) -> bool {
+        let proposer = self.last_ballot.proposer();
+        let is_away = !core.liveness.is_live(proposer, core.now)
+            && core.liveness.silence(proposer, core.now) > patience / ROUNDS_OF_PATIENCE;
+        !is_away && self.seal_changed.is_some_and(|changed| core.now < changed + patience)
     }
 
-    fn wait_turn(&mut self, core: &Core, id: ChannelId) {
+    fn wait_turn(&mut self, core: &Core, id: ChannelName) {
         let wait = match self.tries {
             0 if !self.orders.is_empty() => TURN_WHEN_ORDERED,
             tries => doubled(TURN, tries, LONGEST_TURN) * (1 + place(core, id)),
@@ -237,7 +241,7 @@ impl Task {
     }
 
     /// There is nothing left to duel over, so a client need not wait for this replica's turn.
-    fn hasten_if_frozen(&mut self, core: &Core, id: ChannelId) {
+    fn hasten_if_frozen(&mut self, core: &Core, id: ChannelName) {
         if self.due.is_some() && !self.orders.is_empty() && core.record(id).frozen().is_some() {
             self.due = Some(core.now);
         }
@@ -280,10 +284,10 @@ impl Task {
         } else if promised != self.last_ballot {
             self.last_ballot = promised;
             return None;
-        } else if self.is_left_to_another(core.now, patience) {
+        } else if self.is_left_to_another(core, patience) {
             return None;
         } else {
-            promised.next(core.random())
+            promised.next_by(core.index, core.random())
         };
         self.last_ballot = ballot;
         self.orders.iter_mut().for_each(|order| order.reach(Stage::ActedOn));
@@ -301,13 +305,13 @@ fn state_to_freeze(view: &Channel) -> Option<&Arc<ChannelState>> {
 }
 
 /// How many of the replicas that could freeze the channel come before this one.
-fn place(core: &Core, id: ChannelId) -> u32 {
+fn place(core: &Core, id: ChannelName) -> u32 {
     let before =
         |other: &u8| turn(id, *other) < turn(id, core.index) && core.liveness.is_serving(*other, core.now);
     replicas().filter(before).count() as u32
 }
 
-fn spread(core: &mut Core, channel: ChannelId, intent: Intent, choice: Choice) {
+fn spread(core: &mut Core, channel: ChannelName, intent: Intent, choice: Choice) {
     if let Some(certificate) = &choice.certificate {
         for peer in core.peers() {
             core.ask(peer, 0, Request::Certify { channel, certificate: certificate.clone() });

@@ -8,10 +8,10 @@ use std::{
     sync::Arc,
 };
 
-use channel::{ChannelId, Direction, Htlc, PaymentHash, Preimage};
+use channel::{ChannelName, Direction, Htlc, NodeId, PaymentHash, Preimage};
 use smallvec::SmallVec;
 
-use super::{core::Core, facts};
+use super::{core::Core, facts, receivers::Receivers};
 use crate::{
     Action, Channel, Fact, Notice,
     outlook::{HashPrefix, prefix},
@@ -27,15 +27,15 @@ struct Known {
 
 #[derive(Default)]
 pub(super) struct Hashes {
-    received: BTreeSet<(HashPrefix, ChannelId)>,
+    received: Receivers,
     known: BTreeMap<PaymentHash, Known>,
     /// Received HTLCs that came after their preimage, and that we have neither paid onward nor settled. Any
     /// payer can send those, and giving them up costs us nothing, so they set no deadline.
-    late: BTreeMap<ChannelId, Vec<Htlc>>,
+    late: BTreeMap<ChannelName, Vec<Htlc>>,
     /// The channels whose late HTLCs the watcher has yet to be told.
-    retold: BTreeSet<ChannelId>,
+    retold: BTreeSet<ChannelName>,
     /// Preimages that a channel with their hash may lack.
-    to_share: Vec<(ChannelId, Preimage)>,
+    to_share: Vec<(ChannelName, Preimage)>,
 }
 
 impl Hashes {
@@ -45,12 +45,8 @@ impl Hashes {
         hashes
     }
 
-    pub fn is_received(&self, hash: HashPrefix) -> bool {
-        self.receivers(hash).next().is_some()
-    }
-
-    fn receivers(&self, hash: HashPrefix) -> impl Iterator<Item = ChannelId> {
-        self.received.range((hash, ChannelId(0))..=(hash, ChannelId(u64::MAX))).map(|(_, id)| *id)
+    pub fn is_received_by(&self, node: NodeId, hash: HashPrefix) -> bool {
+        self.received.of(hash).any(|channel| channel.node == node)
     }
 
     /// Follows a change to a record. HTLCs go first: one that comes with its preimage did not come after it.
@@ -68,15 +64,16 @@ impl Hashes {
         }
     }
 
-    fn note_received(&mut self, id: ChannelId, old: &[HashPrefix], new: &[HashPrefix]) {
+    fn note_received(&mut self, id: ChannelName, old: &[HashPrefix], new: &[HashPrefix]) {
         for gone in old.iter().filter(|hash| new.binary_search(hash).is_err()) {
-            self.received.remove(&(*gone, id));
+            self.received.remove(*gone, id);
         }
-        self.received
-            .extend(new.iter().filter(|hash| old.binary_search(hash).is_err()).map(|hash| (*hash, id)));
+        for come in new.iter().filter(|hash| old.binary_search(hash).is_err()) {
+            self.received.insert(*come, id);
+        }
     }
 
-    fn note_known_hashes(&mut self, id: ChannelId, old: &[&[Htlc]], new: &[&[Htlc]], in_order: bool) {
+    fn note_known_hashes(&mut self, id: ChannelName, old: &[&[Htlc]], new: &[&[Htlc]], in_order: bool) {
         let [old, new] = [old, new].map(|lists| {
             let htlcs = lists.iter().copied().flatten();
             count_each(lists, htlcs.filter(|htlc| self.known.contains_key(&htlc.payment_hash)))
@@ -133,7 +130,7 @@ impl Hashes {
 
     /// The node shows a preimage before it settles with it, even one that the cluster has. The HTLC on that channel
     /// may be trimmed, and settling it still gives the payer the preimage for every other part.
-    pub fn note_settling(&mut self, id: ChannelId, preimage: Preimage) {
+    pub fn note_settling(&mut self, id: ChannelName, preimage: Preimage) {
         let hash = preimage.hash();
         if !self.known.contains_key(&hash) {
             self.share(id, prefix(&hash), preimage);
@@ -142,14 +139,15 @@ impl Hashes {
         }
     }
 
-    fn share(&mut self, from: ChannelId, hash: HashPrefix, preimage: Preimage) {
-        let others: Vec<_> = self.receivers(hash).filter(|id| *id != from).collect();
+    fn share(&mut self, from: ChannelName, hash: HashPrefix, preimage: Preimage) {
+        let others: Vec<_> = self.received.of(hash).filter(|id| *id != from).collect();
         self.to_share.extend(others.into_iter().map(|id| (id, preimage)));
     }
 
     /// Has every HTLC with this hash set its deadline: we may have paid for any of them.
     fn count_in(&mut self, hash: &PaymentHash) {
-        let channels: Vec<_> = self.receivers(prefix(hash)).filter(|id| self.late.contains_key(id)).collect();
+        let channels: Vec<_> =
+            self.received.of(prefix(hash)).filter(|id| self.late.contains_key(id)).collect();
         for id in channels {
             let late = self.late.entry(id).or_default();
             late.retain(|htlc| htlc.payment_hash != *hash);

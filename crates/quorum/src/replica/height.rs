@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::{ChainStatus, MAJORITY, REPLICAS, Time};
 
-/// Ten pings.
+/// Ten pings, or three at rest.
 const REPORT_KEEPS: Duration = Duration::from_millis(500);
 /// Every height is doubted for a moment after a reorg or a burst of blocks.
 const PASSING_DOUBT: Duration = Duration::from_secs(1);

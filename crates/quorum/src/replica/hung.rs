@@ -4,11 +4,11 @@
 
 use std::collections::VecDeque;
 
-use channel::ChannelId;
+use channel::ChannelName;
 
 use super::core::Core;
 use crate::{
-    Action, Answer, Have, Notice, Request, Summary,
+    Action, Have, Notice, Request, Summary,
     job::{ReplyTo, Work},
 };
 
@@ -28,16 +28,16 @@ pub(super) fn look(core: &mut Core, reply: ReplyTo, have: Have) {
     let record = core.record(have.summary.id);
     match Summary::of(&record).adds_to(&have.summary) {
         true => core.work_now(reply, Work::RecordAlone { record, history_from: have.history_from }),
-        false => core.answer_now(reply, Answer::Record { copy: None, accepts: None }),
+        false => core.answer_now(reply, reply.record(None, None)),
     }
 }
 
 /// The latest looks whose results were left to follow a flush.
 #[derive(Default)]
-pub(super) struct Undelivered(VecDeque<(u64, ChannelId)>);
+pub(super) struct Undelivered(VecDeque<(u64, ChannelName)>);
 
 impl Undelivered {
-    pub fn note(&mut self, token: u64, id: ChannelId) {
+    pub fn note(&mut self, token: u64, id: ChannelName) {
         if self.0.len() == REMEMBERED_LOOKS {
             self.0.pop_front();
         }

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use channel::ChannelId;
+use channel::ChannelName;
 use signer::Receipt;
 
 use super::{acceptor, core::Core};
@@ -30,6 +30,17 @@ pub(super) struct Mender {
     rests_until: Time,
 }
 
+/// A peer of an earlier release could copy no history that has short hashes. None goes back, since that release
+/// refuses its store.
+pub(super) fn note_upgraded(core: &mut Core, peer: u8) {
+    if peer != core.index && !core.upgraded_peers.contains(peer) {
+        core.upgraded_peers.insert(peer);
+        if core.upgraded_peers.len() == REPLICAS - 1 {
+            core.work_now(core.reply_to(Address::Replica(core.index), 0), Work::ShortenHashes);
+        }
+    }
+}
+
 /// One channel's part of a gap.
 struct Repair {
     /// The rows still to come.
@@ -50,6 +61,10 @@ impl Mender {
             let waiting = gaps.list().iter().rev().copied().collect();
             *self = Self { era: gaps.era, waiting, ..Self::default() };
         }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.waiting.is_empty() && self.repairs.is_empty()
     }
 
     pub fn tick(&mut self, core: &mut Core) {
@@ -86,7 +101,7 @@ impl Mender {
             let lost = repair.poll.answers().filter(|(_, (_, is_lost))| *is_lost).count();
             if usize::from(core.image.meta.blank) + lost >= MAJORITY || core.lack.is_some() {
                 // The answers may be those of empty disks, while the real ones are only unmounted.
-                repair.poll.ask_again_where(Time::MAX, |_| true);
+                repair.poll.ask_again_where(Time::MAX, |_, _| true);
                 return None;
             }
             repair.wanted.first.1 = repair.poll.answers().map(|(_, (end, _))| *end).min()?;
@@ -113,7 +128,7 @@ impl Mender {
 
     /// Starts on the gap's first channel, and puts the rest back.
     fn begin(&mut self, core: &mut Core, gap: Gap) {
-        let within = |id: ChannelId| gap.overlap(Gap::rest_of(id, Gap::FIRST_PLACE));
+        let within = |id: ChannelName| gap.overlap(Gap::rest_of(id, Gap::FIRST_PLACE));
         let records =
             core.image.channels.starting_at(gap.first.0).take_while(|record| record.id <= gap.end.0);
         let first = records.filter_map(|record| Some((record.clone(), within(record.id)?))).next();
@@ -166,7 +181,7 @@ pub(super) fn serve(
 }
 
 /// Pruning may have deleted rows while they were being read. The asker is about to prune its own.
-pub(super) fn send(core: &mut Core, reply: ReplyTo, channel: ChannelId, rows: Rows) {
+pub(super) fn send(core: &mut Core, reply: ReplyTo, channel: ChannelName, rows: Rows) {
     let rows = Rows { is_lost: core.image.meta.blank, ..rows };
     let answer = if core.record(channel).pruned { Answer::Behind } else { Answer::Rows(rows) };
     core.answer_now(reply, answer);

@@ -2,11 +2,13 @@
 
 use std::mem;
 
+use channel::NodeId;
+
 use super::{
     core::Core,
     fetcher::{Fetched, Fetcher},
 };
-use crate::{Change, Page, RecordId, Request, Scope, Time, Vector, poll::Poll};
+use crate::{Page, Promises, RecordId, Request, Scope, Time, Vector, poll::Poll};
 
 /// What a full disk may copy for one page, into the room that is kept for freezes: about a megabyte. That covers the
 /// updates that were in flight when the disks filled.
@@ -70,8 +72,10 @@ impl Merge {
     }
 
     pub fn ask(&mut self, core: &mut Core) {
-        // A peer that was doubted may be trusted by now, and then fewer answers will do.
-        self.poll.ask_again_where(core.now, |page| page.is_rejoining);
+        // A peer that was doubted may be trusted by now, and then fewer answers will do. Until then its page is kept,
+        // or after a blackout the first of four would be forgotten before the last had come.
+        let is_serving = |peer| core.liveness.is_serving(peer, core.now);
+        self.poll.ask_again_where(core.now, |peer, page| page.is_rejoining && is_serving(peer));
         for peer in core.peers() {
             let may_be_arriving = self.poll.was_asked(peer) && core.liveness.is_sending(peer, core.now);
             if !core.liveness.is_live(peer, core.now) {
@@ -79,7 +83,8 @@ impl Merge {
                 self.poll.ask_again(peer);
             } else if !may_be_arriving && self.poll.take_due(peer, core.now) {
                 let (scope, rejoined) = (self.scope.clone(), Box::new(core.image.meta.rejoined));
-                let request = Request::Page { scope, rejoined, readmit: self.asks_readmission };
+                let request =
+                    Request::Page { scope, rejoined, readmit: self.asks_readmission, knows_nodes: true };
                 core.ask_after_flush(peer, self.id, request);
             }
         }
@@ -92,6 +97,10 @@ impl Merge {
     pub fn listed(&mut self, core: &Core, peer: u8, vector: &Vector, page: Page) {
         self.poll.follow(&core.vector());
         self.poll.count(peer, vector, page);
+    }
+
+    pub fn ask_again(&mut self, peer: u8) {
+        self.poll.ask_again(peer);
     }
 
     /// For a peer that has yet to confirm this life.
@@ -156,10 +165,10 @@ impl Copying {
         let end = poll.answers().filter_map(|(_, page)| page.end).min();
         let mut copying =
             Self { fetcher: Fetcher::default(), vector: core.vector(), end, channels: 0, fits_reserve: None };
-        let mut meta = core.image.meta;
+        let mut first_node = Promises::default();
         for (peer, page) in poll.answers_mut() {
-            (meta.promised, meta.announced) =
-                (meta.promised.max(page.promised), meta.announced.max(page.announced));
+            first_node = first_node.merged(Promises { promised: page.promised, announced: page.announced });
+            page.promises.iter().for_each(|(node, promises)| core.raise_promises(*node, *promises));
             // A page that has an end is in order, and holds only channels or only values.
             let mut covered = mem::take(&mut page.summaries);
             covered.truncate(covered.partition_point(|summary| end.is_none_or(|end| summary.id() < end)));
@@ -167,9 +176,7 @@ impl Copying {
             copying.channels = copying.channels.max(channels as u64);
             copying.fetcher.add_listing(peer, covered);
         }
-        if meta != core.image.meta {
-            core.commit(Change::Meta(meta));
-        }
+        core.raise_promises(NodeId::FIRST, first_node);
         copying
     }
 }

@@ -6,9 +6,9 @@ mod birth;
 mod catch_up;
 mod census;
 mod change_log;
+mod contacts;
 mod core;
 mod decisions;
-mod demand;
 mod epochs;
 mod event_log;
 mod exclusion;
@@ -21,29 +21,34 @@ mod hung;
 mod kinship;
 mod mender;
 mod merge;
+mod nodes;
 mod on_chain;
 mod orders;
 mod pages;
+mod receivers;
 mod rejoin;
 mod rejoin_quorum;
+mod rest;
 mod rounds;
 mod saving;
 mod setback;
+mod shipping;
 mod source;
 mod trusted;
 mod turn;
 mod twins;
 mod unsettled;
+mod value_mender;
 mod values;
 mod vitals;
 mod voter;
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
-use channel::{ChannelId, Flag, Limits, Preimage};
+use channel::{ChannelName, Flag, Limits, NodeId};
 use signer::Signer;
 
-pub(crate) use self::values::VALUE_BYTES_PER_ANSWER;
+pub(crate) use self::values::{VALUE_BYTES_PER_ANSWER, read as read_values};
 use self::{
     birth::Unborn,
     catch_up::CatchUp,
@@ -63,9 +68,9 @@ use self::{
 };
 pub use self::{exclusion::EXCLUDE_AFTER, pages::SCAN_CHANNELS, turn::TURN_WORK};
 use crate::{
-    Action, Address, Answer, Body, ChainStatus, Change, Condition, DiskStatus, Effects, Epoch, Event, Fact,
-    Gaps, Image, Intent, Message, Meta, Notice, Outcome, Refusal, ReplicaSet, Request, SettingsReport,
-    Status, Time, Trust, Vector,
+    Action, Address, Answer, Body, ChainStatus, Change, Condition, DiskStatus, Effects, Epoch, Event, Gaps,
+    Image, Intent, Message, Meta, Notice, Outcome, Refusal, ReplicaSet, Request, SettingsReport, Status,
+    Time, Trust, Vector,
     job::{Finding, ReplyTo, Work},
     replicas,
 };
@@ -76,6 +81,7 @@ pub struct Replica {
     rounds: Rounds,
     freezer: Freezer,
     mender: Mender,
+    value_mender: value_mender::ValueMender,
     undelivered: hung::Undelivered,
     catch_up: CatchUp,
     pages: Pages,
@@ -88,13 +94,14 @@ pub struct Replica {
     strangers: ReplicaSet,
     unborn: Option<Unborn>,
     facts: facts::Incoming,
-    demand: demand::Demand,
+    demand: crate::demand::Demand,
     saving: saving::Saving,
     events: EventLog,
     findings: on_chain::Findings,
     chain: ChainStatus,
     settings: SettingsReport,
     pulses: vitals::Pulses,
+    contacts: contacts::Contacts,
 }
 
 impl Replica {
@@ -117,6 +124,7 @@ impl Replica {
             freezer: Freezer::default(),
             catch_up: CatchUp::default(),
             mender: Mender::default(),
+            value_mender: value_mender::ValueMender::default(),
             undelivered: hung::Undelivered::default(),
             pages: Pages::default(),
             rejoin: None,
@@ -127,13 +135,14 @@ impl Replica {
             strangers: ReplicaSet::default(),
             unborn: None,
             facts: facts::Incoming::default(),
-            demand: demand::Demand::default(),
+            demand: crate::demand::Demand::default(),
             saving: saving::Saving::default(),
             events: EventLog::new(core.run),
             findings: on_chain::Findings::default(),
             chain: ChainStatus::default(),
             settings: SettingsReport::default(),
             pulses: vitals::Pulses::default(),
+            contacts: contacts::Contacts::default(),
             core,
         };
         replica.core.started_whole = started_whole;
@@ -155,9 +164,22 @@ impl Replica {
 
     /// The shell must have checked [`Request::allowed_for`] the sender's role.
     pub fn receive(&mut self, now: Time, from: Address, message: Message) {
+        self.receive_as(now, from, None, message);
+    }
+
+    /// `node` is the one that the connection's certificate names, and `None` for an operator or a peer.
+    pub fn receive_as(&mut self, now: Time, from: Address, node: Option<NodeId>, message: Message) {
         self.core.now = now;
+        if let (Some(node), Body::Request(request)) = (node, &message.body)
+            && let Some(refusal) = nodes::objection(&self.core, node, request)
+            && self.unborn.is_none()
+        {
+            return self
+                .core
+                .answer_now(self.core.reply_to_node(Some(node), from, message.id), Answer::Refused(refusal));
+        }
         if !self.shares_birth(from, &message.head) {
-            self.receive_from_stranger(from, message);
+            self.receive_from_stranger(from, node, message);
             return self.follow_up();
         }
         let mut writer = message.head.writer;
@@ -171,7 +193,9 @@ impl Replica {
                 self.core.announced_to_peers.max(writer.take().unwrap_or_default());
         }
         match (message.body, from) {
-            (Body::Request(request), _) => self.serve(self.core.reply_to(from, message.id), writer, request),
+            (Body::Request(request), _) => {
+                self.serve(self.core.reply_to_node(node, from, message.id), writer, request)
+            }
             // As if it were lost. Once in the log, such a tail would stop this replica when it settled.
             (Body::Answer(answer), _) if answer.copies().iter().any(|copy| copy.record.has_stray_tail()) => {}
             (Body::Answer(answer), Address::Replica(peer)) => {
@@ -183,22 +207,33 @@ impl Replica {
     }
 
     /// Takes the messages of one packet, which costs less than taking each alone.
-    pub fn receive_all(&mut self, now: Time, from: Address, messages: &mut Vec<Message>) {
-        if messages.len() > 1 {
-            let named = messages.iter().filter_map(|message| match &message.body {
-                Body::Request(Request::Update(proposal, _)) => Some(proposal.update.channel),
-                Body::Request(Request::Facts(set)) => Some(set.channel),
-                _ => None,
-            });
-            crate::read_ahead(named.filter_map(|id| self.core.image.channels.get(&id)).map(Arc::as_ref));
-        }
-        messages.drain(..).for_each(|message| self.receive(now, from, message));
+    pub fn receive_all(
+        &mut self,
+        now: Time,
+        from: Address,
+        node: Option<NodeId>,
+        messages: &mut Vec<Message>,
+    ) {
+        let named = messages.iter().flat_map(|message| {
+            let (one, settled) = match &message.body {
+                Body::Request(Request::Update(proposal, _)) => (Some(proposal.update.channel), &[][..]),
+                Body::Request(Request::Facts(set)) => (Some(set.channel), &[][..]),
+                Body::Request(Request::Settle(saved)) => (None, &saved[..]),
+                _ => (None, &[][..]),
+            };
+            one.into_iter().chain(settled.iter().map(|(id, _)| *id))
+        });
+        crate::read_ahead(named.filter_map(|id| self.core.image.channels.get(&id)).map(Arc::as_ref));
+        messages.drain(..).for_each(|message| self.receive_as(now, from, node, message));
     }
 
-    /// To be called every few milliseconds.
+    /// To be called every few milliseconds, except during a [rest](Self::rests_until).
     pub fn tick(&mut self, now: Time) {
         let core = &mut self.core;
         core.now = now;
+        if core.liveness.rests_until().is_some_and(|end| now < end) {
+            return;
+        }
         if core.liveness.take_ping(now) {
             replicas().for_each(|peer| core.ask(peer, core.run, Request::Ping));
             setback::repeat_if_open(core);
@@ -209,7 +244,6 @@ impl Replica {
         if self.unborn.is_some() {
             return;
         }
-        self.demand.tick(now);
         self.facts.write(core);
         self.saving.tick(core);
         self.rounds.tick(core);
@@ -217,6 +251,7 @@ impl Replica {
             return self.follow_up();
         }
         self.mender.tick(core);
+        self.value_mender.tick(core);
         self.freezer.tick(core, &mut self.rounds);
         self.pages.go_on(core);
         if let Some(rejoin) = &mut self.rejoin {
@@ -256,6 +291,11 @@ impl Replica {
             }
             Finding::Facts(offered) => self.facts.checked.extend(offered),
             Finding::Rows(reply, channel, rows) => mender::send(&mut self.core, reply, channel, rows),
+            Finding::Packed(reply, shipment) => shipping::send(&mut self.core, reply, shipment),
+            Finding::Adopted { id, is_stored } => {
+                shipping::adopted(&mut self.core, id, is_stored);
+                self.turn_pages();
+            }
             Finding::NextTurn => self.next_turn(),
         }
         self.follow_up();
@@ -269,6 +309,7 @@ impl Replica {
     pub fn effects(&mut self) -> &mut Effects {
         self.facts.send_on(&mut self.core);
         hashes::follow_up(&mut self.core);
+        self.set_pace();
         if self.core.turn.end(self.core.now, !self.core.trusted.every_channel()) {
             self.core.work_now(self.core.reply_to(Address::Replica(self.core.index), 0), Work::NextTurn);
         }
@@ -277,7 +318,7 @@ impl Replica {
 
     /// Starts a majority round that ends in [`Notice::Looked`]. Without `trusted_only`, doubted replicas
     /// count too, which is enough to claim the outputs of a confirmed commitment and for nothing else.
-    pub fn look(&mut self, now: Time, id: ChannelId, trusted_only: bool, token: u64) {
+    pub fn look(&mut self, now: Time, id: ChannelName, trusted_only: bool, token: u64) {
         self.core.now = now;
         // A doubted replica makes only the round that doubted ones may join, and only if it has its store.
         if !self.core.trusted.channel(id) && (trusted_only || self.core.image.meta.blank) {
@@ -290,7 +331,7 @@ impl Replica {
 
     /// Freezes the channel, when it is this replica's turn. The caller must have found its reason in a
     /// trusted look. With no majority nothing happens, and the caller must try again.
-    pub fn freeze(&mut self, now: Time, id: ChannelId, intent: Intent) {
+    pub fn freeze(&mut self, now: Time, id: ChannelName, intent: Intent) {
         self.core.now = now;
         if setback::is_open(&self.core) {
             return;
@@ -304,15 +345,8 @@ impl Replica {
         self.exclusion.delay = delay;
     }
 
-    /// Keeps a preimage, if the channel has an HTLC for it.
-    pub fn learn_preimage(&mut self, id: ChannelId, preimage: Preimage) {
-        if self.core.record(id).has_htlc_for(&preimage) {
-            facts::keep(&mut self.core, id, vec![Fact::Preimage(preimage)]);
-        }
-    }
-
     /// Leaves only a tombstone, here and in time on every replica.
-    pub fn prune(&mut self, id: ChannelId) {
+    pub fn prune(&mut self, id: ChannelName) {
         // A store that returns may hold the revocation that makes the close a cheat.
         if !setback::is_open(&self.core) {
             self.core.prune(id);
@@ -326,11 +360,6 @@ impl Replica {
     /// The chain watcher is running.
     pub fn hear_watcher(&mut self, now: Time) {
         self.pulses.hear_watcher(now);
-    }
-
-    /// A ping has come from the node's writer. Only the shell can tell that from an operator's.
-    pub fn hear_node(&mut self, now: Time) {
-        self.pulses.hear_node(now);
     }
 
     /// Only for the status.
@@ -354,7 +383,9 @@ impl Replica {
         }
         self.core.adviser.set_disk(&disk, &self.core.image);
         self.core.disk = disk;
+        values::count_nodes(&mut self.core);
         self.mender.take_up(&mut self.core, gaps);
+        self.value_mender.take_up(&gaps.values);
     }
 
     /// How many threads run its ordinary jobs, which tells writers how to share those out.
@@ -369,23 +400,23 @@ impl Replica {
 
     /// The chain shows another output than the one that the channel names. Once three replicas have said so,
     /// its new updates are refused.
-    pub fn flag_misfunded(&mut self, id: ChannelId) {
+    pub fn flag_misfunded(&mut self, id: ChannelName) {
         self.findings.note_misfunded(id);
         self.core.adviser.flag(&self.core.record(id), Flag::Misfunded);
     }
 
     /// The channel's funding output is spent. Nothing that came in on it is forwarded from now on.
-    pub fn flag_spent(&mut self, id: ChannelId) {
+    pub fn flag_spent(&mut self, id: ChannelName) {
         self.core.adviser.note_closed(&self.core.record(id));
     }
 
     /// To be called every second, and with `None` as soon as a closed channel might be taken for open.
-    pub fn set_cover(&mut self, now: Time, cover: Option<crate::Cover>) {
+    pub fn set_cover(&mut self, now: Time, cover: Option<crate::Covers>) {
         self.core.adviser.cover = cover.map(|cover| (now, cover));
     }
 
-    /// How many channels that a counterparty funds were looked for on the chain, and not found.
-    pub fn set_unfunded(&mut self, channels: u64) {
+    /// How many channels of each node that a counterparty funds were looked for on the chain, and not found.
+    pub fn set_unfunded(&mut self, channels: BTreeMap<NodeId, u64>) {
         self.core.adviser.unfunded_channels = channels;
     }
 
@@ -404,7 +435,7 @@ impl Replica {
     }
 
     pub fn status(&self, now: Time) -> Status {
-        let (core, census) = (&self.core, &self.core.census);
+        let (core, census) = (&self.core, &self.core.census.all);
         let mut chain = self.chain.clone();
         let recovery = self.recovery_status(now);
         chain.alarms.extend(self.settings.differences.iter().cloned().chain(recovery.alarm()));
@@ -433,7 +464,11 @@ impl Replica {
             settings: self.settings.clone(),
             disk: core.disk.clone(),
             history: core.adviser.history_report(),
-            vitals: self.pulses.report(now, self.freezer.stalled_since()),
+            vitals: self.pulses.report(
+                now,
+                self.contacts.standing(NodeId::FIRST, now),
+                self.freezer.stalled_since(),
+            ),
             recovery,
         }
     }
@@ -473,8 +508,11 @@ impl Replica {
     }
 
     /// `writer` is the epoch of a node that asks.
-    fn serve(&mut self, reply: ReplyTo, writer: Option<Epoch>, request: Request) {
+    fn serve(&mut self, mut reply: ReplyTo, writer: Option<Epoch>, request: Request) {
         let core = &mut self.core;
+        if let Request::Look { have, .. } | Request::Seal { have, .. } = &request {
+            reply.owners_writer = core.newest_writer(have.summary.id.node);
+        }
         match request {
             Request::Echo => core.answer_now(reply, Answer::Echo),
             Request::Prove(proofs) if !core.disk.is_hung => {
@@ -482,10 +520,10 @@ impl Replica {
                 setback::start_looks(core, &mut self.rounds);
             }
             // A fact is true whoever brings it.
-            _ if core.is_fenced(writer) && !matches!(request, Request::Facts(_)) => {
-                core.answer_now(reply, core.superseded())
+            _ if core.is_fenced(reply.node, writer) && !matches!(request, Request::Facts(_)) => {
+                core.answer_now(reply, core.superseded(reply.node))
             }
-            _ if !acceptor::may_raise_promise(core, &request) => {
+            _ if !acceptor::may_raise_promise(core, reply.node, &request) => {
                 core.answer_now(reply, Answer::Refused(Refusal::Overloaded))
             }
             Request::Relay(relayed) => {
@@ -510,10 +548,17 @@ impl Replica {
                 }
             }
             Request::Status => {
-                let status = Box::new(self.status(self.core.now));
-                self.core.answer_now(reply, Answer::Status(status));
+                let now = self.core.now;
+                let status =
+                    if reply.is_for_node { self.status_for_node(now, reply.node) } else { self.status(now) };
+                self.core.answer_now(reply, Answer::Status(status.into()));
             }
-            Request::Events { after } => core.answer(reply, self.events.after(after)),
+            Request::Nodes => {
+                let nodes = self.nodes(self.core.now);
+                // After the flush, since it confirms a removal.
+                self.core.answer(reply, Answer::Nodes(nodes));
+            }
+            Request::Events { after } => core.answer(reply, self.events.after(reply.node, after)),
             Request::Close { channel, .. } if setback::forbids_closing(core, channel) => {
                 core.answer_now(reply, Answer::Refused(Refusal::ClusterBehind))
             }
@@ -535,10 +580,14 @@ impl Replica {
             Request::Recall { channel, step } => acceptor::recall(core, reply, channel, step),
             Request::Changes(cursor) => source::changes(core, reply, cursor),
             Request::Fetch(haves) => source::copies(core, reply, haves),
+            Request::Ship { channel, from } => shipping::serve(core, reply, channel, from),
             Request::Rows { wanted, least_saved, receipt } => {
                 mender::serve(core, reply, wanted, least_saved, receipt)
             }
-            Request::Page { scope, rejoined, readmit } => {
+            Request::Page { knows_nodes: false, .. } if core.has_many_nodes() => {
+                core.answer_now(reply, Answer::Doubted)
+            }
+            Request::Page { scope, rejoined, readmit, .. } => {
                 if let (Address::Replica(peer), true) = (reply.to, readmit) {
                     exclusion::readmit(core, peer);
                 }
@@ -556,13 +605,20 @@ impl Replica {
                 acceptor::accept(core, reply, proposal, duties);
             }
             Request::Settle(saved) => {
+                // It has probably missed an update, and should soon ask its peers.
+                if saved
+                    .iter()
+                    .any(|(id, _)| core.image.channels.get(id).is_none_or(|record| record.tail.is_none()))
+                {
+                    core.liveness.stir(core.now);
+                }
                 saved.iter().for_each(|(id, receipt)| acceptor::settle(core, *id, receipt))
             }
             Request::Unsettled => source::unsettled(core, reply),
             Request::Withdraw(channel) => acceptor::withdraw(core, reply, channel),
             Request::PutValues { epoch, values } => values::put(core, reply, epoch, values),
             Request::ListValues { epoch, from } => values::list(core, reply, epoch, from),
-            Request::FetchValues(ids) => values::copies(core, reply, &ids),
+            Request::FetchValues(ids) => values::copies(core, reply, ids),
             Request::Facts(set) => self.facts.take(core, reply, set),
             Request::Inquire(inquiry) => advice::answer(core, reply, inquiry),
             Request::Vouch(secrets) => facts::vouch(core, reply, secrets),
@@ -587,9 +643,13 @@ impl Replica {
         core.liveness.heard(peer, core.now);
         let sweeps = (&mut self.exclusion, &mut self.recovery);
         match answer {
-            Answer::Pong { serving, has_room, height, promised, unheard, .. } => {
+            Answer::Pong { serving, has_room, height, promised, unheard, disk_use, promises, .. } => {
+                promises.iter().for_each(|told| core.raise_promises(told.0, told.1));
+                if disk_use.is_some() {
+                    mender::note_upgraded(core, peer);
+                }
                 self.exclusion.hear_pong(core, peer, serving, unheard);
-                core.epochs.hear_peer(promised);
+                core.epochs.entry(NodeId::FIRST).or_default().hear_peer(promised);
                 core.liveness.set_serving(peer, serving);
                 if has_room {
                     core.full_replicas.remove(peer)
@@ -598,7 +658,16 @@ impl Replica {
                 }
                 core.height.reported(peer, height, core.now);
             }
+            answer if shipping::awaits(core, peer, id) => shipping::hear(core, peer, id, answer),
             Answer::Changes(listing) => self.catch_up.listed(core, peer, id, listing),
+            Answer::Copies { values, covered, .. } if self.value_mender.awaits(peer, id) => {
+                let nowhere = self.value_mender.hear(core, peer, values, covered);
+                // Such a put was never saved, and its stamp would stop every read. But this replica has voted for it.
+                if !nowhere.is_empty() {
+                    self.doubt(true);
+                    nowhere.into_iter().for_each(|value| self.core.commit(Change::ForgetValue(value)));
+                }
+            }
             Answer::Copies { copies, values, covered } => {
                 let fetched = Fetched { copies, values, covered };
                 match open_page(&mut self.rejoin, sweeps, |merge| merge.awaits_copies(peer, id)) {
@@ -687,13 +756,19 @@ impl Replica {
     }
 
     fn pong(&mut self, reply: ReplyTo) {
+        self.demand.tick(self.core.now);
         let holds_back = !self.core.trusted.every_channel()
             && self.rejoin.as_ref().is_some_and(|rejoin| rejoin.has_head_start(self.core.now));
         let serving = self.core.trusted.anything() && !holds_back && !self.core.disk.is_hung;
         let (has_room, height) = (!self.core.disk.is_full, self.core.height.own);
-        let advice = matches!(reply.to, Address::Client(_))
-            .then(|| self.core.adviser.next_advice(self.core.image.values.bytes()).into());
-        let (events, promised) = (self.events.end(), self.core.image.meta.promised);
+        let advice = matches!(reply.to, Address::Client(_)).then(|| {
+            self.core.adviser.next_advice(reply.node, self.core.image.values.use_of(reply.node).bytes).into()
+        });
+        let (events, promised) = (self.events.end(reply.node), self.core.promises(reply.node).promised);
+        let promises = match reply.to {
+            Address::Replica(peer) => self.core.next_promises_to_tell(peer).map(Box::new),
+            Address::Client(_) => None,
+        };
         let unheard = self.exclusion.unheard(&self.core);
         let endorsement = self.core.endorse(&reply.vector);
         self.core.answer_now(
@@ -708,6 +783,8 @@ impl Replica {
                 unheard,
                 advice,
                 load: self.demand.load,
+                disk_use: Some(values::disk_use(&self.core)),
+                promises,
             },
         );
     }

@@ -51,8 +51,13 @@ impl Order {
             return None;
         }
         // One of the majority that was just read has heard of any node that had taken over by then.
-        if core.is_fenced(self.writer) {
-            core.answer_now(self.reply, core.superseded());
+        if core.is_fenced(self.reply.node, self.writer) {
+            core.answer_now(self.reply, core.superseded(self.reply.node));
+            return None;
+        }
+        // A removed node need not name its epoch.
+        if core.promises(self.reply.node).is_removed() {
+            self.refuse(core, Refusal::NodeRemoved);
             return None;
         }
         let terms = state.zip(self.closing.as_ref());

@@ -12,8 +12,8 @@ use crate::{Answer, Meta, Page, RecordId, RecordSummary, Scope, job::ReplyTo};
 /// A rejoin's page. Each one waits for a flush and its turn behind the updates, so with shorter pages a returning
 /// replica spends its time in queues.
 pub const SCAN_CHANNELS: usize = 8192;
-/// A rejoin's page from a replica that has only begun its own. After a blackout every page waits for the slowest
-/// disk's flush, and this many channels need just one.
+/// A rejoin's page while there are no updates to protect. After a blackout every page waits for the slowest disk's flush,
+/// and this many channels need just one. A page ends with the shortest, so the first to be trusted must not shorten its own.
 const BLACKOUT_CHANNELS: usize = 8 * SCAN_CHANNELS;
 /// Listed in one step.
 const SLICE: usize = 256;
@@ -35,6 +35,10 @@ struct Draft {
 }
 
 impl Pages {
+    pub fn is_idle(&self) -> bool {
+        self.drafts.is_empty()
+    }
+
     pub fn begin(&mut self, core: &mut Core, reply: ReplyTo, scope: Scope) {
         let mut page = heading(core);
         match scope {
@@ -49,7 +53,8 @@ impl Pages {
                     (draft.reply.to, draft.reply.id, draft.reply.vector) == (reply.to, reply.id, reply.vector)
                 };
                 if self.drafts.len() < MAX_DRAFTS && !self.drafts.iter().any(is_repeat) {
-                    let most = if core.trusted.has_a_page() { SCAN_CHANNELS } else { BLACKOUT_CHANNELS };
+                    let has_updates = core.trusted.has_a_page() && core.liveness.majority_serving(core.now);
+                    let most = if has_updates { SCAN_CHANNELS } else { BLACKOUT_CHANNELS };
                     let trusted_before = (!core.trusted.everything()).then(|| core.trusted.frontier());
                     page.summaries.reserve(most.min(core.image.channels.len()));
                     page.end = Some(from);
@@ -107,5 +112,6 @@ fn heading(core: &Core) -> Page {
         rejoined: Box::new(rejoined),
         is_replaced: core.is_replaced,
         setback: setback.map(Box::new),
+        promises: Box::new(core.image.promises.clone()),
     }
 }

@@ -3,6 +3,7 @@
 //! A round has no deadline, because slow disks or a thin line would miss any. It ends when a majority has
 //! answered, or when there is no majority to answer.
 
+mod answers;
 mod tempo;
 mod window;
 
@@ -12,14 +13,14 @@ use std::{
     time::Duration,
 };
 
-use channel::{ChannelId, ChannelState, Digest};
+use channel::{ChannelName, ChannelState, Digest, NodeId};
 use signer::Vote;
 
 use self::{tempo::Tempo, window::Window};
 use super::core::Core;
 use crate::{
-    Answer, Ballot, Change, Channel, Have, Intent, MAJORITY, Refusal, ReplicaSet, Request, Stamp, Summary,
-    Time, Vector, poll::Poll, replicas,
+    Answer, Ballot, Change, Channel, Epoch, Have, Intent, MAJORITY, Promises, RecordSummary, Refusal,
+    ReplicaSet, Request, Stamp, Summary, Time, Vector, poll::Poll, replicas,
 };
 
 /// A replica that was paused for this long gives up its rounds, so that it acts on no answer from before.
@@ -47,7 +48,7 @@ pub(super) enum Phase {
 }
 
 pub(super) struct Ended {
-    pub id: ChannelId,
+    pub id: ChannelName,
     pub purpose: Purpose,
     pub phase: Phase,
     pub result: Result<Agreed, Failure>,
@@ -95,7 +96,7 @@ pub(super) struct Rounds {
 }
 
 impl Rounds {
-    pub fn queue(&mut self, id: ChannelId, purpose: Purpose, phase: Phase) {
+    pub fn queue(&mut self, id: ChannelName, purpose: Purpose, phase: Phase) {
         self.window(purpose).waiting.push_back((id, purpose, phase));
     }
 
@@ -132,6 +133,10 @@ impl Rounds {
         self.tempo.usual(now)
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.active.is_empty() && self.watching.waiting.is_empty() && self.freezing.waiting.is_empty()
+    }
+
     pub fn tick(&mut self, core: &mut Core) {
         self.give_up_after_pause(core.now);
         for id in self.active.keys().copied().collect::<Vec<_>>() {
@@ -144,7 +149,16 @@ impl Rounds {
         let Some(round) = self.active.get_mut(&id) else { return };
         round.poll.follow(&core.vector());
         match answer {
-            Answer::Record { copy, accepts } => {
+            Answer::Record { announced: None, .. } if round.view.id.node != NodeId::FIRST => {
+                round.poll.ask_later(peer, core.now)
+            }
+            Answer::Record { copy, accepts, announced } => {
+                // The first node's comes in every message's head.
+                if let Some(announced) = announced
+                    .filter(|epoch| round.view.id.node != NodeId::FIRST && *epoch != Epoch::default())
+                {
+                    core.raise_promises(round.view.id.node, Promises { promised: announced, announced });
+                }
                 if let Some(copy) = copy.filter(|copy| copy.record.id == round.view.id) {
                     round.view.merge(&copy.record);
                     let rest = core.take_copy(copy);
@@ -156,7 +170,12 @@ impl Rounds {
                 round.settle_if_saved(core);
             }
             Answer::Vote(vote) => round.poll.count(peer, vector, Some(vote)),
-            Answer::Outbid(_) => {
+            Answer::Outbid(promised) => {
+                // Only a tombstone outbids with no ballot. If its copy is too slow for every look, nothing else brings it.
+                if promised == Ballot::default() {
+                    let tombstone = Summary::of(&Channel::tombstone(round.view.id));
+                    core.lacking.push((Some(peer), RecordSummary::Channel(tombstone).into()));
+                }
                 self.tempo.note(core.now, core.now - round.since);
                 return self.end(id, Err(Failure::Outbid));
             }

@@ -4,9 +4,14 @@
 //! It may merely lag, so a proof first raises a *suspicion*, which a look at three trusted replicas settles. They
 //! hold everything saved, unless the cluster has lost data. That is a [`Setback`].
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
 
-use channel::{ChannelId, ChannelState};
+use channel::{ChannelName, ChannelState, NodeId};
 
 use super::{
     core::Core,
@@ -27,9 +32,15 @@ const MAX_LOOKS: usize = 16;
 /// Many times what fetching one channel takes, so a replica that only missed an update makes no look.
 const TIME_TO_CATCH_UP: Duration = Duration::from_millis(100);
 
-/// The proofs that this replica's records do not reach, and that no look has settled yet.
 #[derive(Default)]
-pub(super) struct Suspicions(BTreeMap<ChannelId, Suspicion>);
+pub(super) struct Suspicions {
+    /// The proofs that this replica's records do not reach, and that no look has settled yet.
+    open: BTreeMap<ChannelName, Suspicion>,
+    /// Stores that all went back in time rejoin as if nothing were wrong, and only a node's newest receipts tell. A
+    /// secret from a peer does not, since the peer chooses its channel, and nor do the receipts of another node, which
+    /// may have been idle. These nodes have shown theirs, and the watcher is told once no suspicion is left.
+    with_receipts: BTreeSet<NodeId>,
+}
 
 struct Suspicion {
     proven: Proven,
@@ -46,10 +57,14 @@ enum Stage {
 }
 
 impl Suspicions {
-    fn raise(&mut self, id: ChannelId, proven: Proven, is_shown: bool, due: Time) {
+    pub fn is_empty(&self) -> bool {
+        self.open.is_empty()
+    }
+
+    fn raise(&mut self, id: ChannelName, proven: Proven, is_shown: bool, due: Time) {
         let most = if is_shown { MAX_SUSPICIONS } else { MAX_FROM_UPDATES };
-        if self.0.len() < most || self.0.contains_key(&id) {
-            let held = self.0.entry(id).or_insert(Suspicion { proven, is_shown, stage: Stage::Due(due) });
+        if self.open.len() < most || self.open.contains_key(&id) {
+            let held = self.open.entry(id).or_insert(Suspicion { proven, is_shown, stage: Stage::Due(due) });
             (held.proven, held.is_shown) = (held.proven.merged(proven), held.is_shown || is_shown);
         }
     }
@@ -57,7 +72,7 @@ impl Suspicions {
 
 /// Whether this replica gives no vote on any freeze for now.
 pub(super) fn holds_closes(core: &Core) -> bool {
-    is_open(core) || core.suspicions.0.values().any(|suspicion| suspicion.is_shown)
+    is_open(core) || core.suspicions.open.values().any(|suspicion| suspicion.is_shown)
 }
 
 pub(super) fn is_open(core: &Core) -> bool {
@@ -69,11 +84,11 @@ pub(super) fn has_returned(core: &Core, replica: u8) -> bool {
 }
 
 /// Whether a proof that is not settled yet speaks against freezing the channel at this state.
-pub(super) fn suspects(core: &Core, id: ChannelId, state: Option<&ChannelState>) -> bool {
-    core.suspicions.0.get(&id).is_some_and(|suspicion| !suspicion.proven.is_reached_by(state))
+pub(super) fn suspects(core: &Core, id: ChannelName, state: Option<&ChannelState>) -> bool {
+    core.suspicions.open.get(&id).is_some_and(|suspicion| !suspicion.proven.is_reached_by(state))
 }
 
-pub(super) fn forbids_closing(core: &Core, id: ChannelId) -> bool {
+pub(super) fn forbids_closing(core: &Core, id: ChannelName) -> bool {
     is_open(core) || core.record(id).is_outdated()
 }
 
@@ -84,6 +99,11 @@ pub(super) fn note_receipt(core: &mut Core, proof: Proof) {
     if kept.merged(proven) != kept && proof.is_genuine(&core.signer) {
         core.suspicions.raise(id, proven, false, core.now + TIME_TO_CATCH_UP);
     }
+}
+
+pub(super) fn await_receipts(core: &mut Core, awaits: bool) {
+    core.suspicions.with_receipts.clear();
+    core.effects.now.push(Action::Notify(Notice::AwaitsReceipts(awaits)));
 }
 
 /// Answers with the gravest verdict, or has the node ask again until each proof is settled.
@@ -104,6 +124,7 @@ fn weigh(core: &mut Core, proof: &Proof) -> Option<Verdict> {
         return Some(Verdict::NotOurs);
     }
     let (id, proven) = proof.claim();
+    core.suspicions.with_receipts.extend(matches!(proof, Proof::Receipt { .. }).then_some(id.node));
     let record = core.record(id);
     if record.reaches(proven) {
         return Some(Verdict::Current);
@@ -118,12 +139,16 @@ fn weigh(core: &mut Core, proof: &Proof) -> Option<Verdict> {
 /// Drops the suspicions that catching up has answered, and looks into those that are due.
 pub(super) fn start_looks(core: &mut Core, rounds: &mut Rounds) {
     let Core { suspicions, image, .. } = core;
-    suspicions.0.retain(|id, suspicion| {
+    suspicions.open.retain(|id, suspicion| {
         matches!(suspicion.stage, Stage::LookingFor(_))
             || !image.channels.get(id).is_some_and(|record| record.reaches(suspicion.proven))
     });
+    if !core.suspicions.with_receipts.is_empty() && !holds_closes(core) {
+        let nodes = mem::take(&mut core.suspicions.with_receipts).into_iter();
+        core.effects.now.extend(nodes.map(|node| Action::Notify(Notice::ReceiptsHeld(node))));
+    }
     let may_look = core.trusted.anything();
-    let all = &mut core.suspicions.0;
+    let all = &mut core.suspicions.open;
     let looking = all.values().filter(|suspicion| matches!(suspicion.stage, Stage::LookingFor(_))).count();
     let due =
         all.iter_mut().filter(|(_, one)| may_look && matches!(one.stage, Stage::Due(at) if at <= core.now));
@@ -134,13 +159,13 @@ pub(super) fn start_looks(core: &mut Core, rounds: &mut Rounds) {
 }
 
 /// `view` is that of three trusted replicas, or `None` if they did not answer. Returns an alarm if they lack the state.
-pub(super) fn looked(core: &mut Core, id: ChannelId, view: Option<&Channel>) -> Option<Event> {
-    let suspicion = core.suspicions.0.get_mut(&id)?;
+pub(super) fn looked(core: &mut Core, id: ChannelName, view: Option<&Channel>) -> Option<Event> {
+    let suspicion = core.suspicions.open.get_mut(&id)?;
     let Stage::LookingFor(proven) = suspicion.stage else { return None };
     suspicion.stage = Stage::Due(core.now + TIME_TO_CATCH_UP);
     let view = view?;
     if suspicion.proven == proven {
-        core.suspicions.0.remove(&id);
+        core.suspicions.open.remove(&id);
     }
     if view.reaches(proven) {
         return None;

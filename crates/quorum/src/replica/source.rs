@@ -1,6 +1,6 @@
 //! Showing what this replica holds. An unchecked tail goes through a job, which checks it first.
 
-use channel::ChannelId;
+use channel::ChannelName;
 
 use super::{acceptor, core::Core};
 use crate::{
@@ -15,7 +15,7 @@ const LISTED_CHANNELS: usize = 2 * PAGE_CHANNELS;
 /// BOLT 3 numbers commitments with 48 bits.
 const COMMITMENT_NUMBERS: u64 = 1 << 48;
 
-pub(super) fn keys(core: &mut Core, reply: ReplyTo, channel: ChannelId, first: u64, count: u32) {
+pub(super) fn keys(core: &mut Core, reply: ReplyTo, channel: ChannelName, first: u64, count: u32) {
     if count > MAX_POINTS || first.saturating_add(count.into()) > COMMITMENT_NUMBERS {
         let why = format!("at most {MAX_POINTS} points at a time, numbered below 2^48");
         return core.answer_now(reply, Answer::Refused(Refusal::BadRequest(why)));
@@ -33,7 +33,7 @@ pub(super) fn record(core: &mut Core, reply: ReplyTo, have: Have) {
     let accepts = acceptor::accept_tail_again(core, have.summary.id);
     match export(core, &have) {
         Some(export) => core.work(reply, Work::Record { export, accepts }),
-        None => core.answer(reply, Answer::Record { copy: None, accepts }),
+        None => core.answer(reply, reply.record(None, accepts)),
     }
 }
 
@@ -67,7 +67,7 @@ pub(super) fn send_copies(core: &mut Core, reply: ReplyTo, mut answer: Answer) {
     core.answer_now(reply, answer);
 }
 
-pub(super) fn list(core: &mut Core, reply: ReplyTo, from: ChannelId, limit: u32) {
+pub(super) fn list(core: &mut Core, reply: ReplyTo, from: ChannelName, limit: u32) {
     if !core.trusted.every_channel() {
         return core.answer_now(reply, Answer::Doubted);
     }
@@ -77,15 +77,26 @@ pub(super) fn list(core: &mut Core, reply: ReplyTo, from: ChannelId, limit: u32)
         return core.answer_now(reply, Answer::Refused(Refusal::Overloaded));
     }
     let records = core.image.channels.starting_at(from);
-    let known = records.filter(|record| record.exists());
+    let known = records.take_while(|record| record.id.node == from.node).filter(|record| record.exists());
     let page = known.take(limit).cloned().collect();
     core.work(reply, Work::List(page));
 }
 
 pub(super) fn unsettled(core: &mut Core, reply: ReplyTo) {
-    let channels = core.unsettled.next_page();
+    let channels = core.unsettled.next_page(reply.node);
     if !channels.is_empty() {
         core.answer_now(reply, Answer::Unsettled(channels));
+    }
+}
+
+/// A preimage is dropped with its HTLC, mostly before it is listed. The peer would else fetch the channel for it.
+fn renew_if_facts_are_gone(core: &Core, listed: &mut RecordSummary) {
+    if let RecordSummary::Channel(old) = listed
+        && old.has_other_facts()
+        && let current = core.summary(old.id)
+        && old.adds_to(&current)
+    {
+        *old = current;
     }
 }
 
@@ -99,7 +110,8 @@ pub(super) fn changes(core: &mut Core, reply: ReplyTo, cursor: Cursor) {
             Listing { summaries, next: Cursor { scan_from, ..cursor }, complete: false }
         }
         None => match core.changes.since(cursor.index, core.now) {
-            Some((summaries, index, complete)) => {
+            Some((mut summaries, index, complete)) => {
+                summaries.iter_mut().for_each(|summary| renew_if_facts_are_gone(core, summary));
                 Listing { summaries, next: Cursor { index, ..cursor }, complete }
             }
             None => Listing { summaries: Vec::new(), next: restart, complete: false },
@@ -131,7 +143,7 @@ pub(super) fn scan(
         }
         RecordId::Value(from) => {
             let mut records = values.starting_at(from);
-            page.extend(records.by_ref().take(most).map(|value| RecordSummary::Value(value.summary())));
+            page.extend(records.by_ref().take(most).map(|value| RecordSummary::Value(*value)));
             records.next().map(|value| RecordId::Value(value.id))
         }
     }

@@ -19,7 +19,7 @@ const FIRST_WAIT: Duration = Duration::from_secs(4);
 const LONGEST_WAIT: Duration = Duration::from_secs(32);
 /// Longer than the late pings of a process that has ended can mix with its successor's.
 const ALTERNATING_FOR: Duration = Duration::from_secs(1);
-/// Ten pings.
+/// Ten pings, or three at rest.
 const LONGEST_GAP: Duration = Duration::from_millis(500);
 /// Two replicas that each doubt the other's life would otherwise answer ping with ping for ever. It is a fifth of the
 /// usual gap between pings.

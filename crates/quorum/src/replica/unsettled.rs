@@ -1,8 +1,8 @@
 //! The channels whose saved HTLCs keep their deadlines until a tail's receipt comes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use channel::ChannelId;
+use channel::{ChannelId, ChannelName, NodeId};
 
 use crate::Channel;
 
@@ -11,25 +11,26 @@ const PAGE: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Unsettled {
-    channels: BTreeSet<ChannelId>,
+    channels: BTreeSet<ChannelName>,
     /// Pages go round, so a tail that can never be saved does not hide the rest.
-    listed_up_to: ChannelId,
+    listed_up_to: BTreeMap<NodeId, ChannelId>,
 }
 
 impl Unsettled {
-    pub fn note(&mut self, record: &Channel) {
-        if awaits_receipt(record) {
-            self.channels.insert(record.id);
-        } else {
-            self.channels.remove(&record.id);
+    pub fn note(&mut self, before: &Channel, after: &Channel) {
+        match (awaits_receipt(before), awaits_receipt(after)) {
+            (false, true) => _ = self.channels.insert(after.id),
+            (true, false) => _ = self.channels.remove(&after.id),
+            _ => {}
         }
     }
 
-    pub fn next_page(&mut self) -> Vec<ChannelId> {
-        let (rest, listed) =
-            (self.channels.range(self.listed_up_to..), self.channels.range(..self.listed_up_to));
+    pub fn next_page(&mut self, node: NodeId) -> Vec<ChannelName> {
+        let listed_up_to = self.listed_up_to.entry(node).or_default();
+        let [first, middle, last] = [0, listed_up_to.0, u64::MAX].map(|id| node.channel(ChannelId(id)));
+        let (rest, listed) = (self.channels.range(middle..=last), self.channels.range(first..middle));
         let page: Vec<_> = rest.chain(listed).take(PAGE).copied().collect();
-        self.listed_up_to = page.last().copied().unwrap_or_default();
+        *listed_up_to = page.last().map(|name| name.id).unwrap_or_default();
         page
     }
 }

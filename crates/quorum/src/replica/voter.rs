@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use channel::{ChannelId, ChannelState, Digest};
+use channel::{ChannelName, ChannelState, Digest};
 use signer::{Certificate, Motion};
 
 use super::{core::Core, setback, source};
@@ -17,7 +17,7 @@ pub(super) fn seal(core: &mut Core, reply: ReplyTo, have: Have, ballot: Ballot, 
 pub(super) fn choose(
     core: &mut Core,
     reply: ReplyTo,
-    id: ChannelId,
+    id: ChannelName,
     state: Option<Arc<ChannelState>>,
     ballot: Ballot,
     intent: Intent,
@@ -35,7 +35,7 @@ pub(super) fn choose(
 pub(super) fn choose_held(
     core: &mut Core,
     reply: ReplyTo,
-    id: ChannelId,
+    id: ChannelName,
     digest: Digest,
     ballot: Ballot,
     intent: Intent,
@@ -48,7 +48,7 @@ pub(super) fn choose_held(
 }
 
 /// A replica that lacks the certified state gets both by catching up.
-pub(super) fn certify(core: &mut Core, channel: ChannelId, certificate: Certificate) {
+pub(super) fn certify(core: &mut Core, channel: ChannelName, certificate: Certificate) {
     let record = core.record(channel);
     let uncertified = record
         .choice()
@@ -65,7 +65,7 @@ pub(super) fn motion(state: Option<&ChannelState>, ballot: Ballot, vector: &Vect
 }
 
 /// Takes the seal unless a higher ballot is promised, and otherwise tells the asker why not.
-fn promise(core: &mut Core, reply: ReplyTo, channel: ChannelId, seal: Seal) -> bool {
+fn promise(core: &mut Core, reply: ReplyTo, channel: ChannelName, seal: Seal) -> bool {
     if !core.vouches_for(reply, channel) {
         return false;
     }

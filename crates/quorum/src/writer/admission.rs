@@ -5,16 +5,17 @@
 
 use std::cmp::Reverse;
 
-use channel::{ChannelId, Flag, Htlc, Ledger, Limits, OverLimit, Step, Terms, Undefended};
+use channel::{ChannelName, Flag, Htlc, Ledger, Limits, OverLimit, Step, Terms, Undefended};
 use rustc_hash::FxHashMap;
 
 use super::{
     call::Call,
     forwards::{Forwards, Verdict},
+    rations::{self, Rations},
 };
 use crate::{
-    Advice, Answer, Fact, FactSet, Inquiry, Insight, MAJORITY, REPLICAS, Refusal, Request, Time,
-    outlook::prefix,
+    Advice, Answer, DiskUse, Fact, FactSet, Inquiry, Insight, LEAST_VALUE_QUOTA, MAJORITY, REPLICAS, Refusal,
+    Request, Time, outlook::prefix, read_ahead, value,
 };
 
 /// What one run of a replica has said.
@@ -23,7 +24,8 @@ struct Heard {
     limits: Limits,
     unfunded_channels: u64,
     value_bytes: u64,
-    flags: FxHashMap<ChannelId, Flag>,
+    disk_use: Option<DiskUse>,
+    flags: FxHashMap<ChannelName, Flag>,
 }
 
 /// What the writer knows of a channel that it has read or opened under its epoch.
@@ -59,15 +61,16 @@ pub(super) enum Next {
 #[derive(Default)]
 pub(super) struct Admission {
     heard: [Option<Heard>; REPLICAS],
-    accounts: FxHashMap<ChannelId, Box<Account>>,
+    accounts: FxHashMap<ChannelName, Box<Account>>,
     pub forwards: Forwards,
+    rations: Rations,
     /// The node asks before it forwards, and cannot take an HTLC back by the time that it sends the step.
     pub node_asks_first: bool,
 }
 
 impl Admission {
     /// Judges a step that is not saved yet. It is asked again after each [`Next::Ask`] and [`Next::Wait`].
-    pub fn review(&mut self, now: Time, channel: ChannelId, step: &Step, case: &mut Case) -> Next {
+    pub fn review(&mut self, now: Time, channel: ChannelName, step: &Step, case: &mut Case) -> Next {
         if let Some(terms) = case.admitted {
             return Next::Send(terms);
         }
@@ -78,10 +81,24 @@ impl Admission {
         next
     }
 
+    pub fn read_ahead(&self, channels: &[ChannelName]) {
+        let accounts: Vec<_> = channels.iter().filter_map(|channel| self.accounts.get(channel)).collect();
+        let mut commitments = Vec::with_capacity(2 * accounts.len());
+        read_ahead::touch(accounts.iter().map(|account| {
+            u64::from(account.ledger.is_some())
+                ^ account.in_flight.as_ref().map_or(0, |(_, cost_sat)| *cost_sat)
+        }));
+        accounts
+            .iter()
+            .flat_map(|account| &account.ledger)
+            .for_each(|ledger| commitments.extend(ledger.commitments()));
+        read_ahead::commitments(&commitments);
+    }
+
     fn judge(
         &mut self,
         now: Time,
-        channel: ChannelId,
+        channel: ChannelName,
         step: &Step,
         case: &mut Case,
     ) -> Result<Next, Refusal> {
@@ -128,13 +145,16 @@ impl Admission {
             let set = FactSet { channel, receipt: None, facts, least_saved: 0, voucher: None };
             return Ok(Next::Ask(Request::Facts(set)));
         }
+        if self.rations.are_in_force() && !self.rations.take(now, channel, ledger.received_by(step)) {
+            return Err(Refusal::DisksFull);
+        }
         self.forwards.begin(cost_sat);
         account.in_flight = Some((next, cost_sat));
         Ok(Next::Send(for_old_replicas))
     }
 
     /// A majority has answered a [`Next::Ask`]. `waiting` is the step that it was for, unless its caller gave up.
-    pub fn answered(&mut self, channel: ChannelId, call: &Call, waiting: Option<(&Step, &mut Case)>) {
+    pub fn answered(&mut self, channel: ChannelName, call: &Call, waiting: Option<(&Step, &mut Case)>) {
         let limits = self.terms(channel).limits;
         let Some(ledger) = self.accounts.get_mut(&channel).and_then(|account| account.ledger.as_mut()) else {
             return;
@@ -160,7 +180,7 @@ impl Admission {
     }
 
     /// Takes up a channel from a majority's tips. `seq` is that of the newest saved update among them.
-    pub fn read(&mut self, channel: ChannelId, call: &Call, seq: Option<u64>) {
+    pub fn read(&mut self, channel: ChannelName, call: &Call, seq: Option<u64>) {
         let (mut ledger, mut marks) = (None, Vec::new());
         for (replica, answer) in call.poll.answers() {
             match answer {
@@ -184,7 +204,7 @@ impl Admission {
     }
 
     /// A step is saved for the first time under this epoch.
-    pub fn saved(&mut self, now: Time, channel: ChannelId, step: &Step) {
+    pub fn saved(&mut self, now: Time, channel: ChannelName, step: &Step) {
         let account = self.accounts.entry(channel).or_default();
         let (next, cost_sat) = account.in_flight.take().unzip();
         let before = account.ledger.take().or_else(|| Ledger::opened_by(step));
@@ -193,19 +213,19 @@ impl Admission {
     }
 
     /// The step in flight has ended in another way.
-    pub fn not_saved(&mut self, now: Time, channel: ChannelId) {
+    pub fn not_saved(&mut self, now: Time, channel: ChannelName) {
         let in_flight = self.accounts.get_mut(&channel).and_then(|account| account.in_flight.take());
         self.forwards.end(now, in_flight.map_or(0, |(_, cost_sat)| cost_sat));
     }
 
     /// The writer has ordered a close or met one, and need not wait for a replica to tell of it.
-    pub fn closing(&mut self, now: Time, channel: ChannelId) {
+    pub fn closing(&mut self, now: Time, channel: ChannelName) {
         let ledger = self.accounts.get(&channel).and_then(|account| account.ledger.as_ref());
         let hashes = ledger.into_iter().flat_map(Ledger::received).map(|htlc| prefix(&htlc.payment_hash));
         self.forwards.outlooks.foresee_closed(now, hashes);
     }
 
-    pub fn forget(&mut self, now: Time, channel: ChannelId) {
+    pub fn forget(&mut self, now: Time, channel: ChannelName) {
         self.not_saved(now, channel);
         self.accounts.remove(&channel);
     }
@@ -222,6 +242,7 @@ impl Admission {
         from: u8,
         run: u64,
         Advice { limits, unfunded_channels, value_bytes, flagged }: Advice,
+        disk_use: Option<DiskUse>,
     ) {
         let heard = &mut self.heard[usize::from(from)];
         let mut flags =
@@ -229,18 +250,46 @@ impl Admission {
         for (channel, flag) in flagged {
             flags.entry(channel).and_modify(|known| *known = flag.max(*known)).or_insert(flag);
         }
-        *heard = Some(Heard { run, limits, unfunded_channels, value_bytes, flags });
+        *heard = Some(Heard { run, limits, unfunded_channels, value_bytes, disk_use, flags });
+        // Three replicas with room are enough to save an update.
+        let rate = |one: &Heard| one.disk_use.and_then(|disk| rations::rate(disk, one.value_bytes > 0));
+        let agreed = self.third_highest(|one| rate(one).unwrap_or(u64::MAX));
+        self.rations.set_rate(agreed.filter(|rate| *rate < u64::MAX));
     }
 
-    pub fn terms(&self, channel: ChannelId) -> Terms {
+    /// The node saves the preimage of each HTLC that it settles, on the channel that it came in on.
+    pub fn note_facts(&mut self, channel: ChannelName, facts: &[Fact]) {
+        let account = self.accounts.get(&channel).filter(|_| self.rations.are_in_force());
+        let Some(ledger) = account.and_then(|account| account.ledger.as_ref()) else { return };
+        // An HTLC that is too small for an output earns nothing, or a peer could buy credit for a millisatoshi.
+        let is_success = |fact: &&Fact| match fact {
+            Fact::Preimage(preimage) => {
+                let hash = preimage.hash();
+                ledger.received().any(|htlc| htlc.payment_hash == hash)
+            }
+            _ => false,
+        };
+        self.rations.credit(channel, facts.iter().filter(is_success).count());
+    }
+
+    pub fn terms(&self, channel: ChannelName) -> Terms {
         self.agreed(channel).unwrap_or_default()
     }
 
-    pub fn value_bytes(&self) -> u64 {
-        self.third_lowest(|one| one.value_bytes).unwrap_or(0)
+    /// What three replicas have room for. One that holds values in memory copies them all, and so limits them alone.
+    pub fn value_quota(&self) -> u64 {
+        let quota = |one: &Heard| one.disk_use.map(DiskUse::value_quota);
+        let all_use_disks = self.heard.iter().flatten().all(|one| one.disk_use.is_some());
+        self.third_highest(quota).flatten().filter(|_| all_use_disks).unwrap_or(LEAST_VALUE_QUOTA)
     }
 
-    fn agreed(&self, channel: ChannelId) -> Option<Terms> {
+    pub fn values_are_full(&self, may_use_reserve: bool) -> bool {
+        let quota = self.value_quota();
+        let reserve = if may_use_reserve { value::reserve_beyond(quota) } else { 0 };
+        self.third_lowest(|one| one.value_bytes).unwrap_or(0) >= quota + reserve
+    }
+
+    fn agreed(&self, channel: ChannelName) -> Option<Terms> {
         let limits = Limits {
             min_counterparty_delay: self.third_lowest(|one| one.limits.min_counterparty_delay)?,
             max_holder_delay: self.third_highest(|one| one.limits.max_holder_delay)?,

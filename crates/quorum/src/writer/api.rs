@@ -3,12 +3,13 @@
 use std::{fmt, sync::Arc};
 
 use channel::{
-    Announcement, Basepoints, ChannelId, Closing, CommitmentSignatures, Htlc, Limits, Point, Revocation,
+    Announcement, Basepoints, ChannelName, Closing, CommitmentSignatures, Htlc, Limits, Point, Revocation,
     Secret, Signature, Step,
 };
 
 use crate::{
-    Birth, Channel, ChannelBrief, Decision, Fact, Lineage, OnChain, Refusal, Status, ValueId, Vector, Verdict,
+    Birth, Channel, ChannelBrief, Decision, Fact, Lineage, NodeReport, OnChain, Refusal, Status, ValueId,
+    Vector, Verdict,
 };
 
 /// Ties a result to its operation. Every ticket gets exactly one result.
@@ -22,22 +23,22 @@ pub enum Operation {
     Confirm,
     /// A channel's basepoints, and `count` of our per-commitment points from number `first` on.
     Keys {
-        channel: ChannelId,
+        channel: ChannelName,
         first: u64,
         count: u32,
     },
     SignAnnouncement {
-        channel: ChannelId,
+        channel: ChannelName,
         announcement: Box<Announcement>,
     },
     /// Saves a step, after the channel's earlier ones. The newest step sent again gets the same answer.
     Update {
-        channel: ChannelId,
+        channel: ChannelName,
         step: Step,
     },
     /// The same, but refused if the channel has moved on from update `follows`.
     UpdateAfter {
-        channel: ChannelId,
+        channel: ChannelName,
         follows: u64,
         step: Step,
     },
@@ -46,36 +47,41 @@ pub enum Operation {
     /// From now on no step is refused for its forwards, since the node asks beforehand.
     AskBeforeForwarding,
     Facts {
-        channel: ChannelId,
+        channel: ChannelName,
         facts: Vec<Fact>,
     },
     /// Has the cluster weigh one of our own secrets that a peer has shown.
     CheckSecret {
-        channel: ChannelId,
+        channel: ChannelName,
         revocation: Revocation,
     },
     /// The channel as a majority holds it.
     Read {
-        channel: ChannelId,
+        channel: ChannelName,
     },
     /// What any of a majority has seen of the channel on the chain.
     OnChain {
-        channel: ChannelId,
+        channel: ChannelName,
     },
     /// The limits that new updates are held to.
     Limits,
+    /// What all values may add up to.
+    ValueQuota,
     /// Freezes the channel. With `closing`, also signs that cooperative close.
     Close {
-        channel: ChannelId,
+        channel: ChannelName,
         within_blocks: u32,
         closing: Option<Arc<Closing>>,
     },
     /// The channels from `from` on, as a majority holds them. An empty list is the end.
     List {
-        from: ChannelId,
+        from: ChannelName,
         limit: u32,
     },
     Status {
+        replica: u8,
+    },
+    Nodes {
         replica: u8,
     },
     Lineage {
@@ -107,7 +113,7 @@ impl Operation {
         matches!(self, Self::Update { step, .. } | Self::UpdateAfter { step, .. } if super::window::Place::of(step).is_ordinary())
     }
 
-    pub fn channel(&self) -> Option<ChannelId> {
+    pub fn channel(&self) -> Option<ChannelName> {
         match self {
             Self::Keys { channel, .. }
             | Self::SignAnnouncement { channel, .. }
@@ -135,10 +141,12 @@ pub enum Reply {
     Channel(Arc<Channel>),
     OnChain(OnChain),
     Limits(Limits),
+    ValueQuota(u64),
     Frozen { holder_number: Option<u64>, signature: Option<Signature> },
     List(Vec<ChannelBrief>),
     Status(Box<Status>),
     Lineage(Box<Lineage>),
+    Nodes(Vec<NodeReport>),
     ValueSaved,
     Values(Values),
 }

@@ -5,14 +5,25 @@ use std::time::Duration;
 use super::{GIVE_UP, link::Link};
 use crate::{Answer, MAJORITY, Refusal, ReplicaSet, Request, Time, Vector, poll::Poll, replicas};
 
+/// A replica that declines is asked again only after this, if three others can do without it. One that is rejoining
+/// declines everything for seconds, and asking it every few milliseconds would double the writer's work.
+const SPARE_FOR: Duration = Duration::from_millis(30);
+/// A replica that is this far behind a majority is not counted on for that.
+const LAGGING: Duration = Duration::from_millis(10);
+
 pub(super) struct Call {
     pub request: Request,
     pub poll: Poll<Answer>,
     refused_by: ReplicaSet,
     refusal: Option<Refusal>,
+    /// Those that do not serve this node. They have not judged the request, and so add nothing to a refusal of it.
+    barred_by: ReplicaSet,
+    bar: Option<Refusal>,
     sealed_at: ReplicaSet,
     /// Those whose last answer was that they cannot take this channel yet.
     not_ready: ReplicaSet,
+    /// Those whose last answer was a no of any kind.
+    declined: ReplicaSet,
     started: Time,
 }
 
@@ -24,27 +35,43 @@ pub(super) enum Ending {
 
 impl Call {
     pub fn new(link: &Link, request: Request) -> Self {
-        let (refused_by, sealed_at, not_ready) = Default::default();
+        let (refused_by, barred_by, sealed_at, not_ready, declined) = Default::default();
         Self {
             request,
             poll: Poll::new(link.vector),
             refused_by,
             refusal: None,
+            barred_by,
+            bar: None,
             sealed_at,
             not_ready,
+            declined,
             started: link.now,
         }
+    }
+
+    /// A word that depends on all that an answer will read.
+    pub fn read_ahead(&self) -> u64 {
+        let refused = self.refused_by.len() + usize::from(matches!(self.request, Request::Facts(_)));
+        self.poll.read_ahead() ^ refused as u64
     }
 
     /// Returns whether the answer was a yes.
     pub fn hear(&mut self, link: &Link, from: u8, vector: &Vector, answer: Answer) -> bool {
         self.poll.follow(&link.vector);
         self.refused_by.remove(from);
+        self.barred_by.remove(from);
         self.not_ready.remove(from);
+        self.declined.remove(from);
+        let is_fetching = matches!(answer, Answer::Behind);
         match answer {
             Answer::Sealed => self.sealed_at.insert(from),
             Answer::Behind | Answer::Doubted => self.not_ready.insert(from),
             Answer::Refused(Refusal::Overloaded) | Answer::Superseded { .. } => {}
+            Answer::Refused(bar @ (Refusal::NodeRemoved | Refusal::UpgradeUnfinished)) => {
+                self.barred_by.insert(from);
+                self.bar = Some(bar);
+            }
             Answer::Refused(refusal) => {
                 self.refused_by.insert(from);
                 self.refusal = Some(refusal);
@@ -59,8 +86,21 @@ impl Call {
                 return true;
             }
         }
-        self.poll.ask_later(from, link.now);
+        let was_sparing = self.can_spare_the_declined(link);
+        self.declined.insert(from);
+        match self.can_spare_the_declined(link) {
+            // It can take the request once it has fetched the channel, and would otherwise have to fetch it again.
+            true if is_fetching => self.poll.ask_later(from, link.now + link.peers.round_trip_to_majority()),
+            true => self.poll.ask_later(from, link.now + SPARE_FOR),
+            false if was_sparing => self.declined.iter().for_each(|one| self.poll.ask_later(one, link.now)),
+            false => self.poll.ask_later(from, link.now),
+        }
         false
+    }
+
+    fn can_spare_the_declined(&self, link: &Link) -> bool {
+        let lagging = link.peers.lagging(LAGGING);
+        !leaves_no_majority(link, self.declined.iter().chain(lagging.iter()).collect())
     }
 
     pub fn ending(&mut self, link: &Link) -> Option<Ending> {
@@ -70,6 +110,9 @@ impl Call {
         }
         if self.refused_by.len() >= MAJORITY {
             return self.refusal.clone().map(Ending::Refused);
+        }
+        if self.barred_by.len() >= MAJORITY {
+            return self.bar.clone().map(Ending::Refused);
         }
         self.is_sealed(link).then_some(Ending::Sealed)
     }

@@ -2,7 +2,7 @@
 
 use std::{mem, time::Duration};
 
-use channel::ChannelId;
+use channel::ChannelName;
 
 use super::{
     link::Link,
@@ -11,6 +11,8 @@ use super::{
 use crate::{REPLICAS, ReplicaSet, Time, job::HEAVY_SIGNATURES, liveness::QUIET, poll::doubled, replicas};
 
 const LEAST_PATIENCE: Duration = Duration::from_millis(2);
+/// A busy host stops a replica for less than this many times a second.
+const LEAST_SILENCE: Duration = Duration::from_millis(5);
 const MOST_PATIENCE: Duration = Duration::from_secs(1);
 /// Twice what a signature costs.
 const PATIENCE_PER_SIGNATURE: Duration = Duration::from_micros(100);
@@ -66,8 +68,9 @@ impl DutyTimes {
 pub(super) struct Duty {
     /// Those asked who have not declined.
     pub holders: ReplicaSet,
-    /// Until then, only an answer or a replica's coming or going can move it.
     pub late_at: Time,
+    /// Until then, only an answer or a replica's coming or going can move it. No event says that one has fallen silent.
+    pub look_at: Time,
     tried: ReplicaSet,
     /// When the newest holder was asked.
     since: Time,
@@ -75,14 +78,20 @@ pub(super) struct Duty {
     asked_at: [Option<Time>; REPLICAS],
     signatures: usize,
     /// Decides among equal replicas.
-    channel: ChannelId,
+    channel: ChannelName,
+    /// The replica that has the channel's keys at hand.
+    usual: Option<u8>,
     /// How often every replica has been tried.
     laps: u8,
 }
 
 impl Duty {
-    pub fn new(channel: ChannelId, signatures: usize) -> Self {
+    pub fn new(channel: ChannelName, signatures: usize) -> Self {
         Self { channel, signatures, ..Self::default() }
+    }
+
+    pub fn after(self, usual: Option<u8>) -> Self {
+        Self { usual, ..self }
     }
 
     /// The replica that gets the duty now: one at first, and one more when it is late.
@@ -93,14 +102,18 @@ impl Duty {
         let is_there = |replica: &u8| link.peers.is_serving(*replica, now) && !stopped.contains(*replica);
         let available: ReplicaSet = replicas().filter(is_there).collect();
         // All five answer every update, so a silence shows before any duty is late.
-        let silent = link.peers.lagging(patience / 2).iter().chain(link.peers.spared(available, now).iter());
+        let silence = (patience / 3).max(LEAST_SILENCE);
+        let lagging = link.peers.lagging(silence.min(patience / 2));
+        let silent = lagging.iter().chain(link.peers.spared(available, now).iter());
         let silent: ReplicaSet = silent.collect();
         let untried = |tried: ReplicaSet| available.iter().filter(|one| !tried.contains(*one)).collect();
         let has_tried_all = ReplicaSet::is_empty(untried(self.tried));
         // Congestion stretches the patience to seconds, so a holder that has gone is not waited for.
-        let is_held = self.holders.iter().any(|holder| available.contains(holder));
+        let has_gone = |one: u8| !available.contains(one) || link.peers.lagging(silence).contains(one);
+        let is_held = !self.holders.iter().all(has_gone);
         self.late_at = self.since + wait(self.laps);
         if now < self.late_at && (is_held || has_tried_all) {
+            self.look_at = self.late_at.min(now + silence);
             return ReplicaSet::default();
         }
         let is_worked_on = self.holders.iter().any(|one| available.contains(one) && !silent.contains(one));
@@ -109,6 +122,7 @@ impl Duty {
             && (link.peers.are_busy(available) || !times.take_second_request())
         {
             self.late_at = now + patience;
+            self.look_at = self.late_at.min(now + silence);
             return ReplicaSet::default();
         }
         let (is_new, is_heavy) =
@@ -119,7 +133,9 @@ impl Duty {
             (self.tried, self.laps) = (ReplicaSet::default(), self.laps.saturating_add(1));
         }
         (self.since, self.late_at) = (now, now + wait(self.laps));
-        let chosen = link.peers.choose(untried(self.tried), silent, self.channel, is_heavy);
+        // Most duties are done by then, and so cost no look.
+        self.look_at = self.late_at.min(now + (patience / 2).max(LEAST_SILENCE));
+        let chosen = link.peers.choose(untried(self.tried), silent, self.channel, self.usual, is_heavy);
         if let Some(one) = chosen {
             link.peers.of(one).duties += self.weight();
             self.holders.insert(one);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use channel::ChannelId;
+use channel::ChannelName;
 use rustc_hash::FxHashMap;
 
 use super::{
@@ -40,6 +40,8 @@ struct Errand {
     asked: ReplicaSet,
     /// A refusal from one of these may answer only an earlier request, even for the second time.
     asked_twice: ReplicaSet,
+    /// Those who were asked and have said nothing at all.
+    silent: ReplicaSet,
     waiting_for: Option<u8>,
     /// Only these lengthen the wait. Laps of quick refusals say nothing of how long the work takes.
     unanswered: u8,
@@ -105,6 +107,7 @@ impl Errands {
 
     pub fn hear(&mut self, link: &mut Link, id: u64, from: u8, answer: Answer) {
         let Some(errand) = self.errands.get_mut(&id) else { return };
+        errand.silent.remove(from);
         let result = match answer {
             Answer::Keys { basepoints, points } => Ok(Reply::Keys { basepoints, points }),
             Answer::Frozen { holder_number, signature } => {
@@ -115,9 +118,15 @@ impl Errands {
             }
             Answer::AnnouncementSigned(signature) => Ok(Reply::AnnouncementSigned(signature)),
             Answer::Status(status) => Ok(Reply::Status(status)),
+            Answer::Nodes(nodes) => Ok(Reply::Nodes(nodes)),
             Answer::Lineage(lineage) => Ok(Reply::Lineage(lineage)),
             Answer::Sealed => Err(Error::Closing),
-            Answer::Refused(refusal) if !matches!(refusal, Refusal::NoMajority | Refusal::Overloaded) => {
+            Answer::Refused(refusal)
+                if !matches!(
+                    refusal,
+                    Refusal::NoMajority | Refusal::Overloaded | Refusal::UpgradeUnfinished
+                ) =>
+            {
                 errand.declined(from);
                 if errand.await_the_others(link.now) {
                     return self.drive(link, id);
@@ -189,7 +198,7 @@ impl Errands {
 
 impl Errand {
     fn new(link: &Link, asker: Asker, request: Request) -> Self {
-        let (tried, may_have_acted, asked, asked_twice) = Default::default();
+        let (tried, may_have_acted, asked, asked_twice, silent) = Default::default();
         Self {
             asker,
             request,
@@ -198,6 +207,7 @@ impl Errand {
             may_have_acted,
             asked,
             asked_twice,
+            silent,
             waiting_for: None,
             unanswered: 0,
             has_place: false,
@@ -216,7 +226,7 @@ impl Errand {
         let lags = |replica: u8| peers.is_quiet(replica, now) || lagging.contains(replica);
         // A close goes first to the replica that would freeze the channel anyway. The rest are spread.
         let is_close = matches!(self.request, Request::Close { .. });
-        let order = if is_close { self.channel(id) } else { ChannelId(id) };
+        let order = if is_close { self.channel(id) } else { ChannelName::of_first_node(id) };
         let untried = live().filter(|replica| !self.tried.contains(*replica));
         let next = untried.min_by_key(|one| {
             let is_slow = is_close && closes.is_passed_over(*one, now);
@@ -229,6 +239,10 @@ impl Errand {
         }
         let is_last = live().filter(|replica| !self.tried.contains(*replica)).count() == 1;
         let is_gone = |replica: u8| !peers.is_live(replica, now);
+        let awaits_last_refusals = is_close
+            && self.asked_twice.is_empty()
+            && now < self.asked_at + FIRST_WAIT
+            && self.may_have_acted.iter().all(|replica| self.silent.contains(replica) && !is_gone(replica));
         match next {
             Some(replica) if now >= self.next_at || self.waiting_for.is_some_and(lags) => {
                 self.tried.insert(replica);
@@ -236,6 +250,7 @@ impl Errand {
                     self.asked_twice.insert(replica);
                 }
                 self.asked.insert(replica);
+                self.silent.insert(replica);
                 self.may_have_acted.insert(replica);
                 if let Some(late) = self.waiting_for.replace(replica).filter(|_| is_close) {
                     closes.pass_over(late, now);
@@ -249,6 +264,8 @@ impl Errand {
                 self.unanswered = self.unanswered.saturating_add(1);
                 link.send(ReplicaSet::of(replica), id, self.request.clone());
             }
+            // A second lap would turn the refusal that these are likely to give into an unknown outcome.
+            None if awaits_last_refusals => self.next_at = self.asked_at + FIRST_WAIT,
             None if now >= self.next_at || self.waiting_for.is_some_and(is_gone) => {
                 self.waiting_for.take_if(|replica| is_gone(*replica));
                 (self.tried, self.next_at) = (ReplicaSet::default(), now + PAUSE_BETWEEN_LAPS)
@@ -295,7 +312,7 @@ impl Errand {
     }
 
     /// A request that is for no channel, or for an update that has its own place, counts as one of its own.
-    fn channel(&self, id: u64) -> ChannelId {
+    fn channel(&self, id: u64) -> ChannelName {
         match (&self.asker, &self.request) {
             (
                 Asker::Caller(_),
@@ -303,7 +320,7 @@ impl Errand {
                 | Request::Keys { channel, .. }
                 | Request::SignAnnouncement { channel, .. },
             ) => *channel,
-            _ => ChannelId(id),
+            _ => ChannelName::of_first_node(id),
         }
     }
 }

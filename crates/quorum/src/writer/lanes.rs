@@ -6,12 +6,12 @@
 
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
-use channel::{ChannelId, Invalid, Step, Terms, Update};
+use channel::{ChannelName, Invalid, Step, Terms, Update};
 use rustc_hash::FxHashMap;
 use signer::{Receipt, Release};
 
 use super::{
-    Error, GIVE_UP, Saved, Ticket,
+    Digested, Error, GIVE_UP, Saved, Ticket,
     admission::{Admission, Case, Next},
     call::{Call, Ending},
     duties::DutyTimes,
@@ -25,7 +25,9 @@ use super::{
     tracker::Owner,
     window::{Place, Window},
 };
-use crate::{Answer, Epoch, Proposal, Refusal, ReplicaSet, Request, Stamp, Time, Vector};
+use crate::{
+    Answer, Epoch, MAJORITY, Proposal, Refusal, ReplicaSet, Request, Stamp, Time, Vector, read_ahead::touch,
+};
 
 /// About a quarter of a second of the cluster's capacity. A longer queue would only add to every wait.
 const MAX_PENDING: usize = 16_384;
@@ -76,10 +78,10 @@ pub(super) struct Lanes {
     pub receipts: Receipts,
     pub duty_times: DutyTimes,
     /// Steps of frozen channels, which get their answer only if the frozen state includes them.
-    pub shut_out: Vec<(Ticket, ChannelId, Step)>,
+    pub shut_out: Vec<(Ticket, ChannelName, Step)>,
     epoch: Option<Epoch>,
     attempts: u64,
-    lanes: FxHashMap<ChannelId, Lane>,
+    lanes: FxHashMap<ChannelName, Lane>,
     quota: Quota<MAX_PENDING>,
     window: Window,
     tips: Tips,
@@ -96,15 +98,46 @@ impl Lanes {
         self.lanes.len()
     }
 
-    pub fn take_receipt(&mut self, channel: ChannelId) -> Option<Receipt> {
+    pub fn take_receipt(&mut self, channel: ChannelName) -> Option<Receipt> {
         self.tips.take_receipt(channel)
+    }
+
+    pub fn take_digest(&mut self, Digested { update, digest }: Digested) {
+        if let Some(Lane { task: Some(Task::Save { save, .. }), .. }) = self.lanes.get_mut(&update.channel)
+            && Arc::ptr_eq(save.update(), &update)
+        {
+            save.digest = Some(digest);
+        }
+    }
+
+    /// For channels that are about to get a step, and for those that get a fact.
+    pub fn read_ahead(&self, updated: &[ChannelName], others: &[ChannelName]) {
+        self.tips.read_ahead(&[updated, others].concat());
+        self.admission.read_ahead(updated);
+    }
+
+    /// For channels that are about to hear an answer.
+    pub fn read_saves_ahead(&self, channels: &[ChannelName]) {
+        let saves = channels.iter().filter_map(|channel| match self.lanes.get(channel)?.task.as_ref()? {
+            Task::Save { save, .. } => Some((*channel, save)),
+            _ => None,
+        });
+        let saves: Vec<_> = saves.collect();
+        touch(saves.iter().map(|(_, save)| save.read_ahead()));
+        let ending = saves.iter().filter(|(_, save)| save.call.poll.answered().len() >= MAJORITY - 1);
+        let (ending, updates): (Vec<_>, Vec<_>) =
+            ending.map(|(channel, save)| (*channel, save.update())).unzip();
+        touch(updates.iter().map(|update| update.seq ^ u64::from(update.step.holder.is_some())));
+        self.read_ahead(&ending, &[]);
+        self.points.read_ahead(&ending);
+        touch(updates.iter().filter_map(|update| holder_number_of(&update.step)));
     }
 
     pub fn submit(
         &mut self,
         link: &mut Link,
         ticket: Ticket,
-        channel: ChannelId,
+        channel: ChannelName,
         follows: Option<u64>,
         step: Step,
     ) -> Result<(), Error> {
@@ -128,7 +161,7 @@ impl Lanes {
     }
 
     /// Gets a receipt to the replicas without waiting for the channel's next step, which may never come.
-    pub fn settle(&mut self, link: &mut Link, channel: ChannelId) {
+    pub fn settle(&mut self, link: &mut Link, channel: ChannelName) {
         let Some(epoch) = self.epoch.filter(|_| !self.lanes.contains_key(&channel)) else { return };
         if self.tips.knows(channel) {
             self.tips.tell_again(channel);
@@ -139,7 +172,7 @@ impl Lanes {
         }
     }
 
-    pub fn hear(&mut self, link: &mut Link, channel: ChannelId, from: u8, vector: &Vector, answer: Answer) {
+    pub fn hear(&mut self, link: &mut Link, channel: ChannelName, from: u8, vector: &Vector, answer: Answer) {
         let Some(Lane { task: Some(task), .. }) = self.lanes.get_mut(&channel) else { return };
         let goes_well = *vector == link.vector
             && matches!(answer, Answer::Accepted(_) | Answer::Checked(_) | Answer::Signed(_));
@@ -162,7 +195,7 @@ impl Lanes {
     }
 
     /// The lane's deadline has come.
-    pub fn wake(&mut self, link: &mut Link, channel: ChannelId) {
+    pub fn wake(&mut self, link: &mut Link, channel: ChannelName) {
         let oldest = self.lanes.get(&channel).and_then(|lane| lane.queue.front());
         if oldest.is_some_and(|oldest| !link.has_majority() || link.now >= oldest.since + GIVE_UP) {
             self.fail(link, channel, |sent| if sent { Error::Unknown } else { Refusal::NoMajority.into() });
@@ -213,7 +246,7 @@ impl Lanes {
     }
 
     /// Ends every step queued for the channel. An update in flight goes on without its caller.
-    fn fail(&mut self, link: &mut Link, channel: ChannelId, error: impl Fn(bool) -> Error) {
+    fn fail(&mut self, link: &mut Link, channel: ChannelName, error: impl Fn(bool) -> Error) {
         let Some(lane) = self.lanes.get_mut(&channel) else { return };
         if let Some(Task::Save { for_caller, .. }) = &mut lane.task {
             *for_caller = false;
@@ -224,14 +257,14 @@ impl Lanes {
         }
     }
 
-    fn shut(&mut self, channel: ChannelId) {
+    fn shut(&mut self, channel: ChannelName) {
         for queued in self.lanes.get_mut(&channel).into_iter().flat_map(|lane| lane.queue.drain(..)) {
             self.quota.give_back(channel);
             self.shut_out.push((queued.ticket, channel, queued.step));
         }
     }
 
-    fn end_task(&mut self, link: &mut Link, channel: ChannelId) -> Option<Task> {
+    fn end_task(&mut self, link: &mut Link, channel: ChannelName) -> Option<Task> {
         let lane = self.lanes.get_mut(&channel)?;
         lane.id.take().into_iter().for_each(|id| link.tracker.end(id));
         let mut task = lane.task.take()?;
@@ -241,12 +274,12 @@ impl Lanes {
         Some(task)
     }
 
-    fn begin_task(&mut self, link: &mut Link, channel: ChannelId, task: Task) {
+    fn begin_task(&mut self, link: &mut Link, channel: ChannelName, task: Task) {
         self.end_task(link, channel);
         self.lanes.entry(channel).or_default().task = Some(task);
     }
 
-    fn begin_read(&mut self, link: &mut Link, epoch: Epoch, channel: ChannelId) {
+    fn begin_read(&mut self, link: &mut Link, epoch: Epoch, channel: ChannelName) {
         let read = Call::new(link, Request::Read { channel, epoch });
         self.begin_task(link, channel, Task::Read(Box::new(read)));
     }
@@ -262,18 +295,19 @@ impl Lanes {
     ) {
         self.attempts += 1;
         let (channel, stamp) = (update.channel, Stamp { epoch, attempt: self.attempts });
-        let save = Box::new(Save::new(link, Proposal { update, stamp, receipt, terms }, for_caller));
+        let proposal = Proposal { update, stamp, receipt, terms };
+        let save = Box::new(Save::new(link, proposal, for_caller, self.tips.checker(channel)));
         self.begin_task(link, channel, Task::Save { save, for_caller });
     }
 
-    fn leave_window(&mut self, channel: ChannelId) {
+    fn leave_window(&mut self, channel: ChannelName) {
         if let Some(place) = self.lanes.get_mut(&channel).and_then(|lane| lane.place.take()) {
             self.window.leave(place);
         }
     }
 
     /// A stuck channel gives up its place, and asks again in turn with the others that are stuck.
-    fn step_aside(&mut self, channel: ChannelId) {
+    fn step_aside(&mut self, channel: ChannelName) {
         self.leave_window(channel);
         if self.lanes.get_mut(&channel).is_some_and(|lane| !mem::replace(&mut lane.is_in_line, true)) {
             self.window.join_line(channel, Place::STUCK);
@@ -281,7 +315,7 @@ impl Lanes {
     }
 
     /// Moves this channel on, and then those that it has made room for.
-    fn drive(&mut self, link: &mut Link, channel: ChannelId) {
+    fn drive(&mut self, link: &mut Link, channel: ChannelName) {
         self.advance(link, channel);
         while let Some((next, place)) = self.window.admit_next() {
             let lane = self.lanes.get_mut(&next).expect("a lane stays while it is in line");
@@ -291,7 +325,7 @@ impl Lanes {
     }
 
     /// Takes the lane as far as it can go now, and sets its deadline.
-    fn advance(&mut self, link: &mut Link, channel: ChannelId) {
+    fn advance(&mut self, link: &mut Link, channel: ChannelName) {
         let next_due = loop {
             let Some(lane) = self.lanes.get_mut(&channel) else { return };
             match (&mut lane.task, lane.queue.front_mut(), self.epoch) {
@@ -361,7 +395,7 @@ impl Lanes {
     }
 
     /// Does what admission wants of a step that does not go out. Returns until when it waits, if it does.
-    fn hold_back(&mut self, link: &mut Link, channel: ChannelId, next: Next) -> Option<Time> {
+    fn hold_back(&mut self, link: &mut Link, channel: ChannelName, next: Next) -> Option<Time> {
         // The receipt was to travel with the step.
         self.tips.tell_again(channel);
         match next {
@@ -382,7 +416,7 @@ impl Lanes {
         None
     }
 
-    fn called(&mut self, link: &mut Link, channel: ChannelId, epoch: Epoch, ending: Ending) {
+    fn called(&mut self, link: &mut Link, channel: ChannelName, epoch: Epoch, ending: Ending) {
         match (ending, self.end_task(link, channel)) {
             (Ending::Sealed, _) => self.shut(channel),
             (Ending::Refused(refusal), _) => self.fail(link, channel, |_| refusal.clone().into()),
@@ -396,7 +430,7 @@ impl Lanes {
     }
 
     /// Adopts the highest that a majority holds. A tail may have been saved, so it is saved again.
-    fn read(&mut self, link: &mut Link, channel: ChannelId, epoch: Epoch, call: &Call) {
+    fn read(&mut self, link: &mut Link, channel: ChannelName, epoch: Epoch, call: &Call) {
         let tips = call.poll.answers().filter_map(|(_, answer)| match answer {
             Answer::Tip { saved, tail, .. } => Some((saved, tail)),
             _ => None,
@@ -406,14 +440,11 @@ impl Lanes {
         self.admission.read(channel, call, highest.and_then(|(saved, _)| Some(saved.as_ref()?.seq)));
         match highest {
             Some((saved, Some((_, update)))) => {
-                self.begin_save(
-                    link,
-                    epoch,
-                    update.clone(),
-                    saved.as_ref().map(|at| at.receipt),
-                    None,
-                    false,
-                );
+                // A node that has restarted repeats its last step, and one saving will do for both.
+                let first = self.lanes.get_mut(&channel).and_then(|lane| lane.queue.front_mut());
+                let repeat = first.filter(|first| first.is(update)).map(|first| first.sent = true);
+                let receipt = saved.as_ref().map(|at| at.receipt);
+                self.begin_save(link, epoch, update.clone(), receipt, None, repeat.is_some());
             }
             // The channel stays cold, so a tail that this majority lacked can still be found and saved.
             Some((saved, None)) if self.lanes[&channel].queue.is_empty() => {
@@ -424,7 +455,7 @@ impl Lanes {
         }
     }
 
-    fn saved(&mut self, link: &mut Link, channel: ChannelId, ending: SaveEnding) {
+    fn saved(&mut self, link: &mut Link, channel: ChannelName, ending: SaveEnding) {
         let Some(Task::Save { save, for_caller }) = self.end_task(link, channel) else { return };
         self.leave_window(channel);
         let result = match ending {
@@ -432,8 +463,8 @@ impl Lanes {
                 if !self.tips.is_saved(save.update()) {
                     self.admission.saved(link.now, channel, &save.update().step);
                 }
-                let digest = save.update().digest();
-                self.tips.advance(save.update(), digest, receipt);
+                let digest = save.digest.unwrap_or_else(|| save.update().digest());
+                self.tips.advance(link.now, save.update(), digest, receipt, save.checker);
                 self.receipts.keep(save.update(), digest, receipt);
                 let next_number = holder_number_of(&save.update().step).map(|number| number + 1);
                 next_number.into_iter().for_each(|number| self.points.keep(channel, number, next_point));
@@ -457,7 +488,7 @@ impl Lanes {
         }
     }
 
-    fn answer_first(&mut self, link: &mut Link, channel: ChannelId, result: Result<Saved, Error>) {
+    fn answer_first(&mut self, link: &mut Link, channel: ChannelName, result: Result<Saved, Error>) {
         let lane = self.lanes.get_mut(&channel);
         let Some(Queued { ticket, .. }) = lane.and_then(|lane| lane.queue.pop_front()) else { return };
         self.quota.give_back(channel);
@@ -465,6 +496,12 @@ impl Lanes {
             Ok(saved) => self.points.hand_over(link, ticket, channel, saved),
             Err(error) => link.finish(ticket, Err(error)),
         }
+    }
+}
+
+impl Queued {
+    fn is(&self, update: &Update) -> bool {
+        self.step == update.step && self.follows.is_none_or(|seq| update.seq.checked_sub(1) == Some(seq))
     }
 }
 

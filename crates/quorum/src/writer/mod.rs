@@ -1,9 +1,12 @@
 //! The client's side of the protocol: a node's writer, or an operator's read-and-close subset of it.
 
+mod activity;
 mod admission;
 mod api;
+mod batches;
 mod call;
 mod closes;
+mod crowd;
 mod duties;
 mod errands;
 mod forwards;
@@ -16,6 +19,7 @@ mod points;
 mod proofs;
 mod queries;
 mod quota;
+mod rations;
 mod save;
 mod stages;
 mod subscription;
@@ -29,9 +33,10 @@ mod window;
 
 use std::{mem, time::Duration};
 
-use channel::ChannelId;
+use channel::ChannelName;
 
 pub use api::{Error, Operation, Reply, Saved, Ticket, Values};
+pub use batches::Digested;
 pub use stages::{Stage, StageWaits};
 pub use takeover::Succession;
 
@@ -53,10 +58,14 @@ use crate::{
 
 /// After this long an operation ends with an error, even if the replicas still answer pings.
 const GIVE_UP: Duration = Duration::from_secs(10);
+/// A busy node that keeps its state here puts it again this soon.
+const NEXT_PUT_WITHIN: Duration = Duration::from_millis(30);
 /// With 60,000 updates a second, packets then add about an eighth to the wait.
 const PAUSE_PER_CHANNEL: Duration = Duration::from_micros(4);
 /// The longest that anything waits to share a packet.
 const LONGEST_HOLD: Duration = Duration::from_millis(1);
+/// Every later stage takes a packet whole, so a longer pause adds several times its length to the wait.
+const LONGEST_PAUSE: Duration = Duration::from_micros(500);
 /// Sleeping for less would take longer than this anyway.
 const SHORTEST_PAUSE: Duration = Duration::from_micros(60);
 
@@ -68,8 +77,12 @@ pub struct Writer {
     takeover: Takeover,
     lanes: Lanes,
     updates: Cadence,
+    activity: activity::Activity,
+    crowd: crowd::Crowd,
     /// Facts alone wait until then for an update's packet and flush.
     facts_held_until: Option<Time>,
+    /// Receipts wait until then for the packet of the node's next put.
+    receipts_held_until: Time,
     queries: Queries,
     values: ValueCalls,
     errands: Errands,
@@ -106,7 +119,10 @@ impl Writer {
             role,
             lanes: Lanes::default(),
             updates: Cadence::default(),
+            activity: Default::default(),
+            crowd: Default::default(),
             facts_held_until: None,
+            receipts_held_until: Time::ZERO,
             queries: Queries::default(),
             values: ValueCalls::default(),
             errands: Errands::default(),
@@ -131,6 +147,10 @@ impl Writer {
 
     pub fn submit(&mut self, now: Time, operation: Operation) -> Ticket {
         self.link.now = now;
+        // A node may ask this all day long, and it is answered from memory.
+        if !matches!(&operation, Operation::MayForward(htlcs) if htlcs.is_empty()) {
+            self.note_call();
+        }
         let ticket = self.link.next_id();
         if let Err(error) = self.begin(ticket, operation) {
             self.link.finish(ticket, Err(error));
@@ -173,10 +193,12 @@ impl Writer {
         }
         match answer {
             _ if self.takeover.is_fenced() => {}
-            Answer::Pong { endorsement, serving, has_room, events, advice, load, .. } => {
+            Answer::Pong { endorsement, serving, has_room, events, advice, load, disk_use, .. } => {
                 link.peers.of(from).load = load;
                 link.peers.of(from).is_full = !has_room;
-                advice.into_iter().for_each(|advice| self.lanes.admission.hear(from, events.run, *advice));
+                advice
+                    .into_iter()
+                    .for_each(|advice| self.lanes.admission.hear(from, events.run, *advice, disk_use));
                 link.peers.set_serving(from, serving);
                 link.peers.hear_pong(from, id, now);
                 if counts {
@@ -218,12 +240,16 @@ impl Writer {
         }
         self.follow_takeover();
         self.follow_errands();
+        if is_pong || !self.is_busy() {
+            self.set_pace();
+        }
     }
 
     /// When [`Writer::tick`] is next needed, which may be in the past. Any other call can bring it forward.
     pub fn poll_timeout(&self) -> Time {
         let link = &self.link;
-        let parts = [self.takeover.next_due(link), self.values.next_due(link), self.lanes.next_due()];
+        let receipts = self.lanes.next_due().max(self.receipts_held_until);
+        let parts = [self.takeover.next_due(link), self.values.next_due(link), receipts];
         let requests = link.tracker.next_deadline().into_iter().chain(self.facts_held_until);
         requests.chain(parts).fold(link.peers.next_ping(), Time::min)
     }
@@ -261,7 +287,7 @@ impl Writer {
     /// A new stream to this replica is up, so whatever went on the old one may be lost.
     pub fn connected(&mut self, now: Time, replica: u8) {
         self.link.now = now;
-        self.link.peers.heard(replica, now);
+        self.link.peers.hear_connection(replica, now);
         self.link.ping(ReplicaSet::of(replica));
         self.ask_again(replica);
         self.errands.ask_again(replica);
@@ -299,26 +325,36 @@ impl Writer {
     /// A packet and a flush cost much the same for one update as for ten. The pause follows the updates in flight,
     /// so it is a small part of the wait at any load, and nothing at a light one.
     pub fn pause_after_send(&self) -> Duration {
-        let pause = (PAUSE_PER_CHANNEL * self.lanes.len() as u32).min(LONGEST_HOLD);
+        let pause =
+            (PAUSE_PER_CHANNEL * self.lanes.len() as u32).min(LONGEST_PAUSE).max(self.pause_for_crowd());
         if pause < SHORTEST_PAUSE { Duration::ZERO } else { pause }
+    }
+
+    fn shares_packets(&self) -> bool {
+        self.updates.is_brisk(self.link.now) || self.is_in_crowd()
     }
 
     /// Whether [`Writer::take_sends`] has something new to look at.
     pub fn has_sends(&self) -> bool {
-        let is_fact = |(_, message): &(_, Message)| matches!(message.body, Body::Request(Request::Facts(_)));
-        !self.link.sends.iter().all(|send| self.facts_held_until.is_some() && is_fact(send))
+        let may_wait = |(_, message): &(_, Message)| match &message.body {
+            // A payment waits for a preimage, and a crowd's hold is long.
+            Body::Request(Request::Facts(set)) => !(set.has_preimage() && self.is_in_crowd()),
+            _ => false,
+        };
+        !self.link.sends.iter().all(|send| self.facts_held_until.is_some() && may_wait(send))
     }
 
     /// Each message goes to every replica of its set, and may be dropped.
     pub fn take_sends(&mut self) -> Vec<(ReplicaSet, Message)> {
         let now = self.link.now;
-        if self.updates.is_brisk(now) && !self.link.sends.is_empty() {
-            self.facts_held_until.get_or_insert(now + LONGEST_HOLD);
+        if self.shares_packets() && !self.link.sends.is_empty() {
+            self.facts_held_until.get_or_insert(now + LONGEST_HOLD.max(self.pause_for_crowd() * 2));
         }
         if !self.has_sends() && self.facts_held_until.is_none_or(|until| now < until) {
             return Vec::new();
         }
         self.facts_held_until = None;
+        self.crowd.note(&self.link.sends, self.link.peers.needed_workers(), now);
         let room = Vec::with_capacity(self.link.sends.len());
         mem::replace(&mut self.link.sends, room)
     }
@@ -381,17 +417,20 @@ impl Writer {
                 return Ok(());
             }
             Operation::Facts { channel, facts } => {
+                self.lanes.admission.note_facts(channel, &facts);
                 let receipt = self.lanes.take_receipt(channel);
                 let set = FactSet { channel, receipt, facts, least_saved: 0, voucher: None };
-                return self.queries.save_facts(link, ticket, set, self.updates.is_brisk(link.now));
+                let is_brisk = self.shares_packets();
+                return self.queries.save_facts(&mut self.link, ticket, set, is_brisk);
             }
             Operation::PutValueInReserve { id, bytes } => {
-                let beyond_reserve =
-                    self.lanes.admission.value_bytes().saturating_sub(crate::VALUE_RESERVE_BYTES);
-                return self.values.put(link, ticket, id, bytes, beyond_reserve);
+                let is_over = self.lanes.admission.values_are_full(true);
+                return self.values.put(link, ticket, id, bytes, is_over);
             }
             Operation::PutValue { id, bytes } => {
-                return self.values.put(link, ticket, id, bytes, self.lanes.admission.value_bytes());
+                self.lanes.tick(link);
+                self.receipts_held_until = link.now + NEXT_PUT_WITHIN;
+                return self.values.put(link, ticket, id, bytes, self.lanes.admission.values_are_full(false));
             }
             Operation::CheckSecret { channel, revocation } => {
                 return self.queries.check_secret(link, ticket, channel, revocation);
@@ -399,11 +438,17 @@ impl Writer {
             Operation::ReadValues => return self.values.read(link, ticket),
             Operation::Read { channel } => return self.queries.read(link, ticket, channel),
             Operation::OnChain { channel } => return self.queries.on_chain(link, ticket, channel),
-            Operation::Limits if self.greeted.len() < MAJORITY => return Err(Refusal::NoMajority.into()),
+            Operation::Limits | Operation::ValueQuota if self.greeted.len() < MAJORITY => {
+                return Err(Refusal::NoMajority.into());
+            }
+            Operation::ValueQuota => {
+                link.finish(ticket, Ok(Reply::ValueQuota(self.lanes.admission.value_quota())));
+                return Ok(());
+            }
             Operation::Limits => {
                 link.finish(
                     ticket,
-                    Ok(Reply::Limits(self.lanes.admission.terms(ChannelId::default()).limits)),
+                    Ok(Reply::Limits(self.lanes.admission.terms(ChannelName::default()).limits)),
                 );
                 return Ok(());
             }
@@ -416,6 +461,10 @@ impl Writer {
                 Request::Close { channel, within_blocks, closing }
             }
             Operation::List { from, limit } => return self.queries.list(link, ticket, from, limit),
+            Operation::Nodes { replica } => {
+                self.errands.submit_to(link, ticket, replica, Request::Nodes);
+                return Ok(());
+            }
             Operation::Lineage { replica } => {
                 self.errands.submit_to(link, ticket, replica, Request::Lineage);
                 return Ok(());
@@ -482,6 +531,10 @@ impl Writer {
                 self.errands.fence(link);
                 self.connecting.drain(..).for_each(|(ticket, _)| link.finish(ticket, Err(Error::Fenced)));
             }
+            Some(Turn::Refused(refusal)) => self
+                .connecting
+                .drain(..)
+                .for_each(|(ticket, _)| link.finish(ticket, Err(refusal.clone().into()))),
             None => {}
         }
         if self.connecting.is_empty() {

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use channel::ChannelId;
+use channel::ChannelName;
 
 use crate::{Answer, Load, MAJORITY, REPLICAS, ReplicaSet, Time, liveness::Liveness, replicas, turn};
 
@@ -76,6 +76,14 @@ impl Peers {
         self.heard(replica, now);
     }
 
+    /// One that has been away has missed updates, and a process that has just started is busy with much else.
+    pub fn hear_connection(&mut self, replica: u8, now: Time) {
+        if self.has_stopped(replica) {
+            self.of(replica).catching_up_until = now + CATCHING_UP_FOR;
+        }
+        self.heard(replica, now);
+    }
+
     /// Those that are catching up, if a majority can do their share of the duties. Two replicas could not.
     pub fn spared(&self, available: ReplicaSet, now: Time) -> ReplicaSet {
         let is_catching_up = |replica: &u8| now < self.peers[usize::from(*replica)].catching_up_until;
@@ -85,6 +93,7 @@ impl Peers {
 
     pub fn hear_pong(&mut self, replica: u8, id: u64, now: Time) {
         let took = now.saturating_sub(Duration::from_micros(id));
+        self.liveness.time_pong(took);
         let Peer { round_trip, catching_up_until, .. } = self.of(replica);
         let round_trip = round_trip.get_or_insert(took);
         // Alone this is no sign, because overload slows every replica's pongs.
@@ -130,7 +139,8 @@ impl Peers {
         &self,
         candidates: ReplicaSet,
         silent: ReplicaSet,
-        channel: ChannelId,
+        channel: ChannelName,
+        usual: Option<u8>,
         is_heavy: bool,
     ) -> Option<u8> {
         let peer = |replica: u8| &self.peers[usize::from(replica)];
@@ -143,6 +153,11 @@ impl Peers {
         // A slow host, or a burst that no report shows yet, is seen in the duties that pile up.
         let least = candidates.iter().map(|replica| peer(replica).duties).min()?;
         let crowded = (least + least / 8 + 2).max(busy_duties(nearest));
+        // Under load many channels are crowded out of their place, and each move costs a multiplication.
+        let has_room = |one: &u8| candidates.contains(*one) && peer(*one).duties < crowded + least / 8;
+        if !is_heavy && usual.as_ref().is_some_and(has_room) && self.are_busy(candidates) {
+            return usual;
+        }
         candidates.iter().min_by_key(|replica| {
             let (duties, is_near) = (peer(*replica).duties, near.contains(*replica));
             // A heavy duty hardly notices the way, and leaves the near replicas to those that do.
@@ -158,7 +173,7 @@ impl Peers {
         if room > 0.0 { room * near / (needed * (all - near)).max(f32::MIN_POSITIVE) } else { 0.0 }
     }
 
-    fn needed_workers(&self) -> f32 {
+    pub fn needed_workers(&self) -> f32 {
         self.median(|peer| peer.load.needed_milliworkers) as f32 / 1000.0
     }
 
@@ -178,8 +193,8 @@ fn busy_duties(round_trip: Duration) -> usize {
 }
 
 /// From 0 to 1, and unrelated to the channel's [`turn`].
-fn place_of(channel: ChannelId) -> f32 {
-    f32::from((channel.0.wrapping_mul(0xd6e8_feb8_6659_fd93) >> 48) as u16) / 65_536.0
+fn place_of(channel: ChannelName) -> f32 {
+    f32::from((channel.folded().wrapping_mul(0xd6e8_feb8_6659_fd93) >> 48) as u16) / 65_536.0
 }
 
 impl Deref for Peers {

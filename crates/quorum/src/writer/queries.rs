@@ -2,7 +2,7 @@
 
 use std::{collections::hash_map::Entry, mem};
 
-use channel::{ChannelId, Invalid, Revocation, Step};
+use channel::{ChannelName, Invalid, Revocation, Step};
 use rustc_hash::FxHashMap;
 
 use super::{
@@ -20,7 +20,7 @@ const MAX_PENDING: usize = 32_768;
 
 struct Query {
     ticket: Ticket,
-    channel: ChannelId,
+    channel: ChannelName,
     call: Call,
 }
 
@@ -32,7 +32,7 @@ pub(super) struct Queries {
 }
 
 impl Queries {
-    pub fn read(&mut self, link: &mut Link, ticket: Ticket, channel: ChannelId) -> Result<(), Error> {
+    pub fn read(&mut self, link: &mut Link, ticket: Ticket, channel: ChannelName) -> Result<(), Error> {
         let have = Have { summary: Summary::reaching(channel, 0), history_from: None };
         self.submit(link, ticket, channel, Request::Look { have, trusted_only: true })
     }
@@ -41,18 +41,18 @@ impl Queries {
         &mut self,
         link: &mut Link,
         ticket: Ticket,
-        from: ChannelId,
+        from: ChannelName,
         limit: u32,
     ) -> Result<(), Error> {
-        self.submit(link, ticket, ChannelId(ticket), Request::List { from, limit })
+        self.submit(link, ticket, ChannelName::of_first_node(ticket), Request::List { from, limit })
     }
 
-    pub fn on_chain(&mut self, link: &mut Link, ticket: Ticket, channel: ChannelId) -> Result<(), Error> {
+    pub fn on_chain(&mut self, link: &mut Link, ticket: Ticket, channel: ChannelName) -> Result<(), Error> {
         self.submit(link, ticket, channel, Request::OnChain(channel))
     }
 
     /// One replica could answer, but only a majority knows whether this is still the writer.
-    pub fn recall(&mut self, link: &mut Link, ticket: Ticket, channel: ChannelId, step: Step) {
+    pub fn recall(&mut self, link: &mut Link, ticket: Ticket, channel: ChannelName, step: Step) {
         if self.submit(link, ticket, channel, Request::Recall { channel, step: step.into() }).is_err() {
             link.finish(ticket, Err(Error::Unknown));
         }
@@ -62,7 +62,7 @@ impl Queries {
         &mut self,
         link: &mut Link,
         ticket: Ticket,
-        channel: ChannelId,
+        channel: ChannelName,
         revocation: Revocation,
     ) -> Result<(), Error> {
         self.submit(link, ticket, channel, Request::Prove(vec![Proof::Secret { channel, revocation }]))
@@ -70,7 +70,7 @@ impl Queries {
 
     /// Asking for the epoch held changes nothing, and any majority has one that knows of a later writer.
     pub fn confirm(&mut self, link: &mut Link, ticket: Ticket, epoch: Epoch) -> Result<(), Error> {
-        self.submit(link, ticket, ChannelId(ticket), Request::Promise(epoch))
+        self.submit(link, ticket, ChannelName::of_first_node(ticket), Request::Promise(epoch))
     }
 
     /// A quiet node's revocation takes no round trip for a voucher: the replicas have time to spare.
@@ -112,6 +112,10 @@ impl Queries {
             link.tracker.end(id);
             link.finish(query.ticket, Err(Error::Fenced));
         }
+    }
+
+    pub fn call(&self, id: u64) -> Option<&Call> {
+        self.queries.get(&id).map(|query| &query.call)
     }
 
     pub fn hear(&mut self, link: &mut Link, id: u64, from: u8, vector: &Vector, answer: Answer) {
@@ -180,7 +184,7 @@ impl Queries {
         &mut self,
         link: &mut Link,
         ticket: Ticket,
-        channel: ChannelId,
+        channel: ChannelName,
         request: Request,
     ) -> Result<(), Error> {
         if !link.has_majority_for(&request) {
@@ -191,7 +195,7 @@ impl Queries {
         Ok(())
     }
 
-    fn begin(&mut self, link: &mut Link, ticket: Ticket, channel: ChannelId, request: Request) {
+    fn begin(&mut self, link: &mut Link, ticket: Ticket, channel: ChannelName, request: Request) {
         let id = link.next_id();
         self.queries.insert(id, Box::new(Query { ticket, channel, call: Call::new(link, request) }));
         self.drive(link, id);
@@ -211,7 +215,7 @@ fn least_saved(call: &Call) -> Option<u64> {
     standings().any(|standing| standing.saved_count < newest).then_some(newest)
 }
 
-fn merge_records(id: ChannelId, call: &Call) -> Result<Reply, Error> {
+fn merge_records(id: ChannelName, call: &Call) -> Result<Reply, Error> {
     let mut view = Channel::empty(id);
     for (_, answer) in call.poll.answers() {
         if let Answer::Record { copy: Some(copy), .. } = answer {

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use channel::{CommitmentSignatures, Update};
+use channel::{CommitmentSignatures, Digest, Update};
 use signer::{LockedRelease, LockedSignatures, Release};
 
 use super::{
@@ -21,6 +21,10 @@ pub(super) struct Save {
     /// One replica checks and signs an ordinary update, so that it waits for one and not for the slower of two.
     /// A heavy one has a duty for each.
     duties: [Option<(Duties, Duty)>; 2],
+    /// The update's, if another thread has worked it out.
+    pub digest: Option<Digest>,
+    /// The replica whose check has come, and until then the one that checked the update before.
+    pub checker: Option<u8>,
     wants_signatures: bool,
     /// It opens only with shares of the same vector.
     release: Option<(Vector, LockedRelease)>,
@@ -36,12 +40,14 @@ pub(super) enum SaveEnding {
 }
 
 impl Save {
-    pub fn new(link: &Link, proposal: Proposal, sign: bool) -> Self {
+    pub fn new(link: &Link, proposal: Proposal, sign: bool, checker: Option<u8>) -> Self {
         let mut save = Self {
             call: Call::new(link, Request::Update(proposal.clone(), Duties::default())),
             duties: Default::default(),
             wants_signatures: sign && proposal.update.step.counterparty.is_some(),
+            checker,
             proposal,
+            digest: None,
             release: None,
             signatures: None,
             invalid: None,
@@ -52,6 +58,13 @@ impl Save {
 
     pub fn update(&self) -> &Arc<Update> {
         &self.proposal.update
+    }
+
+    /// A word that depends on all that an answer will read.
+    pub fn read_ahead(&self) -> u64 {
+        let [first, second] = self.duties.each_ref().map(Option::is_some);
+        let parts = [first, second, self.wants_signatures, self.release.is_some(), self.signatures.is_some()];
+        self.call.read_ahead() ^ parts.map(u64::from).iter().sum::<u64>()
     }
 
     /// Returns how long a duty that this ends has stood in a queue.
@@ -66,7 +79,7 @@ impl Save {
         let (lacking, had_shares) = (self.lacking(), self.call.poll.has_majority());
         match answer {
             Answer::Checked(release) if lacking.check && *vector == link.vector => {
-                self.release = Some((*vector, release));
+                (self.release, self.checker) = (Some((*vector, release)), Some(from));
                 link.stages.note(Stage::Check, self.call.age(link));
             }
             Answer::Signed(signatures) if lacking.sign => {
@@ -94,7 +107,10 @@ impl Save {
 
     /// Until then, only an answer can give it anything to do.
     pub fn next_due(&self, link: &Link) -> Time {
-        self.duties.iter().flatten().map(|(_, duty)| duty.late_at).fold(self.call.next_due(link), Time::min)
+        if !link.has_majority() {
+            return Time::MAX;
+        }
+        self.duties.iter().flatten().map(|(_, duty)| duty.look_at).fold(self.call.next_due(link), Time::min)
     }
 
     pub fn has_all_answers(&self) -> bool {
@@ -112,7 +128,8 @@ impl Save {
             _ if self.has_all_answers() => self.open(),
             _ => self.call.is_sealed(link).then_some(SaveEnding::Sealed),
         };
-        if ending.is_none() {
+        // The first replica back from a blackout would take every update as a tail, which all the others must then copy.
+        if ending.is_none() && link.has_majority() {
             self.ask(link, times, id);
         }
         ending
@@ -131,7 +148,9 @@ impl Save {
         let to_check = step.holder.as_ref().map_or(0, |ours| 1 + ours.commitment.htlcs.len());
         let theirs = step.counterparty.as_ref().filter(|_| lacking.sign);
         let to_sign = theirs.map_or(0, |theirs| 1 + theirs.commitment.htlcs.len());
-        let duty = |check, sign, signatures| Some((Duties { check, sign }, Duty::new(*channel, signatures)));
+        let duty = |check, sign, signatures| {
+            Some((Duties { check, sign }, Duty::new(*channel, signatures).after(self.checker)))
+        };
         self.duties = if lacking.sign && to_check.max(to_sign) > HEAVY_SIGNATURES {
             [duty(true, false, to_check), duty(false, true, to_sign)]
         } else {

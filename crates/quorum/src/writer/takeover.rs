@@ -8,7 +8,7 @@ use super::{
     call::{Call, Ending},
     link::Link,
 };
-use crate::{Answer, Epoch, Request, Time, Vector};
+use crate::{Answer, Epoch, Refusal, Request, Time, Vector};
 
 /// Time for a rival that holds promises to announce itself before it is taken for dead.
 const GRACE: Duration = Duration::from_millis(100);
@@ -28,6 +28,8 @@ pub(super) enum Turn {
     /// The epoch was outbid by a writer that never announced itself, and a new one is being taken.
     Lapsed,
     Fenced,
+    /// The cluster does not serve this node, at least for now.
+    Refused(Refusal),
 }
 
 enum Stage {
@@ -129,6 +131,10 @@ impl Takeover {
                 Some(Ending::Agreed) => {
                     let announcing = matches!(call.request, Request::Announce(_));
                     self.agreed(link, announcing);
+                }
+                Some(Ending::Refused(refusal @ (Refusal::NodeRemoved | Refusal::UpgradeUnfinished))) => {
+                    self.turn = Some(Turn::Refused(refusal));
+                    self.pause(link);
                 }
                 _ => call.ask(link, *id),
             },

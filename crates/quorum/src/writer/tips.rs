@@ -2,17 +2,17 @@
 
 use std::{mem, sync::Arc, time::Duration};
 
-use channel::{ChannelId, Digest, Step, Update};
+use channel::{ChannelName, Digest, Step, Update};
 use rustc_hash::FxHashMap;
 use signer::Receipt;
 
 use super::link::Link;
-use crate::{Position, Request, Time};
+use crate::{Position, Request, Time, read_ahead};
 
 /// A receipt mostly travels with the channel's next fact or update. This is how long it waits for one.
 const SETTLE_AFTER: Duration = Duration::from_millis(5);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Tip {
     /// The newest saved update. `None` for a channel that is not open.
     position: Option<Position>,
@@ -20,36 +20,44 @@ struct Tip {
     untold: bool,
     /// Its commitment of ours, where this writer saved it. A step with another cannot be a repeat.
     holder_number: Option<u64>,
+    /// The replica that checked it, and so has the next commitment's point at hand.
+    checker: Option<u8>,
 }
 
 #[derive(Default)]
 pub(super) struct Tips {
-    tips: FxHashMap<ChannelId, Box<Tip>>,
-    untold: Vec<ChannelId>,
+    tips: FxHashMap<ChannelName, Box<Tip>>,
+    untold: Vec<ChannelName>,
     settle_at: Time,
 }
 
 impl Tips {
-    pub fn knows(&self, channel: ChannelId) -> bool {
+    pub fn knows(&self, channel: ChannelName) -> bool {
         self.tips.contains_key(&channel)
     }
 
-    pub fn set(&mut self, channel: ChannelId, position: Option<Position>) {
+    pub fn read_ahead(&self, channels: &[ChannelName]) {
+        let tips: Vec<&Tip> =
+            channels.iter().filter_map(|channel| self.tips.get(channel).map(Box::as_ref)).collect();
+        tips.into_iter().for_each(read_ahead::whole);
+    }
+
+    pub fn set(&mut self, channel: ChannelName, position: Option<Position>) {
         self.tips.entry(channel).or_default().position = position;
     }
 
-    pub fn forget_if_unopened(&mut self, channel: ChannelId) {
+    pub fn forget_if_unopened(&mut self, channel: ChannelName) {
         if self.tips.get(&channel).is_some_and(|tip| tip.position.is_none()) {
             self.forget(channel);
         }
     }
 
-    pub fn forget(&mut self, channel: ChannelId) {
+    pub fn forget(&mut self, channel: ChannelName) {
         self.tips.remove(&channel);
     }
 
     /// Numbers a step. The newest step sent again becomes the same update, and so gets the same answer.
-    pub fn place(&mut self, channel: ChannelId, step: Step) -> (Arc<Update>, Option<Receipt>) {
+    pub fn place(&mut self, channel: ChannelName, step: Step) -> (Arc<Update>, Option<Receipt>) {
         let Some(Tip { position: Some(tip), holder_number, .. }) = self.tips.get(&channel).map(Box::as_ref)
         else {
             return (Arc::new(Update { channel, seq: 0, previous: Digest::NONE, step }), None);
@@ -65,7 +73,7 @@ impl Tips {
     }
 
     /// Whether the channel is known not to stand at update `follows`, nor at this very step after it.
-    pub fn rules_out(&self, channel: ChannelId, follows: u64, step: &Step) -> bool {
+    pub fn rules_out(&self, channel: ChannelName, follows: u64, step: &Step) -> bool {
         let Some(tip) = self.tips.get(&channel) else { return false };
         let Some(Position { seq, digest, previous, .. }) = tip.position else { return true };
         match i128::from(seq) - i128::from(follows) {
@@ -82,23 +90,38 @@ impl Tips {
         position.is_some_and(|saved| saved.seq == update.seq)
     }
 
-    pub fn take_receipt(&mut self, channel: ChannelId) -> Option<Receipt> {
+    pub fn take_receipt(&mut self, channel: ChannelName) -> Option<Receipt> {
         let tip = self.tips.get_mut(&channel)?;
         tip.untold = false;
         Some(tip.position.as_ref()?.receipt)
     }
 
+    pub fn checker(&self, channel: ChannelName) -> Option<u8> {
+        self.tips.get(&channel)?.checker
+    }
+
     /// Records a saved update.
-    pub fn advance(&mut self, update: &Update, digest: Digest, receipt: Receipt) {
+    pub fn advance(
+        &mut self,
+        now: Time,
+        update: &Update,
+        digest: Digest,
+        receipt: Receipt,
+        checker: Option<u8>,
+    ) {
         let tip = self.tips.entry(update.channel).or_default();
         let (seq, previous) = (update.seq, update.previous);
         tip.position = Some(Position { seq, digest, previous, receipt });
         (tip.untold, tip.holder_number) = (true, holder_number_of(&update.step));
+        tip.checker = checker;
+        if self.untold.is_empty() {
+            self.settle_at = now + SETTLE_AFTER;
+        }
         self.untold.push(update.channel);
     }
 
     /// For a replica that has missed the channel's receipt.
-    pub fn tell_again(&mut self, channel: ChannelId) {
+    pub fn tell_again(&mut self, channel: ChannelName) {
         if let Some(tip) = self.tips.get_mut(&channel).filter(|tip| !tip.untold) {
             tip.untold = true;
             self.untold.push(channel);

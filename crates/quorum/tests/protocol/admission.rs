@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use channel::{ChannelId, Commitment, Direction, Limits, OverLimit, Step, Undefended};
+use channel::{ChannelName, Commitment, Direction, Limits, OverLimit, Step, Undefended};
 use counterparty::{Peer, Routed};
 use quorumwatch_quorum::*;
 
 use crate::bench::{A, B, Bench, is_request};
 
-const NEW: ChannelId = ChannelId(0xc);
+const NEW: ChannelName = ChannelName::of_first_node(0xc);
 
 /// Every commitment of the scripted peer pays more than this allows.
 fn strict() -> Limits {
@@ -42,7 +42,7 @@ impl Bench {
     }
 
     #[track_caller]
-    fn refusal(&mut self, writer: usize, id: ChannelId, step: Step) -> OverLimit {
+    fn refusal(&mut self, writer: usize, id: ChannelName, step: Step) -> OverLimit {
         let stored = |bench: &Self| bench.disks.each_ref().map(|disk| disk.image.channels.get(&id).cloned());
         self.wait(20);
         let before = stored(self);
@@ -228,7 +228,7 @@ fn a_full_history_takes_no_htlc_of_ours_and_few_of_theirs_even_after_every_resta
 }
 
 #[test]
-fn the_default_history_limit_follows_the_free_disk_and_is_warned_of_at_half() {
+fn by_default_no_channel_meets_its_limit_of_history_before_the_disk_is_full() {
     let mut bench = Bench::new();
     bench.disks.iter_mut().for_each(|disk| {
         let aged = Channel { past_htlcs: 20_000_000, ..Channel::clone(&disk.image.channels[&A]) };
@@ -238,18 +238,51 @@ fn the_default_history_limit_follows_the_free_disk_and_is_warned_of_at_half() {
     });
     replicas().for_each(|index| bench.start(index, Condition::Witnessed));
     let writer = bench.new_writer();
-    let offer = |bench: &mut Bench, free_gb: u64| {
+    let offer = |bench: &mut Bench, free_mb: u64| {
+        let (available_bytes, history_bytes) = (free_mb << 20, 20_000_000 * 21);
         let disk =
-            DiskStatus { available_bytes: free_gb << 30, total_bytes: 1 << 42, ..DiskStatus::default() };
+            DiskStatus { available_bytes, history_bytes, total_bytes: 1 << 42, ..DiskStatus::default() };
         bench.tell(&[0, 1, 2, 3, 4], |replica| replica.set_disk(disk.clone(), &Gaps::default()));
         let htlc = Routed { payment: 1, direction: Direction::Offered, amount_sat: 1_000, expiry: 1_000 };
         let step = bench.peers[&A].state().next_with(&[htlc]).step(bench.signer().commitment_point(A, 1));
         (bench.status(0).history.fullest, bench.save(writer, A, step).map(drop))
     };
-    let warned = Some((A.0, 20_000_000));
-    assert_eq!(offer(&mut bench, 10), (warned, Err(Refusal::Forward(Undefended::ChannelFull).into())));
-    assert_eq!(offer(&mut bench, 20), (warned, Ok(())));
+    let warned = Some((A.id.0, 20_000_000));
+    assert_eq!(offer(&mut bench, 1), (warned, Ok(())));
     assert_eq!(offer(&mut bench, 1_000), (None, Ok(())));
+}
+
+#[test]
+fn on_half_full_disks_a_flood_of_failed_payments_waits_and_nothing_closes() {
+    let mut bench = Bench::new();
+    let set_used = |bench: &mut Bench, replicas: &[usize], gib: u64| {
+        let (available_bytes, history_bytes) = ((100 - gib) << 30, gib << 30);
+        let disk =
+            DiskStatus { available_bytes, history_bytes, total_bytes: 100 << 30, ..DiskStatus::default() };
+        bench.tell(replicas, |replica| replica.set_disk(disk.clone(), &Gaps::default()));
+        bench.wait(1100);
+    };
+    let mut state = bench.peers[&A].state();
+    let mut flood = |bench: &mut Bench, count: u32| {
+        let first = state.number() as u32 * 1000;
+        let htlc =
+            |payment| Routed { payment, direction: Direction::Received, amount_sat: 1_000, expiry: 1_000 };
+        let next = state.next_holding(&Vec::from_iter((first..first + count).map(htlc)), 0);
+        let step = next.step(bench.signer().commitment_point(A, next.number()));
+        bench.save(0, A, step).map(|_| state = next)
+    };
+    set_used(&mut bench, &[0, 1], 70);
+    (0..4).for_each(|_| flood(&mut bench, 483).unwrap());
+
+    // About 44 HTLCs a second.
+    set_used(&mut bench, &[2], 70);
+    (0..3).for_each(|_| flood(&mut bench, 480).unwrap());
+    assert_eq!(flood(&mut bench, 483), Err(Refusal::DisksFull.into()));
+    flood(&mut bench, 0).unwrap();
+    bench.advance(0, B, 10);
+    bench.idle(std::time::Duration::from_secs(25));
+    flood(&mut bench, 483).unwrap();
+    assert!(bench.record(0, A).seal.is_none());
 }
 
 #[test]
@@ -257,12 +290,12 @@ fn unfunded_channels_stop_only_more_of_the_counterpartys_and_only_on_a_majoritys
     let mut bench = Bench::new();
     let signer = bench.signers[0].clone();
     let inbound =
-        |id| Peer::new(1, id, signer.basepoints(id), false).state().step(signer.commitment_point(id, 0));
-    bench.tell(&[0, 1], |replica| replica.set_unfunded(10_000));
-    bench.save(0, ChannelId(1), inbound(ChannelId(1))).unwrap();
-    bench.tell(&[2], |replica| replica.set_unfunded(10_000));
+        |id| Peer::named(1, id, signer.basepoints(id), false).state().step(signer.commitment_point(id, 0));
+    bench.tell(&[0, 1], |replica| replica.set_unfunded([(A.node, 10_000)].into()));
+    bench.save(0, ChannelName::of_first_node(1), inbound(ChannelName::of_first_node(1))).unwrap();
+    bench.tell(&[2], |replica| replica.set_unfunded([(A.node, 10_000)].into()));
     assert_eq!(bench.refusal(0, NEW, inbound(NEW)), OverLimit::UnfundedChannels { most: 10_000 });
-    bench.open(ChannelId(2));
+    bench.open(ChannelName::of_first_node(2));
     bench.advance(0, A, 1);
 }
 

@@ -7,13 +7,13 @@ use std::{
 };
 
 use bitcoin::{ScriptBuf, WPubkeyHash, hashes::Hash};
-use channel::{ChannelId, HistoryRow, Step};
+use channel::{ChannelName, HistoryRow, NodeId, Step};
 use counterparty::Peer;
 use quorumwatch_quorum::*;
 use signer::{Seed, Signer};
 
-pub const A: ChannelId = ChannelId(0xa);
-pub const B: ChannelId = ChannelId(0xb);
+pub const A: ChannelName = ChannelName::of_first_node(0xa);
+pub const B: ChannelName = ChannelName::of_first_node(0xb);
 pub const HEIGHT: u32 = 500;
 /// For a message that a test makes up, to a cluster from [`Bench::new`].
 pub const HEAD: Head = Head {
@@ -25,8 +25,12 @@ pub const HEAD: Head = Head {
 #[derive(Clone, Default)]
 pub struct Disk {
     pub image: Image,
-    pub history: BTreeMap<(ChannelId, u64, u64), HistoryRow>,
+    pub history: BTreeMap<(ChannelName, u64, u64), HistoryRow>,
     pub gaps: GapList,
+    pub shortens_hashes: std::sync::OnceLock<()>,
+    pub adopted: Adopted,
+    /// The bytes of the values, but for those that are damaged.
+    pub values: BTreeMap<ValueName, Value>,
 }
 
 /// Jobs close gaps through a shared reference.
@@ -45,8 +49,41 @@ impl Clone for GapList {
     }
 }
 
+/// Shipments that a job has stored, and that the bench has yet to move into the history.
+#[derive(Default)]
+pub struct Adopted {
+    shipments: Mutex<Vec<Shipment>>,
+    pub rows: usize,
+    pub fails: bool,
+}
+
+impl Clone for Adopted {
+    fn clone(&self) -> Self {
+        Self::default()
+    }
+}
+
 impl History for Disk {
-    fn page_from(&self, id: ChannelId, from: Place, max_htlcs: usize) -> (Vec<HistoryRow>, Option<Gap>) {
+    /// A hundred HTLCs at a time, so that a short history takes several shipments.
+    fn pack(&self, wanted: Gap, _: usize) -> Option<Shipment> {
+        let (channel, from) = wanted.first;
+        let (mut rows, gap) = self.page_from(channel, from, 100);
+        let after_last = rows.last().map(|row| (row.number, row.seq + 1))?;
+        let end = gap.map_or(wanted.end, |gap| gap.first.min(wanted.end)).1.min(after_last);
+        rows.retain(|row| (row.number, row.seq) < end);
+        Some(Shipment { channel, from, end, pages: borsh::to_vec(&rows).unwrap() })
+    }
+
+    fn adopt(&self, shipments: &[Shipment]) -> bool {
+        self.adopted
+            .shipments
+            .lock()
+            .unwrap()
+            .extend(shipments.iter().filter(|_| !self.adopted.fails).cloned());
+        !self.adopted.fails
+    }
+
+    fn page_from(&self, id: ChannelName, from: Place, max_htlcs: usize) -> (Vec<HistoryRow>, Option<Gap>) {
         (self.rows_from(id, from, max_htlcs), self.gaps.lock().first_within(Gap::rest_of(id, from)))
     }
 
@@ -54,7 +91,15 @@ impl History for Disk {
         self.gaps.lock().close(gap);
     }
 
-    fn rows_from(&self, id: ChannelId, from: (u64, u64), mut max_htlcs: usize) -> Vec<HistoryRow> {
+    fn shorten_hashes(&self) {
+        _ = self.shortens_hashes.set(());
+    }
+
+    fn value(&self, id: ValueName) -> Result<Option<Value>, Unreadable> {
+        self.image.values.get(id).map(|_| self.values.get(&id).cloned().ok_or(Unreadable)).transpose()
+    }
+
+    fn rows_from(&self, id: ChannelName, from: (u64, u64), mut max_htlcs: usize) -> Vec<HistoryRow> {
         let rows = self.history.range((id, from.0, from.1)..=(id, u64::MAX, u64::MAX)).map(|(_, row)| row);
         let fits = |row: &&HistoryRow| {
             let left = max_htlcs;
@@ -64,7 +109,7 @@ impl History for Disk {
         rows.take_while(fits).cloned().collect()
     }
 
-    fn rows_back(&self, _: ChannelId, _: (u64, u64), _: usize) -> Vec<HistoryRow> {
+    fn rows_back(&self, _: ChannelName, _: (u64, u64), _: usize) -> Vec<HistoryRow> {
         unreachable!("only claims read history backwards")
     }
 }
@@ -90,7 +135,9 @@ pub struct Bench {
     pub disks: [Disk; 5],
     pub replicas: [Option<Replica>; 5],
     pub writers: Vec<Writer>,
-    pub peers: BTreeMap<ChannelId, Peer>,
+    /// The node that each writer's certificate names. The others are not held to their own channels.
+    pub nodes: BTreeMap<Address, NodeId>,
+    pub peers: BTreeMap<ChannelName, Peer>,
     /// What the filter has stopped, which a test may deliver late.
     pub held: Vec<(Address, Address, Message)>,
     /// The jobs that replicas drop instead of running, as an overloaded one may.
@@ -132,6 +179,7 @@ impl Bench {
             disks: Default::default(),
             replicas: Default::default(),
             writers: Vec::new(),
+            nodes: BTreeMap::new(),
             peers: BTreeMap::new(),
             held: Vec::new(),
             sheds: |_| false,
@@ -223,6 +271,15 @@ impl Bench {
         self.writers.len() - 1
     }
 
+    /// A writer of that node, and how its connecting ended.
+    pub fn writer_of(&mut self, node: NodeId) -> (usize, Result<Reply, Error>) {
+        let number = self.writers.len();
+        self.starts += 1;
+        self.nodes.insert(Address::Client(number as u64), node);
+        self.writers.push(Writer::new(Role::Node, self.starts, self.now));
+        (number, self.run(number, Operation::Connect))
+    }
+
     pub fn pass_only(&mut self, passes: impl Fn(Address, Address, &Message) -> bool + 'static) {
         self.passes = Box::new(passes);
     }
@@ -241,31 +298,31 @@ impl Bench {
         self.flying.extend(self.held.drain(..));
     }
 
-    pub fn opening(&mut self, id: ChannelId) -> Step {
-        let peer = Peer::new(id.0, id, self.signer().basepoints(id), true);
+    pub fn opening(&mut self, id: ChannelName) -> Step {
+        let peer = Peer::named(id.id.0, id, self.signer().basepoints(id), true);
         let step = peer.state().step(self.signer().commitment_point(id, 0));
         self.peers.insert(id, peer);
         step
     }
 
-    pub fn open(&mut self, id: ChannelId) {
+    pub fn open(&mut self, id: ChannelName) {
         let step = self.opening(id);
         self.save(0, id, step).unwrap();
     }
 
-    pub fn next_step(&mut self, id: ChannelId, htlcs: usize) -> Step {
+    pub fn next_step(&mut self, id: ChannelName, htlcs: usize) -> Step {
         let state = self.peers.get_mut(&id).unwrap().advance(htlcs, 1000);
         state.step(self.signer().commitment_point(id, state.number()))
     }
 
     /// Saves the channel's next state, and checks the secret and the signatures.
-    pub fn advance(&mut self, writer: usize, id: ChannelId, htlcs: usize) {
+    pub fn advance(&mut self, writer: usize, id: ChannelName, htlcs: usize) {
         let step = self.next_step(id, htlcs);
         let saved = self.save(writer, id, step).unwrap();
         self.check(id, &saved);
     }
 
-    pub fn check(&self, id: ChannelId, saved: &Saved) {
+    pub fn check(&self, id: ChannelName, saved: &Saved) {
         let state = self.peers[&id].state();
         let (revoked, secret) = saved.secret.unwrap();
         assert_eq!(revoked + 1, state.number());
@@ -274,7 +331,7 @@ impl Bench {
         state.verify(saved.signatures.as_ref().unwrap()).unwrap();
     }
 
-    pub fn save(&mut self, writer: usize, channel: ChannelId, step: Step) -> Result<Saved, Error> {
+    pub fn save(&mut self, writer: usize, channel: ChannelName, step: Step) -> Result<Saved, Error> {
         match self.run(writer, Operation::Update { channel, step })? {
             Reply::Saved(saved) => Ok(saved),
             other => panic!("{other:?}"),
@@ -282,7 +339,7 @@ impl Bench {
     }
 
     /// The number of our commitment that the channel froze at.
-    pub fn close(&mut self, writer: usize, channel: ChannelId) -> Result<u64, Error> {
+    pub fn close(&mut self, writer: usize, channel: ChannelName) -> Result<u64, Error> {
         match self.run(writer, Operation::Close { channel, within_blocks: 6, closing: None })? {
             Reply::Frozen { holder_number, .. } => Ok(holder_number.unwrap()),
             other => panic!("{other:?}"),
@@ -325,7 +382,8 @@ impl Bench {
 
     pub fn step(&mut self, time: Duration) {
         self.now += time;
-        self.replicas.iter_mut().flatten().for_each(|replica| replica.set_cover(self.now, Some(COVER)));
+        let covers = Some(Covers { by_node: BTreeMap::new(), newcomer: COVER });
+        self.replicas.iter_mut().flatten().for_each(|replica| replica.set_cover(self.now, covers.clone()));
         self.replicas.iter_mut().flatten().for_each(|replica| replica.tick(self.now));
         let due = self.writers.iter_mut().filter(|writer| writer.poll_timeout() <= self.now);
         due.for_each(|writer| writer.tick(self.now));
@@ -340,7 +398,7 @@ impl Bench {
         }
     }
 
-    pub fn record(&self, index: u8, id: ChannelId) -> &Channel {
+    pub fn record(&self, index: u8, id: ChannelName) -> &Channel {
         &self.disks[usize::from(index)].image.channels[&id]
     }
 
@@ -369,7 +427,7 @@ impl Bench {
                 }
                 Some((from, Address::Replica(to), message)) => {
                     if let Some(replica) = &mut self.replicas[usize::from(to)] {
-                        replica.receive(self.now, from, message);
+                        replica.receive_as(self.now, from, self.nodes.get(&from).copied(), message);
                     }
                 }
                 Some((Address::Replica(from), Address::Client(to), message)) => {
@@ -392,6 +450,7 @@ impl Bench {
                 // Replaying the change, not copying the record, shows that the log alone is enough.
                 let replayed = disk.image.apply(write.change);
                 assert_eq!(replayed.channel, write.channel);
+                disk.values.extend(replayed.value.map(|value| (value.id, value)));
                 for row in replayed.history {
                     disk.history.insert((replayed.change.channel().unwrap(), row.number, row.seq), row);
                 }
@@ -403,6 +462,11 @@ impl Bench {
                     Action::Run(job) => job.run(&self.signers[at], disk),
                     Action::Notify(_) => (None, None),
                 };
+                for Shipment { channel, pages, .. } in disk.adopted.shipments.get_mut().unwrap().drain(..) {
+                    let rows: Vec<HistoryRow> = borsh::from_slice(&pages).unwrap();
+                    disk.adopted.rows += rows.len();
+                    disk.history.extend(rows.into_iter().map(|row| ((channel, row.number, row.seq), row)));
+                }
                 self.flying.extend(send.map(|(to, message)| (Address::Replica(index), to, message)));
                 outcome.into_iter().for_each(|outcome| replica.finished(self.now, outcome));
             }

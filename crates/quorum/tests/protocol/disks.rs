@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use channel::ChannelId;
+use channel::ChannelName;
 use quorumwatch_quorum::*;
 
 use crate::bench::*;
@@ -220,7 +220,7 @@ fn a_full_disk_copies_nothing_while_three_others_have_room() {
 fn after_a_blackout_full_disks_copy_a_little_and_not_a_lot() {
     let mut bench = Bench::new();
     bench.connect_only(&[1, 2, 3, 4]);
-    (100..1200).for_each(|id| bench.open(channel::ChannelId(id)));
+    (100..1200).for_each(|id| bench.open(channel::ChannelName::of_first_node(id)));
     bench.wait(200);
     bench.connect_only(&[2, 3, 4]);
     bench.advance(0, A, 1);
@@ -257,12 +257,24 @@ fn checkpoints_that_lag_put_off_values_and_then_updates_but_no_fact_or_freeze() 
     set_all(&mut bench, true, true);
     let facts = vec![Fact::Revocation(bench.peers[&A].state_at(3).unwrap().revocation())];
     bench.run(0, Operation::Facts { channel: A, facts }).unwrap();
-    let step = bench.opening(ChannelId(77));
-    let update = bench.submit(0, Operation::Update { channel: ChannelId(77), step });
+    let step = bench.opening(ChannelName::of_first_node(77));
+    let update = bench.submit(0, Operation::Update { channel: ChannelName::of_first_node(77), step });
     bench.close(0, A).unwrap();
     bench.wait(200);
     assert!(!bench.has_ended(put) && !bench.has_ended(update));
 
     set_all(&mut bench, false, false);
     assert!(bench.result(put).is_ok() && bench.result(update).is_ok());
+}
+
+#[test]
+fn whole_hashes_are_kept_until_every_peer_has_shown_that_it_reads_short_ones() {
+    let mut bench = Bench::new();
+    bench.kill(4);
+    bench.disks[0].shortens_hashes.take();
+    bench.start(0, Condition::Witnessed);
+    bench.wait(1000);
+    assert!(bench.disks[0].shortens_hashes.get().is_none());
+    bench.start(4, Condition::Witnessed);
+    bench.wait_until(|bench| bench.disks[0].shortens_hashes.get().is_some());
 }

@@ -2,19 +2,19 @@
 
 use std::sync::Arc;
 
-use channel::{ChannelId, Commitment, Direction, Htlc, Limits, OverLimit, PaymentHash, Step};
+use channel::{ChannelName, Commitment, Direction, Htlc, Limits, OverLimit, PaymentHash, Step};
 use counterparty::Peer;
 use quorumwatch_quorum::*;
 
 use crate::bench::{A, Bench, is_request};
 
 /// The peer funds it.
-const THEIRS: ChannelId = ChannelId(0xc);
+const THEIRS: ChannelName = ChannelName::of_first_node(0xc);
 const LIMIT_SAT: u64 = 240_500;
 
 fn bench() -> Bench {
     let mut bench = Bench::new();
-    let peer = Peer::new(1, THEIRS, bench.signer().basepoints(THEIRS), false);
+    let peer = Peer::named(1, THEIRS, bench.signer().basepoints(THEIRS), false);
     let opening = peer.state().step(bench.signer().commitment_point(THEIRS, 0));
     bench.peers.insert(THEIRS, peer);
     bench.save(0, THEIRS, opening).unwrap();
@@ -38,7 +38,7 @@ const NONE: Change = Change { ours_sat: 0, theirs_sat: 0, paid_sat: 0, htlc_sat:
 
 impl Bench {
     /// Returns whether the newest writer saves the step.
-    fn takes_apart(&mut self, id: ChannelId, holder: Change, counterparty: Change) -> bool {
+    fn takes_apart(&mut self, id: ChannelName, holder: Change, counterparty: Change) -> bool {
         let (state, first) =
             (self.peers[&id].state().next(0, 0), self.peers[&id].state_at(0).unwrap().commitment());
         let commitment = |Change { ours_sat, theirs_sat, paid_sat, htlc_sat, offered_sat }| {

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use channel::ChannelId;
+use channel::ChannelName;
 use quorumwatch_quorum::*;
 
 use crate::bench::*;
@@ -69,6 +69,32 @@ fn another_replica_finishes_a_freeze_whose_proposer_died() {
     }
 }
 
+/// Every replica has just seen a round take 2 s, and so would leave a live proposer alone for 8 s.
+#[test]
+fn slow_rounds_do_not_make_the_others_wait_long_for_a_proposer_that_is_away() {
+    for is_away in [true, false] {
+        let mut bench = Bench::new();
+        bench.pass_only(|_, _, message| {
+            !is_request(message, |request| matches!(request, Request::Look { .. }))
+        });
+        bench.replicas.iter_mut().flatten().for_each(|replica| replica.look(bench.now, B, true, 0));
+        bench.wait(2000);
+        let proposer = replicas().find(|index| turn(A, *index) == 0).unwrap();
+        bench.pass_only(move |from, _, message| {
+            from != Address::Replica(proposer)
+                || !is_request(message, |request| matches!(request, Request::Choose { .. }))
+        });
+        bench.deliver_held();
+        bench.replicas[usize::from(proposer)].as_mut().unwrap().freeze(bench.now, A, FORCED);
+        bench.deliver();
+        if is_away {
+            bench.kill(proposer);
+        }
+        bench.wait(3500);
+        assert_eq!(bench.record((proposer + 1) % 5, A).frozen().is_some(), is_away);
+    }
+}
+
 #[test]
 fn a_three_way_split_refuses_a_close_and_seals_nothing() {
     let mut bench = Bench::new();
@@ -119,7 +145,7 @@ fn a_tombstone_spreads_and_the_id_is_never_used_again() {
 
 #[test]
 fn a_close_is_not_called_refused_while_another_replica_may_act_on_it() {
-    let (mut bench, channel) = (Bench::new(), ChannelId(0xc));
+    let (mut bench, channel) = (Bench::new(), ChannelName::of_first_node(0xc));
     let first = Address::Replica(replicas().find(|index| turn(channel, *index) == 0).unwrap());
     bench.pass_only(move |from, to, _| from != Address::Client(0) || to != first);
     // The second replica finds no such channel, but the order to the first is still on its way.
@@ -133,7 +159,7 @@ fn a_close_is_not_called_refused_while_another_replica_may_act_on_it() {
 
 #[test]
 fn a_sealed_channel_whose_unsaved_opening_is_lost_ends_as_a_tombstone() {
-    let (mut bench, channel) = (Bench::new(), ChannelId(0xc));
+    let (mut bench, channel) = (Bench::new(), ChannelName::of_first_node(0xc));
     let seal = Seal { ballot: Ballot::default().next(1), intent: FORCED, choice: None };
     bench.disks[0].image.apply(Change::Seal { channel, seal });
     bench.start(0, Condition::Witnessed);
@@ -141,9 +167,28 @@ fn a_sealed_channel_whose_unsaved_opening_is_lost_ends_as_a_tombstone() {
     assert!(replicas().all(|index| bench.record(index, channel).pruned));
 }
 
+/// A replica catches up from only two of its peers, and a look ends with its first three answers.
+#[test]
+fn a_tombstone_that_only_the_last_replica_holds_ends_the_others_freeze() {
+    let (mut bench, id) = (Bench::new(), ChannelName::of_first_node(0xc));
+    let seal = Seal { ballot: Ballot::default().next(1), intent: FORCED, choice: None };
+    for disk in &mut bench.disks[..4] {
+        disk.image.apply(Change::Seal { channel: id, seal: seal.clone() });
+    }
+    bench.disks[4].image.apply(Change::Merge { record: Channel::tombstone(id).into(), history: Vec::new() });
+    // Nobody follows it, its copy is too slow for a look, and its refusal comes before the third seal.
+    bench.pass_only(|from, to, message| match &message.body {
+        Body::Answer(Answer::Record { .. } | Answer::Changes(_)) => from != Address::Replica(4),
+        Body::Request(Request::Seal { .. }) => to == from || to == Address::Replica(4),
+        _ => true,
+    });
+    replicas().for_each(|index| bench.start(index, Condition::Witnessed));
+    bench.wait_until(|bench| replicas().all(|index| bench.record(index, id).pruned));
+}
+
 #[test]
 fn rival_freezes_of_an_unsaved_opening_end_alike() {
-    let (mut bench, channel) = (Bench::new(), ChannelId(0xc));
+    let (mut bench, channel) = (Bench::new(), ChannelName::of_first_node(0xc));
     // The opening reaches replica 4 alone, and a seal from a freeze that died reaches replica 0 alone.
     bench.pass_only(|from, to, message| match (from, to) {
         (Address::Replica(one), Address::Replica(other)) => one == other,

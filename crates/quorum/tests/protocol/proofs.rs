@@ -1,6 +1,6 @@
 //! A cluster that is shown a later state than it holds closes nothing, and nobody else can bring that about.
 
-use channel::{ChannelId, Revocation, Secret};
+use channel::{ChannelName, Revocation, Secret};
 use quorumwatch_quorum::*;
 
 use crate::bench::*;
@@ -8,13 +8,13 @@ use crate::bench::*;
 const BEHIND: Result<u64, Error> = Err(Error::Refused(Refusal::ClusterBehind));
 
 /// Saves the channel's next state, and returns the secret that the peer now holds.
-fn revoke(bench: &mut Bench, id: ChannelId) -> Revocation {
+fn revoke(bench: &mut Bench, id: ChannelName) -> Revocation {
     let step = bench.next_step(id, 1);
     let (number, secret) = bench.save(0, id, step).unwrap().secret.unwrap();
     Revocation { number, secret }
 }
 
-fn check(bench: &mut Bench, writer: usize, channel: ChannelId, revocation: Revocation) -> Verdict {
+fn check(bench: &mut Bench, writer: usize, channel: ChannelName, revocation: Revocation) -> Verdict {
     match bench.run(writer, Operation::CheckSecret { channel, revocation }) {
         Ok(Reply::Verdict(verdict)) => verdict,
         other => panic!("{other:?}"),
@@ -223,7 +223,7 @@ fn stores_that_all_return_at_once_need_the_operator_s_word_and_no_more() {
 #[test]
 fn the_operator_frees_every_channel_but_those_with_a_proof() {
     let Loss { mut bench, writer, secrets, .. } = loss();
-    let spared = ChannelId(7);
+    let spared = ChannelName::of_first_node(7);
     let opening = bench.opening(spared);
     bench.save(writer, spared, opening).unwrap();
     check(&mut bench, writer, A, secrets[0]);

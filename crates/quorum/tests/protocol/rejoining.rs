@@ -1,4 +1,4 @@
-use channel::ChannelId;
+use channel::ChannelName;
 use quorumwatch_quorum::*;
 
 use crate::bench::*;
@@ -47,7 +47,7 @@ fn a_share_given_just_before_a_disk_was_lost_does_not_count() {
 fn a_wiped_and_a_rolled_back_replica_rejoin_with_everything() {
     let mut bench = Bench::new();
     let old = bench.disks[1].clone();
-    (100..8400).for_each(|id| bench.open(ChannelId(id)));
+    (100..8400).for_each(|id| bench.open(ChannelName::of_first_node(id)));
     (1..4).for_each(|htlcs| bench.advance(0, A, htlcs));
     bench.close(0, B).unwrap();
     bench.restore(0, Disk::default());
@@ -195,19 +195,75 @@ fn a_rejoin_takes_no_copy_from_a_peer_that_has_lost_its_disk_since_its_page() {
     assert_ne!(bench.status(0).trust, Trust::Trusted);
 }
 
-#[test]
-fn a_blackout_takes_one_page_of_many_channels() {
+/// All five are down, with more channels than an ordinary page lists.
+fn blackout_of_many_channels() -> Bench {
     let mut bench = Bench::new();
     replicas().for_each(|index| bench.kill(index));
     for (disk, id) in (0..5).flat_map(|disk| (100..100 + 2 * SCAN_CHANNELS as u64).map(move |id| (disk, id)))
     {
-        *bench.disks[disk].image.channels.slot(ChannelId(id)) = Channel::tombstone(ChannelId(id)).into();
+        *bench.disks[disk].image.channels.slot(ChannelName::of_first_node(id)) =
+            Channel::tombstone(ChannelName::of_first_node(id)).into();
     }
-    let is_later_page = |request: &Request| matches!(request, Request::Page { scope: Scope::From(id), .. } if *id > RecordId::default());
-    bench.pass_only(move |_, _, message| !is_request(message, is_later_page));
+    bench
+}
+
+fn is_later_page(request: &Request) -> bool {
+    matches!(request, Request::Page { scope: Scope::From(id), .. } if *id > RecordId::default())
+}
+
+#[test]
+fn a_blackout_takes_one_page_of_many_channels() {
+    let mut bench = blackout_of_many_channels();
+    bench.pass_only(|_, _, message| !is_request(message, is_later_page));
     replicas().for_each(|index| bench.start(index, Condition::Unproven));
     bench.wait(200);
     bench.advance(0, A, 1);
+}
+
+#[test]
+fn the_first_to_be_trusted_after_a_blackout_does_not_shorten_the_others_page() {
+    let mut bench = blackout_of_many_channels();
+    bench.pass_only(|_, to, message| {
+        to == Address::Replica(0) || !matches!(message.body, Body::Answer(Answer::Page(_)))
+    });
+    replicas().for_each(|index| bench.start(index, Condition::Unproven));
+    bench.wait(200);
+    assert_eq!(bench.trusted(), [0]);
+    bench.pass_only(|_, _, message| !is_request(message, is_later_page));
+    bench.wait(400);
+    bench.advance(0, A, 1);
+}
+
+#[test]
+fn a_connection_that_comes_late_costs_a_blackout_only_that_long() {
+    let mut bench = Bench::new();
+    bench.pass_only(|from, to, message| {
+        (from, to) != (Address::Replica(0), Address::Replica(4)) || !is_request(message, |_| true)
+    });
+    replicas().for_each(|index| bench.start(index, Condition::Unproven));
+    bench.wait(60);
+    bench.heal();
+    bench.replicas[0].as_mut().unwrap().hear_of_connection(bench.now, 4);
+    bench.wait(10);
+    assert_eq!(bench.trusted().len(), 5);
+}
+
+#[test]
+fn pages_that_come_far_apart_add_up() {
+    let mut bench = Bench::new();
+    let is_page = |message: &Message| matches!(message.body, Body::Answer(Answer::Page(_)));
+    bench.pass_only(move |from, to, message| {
+        !is_page(message) || to == Address::Replica(0) && from != Address::Replica(4)
+    });
+    replicas().for_each(|index| bench.start(index, Condition::Unproven));
+    bench.wait(100);
+    bench.pass_only(move |_, _, message| !is_page(message));
+    bench.wait(300);
+    bench.held.retain(|(from, to, _)| (*from, *to) == (Address::Replica(4), Address::Replica(0)));
+    bench.pass_only(move |from, _, message| !is_page(message) || from == Address::Replica(4));
+    bench.deliver_held();
+    bench.wait(10);
+    assert_eq!(bench.trusted(), [0]);
 }
 
 #[test]
@@ -225,7 +281,7 @@ fn a_peer_that_sends_no_copies_does_not_hold_up_a_rejoin() {
 /// there were.
 fn rejoin_over_a_slow_line(delay_ms: u64, shows_progress: bool) -> usize {
     let mut bench = Bench::new();
-    (100..700).for_each(|id| bench.open(ChannelId(id)));
+    (100..700).for_each(|id| bench.open(ChannelName::of_first_node(id)));
     bench.wait(200);
     bench.pass_only(|_, to, message| {
         let is_long = matches!(message.body, Body::Answer(Answer::Page(_) | Answer::Copies { .. }));

@@ -2,7 +2,7 @@
 
 use std::{cell::RefCell, rc::Rc};
 
-use channel::ChannelId;
+use channel::ChannelName;
 use quorumwatch_quorum::*;
 
 use crate::bench::*;
@@ -17,7 +17,7 @@ const BULK_BYTES: i64 = 8 << 10;
 /// Closes every channel, with each replica's line limited. Returns the seconds that took, and the states sent.
 fn close_over_thin_lines(are_peers_old: bool) -> (u64, u64) {
     let mut bench = Bench::new();
-    let ids = Vec::from_iter((100..100 + CHANNELS).map(ChannelId));
+    let ids = Vec::from_iter((100..100 + CHANNELS).map(ChannelName::of_first_node));
     for &id in &ids {
         bench.open(id);
         bench.advance(0, id, HTLCS);
@@ -85,4 +85,50 @@ fn a_freezer_that_is_not_getting_through_says_so() {
     bench.heal();
     bench.wait_until(|bench| replicas().all(|index| bench.status(index).vitals.freezer_stalled_ms == 0));
     assert_eq!(bench.status(0).frozen, 1);
+}
+
+#[test]
+fn a_large_tail_that_several_rounds_ask_about_is_checked_once_and_only_a_valid_one_is_shown() {
+    for is_valid in [true, false] {
+        let mut bench = Bench::new();
+        bench.sheds = |_| true;
+        let step = bench.next_step(A, HTLCS);
+        let step = if is_valid { step } else { with_bad_signature(step) };
+        bench.submit(0, Operation::Update { channel: A, step });
+        bench.deliver();
+        assert!(bench.record(0, A).tail.is_some());
+
+        let (now, birth) = (bench.now, bench.status(0).birth);
+        let replica = bench.replicas[0].as_mut().unwrap();
+        let [first, mut second] = [1, 2].map(|asker| {
+            let have = Have { summary: Summary::of(&Channel::empty(A)), history_from: None };
+            let body = Body::Request(Request::Look { have, trusted_only: false });
+            let look = Message { id: 1, head: Head { birth, ..Head::default() }, body };
+            replica.receive(now, Address::Replica(asker), look);
+            let Effects { now, after_flush, .. } = replica.take_effects();
+            let mut actions = now.into_iter().chain(after_flush);
+            actions.find_map(|action| if let Action::Run(job) = action { Some(job) } else { None }).unwrap()
+        });
+        replica.pass_on_verdict(&mut second);
+        assert!(second.is_for_round() && second.is_heavy());
+
+        replica.finished(now, first.run(&bench.signers[0], &bench.disks[0]).1.unwrap());
+        replica.pass_on_verdict(&mut second);
+        assert_eq!(second.is_heavy(), !is_valid);
+    }
+}
+
+#[test]
+fn rounds_in_flight_are_bounded_by_the_bytes_that_they_may_bring() {
+    let mut bench = Bench::new();
+    bench.advance(0, A, 400);
+    bench.wait(500);
+    let is_look = |message: &Message| is_request(message, |request| matches!(request, Request::Look { .. }));
+    bench.pass_only(move |_, _, message| !is_look(message));
+    let now = bench.now;
+    (0..200).for_each(|token| bench.replicas[0].as_mut().unwrap().look(now, A, false, token));
+    bench.deliver();
+    // Each answer may have two lists of 400 HTLCs, so 2 MiB are 26 of them.
+    let asked = bench.held.iter().filter(|(_, to, _)| *to == Address::Replica(1)).count();
+    assert!((1..=26).contains(&asked), "{asked}");
 }

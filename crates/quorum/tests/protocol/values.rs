@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use channel::NodeId;
 use quorumwatch_quorum::*;
 
 use crate::bench::*;
@@ -20,7 +21,7 @@ fn read(bench: &mut Bench, writer: usize) -> Vec<(u32, Vec<u8>)> {
 }
 
 fn held(bench: &Bench, replica: u8, id: u32) -> Option<&[u8]> {
-    bench.disks[usize::from(replica)].image.values.get(ValueId(id)).map(|value| &*value.bytes)
+    bench.disks[usize::from(replica)].values.get(&ValueId(id).into()).map(|value| &*value.bytes)
 }
 
 fn is_put(message: &Message) -> bool {
@@ -67,8 +68,8 @@ fn the_next_writer_reads_the_last_put_of_each_value_and_none_is_a_channel() {
 
     let status = bench.status(2);
     assert_eq!((status.open, status.values, status.value_bytes), (2, 2, 4));
-    // A damaged table is written again from these, the freed value among them.
-    assert_eq!(bench.disks[2].image.records().filter(|record| record.id().is_value()).count(), 3);
+    // The freed value keeps its stamp.
+    assert_eq!(bench.disks[2].image.values.iter().count(), 3);
     let listed = bench.run(next, Operation::List { from: Default::default(), limit: 10 });
     assert!(matches!(listed, Ok(Reply::List(channels)) if channels.len() == 2));
 }
@@ -78,7 +79,7 @@ fn an_operator_can_neither_read_nor_write_a_value() {
     let epoch = Epoch::default();
     let requests = [
         Request::PutValues { epoch, values: Vec::new() },
-        Request::ListValues { epoch, from: ValueId(0) },
+        Request::ListValues { epoch, from: ValueId(0).into() },
         Request::FetchValues(Vec::new()),
     ];
     assert!(
@@ -97,7 +98,7 @@ fn a_put_that_was_on_its_way_during_a_takeover_is_never_acknowledged() {
     bench.deliver();
     let epoch = Epoch { counter: 9, random: 9 };
     for replica in bench.replicas.iter_mut().flatten() {
-        let body = Body::Request(Request::ListValues { epoch, from: ValueId(0) });
+        let body = Body::Request(Request::ListValues { epoch, from: ValueId(0).into() });
         replica.receive(bench.now, Address::Client(u64::MAX), Message { id: 0, head: HEAD, body });
     }
     bench.heal();
@@ -106,7 +107,7 @@ fn a_put_that_was_on_its_way_during_a_takeover_is_never_acknowledged() {
     assert!(!bench.has_ended(late) && replicas().all(|replica| held(&bench, replica, 1).is_none()));
     // That rival never announced itself, so the writer takes a new epoch and goes on.
     bench.result(late).unwrap();
-    assert!(bench.disks[0].image.values.get(ValueId(1)).unwrap().stamp.epoch > epoch);
+    assert!(bench.disks[0].image.values.get(ValueId(1).into()).unwrap().stamp.epoch > epoch);
 }
 
 #[test]
@@ -171,7 +172,7 @@ fn a_replica_that_was_away_or_lost_its_disk_copies_every_value() {
     bench.wait_until(|bench| bench.status(4).values == 9000);
     bench.restore(3, Disk::default());
     bench.wait_until(|bench| bench.status(3).trust == Trust::Trusted);
-    assert!(bench.disks.iter().all(|disk| disk.image.values == bench.disks[0].image.values));
+    assert!(bench.disks.iter().all(|disk| disk.values == bench.disks[0].values));
 }
 
 #[test]
@@ -209,7 +210,7 @@ fn limits_are_refused_at_once_and_a_value_can_always_be_freed() {
 
     // They share their bytes.
     let bytes: Arc<[u8]> = vec![1; MAX_VALUE_BYTES].into();
-    let fitting = (MAX_TOTAL_VALUE_BYTES / MAX_VALUE_BYTES as u64) as u32;
+    let fitting = (LEAST_VALUE_QUOTA / MAX_VALUE_BYTES as u64) as u32;
     for id in (0..fitting).map(ValueId) {
         bench.run(0, Operation::PutValue { id, bytes: bytes.clone() }).unwrap();
     }
@@ -252,4 +253,141 @@ fn a_put_does_not_wait_for_the_puts_that_follow_it_to_the_same_id() {
     bench.held = later_answers;
     bench.deliver_held();
     assert!(bench.result(first).is_ok() && bench.result(second).is_ok());
+}
+
+#[test]
+fn the_quota_is_half_of_the_room_that_three_replicas_have() {
+    let mut bench = Bench::new();
+    for (replica, gib) in bench.replicas.iter_mut().flatten().zip([1, 5000, 100, 20, 900]) {
+        let disk = DiskStatus { available_bytes: gib << 30, total_bytes: 1 << 50, ..DiskStatus::default() };
+        replica.set_disk(disk, &Gaps::default());
+    }
+    bench.wait(1100);
+    assert!(matches!(bench.run(0, Operation::ValueQuota), Ok(Reply::ValueQuota(bytes)) if bytes == 50 << 30));
+}
+
+/// Takes the bytes from these replicas' disks, and tells them so as their stores would.
+fn damage(bench: &mut Bench, damaged: &[usize], id: u32) {
+    for &at in damaged {
+        let mut gaps = Gaps::default();
+        gaps.values.push(bench.disks[at].values.remove(&ValueId(id).into()).unwrap().summary());
+        bench.replicas[at].as_mut().unwrap().set_disk(DiskStatus::default(), &gaps);
+    }
+}
+
+#[test]
+fn a_value_that_is_damaged_on_four_replicas_is_read_and_mended_and_none_loses_its_trust() {
+    let mut bench = Bench::new();
+    put(&mut bench, 0, 1, b"kept").unwrap();
+    let lives = replicas().map(|replica| bench.status(replica).incarnation).collect::<Vec<_>>();
+    damage(&mut bench, &[0, 1, 2, 4], 1);
+    assert_eq!(read(&mut bench, 0), [(1, b"kept".to_vec())]);
+    bench.wait_until(|bench| replicas().all(|replica| held(bench, replica, 1) == Some(b"kept")));
+    assert!(replicas().map(|replica| bench.status(replica).incarnation).eq(lives));
+}
+
+#[test]
+fn a_rejoin_does_not_take_a_value_that_its_peers_cannot_read_for_one_that_they_lack() {
+    let mut bench = Bench::new();
+    [0, 1].into_iter().for_each(|id| put(&mut bench, 0, id, b"kept").unwrap());
+    let kept = bench.disks[0].values.clone();
+    bench.disks.iter_mut().for_each(|disk| _ = disk.values.remove(&ValueId(1).into()));
+    bench.restore(4, Disk::default());
+    bench.wait(3000);
+    assert!(bench.status(4).trust != Trust::Trusted);
+    bench.disks[2].values = kept.clone();
+    bench.wait_until(|bench| bench.status(4).trust == Trust::Trusted);
+    assert_eq!(bench.disks[4].values, kept);
+}
+
+#[test]
+fn a_damaged_put_that_no_other_replica_has_is_forgotten_by_way_of_a_rejoin() {
+    let mut bench = Bench::new();
+    put(&mut bench, 0, 1, b"saved").unwrap();
+    put_on_one(&mut bench, 1, b"never saved");
+    bench.silence_writers();
+    let life = bench.status(0).incarnation;
+    damage(&mut bench, &[0], 1);
+    bench.heal();
+    bench.wait_until(|bench| held(bench, 0, 1) == Some(b"saved") && bench.status(0).trust == Trust::Trusted);
+    assert!(bench.status(0).incarnation > life);
+    let next = bench.new_writer();
+    assert_eq!(read(&mut bench, next), [(1, b"saved".to_vec())]);
+}
+
+#[test]
+fn a_replica_that_has_lost_the_bytes_of_every_value_holds_up_a_read_once_and_copies_them_without_a_pause() {
+    let mut bench = Bench::new();
+    (0..200).for_each(|id| put(&mut bench, 0, id, &vec![1; MAX_VALUE_BYTES]).unwrap());
+    let mut gaps = Gaps::default();
+    gaps.values.extend(std::mem::take(&mut bench.disks[1].values).values().map(Value::summary));
+    let began = bench.now;
+    assert_eq!(read(&mut bench, 0).len(), 200);
+    assert!(bench.now - began < std::time::Duration::from_millis(500));
+    bench.replicas[1].as_mut().unwrap().set_disk(DiskStatus::default(), &gaps);
+    bench.wait(10);
+    assert_eq!(bench.disks[1].values.len(), 200);
+}
+
+const PARIS: NodeId = NodeId(0x9a);
+const ROME: NodeId = NodeId(0x9b);
+
+/// Writers 1 and 2 are those of `PARIS` and `ROME`.
+fn three_nodes() -> Bench {
+    let mut bench = Bench::new();
+    bench.nodes.insert(Address::Client(0), NodeId::FIRST);
+    assert!(matches!([PARIS, ROME].map(|node| bench.writer_of(node)), [(1, Ok(_)), (2, Ok(_))]));
+    bench
+}
+
+#[test]
+fn each_node_has_its_own_values_through_pages_takeovers_and_a_rejoin() {
+    let mut bench = three_nodes();
+    let of =
+        |writer: usize| Vec::from_iter((0..40).map(|id| (id, vec![writer as u8; MAX_VALUE_BYTES >> writer])));
+    for writer in [2, 0, 1] {
+        of(writer).iter().for_each(|(id, bytes)| put(&mut bench, writer, *id, bytes).unwrap());
+    }
+    let (paris, _) = bench.writer_of(PARIS);
+    assert_eq!(put(&mut bench, 1, 0, b"late"), Err(Error::Fenced));
+    bench.restore(3, Disk::default());
+    bench.wait_until(|bench| bench.status(3).trust == Trust::Trusted);
+    assert_eq!((bench.disks[3].values.len(), &bench.disks[3].values), (120, &bench.disks[0].values));
+    [0, 1].into_iter().for_each(|replica| bench.kill(replica));
+    for (writer, node) in [(0, 0), (paris, 1), (2, 2)] {
+        assert!(read(&mut bench, writer) == of(node), "node {node}");
+    }
+}
+
+#[test]
+fn no_node_can_name_the_value_of_another() {
+    let (epoch, id) = (Epoch::default(), ValueName { node: PARIS, id: ValueId(1) });
+    let values = vec![Value { id, stamp: Stamp::default(), bytes: Arc::default() }];
+    for request in [
+        Request::PutValues { epoch, values },
+        Request::ListValues { epoch, from: id },
+        Request::FetchValues(vec![id]),
+    ] {
+        assert!(!request.is_own_business(NodeId::FIRST) && !request.is_own_business(ROME));
+    }
+}
+
+#[test]
+fn a_node_that_fills_its_quota_takes_nothing_from_the_others() {
+    let mut bench = three_nodes();
+    bench
+        .replicas
+        .iter_mut()
+        .flatten()
+        .for_each(|replica| replica.set_disk(DiskStatus::default(), &Gaps::default()));
+    bench.wait(500);
+    let bytes: Arc<[u8]> = vec![1; MAX_VALUE_BYTES].into();
+    let fitted = (0..).map(ValueId).take_while(|&id| {
+        bench.wait(1);
+        bench.run(1, Operation::PutValue { id, bytes: bytes.clone() }).is_ok()
+    });
+    let share = (LEAST_VALUE_QUOTA / 3) as usize / MAX_VALUE_BYTES;
+    assert!((share..share + 500).contains(&fitted.count()));
+    assert_eq!(put(&mut bench, 1, 9999, b"x"), Err(Refusal::ValuesFull.into()));
+    [0, 2].into_iter().for_each(|writer| put(&mut bench, writer, 9999, b"x").unwrap());
 }

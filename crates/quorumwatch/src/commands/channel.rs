@@ -2,13 +2,14 @@
 
 use anyhow::Context;
 use channel::{Commitment, Direction};
-use quorum::{Channel, ChannelBrief, HistoryReport};
+use client::ChannelBrief;
+use quorum::{Channel, HistoryReport};
 use serde::Serialize;
 
 use crate::{
-    channel_names::ChannelName,
+    channel_refs::ChannelRef,
     commands::status::history,
-    operator::{Bundle, Directory, all_channels, outpoint},
+    operator::{Bundle, Directory, NodeChoice, all_channels, outpoint},
     output,
     text::{count, grouped, table},
 };
@@ -19,6 +20,8 @@ pub struct Args {
     action: Action,
     #[command(flatten)]
     bundle: Bundle,
+    #[command(flatten)]
+    node: NodeChoice,
     /// Print JSON, one line for each channel
     #[arg(long, global = true)]
     json: bool,
@@ -38,7 +41,7 @@ enum Action {
     /// Show a channel as a majority holds it
     Show {
         /// Its id, or its funding txid:vout
-        channel: ChannelName,
+        channel: ChannelRef,
     },
 }
 
@@ -120,7 +123,7 @@ struct HtlcView {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let (_, operator) = args.bundle.connect().await?;
+    let operator = args.node.view(&args.bundle.connect().await?.1).await?;
     let output = match args.action {
         Action::List { phase, ids } => {
             let channels = all_channels(&operator).await?;
@@ -134,8 +137,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         }
         Action::Show { channel: name } => {
             let id = match name {
-                ChannelName::Id(id) => id,
-                ChannelName::Funding(_) => {
+                ChannelRef::Id(id) => id,
+                ChannelRef::Funding(_) => {
                     Directory::of(&all_channels(&operator).await?).find(&operator, name).await?
                 }
             };
@@ -204,7 +207,9 @@ impl Details {
         });
         let intent = record.seal.as_ref().map(|seal| seal.intent);
         Self {
-            line: Line::new(&ChannelBrief::of(record)),
+            line: Line::new(
+                &quorum::ChannelBrief::of(record).seen_by(record.id.node).expect("it is that node's"),
+            ),
             holder_is_funder: state.map(|state| state.params.holder_is_funder),
             past_htlcs: record.past_htlcs,
             max_past_htlcs,

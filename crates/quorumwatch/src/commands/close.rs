@@ -10,8 +10,8 @@ use indicatif::{ProgressBar, ProgressStyle};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{
-    channel_names::{ChannelName, read_list},
-    operator::{Bundle, Directory, all_channels},
+    channel_refs::{ChannelRef, read_list},
+    operator::{Bundle, Directory, NodeChoice, all_channels},
     output::{self, say},
     text::{count, grouped},
 };
@@ -26,7 +26,7 @@ const LISTED: usize = 10;
 pub struct Args {
     /// Channel ids, or funding outpoints as txid:vout
     #[arg(required_unless_present = "file", conflicts_with = "file")]
-    channels: Vec<ChannelName>,
+    channels: Vec<ChannelRef>,
     /// A file that names one channel a line. # starts a comment
     #[arg(long)]
     file: Option<PathBuf>,
@@ -41,6 +41,8 @@ pub struct Args {
     timeout: u32,
     #[command(flatten)]
     bundle: Bundle,
+    #[command(flatten)]
+    node: NodeChoice,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
@@ -51,7 +53,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         }
         None => args.channels.iter().map(|&name| (String::new(), name)).collect(),
     };
-    let (_, operator) = args.bundle.connect().await?;
+    let operator = args.node.view(&args.bundle.connect().await?.1).await?;
     let patience = Duration::from_secs(args.timeout.into());
     let ids = resolve(&operator, &names, patience).await?;
     if args.dry_run {
@@ -80,7 +82,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 /// A close cannot be undone, so every name must be a channel before any is closed.
 async fn resolve(
     operator: &Operator,
-    names: &[(String, ChannelName)],
+    names: &[(String, ChannelRef)],
     patience: Duration,
 ) -> anyhow::Result<BTreeSet<ChannelId>> {
     // Very slow disks count as hung for a part of each flush, and closes get through in between.

@@ -11,8 +11,9 @@ mod demo;
 mod fee_wallet;
 mod gateway;
 mod init;
+mod node;
 mod replay;
-mod status;
+pub mod status;
 mod trace;
 mod up;
 
@@ -35,6 +36,8 @@ pub enum Command {
     Gateway(gateway::Args),
     /// Show each replica, the fee reserve, and what the cluster is waiting for
     Status(status::Args),
+    /// Add, list or remove the nodes that the cluster guards
+    Node(node::Args),
     /// List channels, or show one
     Channel(channel::Args),
     /// Force-close channels
@@ -66,6 +69,7 @@ impl Command {
             Self::Replica(_) | Self::Gateway(_) | Self::Chain(_) => server::logging::FOR_SERVERS,
             // They report each failed connection themselves.
             Self::Status(_)
+            | Self::Node(_)
             | Self::Bootstrap(_)
             | Self::Replace(_)
             | Self::Exclude(_)
@@ -81,6 +85,7 @@ impl Command {
             Self::Bootstrap(args) => block_on(bootstrap::run(args)),
             Self::Gateway(args) => gateway::run(args),
             Self::Status(args) => block_on(status::run(args)),
+            Self::Node(args) => block_on(node::run(args)),
             Self::Channel(args) => block_on(channel::run(args)),
             Self::Close(args) => block_on(close::run(args)),
             Self::Replace(args) => block_on(decisions::replace(args)),

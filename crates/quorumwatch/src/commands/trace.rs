@@ -37,6 +37,9 @@ struct Generate {
     /// Channels that share the traffic
     #[arg(long)]
     channels: Option<u32>,
+    /// Nodes that share the channels, each a writer of its own (at most 1,000)
+    #[arg(long)]
+    nodes: Option<u32>,
     /// Updates a second
     #[arg(long)]
     rate: Option<f64>,
@@ -69,6 +72,7 @@ fn generate(args: Generate) -> anyhow::Result<()> {
         None => Scenario::steady(size),
     };
     scenario.seed = args.seed.unwrap_or(scenario.seed);
+    scenario.nodes = args.nodes.unwrap_or(scenario.nodes);
     scenario.load = Load {
         channels: args.channels.unwrap_or(scenario.load.channels),
         rate: args.rate.unwrap_or(scenario.load.rate),

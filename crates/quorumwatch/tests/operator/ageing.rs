@@ -1,9 +1,10 @@
-//! Penalties from history that has left the young table.
+//! Penalties from history that has left the young table, and keeps only short hashes.
 
 use bitcoin::OutPoint;
 use channel::tx::funding_outpoint;
 use client::Fact;
 use counterparty::Peer;
+use quorum::History;
 use store::{Chore, Config, Owner, Sizes};
 use trace::Op;
 use wire::{Member, ReplicaConfig};
@@ -22,6 +23,7 @@ fn age(site: &Site, replica: u8) {
     let config = Config { data: config.data, witness: config.witness, owner, sizes };
     wait_until("the archive", || {
         let store = store::open(&config).unwrap().store;
+        store.history().shorten_hashes();
         [Chore::Checkpoint, Chore::Compaction]
             .into_iter()
             .for_each(|chore| store.upkeep().run(chore).unwrap());

@@ -146,7 +146,7 @@ fn a_batch_answers_each_item_alone_and_one_past_its_limits_is_refused_whole() {
         let update =
             |step: Step| pb::UpdateRequest { channel: keys.channel, step: step.to_proto(), follows: None };
         let run = async |updates, facts| {
-            let batch = pb::BatchRequest { updates, facts, group_results: false };
+            let batch = pb::BatchRequest { updates, facts, ..Default::default() };
             let mut results = GatewayClient::new(channel.clone()).batch(batch).await?.into_inner();
             let mut outcomes = std::collections::BTreeMap::new();
             while let Some(result) = results.message().await? {

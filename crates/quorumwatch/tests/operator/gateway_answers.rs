@@ -61,6 +61,11 @@ fn a_request_that_was_overtaken_replaces_no_commitment() {
 
         // A node that has lost its state may still have the commitment signed anew.
         update(&connect().await, &late, None).await.unwrap();
+
+        // Once the gateway is fenced it says only that, also of a step that it would have refused itself.
+        let _later = client::Writer::connect(&site.cluster.node().unwrap()).await.unwrap();
+        Gateway::wait_for_health(standby.clone(), false).await;
+        assert_eq!(update(&standby, &anew, None).await, Err(Code::Aborted));
     });
 }
 

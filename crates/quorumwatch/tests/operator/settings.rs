@@ -104,11 +104,7 @@ fn with_no_majority_for_any_address_penalties_pay_the_fee_wallet_until_a_third_a
     let writer = site.writer();
     let peer = open(&writer, 100, 0);
     let close = |script| writer.close_cooperatively(peer.id(), peer.state().closing(script), 6).wait();
-    for script in &named {
-        // A slow replica is asked twice, and its one refusal then proves nothing. A node asks again.
-        let answer = (0..20).map(|_| close(script)).find(|answer| *answer != Err(Error::Unknown));
-        assert_eq!(answer, Some(Err(Error::Refused(Refusal::NoMajority))));
-    }
+    assert!(named.iter().all(|script| close(script) == Err(Error::Refused(Refusal::NoMajority))));
     site.restart_with(4, |file| file.sweep_address = second.clone());
     wait_until("the close", || close(&named[1]).is_ok());
 }

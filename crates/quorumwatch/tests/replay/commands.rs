@@ -8,6 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use client::{ChannelId, ClientConfig, NodeId, Operator};
 use procfs::process::{Process, all_processes};
 use rustix::process::{Pid, Signal, kill_process};
 use wire::{CLUSTER_FILE, ClusterFile};
@@ -64,6 +65,16 @@ fn start_an_endless_replay(bench: &Bench) -> (Running, PathBuf) {
     (replay, witnesses(&bench.path("out/cluster")))
 }
 
+fn bring_up(bench: &Bench) -> Running {
+    let up = bench
+        .quorumwatch(&["up", "--dir", "up", "--channels", "1", "--mine-every", "0"])
+        .stdout(Stdio::piped())
+        .spawn();
+    let mut up = Running(up.unwrap());
+    wait_for_line(up.0.stdout.as_mut().unwrap(), "Ctrl-C");
+    up
+}
+
 fn eventually(is_true: impl Fn() -> bool) {
     let deadline = Instant::now() + Duration::from_secs(60);
     while !is_true() {
@@ -92,12 +103,7 @@ fn a_replay_that_is_killed_takes_its_cluster_with_it() {
 #[test]
 fn up_serves_one_replay_after_another_until_ctrl_c() {
     let bench = Bench::new();
-    let up = bench
-        .quorumwatch(&["up", "--dir", "up", "--channels", "1", "--mine-every", "0"])
-        .stdout(Stdio::piped())
-        .spawn();
-    let mut up = Running(up.unwrap());
-    wait_for_line(up.0.stdout.as_mut().unwrap(), "Ctrl-C");
+    let mut up = bring_up(&bench);
     let witnesses = witnesses(&bench.path("up/cluster"));
     bench.write_trace(
         20,
@@ -112,6 +118,35 @@ fn up_serves_one_replay_after_another_until_ctrl_c() {
     }
     assert_eq!(up.end(Signal::INT), Some(0));
     assert!(processes(&bench).is_empty() && !witnesses.exists() && !bench.path("up/cluster").exists());
+}
+
+#[test]
+fn the_nodes_of_a_running_cluster_are_found_or_added() {
+    let bench = Bench::new();
+    let (mut up, home) = (bring_up(&bench), bench.path("up/cluster"));
+    let events = r#"{"t": 0, "op": "restart_client", "node": 1}
+        {"t": 0, "op": "update", "ch": 1, "htlcs": 2}
+        {"t": 0, "op": "update", "ch": 2, "htlcs": 2}
+        {"t": 500, "op": "close", "chs": [1, 2, 3]}"#;
+    let play = |nodes| {
+        bench.write_trace_of_nodes(nodes, 7, events);
+        bench.replay(&["--cluster", "up/cluster/node", "--settle"])
+    };
+    wire::add_node(&home, "paris".parse().unwrap()).unwrap();
+    let report = play(3);
+    assert_eq!([report.nodes.into(), report.updates.saved, report.closes.confirmed], [3, 2, 3]);
+    let operator = Operator::start(&ClientConfig::load(&home.join("operator")).unwrap()).unwrap();
+    let channels_of =
+        |name| operator.of_node(NodeId::named(name)).list(ChannelId(0), 10).wait().map(|all| all.len());
+    eventually(|| ["node", "paris", "replay-001"].map(channels_of) == [Ok(3), Ok(2), Ok(2)]);
+
+    fs::remove_dir_all(home.join("authority")).unwrap();
+    assert_eq!(play(3).updates.saved, 2);
+    bench.write_trace_of_nodes(4, 7, events);
+    let output = bench.replay_command(&["--cluster", "up/cluster/node"]).output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(!output.status.success() && said.contains("has bundles for 3"), "{said}");
+    up.end(Signal::INT);
 }
 
 #[test]

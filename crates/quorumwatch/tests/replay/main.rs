@@ -43,7 +43,11 @@ impl Bench {
     }
 
     fn write_trace(&self, channels: u32, events: &str) {
-        let header = format!(r#"{{"trace": 1, "channels": {channels}, "seed": 7}}"#);
+        self.write_trace_of_nodes(1, channels, events);
+    }
+
+    fn write_trace_of_nodes(&self, nodes: u32, channels: u32, events: &str) {
+        let header = format!(r#"{{"trace": 1, "channels": {channels}, "seed": 7, "nodes": {nodes}}}"#);
         fs::write(self.path("trace.jsonl"), format!("{header}\n{events}")).unwrap();
     }
 

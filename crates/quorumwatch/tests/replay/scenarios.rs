@@ -120,6 +120,7 @@ scenarios! {
     jammed: [], |report| report.updates.refused_closing == 0;
     lost_disks: [NeverRevoked, Punished, ClosesInTime, CoinsAddUp];
     lost_receipts: [], |report| report.closes.unasked == 0 && report.updates.refused_closing == 0;
+    many_nodes: [NeverRevoked, MinorityRefuses, Punished, ClosesInTime, CoinsAddUp], |report| report.nodes == 40;
     mass_cheat: [Punished, CoinsAddUp];
     mass_cheat_five_nodes: [Punished, CoinsAddUp];
     mass_cheat_two_down: [Punished, CoinsAddUp];

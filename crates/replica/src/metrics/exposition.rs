@@ -4,11 +4,16 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use bitcoin::FeeRate;
 use prometheus_client::{encoding::text::encode, metrics::gauge::ConstGauge, registry::Registry};
-use quorum::{Status, Trust};
+use quorum::{NodeReport, Status, Trust};
 
 use super::{Timings, unready};
 
-pub(super) fn render(status: &Status, timings: &Timings, certificate_expires: Option<SystemTime>) -> String {
+pub(super) fn render(
+    status: &Status,
+    nodes: &[NodeReport],
+    timings: &Timings,
+    certificate_expires: Option<SystemTime>,
+) -> String {
     let mut registry = Registry::with_prefix("quorumwatch");
     let build = [("version", env!("CARGO_PKG_VERSION").to_owned()), ("replica", status.replica.to_string())];
     // A gauge, because older scrapers do not know the info type.
@@ -16,6 +21,7 @@ pub(super) fn render(status: &Status, timings: &Timings, certificate_expires: Op
         registry.sub_registry_with_labels(build.into_iter().map(|(name, value)| (name.into(), value.into())));
     labelled.register("build_info", "The running version", ConstGauge::new(1));
     timings.register(&mut registry);
+    super::nodes::register(&mut registry, nodes);
 
     let (chain, disk, recovery) = (&status.chain, &status.disk, &status.recovery);
     let flag = |holds| f64::from(u8::from(holds));
@@ -56,7 +62,15 @@ pub(super) fn render(status: &Status, timings: &Timings, certificate_expires: Op
         ),
         ("updates_saved", "Saved updates of all unpruned channels", status.updates_saved as f64),
         ("values", "The node's values that are not empty", status.values as f64),
-        ("value_bytes", "What the node's values add up to", status.value_bytes as f64),
+        ("value_bytes", "What all nodes' values add up to", status.value_bytes as f64),
+        ("largest_value_bytes", "The same for the node with the most", disk.largest_value_bytes as f64),
+        ("value_quota_bytes", "What this disk lets one node's add up to", status.value_quota_bytes() as f64),
+        ("history_bytes", "What the history of HTLCs takes", disk.history_bytes as f64),
+        (
+            "failed_payments_rationed",
+            "1 if history and values take more than is free",
+            flag(status.rations_failed_payments()),
+        ),
         ("disk_hung", "1 if the log is not being flushed", flag(disk.is_hung)),
         ("disk_full", "1 if the replica takes no new updates for want of room", flag(disk.is_full)),
         ("disk_available_bytes", "Free space where the data folder is", disk.available_bytes as f64),

@@ -1,8 +1,8 @@
 //! The chain watcher: the threads that run a [`claims::Engine`] beside the replica.
 //!
 //! The engine's thread takes the replica's lock, so it keeps its priority and does little. Signing, parsing
-//! and calls to the Bitcoin node happen on other threads, which give way to updates unless a penalty may be
-//! waiting for them.
+//! and calls to the Bitcoin node happen on other threads, which give way to updates unless a penalty, or a
+//! claim near its deadline, may be waiting for them.
 
 mod inbox;
 mod node;
@@ -29,6 +29,8 @@ pub use self::node::RpcNode;
 use crate::{Error, Handle, workers::lower_priority};
 
 const TICK: Duration = Duration::from_millis(20);
+/// A writer counts on the watcher to have an update within twice this.
+const IDLE_TICK: Duration = Duration::from_millis(50);
 /// Updates wait while these are applied.
 const COMMANDS_PER_LOCK: usize = 16;
 
@@ -43,6 +45,7 @@ struct Tools {
     replica: Handle,
     history: HistoryReader,
     node: RpcNode,
+    node_giving_way: RpcNode,
     inbox: Arc<Inbox>,
 }
 
@@ -68,7 +71,13 @@ impl Watcher {
         let (running, stopped) = watch::channel(());
         let node = RpcNode::new(&config.chain, config.cluster.network, urgent.handle().clone(), stopped)?;
         let mut engine = Engine::new(config.index, &replica.signer(), Duration::ZERO);
-        let tools = Arc::new(Tools { replica: replica.clone(), history, node, inbox: inbox.clone() });
+        let tools = Arc::new(Tools {
+            replica: replica.clone(),
+            history,
+            node_giving_way: node.giving_way(),
+            node,
+            inbox: inbox.clone(),
+        });
         let thread = thread::Builder::new().name("watcher".to_owned()).spawn(move || {
             records.into_iter().for_each(|record| engine.changed(record));
             watch(engine, &replica, [&urgent, &routine], &tools);
@@ -90,7 +99,7 @@ impl Drop for Watcher {
 fn watch(mut engine: Engine, replica: &Handle, [urgent, routine]: [&Runtime; 2], tools: &Arc<Tools>) {
     let started = Instant::now();
     loop {
-        let mail = tools.inbox.take(TICK);
+        let mail = tools.inbox.take(if engine.is_idle() { IDLE_TICK } else { TICK });
         if mail.is_stopping {
             return;
         }
@@ -106,7 +115,8 @@ fn watch(mut engine: Engine, replica: &Handle, [urgent, routine]: [&Runtime; 2],
             let tools = tools.clone();
             let pool = if task.is_urgent() { urgent } else { routine };
             pool.spawn_blocking(move || {
-                let report = task.run(&tools.replica.signer(), &tools.history, &tools.node);
+                let node = if task.is_urgent() { &tools.node } else { &tools.node_giving_way };
+                let report = task.run(&tools.replica.signer(), &tools.history, node);
                 tools.inbox.post(|mail| mail.reports.push(report));
             });
         }

@@ -32,7 +32,7 @@ pub struct RpcNode {
     look_ups: Client,
     sends: Client,
     /// How long the node last took to name its tip.
-    delay: Mutex<Duration>,
+    delay: Arc<Mutex<Duration>>,
     network: Network,
     runtime: runtime::Handle,
     /// Closes when the replica stops, which ends every call at once.
@@ -51,7 +51,15 @@ impl RpcNode {
             None => Client::new(&access.url, &access.user, &access.password)?,
         };
         let [needed, look_ups, sends] = [NEEDED, LOOK_UP, SEND].map(|limit| client.with_patience(limit));
-        Ok(Self { needed, look_ups, sends, delay: Mutex::default(), network, runtime, running })
+        Ok(Self { needed, look_ups, sends, delay: Arc::default(), network, runtime, running })
+    }
+
+    /// The same node, for tasks that must leave connections free for a penalty.
+    pub(super) fn giving_way(&self) -> Self {
+        let client = self.needed.giving_way();
+        let [needed, look_ups, sends] = [NEEDED, LOOK_UP, SEND].map(|limit| client.with_patience(limit));
+        let (delay, runtime, running) = (self.delay.clone(), self.runtime.clone(), self.running.clone());
+        Self { needed, look_ups, sends, delay, network: self.network, runtime, running }
     }
 
     /// For a caller that asks once, and so cannot learn how slow the node is. Repeats would only add to its work.

@@ -1,17 +1,17 @@
 //! Callers that take as much of a replica as they can.
 
-use channel::{ChannelId, Closing};
+use channel::{ChannelName, Closing};
 use client::{Error, Refusal};
 use quorum::{Answer, Body, Request};
 
-use crate::cluster::{Channel, Cluster};
+use crate::cluster::{Channel, Cluster, settled};
 
 #[tokio::test]
 async fn a_burst_of_lists_gets_one_page_and_refusals() {
     let cluster = Cluster::running().await;
     let mut operator = cluster.raw("operator").await;
     for id in 1..=64 {
-        operator.queue(id, Body::Request(Request::List { from: ChannelId(0), limit: u32::MAX }));
+        operator.queue(id, Body::Request(Request::List { from: ChannelName::MIN, limit: u32::MAX }));
     }
     let answers = operator.answers::<64>().await;
     let count = |is: fn(&Answer) -> bool| answers.iter().filter(|answer| is(answer)).count();
@@ -30,5 +30,19 @@ async fn a_close_with_a_huge_script_is_refused() {
     assert!(
         matches!(refusal, Err(Error::Refused(Refusal::BadRequest(cause))) if cause.contains("128 bytes"))
     );
+    channel.update(&writer, 1).await;
+}
+
+#[tokio::test]
+async fn clients_that_share_threads_outlive_each_other() {
+    let cluster = Cluster::running().await;
+    let cores = std::thread::available_parallelism().unwrap().get();
+    let start = |_| client::Operator::start(&cluster.client_config("operator")).unwrap();
+    let mut operators = Vec::from_iter((0..(2 * cores).min(200)).map(start));
+    let writer = cluster.writer().await;
+    let mut channel = Channel::open(&writer).await;
+    while let Some(operator) = operators.pop() {
+        settled(|| operator.read(channel.id)).await.unwrap();
+    }
     channel.update(&writer, 1).await;
 }

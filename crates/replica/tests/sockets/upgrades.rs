@@ -50,7 +50,8 @@ fn each_store_opens_whole_with_its_history_and_its_certificates() {
         assert!(matches!(opened.image.meta, Meta { trusted: true, birth: Some(_), .. }));
 
         for (id, updates) in UPDATES.map(|(id, updates)| (ChannelId(id), updates)) {
-            let record = &opened.image.channels[&id];
+            let name = channel::NodeId::FIRST.channel(id);
+            let record = &opened.image.channels[&name];
             assert_eq!(record.saved.as_ref().unwrap().holder_number(), Some(updates));
             assert_eq!(record.preimages().count(), usize::from(id.0 == 1));
             assert_eq!(record.frozen().is_some(), id.0 >= 3);
@@ -58,13 +59,17 @@ fn each_store_opens_whole_with_its_history_and_its_certificates() {
                 signer.verify_certificate(certificate, state).unwrap();
             }
 
-            let mut peer = Peer::new(id.0, id, signer.basepoints(id), true);
+            let mut peer = Peer::new(id.0, id, signer.basepoints(name), true);
             let mut hashes = BTreeSet::new();
             for number in 0..updates {
                 assert_eq!(record.revocation(number), Some(peer.state().revocation().secret));
-                hashes.extend(peer.advance(2, 1000).preimages().map(|preimage| preimage.hash()));
+                hashes.extend(
+                    peer.advance(2, 1000)
+                        .preimages()
+                        .map(|preimage| channel::PastHash::Whole(preimage.hash())),
+                );
             }
-            let rows = opened.store.history().rows_from(id, (0, 0), usize::MAX);
+            let rows = opened.store.history().rows_from(name, (0, 0), usize::MAX);
             let stored = rows.iter().flat_map(|row| &row.htlcs).map(|htlc| htlc.payment_hash);
             assert_eq!(stored.collect::<BTreeSet<_>>(), hashes);
         }

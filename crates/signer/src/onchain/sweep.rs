@@ -4,7 +4,7 @@ use bitcoin::{
     Amount, OutPoint, Sequence, Transaction, Weight, Witness, absolute::LockTime, sighash::SighashCache,
 };
 use channel::{
-    ChannelId, ChannelParams, Invalid, PastHtlc, Point, Preimage, Secret, Side,
+    ChannelName, ChannelParams, Invalid, PastHtlc, Point, Preimage, Secret, Side,
     tx::{self, Scripts},
 };
 
@@ -49,11 +49,12 @@ pub struct Swept {
 
 impl Lock {
     /// An upper bound for the input that opens it.
-    pub fn input_weight(&self) -> Weight {
+    pub fn input_weight(&self, basis: Basis) -> Weight {
         // What follows the signature in the witness: the choice of path, then the script.
         let rest = match self {
             Self::ToRemote => 38,
             Self::ToLocal => 2 + 79,
+            Self::Htlc(_, None) if !matches!(basis, Basis::Revoked { .. }) => 1 + 144,
             Self::Htlc(..) => 34 + 144,
         };
         Weight::from_wu(INPUT_WEIGHT + 1 + SIGNATURE_WEIGHT + rest)
@@ -64,7 +65,7 @@ impl Signer {
     /// Moves outputs of one closed channel to the sweep address. They pay the fee.
     pub fn sign_sweep(
         &self,
-        (channel, params): (ChannelId, &ChannelParams),
+        (channel, params): (ChannelName, &ChannelParams),
         basis: Basis,
         inputs: &[Swept],
         fee: Amount,
@@ -135,7 +136,7 @@ fn htlc_path(
     lock_time: &mut LockTime,
 ) -> Result<Vec<u8>, ClaimError> {
     match (htlc.direction.payer(), preimage) {
-        (Side::Counterparty, Some(preimage)) if preimage.hash() == htlc.payment_hash => {
+        (Side::Counterparty, Some(preimage)) if htlc.payment_hash.stands_for(preimage.hash()) => {
             Ok(preimage.0.to_vec())
         }
         (Side::Holder, None) => {

@@ -1,14 +1,14 @@
 //! What derives from the seed must never change: open channels depend on the keys, and replicas of two
 //! versions must agree on the rest. The expected digests were recorded from the first version.
 
-use channel::{ChannelId, Digest};
+use channel::{ChannelName, Digest};
 use quorumwatch_signer::{Attempt, Motion, Signer};
 
 use crate::fixture::signers;
 
 #[test]
 fn keys_shares_receipts_and_votes_are_those_of_the_first_version() {
-    let (signers, channel, digest) = (signers(1), ChannelId(7), Digest([2; 32]));
+    let (signers, channel, digest) = (signers(1), ChannelName::of_first_node(7), Digest([2; 32]));
     let attempt = Attempt { channel, update: digest, context: Digest([3; 32]) };
     let motion = Motion { state: digest, context: Digest([3; 32]) };
     let derived = [
@@ -28,7 +28,7 @@ fn keys_shares_receipts_and_votes_are_those_of_the_first_version() {
 
 #[test]
 fn each_birth_has_its_own_keys_and_a_replacement_signer_shares_them() {
-    let keys = |signer: &Signer| Digest::of(&signer.basepoints(ChannelId(7)));
+    let keys = |signer: &Signer| Digest::of(&signer.basepoints(ChannelName::of_first_node(7)));
     let [first, second, unbound, replacement, _] = signers(1);
     let replacement = replacement.with_birth_of(&first);
     first.bind_to_birth([1; 16]);

@@ -10,6 +10,7 @@ mod reading;
 mod root;
 mod strays;
 mod tmpfs;
+mod value_files;
 mod writeback;
 
 use std::{

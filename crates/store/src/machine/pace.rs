@@ -69,13 +69,17 @@ impl Pace {
         Ok(())
     }
 
+    pub fn bytes_freed_at_a_time(&self) -> u64 {
+        CHUNKS_FREED_AT_A_TIME * self.chunk() as u64
+    }
+
     /// Gives back a deleted file's space. All at once, the discards would hold up the log for milliseconds.
     pub fn free_in_steps(&self, file: &File) -> io::Result<()> {
         let found = file.metadata()?;
         // With a name left, a reader is still using it.
         let mut left = if found.nlink() == 0 { found.len() } else { 0 };
         while left > 0 {
-            left = left.saturating_sub(CHUNKS_FREED_AT_A_TIME * self.chunk() as u64);
+            left = left.saturating_sub(self.bytes_freed_at_a_time());
             file.set_len(left)?;
             self.flush(|| file.sync_all())?;
         }

@@ -10,7 +10,7 @@ mod state;
 
 use std::sync::Arc;
 
-use channel::ChannelId;
+use channel::ChannelName;
 use parking_lot::Mutex;
 use quorum::Place;
 use rand::Rng;
@@ -123,10 +123,19 @@ impl Machine {
     }
 
     /// Makes a row of the history table unreadable, under a running process too. Says whether it was there.
-    pub fn rot(&self, channel: ChannelId, place: Place) -> bool {
+    pub fn rot(&self, channel: ChannelName, place: Place) -> bool {
         let (key, table) =
             (rows::key(channel, place), &mut self.state.lock().files.tables[TableKind::History as usize]);
         table.entries.contains_key(&key) && table.unreadable.insert(key)
+    }
+
+    /// Flips a bit in a file of values, under a running process too. Says whether there was one.
+    pub fn rot_values(&self) -> bool {
+        let State { rng, files, .. } = &mut *self.state.lock();
+        let chosen = rng.random_range(0..files.values.len().max(1));
+        let Some(bytes) = files.values.values_mut().nth(chosen).map(Arc::make_mut) else { return false };
+        bytes[rng.random_range(0..bytes.len())] ^= 1 << rng.random_range(0..8);
+        true
     }
 
     /// Other threads' writes to the log wait until `meanwhile` has returned.

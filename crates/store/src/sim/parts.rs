@@ -1,14 +1,15 @@
 //! The store's view of a fake machine.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     io::ErrorKind,
     ops::{Bound::Included, Range},
     sync::Arc,
 };
 
-use channel::ChannelId;
+use channel::ChannelName;
 use parking_lot::Mutex;
+use quorum::{Place, Shipment};
 use rand::Rng;
 
 use super::state::{FakeTable, Files, SECTOR, State, failed};
@@ -20,6 +21,7 @@ use crate::{
         Visitor, WitnessMemory,
     },
     rows,
+    sealed::encode,
 };
 
 #[derive(Clone)]
@@ -141,6 +143,25 @@ impl Disk for FakeParts {
         failure.map_or(Ok(()), Err)
     }
 
+    fn value_files(&self) -> Result<Vec<(u64, u64)>> {
+        Ok(self.0.lock().files.values.iter().map(|(file, bytes)| (*file, bytes.len() as u64)).collect())
+    }
+
+    fn write_value_file(&self, file: u64, values: &[&[u8]]) -> Result<()> {
+        self.0.lock().atomically(true, |state| _ = state.files.values.insert(file, values.concat().into()))
+    }
+
+    fn read_value_file(&self, file: u64, wanted: Range<usize>, _: Option<&mut Pacer<'_>>) -> Result<Vec<u8>> {
+        let state = &mut *self.0.lock();
+        state.begin_read()?;
+        let found = state.files.values.get(&file).and_then(|bytes| bytes.get(wanted.clone()));
+        Ok(found.map_or_else(|| vec![0; wanted.len()], <[u8]>::to_vec))
+    }
+
+    fn remove_value_file(&self, file: u64) -> Result<()> {
+        self.0.lock().atomically(false, |state| _ = state.files.values.remove(&file))
+    }
+
     fn is_slow(&self) -> bool {
         self.0.lock().slow
     }
@@ -248,7 +269,28 @@ impl Table for TableHandle {
         Ok(())
     }
 
-    fn prune(&self, channels: &[ChannelId]) {
+    /// A few rows at a time, so that short histories take several shipments.
+    fn pack(&self, channel: ChannelName, wanted: Range<Place>, _: usize) -> Result<Shipment> {
+        let (mut packed, mut end) = (Vec::new(), wanted.end);
+        let [first, last] = [wanted.start, wanted.end].map(|place| rows::key(channel, place));
+        self.scan(&first, &last, Order::Ascending, &mut |key, row| {
+            match rows::parse_key(key).filter(|(_, place)| *place < end && packed.len() < 8) {
+                Some(_) => packed.push((key.to_vec(), Some(row.to_vec()))),
+                None => end = rows::parse_key(key).map_or(end, |(_, place)| place.min(end)),
+            }
+            Ok(true)
+        })?;
+        Ok(Shipment { channel, from: wanted.start, end, pages: encode(&packed) })
+    }
+
+    fn adopt(&self, shipments: &[Shipment]) -> Result<u64> {
+        let unpack =
+            |shipment: &Shipment| borsh::from_slice::<Vec<Edit>>(&shipment.pages).unwrap_or_default();
+        let edits = BTreeMap::from_iter(shipments.iter().flat_map(unpack));
+        self.commit(&mut edits.into_iter().map(Ok)).map(|()| 0)
+    }
+
+    fn prune(&self, channels: &[ChannelName]) {
         let state = &mut *self.state.lock();
         let FakeTable { entries, unreadable } = &mut state.files.tables[self.index];
         for channel in channels {

@@ -9,7 +9,7 @@ use std::{
     },
 };
 
-use channel::{ChannelId, Direction, HistoryRow, PastHtlc, PaymentHash};
+use channel::{Direction, HistoryRow, PastHtlc, PaymentHash};
 use lsm_tree::{AbstractTree, SequenceNumberCounter};
 use quorum::{Change, Channel, Condition, History};
 use quorumwatch_store::{Chore, Store, open};
@@ -18,22 +18,22 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::{
     files::{Folders, copy_folder, files_in},
-    model::{Model, mend},
+    model::{Model, mend, name},
     scrub::{flip, largest_in, len},
     traffic,
 };
 
 const CHANNELS: u64 = 6;
 
-struct Aged {
-    folders: Folders,
-    model: Model,
+pub struct Aged {
+    pub folders: Folders,
+    pub model: Model,
     rng: ChaCha8Rng,
 }
 
 impl Aged {
     /// Each flush of the store begins a checkpoint.
-    fn new(seed: u64) -> (Self, Store) {
+    pub fn new(seed: u64) -> (Self, Store) {
         let (mut folders, mut model) = (Folders::new(), Model::default());
         (folders.config.sizes.segment_bytes, folders.config.sizes.checkpoint_bytes) = (1 << 20, 16);
         let mut store = open(&folders.config).unwrap().store;
@@ -43,7 +43,7 @@ impl Aged {
 
     /// Odd channels get rows of every size and far apart, and even ones an HTLC for each commitment.
     fn next_rows(&mut self, id: u64, count: usize) -> Vec<HistoryRow> {
-        let last = self.model.rows.get(&ChannelId(id)).and_then(|rows| rows.last());
+        let last = self.model.rows.get(&name(id)).and_then(|rows| rows.last());
         let (mut number, mut seq) = last.map_or((0, 0), |row| (row.number, row.seq));
         let (rng, is_odd) = (&mut self.rng, id % 2 == 1);
         let row = |_| {
@@ -52,7 +52,7 @@ impl Aged {
             let htlcs = if is_odd { [1, 2, 4, 5, 7, 9, 130, 966][rng.random_range(0..8)] } else { 1 };
             let htlc = |_| PastHtlc {
                 direction: if rng.random() { Direction::Offered } else { Direction::Received },
-                payment_hash: PaymentHash(rng.random()),
+                payment_hash: PaymentHash(rng.random()).into(),
                 cltv_expiry: if is_odd { rng.random() } else { rng.random_range(900_000..902_016) },
             };
             HistoryRow { number, seq, htlcs: (0..htlcs).map(htlc).collect() }
@@ -63,35 +63,35 @@ impl Aged {
     fn checkpoint(&mut self, store: &mut Store) {
         for id in 0..CHANNELS {
             let history = self.next_rows(id, [300, 3, 40, 1, 1, 2][id as usize]);
-            let record = Arc::new(Channel { past_htlcs: self.rng.random(), ..Channel::empty(ChannelId(id)) });
+            let record = Arc::new(Channel { past_htlcs: self.rng.random(), ..Channel::empty(name(id)) });
             store.append([self.model.apply(Change::Merge { record, history })]).unwrap();
         }
         store.flush().unwrap();
         store.upkeep().run(Chore::Checkpoint).unwrap();
     }
 
-    fn grow(&mut self, store: &mut Store, checkpoints: usize) {
+    pub fn grow(&mut self, store: &mut Store, checkpoints: usize) {
         for _ in 0..checkpoints {
             self.checkpoint(store);
             store.upkeep().run(Chore::Compaction).unwrap();
         }
     }
 
-    fn path(&self, within: &str) -> PathBuf {
+    pub fn path(&self, within: &str) -> PathBuf {
         self.folders.config.data.join(within)
     }
 
-    fn file_of(&self, id: u64) -> PathBuf {
-        self.path(&format!("history/channels/{id:016x}-0"))
+    pub fn file_of(&self, id: u64) -> PathBuf {
+        self.path(&format!("history/channels/{}-0", name(id)))
     }
 
-    fn reopen(&self) -> Store {
+    pub fn reopen(&self) -> Store {
         let opened = open(&self.folders.config).unwrap();
         assert_eq!(opened.condition, Condition::Witnessed);
         opened.store
     }
 
-    fn assert_whole(&self, store: &Store) {
+    pub fn assert_whole(&self, store: &Store) {
         self.model.assert_history(&store.history());
         for (&id, rows) in &self.model.rows {
             let newest_first = store.history().rows_back(id, (u64::MAX, u64::MAX), usize::MAX);
@@ -115,7 +115,7 @@ impl Aged {
     }
 
     /// Leaves the history as releases before 0.3.0 did: merged into small files, with no archive.
-    fn of_an_earlier_release(seed: u64) -> Self {
+    pub fn of_an_earlier_release(seed: u64) -> Self {
         let (mut aged, mut store) = Self::new(seed);
         (0..12).for_each(|_| aged.checkpoint(&mut store));
         drop(store);
@@ -174,11 +174,11 @@ fn the_archive_takes_under_36_bytes_an_htlc_and_a_pruned_channel_s_file_goes_wit
 
 #[test]
 fn an_htlc_that_stays_pending_is_listed_again_so_that_a_penalty_need_not_read_far_back() {
-    let (mut model, id) = (Model::default(), ChannelId(1));
-    model.update(id.0);
+    let (mut model, id) = (Model::default(), name(1));
+    model.update(id.id.0);
     let record = Channel { past_htlcs: (1 << 16) - 2, ..Channel::clone(&model.image.channels[&id]) };
     model.image.channels = [(id, Arc::new(record))].into_iter().collect();
-    (0..3).for_each(|_| _ = model.update(id.0));
+    (0..3).for_each(|_| _ = model.update(id.id.0));
     assert_eq!(Vec::from_iter(model.rows[&id].iter().map(|row| row.htlcs.len())), [2, 1, 2, 1]);
     assert_eq!(model.image.channels[&id].past_htlcs, (1 << 16) + 1);
 }
@@ -192,7 +192,7 @@ fn a_reader_misses_no_row_while_rows_move() {
     std::thread::scope(|scope| {
         scope.spawn(|| {
             while !is_done.load(Relaxed) {
-                let (rows, gap) = history.page_from(ChannelId(2), (0, 0), usize::MAX);
+                let (rows, gap) = history.page_from(name(2), (0, 0), usize::MAX);
                 let is_whole = rows.iter().map(|row| row.number).eq(1..=rows.len() as u64);
                 assert!(is_whole && rows.len() >= 12 * 40 && gap.is_none());
             }
@@ -217,7 +217,7 @@ fn damage_to_a_channel_s_file_leaves_a_gap_of_no_more_than_it_took() {
         aged.grow(&mut store, 8);
         [0, 1].into_iter().for_each(|id| spoil(&aged.file_of(id)));
         if seed % 2 == 0 {
-            let found = [0, 1].map(|id| store.history().page_from(ChannelId(id), (0, 0), usize::MAX).1);
+            let found = [0, 1].map(|id| store.history().page_from(name(id), (0, 0), usize::MAX).1);
             assert!(found.iter().all(Option::is_some));
         }
         assert!((2..most_rows).contains(&aged.recover(store)), "spoiler {seed}");
@@ -305,4 +305,28 @@ fn damage_to_an_earlier_release_s_history_is_a_gap_whenever_it_comes() {
         assert!(aged.recover(store) > 0);
         assert!(!aged.path("history/earlier").exists());
     }
+}
+
+#[test]
+fn once_every_replica_reads_short_hashes_an_htlc_takes_under_25_bytes() {
+    let (mut aged, mut store) = Aged::new(9);
+    aged.grow(&mut store, 9);
+    let (bytes_before, rows_before) = (len(&aged.file_of(0)), aged.model.rows[&name(0)].len());
+    store.history().shorten_hashes();
+    aged.grow(&mut store, 30);
+    drop(store);
+    let short = |rows: &[HistoryRow]| {
+        let row =
+            |row: &HistoryRow| (row.number, row.seq, Vec::from_iter(row.htlcs.iter().map(|h| h.shortened())));
+        Vec::from_iter(rows.iter().map(row))
+    };
+    let history = aged.reopen().history();
+    for (id, rows) in &aged.model.rows {
+        assert!(short(&history.rows_from(*id, (0, 0), usize::MAX)) == short(rows), "channel {id}");
+    }
+    let rows = history.rows_from(name(0), (0, 0), usize::MAX);
+    let shortened = rows.iter().filter(|row| row.htlcs[0].payment_hash.whole().is_none()).count();
+    assert!(shortened > 2 * rows_before && rows[0] == aged.model.rows[&name(0)][0]);
+    // Up to a page of them waits in the young table.
+    assert!(((len(&aged.file_of(0)) - bytes_before) as usize) < 25 * (shortened - 170));
 }

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::{Ballot, Change, Channel, Choice, Condition, History, Intent, Seal};
 use quorumwatch_store::{Chore, Flusher, Store, sim::Machine};
 
@@ -24,7 +24,7 @@ fn do_chores(store: &Store) -> bool {
 /// Flushes facts, and returns how many went in before the log had no room.
 fn use_up_the_log(store: &mut Store, model: &mut Model) -> usize {
     let no_room = |_: &usize| {
-        store.append([model.apply(traffic::fact(&model.image, ChannelId(1)))]).unwrap();
+        store.append([model.apply(traffic::fact(&model.image, ChannelName::of_first_node(1)))]).unwrap();
         store.flush().inspect_err(|error| assert!(error.is_no_room())).is_err()
     };
     (0..10_000).find(no_room).unwrap()
@@ -50,7 +50,7 @@ fn a_store_says_that_it_is_full_while_its_reserve_is_left_and_goes_on_once_there
     for seed in 0..50 {
         let (machine, mut store, mut model) = full_machine(seed);
         while !do_chores(&store) {
-            store.append([model.apply(traffic::fact(&model.image, ChannelId(1)))]).unwrap();
+            store.append([model.apply(traffic::fact(&model.image, ChannelName::of_first_node(1)))]).unwrap();
             store.flush().unwrap();
         }
         let segments = |machine: &Machine| machine.edit_segments(|segments| segments.len());
@@ -76,8 +76,12 @@ fn a_store_starts_with_no_room_at_all_and_answers_only_once_there_is_some() {
     let opened = (0..100).map(|_| machine.open().unwrap()).find(|opened| opened.store.needs_flush()).unwrap();
     assert_eq!(opened.condition, Condition::Witnessed);
     let (upkeep, (sender, answers)) = (opened.store.upkeep().clone(), mpsc::channel());
-    let flusher =
-        Flusher::start(opened.store, move |freed| freed.for_each(|()| sender.send(()).unwrap()), |_| {});
+    let flusher = Flusher::start(
+        opened.store,
+        || {},
+        move |freed| freed.for_each(|()| sender.send(()).unwrap()),
+        |_| {},
+    );
     flusher.submit(Vec::new(), [()]);
     assert!(answers.recv_timeout(Duration::from_millis(300)).is_err() && upkeep.status().0.is_full);
     machine.set_full(false);
@@ -88,7 +92,7 @@ fn a_store_starts_with_no_room_at_all_and_answers_only_once_there_is_some() {
 #[test]
 fn an_idle_flusher_makes_progress_until_its_disk_hangs() {
     let (machine, store, _) = trusted_replica(1);
-    let flusher = Flusher::<()>::start(store, |_| {}, |_| {});
+    let flusher = Flusher::<()>::start(store, || {}, |_| {}, |_| {});
     until(|| flusher.progress() > 2);
     let stuck_at = machine.hang(|| {
         until(|| {
@@ -104,14 +108,18 @@ fn an_idle_flusher_makes_progress_until_its_disk_hangs() {
 #[test]
 fn damage_that_a_full_disk_keeps_from_being_salvaged_hides_no_newer_row_from_a_penalty() {
     let (machine, mut store, mut model) = trusted_replica(1);
-    while !machine.rot(ChannelId(1), (2, 2)) {
+    while !machine.rot(ChannelName::of_first_node(1), (2, 2)) {
         save(&mut store, &mut model);
         do_chores(&store);
     }
     machine.set_full(true);
-    let newest_first = store.history().rows_back(ChannelId(1), (u64::MAX, u64::MAX), usize::MAX);
-    assert!(model.rows[&ChannelId(1)][3..].iter().all(|row| newest_first.contains(row)));
-    assert!(!newest_first.is_empty() && store.history().page_from(ChannelId(1), (0, 0), 99).1.is_some());
+    let newest_first =
+        store.history().rows_back(ChannelName::of_first_node(1), (u64::MAX, u64::MAX), usize::MAX);
+    assert!(model.rows[&ChannelName::of_first_node(1)][3..].iter().all(|row| newest_first.contains(row)));
+    assert!(
+        !newest_first.is_empty()
+            && store.history().page_from(ChannelName::of_first_node(1), (0, 0), 99).1.is_some()
+    );
 }
 
 #[test]
@@ -156,11 +164,11 @@ fn a_store_starts_on_a_full_disk_that_copies_on_write_and_says_at_once_that_it_c
 fn every_channel_can_be_frozen_on_a_full_disk_whatever_its_size_and_after_a_reboot() {
     for seed in 0..10 {
         let (machine, mut store, mut model) = trusted_replica(seed);
-        let ids = (10..30).map(ChannelId);
+        let ids = (10..30).map(ChannelName::of_first_node);
         for id in ids.clone() {
             let accept = model.apply(traffic::accept_with(&model.image, id, 300));
             store.append([accept, model.apply(Change::Settle(id))]).unwrap();
-            if id.0 % 2 == 0 {
+            if id.id.0 % 2 == 0 {
                 store.append([model.apply(traffic::accept_with(&model.image, id, 300))]).unwrap();
             }
             store.flush().unwrap();
@@ -185,4 +193,31 @@ fn every_channel_can_be_frozen_on_a_full_disk_whatever_its_size_and_after_a_rebo
         }
         assert_eq!(machine.open().unwrap().image, model.image);
     }
+}
+
+#[test]
+fn a_disk_too_full_for_a_checkpoint_still_gets_back_the_room_of_a_pruned_channel() {
+    let (machine, mut model) = (Machine::new(1, 0), Model::default());
+    let mut store = machine.open().unwrap().store;
+    let checkpoint = |store: &mut Store, model: &mut Model| {
+        while !store.upkeep().is_due(Chore::Checkpoint) {
+            store.append(model.update(1)).unwrap();
+            store.flush().unwrap();
+            store.upkeep().run(Chore::Segments).unwrap();
+        }
+    };
+    checkpoint(&mut store, &mut model);
+    store.upkeep().run(Chore::Checkpoint).unwrap();
+    checkpoint(&mut store, &mut model);
+    let history_bytes = |store: &Store| {
+        store.upkeep().run(Chore::Compaction).unwrap();
+        store.upkeep().status().0.history_bytes
+    };
+    let before = history_bytes(&store);
+    machine.set_full(true);
+    store.upkeep().run(Chore::Checkpoint).unwrap();
+    store.append([model.prune(1)]).unwrap();
+    store.flush().unwrap();
+    store.tend().unwrap();
+    assert!(store.upkeep().is_due(Chore::Checkpoint) && history_bytes(&store) < before);
 }

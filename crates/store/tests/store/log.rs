@@ -1,6 +1,6 @@
 //! Damaged logs.
 
-use channel::{ChannelId, Preimage};
+use channel::{ChannelName, Preimage};
 use quorum::{Change, Condition, Fact, Image};
 use quorumwatch_store::{Chore, Lag, sim::Machine};
 use rand::{Rng, SeedableRng};
@@ -33,7 +33,9 @@ fn a_bad_last_frame_is_cut_and_a_bad_earlier_one_is_damage() {
         for marker in [EARLIER, LATEST] {
             before_last = model.image.clone();
             let facts = vec![Fact::Preimage(Preimage(marker)); 6];
-            store.append([model.apply(Change::Facts { channel: ChannelId(9), facts })]).unwrap();
+            store
+                .append([model.apply(Change::Facts { channel: ChannelName::of_first_node(9), facts })])
+                .unwrap();
             store.flush().unwrap();
         }
         let whole = machine.snapshot();
@@ -92,6 +94,23 @@ fn neglected_checkpoints_are_done_by_the_writer() {
     }
     assert!(machine.edit_segments(|segments| segments.iter().map(Vec::len).sum::<usize>()) < 200_000);
     assert_eq!(machine.open().unwrap().image, model.image);
+}
+
+#[test]
+fn facts_never_wait_for_a_checkpoint_however_far_behind_it_is() {
+    let (_machine, mut store, mut model) = trusted_replica(3);
+    save(&mut store, &mut model);
+    let (channel, facts) =
+        (model.image.channels.values().next().unwrap().id, vec![Fact::Preimage(Preimage([1; 32])); 16]);
+    let mut was_due = false;
+    for _ in 0..1000 {
+        store.append([model.apply(Change::Facts { channel, facts: facts.clone() })]).unwrap();
+        let is_due = store.upkeep().is_due(Chore::Checkpoint);
+        assert!(is_due || !was_due, "a fact has waited for the checkpoint");
+        was_due = is_due;
+        store.flush().unwrap();
+    }
+    assert_eq!(store.upkeep().lag(), Lag::FarBehind);
 }
 
 #[test]

@@ -1,4 +1,5 @@
 mod ageing;
+mod btrfs;
 mod crashes;
 mod files;
 mod full;
@@ -11,6 +12,7 @@ mod read_errors;
 mod releases;
 mod scrub;
 mod sectors;
+mod shipping;
 mod threads;
 mod traffic;
 mod values;

@@ -2,8 +2,8 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use channel::{ChannelId, HistoryRow, Preimage};
-use quorum::{Change, Channel, Fact, History, Image, Meta, Write};
+use channel::{ChannelName, HistoryRow, NodeId, Preimage};
+use quorum::{Change, Channel, Epoch, Fact, History, Image, Meta, Promises, Write};
 use quorumwatch_store::{Chore, Store};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -12,10 +12,19 @@ use crate::traffic;
 
 const CHANNELS: u64 = 6;
 
+/// Three of the first few channels are of added nodes, one of them the last that there can be.
+pub fn name(id: u64) -> ChannelName {
+    match id {
+        3 | 4 => NodeId(7).channel(channel::ChannelId(id)),
+        5 => ChannelName::MAX,
+        _ => ChannelName::of_first_node(id),
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Model {
     pub image: Image,
-    pub rows: BTreeMap<ChannelId, Vec<HistoryRow>>,
+    pub rows: BTreeMap<ChannelName, Vec<HistoryRow>>,
 }
 
 impl Model {
@@ -33,12 +42,12 @@ impl Model {
 
     /// A saved update.
     pub fn update(&mut self, id: u64) -> Vec<Write> {
-        let accept = self.apply(traffic::accept(&self.image, ChannelId(id)));
-        vec![accept, self.apply(Change::Settle(ChannelId(id)))]
+        let accept = self.apply(traffic::accept(&self.image, name(id)));
+        vec![accept, self.apply(Change::Settle(name(id)))]
     }
 
     pub fn prune(&mut self, id: u64) -> Write {
-        self.apply(Change::Merge { record: Arc::new(Channel::tombstone(ChannelId(id))), history: Vec::new() })
+        self.apply(Change::Merge { record: Arc::new(Channel::tombstone(name(id))), history: Vec::new() })
     }
 
     pub fn random_writes(&mut self, rng: &mut ChaCha8Rng) -> Vec<Write> {
@@ -47,9 +56,18 @@ impl Model {
             0 => vec![self.prune(id)],
             1..15 => {
                 let facts = vec![Fact::Preimage(Preimage(rng.random())); rng.random_range(0..18)];
-                vec![self.apply(Change::Facts { channel: ChannelId(id), facts })]
+                vec![self.apply(Change::Facts { channel: name(id), facts })]
             }
-            15..30 => vec![self.apply(traffic::fact(&self.image, ChannelId(id)))],
+            15..18 => {
+                let epoch = Epoch { counter: rng.random(), random: 1 };
+                vec![
+                    self.apply(Change::Promises(
+                        NodeId(id + 1),
+                        Promises { promised: epoch, announced: epoch },
+                    )),
+                ]
+            }
+            18..30 => vec![self.apply(traffic::fact(&self.image, name(id)))],
             _ => self.update(id),
         }
     }
@@ -92,7 +110,15 @@ pub fn mend(store: &mut Store, model: &Model) -> usize {
         if !gaps.list().is_empty() {
             let record = model.image.channels[&id].clone();
             let change = Change::Merge { record: record.clone(), history: lost.clone() };
-            store.append([Write { change, channel: Some(record), history: lost, value: None }]).unwrap();
+            store
+                .append([Write {
+                    change,
+                    state_bytes: record.state_bytes(),
+                    channel: Some(record),
+                    history: lost,
+                    value: None,
+                }])
+                .unwrap();
         }
     }
     store.flush().unwrap();

@@ -7,7 +7,6 @@ use std::{
     sync::mpsc,
 };
 
-use channel::ChannelId;
 use quorum::{Condition, History, Image};
 use quorumwatch_store::{Config, Flusher, open};
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
@@ -33,15 +32,19 @@ fn child() {
     };
     let opened = open(&config(data.into(), witness.into())).unwrap();
     let (history, (sender, flushed)) = (opened.store.history(), mpsc::channel());
-    let flusher =
-        Flusher::start(opened.store, move |freed| freed.for_each(|()| sender.send(()).unwrap()), |_| {});
+    let flusher = Flusher::start(
+        opened.store,
+        || {},
+        move |freed| freed.for_each(|()| sender.send(()).unwrap()),
+        |_| {},
+    );
     let mut model = Model { image: opened.image, ..Model::default() };
     flusher.submit(vec![model.apply(traffic::meta(1, true))], [()]);
     flushed.recv().unwrap();
     for n in updates_in(&model.image).. {
         flusher.submit(model.update(n % CHANNELS), [()]);
         flushed.recv().unwrap();
-        let rows = history.rows_from(ChannelId(n % CHANNELS), (0, 0), usize::MAX);
+        let rows = history.rows_from(crate::model::name(n % CHANNELS), (0, 0), usize::MAX);
         assert_eq!(rows.len() as u64, n / CHANNELS + 1);
         println!("\nflushed {}", n + 1);
     }

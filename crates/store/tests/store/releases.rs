@@ -2,13 +2,13 @@
 
 use std::{fs, sync::Arc};
 
-use channel::{ChannelId, ChannelState, Digest, Update};
+use channel::{ChannelName, ChannelState, Digest, Update};
 use quorum::{Ballot, Breach, Change, Channel, Choice, Condition, Image, Intent, Seal, Write};
 use quorumwatch_store::{Error, open};
 
 use crate::{files::Folders, traffic};
 
-const ID: ChannelId = ChannelId(1);
+const ID: ChannelName = ChannelName::of_first_node(1);
 
 fn changed_update(image: &Image, change: impl FnOnce(&mut Update)) -> Change {
     let Change::Accept { mut update, stamp } = traffic::accept(image, ID) else { unreachable!() };
@@ -34,7 +34,9 @@ fn an_update_that_todays_rules_would_refuse_is_replayed_all_the_same() {
 fn a_change_that_cannot_be_replayed_stops_the_start_and_sets_nothing_aside() {
     let (folders, mut store, model) = Folders::filled(0);
     let change = changed_update(&model.image, |update| update.previous = Digest([1; 32]));
-    store.append([Write { change, channel: None, history: Vec::new(), value: None }]).unwrap();
+    store
+        .append([Write { change, channel: None, state_bytes: 0, history: Vec::new(), value: None }])
+        .unwrap();
     store.flush().unwrap();
     drop(store);
     let entries = || fs::read_dir(&folders.config.data).unwrap().count();

@@ -7,7 +7,6 @@ use std::{
     time::Duration,
 };
 
-use channel::ChannelId;
 use quorum::{Change, Condition, History};
 use quorumwatch_store::{Chore, Error, Flusher, Sizes, Store, open};
 
@@ -32,7 +31,7 @@ pub fn largest_in(folder: &Path) -> PathBuf {
     files_in(folder).into_iter().max_by_key(|file| len(file)).unwrap()
 }
 
-fn scrub(store: &Store) -> Vec<String> {
+pub fn scrub(store: &Store) -> Vec<String> {
     store.upkeep().scrub(&mut |_| Ok(())).unwrap();
     store.upkeep().status().0.damaged
 }
@@ -77,7 +76,8 @@ fn a_flipped_bit_costs_one_block_of_history_whoever_finds_it() {
         match finder {
             "scrub" => assert_eq!(scrub(&store), ["history"]),
             "reader" => {
-                let pages = (0..10).map(|id| store.history().page_from(ChannelId(id), (0, 0), usize::MAX));
+                let pages =
+                    (0..10).map(|id| store.history().page_from(crate::model::name(id), (0, 0), usize::MAX));
                 assert!(pages.filter(|(_, gap)| gap.is_some()).count() > 0);
             }
             _ => {
@@ -185,7 +185,7 @@ fn a_witness_that_is_deleted_cut_or_replaced_is_written_again_with_no_traffic() 
     let file = folders.config.witness.join("witness");
     let old = fs::read(&file).unwrap();
     work(&mut store, &mut model, 1);
-    let (current, flusher) = (fs::read(&file).unwrap(), Flusher::<()>::start(store, |_| {}, |_| {}));
+    let (current, flusher) = (fs::read(&file).unwrap(), Flusher::<()>::start(store, || {}, |_| {}, |_| {}));
     for spoil in spoilers {
         spoil(&file, &old);
         let mut tries = (0..4000).inspect(|_| std::thread::sleep(Duration::from_millis(10)));

@@ -2,7 +2,6 @@
 
 use std::sync::mpsc;
 
-use channel::ChannelId;
 use quorum::{Change, Condition, History};
 use quorumwatch_store::{Flusher, open, sim::Machine};
 
@@ -15,12 +14,14 @@ fn values_come_back_in_order_with_their_history_readable() {
     let store = open(&folders.config).unwrap().store;
     let history = store.history();
     let (sender, flushed) = mpsc::channel();
-    let flusher = Flusher::start(store, move |freed| freed.for_each(|n| sender.send(n).unwrap()), |_| {});
+    let flusher =
+        Flusher::start(store, || {}, move |freed| freed.for_each(|n| sender.send(n).unwrap()), |_| {});
     let reader = std::thread::spawn(move || {
         for expected in 0..UPDATES {
             assert_eq!(flushed.recv().unwrap(), Some(expected));
             assert_eq!(flushed.recv().unwrap(), None);
-            let rows = history.rows_back(ChannelId(expected % 30), (expected / 30, u64::MAX), usize::MAX);
+            let rows =
+                history.rows_back(crate::model::name(expected % 30), (expected / 30, u64::MAX), usize::MAX);
             assert!(rows.iter().map(|row| row.number).eq((0..=expected / 30).rev()));
         }
     });
@@ -43,13 +44,13 @@ fn only_writes_that_need_a_flush_wait_for_one() {
     let flushes = sender.clone();
     let done = move |freed: std::vec::Drain<_>| freed.for_each(|name| sender.send(name).unwrap());
     let flusher =
-        Flusher::start(machine.open().unwrap().store, done, move |_| flushes.send("flush").unwrap());
+        Flusher::start(machine.open().unwrap().store, || {}, done, move |_| flushes.send("flush").unwrap());
 
     flusher.submit(Vec::new(), ["nothing"]);
     assert_eq!(events.recv(), Ok("nothing"));
-    flusher.submit(vec![model.apply(traffic::accept(&model.image, ChannelId(1)))], ["accept"]);
+    flusher.submit(vec![model.apply(traffic::accept(&model.image, crate::model::name(1)))], ["accept"]);
     assert_eq!([events.recv(), events.recv()], [Ok("accept"), Ok("flush")]);
-    flusher.submit(vec![model.apply(Change::Settle(ChannelId(1)))], ["settle"]);
+    flusher.submit(vec![model.apply(Change::Settle(crate::model::name(1)))], ["settle"]);
     drop(flusher);
     assert!(events.iter().eq(["settle"]));
     assert_eq!(machine.open().unwrap().image, model.image, "stopping flushes the rest");

@@ -1,11 +1,15 @@
 //! The counterparties' dealings with the chain, and the trace's chain events, strictly in order.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    sync::Arc,
+    thread::{self, JoinHandle},
+};
 
 use anyhow::Result;
 use bitcoin::{FeeRate, OutPoint, Transaction, Txid};
 use channel::CommitmentSignatures;
-use counterparty::State;
+use counterparty::{Published, State};
 use crossbeam_channel::Receiver;
 use rayon::prelude::*;
 use trace::{
@@ -53,15 +57,25 @@ struct Race {
     unsent: Vec<Transaction>,
 }
 
+impl Race {
+    fn of(published: &Published) -> Self {
+        let (funding, commitment) = (published.tx.input[0].previous_output, published.tx.compute_txid());
+        Self { funding, commitment, unsent: published.second_stage(END_OF_TIME, false) }
+    }
+}
+
 struct Miner<'a> {
     stage: &'a Stage,
     traffic: &'a Arc<Traffic>,
     races: Vec<Race>,
+    /// Those that are not needed before the next block, and so must not make it late.
+    signing: Vec<JoinHandle<Vec<Race>>>,
     own_nodes: BTreeSet<u8>,
 }
 
 pub fn run(stage: &Stage, traffic: &Arc<Traffic>, tasks: Receiver<Task>) {
-    let mut miner = Miner { stage, traffic, races: Vec::new(), own_nodes: BTreeSet::new() };
+    let mut miner =
+        Miner { stage, traffic, races: Vec::new(), signing: Vec::new(), own_nodes: BTreeSet::new() };
     let mut held_back = None;
     while let Some(task) = held_back.take().or_else(|| tasks.recv().ok()) {
         let mut count = 1;
@@ -93,34 +107,33 @@ pub fn run(stage: &Stage, traffic: &Arc<Traffic>, tasks: Receiver<Task>) {
 
 impl Miner<'_> {
     fn publish(&mut self, batch: Vec<Publication>) -> Result<()> {
-        let sign = |publication: &Publication| {
-            let published = publication.state.publish(&publication.signatures).ok()?;
-            let race =
-                if publication.second_stage { published.second_stage(END_OF_TIME, false) } else { vec![] };
-            Some((published.tx, race))
-        };
+        // The audit checks every signature that the cluster gave, and the chain those that reach it.
+        let sign =
+            |publication: &Publication| publication.state.publish_unchecked(&publication.signatures).ok();
         let signed: Vec<_> = batch.par_iter().map(sign).collect();
-        let commitments: Vec<_> = signed.iter().flatten().map(|(tx, _)| tx.clone()).collect();
+        let commitments: Vec<_> = signed.iter().flatten().map(|published| published.tx.clone()).collect();
         let mut verdicts = self.stage.chain.submit(&commitments)?.into_iter();
+        let mut racers = Vec::new();
         for (publication, signed) in batch.into_iter().zip(signed) {
-            let Publication { op, ch, t, .. } = publication;
+            let Publication { op, ch, t, second_stage, .. } = publication;
             match signed.map(|signed| (signed, verdicts.next())) {
-                Some(((tx, unsent), Some(Ok(())))) => {
-                    let commitment = tx.compute_txid();
-                    self.races.push(Race { funding: tx.input[0].previous_output, commitment, unsent });
-                    self.traffic.published(publication, commitment);
+                Some((published, Some(Ok(())))) => {
+                    self.traffic.published(publication, published.tx.compute_txid());
+                    racers.extend(second_stage.then_some(published));
                 }
                 Some(_) => self.stage.record(self.stage.line(op, ch, t, Outcome::Skipped), None, 0),
                 None => self.stage.record(self.stage.line(op, ch, t, Outcome::Wrong), None, 0),
             }
         }
-        self.races.retain(|race| !race.unsent.is_empty());
+        if !racers.is_empty() {
+            self.signing.push(thread::spawn(move || racers.par_iter().map(Race::of).collect()));
+        }
         Ok(())
     }
 
     fn mine(&mut self, mut blocks: u32) -> Result<()> {
         while blocks > 0 {
-            let step = if self.races.is_empty() { blocks } else { 1 };
+            let step = if self.races.is_empty() && self.signing.is_empty() { blocks } else { 1 };
             let tip = self.stage.chain.mine(step)?;
             self.race(tip.height)?;
             blocks -= step;
@@ -134,6 +147,7 @@ impl Miner<'_> {
     }
 
     fn race(&mut self, height: u32) -> Result<()> {
+        self.races.extend(self.signing.drain(..).flat_map(|thread| thread.join().expect("signing panicked")));
         let is_due = |tx: &Transaction| tx.lock_time.to_consensus_u32() <= height;
         let mut due: Vec<_> = self.races.iter_mut().filter(|race| race.unsent.iter().any(is_due)).collect();
         let spenders = self.stage.chain.spenders(&Vec::from_iter(due.iter().map(|race| race.funding)))?;

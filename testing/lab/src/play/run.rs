@@ -1,6 +1,7 @@
 //! Sets up the player's threads for one run, and writes what is left of the record when it ends.
 
 use std::{
+    num::NonZero,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::SeqCst},
@@ -22,9 +23,9 @@ use super::{
     chain_record::ChainRecord,
     conductor::Conductor,
     miner::{self, Task},
+    nodes::Nodes,
     planner::Planner,
     script::Script,
-    session::Session,
     stage::{Stage, Workers},
     traffic::Traffic,
     venue::Venue,
@@ -51,13 +52,13 @@ pub fn play(
 
     let threads = thread::available_parallelism()?.get().div_ceil(2).min(ANSWER_THREADS);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
-    let sweep_script = venue.node.cluster.sweep_script();
+    let sweep_script = venue.nodes[0].cluster.sweep_script();
     let name = options.trace.file_stem().unwrap_or_default().to_string_lossy().into_owned();
     // The window bounds the first queue, and the trace's cues and mutual closes the second.
     let ((audit, entries), (miner, tasks)) = (unbounded(), unbounded());
     let stage = Arc::new(Stage {
         clock: Default::default(),
-        session: runtime.block_on(Session::connect(venue.node.clone()))?,
+        nodes: runtime.block_on(Nodes::connect(&venue.nodes))?,
         chain: venue.chain.clone(),
         observer: venue.observer.clone(),
         runtime: runtime.handle().clone(),
@@ -66,6 +67,7 @@ pub fn play(
         tally: Default::default(),
         run: Mutex::new(Run {
             name,
+            nodes: NonZero::new(script.header.nodes),
             sweep_script: Some(sweep_script.clone()),
             exclude_after_s: script.header.exclude_after_s,
             may_lack_faults: venue.cluster.is_none(),
@@ -85,7 +87,7 @@ pub fn play(
         let conductor =
             Conductor { options, cluster: venue.cluster.as_deref(), stage: &stage, traffic: &traffic };
         stage.fail_on(conductor.conduct(script, planner, faults, lag));
-        stage.session.give_up();
+        stage.nodes.give_up();
         poll_until(Duration::MAX, || stage.tally.outstanding() == 0);
         traffic.abandon_early();
         traffic.tell_miner(Task::Stop);

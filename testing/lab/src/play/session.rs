@@ -1,21 +1,26 @@
-//! The node's connection to the cluster: it retries until there is an answer, and can be restarted.
+//! One node's connection to the cluster: it retries until there is an answer, and can be restarted.
 
 use std::{
     sync::atomic::{AtomicBool, Ordering::Relaxed},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::Result;
-use client::{ChannelId, ClientConfig, ConnectError, Error, Pending, Refusal, Saved, Step, Writer};
+use client::{ChannelId, ClientConfig, ConnectError, Error, NodeId, Pending, Refusal, Saved, Step, Writer};
 use tokio::{
     sync::{Mutex, Notify, Semaphore, watch},
+    task::spawn_blocking,
     time::sleep,
 };
 
 /// With no majority, one waiting request is tried this often, and the rest follow its success.
 const PROBE_EVERY: Duration = Duration::from_millis(2);
+/// With more nodes than this, each tries less often, or the player would be busy with nothing else.
+const NODES_AT_FULL_PACE: u32 = 10;
 /// The longest pause of a request that fails while others succeed.
 const MAX_BACKOFF: Duration = Duration::from_millis(250);
+/// For replicas that have only just started, or are busy with the other nodes' handshakes.
+const CONNECT_PATIENCE: Duration = Duration::from_secs(15);
 /// As many as the client library admits. The rest wait their turn here, in order: retried blindly, a backlog
 /// would keep the client's thread busy refusing it.
 const UPDATES_IN_FLIGHT: usize = 8192;
@@ -28,6 +33,8 @@ enum Link {
 
 pub struct Session {
     config: ClientConfig,
+    node: NodeId,
+    probe_every: Duration,
     link: watch::Sender<Link>,
     update_slots: Semaphore,
     restarting: Mutex<()>,
@@ -37,11 +44,35 @@ pub struct Session {
 }
 
 impl Session {
-    pub async fn connect(config: ClientConfig) -> Result<Self> {
-        let link = watch::Sender::new(Link::Connected(Writer::connect(&config).await?));
+    pub async fn connect(config: ClientConfig, nodes: u32) -> Result<Self> {
+        let deadline = Instant::now() + CONNECT_PATIENCE;
+        let writer = loop {
+            match Writer::connect(&config).await {
+                Err(ConnectError::Cluster { cause, .. }) if may_pass(&cause) && Instant::now() < deadline => {
+                    sleep(MAX_BACKOFF).await
+                }
+                connected => break connected?,
+            }
+        };
+        let (node, link) = (writer.node(), watch::Sender::new(Link::Connected(writer)));
         let (restarting, probing, anyone_waits, recovered) = Default::default();
+        let probe_every = PROBE_EVERY * nodes.div_ceil(NODES_AT_FULL_PACE);
         let update_slots = Semaphore::new(UPDATES_IN_FLIGHT);
-        Ok(Self { config, link, update_slots, restarting, probing, anyone_waits, recovered })
+        Ok(Self {
+            config,
+            node,
+            probe_every,
+            link,
+            update_slots,
+            restarting,
+            probing,
+            anyone_waits,
+            recovered,
+        })
+    }
+
+    pub fn node(&self) -> NodeId {
+        self.node
     }
 
     pub async fn update(&self, channel: ChannelId, step: &Step) -> Result<Saved, Error> {
@@ -95,23 +126,26 @@ impl Session {
         let turn = async {
             let _probe = self.probing.lock().await;
             if !self.is_over() {
-                sleep(PROBE_EVERY).await;
+                sleep(self.probe_every).await;
             }
         };
         tokio::select! { () = recovered => true, () = turn => false }
     }
 
-    /// Drops the connections and all that is in flight, and takes over as a new writer.
-    pub async fn restart(&self) -> Result<()> {
+    /// Drops the connections and all that is in flight, and takes over as a new writer when it gets one of the `turns`.
+    pub async fn restart(&self, turns: &Semaphore) -> Result<()> {
         let _alone = self.restarting.lock().await;
         self.replace(Link::Connecting);
+        let _turn = turns.acquire().await?;
         while !self.is_over() {
-            match Writer::connect(&self.config).await {
+            // Reading the bundle and making keys must not hold up the other nodes' events and answers.
+            let config = self.config.clone();
+            match spawn_blocking(move || Writer::connect_blocking(&config)).await? {
                 Ok(writer) => {
                     self.replace(Link::Connected(writer));
                     break;
                 }
-                Err(ConnectError::Cluster { .. }) => sleep(PROBE_EVERY).await,
+                Err(ConnectError::Cluster { .. }) => sleep(self.probe_every).await,
                 Err(error) => return Err(error.into()),
             }
         }
@@ -140,6 +174,11 @@ impl Session {
             }
         });
     }
+}
+
+/// A replica admits an added node only once it has heard from all four peers.
+fn may_pass(cause: &Error) -> bool {
+    cause.is_transient() || *cause == Error::Refused(Refusal::UpgradeUnfinished)
 }
 
 fn longer(backoff: Duration) -> Duration {

@@ -20,7 +20,7 @@ use super::{
     News,
     audit::{Entry, Evidence},
     clock::Clock,
-    session::Session,
+    nodes::Nodes,
     window::Window,
 };
 
@@ -29,7 +29,7 @@ const MAX_VIOLATIONS: usize = 20;
 
 pub struct Stage {
     pub clock: Clock,
-    pub session: Session,
+    pub nodes: Nodes,
     pub chain: Control,
     /// Reaches the replicas whatever happens to the client.
     pub observer: Operator,
@@ -88,7 +88,7 @@ impl Stage {
     /// Ends the run early, because the player itself cannot go on.
     pub fn fail(&self, error: anyhow::Error) {
         self.failure.lock().get_or_insert(error);
-        self.session.give_up();
+        self.nodes.give_up();
     }
 
     pub fn fail_on(&self, result: Result<()>) {

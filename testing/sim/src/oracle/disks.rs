@@ -3,10 +3,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use channel::{ChannelId, ChannelState, HistoryRow};
+use channel::{ChannelName, ChannelState, HistoryRow};
 use quorum::{
-    Change, Channel, History, Image, MAJORITY, Meta, Place, REPLICAS, Registers, ReplicaSet, Vector, Write,
-    replicas,
+    Change, Channel, History, Image, Incarnation, MAJORITY, Meta, Place, PromisesByNode, REPLICAS, Registers,
+    ReplicaSet, ValueSummary, Vector, Write, replicas,
 };
 
 use super::{Oracle, holds_fact, holds_state, results::Known, values::first_lacking};
@@ -15,12 +15,15 @@ use crate::settle::Pending;
 #[derive(Clone, Default)]
 pub struct Disk {
     pub(super) meta: Meta,
-    pub(super) channels: BTreeMap<ChannelId, Arc<Channel>>,
-    pub(super) values: Registers,
+    pub(super) promises: PromisesByNode,
+    pub(super) channels: BTreeMap<ChannelName, Arc<Channel>>,
+    pub(super) values: Registers<ValueSummary>,
     /// False for a new disk, and from a fault that may have lost data until the replica is trusted again.
     pub(super) sound: bool,
     /// If it has lost data, it may not know.
     pub(super) looks_whole: bool,
+    /// The last incarnation that had voted in its place when it was unplugged.
+    pub(super) voted_when_taken_out: Incarnation,
     /// Its process has the operator's `replace`.
     pub(super) is_replaced: bool,
     /// From a fault until the store has found no gap in its history, or filled them all.
@@ -33,7 +36,7 @@ pub struct Disk {
 
 #[derive(Clone, Default)]
 pub(super) struct Owed {
-    channels: BTreeMap<ChannelId, Known>,
+    channels: BTreeMap<ChannelName, Known>,
     values: Registers,
 }
 
@@ -50,7 +53,7 @@ impl Oracle {
         (disk.meta, disk.channels, disk.owed) =
             (image.meta, image.channels.values().map(|record| (record.id, record.clone())).collect(), owed);
         (disk.values, disk.owed_without) = (image.values.clone(), [(); REPLICAS].map(|()| disk.owed.clone()));
-        disk.is_replaced = false;
+        (disk.promises, disk.is_replaced) = (image.promises.clone(), false);
         self.note_lineage(index);
         self.looks.retain(|(looker, _), _| *looker != index);
         self.check_flushed_history(index, history);
@@ -77,6 +80,7 @@ impl Oracle {
         if let Some(seal) = &record.seal {
             truth.sealed = true;
             truth.was_sealed_undated |= !seal.intent.is_dated();
+            truth.was_sealed_cooperatively |= seal.intent.cooperative;
             require!(
                 self.record,
                 truth.reasons_to_close > 0,
@@ -95,7 +99,7 @@ impl Oracle {
         }
     }
 
-    fn pruned(&mut self, id: ChannelId) {
+    fn pruned(&mut self, id: ChannelName) {
         let Some(truth) = self.channels.get_mut(&id).filter(|truth| !truth.pruned) else { return };
         truth.pruned = true;
         let is_over = truth.is_void || truth.finished;
@@ -111,8 +115,11 @@ impl Oracle {
                 rejoined |= meta.trusted && !disk.meta.trusted;
                 disk.meta = meta;
             }
+            if let Change::Promises(node, promises) = write.change {
+                disk.promises.insert(node, promises);
+            }
             disk.channels.extend(write.channel.clone().map(|record| (record.id, record)));
-            write.value.iter().for_each(|value| _ = disk.values.merge(value.clone()));
+            write.value.iter().for_each(|value| _ = disk.values.merge(value.summary()));
         }
         let is_ours = disk.meta.birth == self.birth;
         self.note_lineage(index);
@@ -206,7 +213,7 @@ impl Oracle {
         );
     }
 
-    pub fn rows_on_every_disk(&self) -> Vec<(ChannelId, Place)> {
+    pub fn rows_on_every_disk(&self) -> Vec<(ChannelName, Place)> {
         let held =
             |disk: &Disk, id| disk.channels.get(id).filter(|_| disk.sound).map_or(0, |r| r.saved_count());
         let rows = self.channels.iter().flat_map(|(id, truth)| {
@@ -245,7 +252,7 @@ impl Oracle {
             .any(|rival| rival.seq == state.seq && rival.digest != state.digest && self.is_valid(rival))
     }
 
-    pub(super) fn check_held(&self, id: ChannelId) {
+    pub(super) fn check_held(&self, id: ChannelName) {
         let Some(truth) = self.channels.get(&id) else { return };
         let held = |holds: &dyn Fn(&Channel) -> bool| {
             self.on_a_majority(|disk| disk.channels.get(&id).is_some_and(|record| holds(record)))
@@ -287,14 +294,9 @@ impl Oracle {
         );
     }
 
-    pub(super) fn check_epoch_held(&self) {
-        let is_held = self.on_a_majority(|disk| disk.meta.promised.min(disk.meta.announced) >= self.epoch);
-        require!(self.record, is_held, "three disks hold the epoch", "{:?}", self.epoch);
-    }
-
     fn check_all_held(&self) {
         self.channels.keys().for_each(|id| self.check_held(*id));
-        self.check_epoch_held();
+        self.check_epochs_held();
         self.check_values_held();
     }
 

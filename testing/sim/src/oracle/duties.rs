@@ -1,6 +1,6 @@
 //! What the truth about a channel calls for on the chain.
 
-use channel::{ChannelId, Direction, Htlc, PaymentHash, Preimage};
+use channel::{ChannelName, ChannelState, Direction, Htlc, PaymentHash, Preimage};
 use counterparty::State;
 use quorum::{Channel, Fact, Time};
 
@@ -24,15 +24,15 @@ impl Oracle {
     }
 
     /// The channel may now be pruned.
-    pub fn finished(&mut self, id: ChannelId) {
+    pub fn finished(&mut self, id: ChannelName) {
         self.truth(id).finished = true;
     }
 
-    pub fn is_pruned(&self, id: ChannelId) -> bool {
+    pub fn is_pruned(&self, id: ChannelName) -> bool {
         self.channels.get(&id).is_some_and(|truth| truth.pruned)
     }
 
-    pub fn frozen_planned(&self, id: ChannelId) -> Option<&State> {
+    pub fn frozen_planned(&self, id: ChannelName) -> Option<&State> {
         Some(&self.step(self.frozen(id)?)?.state)
     }
 
@@ -41,7 +41,7 @@ impl Oracle {
         self.last_majority[usize::from(index)]
     }
 
-    pub fn holds_revocation(&self, id: ChannelId, number: u64) -> bool {
+    pub fn holds_revocation(&self, id: ChannelName, number: u64) -> bool {
         let truth = &self.channels[&id];
         truth.saved.iter().chain(&truth.frozen).any(|state| number < state.revocations.count())
             || truth
@@ -51,11 +51,11 @@ impl Oracle {
     }
 
     /// Whether a later commitment of theirs is saved, so that they may have revoked this one.
-    pub fn is_superseded(&self, id: ChannelId, number: u64) -> bool {
+    pub fn is_superseded(&self, id: ChannelName, number: u64) -> bool {
         self.channels[&id].saved.iter().any(|state| state.counterparty_number() > Some(number))
     }
 
-    pub fn holds_preimage(&self, id: ChannelId, hash: PaymentHash) -> bool {
+    pub fn holds_preimage(&self, id: ChannelName, hash: PaymentHash) -> bool {
         self.channels[&id]
             .facts
             .iter()
@@ -63,23 +63,31 @@ impl Oracle {
     }
 
     /// The height from which the channel *must* close. It counts only what is certain to be known.
-    pub fn close_due(&self, id: ChannelId) -> Option<u32> {
+    pub fn close_due(&self, id: ChannelName) -> Option<u32> {
         let truth = self.channels.get(&id)?;
         let state = truth.frozen.as_ref().or(truth.saved.last())?;
         let theirs = state.counterparty.iter().map(|theirs| &theirs.commitment);
         let unrevoked = theirs.filter(|theirs| !self.shown_revocations.contains(&(id, theirs.number)));
         let htlcs = unrevoked.chain([&state.holder.as_ref()?.commitment]).flat_map(|any| any.htlcs.iter());
         let has_preimage = |hash| self.holds_preimage(id, hash);
-        // A node that has forgotten a step signs its payments again with other expiries. Such an HTLC may have come
-        // after its preimage, and then sets no deadline.
-        let is_signed_again = |htlc: &Htlc| {
-            let mut earlier = truth.saved.iter().flat_map(|state| state.live_htlcs());
+        let in_time = htlcs.filter(|htlc| !truth.late_htlcs.contains(htlc));
+        in_time.filter_map(|htlc| due(htlc, has_preimage)).min()
+    }
+
+    /// A node that has forgotten a step signs its payments again with other expiries. Such an HTLC sets no deadline
+    /// if its preimage had been shown by the time it was saved or frozen, since any payer could have sent it.
+    pub(super) fn note_late_htlcs(&mut self, state: &ChannelState) {
+        let truth = self.channels.entry(state.id).or_default();
+        let earlier = || truth.saved.iter().take(state.seq as usize).flat_map(|state| state.live_htlcs());
+        let is_late = |htlc: &&Htlc| {
             htlc.direction == Direction::Received
-                && earlier
-                    .find(|first| first.payment_hash == htlc.payment_hash)
-                    .is_some_and(|first| first != htlc)
+                && self.shown_preimages.contains(&htlc.payment_hash)
+                && earlier().any(|first| first.payment_hash == htlc.payment_hash)
+                && earlier().all(|first| first != *htlc)
         };
-        htlcs.filter(|htlc| !is_signed_again(htlc)).filter_map(|htlc| due(htlc, has_preimage)).min()
+        let late = Vec::from_iter(state.live_htlcs().filter(is_late).copied());
+        self.record.path(!late.is_empty(), "an HTLC comes after its preimage");
+        truth.late_htlcs.extend(late);
     }
 
     /// Whether the record keeps an HTLC's deadline only for want of a saved update's receipt.
@@ -90,8 +98,8 @@ impl Oracle {
     }
 
     /// Whether this replica *may* close the channel unasked: some state that its last trusted look could
-    /// have shown has an HTLC that is due.
-    pub fn was_due(&self, index: u8, id: ChannelId, height: u32) -> bool {
+    /// have shown has an HTLC that is due, or a cooperative close may be overdue.
+    pub fn was_due(&self, index: u8, id: ChannelName, height: u32) -> bool {
         let (Some(truth), Some(&from)) = (self.channels.get(&id), self.looked_from.get(&(index, id))) else {
             return false;
         };
@@ -106,6 +114,7 @@ impl Oracle {
         let saved = truth.saved.iter().skip(from as usize).flat_map(|state| state.live_htlcs());
         let mut htlcs = saved.chain(commitments.flat_map(|commitment| commitment.htlcs.iter()));
         let has_preimage = |hash| self.shown_preimages.contains(&hash);
-        truth.sealed || htlcs.any(|htlc| due(htlc, has_preimage).is_some_and(|due| due <= height))
+        truth.was_sealed_cooperatively
+            || htlcs.any(|htlc| due(htlc, has_preimage).is_some_and(|due| due <= height))
     }
 }

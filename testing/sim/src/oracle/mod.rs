@@ -6,19 +6,20 @@
 mod disks;
 mod duties;
 mod losses;
+mod nodes;
 mod results;
 mod values;
 mod wire;
 
 use std::{collections::BTreeMap, rc::Rc, sync::Arc};
 
-use channel::{ChannelId, ChannelState, Digest, HistoryRow, PaymentHash, Step, Update};
+use channel::{ChannelName, ChannelState, Digest, HistoryRow, Htlc, PaymentHash, Step, Update};
 use counterparty::State;
-use quorum::{Address, Birth, Channel, Epoch, Fact, REPLICAS, ReplicaSet, Stamp, Time, Vector};
+use quorum::{Address, Birth, Channel, Fact, REPLICAS, ReplicaSet, Stamp, Time, Vector};
 use rustc_hash::{FxHashMap, FxHashSet};
 use signer::Signer;
 
-pub use self::{disks::Disk, results::Asked};
+pub use self::{disks::Disk, nodes::channel_named_by, results::Asked};
 use self::{
     results::{Look, Node},
     values::ValueTruth,
@@ -29,14 +30,13 @@ use crate::record::Record;
 pub struct Oracle {
     record: Rc<Record>,
     signer: Arc<Signer>,
-    channels: BTreeMap<ChannelId, Truth>,
+    channels: BTreeMap<ChannelName, Truth>,
     values: ValueTruth,
     steps: FxHashMap<Digest, KnownStep>,
     /// The step of each update that has been sent.
     step_of: FxHashMap<Digest, Digest>,
     false_facts: FxHashSet<Fact>,
-    /// The highest that a writer has used.
-    epoch: Epoch,
+    by_node: nodes::Nodes,
     birth: Option<Birth>,
     /// The newest rejoin that any store of each replica has flushed.
     rejoined: Vector,
@@ -44,7 +44,7 @@ pub struct Oracle {
     voted: Vector,
     disks: [Disk; REPLICAS],
     /// The rows of history, by `seq`, that only disks which had lost data can have held at some time.
-    rows_maybe_lost: FxHashSet<(ChannelId, u64)>,
+    rows_maybe_lost: FxHashSet<(ChannelName, u64)>,
     updates: FxHashMap<Digest, Answers>,
     /// The update that each request carried, by asker and request id.
     attempts: FxHashMap<(Address, u64), (Digest, Stamp)>,
@@ -55,13 +55,13 @@ pub struct Oracle {
     looks: FxHashMap<(u8, u64), Look>,
     /// The newest `seq` saved when a replica's last trusted look at a channel began, or the one before if the look
     /// showed it only as a tail.
-    looked_from: FxHashMap<(u8, ChannelId), u64>,
+    looked_from: FxHashMap<(u8, ChannelName), u64>,
     /// When each replica's look was first sent, and who has answered it.
     looks_sent: FxHashMap<(Address, u64), (Time, ReplicaSet)>,
     last_majority: [Option<(Time, Time)>; REPLICAS],
     shown_preimages: FxHashSet<PaymentHash>,
     /// Their commitments whose revocations have been sent as facts.
-    shown_revocations: FxHashSet<(ChannelId, u64)>,
+    shown_revocations: FxHashSet<(ChannelName, u64)>,
 }
 
 /// What is true of one channel.
@@ -84,6 +84,9 @@ struct Truth {
     reasons_to_close: u32,
     sealed: bool,
     was_sealed_undated: bool,
+    was_sealed_cooperatively: bool,
+    /// Received HTLCs that came after their preimage.
+    late_htlcs: Vec<Htlc>,
     /// A client has been told that its forced close is under way.
     is_forced: bool,
     /// Closed, with everything of ours swept and buried.
@@ -111,7 +114,7 @@ impl Oracle {
             steps: FxHashMap::default(),
             step_of: FxHashMap::default(),
             false_facts: FxHashSet::default(),
-            epoch: Epoch::default(),
+            by_node: nodes::Nodes::default(),
             birth: None,
             rejoined: Vector::default(),
             voted: Vector::default(),
@@ -140,44 +143,40 @@ impl Oracle {
         &self.steps[&Digest::of(step)].state
     }
 
-    pub fn epoch(&self) -> Epoch {
-        self.epoch
-    }
-
     pub fn mark_false(&mut self, fact: Fact) {
         self.false_facts.insert(fact);
     }
 
-    pub fn close_ordered(&mut self, id: ChannelId) {
+    pub fn close_ordered(&mut self, id: ChannelName) {
         self.truth(id).reasons_to_close += 1;
     }
 
-    pub fn was_sealed_undated(&self, id: ChannelId) -> bool {
+    pub fn was_sealed_undated(&self, id: ChannelName) -> bool {
         self.channels.get(&id).is_some_and(|truth| truth.was_sealed_undated)
     }
 
-    pub fn frozen(&self, id: ChannelId) -> Option<&Arc<ChannelState>> {
+    pub fn frozen(&self, id: ChannelName) -> Option<&Arc<ChannelState>> {
         self.channels.get(&id)?.frozen.as_ref()
     }
 
     /// The counterparty's side of the newest saved update.
-    pub fn newest_planned(&self, id: ChannelId) -> Option<&State> {
+    pub fn newest_planned(&self, id: ChannelName) -> Option<&State> {
         Some(&self.step(self.channels.get(&id)?.saved.last()?)?.state)
     }
 
     /// The same for the highest number saved. A twin may have signed the number before it again since.
-    pub fn furthest_planned(&self, id: ChannelId) -> Option<&State> {
+    pub fn furthest_planned(&self, id: ChannelName) -> Option<&State> {
         let saved = self.channels.get(&id)?.saved.iter();
         saved.filter_map(|state| Some(&self.step(state)?.state)).max_by_key(|state| state.number())
     }
 
     /// The same for the newest update that left both sides at one number.
-    pub fn newest_whole(&self, id: ChannelId) -> Option<&State> {
+    pub fn newest_whole(&self, id: ChannelName) -> Option<&State> {
         let mut saved = self.channels.get(&id)?.saved.iter();
         Some(&self.step(saved.rfind(|state| state.holder_number() == state.counterparty_number())?)?.state)
     }
 
-    fn truth(&mut self, id: ChannelId) -> &mut Truth {
+    fn truth(&mut self, id: ChannelName) -> &mut Truth {
         self.channels.entry(id).or_default()
     }
 
@@ -228,6 +227,7 @@ impl Oracle {
         );
         self.record.path(self.has_rival_tail(&state), "an update is saved beside a rival tail");
         self.took(&state);
+        self.note_late_htlcs(&state);
         self.check_frozen(id);
         self.check_held(id);
     }
@@ -247,8 +247,12 @@ impl Oracle {
         }
         require!(self.record, !truth.is_void, "one frozen state", "{id}: none and {seq}");
         note!(self.record, "FROZEN {id} seq {seq}");
-        self.record.path(seq as usize == truth.saved.len(), "frozen at an update that is not saved");
+        let is_unsaved = seq as usize == truth.saved.len();
+        self.record.path(is_unsaved, "frozen at an update that is not saved");
         truth.frozen = Some(state.clone());
+        if is_unsaved {
+            self.note_late_htlcs(state);
+        }
         require!(self.record, self.is_valid(state), "no freeze at an invalid update", "update {seq} of {id}");
         self.took(state);
         self.check_frozen(id);
@@ -256,7 +260,7 @@ impl Oracle {
     }
 
     /// Three votes for no state exist.
-    fn voided(&mut self, id: ChannelId) {
+    fn voided(&mut self, id: ChannelName) {
         let truth = self.channels.entry(id).or_default();
         note!(self.record, "VOID {id}");
         truth.is_void = true;
@@ -275,7 +279,7 @@ impl Oracle {
         require!(self.record, step.wanted > 0, "refused changes nothing", "update {seq} of {id} was refused");
     }
 
-    fn check_frozen(&self, id: ChannelId) {
+    fn check_frozen(&self, id: ChannelName) {
         let truth = &self.channels[&id];
         let Some(frozen) = &truth.frozen else { return };
         let number = frozen.holder_number().unwrap_or(0);

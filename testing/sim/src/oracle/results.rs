@@ -2,8 +2,8 @@
 
 use std::{fmt, sync::Arc};
 
-use channel::{ChannelId, ChannelState, Closing, Digest, Signature, Step};
-use quorum::{Channel, Epoch, Error, Fact, Operation, Refusal, Registers, Reply, Saved};
+use channel::{ChannelName, ChannelState, Closing, Digest, NodeId, Signature, Step};
+use quorum::{Address, Channel, Epoch, Error, Fact, Operation, Refusal, Registers, Reply, Saved};
 
 use super::{Oracle, holds_fact, holds_state, is_of_use};
 use crate::traffic::describe_record;
@@ -11,7 +11,7 @@ use crate::traffic::describe_record;
 pub struct Asked {
     pub operation: Operation,
     client: u64,
-    /// A later node had already taken over.
+    /// A later writer had already taken over, or its node had been removed.
     superseded: bool,
     before: Known,
     values_before: Registers,
@@ -37,7 +37,7 @@ pub(super) struct Node {
 }
 
 pub(super) struct Look {
-    channel: ChannelId,
+    channel: ChannelName,
     /// `None` for a look that doubted replicas may answer.
     before: Option<Known>,
 }
@@ -57,10 +57,13 @@ impl fmt::Display for Asked {
 }
 
 impl Oracle {
-    pub fn node_started(&mut self, number: u64) {
-        let elders =
-            self.nodes.iter().filter(|(_, node)| node.connected).map(|(number, _)| *number).collect();
-        self.nodes.insert(number, Node { elders, epoch_before: self.epoch, ..Node::default() });
+    pub fn writer_started(&mut self, number: u64, node: NodeId) {
+        self.certify(number, node);
+        let is_elder = |(other, writer): &(&u64, &Node)| {
+            writer.connected && self.node_of(Address::Client(**other)) == Some(node)
+        };
+        let elders = self.nodes.iter().filter(is_elder).map(|(other, _)| *other).collect();
+        self.nodes.insert(number, Node { elders, epoch_before: self.epoch(node), ..Node::default() });
     }
 
     pub fn asked(&mut self, client: u64, operation: Operation) -> Asked {
@@ -86,7 +89,8 @@ impl Oracle {
                 }
             }
         }
-        let superseded = self.nodes.get(&client).is_some_and(|node| node.superseded);
+        let superseded = self.nodes.get(&client).is_some_and(|node| node.superseded)
+            || self.node_of(Address::Client(client)).is_some_and(|node| self.is_removed(node));
         self.record.path(superseded, "a superseded node asks");
         Asked { operation, client, superseded, before, values_before }
     }
@@ -154,7 +158,7 @@ impl Oracle {
         }
     }
 
-    pub fn look_begins(&mut self, index: u8, token: u64, channel: ChannelId, trusted_only: bool) {
+    pub fn look_begins(&mut self, index: u8, token: u64, channel: ChannelName, trusted_only: bool) {
         self.looks
             .insert((index, token), Look { channel, before: trusted_only.then(|| self.known(channel)) });
     }
@@ -169,7 +173,7 @@ impl Oracle {
         }
     }
 
-    pub(super) fn known(&self, id: ChannelId) -> Known {
+    pub(super) fn known(&self, id: ChannelName) -> Known {
         self.channels.get(&id).map_or_else(Known::default, |truth| Known {
             state: truth.saved.last().cloned(),
             facts: truth.facts.clone(),
@@ -185,7 +189,7 @@ impl Oracle {
         }
     }
 
-    fn check_saved(&mut self, id: ChannelId, step: &Step, saved: &Saved) {
+    fn check_saved(&mut self, id: ChannelName, step: &Step, saved: &Saved) {
         let state = self.channels.get(&id).and_then(|truth| truth.saved.get(saved.seq as usize));
         let by_shares = state.filter(|state| self.step_of.get(&state.digest) == Some(&Digest::of(step)));
         // Three votes have flushed a frozen state, just as three shares have a saved one.
@@ -205,14 +209,14 @@ impl Oracle {
     }
 
     /// The true facts among these that were of use when they were sent, and still are.
-    fn needed(&self, id: ChannelId, facts: &[Fact], before: &Known) -> Vec<Fact> {
+    fn needed(&self, id: ChannelName, facts: &[Fact], before: &Known) -> Vec<Fact> {
         let (Some(first), Some(truth)) = (&before.state, self.channels.get(&id)) else { return Vec::new() };
         let since = &truth.saved[first.seq as usize..];
         let is_needed = |fact: &&Fact| since.iter().all(|state| is_of_use(fact, state));
         facts.iter().filter(|fact| !self.false_facts.contains(fact)).filter(is_needed).copied().collect()
     }
 
-    fn facts_saved(&mut self, id: ChannelId, facts: &[Fact], before: &Known) {
+    fn facts_saved(&mut self, id: ChannelName, facts: &[Fact], before: &Known) {
         // A channel is pruned only once no fact can be of use.
         let needed = if self.is_pruned(id) { Vec::new() } else { self.needed(id, facts, before) };
         self.truth(id).facts.extend(needed);
@@ -231,7 +235,7 @@ impl Oracle {
             && (!before.frozen || view.is_closing())
     }
 
-    fn check_closed(&self, id: ChannelId, number: Option<u64>, signed: Option<(&Closing, &Signature)>) {
+    fn check_closed(&self, id: ChannelName, number: Option<u64>, signed: Option<(&Closing, &Signature)>) {
         if number.is_none() && self.channels[&id].pruned {
             return;
         }

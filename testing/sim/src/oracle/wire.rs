@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use channel::{ChannelId, ChannelState, Digest, Update};
+use channel::{ChannelName, ChannelState, Digest, Update};
 use quorum::{Address, Answer, Body, Epoch, MAJORITY, Message, ReplicaSet, Request, Stamp, Vector};
 use rustc_hash::FxHashMap;
 use signer::{LockedRelease, Release, Share};
@@ -19,7 +19,7 @@ pub(super) struct Answers {
 
 /// The votes for one ballot's choice.
 pub(super) struct Election {
-    channel: ChannelId,
+    channel: ChannelName,
     state: Option<Arc<ChannelState>>,
     voters: FxHashMap<Vector, ReplicaSet>,
 }
@@ -52,8 +52,9 @@ impl Answers {
 
 impl Oracle {
     pub fn sent(&mut self, from: Address, to: Address, message: &Message) {
+        let is_trespass = self.check_nodes(from, to, message);
         match (&message.body, from) {
-            _ if self.is_foreign(message.head.birth) => {}
+            _ if is_trespass || self.is_foreign(message.head.birth) => {}
             (Body::Request(request), _) => self.requested((from, message.id), request),
             (Body::Answer(answer), Address::Replica(from)) => {
                 self.replied(from, (to, message.id), message.head.vector, answer);
@@ -168,7 +169,7 @@ impl Oracle {
                 require!(self.record, is_valid, "no invalid tail is shown", "channel {}", update.channel);
             }
             Answer::Page(_) => self.check_vector_flushed(from, vector),
-            Answer::Record { copy, accepts } => {
+            Answer::Record { copy, accepts, .. } => {
                 copy.iter().for_each(|copy| self.check_shown(&copy.record));
                 accepts.iter().for_each(|stamp| self.accepted(from, key, vector, *stamp));
             }
@@ -207,9 +208,6 @@ impl Oracle {
                 "node {number} has {epoch:?}"
             );
         }
-        if epoch > self.epoch {
-            self.epoch = epoch;
-            self.check_epoch_held();
-        }
+        self.node_of(by).into_iter().for_each(|node| self.raise_epoch(node, epoch));
     }
 }

@@ -42,7 +42,7 @@ impl Call {
 }
 
 pub(super) fn decode_transaction(hex: &str) -> Result<Transaction, RpcError> {
-    let decoded = hex::decode(hex).ok().and_then(|bytes| deserialize(&bytes).ok());
+    let decoded = const_hex::decode(hex).ok().and_then(|bytes| deserialize(&bytes).ok());
     let message = "TX decode failed. Make sure the tx has at least one input.";
     decoded.ok_or_else(|| RpcError::new(RpcError::DESERIALIZATION_ERROR, message))
 }

@@ -22,16 +22,24 @@ use axum_extra::headers::authorization::Basic;
 use bitcoind::RpcError;
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 
 use self::call::{Call, Outcome};
-use self::submission::Submission;
+use self::submission::{Known, Submission};
 use crate::record::Record;
 use crate::{Chain, NodeChange, Place};
 
 /// The same as Core's.
 pub(crate) const MAX_BODY_BYTES: usize = 32 << 20;
+/// A real node has a machine to itself. This one may share two cores with five replicas, and a full machine deals out
+/// its time by threads, so scripts are checked on about as many as the replicas keep busy.
+const LEAST_THREADS: usize = 16;
+
+/// Replicas ask these hundreds of times a second, and each takes less than waking a thread for it.
+const POLLS: [&str; 5] =
+    ["getblockchaininfo", "estimatesmartfee", "getmempoolinfo", "getblockhash", "getblockheader"];
 
 /// Serves a new chain until the future is dropped, writing its record to `record` if given.
 ///
@@ -60,6 +68,8 @@ struct Server {
     chain: RwLock<Chain>,
     /// Written while the chain's lock is held, so that its order is the order of events.
     record: Mutex<Record>,
+    known: Known,
+    checkers: ThreadPool,
     started: Instant,
 }
 
@@ -69,7 +79,16 @@ impl Server {
         let tip = chain.tip();
         record.connect(tip.height, &chain.block(tip.hash).expect("the tip is a block"))?;
         record.flush()?;
-        Ok(Self { chain: RwLock::new(chain), record: Mutex::new(record), started: Instant::now() })
+        Ok(Self {
+            chain: RwLock::new(chain),
+            record: Mutex::new(record),
+            known: Known::default(),
+            checkers: ThreadPoolBuilder::new()
+                .num_threads(std::thread::available_parallelism()?.get().max(LEAST_THREADS))
+                .build()
+                .map_err(io::Error::other)?,
+            started: Instant::now(),
+        })
     }
 
     /// The chain as of now, to be changed.
@@ -92,8 +111,9 @@ impl Server {
         if self.chain.read().has_arrivals(self.started.elapsed()) {
             drop(self.write());
         }
+        let prepare = |call| Submission::prepare(self, place, call);
         let submissions: Vec<_> = match calls.iter().any(Submission::is_named_by) {
-            true => calls.par_iter().map(|call| Submission::prepare(self, place, call)).collect(),
+            true => self.checkers.install(|| calls.par_iter().map(prepare).collect()),
             false => calls.iter().map(|_| None).collect(),
         };
         let answer = |(call, submission): (&Call, Option<Result<Submission, RpcError>>)| match submission {
@@ -134,13 +154,19 @@ async fn answer(
         Ok(parsed) => parsed,
         Err(error) => return json_response(StatusCode::BAD_REQUEST, &reply(Value::Null, Err(error))),
     };
-    // On its own thread, a submission is finished and recorded even if its sender dies meanwhile.
-    let work = tokio::task::spawn_blocking(move || {
+    let is_poll = calls.iter().all(|call| POLLS.contains(&call.method.as_str()));
+    let work = move || {
         let outcomes = server.run(credentials.username(), &calls);
         let mut replies: Vec<_> = calls.into_iter().zip(outcomes).map(|(c, out)| reply(c.id, out)).collect();
         json_response(StatusCode::OK, &if is_batch { Value::Array(replies) } else { replies.remove(0) })
-    });
-    work.await.unwrap_or_else(|_| StatusCode::INTERNAL_SERVER_ERROR.into_response())
+    };
+    if is_poll {
+        return work();
+    }
+    // On its own thread, a submission is finished and recorded even if its sender dies meanwhile.
+    tokio::task::spawn_blocking(work)
+        .await
+        .unwrap_or_else(|_| StatusCode::INTERNAL_SERVER_ERROR.into_response())
 }
 
 fn reply(id: Value, outcome: Outcome) -> Value {

@@ -39,14 +39,14 @@ pub(super) fn answer(node: Node, call: &Call) -> Outcome {
         }
         "getblockheader" if call.optional(1)?.unwrap_or(true) => blocks::header(chain, call.required(0)?)?,
         "getblockheader" => {
-            json!(hex::encode(serialize(&chain.block(call.required(0)?).ok_or_else(no_block)?.header)))
+            json!(const_hex::encode(serialize(&chain.block(call.required(0)?).ok_or_else(no_block)?.header)))
         }
         "getblock" => {
             let verbosity = call.optional(1)?.unwrap_or(1u8);
             only(verbosity <= 1, "verbosity 0 and 1")?;
             let block = chain.block(call.required(0)?).ok_or_else(no_block)?;
             match verbosity {
-                0 => json!(hex::encode(serialize(&*block))),
+                0 => json!(const_hex::encode(serialize(&*block))),
                 _ => blocks::summary(chain, &block)?,
             }
         }
@@ -99,7 +99,7 @@ fn raw_transaction(node: Node, call: &Call) -> Outcome {
             found.map(serialize).ok_or("No such transaction found in the provided block")
         }
     };
-    Ok(json!(hex::encode(bytes.map_err(not_found)?)))
+    Ok(json!(const_hex::encode(bytes.map_err(not_found)?)))
 }
 
 #[derive(Default, Deserialize)]
@@ -121,7 +121,7 @@ fn spendings(node: Node, call: &Call) -> Result<Vec<Spending>, RpcError> {
         if let Some((candidate, block)) = found.filter(|(_, block)| block.is_none() || !options.mempool_only)
         {
             output.spender = Some(candidate.txid);
-            output.hex = options.return_spending_tx.then(|| hex::encode(serialize(&candidate.tx)));
+            output.hex = options.return_spending_tx.then(|| const_hex::encode(serialize(&candidate.tx)));
             output.block = block;
         }
     }

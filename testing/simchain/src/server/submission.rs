@@ -1,8 +1,11 @@
 //! The calls that submit transactions, every one of which is recorded.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
+use bitcoin::Wtxid;
 use bitcoind::{Rejection, RejectionKind, RpcError};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use serde_json::json;
 
 use super::call::{Call, Outcome, decode_transaction, invalid_parameter};
@@ -11,6 +14,27 @@ use crate::admission::{BAD_TOPOLOGY, MAX_PACKAGE_COUNT, is_child_with_parents, s
 use crate::candidate::Candidate;
 use crate::ledger::Route;
 use crate::{Chain, Place};
+
+/// Several blocks' worth. Forgetting them costs only a second check.
+const MAX_KNOWN: usize = 1 << 16;
+
+/// The transactions that some node has or is judging. Five nodes share one machine, and so one check of each.
+#[derive(Default)]
+pub(super) struct Known(Mutex<FxHashMap<Wtxid, Weak<Candidate>>>);
+
+impl Known {
+    fn share(&self, candidate: Candidate) -> Arc<Candidate> {
+        let mut known = self.0.lock();
+        if known.len() >= MAX_KNOWN {
+            known.clear();
+        }
+        known.get(&candidate.wtxid).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let candidate = Arc::new(candidate);
+            known.insert(candidate.wtxid, Arc::downgrade(&candidate));
+            candidate
+        })
+    }
+}
 
 #[derive(Clone, Copy)]
 enum Kind {
@@ -42,7 +66,7 @@ impl Submission {
 
     /// Decodes a submitting call and runs its scripts ahead of time. `None` for any other call.
     pub fn prepare(server: &Server, place: Place, call: &Call) -> Option<Result<Self, RpcError>> {
-        let submission = Self::decode(Kind::of(call)?, call);
+        let submission = Self::decode(&server.known, Kind::of(call)?, call);
         if let Ok(Self { members, .. }) = &submission {
             for member in members {
                 let chain = server.chain.read();
@@ -59,12 +83,12 @@ impl Submission {
         Some(submission)
     }
 
-    fn decode(kind: Kind, call: &Call) -> Result<Self, RpcError> {
+    fn decode(known: &Known, kind: Kind, call: &Call) -> Result<Self, RpcError> {
         let hexes: Vec<String> = match kind {
             Kind::Single(_) => vec![call.required(0)?],
             Kind::Package => call.required(0)?,
         };
-        let members = hexes.iter().map(|hex| Ok(Arc::new(Candidate::new(decode_transaction(hex)?))));
+        let members = hexes.iter().map(|hex| Ok(known.share(Candidate::new(decode_transaction(hex)?))));
         Ok(Self { kind, members: members.collect::<Result<_, RpcError>>()?, hexes })
     }
 

@@ -47,7 +47,10 @@ fn index(party: Party) -> usize {
 #[derive(Clone, Copy)]
 pub struct Conditions {
     pub since: f64,
+    /// When all nodes last restarted together.
     writer_since: f64,
+    /// The last node that restarted alone, and when.
+    lone_restart: Option<(u32, f64)>,
     exclude_after_ms: f64,
     stopped: Set,
     paused: Set,
@@ -87,6 +90,7 @@ impl Conditions {
     const CALM: Self = Self {
         since: f64::NEG_INFINITY,
         writer_since: f64::NEG_INFINITY,
+        lone_restart: None,
         exclude_after_ms: EXCLUDE_AFTER_S * 1000.0,
         stopped: 0,
         paused: 0,
@@ -115,7 +119,8 @@ impl Conditions {
             Op::Resume { .. } => self.paused &= !hit,
             Op::ChainOff { .. } => self.off_chain |= hit,
             Op::ChainOn { .. } => self.off_chain &= !hit,
-            Op::RestartClient => self.writer_since = fault.t,
+            Op::RestartClient { node: None } => self.writer_since = fault.t,
+            Op::RestartClient { node: Some(node) } => self.lone_restart = Some((*node, fault.t)),
             Op::Heal => self.sends_to = Self::CALM.sends_to,
             Op::Partition { sides, one_way } => self.partition(sides, *one_way),
             _ => {}
@@ -365,13 +370,16 @@ impl Timeline {
         spells
     }
 
-    /// The longest that one writer had the same three serving replicas, between `from` and `to`.
-    pub fn longest_duty_to_save(&self, from: f64, to: f64) -> f64 {
+    /// The longest that one writer of this node had the same three serving replicas, between `from` and `to`.
+    pub fn longest_duty_to_save(&self, node: u32, from: f64, to: f64) -> f64 {
         let (mut since, mut longest) = (BTreeMap::<Set, f64>::new(), 0.0);
+        let mut writer_since = from;
         for (phase, start, end) in self.between(from, to) {
+            let own_restart = phase.lone_restart.filter(|(restarted, _)| *restarted == node).map(|(_, t)| t);
+            writer_since = own_restart.into_iter().fold(writer_since.max(phase.writer_since), f64::max);
             let trios = phase.trios().filter(|three| three & !phase.serving() == 0);
             since = trios.map(|three| (three, *since.get(&three).unwrap_or(&start))).collect();
-            longest = since.values().map(|since| end - since.max(phase.writer_since)).fold(longest, f64::max);
+            longest = since.values().map(|since| end - since.max(writer_since)).fold(longest, f64::max);
         }
         longest
     }

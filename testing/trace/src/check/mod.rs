@@ -40,7 +40,7 @@ pub fn check(dir: &Path) -> Result<Report, Error> {
     let timeline = Timeline::new(&faults, run.exclude_after_s)
         .map_err(|cause| Error::file(&dir.join(record::FAULTS), cause))?;
     let ledger = Ledger::read(dir, &wallet)?;
-    let requests = Requests::read(&dir.join(record::CLIENT), &ledger, &timeline, &mut findings)?;
+    let requests = Requests::read(&dir.join(record::CLIENT), run.nodes(), &ledger, &timeline, &mut findings)?;
     let evidence = Evidence { run, timeline, ledger, requests };
 
     let mut closes = closes::judge(&evidence, &mut findings);
@@ -51,6 +51,7 @@ pub fn check(dir: &Path) -> Result<Report, Error> {
 
     let Evidence { run, requests, .. } = evidence;
     let mut report = Report {
+        nodes: run.nodes(),
         name: run.name,
         updates: requests.updates,
         wait_ms: requests.waits.all(),

@@ -58,7 +58,8 @@ pub struct CloseRequest {
 pub struct Requests {
     pub updates: Updates,
     pub waits: WaitStatistics,
-    pub progress: Progress,
+    /// Of each node that sent an update.
+    pub progress: BTreeMap<u32, Progress>,
     pub histories: BTreeMap<u32, History>,
     pub closes: BTreeMap<u32, Vec<CloseRequest>>,
     /// When each channel was first asked to close, by force or cooperatively.
@@ -70,6 +71,7 @@ pub struct Requests {
 impl Requests {
     pub fn read(
         path: &Path,
+        nodes: u32,
         ledger: &Ledger,
         timeline: &Timeline,
         findings: &mut Findings,
@@ -77,7 +79,7 @@ impl Requests {
         let requests = Requests {
             updates: Updates::default(),
             waits: WaitStatistics::new(),
-            progress: Progress::default(),
+            progress: BTreeMap::new(),
             histories: ledger.channels.keys().map(|ch| (*ch, History::default())).collect(),
             closes: BTreeMap::new(),
             asked_at: BTreeMap::new(),
@@ -85,7 +87,7 @@ impl Requests {
         };
         let (early, unfinished) = (BTreeMap::new(), None);
         let mut pass =
-            Pass { requests, ledger, timeline, findings, early, unfinished, saves: 0, last_done: 0.0 };
+            Pass { requests, nodes, ledger, timeline, findings, early, unfinished, saves: 0, last_done: 0.0 };
         for_each(path, |line| pass.take(line))?;
         Ok(pass.finish())
     }
@@ -93,6 +95,7 @@ impl Requests {
 
 struct Pass<'a> {
     requests: Requests,
+    nodes: u32,
     ledger: &'a Ledger,
     timeline: &'a Timeline,
     findings: &'a mut Findings,
@@ -159,7 +162,7 @@ impl Pass<'_> {
             }
         }
         if matches!(op, Request::Update | Request::Resolve | Request::Open) {
-            self.requests.progress.add(t, done, result == Outcome::Saved);
+            self.requests.progress.entry(ch % self.nodes).or_default().add(t, done, result == Outcome::Saved);
         }
         match result {
             Outcome::Saved | Outcome::Closing | Outcome::Frozen => self.last_done = self.last_done.max(done),

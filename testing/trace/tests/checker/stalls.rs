@@ -1,5 +1,7 @@
 //! Waits beside a connected majority.
 
+use std::num::NonZero;
+
 use quorumwatch_trace::report::{Promise::MajorityServes, StallCause, Status};
 
 use crate::record::*;
@@ -77,4 +79,44 @@ fn a_stall_of_a_cluster_whose_faults_are_unknown_is_only_reported() {
     let mut record = waiting_after(&[]);
     record.run.may_lack_faults = true;
     assert_eq!(stalls(&record), [(20, StallCause::Unexplained)]);
+}
+
+/// Node 1's update waits from 40 s to 60 s, while node 0 goes on saving.
+fn one_of_two_nodes_waits() -> Record {
+    let mut record = waiting_after(&[]);
+    record.run.nodes = NonZero::new(2);
+    (1..40).for_each(|step| _ = record.save(0, 8 + step, 40_000.0 + 500.0 * step as f64));
+    record
+}
+
+#[test]
+fn the_saves_of_one_node_do_not_hide_the_stall_of_another() {
+    let mut record = one_of_two_nodes_waits();
+    assert!(record.breaks(&[MajorityServes]).violations[0].contains("of node 1"));
+    record.run.nodes = None;
+    assert_eq!(stalls(&record), []);
+}
+
+#[test]
+fn only_a_nodes_own_restarts_excuse_its_stall() {
+    let restarting = |whom: &[&str]| {
+        let mut record = one_of_two_nodes_waits();
+        for t in (41_000..60_000).step_by(4000) {
+            whom.iter().for_each(|who| record.fault(t.into(), &format!(r#""op": "restart_client"{who}"#)));
+        }
+        record
+    };
+    let (other, own, all) = (r#", "node": 0"#, r#", "node": 1"#, "");
+    restarting(&[other]).breaks(&[MajorityServes]);
+    for whom in [&[own][..], &[all], &[own, other]] {
+        assert_eq!(stalls(&restarting(whom)), [(20, StallCause::Unexplained)]);
+    }
+}
+
+#[test]
+fn nodes_that_wait_together_make_one_stall() {
+    let mut record = waiting_after(&[]);
+    (record.run.nodes, record.run.may_lack_faults) = (NonZero::new(2), true);
+    record.save(0, 9, 50_000.0).done = 62_000.0;
+    assert_eq!(stalls(&record), [(22, StallCause::Unexplained)]);
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use bitcoin::hashes::Hash;
 use bitcoin::{Amount, FeeRate, OutPoint, ScriptBuf, Transaction, TxOut, Txid, WPubkeyHash};
 use bitcoind::Rejection;
-use channel::ChannelId;
+use channel::{ChannelName, NodeId};
 use quorum::{
     Address, ChainStatus, Condition, Error, Event, Message, Operation, Reply, Role, Ticket, Time, Writer,
     replicas,
@@ -34,15 +34,23 @@ pub struct World {
     pub chain: Chain,
     pub machines: [Machine; 5],
     pub writers: Vec<Writer>,
-    pub remotes: BTreeMap<ChannelId, Remote>,
+    pub remotes: BTreeMap<ChannelName, Remote>,
     /// Every package that a replica sent.
     pub sent: Vec<Sent>,
     /// What the newest writer was told.
     pub events: Vec<Event>,
+    /// The same, with the node that was told.
+    pub told: Vec<(NodeId, Event)>,
+    /// The node that calls are made for, and that of each writer but the first node's.
+    node: NodeId,
+    writers_nodes: BTreeMap<usize, NodeId>,
     /// Replicas reach each other, and writers reach them, only within this set.
     pub connected: Vec<u8>,
     /// The messages that are lost even so.
     pub drops: fn(&Message) -> bool,
+    /// The messages that wait for [`World::release`].
+    pub holds: fn(&Message) -> bool,
+    held: Vec<(Address, Address, Message)>,
     /// The outputs that exist in no block.
     minted: BTreeMap<OutPoint, TxOut>,
     flying: VecDeque<(Address, Address, Message)>,
@@ -66,9 +74,14 @@ impl World {
     }
 
     pub fn on(chain: Chain, coins_sat: &[u64]) -> Self {
+        Self::seeded(chain, coins_sat, 7)
+    }
+
+    /// Clusters with different seeds can share a chain.
+    pub fn seeded(chain: Chain, coins_sat: &[u64], seed: u8) -> Self {
         let sweep = ScriptBuf::new_p2wpkh(&WPubkeyHash::all_zeros());
         let machine =
-            |index| Machine::new(index, Arc::new(Signer::new(&Seed([7; 32]), index, sweep.clone())));
+            |index| Machine::new(index, Arc::new(Signer::new(&Seed([seed; 32]), index, sweep.clone())));
         let mut world = Self {
             now: Time::ZERO,
             chain,
@@ -77,8 +90,13 @@ impl World {
             remotes: BTreeMap::new(),
             sent: Vec::new(),
             events: Vec::new(),
+            told: Vec::new(),
+            node: NodeId::FIRST,
+            writers_nodes: BTreeMap::new(),
             connected: replicas().collect(),
             drops: |_| false,
+            holds: |_| false,
+            held: Vec::new(),
             minted: BTreeMap::new(),
             flying: VecDeque::new(),
             results: BTreeMap::new(),
@@ -87,7 +105,10 @@ impl World {
         for (vout, sat) in (0..).zip(coins_sat) {
             let coin =
                 TxOut { value: Amount::from_sat(*sat), script_pubkey: world.signer().fee_script().into() };
-            world.mint(OutPoint { txid: Txid::hash(b"reserve"), vout }, coin);
+            world.mint(
+                OutPoint { txid: Txid::hash(b"reserve"), vout: vout + (u32::from(seed ^ 7) << 20) },
+                coin,
+            );
         }
         world
             .machines
@@ -132,18 +153,37 @@ impl World {
         self.connected = replicas().collect();
     }
 
+    pub fn release(&mut self) {
+        self.holds = |_| false;
+        self.flying.extend(self.held.drain(..));
+    }
+
     pub fn new_writer(&mut self) -> usize {
         self.starts += 1;
         let mut writer = Writer::new(Role::Node, self.starts, self.now);
         writer.subscribe();
+        self.writers_nodes.extend((self.node != NodeId::FIRST).then_some((self.writers.len(), self.node)));
         self.writers.push(writer);
         self.run(Operation::Connect).unwrap();
         self.writers.len() - 1
     }
 
+    /// From now on, channels are opened and calls are made for this node.
+    pub fn act_as(&mut self, node: NodeId) {
+        self.node = node;
+        if self.newest_writer().is_none() {
+            self.new_writer();
+        }
+    }
+
+    fn newest_writer(&self) -> Option<usize> {
+        (0..self.writers.len())
+            .rfind(|writer| self.writers_nodes.get(writer).copied().unwrap_or_default() == self.node)
+    }
+
     /// By the newest writer.
     pub fn submit(&mut self, operation: Operation) -> (usize, Ticket) {
-        let writer = self.writers.len() - 1;
+        let writer = self.newest_writer().unwrap();
         (writer, self.writers[writer].submit(self.now, operation))
     }
 
@@ -222,7 +262,11 @@ impl World {
             for (number, writer) in self.writers.iter_mut().enumerate() {
                 let results = writer.take_results().into_iter();
                 self.results.extend(results.map(|(ticket, result)| ((number, ticket), result)));
-                self.events.extend(writer.take_events());
+                for event in writer.take_events() {
+                    self.told
+                        .push((self.writers_nodes.get(&number).copied().unwrap_or_default(), event.clone()));
+                    self.events.push(event);
+                }
                 for (set, message) in writer.take_sends() {
                     let from = Address::Client(number as u64);
                     self.flying.extend(set.iter().map(|to| (from, Address::Replica(to), message.clone())));
@@ -233,8 +277,12 @@ impl World {
                 |address| matches!(address, Address::Replica(index) if !self.connected.contains(&index));
             match (from, to) {
                 _ if (self.drops)(&message) || (from != to && (is_cut(from) || is_cut(to))) => {}
+                _ if (self.holds)(&message) => self.held.push((from, to, message)),
                 (_, Address::Replica(to)) => {
-                    self.machines[usize::from(to)].receive(self.now, from, message, &mut self.flying);
+                    let writer =
+                        if let Address::Client(number) = from { Some(number as usize) } else { None };
+                    let node = writer.and_then(|writer| self.writers_nodes.get(&writer)).copied();
+                    self.machines[usize::from(to)].receive(self.now, (from, node), message, &mut self.flying);
                 }
                 (Address::Replica(from), Address::Client(to)) => {
                     self.writers[to as usize].receive(self.now, from, message);

@@ -14,7 +14,7 @@ fn zones(needed_workers: u32) -> Link {
 }
 
 fn assign(link: &mut Link, times: &mut DutyTimes, count: u64) -> Vec<Duty> {
-    let mut duties: Vec<_> = (0..count).map(|id| Duty::new(ChannelId(id), 3)).collect();
+    let mut duties: Vec<_> = (0..count).map(|id| Duty::new(ChannelName::of_first_node(id), 3)).collect();
     duties.iter_mut().for_each(|duty| assert!(!duty.assign(link, times).is_empty()));
     duties
 }
@@ -22,7 +22,7 @@ fn assign(link: &mut Link, times: &mut DutyTimes, count: u64) -> Vec<Duty> {
 /// How many of 1,000 duties each replica gets from a writer that never has two at once.
 fn shares_of_a_small_writer(link: &mut Link) -> [usize; REPLICAS] {
     let (mut times, mut shares) = (DutyTimes::default(), [0; REPLICAS]);
-    for channel in (0..1000).map(ChannelId) {
+    for channel in (0..1000).map(ChannelName::of_first_node) {
         let mut duty = Duty::new(channel, 3);
         duty.assign(link, &mut times).iter().for_each(|holder| shares[usize::from(holder)] += 1);
         duty.release(link);
@@ -64,7 +64,7 @@ fn a_burst_is_shared_evenly_before_any_report_shows_it() {
 #[test]
 fn a_channel_returns_to_the_replica_that_has_its_keys_at_hand() {
     let (mut link, mut times) = (zones(20), DutyTimes::default());
-    for channel in (0..20).map(ChannelId) {
+    for channel in (0..20).map(ChannelName::of_first_node) {
         let [first, second] = [(); 2].map(|()| {
             let mut duty = Duty::new(channel, 1);
             let holders = duty.assign(&mut link, &mut times);
@@ -78,7 +78,8 @@ fn a_channel_returns_to_the_replica_that_has_its_keys_at_hand() {
 #[test]
 fn a_heavy_duty_goes_to_one_replica_and_leaves_the_near_ones_to_the_rest() {
     let (mut link, mut times) = (zones(1), DutyTimes::default());
-    let [check, sign] = [(); 2].map(|()| Duty::new(ChannelId(0), 967).assign(&mut link, &mut times));
+    let [check, sign] =
+        [(); 2].map(|()| Duty::new(ChannelName::of_first_node(0), 967).assign(&mut link, &mut times));
     assert_ne!(check, sign);
     assert!([check, sign].iter().all(|holders| holders.len() == 1 && holders.iter().all(|one| one % 2 == 0)));
 }
@@ -114,6 +115,31 @@ fn every_duty_of_a_silent_zone_moves_to_a_replica_that_answers() {
 }
 
 #[test]
+fn a_silent_replica_s_duty_moves_before_it_is_late_and_a_busy_one_s_does_not() {
+    let (mut link, mut times) = (zones(20), DutyTimes::default());
+    let mut duties = assign(&mut link, &mut times, 50);
+    link.now = duties[0].look_at;
+    (1..5).for_each(|replica| link.peers.heard(replica, link.now));
+    for duty in &mut duties {
+        let is_stranded = duty.holders.contains(0);
+        assert!(link.now < duty.late_at);
+        assert_eq!(duty.assign(&mut link, &mut times).len(), usize::from(is_stranded));
+    }
+}
+
+#[test]
+fn a_replica_that_connects_after_an_absence_gets_no_duties_at_first() {
+    let mut link = zones(20);
+    link.now = Duration::from_secs(3);
+    (1..5).for_each(|replica| link.peers.heard(replica, link.now));
+    [0, 1].into_iter().for_each(|replica| link.peers.hear_connection(replica, link.now));
+    assert_eq!(
+        shares_of_a_small_writer(&mut link).map(|share| share == 0),
+        [true, false, false, false, false]
+    );
+}
+
+#[test]
 fn replicas_that_are_catching_up_get_no_duties_while_three_others_can_do_them() {
     let mut link = zones(20);
     let mut idle_after = |behind: &[u8], ms| {
@@ -140,4 +166,19 @@ fn a_replica_that_wakes_gets_no_duties_until_its_pongs_are_prompt() {
     };
     let pongs = [(0, 900), (80, 500), (160, 200), (210, 20), (260, 20), (310, 200)];
     assert_eq!(pongs.map(|(ms, took)| is_idle_after_pong(ms, took)), [true, true, true, true, false, false]);
+}
+
+#[test]
+fn only_under_load_does_a_channel_stay_with_its_last_checker_and_only_while_that_has_room() {
+    let stays = |needed_workers, duties| {
+        let mut link = zones(needed_workers);
+        link.peers.of(4).duties = duties;
+        (0..20).map(ChannelName::of_first_node).all(|channel| {
+            let mut duty = Duty::new(channel, 1).after(Some(4));
+            let holders = duty.assign(&mut link, &mut DutyTimes::default());
+            duty.release(&mut link);
+            holders == ReplicaSet::of(4)
+        })
+    };
+    assert_eq!([stays(20, 0), stays(20, 50), stays(1, 0)], [true, false, false]);
 }

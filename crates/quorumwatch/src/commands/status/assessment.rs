@@ -37,6 +37,8 @@ pub struct Assessment {
     /// The replicas of which two processes run.
     pub twins: BTreeSet<u8>,
     pub replicas: Vec<ReplicaView>,
+    /// Only with the operator's bundle.
+    pub nodes: Vec<super::nodes::NodeView>,
     /// Absent while no replica is trusted.
     pub channels: Option<Channels>,
     /// Absent while no replica has seen the chain.
@@ -155,6 +157,7 @@ impl Assessment {
         }
         Self {
             serving,
+            nodes: Vec::new(),
             all_ready: replicas.iter().all(|view| view.problems.is_empty()),
             closes_held: vitals::closes_held(&answered),
             failures_tolerated: sound.len().saturating_sub(MAJORITY).min(watching.len().saturating_sub(1)),
@@ -171,6 +174,7 @@ impl Assessment {
                 .chain(answered.iter().flat_map(|status| disks::warnings(status)))
                 .chain(births::warnings(&answered))
                 .chain(super::history::warning(&answered))
+                .chain(super::history::rationing(&answered))
                 .collect(),
             replicas,
             channels,

@@ -2,14 +2,14 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::{self, OpenOptions},
+    fs,
     io::ErrorKind,
     ops::Range,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, atomic::AtomicBool},
 };
 
-use channel::ChannelId;
+use channel::ChannelName;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashSet;
 
@@ -34,7 +34,7 @@ use crate::{
 pub(super) const FOLDER: &str = "history/channels";
 
 /// A channel, and which of its files.
-pub(super) type FileId = (ChannelId, u32);
+pub(super) type FileId = (ChannelName, u32);
 
 pub(super) struct Archive {
     pub root: Arc<Root>,
@@ -42,19 +42,20 @@ pub(super) struct Archive {
     catalog: RwLock<Arc<Catalog>>,
     /// Held while the catalog is changed.
     editing: Mutex<()>,
-    pruned: RwLock<FxHashSet<ChannelId>>,
+    pub shortens_hashes: AtomicBool,
+    pruned: RwLock<FxHashSet<ChannelName>>,
     /// The pages of each file that have failed, and how many files have ever had some.
     pub bad_pages: Mutex<(BTreeMap<FileId, BTreeSet<u64>>, u64)>,
 }
 
-pub(super) fn file_name(channel: ChannelId, file: u32) -> PathBuf {
-    Path::new(FOLDER).join(format!("{:016x}-{file}", channel.0))
+pub(super) fn file_name(channel: ChannelName, file: u32) -> PathBuf {
+    Path::new(FOLDER).join(format!("{channel}-{file}"))
 }
 
 /// `None` for a name that the store would not have given.
-fn owner_of(name: &str) -> Option<ChannelId> {
+fn owner_of(name: &str) -> Option<ChannelName> {
     let (channel, file) = name.split_once('-')?;
-    let channel = ChannelId(u64::from_str_radix(channel, 16).ok()?);
+    let channel = ChannelName::from_shown(channel)?;
     file_name(channel, file.parse().ok()?).ends_with(name).then_some(channel)
 }
 
@@ -69,12 +70,13 @@ impl Archive {
         let read = |name| Catalog::read(&root, &Path::new(FOLDER).join(name), Source::Cache, Patience::Long);
         let copies = [read(COPIES[0])?, read(COPIES[1])?];
         let newest = copies.into_iter().flatten().max_by_key(|catalog| catalog.generation);
-        let (editing, pruned, bad_pages) = Default::default();
+        let (editing, shortens_hashes, pruned, bad_pages) = Default::default();
         Ok(Self {
             root,
             pace,
             catalog: RwLock::new(Arc::new(newest.unwrap_or_default())),
             editing,
+            shortens_hashes,
             pruned,
             bad_pages,
         })
@@ -89,7 +91,7 @@ impl Archive {
         self.catalog.read().clone()
     }
 
-    pub fn shelf(&self, channel: ChannelId) -> Arc<Shelf> {
+    pub fn shelf(&self, channel: ChannelName) -> Arc<Shelf> {
         self.catalog.read().shelves.get(&channel).cloned().unwrap_or_default()
     }
 
@@ -162,35 +164,38 @@ impl Archive {
         }
     }
 
-    pub fn is_pruned(&self, channel: ChannelId) -> bool {
+    pub fn is_pruned(&self, channel: ChannelName) -> bool {
         self.pruned.read().contains(&channel)
     }
 
-    pub fn prune(&self, channels: &[ChannelId]) {
-        self.pruned.write().extend(channels);
+    /// Says whether any of them is news.
+    pub fn prune(&self, channels: &[ChannelName]) -> bool {
+        let mut pruned = self.pruned.write();
+        let before = pruned.len();
+        pruned.extend(channels);
+        pruned.len() > before
     }
 
-    /// Deletes the files of pruned channels, for as long as `may_go_on`.
-    pub fn free_pruned(&self, may_go_on: impl Fn() -> bool) -> Result<()> {
-        let (folder, pruned) = (self.root.pinned(FOLDER), self.pruned.read().clone());
-        // The folder and not the catalog, since a move that was cut short leaves files that no catalog lists.
+    pub fn files_of_pruned(&self) -> Result<Vec<PathBuf>> {
+        let (folder, pruned, mut files) = (self.root.pinned(FOLDER), self.pruned.read().clone(), Vec::new());
+        // The folder and not the catalog, since a crash or a move that was cut short leaves files that no catalog lists.
         let listing = match fs::read_dir(&folder) {
-            Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(()),
+            Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(files),
             listing => listing.reading(&folder)?,
         };
         for entry in listing {
             let entry = entry.reading(&folder)?;
             let owner = entry.file_name().to_str().and_then(owner_of);
-            if !may_go_on() {
-                return Ok(());
-            }
             if owner.is_some_and(|channel| pruned.contains(&channel)) && entry.path().is_file() {
-                let opened = OpenOptions::new().write(true).open(entry.path());
-                fs::remove_file(entry.path()).doing("remove", &entry.path())?;
-                // Only the pace is at stake: closing the file frees whatever is left.
-                _ = opened.and_then(|file| self.pace.free_in_steps(&file));
+                files.push(entry.path());
             }
         }
+        Ok(files)
+    }
+
+    /// It takes room, so it comes after their files have gone.
+    pub fn unlist_pruned(&self) -> Result<()> {
+        let pruned = self.pruned.read().clone();
         if self.catalog().shelves.keys().any(|channel| pruned.contains(channel)) {
             self.edit(|catalog| catalog.shelves.retain(|channel, _| !pruned.contains(channel)))?;
         }

@@ -2,7 +2,7 @@
 
 use std::{fs::File, sync::Arc};
 
-use channel::ChannelId;
+use channel::ChannelName;
 use rustix::fs::{Advice, fadvise};
 
 use super::{
@@ -89,7 +89,7 @@ impl Archive {
         Ok(Holes { lost, examined })
     }
 
-    fn hole_around(&self, channel: ChannelId, run: &Run, page: u64) -> Result<Option<Run>> {
+    fn hole_around(&self, channel: ChannelName, run: &Run, page: u64) -> Result<Option<Run>> {
         // From the medium, where the scrub may have found what the cache still has right.
         let read = |pages: std::ops::Range<u64>| {
             let how = (Source::Medium, Patience::Long);

@@ -7,15 +7,18 @@
 mod archive;
 mod catalog;
 mod earlier;
+mod freeing;
 mod holes;
 mod mover;
 mod moving;
 mod page;
 mod runs;
+mod shipping;
 
 use std::{
     collections::BTreeMap,
     fs, io, iter,
+    ops::Range,
     path::Path,
     sync::{
         Arc,
@@ -23,8 +26,9 @@ use std::{
     },
 };
 
-use channel::ChannelId;
+use channel::ChannelName;
 use parking_lot::Mutex;
+use quorum::{Place, Shipment};
 
 pub(super) use self::earlier::ON_THE_WAY;
 use self::{
@@ -115,13 +119,17 @@ impl HistoryTable {
             parts_found_bad: AtomicU64::new(is_catalog_old.into()),
             holes: Mutex::default(),
             // Or a replica that restarts often would never reach the last channels.
-            scrub_from: Mutex::new(Address { channel: ChannelId(rand::random()), file: 0, page: 0 }),
+            scrub_from: Mutex::new(Address {
+                channel: ChannelName::of_first_node(rand::random()),
+                file: 0,
+                page: 0,
+            }),
             young,
             archive,
         };
         if named == 0 && table.archive.catalog().generation == 0 && table.earlier.is_there()? {
             tracing::info!("the history of an earlier release will be moved in the background");
-            table.archive.begin_with(rows::key(ChannelId(0), rows::FIRST));
+            table.archive.begin_with(rows::key(ChannelName::MIN, rows::FIRST));
         }
         Ok(table)
     }
@@ -164,6 +172,26 @@ impl HistoryTable {
         last: &[u8],
         order: Order,
     ) -> Vec<Box<dyn Iterator<Item = Result<Row>> + '_>> {
+        let (Some((channel, from)), Some((_, through))) = (rows::parse_key(first), rows::parse_key(last))
+        else {
+            unreachable!("history is read a channel at a time")
+        };
+        if self.archive.is_pruned(channel) {
+            return Vec::new();
+        }
+        let mut sources = self.tables(first, last, order);
+        let readers = self.archive.readers(channel, from..=through, order);
+        sources.extend(readers.into_iter().map(|reader| Box::new(reader) as Box<dyn Iterator<Item = _>>));
+        sources
+    }
+
+    /// Those that come before the archive.
+    fn tables(
+        &self,
+        first: &[u8],
+        last: &[u8],
+        order: Order,
+    ) -> Vec<Box<dyn Iterator<Item = Result<Row>> + '_>> {
         fn of<'a>(
             table: &'a LsmTable,
             (first, last): (&[u8], &[u8]),
@@ -174,13 +202,6 @@ impl HistoryTable {
                 let row = rows::parse_key(&key).map(|(_, place)| (place, value.to_vec()));
                 row.map_or_else(|| damaged("a history row is malformed"), Ok)
             }))
-        }
-        let (Some((channel, from)), Some((_, through))) = (rows::parse_key(first), rows::parse_key(last))
-        else {
-            unreachable!("history is read a channel at a time")
-        };
-        if self.archive.is_pruned(channel) {
-            return Vec::new();
         }
         let mut sources = vec![of(&self.young, (first, last), order)];
         if let Some(unmoved) = self.archive.catalog().unmoved.as_deref().filter(|unmoved| *unmoved <= last) {
@@ -197,8 +218,6 @@ impl HistoryTable {
         if self.has_lost_part.load(Relaxed) {
             sources.push(Box::new(iter::once(damaged("a part of the history is gone"))));
         }
-        let readers = self.archive.readers(channel, from..=through, order);
-        sources.extend(readers.into_iter().map(|reader| Box::new(reader) as Box<dyn Iterator<Item = _>>));
         sources
     }
 
@@ -212,7 +231,7 @@ impl HistoryTable {
         let keeps_earlier = unless_damaged(self.earlier.open().map(Some))?.is_some();
         self.archive.edit(|catalog| {
             catalog.generation = catalog.generation.max(named);
-            let from_the_start = || rows::key(ChannelId(0), rows::FIRST);
+            let from_the_start = || rows::key(ChannelName::MIN, rows::FIRST);
             catalog.unmoved = keeps_earlier.then(|| catalog.unmoved.take().unwrap_or_else(from_the_start));
         })?;
         self.has_lost_part.store(false, Relaxed);
@@ -318,9 +337,26 @@ impl Table for HistoryTable {
         self.young.bytes() + self.archive.bytes() + self.earlier_in_use().map_or(0, Table::bytes)
     }
 
-    fn prune(&self, channels: &[ChannelId]) {
-        self.archive.prune(channels);
-        self.moving.note_pruning(channels);
+    fn pack(&self, channel: ChannelName, wanted: Range<Place>, bytes: usize) -> Result<Shipment> {
+        self.pack_rows(channel, wanted, bytes)
+    }
+
+    fn adopt(&self, shipments: &[Shipment]) -> Result<u64> {
+        self.adopt_rows(shipments)
+    }
+
+    fn expect_generation(&self, generation: u64) {
+        self.expect_catalog(generation);
+    }
+
+    fn prune(&self, channels: &[ChannelName]) {
+        if self.archive.prune(channels) {
+            self.moving.note_pruning();
+        }
+    }
+
+    fn shorten_hashes(&self) {
+        self.archive.shortens_hashes.store(true, Relaxed);
     }
 
     fn compact(&self) -> Result<()> {
@@ -329,6 +365,10 @@ impl Table for HistoryTable {
 
     fn has_more_to_compact(&self) -> bool {
         self.archive.catalog().unmoved.is_some()
+    }
+
+    fn has_room_to_give_back(&self) -> bool {
+        self.moving.has_more_to_free()
     }
 
     fn stop_compacting(&self) {

@@ -1,12 +1,16 @@
 //! When and how rows move to the archive: from the young table, and from an earlier release's.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::{
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::{Duration, Instant},
+};
 
-use channel::ChannelId;
-use parking_lot::Mutex;
+use channel::ChannelName;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::{
     HistoryTable,
+    freeing::Freeing,
     mover::{Mover, Remainder},
     unless_damaged,
 };
@@ -22,12 +26,18 @@ use crate::{
 /// it has doubled, so that the rows which stay in it are written about twice.
 const FEW_RUNS: usize = 8;
 const MANY_RUNS: usize = 48;
+/// With no more than this staying in it, it is emptied early anyway, which drops the rows of pruned channels.
+const CHEAP_BYTES: u64 = 8 << 20;
 
 /// The rows that stay are written again whenever this much of them has been set by.
 const KEPT_BYTES_AT_A_TIME: usize = 4 << 20;
 
 /// One step through an earlier release's table, which is all the free room that moving it takes.
 const EARLIER_BYTES_AT_A_TIME: usize = 256 << 20;
+/// Replicas begin their steps a second apart, so with steps this short three of the five are at rest.
+const EARLIER_STEP: Duration = Duration::from_millis(1500);
+/// Each step writes the catalog, which should not be most of its work however slow the machine is.
+const LEAST_EARLIER_BYTES: usize = 16 << 20;
 /// The young table waits for a step, and each channel's file takes a flush.
 const EARLIER_CHANNELS_AT_A_TIME: usize = 8192;
 
@@ -35,16 +45,25 @@ const EARLIER_CHANNELS_AT_A_TIME: usize = 8192;
 pub(super) struct Moving {
     /// Held throughout. The size of the young table when it was last emptied.
     turn: Mutex<u64>,
-    /// Whether pruned channels may have files, and rows in the young table.
+    /// Whether pruned channels may have files that `freeing` does not know of. Their few rows in the young table
+    /// wait until it is next emptied, which would otherwise happen on all five replicas at once.
     has_pruned_files: AtomicBool,
-    has_pruned_rows: AtomicBool,
+    freeing: Mutex<Freeing>,
+    is_freeing: AtomicBool,
     is_stopping: AtomicBool,
 }
 
 impl Moving {
-    pub fn note_pruning(&self, channels: &[ChannelId]) {
-        self.has_pruned_files.fetch_or(!channels.is_empty(), Relaxed);
-        self.has_pruned_rows.fetch_or(!channels.is_empty(), Relaxed);
+    pub fn note_pruning(&self) {
+        self.has_pruned_files.store(true, Relaxed);
+    }
+
+    pub fn has_more_to_free(&self) -> bool {
+        self.is_freeing.load(Relaxed) || self.has_pruned_files.load(Relaxed)
+    }
+
+    pub fn take_turn(&self) -> MutexGuard<'_, u64> {
+        self.turn.lock()
     }
 
     pub fn stop(&self) {
@@ -58,7 +77,7 @@ impl Moving {
 
 impl HistoryTable {
     pub(super) fn do_what_is_due(&self) -> Result<()> {
-        let (moving, mut bytes_left) = (&self.moving, self.moving.turn.lock());
+        let mut bytes_left = self.moving.turn.lock();
         if self.has_lost_part.load(Relaxed) {
             return damaged("a part of the history is gone");
         }
@@ -66,11 +85,8 @@ impl HistoryTable {
             self.renew_head()?;
         }
         // First, since it is what makes room.
-        if moving.has_pruned_files.swap(false, Relaxed) {
-            let freed = self.archive.free_pruned(|| moving.may_go_on());
-            freed.inspect_err(|_| moving.has_pruned_files.store(true, Relaxed))?;
-        }
-        let is_worth_it = self.young.bytes() >= 2 * *bytes_left || moving.has_pruned_rows.load(Relaxed);
+        self.free_some()?;
+        let is_worth_it = self.young.bytes() >= 2 * *bytes_left || *bytes_left <= CHEAP_BYTES;
         if self.young.runs() >= if is_worth_it { FEW_RUNS } else { MANY_RUNS } {
             self.empty_young(&mut bytes_left)?;
         }
@@ -78,6 +94,25 @@ impl HistoryTable {
             Some(from) => self.move_some_earlier(&from),
             None => self.remove_earlier(),
         }
+    }
+
+    fn free_some(&self) -> Result<()> {
+        let (moving, mut freeing) = (&self.moving, self.moving.freeing.lock());
+        if moving.has_pruned_files.swap(false, Relaxed) {
+            freeing.doomed = self
+                .archive
+                .files_of_pruned()
+                .inspect_err(|_| moving.has_pruned_files.store(true, Relaxed))?;
+            moving.is_freeing.store(true, Relaxed);
+        }
+        if moving.is_freeing.load(Relaxed) {
+            freeing.take_turn(&self.archive.pace, || moving.may_go_on())?;
+            if freeing.is_done() {
+                self.archive.unlist_pruned()?;
+                moving.is_freeing.store(false, Relaxed);
+            }
+        }
+        Ok(())
     }
 
     /// The engine has room for only so many runs, so with the move far behind a commit waits for it.
@@ -94,11 +129,11 @@ impl HistoryTable {
         Ok(())
     }
 
-    fn with_mover(
+    pub(super) fn with_mover<T>(
         &self,
         remainder: Remainder,
-        work: impl FnOnce(&mut Mover<'_>) -> Result<()>,
-    ) -> Result<()> {
+        work: impl FnOnce(&mut Mover<'_>) -> Result<T>,
+    ) -> Result<T> {
         let mut mover = Mover::new(&self.archive, remainder);
         work(&mut mover).inspect_err(|_| mover.take_back())
     }
@@ -112,10 +147,9 @@ impl HistoryTable {
 
     fn empty_young(&self, bytes_left: &mut u64) -> Result<()> {
         // Later files may be read too, but stay.
-        let (files, had_pruned_rows) =
-            (self.young.file_ids(), self.moving.has_pruned_rows.swap(false, Relaxed));
-        let (mut from, mut kept_bytes) = (Some(rows::key(ChannelId(0), rows::FIRST)), 0);
-        let emptied = self.with_mover(Remainder::Kept, |mover| {
+        let files = self.young.file_ids();
+        let (mut from, mut kept_bytes) = (Some(rows::key(ChannelName::MIN, rows::FIRST)), 0);
+        self.with_mover(Remainder::Kept, |mover| {
             while let Some(first) = from.take() {
                 self.young.scan(&first, every_key().end(), Order::Ascending, &mut |key, row| {
                     // A salvage waits for this scan to end.
@@ -141,17 +175,15 @@ impl HistoryTable {
             mover.publish(|_| {})?;
             self.renew_head()?;
             self.young.drop_files(&files)
-        });
-        match emptied {
-            // A row takes about a third more there than its HTLCs do.
-            Ok(()) => *bytes_left = kept_bytes as u64 * 4 / 3,
-            Err(_) => _ = self.moving.has_pruned_rows.fetch_or(had_pruned_rows, Relaxed),
-        }
-        emptied
+        })?;
+        // A row takes about a third more there than its HTLCs do.
+        *bytes_left = kept_bytes as u64 * 4 / 3;
+        Ok(())
     }
 
     fn move_some_earlier(&self, from: &[u8]) -> Result<()> {
         let (table, mut rest, mut bytes) = (self.open_earlier()?, None, 0);
+        let ends = Instant::now() + EARLIER_STEP;
         // Rows that went back to the young table could slip past a reader.
         self.with_mover(Remainder::Padded, |mover| {
             let mut next = Some(from.to_vec());
@@ -164,6 +196,7 @@ impl HistoryTable {
                         return Ok(false);
                     }
                     if bytes >= EARLIER_BYTES_AT_A_TIME
+                        || bytes >= LEAST_EARLIER_BYTES && Instant::now() >= ends
                         || mover.channels_written() >= EARLIER_CHANNELS_AT_A_TIME
                         || !self.moving.may_go_on()
                         || table.has_flaws() && bytes > 0

@@ -1,6 +1,6 @@
 //! One page of a channel's file: as many rows as fit in a disk block, under a checksum of their own.
 
-use channel::ChannelId;
+use channel::{ChannelName, PastHtlc};
 use quorum::Place;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -9,14 +9,17 @@ use crate::{machine::reading::BLOCK, sealed::encode};
 /// A bad sector then costs one page, and adding pages never writes to a sector that holds older ones.
 pub(super) const PAGE: usize = BLOCK;
 
-/// An HTLC in a row's value: its direction, payment hash and expiry.
+/// An HTLC in a row's value: its kind, payment hash and expiry.
 pub(super) const HTLC_BYTES: usize = 1 + HASH + 4;
 const HASH: usize = 32;
+const SHORT_HASH: usize = 20;
 
 /// The checksum, the flags and the count of rows.
 const HEADER: usize = 8 + 1 + 2;
 const BEGAN_EARLIER: u8 = 1;
 const GOES_ON: u8 = 2;
+/// Each HTLC says whether its hash is short, beside its direction. Release 0.3.0 wrote pages without.
+const MARKS_HASHES: u8 = 4;
 
 /// A row's first byte holds its step in number, its step in `seq` and its count of HTLCs, in fields with these
 /// shifts and masks. A field that is full stands for a varint after that byte.
@@ -28,7 +31,7 @@ const MOST_HTLCS_KEPT_TOGETHER: usize = 4;
 /// Where a page belongs. Anywhere else it fails its checksum.
 #[derive(Clone, Copy)]
 pub(super) struct Address {
-    pub channel: ChannelId,
+    pub channel: ChannelName,
     pub file: u32,
     pub page: u64,
 }
@@ -42,9 +45,16 @@ impl Address {
     pub fn holds(self, page: &[u8]) -> bool {
         page.len() == PAGE && page[..8] == self.checksum(&page[8..])
     }
+
+    /// Makes the page belong here.
+    pub fn seal(self, page: &mut [u8]) {
+        let checksum = self.checksum(&page[8..]);
+        page[..8].copy_from_slice(&checksum);
+    }
 }
 
 /// The part of a row that lies in one page.
+#[derive(Clone)]
 pub(super) struct Piece {
     pub place: Place,
     pub htlcs: Vec<u8>,
@@ -66,7 +76,7 @@ impl Default for Draft {
     fn default() -> Self {
         let mut bytes = Vec::with_capacity(PAGE + 64);
         bytes.resize(HEADER, 0);
-        Self { bytes, flags: 0, rows: 0, place: (0, 0), expiry: 0 }
+        Self { bytes, flags: MARKS_HASHES, rows: 0, place: (0, 0), expiry: 0 }
     }
 }
 
@@ -87,7 +97,12 @@ impl Draft {
     /// `None` if that is all of them.
     pub fn add(&mut self, place: Place, row: &[u8], done: usize) -> Option<usize> {
         let left = (row.len() - done) / HTLC_BYTES;
-        let may_fit = left.min((PAGE - self.bytes.len()) / (HASH + 1));
+        let mut room = Some(PAGE - self.bytes.len());
+        let may_fit = row[done..].chunks(HTLC_BYTES).take_while(|htlc| {
+            room = room.and_then(|room| room.checked_sub(1 + hash_bytes(htlc[0])));
+            room.is_some()
+        });
+        let may_fit = may_fit.count();
         let least = if left > MOST_HTLCS_KEPT_TOGETHER { 1 } else { left };
         let fitted =
             (least..=may_fit).rev().find(|count| self.try_add(place, &row[done..][..count * HTLC_BYTES]));
@@ -113,12 +128,12 @@ impl Draft {
                 put_varint(&mut self.bytes, value);
             }
         }
-        for [direction, hash @ .., a, b, c, d] in htlcs.as_chunks::<HTLC_BYTES>().0 {
+        for [kind, hash @ .., a, b, c, d] in htlcs.as_chunks::<HTLC_BYTES>().0 {
             let expiry = u32::from_le_bytes([*a, *b, *c, *d]);
             let step = expiry.wrapping_sub(std::mem::replace(&mut previous, expiry)).cast_signed();
             let zigzag = (step << 1 ^ step >> 31).cast_unsigned();
-            put_varint(&mut self.bytes, u64::from(zigzag) << 1 | u64::from(direction & 1));
-            self.bytes.extend(hash);
+            put_varint(&mut self.bytes, u64::from(zigzag) << 2 | u64::from(kind & 3));
+            self.bytes.extend(&hash[..hash_bytes(*kind)]);
         }
         if self.bytes.len() > PAGE {
             self.bytes.truncate(start);
@@ -132,17 +147,22 @@ impl Draft {
         self.bytes.resize(PAGE, 0);
         self.bytes[8] = self.flags;
         self.bytes[9..HEADER].copy_from_slice(&self.rows.to_le_bytes());
-        let checksum = address.checksum(&self.bytes[8..]);
-        self.bytes[..8].copy_from_slice(&checksum);
+        address.seal(&mut self.bytes);
         self.bytes
     }
 }
 
 /// `None` if the page is damaged. A sound one is never empty.
 pub(super) fn decode(address: Address, page: &[u8]) -> Option<Vec<Piece>> {
-    let (header, mut body) = page.split_first_chunk::<HEADER>().filter(|_| address.holds(page))?;
+    address.holds(page).then(|| pieces(page))?
+}
+
+/// The same, whatever its checksum.
+pub(super) fn pieces(page: &[u8]) -> Option<Vec<Piece>> {
+    let (header, mut body) = page.split_first_chunk::<HEADER>()?;
     let (flags, rows) = (header[8], u16::from_le_bytes([header[9], header[10]]));
     let (mut place, mut expiry, mut pieces) = ((0u64, 0u64), 0u32, Vec::with_capacity(rows.into()));
+    let kind_bits = if flags & MARKS_HASHES == 0 { 1 } else { 2 };
     for index in 0..rows {
         let tag = u64::from(*body.split_off_first()?);
         let [number, seq, count] = FIELDS.map(|(shift, full)| match tag >> shift & full {
@@ -153,16 +173,21 @@ pub(super) fn decode(address: Address, page: &[u8]) -> Option<Vec<Piece>> {
         let mut htlcs = Vec::with_capacity(count?.min(PAGE as u64) as usize * HTLC_BYTES);
         for _ in 0..count? {
             let packed = take_varint(&mut body)?;
-            let zigzag = (packed >> 1) as u32;
+            let (zigzag, kind) = ((packed >> kind_bits) as u32, packed as u8 & ((1 << kind_bits) - 1));
             expiry = expiry.wrapping_add(zigzag >> 1 ^ (zigzag & 1).wrapping_neg());
-            htlcs.push(packed as u8 & 1);
-            htlcs.extend(body.split_off(..HASH)?);
+            htlcs.push(kind);
+            htlcs.extend(body.split_off(..hash_bytes(kind))?);
+            htlcs.extend(&[0; HASH][hash_bytes(kind)..]);
             htlcs.extend(expiry.to_le_bytes());
         }
         let starts_row = index > 0 || flags & BEGAN_EARLIER == 0;
         pieces.push(Piece { place, htlcs, starts_row, ends_row: index + 1 < rows || flags & GOES_ON == 0 });
     }
     (rows > 0).then_some(pieces)
+}
+
+fn hash_bytes(kind: u8) -> usize {
+    if kind & PastHtlc::SHORT == 0 { HASH } else { SHORT_HASH }
 }
 
 fn put_varint(bytes: &mut Vec<u8>, mut value: u64) {
@@ -176,4 +201,18 @@ fn put_varint(bytes: &mut Vec<u8>, mut value: u64) {
 fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
     let len = 1 + bytes.iter().position(|byte| *byte < 0x80)?;
     Some(bytes.split_off(..len)?.iter().rev().fold(0, |value, byte| value << 7 | u64::from(byte & 0x7f)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_page_as_release_0_3_0_wrote_it_still_reads() {
+        // One row of one received HTLC, at number 1 and `seq` 2, which expires at 5.
+        let mut page = [&[0; 8][..], &[0, 1, 0], &[1 | 2 << 2 | 1 << 5, 10 << 1 | 1], &[7; HASH]].concat();
+        page.resize(PAGE, 0);
+        let [Piece { place, htlcs, .. }] = &pieces(&page).unwrap()[..] else { panic!("not one row") };
+        assert_eq!((*place, htlcs), ((1, 2), &[&[1][..], &[7; HASH], &[5, 0, 0, 0]].concat()));
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use channel::ChannelId;
+use channel::ChannelName;
 use quorum::Place;
 
 use super::{
@@ -24,7 +24,7 @@ pub(super) type Row = (Place, Vec<u8>);
 
 pub(super) struct RunReader<'a> {
     archive: &'a Archive,
-    channel: ChannelId,
+    channel: ChannelName,
     /// Its pages are those not yet read.
     run: Run,
     wanted: RangeInclusive<Place>,
@@ -41,7 +41,7 @@ impl Archive {
     /// A reader for each run that may hold any of these rows.
     pub fn readers(
         &self,
-        channel: ChannelId,
+        channel: ChannelName,
         wanted: RangeInclusive<Place>,
         order: Order,
     ) -> Vec<RunReader<'_>> {
@@ -78,13 +78,17 @@ impl Archive {
 }
 
 impl RunReader<'_> {
+    pub fn run(&self) -> &Run {
+        &self.run
+    }
+
     /// Brief, since a page that fails is read again with patience before it is given up.
     fn decode(&self, pages: Range<u64>) -> Result<Vec<Option<Vec<Piece>>>> {
         self.archive.decode((self.channel, self.run.file), pages, Patience::Brief)
     }
 
     /// Leaves out the pages that come before the wanted rows. At a bad page it leaves out less than it might.
-    fn seek(&mut self) -> Result<()> {
+    pub fn seek(&mut self) -> Result<()> {
         let (from, through) = (*self.wanted.start(), *self.wanted.end());
         let mut unknown = match self.order {
             Order::Ascending if from <= self.run.first => return Ok(()),

@@ -8,9 +8,9 @@ mod tricks;
 use std::time::Duration;
 
 use bitcoin::OutPoint;
-use channel::{ChannelId, Direction};
+use channel::{ChannelName, Direction, NodeId};
 use counterparty::{Peer, Routed, State};
-use quorum::{Error, Fact, Operation, Refusal, Role};
+use quorum::{Error, Fact, Operation, Refusal};
 
 use self::tricks::Trick;
 use super::{ChainPlan, OnChain, funding};
@@ -59,8 +59,8 @@ impl World {
 impl Payer<'_> {
     fn open(&mut self, we_fund: bool) -> usize {
         let world = &mut *self.world;
-        let id = ChannelId(world.dice.bits());
-        let peer = Peer::new(world.dice.bits(), id, world.signer.basepoints(id), we_fund);
+        let id = ChannelName::of_first_node(world.dice.bits());
+        let peer = Peer::named(world.dice.bits(), id, world.signer.basepoints(id), we_fund);
         world.on_chain().chain.fund([(funding(&peer.state()), peer.funding_output())]);
         world.channels.push(peer.state());
         self.states.push(peer.state());
@@ -76,7 +76,7 @@ impl Payer<'_> {
 
     /// Returns whether the step is saved. A node sends it again for as long as the outcome is open.
     fn save(&mut self, channel: usize, state: State) -> bool {
-        let (node, id, step) = (self.node(), state.id(), self.world.step_to(&state));
+        let (node, id, step) = (self.node(), state.name(), self.world.step_to(&state));
         self.world.oracle.introduce(&step, &state, true);
         while !self.world.record.has_failed() {
             self.world.book(node, id).planned = [(step.clone(), Some(state.clone()))].into();
@@ -98,7 +98,7 @@ impl Payer<'_> {
 
     /// For what the peer has signed, which a node cannot decline.
     fn must_save(&mut self, channel: usize, state: State) {
-        let (id, number) = (state.id(), state.number());
+        let (id, number) = (state.name(), state.number());
         let is_saved = self.save(channel, state);
         require!(
             self.world.record,
@@ -131,7 +131,7 @@ impl Payer<'_> {
     }
 
     fn save_facts(&mut self, channel: usize, facts: Vec<Fact>) {
-        self.world.submit(self.node(), Operation::Facts { channel: self.states[channel].id(), facts });
+        self.world.submit(self.node(), Operation::Facts { channel: self.states[channel].name(), facts });
         self.world.wait_for("every request ends", |world| world.all_answered());
     }
 
@@ -154,7 +154,7 @@ impl Payer<'_> {
 
     fn restart_node(&mut self) {
         let old = self.world.clients.remove(&self.node()).expect("the node is running");
-        self.world.start_client(Role::Node, old.books);
+        self.world.start_writer(NodeId::FIRST, old.books);
         self.world.wait_for("every request ends", |world| world.all_answered());
     }
 
@@ -169,7 +169,7 @@ impl Payer<'_> {
     fn collect(&mut self, owed: &[(usize, Routed)]) {
         let is_claimed = |payer: &Self, (channel, htlc): &(usize, Routed)| {
             let state = &payer.states[*channel];
-            let point = payer.world.signer.commitment_point(state.id(), state.number());
+            let point = payer.world.signer.commitment_point(state.name(), state.number());
             let ours = state.holders_target(point).expect("our points are good").built;
             let is_it = |listed: &channel::Htlc| {
                 listed.payment_hash == htlc.preimage().hash()
@@ -192,7 +192,7 @@ impl Payer<'_> {
     }
 
     fn require_open(&self, channel: usize) {
-        let id = self.states[channel].id();
+        let id = self.states[channel].name();
         require!(
             self.world.record,
             self.world.oracle.frozen(id).is_none(),

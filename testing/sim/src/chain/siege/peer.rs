@@ -7,8 +7,8 @@ use bitcoin::{
     Amount, OutPoint, ScriptBuf, Sequence, Transaction, TxIn, TxOut, Txid, Witness, absolute::LockTime,
     hashes::Hash, opcodes::OP_TRUE, script::PushBytesBuf, transaction::Version,
 };
-use channel::{Direction, Revocation, Secret, Step};
-use quorum::{Fact, Operation, Role, Time, replicas};
+use channel::{Direction, NodeId, Revocation, Secret, Step};
+use quorum::{Fact, Operation, Time, replicas};
 use simchain::Place;
 
 use super::{SMALL_MEMPOOL_VB, Siege, vsize};
@@ -63,8 +63,9 @@ pub struct Attacker {
     change: Option<(OutPoint, u64)>,
     /// What it has knocked or kept out of the miner's mempool since the last block.
     pub displaced: Vec<Txid>,
-    /// What a rival that only the miner had was keeping out, until the peer replaced that rival since the last block.
-    pub kept_out: Vec<Txid>,
+    /// The outputs of ours that it has held in some mempool since the last block.
+    pub grabbed: Vec<OutPoint>,
+    pub paid_in_last_block: u64,
     /// The last transaction of its last flood.
     pub junk: Option<Txid>,
 }
@@ -81,13 +82,26 @@ impl Attacker {
             Reach::MinerOnly,
         ]);
         let rounds = dice.pick(&[3, 6, 6, 12, u32::MAX]);
-        let (planned, withdrawal, bluffed, change, displaced, kept_out, junk) = Default::default();
-        Self { moves, reach, rounds, planned, withdrawal, bluffed, change, displaced, kept_out, junk }
+        let (planned, withdrawal, bluffed, change, displaced, grabbed, paid_in_last_block, junk) =
+            Default::default();
+        Self {
+            moves,
+            reach,
+            rounds,
+            planned,
+            withdrawal,
+            bluffed,
+            change,
+            displaced,
+            grabbed,
+            paid_in_last_block,
+            junk,
+        }
     }
 
     pub fn plan_block(&mut self, dice: &mut Dice, round: u32, now: Time) {
         self.displaced.clear();
-        self.kept_out.clear();
+        self.grabbed.clear();
         let mut at = now;
         for _ in 0..if round < self.rounds { dice.pick(&[1, 1, 2, 3]) } else { 0 } {
             at += dice.pick(&[Duration::ZERO, ms(200), ms(400), ms(1_200)]);
@@ -264,7 +278,7 @@ impl Siege<'_> {
     fn lie(&mut self, front: usize) -> Option<()> {
         let (channel, old_node) = (self.fronts[front].id, self.node());
         let books = self.world.clients.remove(&old_node)?.books;
-        self.world.start_client(Role::Node, books);
+        self.world.start_writer(NodeId::FIRST, books);
         let (node, other) = (self.node(), self.fronts[front].before.next(0, 0));
         let step = Step { holder: None, ..self.world.step_to(&other) };
         self.world.oracle.introduce(&step, &other, true);
@@ -288,7 +302,7 @@ impl Siege<'_> {
 
     /// `None` if the miner refuses it.
     fn send_to(&mut self, reach: Reach, package: &[Transaction]) -> Option<()> {
-        let pinned = self.pinned_unseen();
+        self.attacker.grabbed.extend(self.rivalled());
         let chain = self.chain_mut();
         let outcome = match reach {
             Reach::MinerFirst => chain.broadcast(package),
@@ -302,10 +316,6 @@ impl Siege<'_> {
             // A node that holds something else keeps it.
             drop(self.chain_mut().plant(index, package));
         }
-        let freed =
-            pinned.into_iter().filter(|(outpoint, _)| self.chain().mempool_spender(*outpoint).is_none());
-        let freed = Vec::from_iter(freed.map(|(_, ours)| ours));
-        self.attacker.kept_out.extend(freed);
         let vout = last.output.len() - 1;
         self.attacker.change = Some((OutPoint::new(txid, vout as u32), last.output[vout].value.to_sat()));
         self.disturbed_at = self.disturbed_at.max(self.world.now);

@@ -13,7 +13,7 @@ const WORK_PER_HTLC: Duration = Duration::from_micros(35);
 const WINDOW: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
-pub(super) struct Demand {
+pub(crate) struct Demand {
     pub load: Load,
     window_began: Time,
     work: Duration,
@@ -21,8 +21,7 @@ pub(super) struct Demand {
 
 impl Demand {
     pub fn note(&mut self, step: &Step) {
-        let ours = step.holder.iter().map(|ours| &ours.commitment);
-        for commitment in ours.chain(step.counterparty.iter().map(|theirs| &theirs.commitment)) {
+        for commitment in step.commitments() {
             self.work += WORK_PER_COMMITMENT + WORK_PER_HTLC * commitment.htlcs.len() as u32;
         }
     }

@@ -1,0 +1,57 @@
+//! The trace's nodes, each a writer of its own.
+
+use anyhow::{Context, Result};
+use client::{ClientConfig, StageWaits};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tokio::sync::Semaphore;
+
+use super::session::Session;
+
+/// Enough to hide the round trips of a handshake and a takeover. More would only share this machine's cores, and time out.
+const CONNECTING_AT_ONCE: usize = 48;
+
+pub struct Nodes {
+    sessions: Vec<Session>,
+    restarts: Semaphore,
+}
+
+impl Nodes {
+    pub async fn connect(configs: &[ClientConfig]) -> Result<Self> {
+        let connect = async |config: &ClientConfig| {
+            let session = Session::connect(config.clone(), configs.len() as u32).await;
+            session.with_context(|| format!("connecting as {}", config.identity.member))
+        };
+        let sessions = stream::iter(configs).map(connect).buffered(CONNECTING_AT_ONCE).try_collect().await?;
+        Ok(Self { sessions, restarts: Semaphore::new(CONNECTING_AT_ONCE) })
+    }
+
+    pub fn count(&self) -> u32 {
+        self.sessions.len() as u32
+    }
+
+    pub async fn restart(&self, node: u32) -> Result<()> {
+        self.session(node).restart(&self.restarts).await
+    }
+
+    fn session(&self, node: u32) -> &Session {
+        &self.sessions[node as usize]
+    }
+
+    pub fn owner_of(&self, ch: u32) -> &Session {
+        self.session(ch % self.count())
+    }
+
+    /// Ends every request, now and for good.
+    pub fn give_up(&self) {
+        self.sessions.iter().for_each(Session::give_up);
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.session(0).is_over()
+    }
+
+    /// `None` unless every node is connected.
+    pub fn stage_waits(&self) -> Option<Vec<StageWaits>> {
+        self.sessions.iter().map(Session::stage_waits).collect()
+    }
+}
