@@ -40,6 +40,18 @@ unique_number!(
 );
 
 impl Epoch {
+    /// More turns than writers take between a backup and its restore.
+    const LEAP: u32 = 1 << 16;
+
+    /// An epoch far ahead that is no writer's. A replica that promises it makes the writer take a new one.
+    pub(crate) fn leap(self) -> Self {
+        Self { counter: self.counter.saturating_add(Self::LEAP), random: 0 }
+    }
+
+    pub(crate) fn is_leap(self) -> bool {
+        self.counter > 0 && self.random == 0
+    }
+
     /// Whether `announced` is a later writer's. All of one writer's epochs have the same random half.
     pub fn is_fenced_by(self, announced: Self) -> bool {
         announced > self && announced.random != self.random

@@ -36,7 +36,14 @@ pub(super) fn promise(core: &mut Core, reply: ReplyTo, epoch: Epoch, announce: b
 
 pub(super) fn read(core: &mut Core, reply: ReplyTo, id: ChannelId, epoch: Epoch) {
     match admit(core, reply, id, epoch) {
-        Some(record) if record.unchecked_tail().is_some() => core.work(reply, Work::Tip(record)),
+        // The tail may be the very state that is proven, which counts only once it is checked.
+        Some(record) if record.unchecked_tail().is_some() && !setback::is_open(core) => {
+            core.work(reply, Work::Tip(record))
+        }
+        // The writer would judge the node's next step by a state that is known to be old.
+        Some(_) if setback::is_behind_on(core, id) => {
+            core.answer_now(reply, Answer::Refused(Refusal::ClusterBehind))
+        }
         Some(record) => core.answer(reply, job::tip(&core.signer, &record)),
         None => {}
     }
@@ -87,6 +94,9 @@ pub(super) fn settle(core: &mut Core, id: ChannelId, receipt: &Receipt) {
 /// Takes the tail as [`accept`] would if it came again, and gives its stamp. A tail that was copied under a
 /// higher promise, or after a seal, is no acceptance: a rival may have been told that it was not there.
 pub(super) fn accept_tail_again(core: &mut Core, id: ChannelId) -> Option<Stamp> {
+    if setback::holds_updates(core, id) {
+        return None;
+    }
     let record =
         core.image.channels.get(&id).filter(|record| core.trusted.channel(id) && !record.is_closing());
     Some(record?.tail.as_ref()?.stamp).filter(|stamp| raise_promise(core, stamp.epoch))
@@ -177,6 +187,8 @@ fn hold(
             Some(saved) if saved.digest == digest => Ok((saved.clone(), true)),
             _ => Err(core.superseded().into()),
         },
+        // Not a refusal, which would let the writer offer a rival to a tail that other replicas hold.
+        Ordering::Equal if setback::holds_updates(core, record.id) => Err(Answer::Behind.into()),
         Ordering::Equal => match &record.tail {
             Some(tail) if tail.stamp == *stamp && tail.state.digest == digest => {
                 Ok((tail.state.clone(), tail.checked))

@@ -514,7 +514,7 @@ impl Replica {
                 self.core.answer_now(reply, Answer::Status(status));
             }
             Request::Events { after } => core.answer(reply, self.events.after(after)),
-            Request::Close { channel, .. } if setback::forbids_closing(core, channel) => {
+            Request::Close { channel, .. } if setback::is_behind_on(core, channel) => {
                 core.answer_now(reply, Answer::Refused(Refusal::ClusterBehind))
             }
             Request::Close { channel, within_blocks, closing } => {

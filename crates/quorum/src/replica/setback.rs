@@ -73,8 +73,15 @@ pub(super) fn suspects(core: &Core, id: ChannelId, state: Option<&ChannelState>)
     core.suspicions.0.get(&id).is_some_and(|suspicion| !suspicion.proven.is_reached_by(state))
 }
 
-pub(super) fn forbids_closing(core: &Core, id: ChannelId) -> bool {
-    is_open(core) || core.record(id).is_outdated()
+/// Whether the channel may have come further than this store shows.
+pub(super) fn is_behind_on(core: &Core, id: ChannelId) -> bool {
+    is_open(core) || core.image.channels.get(&id).is_some_and(|record| record.is_outdated())
+}
+
+/// Whether this replica gives no share for a new update of the channel. Counts order only one history, so an update
+/// on top of an old state would start a second.
+pub(super) fn holds_updates(core: &Core, id: ChannelId) -> bool {
+    is_behind_on(core, id) || core.suspicions.0.get(&id).is_some_and(|suspicion| suspicion.is_shown)
 }
 
 /// For the receipt in an update that is further ahead than this replica.
@@ -202,7 +209,12 @@ pub(super) fn accept(core: &mut Core, number: u32) {
 fn keep(core: &mut Core, setback: Setback) {
     if core.image.meta.setback != Some(setback) {
         let was_open = is_open(core);
-        core.commit(Change::Meta(Meta { setback: Some(setback), ..core.image.meta }));
+        let mut meta = Meta { setback: Some(setback), ..core.image.meta };
+        if was_open != setback.is_open() {
+            // What the writer remembers of each channel is void, and returning stores know of later epochs.
+            meta.promised = meta.promised.leap();
+        }
+        core.commit(Change::Meta(meta));
         if was_open != setback.is_open() {
             tell_watcher(core);
             repeat_if_open(core);

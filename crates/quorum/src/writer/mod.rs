@@ -173,7 +173,7 @@ impl Writer {
         }
         match answer {
             _ if self.takeover.is_fenced() => {}
-            Answer::Pong { endorsement, serving, has_room, events, advice, load, .. } => {
+            Answer::Pong { endorsement, serving, has_room, events, advice, load, promised, .. } => {
                 link.peers.of(from).load = load;
                 link.peers.of(from).is_full = !has_room;
                 advice.into_iter().for_each(|advice| self.lanes.admission.hear(from, events.run, *advice));
@@ -181,6 +181,7 @@ impl Writer {
                 link.peers.hear_pong(from, id, now);
                 if counts {
                     self.vectors.hear_pong(link, from, vector, endorsement);
+                    self.takeover.hear_promise(link, promised);
                     if let Some(proofs) =
                         self.lanes.receipts.take_due(from, vector.of(from), link.has_majority())
                     {

@@ -99,6 +99,13 @@ impl Takeover {
         }
     }
 
+    /// Even an idle writer follows a leap, or a returning store's epochs would look like a successor's.
+    pub fn hear_promise(&mut self, link: &mut Link, promised: Epoch) {
+        if promised.is_leap() && promised > self.epoch {
+            self.superseded(link, promised, Epoch::default());
+        }
+    }
+
     pub fn hear(&mut self, link: &mut Link, from: u8, vector: &Vector, answer: Answer) {
         if let Answer::Epochs { promised, announced } = answer {
             link.peers.set_serving(from, true);

@@ -13,6 +13,7 @@ mod fairness;
 mod fee_limit;
 mod fences;
 mod first_release;
+mod forks;
 mod freezing;
 mod hurried_closes;
 mod listing;

@@ -5,41 +5,47 @@ use quorumwatch_quorum::*;
 
 use crate::bench::*;
 
-const BEHIND: Result<u64, Error> = Err(Error::Refused(Refusal::ClusterBehind));
+pub const BEHIND: Result<u64, Error> = Err(Error::Refused(Refusal::ClusterBehind));
 
 /// Saves the channel's next state, and returns the secret that the peer now holds.
-fn revoke(bench: &mut Bench, id: ChannelId) -> Revocation {
+pub fn revoke(bench: &mut Bench, id: ChannelId) -> Revocation {
     let step = bench.next_step(id, 1);
     let (number, secret) = bench.save(0, id, step).unwrap().secret.unwrap();
     Revocation { number, secret }
 }
 
-fn check(bench: &mut Bench, writer: usize, channel: ChannelId, revocation: Revocation) -> Verdict {
+pub fn check(bench: &mut Bench, writer: usize, channel: ChannelId, revocation: Revocation) -> Verdict {
     match bench.run(writer, Operation::CheckSecret { channel, revocation }) {
         Ok(Reply::Verdict(verdict)) => verdict,
         other => panic!("{other:?}"),
     }
 }
 
-fn behind(bench: &Bench) -> Vec<u8> {
+pub fn behind(bench: &Bench) -> Vec<u8> {
     replicas().filter(|index| bench.status(*index).recovery.setback.is_some()).collect()
 }
 
-fn roll_back(bench: &mut Bench, backups: &[Disk; 5]) {
+pub fn roll_back(bench: &mut Bench, backups: &[Disk; 5]) {
     replicas().for_each(|index| bench.restore(index, backups[usize::from(index)].clone()));
     bench.wait_until(|bench| bench.trusted().len() == 5);
 }
 
-struct Loss {
-    bench: Bench,
+pub fn accept_loss(bench: &mut Bench) {
+    let setback = bench.status(0).recovery.setback.unwrap().number;
+    bench.decide(0, Decision::AcceptLoss { setback });
+    bench.wait_until(|bench| behind(bench).is_empty());
+}
+
+pub struct Loss {
+    pub bench: Bench,
     /// Started after the loss.
-    writer: usize,
-    newest: [Disk; 5],
-    secrets: [Revocation; 2],
+    pub writer: usize,
+    pub newest: [Disk; 5],
+    pub secrets: [Revocation; 2],
 }
 
 /// All five stores go back from state 1 of both channels to state 0, and the node forgets its receipts.
-fn loss() -> Loss {
+pub fn loss() -> Loss {
     let mut bench = Bench::new();
     let backups = bench.disks.clone();
     let secrets = [A, B].map(|id| revoke(&mut bench, id));
