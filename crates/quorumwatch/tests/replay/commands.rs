@@ -125,10 +125,14 @@ fn a_punished_cheat_is_in_the_replicas_logs() {
         {"t": 1500, "op": "cheat", "ch": 0, "back": 1}"#,
     );
     assert_eq!(bench.replay(&["--settle"]).cheats.punished, 1);
-    let log = fs::read_to_string(bench.path("out/logs/replica0.log")).unwrap();
-    for words in [["frozen", "cause"], ["WARN", "a cheat"], ["penalty", "fee_sat"]] {
-        assert!(log.lines().any(|line| words.iter().all(|word| line.contains(word))), "{words:?}:\n{log}");
-    }
+    let logs =
+        [0, 1, 2, 3, 4].map(|n| fs::read_to_string(bench.path(format!("out/logs/replica{n}.log"))).unwrap());
+    let tells_it_all = |log: &&String| {
+        let story = [["frozen", "cause"], ["WARN", "a cheat"], ["penalty", "fee_sat"]];
+        story.iter().all(|words| log.lines().any(|line| words.iter().all(|word| line.contains(word))))
+    };
+    // Any two may lag when the run ends.
+    assert!(logs.iter().filter(tells_it_all).count() >= 3, "{}", logs.join("---\n"));
 }
 
 #[test]

@@ -107,6 +107,7 @@ impl Miner<'_> {
             match signed.map(|signed| (signed, verdicts.next())) {
                 Some(((tx, unsent), Some(Ok(())))) => {
                     let commitment = tx.compute_txid();
+                    self.stage.dues.lock().published(&tx, &unsent);
                     self.races.push(Race { funding: tx.input[0].previous_output, commitment, unsent });
                     self.traffic.published(publication, commitment);
                 }

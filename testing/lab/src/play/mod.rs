@@ -13,7 +13,7 @@ mod chain_record;
 mod clock;
 mod conductor;
 mod dispatch;
-
+mod dues;
 mod faults;
 mod feed;
 mod holdings;

@@ -71,6 +71,7 @@ pub fn play(
             may_lack_faults: venue.cluster.is_none(),
             ..Run::default()
         }),
+        dues: Mutex::default(),
         news,
         audit,
         audit_on_hold: AtomicBool::new(false),

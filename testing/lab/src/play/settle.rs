@@ -1,6 +1,9 @@
 //! Mines on after a trace until the cluster has claimed all that is ours, so that the coins can be added up.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::Result;
 use counterparty::TO_SELF_DELAY;
@@ -16,6 +19,10 @@ const STRIDE: u32 = 12;
 const SLACK_BLOCKS: u32 = 300;
 /// How long the mempool must stay the same before the replicas are taken to have had their say.
 const QUIET: Duration = Duration::from_millis(30);
+/// How long a block waits for a claim that is due. Then it is mined, and counts against that claim.
+const CLAIM_WAIT: Duration = Duration::from_secs(10);
+/// By then a claim is late by any promise, and the rest of the run need not wait for it.
+const MOST_WAITS_IN_VAIN: u32 = 8;
 
 pub fn mine_until_resolved(
     stage: &Stage,
@@ -29,6 +36,20 @@ pub fn mine_until_resolved(
     };
     tell(Task::MendNodes);
     tell(Task::Feerate { sat_vb: CALM_SAT_VB, floor: 1.0 });
+    let mut waits_in_vain = 0;
+    let mut claims_are_out = || {
+        let are_out = waits_in_vain == MOST_WAITS_IN_VAIN || wait_for_claims(stage)?;
+        if !are_out {
+            waits_in_vain += 1;
+            let block = stage.chain.tip()?.height + 1;
+            stage.note(format!(
+                "Block {block} waited {} s for a claim that was due, in vain.",
+                CLAIM_WAIT.as_secs()
+            ));
+        }
+        anyhow::Ok(are_out)
+    };
+    claims_are_out()?;
     tell(Task::Mine { blocks: 1 });
     let last_height = stage.chain.tip()?.height.max(last_expiry) + u32::from(TO_SELF_DELAY) + SLACK_BLOCKS;
     let mut idle_rounds = 0;
@@ -39,10 +60,10 @@ pub fn mine_until_resolved(
             stage.violation(format!("with every fault ended, a replica did not reach block {height}"));
             break;
         }
-        let in_mempool = settled_mempool(stage)?;
+        let is_calm = claims_are_out()? & (settled_mempool(stage)? == 0);
         let pending =
             statuses(&stage.observer).map(|status| status.sealed + status.chain.claims_pending).max();
-        idle_rounds = if in_mempool == 0 && pending == Some(0) { idle_rounds + 1 } else { 0 };
+        idle_rounds = if is_calm && pending == Some(0) { idle_rounds + 1 } else { 0 };
         // One idle round could be the moment between a block and the claims that it calls for.
         if idle_rounds == 2 || height >= last_height {
             if idle_rounds == 0 {
@@ -51,19 +72,39 @@ pub fn mine_until_resolved(
             stage.run.lock().settled = true;
             break;
         }
-        tell(Task::Mine { blocks: if in_mempool == 0 && idle_rounds == 0 { STRIDE } else { 1 } });
+        tell(Task::Mine { blocks: if is_calm && idle_rounds == 0 { STRIDE } else { 1 } });
     }
     Ok(())
 }
 
+/// Whether the mempool came to hold a spend of every output that is due, and something if a replica has a claim to send.
+fn wait_for_claims(stage: &Stage) -> Result<bool> {
+    let due = stage.dues.lock().at_tip(&stage.chain)?;
+    let has_claim = |status: quorum::Status| status.sealed > 0 || status.chain.nearest_deadline.is_some();
+    let end = Instant::now() + CLAIM_WAIT;
+    loop {
+        let spenders = stage.chain.node(async |node| node.mempool_spenders(&due).await)?;
+        let is_any_out = mempool_size(stage)? > 0;
+        if spenders.iter().all(Option::is_some) && (is_any_out || !statuses(&stage.observer).any(has_claim)) {
+            return Ok(true);
+        }
+        if Instant::now() >= end {
+            return Ok(false);
+        }
+        std::thread::sleep(QUIET);
+    }
+}
+
+fn mempool_size(stage: &Stage) -> Result<usize> {
+    Ok(stage.chain.node(async |node| node.mempool_info().await)?.transactions as usize)
+}
+
 fn settled_mempool(stage: &Stage) -> Result<usize> {
-    let size =
-        || stage.chain.node(async |node| node.mempool_info().await).map(|info| info.transactions as usize);
-    let mut before = size()?;
+    let mut before = mempool_size(stage)?;
     // Bounded, in case the replicas never rest.
     for _ in 0..100 {
         std::thread::sleep(QUIET);
-        if std::mem::replace(&mut before, size()?) == before {
+        if std::mem::replace(&mut before, mempool_size(stage)?) == before {
             break;
         }
     }

@@ -20,6 +20,7 @@ use super::{
     News,
     audit::{Entry, Evidence},
     clock::Clock,
+    dues::Dues,
     session::Session,
     window::Window,
 };
@@ -38,6 +39,7 @@ pub struct Stage {
     pub workers: Workers,
     pub tally: Tally,
     pub run: Mutex<Run>,
+    pub dues: Mutex<Dues>,
     pub news: Box<dyn Fn(News) + Send + Sync>,
     /// `None` is the end.
     pub audit: Sender<Option<Entry>>,

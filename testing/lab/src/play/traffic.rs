@@ -235,6 +235,9 @@ impl Traffic {
             0,
         );
         let saved = self.channel(ch).saved.clone();
+        if let Some(saved) = &saved {
+            stage.dues.lock().ordered_closed(channel::tx::funding_outpoint(saved.params()));
+        }
         if let Some(saved) = saved.filter(|saved| Some(saved.number()) == state) {
             self.hand_over_preimages(ch, saved).await;
         }
@@ -260,6 +263,9 @@ impl Traffic {
     }
 
     fn record_publication(&self, op: Request, ch: u32, t: f64, result: Outcome, txid: Txid) {
+        if result == Outcome::Revoked {
+            self.stage.dues.lock().revoked(txid);
+        }
         self.stage.record(ClientLine { txid: Some(txid), ..self.stage.line(op, ch, t, result) }, None, 0);
     }
 
