@@ -133,7 +133,7 @@ pub(crate) struct Gauge {
 }
 
 /// The lower of two middles: a low rate is mended by the next block, and a high one is spent.
-fn median(rates: impl Iterator<Item = u64>) -> Option<FeeRate> {
+pub(crate) fn median(rates: impl Iterator<Item = u64>) -> Option<FeeRate> {
     let mut rates: Vec<_> = rates.collect();
     rates.sort_unstable();
     rates.get(rates.len().checked_sub(1)? / 2).copied().map(FeeRate::from_sat_per_kwu)

@@ -1,6 +1,6 @@
 //! Taking what the fee wallet holds beyond its reserve to the sweep address.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::policy::MAX_STANDARD_TX_WEIGHT;
 use bitcoin::{Amount, FeeRate, OutPoint, Transaction, Weight};
@@ -10,7 +10,7 @@ use signer::Signer;
 use signer::onchain::{BARE_WEIGHT, FeeCoin, Payment, output_weight};
 
 use crate::node::Node;
-use crate::resolver::market::{Market, fee_at};
+use crate::resolver::market::{Market, fee_at, median};
 use crate::resolver::reserve::Reserve;
 use crate::resolver::wallet::MIN_COIN;
 
@@ -34,7 +34,7 @@ pub enum WithdrawalError {
     NoMajority(usize),
     #[error("claims are pending, and may need any coin")]
     ClaimsPending,
-    #[error("the fee rate must be from {least} to {most} sat/vB, going by the node's estimate")]
+    #[error("the fee rate must be from {least} to {most} sat/vB, going by this node and the cluster's rate")]
     Rate { least: u64, most: u64 },
     #[error("cannot ask the Bitcoin node")]
     Node(#[from] bitcoind::Error),
@@ -43,13 +43,7 @@ pub enum WithdrawalError {
 impl Withdrawal {
     /// The reserve that must stay, if the replicas' answers allow a withdrawal at this height.
     pub fn reserve(statuses: &[Status], height: u32) -> Result<Amount, WithdrawalError> {
-        let is_current = |status: &&Status| {
-            status.trust == Trust::Trusted && status.chain.reachable && status.chain.height >= Some(height)
-        };
-        let current = statuses.iter().filter(is_current).count();
-        if current < MAJORITY {
-            return Err(WithdrawalError::NoMajority(current));
-        }
+        current(statuses, height)?;
         if statuses.iter().any(|status| status.chain.claims_pending > 0) {
             return Err(WithdrawalError::ClaimsPending);
         }
@@ -63,16 +57,32 @@ impl Withdrawal {
         })
     }
 
-    /// `scanned` are the wallet's coins, some of which may have been spent since.
+    /// The rate for the next block that most replicas go by.
+    pub fn agreed_rate(statuses: &[Status], height: u32) -> Result<FeeRate, WithdrawalError> {
+        // A status rounds down to whole sat/vB.
+        let rounded_up = |status: &Status| status.chain.feerate_sat_vb.saturating_add(1).saturating_mul(250);
+        Ok(median(current(statuses, height)?.into_iter().map(rounded_up)).expect("a majority is current"))
+    }
+
+    /// Whether it takes no coin that `shown` did not, and pays no more.
+    pub fn is_within(&self, shown: &Self) -> bool {
+        let taken =
+            |plan: &Self| BTreeSet::from_iter(plan.payments.iter().flat_map(|payment| payment.coins.clone()));
+        let fee = |plan: &Self| plan.payments.iter().map(|payment| payment.fee).sum::<Amount>();
+        taken(self).is_subset(&taken(shown)) && fee(self) <= fee(shown)
+    }
+
+    /// `scanned` are the wallet's coins, some of which may have been spent since. `agreed` is the cluster's rate.
     pub fn plan(
         node: &dyn Node,
         signer: &Signer,
         scanned: &[Coin],
         reserve: Amount,
+        agreed: FeeRate,
         rate: Option<FeeRate>,
     ) -> Result<Self, WithdrawalError> {
         let market = Market::read(node)?;
-        let rate = checked_rate(&market, rate)?;
+        let rate = checked_rate(&market, agreed, rate)?;
         let bare = BARE_WEIGHT + output_weight(signer.sweep_script());
         let weight = |coins: &[FeeCoin]| bare + FeeCoin::INPUT_WEIGHT * coins.len() as u64;
         let payment = |coins: &[FeeCoin]| {
@@ -104,11 +114,25 @@ impl Withdrawal {
     }
 }
 
+/// The replicas that are trusted and level with the chain, if they are a majority.
+fn current(statuses: &[Status], height: u32) -> Result<Vec<&Status>, WithdrawalError> {
+    let is_current = |status: &&Status| {
+        status.trust == Trust::Trusted && status.chain.reachable && status.chain.height >= Some(height)
+    };
+    let current: Vec<_> = statuses.iter().filter(is_current).collect();
+    if current.len() < MAJORITY { Err(WithdrawalError::NoMajority(current.len())) } else { Ok(current) }
+}
+
 /// The most is under a penalty's first bid, so a withdrawal cannot outbid one that takes a coin meanwhile.
-fn checked_rate(market: &Market, asked: Option<FeeRate>) -> Result<FeeRate, WithdrawalError> {
+/// One node's estimate or floor may be wild, so neither lifts a rate over the cluster's.
+fn checked_rate(
+    market: &Market,
+    agreed: FeeRate,
+    asked: Option<FeeRate>,
+) -> Result<FeeRate, WithdrawalError> {
     let least = market.floor.max(FeeRate::BROADCAST_MIN).to_sat_per_vb_ceil();
-    let most = (market.estimate(1).to_sat_per_vb_ceil() * 3 / 2).max(least);
-    let rate = asked.unwrap_or(market.estimate(DEFAULT_TARGET)).to_sat_per_vb_ceil();
+    let most = market.estimate(1).min(agreed).to_sat_per_vb_ceil() * 3 / 2;
+    let rate = asked.unwrap_or(market.estimate(DEFAULT_TARGET).min(agreed)).to_sat_per_vb_ceil();
     let rate = FeeRate::from_sat_per_vb(rate).filter(|_| (least..=most).contains(&rate));
     rate.ok_or(WithdrawalError::Rate { least, most })
 }

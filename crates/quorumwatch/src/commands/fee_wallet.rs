@@ -58,7 +58,7 @@ pub fn run(Args { action: Action::Withdraw(args) }: Args) -> anyhow::Result<()> 
     let (_keep_running, running) = watch::channel(());
     let node = RpcNode::new(&config.chain, network, runtime.handle().clone(), running)?.with_full_patience();
 
-    let reserve = || {
+    let reserve_and_rate = || {
         let height = node.tip().context("cannot ask the Bitcoin node")?.height;
         let statuses: Vec<_> = runtime.block_on(operator.status()).into_iter().flatten().collect();
         let reserve = Withdrawal::reserve(&statuses, height)?;
@@ -68,15 +68,20 @@ pub fn run(Args { action: Action::Withdraw(args) }: Args) -> anyhow::Result<()> 
             agreeing.count() >= quorum::MAJORITY,
             "these bundles' sweep_address, {address}, is not the one that a majority of the replicas name"
         );
-        anyhow::Ok(reserve)
+        anyhow::Ok((reserve, Withdrawal::agreed_rate(&statuses, height)?))
     };
     // A refusal should not have to wait for the scan.
-    reserve().context(NOTHING_SENT)?;
+    reserve_and_rate().context(NOTHING_SENT)?;
     output::note("Scanning for the wallet's coins, which takes minutes on the real chain.");
     let coins = node.scan(signer.fee_script()).context("cannot scan for the wallet's coins")?;
-    let plan = |rate| anyhow::Ok(Withdrawal::plan(&node, &signer, &coins, reserve()?, rate)?);
+    let plan = |least_reserve: Amount, rate| {
+        let (reserve, agreed) = reserve_and_rate()?;
+        let reserve = reserve.max(least_reserve);
+        anyhow::Ok((Withdrawal::plan(&node, &signer, &coins, reserve, agreed, rate)?, reserve))
+    };
 
-    let shown = plan(args.feerate.map(FeeRate::from_sat_per_vb_u32)).context(NOTHING_SENT)?;
+    let asked = args.feerate.map(FeeRate::from_sat_per_vb_u32);
+    let (shown, shown_reserve) = plan(Amount::ZERO, asked).context(NOTHING_SENT)?;
     let is_read = output::print(describe(&shown, &address))?;
     if shown.payments.is_empty() {
         return Ok(());
@@ -85,14 +90,19 @@ pub fn run(Args { action: Action::Withdraw(args) }: Args) -> anyhow::Result<()> 
         ensure!(is_read && is_confirmed()?, "{NOTHING_SENT}: it was not confirmed");
     }
     // The answer may have taken hours.
-    let now = plan(Some(shown.rate)).context(NOTHING_SENT)?;
-    ensure!(now == shown, "{NOTHING_SENT}: the wallet or its reserve has changed. Run this again");
-    for (sent, payment) in shown.payments.iter().enumerate() {
+    let (now, reserve) = plan(shown_reserve, Some(shown.rate)).context(NOTHING_SENT)?;
+    // On a node that is routing, the reserve moves a little with every payment.
+    let is_as_confirmed = now.is_within(&shown) && reserve <= shown_reserve + shown_reserve / 10;
+    ensure!(is_as_confirmed, "{NOTHING_SENT}: the wallet or its reserve has changed. Run this again");
+    if now != shown {
+        say!("A little more has to stay now.\n{}", describe(&now, &address))?;
+    }
+    for (sent, payment) in now.payments.iter().enumerate() {
         let transaction = signer.sign_withdrawal(payment)?;
         let txid = transaction.compute_txid();
         let send = || anyhow::Ok(node.broadcast(&[vec![transaction]])?.remove(0)?);
         send().with_context(|| {
-            format!("sent {sent} of {} for certain. Running this again is safe", shown.payments.len())
+            format!("sent {sent} of {} for certain. Running this again is safe", now.payments.len())
         })?;
         say!("Sent {txid}")?;
     }
