@@ -42,23 +42,21 @@ pub fn renew_certificates(dir: &Path) -> Result<(), ConfigError> {
     Authority::under(dir).issue_all()
 }
 
-/// Takes the next step in replacing the authority under `dir`, and says which it was.
-pub fn rotate_authority(dir: &Path) -> Result<RotationStep, ConfigError> {
+/// Takes the next step in replacing the authority under `dir`, and has `report` tell the operator which it was.
+/// Until that has succeeded, the next call takes the same step again, since its files have not been handed out.
+pub fn rotate_authority<E: From<ConfigError>>(
+    dir: &Path,
+    report: impl FnOnce(RotationStep) -> Result<(), E>,
+) -> Result<(), E> {
     let authority = Authority::under(dir);
-    let Authority { previous, current, next, .. } = &authority;
-    let step = if next.exists() {
-        fs::copy(current, previous).in_file(previous)?;
-        fs::rename(next, current).in_file(next)?;
-        RotationStep::Reissued
-    } else if previous.exists() {
-        fs::remove_file(previous).in_file(previous)?;
-        RotationStep::Retired
-    } else {
-        write_new_authority(next, Signing::load(current)?.cluster)?;
-        RotationStep::Introduced
-    };
+    let cluster = Signing::load(&authority.current)?.cluster;
+    let step = authority.next_step();
+    let mark = authority.mark_of(step);
+    write_private(&mark, "")?;
+    authority.take(step, cluster)?;
     authority.issue_all()?;
-    Ok(step)
+    report(step)?;
+    Ok(fs::remove_file(&mark).in_file(&mark)?)
 }
 
 pub(crate) fn create(dir: &Path, cluster: ClusterId) -> Result<(), ConfigError> {
@@ -80,6 +78,36 @@ impl<'a> Authority<'a> {
     fn under(dir: &'a Path) -> Self {
         let file = |name| dir.join("authority").join(name);
         Self { dir, previous: file("previous.pem"), current: file("current.pem"), next: file("next.pem") }
+    }
+
+    /// Exists while that step is unfinished.
+    fn mark_of(&self, step: RotationStep) -> PathBuf {
+        self.current.with_file_name(format!("unfinished-step-{}", step as u8 + 1))
+    }
+
+    fn next_step(&self) -> RotationStep {
+        use RotationStep::*;
+        let unfinished =
+            [Introduced, Reissued, Retired].into_iter().find(|step| self.mark_of(*step).exists());
+        unfinished.unwrap_or(match (self.next.exists(), self.previous.exists()) {
+            (true, _) => Reissued,
+            (false, true) => Retired,
+            (false, false) => Introduced,
+        })
+    }
+
+    /// Leaves out what an interrupted run has done.
+    fn take(&self, step: RotationStep, cluster: ClusterId) -> Result<(), ConfigError> {
+        let Self { previous, current, next, .. } = self;
+        match step {
+            RotationStep::Introduced if !next.exists() => write_new_authority(next, cluster),
+            RotationStep::Reissued if next.exists() => {
+                write_private(previous, &fs::read_to_string(current).in_file(current)?)?;
+                fs::rename(next, current).in_file(next)
+            }
+            RotationStep::Retired if previous.exists() => fs::remove_file(previous).in_file(previous),
+            _ => Ok(()),
+        }
     }
 
     fn issue_all(&self) -> Result<(), ConfigError> {
@@ -106,6 +134,7 @@ struct Signing {
 
 impl Signing {
     fn load(path: &Path) -> Result<Self, ConfigError> {
+        crate::bundle::require_private(path)?;
         let certificate = CertificateDer::from_pem_file(path).in_file(path)?;
         let key = KeyPair::try_from(&PrivateKeyDer::from_pem_file(path).in_file(path)?).in_file(path)?;
         let (_, cluster, _) = read_subject(&certificate).in_file(path)?;

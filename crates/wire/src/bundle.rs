@@ -167,7 +167,7 @@ fn load_seed(path: &Path, cluster: ClusterId) -> Result<SeedBytes, ConfigError> 
     Ok(SeedBytes(seed))
 }
 
-fn require_private(path: &Path) -> Result<(), ConfigError> {
+pub(crate) fn require_private(path: &Path) -> Result<(), ConfigError> {
     let mode = fs::metadata(path).in_file(path)?.permissions().mode() & 0o777;
     if mode & 0o007 != 0 {
         return Err(ConfigError::new(

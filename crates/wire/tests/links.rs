@@ -185,7 +185,13 @@ async fn the_authority_rotates_one_host_at_a_time_with_no_restart() {
     {
         match step {
             None => renew_certificates(dir.path()).unwrap(),
-            Some(step) => assert_eq!(rotate_authority(dir.path()).unwrap(), step),
+            Some(step) => {
+                let is_that_step = |taken| {
+                    assert_eq!(taken, step);
+                    Ok::<_, quorumwatch_wire::ConfigError>(())
+                };
+                rotate_authority(dir.path(), is_that_step).unwrap()
+            }
         }
         for (member, host) in hosts {
             let before = fs::read(host.join(IDENTITY_FILE)).unwrap();

@@ -25,17 +25,24 @@ enum Action {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let again = "\nWhen every host has them, run this command again.";
-    let (done, next) = match args.action {
+    match args.action {
         Action::Renew => {
             wire::renew_certificates(&args.dir)?;
-            ("Every member has a new certificate.", "")
+            report("Every member has a new certificate.", "")
         }
-        Action::Rotate => match wire::rotate_authority(&args.dir)? {
-            RotationStep::Introduced => ("Step 1 of 3: every member also trusts a new authority.", again),
-            RotationStep::Reissued => ("Step 2 of 3: every certificate is from the new authority.", again),
-            RotationStep::Retired => ("Step 3 of 3: the old authority is no longer trusted.", ""),
-        },
-    };
+        Action::Rotate => wire::rotate_authority(&args.dir, |step| match step {
+            RotationStep::Introduced => {
+                report("Step 1 of 3: every member also trusts a new authority.", again)
+            }
+            RotationStep::Reissued => {
+                report("Step 2 of 3: every certificate is from the new authority.", again)
+            }
+            RotationStep::Retired => report("Step 3 of 3: the old authority is no longer trusted.", ""),
+        }),
+    }
+}
+
+fn report(done: &str, next: &str) -> anyhow::Result<()> {
     say!("{done}\nCopy {TRUSTED_FILE} and {IDENTITY_FILE} from each bundle to its host.{next}")?;
     Ok(())
 }
