@@ -33,7 +33,7 @@ pub enum Error {
     /// Answers to several calls do not fit together, and nothing is wrong with the node.
     #[error("the best chain or the mempool changed between two calls")]
     Changed,
-    #[error("cannot read the Bitcoin node's answer: {0}")]
+    #[error("cannot read the Bitcoin node's answer: {}", .0.escape_debug())]
     Malformed(String),
     #[error("the Bitcoin node answered: {0}")]
     Rpc(#[from] RpcError),
@@ -66,8 +66,9 @@ impl From<reqwest::Error> for Error {
 }
 
 /// The error object of one JSON-RPC call. The codes are those of Core's `rpc/protocol.h`.
+/// A node's words are shown escaped, or they could forge a line of the log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[error("{message} (code {code})")]
+#[error("{} (code {code})", .message.escape_debug())]
 pub struct RpcError {
     pub code: i32,
     pub message: String,

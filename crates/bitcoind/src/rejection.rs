@@ -6,7 +6,7 @@ use bitcoin::Txid;
 ///
 /// A rejection describes one node at one moment, so none is final: only blocks settle a claim.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("transaction {txid} was rejected: {reason}")]
+#[error("transaction {txid} was rejected: {}", .reason.escape_debug())]
 pub struct Rejection {
     /// The transaction at fault, or the child if the package failed as a whole.
     pub txid: Txid,

@@ -153,7 +153,9 @@ impl FromStr for ClusterFile {
     fn from_str(text: &str) -> Result<Self, String> {
         let at = |offset: usize, cause: &str| {
             let line = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
-            format!("line {line}: {cause}")
+            // The cause can quote a key, which must not steer the terminal.
+            let printable = cause.replace(|c: char| c.is_control(), "\u{fffd}");
+            format!("line {line}: {printable}")
         };
         // The parser's own rendering quotes the line, which could hold a password typed in by mistake.
         let written: Written = toml::from_str(text)

@@ -10,8 +10,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::Context;
-use bitcoin::{Address, Network, Script, opcodes::OP_TRUE};
+use anyhow::{Context, ensure};
+use bitcoin::{Address, Network, Script, ScriptBuf, opcodes::OP_TRUE};
 use claims::Reserve;
 use signer::{Seed, Signer};
 use wire::{ClusterFile, ClusterId, Member, SeedBytes};
@@ -84,6 +84,12 @@ struct Unit {
 
 fn real_layout(path: &Path) -> anyhow::Result<(ClusterFile, Vec<Unit>)> {
     let mut layout = ClusterFile::load(path)?;
+    ensure!(
+        layout.network == Network::Regtest || !is_open_to_all(&layout.sweep_script()),
+        "{}: anyone can spend what is paid to the sweep_address {}; use an address of your own wallet",
+        path.display(),
+        layout.sweep_address
+    );
     let path = format!("{}/quorumwatch-gateway.service", Member::Node);
     let mut units = vec![Unit { path, text: systemd::gateway_unit() }];
     for (entry, member) in layout.replicas.iter_mut().zip(Member::all()) {
@@ -92,6 +98,14 @@ fn real_layout(path: &Path) -> anyhow::Result<(ClusterFile, Vec<Unit>)> {
         units.push(Unit { path, text: systemd::replica_unit(entry, member)? });
     }
     Ok((layout, units))
+}
+
+/// A witness program that no rule guards yet, or a script that asks for nothing.
+fn is_open_to_all(script: &Script) -> bool {
+    let is_guarded = script.is_p2wpkh() || script.is_p2wsh() || script.is_p2tr();
+    let no_lock = ScriptBuf::from_bytes(vec![OP_TRUE.to_u8()]);
+    let unlocked = [no_lock.to_p2wsh(), no_lock.to_p2sh(), no_lock.to_p2wsh().to_p2sh()];
+    script.is_witness_program() && !is_guarded || unlocked.contains(&script.to_owned())
 }
 
 fn local_layout() -> ClusterFile {

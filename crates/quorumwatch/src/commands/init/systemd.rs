@@ -149,10 +149,11 @@ fn plain(folder: &Path) -> anyhow::Result<String> {
     // The unit gives the folder to the service's user.
     let is_shared =
         ["/", "/dev/shm", STATE, RUNTIME].iter().chain(&HIDDEN).any(|shared| folder == Path::new(shared));
+    let leads_out = folder.components().any(|step| step == std::path::Component::ParentDir);
     ensure!(
-        path.chars().all(plain) && !is_shared,
+        path.chars().all(plain) && !is_shared && !leads_out,
         "a systemd unit cannot name the folder {folder:?}; use a folder of its own, \
-         spelled with letters, digits and / . _ -"
+         spelled with letters, digits and / . _ -, and with no .. in it"
     );
     Ok(path.into_owned())
 }
