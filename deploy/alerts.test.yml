@@ -29,8 +29,26 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations:
-              summary: Only 0 of 5 replicas are up, trusted and able to write, so updates are waiting.
+              summary: Only 0 of 5 replicas are up, connected, trusted and able to write, so updates or closes are waiting.
               action: Run `quorumwatch status`. It names the replicas to bring back.
+
+  - name: five trusted replicas that reach nobody have no majority
+    interval: 1m
+    input_series:
+      - {series: 'quorumwatch_trusted{instance="r0"}', values: 1x5}
+      - {series: 'quorumwatch_live_peers{instance="r0"}', values: 4 0x4}
+      - {series: 'quorumwatch_trusted{instance="r1"}', values: 1x5}
+      - {series: 'quorumwatch_live_peers{instance="r1"}', values: 4 0x4}
+      - {series: 'quorumwatch_trusted{instance="r2"}', values: 1x5}
+      - {series: 'quorumwatch_live_peers{instance="r2"}', values: 4 0x4}
+      - {series: 'quorumwatch_trusted{instance="r3"}', values: 1x5}
+      - {series: 'quorumwatch_live_peers{instance="r3"}', values: 4 0x4}
+      - {series: 'quorumwatch_trusted{instance="r4"}', values: 1x5}
+      - {series: 'quorumwatch_live_peers{instance="r4"}', values: 4 0x4}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="QuorumwatchNoMajority", alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{}', value: 1}]
 
   - name: one replica down and one doubted leave no spare
     interval: 1m

@@ -3,16 +3,19 @@
 groups:
   - name: quorumwatch
     rules:
-      # A replica that cannot be scraped has no series, so it counts as not trusted. Nor does one that cannot write.
+      # A replica that cannot be scraped has no series, so it counts as not trusted. Nor does one that cannot write,
+      # or that reaches too few others to freeze a channel or punish a cheat.
       - record: quorumwatch:trusted_replicas
-        expr: sum(quorumwatch_trusted unless quorumwatch_disk_hung == 1 unless quorumwatch_disk_full == 1) or vector(0)
+        expr: >
+          sum(quorumwatch_trusted unless quorumwatch_disk_hung == 1 unless quorumwatch_disk_full == 1
+          unless quorumwatch_live_peers < 2) or vector(0)
 
       - alert: QuorumwatchNoMajority
         expr: quorumwatch:trusted_replicas < 3
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: Only {{ $value }} of 5 replicas are up, trusted and able to write, so updates are waiting.
+          summary: Only {{ $value }} of 5 replicas are up, connected, trusted and able to write, so updates or closes are waiting.
           action: Run `quorumwatch status`. It names the replicas to bring back.
 
       - alert: QuorumwatchNoSpareReplica

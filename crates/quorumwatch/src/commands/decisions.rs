@@ -115,15 +115,20 @@ pub async fn exclude(ExcludeArgs { replica, wait, bundle }: ExcludeArgs) -> anyh
 
 fn obstacle_to_excluding(absent: u8, answers: &[Status]) -> Option<String> {
     let can_copy = |status: &&Status| status.trust == Trust::Trusted && status.disk.takes_updates();
-    let copying = answers.iter().filter(can_copy).filter(|status| !status.excluded.contains(&absent));
-    let copying: Vec<_> = copying.map(|status| status.replica).collect();
+    // One that cannot copy counts too: after a zone's reboot, it may be one of the two whose word is needed.
+    let unaware = answers.iter().filter(|status| !status.excluded.contains(&absent));
+    let (copying, unable): (Vec<_>, Vec<_>) = unaware.partition(can_copy);
+    let name = |statuses: &[&Status]| {
+        named("replica", &Vec::from_iter(statuses.iter().map(|status| status.replica)))
+    };
     if answers.iter().any(|status| status.live_peers.contains(&absent)) {
         Some(format!("replica {absent} is still running, and would rejoin at once, so stop it"))
     } else if answers.iter().filter(can_copy).count() < MAJORITY {
         Some("fewer than three other replicas are trusted, writable and of this release".to_owned())
+    } else if !unable.is_empty() {
+        Some(format!("{} must first be trusted and writable", name(&unable)))
     } else {
-        (!copying.is_empty())
-            .then(|| format!("the exclusion has yet to reach {}", named("replica", &copying)))
+        (!copying.is_empty()).then(|| format!("the exclusion has yet to reach {}", name(&copying)))
     }
 }
 
@@ -170,4 +175,21 @@ async fn tell(operator: &Operator, replicas: impl Iterator<Item = u8>, decision:
     let answers =
         futures_util::future::join_all(replicas.map(|replica| operator.decide(replica, decision))).await;
     answers.into_iter().flatten().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::commands::status::tests::statuses;
+
+    #[test]
+    fn an_exclusion_waits_for_a_replica_whose_disk_is_full() {
+        let mut answers: Vec<_> = statuses("tttt-").into_iter().flatten().collect();
+        answers[..3].iter_mut().for_each(|status| status.excluded = vec![4]);
+        answers[3].disk.is_full = true;
+        let obstacle = obstacle_to_excluding(4, &answers);
+        assert_eq!(obstacle.as_deref(), Some("replica 3 must first be trusted and writable"));
+        answers[3].excluded = vec![4];
+        assert_eq!(obstacle_to_excluding(4, &answers), None);
+    }
 }

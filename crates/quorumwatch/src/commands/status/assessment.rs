@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{Address, FeeRate, Script};
 use claims::{Reserve, closes_payable_by};
-use quorum::{Birth, DiskStatus, MAJORITY, REPLICAS, Status, Trust};
+use quorum::{Birth, ChainStatus, DiskStatus, MAJORITY, REPLICAS, Status, Trust};
 use replica::metrics::{Unready, unready};
 use serde::Serialize;
 use wire::ClusterFile;
@@ -326,10 +326,12 @@ impl Channels {
 impl Chain {
     fn new(cluster: &ClusterFile, answered: &[&Status], channels: u64, feerate: Option<u32>) -> Option<Self> {
         // After a start, a replica knows no coins for the minutes that its node takes to scan for them.
-        let chain = answered
-            .iter()
-            .map(|status| &status.chain)
-            .max_by_key(|chain| (chain.height, chain.reachable, chain.fee_coins))?;
+        // One that is cut off or doubted has not heard of the newest closes.
+        let rank = |status: &&&Status| {
+            let ChainStatus { height, reachable, fee_coins, claims_pending, .. } = status.chain;
+            (height, reachable, vitals::is_in_touch(status), fee_coins, claims_pending)
+        };
+        let chain = &answered.iter().max_by_key(rank)?.chain;
         let feerate_sat_vb = feerate.map_or(chain.feerate_sat_vb, u64::from).max(1);
         let rate = FeeRate::from_sat_per_vb(feerate_sat_vb)?;
         let address = Address::from_script(Script::from_bytes(&chain.fee_script), cluster.network).ok()?;

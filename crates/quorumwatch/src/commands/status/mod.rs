@@ -7,7 +7,7 @@ pub mod history;
 mod recovery;
 mod screen;
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;
 mod vitals;
 
 use std::time::{Duration, SystemTime};

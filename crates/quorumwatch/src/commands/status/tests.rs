@@ -10,7 +10,7 @@ use wire::ClusterFile;
 use super::{assessment::Assessment, screen, vitals};
 
 /// One letter for each replica: `t`rusted, `d`oubted, `b`lank with too many lost, or `-` for down.
-fn statuses(states: &str) -> [Option<Status>; 5] {
+pub fn statuses(states: &str) -> [Option<Status>; 5] {
     let up = |replica: &u8| states.as_bytes()[usize::from(*replica)] != b'-';
     [0, 1, 2, 3, 4].map(|replica| {
         let doubted =

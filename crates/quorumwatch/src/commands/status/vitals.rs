@@ -26,6 +26,11 @@ pub fn watches_chain(status: &Status) -> bool {
         .any(|why| matches!(why, Unready::NoChain | Unready::WatcherStuck | Unready::CutOff))
 }
 
+/// Whether it hears of what a majority decides.
+pub fn is_in_touch(status: &Status) -> bool {
+    !unready(status).iter().any(|why| matches!(why, Unready::Doubted | Unready::CutOff | Unready::Behind))
+}
+
 /// Why closes do not get through, though three replicas may be able to vote.
 pub fn closes_held(answered: &[&Status]) -> Option<&'static str> {
     // Any replica would finish the freezes of one that has a fault of its own.
