@@ -2,15 +2,21 @@
 //!
 //! Every replica makes a share for every update, so this allocates nothing.
 
+#![expect(clippy::manual_strip, reason = "in the code that `gf` generates")]
+
 use std::array;
 
-use gf256::gf256;
+use ::gf256::gf::gf;
 use rand_chacha::{
     ChaCha20Rng,
     rand_core::{Rng, SeedableRng},
 };
 
 use crate::{Share, is_majority};
+
+// The library's default type looks products up in a table, whose timing depends on the secret.
+#[gf(polynomial = 0x11d, generator = 0x2, barret)]
+type gf256;
 
 /// The key, and the randomness of the polynomial that hides it.
 pub(crate) struct Polynomial([[u8; 32]; 2]);
