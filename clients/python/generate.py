@@ -10,7 +10,11 @@ from hatchling.builders.hooks.plugin.interface import BuildHookInterface
 
 class Generate(BuildHookInterface[Any]):
     def initialize(self, version: str, build_data: dict[str, Any]) -> None:
-        protos = Path(self.root, "../../crates/gateway/proto")
+        # A source package holds its own copy.
+        packed = Path(self.root, "proto")
+        protos = packed if packed.exists() else Path(self.root, "../../crates/gateway/proto")
+        if self.target_name == "sdist":
+            build_data["force_include"][str(protos)] = packed.name
         outputs = [f"--{kind}_out={self.root}" for kind in ("python", "grpc_python", "mypy", "mypy_grpc")]
         protoc = [sys.executable, "-m", "grpc_tools.protoc", f"--proto_path={protos}"]
         subprocess.run([*protoc, *outputs, "quorumwatch/v1/gateway.proto"], check=True)
