@@ -1,7 +1,7 @@
 """One channel, in which the test plays both the node and its peer."""
 
 import os
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from coincurve import PrivateKey
@@ -46,9 +46,9 @@ class Channel:
         our_delay: int = 144,
         their_delay: int = 144,
         we_fund: bool = False,
-        deposit: bool = False,
+        fund: Callable[[int, bytes], Outpoint] | None = None,
     ) -> None:
-        """With `deposit` the funding is in the next block. Otherwise it counts as confirmed long ago."""
+        """`fund` pays an amount to a script. Without it, the funding counts as confirmed long ago."""
         self.cluster, self.sat, self.we_fund = cluster, sat, we_fund
         self.our_delay, self.their_delay = our_delay, their_delay
         keys = cluster.writer.new_channel()
@@ -56,9 +56,7 @@ class Channel:
         self.secrets = {name: os.urandom(32) for name in (*BASEPOINTS, "commitments")}
         self.peer = pb.Basepoints(**{name: point_of(self.secrets[name]) for name in BASEPOINTS})
         self.script = bolt3.funding_script(self.node.funding, self.peer.funding)
-        chain = cluster.chain
-        paid = p2wsh(self.script)
-        self.funding = chain.deposit([sat], paid)[0] if deposit else chain.coin(sat, paid)
+        self.funding = (fund or cluster.chain.coin)(sat, p2wsh(self.script))
         self.ours: list[Commitment] = []
         self.theirs: list[Commitment] = []
         # Of the last step that was saved, which the next one follows.

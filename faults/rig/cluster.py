@@ -44,6 +44,7 @@ class Cluster:
         coins: Sequence[int] = (250_000,) * 130,
         node_hook: node_proxy.NodeHook | None = None,
         linked: bool = False,
+        awaits_wallet: bool = True,
         edit: Callable[["Cluster"], None] | None = None,
     ) -> None:
         self.cleanup = cleanup
@@ -71,7 +72,8 @@ class Cluster:
         self.must("bootstrap", "--wait", f"{PATIENCE:.0f}")
         self.wait_until_ready()
         self.start_gateway()
-        until(lambda: self._has_wallet(sum(coins)), "the scan of the fee wallet")
+        if awaits_wallet:
+            until(lambda: self._has_wallet(sum(coins)), "the scan of the fee wallet")
 
     def _init(self, node_hook: node_proxy.NodeHook | None) -> bytes:
         layout = f'version = 1\nnetwork = "regtest"\nsweep_address = "{SWEEP_ADDRESS}"\n'

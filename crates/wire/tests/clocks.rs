@@ -23,19 +23,27 @@ fn reissue(dir: &Path, member: &str, years: i64) {
     fs::write(bundle.join(IDENTITY_FILE), pem).unwrap();
 }
 
-async fn connects(replica_years: i64, node_years: i64) -> bool {
+fn nodes_certificate(dir: &Path) -> CertificateDer<'static> {
+    CertificateDer::from_pem_file(dir.join("node").join(IDENTITY_FILE)).unwrap()
+}
+
+fn issued(replica_years: i64, node_years: i64) -> tempfile::TempDir {
     let dir = tempfile::tempdir().unwrap();
     provision(&include_str!("cluster.toml").parse().unwrap(), dir.path()).unwrap();
     reissue(dir.path(), "replica0", replica_years);
     reissue(dir.path(), "node", node_years);
+    dir
+}
+
+async fn connects(replica_years: i64, node_years: i64) -> bool {
+    let dir = issued(replica_years, node_years);
     let [replica, node] =
         ["replica0", "node"].map(|member| Credentials::load(&dir.path().join(member)).unwrap());
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().into();
     tokio::spawn(accept(listener, replica.clone(), Settings::default(), async |_: Connection| {}));
     let is_admitted = Dialer::new(node, 0, address).dial().await.is_ok();
-    let certificate = CertificateDer::from_pem_file(dir.path().join("node").join(IDENTITY_FILE)).unwrap();
-    assert_eq!(replica.objection_to(certificate).await.is_none(), is_admitted);
+    assert_eq!(replica.objection_to(nodes_certificate(dir.path())).await.is_none(), is_admitted);
     is_admitted
 }
 
@@ -49,4 +57,12 @@ async fn a_clock_that_is_years_behind_or_ahead_cuts_nobody_off() {
 async fn an_expired_certificate_is_refused_by_a_member_with_a_newer_one_whatever_its_clock() {
     assert!(!connects(0, -6).await);
     assert!(!connects(10, -6).await);
+}
+
+#[tokio::test]
+async fn a_certificate_that_lapsed_years_before_our_own_is_refused() {
+    let dir = issued(-6, -9);
+    let replica = Credentials::load(&dir.path().join("replica0")).unwrap();
+    let is_admitted = replica.objection_to(nodes_certificate(dir.path())).await.is_none();
+    open_bug::expect_failure("lapsed-cluster-admits-old-certificates", || assert!(!is_admitted));
 }

@@ -1,0 +1,112 @@
+"""A forward is admitted if, and only if, the cluster can defend it."""
+
+import time
+from contextlib import ExitStack
+
+from quorumwatch import pb
+
+from faults.rig.bolt3 import IN, OUT, Htlc
+from faults.rig.channel import Channel
+from faults.rig.cluster import SWEEP, Cluster
+from faults.rig.scenes import channels, claims_in_time, pay_onward, refusal
+from faults.rig.transaction import PEER
+from faults.rig.verdict import open_bug, open_race, require
+from faults.rig.waiting import until, within
+
+
+@open_bug("padding-prices-out-htlc")
+def test_a_forward_from_a_padded_commitment_is_refused_or_defended(cluster: Cluster) -> None:
+    cluster.chain.ask(50)
+    incoming, htlc = Channel(cluster, to_us=10_000), Htlc(IN, 1_000_000, 245)
+    incoming.update(10_000, [htlc, *(Htlc(IN, 354, 600) for _ in range(480))])
+    cluster.mine(pause=3)
+    if pay_onward(Channel(cluster), [htlc]):
+        plain = Htlc(IN, htlc.sat, htlc.expiry)
+        Channel(cluster).update(4_000_000, [plain])
+        require(not pay_onward(Channel(cluster), [plain]), "a forward from a plain channel is refused too")
+    else:
+        incoming.save_preimages(htlc)
+        require(claims_in_time(incoming, htlc), "the HTLC was paid onward, and is unclaimed at its expiry")
+
+
+def forward_all(incoming: list[Channel], onward: Channel) -> int:
+    """Fills each channel with payments that the peer then leaves pending. Returns how many channels' were made."""
+    made = 0
+    for channel in incoming:
+        htlcs = [Htlc(IN, 100_000, channel.cluster.chain.height + 21) for _ in range(483)]
+        channel.update(4_000_000, htlcs)
+        if pay_onward(onward, htlcs, delta=5):
+            channel.update(4_000_000)
+        else:
+            channel.save_preimages(*htlcs)
+            onward.update(4_000_000)
+            made += 1
+    return made
+
+
+@open_bug("forwards-on-withdrawn-coins")
+def test_coins_that_are_being_withdrawn_back_no_forward(cleanup: ExitStack) -> None:
+    cluster = Cluster(cleanup, coins=[250_000] * 107 + [100_000_000])
+    surplus = max(cluster.chain.values, key=lambda coin: cluster.chain.values[coin])
+    cluster.chain.ask(50)
+    onward, *incoming = channels(cluster, 7, 100_000_000)
+    cluster.mine(pause=2)
+    cluster.must("fee-wallet", "withdraw", "--replica", cluster.bundle(0), "--yes")
+    until(lambda: cluster.chain.waiting(surplus), "the withdrawal")
+    time.sleep(5)
+    # The coins that stay can claim the HTLCs of five channels, and have the margin for three.
+    made = forward_all(incoming, onward)
+    require(2 <= made <= 4, f"the forwards of {made} of 6 channels were admitted")
+
+
+@open_bug("fees-outgrow-wallet")
+def test_forwards_are_claimed_when_fees_outgrow_the_wallet(cleanup: ExitStack) -> None:
+    cluster = Cluster(cleanup, coins=[250_000] * 8)
+    onward, incoming = channels(cluster, 2, 100_000_000)
+    cluster.mine()
+    assert forward_all([incoming], onward) == 1
+    cluster.chain.ask(50)
+    ours = incoming.ours[-1]
+    expiry = max(htlc.expiry for htlc in ours.htlcs)
+    while cluster.chain.height < expiry:
+        cluster.mine(pause=1.5)
+    lost = [htlc for htlc in ours.htlcs if not cluster.is_ours(ours.outpoint(htlc))]
+    require(not lost, f"{len(lost)} HTLCs that are worth ten times their fee are unclaimed at their expiry")
+
+
+@open_race("refused-close-stops-forwards")
+def test_a_refused_close_stops_no_forward(cluster: Cluster) -> None:
+    incoming, onward, htlc = Channel(cluster), Channel(cluster), Htlc(IN, 100_000, 400)
+    incoming.update(4_000_000, [htlc])
+    close = pb.CloseCooperativelyRequest(
+        channel=incoming.id,
+        to_holder_sat=4_000_000,
+        to_counterparty_sat=5_999_000,
+        holder_script=SWEEP,
+        counterparty_script=PEER,
+        within_blocks=6,
+    )
+    assert refusal(lambda: cluster.writer.close_cooperatively(close)) == "CAUSE_CLOSING_PENDING_HTLCS"
+    cause = pay_onward(onward, [htlc])
+    require(not cause, f"a forward from an open channel is refused as {cause}")
+
+
+@open_bug("pruned-channel-blocks-forward")
+def test_a_pruned_channel_blocks_no_forward(cluster: Cluster) -> None:
+    (closed, incoming, onward), first = channels(cluster, 3), Htlc(IN, 100_000, 240)
+    closed.update(4_000_000, [first])
+    cluster.chain.hand_to_miner(closed.theirs[-1].tx)
+    cluster.mine()
+    again = Htlc(IN, first.sat, 2_000, first.preimage)
+    offered = Htlc(OUT, first.sat, 300, first.preimage).listed()
+    until(
+        lambda: refusal(lambda: cluster.writer.may_forward([offered])) == "CAUSE_FORWARD_INCOMING_CLOSED",
+        "the close to be known",
+    )
+    cluster.mine(first.expiry - cluster.chain.height)
+    cluster.chain.hand_to_miner(closed.peer_takes(closed.theirs[-1], first))
+    while closed.phase != pb.PHASE_CLOSED:
+        assert cluster.chain.height < 1_500, "the channel is never pruned"
+        cluster.mine(20)
+    incoming.update(4_000_000, [again])
+    require(within(10, lambda: not pay_onward(onward, [again])), "a forward from an open channel is refused")

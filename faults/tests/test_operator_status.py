@@ -1,0 +1,101 @@
+"""`status`, `/readyz` and `close` say only what is so, and an operator's requests hold up no update."""
+
+import socket
+import ssl
+import struct
+import threading
+import time
+from contextlib import ExitStack, suppress
+
+from faults.rig.channel import Channel
+from faults.rig.cluster import ALL, NODE, Cluster
+from faults.rig.disks import SlowDisk
+from faults.rig.node_proxy import Forward, Json
+from faults.rig.scenes import channels
+from faults.rig.verdict import open_bug, open_race, require
+from faults.rig.waiting import until, within
+
+
+def cut_off_from_replicas(cluster: Cluster, *side: int) -> None:
+    """The node and the operator still reach all five."""
+    cluster.split(*side)
+    for replica in ALL:
+        cluster.links[NODE, replica].is_cut = False
+
+
+def test_status_counts_claims_that_a_replica_which_is_cut_off_has_not_heard_of(cleanup: ExitStack) -> None:
+    cluster = Cluster(cleanup, linked=True)
+    closing = channels(cluster, 20)
+    cut_off_from_replicas(cluster, 4)
+    time.sleep(2)
+    cluster.must("close", *(f"{channel.id:016x}" for channel in closing))
+    until(lambda: all(cluster.chain.waiting(channel.funding) for channel in closing), "the commitments")
+    assert within(30, lambda: cluster.status()["chain"]["claims_pending"] == 20)
+
+
+@open_bug("serving-while-closes-held")
+def test_status_says_when_no_channel_can_be_frozen(cleanup: ExitStack) -> None:
+    cluster = Cluster(cleanup, linked=True)
+    channel = Channel(cluster)
+    cut_off_from_replicas(cluster, 2, 3)
+    time.sleep(2)
+    cluster.kill(4, power_cut=True)
+    cluster.start(4)
+    until(lambda: cluster.status()["replicas"][4]["state"] != "unreachable", "replica 4")
+    closed = cluster.command("close", f"{channel.id:016x}", "--timeout", "10")
+    status = cluster.status()
+    is_true = closed.returncode == 0 or status["closes_held"] or not status["serving"]
+    require(is_true, "`status` says plain SERVING while `close` cannot freeze a channel")
+
+
+@open_bug("ready-before-scan")
+def test_a_replica_is_not_ready_before_it_has_scanned_the_wallet(cleanup: ExitStack) -> None:
+    may_scan = threading.Event()
+    may_scan.set()
+
+    def hook(_: int, call: Json, forward: Forward) -> Json:
+        if call["method"] == "scantxoutset":
+            may_scan.wait()
+        return forward(call)
+
+    cluster = Cluster(cleanup, node_hook=hook)
+    cleanup.callback(may_scan.set)
+    may_scan.clear()
+    cluster.kill(0)
+    cluster.start(0)
+    is_ready = cluster.command("status", "--wait", "30").returncode == 0
+    require(not is_ready, "`status --wait` passes while replica 0 can pay no fee")
+    may_scan.set()
+    cluster.wait_until_ready()
+
+
+def flood_with_decisions(cluster: Cluster, replica: int, stop: threading.Event) -> None:
+    """Repeats an `accept-loss` that applies to nothing, in the wire format, and reads no answer."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    context.load_cert_chain(cluster.bundle("operator") / "identity.pem")
+    context.set_alpn_protocols(["quorumwatch/3"])
+    head, count = bytes(63) + struct.pack("<BBI", 32, 2, 9), 20_000
+    batch = struct.pack("<IQ", 1 << 31 | len(head), count) + head
+    batch += b"".join(struct.pack("<IQ", 0, request) for request in range(count))
+    host, port = cluster.addresses[replica].split(":")
+    while not stop.wait(0.1):
+        with suppress(OSError), context.wrap_socket(socket.create_connection((host, int(port)), 5)) as link:
+            link.sendall(b"\x00")
+            while not stop.is_set():
+                link.sendall(batch)
+
+
+@open_race("operator-flood-stops-updates")
+def test_an_operators_requests_hold_up_no_update(cluster: Cluster) -> None:
+    channel, stop = Channel(cluster), threading.Event()
+    cluster.cleanup.callback(stop.set)
+    # Every majority has one of these three.
+    for disk in [SlowDisk(cluster, replica) for replica in range(3)]:
+        disk.delay_flushes(300)
+    for replica in (0, 1, 2) * 2:
+        threading.Thread(target=flood_with_decisions, args=(cluster, replica, stop), daemon=True).start()
+    end = time.monotonic() + 20
+    while (began := time.monotonic()) < end:
+        until(lambda: channel.save(channel.joint_step(4_000_000)), "an update")
+        require(time.monotonic() - began < 2, f"an update waited {time.monotonic() - began:.1f} s")

@@ -1,0 +1,76 @@
+"""`fee-wallet withdraw` pays the cluster's rate, sends what was confirmed, and leaves the reserve."""
+
+import subprocess
+import time
+from contextlib import ExitStack
+
+import pytest
+
+from faults.rig.bolt3 import IN, Htlc
+from faults.rig.channel import Channel
+from faults.rig.cluster import ALL, PROGRAM, SWEEP, Cluster
+from faults.rig.disks import swap_disk
+from faults.rig.node_proxy import Forward, Json
+from faults.rig.scenes import with_estimate
+from faults.rig.verdict import open_bug, require
+from faults.rig.waiting import PATIENCE, until
+
+
+def withdraw(cluster: Cluster, host: int) -> subprocess.CompletedProcess[str]:
+    return cluster.command("fee-wallet", "withdraw", "--replica", cluster.bundle(host), "--yes")
+
+
+def withdrawn(cluster: Cluster) -> int:
+    cluster.chain.mine()
+    return sum(tx.paid_to(SWEEP) for _, tx in cluster.chain.mined.values())
+
+
+@pytest.mark.parametrize("wild", ["estimatesmartfee", "getmempoolinfo"])
+def test_one_wild_node_does_not_set_a_withdrawals_fee(cleanup: ExitStack, wild: str) -> None:
+    def hook(replica: int, call: Json, forward: Forward) -> Json:
+        reply = forward(call)
+        if (replica, call["method"]) != (0, wild):
+            return reply
+        if wild == "getmempoolinfo":
+            return reply | {"result": reply["result"] | {"mempoolminfee": 0.015}}
+        return with_estimate(reply, 1_500)
+
+    cluster = Cluster(cleanup, coins=[250_000] * 600, node_hook=hook)
+    Channel(cluster)
+    until(lambda: cluster.status()["chain"]["feerate_sat_vb"] < 5, "the replicas to compare their estimates")
+    assert any(withdraw(cluster, host).returncode == 0 for host in (0, 1))
+    assert withdrawn(cluster) > 0
+    assert cluster.fees_paid() <= 10 * sum(tx.vsize for _, tx in cluster.chain.mined.values())
+
+
+@pytest.mark.parametrize("pending", [0, 36])
+def test_a_withdrawal_is_sent_while_payments_come_and_go(cleanup: ExitStack, pending: int) -> None:
+    def set_pending(count: int) -> None:
+        channel.update(4_000_000, [Htlc(IN, 10_000, 400) for _ in range(count)])
+        until(lambda: cluster.status()["chain"]["pending_htlcs"] == count, "the HTLCs to be counted")
+        time.sleep(2)
+
+    cluster = Cluster(cleanup, coins=[250_000] * 302)
+    channel = Channel(cluster)
+    set_pending(12)
+    command = [PROGRAM, "fee-wallet", "withdraw", "--replica", str(cluster.bundle(0))]
+    command += ["--dir", str(cluster.bundle("operator"))]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as asking:
+        assert asking.stderr and any("Type yes" in line for line in asking.stderr)
+        set_pending(pending)
+        said = asking.communicate("yes\n", PATIENCE)[1]
+    assert asking.returncode == 0, said
+    assert 48_000_000 < withdrawn(cluster) < (201 - max(pending, 12) // 12) * 250_000
+
+
+@open_bug("withdrawal-after-mistaken-bootstrap")
+def test_a_mistaken_bootstrap_does_not_free_the_real_clusters_reserve(cluster: Cluster) -> None:
+    Channel(cluster)
+    cluster.kill(*ALL, power_cut=True)
+    for replica in ALL:
+        swap_disk(cluster, replica, keep_as="unmounted")
+    cluster.start(*ALL)
+    cluster.must("bootstrap", "--wait", f"{PATIENCE:.0f}")
+    until(lambda: cluster.status()["all_ready"], "the empty cluster")
+    withdraw(cluster, 0)
+    require(withdrawn(cluster) < 30 * 250_000, "the reserve of a cluster with an open channel was withdrawn")

@@ -1,0 +1,12 @@
+# A passing failure of `getblock` throws the fee wallet away until a new scan ends
+
+- State: open
+- Harm: stops
+- Found by: an independent tester of suspected losses
+- Test: `test_a_passing_failure_does_not_throw_the_wallet_away` in `faults/tests/test_chain_wallet.py`
+
+**How it showed.** After 2 s of outage and one 503, forwards were refused and a close got no fee for the 60 s of a scan.
+
+**Cause.** Any failure that has lasted 1 s allows a skip at the next error, and a skip resets the wallet (`claims/src/tracker/follower.rs`, `blocks.rs`).
+
+**Tried.** Nothing yet. Only a block that keeps failing should be skipped.

@@ -1,0 +1,12 @@
+# One stale entry in a node's spender index hides other cheats, with no alarm
+
+- State: open
+- Harm: late penalty
+- Found by: an independent tester of suspected losses
+- Test: `test_one_stale_index_entry_hides_no_other_cheat` in `faults/tests/test_chain_penalties.py`
+
+**How it showed.** The index named a stale block for one honest close. After a start, none of 20 cheats was punished in 150 blocks.
+
+**Cause.** One block off the best chain fails its whole batch, which is never split and never counts towards the alarm (`claims/src/tracker/past.rs`, `look_ups.rs`).
+
+**Tried.** Nothing yet. Only that output should fail.
