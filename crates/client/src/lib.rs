@@ -22,6 +22,7 @@
 //! ```
 
 mod birth;
+mod connecting;
 mod driver;
 mod error;
 mod events;
@@ -34,6 +35,7 @@ mod writer;
 
 pub use birth::BootstrapError;
 pub use channel::{ChannelId, Closing, Invalid, Limits, OverLimit, Revocation, Step, Undefended};
+pub use connecting::Connecting;
 pub use error::{ConnectError, Error};
 pub use events::Events;
 pub use operator::{Frozen, Operator};

@@ -3,19 +3,18 @@
 use std::{collections::HashSet, ops::Deref, sync::Arc};
 
 use channel::{Announcement, Basepoints, Htlc, Invalid, Limits, Point, Preimage, Secret, Signature};
-use quorum::{Birth, Operation, Reply, Role, StageWaits, Succession};
-use wire::Member;
+use quorum::{Operation, Reply, StageWaits, Succession};
 
 use crate::{
-    ChannelId, ClientConfig, Closing, ConnectError, Error, Fact, Operator, Pending, Refusal, Revocation,
-    Saved, Step, ValueId, Values, Verdict, birth, thread::Handle,
+    ChannelId, ClientConfig, Closing, ConnectError, Connecting, Error, Fact, Operator, Pending, Refusal,
+    Revocation, Saved, Step, ValueId, Values, Verdict,
 };
 
 /// The routing node's client. It can also do all that an [`Operator`] can.
 ///
 /// A cluster has one writer at a time: connecting fences every earlier one. Clones are the same writer.
 #[derive(Clone)]
-pub struct Writer(Operator);
+pub struct Writer(pub(crate) Operator);
 
 /// The public keys that open a channel. The private ones never leave the replicas.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,25 +43,7 @@ impl Writer {
     }
 
     async fn start(config: &ClientConfig, succession: Option<Succession>) -> Result<Self, ConnectError> {
-        if config.identity.member != Member::Node {
-            return Err(ConnectError::NotNode(config.identity.member));
-        }
-        let memory = birth::path(&config.bundle);
-        let known = birth::recall(&memory)?;
-        let operator = Operator { thread: Arc::new(Handle::start(config, Role::Node, known, succession)?) };
-        operator.thread.dialled().await;
-        let connected = operator.thread.submit(Operation::Connect, |reply| match reply {
-            Reply::Connected(birth) => Some(Ok(birth)),
-            _ => None,
-        });
-        let birth: Birth = connected.await.map_err(|cause| operator.connect_error(cause))?;
-        // A node that forgets is still safe, since another birth has other keys. It only learns of it later.
-        if known.is_none()
-            && let Err(cause) = birth::remember(&memory, birth)
-        {
-            tracing::warn!(path = ?memory, %birth, %cause, "cannot remember the cluster's birth, so write it there");
-        }
-        Ok(Self(operator))
+        Connecting::start(config, succession)?.connected().await
     }
 
     /// [`connect`](Self::connect), for code that is not async.

@@ -18,7 +18,7 @@ mod uncancellable;
 
 use std::time::Duration;
 
-use client::{ClientConfig, ConnectError, Error, Writer};
+use client::{ClientConfig, ConnectError, Connecting, Error, Writer};
 use tokio::net::TcpListener;
 use tonic::service::Routes;
 use tracing::{error, info, warn};
@@ -52,7 +52,7 @@ const MAX_REFLECTION_BYTES: usize = 4 << 10;
 const CONNECT_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
 /// Becomes the cluster's writer, unless this gateway has been replaced, and serves callers that hold the node's
-/// certificate. Until a majority answers, calls are refused. Runs until dropped.
+/// certificate. Until a majority answers, calls are refused, and facts passed on. Runs until dropped.
 pub async fn serve(
     listener: TcpListener,
     metrics: Option<std::net::TcpListener>,
@@ -60,7 +60,8 @@ pub async fn serve(
     tenure: &Tenure,
 ) -> anyhow::Result<()> {
     let credentials = Credentials::load(&config.bundle)?;
-    let writer = service::Seat::default();
+    let (succession, writer) = (tenure.begin()?, service::Seat::default());
+    let (mark, connecting) = (succession.mark, Connecting::start(config, Some(succession))?);
     let _metrics = metrics.map(|listener| metrics::serve(listener, writer.clone())).transpose()?;
     let (reporter, health) = tonic_health::server::health_reporter();
     health::report(&reporter, false).await;
@@ -69,7 +70,8 @@ pub async fn serve(
             .register_encoded_file_descriptor_set(DESCRIPTORS)
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
-    let gateway = pb::gateway_server::GatewayServer::new(service::Service::new(writer.clone()));
+    let gateway =
+        pb::gateway_server::GatewayServer::new(service::Service::new(writer.clone(), connecting.clone()));
     let routes = Routes::new(gateway.max_decoding_message_size(MAX_REQUEST_BYTES))
         .add_service(health)
         .add_service(reflection().build_v1()?.max_decoding_message_size(MAX_REFLECTION_BYTES))
@@ -79,7 +81,7 @@ pub async fn serve(
 
     let threads = threads::Threads::start()?;
     let write = async {
-        let connected = take_over(config, tenure).await?;
+        let connected = take_over(&connecting, tenure, mark).await?;
         if let Ok(writer) = writer.get_or_init(|| connected) {
             health::follow(&reporter, writer).await;
         }
@@ -97,10 +99,14 @@ pub async fn serve(
 }
 
 /// The inner error is what every call gets.
-async fn take_over(config: &ClientConfig, tenure: &Tenure) -> anyhow::Result<Result<Writer, Error>> {
-    let (succession, mut reported) = (tenure.begin()?, String::new());
+async fn take_over(
+    connecting: &Connecting,
+    tenure: &Tenure,
+    mark: u32,
+) -> anyhow::Result<Result<Writer, Error>> {
+    let mut reported = String::new();
     loop {
-        match Writer::connect_in_succession(config, succession.clone()).await {
+        match connecting.connected().await {
             Err(error) if is_transient(&error) => {
                 if reported != error.to_string() {
                     reported = error.to_string();
@@ -111,7 +117,7 @@ async fn take_over(config: &ClientConfig, tenure: &Tenure) -> anyhow::Result<Res
             Err(ConnectError::Cluster { cause: Error::Fenced, .. }) => return Ok(Err(Error::Fenced)),
             connected => {
                 let writer = connected?;
-                tenure.note_serving(succession.mark)?;
+                tenure.note_serving(mark)?;
                 info!("this gateway is now the cluster's writer");
                 return Ok(Ok(writer));
             }

@@ -6,7 +6,9 @@ use std::{
 };
 
 use channel::MAX_HTLCS;
-use client::{ChannelId, ChannelKeys, Closing, Error, Fact, OnChain, Refusal, Step, Verdict, Writer};
+use client::{
+    ChannelId, ChannelKeys, Closing, Connecting, Error, Fact, OnChain, Refusal, Step, Verdict, Writer,
+};
 use futures_util::{
     FutureExt, StreamExt, TryStreamExt,
     stream::{self, BoxStream},
@@ -37,13 +39,14 @@ pub(crate) type Seat = Arc<OnceLock<Result<Writer, Error>>>;
 #[derive(Clone)]
 pub(crate) struct Service {
     writer: Seat,
+    connecting: Connecting,
     turns: Arc<Turns>,
     versions: Arc<Versions>,
 }
 
 impl Service {
-    pub fn new(writer: Seat) -> Self {
-        Self { writer, turns: Arc::new(Turns::new()), versions: Arc::default() }
+    pub fn new(writer: Seat, connecting: Connecting) -> Self {
+        Self { writer, connecting, turns: Arc::new(Turns::new()), versions: Arc::default() }
     }
 
     /// `index` is the update's place in its call.
@@ -78,7 +81,14 @@ impl Service {
         let revocations: Vec<_> = field("revocations", request.revocations)?;
         let facts =
             preimages.into_iter().map(Fact::Preimage).chain(revocations.into_iter().map(Fact::Revocation));
-        let (writer, id) = (self.writer()?, ChannelId(request.channel));
+        let id = ChannelId(request.channel);
+        if self.writer.get().is_none() {
+            // A gateway that may have been replaced says of nothing that it is saved.
+            let hand_over =
+                || async { self.connecting.save_facts(id, facts.collect()).await.and(Err(Error::Unknown)) };
+            return self.turns.facts.pass(hand_over).await;
+        }
+        let writer = self.writer()?;
         let unused = self.turns.facts.pass(|| writer.save_usable_facts(id, facts.collect())).await?;
         let unknown_payment_hashes = unused.iter().map(|preimage| preimage.hash().to_proto()).collect();
         Ok(pb::SaveFactsResponse { unknown_payment_hashes })

@@ -36,6 +36,11 @@ impl Call {
         }
     }
 
+    /// For a later part of an operation, which has only the time that is left.
+    pub fn since(self, started: Time) -> Self {
+        Self { started, ..self }
+    }
+
     /// Returns whether the answer was a yes.
     pub fn hear(&mut self, link: &Link, from: u8, vector: &Vector, answer: Answer) -> bool {
         self.poll.follow(&link.vector);

@@ -1,6 +1,6 @@
 //! Majority calls that need no epoch and no order: facts, reads, lists, and asking whether this is still the writer.
 
-use std::{collections::hash_map::Entry, mem};
+use std::{collections::hash_map::Entry, mem, time::Duration};
 
 use channel::{ChannelId, Invalid, Revocation, Step};
 use rustc_hash::FxHashMap;
@@ -14,14 +14,20 @@ use super::{
     tracker::Owner,
     vouching::{self, Sets, Vouching},
 };
-use crate::{Answer, Channel, Epoch, FactSet, Have, OnChain, Proof, Refusal, Request, Summary, Vector};
+use crate::{
+    Answer, Channel, Epoch, FactSet, Have, MAX_FACTS, OnChain, Proof, Refusal, Request, Summary, Vector,
+};
 
 const MAX_PENDING: usize = 32_768;
+/// Replicas that only have to catch up, or to rejoin for one channel, have done so by then.
+const SPLIT_FACTS_AFTER: Duration = Duration::from_secs(1);
 
 struct Query {
     ticket: Ticket,
     channel: ChannelId,
     call: Call,
+    /// For a set of facts: they have gone out one by one too, so some may be kept whatever the answers say.
+    is_split: bool,
 }
 
 #[derive(Default)]
@@ -136,7 +142,7 @@ impl Queries {
 
     pub fn drive(&mut self, link: &mut Link, id: u64) {
         let Entry::Occupied(mut entry) = self.queries.entry(id) else { return };
-        let Query { ticket, channel, ref mut call } = **entry.get_mut();
+        let Query { ticket, channel, ref mut call, ref mut is_split } = **entry.get_mut();
         let result = match (call.ending(link), &call.request) {
             (Some(Ending::Agreed), Request::Look { .. }) => merge_records(channel, call),
             (Some(Ending::Agreed), Request::List { limit, .. }) => {
@@ -149,8 +155,10 @@ impl Queries {
             (Some(Ending::Agreed), Request::Facts(set)) => match least_saved(call) {
                 Some(least_saved) if set.least_saved == 0 => {
                     let again = Request::Facts(FactSet { least_saved, ..set.clone() });
-                    link.tracker.end(entry.remove_entry().0);
-                    return self.begin(link, ticket, channel, again);
+                    let call = Call::new(link, again).since(link.now - call.age(link));
+                    link.tracker.end(id);
+                    let query = Query { call, ..*entry.remove() };
+                    return self.start(link, query);
                 }
                 _ => Ok(Reply::FactsSaved),
             },
@@ -158,15 +166,23 @@ impl Queries {
             (Some(Ending::Agreed), _) => Ok(Reply::Confirmed),
             (Some(Ending::Refused(refusal)), Request::Facts(set)) => {
                 proofs::show_refused(link, set);
-                Err(refusal.into())
+                Err(if *is_split { Error::Unknown } else { refusal.into() })
             }
             (Some(Ending::Refused(refusal)), _) => Err(refusal.into()),
             (Some(Ending::Sealed), _) => Err(Error::Closing),
-            (None, Request::Facts(_) | Request::Recall { .. }) if call.is_hopeless(link) => {
+            (None, Request::Facts(set)) if call.is_hopeless(link) => {
+                send_one_by_one(link, set);
                 Err(Error::Unknown)
             }
+            (None, Request::Recall { .. }) if call.is_hopeless(link) => Err(Error::Unknown),
             (None, _) if call.is_hopeless(link) => Err(Refusal::NoMajority.into()),
-            (None, _) => {
+            (None, request) => {
+                if let Request::Facts(set) = request
+                    && !*is_split
+                    && (!link.has_majority() || call.age(link) >= SPLIT_FACTS_AFTER && call.is_stuck(link))
+                {
+                    *is_split = send_one_by_one(link, set);
+                }
                 call.ask(link, id);
                 return link.tracker.wake_at(id, Owner::Query, call.next_due(link).min(call.give_up_at()));
             }
@@ -183,19 +199,40 @@ impl Queries {
         channel: ChannelId,
         request: Request,
     ) -> Result<(), Error> {
-        if !link.has_majority_for(&request) {
-            return Err(Refusal::NoMajority.into());
-        }
-        self.quota.take(channel)?;
+        self.admit(link, channel, &request)?;
         self.begin(link, ticket, channel, request);
         Ok(())
     }
 
+    fn admit(&mut self, link: &Link, channel: ChannelId, request: &Request) -> Result<(), Error> {
+        if !link.has_majority_for(request) {
+            return Err(Refusal::NoMajority.into());
+        }
+        Ok(self.quota.take(channel)?)
+    }
+
     fn begin(&mut self, link: &mut Link, ticket: Ticket, channel: ChannelId, request: Request) {
+        let call = Call::new(link, request);
+        self.start(link, Query { ticket, channel, call, is_split: false });
+    }
+
+    fn start(&mut self, link: &mut Link, query: Query) {
         let id = link.next_id();
-        self.queries.insert(id, Box::new(Query { ticket, channel, call: Call::new(link, request) }));
+        self.queries.insert(id, Box::new(query));
         self.drive(link, id);
     }
+}
+
+/// One bad fact makes a replica drop its whole set, and without three trusted replicas nobody can tell the caller
+/// which it is. Returns whether there was more than one.
+fn send_one_by_one(link: &mut Link, set: &FactSet) -> bool {
+    let is_needed = (2..=MAX_FACTS).contains(&set.facts.len());
+    for fact in set.facts.iter().filter(|_| is_needed) {
+        let FactSet { channel, receipt, .. } = *set;
+        let alone = FactSet { channel, receipt, facts: vec![*fact], least_saved: 0, voucher: None };
+        link.tell_the_live(Request::Facts(alone));
+    }
+    is_needed
 }
 
 /// The saved updates that a replica needs, if one of the majority was so far behind that catching up could drop

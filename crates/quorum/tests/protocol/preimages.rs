@@ -140,3 +140,21 @@ fn a_copy_takes_away_no_preimage_unless_it_brings_a_later_saved_state() {
     behind.merge(bench.record(0, A));
     assert_eq!(behind.facts, []);
 }
+
+#[test]
+fn doubted_replicas_keep_every_true_fact_of_a_set_that_has_false_ones() {
+    let mut bench = Bench::new();
+    bench.advance(0, A, 1);
+    bench.wait(100);
+    let state = bench.peers[&A].state();
+    let good = [Fact::Revocation(state.revocation_of(0)), Fact::Preimage(state.preimages().next().unwrap())];
+    let forged = channel::Revocation { number: 1, secret: channel::Secret([1; 32]) };
+    let bad = [Fact::Preimage(channel::Preimage([1; 32])), Fact::Revocation(forged)];
+    replicas().for_each(|index| bench.kill(index));
+    [0, 2, 4].into_iter().for_each(|index| bench.start(index, Condition::Unproven));
+    bench.wait(1000);
+    let facts = [bad, good].concat();
+    assert_eq!(bench.run(0, Operation::Facts { channel: A, facts }).unwrap_err(), Error::Unknown);
+    assert_eq!(good.map(|fact| holders(&bench, &fact)), [3, 3]);
+    assert_eq!(bad.map(|fact| holders(&bench, &fact)), [0, 0]);
+}

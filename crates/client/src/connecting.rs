@@ -1,0 +1,52 @@
+//! A node's client before it is the writer.
+
+use std::{path::PathBuf, sync::Arc};
+
+use quorum::{Operation, Reply, Role, Succession};
+use wire::Member;
+
+use crate::{ChannelId, ClientConfig, ConnectError, Fact, Operator, Pending, Writer, birth, thread::Handle};
+
+/// Taking over needs three trusted replicas, and after a blackout that can take long. Any three keep facts, so
+/// a node that must not wait with a revocation or a preimage saves it through this. Clones are the same client.
+#[derive(Clone)]
+pub struct Connecting {
+    writer: Writer,
+    /// Where to remember the cluster's birth, unless it is there already.
+    memory: Option<PathBuf>,
+}
+
+impl Connecting {
+    /// Begins to take over, as [`Writer::connect`] or [`Writer::connect_in_succession`] does, and returns at once.
+    pub fn start(config: &ClientConfig, succession: Option<Succession>) -> Result<Self, ConnectError> {
+        if config.identity.member != Member::Node {
+            return Err(ConnectError::NotNode(config.identity.member));
+        }
+        let memory = birth::path(&config.bundle);
+        let known = birth::recall(&memory)?;
+        let thread = Arc::new(Handle::start(config, Role::Node, known, succession)?);
+        Ok(Self { writer: Writer(Operator { thread }), memory: known.is_none().then_some(memory) })
+    }
+
+    /// Waits up to 10 s for the takeover. That goes on after a transient failure, so call this again.
+    pub async fn connected(&self) -> Result<Writer, ConnectError> {
+        self.writer.thread.dialled().await;
+        let connected = self.writer.thread.submit(Operation::Connect, |reply| match reply {
+            Reply::Connected(birth) => Some(Ok(birth)),
+            _ => None,
+        });
+        let birth = connected.await.map_err(|cause| self.writer.connect_error(cause))?;
+        // A node that forgets is still safe, since another birth has other keys. It only learns of it later.
+        if let Some(path) = &self.memory
+            && let Err(cause) = birth::remember(path, birth)
+        {
+            tracing::warn!(?path, %birth, %cause, "cannot remember the cluster's birth, so write it there");
+        }
+        Ok(self.writer.clone())
+    }
+
+    /// See [`Writer::save_facts`].
+    pub fn save_facts(&self, channel: ChannelId, facts: Vec<Fact>) -> Pending<()> {
+        self.writer.save_facts(channel, facts)
+    }
+}
