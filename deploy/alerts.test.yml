@@ -50,6 +50,36 @@ tests:
         eval_time: 2m
         exp_samples: [{labels: '{}', value: 1}]
 
+  - name: a node that loses three replicas pages
+    interval: 1m
+    input_series:
+      - {series: 'quorumwatch_trusted{instance="r0"}', values: 1x9}
+      - {series: 'quorumwatch_trusted{instance="r1"}', values: 1x9}
+      - {series: 'quorumwatch_trusted{instance="r2"}', values: 1x9}
+      - {series: 'quorumwatch_trusted{instance="r3"}', values: 1x9}
+      - {series: 'quorumwatch_trusted{instance="r4"}', values: 1x9}
+      - {series: 'quorumwatch_node_connected{instance="r0"}', values: 1 0x8}
+      - {series: 'quorumwatch_node_connected{instance="r1"}', values: 1 0x8}
+      - {series: 'quorumwatch_node_connected{instance="r2"}', values: 1 0x8}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: '{alertname="QuorumwatchNodeCutOff"}', value: 1}]
+
+  - name: a replica that has reached no peer since its start is behind
+    interval: 1m
+    input_series:
+      - {series: 'quorumwatch_trusted{instance="r0"}', values: 1x9}
+      - {series: 'quorumwatch_trusted{instance="r1"}', values: 1x9}
+      - {series: 'quorumwatch_trusted{instance="r2"}', values: 1x9}
+      - {series: 'quorumwatch_trusted{instance="r3"}', values: 1x9}
+      - {series: 'quorumwatch_trusted{instance="r4"}', values: 1x9}
+      - {series: 'quorumwatch_ready{instance="r4"}', values: 0x9}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: '{alertname="QuorumwatchReplicaBehind"}', value: 1}]
+
   - name: one replica down and one doubted leave no spare
     interval: 1m
     input_series:

@@ -18,6 +18,18 @@ groups:
           summary: Only {{ $value }} of 5 replicas are up, connected, trusted and able to write, so updates or closes are waiting.
           action: Run `quorumwatch status`. It names the replicas to bring back.
 
+      # A node that has stopped looks the same. A cluster that has had none for an hour is taken to be idle.
+      - alert: QuorumwatchNodeCutOff
+        expr: >
+          (count(quorumwatch_trusted unless quorumwatch_node_connected == 0) or vector(0)) < 3
+          and max(max_over_time(quorumwatch_node_connected[1h])) == 1
+          and quorumwatch:trusted_replicas >= 3
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The node reaches only {{ $value }} replicas, so no update is saved.
+          action: Check that the node or its gateway runs, the addresses in its cluster file, and its firewall.
+
       - alert: QuorumwatchNoSpareReplica
         expr: >
           quorumwatch:trusted_replicas >= 3
@@ -73,8 +85,9 @@ groups:
           summary: Two processes run as one replica.
           action: "`quorumwatch status` names the replica. Switch off the copy, which holds the seed."
 
+      # A replica has no lag until it has compared notes with its peers once.
       - alert: QuorumwatchReplicaBehind
-        expr: quorumwatch_lag_seconds > 30 and quorumwatch_trusted == 1
+        expr: (quorumwatch_lag_seconds > 30 or (quorumwatch_ready unless quorumwatch_lag_seconds)) and quorumwatch_trusted == 1
         for: 2m
         labels: {severity: ticket}
         annotations:

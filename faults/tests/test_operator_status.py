@@ -33,7 +33,6 @@ def test_status_counts_claims_that_a_replica_which_is_cut_off_has_not_heard_of(c
     assert within(30, lambda: cluster.status()["chain"]["claims_pending"] == 20)
 
 
-@open_bug("serving-while-closes-held")
 def test_status_says_when_no_channel_can_be_frozen(cleanup: ExitStack) -> None:
     cluster = Cluster(cleanup, linked=True)
     channel = Channel(cluster)
@@ -44,8 +43,7 @@ def test_status_says_when_no_channel_can_be_frozen(cleanup: ExitStack) -> None:
     until(lambda: cluster.status()["replicas"][4]["state"] != "unreachable", "replica 4")
     closed = cluster.command("close", f"{channel.id:016x}", "--timeout", "10")
     status = cluster.status()
-    is_true = closed.returncode == 0 or status["closes_held"] or not status["serving"]
-    require(is_true, "`status` says plain SERVING while `close` cannot freeze a channel")
+    assert closed.returncode == 0 or status["closes_held"] or not status["serving"]
 
 
 @open_bug("ready-before-scan")

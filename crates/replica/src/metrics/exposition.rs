@@ -43,6 +43,11 @@ pub(super) fn render(status: &Status, timings: &Timings, certificate_expires: Op
         ),
         ("twins", "Replicas of which two processes run", recovery.twins.len() as f64),
         ("live_peers", "Other replicas that have answered lately", status.live_peers.len() as f64),
+        (
+            "node_connected",
+            "1 if the node has reached it in the last second",
+            flag(status.vitals.node != quorum::NodeContact::Absent),
+        ),
         ("incarnation", "Goes up with each rejoin", status.incarnation.into()),
         ("writer_epoch", "Goes up each time a writer takes over", status.epoch.into()),
         ("channels_open", "Channels that take updates", status.open as f64),

@@ -137,7 +137,12 @@ impl Assessment {
         let outside = |views: &[&ReplicaView], zone: &str| {
             views.iter().filter(|view| view.zone.to_lowercase() != zone).count()
         };
-        let is_critical = |zone: &String| outside(&sound, zone) < MAJORITY || outside(&watching, zone) == 0;
+        let is_critical = |zone: &String| {
+            let is_in_zone = |replica: u8| replicas[usize::from(replica)].zone.to_lowercase() == *zone;
+            outside(&sound, zone) < MAJORITY
+                || outside(&watching, zone) == 0
+                || !vitals::can_freeze(&answered, is_in_zone)
+        };
 
         let birth = births::prevailing(&answered);
         let kin: Vec<_> = answered.iter().copied().filter(|status| status.birth == birth).collect();
@@ -157,7 +162,11 @@ impl Assessment {
             serving,
             all_ready: replicas.iter().all(|view| view.problems.is_empty()),
             closes_held: vitals::closes_held(&answered),
-            failures_tolerated: sound.len().saturating_sub(MAJORITY).min(watching.len().saturating_sub(1)),
+            failures_tolerated: sound
+                .len()
+                .saturating_sub(MAJORITY)
+                .min(watching.len().saturating_sub(1))
+                .min(vitals::failures_that_links_bear(&answered)),
             critical_zones: zones.into_iter().filter(|zone| serving && is_critical(zone)).collect(),
             birth,
             waiting: (!serving).then(|| Waiting::new(&replicas, &answered)),

@@ -293,3 +293,13 @@ fn an_excluded_replica_is_shown_with_those_that_exclude_it() {
     assert_eq!(assessment.replicas[0].excluded_by, [2, 3, 4]);
     assert!(shown(&assessment).contains("is excluded by replicas 2, 3 and 4"), "{}", shown(&assessment));
 }
+
+#[test]
+fn the_margin_counts_only_replicas_that_reach_each_other() {
+    let is_in_zone_b = |replica: u8| [2, 3].contains(&replica);
+    let mut statuses = statuses("ttttt");
+    for status in statuses.iter_mut().flatten() {
+        status.live_peers.retain(|peer| is_in_zone_b(*peer) == is_in_zone_b(status.replica));
+    }
+    assert_eq!(assess(statuses, None).failures_tolerated, 0);
+}

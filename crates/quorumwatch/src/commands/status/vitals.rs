@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use quorum::{NodeContact, Status, Trust};
+use quorum::{MAJORITY, NodeContact, REPLICAS, Status, Trust};
 use replica::metrics::{Unready, unready};
 use wire::Identity;
 
@@ -31,6 +31,20 @@ pub fn is_in_touch(status: &Status) -> bool {
     !unready(status).iter().any(|why| matches!(why, Unready::Doubted | Unready::CutOff | Unready::Behind))
 }
 
+/// Whether three trusted replicas would still meet at one of them, without those that are `lost`.
+pub fn can_freeze(answered: &[&Status], lost: impl Fn(u8) -> bool) -> bool {
+    let voters = || answered.iter().filter(|status| status.trust == Trust::Trusted && !lost(status.replica));
+    voters().any(|status| {
+        1 + voters().filter(|other| status.live_peers.contains(&other.replica)).count() >= MAJORITY
+    })
+}
+
+/// How many replicas may fail, whichever they are, before the links that are left can freeze no channel.
+pub fn failures_that_links_bear(answered: &[&Status]) -> usize {
+    let fatal = (0u8..1 << REPLICAS).filter(|set| !can_freeze(answered, |replica| set >> replica & 1 == 1));
+    fatal.map(u8::count_ones).min().unwrap_or(0).saturating_sub(1) as usize
+}
+
 /// Why closes do not get through, though three replicas may be able to vote.
 pub fn closes_held(answered: &[&Status]) -> Option<&'static str> {
     // Any replica would finish the freezes of one that has a fault of its own.
@@ -40,8 +54,11 @@ pub fn closes_held(answered: &[&Status]) -> Option<&'static str> {
             && reasons.contains(&Unready::FreezerStuck)
             && !reasons.iter().any(|why| matches!(why, Unready::CutOff | Unready::DiskHung))
     };
+    let trusted = answered.iter().filter(|status| status.trust == Trust::Trusted).count();
     if !answered.iter().any(|status| watches_chain(status)) {
         Some("Closes and penalties may be on hold, because no replica has a sound view of the chain.")
+    } else if trusted >= MAJORITY && !can_freeze(answered, |_| false) {
+        Some("Closes are on hold, because no three trusted replicas reach each other.")
     } else {
         answered.iter().any(is_stuck).then_some("Closes are on hold, because freezes are not finishing.")
     }
