@@ -36,7 +36,7 @@ impl Command {
             Self::LearnPreimage(id, preimage) => replica.learn_preimage(id, preimage),
             Self::Prune(id) => replica.prune(id),
             Self::FlagMisfunded(id) => replica.flag_misfunded(id),
-            Self::ReportFinalClose(id, failed) => replica.report_final_close(id, failed),
+            Self::ReportFinalClose(id, failed) => replica.report_final_close(now, id, failed),
             Self::ForgetFindings(id) => replica.forget_findings(id),
             Self::FlagSpent(id) => replica.flag_spent(id),
             Self::SetCover(cover) => replica.set_cover(now, cover),

@@ -136,6 +136,7 @@ impl Change {
         let mut rows = Vec::new();
         match self {
             Self::Meta(_) | Self::PutValue(_) | Self::CopyValue(_) => {}
+            Self::Merge { record: theirs, .. } if record.pruned => record.merge(theirs),
             _ if record.pruned => {}
             Self::Accept { update, stamp } => {
                 // The update was judged when it was taken, perhaps by a release with other rules.

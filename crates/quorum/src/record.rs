@@ -3,7 +3,10 @@
 use std::{cmp::Ordering, mem, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::{ChannelId, ChannelState, FeeMark, PaymentHash, Preimage, Revocation, Secret, Update};
+use channel::{
+    ChannelId, ChannelState, Commitment, Direction, FeeMark, Htlc, PaymentHash, Preimage, Revocation, Secret,
+    Update,
+};
 use rustc_hash::FxHashSet;
 use signer::Certificate;
 
@@ -18,7 +21,7 @@ pub struct Channel {
     /// Sorted. A fact is dropped only once a saved state makes it useless.
     pub facts: Vec<Fact>,
     pub seal: Option<Arc<Seal>>,
-    /// The channel is closed and buried, and this record is its tombstone.
+    /// The channel is closed and buried, and this record is its tombstone. Its facts are the preimages that we paid for.
     pub pruned: bool,
     /// The HTLCs in its history up to the saved state, but for those saved by a release that kept no count.
     pub past_htlcs: u64,
@@ -225,6 +228,23 @@ impl Channel {
         })
     }
 
+    /// A state goes on listing a commitment whose revocation came as a fact.
+    pub fn unrevoked_commitments<'a>(
+        &'a self,
+        state: &'a ChannelState,
+    ) -> impl Iterator<Item = &'a Commitment> {
+        let ours = state.holder.iter().map(|holder| &holder.commitment);
+        let theirs = state.counterparty.iter().map(|version| &version.commitment);
+        ours.chain(theirs.filter(|commitment| self.revocation_fact(commitment.number).is_none()))
+    }
+
+    /// The HTLCs that we offered and that an unrevoked commitment lists. One may come many times.
+    pub(crate) fn pending_offers(&self) -> impl Iterator<Item = &Htlc> {
+        let commitments = self.states().flat_map(|state| self.unrevoked_commitments(state));
+        let htlcs = commitments.flat_map(|commitment| commitment.htlcs.iter());
+        htlcs.filter(|htlc| htlc.direction == Direction::Offered)
+    }
+
     pub(crate) fn has_htlc_for(&self, preimage: &Preimage) -> bool {
         let hash = preimage.hash();
         self.states().flat_map(|state| state.live_htlcs()).any(|htlc| htlc.payment_hash == hash)
@@ -279,10 +299,21 @@ impl Channel {
         });
     }
 
+    /// What a tombstone keeps: the preimages of the HTLCs that we offered, without which they would read as failed.
+    fn paid_facts(&self) -> Vec<Fact> {
+        let htlcs = self.states().flat_map(|state| state.live_htlcs());
+        let offered: FxHashSet<_> =
+            htlcs.filter(|htlc| htlc.direction == Direction::Offered).map(|htlc| htlc.payment_hash).collect();
+        let paid = self.preimages().filter(|preimage| self.pruned || offered.contains(&preimage.hash()));
+        paid.map(Fact::Preimage).collect()
+    }
+
     /// Keeps the highest of everything and the union of facts. It never lifts a seal.
     pub fn merge(&mut self, other: &Self) {
         if self.pruned || other.pruned {
+            let paid = [self.paid_facts(), other.paid_facts()].concat();
             *self = Self::tombstone(self.id);
+            self.add_facts(&paid);
             return;
         }
         self.proven = self.proven.merged(other.proven);

@@ -20,7 +20,7 @@ pub enum Event {
         txid: [u8; 32],
         by: Spender,
     },
-    /// The counterparty showed a preimage on the chain.
+    /// An HTLC that we offered on a closing channel is paid: the chain has shown its preimage, or the node has saved it.
     Preimage {
         channel: ChannelId,
         preimage: Preimage,

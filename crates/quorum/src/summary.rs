@@ -75,11 +75,14 @@ impl Summary {
             }
             (theirs, _) => theirs.is_some(),
         };
-        !mine.pruned
-            && (self.pruned
-                || (self.saved_count, self.tail) > (mine.saved_count, mine.tail)
-                || self.revoked > mine.revoked
-                || (self.other_facts != 0 && self.other_facts != mine.other_facts)
-                || seal_adds)
+        let facts_add = self.other_facts != 0 && self.other_facts != mine.other_facts;
+        if mine.pruned {
+            return self.pruned && facts_add;
+        }
+        self.pruned
+            || (self.saved_count, self.tail) > (mine.saved_count, mine.tail)
+            || self.revoked > mine.revoked
+            || facts_add
+            || seal_adds
     }
 }

@@ -17,7 +17,6 @@ use crate::resolver::budget::second_stage_cost;
 use crate::resolver::market::fee_at;
 use crate::resolver::reserve::close_cost;
 use crate::resolver::wallet::worth;
-use crate::tracker::deadlines::unrevoked_commitments;
 
 /// A replica drops a report that is a few seconds old.
 const REPORT_EVERY: Duration = Duration::from_millis(500);
@@ -92,7 +91,7 @@ impl Liability {
             let cost_sat = close_sat + ours * prices.claim_sat + offered * prices.output_sat;
             Self { cost_sat, offered, upstream: 0 }
         };
-        let commitments = record.states().flat_map(|state| unrevoked_commitments(record, state));
+        let commitments = record.states().flat_map(|state| record.unrevoked_commitments(state));
         commitments.map(of_commitment).max_by_key(|one| (one.cost_sat, one.upstream)).unwrap_or_default()
     }
 

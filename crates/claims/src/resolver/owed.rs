@@ -17,7 +17,8 @@ impl Engine {
     pub(crate) fn reveal(&mut self, id: ChannelId, preimage: Preimage) {
         let (channels, hash) = (&mut self.channels, preimage.hash());
         if channels.cases.get_mut(&id).is_some_and(|case| case.revealed.insert(hash)) {
-            channels.search_again |= channels.preimages.insert(hash, preimage).is_none();
+            channels.preimages.insert(hash, preimage);
+            self.command(Command::LearnPreimage(id, preimage));
             self.command(Command::Publish(Event::Preimage { channel: id, preimage }));
         }
     }

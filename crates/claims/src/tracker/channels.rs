@@ -22,8 +22,6 @@ use crate::tracker::look_ups::Lane;
 
 /// In outputs, each of which takes a script to be built.
 const IDENTIFY_BATCH: usize = 256;
-/// How many channels one tick searches for a new preimage's hash.
-const SEARCH_BATCH: usize = 10_000;
 
 #[derive(Default)]
 pub(crate) struct Channels {
@@ -42,9 +40,6 @@ pub(crate) struct Channels {
     identifying: usize,
     /// Seen on the chain, and kept as long as the channel that showed them.
     pub preimages: BTreeMap<PaymentHash, Preimage>,
-    /// How far the search of all channels for those hashes has come, and whether another must follow.
-    search: Option<ChannelId>,
-    pub search_again: bool,
     openness: openness::Openness,
 }
 
@@ -235,7 +230,6 @@ impl Engine {
             self.reconsider(id);
         }
         self.start_identifying();
-        self.search_for_preimages();
     }
 
     /// Has a case read again, with whatever history has arrived since.
@@ -284,28 +278,6 @@ impl Engine {
         }
     }
 
-    /// Preimages reach the chain rarely, so they are searched for. An index by hash would cost every update.
-    fn search_for_preimages(&mut self) {
-        if self.channels.search.is_none() && std::mem::take(&mut self.channels.search_again) {
-            self.channels.search = Some(ChannelId(0));
-        }
-        let Some(first) = self.channels.search else { return };
-        let mut records = self.channels.index.records_from(first);
-        let found: Vec<_> = records
-            .by_ref()
-            .take(SEARCH_BATCH)
-            .filter(|record| self.lacked_preimages(record).next().is_some())
-            .cloned()
-            .collect();
-        let next = records.next().map(|record| record.id);
-        drop(records);
-        self.channels.search = next;
-        for record in found {
-            self.share_preimages(&record);
-            self.channels.stale.insert(record.id);
-        }
-    }
-
     fn lacked_preimages(&self, record: &Channel) -> impl Iterator<Item = Preimage> {
         let seen = &self.channels.preimages;
         let states = record.states().take_while(|_| !seen.is_empty());
@@ -316,6 +288,7 @@ impl Engine {
             .filter(|preimage| record.facts.binary_search(&quorum::Fact::Preimage(*preimage)).is_err())
     }
 
+    /// For HTLCs that come after the chain has shown their preimage.
     fn share_preimages(&mut self, record: &Channel) {
         for preimage in self.lacked_preimages(record).collect::<BTreeSet<_>>() {
             self.command(Command::LearnPreimage(record.id, preimage));

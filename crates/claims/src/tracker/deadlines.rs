@@ -67,7 +67,8 @@ fn being_settled(record: &Channel, state: &ChannelState) -> Vec<Htlc> {
         let offered = new.iter().filter(|htlc| htlc.direction == Direction::Offered);
         newest.to_holder_sat + offered.map(Htlc::amount_sat).sum::<u64>() > other.to_holder_sat
     };
-    unrevoked_commitments(record, state)
+    record
+        .unrevoked_commitments(state)
         .filter(pays_less)
         .flat_map(|other| added(&newest.htlcs, &other.htlcs))
         .collect()
@@ -91,22 +92,12 @@ pub(super) fn is_forced(record: &Channel) -> bool {
     record.seal.as_ref().is_some_and(|seal| !seal.intent.cooperative)
 }
 
-/// A state goes on listing a commitment whose revocation came as a fact.
-pub(crate) fn unrevoked_commitments<'a>(
-    record: &'a Channel,
-    state: &'a ChannelState,
-) -> impl Iterator<Item = &'a Commitment> {
-    let ours = state.holder.iter().map(|holder| &holder.commitment);
-    let theirs = state.counterparty.iter().map(|version| &version.commitment);
-    ours.chain(theirs.filter(|commitment| record.revocation_fact(commitment.number).is_none()))
-}
-
 fn with_due_heights<'a>(
     record: &'a Channel,
     state: &'a ChannelState,
 ) -> impl Iterator<Item = (u32, &'a Htlc)> {
     let known: FxHashSet<PaymentHash> = record.preimages().map(|preimage| preimage.hash()).collect();
-    unrevoked_commitments(record, state).flat_map(|commitment| commitment.htlcs.iter()).filter_map(
+    record.unrevoked_commitments(state).flat_map(|commitment| commitment.htlcs.iter()).filter_map(
         move |htlc| {
             let due = match htlc.direction {
                 Direction::Offered => Some(htlc.cltv_expiry.saturating_add(OFFERED_GRACE)),

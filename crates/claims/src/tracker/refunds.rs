@@ -41,7 +41,7 @@ impl Engine {
         due.into_iter().for_each(|id| self.report_refunds_of(id, height));
     }
 
-    fn report_refunds_of(&mut self, id: ChannelId, height: u32) {
+    pub(super) fn report_refunds_of(&mut self, id: ChannelId, height: u32) {
         let Some((case, record)) = self.channels.cases.get(&id).zip(self.channels.index.get(id)) else {
             return;
         };

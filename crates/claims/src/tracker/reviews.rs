@@ -203,7 +203,11 @@ impl Engine {
                 self.chronicle.note_cause(id, "it was never funded");
                 self.command(if is_empty_for_good(view) { Command::Prune(id) } else { forced(LEISURELY) });
             }
-            Concern::Resolved if trusted => self.command(Command::Prune(id)),
+            Concern::Resolved if trusted => {
+                // After a long outage, the channel's turn among the refunds may not have come yet.
+                self.report_refunds_of(id, height);
+                self.command(Command::Prune(id));
+            }
             _ => {}
         }
     }

@@ -161,3 +161,57 @@ fn the_preimage_of_a_trimmed_part_claims_the_other_parts() {
     assert!(world.is_closed(other) && !world.is_sealed_anywhere(trimmed));
     world.assert_coins_add_up(commitment.to_holder_sat + SAT);
 }
+
+/// From now on only replica 0 sees the chain.
+fn blind_the_others(world: &mut World) {
+    world.wait(3000);
+    (1..5).for_each(|replica| world.machine(replica).reaches_chain = false);
+    world.wait(8000);
+}
+
+#[test]
+fn a_replica_that_has_caught_up_closes_for_every_part_of_a_payment() {
+    for restarts in [false, true] {
+        let mut world = World::new();
+        let parts = [world.open(), world.open()];
+        world.machine(0).is_paused = true;
+        let htlc = world.htlc(Received, 0, SAT, 25);
+        parts.iter().for_each(|id| drop(world.carry(*id, &[htlc]).unwrap()));
+        parts.iter().for_each(|id| world.save_preimages(*id, [0]));
+        world.machine(0).is_paused = false;
+        if restarts {
+            world.start(0, Condition::Witnessed);
+        }
+        blind_the_others(&mut world);
+        world.mine(10);
+        assert!(parts.iter().all(|id| world.is_closed(*id)));
+    }
+}
+
+#[test]
+fn a_replica_that_missed_a_whole_forward_closes_for_the_late_htlc_that_it_paid() {
+    let mut world = World::new();
+    let onward = world.open();
+    let (id, first, _) = with_known_preimage(&mut world);
+    world.carry(id, &[first, world.htlc(Received, 0, SAT, 25)]).unwrap();
+    world.machine(0).is_paused = true;
+    world.carry(onward, &[world.htlc(Offered, 0, SAT, 100)]).unwrap();
+    world.save_preimages(id, [0]);
+    (0..3).for_each(|_| drop(world.carry(onward, &[]).unwrap()));
+    world.machine(0).is_paused = false;
+    blind_the_others(&mut world);
+    world.mine(10);
+    assert!(world.is_closed(id));
+}
+
+#[test]
+fn a_late_htlc_closes_nothing_for_being_copied() {
+    let mut world = World::new();
+    let (id, first, late) = with_known_preimage(&mut world);
+    world.wait(500);
+    world.machine(0).is_paused = true;
+    world.carry(id, &[first, late]).unwrap();
+    world.machine(0).is_paused = false;
+    world.mine(4);
+    assert!(!world.is_sealed_anywhere(id));
+}

@@ -1,9 +1,12 @@
 //! When the node is told that it may fail an HTLC upstream.
 
-use channel::{ChannelId, Direction::Offered, Htlc};
-use quorum::{Event, FailedHtlc, OnChain, Operation, Reply};
+use channel::Direction::{Offered, Received};
+use channel::{ChannelId, Htlc, Preimage};
+use quorum::{Body, Condition, Event, FailedHtlc, OnChain, Operation, Reply, Request, replicas};
 
-use crate::world::World;
+use crate::world::{World, payments::preimage};
+
+const SAT: u64 = 1_000_000;
 
 fn on_chain(world: &mut World, channel: ChannelId) -> OnChain {
     let Ok(Reply::OnChain(found)) = world.run(Operation::OnChain { channel }) else { panic!("no answer") };
@@ -92,4 +95,171 @@ fn an_htlc_that_the_counterparty_claims_never_fails() {
     world.wait(3000);
     let found = on_chain(&mut world, id);
     assert!(found.is_close_final && found.failed_htlcs.is_empty() && told(&world).is_empty());
+}
+
+fn preimages_read(world: &mut World, channel: ChannelId) -> Vec<Preimage> {
+    let Ok(Reply::Channel(record)) = world.run(Operation::Read { channel }) else { panic!("no answer") };
+    record.preimages().collect()
+}
+
+/// Payment 0 comes in on the first channel, and goes on through the second.
+fn forward(world: &mut World) -> [ChannelId; 2] {
+    let [incoming, onward] = [world.open(), world.open()];
+    world.carry(incoming, &[world.htlc(Received, 0, SAT, 440)]).unwrap();
+    world.carry(onward, &[world.htlc(Offered, 0, SAT, 400)]).unwrap();
+    [incoming, onward]
+}
+
+/// Our commitment drops the HTLCs, while theirs still lists them.
+fn remove_from_ours(world: &mut World, id: ChannelId) {
+    let state = world.state(id).next(0, 0);
+    let step = channel::Step { counterparty: None, ..world.step_to(&state) };
+    world.save(id, step).unwrap();
+}
+
+fn close_for_good(world: &mut World, id: ChannelId) {
+    world.close(&[id], 6);
+    world.mine(9);
+    assert!(on_chain(world, id).is_close_final);
+}
+
+fn assert_paid(world: &mut World, id: ChannelId) {
+    assert_eq!((told(world), on_chain(world, id).failed_htlcs), (vec![], vec![]));
+    assert_eq!(preimages_read(world, id), [preimage(0)]);
+}
+
+fn is_told_paid(world: &World, channel: ChannelId) -> bool {
+    world.events.contains(&Event::Preimage { channel, preimage: preimage(0) })
+}
+
+#[test]
+fn a_forward_whose_preimage_is_saved_upstream_never_fails() {
+    let removals: [fn(&mut World, ChannelId); 2] =
+        [remove_from_ours, |world, id| drop(world.carry(id, &[]).unwrap())];
+    for (remove, is_pending) in removals.into_iter().zip([true, false]) {
+        let mut world = World::new();
+        let [incoming, onward] = forward(&mut world);
+        world.save_preimages(incoming, [0]);
+        remove(&mut world, onward);
+        close_for_good(&mut world, onward);
+        assert_paid(&mut world, onward);
+        assert_eq!(is_told_paid(&world, onward), is_pending);
+
+        (0..2).for_each(|_| drop(world.carry(incoming, &[]).unwrap()));
+        world.events.clear();
+        world.restart_all();
+        world.new_writer();
+        world.wait(3000);
+        assert_paid(&mut world, onward);
+        assert_eq!(is_told_paid(&world, onward), is_pending);
+    }
+}
+
+#[test]
+fn a_forward_that_failed_off_chain_is_still_told() {
+    let removals: [fn(&mut World, ChannelId); 2] =
+        [remove_from_ours, |world, id| drop(world.carry(id, &[]).unwrap())];
+    for remove in removals {
+        let mut world = World::new();
+        let [_, onward] = forward(&mut world);
+        remove(&mut world, onward);
+        close_for_good(&mut world, onward);
+        assert_eq!(told(&world).len(), 1);
+        assert_eq!(on_chain(&mut world, onward).failed_htlcs, told(&world));
+    }
+}
+
+#[test]
+fn a_payment_of_our_own_that_ended_before_the_close_is_not_told_as_failed() {
+    let mut world = World::new();
+    let id = world.open();
+    world.carry(id, &[world.htlc(Offered, 0, SAT, 400)]).unwrap();
+    world.carry(id, &[]).unwrap();
+    close_for_good(&mut world, id);
+    assert_eq!((told(&world), on_chain(&mut world, id).failed_htlcs), (vec![], vec![]));
+}
+
+#[test]
+fn a_replica_that_missed_the_preimage_tells_no_failure_before_it_has_caught_up() {
+    let mut world = World::new();
+    let [incoming, onward] = forward(&mut world);
+    remove_from_ours(&mut world, onward);
+    world.close(&[onward], 6);
+    world.mine(1);
+    world.kill(0);
+    world.save_preimages(incoming, [0]);
+    world.mine(8);
+    world.drops = |message| {
+        matches!(message.body, Body::Request(Request::Changes(_) | Request::Fetch(_) | Request::Look { .. }))
+    };
+    world.start(0, Condition::Witnessed);
+    world.wait(5000);
+    world.drops = |_| false;
+    world.wait(5000);
+    assert_paid(&mut world, onward);
+}
+
+#[test]
+fn a_preimage_that_comes_after_the_failure_takes_it_back() {
+    let mut world = World::new();
+    let [incoming, onward] = forward(&mut world);
+    remove_from_ours(&mut world, onward);
+    close_for_good(&mut world, onward);
+    world.save_preimages(incoming, [0]);
+    world.new_writer();
+    world.wait(200);
+    world.events.clear();
+    world.writers[1].subscribe();
+    world.wait(200);
+    assert_paid(&mut world, onward);
+}
+
+#[test]
+fn a_pruned_channel_keeps_the_preimages_that_we_paid_for() {
+    let mut world = World::new();
+    let (id, offered) = forwarding(&mut world);
+    let paid = |preimage: &Preimage| offered.iter().any(|htlc| htlc.payment_hash == preimage.hash());
+    let mut paid = Vec::from_iter(world.state(id).preimages().filter(paid));
+    paid.sort();
+    let published = world.publish(id, 1);
+    world.mine(1);
+    // This one hears of the claims only from the tombstone.
+    world.kill(4);
+    world.give_to_miner(published.second_stage(world.height(), true));
+    world.mine(3);
+    (0..3).for_each(|_| world.leap(60));
+    world.machine(4).reaches_chain = false;
+    world.restart_all();
+    world.wait(3000);
+    for replica in replicas() {
+        let record = &world.machine(replica).disk.image.channels[&id];
+        assert!(record.pruned && record.preimages().eq(paid.iter().copied()), "{record:?}");
+    }
+    assert_eq!(preimages_read(&mut world, id), paid);
+}
+
+#[test]
+fn a_preimage_reaches_the_last_of_many_channels_before_its_own_is_pruned() {
+    let mut world = World::new();
+    let (onward, offered) = forwarding(&mut world);
+    let incoming = ChannelId(u64::MAX);
+    world.open_with(counterparty::Peer::new(7, incoming, world.signer().basepoints(incoming), true));
+    let received = Htlc { direction: Received, cltv_expiry: world.height() + 500, ..offered[0] };
+    world.carry(incoming, &[received]).unwrap();
+    let filler = world.open();
+    world.wait(500);
+    replicas().for_each(|replica| world.kill(replica));
+    for machine in &mut world.machines {
+        let record = quorum::Channel::clone(&machine.disk.image.channels[&filler]);
+        for id in (100..50_100).map(ChannelId) {
+            *machine.disk.image.channels.slot(id) = quorum::Channel { id, ..record.clone() }.into();
+        }
+    }
+    let published = world.publish(onward, 1);
+    world.leap(1);
+    world.give_to_miner(published.second_stage(world.height(), true));
+    world.leap(300);
+    world.restart_all();
+    world.wait(3000);
+    assert_eq!(preimages_read(&mut world, incoming).len(), 1);
 }

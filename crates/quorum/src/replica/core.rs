@@ -77,7 +77,7 @@ impl Core {
             signer,
             census: image.channels.unordered().map(Arc::as_ref).collect(),
             unsettled: image.channels.unordered().map(Arc::as_ref).collect(),
-            hashes: Hashes::of(image.channels.unordered().map(Arc::as_ref)),
+            hashes: Hashes::of(image.channels.unordered().map(Arc::as_ref), now),
             adviser: Adviser::of(image.channels.unordered().map(Arc::as_ref)),
             summaries: image.channels.unordered().map(|record| Summary::of(record)).collect(),
             image,
@@ -190,7 +190,7 @@ impl Core {
             self.census.replace(&before, after);
             self.unsettled.note(after);
             self.adviser.note(after);
-            self.hashes.note(&before, after, self.trusted.every_channel());
+            self.hashes.note(self.now, &write.change, &before, after, self.trusted.every_channel());
             if before.seal.as_ref().map(Arc::as_ptr) != after.seal.as_ref().map(Arc::as_ptr) || after.pruned {
                 self.seal_changes.push((after.id, before.frozen().is_some()));
             }

@@ -32,11 +32,12 @@ impl EventLog {
     }
 
     /// Another run's cursor gets everything kept.
-    pub fn after(&self, cursor: Cursor) -> Answer {
+    pub fn after(&self, cursor: Cursor, still_holds: impl Fn(&Event) -> bool) -> Answer {
         let skipped = if cursor.run == self.run { cursor.index.saturating_sub(self.dropped) } else { 0 };
         let start = skipped.min(self.events.len() as u64) as usize;
-        let events: Vec<_> = self.events.range(start..).take(PER_ANSWER).cloned().collect();
-        Answer::Events { next: self.cursor(start + events.len()), events }
+        let end = self.events.len().min(start + PER_ANSWER);
+        let events = self.events.range(start..end).filter(|event| still_holds(event)).cloned().collect();
+        Answer::Events { next: self.cursor(end), events }
     }
 
     fn cursor(&self, place: usize) -> Cursor {

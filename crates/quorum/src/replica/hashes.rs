@@ -1,25 +1,30 @@
-//! Payment hashes across channels: who has received each, and which have a saved preimage.
+//! Payment hashes across channels: who has received or offered each, and which have a saved preimage.
 //!
 //! None of this is stored. A restart finds the hashes and preimages in the records again, and forgets only
 //! which HTLCs came late, so that they all count.
+
+mod index;
+mod order;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
-use channel::{ChannelId, Direction, Htlc, PaymentHash, Preimage};
+use channel::{ChannelId, Direction, HistoryRow, Htlc, PaymentHash, Preimage};
 use smallvec::SmallVec;
 
-use super::{core::Core, facts};
+use self::{index::HashIndex, order::Order};
+use super::{Replica, facts};
 use crate::{
-    Action, Channel, Fact, Notice,
+    Action, Change, Channel, Event, Fact, Notice, Time,
     outlook::{HashPrefix, prefix},
 };
 
 struct Known {
     preimage: Preimage,
-    /// The records that hold it.
+    learned_at: Time,
+    /// The records that hold it, tombstones aside.
     channels: usize,
     /// The node has offered an HTLC with this hash since. Its incoming one may not have reached us yet.
     is_forwarded_again: bool,
@@ -27,7 +32,11 @@ struct Known {
 
 #[derive(Default)]
 pub(super) struct Hashes {
-    received: BTreeSet<(HashPrefix, ChannelId)>,
+    received: HashIndex,
+    offered: HashIndex,
+    order: Order,
+    /// As of the last change or tick.
+    now: Time,
     known: BTreeMap<PaymentHash, Known>,
     /// Received HTLCs that came after their preimage, and that we have neither paid onward nor settled. Any
     /// payer can send those, and giving them up costs us nothing, so they set no deadline.
@@ -36,47 +45,81 @@ pub(super) struct Hashes {
     retold: BTreeSet<ChannelId>,
     /// Preimages that a channel with their hash may lack.
     to_share: Vec<(ChannelId, Preimage)>,
+    /// The preimages of HTLCs that we offered on closing channels, which the node has yet to be told.
+    to_tell: Vec<(ChannelId, Preimage)>,
 }
 
 impl Hashes {
-    pub fn of<'a>(records: impl Iterator<Item = &'a Channel>) -> Self {
-        let mut hashes = Self::default();
-        records.for_each(|record| hashes.note(&Channel::empty(record.id), record, false));
+    pub fn of<'a>(records: impl Iterator<Item = &'a Channel>, now: Time) -> Self {
+        let mut hashes = Self { now, ..Self::default() };
+        hashes.order.break_at(now);
+        for record in records.filter(|record| !record.pruned) {
+            hashes.note_record(&Channel::empty(record.id), record, false);
+        }
         hashes
     }
 
     pub fn is_received(&self, hash: HashPrefix) -> bool {
-        self.receivers(hash).next().is_some()
+        self.received.channels(hash).next().is_some()
     }
 
-    fn receivers(&self, hash: HashPrefix) -> impl Iterator<Item = ChannelId> {
-        self.received.range((hash, ChannelId(0))..=(hash, ChannelId(u64::MAX))).map(|(_, id)| *id)
+    pub fn has_preimage(&self, hash: &PaymentHash) -> bool {
+        self.known.contains_key(hash)
     }
 
-    /// Follows a change to a record. HTLCs go first: one that comes with its preimage did not come after it.
-    /// Records that are loaded, or copied in a rejoin, are not `in_order`, and none of their HTLCs is late.
-    pub fn note(&mut self, before: &Channel, after: &Channel, in_order: bool) {
+    /// Follows a change to a record. No HTLC is late unless the replica `is_trusted` for every channel.
+    pub fn note(&mut self, now: Time, change: &Change, before: &Channel, after: &Channel, is_trusted: bool) {
+        self.now = now;
+        if let Change::Merge { history, .. } = change {
+            self.order.break_at(now);
+            self.note_missed_forwards(history);
+        }
+        self.note_record(before, after, is_trusted);
+    }
+
+    /// HTLCs go first: one that comes with its preimage did not come after it.
+    fn note_record(&mut self, before: &Channel, after: &Channel, may_be_late: bool) {
         if before.states().map(Arc::as_ptr).ne(after.states().map(Arc::as_ptr)) {
             let (old, new) = (lists(before), lists(after));
-            self.note_received(after.id, &received(&old), &received(&new));
+            self.received.replace(after.id, Direction::Received, &old, &new);
+            self.offered.replace(after.id, Direction::Offered, &old, &new);
             if !self.known.is_empty() {
-                self.note_known_hashes(after.id, &old, &new, in_order);
+                self.note_known_hashes(after.id, &old, &new, may_be_late);
             }
         }
-        if before.preimages().ne(after.preimages()) {
+        if before.pruned != after.pruned || before.preimages().ne(after.preimages()) {
             self.note_preimages(before, after);
         }
-    }
-
-    fn note_received(&mut self, id: ChannelId, old: &[HashPrefix], new: &[HashPrefix]) {
-        for gone in old.iter().filter(|hash| new.binary_search(hash).is_err()) {
-            self.received.remove(&(*gone, id));
+        if after.is_closing() {
+            self.note_paid_htlcs(before, after);
         }
-        self.received
-            .extend(new.iter().filter(|hash| old.binary_search(hash).is_err()).map(|hash| (*hash, id)));
     }
 
-    fn note_known_hashes(&mut self, id: ChannelId, old: &[&[Htlc]], new: &[&[Htlc]], in_order: bool) {
+    /// The node may be waiting to hear what became of those that a closing channel still has.
+    fn note_paid_htlcs(&mut self, before: &Channel, after: &Channel) {
+        let mut untold =
+            Vec::from_iter(after.preimages().filter(|kept| !before.is_closing() || lacks(before, *kept)));
+        if !untold.is_empty() {
+            // A tombstone lists no HTLC.
+            let pending = if after.pruned { before } else { after }.pending_offers();
+            let hashes: BTreeSet<_> = pending.map(|htlc| htlc.payment_hash).collect();
+            untold.retain(|preimage| hashes.contains(&preimage.hash()));
+        }
+        self.to_tell.extend(untold.into_iter().map(|preimage| (after.id, preimage)));
+    }
+
+    /// A forward that came and went while this replica was away shows only in the history.
+    fn note_missed_forwards(&mut self, history: &[HistoryRow]) {
+        let htlcs = history.iter().flat_map(|row| &row.htlcs);
+        for htlc in htlcs.filter(|htlc| htlc.direction == Direction::Offered) {
+            if let Some(known) = self.known.get_mut(&htlc.payment_hash) {
+                known.is_forwarded_again = true;
+                self.count_in(&htlc.payment_hash);
+            }
+        }
+    }
+
+    fn note_known_hashes(&mut self, id: ChannelId, old: &[&[Htlc]], new: &[&[Htlc]], may_be_late: bool) {
         let [old, new] = [old, new].map(|lists| {
             let htlcs = lists.iter().copied().flatten();
             count_each(lists, htlcs.filter(|htlc| self.known.contains_key(&htlc.payment_hash)))
@@ -88,6 +131,7 @@ impl Hashes {
         for (key, (htlc, count)) in &new {
             let had = old.get(key).map_or(0, |(_, count)| *count);
             let Some(known) = self.known.get_mut(&htlc.payment_hash) else { continue };
+            self.to_share.extend((had == 0).then_some((id, known.preimage)));
             match htlc.direction {
                 // Even one that was there before may be a new forward, in the place of a twin that has just gone.
                 Direction::Offered => {
@@ -96,7 +140,7 @@ impl Hashes {
                 }
                 // A twin of an HTLC that came in time cannot be told from it.
                 Direction::Received if had == 0 => {
-                    self.to_share.push((id, known.preimage));
+                    let in_order = may_be_late && self.order.is_whole_until(known.learned_at);
                     late.extend((in_order && !known.is_forwarded_again).then_some(*htlc));
                 }
                 Direction::Received => {}
@@ -110,18 +154,19 @@ impl Hashes {
     }
 
     fn note_preimages(&mut self, before: &Channel, after: &Channel) {
-        let lacks =
-            |record: &Channel, preimage| record.facts.binary_search(&Fact::Preimage(preimage)).is_err();
         for preimage in after.preimages().filter(|preimage| lacks(before, *preimage)) {
             let hash = preimage.hash();
-            let known =
-                self.known.entry(hash).or_insert(Known { preimage, channels: 0, is_forwarded_again: false });
-            known.channels += 1;
-            if known.channels == 1 {
-                self.share(after.id, prefix(&hash), preimage);
+            if !self.has_preimage(&hash) {
+                self.share(after.id, preimage);
+            }
+            // Tombstones stay for ever, so theirs are not counted.
+            if !after.pruned {
+                let new = Known { preimage, learned_at: self.now, channels: 0, is_forwarded_again: false };
+                self.known.entry(hash).or_insert(new).channels += 1;
             }
         }
-        for hash in before.preimages().filter(|preimage| lacks(after, *preimage)).map(|gone| gone.hash()) {
+        let is_gone = |preimage: &Preimage| !before.pruned && (after.pruned || lacks(after, *preimage));
+        for hash in before.preimages().filter(is_gone).map(|gone| gone.hash()) {
             let known = self.known.get_mut(&hash).expect("every record's preimages are counted");
             known.channels -= 1;
             if known.channels == 0 {
@@ -135,21 +180,28 @@ impl Hashes {
     /// may be trimmed, and settling it still gives the payer the preimage for every other part.
     pub fn note_settling(&mut self, id: ChannelId, preimage: Preimage) {
         let hash = preimage.hash();
-        if !self.known.contains_key(&hash) {
-            self.share(id, prefix(&hash), preimage);
+        if !self.has_preimage(&hash) {
+            self.share(id, preimage);
         } else if self.has_late_htlcs() {
             self.count_in(&hash);
         }
+        // Or it has overtaken its HTLC.
+        if !self.received.has(prefix(&hash), id) && !self.offered.has(prefix(&hash), id) {
+            self.order.break_at(self.now);
+            self.known.entry(hash).and_modify(|known| known.learned_at = self.now);
+        }
     }
 
-    fn share(&mut self, from: ChannelId, hash: HashPrefix, preimage: Preimage) {
-        let others: Vec<_> = self.receivers(hash).filter(|id| *id != from).collect();
-        self.to_share.extend(others.into_iter().map(|id| (id, preimage)));
+    fn share(&mut self, from: ChannelId, preimage: Preimage) {
+        let hash = prefix(&preimage.hash());
+        let others = self.received.channels(hash).chain(self.offered.channels(hash)).filter(|id| *id != from);
+        self.to_share.extend(others.map(|id| (id, preimage)));
     }
 
     /// Has every HTLC with this hash set its deadline: we may have paid for any of them.
     fn count_in(&mut self, hash: &PaymentHash) {
-        let channels: Vec<_> = self.receivers(prefix(hash)).filter(|id| self.late.contains_key(id)).collect();
+        let channels: Vec<_> =
+            self.received.channels(prefix(hash)).filter(|id| self.late.contains_key(id)).collect();
         for id in channels {
             let late = self.late.entry(id).or_default();
             late.retain(|htlc| htlc.payment_hash != *hash);
@@ -165,24 +217,46 @@ impl Hashes {
     }
 }
 
-/// Saves each preimage on every channel that has received its hash, in the flush that saves it on the first.
-pub(super) fn follow_up(core: &mut Core) {
-    while !core.hashes.to_share.is_empty() {
-        let mut wanted: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        core.hashes
-            .to_share
-            .drain(..)
-            .for_each(|(id, preimage)| wanted.entry(id).or_default().push(preimage));
-        for (id, preimages) in wanted {
-            let live = core.record(id).live_hashes();
-            let useful = preimages.into_iter().filter(|preimage| live.contains(&preimage.hash()));
-            facts::keep(core, id, useful.map(Fact::Preimage).collect());
+impl Replica {
+    /// Keeps a preimage that the close of channel `id` has shown, on every channel with an HTLC for it.
+    pub fn learn_preimage(&mut self, id: ChannelId, preimage: Preimage) {
+        self.core.hashes.to_share.push((id, preimage));
+        self.core.hashes.share(id, preimage);
+        self.share_preimages();
+    }
+
+    pub(super) fn follow_hashes(&mut self) {
+        self.share_preimages();
+        let core = &mut self.core;
+        (core.hashes.now, core.hashes.order.current_as_of) = (core.now, self.catch_up.current_as_of());
+        for (channel, preimage) in core.hashes.to_tell.drain(..) {
+            self.events.push(Event::Preimage { channel, preimage });
+        }
+        while let Some(id) = core.hashes.retold.pop_first() {
+            let htlcs = core.hashes.late.get(&id).cloned().unwrap_or_default();
+            core.effects.now.push(Action::Notify(Notice::LateHtlcs { id, htlcs }));
         }
     }
-    while let Some(id) = core.hashes.retold.pop_first() {
-        let htlcs = core.hashes.late.get(&id).cloned().unwrap_or_default();
-        core.effects.now.push(Action::Notify(Notice::LateHtlcs { id, htlcs }));
+
+    /// Saves each preimage on every channel that has its hash, in the flush that saves it on the first.
+    pub(super) fn share_preimages(&mut self) {
+        let core = &mut self.core;
+        while !core.hashes.to_share.is_empty() {
+            let mut wanted: BTreeMap<_, Vec<_>> = BTreeMap::new();
+            for (id, preimage) in core.hashes.to_share.drain(..) {
+                wanted.entry(id).or_default().push(preimage);
+            }
+            for (id, preimages) in wanted {
+                let live = core.record(id).live_hashes();
+                let useful = preimages.into_iter().filter(|preimage| live.contains(&preimage.hash()));
+                facts::keep(core, id, useful.map(Fact::Preimage).collect());
+            }
+        }
     }
+}
+
+fn lacks(record: &Channel, preimage: Preimage) -> bool {
+    record.facts.binary_search(&Fact::Preimage(preimage)).is_err()
 }
 
 type Key = (channel::PastHtlc, u64);
@@ -215,15 +289,6 @@ fn lists(record: &Channel) -> SmallVec<[&[Htlc]; 6]> {
     lists
 }
 
-/// Sorted, and each once.
-fn received(lists: &[&[Htlc]]) -> SmallVec<[HashPrefix; 16]> {
-    let htlcs = lists.iter().copied().flatten().filter(|htlc| htlc.direction == Direction::Received);
-    let mut hashes: SmallVec<_> = htlcs.map(|htlc| prefix(&htlc.payment_hash)).collect();
-    hashes.sort_unstable();
-    hashes.dedup();
-    hashes
-}
-
 pub(super) fn received_by(record: &Channel) -> Vec<HashPrefix> {
-    received(&lists(record)).into_vec()
+    index::hashes(&lists(record), Direction::Received).into_vec()
 }

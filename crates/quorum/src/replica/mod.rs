@@ -40,7 +40,7 @@ mod voter;
 
 use std::{mem, sync::Arc, time::Duration};
 
-use channel::{ChannelId, Flag, Limits, Preimage};
+use channel::{ChannelId, Flag, Limits};
 use signer::Signer;
 
 pub(crate) use self::values::VALUE_BYTES_PER_ANSWER;
@@ -63,9 +63,9 @@ use self::{
 };
 pub use self::{exclusion::EXCLUDE_AFTER, pages::SCAN_CHANNELS, turn::TURN_WORK};
 use crate::{
-    Action, Address, Answer, Body, ChainStatus, Change, Condition, DiskStatus, Effects, Epoch, Event, Fact,
-    Gaps, Image, Intent, Message, Meta, Notice, Outcome, Refusal, ReplicaSet, Request, SettingsReport,
-    Status, Time, Trust, Vector,
+    Action, Address, Answer, Body, ChainStatus, Change, Condition, DiskStatus, Effects, Epoch, Event, Gaps,
+    Image, Intent, Message, Meta, Notice, Outcome, Refusal, ReplicaSet, Request, SettingsReport, Status,
+    Time, Trust, Vector,
     job::{Finding, ReplyTo, Work},
     replicas,
 };
@@ -268,7 +268,8 @@ impl Replica {
     /// The same in place, for a shell that empties the lists and so lets their memory be used again.
     pub fn effects(&mut self) -> &mut Effects {
         self.facts.send_on(&mut self.core);
-        hashes::follow_up(&mut self.core);
+        self.follow_hashes();
+        self.tell_final_closes();
         if self.core.turn.end(self.core.now, !self.core.trusted.every_channel()) {
             self.core.work_now(self.core.reply_to(Address::Replica(self.core.index), 0), Work::NextTurn);
         }
@@ -302,21 +303,6 @@ impl Replica {
     /// In place of [`EXCLUDE_AFTER`]. Any delay is safe.
     pub fn set_exclusion_delay(&mut self, delay: Duration) {
         self.exclusion.delay = delay;
-    }
-
-    /// Keeps a preimage, if the channel has an HTLC for it.
-    pub fn learn_preimage(&mut self, id: ChannelId, preimage: Preimage) {
-        if self.core.record(id).has_htlc_for(&preimage) {
-            facts::keep(&mut self.core, id, vec![Fact::Preimage(preimage)]);
-        }
-    }
-
-    /// Leaves only a tombstone, here and in time on every replica.
-    pub fn prune(&mut self, id: ChannelId) {
-        // A store that returns may hold the revocation that makes the close a cheat.
-        if !setback::is_open(&self.core) {
-            self.core.prune(id);
-        }
     }
 
     pub fn gossip(&mut self, peer: u8, bytes: Vec<u8>) {
@@ -513,7 +499,10 @@ impl Replica {
                 let status = Box::new(self.status(self.core.now));
                 self.core.answer_now(reply, Answer::Status(status));
             }
-            Request::Events { after } => core.answer(reply, self.events.after(after)),
+            Request::Events { after } => {
+                let events = self.events_after(after);
+                self.core.answer(reply, events)
+            }
             Request::Close { channel, .. } if setback::is_behind_on(core, channel) => {
                 core.answer_now(reply, Answer::Refused(Refusal::ClusterBehind))
             }
@@ -531,7 +520,9 @@ impl Replica {
             Request::Keys { channel, first, count } => source::keys(core, reply, channel, first, count),
             Request::Look { have, trusted_only } => source::look(core, reply, have, trusted_only),
             Request::List { from, limit } => source::list(core, reply, from, limit),
-            Request::OnChain(channel) => core.answer_now(reply, Answer::OnChain(self.findings.of(channel))),
+            Request::OnChain(channel) => {
+                core.answer_now(reply, Answer::OnChain(self.findings.of(core, channel)))
+            }
             Request::Recall { channel, step } => acceptor::recall(core, reply, channel, step),
             Request::Changes(cursor) => source::changes(core, reply, cursor),
             Request::Fetch(haves) => source::copies(core, reply, haves),

@@ -1,37 +1,105 @@
 //! What the chain watcher has found out about channels, for clients to read. It finds it all again after a restart.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use channel::ChannelId;
 use rustc_hash::FxHashMap;
 
-use super::Replica;
-use crate::{Event, FailedHtlc, OnChain};
+use super::{Replica, core::Core, setback};
+use crate::{Answer, Cursor, Event, FailedHtlc, OnChain, Time, outlook::prefix};
 
-/// Only unpruned channels that are misfunded or closed have an entry.
 #[derive(Default)]
-pub(super) struct Findings(FxHashMap<ChannelId, OnChain>);
+pub(super) struct Findings {
+    /// Only unpruned channels that are misfunded or closed have an entry.
+    told: FxHashMap<ChannelId, OnChain>,
+    /// Final closes, with when each was reported. One is told once this replica holds all that was saved by then,
+    /// since it may have missed a preimage that any channel was given.
+    held_back: BTreeMap<ChannelId, (Time, Vec<FailedHtlc>)>,
+    /// How far it had caught up when those were last gone through.
+    current_as_of: Option<Time>,
+}
 
 impl Findings {
-    pub fn of(&self, id: ChannelId) -> OnChain {
-        self.0.get(&id).cloned().unwrap_or_default()
+    pub fn of(&self, core: &Core, id: ChannelId) -> OnChain {
+        let mut found = self.told.get(&id).cloned().unwrap_or_default();
+        found.failed_htlcs.retain(|htlc| !core.hashes.has_preimage(&htlc.payment_hash));
+        found
     }
 
     pub fn note_misfunded(&mut self, id: ChannelId) {
-        self.0.entry(id).or_default().is_misfunded = true;
+        self.told.entry(id).or_default().is_misfunded = true;
     }
 }
 
 impl Replica {
-    /// The channel's close is final, and these are all of our HTLCs that have failed so far, sorted.
-    pub fn report_final_close(&mut self, channel: ChannelId, failed_htlcs: Vec<FailedHtlc>) {
-        let found = self.findings.0.entry(channel).or_default();
+    /// The channel's close is final, and the counterparty can no longer claim these HTLCs of ours, which are sorted.
+    pub fn report_final_close(&mut self, now: Time, channel: ChannelId, unclaimable: Vec<FailedHtlc>) {
+        if self.findings.held_back.get(&channel).is_none_or(|(_, held)| *held != unclaimable) {
+            self.findings.held_back.insert(channel, (now, unclaimable));
+        }
+    }
+
+    /// For a channel that is pruned, or whose close a reorg has undone.
+    pub fn forget_findings(&mut self, channel: ChannelId) {
+        self.findings.told.remove(&channel);
+        self.findings.held_back.remove(&channel);
+    }
+
+    /// Leaves only a tombstone, here and in time on every replica. The caller must have made a trusted look.
+    pub fn prune(&mut self, id: ChannelId) {
+        // A store that returns may hold the revocation that makes the close a cheat.
+        if setback::is_open(&self.core) {
+            return;
+        }
+        // It cannot wait any longer: a full disk does not catch up until pruning has made room.
+        if let Some((_, unclaimable)) = self.findings.held_back.remove(&id) {
+            self.tell_final_close(id, unclaimable);
+        }
+        self.core.prune(id);
+    }
+
+    pub(super) fn tell_final_closes(&mut self) {
+        let current = self.catch_up.current_as_of();
+        if current == self.findings.current_as_of
+            || !self.core.trusted.every_channel()
+            || setback::is_open(&self.core)
+        {
+            return;
+        }
+        self.findings.current_as_of = current;
+        let due = Vec::from_iter(self.findings.held_back.extract_if(.., |_, (at, _)| Some(*at) <= current));
+        due.into_iter().for_each(|(id, (_, unclaimable))| self.tell_final_close(id, unclaimable));
+    }
+
+    fn tell_final_close(&mut self, channel: ChannelId, unclaimable: Vec<FailedHtlc>) {
+        let failed_htlcs = failed_among(&self.core, channel, unclaimable);
+        let found = self.findings.told.entry(channel).or_default();
         for htlc in failed_htlcs.iter().filter(|htlc| found.failed_htlcs.binary_search(htlc).is_err()) {
             self.events.push(Event::HtlcFailed { channel, htlc: *htlc });
         }
         (found.is_close_final, found.failed_htlcs) = (true, failed_htlcs);
     }
 
-    /// For a channel that is pruned, or whose close a reorg has undone.
-    pub fn forget_findings(&mut self, channel: ChannelId) {
-        self.findings.0.remove(&channel);
+    /// Leaves out the failures that a preimage has since overtaken.
+    pub(super) fn events_after(&self, cursor: Cursor) -> Answer {
+        self.events.after(cursor, |event| match event {
+            Event::HtlcFailed { htlc, .. } => !self.core.hashes.has_preimage(&htlc.payment_hash),
+            _ => true,
+        })
     }
+}
+
+/// An HTLC that only a revoked commitment lists ended off chain, and may have been paid. A forward was not, or the
+/// node would have saved its preimage. Of a payment of the node's own, nothing can be said.
+fn failed_among(core: &Core, channel: ChannelId, mut unclaimable: Vec<FailedHtlc>) -> Vec<FailedHtlc> {
+    let record = core.record(channel);
+    let unrevoked = record.current().into_iter().flat_map(|state| record.unrevoked_commitments(state));
+    let htlcs = unrevoked.flat_map(|commitment| commitment.htlcs.iter());
+    let pending: BTreeSet<_> = htlcs.map(|htlc| (htlc.payment_hash, htlc.cltv_expiry)).collect();
+    unclaimable.retain(|&FailedHtlc { payment_hash, cltv_expiry, .. }| {
+        !core.hashes.has_preimage(&payment_hash)
+            && (pending.contains(&(payment_hash, cltv_expiry))
+                || core.hashes.is_received(prefix(&payment_hash)))
+    });
+    unclaimable
 }
