@@ -5,6 +5,10 @@ use std::mem::{Discriminant, discriminant};
 
 use bitcoin::{Amount, Txid};
 use channel::ChannelId;
+use rustc_hash::FxHashMap;
+
+/// Of each kind. It keeps the status small, however many channels are in trouble.
+const MAX_LISTED: usize = 20;
 
 /// Each is announced when it begins, and listed while it lasts.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -67,6 +71,18 @@ impl Alarm {
     pub fn subject(&self) -> Subject {
         (discriminant(self), self.channel())
     }
+}
+
+/// The lines for the status, which counts those that it has no room for.
+pub(crate) fn listed(alarms: &[Alarm]) -> Vec<String> {
+    let mut counts = FxHashMap::default();
+    let fits = |alarm: &&Alarm| {
+        *counts.entry(discriminant(*alarm)).and_modify(|count| *count += 1).or_insert(1) <= MAX_LISTED
+    };
+    let mut lines: Vec<_> = alarms.iter().filter(fits).map(Alarm::to_string).collect();
+    let more = alarms.len() - lines.len();
+    lines.extend((more > 0).then(|| format!("{more} more alarms about channels, which the log names")));
+    lines
 }
 
 impl fmt::Display for Alarm {

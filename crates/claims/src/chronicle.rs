@@ -191,12 +191,16 @@ impl Engine {
             let inputs = || spent_by(&spend.transaction);
             let taken: Option<Amount> =
                 inputs().map(|outpoint| value_of(outpoint).or(self.wallet.value_of(outpoint))).sum();
+            // The wallet's change from an earlier claim is an output of that claim too.
+            let is_of_channel = |outpoint: &OutPoint| {
+                *outpoint == funding.0 || outpoint.txid == txid || case.fates.contains_key(outpoint)
+            };
             let paid = spend.transaction.output.iter().map(|output| output.value).sum();
             Confirmed {
                 kind,
                 txid: spend.txid,
                 height: spend.height,
-                claimed_sat: inputs().filter_map(value_of).map(Amount::to_sat).sum(),
+                claimed_sat: inputs().filter(is_of_channel).filter_map(value_of).map(Amount::to_sat).sum(),
                 swept_sat: paid_to(&spend.transaction, payout),
                 fee_sat: taken.and_then(|taken| taken.checked_sub(paid)).map(Amount::to_sat),
             }

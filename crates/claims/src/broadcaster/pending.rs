@@ -60,6 +60,8 @@ pub(crate) struct Entry {
     pub(super) is_coming_back: bool,
     /// Its last attempt could not get it into the mempool.
     pub(super) was_blocked: bool,
+    /// So it stood when the last block came. That is no miss, since no miner has seen its bid.
+    pub(super) was_kept_out: bool,
     /// What outbidding a rival, or paying for their commitment, would take from the fee wallet.
     pub(super) rival_price: Option<Amount>,
     /// Our anchor on a commitment of theirs whose mempool cluster had no room for a child, since the last block.
@@ -106,6 +108,7 @@ impl Entry {
             was_evicted: false,
             is_coming_back: false,
             was_blocked: false,
+            was_kept_out: false,
             rival_price: None,
             full_cluster: None,
             cannot_grow: false,
@@ -154,6 +157,8 @@ impl Entry {
         let was_too_cheap = self.passed_over_at.is_some_and(|(_, rate)| Some(rate) <= asked);
         let has_sat_out = was_too_cheap && self.bid.is_some_and(|bid| !bid.heeds_block);
         self.sat_out = self.missed.min(self.sat_out + u32::from(has_sat_out));
+        // One that is not worth its fee has an alarm of its own.
+        self.was_kept_out = self.was_blocked && !self.bid.is_some_and(|bid| bid.is_priced_out);
         self.progress.wake();
         (self.was_evicted, self.full_cluster, self.cannot_grow) = (false, None, false);
     }

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use bitcoin::Amount;
 use quorum::{ChainStatus, Event, Time};
+use rustc_hash::FxHashSet;
 
 use super::Engine;
 use crate::Command;
-use crate::alarm::Alarm;
+use crate::alarm::{self, Alarm};
 
 const REPORT_EVERY: Duration = Duration::from_millis(250);
 const NEAR_DEADLINE: u32 = 2;
@@ -39,7 +40,8 @@ impl Engine {
         let raised = std::mem::take(&mut self.reporter.raised);
         let alarms =
             [self.tracker_alarms(&raised), self.resolver_alarms(), self.broadcaster_alarms()].concat();
-        for alarm in alarms.iter().filter(|new| raised.iter().all(|old| old.subject() != new.subject())) {
+        let told: FxHashSet<_> = raised.iter().map(Alarm::subject).collect();
+        for alarm in alarms.iter().filter(|alarm| !told.contains(&alarm.subject())) {
             self.command(Command::Publish(Event::Alarm {
                 channel: alarm.channel(),
                 text: alarm.to_string(),
@@ -71,7 +73,7 @@ impl Engine {
             nearest_deadline: deadlines.clone().chain(at_risk.map(|htlcs| htlcs.due)).min(),
             claims_near_deadline: deadlines.filter(|deadline| *deadline <= near).count() as u64
                 + at_risk.map_or(0, |htlcs| htlcs.channels),
-            alarms: self.reporter.raised.iter().map(Alarm::to_string).collect(),
+            alarms: alarm::listed(&self.reporter.raised),
         };
         if status != self.reporter.last {
             self.reporter.last = status.clone();

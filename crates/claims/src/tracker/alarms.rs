@@ -14,15 +14,13 @@ use crate::tracker::identify::Kind;
 const START_GRACE: Duration = Duration::from_secs(3);
 /// Time for a rejoin, before the operator is told that a close waits for one.
 const TRUST_PATIENCE: Duration = Duration::from_secs(3);
-/// Keeps the status small, however many closes are strange.
-const MAX_LISTED: usize = 20;
 
 impl Engine {
     pub(crate) fn tracker_alarms(&self, raised: &[Alarm]) -> Vec<Alarm> {
         let closes = self.channels.incomplete.iter().filter_map(|id| self.close_alarm(*id));
         let closes = closes.chain(self.address_alarms());
         let general = self.node_alarm(raised).into_iter().chain(self.expiry_alarm());
-        general.chain(closes.take(MAX_LISTED)).chain(self.funding_alarms().take(MAX_LISTED)).collect()
+        general.chain(closes).chain(self.funding_alarms()).collect()
     }
 
     fn node_alarm(&self, raised: &[Alarm]) -> Option<Alarm> {

@@ -10,6 +10,7 @@ use quorum::{Channel, Gap, History};
 use rustc_hash::FxHashMap;
 use signer::Signer;
 
+use crate::tracker::deadlines::PROMPT;
 use crate::tracker::follow::Spend;
 
 /// How many HTLCs to read from the history at a time.
@@ -98,7 +99,7 @@ fn identify(
     }
     let Some(number) = tx::commitment_number(params, transaction) else {
         let mut closure = Matcher::new(params, transaction).finish(Kind::Unknown, ScriptBuf::new());
-        if let Some(paid) = paid_cooperatively(signer, record, transaction) {
+        if let Some(paid) = paid_cooperatively(signer, record, spend) {
             (closure.kind, closure.unexplained) = (Kind::Cooperative { paid }, 0);
         }
         return closure;
@@ -140,8 +141,12 @@ fn opens_funding_script(params: &ChannelParams, transaction: &Transaction) -> bo
 
 /// The script that takes our balance, if this is a cooperative close. One that the node ordered may pay a sweep
 /// address that has changed since, of which nothing is kept.
-fn paid_cooperatively(signer: &Signer, record: &Channel, transaction: &Transaction) -> Option<ScriptBuf> {
-    let was_ordered = record.seal.as_ref().is_some_and(|seal| seal.intent.cooperative);
+fn paid_cooperatively(signer: &Signer, record: &Channel, spend: &Spend) -> Option<ScriptBuf> {
+    let transaction = &*spend.transaction;
+    // A seal forgets that it was cooperative once the close is forced. But a freeze that a spend has caused is
+    // given longer than this, so an earlier deadline shows that we were closing already.
+    let was_ordered = (record.seal.as_ref())
+        .is_some_and(|seal| seal.intent.cooperative || seal.intent.deadline <= spend.height + PROMPT);
     let outputs = transaction.output.iter().take(if was_ordered { 2 } else { 0 });
     let mut scripts = [signer.sweep_script()].into_iter().chain(outputs.map(|output| &*output.script_pubkey));
     scripts.find(|ours| could_be_cooperative(signer, record, transaction, ours)).map(Script::to_owned)

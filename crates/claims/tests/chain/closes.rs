@@ -203,6 +203,23 @@ fn a_cooperative_close_to_an_earlier_sweep_address_is_no_theft_and_is_pruned() {
 }
 
 #[test]
+fn an_overdue_cooperative_close_to_an_earlier_sweep_address_is_no_theft_either() {
+    let mut world = World::new();
+    let id = world.open();
+    let (close, _) = agree_to_close(&mut world, id, 3);
+    world.mine(3);
+    assert!(!world.sent.is_empty(), "it was not forced");
+    world.give_to_miner([close]);
+    world.mine(1);
+    world.change_sweep_address();
+    world.mine(2);
+    assert!(world.has_alarm("not the sweep address") && !world.has_alarm("matches no known state"));
+    world.leap(100);
+    world.mine(1);
+    assert!(world.events.contains(&Event::Resolved { channel: id }));
+}
+
+#[test]
 fn a_cooperative_close_that_never_comes_is_forced_at_its_deadline() {
     let mut world = World::new();
     let id = world.open();

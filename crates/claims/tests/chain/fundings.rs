@@ -90,6 +90,16 @@ fn a_channel_in_use_raises_an_alarm_while_its_funding_stays_unconfirmed() {
 }
 
 #[test]
+fn every_unfunded_channel_has_its_alarm_however_many_there_are() {
+    let mut world = World::new();
+    let ids = [(); 25].map(|()| world.open_unfunded(peer(&world)));
+    ids.iter().for_each(|id| world.update(*id, 0, 500));
+    world.mine(7);
+    assert!(ids.iter().all(|id| world.has_alarm(&format!("channel {id} {UNFUNDED}"))));
+    assert_eq!(world.status(0).alarms[20..], ["5 more alarms about channels, which the log names"]);
+}
+
+#[test]
 fn a_promise_that_is_never_kept_is_pruned_after_two_weeks() {
     let mut world = World::new();
     let (abandoned, _) = promise_with_no_gift(&mut world);

@@ -315,6 +315,23 @@ fn a_close_that_pays_the_going_rate_by_itself_takes_a_coin_to_replace_a_pin() {
 }
 
 #[test]
+fn a_close_that_a_pin_keeps_out_from_the_start_raises_its_alarm_when_it_is_late() {
+    let mut world = rival::world();
+    let (id, _) = due_to_close(&mut world);
+    world.set_fees(50, 1);
+    let outpoint = world.funding(id);
+    let sat = world.chain.unspent_output(outpoint).unwrap().0.value.to_sat();
+    let pin = rival::claim(&mut world, &[Target { outpoint, sat, preimage: None }], 4_000_000, 2_200);
+    world.chain.broadcast(&[pin]).unwrap();
+    world.close(&[id], 3);
+    world.wait(1000);
+    world.mine(2);
+    assert!(!world.has_alarm("missed their deadline"));
+    world.mine(2);
+    assert!(!world.is_closed(id) && world.has_alarm("missed their deadline"));
+}
+
+#[test]
 fn their_commitment_is_replaced_if_that_is_cheaper() {
     let mut world = rival::world();
     let id = crate::cheats::revoked(&mut world, 100);

@@ -1,6 +1,6 @@
 //! What a replica tells its log about a close, checked against the chain.
 
-use channel::ChannelId;
+use channel::{ChannelId, Direction::Offered};
 use quorumwatch_claims::{Confirmed, Milestone};
 
 use crate::cheats::revoked;
@@ -80,6 +80,21 @@ fn htlc_claims_are_told_on_either_sides_commitment() {
             "{told:?}"
         );
     }
+}
+
+#[test]
+fn the_change_of_an_earlier_claim_is_not_told_as_claimed() {
+    let mut world = World::with_wallet(&[700_000]);
+    let id = world.open();
+    world.carry(id, &[world.htlc(Offered, 0, 50_000, 3), world.htlc(Offered, 1, 50_000, 6)]).unwrap();
+    world.close(&[id], 6);
+    world.wait(500);
+    world.mine(9);
+    let claimed = story(&world, 0, id).filter_map(|milestone| match milestone {
+        Milestone::Confirmed(Confirmed { kind: "htlc_timeout", claimed_sat, .. }) => Some(*claimed_sat),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(claimed), [50_000; 2]);
 }
 
 #[test]
