@@ -247,7 +247,8 @@ fn a_preimage_reaches_the_last_of_many_channels_before_its_own_is_pruned() {
     let received = Htlc { direction: Received, cltv_expiry: world.height() + 500, ..offered[0] };
     world.carry(incoming, &[received]).unwrap();
     let filler = world.open();
-    world.wait(500);
+    let published = world.publish(onward, 1);
+    world.mine(3);
     replicas().for_each(|replica| world.kill(replica));
     for machine in &mut world.machines {
         let record = quorum::Channel::clone(&machine.disk.image.channels[&filler]);
@@ -255,11 +256,27 @@ fn a_preimage_reaches_the_last_of_many_channels_before_its_own_is_pruned() {
             *machine.disk.image.channels.slot(id) = quorum::Channel { id, ..record.clone() }.into();
         }
     }
-    let published = world.publish(onward, 1);
-    world.leap(1);
     world.give_to_miner(published.second_stage(world.height(), true));
     world.leap(300);
+    // The nodes' indexes are late, so the channel can be pruned as soon as its outputs are looked up.
+    world.machines.iter_mut().for_each(|machine| machine.look_up_error = Some(|| bitcoind::Error::Timeout));
     world.restart_all();
-    world.wait(3000);
+    world.wait(8000);
+    world.machine(replicas().find(|replica| quorum::turn(onward, *replica) == 0).unwrap()).look_up_error =
+        None;
+    world.wait(20_000);
+    assert!(world.machines[0].disk.image.channels[&onward].pruned);
     assert_eq!(preimages_read(&mut world, incoming).len(), 1);
+}
+
+#[test]
+fn a_part_that_was_taken_back_is_told_although_its_twin_is_too_small_to_claim() {
+    let mut world = World::new();
+    let id = world.open();
+    let parts = [SAT, 2_000].map(|sat| world.htlc(Offered, 0, sat, 5));
+    world.carry(id, &parts).unwrap();
+    world.set_fees(50, 1);
+    world.mine(45);
+    assert!(on_chain(&mut world, id).is_close_final);
+    open_bug::expect_failure("refund-waits-for-small-htlc", || assert_eq!(told(&world).len(), 1));
 }
