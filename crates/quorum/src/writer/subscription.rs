@@ -1,4 +1,4 @@
-//! Collecting events from every replica, and passing each on once.
+//! Collecting events from every replica.
 
 use std::{mem, time::Duration};
 
@@ -9,21 +9,37 @@ use crate::{Cursor, Event, REPLICAS, ReplicaSet, Request, Time};
 
 /// Older events are forgotten, and may be passed on again.
 const REMEMBERED: usize = 1 << 18;
-const TIMEOUT: Duration = Duration::from_secs(1);
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Subscription {
     started: bool,
-    cursors: [Cursor; REPLICAS],
-    asked: [Option<(u64, Time)>; REPLICAS],
+    sources: [Source; REPLICAS],
     seen: [FxHashSet<Event>; 2],
     fresh: Vec<Event>,
 }
 
+/// One replica's events. Old ones are read apart from new ones, so that no subscriber holds up another.
+#[derive(Default)]
+struct Source {
+    news: Reader,
+    /// With the place at which it stops.
+    replay: Option<(Reader, Cursor)>,
+    /// A subscriber has come since the last replay began.
+    owes_replay: bool,
+}
+
+#[derive(Default)]
+struct Reader {
+    cursor: Cursor,
+    asked: Option<(u64, Time)>,
+}
+
 impl Subscription {
-    /// Starts over, since what was passed on before may have reached nobody.
+    /// Also collects the old events again, since they may have reached nobody.
     pub fn start(&mut self) {
-        *self = Self { started: true, fresh: self.take(), ..Self::default() };
+        (self.started, self.seen) = (true, Default::default());
+        self.sources.iter_mut().for_each(|source| source.owes_replay = true);
     }
 
     pub fn take(&mut self) -> Vec<Event> {
@@ -32,34 +48,64 @@ impl Subscription {
 
     /// A replica's answer to a ping says where its events end.
     pub fn ends_at(&mut self, link: &mut Link, replica: u8, end: Cursor) {
-        let index = usize::from(replica);
-        let idle = self.asked[index].is_none_or(|(_, at)| link.now >= at + TIMEOUT);
-        if self.started && idle && self.cursors[index] != end {
-            self.ask(link, replica);
+        if !self.started {
+            return;
+        }
+        let Source { news, replay, owes_replay } = &mut self.sources[usize::from(replica)];
+        if replay.is_none() && mem::take(owes_replay) && news.cursor.run == end.run && news.cursor.index > 0 {
+            *replay = Some((Reader::default(), news.cursor));
+        }
+        replay.iter_mut().for_each(|(replay, _)| replay.ask_if_due(link, replica));
+        if news.cursor != end {
+            news.ask_if_due(link, replica);
         }
     }
 
     pub fn collect(&mut self, link: &mut Link, replica: u8, id: u64, events: Vec<Event>, next: Cursor) {
-        let index = usize::from(replica);
-        if self.asked[index].take_if(|(asked, _)| *asked == id).is_none() {
+        let Source { news, replay, .. } = &mut self.sources[usize::from(replica)];
+        if news.advance(id, next) {
+            if !events.is_empty() {
+                news.ask_if_due(link, replica);
+            }
+        } else if let Some((reader, end)) = replay
+            && reader.advance(id, next)
+        {
+            if next.run == end.run && next.index < end.index {
+                reader.ask_if_due(link, replica);
+            } else {
+                *replay = None;
+            }
+        } else {
             return;
         }
-        self.cursors[index] = next;
-        if !events.is_empty() {
-            self.ask(link, replica);
-        }
         let [recent, older] = &mut self.seen;
-        self.fresh.extend(
-            events.into_iter().filter(|event| !older.contains(event) && recent.insert(event.clone())),
-        );
+        // An alarm that begins again looks just like another replica's copy of the last.
+        let is_new = |event: &Event| {
+            matches!(event, Event::Alarm { .. }) || (!older.contains(event) && recent.insert(event.clone()))
+        };
+        self.fresh.extend(events.into_iter().filter(is_new));
         if recent.len() >= REMEMBERED {
             *older = mem::take(recent);
         }
     }
+}
 
-    fn ask(&mut self, link: &mut Link, replica: u8) {
-        let (id, index) = (link.next_id(), usize::from(replica));
-        self.asked[index] = Some((id, link.now));
-        link.send(ReplicaSet::of(replica), id, Request::Events { after: self.cursors[index] });
+impl Reader {
+    /// A request keeps its id until it is answered, which takes as long as the replica's next flush.
+    fn ask_if_due(&mut self, link: &mut Link, replica: u8) {
+        if self.asked.is_none_or(|(_, at)| link.now >= at + ASK_AGAIN_AFTER) {
+            let id = self.asked.map_or_else(|| link.next_id(), |(id, _)| id);
+            self.asked = Some((id, link.now));
+            link.send(ReplicaSet::of(replica), id, Request::Events { after: self.cursor });
+        }
+    }
+
+    /// Returns whether the answer was this reader's.
+    fn advance(&mut self, id: u64, next: Cursor) -> bool {
+        let is_awaited = self.asked.take_if(|(asked, _)| *asked == id).is_some();
+        if is_awaited {
+            self.cursor = next;
+        }
+        is_awaited
     }
 }
