@@ -7,8 +7,8 @@ use channel::{ChannelId, ChannelState, Digest, HistoryRow, Update};
 use signer::Certificate;
 
 use crate::{
-    Birth, Breach, BrokenInvariant, Channel, Channels, Epoch, Fact, Lives, Record, Registers, ReplicaSet,
-    Seal, Setback, Stamp, Tail, Value, Vector, invariants,
+    Birth, Breach, BrokenInvariant, Channel, Channels, Epoch, Fact, Gap, Lives, Record, Registers,
+    ReplicaSet, Seal, Setback, Stamp, Tail, Value, Vector, invariants,
 };
 
 /// After this many new HTLCs a channel's history row lists the older pending ones again. A penalty reads back only
@@ -87,6 +87,8 @@ pub enum Change {
     PutValue(Value) = 8,
     /// From a peer, which is no vote.
     CopyValue(Value) = 9,
+    /// The record that is merged next comes without these rows, which no peer could give.
+    Gap(Gap) = 10,
 }
 
 /// A change, with what it did to the image.
@@ -116,7 +118,7 @@ impl Change {
 
     pub fn channel(&self) -> Option<ChannelId> {
         match self {
-            Self::Meta(_) | Self::PutValue(_) | Self::CopyValue(_) => None,
+            Self::Meta(_) | Self::PutValue(_) | Self::CopyValue(_) | Self::Gap(_) => None,
             Self::Accept { update, .. } => Some(update.channel),
             Self::Merge { record, .. } => Some(record.id),
             Self::Settle(channel)
@@ -135,7 +137,7 @@ impl Change {
     ) -> Result<(Channel, Vec<HistoryRow>), Breach> {
         let mut rows = Vec::new();
         match self {
-            Self::Meta(_) | Self::PutValue(_) | Self::CopyValue(_) => {}
+            Self::Meta(_) | Self::PutValue(_) | Self::CopyValue(_) | Self::Gap(_) => {}
             Self::Merge { record: theirs, .. } if record.pruned => record.merge(theirs),
             _ if record.pruned => {}
             Self::Accept { update, stamp } => {

@@ -9,6 +9,9 @@ pub type Place = (u64, u64);
 /// A channel and a place in it, which is the order of all rows.
 pub type RowKey = (ChannelId, Place);
 
+/// Rows, and the channel's first gap at or after the place that they were read from.
+pub type HistoryPage = (Vec<HistoryRow>, Option<Gap>);
+
 /// A reader sees every row whose write was flushed, except in a gap.
 ///
 /// Reads return whole rows, and stop after the row that reaches `max_htlcs`. A missing row is an HTLC output
@@ -21,8 +24,13 @@ pub trait History {
     fn rows_back(&self, channel: ChannelId, through: Place, max_htlcs: usize) -> Vec<HistoryRow>;
 
     /// As [`History::rows_from`], with the channel's first gap at or after `from`.
-    fn page_from(&self, channel: ChannelId, from: Place, max_htlcs: usize) -> (Vec<HistoryRow>, Option<Gap>) {
+    fn page_from(&self, channel: ChannelId, from: Place, max_htlcs: usize) -> HistoryPage {
         (self.rows_from(channel, from, max_htlcs), None)
+    }
+
+    /// As [`History::page_from`], and whether that gap may only hide rows that cannot be read just now.
+    fn page_for_mending(&self, channel: ChannelId, from: Place, max_htlcs: usize) -> (HistoryPage, bool) {
+        (self.page_from(channel, from, max_htlcs), false)
     }
 
     /// Every row of `gap` has been written again, unless there has been more damage since `era`.
@@ -61,10 +69,15 @@ impl Gap {
 pub struct Gaps {
     /// Goes up with each new damage, which voids the mending that is under way.
     pub era: u64,
+    /// The store has parts that it cannot read or has yet to examine, so the list may change with no help from peers.
+    pub is_provisional: bool,
     list: Vec<Gap>,
 }
 
 impl Gaps {
+    /// What a status calls the part of the store that has them.
+    pub const PART: &str = "history";
+
     pub fn list(&self) -> &[Gap] {
         &self.list
     }
@@ -102,8 +115,8 @@ pub struct Rows {
     pub end: Place,
     /// No row before `end` is missing.
     pub is_whole: bool,
-    /// The sender's store is empty, damaged or old, and has not been rebuilt yet.
-    pub is_lost: bool,
+    /// The sender may show more later: it cannot read just now, is behind, or has a store that awaits its rebuilding.
+    pub is_provisional: bool,
 }
 
 impl Rows {
@@ -111,7 +124,7 @@ impl Rows {
     /// doubt. `lacks_from` is the place from which this replica is behind the asker.
     pub(crate) fn read(history: &dyn History, wanted: Gap, lacks_from: Place, max_htlcs: usize) -> Self {
         let (channel, from) = wanted.first;
-        let (mut rows, gap) = history.page_from(channel, from, max_htlcs);
+        let ((mut rows, gap), is_unread) = history.page_for_mending(channel, from, max_htlcs);
         let (is_whole, changes_at) = match gap {
             _ if lacks_from <= from => (false, Gap::END_PLACE),
             Some(gap) if gap.first.1 <= from => (false, gap.end.1),
@@ -122,7 +135,7 @@ impl Rows {
         let page_end = rows.last().filter(|_| is_full).map(|last| (last.number, last.seq + 1));
         let end = page_end.unwrap_or(Gap::END_PLACE).min(changes_at).min(wanted.end.1);
         rows.retain(|row| (row.number, row.seq) < end);
-        Self { rows, end, is_whole, is_lost: false }
+        Self { rows, end, is_whole, is_provisional: !is_whole && (is_unread || lacks_from <= from) }
     }
 }
 

@@ -1,7 +1,8 @@
 //! Telling the protocol how the disk is.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use quorum::Replica;
 use store::{Lag, Upkeep};
 use tracing::{error, info};
 
@@ -16,6 +17,7 @@ const CHECKS_BETWEEN_REWRITES: u32 = 20;
 /// Runs until the replica stops.
 pub(crate) async fn watch(upkeep: Arc<Upkeep>, replica: Handle) {
     let (mut last_progress, mut checks_stuck, mut was_hung, mut rewrite_in) = (0, 0, false, 0u32);
+    let mut logged = BTreeSet::new();
     while let Some(progress) = replica.flush_progress() {
         checks_stuck = if progress == last_progress { checks_stuck + 1 } else { 0 };
         last_progress = progress;
@@ -30,7 +32,15 @@ pub(crate) async fn watch(upkeep: Arc<Upkeep>, replica: Handle) {
             (true, false) => info!("the log is being flushed again"),
             _ => {}
         }
-        replica.drive(|machine, _| machine.set_disk(disk, &gaps));
+        let lost = replica.drive(|machine, _| {
+            machine.set_disk(disk, &gaps);
+            BTreeSet::from_iter(machine.lost_history())
+        });
+        if let Some(lost) = lost {
+            lost.difference(&logged).for_each(|id| error!("{}", Replica::lost_history_alarm(*id)));
+            logged.difference(&lost).for_each(|id| info!(channel = %id, "its history is no longer missing"));
+            logged = lost;
+        }
 
         rewrite_in = rewrite_in.saturating_sub(1);
         if rewrite_in == 0 && upkeep.wants_every_record() {

@@ -28,8 +28,10 @@ impl Backlog {
     }
 
     pub fn add(&mut self, write: Write) {
-        if let Change::Meta(meta) = write.change {
-            self.meta = meta;
+        match write.change {
+            Change::Meta(meta) => self.meta = meta,
+            Change::Gap(gap) => self.history.open_gap(gap),
+            _ => {}
         }
         if let Some(value) = write.value {
             if let Some(bytes) = self.holdings.put_value(&value) {

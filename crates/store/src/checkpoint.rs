@@ -161,7 +161,7 @@ pub(crate) fn salvage(records: &dyn Table) -> Result<Loaded> {
 /// Gives a new store its first checkpoint, of nothing.
 pub(crate) fn create(disk: &dyn Disk) -> Result<()> {
     let history = disk.open_table(TableKind::History)?;
-    history.commit(&mut iter::once(Ok(stored_history::head(Link::default(), &[]))))?;
+    history.commit(&mut iter::once(Ok(stored_history::head(Link::default(), &Default::default()))))?;
     commit_records(&*disk.open_table(TableKind::Records)?, &Checkpoint::default())
 }
 

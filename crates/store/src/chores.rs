@@ -19,6 +19,9 @@ const HELD_BACK: Duration = Duration::from_millis(500);
 /// For a chore that a full disk or damage has put off.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
+/// A try that fails takes the last of the room for a moment. But a chore may need little, and be what makes more.
+const RETRY_WITH_LITTLE_ROOM_AFTER: Duration = Duration::from_secs(10);
+
 /// Replicas log the same changes, and would all merge at once. In turns, three others have a quiet disk. Clocks
 /// that disagree cost only that.
 const TURN: Duration = Duration::from_secs(1);
@@ -101,7 +104,7 @@ impl Shared {
                 continue;
             }
             let takes_turns = match chore {
-                Chore::Compaction => true,
+                Chore::Compaction | Chore::Pruning => true,
                 Chore::Checkpoint => last_done.elapsed() > CHECKPOINTS_TAKE_TURNS_ABOVE,
                 Chore::Segments | Chore::Salvage | Chore::Reclaim => false,
             };
@@ -110,11 +113,18 @@ impl Shared {
                 break;
             }
             let is_done = upkeep.try_to(chore)?;
-            if chore == Chore::Reclaim {
-                // It is what makes room, so it waits for none. Each turn reads the whole table.
-                self.sleep(RETRY_AFTER);
-            } else if !is_done {
-                while self.sleep(RETRY_AFTER) && upkeep.has_little_room() {}
+            match chore {
+                // Each turn reads the whole table.
+                Chore::Reclaim => _ = self.sleep(RETRY_AFTER),
+                // All that can be left is to try unread parts again.
+                Chore::Salvage if !upkeep.stored_history.table.has_flaws() => _ = self.sleep(RETRY_AFTER),
+                _ if is_done => {}
+                // It makes no room, and would only take the last.
+                Chore::Segments => while self.sleep(RETRY_AFTER) && upkeep.has_little_room() {},
+                Chore::Checkpoint | Chore::Compaction | Chore::Pruning | Chore::Salvage => {
+                    let until = Instant::now() + RETRY_WITH_LITTLE_ROOM_AFTER;
+                    while self.sleep(RETRY_AFTER) && upkeep.has_little_room() && Instant::now() < until {}
+                }
             }
             last_done = Instant::now();
         }

@@ -51,6 +51,11 @@ impl Error {
         self.is_no_room() || matches!(self, Self::ReadFailed { .. })
     }
 
+    /// Whether a chore that meets it cannot simply be put off.
+    pub(crate) fn is_fatal(&self) -> bool {
+        !self.is_passing() && !matches!(self, Self::Damaged(_))
+    }
+
     pub fn is_no_room(&self) -> bool {
         matches!(self, Self::Io { cause, .. } if is_no_room(cause))
     }

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use channel::{ChannelId, HistoryRow};
 use parking_lot::RwLock;
-use quorum::{Gap, History};
+use quorum::{Gap, History, HistoryPage};
 use rustc_hash::FxHashMap;
 
 use crate::{
@@ -100,6 +100,10 @@ impl HistoryReader {
         }
     }
 
+    pub(crate) fn open_gap(&self, gap: Gap) {
+        self.stored.open_gap(gap);
+    }
+
     pub(crate) fn prune(&self, channel: ChannelId) {
         let growing = &mut self.recent.write().growing;
         growing.rows.remove(&channel);
@@ -109,6 +113,13 @@ impl HistoryReader {
     /// Whether a channel has been pruned since the last checkpoint began.
     pub(crate) fn has_pruned(&self) -> bool {
         !self.recent.read().growing.pruned.is_empty()
+    }
+
+    /// Tells the table of the prunings that no checkpoint has brought it. They must have been flushed.
+    pub(crate) fn prune_ahead(&self) {
+        let recent = self.recent.read();
+        let layers = recent.frozen.as_deref().into_iter().chain([&recent.growing]);
+        self.stored.table.prune(&Vec::from_iter(layers.flat_map(|layer| &layer.pruned).copied()));
     }
 
     /// The rows for a checkpoint. They stay readable here until `forget_frozen`.
@@ -125,22 +136,25 @@ impl HistoryReader {
         self.recent.write().frozen = None;
     }
 
-    /// The rows that can be read, and the first gap among those asked for.
+    /// The rows that can be read, the first gap among those asked for, and whether a failed read may be its cause.
     fn read_around_damage(
         &self,
         channel: ChannelId,
         (first, last): (Place, Place),
         order: Order,
         max: usize,
-    ) -> Result<(Vec<HistoryRow>, Option<Gap>)> {
+    ) -> Result<(HistoryPage, bool)> {
         let (stored, asked) = (&self.stored, Gap::rest_of(channel, first));
         let mut readable = Vec::new();
         for _ in 0..=SALVAGES_FOR_A_READ {
             // Before the rows: a gap that closes meanwhile may have been read while it was still open.
-            let (era, gap) = stored.with_gaps(|gaps| (gaps.era, gaps.first_within(asked)));
+            let (era, gap, is_unread) = stored.with_missing(|missing| {
+                let gap = missing.gaps().first_within(asked);
+                (missing.gaps().era, gap, gap.is_some_and(|gap| missing.unread_within(gap).next().is_some()))
+            });
             let (rows, met_damage) = self.read(channel, first, last, order, max)?;
-            if !met_damage && stored.with_gaps(|gaps| gaps.era) == era {
-                return Ok((rows, gap));
+            if !met_damage && stored.with_missing(|missing| missing.gaps().era) == era {
+                return Ok(((rows, gap), is_unread));
             }
             readable = rows;
             // The flaw stays noted, so the chore meets any failure again and deals with it.
@@ -148,7 +162,7 @@ impl HistoryReader {
                 break;
             }
         }
-        Ok((readable, Some(asked)))
+        Ok(((readable, Some(asked)), true))
     }
 
     /// Also says whether damage or a failed read cut the table's part short.
@@ -201,10 +215,14 @@ impl History for HistoryReader {
 
     fn rows_back(&self, channel: ChannelId, through: Place, max_htlcs: usize) -> Vec<HistoryRow> {
         let page = self.read_around_damage(channel, (FIRST, through), Order::Descending, max_htlcs);
-        page.unwrap_or_else(|error| end_process(&error)).0
+        page.unwrap_or_else(|error| end_process(&error)).0.0
     }
 
-    fn page_from(&self, channel: ChannelId, from: Place, max_htlcs: usize) -> (Vec<HistoryRow>, Option<Gap>) {
+    fn page_from(&self, channel: ChannelId, from: Place, max_htlcs: usize) -> HistoryPage {
+        self.page_for_mending(channel, from, max_htlcs).0
+    }
+
+    fn page_for_mending(&self, channel: ChannelId, from: Place, max_htlcs: usize) -> (HistoryPage, bool) {
         self.read_around_damage(channel, (from, LAST), Order::Ascending, max_htlcs)
             .unwrap_or_else(|error| end_process(&error))
     }

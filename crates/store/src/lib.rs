@@ -18,6 +18,7 @@ mod identity;
 mod log;
 mod machine;
 mod medium;
+mod missing;
 mod parallel;
 mod reclaim;
 mod recovery;

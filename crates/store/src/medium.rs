@@ -8,7 +8,9 @@ use std::{
     time::Duration,
 };
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use channel::ChannelId;
+use quorum::Place;
 
 use crate::Result;
 
@@ -27,6 +29,7 @@ pub struct Space {
 pub enum Patience {
     /// For bytes that nothing needs, or that will be read again before they are done without.
     Brief,
+    /// It never gives up a file of which nothing can be read.
     Long,
 }
 
@@ -157,7 +160,33 @@ pub enum Flaw {
 pub struct Salvage {
     /// In order.
     pub entries: Vec<Edit>,
-    pub lost: Vec<RangeInclusive<Vec<u8>>>,
+    pub lost: Vec<Keys>,
+    /// What is kept for another try, with the keys that it may hold.
+    pub unread: Vec<(Unread, Vec<Keys>)>,
+}
+
+pub type Keys = RangeInclusive<Vec<u8>>;
+
+/// A piece of the history that has left the table, and is still on the disk. The history's head stores these.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Part {
+    File {
+        checksum: u128,
+    },
+    /// With the first page and the one after the last, and the first and last row.
+    Pages {
+        channel: ChannelId,
+        file: u32,
+        pages: (u64, u64),
+        rows: (Place, Place),
+    },
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Unread {
+    pub part: Part,
+    /// The bytes of its file whose reads failed.
+    pub failed: Vec<Range<u64>>,
 }
 
 /// What is left of a whole table.
@@ -168,7 +197,7 @@ pub struct Remains {
     pub lost: Vec<RangeInclusive<Vec<u8>>>,
 }
 
-/// A sorted map on disk. It gives nothing up for a read that fails, unless the sector stays unreadable.
+/// A sorted map on disk. A history table gives nothing up for a read that fails.
 pub trait Table: Send + Sync {
     /// Applies all the edits or none, durably. Their keys strictly ascend.
     fn commit(&self, edits: &mut dyn Iterator<Item = Result<Edit>>) -> Result<()>;
@@ -191,6 +220,26 @@ pub trait Table: Send + Sync {
 
     fn salvage(&self, flaw: Flaw) -> Result<Salvage>;
 
+    /// A commit that replaces damaged parts, and so waits for no work that the damage holds up.
+    fn commit_salvaged(&self, edits: &mut dyn Iterator<Item = Result<Edit>>) -> Result<()> {
+        self.commit(edits)
+    }
+
+    /// What is left of a part once it is restored, or `None` while its reads fail as before. It writes nothing.
+    fn reread(&self, _unread: &Unread) -> Result<Option<Salvage>> {
+        Ok(None)
+    }
+
+    /// Takes back, durably, the rows that `reread` found in these parts and did not return.
+    fn restore(&self, _parts: &[Part]) -> Result<()> {
+        Ok(())
+    }
+
+    /// Deletes a part of which nothing is wanted.
+    fn forget(&self, _part: &Part) -> Result<()> {
+        Ok(())
+    }
+
     /// Reads all that can be read into memory, and notes the flaws.
     fn remains(&self) -> Result<Remains>;
 
@@ -210,8 +259,18 @@ pub trait Table: Send + Sync {
         Ok(())
     }
 
-    /// Hides these channels' history, for `compact` to delete. It writes nothing, so each start must say it again.
+    /// Hides these channels' history, for `free_pruned` and `compact` to delete. It writes nothing, so each start must say it again.
     fn prune(&self, _channels: &[ChannelId]) {}
+
+    /// Whether `free_pruned` has work.
+    fn has_pruned_files(&self) -> bool {
+        false
+    }
+
+    /// Deletes what holds only pruned channels' rows, which takes no room.
+    fn free_pruned(&self) -> Result<()> {
+        Ok(())
+    }
 
     /// Reclaims space, if that is due.
     fn compact(&self) -> Result<()> {

@@ -71,7 +71,7 @@ impl Upkeep {
         let bytes = self.commit_freed_values()?;
         for files in self.records.wasteful_files()? {
             // No checkpoint may come between reading a record and writing it again.
-            let _turn = self.waiting.lock();
+            let _turns = (self.replacing_records.lock(), self.writing_records.lock());
             self.records.rewrite_files(&files)?;
         }
         let (table_bytes, mut reclaim) = (self.records.bytes(), self.reclaim.lock());
@@ -82,7 +82,7 @@ impl Upkeep {
 
     /// Returns the freed bytes that the table now knows of.
     fn commit_freed_values(&self) -> Result<u64> {
-        let mut waiting = self.waiting.lock();
+        let (_turn, mut waiting) = (self.writing_records.lock(), self.waiting.lock());
         let (values, bytes) = {
             let Freed { values, bytes } = &self.reclaim.lock().freed;
             (Vec::from_iter(values.values().cloned()), *bytes)
@@ -97,6 +97,7 @@ impl Upkeep {
                 *queued = value.clone();
             }
         }
+        drop(waiting);
         commit_values(&*self.records, &values)?;
         let unwritten = &mut self.reclaim.lock().freed.values;
         for value in &values {

@@ -53,14 +53,14 @@ pub(crate) fn open(
     let testimony = witness.read()?;
     let existing = disk.read_identity()?.map(|bytes| {
         let salt = identity::check(&bytes, owner)?;
-        let mut recovered = recover(&*disk, salt, testimony)?;
-        if let Some(what) = recovered.damage.take() {
-            recovered = Recovered { damage: Some(what), ..rescue(&*disk, recovered, sizes, random)? };
-        }
-        // Before any new record, which an earlier release would take for damage.
+        // Before anything else is written or moved, which an earlier release would take for damage.
         let current = identity::encode(owner, salt);
         if bytes != current {
             disk.write_identity(&current)?;
+        }
+        let mut recovered = recover(&*disk, salt, testimony)?;
+        if let Some(what) = recovered.damage.take() {
+            recovered = Recovered { damage: Some(what), ..rescue(&*disk, recovered, sizes, random)? };
         }
         Ok(recovered)
     });

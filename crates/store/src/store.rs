@@ -50,6 +50,14 @@ pub struct Store {
     tends_since_pruning: u32,
 }
 
+fn is_turned_away_by_lag(change: &Change) -> bool {
+    match change {
+        Change::Accept { .. } | Change::PutValue(_) | Change::CopyValue(_) => true,
+        Change::Merge { history, .. } => !history.is_empty(),
+        _ => false,
+    }
+}
+
 impl Store {
     pub(crate) fn new(
         log: Log,
@@ -95,12 +103,14 @@ impl Store {
     /// Adds writes to the next flush. Their history rows can be read at once.
     ///
     /// A caller that does not heed [`Upkeep::lag`] ends up waiting for a checkpoint here, so that memory and the log
-    /// stay bounded.
+    /// stay bounded. Facts and freezes never do: without new updates there can be only so many of those.
     pub fn append(&mut self, writes: impl IntoIterator<Item = Write>) -> Result<()> {
-        if self.backlog.weight() >= 4 * self.checkpoint_bytes && !self.upkeep.health.any_out_of_room() {
-            self.upkeep.run(Chore::Checkpoint)?;
-        }
+        let mut is_overdue =
+            self.backlog.weight() >= 4 * self.checkpoint_bytes && !self.upkeep.health.any_out_of_room();
         for write in writes {
+            if is_turned_away_by_lag(&write.change) && std::mem::take(&mut is_overdue) {
+                self.upkeep.run(Chore::Checkpoint)?;
+            }
             match abridge(&write.change, || self.backlog.holdings.channel(write.change.channel()?)) {
                 Some(abridged) => self.log.push(&(ABRIDGED_CHANGE, abridged)),
                 None => self.log.push(&(CHANGE, &write.change)),
@@ -154,6 +164,10 @@ impl Store {
         *self.upkeep.health.lag.lock() = self.lag();
         self.tends_since_pruning =
             if self.backlog.history.has_pruned() { self.tends_since_pruning + 1 } else { 0 };
+        // The checkpoint that would give their room back needs room itself.
+        if self.upkeep.is_full() && self.log.unflushed_bytes() == 0 {
+            self.backlog.history.prune_ahead();
+        }
         if self.owes_checkpoint() && !self.upkeep.is_due(Chore::Checkpoint) && !self.urgent {
             // The checkpoint's own frame must be a sound one.
             self.log.push(&(OPENED, [0u8; 32]));

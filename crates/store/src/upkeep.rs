@@ -5,7 +5,7 @@ use std::sync::{
     atomic::{AtomicBool, Ordering},
 };
 
-use parking_lot::Mutex;
+use parking_lot::{FairMutex, Mutex};
 use quorum::{DiskStatus, Gaps};
 
 use crate::{
@@ -15,6 +15,7 @@ use crate::{
     identity::Salt,
     log::{Log, Position},
     medium::{Disk, Table},
+    missing::Missing,
     reclaim::Reclaim,
     segments::Segments,
     stored_history::StoredHistory,
@@ -27,17 +28,19 @@ pub enum Chore {
     Segments,
     /// Commits the checkpoint that a flush has begun, and frees the log before it.
     Checkpoint,
-    /// Merges the records' files, moves history to the channels' own files, and deletes those of pruned channels.
+    /// Merges the records' files, and moves history to the channels' own files.
     Compaction,
-    /// Saves what is left of damaged history files, and leaves gaps for peers to fill.
+    /// Deletes the files of pruned channels.
+    Pruning,
+    /// Saves what is left of damaged history files, leaves gaps for peers to fill, and tries unread parts again.
     Salvage,
     /// Gives back the room of freed values and replaced records, a few files at a time.
     Reclaim,
 }
 
 impl Chore {
-    pub const ALL: [Self; 5] =
-        [Self::Segments, Self::Checkpoint, Self::Compaction, Self::Salvage, Self::Reclaim];
+    pub const ALL: [Self; 6] =
+        [Self::Segments, Self::Checkpoint, Self::Pruning, Self::Compaction, Self::Salvage, Self::Reclaim];
 }
 
 /// Left undone, upkeep makes the store slower but never wrong.
@@ -55,6 +58,10 @@ pub struct Upkeep {
     least_free: u64,
     /// Held while the checkpoint is committed.
     pub(crate) waiting: Mutex<Option<Checkpoint>>,
+    /// Held by whoever commits records. It is fair, so a checkpoint waits for one step of a reclaim at most.
+    pub(crate) writing_records: FairMutex<()>,
+    /// Held by whoever drops the records' files, and taken first: no checkpoint may wait for one who waits for a merge.
+    pub(crate) replacing_records: FairMutex<()>,
     pub(crate) reclaim: Mutex<Reclaim>,
     checkpoint_due: AtomicBool,
     compaction_due: AtomicBool,
@@ -82,6 +89,8 @@ impl Upkeep {
             records,
             stored_history,
             waiting: Mutex::new(None),
+            writing_records: FairMutex::default(),
+            replacing_records: FairMutex::default(),
             checkpoint_due: AtomicBool::new(false),
             compaction_due: AtomicBool::new(true),
             failure: OnceLock::new(),
@@ -94,7 +103,10 @@ impl Upkeep {
             Chore::Segments => self.segments.wants_spares() || self.health.is_out_of_room(Writer::Segments),
             Chore::Checkpoint => self.checkpoint_due.load(Ordering::Acquire),
             Chore::Compaction => self.compaction_due.load(Ordering::Acquire),
-            Chore::Salvage => self.stored_history.table.has_flaws(),
+            Chore::Salvage => {
+                self.stored_history.table.has_flaws() || self.stored_history.with_missing(Missing::has_parts)
+            }
+            Chore::Pruning => self.stored_history.table.has_pruned_files(),
             Chore::Reclaim => self.reclaim.lock().is_due(self.is_full(), self.least_free),
         }
     }
@@ -114,7 +126,9 @@ impl Upkeep {
             match chore {
                 Chore::Segments => self.health.set_out_of_room(Writer::Segments, has_no_room),
                 Chore::Checkpoint => self.health.set_out_of_room(Writer::Checkpoint, has_no_room),
-                Chore::Compaction | Chore::Salvage | Chore::Reclaim => {}
+                // Or only a checkpoint would bring another try, and a quiet or full store has none.
+                Chore::Compaction => _ = self.compaction_due.fetch_or(outcome.is_err(), Ordering::AcqRel),
+                Chore::Pruning | Chore::Salvage | Chore::Reclaim => {}
             }
             is_done = outcome.is_ok();
             match outcome {
@@ -134,7 +148,7 @@ impl Upkeep {
         match chore {
             Chore::Segments => self.segments.make_spares(&*self.disk),
             Chore::Checkpoint => {
-                let mut waiting = self.waiting.lock();
+                let (_turn, mut waiting) = (self.writing_records.lock(), self.waiting.lock());
                 waiting.as_ref().map_or(Ok(()), |checkpoint| self.commit(checkpoint))?;
                 *waiting = None;
                 Ok(())
@@ -143,11 +157,11 @@ impl Upkeep {
                 self.compaction_due.store(false, Ordering::Release);
                 let history = &self.stored_history.table;
                 // Damage in the one must not hold up the other.
-                let of_records = self.records.compact();
-                if of_records
-                    .as_ref()
-                    .is_err_and(|error| !error.is_passing() && !matches!(error, Error::Damaged(_)))
-                {
+                let of_records = {
+                    let _turn = self.replacing_records.lock();
+                    self.records.compact()
+                };
+                if of_records.as_ref().is_err_and(Error::is_fatal) {
                     return of_records;
                 }
                 history.compact()?;
@@ -155,16 +169,27 @@ impl Upkeep {
                 of_records
             }
             Chore::Salvage => {
-                self.stored_history.salvage()?;
-                self.compaction_due
-                    .fetch_or(self.stored_history.table.has_more_to_compact(), Ordering::AcqRel);
-                Ok(())
+                let history = &self.stored_history;
+                let had_flaws = history.table.has_flaws();
+                // A flaw that cannot be salvaged yet must not keep other rows from coming back.
+                let salvaged = history.salvage();
+                if salvaged.as_ref().is_err_and(Error::is_fatal) {
+                    return salvaged;
+                }
+                // The damage may have held up a move.
+                self.compaction_due.fetch_or(had_flaws && salvaged.is_ok(), Ordering::AcqRel);
+                history.reread().and(salvaged)
+            }
+            Chore::Pruning => {
+                // For their rows in the young table.
+                self.compaction_due.fetch_or(self.is_due(chore), Ordering::AcqRel);
+                self.stored_history.table.free_pruned()
             }
             Chore::Reclaim => self.reclaim(),
         }
     }
 
-    fn is_full(&self) -> bool {
+    pub(crate) fn is_full(&self) -> bool {
         self.health.any_out_of_room() || self.has_little_room()
     }
 
@@ -177,10 +202,11 @@ impl Upkeep {
     /// tell whether a write hangs.
     pub fn status(&self) -> (DiskStatus, Gaps) {
         let (health, history) = (&self.health, &self.stored_history);
+        let gaps = history.gaps();
         let parts = [
             ("log", health.log_is_damaged()),
             ("records", self.records.has_flaws()),
-            ("history", history.is_damaged()),
+            (Gaps::PART, gaps.is_provisional || !gaps.list().is_empty()),
         ];
         let space = *health.space.lock();
         let status = DiskStatus {
@@ -197,7 +223,7 @@ impl Upkeep {
             total_bytes: space.total,
             ..DiskStatus::default()
         };
-        (status, history.with_gaps(Gaps::clone))
+        (status, gaps)
     }
 
     /// For a caller whose chores keep pace with a clock.

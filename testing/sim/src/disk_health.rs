@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorum::replicas;
+use quorum::{Gap, Gaps, replicas};
 use store::Chore;
 
 use crate::{dice::ms, host::Local, settle::Pending, world::World};
@@ -56,10 +56,19 @@ impl World {
         }
     }
 
+    /// A gap may stay only where the faults can have taken every copy, and only with its alarm.
     pub fn all_mended(&self) -> Pending {
         let is_damaged = |index: &u8| {
             let process = self.hosts[usize::from(*index)].process.as_ref();
-            process.is_some_and(|process| !process.store.upkeep().status().0.damaged.is_empty())
+            process.is_some_and(|process| {
+                let ((disk, gaps), alarmed) =
+                    (process.store.upkeep().status(), process.replica.lost_history());
+                let excused = Vec::from_iter(alarmed.filter(|id| self.oracle.may_have_lost_rows(*id)));
+                let is_excused = |gap: &Gap| gap.first.0 == gap.end.0 && excused.contains(&gap.first.0);
+                disk.damaged.iter().any(|part| part != Gaps::PART)
+                    || gaps.is_provisional
+                    || !gaps.list().iter().all(is_excused)
+            })
         };
         replicas().find(is_damaged).map_or(Ok(()), |index| Err(format!("replica {index} is damaged")))
     }

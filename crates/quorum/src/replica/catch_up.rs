@@ -1,7 +1,10 @@
 //! Finding and copying what this replica has missed.
 
+mod frees;
+
 use std::{mem, time::Duration};
 
+use self::frees::Frees;
 use super::{
     Replica,
     change_log::HELD_BACK,
@@ -41,6 +44,7 @@ pub(super) struct CatchUp {
     /// Channels that a request is waiting for, which must not queue behind the rest.
     urgent: Fetcher,
     urgent_turn: usize,
+    frees: Frees,
     backlog_since: Option<Time>,
 }
 
@@ -51,6 +55,7 @@ impl Default for CatchUp {
             listed: Fetcher::default(),
             urgent: Fetcher::urgent(),
             urgent_turn: 0,
+            frees: Frees::default(),
             backlog_since: None,
         }
     }
@@ -75,9 +80,15 @@ impl CatchUp {
         if follow_peers {
             self.follow(core);
         }
+        if core.disk.is_full {
+            self.frees.follow(core);
+        }
     }
 
     pub fn listed(&mut self, core: &mut Core, from: u8, id: u64, listing: Listing) {
+        if self.frees.awaits(from, id) {
+            return self.frees.listed(core, from, listing);
+        }
         let peer = &mut self.peers[usize::from(from)];
         let Some((_, asked_at)) = peer.asked.take_if(|(asked, _)| *asked == id) else { return };
         (peer.cursor, peer.timeouts) = (listing.next, 0);
@@ -91,6 +102,9 @@ impl CatchUp {
         if self.urgent.awaits(from, id) {
             self.urgent.copied(core, from, id, fetched);
             return self.urgent.pump(core);
+        }
+        if self.frees.awaits(from, id) {
+            return self.frees.copied(core, from, id, fetched);
         }
         self.listed.copied(core, from, id, fetched);
         self.follow(core);

@@ -1,10 +1,13 @@
 //! Copying the records that peers have listed, in batches, each from one peer at a time.
 
+mod stalls;
+
 use std::{collections::VecDeque, mem, time::Duration};
 
 use channel::ChannelId;
 use rustc_hash::FxHashSet;
 
+use self::stalls::Stalls;
 use super::{
     Replica,
     core::Core,
@@ -12,8 +15,7 @@ use super::{
     values,
 };
 use crate::{
-    Have, MAX_VALUE_BYTES, REPLICAS, RecordCopy, RecordId, RecordSummary, Request, Summary, Time, Value,
-    poll::doubled,
+    Have, REPLICAS, RecordCopy, RecordId, RecordSummary, Request, Summary, Time, Value, poll::doubled,
 };
 
 const BATCH: usize = 256;
@@ -112,11 +114,12 @@ impl Source {
     }
 
     /// Returns whether all that has come is merged.
-    fn take_arrived(&mut self, core: &mut Core) -> bool {
+    fn take_arrived(&mut self, core: &mut Core, stalls: &mut Stalls) -> bool {
         while let Some(arrival) = self.arrived.pop_front_if(|arrival| core.turn.spend(arrival.work())) {
             match arrival {
                 Arrival::Value(value) => values::take_copy(core, value),
-                Arrival::Channel { copy, is_late } => {
+                Arrival::Channel { mut copy, is_late } => {
+                    stalls.pass_lasting_gap(core, &mut copy);
                     let Some(rest) = core.take_copy(copy) else { continue };
                     // A late batch's records were queued again, from before the history that has just come.
                     if is_late {
@@ -145,6 +148,7 @@ impl Arrival {
 #[derive(Default)]
 pub(super) struct Fetcher {
     sources: [Source; REPLICAS],
+    stalls: Stalls,
     is_urgent: bool,
 }
 
@@ -201,7 +205,7 @@ impl Fetcher {
             RecordSummary::Channel(theirs) => {
                 theirs.update_count().saturating_sub(core.record(theirs.id).saved_count()).max(1)
             }
-            RecordSummary::Value(_) => (MAX_VALUE_BYTES >> 10) as u64,
+            RecordSummary::Value(theirs) => u64::from(theirs.len.div_ceil(1 << 10)).max(1),
         };
         self.sources.iter().map(|source| source.unasked().map(lacking).sum()).max().unwrap_or(0)
     }
@@ -221,7 +225,7 @@ impl Fetcher {
     pub fn take_arrived(&mut self, core: &mut Core) {
         for peer in core.peers() {
             let source = &mut self.sources[usize::from(peer)];
-            if source.take_arrived(core)
+            if source.take_arrived(core, &mut self.stalls)
                 && let Some(flight) = source.flight.take_if(|flight| flight.covered.is_some())
             {
                 self.land(peer, flight);

@@ -340,7 +340,7 @@ impl Replica {
         }
         self.core.adviser.set_disk(&disk, &self.core.image);
         self.core.disk = disk;
-        self.mender.take_up(&mut self.core, gaps);
+        self.mender.take_up(&mut self.core, gaps).into_iter().for_each(|alarm| self.events.push(alarm));
     }
 
     /// How many threads run its ordinary jobs, which tells writers how to share those out.
@@ -394,6 +394,7 @@ impl Replica {
         let mut chain = self.chain.clone();
         let recovery = self.recovery_status(now);
         chain.alarms.extend(self.settings.differences.iter().cloned().chain(recovery.alarm()));
+        chain.alarms.extend(self.mender.alarms());
         Status {
             replica: core.index,
             version: Some(env!("CARGO_PKG_VERSION").to_owned()),
@@ -600,11 +601,8 @@ impl Replica {
                     None => self.catch_up.copied(core, peer, id, fetched),
                 }
             }
-            Answer::Rows(rows) => {
-                if let Some(alarm) = self.mender.hear(core, peer, id, rows) {
-                    self.events.push(alarm);
-                }
-            }
+            Answer::Rows(_) => self.mender.hear(core, peer, id, answer),
+            _ if self.mender.awaits(id) => self.mender.hear(core, peer, id, answer),
             Answer::Page(page) => {
                 self.merge_rejoined(&page.rejoined);
                 page.setback.iter().for_each(|theirs| setback::merge(&mut self.core, **theirs));

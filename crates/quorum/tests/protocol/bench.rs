@@ -27,6 +27,9 @@ pub struct Disk {
     pub image: Image,
     pub history: BTreeMap<(ChannelId, u64, u64), HistoryRow>,
     pub gaps: GapList,
+    /// While it is set, no row can be read.
+    pub reads_fail: bool,
+    pub rows_written: usize,
 }
 
 /// Jobs close gaps through a shared reference.
@@ -46,12 +49,24 @@ impl Clone for GapList {
 }
 
 impl History for Disk {
-    fn page_from(&self, id: ChannelId, from: Place, max_htlcs: usize) -> (Vec<HistoryRow>, Option<Gap>) {
-        (self.rows_from(id, from, max_htlcs), self.gaps.lock().first_within(Gap::rest_of(id, from)))
+    fn page_from(&self, id: ChannelId, from: Place, max_htlcs: usize) -> HistoryPage {
+        match self.reads_fail {
+            true => (Vec::new(), Some(Gap::rest_of(id, from))),
+            false => {
+                (self.rows_from(id, from, max_htlcs), self.gaps.lock().first_within(Gap::rest_of(id, from)))
+            }
+        }
     }
 
-    fn mended(&self, _: u64, gap: Gap) {
-        self.gaps.lock().close(gap);
+    fn page_for_mending(&self, id: ChannelId, from: Place, max_htlcs: usize) -> (HistoryPage, bool) {
+        (self.page_from(id, from, max_htlcs), self.reads_fail)
+    }
+
+    fn mended(&self, era: u64, gap: Gap) {
+        let mut gaps = self.gaps.lock();
+        if gaps.era == era {
+            gaps.close(gap);
+        }
     }
 
     fn rows_from(&self, id: ChannelId, from: (u64, u64), mut max_htlcs: usize) -> Vec<HistoryRow> {
@@ -392,6 +407,10 @@ impl Bench {
                 // Replaying the change, not copying the record, shows that the log alone is enough.
                 let replayed = disk.image.apply(write.change);
                 assert_eq!(replayed.channel, write.channel);
+                if let Change::Gap(gap) = replayed.change {
+                    disk.gaps.lock().open([gap]);
+                }
+                disk.rows_written += replayed.history.len();
                 for row in replayed.history {
                     disk.history.insert((replayed.change.channel().unwrap(), row.number, row.seq), row);
                 }

@@ -33,10 +33,24 @@ fn set_disk(bench: &mut Bench, index: usize, status: &DiskStatus) {
 }
 
 fn mend_for_two_seconds(bench: &mut Bench) {
-    for _ in 0..20 {
-        (0..5).for_each(|index| set_disk(bench, index, &DiskStatus::default()));
+    mend_for(bench, 2);
+}
+
+fn mend_for(bench: &mut Bench, seconds: u64) {
+    for _ in 0..10 * seconds {
+        for index in 0..5 {
+            let damaged = Vec::from_iter(has_gaps(&bench.disks[index]).then(|| Gaps::PART.to_owned()));
+            set_disk(bench, index, &DiskStatus { damaged, ..DiskStatus::default() });
+        }
         bench.wait(100);
     }
+}
+
+/// The replicas whose status says that history of channel `A` is lost.
+fn alarmed(bench: &Bench) -> Vec<u8> {
+    let alarm = Replica::lost_history_alarm(A);
+    let running = replicas().filter(|index| bench.replicas[usize::from(*index)].is_some());
+    running.filter(|index| bench.status(*index).chain.alarms.contains(&alarm)).collect()
 }
 
 fn has_gaps(disk: &Disk) -> bool {
@@ -96,7 +110,73 @@ fn a_stretch_that_is_whole_nowhere_is_put_together_from_all_five() {
         doubt_rows(&mut bench, index, 0..30);
     }
     mend_for_two_seconds(&mut bench);
-    assert!(bench.disks.iter().all(|disk| disk.history == whole && !has_gaps(disk)));
+    // Nothing can show that no row is missing.
+    assert!(bench.disks.iter().all(|disk| disk.history == whole && has_gaps(disk)));
+    assert_eq!(alarmed(&bench), [0, 1, 2, 3, 4]);
+
+    mend_for(&mut bench, 5);
+    let written = |bench: &Bench| bench.disks.each_ref().map(|disk| disk.rows_written);
+    let before = written(&bench);
+    mend_for(&mut bench, 10);
+    assert_eq!(written(&bench), before, "asking again must not write the same rows again");
+}
+
+#[test]
+fn peers_that_cannot_read_just_now_close_no_gap_and_raise_no_alarm() {
+    for failing in 1..=4 {
+        let mut bench = with_history();
+        let whole = bench.disks[0].history.clone();
+        (0..5 - failing).for_each(|index| lose_rows(&mut bench, index, 5..9));
+        bench.disks[5 - failing..].iter_mut().for_each(|disk| disk.reads_fail = true);
+        mend_for(&mut bench, 10);
+        assert!(has_gaps(&bench.disks[0]) && alarmed(&bench).is_empty(), "{failing} cannot read");
+        assert_eq!(bench.status(0).disk.damaged, [Gaps::PART]);
+        bench.disks.iter_mut().for_each(|disk| disk.reads_fail = false);
+        mend_for(&mut bench, 3);
+        assert!(bench.disks.iter().all(|disk| disk.history == whole && !has_gaps(disk)));
+    }
+}
+
+#[test]
+fn a_gap_that_waits_for_an_absent_replica_holds_up_no_other_and_is_an_alarm_after_ten_minutes() {
+    let mut bench = with_history();
+    let whole = bench.disks[0].history.clone();
+    (0..4).for_each(|index| lose_rows(&mut bench, index, 2..4));
+    lose_rows(&mut bench, 0, 4..9);
+    bench.kill(4);
+    mend_for(&mut bench, 5);
+    assert!(bench.disks[0].history == bench.disks[1].history && alarmed(&bench).is_empty());
+    bench.step(std::time::Duration::from_secs(600));
+    mend_for(&mut bench, 2);
+    assert_eq!(alarmed(&bench), [0, 1, 2, 3]);
+    bench.start(4, Condition::Witnessed);
+    mend_for(&mut bench, 3);
+    assert!(bench.disks.iter().all(|disk| disk.history == whole) && alarmed(&bench).is_empty());
+}
+
+#[test]
+fn lost_history_stays_an_alarm_through_restarts_and_new_disks_until_a_whole_copy_returns() {
+    let mut bench = with_history();
+    let backup = bench.disks[0].clone();
+    (0..5).for_each(|index| lose_rows(&mut bench, index, 5..9));
+    mend_for(&mut bench, 1);
+    for index in replicas() {
+        bench.restore(index, Disk::default());
+        mend_for(&mut bench, 9);
+        bench.start(index, Condition::Witnessed);
+        mend_for(&mut bench, 2);
+        assert_eq!((bench.trusted().len(), alarmed(&bench).len()), (5, 5), "after disk {index}");
+    }
+    let lost = Gap { first: (A, (5, 5)), end: (A, (9, 9)) };
+    for (index, disk) in replicas().zip(&bench.disks) {
+        assert_eq!((disk.gaps.lock().list(), disk.history.len()), (&[lost][..], 16));
+        assert_eq!(bench.status(index).disk.damaged, [""; 0], "no mending is to be waited for");
+    }
+
+    bench.restore(0, backup.clone());
+    mend_for(&mut bench, 5);
+    assert!(bench.disks.iter().all(|disk| disk.history == backup.history && !has_gaps(disk)));
+    assert!(alarmed(&bench).is_empty());
 }
 
 #[test]
@@ -116,6 +196,7 @@ fn a_row_that_no_disk_has_does_not_stop_every_rejoin() {
     assert!((1..5).all(|index| bench.status(index).trust != Trust::Trusted));
     mend_for_two_seconds(&mut bench);
     bench.wait_until(|bench| replicas().all(|index| bench.status(index).trust == Trust::Trusted));
+    assert!(bench.disks.iter().all(has_gaps));
 }
 
 #[test]
@@ -265,4 +346,36 @@ fn checkpoints_that_lag_put_off_values_and_then_updates_but_no_fact_or_freeze() 
 
     set_all(&mut bench, false, false);
     assert!(bench.result(put).is_ok() && bench.result(update).is_ok());
+}
+
+#[test]
+fn a_full_replica_copies_the_frees_that_it_missed_and_the_rest_once_it_has_room() {
+    let mut bench = Bench::new();
+    let put = |bench: &mut Bench, id, bytes: &[u8]| {
+        bench.run(0, Operation::PutValue { id: ValueId(id), bytes: bytes.into() }).unwrap();
+    };
+    (0..9).for_each(|id| put(&mut bench, id, b"old"));
+    bench.wait(200);
+    bench.kill(0);
+    (0..9).for_each(|id| put(&mut bench, id, if id == 0 { &b"newer"[..] } else { b"" }));
+    bench.wait(5000);
+    bench.start(0, Condition::Witnessed);
+    set_disk(&mut bench, 0, &DiskStatus { is_full: true, ..DiskStatus::default() });
+    bench.wait(2000);
+    assert_eq!((bench.status(0).values, bench.status(0).value_bytes), (1, 3));
+    set_disk(&mut bench, 0, &DiskStatus::default());
+    bench.wait_until(|bench| bench.status(0).value_bytes == 5);
+}
+
+#[test]
+fn after_a_blackout_a_full_disk_copies_a_few_small_values() {
+    let mut bench = Bench::new();
+    bench.connect_only(&[1, 2, 3, 4]);
+    for id in 0..9 {
+        bench.run(0, Operation::PutValue { id: ValueId(id), bytes: b"small"[..].into() }).unwrap();
+    }
+    replicas().for_each(|index| bench.kill(index));
+    bench.heal();
+    reboot_full(&mut bench, 0..5);
+    assert_eq!((bench.status(0).values, bench.trusted().len()), (9, 5));
 }

@@ -3,7 +3,7 @@
 use std::{
     fs::File,
     io::{self, Write},
-    ops::RangeInclusive,
+    ops::Range,
     os::fd::AsRawFd,
     path::{Path, PathBuf},
     sync::Arc,
@@ -17,11 +17,12 @@ use super::{
     manifest::Listed,
     reading::{ALL, Reading, Source, may_be_bad_sector},
     root::Root,
+    unread,
 };
 use crate::{
     Result,
     error::Doing,
-    medium::{Pacer, Patience},
+    medium::{Edit, Keys, Pacer, Part, Patience, Salvage, Unread},
     parallel,
 };
 
@@ -40,8 +41,38 @@ pub(super) struct SortedFiles {
 pub(super) struct Readable {
     /// In order, with only the newest version of each key.
     pub entries: Vec<InternalValue>,
-    pub lost: Vec<RangeInclusive<Vec<u8>>>,
-    met_read_error: bool,
+    pub lost: Vec<Keys>,
+    /// Whether a failed read is among the causes.
+    pub met_read_error: bool,
+    /// The bytes that were found unreadable.
+    failed: Vec<Range<u64>>,
+}
+
+impl Readable {
+    pub fn nothing(lost: Keys) -> Self {
+        Self { lost: vec![lost], ..Self::default() }
+    }
+
+    /// For the history, whose file must be [kept](unread::keep) if a read has failed.
+    pub fn into_salvage(self, checksum: u128) -> Salvage {
+        let entries = self.entries.into_iter().map(edit_of).collect();
+        if !self.met_read_error {
+            return Salvage { entries, lost: self.lost, unread: Vec::new() };
+        }
+        let unread = Unread { part: Part::File { checksum }, failed: self.failed };
+        Salvage { entries, lost: Vec::new(), unread: vec![(unread, self.lost)] }
+    }
+}
+
+pub(super) fn edit_of(entry: InternalValue) -> Edit {
+    (entry.key.user_key.to_vec(), (!entry.is_tombstone()).then(|| entry.value.to_vec()))
+}
+
+/// Why the engine cannot open a file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum LostIndex {
+    Wrong,
+    Unread,
 }
 
 /// Whether the engine read bytes and found them wrong, or found a file missing or short.
@@ -79,12 +110,12 @@ impl SortedFiles {
         Ok(unreadable.is_some_and(|ranges| ranges.is_empty()) && hasher.digest128() == checksum)
     }
 
-    pub fn is_sound(&self, id: u64, checksum: u128) -> Result<bool> {
+    pub fn is_sound(&self, id: u64, checksum: u128, patience: Patience) -> Result<bool> {
         let path = self.path(id);
-        self.passes(Reading::new(&self.root, &path, Source::Cache, Patience::Long), checksum, &mut |_| Ok(()))
+        self.passes(Reading::new(&self.root, &path, Source::Cache, patience), checksum, &mut |_| Ok(()))
     }
 
-    /// A file that fails here is read again with patience before any of it is given up.
+    /// A file that fails here is read again before any of it is given up.
     pub fn is_sound_on_the_medium(&self, id: u64, checksum: u128, pace: &mut Pacer<'_>) -> Result<bool> {
         let path = self.path(id);
         // Even a direct read of a compressed file goes through the cache.
@@ -101,42 +132,61 @@ impl SortedFiles {
         };
         let newest: Vec<_> = files.iter().take_while(is_within_limit).collect();
         let failed = parallel::map(super::threads(), &newest, |file| {
-            Ok((!self.is_sound(file.id, file.checksum)?).then_some(file.id))
+            Ok((!self.is_sound(file.id, file.checksum, Patience::Long)?).then_some(file.id))
         })?;
         Ok(failed.into_iter().flatten().collect())
     }
 
     /// The engine opens no table in which it cannot read some file's index.
-    pub fn has_lost_its_index(&self, file: &Listed) -> Result<bool> {
+    pub fn lost_index(&self, file: &Listed) -> Result<Option<LostIndex>> {
         let open = || open_alone(self.path(file.id), file.checksum, 0);
-        if open().is_ok() || self.is_sound(file.id, file.checksum)? {
-            return Ok(false);
+        if open().is_ok() || self.is_sound(file.id, file.checksum, Patience::Long)? {
+            return Ok(None);
         }
         match open() {
-            Ok(_) => Ok(false),
-            Err(lsm_tree::Error::Io(cause)) if may_be_bad_sector(&cause) => Ok(true),
-            Err(error) if is_damage(&error) => Ok(true),
+            Ok(_) => Ok(None),
+            Err(lsm_tree::Error::Io(cause)) if may_be_bad_sector(&cause) => Ok(Some(LostIndex::Unread)),
+            Err(error) if is_damage(&error) => Ok(Some(LostIndex::Wrong)),
             Err(error) => Err(cause_of(error)).reading(&self.path(file.id)),
         }
     }
 
-    /// The engine's own failed reads prove nothing, so it is then given a copy that was read with patience.
-    pub fn salvage(&self, file: &EngineFile) -> Result<Readable> {
+    pub fn keep_unread(&self, id: u64, checksum: u128) -> Result<()> {
+        unread::keep(&self.root, &self.root.pinned(&self.folder).join(id.to_string()), checksum)
+    }
+
+    /// The engine's own failed reads prove nothing, so it is then given a copy that was read with care.
+    pub fn salvage(&self, file: &EngineFile, patience: Patience) -> Result<Readable> {
         let at_once = readable(file);
         if !at_once.met_read_error {
             return Ok(at_once);
         }
-        let reading = Reading::new(&self.root, &file.path, Source::Cache, Patience::Long);
-        let bytes = reading.sectors(ALL, &mut |_| Ok(()))?.unwrap_or_default().bytes;
-        let copy = in_memory(&bytes).reading(&file.path)?;
-        let path = Path::new("/proc/self/fd").join(copy.as_raw_fd().to_string());
-        match open_alone(path, file.checksum().into_u128(), file.global_seqno()) {
-            Ok(copy) => Ok(readable(&copy)),
-            // The index is among what is lost, and the open file has it in memory.
-            Err(error) if is_damage(&error) => Ok(readable(file)),
-            Err(error) => Err(cause_of(error)).reading(&file.path),
-        }
+        let identity = (file.checksum().into_u128(), file.global_seqno());
+        // If the index is among what is lost, the open file has it in memory.
+        readable_in_copy(&self.root, &file.path, identity, patience, || readable(file))
     }
+}
+
+/// `without_index` says what is left if the copy cannot be opened.
+pub(super) fn readable_in_copy(
+    root: &Root,
+    path: &Path,
+    (checksum, sequence): (u128, SeqNo),
+    patience: Patience,
+    without_index: impl FnOnce() -> Readable,
+) -> Result<Readable> {
+    let read =
+        Reading::new(root, path, Source::Cache, patience).sectors(ALL, &mut |_| Ok(()))?.unwrap_or_default();
+    let copy = in_memory(&read.bytes).reading(path)?;
+    let mut found =
+        match open_alone(Path::new("/proc/self/fd").join(copy.as_raw_fd().to_string()), checksum, sequence) {
+            Ok(copy) => readable(&copy),
+            Err(error) if is_damage(&error) => without_index(),
+            Err(error) => return Err(cause_of(error)).reading(path),
+        };
+    found.met_read_error |= !read.unreadable.is_empty();
+    read.unreadable.into_iter().for_each(|bytes| unread::note_failed(&mut found.failed, bytes));
+    Ok(found)
 }
 
 fn in_memory(bytes: &[u8]) -> io::Result<File> {

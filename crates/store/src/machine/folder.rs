@@ -164,10 +164,9 @@ impl Disk for Folder {
         if !self.path.join(IDENTITY).try_exists().reading(&self.path)? {
             return Ok(None);
         }
-        let tries =
-            [(IDENTITY, Patience::Brief), (IDENTITY_COPY, Patience::Brief), (IDENTITY, Patience::Long)];
+        let tries = [Patience::Brief, Patience::Long].map(|how| [(IDENTITY, how), (IDENTITY_COPY, how)]);
         let read = |(name, patience)| self.read_sealed(name, Source::Cache, patience).transpose();
-        let found = tries.into_iter().find_map(read).transpose()?;
+        let found = tries.into_iter().flatten().find_map(read).transpose()?;
         self.identity.lock().clone_from(&found);
         Ok(Some(found.unwrap_or_default()))
     }
@@ -175,6 +174,7 @@ impl Disk for Folder {
     fn write_identity(&self, bytes: &[u8]) -> Result<()> {
         sync_folder(&self.path)?;
         sync_folder(&self.path.join(".."))?;
+        self.log_folder()?;
         let mut identity = self.identity.lock();
         for name in [IDENTITY_COPY, IDENTITY] {
             create_whole(&self.path.join(name), |file| file.write_all(bytes))?;

@@ -19,15 +19,16 @@ use parking_lot::{Mutex, RwLock};
 
 use super::{
     create_folder, create_whole,
-    flaws::{SortedFiles, cause_of, is_damage},
+    flaws::{LostIndex, SortedFiles, cause_of, edit_of, is_damage},
     manifest::{Listed, Manifest},
     pace::Pace,
+    reading::{may_be_bad_sector, some_block_is_readable},
     root::Root,
-    strays, sync_folder,
+    strays, sync_folder, unread,
     writeback::Writeback,
 };
 use crate::{
-    Error, Result,
+    Result,
     error::{Doing, damaged, is_no_room, shown},
     medium::{Edit, Flaw, Order, Pacer, Patience, Remains, Salvage, Table, TableKind, Visitor},
     parallel,
@@ -83,7 +84,13 @@ fn open_engine(
     writeback: &Writeback,
     (files, listed): (&SortedFiles, &[Listed]),
 ) -> Result<AnyTree> {
-    let if_lost = |file: &Listed| Ok(files.has_lost_its_index(file)?.then_some(file.id));
+    let if_lost = |file: &Listed| {
+        let why = files.lost_index(file)?;
+        if why == Some(LostIndex::Unread) && kind == TableKind::History {
+            files.keep_unread(file.id, file.checksum)?;
+        }
+        Ok(why.map(|_| file.id))
+    };
     let lost = Vec::from_iter(parallel::map(super::threads(), listed, if_lost)?.into_iter().flatten());
     if !lost.is_empty() {
         create_whole(&path.join(LOST_FILES), |_| Ok(()))?;
@@ -159,6 +166,11 @@ impl LsmTable {
         self.flaws.read().0.contains(&flaw)
     }
 
+    /// History keeps what it cannot read, so no penalty need wait to find out whether an error will pass.
+    fn patience(&self) -> Patience {
+        if self.kind == TableKind::History { Patience::Brief } else { Patience::Long }
+    }
+
     fn manifest(&self, patience: Patience) -> Result<Option<Manifest>> {
         Manifest::read(&self.files.root, &self.path, patience)
     }
@@ -171,7 +183,7 @@ impl LsmTable {
             let flaw = Flaw::File(file.id());
             if is_damage(&failure)
                 || self.has_noted(flaw)
-                || !self.files.is_sound(file.id(), file.checksum().into_u128())?
+                || !self.files.is_sound(file.id(), file.checksum().into_u128(), self.patience())?
             {
                 self.note(flaw);
                 is_explained = true;
@@ -210,13 +222,16 @@ impl LsmTable {
 
     /// A write that failed on a passing error or on damage is tried again, so it must leave nothing behind.
     fn tidy_after(&self, written: Result<()>) -> Result<()> {
-        if written.as_ref().is_err_and(|error| error.is_passing() || matches!(error, Error::Damaged(_))) {
+        if written.as_ref().is_err_and(|error| !error.is_fatal()) {
             self.reopen_without(&[])?;
         }
         written
     }
 
     fn ingest(&self, edits: &mut dyn Iterator<Item = Result<Edit>>) -> Result<()> {
+        if self.runs() >= u8::MAX.into() {
+            return damaged(format!("{} has more runs than it can list", shown(&self.path).display()));
+        }
         create_folder(&self.writeback.folder)?;
         let tree = self.tree.read_recursive();
         let mut ingestion = self.written(tree.ingestion())?;
@@ -229,7 +244,23 @@ impl LsmTable {
                 None => ingestion.write_tombstone(key),
             })?;
         }
-        self.written(ingestion.finish())
+        match ingestion.finish() {
+            // The engine reads each new file back before it lists it.
+            Err(lsm_tree::Error::Io(cause))
+                if may_be_bad_sector(&cause) && self.cannot_read_newest_file() =>
+            {
+                Err(cause).reading(&self.path)
+            }
+            finished => self.written(finished),
+        }
+    }
+
+    fn cannot_read_newest_file(&self) -> bool {
+        let paths =
+            fs::read_dir(&self.writeback.folder).into_iter().flatten().flatten().map(|entry| entry.path());
+        let numbered =
+            paths.filter_map(|path| Some((path.file_name()?.to_str()?.parse::<u64>().ok()?, path)));
+        numbered.max().is_some_and(|(_, path)| !some_block_is_readable(&path))
     }
 
     /// A write that fails is no damage to be mended.
@@ -363,10 +394,6 @@ pub(super) fn every_key() -> RangeInclusive<Vec<u8>> {
     Vec::new()..=vec![u8::MAX; 32]
 }
 
-fn edit_of(entry: InternalValue) -> Edit {
-    (entry.key.user_key.to_vec(), (!entry.is_tombstone()).then(|| entry.value.to_vec()))
-}
-
 impl Table for LsmTable {
     fn commit(&self, edits: &mut dyn Iterator<Item = Result<Edit>>) -> Result<()> {
         // A merge cannot get past damage until a commit has replaced it.
@@ -416,13 +443,24 @@ impl Table for LsmTable {
 
     fn salvage(&self, flaw: Flaw) -> Result<Salvage> {
         let file = match flaw {
-            Flaw::LostFiles => return Ok(Salvage { entries: Vec::new(), lost: vec![every_key()] }),
+            Flaw::LostFiles => {
+                let unread = unread::all(&self.files.root)?.into_iter().map(|file| (file, vec![every_key()]));
+                return Ok(Salvage {
+                    entries: Vec::new(),
+                    lost: vec![every_key()],
+                    unread: unread.collect(),
+                });
+            }
             // If it is gone, a merge has read all of it, or it is among the lost files.
             Flaw::File(id) => self.file(id),
             _ => None,
         };
-        let found = file.map(|file| self.files.salvage(&file)).transpose()?.unwrap_or_default();
-        Ok(Salvage { entries: found.entries.into_iter().map(edit_of).collect(), lost: found.lost })
+        let Some(file) = file else { return Ok(Salvage::default()) };
+        let (found, checksum) = (self.files.salvage(&file, self.patience())?, file.checksum().into_u128());
+        if found.met_read_error {
+            self.files.keep_unread(file.id(), checksum)?;
+        }
+        Ok(found.into_salvage(checksum))
     }
 
     fn remains(&self) -> Result<Remains> {
@@ -430,7 +468,7 @@ impl Table for LsmTable {
         let mut lost = Vec::from_iter(self.has_noted(Flaw::LostFiles).then(|| (every_key(), NEWEST)));
         let mut newest = BTreeMap::<Slice, InternalValue>::new();
         for file in self.tree.read_recursive().current_version().iter_tables() {
-            let found = self.files.salvage(file)?;
+            let found = self.files.salvage(file, self.patience())?;
             if !found.lost.is_empty() {
                 self.note(Flaw::File(file.id()));
             }

@@ -10,6 +10,7 @@ mod reading;
 mod root;
 mod strays;
 mod tmpfs;
+mod unread;
 mod writeback;
 
 use std::{

@@ -1,7 +1,8 @@
 //! Reading a file from a disk that may fail. This is the one place that tells a bad sector from a passing error.
 //!
 //! A read that fails is tried again, a block at a time. A block is given up only if it fails for as long as the
-//! caller's patience lasts, with an error that a bad sector gives, while the rest of the disk can be read.
+//! caller's patience lasts, with an error that a bad sector gives, while the rest of the disk can be read. Long
+//! patience gives up no block unless another of the same file can be read.
 
 use std::{
     fs::{File, OpenOptions},
@@ -66,8 +67,18 @@ fn aligned(room: &mut Vec<u8>, len: usize) -> &mut [u8] {
     &mut room[start..start + len]
 }
 
+fn block_is_readable(path: &Path, at: u64) -> bool {
+    open(path, Source::Medium).and_then(|file| file.read_at(aligned(&mut Vec::new(), BLOCK), at)).is_ok()
+}
+
 pub(super) fn first_block_is_readable(path: &Path) -> bool {
-    open(path, Source::Medium).and_then(|file| file.read_at(aligned(&mut Vec::new(), BLOCK), 0)).is_ok()
+    block_is_readable(path, 0)
+}
+
+/// Tries the first, the middle and the last.
+pub(super) fn some_block_is_readable(path: &Path) -> bool {
+    let last = path.metadata().map_or(0, |found| found.len().saturating_sub(1));
+    [0, last / 2, last].into_iter().any(|at| block_is_readable(path, at / BLOCK as u64 * BLOCK as u64))
 }
 
 /// One read of one file.
@@ -180,6 +191,10 @@ impl<'a> Reading<'a> {
             }
             let limit = if self.has_read_any { PATIENCE_WITH_BLOCKS } else { PATIENCE_WITH_A_FILE };
             if self.patience == Patience::Brief || waited >= limit {
+                // Reads that went well before the failure began say nothing of how far it reaches.
+                if self.patience == Patience::Long && !some_block_is_readable(self.path) {
+                    return Err(cause).reading(self.path);
+                }
                 return Ok(false);
             }
         }

@@ -101,6 +101,11 @@ impl Machine {
         self.state.lock().armed = None;
     }
 
+    /// It fails no write.
+    pub fn set_shows_no_space(&self, shows: bool) {
+        self.state.lock().shows_no_space = shows;
+    }
+
     /// While the disk is full, every write that needs new space fails.
     pub fn set_full(&self, full: bool) {
         self.state.lock().full = full;

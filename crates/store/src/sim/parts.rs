@@ -105,9 +105,9 @@ impl Disk for FakeParts {
         Ok(true)
     }
 
-    /// As with a quota, only a write shows that the disk is full.
+    /// As with a quota, only a write shows that the disk is full, unless a test says otherwise.
     fn space(&self) -> Result<Space> {
-        Ok(Space::default())
+        Ok(Space { available: 0, total: if self.0.lock().shows_no_space { u64::MAX } else { 0 } })
     }
 
     fn write_segment(&self, segment: u32, offset: u64, bytes: &[u8]) -> Result<()> {
@@ -222,7 +222,7 @@ impl Table for TableHandle {
     fn salvage(&self, _: Flaw) -> Result<Salvage> {
         self.read()?;
         let lost = self.noted.lock().0.iter().map(|key| key.clone()..=key.clone()).collect();
-        Ok(Salvage { entries: Vec::new(), lost })
+        Ok(Salvage { lost, ..Salvage::default() })
     }
 
     fn remains(&self) -> Result<Remains> {

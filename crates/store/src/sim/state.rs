@@ -55,6 +55,7 @@ pub(super) struct State {
     pub boot_id: [u8; 16],
     pub armed: Option<(u32, Failure)>,
     pub full: bool,
+    pub shows_no_space: bool,
     pub slow: bool,
     pub log_gate: Arc<Mutex<()>>,
     /// Overwriting takes space too.
@@ -86,6 +87,7 @@ impl State {
             boot_id,
             armed: None,
             full: false,
+            shows_no_space: false,
             slow: false,
             copies_on_write: false,
             witness_folder_is_full: false,

@@ -25,15 +25,15 @@ use crate::{
 
 const CHANNELS: u64 = 6;
 
-struct Aged {
-    folders: Folders,
-    model: Model,
+pub struct Aged {
+    pub folders: Folders,
+    pub model: Model,
     rng: ChaCha8Rng,
 }
 
 impl Aged {
     /// Each flush of the store begins a checkpoint.
-    fn new(seed: u64) -> (Self, Store) {
+    pub fn new(seed: u64) -> (Self, Store) {
         let (mut folders, mut model) = (Folders::new(), Model::default());
         (folders.config.sizes.segment_bytes, folders.config.sizes.checkpoint_bytes) = (1 << 20, 16);
         let mut store = open(&folders.config).unwrap().store;
@@ -42,7 +42,7 @@ impl Aged {
     }
 
     /// Odd channels get rows of every size and far apart, and even ones an HTLC for each commitment.
-    fn next_rows(&mut self, id: u64, count: usize) -> Vec<HistoryRow> {
+    pub fn next_rows(&mut self, id: u64, count: usize) -> Vec<HistoryRow> {
         let last = self.model.rows.get(&ChannelId(id)).and_then(|rows| rows.last());
         let (mut number, mut seq) = last.map_or((0, 0), |row| (row.number, row.seq));
         let (rng, is_odd) = (&mut self.rng, id % 2 == 1);
@@ -60,7 +60,7 @@ impl Aged {
         (0..count).map(row).collect()
     }
 
-    fn checkpoint(&mut self, store: &mut Store) {
+    pub fn checkpoint(&mut self, store: &mut Store) {
         for id in 0..CHANNELS {
             let history = self.next_rows(id, [300, 3, 40, 1, 1, 2][id as usize]);
             let record = Arc::new(Channel { past_htlcs: self.rng.random(), ..Channel::empty(ChannelId(id)) });
@@ -70,28 +70,28 @@ impl Aged {
         store.upkeep().run(Chore::Checkpoint).unwrap();
     }
 
-    fn grow(&mut self, store: &mut Store, checkpoints: usize) {
+    pub fn grow(&mut self, store: &mut Store, checkpoints: usize) {
         for _ in 0..checkpoints {
             self.checkpoint(store);
             store.upkeep().run(Chore::Compaction).unwrap();
         }
     }
 
-    fn path(&self, within: &str) -> PathBuf {
+    pub fn path(&self, within: &str) -> PathBuf {
         self.folders.config.data.join(within)
     }
 
-    fn file_of(&self, id: u64) -> PathBuf {
+    pub fn file_of(&self, id: u64) -> PathBuf {
         self.path(&format!("history/channels/{id:016x}-0"))
     }
 
-    fn reopen(&self) -> Store {
+    pub fn reopen(&self) -> Store {
         let opened = open(&self.folders.config).unwrap();
         assert_eq!(opened.condition, Condition::Witnessed);
         opened.store
     }
 
-    fn assert_whole(&self, store: &Store) {
+    pub fn assert_whole(&self, store: &Store) {
         self.model.assert_history(&store.history());
         for (&id, rows) in &self.model.rows {
             let newest_first = store.history().rows_back(id, (u64::MAX, u64::MAX), usize::MAX);
@@ -115,7 +115,7 @@ impl Aged {
     }
 
     /// Leaves the history as releases before 0.3.0 did: merged into small files, with no archive.
-    fn of_an_earlier_release(seed: u64) -> Self {
+    pub fn of_an_earlier_release(seed: u64) -> Self {
         let (mut aged, mut store) = Self::new(seed);
         (0..12).for_each(|_| aged.checkpoint(&mut store));
         drop(store);

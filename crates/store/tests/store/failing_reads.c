@@ -17,7 +17,9 @@ static int fails(int fd, long at, size_t len) {
     long number, offset, skipped, count;
     sscanf(getenv("FAILING_READS"), "%127s %ld %ld %ld %ld", part, &number, &offset, &skipped, &count);
     snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
-    if (readlink(link, path, sizeof path - 1) < 0 || !strstr(path, part)) return 0;
+    if (readlink(link, path, sizeof path - 1) < 0) return 0;
+    /* A file that leaves its table takes its bad sectors along. */
+    if (!strstr(path, part) && !(strstr(part, "/history/tables/") && strstr(path, "/history/unread/"))) return 0;
     if ((offset == -2) != (at == -2)) return 0;
     if (offset >= 0 && (offset < at || offset >= at + (long)len)) return 0;
     long nth = __atomic_fetch_add(&seen, 1, __ATOMIC_RELAXED);

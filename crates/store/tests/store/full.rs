@@ -37,7 +37,7 @@ fn full_machine(seed: u64) -> (Machine, Store, Model) {
     (machine, store, model)
 }
 
-fn until(mut holds: impl FnMut() -> bool) {
+pub fn until(mut holds: impl FnMut() -> bool) {
     let give_up = Instant::now() + Duration::from_secs(40);
     while !holds() {
         assert!(Instant::now() < give_up, "it never happened");
@@ -83,6 +83,22 @@ fn a_store_starts_with_no_room_at_all_and_answers_only_once_there_is_some() {
     machine.set_full(false);
     answers.recv().unwrap();
     until(|| !upkeep.status().0.is_full);
+}
+
+#[test]
+fn a_checkpoint_that_found_no_room_is_tried_again_though_the_disk_still_counts_as_full() {
+    let (machine, mut store, mut model) = trusted_replica(1);
+    while !store.upkeep().is_due(Chore::Checkpoint) {
+        save(&mut store, &mut model);
+    }
+    machine.set_full(true);
+    machine.set_shows_no_space(true);
+    store.tend().unwrap();
+    let (upkeep, _flusher) = (store.upkeep().clone(), Flusher::<()>::start(store, |_| {}, |_| {}));
+    sleep(Duration::from_secs(1));
+    assert!(upkeep.is_due(Chore::Checkpoint));
+    machine.set_full(false);
+    until(|| !upkeep.is_due(Chore::Checkpoint));
 }
 
 #[test]

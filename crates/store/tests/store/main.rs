@@ -1,4 +1,5 @@
 mod ageing;
+mod chores;
 mod crashes;
 mod files;
 mod full;
@@ -13,5 +14,6 @@ mod scrub;
 mod sectors;
 mod threads;
 mod traffic;
+mod upgrades;
 mod values;
 mod witness;

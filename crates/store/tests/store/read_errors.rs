@@ -1,17 +1,18 @@
 //! Reads of real files that fail, for a moment or for good.
 
 use std::{
-    env,
+    env, fs,
     path::{Path, PathBuf},
     process::Command,
     sync::LazyLock,
 };
 
-use quorum::Condition;
+use quorum::{Condition, History};
 use quorumwatch_store::{Chore, Config, open};
 use rustix::io::Errno;
 
 use crate::{
+    ageing::Aged,
     files::{Folders, config, files_in},
     model::{Model, mend},
     scrub::{largest_in, len, long_history},
@@ -21,15 +22,18 @@ const ANYWHERE: i64 = -1;
 const BEFORE_A_PARTIAL_WRITE: i64 = -2;
 const FOR_EVER: u32 = u32::MAX;
 
-static LIBRARY: LazyLock<PathBuf> = LazyLock::new(|| {
-    let library = Path::new(env!("CARGO_TARGET_TMPDIR")).join("failing_reads.so");
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/store/failing_reads.c");
+static LIBRARY: LazyLock<PathBuf> = LazyLock::new(|| preloadable("failing_reads"));
+
+/// Builds one of the C files here.
+pub fn preloadable(name: &str) -> PathBuf {
+    let library = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("{name}.so"));
+    let source = format!("{}/tests/store/{name}.c", env!("CARGO_MANIFEST_DIR"));
     let mut compiler = Command::new("cc");
     assert!(
-        compiler.args(["-shared", "-fPIC", source, "-ldl", "-o"]).arg(&library).status().unwrap().success()
+        compiler.args(["-shared", "-fPIC", &source, "-ldl", "-o"]).arg(&library).status().unwrap().success()
     );
     library
-});
+}
 
 /// Starts a store as a server does, scrubs it, and does its chores.
 #[test]
@@ -39,21 +43,37 @@ fn child() {
         return;
     };
     let config = config(data.into(), witness.into());
-    let mut tries = (0..100).map(|_| open(&config));
-    let opened =
-        tries.find(|opened| !opened.as_ref().is_err_and(|error| error.is_passing())).unwrap().unwrap();
+    let mut tries =
+        (0..env::var("STORE_TRIES").map_or(100, |tries| tries.parse().unwrap())).map(|_| open(&config));
+    let Some(opened) = tries.find(|opened| !opened.as_ref().is_err_and(|error| error.is_passing())) else {
+        return println!("\nthe start still waits");
+    };
+    let opened = opened.unwrap();
     let upkeep = opened.store.upkeep();
     assert!(upkeep.scrub(&mut |_| Ok(())).err().is_none_or(|error| error.is_passing()));
     println!("\n{:?} with damage in {:?}", opened.condition, upkeep.status().0.damaged);
     Chore::ALL.into_iter().for_each(|chore| upkeep.run(chore).unwrap());
+    let (history, ids) = (opened.store.history(), opened.image.channels.values().map(|record| record.id));
+    let pages = Vec::from_iter(ids.map(|id| history.page_for_mending(id, (0, 0), usize::MAX)));
+    let rows: usize = pages.iter().map(|((rows, _), _)| rows.len()).sum();
+    let is_lost = pages.iter().any(|((_, gap), is_unread)| gap.is_some() && !is_unread);
+    println!("\nsome rows pass for lost: {is_lost}; rows read: {rows}");
+}
+
+pub fn child_of(config: &Config, library: &Path) -> Command {
+    let mut command = Command::new(env::current_exe().unwrap());
+    command.args(["read_errors::child", "--exact", "--ignored", "--nocapture"]).env("LD_PRELOAD", library);
+    command.env("STORE_DATA", &config.data).env("STORE_WITNESS", &config.witness);
+    command
 }
 
 fn run_child(config: &Config, part: &str, errno: Errno, offset: i64, (skipped, count): (u32, u32)) -> String {
-    let mut command = Command::new(env::current_exe().unwrap());
-    command.args(["read_errors::child", "--exact", "--ignored", "--nocapture"]).env("LD_PRELOAD", &*LIBRARY);
+    let mut command = child_of(config, &LIBRARY);
     command.env("FAILING_READS", format!("{part} {} {offset} {skipped} {count}", errno.raw_os_error()));
-    let output =
-        command.env("STORE_DATA", &config.data).env("STORE_WITNESS", &config.witness).output().unwrap();
+    if count == FOR_EVER {
+        command.env("STORE_TRIES", "1");
+    }
+    let output = command.output().unwrap();
     assert!(output.status.success(), "{part}, {skipped}: {}", String::from_utf8_lossy(&output.stderr));
     String::from_utf8(output.stdout).unwrap()
 }
@@ -88,7 +108,7 @@ fn errors_that_pass_cost_nothing_whichever_read_they_hit() {
 }
 
 #[test]
-fn a_bad_sector_costs_history_its_own_block() {
+fn a_bad_sector_hides_its_own_block_of_history_for_as_long_as_it_fails() {
     let (folders, store, model) = long_history();
     drop(store);
     let file = largest_in(&folders.config.data.join("history"));
@@ -96,8 +116,77 @@ fn a_bad_sector_costs_history_its_own_block() {
     let said =
         run_child(&folders.config, &within_data(&folders, &file), Errno::NODATA, middle, (0, FOR_EVER));
     assert!(said.contains(r#"Witnessed with damage in ["history"]"#), "{said}");
+    let (_, rows_read) = said.split_once("lost: false; rows read: ").expect(&said);
+    let rows_read: usize = rows_read.lines().next().unwrap().parse().unwrap();
     // A sector can lie across two of the engine's blocks.
-    assert!((1..250).contains(&assert_keeps_its_records(&folders, &model)));
+    assert!((1..250).contains(&(model.rows.values().map(Vec::len).sum::<usize>() - rows_read)));
+    assert_comes_back(&folders, &model);
+}
+
+/// With no peer's help.
+fn assert_comes_back(folders: &Folders, model: &Model) {
+    let store = open(&folders.config).unwrap().store;
+    store.upkeep().run(Chore::Salvage).unwrap();
+    model.assert_history(&store.history());
+    drop(store);
+    let store = open(&folders.config).unwrap().store;
+    assert_eq!(store.upkeep().status().0.damaged, [""; 0]);
+    model.assert_history(&store.history());
+    let mut kept = fs::read_dir(folders.config.data.join("history/unread")).into_iter().flatten();
+    assert!(kept.next().is_none() && !folders.config.data.join("damaged-1").exists());
+}
+
+#[test]
+fn archived_rows_come_back_after_read_errors_that_outlast_any_patience() {
+    for (channel, offset) in [(0, ANYWHERE), (1, ANYWHERE), (0, 9000), (1, 9000)] {
+        let (mut aged, mut store) = Aged::new(1);
+        aged.grow(&mut store, 8);
+        drop(store);
+        let part = within_data(&aged.folders, &aged.file_of(channel));
+        let said = run_child(&aged.folders.config, &part, Errno::IO, offset, (0, FOR_EVER));
+        assert!(said.contains(r#"damage in ["history"]"#) && said.contains("lost: false"), "{said}");
+        assert_comes_back(&aged.folders, &aged.model);
+    }
+}
+
+#[test]
+fn the_rows_of_a_file_whose_index_cannot_be_read_come_back() {
+    let (folders, store, model) = long_history();
+    drop(store);
+    let file = largest_in(&folders.config.data.join("history"));
+    run_child(
+        &folders.config,
+        &within_data(&folders, &file),
+        Errno::IO,
+        len(&file) as i64 - 1,
+        (0, FOR_EVER),
+    );
+    assert!(!file.exists());
+    assert_eq!(assert_keeps_its_records(&folders, &model), 0);
+}
+
+#[test]
+fn a_start_waits_for_a_file_of_which_nothing_can_be_read() {
+    let parts =
+        ["history/current", "history/tables/", "history/channels/catalog", "records/v", "records/tables/"];
+    std::thread::scope(|scope| {
+        for part in parts {
+            scope.spawn(move || {
+                let (mut aged, mut store) = Aged::new(1);
+                aged.grow(&mut store, 8);
+                drop(store);
+                let said = run_child(
+                    &aged.folders.config,
+                    &format!("/data/{part}"),
+                    Errno::IO,
+                    ANYWHERE,
+                    (0, FOR_EVER),
+                );
+                assert!(said.contains("the start still waits"), "{part}: {said}");
+                assert_comes_back(&aged.folders, &aged.model);
+            });
+        }
+    });
 }
 
 #[test]

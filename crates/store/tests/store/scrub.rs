@@ -96,6 +96,20 @@ fn a_flipped_bit_costs_one_block_of_history_whoever_finds_it() {
 }
 
 #[test]
+fn a_gap_that_came_with_a_copy_is_kept_by_the_log_and_then_by_the_checkpoint() {
+    let (folders, mut store, mut model) = Folders::filled(1);
+    let gap = quorum::Gap { first: (ChannelId(7), (1, 1)), end: (ChannelId(7), (5, 5)) };
+    store.append([model.apply(Change::Gap(gap))]).unwrap();
+    store.flush().unwrap();
+    for flushes in [0, 40] {
+        work(&mut store, &mut model, flushes);
+        drop(store);
+        store = open(&folders.config).unwrap().store;
+        assert_eq!(store.history().page_from(ChannelId(7), (0, 0), 1).1, Some(gap));
+    }
+}
+
+#[test]
 fn mending_that_began_before_more_damage_closes_no_gap() {
     let (folders, store, _) = long_history();
     let damage = |tenths| {

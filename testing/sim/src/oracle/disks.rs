@@ -193,10 +193,9 @@ impl Oracle {
             let (found, gap) = history.page_from(record.id, place, 1);
             found.first() == Some(row) || gap.is_some_and(|gap| gap.first.1 == place)
         };
-        let may_be_lost = |row: &HistoryRow| self.rows_maybe_lost.contains(&(record.id, row.seq));
         let is_whole = (rows.len() >= needed && truth.history.starts_with(&rows))
             || (rows.iter().all(|row| truth.history.contains(row))
-                && truth.history[..needed].iter().all(|row| may_be_lost(row) || is_accounted_for(row)));
+                && truth.history[..needed].iter().all(is_accounted_for));
         let (id, held) = (record.id, rows.len());
         require!(
             self.record,
@@ -204,6 +203,10 @@ impl Oracle {
             "history is whole",
             "replica {index} has {held} of {needed} rows of {id}"
         );
+    }
+
+    pub fn may_have_lost_rows(&self, id: ChannelId) -> bool {
+        self.rows_maybe_lost.iter().any(|(channel, _)| *channel == id)
     }
 
     pub fn rows_on_every_disk(&self) -> Vec<(ChannelId, Place)> {

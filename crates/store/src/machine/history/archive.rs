@@ -18,7 +18,7 @@ use super::{
     page::{Address, PAGE},
 };
 use crate::{
-    Result,
+    Error, Result,
     error::Doing,
     machine::{
         create_folder,
@@ -67,7 +67,12 @@ impl Archive {
             sync_folder(&folder)?;
         }
         let read = |name| Catalog::read(&root, &Path::new(FOLDER).join(name), Source::Cache, Patience::Long);
-        let copies = [read(COPIES[0])?, read(COPIES[1])?];
+        let copies = match COPIES.map(read) {
+            // Each has at least the generation that the young table names.
+            [Ok(Some(copy)), Err(Error::ReadFailed { .. })]
+            | [Err(Error::ReadFailed { .. }), Ok(Some(copy))] => [Some(copy), None],
+            [first, second] => [first?, second?],
+        };
         let newest = copies.into_iter().flatten().max_by_key(|catalog| catalog.generation);
         let (editing, pruned, bad_pages) = Default::default();
         Ok(Self {
@@ -131,23 +136,26 @@ impl Archive {
         if is_sound { Ok(false) } else { self.edit(|_| {}).map(|()| true) }
     }
 
-    /// The bytes of these pages. What is missing or unreadable is zeros, which pass no checksum.
+    /// The bytes of these pages. What is missing or unreadable is zeros, which pass no checksum. Also returns which
+    /// bytes of the file were unreadable.
     pub fn read(
         &self,
         (channel, file): FileId,
         pages: Range<u64>,
-        (source, patience): (Source, Patience),
+        source: Source,
         pace: &mut Pacer<'_>,
-    ) -> Result<Vec<u8>> {
+    ) -> Result<(Vec<u8>, Vec<Range<usize>>)> {
         let path = self.root.named(file_name(channel, file));
         let wanted = pages.start as usize * PAGE..pages.end as usize * PAGE;
         let mut bytes = Vec::with_capacity(wanted.len());
-        Reading::new(&self.root, &path, source, patience).stream(wanted.clone(), pace, |at, piece| {
+        // Brief, since a page that cannot be read is never deleted.
+        let reading = Reading::new(&self.root, &path, source, Patience::Brief);
+        let unreadable = reading.stream(wanted.clone(), pace, |at, piece| {
             bytes.extend(piece.get(wanted.start.saturating_sub(at)..).unwrap_or_default());
         })?;
         self.root.check_in_place()?;
         bytes.resize(wanted.len(), 0);
-        Ok(bytes)
+        Ok((bytes, unreadable.unwrap_or_default()))
     }
 
     pub fn note_bad(&self, Address { channel, file, page }: Address) {
@@ -166,8 +174,12 @@ impl Archive {
         self.pruned.read().contains(&channel)
     }
 
-    pub fn prune(&self, channels: &[ChannelId]) {
-        self.pruned.write().extend(channels);
+    /// Says whether any of them is news.
+    pub fn prune(&self, channels: &[ChannelId]) -> bool {
+        let mut pruned = self.pruned.write();
+        let before = pruned.len();
+        pruned.extend(channels);
+        pruned.len() > before
     }
 
     /// Deletes the files of pruned channels, for as long as `may_go_on`.

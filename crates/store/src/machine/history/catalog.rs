@@ -59,6 +59,20 @@ impl Shelf {
         }
     }
 
+    /// Undoes [`Shelf::cut_out`]. A row may lie across the border, so the pages join their neighbours' run.
+    pub fn put_back(&mut self, mut hole: Run) {
+        self.cut_out(&hole);
+        let (file, pages) = (hole.file, hole.pages.clone());
+        let touches = |run: &mut Run| {
+            run.file == file && (run.pages.end == pages.start || run.pages.start == pages.end)
+        };
+        for run in self.runs.extract_if(.., touches) {
+            hole.pages = hole.pages.start.min(run.pages.start)..hole.pages.end.max(run.pages.end);
+            (hole.first, hole.last) = (hole.first.min(run.first), hole.last.max(run.last));
+        }
+        self.runs.push(hole);
+    }
+
     pub fn cut_out(&mut self, hole: &Run) {
         let sides = |run: Run| {
             if run.file != hole.file || run.pages.end <= hole.pages.start || hole.pages.end <= run.pages.start

@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    io::ErrorKind,
     path::Path,
     sync::{Arc, OnceLock},
 };
@@ -39,6 +40,15 @@ pub(super) fn make_way(root: &Root) -> Result<()> {
     if is_merged && !exists(&stop)? {
         fs::rename(&young, &stop).doing("rename", &young)?;
         sync_folder(&root.pinned(""))?;
+    }
+    // A first start that was killed while it made the young table has left nothing of worth there.
+    let holds_rows = |name| match fs::read_dir(young.join(name)) {
+        Ok(mut files) => files.next().is_some(),
+        Err(cause) => cause.kind() != ErrorKind::NotFound,
+    };
+    let is_half_made = exists(&stop)? && exists(&young)? && !exists(&young.join("current"))?;
+    if is_half_made && !["tables", "channels", "earlier", "unread"].into_iter().any(holds_rows) {
+        fs::remove_dir_all(&young).doing("remove", &young)?;
     }
     Ok(())
 }

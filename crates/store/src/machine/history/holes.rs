@@ -1,6 +1,7 @@
-//! Finding the archive's bad pages, and giving them up. The pages around them stay where they are.
+//! Finding the archive's bad pages, and cutting them out of the catalog. No page is moved or written over, so those
+//! that could not be read are put back once they can be.
 
-use std::{fs::File, sync::Arc};
+use std::{fs::File, ops::Range, sync::Arc};
 
 use channel::ChannelId;
 use rustix::fs::{Advice, fadvise};
@@ -13,8 +14,9 @@ use super::{
 };
 use crate::{
     Result,
-    machine::reading::Source,
-    medium::{Pacer, Patience},
+    machine::{reading::Source, unread},
+    medium::{Keys, Pacer, Part, Salvage, Unread},
+    rows,
 };
 
 /// A pass of the scrub takes this much of the archive, and the next goes on from there. So the log and the records
@@ -24,9 +26,37 @@ const PAGES_SCRUBBED_IN_A_PASS: u64 = (1 << 30) / PAGE as u64;
 /// What a salvage has found of one file.
 #[derive(Default)]
 pub(super) struct Holes {
-    /// Each with the last row before it and the first after it, which may have had pieces in it.
-    pub lost: Vec<Run>,
+    /// Each with the last row before it and the first after it, which may have had pieces in it, and with
+    /// the bytes whose reads failed.
+    lost: Vec<(Run, Vec<Range<u64>>)>,
     examined: Vec<u64>,
+}
+
+fn keys_of(channel: ChannelId, hole: &Run) -> Keys {
+    rows::key(channel, hole.first)..=rows::key(channel, hole.last)
+}
+
+impl Holes {
+    pub fn salvage(&self, channel: ChannelId) -> Salvage {
+        let mut salvage = Salvage::default();
+        for (hole, failed) in &self.lost {
+            let (pages, rows) = ((hole.pages.start, hole.pages.end), (hole.first, hole.last));
+            let unread = Unread {
+                part: Part::Pages { channel, file: hole.file, pages, rows },
+                failed: failed.clone(),
+            };
+            match failed.is_empty() {
+                true => salvage.lost.push(keys_of(channel, hole)),
+                false => salvage.unread.push((unread, vec![keys_of(channel, hole)])),
+            }
+        }
+        salvage
+    }
+}
+
+fn hole_of(part: &Part) -> Option<(ChannelId, Run)> {
+    let &Part::Pages { channel, file, pages: (start, end), rows: (first, last) } = part else { return None };
+    Some((channel, Run { file, pages: start..end, first, last }))
 }
 
 impl Archive {
@@ -55,8 +85,7 @@ impl Archive {
                     *next = Address { channel, file, page };
                     let Some(then_left) = left.checked_sub(some.end - page) else { return Ok(()) };
                     left = then_left;
-                    let bytes =
-                        self.read((channel, file), some.clone(), (Source::Medium, Patience::Brief), pace)?;
+                    let (bytes, _) = self.read((channel, file), some.clone(), Source::Medium, pace)?;
                     let pages = some.map(|page| Address { channel, file, page }).zip(bytes.chunks(PAGE));
                     // A salvage looks at the neighbours too, so one of a row of bad pages is enough.
                     let mut was_bad = false;
@@ -74,14 +103,14 @@ impl Archive {
         Ok(())
     }
 
-    /// Reads the noted pages of a file again, with patience, and finds how far each one's damage reaches.
+    /// Reads the noted pages of a file again, and finds how far each one's damage reaches.
     pub fn holes(&self, (channel, file): FileId) -> Result<Holes> {
         let examined =
             Vec::from_iter(self.bad_pages.lock().0.get(&(channel, file)).into_iter().flatten().copied());
-        let (shelf, mut lost) = (self.shelf(channel), Vec::<Run>::new());
+        let (shelf, mut lost) = (self.shelf(channel), Vec::<(Run, _)>::new());
         for &page in examined.iter().filter(|_| !self.is_pruned(channel)) {
             let run = shelf.runs.iter().find(|run| run.file == file && run.pages.contains(&page));
-            let is_known = lost.last().is_some_and(|hole| hole.pages.contains(&page));
+            let is_known = lost.last().is_some_and(|(hole, _)| hole.pages.contains(&page));
             if let Some(run) = run.filter(|_| !is_known) {
                 lost.extend(self.hole_around(channel, run, page)?);
             }
@@ -89,11 +118,18 @@ impl Archive {
         Ok(Holes { lost, examined })
     }
 
-    fn hole_around(&self, channel: ChannelId, run: &Run, page: u64) -> Result<Option<Run>> {
+    fn hole_around(
+        &self,
+        channel: ChannelId,
+        run: &Run,
+        page: u64,
+    ) -> Result<Option<(Run, Vec<Range<u64>>)>> {
+        let mut unreadable = Vec::new();
         // From the medium, where the scrub may have found what the cache still has right.
-        let read = |pages: std::ops::Range<u64>| {
-            let how = (Source::Medium, Patience::Long);
-            let bytes = self.read((channel, run.file), pages.clone(), how, &mut |_| Ok(()))?;
+        let mut read = |pages: Range<u64>| {
+            let (bytes, failed) =
+                self.read((channel, run.file), pages.clone(), Source::Medium, &mut |_| Ok(()))?;
+            unreadable.extend(failed);
             let decode =
                 |(page, bytes)| super::page::decode(Address { channel, file: run.file, page }, bytes);
             Result::Ok(Vec::from_iter(pages.zip(bytes.chunks(PAGE)).map(decode)))
@@ -126,7 +162,40 @@ impl Archive {
             }
             count = MOST_PAGES_READ.min(2 * count);
         }
-        Ok(Some(hole))
+        let (start, end, mut failed) =
+            (hole.pages.start as usize * PAGE, hole.pages.end as usize * PAGE, Vec::new());
+        unreadable.sort_unstable_by_key(|bytes| bytes.start);
+        let within = unreadable.into_iter().map(|bytes| bytes.start.max(start)..bytes.end.min(end));
+        within.filter(|bytes| !bytes.is_empty()).for_each(|bytes| unread::note_failed(&mut failed, bytes));
+        Ok(Some((hole, failed)))
+    }
+
+    /// Whether the catalog still knows of these pages. One that was lost or is old lets them be written over.
+    fn has_written(&self, channel: ChannelId, hole: &Run) -> bool {
+        self.shelf(channel).files.get(hole.file as usize).is_some_and(|pages| *pages >= hole.pages.end)
+    }
+
+    /// Pages that are put back are verified by each read, as any others are.
+    pub fn reread(&self, Unread { part, failed }: &Unread) -> Result<Option<Salvage>> {
+        let Some((channel, hole)) = hole_of(part) else { return Ok(None) };
+        if !self.has_written(channel, &hole) {
+            return Ok(Some(Salvage { lost: vec![keys_of(channel, &hole)], ..Salvage::default() }));
+        }
+        Ok(unread::has_come_back(&self.root, &file_name(channel, hole.file), failed)?.then(Salvage::default))
+    }
+
+    pub fn put_back(&self, parts: &[Part]) -> Result<()> {
+        let holes =
+            parts.iter().filter_map(hole_of).filter(|(channel, hole)| self.has_written(*channel, hole));
+        let holes = Vec::from_iter(holes);
+        if holes.is_empty() {
+            return Ok(());
+        }
+        self.edit(|catalog| {
+            for (channel, hole) in holes {
+                catalog.shelves.entry(channel).and_modify(|shelf| Arc::make_mut(shelf).put_back(hole));
+            }
+        })
     }
 
     /// The gaps that these leave must be durable.
@@ -135,7 +204,7 @@ impl Archive {
             self.edit(|catalog| {
                 for ((channel, _), holes) in found {
                     if let Some(shelf) = catalog.shelves.get_mut(channel).map(Arc::make_mut) {
-                        holes.lost.iter().for_each(|hole| shelf.cut_out(hole));
+                        holes.lost.iter().for_each(|(hole, _)| shelf.cut_out(hole));
                     }
                 }
             })?;

@@ -36,14 +36,16 @@ use self::{
     runs::Row,
 };
 use super::{
-    lsm::{LsmTable, every_key},
+    flaws::{Readable, readable_in_copy},
+    lsm::{LsmTable, MOST_RUNS, MOST_RUNS_WHILE_DAMAGED, every_key},
     pace::Pace,
     root::Root,
+    unread,
 };
 use crate::{
     Error, Result,
     error::{Doing, damaged},
-    medium::{Edit, Flaw, Order, Pacer, Remains, Salvage, Table, TableKind, Visitor},
+    medium::{Edit, Flaw, Order, Pacer, Part, Patience, Remains, Salvage, Table, TableKind, Unread, Visitor},
     rows::{self, HEAD},
 };
 
@@ -126,8 +128,7 @@ impl HistoryTable {
         Ok(table)
     }
 
-    /// Whether nothing has been written since an earlier release's table was found. A start leaves it so: if it
-    /// fails, that release may run again, and would take a young table that has a head for the whole history.
+    /// Whether nothing has been written since an earlier release's table was found. Until then the head is that table's.
     fn is_taking_over(&self) -> bool {
         let catalog = self.archive.catalog();
         catalog.generation == 0 && catalog.unmoved.is_some()
@@ -226,7 +227,15 @@ fn within_earlier(file: Option<u64>) -> Flaw {
 
 impl Table for HistoryTable {
     fn commit(&self, edits: &mut dyn Iterator<Item = Result<Edit>>) -> Result<()> {
-        self.make_room_for_a_run()?;
+        self.make_room_for_a_run(MOST_RUNS)?;
+        self.commit_young(&mut self.committing.lock(), edits)
+    }
+
+    /// Only these commits take the last runs, so a salvage always has room to end what keeps the table from emptying.
+    fn commit_salvaged(&self, edits: &mut dyn Iterator<Item = Result<Edit>>) -> Result<()> {
+        if !self.cannot_be_emptied() {
+            self.make_room_for_a_run(MOST_RUNS_WHILE_DAMAGED)?;
+        }
         self.commit_young(&mut self.committing.lock(), edits)
     }
 
@@ -281,17 +290,38 @@ impl Table for HistoryTable {
 
     fn salvage(&self, flaw: Flaw) -> Result<Salvage> {
         match flaw {
-            Flaw::LostPart => Ok(Salvage { entries: Vec::new(), lost: vec![every_key()] }),
+            Flaw::LostPart => Ok(Salvage { lost: vec![every_key()], ..Salvage::default() }),
             Flaw::Earlier(file) => self.earlier.open()?.salvage(within_earlier(file)),
             Flaw::Pages(channel, file) => {
                 let holes = self.archive.holes((channel, file))?;
-                let keys =
-                    |hole: &catalog::Run| rows::key(channel, hole.first)..=rows::key(channel, hole.last);
-                let lost = holes.lost.iter().map(keys).collect();
+                let salvage = holes.salvage(channel);
                 self.holes.lock().insert((channel, file), holes);
-                Ok(Salvage { entries: Vec::new(), lost })
+                Ok(salvage)
             }
             Flaw::Manifest | Flaw::LostFiles | Flaw::File(_) => self.young.salvage(flaw),
+        }
+    }
+
+    fn reread(&self, unread: &Unread) -> Result<Option<Salvage>> {
+        let Part::File { checksum } = unread.part else { return self.archive.reread(unread) };
+        let (root, name) = (&self.archive.root, unread::name(checksum));
+        if !unread::has_come_back(root, &name, &unread.failed)? {
+            return Ok(None);
+        }
+        let nothing = || Readable::nothing(every_key());
+        let found = readable_in_copy(root, &root.pinned(name), (checksum, 0), Patience::Brief, nothing)?;
+        Ok(Some(found.into_salvage(checksum)))
+    }
+
+    fn restore(&self, parts: &[Part]) -> Result<()> {
+        self.archive.put_back(parts)
+    }
+
+    fn forget(&self, part: &Part) -> Result<()> {
+        if let Part::File { checksum } = part {
+            unread::forget(&self.archive.root, *checksum)
+        } else {
+            Ok(())
         }
     }
 
@@ -319,8 +349,17 @@ impl Table for HistoryTable {
     }
 
     fn prune(&self, channels: &[ChannelId]) {
-        self.archive.prune(channels);
-        self.moving.note_pruning(channels);
+        if self.archive.prune(channels) {
+            self.moving.note_pruning();
+        }
+    }
+
+    fn has_pruned_files(&self) -> bool {
+        self.moving.has_pruned_files.load(Relaxed)
+    }
+
+    fn free_pruned(&self) -> Result<()> {
+        self.free_pruned_files(&self.moving.turn.lock())
     }
 
     fn compact(&self) -> Result<()> {

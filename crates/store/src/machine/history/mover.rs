@@ -185,8 +185,11 @@ impl<'a> Filling<'a> {
 
     fn holds(&mut self, place: Place) -> Result<bool> {
         while let Some(row) = self.held.next_if(|row| !matches!(row, Ok((held, _)) if *held > place)) {
-            if row?.0 == place {
-                return Ok(true);
+            match row {
+                Ok((held, _)) if held == place => return Ok(true),
+                Err(error) if error.is_fatal() => return Err(error),
+                // A row that may be on a bad page is simply written again.
+                _ => {}
             }
         }
         Ok(false)

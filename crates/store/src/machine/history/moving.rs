@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use channel::ChannelId;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::{
     HistoryTable,
@@ -13,7 +13,7 @@ use super::{
 use crate::{
     Result,
     error::damaged,
-    machine::lsm::{MOST_RUNS, MOST_RUNS_WHILE_DAMAGED, every_key},
+    machine::lsm::every_key,
     medium::{Order, Table},
     rows::{self, HEAD},
 };
@@ -22,6 +22,9 @@ use crate::{
 /// it has doubled, so that the rows which stay in it are written about twice.
 const FEW_RUNS: usize = 8;
 const MANY_RUNS: usize = 48;
+
+/// It is also emptied once pruned channels' rows take this part of it, since more checkpoints may never come.
+const PRUNED_SHARE: u64 = 8;
 
 /// The rows that stay are written again whenever this much of them has been set by.
 const KEPT_BYTES_AT_A_TIME: usize = 4 << 20;
@@ -34,17 +37,20 @@ const EARLIER_CHANNELS_AT_A_TIME: usize = 8192;
 #[derive(Default)]
 pub(super) struct Moving {
     /// Held throughout. The size of the young table when it was last emptied.
-    turn: Mutex<u64>,
+    pub turn: Mutex<u64>,
     /// Whether pruned channels may have files, and rows in the young table.
-    has_pruned_files: AtomicBool,
+    pub has_pruned_files: AtomicBool,
     has_pruned_rows: AtomicBool,
+    /// Whether a channel has been pruned since those rows were last found to take little room.
+    has_unweighed_rows: AtomicBool,
     is_stopping: AtomicBool,
 }
 
 impl Moving {
-    pub fn note_pruning(&self, channels: &[ChannelId]) {
-        self.has_pruned_files.fetch_or(!channels.is_empty(), Relaxed);
-        self.has_pruned_rows.fetch_or(!channels.is_empty(), Relaxed);
+    pub fn note_pruning(&self) {
+        self.has_pruned_files.store(true, Relaxed);
+        self.has_pruned_rows.store(true, Relaxed);
+        self.has_unweighed_rows.store(true, Relaxed);
     }
 
     pub fn stop(&self) {
@@ -66,13 +72,14 @@ impl HistoryTable {
             self.renew_head()?;
         }
         // First, since it is what makes room.
-        if moving.has_pruned_files.swap(false, Relaxed) {
-            let freed = self.archive.free_pruned(|| moving.may_go_on());
-            freed.inspect_err(|_| moving.has_pruned_files.store(true, Relaxed))?;
-        }
+        self.free_pruned_files(&bytes_left)?;
         let is_worth_it = self.young.bytes() >= 2 * *bytes_left || moving.has_pruned_rows.load(Relaxed);
         if self.young.runs() >= if is_worth_it { FEW_RUNS } else { MANY_RUNS } {
             self.empty_young(&mut bytes_left)?;
+        }
+        if moving.has_unweighed_rows.swap(false, Relaxed) {
+            let emptied = self.empty_young_if_much_is_pruned(&mut bytes_left);
+            emptied.inspect_err(|_| moving.has_unweighed_rows.store(true, Relaxed))?;
         }
         match self.archive.catalog().unmoved.clone() {
             Some(from) => self.move_some_earlier(&from),
@@ -80,11 +87,42 @@ impl HistoryTable {
         }
     }
 
+    /// Never during a move, which may be writing to those files.
+    pub(super) fn free_pruned_files(&self, _turn: &MutexGuard<'_, u64>) -> Result<()> {
+        let moving = &self.moving;
+        // A catalog that has lost a part must not be written as if it were the newest.
+        if self.has_lost_part.load(Relaxed) {
+            return damaged("a part of the history is gone");
+        }
+        if !moving.has_pruned_files.swap(false, Relaxed) {
+            return Ok(());
+        }
+        self.archive
+            .free_pruned(|| moving.may_go_on())
+            .inspect_err(|_| moving.has_pruned_files.store(true, Relaxed))
+    }
+
+    fn empty_young_if_much_is_pruned(&self, bytes_left: &mut u64) -> Result<()> {
+        let (mut all, mut pruned) = (0, 0);
+        self.young.scan(
+            &rows::key(ChannelId(0), rows::FIRST),
+            every_key().end(),
+            Order::Ascending,
+            &mut |key, row| {
+                let bytes = (key.len() + row.len()) as u64;
+                all += bytes;
+                if rows::parse_key(key).is_some_and(|(channel, _)| self.archive.is_pruned(channel)) {
+                    pruned += bytes;
+                }
+                Ok(self.moving.may_go_on())
+            },
+        )?;
+        if pruned * PRUNED_SHARE > all { self.empty_young(bytes_left) } else { Ok(()) }
+    }
+
     /// The engine has room for only so many runs, so with the move far behind a commit waits for it.
-    pub(super) fn make_room_for_a_run(&self) -> Result<()> {
-        // A move cannot get past damage until a commit has replaced it.
-        let is_crowded =
-            || self.young.runs() >= if self.has_flaws() { MOST_RUNS_WHILE_DAMAGED } else { MOST_RUNS };
+    pub(super) fn make_room_for_a_run(&self, most_runs: usize) -> Result<()> {
+        let is_crowded = || self.young.runs() >= most_runs;
         if is_crowded() {
             let mut bytes_left = self.moving.turn.lock();
             if is_crowded() {
@@ -92,6 +130,11 @@ impl HistoryTable {
             }
         }
         Ok(())
+    }
+
+    /// A move cannot get past such damage until a salvage has replaced it.
+    pub(super) fn cannot_be_emptied(&self) -> bool {
+        self.young.has_flaws() || self.has_lost_part.load(Relaxed)
     }
 
     fn with_mover(
@@ -115,11 +158,12 @@ impl HistoryTable {
         let (files, had_pruned_rows) =
             (self.young.file_ids(), self.moving.has_pruned_rows.swap(false, Relaxed));
         let (mut from, mut kept_bytes) = (Some(rows::key(ChannelId(0), rows::FIRST)), 0);
+        let mut copies = Vec::new();
         let emptied = self.with_mover(Remainder::Kept, |mover| {
             while let Some(first) = from.take() {
                 self.young.scan(&first, every_key().end(), Order::Ascending, &mut |key, row| {
                     // A salvage waits for this scan to end.
-                    if self.young.has_flaws() || self.has_lost_part.load(Relaxed) {
+                    if self.cannot_be_emptied() {
                         return damaged("the history has damage to be salvaged first");
                     }
                     if mover.kept_bytes >= KEPT_BYTES_AT_A_TIME || !self.moving.may_go_on() {
@@ -135,13 +179,24 @@ impl HistoryTable {
                 }
                 kept_bytes += std::mem::take(&mut mover.kept_bytes);
                 if !mover.kept.is_empty() {
+                    let _alone = self.committing.lock();
+                    let before = self.young.file_ids();
                     self.young.commit(&mut mover.kept.drain(..).map(Ok))?;
+                    copies.extend(self.young.file_ids().into_iter().filter(|id| !before.contains(id)));
                 }
             }
             mover.publish(|_| {})?;
             self.renew_head()?;
+            // From here on they may be all that there is of their rows.
+            copies.clear();
             self.young.drop_files(&files)
         });
+        // Or each try would leave the rows that stay once more.
+        if !copies.is_empty() && emptied.as_ref().is_err_and(|error| !error.is_fatal()) {
+            self.young
+                .drop_files(&copies)
+                .or_else(|error| if error.is_fatal() { Err(error) } else { Ok(()) })?;
+        }
         match emptied {
             // A row takes about a third more there than its HTLCs do.
             Ok(()) => *bytes_left = kept_bytes as u64 * 4 / 3,

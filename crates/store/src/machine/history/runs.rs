@@ -10,12 +10,7 @@ use super::{
     catalog::Run,
     page::{self, Address, PAGE, Piece},
 };
-use crate::{
-    Result,
-    error::damaged,
-    machine::reading::Source,
-    medium::{Order, Patience},
-};
+use crate::{Result, error::damaged, machine::reading::Source, medium::Order};
 
 /// Reads start small, for a penalty that needs a few rows, and double up to this many pages.
 pub(super) const MOST_PAGES_READ: u64 = 64;
@@ -65,22 +60,16 @@ impl Archive {
     }
 
     /// The pieces of each page, or `None` for a bad one.
-    pub fn decode(
-        &self,
-        (channel, file): FileId,
-        pages: Range<u64>,
-        patience: Patience,
-    ) -> Result<Vec<Option<Vec<Piece>>>> {
-        let bytes = self.read((channel, file), pages.clone(), (Source::Cache, patience), &mut |_| Ok(()))?;
+    pub fn decode(&self, (channel, file): FileId, pages: Range<u64>) -> Result<Vec<Option<Vec<Piece>>>> {
+        let (bytes, _) = self.read((channel, file), pages.clone(), Source::Cache, &mut |_| Ok(()))?;
         let decode = |(page, bytes)| page::decode(Address { channel, file, page }, bytes);
         Ok(pages.zip(bytes.chunks(PAGE)).map(decode).collect())
     }
 }
 
 impl RunReader<'_> {
-    /// Brief, since a page that fails is read again with patience before it is given up.
     fn decode(&self, pages: Range<u64>) -> Result<Vec<Option<Vec<Piece>>>> {
-        self.archive.decode((self.channel, self.run.file), pages, Patience::Brief)
+        self.archive.decode((self.channel, self.run.file), pages)
     }
 
     /// Leaves out the pages that come before the wanted rows. At a bad page it leaves out less than it might.

@@ -1,0 +1,44 @@
+//! Copies that stop at a gap in every peer's history.
+//!
+//! Such a gap may never close, and must not keep a replica from rejoining. So the replica takes the state, with a gap
+//! of its own in place of the rows that have not come.
+
+use std::time::Duration;
+
+use channel::ChannelId;
+use rustc_hash::FxHashMap;
+
+use crate::{Change, Gap, RecordCopy, Time, replica::core::Core};
+
+/// Leaves time for a peer with no gap to answer, and for the others to mend a small one.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// How many updates' history each stalled channel had come to, and since when.
+#[derive(Default)]
+pub(super) struct Stalls(FxHashMap<ChannelId, (u64, Time)>);
+
+impl Stalls {
+    /// To be called with each copy just before it is taken.
+    pub fn pass_lasting_gap(&mut self, core: &mut Core, copy: &mut RecordCopy) {
+        let id = copy.record.id;
+        let Some(stops_at) = copy.more_from else {
+            self.0.remove(&id);
+            return;
+        };
+        let own = core.record(id);
+        if !copy.history.is_empty() || own.pruned || own.saved_count() >= copy.record.saved_count() {
+            return;
+        }
+        let reached = own.saved_count().max(core.copied_ahead.get(&id).copied().unwrap_or(0));
+        let stall = self.0.entry(id).or_insert((reached, core.now));
+        if stall.0 != reached {
+            *stall = (reached, core.now);
+        }
+        if core.now >= stall.1 + PATIENCE {
+            self.0.remove(&id);
+            let first = stops_at.max(own.history_end());
+            core.commit(Change::Gap(Gap { first: (id, first), end: (id, copy.record.history_end()) }));
+            copy.more_from = None;
+        }
+    }
+}
