@@ -51,7 +51,7 @@ class Writer:
     def update(self, channel: int, step: pb.Step, follows: int | None = None) -> pb.Saved:
         """Saves a step, and returns what may now go to the peer. A step with `open` opens the channel.
 
-        `follows` is the `seq` that the step was built on. With it, a request that is held up undoes nothing.
+        `follows` is the `seq` that the step was built on. Only with it can a step replace a commitment.
         """
         return self._stub.Update(pb.UpdateRequest(channel=channel, step=step, follows=follows), self._timeout)
 

@@ -85,7 +85,7 @@ class Writer:
 
     async def read(self, channel: int) -> pb.Channel:
         """The channel, once its earlier steps and facts have ended."""
-        # The gateway takes a step that arrives after a read to be built on it, so a read must overtake none.
+        # A step that a read did not show must not be saved afterwards, so a read overtakes none.
         await self._queues.wait_for_earlier_calls(channel)
         return await _call(self._stub.Read(pb.ReadRequest(channel=channel), timeout=self._timeout))
 

@@ -108,6 +108,15 @@ impl Ledger {
         commitments(step).all(|commitment| commitment.validate(self.funding_sat).is_ok())
     }
 
+    /// Whether the step has other contents under the number of either side's newest commitment.
+    pub fn is_replaced_by(&self, step: &Step) -> bool {
+        let ours = self.holder.as_ref().zip(step.holder.as_ref().map(|ours| &ours.commitment));
+        let theirs =
+            self.counterparty.as_ref().zip(step.counterparty.as_ref().map(|theirs| &theirs.commitment));
+        let mut sides = ours.into_iter().chain(theirs);
+        sides.any(|(Sheet { commitment: held, .. }, new)| held.number == new.number && held != new)
+    }
+
     /// The ledger once `step` is saved, but for its mark.
     pub fn after(&self, step: &Step) -> Self {
         let mut next = self.clone();

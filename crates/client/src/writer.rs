@@ -124,6 +124,12 @@ impl Writer {
         self.save(Operation::UpdateAfter { channel, follows, step })
     }
 
+    /// [`update`](Self::update), for a step that may have been overtaken on its way to this process. It is refused
+    /// as [`OutOfOrder`](crate::Invalid::OutOfOrder) if it has other contents under a commitment's saved number.
+    pub fn update_unordered(&self, channel: ChannelId, step: Step) -> Pending<Saved> {
+        self.save(Operation::UpdateUnordered { channel, step })
+    }
+
     fn save(&self, update: Operation) -> Pending<Saved> {
         self.thread.submit(update, |reply| match reply {
             Reply::Saved(saved) => Some(check_secret(saved)),
@@ -179,7 +185,12 @@ impl Writer {
                 }
                 result => return result.map(|()| unused),
             };
-            let record = self.read(channel).await?;
+            // A read would wait for the channel's steps, which a preimage must not.
+            let look = self.thread.submit(Operation::Look { channel }, |reply| match reply {
+                Reply::Channel(record) => Some(Ok(record)),
+                _ => None,
+            });
+            let record = look.await?;
             let live: HashSet<_> =
                 record.states().flat_map(|state| state.live_htlcs()).map(|htlc| htlc.payment_hash).collect();
             let unused_before = unused.len();

@@ -40,10 +40,7 @@ pub(crate) fn begin(service: Service, call: Arc<Call>, batch: pb::BatchRequest) 
         let (service, call) = (&service, &*call);
         let mut items = FuturesUnordered::new();
         items.extend((0..).zip(batch.updates).map(|(index, update)| {
-            service
-                .save_update(call, index, update)
-                .map(move |saved| (index, saved.map(Outcome::Saved)))
-                .boxed()
+            service.save_update(call, update).map(move |saved| (index, saved.map(Outcome::Saved))).boxed()
         }));
         items.extend((items.len() as u32..).zip(batch.facts).map(|(index, facts)| {
             service.save_fact_set(facts).map(move |saved| (index, saved.map(Outcome::FactsSaved))).boxed()

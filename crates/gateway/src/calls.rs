@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use client::{ChannelId, Refusal};
+use client::Refusal;
 use futures_util::{future::maybe_done, poll};
 use http_body_util::{BodyExt, Full};
 use hyper::{
@@ -25,7 +25,6 @@ use tonic::{Status, body::Body, service::Routes};
 use crate::{
     MAX_REQUEST_BYTES,
     errors::{busy, refused},
-    overtaken::{Knowledge, Moment, Origin},
     uncancellable::Uncancellable,
 };
 
@@ -66,13 +65,11 @@ pub(crate) struct Caller {
     streams: Arc<Semaphore>,
     subscriptions: Arc<Semaphore>,
     last_saved: Mutex<Option<Instant>>,
-    knowledge: Knowledge,
 }
 
 /// All that one call holds. A handler finds it among the request's extensions.
 pub(crate) struct Call {
     caller: Arc<Caller>,
-    arrived: Moment,
     held: Mutex<Vec<OwnedSemaphorePermit>>,
 }
 
@@ -96,27 +93,15 @@ impl Pool {
 impl Caller {
     pub fn new(pool: Pool) -> Self {
         let [bytes, streams, subscriptions] = [OWN_BYTES, MAX_STREAMS, MAX_OWN_SUBSCRIPTIONS].map(permits);
-        Self {
-            pool,
-            bytes,
-            streams,
-            subscriptions,
-            last_saved: Mutex::default(),
-            knowledge: Knowledge::new(),
-        }
+        Self { pool, bytes, streams, subscriptions, last_saved: Mutex::default() }
     }
 
     pub fn last_saved(&self) -> Option<Instant> {
         *self.last_saved.lock().expect("no holder panics")
     }
 
-    pub async fn serve(
-        self: Arc<Self>,
-        routes: Routes,
-        arrived: Moment,
-        request: Request<Incoming>,
-    ) -> Response<Body> {
-        let call = Arc::new(Call { caller: self, arrived, held: Mutex::default() });
+    pub async fn serve(self: Arc<Self>, routes: Routes, request: Request<Incoming>) -> Response<Body> {
+        let call = Arc::new(Call { caller: self, held: Mutex::default() });
         let request = match call.take_in(request).await {
             Ok(request) => request,
             Err(refusal) => return refusal.into_http(),
@@ -153,14 +138,6 @@ impl Call {
         let bytes = u32::try_from(bytes).unwrap_or(u32::MAX);
         let is_held = self.hold(&self.caller.bytes, bytes) || self.hold(&self.caller.pool.bytes, bytes);
         is_held.then_some(()).ok_or_else(|| busy("too many calls are unfinished, or their answers unread"))
-    }
-
-    pub fn origin(&self, channel: ChannelId, index: u32) -> Origin {
-        self.caller.knowledge.origin(channel, self.arrived, index)
-    }
-
-    pub fn note_read(&self, channel: ChannelId) {
-        self.caller.knowledge.note_read(channel);
     }
 
     pub fn note_saved(&self) {

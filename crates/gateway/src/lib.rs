@@ -8,7 +8,6 @@ mod errors;
 mod health;
 mod listener;
 mod metrics;
-mod overtaken;
 mod replies;
 mod service;
 mod tenure;

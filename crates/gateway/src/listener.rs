@@ -23,7 +23,6 @@ use wire::{Credentials, LinkError, Member, Newcomer};
 use crate::{
     calls::{Caller, Pool},
     errors,
-    overtaken::Moment,
     threads::Threads,
 };
 
@@ -117,7 +116,7 @@ async fn serve_calls(stream: TlsStream<TcpStream>, caller: Arc<Caller>, routes: 
         .initial_stream_window_size(CALL_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
     let serve = move |request| {
-        let response = caller.clone().serve(routes.clone(), Moment::now(), request);
+        let response = caller.clone().serve(routes.clone(), request);
         async { Ok::<_, Infallible>(response.await) }
     };
     http.serve_connection(TokioIo::new(stream), service_fn(serve)).await

@@ -21,7 +21,6 @@ use crate::{
     calls::Call,
     convert::field,
     errors::{refused, status},
-    overtaken::Versions,
     pb, replies,
     turns::Turns,
 };
@@ -41,29 +40,21 @@ pub(crate) struct Service {
     writer: Seat,
     connecting: Connecting,
     turns: Arc<Turns>,
-    versions: Arc<Versions>,
 }
 
 impl Service {
     pub fn new(writer: Seat, connecting: Connecting) -> Self {
-        Self { writer, connecting, turns: Arc::new(Turns::new()), versions: Arc::default() }
+        Self { writer, turns: Arc::new(Turns::new()), connecting }
     }
 
-    /// `index` is the update's place in its call.
-    pub async fn save_update(
-        &self,
-        call: &Call,
-        index: u32,
-        request: pb::UpdateRequest,
-    ) -> Result<pb::Saved, Status> {
+    pub async fn save_update(&self, call: &Call, request: pb::UpdateRequest) -> Result<pb::Saved, Status> {
         let step: Step = field("step", request.step)?;
         let (writer, id) = (self.writer()?, ChannelId(request.channel));
         let _updating = self.turns.updating(id)?;
-        let submit = |step| match request.follows {
+        let save = || match request.follows {
             Some(seq) => writer.update_after(id, seq, step),
-            None => writer.update(id, step),
+            None => writer.update_unordered(id, step),
         };
-        let save = || self.versions.save(id, step, call.origin(id, index), request.follows.is_some(), submit);
         let saved = self.turns.updates.pass(save).await?;
         call.note_saved();
         Ok(replies::saved(&saved))
@@ -155,7 +146,7 @@ impl pb::gateway_server::Gateway for Service {
     }
 
     async fn update(&self, request: Request<pb::UpdateRequest>) -> Answer<pb::Saved> {
-        Ok(self.save_update(&Call::of(&request), 0, request.into_inner()).await?.into())
+        Ok(self.save_update(&Call::of(&request), request.into_inner()).await?.into())
     }
 
     async fn may_forward(&self, request: Request<pb::MayForwardRequest>) -> Answer<pb::MayForwardResponse> {
@@ -200,8 +191,7 @@ impl pb::gateway_server::Gateway for Service {
             Ok(replies::channel(&record, &on_chain))
         };
         let channel = self.turns.reads.pass(both).await?;
-        let call = Call::of(&request);
-        read_out(&call, channel).inspect(|_| call.note_read(id))
+        read_out(&Call::of(&request), channel)
     }
 
     async fn list(&self, _: Request<pb::ListRequest>) -> Answer<Self::ListStream> {

@@ -5,7 +5,7 @@
 
 use std::cmp::Reverse;
 
-use channel::{ChannelId, Flag, Htlc, Ledger, Limits, OverLimit, Step, Terms, Undefended};
+use channel::{ChannelId, Flag, Htlc, Invalid, Ledger, Limits, OverLimit, Step, Terms, Undefended};
 use rustc_hash::FxHashMap;
 
 use super::{
@@ -38,11 +38,19 @@ struct Account {
 /// How far one step has come.
 #[derive(Default)]
 pub(super) struct Case {
+    /// It may have been held up on its way, and must not undo a step that has overtaken it.
+    may_be_late: bool,
     since: Option<Time>,
     /// Those of its new HTLCs that pay an incoming one onward, once the replicas have been asked.
     forwards: Option<Vec<Htlc>>,
     /// Fixed when it first goes out, or a later attempt could refuse what an earlier one has stored.
     admitted: Option<Option<Terms>>,
+}
+
+impl Case {
+    pub fn new(may_be_late: bool) -> Self {
+        Self { may_be_late, ..Self::default() }
+    }
 }
 
 pub(super) enum Next {
@@ -92,6 +100,9 @@ impl Admission {
             return Ok(Next::Send(Some(terms)));
         };
         let ledger = match &account.ledger {
+            Some(ledger) if case.may_be_late && ledger.is_replaced_by(step) => {
+                return Err(Invalid::OutOfOrder.into());
+            }
             None if for_old_replicas.is_none() => return Ok(Next::ReadAgain),
             Some(ledger)
                 if ledger.can_judge(step) && (for_old_replicas.is_none() || ledger.mark().is_some()) =>

@@ -41,6 +41,12 @@ pub enum Operation {
         follows: u64,
         step: Step,
     },
+    /// The same for a step that may have been overtaken on its way, and that does not say what it follows. It is
+    /// refused if it would replace a commitment.
+    UpdateUnordered {
+        channel: ChannelId,
+        step: Step,
+    },
     /// Succeeds if the cluster could defend these offered HTLCs on chain, and books what that would cost.
     MayForward(Vec<Htlc>),
     /// From now on no step is refused for its forwards, since the node asks beforehand.
@@ -54,8 +60,13 @@ pub enum Operation {
         channel: ChannelId,
         revocation: Revocation,
     },
-    /// The channel as a majority holds it.
+    /// The channel after the node's earlier steps, with no update that could still be lost, and none missing that
+    /// could still be saved. An operator cannot decide those, so for one this is a [`Look`](Self::Look).
     Read {
+        channel: ChannelId,
+    },
+    /// The channel as a majority holds it now, with an update whose fate may be open.
+    Look {
         channel: ChannelId,
     },
     /// What any of a majority has seen of the channel on the chain.
@@ -104,7 +115,7 @@ pub enum Operation {
 impl Operation {
     /// Whether it is an update that takes only microseconds to encode and send.
     pub fn is_ordinary_update(&self) -> bool {
-        matches!(self, Self::Update { step, .. } | Self::UpdateAfter { step, .. } if super::window::Place::of(step).is_ordinary())
+        matches!(self, Self::Update { step, .. } | Self::UpdateAfter { step, .. } | Self::UpdateUnordered { step, .. } if super::window::Place::of(step).is_ordinary())
     }
 
     pub fn channel(&self) -> Option<ChannelId> {
@@ -113,9 +124,11 @@ impl Operation {
             | Self::SignAnnouncement { channel, .. }
             | Self::Update { channel, .. }
             | Self::UpdateAfter { channel, .. }
+            | Self::UpdateUnordered { channel, .. }
             | Self::Facts { channel, .. }
             | Self::CheckSecret { channel, .. }
             | Self::Read { channel }
+            | Self::Look { channel }
             | Self::OnChain { channel }
             | Self::Close { channel, .. } => Some(*channel),
             _ => None,

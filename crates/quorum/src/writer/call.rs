@@ -121,6 +121,12 @@ impl Call {
         }
     }
 
+    /// Forgets the answers so far, and asks everyone again after a pause.
+    pub fn start_over(&mut self, link: &Link) {
+        self.poll.ask_again_where(Time::MAX, |_| true);
+        replicas().for_each(|replica| self.poll.ask_later(replica, link.now));
+    }
+
     pub fn ask_again(&mut self, replica: u8) {
         self.poll.ask_again(replica);
     }

@@ -4,12 +4,15 @@
 //! saved, proved invalid or shut out by a freeze, even when its caller has given up, so no other can take
 //! its place.
 
+mod deciding;
+
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
 use channel::{ChannelId, Invalid, Step, Terms, Update};
 use rustc_hash::FxHashMap;
 use signer::{Receipt, Release};
 
+use self::deciding::{Reader, Readers};
 use super::{
     Error, GIVE_UP, Saved, Ticket,
     admission::{Admission, Case, Next},
@@ -21,11 +24,12 @@ use super::{
     quota::Quota,
     save::{Save, SaveEnding},
     stages::Stage,
-    tips::{Tips, holder_number_of},
+    tips::{Certainty, Placed, Tips, holder_number_of},
     tracker::Owner,
+    views::Horizon,
     window::{Place, Window},
 };
-use crate::{Answer, Epoch, Proposal, Refusal, ReplicaSet, Request, Stamp, Time, Vector};
+use crate::{Answer, Epoch, Position, Proposal, REPLICAS, Refusal, ReplicaSet, Request, Stamp, Time, Vector};
 
 /// About a quarter of a second of the cluster's capacity. A longer queue would only add to every wait.
 const MAX_PENDING: usize = 16_384;
@@ -36,6 +40,17 @@ const FIND_UNSETTLED_EVERY: Duration = Duration::from_millis(250);
 /// How often a forward that waits for the replicas' next measure is looked at again.
 const REVIEW_EVERY: Duration = Duration::from_millis(20);
 
+/// What is known of where a step belongs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Order {
+    /// After the steps that were handed in before it.
+    AsCalled,
+    /// After this update.
+    Follows(u64),
+    /// Nothing: a later step may have overtaken it.
+    Unknown,
+}
+
 struct Queued {
     ticket: Ticket,
     step: Step,
@@ -44,23 +59,39 @@ struct Queued {
     since: Time,
     /// It has gone out, so it may be saved whatever happens next.
     sent: bool,
+    /// It would be refused, but an earlier writer may have left this very step on a minority.
+    awaits_decision: bool,
     case: Case,
 }
 
 enum Task {
     Read(Box<Call>),
+    /// Fetches the state at the tip.
+    Look(Box<Call>),
     /// What admission needs of a majority, before the first of the queue may go out.
     Ask(Box<Call>),
-    /// `for_caller` is false for an earlier writer's tail, and once the caller has been told `Unknown`.
+    /// `for_caller` is false for what no caller has sent, and once the caller has been told `Unknown`.
     Save {
         save: Box<Save>,
+        purpose: Purpose,
         for_caller: bool,
     },
+}
+
+#[derive(Clone, Copy)]
+enum Purpose {
+    NewStep,
+    /// To get the answer to the step that was saved as this `seq`.
+    Repeat(u64),
+    /// An earlier writer's, with what the read that found it says of the place after it.
+    Tail(Certainty),
+    Filler,
 }
 
 #[derive(Default)]
 struct Lane {
     queue: VecDeque<Queued>,
+    readers: VecDeque<Reader>,
     /// The work in flight, which is for the first of the queue or must come before it.
     task: Option<Task>,
     /// Under which it is tracked. Each task has a new one.
@@ -77,6 +108,9 @@ pub(super) struct Lanes {
     pub duty_times: DutyTimes,
     /// Steps of frozen channels, which get their answer only if the frozen state includes them.
     pub shut_out: Vec<(Ticket, ChannelId, Step)>,
+    /// Reads whose turn has come, and when each was asked for.
+    pub cleared: Vec<(Ticket, ChannelId, Horizon, Time)>,
+    readers: Readers,
     epoch: Option<Epoch>,
     attempts: u64,
     lanes: FxHashMap<ChannelId, Lane>,
@@ -105,12 +139,13 @@ impl Lanes {
         link: &mut Link,
         ticket: Ticket,
         channel: ChannelId,
-        follows: Option<u64>,
+        order: Order,
         step: Step,
     ) -> Result<(), Error> {
         // A lane outlives a caller that has given up, and so its part of the quota.
         let other_lanes = self.lanes.len() - usize::from(self.lanes.contains_key(&channel));
-        super::link::admit(link.has_majority(), other_lanes, MAX_PENDING)?;
+        let updating = other_lanes.saturating_sub(self.readers.lanes);
+        super::link::admit(link.has_majority(), updating, MAX_PENDING)?;
         if !link.has_majority_with_room() {
             return Err(Refusal::DisksFull.into());
         }
@@ -118,10 +153,11 @@ impl Lanes {
         self.lanes.entry(channel).or_default().queue.push_back(Queued {
             ticket,
             step,
-            follows,
+            follows: if let Order::Follows(seq) = order { Some(seq) } else { None },
             since: link.now,
             sent: false,
-            case: Case::default(),
+            awaits_decision: false,
+            case: Case::new(order == Order::Unknown),
         });
         self.drive(link, channel);
         Ok(())
@@ -145,7 +181,9 @@ impl Lanes {
             && matches!(answer, Answer::Accepted(_) | Answer::Checked(_) | Answer::Signed(_));
         let is_not_ready = matches!(answer, Answer::Behind | Answer::Doubted);
         match task {
-            Task::Read(call) | Task::Ask(call) => drop(call.hear(link, from, vector, answer)),
+            Task::Read(call) | Task::Look(call) | Task::Ask(call) => {
+                _ = call.hear(link, from, vector, answer)
+            }
             Task::Save { save, .. } => {
                 if let Some(queued) = save.hear(link, &mut self.duty_times, from, vector, answer) {
                     self.window.adapt(queued);
@@ -165,8 +203,9 @@ impl Lanes {
     pub fn wake(&mut self, link: &mut Link, channel: ChannelId) {
         let oldest = self.lanes.get(&channel).and_then(|lane| lane.queue.front());
         if oldest.is_some_and(|oldest| !link.has_majority() || link.now >= oldest.since + GIVE_UP) {
-            self.fail(link, channel, |sent| if sent { Error::Unknown } else { Refusal::NoMajority.into() });
+            self.refuse_unsent(link, channel, &Refusal::NoMajority);
         }
+        self.give_up_reads(link, channel);
         self.drive(link, channel);
     }
 
@@ -208,8 +247,13 @@ impl Lanes {
         self.admission.forwards.fence(link);
         for channel in self.lanes.keys().copied().collect::<Vec<_>>() {
             self.fail(link, channel, |_| Error::Fenced);
+            self.fail_reads(link, channel, &Error::Fenced);
         }
         self.change_epoch(link, None);
+    }
+
+    fn refuse_unsent(&mut self, link: &mut Link, channel: ChannelId, refusal: &Refusal) {
+        self.fail(link, channel, |sent| if sent { Error::Unknown } else { refusal.clone().into() });
     }
 
     /// Ends every step queued for the channel. An update in flight goes on without its caller.
@@ -225,6 +269,7 @@ impl Lanes {
     }
 
     fn shut(&mut self, channel: ChannelId) {
+        self.clear_reads(channel, Horizon::Frozen, |_| true);
         for queued in self.lanes.get_mut(&channel).into_iter().flat_map(|lane| lane.queue.drain(..)) {
             self.quota.give_back(channel);
             self.shut_out.push((queued.ticket, channel, queued.step));
@@ -258,12 +303,21 @@ impl Lanes {
         update: Arc<Update>,
         receipt: Option<Receipt>,
         terms: Option<Terms>,
-        for_caller: bool,
+        purpose: Purpose,
     ) {
         self.attempts += 1;
         let (channel, stamp) = (update.channel, Stamp { epoch, attempt: self.attempts });
-        let save = Box::new(Save::new(link, Proposal { update, stamp, receipt, terms }, for_caller));
-        self.begin_task(link, channel, Task::Save { save, for_caller });
+        let for_caller = matches!(purpose, Purpose::NewStep | Purpose::Repeat(_));
+        let first = self.lanes.get_mut(&channel).and_then(|lane| lane.queue.front_mut());
+        let first = first.filter(|_| for_caller);
+        let sign = first.as_ref().is_some_and(|first| first.step.counterparty.is_some());
+        if let Some(first) = first
+            && !mem::replace(&mut first.sent, true)
+        {
+            link.stages.note(Stage::Queue, link.now.saturating_sub(first.since));
+        }
+        let save = Box::new(Save::new(link, Proposal { update, stamp, receipt, terms }, sign));
+        self.begin_task(link, channel, Task::Save { save, purpose, for_caller });
     }
 
     fn leave_window(&mut self, channel: ChannelId) {
@@ -293,17 +347,19 @@ impl Lanes {
     /// Takes the lane as far as it can go now, and sets its deadline.
     fn advance(&mut self, link: &mut Link, channel: ChannelId) {
         let next_due = loop {
+            self.serve_reads(link, channel);
             let Some(lane) = self.lanes.get_mut(&channel) else { return };
+            let wants_decision = lane.wants_decision();
             match (&mut lane.task, lane.queue.front_mut(), self.epoch) {
                 _ if lane.is_in_line => break Time::MAX,
-                (None, None, _) => {
+                (None, None, _) if !wants_decision => {
                     self.end_task(link, channel);
                     self.leave_window(channel);
                     return drop(self.lanes.remove(&channel));
                 }
                 (_, _, None) => break Time::MAX,
-                (None, Some(first), _) if lane.place.is_none() => {
-                    let place = Place::of(&first.step);
+                (None, first, _) if lane.place.is_none() => {
+                    let place = first.map_or(Place::READ, |first| Place::of(&first.step));
                     if self.window.enter(place) {
                         lane.place = Some(place);
                     } else {
@@ -311,40 +367,29 @@ impl Lanes {
                         self.window.join_line(channel, place);
                     }
                 }
-                (None, Some(Queued { follows: Some(seq), step, .. }), Some(_))
-                    if self.tips.rules_out(channel, *seq, step) =>
-                {
-                    self.leave_window(channel);
-                    self.tips.forget_if_unopened(channel);
-                    self.answer_first(link, channel, Err(Refusal::from(Invalid::OutOfOrder).into()));
-                }
-                (None, Some(first), Some(epoch)) if self.tips.knows(channel) => {
-                    let (update, receipt) = self.tips.place(channel, first.step.clone());
-                    let next = match self.tips.is_saved(&update) {
-                        true => Next::Send(None),
-                        false => self.admission.review(link.now, channel, &first.step, &mut first.case),
-                    };
-                    if let Next::Send(terms) = next {
-                        if !mem::replace(&mut first.sent, true) {
-                            link.stages.note(Stage::Queue, link.now.saturating_sub(first.since));
-                        }
-                        self.begin_save(link, epoch, update, receipt, terms, true);
-                    } else if let Some(again) = self.hold_back(link, channel, next) {
+                (None, Some(first), Some(epoch)) if !wants_decision => {
+                    if !self.tips.knows(channel) {
+                        self.points.fetch_ahead(channel, holder_number_of(&first.step));
+                        self.begin_read(link, epoch, channel);
+                    } else if let Some(again) = self.send_first(link, epoch, channel) {
                         break again;
                     }
                 }
-                (None, Some(first), Some(epoch)) => {
-                    self.points.fetch_ahead(channel, holder_number_of(&first.step));
-                    self.begin_read(link, epoch, channel);
-                }
-                (Some(Task::Read(call) | Task::Ask(call)), _, Some(epoch)) => match call.ending(link) {
-                    Some(ending) => self.called(link, channel, epoch, ending),
-                    None => {
-                        let id = *lane.id.get_or_insert_with(|| link.next_id());
-                        call.ask(link, id);
-                        break call.next_due(link);
+                (None, _, Some(epoch)) => self.decide(link, epoch, channel),
+                (Some(Task::Read(call) | Task::Look(call) | Task::Ask(call)), _, Some(epoch)) => {
+                    let ending = call.ending(link);
+                    let is_read =
+                        matches!((&ending, &call.request), (Some(Ending::Agreed), Request::Read { .. }));
+                    let patience = (is_read && wants_decision).then(|| self.readers.wait_for_all(link, call));
+                    match (ending, patience.flatten()) {
+                        (Some(ending), None) => self.called(link, channel, epoch, ending),
+                        (_, until) => {
+                            let id = *lane.id.get_or_insert_with(|| link.next_id());
+                            call.ask(link, id);
+                            break call.next_due(link).min(until.unwrap_or(Time::MAX));
+                        }
                     }
-                },
+                }
                 (Some(Task::Save { save, .. }), ..) => {
                     let id = *lane.id.get_or_insert_with(|| link.next_id());
                     match save.drive(link, &mut self.duty_times, id) {
@@ -355,24 +400,36 @@ impl Lanes {
             }
         };
         let Some(lane) = self.lanes.get_mut(&channel) else { return };
-        let give_up = lane.queue.front().map_or(Time::MAX, |oldest| oldest.since + GIVE_UP);
+        let waiting = lane.queue.front().map(|oldest| oldest.since).into_iter();
+        let oldest = waiting.chain(lane.readers.front().map(|oldest| oldest.since)).min();
+        let give_up = oldest.map_or(Time::MAX, |since| since + GIVE_UP);
         let id = *lane.id.get_or_insert_with(|| link.next_id());
         link.tracker.wake_at(id, Owner::Lane(channel), next_due.min(give_up));
     }
 
-    /// Does what admission wants of a step that does not go out. Returns until when it waits, if it does.
-    fn hold_back(&mut self, link: &mut Link, channel: ChannelId, next: Next) -> Option<Time> {
-        // The receipt was to travel with the step.
-        self.tips.tell_again(channel);
+    /// Sends the first step, or does what admission wants instead. Returns until when it waits, if it does.
+    fn send_first(&mut self, link: &mut Link, epoch: Epoch, channel: ChannelId) -> Option<Time> {
+        let first = self.lanes.get_mut(&channel)?.queue.front_mut()?;
+        let (next, proposed) = match self.tips.place(channel, first.follows, first.step.clone()) {
+            Placed::New(update) => {
+                let next = self.admission.review(link.now, channel, &first.step, &mut first.case);
+                (next, Some((update, Purpose::NewStep)))
+            }
+            Placed::Repeat { update, seq } => (Next::Send(None), Some((update, Purpose::Repeat(seq)))),
+            Placed::OutOfOrder => (Next::Refuse(Invalid::OutOfOrder.into()), None),
+        };
         match next {
-            Next::Send(_) => {}
+            Next::Send(terms) => {
+                let ((update, purpose), receipt) = (proposed?, self.tips.take_receipt(channel));
+                self.begin_save(link, epoch, update.into(), receipt, terms, purpose);
+            }
             Next::Ask(request) => {
                 self.begin_task(link, channel, Task::Ask(Box::new(Call::new(link, request))))
             }
             Next::ReadAgain => self.tips.forget(channel),
             Next::Refuse(refusal) => {
                 self.leave_window(channel);
-                self.answer_first(link, channel, Err(refusal.into()));
+                self.refuse_first(link, channel, refusal);
             }
             Next::Wait => {
                 self.leave_window(channel);
@@ -385,7 +442,12 @@ impl Lanes {
     fn called(&mut self, link: &mut Link, channel: ChannelId, epoch: Epoch, ending: Ending) {
         match (ending, self.end_task(link, channel)) {
             (Ending::Sealed, _) => self.shut(channel),
-            (Ending::Refused(refusal), _) => self.fail(link, channel, |_| refusal.clone().into()),
+            (Ending::Refused(refusal), _) => {
+                self.refuse_unsent(link, channel, &refusal);
+                // A cluster that is behind decides nothing. Any other refusal will meet the reads too.
+                self.clear_reads(channel, Horizon::None, |_| true);
+            }
+            (Ending::Agreed, Some(Task::Look(call))) => self.looked(channel, &call),
             (Ending::Agreed, Some(Task::Read(call))) => self.read(link, channel, epoch, &call),
             (Ending::Agreed, Some(Task::Ask(call))) => {
                 let first = self.lanes.get_mut(&channel).and_then(|lane| lane.queue.front_mut());
@@ -404,57 +466,74 @@ impl Lanes {
         let highest =
             tips.max_by_key(|(saved, tail)| (saved.as_ref().map(|at| at.seq), tail.as_ref().map(|t| t.0)));
         self.admission.read(channel, call, highest.and_then(|(saved, _)| Some(saved.as_ref()?.seq)));
+        let lane = &self.lanes[&channel];
+        let certainty = match call.poll.answers().count() {
+            REPLICAS => Certainty::Decided,
+            _ if lane.wants_decision() => Certainty::Doubtful,
+            _ => Certainty::Unasked,
+        };
         match highest {
             Some((saved, Some((_, update)))) => {
-                self.begin_save(
-                    link,
-                    epoch,
-                    update.clone(),
-                    saved.as_ref().map(|at| at.receipt),
-                    None,
-                    false,
-                );
+                let receipt = saved.as_ref().map(|at| at.receipt);
+                self.begin_save(link, epoch, update.clone(), receipt, None, Purpose::Tail(certainty));
             }
             // The channel stays cold, so a tail that this majority lacked can still be found and saved.
-            Some((saved, None)) if self.lanes[&channel].queue.is_empty() => {
+            Some((saved, None)) if lane.queue.is_empty() && lane.readers.is_empty() => {
                 link.tell_the_live(Request::Settle(saved.iter().map(|at| (channel, at.receipt)).collect()));
             }
-            Some((saved, None)) => self.tips.set(channel, saved.clone()),
+            Some((saved, None)) => self.tips.set(channel, saved.clone(), certainty),
             None => {}
         }
     }
 
     fn saved(&mut self, link: &mut Link, channel: ChannelId, ending: SaveEnding) {
-        let Some(Task::Save { save, for_caller }) = self.end_task(link, channel) else { return };
+        let Some(Task::Save { save, purpose, for_caller }) = self.end_task(link, channel) else { return };
         self.leave_window(channel);
-        let result = match ending {
+        match ending {
             SaveEnding::Saved(Release { receipt, secret, next_point, .. }, signatures) => {
-                if !self.tips.is_saved(save.update()) {
-                    self.admission.saved(link.now, channel, &save.update().step);
-                }
-                let digest = save.update().digest();
-                self.tips.advance(save.update(), digest, receipt);
-                self.receipts.keep(save.update(), digest, receipt);
-                let next_number = holder_number_of(&save.update().step).map(|number| number + 1);
+                let update = save.update();
+                self.note_saved(link, update, receipt, purpose);
+                let next_number = holder_number_of(&update.step).map(|number| number + 1);
                 next_number.into_iter().for_each(|number| self.points.keep(channel, number, next_point));
-                Ok(Saved { seq: save.update().seq, secret, secret_point: None, signatures, next_point })
+                if for_caller {
+                    let seq = if let Purpose::Repeat(seq) = purpose { seq } else { update.seq };
+                    let saved = Saved { seq, secret, secret_point: None, signatures, next_point };
+                    self.answer_first(link, channel, Ok(saved));
+                }
             }
             SaveEnding::Refused(refusal) => {
                 self.admission.not_saved(link.now, channel);
                 link.send(ReplicaSet::ALL, 0, Request::Withdraw(channel));
-                self.tips.forget_if_unopened(channel);
-                Err(refusal.into())
+                match purpose {
+                    _ if for_caller => self.refuse_first(link, channel, refusal),
+                    // It repeats what is saved, so the tip was wrong.
+                    Purpose::Filler => self.tips.forget(channel),
+                    _ => self.tips.forget_if_unopened(channel),
+                }
             }
             SaveEnding::Sealed => {
                 self.admission.closing(link.now, channel);
                 self.admission.forget(link.now, channel);
                 self.tips.forget(channel);
-                return self.shut(channel);
+                self.shut(channel);
             }
-        };
-        if for_caller {
-            self.answer_first(link, channel, result);
         }
+    }
+
+    fn note_saved(&mut self, link: &Link, update: &Update, receipt: Receipt, purpose: Purpose) {
+        let (channel, digest) = (update.channel, update.digest());
+        let position = Position { seq: update.seq, digest, previous: update.previous, receipt };
+        match purpose {
+            Purpose::NewStep => self.tips.advance(update, position, false),
+            Purpose::Filler => self.tips.advance(update, position, true),
+            Purpose::Tail(certainty) => self.tips.set(channel, Some(position), certainty),
+            Purpose::Repeat(_) => {}
+        }
+        if matches!(purpose, Purpose::NewStep | Purpose::Tail(_)) {
+            self.admission.saved(link.now, channel, &update.step);
+        }
+        self.tips.tell_again(channel);
+        self.receipts.keep(update, digest, receipt);
     }
 
     fn answer_first(&mut self, link: &mut Link, channel: ChannelId, result: Result<Saved, Error>) {
@@ -471,7 +550,7 @@ impl Lanes {
 impl Task {
     fn call(&mut self) -> &mut Call {
         match self {
-            Self::Read(call) | Self::Ask(call) => call,
+            Self::Read(call) | Self::Look(call) | Self::Ask(call) => call,
             Self::Save { save, .. } => &mut save.call,
         }
     }

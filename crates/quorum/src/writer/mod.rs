@@ -24,12 +24,13 @@ mod tips;
 mod tracker;
 mod values;
 mod vectors;
+mod views;
 mod vouching;
 mod window;
 
 use std::{mem, time::Duration};
 
-use channel::ChannelId;
+use channel::{ChannelId, Step};
 
 pub use api::{Error, Operation, Reply, Saved, Ticket, Values};
 pub use stages::{Stage, StageWaits};
@@ -37,7 +38,7 @@ pub use takeover::Succession;
 
 use self::{
     errands::{Asker, Errands},
-    lanes::Lanes,
+    lanes::{Lanes, Order},
     link::Link,
     queries::Queries,
     subscription::Subscription,
@@ -45,6 +46,7 @@ use self::{
     tracker::Owner,
     values::ValueCalls,
     vectors::Vectors,
+    views::Horizon,
 };
 use crate::{
     Answer, Birth, Body, Epoch, Event, FOUNDER, FactSet, Head, MAJORITY, Message, Refusal, ReplicaSet,
@@ -345,6 +347,7 @@ impl Writer {
             }
             Operation::Update { .. }
             | Operation::UpdateAfter { .. }
+            | Operation::UpdateUnordered { .. }
             | Operation::Facts { .. }
             | Operation::MayForward(_)
             | Operation::AskBeforeForwarding
@@ -366,12 +369,13 @@ impl Writer {
                 return self.queries.confirm(link, ticket, epoch);
             }
             Operation::Update { channel, step } => {
-                self.updates.beat(link.now);
-                return self.lanes.submit(link, ticket, channel, None, step);
+                return self.update(ticket, channel, Order::AsCalled, step);
             }
             Operation::UpdateAfter { channel, follows, step } => {
-                self.updates.beat(link.now);
-                return self.lanes.submit(link, ticket, channel, Some(follows), step);
+                return self.update(ticket, channel, Order::Follows(follows), step);
+            }
+            Operation::UpdateUnordered { channel, step } => {
+                return self.update(ticket, channel, Order::Unknown, step);
             }
             Operation::MayForward(htlcs) => {
                 return self.lanes.admission.forwards.ask_beforehand(link, ticket, htlcs);
@@ -398,7 +402,13 @@ impl Writer {
                 return self.queries.check_secret(link, ticket, channel, revocation);
             }
             Operation::ReadValues => return self.values.read(link, ticket),
-            Operation::Read { channel } => return self.queries.read(link, ticket, channel),
+            Operation::Read { channel } if self.role == Role::Node => {
+                return self.lanes.submit_read(link, ticket, channel);
+            }
+            Operation::Read { channel } | Operation::Look { channel } => {
+                self.queries.read(link, ticket, channel, Horizon::None, link.now);
+                return Ok(());
+            }
             Operation::OnChain { channel } => return self.queries.on_chain(link, ticket, channel),
             Operation::Limits if self.greeted.len() < MAJORITY => return Err(Refusal::NoMajority.into()),
             Operation::Limits => {
@@ -441,6 +451,11 @@ impl Writer {
         Ok(())
     }
 
+    fn update(&mut self, ticket: Ticket, channel: ChannelId, order: Order, step: Step) -> Result<(), Error> {
+        self.updates.beat(self.link.now);
+        self.lanes.submit(&mut self.link, ticket, channel, order, step)
+    }
+
     /// Sends for the points that updates need, and passes on what errands have brought.
     fn follow_errands(&mut self) {
         for (ticket, channel, step) in self.lanes.shut_out.drain(..) {
@@ -448,6 +463,13 @@ impl Writer {
                 self.link.finish(ticket, Err(Error::Fenced));
             } else {
                 self.queries.recall(&mut self.link, ticket, channel, step);
+            }
+        }
+        for (ticket, channel, horizon, since) in self.lanes.cleared.drain(..) {
+            if self.takeover.is_fenced() {
+                self.link.finish(ticket, Err(Error::Fenced));
+            } else {
+                self.queries.read(&mut self.link, ticket, channel, horizon, since);
             }
         }
         let (link, points) = (&mut self.link, &mut self.lanes.points);

@@ -12,13 +12,12 @@ use super::{
     listing, proofs,
     quota::Quota,
     tracker::Owner,
+    views::{self, Horizon},
     vouching::{self, Sets, Vouching},
 };
-use crate::{
-    Answer, Channel, Epoch, FactSet, Have, MAX_FACTS, OnChain, Proof, Refusal, Request, Summary, Vector,
-};
+use crate::{Answer, Epoch, FactSet, MAX_FACTS, OnChain, Proof, Refusal, Request, Time, Vector};
 
-const MAX_PENDING: usize = 32_768;
+pub(super) const MAX_PENDING: usize = 32_768;
 /// Replicas that only have to catch up, or to rejoin for one channel, have done so by then.
 const SPLIT_FACTS_AFTER: Duration = Duration::from_secs(1);
 
@@ -26,6 +25,8 @@ struct Query {
     ticket: Ticket,
     channel: ChannelId,
     call: Call,
+    /// For a read.
+    horizon: Horizon,
     /// For a set of facts: they have gone out one by one too, so some may be kept whatever the answers say.
     is_split: bool,
 }
@@ -38,9 +39,20 @@ pub(super) struct Queries {
 }
 
 impl Queries {
-    pub fn read(&mut self, link: &mut Link, ticket: Ticket, channel: ChannelId) -> Result<(), Error> {
-        let have = Have { summary: Summary::reaching(channel, 0), history_from: None };
-        self.submit(link, ticket, channel, Request::Look { have, trusted_only: true })
+    /// `since` is when the caller asked.
+    pub fn read(
+        &mut self,
+        link: &mut Link,
+        ticket: Ticket,
+        channel: ChannelId,
+        horizon: Horizon,
+        since: Time,
+    ) {
+        let call = Call::new(link, views::look(channel)).since(since);
+        match self.admit(link, channel, &call.request) {
+            Ok(()) => self.start(link, Query { ticket, channel, call, horizon, is_split: false }),
+            Err(error) => link.finish(ticket, Err(error)),
+        }
     }
 
     pub fn list(
@@ -142,9 +154,21 @@ impl Queries {
 
     pub fn drive(&mut self, link: &mut Link, id: u64) {
         let Entry::Occupied(mut entry) = self.queries.entry(id) else { return };
-        let Query { ticket, channel, ref mut call, ref mut is_split } = **entry.get_mut();
+        let Query { ticket, channel, ref mut call, horizon, ref mut is_split } = **entry.get_mut();
         let result = match (call.ending(link), &call.request) {
-            (Some(Ending::Agreed), Request::Look { .. }) => merge_records(channel, call),
+            (Some(Ending::Agreed), Request::Look { .. }) => match horizon.cut(views::merge(channel, call)) {
+                Some(view) if view.exists() => Ok(Reply::Channel(view.into())),
+                Some(_) => Err(Error::Refused(Invalid::UnknownChannel.into())),
+                None if call.is_hopeless(link) => Err(Refusal::NoMajority.into()),
+                None => {
+                    call.start_over(link);
+                    return link.tracker.wake_at(
+                        id,
+                        Owner::Query,
+                        call.next_due(link).min(call.give_up_at()),
+                    );
+                }
+            },
             (Some(Ending::Agreed), Request::List { limit, .. }) => {
                 Ok(Reply::List(listing::merge(call, *limit)))
             }
@@ -213,7 +237,7 @@ impl Queries {
 
     fn begin(&mut self, link: &mut Link, ticket: Ticket, channel: ChannelId, request: Request) {
         let call = Call::new(link, request);
-        self.start(link, Query { ticket, channel, call, is_split: false });
+        self.start(link, Query { ticket, channel, call, horizon: Horizon::None, is_split: false });
     }
 
     fn start(&mut self, link: &mut Link, query: Query) {
@@ -246,19 +270,6 @@ fn least_saved(call: &Call) -> Option<u64> {
     };
     let newest = standings().map(|standing| standing.newest).max()?;
     standings().any(|standing| standing.saved_count < newest).then_some(newest)
-}
-
-fn merge_records(id: ChannelId, call: &Call) -> Result<Reply, Error> {
-    let mut view = Channel::empty(id);
-    for (_, answer) in call.poll.answers() {
-        if let Answer::Record { copy: Some(copy), .. } = answer {
-            view.merge(&copy.record);
-        }
-    }
-    if !view.exists() {
-        return Err(Error::Refused(Invalid::UnknownChannel.into()));
-    }
-    Ok(Reply::Channel(view.into()))
 }
 
 fn merge_findings(call: &Call) -> OnChain {

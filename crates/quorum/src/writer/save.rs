@@ -36,11 +36,11 @@ pub(super) enum SaveEnding {
 }
 
 impl Save {
-    pub fn new(link: &Link, proposal: Proposal, sign: bool) -> Self {
+    pub fn new(link: &Link, proposal: Proposal, wants_signatures: bool) -> Self {
         let mut save = Self {
             call: Call::new(link, Request::Update(proposal.clone(), Duties::default())),
             duties: Default::default(),
-            wants_signatures: sign && proposal.update.step.counterparty.is_some(),
+            wants_signatures,
             proposal,
             release: None,
             signatures: None,

@@ -1,3 +1,5 @@
+mod tails;
+
 use quorumwatch_quorum::*;
 
 use crate::bench::*;

@@ -47,20 +47,25 @@ fn a_request_that_was_overtaken_replaces_no_commitment() {
             [peer.clone().advance(1, 5_000).step(points[1]), peer.advance(2, 5_000).step(points[1])];
 
         // The late request lands between the standby's read and its step, and then again after it.
-        read(&standby).await;
+        let before = read(&standby).await.seq;
         update(&dead, &late, None).await.unwrap();
-        update(&standby, &anew, None).await.unwrap();
+        assert_eq!(update(&standby, &anew, Some(before)).await, Err(Code::InvalidArgument));
+        update(&standby, &anew, Some(read(&standby).await.seq)).await.unwrap();
         let saved = read(&standby).await;
         let halves = [Step { holder: None, ..late.clone() }, Step { counterparty: None, ..late.clone() }];
-        for step in halves.iter().chain([&late]) {
-            assert_eq!(update(&dead, step, None).await, Err(Code::InvalidArgument));
-        }
         let restarted = connect().await;
+        // A late read may come before it, and a proxy may bring it over any connection.
+        read(&dead).await;
+        for step in halves.iter().chain([&late]) {
+            for over in [&dead, &standby, &restarted] {
+                assert_eq!(update(over, step, None).await, Err(Code::InvalidArgument));
+            }
+        }
         assert_eq!(update(&restarted, &late, Some(0)).await, Err(Code::InvalidArgument));
         assert_eq!(read(&standby).await, saved);
 
         // A node that has lost its state may still have the commitment signed anew.
-        update(&connect().await, &late, None).await.unwrap();
+        update(&restarted, &late, Some(saved.seq)).await.unwrap();
     });
 }
 

@@ -7,6 +7,7 @@ mod disks;
 mod duties;
 mod losses;
 mod results;
+mod tails;
 mod values;
 mod wire;
 
@@ -34,6 +35,10 @@ pub struct Oracle {
     steps: FxHashMap<Digest, KnownStep>,
     /// The step of each update that has been sent.
     step_of: FxHashMap<Digest, Digest>,
+    /// The updates that only repeat a commitment. In `step_of`, each has the step of the update before it.
+    fillers: FxHashSet<Digest>,
+    /// How many operations have been asked for.
+    asks: u64,
     false_facts: FxHashSet<Fact>,
     /// The highest that a writer has used.
     epoch: Epoch,
@@ -98,6 +103,7 @@ struct KnownStep {
     wanted: u32,
     /// It is part of a saved or a frozen state.
     taken: bool,
+    fate: tails::Fate,
 }
 
 impl Oracle {
@@ -110,6 +116,8 @@ impl Oracle {
             values: ValueTruth::default(),
             steps: FxHashMap::default(),
             step_of: FxHashMap::default(),
+            fillers: FxHashSet::default(),
+            asks: 0,
             false_facts: FxHashSet::default(),
             epoch: Epoch::default(),
             birth: None,
@@ -132,7 +140,8 @@ impl Oracle {
 
     /// Every step must be introduced before it is submitted.
     pub fn introduce(&mut self, step: &Step, state: &State, valid: bool) {
-        let known = || KnownStep { state: state.clone(), valid, wanted: 0, taken: false };
+        let known =
+            || KnownStep { state: state.clone(), valid, wanted: 0, taken: false, fate: Default::default() };
         self.steps.entry(Digest::of(step)).or_insert_with(known);
     }
 
@@ -270,8 +279,14 @@ impl Oracle {
         let Some(step) = self.step_of.get(&state.digest).and_then(|step| self.steps.get_mut(step)) else {
             return;
         };
-        step.taken = true;
         let (id, seq) = (state.id, state.seq);
+        let comes_back = !std::mem::replace(&mut step.taken, true) && step.fate.is_written_off;
+        require!(
+            self.record,
+            !comes_back,
+            "a step that was refused or not shown stays undone",
+            "update {seq} of {id}"
+        );
         require!(self.record, step.wanted > 0, "refused changes nothing", "update {seq} of {id} was refused");
     }
 

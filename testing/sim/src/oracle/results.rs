@@ -10,7 +10,9 @@ use crate::traffic::describe_record;
 
 pub struct Asked {
     pub operation: Operation,
-    client: u64,
+    pub(super) client: u64,
+    /// Its place among all operations.
+    pub(super) number: u64,
     /// A later node had already taken over.
     superseded: bool,
     before: Known,
@@ -65,9 +67,12 @@ impl Oracle {
 
     pub fn asked(&mut self, client: u64, operation: Operation) -> Asked {
         let (mut before, mut values_before) = Default::default();
+        self.asks += 1;
         match &operation {
             Operation::Update { step, .. } => {
-                self.steps.get_mut(&Digest::of(step)).expect("every step is introduced").wanted += 1;
+                let step = self.steps.get_mut(&Digest::of(step)).expect("every step is introduced");
+                step.wanted += 1;
+                step.fate.asked_again(client, self.asks);
             }
             Operation::Close { channel, .. } => self.close_ordered(*channel),
             Operation::PutValue { id, bytes } => self.put_asked(client, *id, bytes.clone()),
@@ -88,7 +93,7 @@ impl Oracle {
         }
         let superseded = self.nodes.get(&client).is_some_and(|node| node.superseded);
         self.record.path(superseded, "a superseded node asks");
-        Asked { operation, client, superseded, before, values_before }
+        Asked { operation, client, number: self.asks, superseded, before, values_before }
     }
 
     pub fn answered(&mut self, asked: &Asked, result: &Result<Reply, Error>) {
@@ -100,6 +105,7 @@ impl Oracle {
         {
             require!(self.record, !is_served, "one writer at a time", "{asked} was served");
         }
+        self.hold_to_its_word(asked, result);
         match (&asked.operation, result) {
             (Operation::PutValue { bytes, .. }, _) => self.put_answered(bytes, result),
             (Operation::ReadValues, Ok(Reply::Values(read))) => {
@@ -187,7 +193,10 @@ impl Oracle {
 
     fn check_saved(&mut self, id: ChannelId, step: &Step, saved: &Saved) {
         let state = self.channels.get(&id).and_then(|truth| truth.saved.get(saved.seq as usize));
-        let by_shares = state.filter(|state| self.step_of.get(&state.digest) == Some(&Digest::of(step)));
+        let by_shares = state.filter(|state| {
+            self.step_of.get(&state.digest) == Some(&Digest::of(step))
+                || self.fillers.contains(&state.digest) && is_part_of(step, state)
+        });
         // Three votes have flushed a frozen state, just as three shares have a saved one.
         let frozen = self.channels.get(&id).and_then(|truth| truth.frozen.as_ref());
         let by_votes = frozen.filter(|frozen| frozen.seq == saved.seq && is_part_of(step, frozen));

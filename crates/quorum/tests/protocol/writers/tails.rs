@@ -1,0 +1,181 @@
+//! What a read or a refusal tells the node of an update that only a minority holds stays true.
+
+use std::sync::Arc;
+
+use channel::{ChannelId, ChannelState, Invalid, Step};
+use quorumwatch_quorum::*;
+
+use crate::bench::*;
+
+const OUT_OF_ORDER: Error = Error::Refused(Refusal::Invalid(Invalid::OutOfOrder));
+
+/// The step reaches only replicas 0 and 1, and its writer dies. They are then cut off.
+fn strand(bench: &mut Bench, channel: ChannelId, step: Step) {
+    bench.pass_only(|from, to, message| match (from, to) {
+        (Address::Replica(from), Address::Replica(to)) => (from < 2) == (to < 2),
+        (_, Address::Replica(2..)) => !is_request(message, |r| matches!(r, Request::Update(..))),
+        _ => true,
+    });
+    bench.submit(0, Operation::Update { channel, step });
+    bench.wait(200);
+    bench.silence_writers();
+    assert!(bench.record(0, channel).tail.is_some());
+    bench.connect_only(&[2, 3, 4]);
+}
+
+/// Two versions of the next step. The peer goes on from the second.
+fn rivals(bench: &mut Bench) -> [Step; 2] {
+    let before = bench.peers[&A].clone();
+    let first = bench.next_step(A, 1);
+    bench.peers.insert(A, before);
+    [first, bench.next_step(A, 2)]
+}
+
+fn restart(bench: &mut Bench) -> usize {
+    bench.silence_writers();
+    bench.new_writer()
+}
+
+fn read(bench: &mut Bench, writer: usize) -> Arc<ChannelState> {
+    match bench.run(writer, Operation::Read { channel: A }) {
+        Ok(Reply::Channel(view)) => view.current().unwrap().clone(),
+        other => panic!("{other:?}"),
+    }
+}
+
+fn save_after(bench: &mut Bench, writer: usize, follows: u64, step: &Step) -> Result<Saved, Error> {
+    match bench.run(writer, Operation::UpdateAfter { channel: A, follows, step: step.clone() })? {
+        Reply::Saved(saved) => Ok(saved),
+        other => panic!("{other:?}"),
+    }
+}
+
+/// All five have had time to copy from each other, and a new writer has taken up whatever they hold.
+fn number_in_the_end(bench: &mut Bench) -> u64 {
+    bench.heal();
+    bench.wait(1000);
+    let writer = restart(bench);
+    let number = read(bench, writer).holder_number().unwrap();
+    assert_eq!(bench.close(writer, A), Ok(number));
+    number
+}
+
+#[test]
+fn a_step_that_a_read_has_shown_outlasts_the_replicas_that_held_it() {
+    let mut bench = Bench::new();
+    let step = bench.next_step(A, 1);
+    strand(&mut bench, A, step);
+    // Replica 1 is heard by the writer, and copied from by nobody.
+    bench.pass_only(|from, to, _| match (from, to) {
+        (Address::Replica(from), Address::Replica(to)) => from == to || from.min(to) > 1,
+        _ => [0, 4].iter().all(|away| ![from, to].contains(&Address::Replica(*away))),
+    });
+    let writer = bench.new_writer();
+    assert_eq!(read(&mut bench, writer).holder_number(), Some(1));
+    bench.connect_only(&[2, 3, 4]);
+    let writer = restart(&mut bench);
+    assert_eq!(read(&mut bench, writer).holder_number(), Some(1));
+}
+
+#[test]
+fn a_step_that_a_read_has_not_shown_never_appears() {
+    let mut bench = Bench::new();
+    let step = bench.next_step(A, 1);
+    strand(&mut bench, A, step);
+    let writer = bench.new_writer();
+    assert_eq!(read(&mut bench, writer).holder_number(), Some(0));
+    assert_eq!(number_in_the_end(&mut bench), 0);
+}
+
+#[test]
+fn nor_does_one_whose_absence_a_refusal_has_shown() {
+    let mut bench = Bench::new();
+    let [first, second] = [1, 2].map(|htlcs| bench.next_step(A, htlcs));
+    strand(&mut bench, A, first);
+    let writer = bench.new_writer();
+    assert!(matches!(bench.save(writer, A, second), Err(Error::Refused(Refusal::Invalid(_)))));
+    assert_eq!(number_in_the_end(&mut bench), 0);
+}
+
+#[test]
+fn a_read_waits_for_a_step_whose_caller_has_given_up() {
+    let mut bench = Bench::new();
+    bench.pass_only(|_, to, message| {
+        to == Address::Replica(4)
+            || !is_request(message, |r| matches!(r, Request::Update(..) | Request::Changes(_)))
+    });
+    let step = bench.next_step(A, 1);
+    assert_eq!(bench.save(0, A, step), Err(Error::Unknown));
+    assert_eq!(bench.run(0, Operation::Read { channel: A }).unwrap_err(), Refusal::NoMajority.into());
+    bench.heal();
+    assert_eq!(read(&mut bench, 0).holder_number(), Some(1));
+}
+
+#[test]
+fn a_step_that_follows_an_update_which_was_never_saved_is_refused() {
+    let mut bench = Bench::new();
+    let [lost, next] = rivals(&mut bench);
+    strand(&mut bench, A, lost);
+    let writer = bench.new_writer();
+    assert_eq!(save_after(&mut bench, writer, 1, &next), Err(OUT_OF_ORDER));
+    let seq = read(&mut bench, writer).seq;
+    assert_eq!(save_after(&mut bench, writer, seq, &next).unwrap().seq, seq + 1);
+}
+
+#[test]
+fn a_read_that_all_five_answer_saves_nothing() {
+    let mut bench = Bench::new();
+    bench.advance(0, A, 1);
+    let writer = restart(&mut bench);
+    assert_eq!(read(&mut bench, writer).seq, 1);
+}
+
+#[test]
+fn fillers_change_no_answer_to_the_newest_step() {
+    let mut bench = Bench::new();
+    let [newest, next] = [1, 2].map(|htlcs| bench.next_step(A, htlcs));
+    let answer = save_after(&mut bench, 0, 0, &newest).unwrap();
+    bench.connect_only(&[2, 3, 4]);
+    for fillers in 1..4 {
+        let writer = restart(&mut bench);
+        assert_eq!([(); 2].map(|()| read(&mut bench, writer).seq), [1 + fillers; 2]);
+        assert_eq!(save_after(&mut bench, writer, 0, &newest), Ok(answer.clone()));
+    }
+    let writer = restart(&mut bench);
+    assert_eq!(read(&mut bench, writer).seq, 5);
+    let saved = save_after(&mut bench, writer, 4, &next).unwrap();
+    bench.check(A, &saved);
+    assert_eq!(
+        save_after(&mut bench, writer, 4, &next),
+        Ok(saved),
+        "it is not where it said, but is the newest"
+    );
+}
+
+#[test]
+fn nor_to_an_opening() {
+    let mut bench = Bench::new();
+    let (id, opening) = (ChannelId(0xc), bench.opening(ChannelId(0xc)));
+    let answer = bench.save(0, id, opening.clone()).unwrap();
+    bench.connect_only(&[2, 3, 4]);
+    for _ in 0..2 {
+        let writer = restart(&mut bench);
+        bench.run(writer, Operation::Read { channel: id }).unwrap();
+        assert_eq!(bench.save(writer, id, opening.clone()), Ok(answer.clone()));
+    }
+}
+
+#[test]
+fn a_step_that_may_be_late_replaces_no_commitment_under_any_writer() {
+    let mut bench = Bench::new();
+    let [late, anew] = rivals(&mut bench);
+    bench.save(0, A, anew.clone()).unwrap();
+    let halves = [Step { holder: None, ..late.clone() }, Step { counterparty: None, ..late.clone() }];
+    for is_cold in [false, true] {
+        let writer = if is_cold { restart(&mut bench) } else { 0 };
+        let mut send =
+            |step: &Step| bench.run(writer, Operation::UpdateUnordered { channel: A, step: step.clone() });
+        halves.iter().chain([&late]).for_each(|step| assert_eq!(send(step).unwrap_err(), OUT_OF_ORDER));
+        assert!(matches!(send(&anew), Ok(Reply::Saved(Saved { seq: 1, .. }))));
+    }
+}
