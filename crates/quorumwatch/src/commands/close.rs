@@ -7,6 +7,7 @@ use channel::ChannelId;
 use client::Operator;
 use futures_util::{FutureExt, StreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
+use quorum::Refusal;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{
@@ -85,23 +86,21 @@ async fn resolve(
 ) -> anyhow::Result<BTreeSet<ChannelId>> {
     // Very slow disks count as hung for a part of each flush, and closes get through in between.
     let (give_up, told) = (Instant::now() + patience, Once::new());
-    let channels = loop {
-        match all_channels(operator).await {
-            Err(error)
-                if Instant::now() < give_up
-                    && error.downcast_ref().is_some_and(client::Error::is_transient) =>
-            {
-                told.call_once(|| {
-                    output::note(format_args!("Retrying for up to {patience:?}, after: {error:#}"))
-                });
-                sleep(RETRY_AFTER).await;
-            }
-            listed => break listed.context("nothing was closed")?,
+    let is_passing = |error: &anyhow::Error| {
+        let is_passing =
+            Instant::now() < give_up && error.downcast_ref().is_some_and(client::Error::is_transient);
+        if is_passing {
+            told.call_once(|| {
+                output::note(format_args!("Retrying for up to {patience:?}, after: {error:#}"))
+            });
         }
+        is_passing
     };
-    let directory = Directory::of(&channels);
+    let channels = retry(|| all_channels(operator), is_passing).await.context("nothing was closed")?;
+    let directory = &Directory::of(&channels);
     let (mut ids, mut unknown) = (BTreeSet::new(), Vec::new());
-    let found = stream::iter(names).map(async |(place, name)| (place, directory.find(operator, *name).await));
+    let find = |name| retry(move || directory.find(operator, name), is_passing);
+    let found = stream::iter(names).map(async |(place, name)| (place, find(*name).await));
     for (place, found) in found.buffered(IN_FLIGHT).collect::<Vec<_>>().await {
         match found {
             Ok(id) => _ = ids.insert(id),
@@ -112,6 +111,18 @@ async fn resolve(
         bail!("nothing was closed:\n{}", first_few(&unknown));
     }
     Ok(ids)
+}
+
+async fn retry<T, E, F: Future<Output = Result<T, E>>>(
+    attempt: impl Fn() -> F,
+    is_passing: impl Fn(&E) -> bool,
+) -> Result<T, E> {
+    loop {
+        match attempt().await {
+            Err(error) if is_passing(&error) => sleep(RETRY_AFTER).await,
+            result => return result,
+        }
+    }
 }
 
 /// Returns a line for each channel that failed.
@@ -125,19 +136,16 @@ async fn close_all(
     let bar = ProgressBar::new(ids.len() as u64).with_style(style);
     let deadline = Instant::now() + patience;
     let told = Once::new();
-    let close = async |id| loop {
-        match operator.close(id, within).await {
-            Err(error) if error.is_transient() => {
-                told.call_once(|| {
-                    bar.suspend(|| {
-                        output::note(format_args!("Retrying for up to {patience:?}, after: {error}"))
-                    })
-                });
-            }
-            result => return result,
+    let is_passing = |error: &client::Error| {
+        // Only the operator can end that, and for a channel with a proven loss nobody can.
+        let is_passing = error.is_transient() && *error != client::Error::Refused(Refusal::ClusterBehind);
+        if is_passing {
+            let note = || output::note(format_args!("Retrying for up to {patience:?}, after: {error}"));
+            told.call_once(|| bar.suspend(note));
         }
-        sleep(RETRY_AFTER).await;
+        is_passing
     };
+    let close = |id| retry(move || operator.close(id, within), is_passing);
     let closes = stream::iter(ids).map(|&id| timeout_at(deadline, close(id)).map(move |result| (id, result)));
     let mut closes = std::pin::pin!(closes.buffer_unordered(IN_FLIGHT));
     let mut failures = Vec::new();
