@@ -239,6 +239,9 @@ pub enum Answer {
         advice: Option<Box<Advice>>,
         #[borsh(deserialize_with = "extensible::trailing")]
         load: Load,
+        /// What is left of its [`PROOF_WAIT`](crate::PROOF_WAIT).
+        #[borsh(deserialize_with = "extensible::trailing")]
+        proof_wait_ms: u32,
     } = 6,
     Status(
         #[borsh(serialize_with = "extensible::json::write", deserialize_with = "extensible::json::read")]

@@ -4,10 +4,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{ChannelId, ChannelState, Digest, Revocation};
 use signer::{Receipt, Signer};
 
-use crate::{Lives, MAJORITY, ReplicaSet, Vector};
+use crate::{Channel, Lives, MAJORITY, ReplicaSet, Vector};
 
 /// Checking this many secrets keeps the replica's thread for about 150 µs.
 pub(crate) const MAX_PROOFS: usize = 32;
+
+/// The low bits of a setback's number, which name the loss.
+const NAME_BITS: u32 = 20;
 
 /// Something that exists only once an update is saved, and that any replica can check from the seed.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -48,7 +51,8 @@ pub struct Proven {
 /// published, on any channel, since stores that lost one channel's updates have probably lost others'.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Setback {
-    /// Counts the cluster's setbacks, from 1.
+    /// Its high bits rank it among the cluster's setbacks, and the rest are its name. A count would not do, since
+    /// restored stores count again from where their backup left off.
     pub number: u32,
     pub channel: ChannelId,
     pub proven: Proven,
@@ -81,6 +85,11 @@ impl Proof {
 }
 
 impl Proven {
+    /// The mark of a channel that has two histories. No state reaches it.
+    pub(crate) const FORKED: Self = Self { saved_count: u64::MAX, revoked_count: 0 };
+    /// The mark of a channel whose loss was accepted before the setback that is open. No state reaches it either.
+    pub(crate) const WRITTEN_OFF: Self = Self { saved_count: u64::MAX - 1, revoked_count: 0 };
+
     pub fn merged(self, other: Self) -> Self {
         Self {
             saved_count: self.saved_count.max(other.saved_count),
@@ -95,7 +104,42 @@ impl Proven {
     }
 }
 
+impl Channel {
+    /// Whether restored stores and the stores that they stood in for each went on in their own way.
+    pub fn is_forked(&self) -> bool {
+        self.proven.saved_count == Proven::FORKED.saved_count
+    }
+
+    /// Whether a store that is newer than any so far could still bring the proven state.
+    pub(crate) fn awaits_newer_store(&self) -> bool {
+        self.is_outdated()
+            && self.frozen().is_none()
+            && self.proven.saved_count < Proven::WRITTEN_OFF.saved_count
+    }
+}
+
 impl Setback {
+    /// A new one, which outranks `last`. Replicas that find it on the same `occasion` give it the same name.
+    pub(crate) fn after(
+        last: Option<Self>,
+        occasion: &impl BorshSerialize,
+        channel: ChannelId,
+        proven: Proven,
+    ) -> Self {
+        let Digest([a, b, c, ..]) = Digest::of(&(occasion, last.map(|last| last.number)));
+        let (number, (returned, recovered)) = (u32::from_le_bytes([a, b, c, 0]), Default::default());
+        Self { number, channel, proven, returned, recovered, accepted_under: None }.ranked_above(last)
+    }
+
+    fn ranked_above(self, other: Option<Self>) -> Self {
+        let rank = other.map_or(0, |other| other.number >> NAME_BITS) + 1;
+        Self { number: rank.min(u32::MAX >> NAME_BITS) << NAME_BITS | self.name(), ..self }
+    }
+
+    pub(crate) fn name(&self) -> u32 {
+        self.number & ((1 << NAME_BITS) - 1)
+    }
+
     pub fn is_open(&self) -> bool {
         self.recovered.len() < MAJORITY && self.accepted_under.is_none()
     }
@@ -108,11 +152,18 @@ impl Setback {
     }
 
     /// Replicas that find the same loss may do so by different proofs. Any one will do, if all pick the same.
+    /// What was done to end one loss never counts for another.
     pub(crate) fn merged(self, other: Self) -> Self {
         let rank = |one: &Self| (one.number, one.channel, one.proven.saved_count, one.proven.revoked_count);
-        let higher = if rank(&other) > rank(&self) { other } else { self };
-        if self.number != other.number {
-            return higher;
+        let (lower, higher) = if rank(&other) > rank(&self) { (self, other) } else { (other, self) };
+        if self.name() != other.name() {
+            return match (lower.is_open(), higher.is_open()) {
+                (true, false) => lower.ranked_above(Some(higher)),
+                (true, true) if !higher.returned.is_empty() => {
+                    Self::after(Some(higher), &lower.number, lower.channel, lower.proven)
+                }
+                _ => higher,
+            };
         }
         Self {
             returned: self.returned.iter().chain(other.returned.iter()).collect(),

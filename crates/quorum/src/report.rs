@@ -188,6 +188,12 @@ pub struct RecoveryStatus {
     pub setback: Option<SetbackStatus>,
     /// Channels whose commitment is proven to be revoked, and is never published.
     pub outdated_channels: u64,
+    /// Those among them that have two histories.
+    pub forked_channels: u64,
+    /// The lowest ids of those.
+    pub first_forked: Vec<u64>,
+    /// How much longer closes that nobody ordered wait for a proof, after all five replicas were down at once.
+    pub proof_wait_ms: Option<u64>,
 }
 
 /// An open [`Setback`](crate::Setback).
@@ -201,11 +207,28 @@ pub struct SetbackStatus {
 }
 
 impl RecoveryStatus {
-    pub fn alarm(&self) -> Option<String> {
+    pub fn alarms(&self) -> impl Iterator<Item = String> + use<> {
+        self.loss_alarm().into_iter().chain(self.fork_alarm())
+    }
+
+    fn fork_alarm(&self) -> Option<String> {
+        let named: Vec<_> = self.first_forked.iter().map(|id| ChannelId(*id).to_string()).collect();
+        let rest = if self.forked_channels > named.len() as u64 { " and more" } else { "" };
+        (self.forked_channels > 0).then(|| {
+            format!(
+                "Channels that have forked, since restored stores changed them before the loss was proven: {}. \
+                 They are {}{rest}. Only their peers can close them.",
+                self.forked_channels,
+                named.join(", ")
+            )
+        })
+    }
+
+    fn loss_alarm(&self) -> Option<String> {
         match (&self.setback, self.outdated_channels) {
             (Some(SetbackStatus { channel, .. }), _) => Some(format!(
                 "The cluster is behind: channel {} is proven to have had a later state than the stores hold. \
-                 None of our commitments is published, on any channel.",
+                 No update is saved and none of our commitments is published, on any channel.",
                 ChannelId(*channel)
             )),
             (None, 0) => None,

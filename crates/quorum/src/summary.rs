@@ -37,6 +37,10 @@ impl Summary {
         }
         let digest = match record.proven == Proven::default() {
             true => (!others.is_empty()).then(|| Digest::of(&others)),
+            // Two histories may have come equally far.
+            false if record.proven.saved_count == record.saved_count() => {
+                Some(Digest::of(&(others, record.proven, record.saved.as_ref().map(|state| state.digest))))
+            }
             false => Some(Digest::of(&(others, record.proven))),
         };
         let hash =

@@ -142,6 +142,7 @@ impl Engine {
                     self.channels.index.records_from(ChannelId(0)).filter(|record| record.frozen().is_some());
                 Vec::from_iter(frozen.map(|record| record.id)).into_iter().for_each(|id| self.refresh(id));
             }
+            Notice::ProofWaitOver => self.end_proof_wait(),
             Notice::LateHtlcs { id, htlcs } => self.set_late_htlcs(id, htlcs),
             Notice::Saving(is_saving) => self.set_saving(is_saving),
             Notice::Gossip { from, bytes } => {

@@ -124,8 +124,9 @@ impl Agreement {
         self.heard(now).filter(|peer| peer.view.is_trusted).count()
     }
 
+    /// Peers that have yet to be heard may be old.
     pub fn are_all_new(&self, now: Time) -> bool {
-        self.heard(now).all(|peer| peer.view.is_new)
+        self.heard(now).count() + 1 >= MAJORITY && self.heard(now).all(|peer| peer.view.is_new)
     }
 
     pub fn has_peer_with_a_say(&self, now: Time) -> bool {

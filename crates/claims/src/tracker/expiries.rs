@@ -75,6 +75,8 @@ pub(super) struct Expiries {
     /// The closes that were ordered with no height known, until this replica has one to count their blocks from.
     undated: BTreeMap<ChannelId, Intent>,
     outages: Outages,
+    /// The node and its peers have had their time to prove that the stores are old, or there was no blackout.
+    is_proof_wait_over: bool,
     /// When each grace ends, in order.
     graces: VecDeque<(Time, ChannelId)>,
     probing_since: Option<Time>,
@@ -117,6 +119,14 @@ impl Engine {
 
     pub(crate) fn set_saving(&mut self, is_saving: bool) {
         self.tracker.expiries.outages.is_saving = is_saving;
+    }
+
+    pub(crate) fn end_proof_wait(&mut self) {
+        self.tracker.expiries.is_proof_wait_over = true;
+        let closing =
+            self.channels.index.records_from(ChannelId(0)).filter(|record| fallback_due(record).is_some());
+        let near = self.tracker.expiries.near.keys().copied();
+        self.channels.stale.extend(closing.map(|record| record.id).chain(near));
     }
 
     pub(crate) fn watch_deadlines(&mut self, record: &Channel) {
@@ -200,7 +210,7 @@ impl Engine {
             .any(|(_, htlc)| node_had_its_chance || is_about_to_be_lost(htlc, height));
         let is_overdue = fallback_due(record).is_some_and(|due| due <= height)
             && self.gauge.planned_for().is_none_or(|market| is_worth_forcing(record, market.estimate(1)));
-        !is_forced(record) && (for_htlcs || is_overdue)
+        self.tracker.expiries.is_proof_wait_over && !is_forced(record) && (for_htlcs || is_overdue)
     }
 
     pub(super) fn tend_expiries(&mut self) {

@@ -1,7 +1,7 @@
 //! A cluster that is proven to have lost updates publishes no commitment, and claims all else.
 
-use channel::ChannelId;
-use quorum::{Condition, Decision, replicas};
+use channel::{ChannelId, Revocation};
+use quorum::{Condition, Decision, Operation, PROOF_WAIT, Reply, Verdict, replicas};
 
 use crate::cheats::revoked;
 use crate::world::{Disk, World};
@@ -23,7 +23,8 @@ fn lose_an_update(world: &mut World, id: ChannelId, backups: Vec<Disk>) {
 
 fn accept_the_loss(world: &mut World) {
     let head = quorum::Head::default();
-    let body = quorum::Body::Request(quorum::Request::Decide(Decision::AcceptLoss { setback: 1 }));
+    let setback = world.full_status(0).recovery.setback.unwrap().number;
+    let body = quorum::Body::Request(quorum::Request::Decide(Decision::AcceptLoss { setback }));
     let now = world.now;
     let (replica, ..) = world.machine(0).running.as_mut().unwrap();
     replica.receive(now, quorum::Address::Client(0), quorum::Message { id: 0, head, body });
@@ -54,4 +55,55 @@ fn a_cheat_is_punished_while_due_and_frozen_channels_wait_for_the_operator() {
     world.wait(20_000);
     world.mine(6);
     assert_eq!([outdated, due, frozen].map(|id| world.is_closed(id)), [false, true, true]);
+}
+
+const PROOF_WAIT_MS: u64 = PROOF_WAIT.as_millis() as u64;
+
+/// The backups hold an HTLC that has since been settled, and whose expiry is long past when they start. The node
+/// starts with them, and knows nothing.
+fn restore_with_an_overdue_htlc() -> (World, ChannelId, Revocation) {
+    let mut world = World::new();
+    let id = world.open();
+    world.update(id, 6, 10);
+    world.wait(100);
+    let backups = backups(&world);
+    let step = world.next_step(id, 0, 500);
+    let (number, secret) = world.save(id, step).unwrap().secret.unwrap();
+    world.wait(100);
+    world.new_writer();
+    world.wait(500);
+    replicas().for_each(|index| world.kill(index));
+    world.leap(30);
+    for (index, disk) in replicas().zip(backups) {
+        world.machine(index).disk = disk;
+        world.start(index, Condition::Unproven);
+    }
+    (world, id, Revocation { number, secret })
+}
+
+#[test]
+fn restored_stores_close_nothing_before_a_peer_has_had_a_minute_to_show_its_proof() {
+    let (mut world, channel, revocation) = restore_with_an_overdue_htlc();
+    world.mine(3);
+    world.wait(PROOF_WAIT_MS - 6000);
+    assert!(!world.is_sealed_anywhere(channel));
+    assert!(!world.has_alarm(""), "{:?}", world.events);
+    let verdict = world.run(Operation::CheckSecret { channel, revocation });
+    assert!(matches!(verdict, Ok(Reply::Verdict(Verdict::Behind))));
+    world.wait(10_000);
+    world.mine(3);
+    assert!(!world.is_sealed_anywhere(channel));
+}
+
+#[test]
+fn current_stores_close_for_an_overdue_htlc_once_that_minute_is_over() {
+    let mut world = World::new();
+    let id = world.open();
+    world.update(id, 6, 10);
+    replicas().for_each(|index| world.kill(index));
+    world.leap(30);
+    replicas().for_each(|index| world.start(index, Condition::Unproven));
+    world.wait(PROOF_WAIT_MS + 2000);
+    world.mine(1);
+    assert!(world.is_closed(id));
 }

@@ -1,5 +1,9 @@
 //! Running counts of a replica's channels, so that a status costs the same at any size.
 
+use std::collections::BTreeSet;
+
+use channel::ChannelId;
+
 use crate::Channel;
 
 #[derive(Default)]
@@ -10,12 +14,21 @@ pub(super) struct Census {
     pub pruned: u64,
     pub updates_saved: u64,
     pub outdated: u64,
+    pub forked: BTreeSet<ChannelId>,
 }
 
 impl Census {
     pub fn replace(&mut self, before: &Channel, after: &Channel) {
         self.count(before, u64::wrapping_sub);
-        self.count(after, u64::wrapping_add);
+        if before.is_forked() {
+            self.forked.remove(&before.id);
+        }
+        self.add(after);
+    }
+
+    fn add(&mut self, record: &Channel) {
+        self.count(record, u64::wrapping_add);
+        self.forked.extend(record.is_forked().then_some(record.id));
     }
 
     pub fn channels(&self) -> u64 {
@@ -39,7 +52,7 @@ impl Census {
 impl<'a> FromIterator<&'a Channel> for Census {
     fn from_iter<I: IntoIterator<Item = &'a Channel>>(records: I) -> Self {
         let mut census = Self::default();
-        records.into_iter().for_each(|record| census.count(record, u64::wrapping_add));
+        records.into_iter().for_each(|record| census.add(record));
         census
     }
 }

@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use signer::{Signer, Vote};
 
 use super::{
-    advice::Adviser, census::Census, change_log::ChangeLog, epochs::EpochAllowance, fetcher::Want,
+    advice::Adviser, census::Census, change_log::ChangeLog, epochs::EpochAllowance, fetcher::Want, forks,
     hashes::Hashes, height::Height, rejoin_quorum::Lack, setback::Suspicions, trusted::Trusted, turn::Turn,
     unsettled::Unsettled,
 };
@@ -38,7 +38,7 @@ pub(super) struct Core {
     pub liveness: Liveness,
     /// Until then, more of the writer's requests are taken to be waiting in the socket.
     pub backlog_until: Time,
-    /// Nothing was known against the store when this process started.
+    /// This process started on a store that was neither damaged nor half rebuilt, and has not been trusted yet.
     pub started_whole: bool,
     /// Those whose last pong said that their disk is full.
     pub full_replicas: ReplicaSet,
@@ -118,7 +118,12 @@ impl Core {
     }
 
     pub fn reply_to(&self, to: Address, id: u64) -> ReplyTo {
-        ReplyTo { to, id, birth: self.image.meta.birth, writer: self.newest_writer(), vector: self.vector() }
+        ReplyTo { to, id, birth: self.image.meta.birth, writer: self.writer_to_tell(), vector: self.vector() }
+    }
+
+    /// A doubted store may be back from a history that was lost, and its epochs would fence the only writer.
+    fn writer_to_tell(&self) -> Epoch {
+        if self.trusted.anything() { self.newest_writer() } else { self.announced_to_peers }
     }
 
     pub fn newest_writer(&self) -> Epoch {
@@ -131,7 +136,7 @@ impl Core {
     }
 
     pub fn superseded(&self) -> Answer {
-        Answer::Superseded { promised: self.image.meta.promised, announced: self.newest_writer() }
+        Answer::Superseded { promised: self.image.meta.promised, announced: self.writer_to_tell() }
     }
 
     /// Lets a client carry this vector to a peer.
@@ -223,6 +228,9 @@ impl Core {
         if !self.lacks_of_channel(&summary) {
             return None;
         }
+        if let Some(harmless) = forks::made_harmless(&self.record(record.id), &record) {
+            record = Arc::new(harmless);
+        }
         if more_from.is_some() {
             // A replica holds a state only with all the history up to it.
             let record = Arc::make_mut(&mut record);
@@ -279,7 +287,7 @@ impl Core {
 
     fn request(&self, replica: u8, id: u64, request: Request) -> Action {
         let head =
-            Head { birth: self.image.meta.birth, writer: Some(self.newest_writer()), vector: self.vector() };
+            Head { birth: self.image.meta.birth, writer: Some(self.writer_to_tell()), vector: self.vector() };
         Action::Send(Address::Replica(replica), Message { id, head, body: Body::Request(request) })
     }
 }

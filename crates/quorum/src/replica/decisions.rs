@@ -3,6 +3,8 @@
 use super::{Replica, rejoin_quorum::Lack, setback};
 use crate::{Answer, Decision, RecoveryStatus, Setback, SetbackStatus, Time, job::ReplyTo};
 
+const FORKS_NAMED: usize = 10;
+
 impl Replica {
     /// A decision that does not apply changes nothing, which the status in the answer shows.
     pub(super) fn decide(&mut self, reply: ReplyTo, decision: Decision) {
@@ -33,6 +35,9 @@ impl Replica {
             strangers: self.strangers.iter().collect(),
             setback: core.image.meta.setback.filter(Setback::is_open).map(shown),
             outdated_channels: core.census.outdated,
+            forked_channels: core.census.forked.len() as u64,
+            first_forked: core.census.forked.iter().take(FORKS_NAMED).map(|id| id.0).collect(),
+            proof_wait_ms: self.proof_wait.left().map(|left| left.as_millis() as u64),
         }
     }
 }

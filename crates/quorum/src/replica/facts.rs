@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, mem};
 
 use channel::{ChannelId, Invalid, Secret};
 
-use super::{acceptor, core::Core, fetcher::Want};
+use super::{acceptor, core::Core, fetcher::Want, setback};
 use crate::{
     Answer, Change, Channel, Fact, FactSet, MAX_FACTS, Refusal, Standing,
     cadence::Cadence,
@@ -149,6 +149,12 @@ fn conclude(core: &mut Core, Offered { reply, channel, trusted, facts, standing,
     }
     match &facts {
         Ok(_) if trusted => core.answer(reply, Answer::FactsSaved(standing)),
+        // The stores that were lost may hold what it is for, so the node must keep it and send it again.
+        Err(Invalid::UnknownPaymentHash | Invalid::UnknownCommitment | Invalid::UnknownChannel)
+            if trusted && setback::holds_updates(core, channel) =>
+        {
+            core.answer(reply, Answer::Refused(Refusal::ClusterBehind))
+        }
         // Other channels may have kept a preimage that this one has no use for.
         Err(unused @ Invalid::UnknownPaymentHash) if trusted => {
             core.answer(reply, Answer::Refused(unused.clone().into()))

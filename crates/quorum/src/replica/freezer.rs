@@ -8,13 +8,14 @@ use signer::Certificate;
 
 use super::{
     core::Core,
+    forks,
     orders::{Order, Stage},
     rounds::{Agreed, Ended, Failure, Phase, Purpose, Rounds},
     voter,
 };
 use crate::{
-    Answer, Ballot, Change, Channel, Choice, Intent, Refusal, Request, Seal, Time, poll::doubled, replicas,
-    turn,
+    Answer, Ballot, Change, Channel, Choice, Intent, Proven, Refusal, Request, Seal, Time, poll::doubled,
+    replicas, turn,
 };
 
 /// Many times what a freeze takes, so that the next replica seldom steps in on a live one.
@@ -308,6 +309,10 @@ fn place(core: &Core, id: ChannelId) -> u32 {
 }
 
 fn spread(core: &mut Core, channel: ChannelId, intent: Intent, choice: Choice) {
+    // A store that has just returned may have brought a certificate of its own.
+    if core.record(channel).frozen().is_some_and(|(state, _)| Some(state) != choice.state.as_ref()) {
+        return forks::keep_proven(core, channel, Proven::FORKED);
+    }
     if let Some(certificate) = &choice.certificate {
         for peer in core.peers() {
             core.ask(peer, 0, Request::Certify { channel, certificate: certificate.clone() });

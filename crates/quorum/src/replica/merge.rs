@@ -5,6 +5,7 @@ use std::mem;
 use super::{
     core::Core,
     fetcher::{Fetched, Fetcher},
+    setback,
 };
 use crate::{Change, Page, RecordId, Request, Scope, Time, Vector, poll::Poll};
 
@@ -158,8 +159,10 @@ impl Copying {
             Self { fetcher: Fetcher::default(), vector: core.vector(), end, channels: 0, fits_reserve: None };
         let mut meta = core.image.meta;
         for (peer, page) in poll.answers_mut() {
-            (meta.promised, meta.announced) =
-                (meta.promised.max(page.promised), meta.announced.max(page.announced));
+            meta.promised = meta.promised.max(page.promised);
+            if !setback::is_unaware(core, page) {
+                meta.announced = meta.announced.max(page.announced);
+            }
             // A page that has an end is in order, and holds only channels or only values.
             let mut covered = mem::take(&mut page.summaries);
             covered.truncate(covered.partition_point(|summary| end.is_none_or(|end| summary.id() < end)));

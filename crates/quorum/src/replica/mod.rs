@@ -14,6 +14,7 @@ mod event_log;
 mod exclusion;
 mod facts;
 mod fetcher;
+mod forks;
 mod freezer;
 mod hashes;
 mod height;
@@ -24,6 +25,7 @@ mod merge;
 mod on_chain;
 mod orders;
 mod pages;
+mod proof_wait;
 mod rejoin;
 mod rejoin_quorum;
 mod rounds;
@@ -56,12 +58,13 @@ use self::{
     merge::Merge,
     orders::Order,
     pages::Pages,
+    proof_wait::ProofWait,
     rejoin::{Herald, Rejoin},
     rounds::{Phase, Purpose, Rounds},
     setback::Recovery,
     twins::Twins,
 };
-pub use self::{exclusion::EXCLUDE_AFTER, pages::SCAN_CHANNELS, turn::TURN_WORK};
+pub use self::{exclusion::EXCLUDE_AFTER, pages::SCAN_CHANNELS, proof_wait::PROOF_WAIT, turn::TURN_WORK};
 use crate::{
     Action, Address, Answer, Body, ChainStatus, Change, Condition, DiskStatus, Effects, Epoch, Event, Gaps,
     Image, Intent, Message, Meta, Notice, Outcome, Refusal, ReplicaSet, Request, SettingsReport, Status,
@@ -83,6 +86,7 @@ pub struct Replica {
     herald: Herald,
     exclusion: Exclusion,
     recovery: Recovery,
+    proof_wait: ProofWait,
     twins: Twins,
     /// The peers of this birth that are of another cluster all the same.
     strangers: ReplicaSet,
@@ -110,7 +114,8 @@ impl Replica {
         let proven = condition == Condition::Witnessed && image.meta.trusted;
         let closing: Vec<_> =
             image.channels.unordered().filter(|record| record.seal.is_some()).cloned().collect();
-        let started_whole = condition != Condition::Blank && !image.meta.blank;
+        // A witness against it may be that of a backup which stood in for it. Damage is marked in the image.
+        let started_whole = image.meta.birth.is_some() && !image.meta.blank;
         let core = Core::new(index, signer, image, random_seed, now);
         let mut replica = Self {
             rounds: Rounds::default(),
@@ -122,7 +127,8 @@ impl Replica {
             rejoin: None,
             herald: Herald::default(),
             exclusion: Exclusion::new(now),
-            recovery: Recovery::default(),
+            recovery: Recovery::new(&core),
+            proof_wait: ProofWait::new(&core, proven),
             twins: Twins::default(),
             strangers: ReplicaSet::default(),
             unborn: None,
@@ -212,6 +218,7 @@ impl Replica {
         self.demand.tick(now);
         self.facts.write(core);
         self.saving.tick(core);
+        self.proof_wait.tick(core);
         self.rounds.tick(core);
         if core.disk.is_hung {
             return self.follow_up();
@@ -393,7 +400,7 @@ impl Replica {
         let (core, census) = (&self.core, &self.core.census);
         let mut chain = self.chain.clone();
         let recovery = self.recovery_status(now);
-        chain.alarms.extend(self.settings.differences.iter().cloned().chain(recovery.alarm()));
+        chain.alarms.extend(self.settings.differences.iter().cloned().chain(recovery.alarms()));
         chain.alarms.extend(self.mender.alarms());
         Status {
             replica: core.index,
@@ -447,6 +454,7 @@ impl Replica {
         if rejoined != meta.rejoined {
             // In one record, or a crash could leave the store with no sign that it is old.
             let is_exposed = rejoined.of(me) != meta.rejoined.of(me) && !meta.blank;
+            let is_exposed = is_exposed && !self.recovery.stands_in(&self.core);
             let (blank, trusted) = (meta.blank || is_exposed, meta.trusted && !is_exposed);
             self.core.commit(Change::Meta(Meta { rejoined, blank, trusted, ..meta }));
             if is_exposed {
@@ -579,7 +587,10 @@ impl Replica {
         core.liveness.heard(peer, core.now);
         let sweeps = (&mut self.exclusion, &mut self.recovery);
         match answer {
-            Answer::Pong { serving, has_room, height, promised, unheard, .. } => {
+            Answer::Pong { serving, has_room, height, promised, unheard, proof_wait_ms, .. } => {
+                if id == core.run {
+                    self.proof_wait.hear_peer(core, peer, Duration::from_millis(proof_wait_ms.into()));
+                }
                 self.exclusion.hear_pong(core, peer, serving, unheard);
                 core.epochs.hear_peer(promised);
                 core.liveness.set_serving(peer, serving);
@@ -653,9 +664,10 @@ impl Replica {
                 }
                 Purpose::Suspicion => {
                     let view = ended.result.as_ref().ok().map(|agreed| &agreed.view);
-                    setback::looked(core, ended.id, view)
-                        .into_iter()
-                        .for_each(|alarm| self.events.push(alarm));
+                    if let Some(alarm) = setback::looked(core, ended.id, view) {
+                        self.events.push(alarm);
+                        self.proof_wait.end_here(core);
+                    }
                 }
                 Purpose::Freeze => self.freezer.advance(core, &mut self.rounds, ended),
             }
@@ -667,6 +679,7 @@ impl Replica {
             self.freezer.seal_changed(core, id);
         }
         self.catch_up.fetch_urgent(core);
+        self.proof_wait.end_if_due(core);
         if core.trusted.everything() && self.rejoin.take().is_some() {
             // Until its next ping, a peer would go on refusing closes for want of a majority.
             for peer in replicas() {
@@ -697,6 +710,7 @@ impl Replica {
                 unheard,
                 advice,
                 load: self.demand.load,
+                proof_wait_ms: self.proof_wait.left().map_or(0, |left| left.as_millis() as u32),
             },
         );
     }

@@ -16,7 +16,7 @@ use channel::{ChannelId, ChannelState, Digest};
 use signer::Vote;
 
 use self::{tempo::Tempo, window::Window};
-use super::core::Core;
+use super::{core::Core, forks};
 use crate::{
     Answer, Ballot, Change, Channel, Have, Intent, MAJORITY, Refusal, ReplicaSet, Request, Stamp, Summary,
     Time, Vector, poll::Poll, replicas,
@@ -146,7 +146,8 @@ impl Rounds {
         match answer {
             Answer::Record { copy, accepts } => {
                 if let Some(copy) = copy.filter(|copy| copy.record.id == round.view.id) {
-                    round.view.merge(&copy.record);
+                    let harmless = forks::made_harmless(&round.view, &copy.record);
+                    round.view.merge(harmless.as_ref().unwrap_or(&copy.record));
                     let rest = core.take_copy(copy);
                     core.lacking.extend(rest.map(|want| (Some(peer), want)));
                 }

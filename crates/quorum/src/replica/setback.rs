@@ -4,18 +4,19 @@
 //! It may merely lag, so a proof first raises a *suspicion*, which a look at three trusted replicas settles. They
 //! hold everything saved, unless the cluster has lost data. That is a [`Setback`].
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use channel::{ChannelId, ChannelState};
 
 use super::{
     core::Core,
+    forks,
     merge::Merge,
     rounds::{Phase, Purpose, Rounds},
 };
 use crate::{
-    Action, Answer, Change, Channel, Event, MAJORITY, Meta, Notice, Proof, Proven, RecordId, Refusal,
-    Request, Scope, Setback, Time, Verdict, job::ReplyTo, proof::MAX_PROOFS,
+    Action, Answer, Change, Channel, Epoch, Event, MAJORITY, Meta, Notice, Page, Proof, Proven, RecordId,
+    Refusal, Request, Scope, Setback, Time, Verdict, job::ReplyTo, proof::MAX_PROOFS,
 };
 
 /// Past this a proof is not kept, and its sender asks again.
@@ -66,6 +67,12 @@ pub(super) fn is_open(core: &Core) -> bool {
 
 pub(super) fn has_returned(core: &Core, replica: u8) -> bool {
     core.image.meta.setback.is_some_and(|setback| setback.is_open() && setback.returned.contains(replica))
+}
+
+/// Whether the page is from a store that has yet to hear of the last setback, and so may be back from a lost history.
+pub(super) fn is_unaware(core: &Core, page: &Page) -> bool {
+    let theirs = page.setback.as_ref().map(|setback| setback.name());
+    page.doubted && core.image.meta.setback.is_some_and(|mine| Some(mine.name()) != theirs)
 }
 
 /// Whether a proof that is not settled yet speaks against freezing the channel at this state.
@@ -153,13 +160,12 @@ pub(super) fn looked(core: &mut Core, id: ChannelId, view: Option<&Channel>) -> 
         return None;
     }
     let known = core.image.meta.setback;
-    if !known.is_some_and(|setback| setback.explains(&core.vector())) {
-        let (number, (returned, recovered)) = (known.map_or(0, |last| last.number) + 1, Default::default());
-        keep(core, Setback { number, channel: id, proven, returned, recovered, accepted_under: None });
+    // A channel with two histories falls short of its proofs, though the cluster has all that there is.
+    let is_of_a_fork = (view.is_forked() && view.proven.merged(proven) == view.proven) || holds(view, proven);
+    if !is_of_a_fork && !known.is_some_and(|setback| setback.explains(&core.vector())) {
+        begin(core, id, proven);
     }
-    // The channel keeps its proof for ever, whatever the operator decides about the others.
-    let record = Arc::new(Channel { proven, ..Channel::empty(id) });
-    core.commit(Change::Merge { record, history: Vec::new() });
+    forks::keep_proven(core, id, proven);
     let text = format!(
         "Channel {id} is proven to have had a later state than the cluster holds, so our commitment is revoked. \
          Ask the peer to force-close."
@@ -167,20 +173,60 @@ pub(super) fn looked(core: &mut Core, id: ChannelId, view: Option<&Channel>) -> 
     Some(Event::Alarm { channel: Some(id), text })
 }
 
+fn begin(core: &mut Core, id: ChannelId, proven: Proven) {
+    keep(core, Setback::after(core.image.meta.setback, &core.vector(), id, proven));
+}
+
+/// Puts a setback that is open under a new name, with no store counted as returned.
+pub(super) fn begin_again(core: &mut Core, setback: Setback) {
+    if setback.is_open() {
+        begin(core, setback.channel, setback.proven);
+    }
+}
+
 /// Takes in what a peer knows.
 pub(super) fn merge(core: &mut Core, theirs: Setback) {
     let known = core.image.meta.setback;
     let mut merged = known.map_or(theirs, |mine| mine.merged(theirs));
-    // A store that has only just started has copied nothing yet, so it brought the state with it.
-    let is_news = known.is_none_or(|mine| mine.number < theirs.number);
-    let is_fresh = core.started_whole && !core.trusted.anything();
-    // The last update before a blackout is mostly an unchecked tail.
-    let record = core.record(theirs.channel);
-    let has_state = record.pruned || record.states().any(|state| theirs.proven.is_reached_by(Some(state)));
-    if is_news && is_fresh && has_state {
-        merged.returned.insert(core.index);
+    let is_news = !is_open(core) && known.is_none_or(|mine| mine.name() != merged.name());
+    // A store that has only just started has copied nothing yet, so it brought what it holds with it.
+    if is_news && core.started_whole && !core.trusted.anything() {
+        let has_returned = merged.is_open() && is_from_before(core, merged);
+        // The node that runs now has taken over from those that this store knew, whatever their epochs. And a store
+        // that returns lacks what its stand-in saved, whichever of the two has counted more incarnations.
+        let blank = core.image.meta.blank || has_returned;
+        core.commit(Change::Meta(Meta { announced: Epoch::default(), blank, ..core.image.meta }));
+        if has_returned {
+            merged.returned.insert(core.index);
+            write_off_accepted_loss(core);
+        }
     }
     keep(core, merged);
+}
+
+/// The last update before a blackout is mostly an unchecked tail, so that counts too.
+fn holds(record: &Channel, proven: Proven) -> bool {
+    record.pruned || record.states().any(|state| proven.is_reached_by(Some(state)))
+}
+
+fn has_accepted_a_loss(core: &Core) -> bool {
+    core.image.meta.setback.is_some_and(|earlier| earlier.accepted_under.is_some())
+}
+
+/// The proof may also be of an earlier loss, which the backups know nothing of, and which this store has accepted.
+fn is_from_before(core: &Core, Setback { channel, proven, .. }: Setback) -> bool {
+    let record = core.record(channel);
+    holds(&record, proven) || (has_accepted_a_loss(core) && record.proven.merged(proven) == record.proven)
+}
+
+/// Or the states that were lost then would keep this setback from ending.
+fn write_off_accepted_loss(core: &mut Core) {
+    if has_accepted_a_loss(core) {
+        let is_lost = |record: &Channel| record.awaits_newer_store() && !holds(record, record.proven);
+        forks::ids_where(core, is_lost)
+            .into_iter()
+            .for_each(|id| forks::keep_proven(core, id, Proven::WRITTEN_OFF));
+    }
 }
 
 /// A peer repeats an open setback with every ping, until somebody tells it how that has ended.
@@ -209,6 +255,11 @@ pub(super) fn accept(core: &mut Core, number: u32) {
 fn keep(core: &mut Core, setback: Setback) {
     if core.image.meta.setback != Some(setback) {
         let was_open = is_open(core);
+        let is_news = core.image.meta.setback.is_none_or(|known| known.name() != setback.name());
+        // Once three stores have returned, the cluster holds all that a fourth can bring.
+        if is_news && setback.recovered.len() < MAJORITY {
+            forks::note_progress(core);
+        }
         let mut meta = Meta { setback: Some(setback), ..core.image.meta };
         if was_open != setback.is_open() {
             // What the writer remembers of each channel is void, and returning stores know of later epochs.
@@ -228,17 +279,30 @@ pub(super) fn tell_watcher(core: &mut Core) {
 
 /// Copying every page from three stores that have returned. They meet every majority that saved an update before
 /// the loss, so the setback ends once three replicas have done this.
-#[derive(Default)]
 pub(super) struct Recovery {
     sweep: Option<(u32, Merge)>,
+    /// This process started without the setback that is open, and has not been trusted since.
+    is_outsider: bool,
 }
 
 impl Recovery {
+    pub fn new(core: &Core) -> Self {
+        Self { sweep: None, is_outsider: !is_open(core) }
+    }
+
+    /// Whether the cluster runs on this store in place of lost ones. Those have counted incarnations on from the same
+    /// backup, so if they return, their counts say nothing about its age.
+    pub fn stands_in(&self, core: &Core) -> bool {
+        !self.is_outsider && core.image.meta.setback.is_some_and(|setback| setback.recovered.len() < MAJORITY)
+    }
+
     pub fn page(&mut self) -> Option<&mut Merge> {
         self.sweep.as_mut().map(|(_, page)| page)
     }
 
     pub fn copy(&mut self, core: &mut Core) {
+        self.is_outsider &= !core.trusted.anything();
+        core.started_whole &= !core.trusted.anything();
         let me = core.index;
         let is_due = |setback: &Setback| {
             setback.is_open() && setback.returned.len() >= MAJORITY && !setback.recovered.contains(me)
@@ -255,9 +319,16 @@ impl Recovery {
             let stores = page.pages().filter(|(_, page)| !page.blank).map(|(peer, _)| peer).chain([me]);
             stores.filter(|store| setback.returned.contains(*store)).count() >= MAJORITY
         };
-        if page.sweep(core, has_three) {
-            setback.recovered.insert(me);
-            keep(core, setback);
+        if !page.sweep(core, has_three) {
+            return;
+        }
+        match forks::ids_where(core, Channel::awaits_newer_store).first() {
+            // Those three are old too, though less so.
+            Some(&id) => begin(core, id, core.record(id).proven),
+            None => {
+                setback.recovered.insert(me);
+                keep(core, setback);
+            }
         }
     }
 }

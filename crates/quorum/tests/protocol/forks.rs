@@ -8,15 +8,6 @@ use crate::{bench::*, proofs::*};
 const REFUSED: Option<Error> = Some(Error::Refused(Refusal::ClusterBehind));
 const SPARED: ChannelId = ChannelId(7);
 
-/// Starts each replica on its newer store, as the runbook says.
-fn bring_back(bench: &mut Bench, newest: &[Disk; 5], order: impl IntoIterator<Item = u8>) {
-    for index in order {
-        bench.restore(index, newest[usize::from(index)].clone());
-        bench.wait_until(|bench| bench.trusted().len() == 5);
-        bench.wait(300);
-    }
-}
-
 fn theirs_alone(step: &Step) -> Step {
     Step { holder: None, ..step.clone() }
 }
@@ -54,19 +45,153 @@ fn a_channel_below_its_proof_takes_no_update_after_the_loss_is_accepted() {
     bench.advance(writer, B, 1);
 }
 
+/// One way for channel `A` to go on from its opening.
+#[derive(Clone, Copy, Debug)]
+enum Branch {
+    /// This many commitments of ours, each of which revokes the last.
+    Ours(usize),
+    /// One commitment of theirs, signed this many times over.
+    Theirs(usize),
+    /// This many whole exchanges.
+    Both(usize),
+}
+
+fn grow(bench: &mut Bench, writer: usize, branch: Branch) {
+    let opened = bench.peers[&A].clone();
+    let (Branch::Ours(steps) | Branch::Theirs(steps) | Branch::Both(steps)) = branch;
+    for htlcs in 1..=steps {
+        let step = bench.next_step(A, htlcs);
+        let step = match branch {
+            Branch::Ours(_) => Step { holder: step.holder, ..Step::default() },
+            Branch::Theirs(_) => {
+                bench.peers.insert(A, opened.clone());
+                theirs_alone(&step)
+            }
+            Branch::Both(_) => step,
+        };
+        bench.save(writer, A, step).unwrap();
+    }
+    bench.peers.insert(A, opened);
+    bench.wait(100);
+}
+
+/// Channel `A` takes one branch, the stores go back, and it takes another. Then `B` proves the loss.
+fn fork(lost: Branch, second: Branch) -> (Bench, usize, [Disk; 5]) {
+    let mut bench = Bench::new();
+    let backups = bench.disks.clone();
+    let secret = revoke(&mut bench, B);
+    grow(&mut bench, 0, lost);
+    let newest = bench.disks.clone();
+    bench.silence_writers();
+    roll_back(&mut bench, &backups);
+    let writer = bench.new_writer();
+    grow(&mut bench, writer, second);
+    assert_eq!(check(&mut bench, writer, B, secret), Verdict::Behind);
+    (bench, writer, newest)
+}
+
+fn assert_only_a_is_left_to_its_peer(bench: &mut Bench, writer: usize) {
+    for index in replicas() {
+        assert!(bench.record(index, A).is_forked());
+        assert!(bench.status(index).chain.alarms.iter().any(|alarm| alarm.contains(&A.to_string())));
+    }
+    let step = bench.next_step(A, 1);
+    assert_eq!(bench.save(writer, A, step).err(), REFUSED);
+    assert_eq!([A, B].map(|id| bench.close(writer, id)), [BEHIND, Ok(1)]);
+}
+
 #[test]
-fn returning_stores_do_not_fence_the_writer_with_its_own_earlier_runs() {
+fn a_channel_that_forked_before_the_proof_is_named_and_never_closed() {
+    for (ours, theirs) in [(1, 1), (1, 2), (2, 1), (1, 4), (3, 3)] {
+        let (ours, theirs) = (Branch::Ours(ours), Branch::Theirs(theirs));
+        for (lost, second) in [(ours, theirs), (theirs, ours)] {
+            let (mut bench, writer, newest) = fork(lost, second);
+            bring_back(&mut bench, &newest, [3, 0, 4, 2, 1]);
+            assert_only_a_is_left_to_its_peer(&mut bench, writer);
+        }
+    }
+}
+
+#[test]
+fn a_fork_is_found_even_if_its_receipt_and_the_stand_ins_lists_never_came() {
+    let mut bench = Bench::new();
+    let backups = bench.disks.clone();
+    let secret = revoke(&mut bench, B);
+    grow(&mut bench, 0, Branch::Theirs(2));
+    let newest = bench.disks.clone();
+    bench.silence_writers();
+    roll_back(&mut bench, &backups);
+    let writer = bench.new_writer();
+    let tells = |request: &Request| matches!(request, Request::Settle(_) | Request::Changes(_));
+    bench.pass_only(move |_, _, message| !is_request(message, tells));
+    grow(&mut bench, writer, Branch::Ours(1));
+    bench.silence_writers();
+    let writer = bench.new_writer();
+    check(&mut bench, writer, B, secret);
+    bring_back(&mut bench, &newest, 0..5);
+    bench.heal();
+    bench.wait(500);
+    assert_only_a_is_left_to_its_peer(&mut bench, writer);
+}
+
+#[test]
+fn a_store_that_returns_after_the_loss_was_accepted_still_shows_the_fork() {
+    let (mut bench, writer, newest) = fork(Branch::Ours(1), Branch::Theirs(1));
+    accept_loss(&mut bench);
+    bring_back(&mut bench, &newest, [2]);
+    assert_only_a_is_left_to_its_peer(&mut bench, writer);
+}
+
+#[test]
+fn steps_that_the_node_only_sent_again_are_no_fork() {
+    for second in [Branch::Both(1), Branch::Both(3), Branch::Both(4)] {
+        let (mut bench, writer, newest) = fork(Branch::Both(3), second);
+        bring_back(&mut bench, &newest, 0..5);
+        assert_eq!(bench.close(writer, A), Ok(if matches!(second, Branch::Both(4)) { 4 } else { 3 }));
+    }
+}
+
+#[test]
+fn a_fork_keeps_the_peer_s_secrets_of_both_histories() {
+    let (mut bench, _, newest) = fork(Branch::Both(3), Branch::Theirs(6));
+    let secret = newest[0].image.channels[&A].revocation(1).unwrap();
+    bring_back(&mut bench, &newest, 0..5);
+    assert!(replicas().all(|index| bench.record(index, A).revocation(1) == Some(secret)));
+}
+
+#[test]
+fn a_channel_that_both_histories_froze_stops_no_replica() {
+    let mut bench = Bench::new();
+    let backups = bench.disks.clone();
+    let secret = revoke(&mut bench, B);
+    bench.advance(0, A, 1);
+    assert_eq!(bench.close(0, A), Ok(1));
+    bench.wait(100);
+    let newest = bench.disks.clone();
+    bench.silence_writers();
+    roll_back(&mut bench, &backups);
+    let writer = bench.new_writer();
+    assert_eq!(bench.close(writer, A), Ok(0));
+    check(&mut bench, writer, B, secret);
+    bring_back(&mut bench, &newest, 0..5);
+    assert!(replicas().all(|index| bench.record(index, A).is_forked()));
+    assert_eq!([A, B].map(|id| bench.close(writer, id)), [BEHIND, Ok(1)]);
+}
+
+#[test]
+fn a_value_of_the_lost_stores_is_not_overwritten_while_they_are_away() {
+    let put = |byte| Operation::PutValue { id: ValueId(1), bytes: vec![byte].into() };
     let mut bench = Bench::new();
     let backups = bench.disks.clone();
     let secret = revoke(&mut bench, A);
-    (0..3).for_each(|_| _ = bench.new_writer());
-    bench.wait(100);
+    bench.run(0, put(1)).unwrap();
     let newest = bench.disks.clone();
     bench.silence_writers();
     roll_back(&mut bench, &backups);
     let writer = bench.new_writer();
     check(&mut bench, writer, A, secret);
     bench.wait(1000);
+    assert!(bench.run(writer, put(2)).is_err());
     bring_back(&mut bench, &newest, 0..5);
-    bench.advance(writer, A, 2);
+    assert_eq!(bench.disks[0].image.values, newest[0].image.values);
 }

@@ -30,6 +30,15 @@ pub fn roll_back(bench: &mut Bench, backups: &[Disk; 5]) {
     bench.wait_until(|bench| bench.trusted().len() == 5);
 }
 
+/// Starts each replica on its newer store, as the runbook says.
+pub fn bring_back(bench: &mut Bench, newest: &[Disk; 5], order: impl IntoIterator<Item = u8>) {
+    for index in order {
+        bench.restore(index, newest[usize::from(index)].clone());
+        bench.wait_until(|bench| bench.trusted().len() == 5);
+        bench.wait(300);
+    }
+}
+
 pub fn accept_loss(bench: &mut Bench) {
     let setback = bench.status(0).recovery.setback.unwrap().number;
     bench.decide(0, Decision::AcceptLoss { setback });
@@ -195,10 +204,8 @@ fn closes_resume_once_three_stores_have_returned_and_been_copied() {
     bench.wait(1000);
     assert_eq!(bench.close(writer, B), BEHIND);
     // Nor is one that was damaged.
-    bench.disks[4] = Disk {
-        image: Image { channels: newest[0].image.channels.clone(), ..newest[4].image.clone() },
-        ..newest[0].clone()
-    };
+    let meta = Meta { blank: true, trusted: false, ..newest[4].image.meta };
+    bench.disks[4] = Disk { image: Image { meta, ..newest[0].image.clone() }, ..newest[0].clone() };
     bench.start(4, Condition::Blank);
     bench.wait(1000);
     assert_eq!(bench.close(writer, B), BEHIND);
@@ -233,10 +240,11 @@ fn the_operator_frees_every_channel_but_those_with_a_proof() {
     let opening = bench.opening(spared);
     bench.save(writer, spared, opening).unwrap();
     check(&mut bench, writer, A, secrets[0]);
-    bench.decide(0, Decision::AcceptLoss { setback: 2 });
+    let setback = bench.status(0).recovery.setback.unwrap().number;
+    bench.decide(0, Decision::AcceptLoss { setback: setback + 1 });
     bench.wait(100);
     assert_eq!(behind(&bench).len(), 5);
-    bench.decide(0, Decision::AcceptLoss { setback: 1 });
+    bench.decide(0, Decision::AcceptLoss { setback });
     bench.wait(100);
     // A peer that reconnects late stops only its own channel.
     assert_eq!(check(&mut bench, writer, B, secrets[1]), Verdict::Behind);
@@ -250,13 +258,14 @@ fn the_operator_frees_every_channel_but_those_with_a_proof() {
 fn a_second_loss_is_not_covered_by_the_first_decision() {
     let Loss { mut bench, writer, secrets, .. } = loss();
     check(&mut bench, writer, A, secrets[0]);
-    bench.decide(0, Decision::AcceptLoss { setback: 1 });
+    let first = bench.status(0).recovery.setback.unwrap().number;
+    accept_loss(&mut bench);
     bench.wait(100);
     let backups = bench.disks.clone();
     roll_back(&mut bench, &backups);
     bench.wait(100);
     check(&mut bench, writer, B, secrets[1]);
-    assert_eq!(bench.status(0).recovery.setback.map(|setback| setback.number), Some(2));
+    assert!(bench.status(0).recovery.setback.is_some_and(|second| second.number > first));
 }
 
 #[test]

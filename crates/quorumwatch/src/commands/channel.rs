@@ -89,6 +89,8 @@ struct Details {
     holder_is_funder: Option<bool>,
     past_htlcs: u64,
     max_past_htlcs: Option<u64>,
+    /// Restored stores changed it before their loss was proven, so only its peer can close it.
+    forked: bool,
     close: Option<Close>,
     commitments: Vec<CommitmentView>,
 }
@@ -208,6 +210,7 @@ impl Details {
             holder_is_funder: state.map(|state| state.params.holder_is_funder),
             past_htlcs: record.past_htlcs,
             max_past_htlcs,
+            forked: record.is_forked(),
             close: intent.map(|intent| Close {
                 cooperative: intent.cooperative,
                 deadline_height: intent.is_dated().then_some(intent.deadline),
@@ -219,6 +222,11 @@ impl Details {
     fn render(&self) -> String {
         let line = &self.line;
         let mut lines = vec![format!("Channel   {}", line.id), format!("Phase     {}", line.phase.name())];
+        if self.forked {
+            lines.push(
+                "Forked    Restored stores gave it a second history. Ask its peer to force-close.".to_owned(),
+            );
+        }
         if let Some(Close { cooperative, deadline_height }) = self.close {
             let how = if cooperative { "cooperative" } else { "forced" };
             lines.push(match deadline_height {

@@ -109,7 +109,12 @@ impl World {
 
     pub fn start(&mut self, index: u8, condition: Condition) {
         self.starts += 1;
-        self.machines[usize::from(index)].start(condition, self.starts, self.now);
+        let machine = &mut self.machines[usize::from(index)];
+        machine.start(condition, self.starts, self.now);
+        // The wait for a proof is a tenth of a real block, and sixty of these. Only a reboot plays it out.
+        if let Some((_, engine, _)) = machine.running.as_mut().filter(|_| condition == Condition::Witnessed) {
+            engine.notice(self.now, quorum::Notice::ProofWaitOver);
+        }
     }
 
     pub fn restart_all(&mut self) {

@@ -179,6 +179,7 @@ impl Assessment {
                 .flat_map(|chain| chain.warnings(open))
                 .chain(answered.iter().flat_map(|status| disks::warnings(status)))
                 .chain(births::warnings(&answered))
+                .chain(recovery::proof_wait_warning(&answered))
                 .chain(super::history::warning(&answered))
                 .collect(),
             replicas,

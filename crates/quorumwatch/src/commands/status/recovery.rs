@@ -25,15 +25,27 @@ pub fn advice_when_behind(answered: &[&Status]) -> Vec<String> {
         return Vec::new();
     };
     vec![
-        "The stores are older than what the node or a peer has proven. Penalties and other claims go on."
+        "The stores are older than what the node or a peer has proven, so updates and closes wait. Penalties and other claims go on."
             .to_owned(),
         format!(
-            "Start each replica on its newer store, one at a time. Closes resume once three are back: so far {}.",
+            "Start each replica on its newer store, one at a time. Both resume once three are back: so far {}.",
             named("replica", &setback.returned)
         ),
         "If those stores are gone, have the node reconnect to every peer, and run `quorumwatch accept-loss`."
             .to_owned(),
     ]
+}
+
+pub fn proof_wait_warning(answered: &[&Status]) -> Option<String> {
+    let waits: Option<Vec<_>> = answered.iter().map(|status| status.recovery.proof_wait_ms).collect();
+    let seconds = waits?.into_iter().min()?.div_ceil(1000);
+    let has_channels = answered.iter().any(|status| status.open + status.sealed + status.frozen > 0);
+    has_channels.then(|| {
+        format!(
+            "All five replicas were down at once. Closes that nobody ordered wait {seconds} s more, so that the node \
+             and its peers can show whether the stores are old."
+        )
+    })
 }
 
 pub fn twins(answered: &[&Status]) -> BTreeSet<u8> {

@@ -1,0 +1,77 @@
+//! The wait for a proof, after a time when all five replicas were down at once.
+//!
+//! Five restored stores look just like five current ones after a long blackout, and their HTLCs are mostly overdue.
+//! Only the node and its peers can tell the two apart, so they get some time before a close that nobody ordered.
+
+use std::time::Duration;
+
+use super::{core::Core, setback};
+use crate::{Action, Notice, ReplicaSet, Time};
+
+/// Time for a node to connect, and for its peers to. A block takes ten times as long.
+pub const PROOF_WAIT: Duration = Duration::from_secs(60);
+/// A longer gap between two ticks is a pause, in which nothing could be shown to this replica.
+const LONGEST_TICK: Duration = Duration::from_secs(1);
+
+/// Every process starts with the wait ahead of it, and takes the word of any peer that has less of it left.
+pub(super) struct ProofWait {
+    left: Option<Duration>,
+    ticked: Time,
+    /// The name of the setback that was open in a store which could not prove itself.
+    inherited: Option<u32>,
+    waiting_peers: ReplicaSet,
+}
+
+impl ProofWait {
+    pub fn new(core: &Core, is_witnessed: bool) -> Self {
+        let open = core.image.meta.setback.filter(|setback| setback.is_open() && !is_witnessed);
+        let (inherited, waiting_peers) = (open.map(|setback| setback.name()), ReplicaSet::default());
+        Self { left: Some(PROOF_WAIT), ticked: core.now, inherited, waiting_peers }
+    }
+
+    pub fn left(&self) -> Option<Duration> {
+        self.left
+    }
+
+    /// Only time in which a majority could weigh a proof counts.
+    pub fn tick(&mut self, core: &mut Core) {
+        let passed = core.now.saturating_sub(std::mem::replace(&mut self.ticked, core.now));
+        if core.trusted.anything() && core.liveness.majority_serving(core.now) {
+            self.left = self.left.map(|left| left.saturating_sub(passed.min(LONGEST_TICK)));
+        }
+    }
+
+    pub fn end_if_due(&mut self, core: &mut Core) {
+        let Some(left) = self.left.filter(|_| core.trusted.every_channel()) else { return };
+        let is_proven =
+            self.inherited.is_some() && core.peers().all(|peer| self.waiting_peers.contains(peer));
+        // A cluster with no channel, such as a new one, has nothing to close from old data.
+        if left.is_zero() || is_proven || core.census.channels() == 0 {
+            self.end_here(core);
+        }
+    }
+
+    /// Only from the answer to a ping of this run, which shows that the peer was up after this process started.
+    pub fn hear_peer(&mut self, core: &mut Core, peer: u8, left: Duration) {
+        self.left = self.left.map(|mine| mine.min(left));
+        self.waiting_peers.insert(peer);
+        if left.is_zero() {
+            self.end(core);
+        }
+    }
+
+    /// With no word from a peer, as when a loss is proven.
+    pub fn end_here(&mut self, core: &mut Core) {
+        // The stores may be backups from a setback that has ended since, and that ending must not pass for this one's.
+        let inherited = core.image.meta.setback.filter(|setback| Some(setback.name()) == self.inherited);
+        inherited.into_iter().for_each(|setback| setback::begin_again(core, setback));
+        self.end(core);
+    }
+
+    fn end(&mut self, core: &mut Core) {
+        self.inherited = None;
+        if self.left.take().is_some() {
+            core.effects.now.push(Action::Notify(Notice::ProofWaitOver));
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! When closes that nobody ordered wait for a proof, and when they do not.
+
+use std::time::Duration;
+
+use quorumwatch_quorum::*;
+
+use crate::{bench::*, proofs::*};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn waiting(bench: &Bench) -> Vec<u8> {
+    replicas().filter(|index| bench.status(*index).recovery.proof_wait_ms.is_some()).collect()
+}
+
+#[test]
+fn neither_a_bootstrap_nor_a_rolling_restart_starts_it() {
+    let mut bench = Bench::empty();
+    bench.bootstrap();
+    bench.new_writer();
+    bench.open(A);
+    assert!(waiting(&bench).is_empty());
+    for condition in [Condition::Witnessed, Condition::Unproven] {
+        for index in replicas() {
+            bench.start(index, condition);
+            bench.wait(100);
+            bench.wait_until(|bench| bench.trusted().len() == 5);
+            assert!(waiting(&bench).is_empty());
+        }
+    }
+}
+
+#[test]
+fn it_lasts_for_a_minute_in_which_a_majority_serves_whatever_restarts_meanwhile() {
+    let mut bench = Bench::new();
+    replicas().for_each(|index| bench.kill(index));
+    (0..4).for_each(|index| bench.start(index, Condition::Unproven));
+    bench.idle(2 * PROOF_WAIT);
+    bench.start(4, Condition::Unproven);
+    bench.idle(PROOF_WAIT / 2);
+    bench.start(0, Condition::Witnessed);
+    bench.start(1, Condition::Unproven);
+    bench.idle(PROOF_WAIT / 2 - SECOND);
+    assert_eq!(waiting(&bench).len(), 5);
+    bench.idle(2 * SECOND);
+    assert!(waiting(&bench).is_empty());
+}
+
+#[test]
+fn a_pong_from_before_the_blackout_does_not_end_it() {
+    let mut bench = Bench::new();
+    bench.pass_only(|_, _, message| !matches!(message.body, Body::Answer(Answer::Pong { .. })));
+    bench.wait(100);
+    replicas().for_each(|index| bench.start(index, Condition::Unproven));
+    bench.heal();
+    bench.deliver_held();
+    bench.wait(1000);
+    assert_eq!(waiting(&bench).len(), 5);
+}
+
+#[test]
+fn only_a_proof_of_a_loss_ends_it_early() {
+    let mut bench = Bench::new();
+    let held = revoke(&mut bench, A);
+    let backups = bench.disks.clone();
+    let lost = revoke(&mut bench, A);
+    bench.silence_writers();
+    roll_back(&mut bench, &backups);
+    let writer = bench.new_writer();
+    assert_eq!(check(&mut bench, writer, A, held), Verdict::Current);
+    assert_eq!(bench.close(writer, B), Ok(0));
+    assert_eq!(waiting(&bench).len(), 5);
+    assert_eq!(check(&mut bench, writer, A, lost), Verdict::Behind);
+    bench.wait(100);
+    assert!(waiting(&bench).is_empty());
+}

@@ -1,0 +1,150 @@
+//! The ways out of a setback work as the runbook says, and each ends only the setback that it is for.
+
+use quorumwatch_quorum::*;
+
+use crate::{bench::*, proofs::*};
+
+fn reboot(bench: &mut Bench, index: u8) {
+    bench.start(index, Condition::Unproven);
+    bench.wait_until(|bench| bench.trusted().len() == 5);
+}
+
+/// Loses an update of `A`, and proves it. Returns the new writer and the stores that were lost.
+fn lose_since(bench: &mut Bench, writer: usize, backups: &[Disk; 5]) -> (usize, [Disk; 5]) {
+    let step = bench.next_step(A, 1);
+    let (number, secret) = bench.save(writer, A, step).unwrap().secret.unwrap();
+    bench.wait(100);
+    let newest = bench.disks.clone();
+    bench.silence_writers();
+    roll_back(bench, backups);
+    let writer = bench.new_writer();
+    assert_eq!(check(bench, writer, A, channel::Revocation { number, secret }), Verdict::Behind);
+    bench.wait(500);
+    (writer, newest)
+}
+
+fn assert_it_takes_three_stores(bench: &mut Bench, newest: &[Disk; 5]) {
+    for index in 0..3 {
+        assert_eq!(behind(bench).len(), 5, "with {index} stores back");
+        bring_back(bench, newest, [index]);
+    }
+    assert!(behind(bench).is_empty());
+}
+
+#[test]
+fn returning_stores_do_not_fence_the_writer_with_its_own_earlier_runs() {
+    let mut bench = Bench::new();
+    let backups = bench.disks.clone();
+    let secret = revoke(&mut bench, A);
+    (0..3).for_each(|_| _ = bench.new_writer());
+    bench.wait(100);
+    let newest = bench.disks.clone();
+    bench.silence_writers();
+    roll_back(&mut bench, &backups);
+    let writer = bench.new_writer();
+    check(&mut bench, writer, A, secret);
+    bench.wait(1000);
+    bring_back(&mut bench, &newest, 0..5);
+    bench.advance(writer, A, 2);
+}
+
+#[test]
+fn stores_return_however_often_their_machines_rebooted_after_the_backup() {
+    for rebooted in [&[2, 3, 2, 3][..], &[0, 1, 2, 3, 4, 0, 1, 2, 3, 4], &[0, 0, 0]] {
+        let mut bench = Bench::new();
+        let backups = bench.disks.clone();
+        rebooted.iter().for_each(|index| reboot(&mut bench, *index));
+        let (writer, newest) = lose_since(&mut bench, 0, &backups);
+        assert_it_takes_three_stores(&mut bench, &newest);
+        bring_back(&mut bench, &newest, 3..5);
+        bench.advance(writer, A, 2);
+    }
+}
+
+#[test]
+fn a_store_returns_though_its_stand_in_s_witness_speaks_against_it() {
+    let Loss { mut bench, writer, newest, secrets } = loss();
+    check(&mut bench, writer, A, secrets[0]);
+    for index in 0..3 {
+        bench.disks[usize::from(index)] = newest[usize::from(index)].clone();
+        bench.start(index, Condition::Blank);
+        bench.wait(1000);
+    }
+    assert_eq!(bench.close(writer, A), Ok(1));
+}
+
+#[test]
+fn the_end_of_an_earlier_setback_does_not_come_back_to_end_this_one() {
+    for is_accepted in [true, false] {
+        let mut bench = Bench::new();
+        let backups = bench.disks.clone();
+        let secret = revoke(&mut bench, B);
+        bench.wait(100);
+        let newest = bench.disks.clone();
+        bench.silence_writers();
+        roll_back(&mut bench, &backups);
+        let writer = bench.new_writer();
+        check(&mut bench, writer, B, secret);
+        bench.wait(500);
+        let during = bench.disks.clone();
+        if is_accepted {
+            accept_loss(&mut bench)
+        } else {
+            bring_back(&mut bench, &newest, 0..3)
+        }
+
+        let (_, newest) = lose_since(&mut bench, writer, &backups);
+        assert_it_takes_three_stores(&mut bench, &newest);
+        // Nor does it end the setback that a backup holds.
+        bench.silence_writers();
+        roll_back(&mut bench, &during);
+        bench.wait(500);
+        bring_back(&mut bench, &newest, [0]);
+        assert_eq!(behind(&bench).len(), 5);
+    }
+}
+
+#[test]
+fn stores_that_lack_another_proven_state_do_not_end_it() {
+    let mut bench = Bench::new();
+    let backups = bench.disks.clone();
+    let earlier = revoke(&mut bench, A);
+    bench.wait(100);
+    let newer = bench.disks.clone();
+    let later = revoke(&mut bench, B);
+    bench.wait(100);
+    let newest = bench.disks.clone();
+    bench.silence_writers();
+    roll_back(&mut bench, &backups);
+    let writer = bench.new_writer();
+    check(&mut bench, writer, A, earlier);
+    check(&mut bench, writer, B, later);
+    bring_back(&mut bench, &newer, 0..5);
+    assert_it_takes_three_stores(&mut bench, &newest);
+    assert_eq!([A, B].map(|id| bench.close(writer, id)), [Ok(1), Ok(1)]);
+}
+
+#[test]
+fn a_stand_in_that_reboots_is_never_taken_for_a_store_that_has_returned() {
+    let Loss { mut bench, writer, newest, secrets } = loss();
+    check(&mut bench, writer, A, secrets[0]);
+    bring_back(&mut bench, &newest, [0]);
+    let running = bench.disks.clone();
+    roll_back(&mut bench, &running);
+    bench.wait(1000);
+    assert_eq!(behind(&bench).len(), 5);
+    bring_back(&mut bench, &newest, 1..4);
+    assert!(behind(&bench).is_empty());
+}
+
+#[test]
+fn a_preimage_for_an_htlc_of_the_lost_stores_can_be_sent_again() {
+    let mut bench = Bench::new();
+    let backups = bench.disks.clone();
+    let (writer, newest) = lose_since(&mut bench, 0, &backups);
+    let preimage = bench.peers[&A].state().preimages().next().unwrap();
+    let save = Operation::Facts { channel: A, facts: vec![Fact::Preimage(preimage)] };
+    assert_eq!(bench.run(writer, save.clone()).err(), Some(Refusal::ClusterBehind.into()));
+    bring_back(&mut bench, &newest, 0..3);
+    assert!(bench.run(writer, save).is_ok());
+}
