@@ -35,9 +35,13 @@ class Link:
     had_three: bool
     # What a transaction had to pay to get in, at any time since the block before.
     sat_vb: float
+    # All five were down shortly before, so a close that nobody ordered had to wait.
+    awaits_proof: bool
 
     def counts_for(self, order: Line) -> bool:
         before = self.block.t - REACTION_MS
+        if self.awaits_proof and order.get("for_htlc"):
+            return False
         return self.for_closes and (order["done"] < before or (order["t"] < before and self.for_orders))
 
 
@@ -80,7 +84,8 @@ class Chain:
         )
         had_three = self._had_time(block, Phase.has_chain_majority)
         sat_vb = self.record.dearest_rate(self._previous_t, block.t) + 1
-        self.links.append(Link(block, for_claims, for_closes, is_full, for_orders, had_three, sat_vb))
+        waits = self.record.at_worst.awaits_proof(block.t - REACTION_MS)
+        self.links.append(Link(block, for_claims, for_closes, is_full, for_orders, had_three, sat_vb, waits))
         self._reorg_blocks_left = max(self._reorg_blocks_left - 1, 0)
         self._previous_t = block.t
 
@@ -229,7 +234,7 @@ def _orders(record: Record) -> list[Line]:
             if record.blocks and due <= record.blocks[-1].height:
                 first = next(block for block in record.blocks if block.height >= due)
                 since = max(first.t, last["done"])
-                orders.append({"ch": ch, "t": since, "done": since})
+                orders.append({"ch": ch, "t": since, "done": since, "for_htlc": True})
     return orders
 
 

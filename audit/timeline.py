@@ -21,6 +21,8 @@ STAMP_MS = 20.0
 REJOIN_MS = 2000.0
 # A lost store with no trusted majority beside it also waits this long for the operator's `replace`.
 OPERATOR_MS = 3000.0
+# After all five were down at once, a close that nobody ordered waits this long for a proof that the stores are old.
+PROOF_WAIT_MS = 60_000.0
 # The cluster file's `exclude_after_s`, unless the run says otherwise.
 EXCLUDE_AFTER_S = 600.0
 # An exclusion may come this early. This late it must hold, so that two of those that made it are enough for a rejoin.
@@ -296,6 +298,19 @@ class Timeline:
 
     def during(self, start: float, end: float) -> list[Phase]:
         return self.phases[self._index(start) : self._index(end) + 1]
+
+    def awaits_proof(self, t: float) -> bool:
+        """Whether a close that nobody ordered may still be waiting. Only time with a trusted majority counts."""
+        waited, end = 0.0, t
+        for phase in reversed(self.phases[: self._index(t) + 1]):
+            if phase.stopped == REPLICAS:
+                return True
+            if phase.has_majority(REPLICAS - phase.doubted - phase.hung):
+                waited += end - phase.start
+            if waited >= PROOF_WAIT_MS:
+                break
+            end = phase.start
+        return False
 
     def holders(self, saved_at: float, t: float) -> Members:
         """The replicas that have been up to date at some time between a save and `t`."""

@@ -52,3 +52,10 @@ def test_by_default_only_the_operator_excludes_or_replaces(
     lines = [{"t": t, "op": op, "replica": replica} for t, op, replica in faults]
     for hopeful, expected in [(True, may), (False, must)]:
         assert Timeline(lines, hopeful).during(45_000, 45_000)[0].can_save() == expected
+
+
+@pytest.mark.parametrize(("down", "t", "waits"), [(5, 60_000, True), (5, 63_000, False), (4, 3000, False)])
+def test_only_a_blackout_excuses_a_wait_for_a_proof(down: int, t: int, waits: bool) -> None:
+    faults = [(1000, "kill"), (2000, "start")]
+    lines = [{"t": at, "op": op, "replica": replica} for at, op in faults for replica in range(down)]
+    assert Timeline(lines, hopeful=False).awaits_proof(t) == waits

@@ -206,7 +206,9 @@ fn judge_expired_htlcs(evidence: &Evidence, chain: &Chain, counts: &[Counts], fi
         if evidence.ledger.closings.contains_key(ch) {
             let we_closed = evidence.ledger.closings_of(*ch).next().is_some_and(Tx::is_our_commitment);
             expired += u64::from(we_closed && !evidence.requests.asked_at.contains_key(ch));
-        } else if last.t - due.t.max(history.saved_at).max(able_since) > IN_FLIGHT_MS {
+        } else if last.t - due.t.max(history.saved_at).max(able_since) > IN_FLIGHT_MS
+            && !evidence.timeline.awaits_proof(last.t - IN_FLIGHT_MS)
+        {
             let how = format!(
                 "channel {ch}: an HTLC that we offered expired at height {expiry}, and we never closed"
             );

@@ -18,6 +18,8 @@ pub const IN_FLIGHT_MS: f64 = 5000.0;
 const RECOVERY_MS: f64 = 2000.0;
 /// A lost store with no trusted majority beside it also waits for the player to give `replace`.
 const OPERATOR_MS: f64 = 3000.0;
+/// After all five were down at once, a close that nobody ordered waits this long for a proof that the stores are old.
+const PROOF_WAIT_MS: f64 = 60_000.0;
 /// The cluster file's `exclude_after_s`, unless the run says otherwise.
 const EXCLUDE_AFTER_S: f64 = 600.0;
 /// An exclusion may come this early, since an absent replica's last answer is a little older than its fault.
@@ -382,6 +384,13 @@ impl Timeline {
 
     pub fn at(&self, t: f64) -> &Conditions {
         &self.phases[self.until(t).len() - 1]
+    }
+
+    /// Whether a close that nobody ordered may still have been waiting for a proof at `t`.
+    pub fn awaits_proof(&self, t: f64) -> bool {
+        let blackout = self.until(t).iter().rfind(|phase| phase.stopped == ALL_REPLICAS);
+        let can_weigh = |phase: &Conditions| phase.has_majority_among(!phase.doubted);
+        blackout.is_some_and(|blackout| self.ms_while(can_weigh, blackout.since, t) < PROOF_WAIT_MS)
     }
 
     /// How many times someone came to be left in a minority.
