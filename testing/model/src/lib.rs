@@ -14,6 +14,7 @@ mod properties;
 mod pruning;
 pub mod record;
 mod rejoining;
+mod restores;
 mod rules;
 mod search;
 mod state;
@@ -23,6 +24,7 @@ mod writing;
 
 pub use bounds::{Bounds, Focus};
 pub use properties::Property;
+pub use restores::{RestoreRule, explore_restores};
 pub use rules::{Rule, Rules};
 pub use search::{Outcome, Violation, explore};
 pub use values::{ValueRule, explore_values};

@@ -1,4 +1,4 @@
-use quorumwatch_sim::{Coverage, besiege, has_ballast, meet_payer, run, storm};
+use quorumwatch_sim::{Coverage, besiege, has_ballast, meet_payer, restore, run, storm};
 
 #[test]
 fn the_first_seeds_break_no_rule_and_meet_every_kind_of_trouble() {
@@ -74,6 +74,23 @@ fn the_first_payers_take_and_close_nothing_and_try_every_trick() {
     }
     for trick in ["Flood", "Jam", "ClosedUnseen", "Parts", "Replay", "Outage", "DearCommitment", "Churn"] {
         assert!(met.contains_key(&("trick", trick)), "no payer tried {trick}");
+    }
+}
+
+#[test]
+fn the_first_restores_sign_nothing_revoked_and_end_by_the_runbook() {
+    let mut met = Coverage::new();
+    for seed in 0..200 {
+        let outcome = restore(seed, false);
+        assert_eq!(outcome.violation, None, "restore {seed}");
+        met.extend(outcome.coverage);
+    }
+    let restores =
+        ["three stores", "four stores", "five stores", "the loss is accepted"].map(|name| ("restore", name));
+    let paths =
+        ["a channel has forked", "a second loss", "a loss after an accepted one"].map(|name| ("path", name));
+    for wanted in restores.iter().chain(&paths) {
+        assert!(met.contains_key(wanted), "no restore met {wanted:?}");
     }
 }
 

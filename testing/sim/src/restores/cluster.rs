@@ -1,0 +1,218 @@
+//! Five replicas on their stores, and one node, with none of the oracle's assumptions.
+
+use std::{collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
+
+use quorum::{
+    Action, Address, Body, Effects, Error, Head, Job, Message, Operation, REPLICAS, Replica, Reply, Request,
+    Role, Status, Ticket, Time, Writer, replicas,
+};
+use signer::Signer;
+use store::{Chore, Store, sim::Machine};
+
+use crate::{
+    agenda::Agenda,
+    dice::{Dice, ms},
+    host::new_signer,
+    network::{Network, Weather},
+    record::Record,
+    traffic,
+};
+
+const TICK: Duration = ms(20);
+/// Waits for no answer.
+const OPERATOR: Address = Address::Client(u64::MAX);
+
+struct Process {
+    replica: Replica,
+    store: Store,
+    signer: Arc<Signer>,
+    run: u64,
+}
+
+enum Event {
+    Deliver { from: Address, to: Address, message: Message },
+    Run { index: u8, run: u64, job: Job },
+}
+
+pub struct Cluster {
+    pub now: Time,
+    pub dice: Dice,
+    pub record: Rc<Record>,
+    pub machines: [Machine; REPLICAS],
+    pub network: Network,
+    pub results: BTreeMap<Ticket, Result<Reply, Error>>,
+    processes: [Option<Process>; REPLICAS],
+    node: Option<(u64, Writer)>,
+    agenda: Agenda<Event>,
+    runs: u64,
+}
+
+impl Cluster {
+    pub fn new(mut dice: Dice, record: Rc<Record>) -> Self {
+        Self {
+            now: Time::ZERO,
+            machines: [0, 1, 2, 3, 4].map(|index| Machine::new(dice.bits(), index)),
+            network: Network::new(Weather::CALM),
+            results: BTreeMap::new(),
+            processes: Default::default(),
+            node: None,
+            agenda: Agenda::new(),
+            runs: 0,
+            dice,
+            record,
+        }
+    }
+
+    pub fn replica(&self, index: u8) -> Option<&Replica> {
+        self.processes[usize::from(index)].as_ref().map(|process| &process.replica)
+    }
+
+    pub fn statuses(&self) -> impl Iterator<Item = Status> {
+        replicas().filter_map(|index| Some(self.replica(index)?.status(self.now)))
+    }
+
+    pub fn start(&mut self, index: u8) {
+        let opened = self.machines[usize::from(index)].open().expect("a sound store opens");
+        note!(self.record, "r{index} starts {:?}", opened.condition);
+        require!(self.record, opened.damage.is_none(), "a sound disk works", "{:?}", opened.damage);
+        let signer = new_signer(index);
+        let replica =
+            Replica::new(index, signer.clone(), opened.image, opened.condition, self.dice.bits(), self.now);
+        self.runs += 1;
+        self.processes[usize::from(index)] =
+            Some(Process { replica, store: opened.store, signer, run: self.runs });
+        self.drive_node(|writer, now| writer.connected(now, index));
+    }
+
+    pub fn stop(&mut self, index: u8, loses_power: bool) {
+        self.processes[usize::from(index)] = None;
+        if loses_power {
+            self.machines[usize::from(index)].power_loss();
+        }
+    }
+
+    /// What was on its way is lost with the connections.
+    pub fn black_out(&mut self) {
+        replicas().for_each(|index| self.stop(index, true));
+        self.agenda = Agenda::new();
+    }
+
+    pub fn start_node(&mut self) {
+        self.runs += 1;
+        self.node = Some((self.runs, Writer::new(Role::Node, self.dice.bits(), self.now)));
+    }
+
+    pub fn stop_node(&mut self) {
+        self.node = None;
+    }
+
+    pub fn submit(&mut self, operation: Operation) -> Option<Ticket> {
+        let ticket = self.node.as_mut()?.1.submit(self.now, operation);
+        self.drive_node(|_, _| {});
+        Some(ticket)
+    }
+
+    pub fn tell(&mut self, index: u8, request: Request) {
+        let message = Message { id: 0, head: Head::default(), body: Body::Request(request) };
+        self.send(OPERATOR, Address::Replica(index), message);
+    }
+
+    /// Passes one tick.
+    pub fn step(&mut self) {
+        let end = self.now + TICK;
+        while let Some((at, event)) = self.agenda.next_until(end) {
+            self.set_time(at);
+            self.handle(event);
+        }
+        self.set_time(end);
+        replicas().for_each(|index| self.drive(index, Replica::tick));
+        self.drive_node(Writer::tick);
+    }
+
+    fn set_time(&mut self, now: Time) {
+        self.now = now;
+        self.record.now.set(now);
+    }
+
+    fn handle(&mut self, event: Event) {
+        match event {
+            Event::Deliver { from, to: Address::Replica(index), message } => {
+                self.drive(index, |replica, now| replica.receive(now, from, message));
+            }
+            Event::Deliver { from: Address::Replica(from), to: Address::Client(run), message }
+                if self.node.as_ref().is_some_and(|(running, _)| *running == run) =>
+            {
+                self.drive_node(|writer, now| writer.receive(now, from, message));
+            }
+            Event::Deliver { .. } => {}
+            Event::Run { index, run, job } => {
+                let process = self.processes[usize::from(index)].as_ref();
+                let Some(process) = process.filter(|process| process.run == run) else { return };
+                let (answer, outcome) = job.run(&process.signer, &process.store.history());
+                answer.into_iter().for_each(|(to, message)| self.send(Address::Replica(index), to, message));
+                outcome
+                    .into_iter()
+                    .for_each(|outcome| self.drive(index, |replica, now| replica.finished(now, outcome)));
+            }
+        }
+    }
+
+    /// Flushes take no time.
+    fn drive(&mut self, index: u8, step: impl FnOnce(&mut Replica, Time)) {
+        let Some(Process { replica, store, run, .. }) = &mut self.processes[usize::from(index)] else {
+            return;
+        };
+        step(replica, self.now);
+        let (Effects { writes, now, after_flush }, run) = (replica.take_effects(), *run);
+        for write in &writes {
+            match (&write.channel, &write.change) {
+                (Some(record), _) => {
+                    note!(
+                        self.record,
+                        "r{index} writes {} {:?}",
+                        traffic::describe_record(record),
+                        record.proven
+                    )
+                }
+                (None, change) => note!(self.record, "r{index} writes {change:?}"),
+            }
+        }
+        store.append(writes).expect("a sound disk works");
+        if store.needs_flush() {
+            store.flush().expect("a sound disk works");
+            let upkeep = store.upkeep();
+            let mut due = Chore::ALL.into_iter().filter(|chore| upkeep.is_due(*chore));
+            due.try_for_each(|chore| upkeep.run(chore)).expect("a sound disk works");
+        }
+        for action in now.into_iter().chain(after_flush) {
+            match action {
+                Action::Send(to, message) => self.send(Address::Replica(index), to, message),
+                Action::Run(job) => {
+                    self.agenda.at(self.now + self.dice.up_to(ms(1)), Event::Run { index, run, job })
+                }
+                Action::Notify(_) => {}
+            }
+        }
+    }
+
+    fn drive_node(&mut self, step: impl FnOnce(&mut Writer, Time)) {
+        let Some((run, writer)) = &mut self.node else { return };
+        step(writer, self.now);
+        self.results.extend(writer.take_results());
+        let from = Address::Client(*run);
+        for (set, message) in writer.take_sends() {
+            set.iter().for_each(|to| self.send(from, Address::Replica(to), message.clone()));
+        }
+    }
+
+    fn send(&mut self, from: Address, to: Address, message: Message) {
+        self.record.mix((from, to, message.id));
+        let [arrives, _] = match from == to || from == OPERATOR {
+            true => [Some(self.now), None],
+            false => self.network.carry(&mut self.dice, self.now, from, to, &message),
+        };
+        if let Some(at) = arrives {
+            self.agenda.at(at, Event::Deliver { from, to, message });
+        }
+    }
+}
