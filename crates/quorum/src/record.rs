@@ -198,7 +198,10 @@ impl Channel {
 
     /// Whether the state at which it would close is known to be revoked, which takes the loss of three stores.
     pub fn is_outdated(&self) -> bool {
-        !self.reaches(self.proven.merged(Proven { saved_count: self.saved_count(), revoked_count: 0 }))
+        let least = self.proven.merged(Proven { saved_count: self.saved_count(), revoked_count: 0 });
+        // A tail that a writer saves again is unchecked for a moment. It is checked before any freeze.
+        let tail = self.unchecked_tail().filter(|_| self.frozen().is_none());
+        !self.reaches(least) && !tail.is_some_and(|tail| least.is_reached_by(Some(&tail.state)))
     }
 
     pub fn is_closing(&self) -> bool {

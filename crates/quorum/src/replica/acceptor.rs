@@ -36,14 +36,11 @@ pub(super) fn promise(core: &mut Core, reply: ReplyTo, epoch: Epoch, announce: b
 
 pub(super) fn read(core: &mut Core, reply: ReplyTo, id: ChannelId, epoch: Epoch) {
     match admit(core, reply, id, epoch) {
-        // The tail may be the very state that is proven, which counts only once it is checked.
-        Some(record) if record.unchecked_tail().is_some() && !setback::is_open(core) => {
-            core.work(reply, Work::Tip(record))
-        }
         // The writer would judge the node's next step by a state that is known to be old.
         Some(_) if setback::is_behind_on(core, id) => {
             core.answer_now(reply, Answer::Refused(Refusal::ClusterBehind))
         }
+        Some(record) if record.unchecked_tail().is_some() => core.work(reply, Work::Tip(record)),
         Some(record) => core.answer(reply, job::tip(&core.signer, &record)),
         None => {}
     }
