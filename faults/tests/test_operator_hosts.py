@@ -1,6 +1,7 @@
 """No neighbour on a host, no stray text and no slip of the operator's costs the seed or the money."""
 
 import os
+import shutil
 import subprocess
 import threading
 from contextlib import ExitStack
@@ -112,3 +113,17 @@ def test_a_data_folder_that_was_there_already_is_closed_to_others(cleanup: ExitS
 
     cluster = Cluster(cleanup, edit=make_mount_point)
     require(os.stat(cluster.data(0)).st_mode & 0o077 == 0, "every user can enter the store")
+
+
+def test_a_replica_never_speaks_with_another_ones_certificate(cluster: Cluster) -> None:
+    def is_excluded() -> bool:
+        return any(replica["excluded_by"] for replica in cluster.status()["replicas"])
+
+    own = (cluster.bundle(0) / "identity.pem").read_bytes()
+    shutil.copy(cluster.bundle(1) / "identity.pem", cluster.bundle(0))
+    cluster.kill(1)
+    cluster.start(1)
+    assert not within(10, is_excluded)
+    until(lambda: "is replica1's, and this is replica0" in cluster.log("replica0"), "the slip to be named")
+    (cluster.bundle(0) / "identity.pem").write_bytes(own)
+    cluster.wait_until_ready()

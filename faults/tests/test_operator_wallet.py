@@ -11,7 +11,7 @@ from faults.rig.channel import Channel
 from faults.rig.cluster import ALL, PROGRAM, SWEEP, Cluster
 from faults.rig.disks import swap_disk
 from faults.rig.node_proxy import Forward, Json
-from faults.rig.scenes import with_estimate
+from faults.rig.scenes import channels, with_estimate
 from faults.rig.verdict import open_bug, require
 from faults.rig.waiting import PATIENCE, until
 
@@ -74,3 +74,14 @@ def test_a_mistaken_bootstrap_does_not_free_the_real_clusters_reserve(cluster: C
     until(lambda: cluster.status()["all_ready"], "the empty cluster")
     withdraw(cluster, 0)
     require(withdrawn(cluster) < 30 * 250_000, "the reserve of a cluster with an open channel was withdrawn")
+
+
+def test_raising_a_withdrawal_leaves_the_reserve_that_has_grown_since(cleanup: ExitStack) -> None:
+    cluster = Cluster(cleanup, coins=[250_000] * 220)
+    Channel(cluster)
+    assert withdraw(cluster, 0).returncode == 0
+    cluster.chain.ask(20)
+    channels(cluster, 100)
+    until(lambda: cluster.status()["chain"]["feerate_sat_vb"] >= 20, "the rise")
+    cluster.command("fee-wallet", "withdraw", "--replica", cluster.bundle(0), "--yes", "--feerate", "25")
+    assert withdrawn(cluster) < (220 - 200) * 250_000

@@ -39,7 +39,12 @@ pub(crate) async fn serve(
         tasks.spawn(keep_asking(replica.clone(), peer, dialer, agreement.clone()));
     }
     let (answering, observers) = (replica.clone(), Arc::new(Pace::default()));
+    let own_name = config.identity.member;
     tasks.spawn(wire::accept(listener, credentials, config.cluster.settings(), async move |connection| {
+        // Its own messages never cross the network, so this caller has its certificate by mistake.
+        if connection.peer() == own_name {
+            return error!("refused a caller with this replica's own certificate");
+        }
         let pace = (connection.purpose() == Purpose::Observer).then_some(&*observers);
         converse(&answering, connection, Route::Answering, pace).await;
     }));

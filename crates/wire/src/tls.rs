@@ -20,7 +20,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::{LazyConfigAcceptor, server::TlsStream};
 
 use crate::{
-    ClusterId, IDENTITY_FILE, Identity, LinkError, Newcomer, TRUSTED_FILE,
+    ClusterId, IDENTITY_FILE, Identity, LinkError, Member, Newcomer, TRUSTED_FILE,
     files::{ConfigError, InFile},
 };
 
@@ -33,12 +33,14 @@ pub const ALPN: &[u8] = b"quorumwatch/3";
 pub struct Credentials {
     bundle: PathBuf,
     cluster: ClusterId,
+    member: Member,
 }
 
 impl Credentials {
     pub fn load(bundle: &Path) -> Result<Self, ConfigError> {
-        client_config(bundle)?;
-        Ok(Self { bundle: bundle.to_owned(), cluster: Identity::load(bundle)?.cluster })
+        let Identity { cluster, member, .. } = Identity::load(bundle)?;
+        client_config(bundle, member)?;
+        Ok(Self { bundle: bundle.to_owned(), cluster, member })
     }
 
     pub fn cluster(&self) -> ClusterId {
@@ -50,12 +52,14 @@ impl Credentials {
     }
 
     pub async fn client_config(&self) -> Result<ClientConfig, ConfigError> {
-        self.read(client_config).await
+        let member = self.member;
+        self.read(move |bundle| client_config(bundle, member)).await
     }
 
     /// Admits only holders of a certificate from a trusted authority.
     pub async fn server_config(&self) -> Result<ServerConfig, ConfigError> {
-        self.read(server_config).await
+        let member = self.member;
+        self.read(move |bundle| server_config(bundle, member)).await
     }
 
     /// Answers a caller's handshake. Until its first message is whole, it costs no file read and no signature.
@@ -125,23 +129,23 @@ fn provider() -> Arc<CryptoProvider> {
     Arc::new(aws_lc_rs::default_provider())
 }
 
-fn client_config(bundle: &Path) -> Result<ClientConfig, ConfigError> {
+fn client_config(bundle: &Path, member: Member) -> Result<ClientConfig, ConfigError> {
     let mut config = ClientConfig::builder_with_details(provider(), Arc::new(Clock::of(bundle)?))
         .with_protocol_versions(&[&TLS13])
         .in_file(bundle)?
         .with_root_certificates(roots(bundle)?)
-        .with_client_cert_resolver(own_key(bundle)?);
+        .with_client_cert_resolver(own_key(bundle, member)?);
     config.alpn_protocols = vec![ALPN.to_vec()];
     config.resumption = Resumption::disabled();
     Ok(config)
 }
 
-fn server_config(bundle: &Path) -> Result<ServerConfig, ConfigError> {
+fn server_config(bundle: &Path, member: Member) -> Result<ServerConfig, ConfigError> {
     let mut config = ServerConfig::builder_with_details(provider(), Arc::new(Clock::of(bundle)?))
         .with_protocol_versions(&[&TLS13])
         .in_file(bundle)?
         .with_client_cert_verifier(verifier(bundle)?)
-        .with_cert_resolver(own_key(bundle)?);
+        .with_cert_resolver(own_key(bundle, member)?);
     config.alpn_protocols = vec![ALPN.to_vec()];
     config.send_tls13_tickets = 0;
     Ok(config)
@@ -162,11 +166,19 @@ fn roots(bundle: &Path) -> Result<Arc<RootCertStore>, ConfigError> {
     Ok(Arc::new(roots))
 }
 
-fn own_key(bundle: &Path) -> Result<Arc<SingleCertAndKey>, ConfigError> {
+/// Another member's files may have been copied here by mistake. A process must never speak in that name.
+fn own_key(bundle: &Path, member: Member) -> Result<Arc<SingleCertAndKey>, ConfigError> {
     let path = bundle.join(IDENTITY_FILE);
     // One read, so that a renewal cannot fall between the certificate and its key.
     let pem = std::fs::read(&path).in_file(&path)?;
     let certificate = CertificateDer::from_pem_slice(&pem).in_file(&path)?;
+    let named = Identity::of(&certificate).in_file(&path)?.member;
+    if named != member {
+        return Err(ConfigError::new(
+            &path,
+            format!("is {named}'s, and this is {member}; copy the right file here"),
+        ));
+    }
     // The parser's message could quote the key.
     let key =
         PrivateKeyDer::from_pem_slice(&pem).map_err(|_| ConfigError::new(&path, "holds no readable key"))?;

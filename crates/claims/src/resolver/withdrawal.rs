@@ -36,6 +36,10 @@ pub enum WithdrawalError {
     ClaimsPending,
     #[error("the fee rate must be from {least} to {most} sat/vB, going by this node and the cluster's rate")]
     Rate { least: u64, most: u64 },
+    #[error(
+        "the reserve has outgrown what the waiting withdrawal leaves, so top the wallet up before raising it"
+    )]
+    ReserveHasGrown,
     #[error("cannot ask the Bitcoin node")]
     Node(#[from] bitcoind::Error),
 }
@@ -100,6 +104,9 @@ impl Withdrawal {
         let replacements = payments.len();
 
         let (mut kept, spare) = set_aside(free, reserve);
+        if replacements > 0 && kept.iter().map(worth_as_reserve).sum::<u64>() < reserve.to_sat() {
+            return Err(WithdrawalError::ReserveHasGrown);
+        }
         let (spare, too_small): (Vec<_>, _) =
             spare.into_iter().partition(|coin| coin.value > fee_at(rate, FeeCoin::INPUT_WEIGHT));
         kept.extend(too_small);
@@ -186,16 +193,19 @@ fn sort_out(
     Ok((free, withdrawals.collect()))
 }
 
-/// Returns the coins that make up the reserve, and the rest. A close takes a whole coin, so none counts for
-/// more than the usual size. That keeps the number of coins as well as their sum.
+/// A close takes a whole coin, so none counts for more than the usual size. That keeps the number of coins as well
+/// as their sum.
+fn worth_as_reserve(coin: &FeeCoin) -> u64 {
+    if coin.value < MIN_COIN { 0 } else { coin.value.to_sat().min(Reserve::COIN_SAT) }
+}
+
+/// Returns the coins that make up the reserve, and the rest.
 fn set_aside(mut coins: Vec<FeeCoin>, reserve: Amount) -> (Vec<FeeCoin>, Vec<FeeCoin>) {
     coins.sort_by_key(|coin| (coin.value < MIN_COIN, coin.value.to_sat().abs_diff(Reserve::COIN_SAT), *coin));
     let mut missing = reserve.to_sat();
     coins.into_iter().partition(|coin| {
         let is_needed = missing > 0;
-        if coin.value >= MIN_COIN {
-            missing = missing.saturating_sub(coin.value.to_sat().min(Reserve::COIN_SAT));
-        }
+        missing = missing.saturating_sub(worth_as_reserve(coin));
         is_needed
     })
 }

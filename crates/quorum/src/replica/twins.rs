@@ -55,7 +55,8 @@ impl Twins {
     pub fn admit(&mut self, core: &mut Core, peer: u8, message: &Message) -> bool {
         let theirs = &message.head.vector;
         if let Body::Request(request) = &message.body {
-            if let Request::Ping = request {
+            // Retiring its own life would leave it voting while the others count on its having no vote.
+            if matches!(request, Request::Ping) && peer != core.index {
                 self.hear_ping(core, peer, message.id, theirs.of(peer));
             }
             // After a restart, the next pong confirms the new life.
