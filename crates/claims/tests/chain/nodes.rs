@@ -179,7 +179,7 @@ fn a_close_that_is_ordered_before_any_height_is_known_gets_all_of_its_blocks() {
 #[test]
 fn while_every_node_is_behind_a_cooperative_close_waits_and_a_forced_one_goes_ahead() {
     let mut world = World::new();
-    let (forced, agreed, old_height) = (world.open(), world.open(), world.height());
+    let (forced, agreed) = (world.open(), world.open());
     for replica in replicas() {
         world.machine(replica).node.own_chain = Some(fork(&world, 0));
         world.machine(replica).node.unfit = Some(Unfit::Behind { blocks: 1000 });
@@ -190,11 +190,12 @@ fn while_every_node_is_behind_a_cooperative_close_waits_and_a_forced_one_goes_ah
     let order = world.submit(Operation::Close { channel: agreed, within_blocks: 144, closing });
     world.close(&[forced], 6);
     world.wait(1000);
-    assert_eq!(deadline(&world, forced), old_height + 6);
-    assert!(!world.is_sealed_anywhere(agreed));
+    assert!(world.is_sealed_anywhere(forced) && !world.is_sealed_anywhere(agreed));
 
     world.machines.iter_mut().for_each(|machine| machine.node = Default::default());
     world.result(order).unwrap();
     world.wait(100);
     assert_eq!(deadline(&world, agreed), world.height() + 144);
+    world.wait(1000);
+    assert_eq!(deadline(&world, forced), world.height() + 6);
 }

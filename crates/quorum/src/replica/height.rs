@@ -15,8 +15,8 @@ pub(super) struct Height {
     /// 0 while this replica has no node that it believes.
     pub own: u32,
     reports: [Option<(u32, Time)>; REPLICAS],
-    /// The last height that any replica stood by, and when.
-    last_known: Option<(u32, Time)>,
+    /// When any replica last stood by a height.
+    last_known: Option<Time>,
 }
 
 impl Height {
@@ -26,17 +26,17 @@ impl Height {
 
     pub fn reported(&mut self, replica: u8, height: u32, now: Time) {
         self.reports[usize::from(replica)] = Some((height, now));
-        if let Some(highest @ 1..) = self.highest(now) {
-            self.last_known = Some((highest, now));
+        if self.highest(now) > Some(0) {
+            self.last_known = Some(now);
         }
     }
 
-    /// `None` if the order has to wait. A deadline counted from an old height comes early, which hurries a
-    /// forced close and undoes a cooperative one.
+    /// `None` if the order has to wait, and 0 if it goes ahead with no deadline. One counted from an old height
+    /// would come early, which hurries a forced close and undoes a cooperative one.
     pub fn for_deadline(&self, now: Time, cooperative: bool) -> Option<u32> {
         match (self.highest(now)?, self.last_known) {
             (0, _) if cooperative => None,
-            (0, Some((height, at))) => (now >= at + PASSING_DOUBT).then_some(height),
+            (0, Some(at)) if now < at + PASSING_DOUBT => None,
             (height, _) => Some(height),
         }
     }

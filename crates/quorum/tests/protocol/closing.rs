@@ -268,3 +268,13 @@ fn replicas_of_the_last_release_leave_a_frozen_channel_readable_and_closing() {
     assert_eq!(run(Operation::Update { channel: A, step }).err(), Some(Error::Closing));
     assert!(matches!(run(Operation::OnChain { channel: A }), Ok(Reply::OnChain(_))));
 }
+
+#[test]
+fn an_order_is_not_counted_from_a_height_that_no_replica_stands_by_any_more() {
+    let mut bench = Bench::new();
+    replicas().for_each(|index| bench.show_chain(index, 0));
+    bench.wait(2000);
+    bench.run(0, FORCED).unwrap();
+    bench.wait(100);
+    assert_eq!(intent(&bench, 0).dated(HEIGHT + 60).deadline, HEIGHT + 66);
+}
