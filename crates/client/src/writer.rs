@@ -170,21 +170,24 @@ impl Writer {
 
     /// [`save_facts`](Self::save_facts), but a preimage that unlocks no HTLC of the channel, such as a trimmed
     /// one's, holds up no other fact. Returns those preimages. The call is refused if there is nothing else in it.
+    /// A cluster that is behind may lack the HTLC, so there the rest is saved and the call ends as unknown.
     pub async fn save_usable_facts(
         &self,
         channel: ChannelId,
         mut facts: Vec<Fact>,
     ) -> Result<Vec<Preimage>, Error> {
-        let mut unused = Vec::new();
+        let (mut unused, mut is_behind) = (Vec::new(), false);
         loop {
             let refusal = match self.save_facts(channel, facts.clone()).await {
-                Err(error @ Error::Refused(Refusal::Invalid(Invalid::UnknownPaymentHash)))
-                    if facts.len() > 1 =>
-                {
-                    error
-                }
+                Err(
+                    error @ Error::Refused(
+                        Refusal::Invalid(Invalid::UnknownPaymentHash) | Refusal::ClusterBehind,
+                    ),
+                ) if facts.len() > 1 => error,
+                Ok(()) if is_behind => return Err(Error::Unknown),
                 result => return result.map(|()| unused),
             };
+            is_behind |= refusal == Error::Refused(Refusal::ClusterBehind);
             // A read would wait for the channel's steps, which a preimage must not.
             let look = self.thread.submit(Operation::Look { channel }, |reply| match reply {
                 Reply::Channel(record) => Some(Ok(record)),

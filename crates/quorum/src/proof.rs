@@ -1,7 +1,9 @@
 //! Proof that the cluster once saved more than it holds, and what the replicas keep of it.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::{ChannelId, ChannelState, Digest, Revocation};
+use channel::{ChannelId, ChannelState, Digest, Revocation, Update};
 use signer::{Receipt, Signer};
 
 use crate::{Channel, Lives, MAJORITY, ReplicaSet, Vector};
@@ -13,19 +15,15 @@ pub(crate) const MAX_PROOFS: usize = 32;
 const NAME_BITS: u32 = 20;
 
 /// Something that exists only once an update is saved, and that any replica can check from the seed.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Proof {
-    Receipt {
-        channel: ChannelId,
-        seq: u64,
-        digest: Digest,
-        receipt: Receipt,
-    },
+    /// A receipt covers only the digest, so the channel and `seq` are the sender's word. That is all that a writer of
+    /// 0.3.0 or earlier has to show.
+    Receipt { channel: ChannelId, seq: u64, digest: Digest, receipt: Receipt },
     /// One of our own per-commitment secrets, as a peer shows it in `channel_reestablish`.
-    Secret {
-        channel: ChannelId,
-        revocation: Revocation,
-    },
+    Secret { channel: ChannelId, revocation: Revocation },
+    /// A receipt with the update that it is for. Release 0.3.0 refuses a request that has one.
+    Saved { update: Arc<Update>, receipt: Receipt },
 }
 
 /// What the cluster makes of a secret that a peer shows.
@@ -73,6 +71,9 @@ impl Proof {
             Self::Secret { channel, revocation } => {
                 (channel, Proven { saved_count: 0, revoked_count: revocation.number.saturating_add(1) })
             }
+            Self::Saved { ref update, .. } => {
+                (update.channel, Proven { saved_count: update.seq.saturating_add(1), revoked_count: 0 })
+            }
         }
     }
 
@@ -80,6 +81,7 @@ impl Proof {
         match self {
             Self::Receipt { digest, receipt, .. } => signer.receipt(digest) == *receipt,
             Self::Secret { channel, revocation } => signer.is_own_revocation(*channel, revocation),
+            Self::Saved { update, receipt } => signer.receipt(&update.digest()) == *receipt,
         }
     }
 }

@@ -107,3 +107,13 @@ fn current_stores_close_for_an_overdue_htlc_once_that_minute_is_over() {
     world.mine(1);
     assert!(world.is_closed(id));
 }
+
+#[test]
+fn three_silently_old_disks_publish_nothing_revoked_though_no_proof_ever_comes() {
+    let (mut world, id, _) = restore_with_an_overdue_htlc();
+    world.wait(PROOF_WAIT_MS + 2000);
+    world.mine(1);
+    open_bug::expect_failure("old-disks-with-no-proof-publish-a-revoked-state", || {
+        assert!(!world.is_closed(id))
+    });
+}

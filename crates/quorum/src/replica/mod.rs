@@ -473,7 +473,7 @@ impl Replica {
         match request {
             Request::Echo => core.answer_now(reply, Answer::Echo),
             Request::Prove(proofs) if !core.disk.is_hung => {
-                setback::prove(core, reply, &proofs);
+                setback::prove(core, reply, writer, &proofs);
                 setback::start_looks(core, &mut self.rounds);
             }
             // A fact is true whoever brings it.

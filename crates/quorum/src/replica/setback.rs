@@ -30,7 +30,11 @@ const TIME_TO_CATCH_UP: Duration = Duration::from_millis(100);
 
 /// The proofs that this replica's records do not reach, and that no look has settled yet.
 #[derive(Default)]
-pub(super) struct Suspicions(BTreeMap<ChannelId, Suspicion>);
+pub(super) struct Suspicions {
+    open: BTreeMap<ChannelId, Suspicion>,
+    /// The last writer that said that it shows no bare receipt.
+    exact_writer: Option<Epoch>,
+}
 
 struct Suspicion {
     proven: Proven,
@@ -49,8 +53,8 @@ enum Stage {
 impl Suspicions {
     fn raise(&mut self, id: ChannelId, proven: Proven, is_shown: bool, due: Time) {
         let most = if is_shown { MAX_SUSPICIONS } else { MAX_FROM_UPDATES };
-        if self.0.len() < most || self.0.contains_key(&id) {
-            let held = self.0.entry(id).or_insert(Suspicion { proven, is_shown, stage: Stage::Due(due) });
+        if self.open.len() < most || self.open.contains_key(&id) {
+            let held = self.open.entry(id).or_insert(Suspicion { proven, is_shown, stage: Stage::Due(due) });
             (held.proven, held.is_shown) = (held.proven.merged(proven), held.is_shown || is_shown);
         }
     }
@@ -58,7 +62,7 @@ impl Suspicions {
 
 /// Whether this replica gives no vote on any freeze for now.
 pub(super) fn holds_closes(core: &Core) -> bool {
-    is_open(core) || core.suspicions.0.values().any(|suspicion| suspicion.is_shown)
+    is_open(core) || core.suspicions.open.values().any(|suspicion| suspicion.is_shown)
 }
 
 pub(super) fn is_open(core: &Core) -> bool {
@@ -77,7 +81,7 @@ pub(super) fn is_unaware(core: &Core, page: &Page) -> bool {
 
 /// Whether a proof that is not settled yet speaks against freezing the channel at this state.
 pub(super) fn suspects(core: &Core, id: ChannelId, state: Option<&ChannelState>) -> bool {
-    core.suspicions.0.get(&id).is_some_and(|suspicion| !suspicion.proven.is_reached_by(state))
+    core.suspicions.open.get(&id).is_some_and(|suspicion| !suspicion.proven.is_reached_by(state))
 }
 
 /// Whether the channel may have come further than this store shows.
@@ -88,20 +92,30 @@ pub(super) fn is_behind_on(core: &Core, id: ChannelId) -> bool {
 /// Whether this replica gives no share for a new update of the channel. Counts order only one history, so an update
 /// on top of an old state would start a second.
 pub(super) fn holds_updates(core: &Core, id: ChannelId) -> bool {
-    is_behind_on(core, id) || core.suspicions.0.get(&id).is_some_and(|suspicion| suspicion.is_shown)
+    is_behind_on(core, id) || core.suspicions.open.get(&id).is_some_and(|suspicion| suspicion.is_shown)
+}
+
+/// A bare receipt may be another channel's, so it counts only while the node may have nothing better to show.
+fn is_believed(core: &Core, proof: &Proof) -> bool {
+    let is_exact =
+        core.suspicions.exact_writer.is_some_and(|exact| exact.random == core.newest_writer().random);
+    !(is_exact && matches!(proof, Proof::Receipt { .. })) && proof.is_genuine(&core.signer)
 }
 
 /// For the receipt in an update that is further ahead than this replica.
 pub(super) fn note_receipt(core: &mut Core, proof: Proof) {
     let (id, proven) = proof.claim();
     let kept = core.record(id).proven;
-    if kept.merged(proven) != kept && proof.is_genuine(&core.signer) {
+    if kept.merged(proven) != kept && is_believed(core, &proof) {
         core.suspicions.raise(id, proven, false, core.now + TIME_TO_CATCH_UP);
     }
 }
 
 /// Answers with the gravest verdict, or has the node ask again until each proof is settled.
-pub(super) fn prove(core: &mut Core, reply: ReplyTo, proofs: &[Proof]) {
+pub(super) fn prove(core: &mut Core, reply: ReplyTo, writer: Option<Epoch>, proofs: &[Proof]) {
+    if proofs.is_empty() {
+        core.suspicions.exact_writer = core.suspicions.exact_writer.max(writer);
+    }
     if proofs.len() > MAX_PROOFS {
         let why = format!("{} proofs in one request, and the limit is {MAX_PROOFS}", proofs.len());
         return core.answer_now(reply, Answer::Refused(Refusal::BadRequest(why)));
@@ -114,7 +128,7 @@ pub(super) fn prove(core: &mut Core, reply: ReplyTo, proofs: &[Proof]) {
 }
 
 fn weigh(core: &mut Core, proof: &Proof) -> Option<Verdict> {
-    if !proof.is_genuine(&core.signer) {
+    if !is_believed(core, proof) {
         return Some(Verdict::NotOurs);
     }
     let (id, proven) = proof.claim();
@@ -132,12 +146,12 @@ fn weigh(core: &mut Core, proof: &Proof) -> Option<Verdict> {
 /// Drops the suspicions that catching up has answered, and looks into those that are due.
 pub(super) fn start_looks(core: &mut Core, rounds: &mut Rounds) {
     let Core { suspicions, image, .. } = core;
-    suspicions.0.retain(|id, suspicion| {
+    suspicions.open.retain(|id, suspicion| {
         matches!(suspicion.stage, Stage::LookingFor(_))
             || !image.channels.get(id).is_some_and(|record| record.reaches(suspicion.proven))
     });
     let may_look = core.trusted.anything();
-    let all = &mut core.suspicions.0;
+    let all = &mut core.suspicions.open;
     let looking = all.values().filter(|suspicion| matches!(suspicion.stage, Stage::LookingFor(_))).count();
     let due =
         all.iter_mut().filter(|(_, one)| may_look && matches!(one.stage, Stage::Due(at) if at <= core.now));
@@ -149,12 +163,12 @@ pub(super) fn start_looks(core: &mut Core, rounds: &mut Rounds) {
 
 /// `view` is that of three trusted replicas, or `None` if they did not answer. Returns an alarm if they lack the state.
 pub(super) fn looked(core: &mut Core, id: ChannelId, view: Option<&Channel>) -> Option<Event> {
-    let suspicion = core.suspicions.0.get_mut(&id)?;
+    let suspicion = core.suspicions.open.get_mut(&id)?;
     let Stage::LookingFor(proven) = suspicion.stage else { return None };
     suspicion.stage = Stage::Due(core.now + TIME_TO_CATCH_UP);
     let view = view?;
     if suspicion.proven == proven {
-        core.suspicions.0.remove(&id);
+        core.suspicions.open.remove(&id);
     }
     if view.reaches(proven) {
         return None;

@@ -493,6 +493,7 @@ impl Lanes {
             SaveEnding::Saved(Release { receipt, secret, next_point, .. }, signatures) => {
                 let update = save.update();
                 self.note_saved(link, update, receipt, purpose);
+                self.receipts.keep(update, receipt, secret);
                 let next_number = holder_number_of(&update.step).map(|number| number + 1);
                 next_number.into_iter().for_each(|number| self.points.keep(channel, number, next_point));
                 if for_caller {
@@ -533,7 +534,6 @@ impl Lanes {
             self.admission.saved(link.now, channel, &update.step);
         }
         self.tips.tell_again(channel);
-        self.receipts.keep(update, digest, receipt);
     }
 
     fn answer_first(&mut self, link: &mut Link, channel: ChannelId, result: Result<Saved, Error>) {

@@ -184,11 +184,7 @@ impl Writer {
                 if counts {
                     self.vectors.hear_pong(link, from, vector, endorsement);
                     self.takeover.hear_promise(link, promised);
-                    if let Some(proofs) =
-                        self.lanes.receipts.take_due(from, vector.of(from), link.has_majority())
-                    {
-                        link.send(ReplicaSet::of(from), 0, Request::Prove(proofs));
-                    }
+                    self.lanes.receipts.show_if_due(link, from, vector.of(from), events.run);
                 }
                 if serving {
                     self.greeted.insert(from);

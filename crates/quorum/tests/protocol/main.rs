@@ -34,3 +34,4 @@ mod updates;
 mod values;
 mod vouchers;
 mod writers;
+mod wrong_words;

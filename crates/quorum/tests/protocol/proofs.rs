@@ -277,3 +277,41 @@ fn a_state_that_was_frozen_before_the_proof_came_is_never_signed() {
     assert!(replicas().all(|index| bench.record(index, A).is_outdated()));
     assert_eq!(bench.close(writer, A), BEHIND);
 }
+
+#[test]
+fn a_receipt_proves_nothing_of_another_channel_or_place() {
+    let mut bench = Bench::new();
+    let (previous, step) = (bench.record(0, A).saved.clone(), bench.next_step(A, 1));
+    let update = channel::Update::after(A, previous.as_deref(), step.clone());
+    bench.save(0, A, step).unwrap();
+    bench.advance(0, A, 2);
+    bench.start(0, Condition::Witnessed);
+    bench.wait(200);
+    let (digest, epoch) = (update.digest(), bench.disks[0].image.meta.announced);
+    let receipt = bench.signer().receipt(&digest);
+    for channel in [A, B] {
+        let moved =
+            std::sync::Arc::new(channel::Update { channel, seq: 1000, previous: digest, ..update.clone() });
+        let bare = Proof::Receipt { channel, seq: 1000, digest, receipt };
+        bench.request(0, Request::Prove(vec![bare, Proof::Saved { update: moved.clone(), receipt }]));
+        let proposal = Proposal {
+            update: moved,
+            stamp: Stamp { epoch, attempt: 99 },
+            receipt: Some(receipt),
+            terms: None,
+        };
+        bench.request(0, Request::Update(proposal, Duties::default()));
+    }
+    bench.wait(500);
+    assert_eq!([A, B].map(|id| bench.close(0, id)), [Ok(2), Ok(0)]);
+}
+
+#[test]
+fn a_running_node_proves_the_loss_of_an_update_that_released_no_secret() {
+    let mut bench = Bench::new();
+    let backups = bench.disks.clone();
+    let step = channel::Step { holder: None, ..bench.next_step(A, 1) };
+    bench.save(0, A, step).unwrap();
+    roll_back(&mut bench, &backups);
+    bench.wait_until(|bench| behind(bench).len() == 5);
+}

@@ -64,6 +64,11 @@ fn a_peer_s_secret_stops_closes_until_the_loss_is_accepted() {
     assert_eq!(writer.check_secret(outdated.id(), revocation).wait(), Ok(Verdict::Behind));
     let status = site.run("status");
     assert!(!status.succeeded && status.stdout.starts_with("BEHIND"), "{status:?}");
+    // The preimage must come again, and holds up no other fact.
+    let lost = quorum::Fact::Preimage(channel::Preimage([1; 32]));
+    let facts = vec![lost, quorum::Fact::Revocation(spared.state().revocation_of(0))];
+    let saving = writer.save_usable_facts(spared.id(), facts);
+    assert_eq!(tokio::runtime::Runtime::new().unwrap().block_on(saving), Err(Error::Unknown));
     site.run("accept-loss").fails_with("--yes");
     site.run("accept-loss --yes").output();
     site.run("status --wait 90").output();
