@@ -111,7 +111,9 @@ impl Replica {
         random_seed: u64,
         now: Time,
     ) -> Self {
-        let proven = condition == Condition::Witnessed && image.meta.trusted;
+        // Release 0.3.0 could leave a store trusted in a life that its peers exclude.
+        let is_retired = image.meta.vector.of(index).is_retired();
+        let proven = condition == Condition::Witnessed && image.meta.trusted && !is_retired;
         let closing: Vec<_> =
             image.channels.unordered().filter(|record| record.seal.is_some()).cloned().collect();
         // A witness against it may be that of a backup which stood in for it. Damage is marked in the image.

@@ -150,9 +150,20 @@ fn pings_in_its_own_name_do_not_make_a_replica_retire_its_life() {
     let mut bench = Bench::new();
     let head = Head { birth: bench.status(0).birth, writer: None, vector: bench.disks[0].image.meta.vector };
     for _ in 0..60 {
-        let ping = Message { id: 4444, head: head, body: Body::Request(Request::Ping) };
+        let ping = Message { id: 4444, head, body: Body::Request(Request::Ping) };
         bench.replicas[0].as_mut().unwrap().receive(bench.now, Address::Replica(0), ping);
         bench.wait(50);
     }
     assert_eq!(bench.disks[0].image.meta.vector, head.vector);
+}
+
+#[test]
+fn a_store_that_an_earlier_release_left_trusted_in_a_retired_life_rejoins_before_it_votes() {
+    let mut bench = Bench::new();
+    let own_life = &mut bench.disks[0].image.meta.vector.0[0];
+    *own_life = own_life.retired();
+    bench.start(0, Condition::Witnessed);
+    assert_ne!(bench.status(0).trust, Trust::Trusted);
+    bench.wait(1000);
+    assert_eq!(bench.trusted().len(), 5);
 }
