@@ -1,6 +1,6 @@
-# A data folder that was there already stays open to every user
+# A data folder that was there already stayed open to every user
 
-- State: open
+- State: fixed
 - Harm: security
 - Found by: the guards and limits
 - Test: `test_a_data_folder_that_was_there_already_is_closed_to_others` in `faults/tests/test_operator_hosts.py`
@@ -9,4 +9,6 @@
 
 **Cause.** Only a folder that the replica made got mode 700.
 
-**Tried.** Nothing yet.
+**Fix.** Every start takes the group's and others' rights from the folder, and refuses one that another user owns.
+
+**Cost.** A mount point that belongs to root and is open to the replica's group must be given to the replica's user.

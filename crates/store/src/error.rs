@@ -25,6 +25,8 @@ pub enum Error {
         .0.display()
     )]
     WitnessOnDisk(PathBuf),
+    #[error("{} is a link or belongs to another user; remove it, or give it to the replica's user", .0.display())]
+    Foreign(PathBuf),
     /// Bytes were read and fail their check, or a file or a sector is gone. Opening never returns this for old
     /// data: it keeps what it can, and the store counts as lost.
     #[error("the store is damaged: {0}")]

@@ -59,6 +59,7 @@ pub(crate) struct Folder {
 impl Folder {
     pub fn open(path: &Path) -> Result<Self> {
         create_folder(path)?;
+        super::private::make_private(path)?;
         let lock = lock_folder(path)?;
         let root = Arc::new(Root::new(&lock.0, path)?);
         Ok(Self {

@@ -6,6 +6,7 @@ mod history;
 mod lsm;
 mod manifest;
 mod pace;
+mod private;
 mod reading;
 mod root;
 mod strays;

@@ -7,7 +7,11 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use super::{FolderLock, create_folder, create_whole, is_at, lock_folder, read_if_present};
+use super::{
+    FolderLock, create_folder, create_whole, is_at, lock_folder,
+    private::{make_private, require_untouched},
+    read_if_present,
+};
 use crate::{Error, Result, error::Doing, medium::WitnessMemory};
 
 /// `TMPFS_MAGIC` and `RAMFS_MAGIC` of statfs(2).
@@ -41,6 +45,9 @@ fn take_folder(folder: &Path) -> Result<FolderLock> {
     if !MEMORY_FILE_SYSTEMS.contains(&(file_system.f_type as u32)) {
         return Err(Error::WitnessOnDisk(folder.to_owned()));
     }
+    // In this order, nobody can add anything after the check.
+    make_private(folder)?;
+    require_untouched(folder)?;
     lock_folder(folder)
 }
 

@@ -1,0 +1,46 @@
+//! Keeping the store's folders from the host's other users.
+
+use std::{
+    fs::{self, Metadata, Permissions},
+    os::unix::fs::{MetadataExt, PermissionsExt},
+    path::Path,
+};
+
+use crate::{Error, Result, error::Doing};
+
+const OTHERS_RIGHTS: u32 = 0o077;
+
+/// Closes a folder that was there already, such as a mount point, whatever the umask gave it or gives its files.
+pub(super) fn make_private(folder: &Path) -> Result<()> {
+    let found = fs::metadata(folder).doing("inspect", folder)?;
+    require_trusted_owner(folder, &found)?;
+    if found.mode() & OTHERS_RIGHTS == 0 {
+        return Ok(());
+    }
+    let private = Permissions::from_mode(found.mode() & !OTHERS_RIGHTS);
+    fs::set_permissions(folder, private).doing("make private", folder)
+}
+
+/// For a folder under one that anybody can write in, as `/dev/shm` is. Whoever came there first after a boot
+/// could have left a link to overwrite the seed through, or a witness that vouches for an old disk.
+pub(super) fn require_untouched(folder: &Path) -> Result<()> {
+    let real = folder.canonicalize().doing("resolve", folder)?;
+    let named = std::path::absolute(folder).doing("resolve", folder)?;
+    for step in named.ancestors().chain(real.ancestors()) {
+        require_trusted_owner(step, &fs::symlink_metadata(step).doing("inspect", step)?)?;
+    }
+    for entry in fs::read_dir(folder).doing("list", folder)? {
+        let entry = entry.doing("list", folder)?;
+        let found = entry.metadata().doing("inspect", &entry.path())?;
+        require_trusted_owner(&entry.path(), &found)?;
+        if found.is_symlink() {
+            return Err(Error::Foreign(entry.path()));
+        }
+    }
+    Ok(())
+}
+
+fn require_trusted_owner(path: &Path, found: &Metadata) -> Result<()> {
+    let is_trusted = [0, rustix::process::geteuid().as_raw()].contains(&found.uid());
+    if is_trusted { Ok(()) } else { Err(Error::Foreign(path.to_owned())) }
+}
