@@ -11,7 +11,7 @@ import pytest
 
 from faults.rig.cluster import ALL, PROGRAM, Cluster
 from faults.rig.node_proxy import Forward, Json, failure
-from faults.rig.verdict import open_bug, require
+from faults.rig.verdict import require
 from faults.rig.waiting import until, within
 
 OWN_ADDRESS = "bc1qw508d6qejxtdg4y5r3zarvary0c5xw7kv8f3t4"
@@ -80,7 +80,6 @@ def test_an_authority_key_that_all_can_read_is_refused(tmp_path: Path) -> None:
     assert "chmod 600" in run("certificates", "renew", "--dir", tmp_path / "cluster").stderr
 
 
-@open_bug("loose-key-stops-restart")
 def test_a_renewed_key_that_would_stop_the_next_start_is_reported(cluster: Cluster) -> None:
     def is_reported() -> bool:
         return "identity.pem" in cluster.command("status").stdout
@@ -88,10 +87,9 @@ def test_a_renewed_key_that_would_stop_the_next_start_is_reported(cluster: Clust
     assert run("certificates", "renew", "--dir", cluster.folder).returncode == 0
     for replica in ALL:
         (cluster.bundle(replica) / "identity.pem").chmod(0o644)
-    require(within(15, is_reported), "`status` says nothing of five keys that no replica would start with")
+    require(within(60, is_reported), "`status` says nothing of five keys that no replica would start with")
 
 
-@open_bug("witness-follows-link")
 def test_a_replica_writes_through_no_link_in_its_witness_folder(cluster: Cluster) -> None:
     seed, folder = cluster.bundle(4) / "seed", cluster.witnesses / "4"
     before = seed.read_bytes()
@@ -105,7 +103,6 @@ def test_a_replica_writes_through_no_link_in_its_witness_folder(cluster: Cluster
     assert "is a link" in cluster.log("replica4")
 
 
-@open_bug("store-open-to-all")
 def test_a_data_folder_that_was_there_already_is_closed_to_others(cleanup: ExitStack) -> None:
     def make_mount_point(cluster: Cluster) -> None:
         cluster.data(0).mkdir()

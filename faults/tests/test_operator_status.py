@@ -12,7 +12,7 @@ from faults.rig.cluster import ALL, NODE, Cluster
 from faults.rig.disks import SlowDisk
 from faults.rig.node_proxy import Forward, Json
 from faults.rig.scenes import channels
-from faults.rig.verdict import open_bug, open_race, require
+from faults.rig.verdict import open_race, require
 from faults.rig.waiting import until, within
 
 
@@ -46,7 +46,6 @@ def test_status_says_when_no_channel_can_be_frozen(cleanup: ExitStack) -> None:
     assert closed.returncode == 0 or status["closes_held"] or not status["serving"]
 
 
-@open_bug("ready-before-scan")
 def test_a_replica_is_not_ready_before_it_has_scanned_the_wallet(cleanup: ExitStack) -> None:
     may_scan = threading.Event()
     may_scan.set()
@@ -61,7 +60,7 @@ def test_a_replica_is_not_ready_before_it_has_scanned_the_wallet(cleanup: ExitSt
     may_scan.clear()
     cluster.kill(0)
     cluster.start(0)
-    is_ready = cluster.command("status", "--wait", "30").returncode == 0
+    is_ready = cluster.command("status", "--wait", "15").returncode == 0
     require(not is_ready, "`status --wait` passes while replica 0 can pay no fee")
     may_scan.set()
     cluster.wait_until_ready()

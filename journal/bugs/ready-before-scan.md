@@ -1,12 +1,14 @@
-# A replica counts as ready before it has scanned the fee wallet, so a rolling restart stops forwards and fees
+# A replica counted as ready before it had scanned the fee wallet, so a rolling restart stopped forwards and fees
 
-- State: open
+- State: fixed
 - Harm: stops
 - Found by: an independent tester of other projects' public bug reports
 - Test: `test_a_replica_is_not_ready_before_it_has_scanned_the_wallet` in `faults/tests/test_operator_status.py`
 
 **How it showed.** With scans of 120 s, all five scanned at once, and 380 of 399 forwards were refused.
 
-**Cause.** Readiness leaves the wallet out (`replica/src/metrics/readiness.rs`).
+**Cause.** Readiness left the wallet out.
 
-**Tried.** Nothing yet.
+**Fix.** `/readyz` and `status --wait` need a wallet that is scanned and checked.
+
+**Cost.** A rolling restart takes five scans, which are minutes each on the real chain.

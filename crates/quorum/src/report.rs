@@ -156,6 +156,8 @@ pub struct Vitals {
     pub node: NodeContact,
     /// Its machine's clock, in Unix seconds.
     pub clock: Option<u64>,
+    /// Why its bundle, as it is now, would stop its next start.
+    pub start_obstacle: Option<String>,
 }
 
 /// Whether the node's writer reaches a replica.
@@ -294,6 +296,9 @@ pub struct ChainStatus {
     /// The Bitcoin node answers, and is fit.
     pub reachable: bool,
     pub feerate_sat_vb: u64,
+    /// It has not yet found and checked the fee wallet's coins, so it pays no fee and admits no forward.
+    #[serde(default)]
+    pub awaits_wallet: bool,
     pub fee_coins: u64,
     pub fee_reserve_sat: u64,
     /// The number and the sum of the fee coins in each power of two.

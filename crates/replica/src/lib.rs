@@ -4,6 +4,7 @@
 //! and the store's flusher writes the answer to the socket itself. Signature work runs beside the flush, on
 //! workers that also answer for themselves.
 
+mod bundle_check;
 mod courier;
 mod disk;
 mod dispatch;

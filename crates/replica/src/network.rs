@@ -50,6 +50,7 @@ pub(crate) async fn serve(
     }));
     tasks.spawn(feed_back(replica.clone(), config.index, own_messages));
     tasks.spawn(tick(replica.clone()));
+    tasks.spawn(crate::bundle_check::keep_checking(replica.clone(), config.bundle.clone()));
     tasks.spawn(log_trust(replica.clone()));
     tasks.join_next().await;
 }

@@ -14,6 +14,13 @@ pub(super) struct Pulses {
     /// The first and the last of the node's latest unbroken run of pings.
     node: Option<(Time, Time)>,
     clock: Option<u64>,
+    start_obstacle: Option<String>,
+}
+
+impl super::Replica {
+    pub fn set_start_obstacle(&mut self, obstacle: Option<String>) {
+        self.pulses.start_obstacle = obstacle;
+    }
 }
 
 impl Pulses {
@@ -45,6 +52,7 @@ impl Pulses {
             freezer_stalled_ms: ms_since(freezer_stalled_since),
             node,
             clock: self.clock,
+            start_obstacle: self.start_obstacle.clone(),
         }
     }
 }

@@ -23,6 +23,8 @@ pub enum Unready {
     Behind,
     #[error("cannot reach the chain")]
     NoChain,
+    #[error("has not finished its scan for the fee wallet")]
+    NoWallet,
     #[error("has a chain watcher that is stuck")]
     WatcherStuck,
     #[error("has channels to freeze, and has frozen none for {} s", MAX_FREEZER_STALL.as_secs())]
@@ -50,6 +52,7 @@ pub fn unready(status: &Status) -> Vec<Unready> {
         (cut_off, Unready::CutOff),
         (behind && !doubted && !cut_off && status.disk.takes_updates(), Unready::Behind),
         (!status.chain.reachable, Unready::NoChain),
+        (status.chain.reachable && status.chain.awaits_wallet, Unready::NoWallet),
         (Duration::from_millis(status.vitals.watcher_silent_ms) > MAX_WATCHER_SILENCE, Unready::WatcherStuck),
         (Duration::from_millis(status.vitals.freezer_stalled_ms) > MAX_FREEZER_STALL, Unready::FreezerStuck),
         (status.disk.is_hung, Unready::DiskHung),

@@ -248,6 +248,8 @@ impl ReplicaView {
 
 fn problems(status: &Status, answered: &[&Status]) -> Vec<String> {
     let mut problems: Vec<_> = unready(status).iter().map(ToString::to_string).collect();
+    problems
+        .extend(status.vitals.start_obstacle.iter().map(|cause| format!("would not start again: {cause}")));
     if let Trust::Doubted { channels_trusted: done @ 1.., .. } = status.trust {
         problems.push(format!("has {} back", count(done, "channel")));
     }

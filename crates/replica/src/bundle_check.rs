@@ -1,0 +1,29 @@
+//! Finding out now, and not at the next start, that the bundle has become one that a start refuses.
+
+use std::{path::PathBuf, time::Duration};
+
+use tracing::error;
+use wire::ReplicaConfig;
+
+use crate::Handle;
+
+const CHECK_EVERY: Duration = Duration::from_secs(2);
+
+pub(crate) async fn keep_checking(replica: Handle, bundle: PathBuf) {
+    let mut reported = None;
+    loop {
+        tokio::time::sleep(CHECK_EVERY).await;
+        let bundle = bundle.clone();
+        let Ok(loaded) = tokio::task::spawn_blocking(move || ReplicaConfig::load(&bundle)).await else {
+            continue;
+        };
+        let obstacle = loaded.err().map(|cause| cause.to_string());
+        if obstacle != reported {
+            if let Some(obstacle) = &obstacle {
+                error!("this replica would not start again: {obstacle}");
+            }
+            reported.clone_from(&obstacle);
+            replica.drive(|machine, _| machine.set_start_obstacle(obstacle));
+        }
+    }
+}
