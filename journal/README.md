@@ -3,6 +3,8 @@
 One file for each design decision: the problem, the options tried, their numbers and the wrong guesses. A file's figures belong to the commit and the
 machine that it names. [docs/](../README.md#documentation) describes the product as it is, and [Performance](../docs/performance.md) has the current figures.
 
+[bugs/](bugs) has a file for each bug, open or fixed: who found it, how it showed, its cause, its fix or what was tried, and its test.
+
 ## The protocol
 
 | file | decision | what settled it |
