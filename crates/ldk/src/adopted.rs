@@ -11,7 +11,7 @@ use bitcoin::{
     hex::DisplayHex,
     secp256k1::{All, PublicKey, Secp256k1, SecretKey, ecdsa::Signature},
 };
-use channel::Preimage;
+use channel::Side;
 use lightning::{
     ln::{
         chan_utils::{
@@ -27,9 +27,9 @@ use lightning::{
 use parking_lot::Mutex;
 
 use crate::{
-    ClusterStore, StartError,
+    ClusterStore, Notice, StartError,
     convert::{self, LdkChannelId},
-    signer::ClusterSigner,
+    signer::{self, ClusterSigner},
     store::Ticket,
 };
 
@@ -91,6 +91,27 @@ impl Adoption {
             store.desk.news.close_quietly(name);
         }
         Ok(Arc::new(Self { provider, store, closing: Mutex::new(closing) }))
+    }
+
+    /// Closes the channel if that commitment of theirs would refund or repeat a payment over a guarded channel.
+    fn check_contested(
+        &self,
+        params: &Params,
+        tx: &CommitmentTransaction,
+        collected: &[PaymentPreimage],
+    ) -> Result<(), ()> {
+        let desk = &self.store.desk;
+        if desk.contested.lock().is_empty() {
+            return Ok(());
+        }
+        let name = convert::ldk_name(&convert::params(params).ok_or(())?);
+        let (next, collected): (_, Vec<_>) =
+            (convert::commitment(tx, Side::Counterparty), signer::preimages(collected).collect());
+        let Some(cause) = desk.contested.lock().objection_on_adopted(name.0, &next.htlcs, &collected) else {
+            return Ok(());
+        };
+        desk.news.tell_ended(name, |channel| Notice::Refused { channel, cause: cause.to_owned() });
+        Err(())
     }
 
     /// A node may have been replaced without knowing it, and its commitment revoked since. So it signs only once
@@ -167,7 +188,7 @@ impl ChannelSigner for GuardedSigner {
             Keeper::Cluster(signer) => signer.validate_holder_commitment(tx, preimages),
             Keeper::Node(signer, adoption) => {
                 // The payment may have come in over a guarded channel.
-                adoption.store.desk.send_preimages(preimages.iter().map(|preimage| Preimage(preimage.0)));
+                adoption.store.desk.send_preimages(signer::preimages(&preimages));
                 signer.validate_holder_commitment(tx, preimages)
             }
         }
@@ -198,11 +219,26 @@ impl EcdsaChannelSigner for GuardedSigner {
         }
     }
 
+    fn sign_counterparty_commitment(
+        &self,
+        params: &Params,
+        tx: &CommitmentTransaction,
+        inbound: Vec<PaymentPreimage>,
+        outbound: Vec<PaymentPreimage>,
+        secp: &Secp,
+    ) -> Result<(Signature, Vec<Signature>), ()> {
+        match &self.0 {
+            Keeper::Cluster(signer) => {
+                signer.sign_counterparty_commitment(params, tx, inbound, outbound, secp)
+            }
+            Keeper::Node(signer, adoption) => {
+                adoption.check_contested(params, tx, &inbound)?;
+                signer.sign_counterparty_commitment(params, tx, inbound, outbound, secp)
+            }
+        }
+    }
+
     delegate! {
-        fn sign_counterparty_commitment(
-            params: &Params, tx: &CommitmentTransaction, inbound: Vec<PaymentPreimage>,
-            outbound: Vec<PaymentPreimage>, secp: &Secp
-        ) -> Result<(Signature, Vec<Signature>), ()>;
         fn sign_closing_transaction(params: &Params, tx: &ClosingTransaction, secp: &Secp) -> Result<Signature, ()>;
         fn sign_channel_announcement_with_funding_key(
             params: &Params, announcement: &UnsignedChannelAnnouncement, secp: &Secp

@@ -5,7 +5,9 @@
 use std::{collections::HashMap, sync::Arc};
 
 use channel::{ChannelState, CounterpartyCommitment, Direction, Htlc, PaymentHash};
-use lightning::ln::channel_state::{ChannelDetails, InboundHTLCStateDetails, OutboundHTLCStateDetails};
+use lightning::ln::channel_state::{
+    ChannelDetails, InboundHTLCDetails, InboundHTLCStateDetails, OutboundHTLCStateDetails,
+};
 
 use crate::outbox::{Asked, Outbox};
 
@@ -38,8 +40,8 @@ pub(crate) fn age_of(outbox: &Outbox, state: &ChannelState) -> Age {
     }
 }
 
-/// A step sets out beside the commit that covers it, and so can outlive it. Nobody has had its answer then, so
-/// nothing has followed it.
+/// Up to 0.3.0 a step set out beside the commit that covers it, and so could outlive it. Nobody has had its answer
+/// then, so nothing has followed it.
 pub(crate) fn is_at_most_a_step_ahead(outbox: &Outbox, state: &ChannelState) -> bool {
     state.holder_number() <= outbox.holder_number().map(|number| number + 1)
         && outbox.asked.is_none_or(|asked| state.counterparty_number() <= Some(asked.number + 1))
@@ -65,20 +67,40 @@ pub(crate) struct Known {
 }
 
 pub(crate) fn known_to(channel: &ChannelDetails) -> Vec<Known> {
-    let known = |direction, amount_msat, hash, cltv_expiry, is_committed| Known {
-        htlc: Htlc { direction, amount_msat, payment_hash: PaymentHash(hash), cltv_expiry },
-        is_committed,
-    };
-    let received = channel.pending_inbound_htlcs.iter().map(|htlc| {
-        let is_committed = htlc.state == Some(InboundHTLCStateDetails::Committed);
-        known(Direction::Received, htlc.amount_msat, htlc.payment_hash.0, htlc.cltv_expiry, is_committed)
+    let incoming = channel.pending_inbound_htlcs.iter().map(|htlc| Known {
+        htlc: received(htlc),
+        is_committed: htlc.state == Some(InboundHTLCStateDetails::Committed),
     });
     // One with no id is still waiting to be sent.
-    let offered = channel.pending_outbound_htlcs.iter().filter(|htlc| htlc.htlc_id.is_some()).map(|htlc| {
-        let is_committed = htlc.state == Some(OutboundHTLCStateDetails::Committed);
-        known(Direction::Offered, htlc.amount_msat, htlc.payment_hash.0, htlc.cltv_expiry, is_committed)
+    let offered =
+        channel.pending_outbound_htlcs.iter().filter(|htlc| htlc.htlc_id.is_some()).map(|htlc| Known {
+            htlc: Htlc {
+                direction: Direction::Offered,
+                amount_msat: htlc.amount_msat,
+                payment_hash: PaymentHash(htlc.payment_hash.0),
+                cltv_expiry: htlc.cltv_expiry,
+            },
+            is_committed: htlc.state == Some(OutboundHTLCStateDetails::Committed),
+        });
+    incoming.chain(offered).collect()
+}
+
+/// The incoming HTLCs with outputs that LDK could have forwarded, and is not collecting.
+pub(crate) fn refundable(channel: &ChannelDetails) -> Vec<Htlc> {
+    use InboundHTLCStateDetails::{AwaitingRemoteRevokeToRemoveFail, Committed};
+    let htlcs = channel.pending_inbound_htlcs.iter().filter(|htlc| {
+        !htlc.is_dust && matches!(htlc.state, Some(Committed | AwaitingRemoteRevokeToRemoveFail))
     });
-    received.chain(offered).collect()
+    htlcs.map(received).collect()
+}
+
+fn received(htlc: &InboundHTLCDetails) -> Htlc {
+    Htlc {
+        direction: Direction::Received,
+        amount_msat: htlc.amount_msat,
+        payment_hash: PaymentHash(htlc.payment_hash.0),
+        cltv_expiry: htlc.cltv_expiry,
+    }
 }
 
 /// Whether the last commitment that the cluster signed has only HTLCs that LDK knows, and has dropped none that

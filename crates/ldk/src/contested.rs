@@ -2,54 +2,78 @@
 
 use std::collections::{HashMap, HashSet};
 
-use channel::{ChannelId, ChannelState, Commitment, Direction, Htlc, PaymentHash, Preimage};
+use channel::{ChannelId, ChannelState, Direction, Htlc, PaymentHash, Preimage};
+
+use crate::convert::LdkChannelId;
 
 #[derive(Default)]
-pub(crate) struct Contested(HashMap<ChannelId, Payments>);
+pub(crate) struct Contested {
+    by_channel: HashMap<ChannelId, Payments>,
+    /// What the cluster held at the start for incoming HTLCs. Nothing says which channel paid for each.
+    pub paid: Vec<Preimage>,
+    /// The HTLCs of the last commitment that each adopted channel has signed, while anything is contested.
+    pub adopted: HashMap<LdkChannelId, Vec<Htlc>>,
+}
 
 struct Payments {
-    /// The peer can still claim these.
+    /// The peer has been paid for these, or can still claim them.
     claimable: HashSet<PaymentHash>,
     /// LDK may take these for waiting, though they have been forwarded or refunded since.
     handled: HashSet<PaymentHash>,
 }
 
-fn hashes<'a>(htlcs: impl Iterator<Item = &'a Htlc>, direction: Direction) -> HashSet<PaymentHash> {
+pub(crate) fn hashes<'a>(
+    htlcs: impl Iterator<Item = &'a Htlc>,
+    direction: Direction,
+) -> HashSet<PaymentHash> {
     htlcs.filter(|htlc| htlc.direction == direction).map(|htlc| htlc.payment_hash).collect()
 }
 
 impl Contested {
     pub fn insert(&mut self, saved: &ChannelState, known_to_node: &[Htlc]) {
-        let claimable = hashes(saved.live_htlcs(), Direction::Offered);
+        let mut claimable = hashes(saved.live_htlcs(), Direction::Offered);
+        claimable.extend(self.paid.iter().map(Preimage::hash));
         let handled = &claimable | &hashes(known_to_node.iter(), Direction::Received);
-        self.0.insert(saved.id, Payments { claimable, handled });
+        self.by_channel.insert(saved.id, Payments { claimable, handled });
     }
 
-    /// The cluster would close at a commitment of ours that LDK has lost, and LDK would then fail all its HTLCs.
-    pub fn insert_unknown_holder(&mut self, id: ChannelId, ours: &Commitment) {
-        let claimable = hashes(ours.htlcs.iter(), Direction::Offered);
-        self.0.insert(id, Payments { claimable, handled: HashSet::new() });
+    /// For a channel whose payments LDK would take for failed, though it would send none again.
+    pub fn forbid_refunds(&mut self, id: ChannelId, claimable: HashSet<PaymentHash>) {
+        self.by_channel.insert(id, Payments { claimable, handled: HashSet::new() });
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.by_channel.is_empty()
     }
 
     pub fn remove(&mut self, id: ChannelId) {
-        self.0.remove(&id);
+        self.by_channel.remove(&id);
     }
 
-    /// Why the commitment that follows `signed` must get no signature. `preimages` are of the HTLCs that it collects.
-    pub fn objection(
-        &self,
-        signed: &Commitment,
-        next: &Commitment,
+    /// An incoming HTLC can outlast the channel that paid for it. Returns whether the channel is contested.
+    pub fn pruned(&mut self, id: ChannelId) -> bool {
+        self.by_channel.get_mut(&id).map(|payments| payments.handled.clear()).is_some()
+    }
+
+    /// [`objection`](Self::objection), for a channel that signs at once unless there is one.
+    pub fn objection_on_adopted(
+        &mut self,
+        id: LdkChannelId,
+        next: &[Htlc],
         preimages: &[Preimage],
     ) -> Option<&'static str> {
-        self.0.values().find_map(|Payments { claimable, handled }| {
-            let count = |commitment: &Commitment, htlc| {
-                commitment.htlcs.iter().filter(|other| **other == htlc).count()
-            };
+        let cause = self.objection(self.adopted.get(&id)?, next, preimages);
+        if cause.is_none() {
+            self.adopted.insert(id, next.to_vec());
+        }
+        cause
+    }
+
+    /// Why the commitment with the HTLCs `next` must not follow the one with `signed`. `preimages` are of those that
+    /// it collects.
+    pub fn objection(&self, signed: &[Htlc], next: &[Htlc], preimages: &[Preimage]) -> Option<&'static str> {
+        self.by_channel.values().find_map(|Payments { claimable, handled }| {
+            let count = |htlcs: &[Htlc], htlc| htlcs.iter().filter(|other| **other == htlc).count();
             let is_refunded = |htlc: &Htlc| {
                 htlc.direction == Direction::Received
                     && claimable.contains(&htlc.payment_hash)
@@ -61,11 +85,11 @@ impl Contested {
                     && handled.contains(&htlc.payment_hash)
                     && count(next, *htlc) > count(signed, *htlc)
             };
-            if signed.htlcs.iter().any(is_refunded) {
-                return Some("the node would refund a payment that the next peer can still claim");
+            if signed.iter().any(is_refunded) {
+                return Some("the node would refund a payment that the next peer has got or can still claim");
             }
             let cause = "the node would forward a payment that it may have forwarded or refunded before";
-            next.htlcs.iter().any(is_sent_again).then_some(cause)
+            next.iter().any(is_sent_again).then_some(cause)
         })
     }
 }
@@ -81,9 +105,7 @@ mod tests {
         let mut contested = Contested::default();
         contested.insert(&state(holder(1, 1), &[theirs(1, &[sent(1)])]), &[got(2)]);
         let objects = |signed: &[Htlc], next: &[Htlc], preimages: &[Preimage]| {
-            contested
-                .objection(&theirs(1, signed).commitment, &theirs(2, next).commitment, preimages)
-                .is_some()
+            contested.objection(signed, next, preimages).is_some()
         };
         assert!(objects(&[got(1)], &[], &[]));
         assert!(objects(&[got(1), got(1)], &[got(1)], &[Preimage([3; 32])]));

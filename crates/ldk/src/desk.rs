@@ -2,7 +2,7 @@
 
 use std::{
     collections::HashMap,
-    sync::{Arc, Weak},
+    sync::{Arc, OnceLock, Weak},
 };
 
 use bitcoin::{ScriptBuf, secp256k1::PublicKey};
@@ -33,7 +33,7 @@ use crate::{
     node_store::Store,
     outbox::Outbox,
     recovery::IfBehind,
-    worker,
+    subscription, worker,
 };
 
 pub(crate) struct Desk {
@@ -55,6 +55,8 @@ pub(crate) struct Desk {
     channels: Mutex<HashMap<ChannelId, Slot>>,
     /// By the scripts of their funding outputs, which is how a monitor names its channel.
     by_funding: Mutex<HashMap<ScriptBuf, ChannelId>>,
+    /// Those that the cluster had at the start, which LDK may have closed since. Only they can have lost state.
+    pub from_before_start: OnceLock<HashMap<LdkChannelId, Vec<ScriptBuf>>>,
 }
 
 pub(crate) struct Guarded {
@@ -119,6 +121,7 @@ impl Desk {
             directory,
             channels,
             by_funding,
+            from_before_start: OnceLock::new(),
         })
     }
 
@@ -157,6 +160,14 @@ impl Desk {
     pub fn named(&self, peer: PublicKey, id: LdkChannelId) -> Option<Arc<Guarded>> {
         let script = self.directory.lock().with_id(id).find(|(_, with)| *with == peer)?.0.to_p2wsh();
         self.funded_by(&script)
+    }
+
+    /// The guarded channels with this id that LDK has closed. It no longer says whom they were with.
+    pub fn closed_with_id(&self, id: LdkChannelId) -> Vec<Arc<Guarded>> {
+        let scripts = self.from_before_start.get().and_then(|all| all.get(&id)).into_iter().flatten();
+        let closed =
+            scripts.filter(|script| self.directory.lock().peer_of(&(id, (*script).clone())).is_none());
+        closed.filter_map(|script| self.funded_by(&script.to_p2wsh())).collect()
     }
 
     pub fn has_channel_with(&self, peer: PublicKey, id: LdkChannelId) -> bool {
@@ -225,35 +236,42 @@ impl Desk {
     }
 
     pub async fn follow_events(self: Arc<Self>) {
-        let mut events = self.cluster.writer.events();
-        while let Some(event) = events.recv().await {
-            match event {
-                Event::Frozen { channel, .. } => {
-                    let ended = self.with_ledger(channel, |ledger| {
-                        let name = ledger.ldk_name().filter(|_| ledger.stage == Stage::Open)?;
-                        ledger.reach(Stage::Frozen);
-                        Some(name)
-                    });
-                    if let Some(name) = ended {
-                        self.news.tell_ended(name, |channel| Notice::Frozen { channel });
-                    }
+        let subscribe = || self.cluster.writer.events();
+        tokio::select! {
+            never = subscription::follow(subscribe, |event| self.hear(event)) => match never {},
+            _ = self.cluster.writer.finished() => {}
+        }
+    }
+
+    fn hear(&self, event: Event) {
+        match event {
+            Event::Frozen { channel, .. } => {
+                let ended = self.with_ledger(channel, |ledger| {
+                    let name = ledger.ldk_name().filter(|_| ledger.stage == Stage::Open)?;
+                    ledger.reach(Stage::Frozen);
+                    Some(name)
+                });
+                if let Some(name) = ended {
+                    self.news.tell_ended(name, |channel| Notice::Frozen { channel });
                 }
-                Event::Preimage { channel, preimage } => {
-                    if let Some((channel, _)) = self.with_ledger(channel, |ledger| ledger.ldk_name()) {
-                        self.news.tell(Notice::Preimage { channel, preimage: PaymentPreimage(preimage.0) });
-                    }
+            }
+            Event::Preimage { channel, preimage } => {
+                if let Some((channel, _)) = self.with_ledger(channel, |ledger| ledger.ldk_name()) {
+                    self.news.tell(Notice::Preimage { channel, preimage: PaymentPreimage(preimage.0) });
                 }
-                Event::Resolved { channel } => {
-                    self.remove(channel);
-                    self.inbound.lock().follow(channel, None);
-                    self.contested.lock().remove(channel);
+            }
+            Event::Resolved { channel } => {
+                self.remove(channel);
+                self.inbound.lock().follow(channel, None);
+                // A later start removes a contested channel's record, once its payments are over.
+                if !self.contested.lock().pruned(channel) {
                     let store = self.store.clone();
                     tokio::task::spawn_blocking(move || Outbox::remove(&store, channel));
                 }
-                Event::Alarm { text, .. } => self.news.tell(Notice::Alarm { text }),
-                // LDK follows the chain itself.
-                Event::FundingSpent { .. } | Event::HtlcFailed { .. } => {}
             }
+            Event::Alarm { text, .. } => self.news.tell(Notice::Alarm { text }),
+            // LDK follows the chain itself.
+            Event::FundingSpent { .. } | Event::HtlcFailed { .. } => {}
         }
     }
 }

@@ -49,22 +49,12 @@ impl Persister {
     }
 }
 
-/// How far the monitor update with a commitment has come.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Progress {
-    #[default]
-    InNode,
-    /// On its way to the cluster. The step may follow it, but LDK gets no answer yet.
-    Sent,
-    Durable,
-}
-
 /// LDK has no deferred call after a start, so until the peer moves a commitment on, every retry repeats a call
 /// that LDK made with no update outstanding. That covers the commitments from before the start.
 #[derive(Default)]
 pub(crate) struct Durability {
-    /// Of our newest commitment.
-    holder: Progress,
+    /// Whether our newest commitment is durable.
+    has_holder: bool,
     holder_has_moved: bool,
     /// LDK has only retried since. If that got the secret, the revocation could overtake a commitment that is due first.
     awaits_first_call: bool,
@@ -74,8 +64,8 @@ pub(crate) struct Durability {
 }
 
 impl Durability {
-    pub fn holder(&self) -> Progress {
-        self.holder
+    pub fn has_holder(&self) -> bool {
+        self.has_holder
     }
 
     pub fn has_theirs(&self, number: u64) -> bool {
@@ -83,15 +73,15 @@ impl Durability {
     }
 
     pub fn holder_shown(&mut self) {
-        (self.holder, self.holder_has_moved, self.awaits_first_call) = (Progress::InNode, true, true);
+        (self.has_holder, self.holder_has_moved, self.awaits_first_call) = (false, true, true);
     }
 
     pub fn revocation_shown(&mut self) {
         self.theirs_has_moved = true;
     }
 
-    pub fn holder_reached(&mut self, progress: Progress) {
-        self.holder = self.holder.max(progress);
+    pub fn holder_saved(&mut self) {
+        self.has_holder = true;
     }
 
     pub fn theirs_saved(&mut self, number: u64) {
@@ -102,12 +92,12 @@ impl Durability {
     pub fn secret_asked(&mut self, call: Call) {
         self.awaits_first_call &= call == Call::Retry;
         if call == Call::First(Persister::Nodes) || !self.holder_has_moved {
-            self.holder_reached(Progress::Durable);
+            self.holder_saved();
         }
     }
 
     pub fn may_release_secret(&self) -> bool {
-        self.holder == Progress::Durable && !self.awaits_first_call
+        self.has_holder && !self.awaits_first_call
     }
 
     /// LDK wants a signature on that commitment of theirs, which is not the first. Here even a retry passes the

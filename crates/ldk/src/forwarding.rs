@@ -106,29 +106,32 @@ pub(crate) fn apply(forwarding: &Mutex<Forwarding>, manager: &impl AChannelManag
 impl Desk {
     pub async fn follow_admission(self: Arc<Self>, commits: Option<Arc<Commits>>) {
         loop {
-            let room = commits.as_ref().map(|commits| commits.appender.room());
-            let objection = match room.filter(|room| !room.fits_forwards()) {
-                Some(room) => Ok(Some(room.describe())),
-                // The cluster has no part in a forward between adopted channels.
-                None if !self.has_channels() => Ok(None),
-                None => match self.cluster.writer.may_forward(Vec::new()).await {
-                    Err(Error::Refused(Refusal::Forward(cause))) => Ok(Some(cause.to_string())),
-                    answer => answer.map(|()| None),
-                },
-            };
-            // With no majority nothing is signed anyway.
-            if let Ok(objection) = objection
-                && self.forwarding.lock().hear(objection.is_none(), Instant::now())
-            {
-                match objection {
-                    Some(cause) => {
-                        self.news.tell(Notice::Alarm { text: format!("forwards are declined: {cause}") })
-                    }
-                    None => self.news.notifier.notify(),
-                }
-            }
             tokio::time::sleep(ASK_EVERY).await;
+            // With no majority nothing is signed anyway.
+            let _ = self.ask_admission(commits.as_deref()).await;
         }
+    }
+
+    pub async fn ask_admission(&self, commits: Option<&Commits>) -> Result<(), Error> {
+        let room = commits.map(|commits| commits.appender.room());
+        let objection = match room.filter(|room| !room.fits_forwards()) {
+            Some(room) => Some(room.describe()),
+            // The cluster has no part in a forward between adopted channels.
+            None if !self.has_channels() => None,
+            None => match self.cluster.writer.may_forward(Vec::new()).await {
+                Err(Error::Refused(Refusal::Forward(cause))) => Some(cause.to_string()),
+                answer => answer.map(|()| None)?,
+            },
+        };
+        if self.forwarding.lock().hear(objection.is_none(), Instant::now()) {
+            match objection {
+                Some(cause) => {
+                    self.news.tell(Notice::Alarm { text: format!("forwards are declined: {cause}") })
+                }
+                None => self.news.notifier.notify(),
+            }
+        }
+        Ok(())
     }
 }
 

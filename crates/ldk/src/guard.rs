@@ -155,6 +155,10 @@ impl Guard {
         let sweep = config.cluster.sweep_script().try_into().map_err(|_| StartError::SweepAddress)?;
         desk.cluster.block_on(async |cluster| cluster.insist(Writer::ask_before_forwarding).await)?;
         resume::resume(&desk, commits.as_ref().is_some_and(|commits| commits.has_run()))?;
+        // So the first `process` declines forwards, if it must, before a peer can ask for one.
+        let (asker, store) = (desk.clone(), commits.clone());
+        desk.cluster
+            .block_on(async move |cluster| cluster.insist(|_| asker.ask_admission(store.as_deref())).await)?;
         desk.cluster.runtime.spawn(desk.clone().follow_admission(commits.clone()));
         let news = desk.news.clone();
         desk.cluster.runtime.spawn(async move {

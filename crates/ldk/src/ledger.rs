@@ -12,7 +12,7 @@ use crate::{
     behind::Age,
     connections::Moment,
     convert::{self, LdkName},
-    durability::{Call, Durability, Progress},
+    durability::{Call, Durability},
     keys::Points,
     outbox::Outbox,
 };
@@ -121,25 +121,21 @@ impl Ledger {
         self.durability.holder_shown();
     }
 
-    /// Starts on what LDK will ask for when a monitor update is saved. Their commitment never goes without ours.
-    pub fn send_ahead(&mut self, holder_number: Option<u64>, theirs: Option<Arc<CounterpartyCommitment>>) {
-        self.holder_reached(holder_number, Progress::Sent);
-        let ours_may_go = self.durability.holder() >= Progress::Sent || !self.holder_is_unsaved;
-        if let Some(theirs) = theirs.filter(|_| ours_may_go) {
-            self.signing.ask(theirs);
-        }
-    }
-
-    /// The guard's persister has saved the monitor, with those commitments.
-    pub fn monitor_saved(&mut self, holder_number: Option<u64>, their_number: Option<u64>) {
+    /// The guard's persister has saved the monitor, with the commitments of those numbers. Work starts on `theirs`
+    /// before LDK asks for it, but never without ours.
+    pub fn monitor_saved(
+        &mut self,
+        holder_number: Option<u64>,
+        their_number: Option<u64>,
+        theirs: Option<Arc<CounterpartyCommitment>>,
+    ) {
         self.awaits_first_monitor = false;
-        self.holder_reached(holder_number, Progress::Durable);
+        if holder_number.is_some() && holder_number == self.outbox.holder_number() {
+            self.durability.holder_saved();
+        }
         their_number.into_iter().for_each(|number| self.durability.theirs_saved(number));
-    }
-
-    fn holder_reached(&mut self, number: Option<u64>, progress: Progress) {
-        if number.is_some() && number == self.outbox.holder_number() {
-            self.durability.holder_reached(progress);
+        if let Some(theirs) = theirs.filter(|_| self.durability.has_holder() || !self.holder_is_unsaved) {
+            self.signing.ask(theirs);
         }
     }
 
@@ -169,7 +165,7 @@ impl Ledger {
 
     /// The first has no HTLCs, so it can go without a report from the node's own persister.
     fn unsaved_holder(&self) -> Option<Arc<HolderCommitment>> {
-        let may_go = self.durability.holder() >= Progress::Sent || self.outbox.holder_number() == Some(0);
+        let may_go = self.durability.has_holder() || self.outbox.holder_number() == Some(0);
         let holder = self.outbox.holder.as_ref().filter(|_| self.holder_is_unsaved && may_go)?;
         Some(Arc::new(HolderCommitment {
             commitment: convert::with_fee(holder.commitment.clone(), &self.params.as_ref()?.funding),
@@ -279,9 +275,8 @@ mod tests {
         show_holder(&mut ledger, 5, 1);
         assert_eq!(ledger.ask_for_secret(4, Call::Retry), None);
         assert!(ledger.next_work().is_none());
-        ledger.send_ahead(Some(5), None);
+        ledger.monitor_saved(Some(5), None, None);
         ledger.saved(&ledger.next_step().unwrap(), revoking(4));
-        ledger.monitor_saved(Some(5), None);
         assert_eq!(ledger.ask_for_secret(4, Call::Retry), None);
         assert_eq!(ledger.ask_for_secret(4, REPORTED), Some(Secret([1; 32])));
     }
@@ -292,10 +287,9 @@ mod tests {
         show_holder(&mut ledger, 5, 1);
         assert_eq!(ledger.ask_for_secret(4, first), None);
         assert!(ledger.next_work().is_none());
-        ledger.send_ahead(Some(5), None);
-        ledger.saved(&ledger.next_step().unwrap(), revoking(4));
+        ledger.monitor_saved(Some(5), None, None);
         assert_eq!(ledger.ask_for_secret(4, first), None);
-        ledger.monitor_saved(Some(5), None);
+        ledger.saved(&ledger.next_step().unwrap(), revoking(4));
         assert_eq!(ledger.ask_for_secret(4, Call::Retry), Some(Secret([1; 32])));
     }
 
@@ -326,9 +320,9 @@ mod tests {
     fn their_commitment_is_not_sent_ahead_of_ours() {
         let mut ledger = open();
         show_holder(&mut ledger, 5, 1);
-        ledger.send_ahead(None, Some(theirs(8, &[])));
+        ledger.monitor_saved(None, Some(8), Some(theirs(8, &[])));
         assert!(ledger.next_step().is_none());
-        ledger.send_ahead(Some(5), Some(theirs(8, &[])));
+        ledger.monitor_saved(Some(5), Some(8), Some(theirs(8, &[])));
         assert!(ledger.next_step().is_some_and(|step| step.holder.is_some() && step.counterparty.is_some()));
     }
 

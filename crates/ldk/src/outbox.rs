@@ -21,7 +21,7 @@ const VERSION: u8 = 3;
 pub(crate) struct Outbox {
     /// Its fee is not filled in.
     pub holder: Option<Arc<HolderCommitment>>,
-    /// Those that came with that commitment.
+    /// Those that came with that commitment. Once the channel is given up, also those that it may have paid for.
     pub preimages: Vec<Preimage>,
     pub revocation: Option<Revocation>,
     /// Written before the cluster signs it, so that an old backup shows. Format 1 has none.

@@ -46,6 +46,9 @@ impl Desk {
                 ledger.outbox.write(&self.store, channel.id);
             }
         }
+        let adopted = open.values().filter(|ldk| self.adopted.lock().contains(ldk.channel_id));
+        let adopted = adopted.map(|ldk| (ldk.channel_id, behind::refundable(ldk))).collect();
+        self.contested.lock().adopted = adopted;
         self.may_sign.send_replace(may_sign);
     }
 
@@ -53,15 +56,17 @@ impl Desk {
     pub fn is_behind_on(&self, channel: &Guarded, mut known_to_node: Vec<Htlc>) -> bool {
         let mut ledger = channel.ledger.lock();
         let (Some(name), Some(found)) = (ledger.ldk_name(), ledger.found.clone()) else { return true };
-        if !ledger.outbox.is_given_up {
-            if self.if_behind == IfBehind::Stop {
-                self.may_sign.send_replace(false);
-                self.news.tell(Notice::Behind { channel: name.0 });
-                return false;
-            }
-            ledger.outbox.is_given_up = true;
-            ledger.outbox.write(&self.store, channel.id);
+        if !ledger.outbox.is_given_up && self.if_behind == IfBehind::Stop {
+            self.may_sign.send_replace(false);
+            self.news.tell(Notice::Behind { channel: name.0 });
+            return false;
         }
+        let outbox = &mut ledger.outbox;
+        outbox.is_given_up = true;
+        outbox.preimages.extend(&self.contested.lock().paid);
+        outbox.preimages.sort_unstable();
+        outbox.preimages.dedup();
+        outbox.write(&self.store, channel.id);
         known_to_node.extend(ledger.outbox.holder.iter().flat_map(|holder| holder.commitment.htlcs.iter()));
         if ledger.stage == Stage::Open {
             ledger.reach(Stage::Refused);

@@ -1,8 +1,11 @@
 //! Picking up the node's channels after a restart.
 
-use std::{collections::HashSet, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
 
-use channel::ChannelId;
+use channel::{ChannelId, Direction};
 use client::{Channel, ConnectError, Error, Fact, Invalid, Refusal, Verdict};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
@@ -11,7 +14,7 @@ use crate::{
     behind::{self, Age},
     claimed,
     cluster::Cluster,
-    convert,
+    contested, convert,
     desk::Desk,
     keys,
     ledger::{Ledger, Stage},
@@ -64,6 +67,12 @@ pub(crate) fn resume(desk: &Arc<Desk>, is_current: bool) -> Result<(), StartErro
         looks.buffer_unordered(AT_ONCE).try_collect().await
     })?;
 
+    let live_htlcs =
+        found.iter().filter_map(|(record, _)| record.current()).flat_map(|state| state.live_htlcs());
+    let incoming = contested::hashes(live_htlcs, Direction::Received);
+    let preimages = found.iter().flat_map(|(record, _)| record.preimages());
+    desk.contested.lock().paid = preimages.filter(|preimage| incoming.contains(&preimage.hash())).collect();
+
     let (mut ledgers, mut behind) = (Vec::new(), Vec::new());
     for (record, mut ledger) in found {
         let id = record.id;
@@ -72,7 +81,13 @@ pub(crate) fn resume(desk: &Arc<Desk>, is_current: bool) -> Result<(), StartErro
             if !record.pruned && ledger.outbox.holder_number() > Some(0) {
                 return Err(StartError::UnknownChannel(id));
             }
-            Outbox::remove(&desk.store, id);
+            let paid = ledger.outbox.preimages.iter().copied().chain(record.preimages());
+            let uncollected = &paid.map(|preimage| preimage.hash()).collect::<HashSet<_>>() & &incoming;
+            if ledger.outbox.is_given_up && !uncollected.is_empty() {
+                desk.contested.lock().forbid_refunds(id, uncollected);
+            } else {
+                Outbox::remove(&desk.store, id);
+            }
             continue;
         };
         if ledger.outbox.holder.is_none() && behind::is_unused(state) {
@@ -97,7 +112,9 @@ pub(crate) fn resume(desk: &Arc<Desk>, is_current: bool) -> Result<(), StartErro
             ledger.signed = behind::last_signed(outbox, state);
             if let Some(lost) = state.holder.as_ref().filter(|saved| !outbox.covers_holder(saved)) {
                 ledger.holder_is_unsaved = outbox.holder_number() == state.holder_number();
-                desk.contested.lock().insert_unknown_holder(id, &lost.commitment);
+                // The cluster would close at the lost one. What that has dropped may have been paid.
+                let htlcs = outbox.holder.iter().chain([lost]).flat_map(|ours| ours.commitment.htlcs.iter());
+                desk.contested.lock().forbid_refunds(id, contested::hashes(htlcs, Direction::Offered));
             }
         } else {
             (ledger.found, ledger.signed) = (Some(state.clone()), state.counterparty.last().cloned());
@@ -127,6 +144,11 @@ pub(crate) fn resume(desk: &Arc<Desk>, is_current: bool) -> Result<(), StartErro
     // Every fact is on its way before the first step, which must wait for them all.
     desk.send_preimages(preimages);
     claimed.into_iter().for_each(|preimage| desk.send_claimed(preimage));
+    let mut by_ldk_id = HashMap::<_, Vec<_>>::new();
+    for (id, script) in ledgers.iter().filter_map(|(_, ledger)| ledger.ldk_name()) {
+        by_ldk_id.entry(id).or_default().push(script);
+    }
+    desk.from_before_start.get_or_init(|| by_ldk_id);
     ledgers.into_iter().for_each(|(id, ledger)| desk.insert(id, ledger));
     Ok(())
 }

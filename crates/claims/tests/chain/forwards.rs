@@ -52,6 +52,16 @@ impl World {
 }
 
 #[test]
+fn no_forward_can_be_made_on_a_wallet_too_small_for_one() {
+    let mut world = World::with_wallet(&[10_000]);
+    world.set_fees(50, 1);
+    world.mine(1);
+    assert!(is_short(world.ask(0..0)));
+    let mut world = World::with_small_wallet();
+    assert!((0..200).all(|_| world.ask(0..0).is_none()), "the question has booked something");
+}
+
+#[test]
 fn a_flood_is_forwarded_only_as_far_as_the_wallet_can_claim_it() {
     flood(|_| {});
     flood(|world| _ = world.new_writer());

@@ -17,7 +17,7 @@ use lightning::{
 use parking_lot::Mutex;
 
 /// In satoshis for 1,000 weight units.
-pub const FEERATE: u32 = 2_500;
+const FEERATE: u32 = 2_500;
 /// What B earns on each payment.
 pub const ROUTING_FEE_MSAT: u64 = 1_000;
 
@@ -26,6 +26,13 @@ pub struct Services {
     pub verbose: bool,
     /// What LDK wants broadcast.
     pub outgoing: Mutex<Vec<Transaction>>,
+    pub feerate: Mutex<u32>,
+}
+
+impl Services {
+    pub fn new(name: char, verbose: bool) -> Self {
+        Self { name, verbose, outgoing: Mutex::default(), feerate: Mutex::new(FEERATE) }
+    }
 }
 
 pub fn config() -> UserConfig {
@@ -47,7 +54,7 @@ impl BroadcasterInterface for Services {
 
 impl FeeEstimator for Services {
     fn get_est_sat_per_1000_weight(&self, _: ConfirmationTarget) -> u32 {
-        FEERATE
+        *self.feerate.lock()
     }
 }
 

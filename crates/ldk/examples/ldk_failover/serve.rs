@@ -47,11 +47,7 @@ type NoSweeper = Arc<
 pub fn run(settings: &Settings) -> Result<()> {
     node::exit_on_panic();
     let (keys, mut stages) = (Arc::new(keys_of(settings.name)), Stages::begin());
-    let host = Arc::new(Services {
-        name: settings.name.into(),
-        verbose: settings.verbose,
-        outgoing: <_>::default(),
-    });
+    let host = Arc::new(Services::new(settings.name.into(), settings.verbose));
     let threads = if matches!(settings.storage, Storage::None) { 2 } else { 8 };
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     let outcome = match &settings.storage {

@@ -64,7 +64,7 @@ pub fn basics(name: Name) -> (Keys, Host, UserConfig) {
     config.channel_handshake_config.announce_for_forwarding = false;
     config.channel_handshake_config.our_max_accepted_htlcs = 483;
     config.accept_forwards_to_priv_channels = true;
-    let host = Services { name: name.into(), verbose: false, outgoing: <_>::default() };
+    let host = Services::new(name.into(), false);
     (Arc::new(node::keys_of(name)), Arc::new(host), config)
 }
 

@@ -254,7 +254,7 @@ pub fn send_held(world: &mut World<Guard>, path: &Path, sat: u64) -> Result<Paym
     Ok(payment)
 }
 
-fn hold(world: &mut World<Guard>, payment: &Payment) -> Result<()> {
+pub fn hold(world: &mut World<Guard>, payment: &Payment) -> Result<()> {
     world.books.held.insert(payment.hash, false);
     world.run_until("a payment to arrive", |world| world.books.held[&payment.hash])
 }

@@ -11,12 +11,12 @@ use crate::{by_hand, chain, closes, payments::Path, world::World};
 
 const TO_SAVE: Duration = Duration::from_millis(500);
 
-fn on_all(world: &World<Guard>, fault: impl Fn(u8) -> Op) -> Result<()> {
+pub fn on_all(world: &World<Guard>, fault: impl Fn(u8) -> Op) -> Result<()> {
     (0..5).try_for_each(|replica| world.cluster.apply(&fault(replica)))
 }
 
 /// B starts again, after the cluster has forgotten its last two payments.
-fn go_back(world: &mut World<Guard>) -> Result<Path> {
+pub fn go_back(world: &mut World<Guard>) -> Result<Path> {
     let mut path = world.open_path()?;
     closes::pay(world, &mut path)?;
     world.run_for(TO_SAVE)?;

@@ -72,11 +72,21 @@ pub fn send_to_b(world: &World<impl Signing>, ab: &Hop, sat: u64) -> Result<Paym
 }
 
 /// Each hop comes with the node that it leads to, and what that node keeps in millisatoshis.
-fn send_over(
+pub fn send_over(
     payer: &Node<impl Signing>,
     hops: &[(PublicKey, &Hop, u64)],
     payee: &Node<impl Signing>,
     sat: u64,
+) -> Result<Payment> {
+    send_expiring(payer, hops, payee, sat, EXPIRY_BLOCKS)
+}
+
+pub fn send_expiring(
+    payer: &Node<impl Signing>,
+    hops: &[(PublicKey, &Hop, u64)],
+    payee: &Node<impl Signing>,
+    sat: u64,
+    cltv_expiry_delta: u32,
 ) -> Result<Payment> {
     let (payer, payee) = (&payer.manager, &payee.manager);
     let (hash, secret) =
@@ -88,7 +98,7 @@ fn send_over(
         short_channel_id: over.short_id,
         channel_features: payee.channel_features(),
         fee_msat,
-        cltv_expiry_delta: EXPIRY_BLOCKS,
+        cltv_expiry_delta,
         maybe_announced_channel: true,
     });
     let paths = vec![router::Path { hops: hops.collect(), blinded_tail: None }];

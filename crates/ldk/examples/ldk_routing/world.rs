@@ -52,7 +52,8 @@ pub struct World<S: Signing> {
     pub b: Option<Node<S>>,
     pub c: Node<KeysManager>,
     pub books: Books,
-    b_identity: Identity,
+    /// For its next start.
+    pub b_identity: Identity,
 }
 
 impl<S: Signing> World<S> {
@@ -61,7 +62,8 @@ impl<S: Signing> World<S> {
     }
 
     pub fn with_store(cluster: &Arc<Cluster>, store: Store, verbose: bool) -> Result<Self> {
-        let identity = |name| Identity { name, seed: rand::random(), verbose, store: Store::Own };
+        let identity =
+            |name| Identity { name, seed: rand::random(), verbose, store: Store::Own, has_handler: false };
         let mut world = Self {
             cluster: cluster.clone(),
             a: Node::start(identity('A'), Image::new(), cluster)?,
@@ -298,7 +300,11 @@ fn react(node: &Node<impl Signing>, event: Event, books: &mut Books, cluster: &C
             manager.accept_inbound_channel(&id, &peer, 0, None).map_err(refused)?;
         }
         Event::FundingGenerationReady {
-            temporary_channel_id, counterparty_node_id, output_script, ..
+            temporary_channel_id,
+            counterparty_node_id,
+            output_script,
+            channel_value_satoshis,
+            ..
         } => {
             if let Some(outpoint) = books.false_funding.take() {
                 return manager
@@ -309,7 +315,7 @@ fn react(node: &Node<impl Signing>, event: Event, books: &mut Books, cluster: &C
                     )
                     .map_err(refused);
             }
-            let tx = chain::funding(cluster.chain(), output_script, CHANNEL_SAT)?;
+            let tx = chain::funding(cluster.chain(), output_script, channel_value_satoshis)?;
             manager
                 .funding_transaction_generated(temporary_channel_id, counterparty_node_id, tx)
                 .map_err(refused)?;

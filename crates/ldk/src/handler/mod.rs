@@ -16,7 +16,7 @@ use std::{
 
 use bitcoin::secp256k1::PublicKey;
 use channel::{Revocation, Secret};
-use client::Verdict;
+use client::{Error, Verdict};
 use lightning::{
     ln::{
         channelmanager::AChannelManager,
@@ -26,7 +26,13 @@ use lightning::{
 };
 use parking_lot::{Mutex, RwLock};
 
-use crate::{Notice, convert::LdkChannelId, desk::Desk, recovery::IfBehind, store::Commits};
+use crate::{
+    Notice,
+    convert::LdkChannelId,
+    desk::{Desk, Guarded},
+    recovery::IfBehind,
+    store::Commits,
+};
 
 /// The peer's messages wait meanwhile. One that is hung up on can connect again.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -76,19 +82,33 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
         self.commits.as_ref().map_or_else(take, |commits| commits.completions.ask(take))
     }
 
-    /// A secret that the node has not released yet is either false, or proof that it has lost state.
-    fn admits(&self, peer: PublicKey, greeting: &msgs::ChannelReestablish) -> bool {
-        let Some(number) = greeting.next_remote_commitment_number.checked_sub(1) else { return true };
-        let Some(channel) = self.desk.named(peer, greeting.channel_id) else { return true };
+    /// A secret that the node has not released yet is either false, or proof that it has lost state. `None` if the
+    /// greeting has no such secret of that channel's.
+    fn show_proof(
+        &self,
+        channel: &Guarded,
+        greeting: &msgs::ChannelReestablish,
+    ) -> Option<Result<Verdict, Error>> {
+        let number = greeting.next_remote_commitment_number.checked_sub(1)?;
         if Some(number) < channel.ledger.lock().outbox.holder_number() {
-            return true;
+            return None;
         }
         let (id, revocation) =
             (channel.id, Revocation { number, secret: Secret(greeting.your_last_per_commitment_secret) });
-        let verdict = self.desk.cluster.block_on(async move |cluster| {
+        Some(self.desk.cluster.block_on(async move |cluster| {
             let verdict = cluster.insist(|writer| writer.check_secret(id, revocation));
-            tokio::time::timeout(PATIENCE, verdict).await.unwrap_or(Err(client::Error::Unknown))
-        });
+            tokio::time::timeout(PATIENCE, verdict).await.unwrap_or(Err(Error::Unknown))
+        }))
+    }
+
+    fn admits(&self, peer: PublicKey, greeting: &msgs::ChannelReestablish) -> bool {
+        let Some(channel) = self.desk.named(peer, greeting.channel_id) else {
+            // LDK would have the peer close, which then never sends its proof again.
+            let closed = self.desk.closed_with_id(greeting.channel_id);
+            let mut verdicts = closed.iter().filter_map(|channel| self.show_proof(channel, greeting));
+            return !verdicts.any(|verdict| verdict.is_err_and(|error| error.is_transient()));
+        };
+        let (id, Some(verdict)) = (channel.id, self.show_proof(&channel, greeting)) else { return true };
         match verdict {
             Ok(Verdict::NotOurs) => return true,
             // LDK then tells the peer, which closes from its side.

@@ -39,7 +39,6 @@ pub(crate) struct Ticket(u64);
 
 #[derive(Default)]
 struct Progress {
-    sent: Ticket,
     saved: Ticket,
     is_fenced: bool,
 }
@@ -201,18 +200,9 @@ impl Appender {
         ticket
     }
 
-    /// Ends once whatever is asked of the cluster from now on follows that entry on each link.
-    pub async fn sent(&self, ticket: Ticket) -> Result<(), Error> {
-        self.reached(|progress| progress.sent >= ticket).await
-    }
-
     pub async fn saved(&self, ticket: Ticket) -> Result<(), Error> {
-        self.reached(|progress| progress.saved >= ticket).await
-    }
-
-    async fn reached(&self, test: impl Fn(&Progress) -> bool) -> Result<(), Error> {
-        let has_reached = self.progress.clone().wait_for(test).await.is_ok();
-        if has_reached { Ok(()) } else { Err(self.why_stopped()) }
+        let is_saved = self.progress.clone().wait_for(|progress| progress.saved >= ticket).await.is_ok();
+        if is_saved { Ok(()) } else { Err(self.why_stopped()) }
     }
 
     fn why_stopped(&self) -> Error {
@@ -229,14 +219,9 @@ impl Appender {
                 state.queued_bytes = 0;
                 (state.log.append(changes), state.last)
             };
-            let say_sent = async {
-                if entry.blob.ids.len() <= PAGES_AT_ONCE {
-                    report.send_modify(|progress| progress.sent = ticket);
-                }
-            };
-            tokio::join!(biased; self.put_entry(&entry.blob, &entry.bytes), say_sent).0?;
+            self.put_entry(&entry.blob, &entry.bytes).await?;
             self.state.lock().erasable.extend(entry.obsolete);
-            report.send_modify(|progress| (progress.sent, progress.saved) = (ticket, ticket));
+            report.send_modify(|progress| progress.saved = ticket);
             self.warn_of_room();
         }
     }

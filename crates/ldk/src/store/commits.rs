@@ -167,8 +167,7 @@ impl Commits {
             Some(bytes) => Change::Put(key, bytes),
             None => Change::Remove(key),
         }));
-        let is_first = !self.has_run.swap(true, Ordering::Relaxed);
-        if is_first {
+        if !self.has_run.swap(true, Ordering::Relaxed) {
             changes.push(Change::Put(keys::HAS_RUN.into(), Bytes::default()));
         }
         let (ticket, began) = (self.appender.append(changes), Instant::now());
@@ -181,16 +180,10 @@ impl Commits {
         let commits = self.clone();
         desk.cluster.runtime.spawn(async move {
             let appender = &commits.appender;
-            // Until the store says that it has run, a step that outlived its commit would look like an old backup.
-            if is_first {
-                appender.saved(ticket).await?
-            } else {
-                appender.sent(ticket).await?
-            };
-            staged.steps.iter().for_each(Prepared::send);
+            // A step that outlived its commit could close the channel at a commitment that the store lacks.
             appender.saved(ticket).await?;
             tracing::trace!(target: TIMINGS, commit_us = began.elapsed().as_micros());
-            staged.steps.iter().for_each(Prepared::saved);
+            staged.steps.iter().for_each(Prepared::send);
             if let Some(facts) = facts {
                 facts.await;
             }

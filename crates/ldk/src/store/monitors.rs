@@ -26,7 +26,6 @@ use crate::{
     GuardedSigner, Notice,
     convert::{self, LdkChannelId},
     desk::{Desk, Guarded},
-    durability::Progress,
     outbox::Asked,
 };
 
@@ -54,8 +53,7 @@ pub(super) struct Stored {
     update_bytes: usize,
 }
 
-/// What LDK will ask its signer for once an update is saved. The cluster starts on it as soon as the update is
-/// on its way, and LDK gets the answers only once the update is saved.
+/// What LDK will ask its signer for once an update is saved. The cluster starts on it then, without waiting for LDK.
 pub(crate) struct Prepared {
     channel: Arc<Guarded>,
     holder_number: Option<u64>,
@@ -66,12 +64,7 @@ pub(crate) struct Prepared {
 
 impl Prepared {
     pub fn send(&self) {
-        self.channel.ledger.lock().send_ahead(self.holder_number, self.theirs.clone());
-        self.channel.changed.notify_one();
-    }
-
-    pub fn saved(&self) {
-        self.channel.ledger.lock().monitor_saved(self.holder_number, self.their_number);
+        self.channel.ledger.lock().monitor_saved(self.holder_number, self.their_number, self.theirs.clone());
         self.channel.changed.notify_one();
     }
 }
@@ -159,7 +152,7 @@ impl MonitorPersister {
         }
         // LDK can hold back the update with our commitment, and let another pass it. Only the bytes tell which this is.
         let holder = ledger.outbox.holder.as_ref().filter(|holder| {
-            ledger.durability.holder() < Progress::Durable
+            !ledger.durability.has_holder()
                 && update_bytes::has_holder(encoded, &holder.counterparty_signatures.commitment)
         });
         let holder_number = holder.map(|holder| holder.commitment.number);

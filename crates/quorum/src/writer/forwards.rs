@@ -69,13 +69,16 @@ impl Bookings {
 
 impl Forwards {
     /// Judges HTLCs that were first put to it at `since`.
+    ///
+    /// None stand for any one forward, and book nothing. That question is asked again and again while forwards go on,
+    /// so it does not wait for a newer measure to bear the last one out.
     pub fn judge(&self, now: Time, since: Time, htlcs: &[Htlc]) -> Verdict {
         if htlcs.iter().any(|htlc| self.outlooks.is_closed(prefix(&htlc.payment_hash))) {
             return Verdict::Refused(Undefended::IncomingClosed);
         }
         let may_wait = now < since + LONGEST_WAIT;
         let (cover, as_of) = match self.outlooks.view(now) {
-            View::Known { cover, as_of } if as_of >= self.took_over_at => (cover, as_of),
+            View::Known { cover, as_of } if as_of >= self.took_over_at || htlcs.is_empty() => (cover, as_of),
             View::Known { .. } if may_wait => return Verdict::Wait,
             View::Unknown { .. } if self.outlooks.is_mostly_old() => return Verdict::Defended(0),
             // After a start or a burst of blocks, the replicas are soon current again.
@@ -83,14 +86,19 @@ impl Forwards {
             View::Known { .. } | View::Unknown { .. } => return Verdict::Refused(Undefended::ChainUnknown),
         };
         let cost_sat = cover.cost_of_forwards(htlcs.iter().map(Htlc::amount_sat));
+        let least_sat = if htlcs.is_empty() {
+            cover.cost_of_forwards([cover.least_htlc_sat].into_iter())
+        } else {
+            cost_sat
+        };
         let uncounted_sat = self.in_flight_sat + self.saved.since(as_of) + self.promised.since(as_of);
-        let needed_sat = cover.wanted_sat(uncounted_sat + cost_sat);
+        let needed_sat = cover.wanted_sat(uncounted_sat + least_sat);
         if needed_sat <= cover.held_sat {
             return Verdict::Defended(cost_sat);
         }
         // An older measure may count HTLCs that are resolved by now.
-        let is_sure =
-            cover.wanted_sat(cost_sat) > cover.held_sat && as_of >= since || now < self.refusing_until;
+        let is_sure = cover.wanted_sat(least_sat) > cover.held_sat && (as_of >= since || htlcs.is_empty())
+            || now < self.refusing_until;
         if is_sure || !may_wait {
             Verdict::Refused(Undefended::FeeWallet { needed_sat, held_sat: cover.held_sat })
         } else {

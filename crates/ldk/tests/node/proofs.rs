@@ -1,0 +1,40 @@
+//! A peer's proof that B and its cluster have lost state.
+
+use std::{sync::Arc, time::Instant};
+
+use anyhow::{Result, ensure};
+use lab::Cluster;
+use lightning::ln::msgs::ChannelMessageHandler;
+use trace::Op;
+
+use crate::{
+    by_hand, closes, old_cluster,
+    payments::Hop,
+    scene::{self, Guarded},
+    signing::Store,
+    world::PATIENCE,
+};
+
+fn knows_of_loss(world: &Guarded, hop: &Hop) -> Result<bool> {
+    Ok(world.record(hop)?.is_outdated())
+}
+
+pub fn a_proof_for_a_channel_that_ldk_has_closed_reaches_the_cluster(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let path = old_cluster::go_back(&mut world)?;
+    world.on(0..5, |replica| Op::ChainOff { replica })?;
+    closes::force_close(world.b(), &path.bc)?;
+    world.save_b()?;
+    world.replace_b()?;
+    assert!(world.b().channel(path.bc.id).is_err() && !knows_of_loss(&world, &path.bc)?);
+
+    let (greeting, b) = (by_hand::rehearse(&world.c, world.b())?, world.b());
+    let handler = b.signing.channel_handler(b.manager.clone());
+    // A peer that is hung up on greets again.
+    let started = Instant::now();
+    while !knows_of_loss(&world, &path.bc)? {
+        ensure!(started.elapsed() < PATIENCE, "the cluster does not know that its commitment is revoked");
+        handler.handle_channel_reestablish(world.c.id(), &greeting);
+    }
+    Ok(())
+}

@@ -1,0 +1,193 @@
+//! No payment is both paid onward and refunded, or reported as failed while it can be claimed.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use client::{ValueId, Writer};
+use lab::Cluster;
+use lightning::sign::KeysManager;
+use trace::Op;
+
+use crate::{
+    closes,
+    disk::Image,
+    payments::{self, Hop, Path, Payment},
+    scene::{self, Guarded},
+    signing::Store,
+};
+
+const SAT: u64 = 1_000_000;
+/// LDK gives a payment up once the commitment without it is six blocks deep.
+const BURIED_BLOCKS: u32 = 12;
+
+/// B takes in what C has to say while only replicas 0 and 1 hear it. A standby starts among the other three, and an
+/// operator closes C's channel with those two taking part.
+fn take_over_from_a_minority(world: &mut Guarded, bc: &Hop) -> Result<()> {
+    world.turn_of_a_and_c()?;
+    world.on(2..5, |replica| Op::Pause { replica })?;
+    world.run_b_for(Duration::from_millis(300))?;
+    world.crash_b();
+    world.on(0..5, |replica| Op::Kill { replica })?;
+    world.on(2..5, |replica| Op::Start { replica })?;
+    world.start_b(Image::new())?;
+    world.save_b()?;
+    world.on(0..2, |replica| Op::Start { replica })?;
+    world.run_until("the replicas to be ready", |world| lab::is_ready(world.cluster.observer()))?;
+    world.on(3..5, |replica| Op::Pause { replica })?;
+    order_close(world, bc)?;
+    world.on(3..5, |replica| Op::Resume { replica })?;
+    bury_close(world, bc)
+}
+
+fn order_close(world: &mut Guarded, hop: &Hop) -> Result<()> {
+    world.books.expects_closes = true;
+    world.run_until("the channel to be frozen", |world| {
+        world.cluster_id(hop).is_ok_and(|id| world.cluster.observer().close(id, 6).wait().is_ok())
+    })
+}
+
+/// LDK looks for payments that a buried close has failed when it starts.
+fn bury_close(world: &mut Guarded, hop: &Hop) -> Result<()> {
+    world.run_until("the close to be broadcast", |world| {
+        let spenders = world.cluster.chain().node(async |node| node.mempool_spenders(&[hop.funding]).await);
+        spenders.is_ok_and(|spenders| spenders[0].is_some())
+            || world.is_spent(hop).is_ok_and(|is_spent| is_spent)
+    })?;
+    closes::mine_until(world, "the close", |world| world.is_spent(hop))?;
+    world.mine(BURIED_BLOCKS)?;
+    world.save_b()?;
+    world.replace_b()
+}
+
+/// B either collects the payment from A, or closes A's channel rather than refund it.
+fn expect_no_refund(world: &mut Guarded, ab: &Hop, payment: &Payment) -> Result<()> {
+    world.connect_a()?;
+    world.run_until("B to settle with A", |world| {
+        world.b().manager.process_pending_htlc_forwards();
+        world.has_ended(payment) || world.b().channel(ab.id).is_err()
+    })?;
+    ensure!(!world.books.failed.contains(&payment.hash), "B has paid C, and refunded A");
+    Ok(())
+}
+
+fn expect_collected(world: &mut Guarded, payment: &Payment) -> Result<()> {
+    closes::mine_until(world, "the payment to end", |world| Ok(world.has_ended(payment)))?;
+    ensure!(
+        !world.books.failed.contains(&payment.hash),
+        "the payment that C has claimed is said to have failed"
+    );
+    Ok(())
+}
+
+pub fn a_standby_refunds_nothing_that_a_cut_off_node_has_settled(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let path = world.open_path()?;
+    let payment = closes::send_held(&mut world, &path, SAT)?;
+    world.save_b()?;
+    world.c.claim(payment.preimage);
+    take_over_from_a_minority(&mut world, &path.bc)?;
+    expect_no_refund(&mut world, &path.ab, &payment)?;
+    ensure!(world.b().channel(path.ab.id).is_ok(), "B has closed A's channel");
+    expect_collected(&mut world, &payment)
+}
+
+pub fn a_standby_does_not_fail_its_own_payment_that_can_be_claimed(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut path = world.open_path()?;
+    (0..2).try_for_each(|_| closes::pay(&mut world, &mut path))?;
+    let payment = world.pay_from_b(&path.bc, SAT)?;
+    closes::hold(&mut world, &payment)?;
+    world.save_b()?;
+    payments::send_over(&world.c, &[(world.b().id(), &path.bc, 5_000_000)], world.b(), 5_000)?;
+    take_over_from_a_minority(&mut world, &path.bc)?;
+    world.save_b()?;
+    world.c.claim(payment.preimage);
+    expect_collected(&mut world, &payment)
+}
+
+/// C is paid while A is away, and B then recovers from a backup in which the payment is pending.
+fn recover_from_before_a_settlement(cluster: &Arc<Cluster>) -> Result<(Guarded, Path, Payment)> {
+    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let path = world.open_path()?;
+    // Far enough for the payment to outlast C's channel.
+    let hops = [(world.b().id(), &path.ab, 1_000), (world.c.id(), &path.bc, SAT * 1000)];
+    let payment = payments::send_expiring(&world.a, &hops, &world.c, SAT, 500)?;
+    closes::hold(&mut world, &payment)?;
+    world.save_b()?;
+    let backup = world.crash_b();
+    world.start_b(backup.clone())?;
+    world.connect_c()?;
+    world.c.claim(payment.preimage);
+    let next = world.pay_from_b(&path.bc, 5_000)?;
+    world.run_until("C to be paid", |world| world.has_ended(&next) && !world.has_htlcs(path.bc.id))?;
+    world.crash_b();
+    world.books.expects_closes = true;
+    world.recover_b(backup)?;
+    bury_close(&mut world, &path.bc)?;
+    Ok((world, path, payment))
+}
+
+pub fn recovery_refunds_nothing_that_was_settled_since_the_backup(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, path, payment) = recover_from_before_a_settlement(cluster)?;
+    expect_no_refund(&mut world, &path.ab, &payment)?;
+    expect_collected(&mut world, &payment)
+}
+
+pub fn recovery_refunds_nothing_after_the_paying_channel_is_pruned(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, path, payment) = recover_from_before_a_settlement(cluster)?;
+    let id = world.cluster_id(&path.bc)?;
+    while !world.cluster.observer().read(id).wait()?.pruned {
+        ensure!(world.cluster.chain().tip()?.height < 900, "C's channel is not pruned");
+        world.mine(20)?;
+        world.run_for(Duration::from_millis(300))?;
+    }
+    world.save_b()?;
+    world.replace_b()?;
+    assert!(world.b().channel(path.ab.id).is_ok());
+    expect_no_refund(&mut world, &path.ab, &payment)
+}
+
+type Values = BTreeMap<ValueId, Arc<[u8]>>;
+
+/// Fences B.
+fn read_values(cluster: &Cluster) -> Result<(Writer, Values)> {
+    let writer = Writer::connect_blocking(&cluster.node()?)?;
+    let values = writer.read_values().wait()?.values.into_iter().collect();
+    Ok((writer, values))
+}
+
+/// A node of 0.3.0 could leave the cluster with a step whose commit was lost. Here the commit is taken away.
+pub fn an_adopted_channel_refunds_nothing_that_a_lost_step_has_settled(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut stock = scene::start::<KeysManager>(cluster, Store::Own)?;
+    let adopted = stock.open_path()?;
+    let mut world = stock.move_in()?;
+    let path = Path { ab: adopted.ab, bc: world.open_path()?.bc };
+    // LDK would forward over either.
+    world.books.expects_closes = true;
+    world.b().manager.close_channel(&adopted.bc.id, &world.c.id()).map_err(|cause| anyhow!("{cause:?}"))?;
+    closes::mine_until(&mut world, "the close", |world| world.is_spent(&adopted.bc))?;
+    let payment = closes::send_held(&mut world, &path, SAT)?;
+    world.save_b()?;
+    world.crash_b();
+    let (_, before) = read_values(cluster)?;
+
+    world.start_b(Image::new())?;
+    world.connect_c()?;
+    let number = |world: &Guarded| world.record(&path.bc).ok()?.current()?.holder_number();
+    let stored = number(&world).context("the cluster has no commitment")?;
+    world.c.claim(payment.preimage);
+    world.turn_of_a_and_c()?;
+    while number(&world) <= Some(stored) {
+        world.turn_of_b()?;
+    }
+    world.crash_b();
+    let (writer, after) = read_values(cluster)?;
+    for id in before.keys().chain(after.keys()) {
+        writer.put_value(*id, before.get(id).cloned().unwrap_or_default()).wait()?;
+    }
+
+    world.start_b(Image::new())?;
+    order_close(&mut world, &path.bc)?;
+    bury_close(&mut world, &path.bc)?;
+    expect_no_refund(&mut world, &path.ab, &payment)
+}

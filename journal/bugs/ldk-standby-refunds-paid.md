@@ -1,0 +1,14 @@
+# After a failover, an LDK router could pay a forward and also refund it
+
+- State: fixed
+- Harm: money
+- Found by: an independent tester of the LDK connector
+- Test: `a_standby_refunds_nothing_that_a_cut_off_node_has_settled` in `crates/ldk/tests/node/refunds.rs`, `an_adopted_channel_refunds_nothing_that_a_lost_step_has_settled` in `crates/ldk/tests/node/refunds.rs`
+
+**How it showed.** The node's zone was cut off with two replicas as the next peer fulfilled 2,000,000 sat. A standby took over among the other three. The channel later closed at a commitment that paid the peer and that LDK had never stored, so LDK failed the payment back.
+
+**Cause.** A step set out beside the commit that held its commitment. Both reached two replicas. The standby's read missed the commit, and the freeze chose the step. The guard contested only the HTLCs in the lost commitment, and not one that it had settled.
+
+**Fix.** A step waits until a majority has its commit. For a step that 0.3.0 left behind, the guard contests the HTLCs of both commitments, and on adopted channels too.
+
+**Cost.** Each commitment takes one more round trip and flush.
