@@ -29,7 +29,7 @@ pub(crate) fn read_all(store: &Store) -> Result<Vec<Preimage>, String> {
 impl Desk {
     /// Sends a preimage that is in the store, and removes it from there once it is saved.
     pub fn send_claimed(self: &Arc<Self>, preimage: Preimage) {
-        self.send_preimages([preimage]);
+        self.send_preimages_of_claims([preimage]);
         let (saved, store) = (self.barrier.earlier_facts(), self.store.clone());
         self.cluster.runtime.spawn(async move {
             saved.await;

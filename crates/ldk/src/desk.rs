@@ -6,7 +6,7 @@ use std::{
 };
 
 use bitcoin::{ScriptBuf, secp256k1::PublicKey};
-use channel::{ChannelId, ChannelParams, tx};
+use channel::{ChannelId, ChannelParams, Point, tx};
 use client::{Error, Event};
 use lightning::types::payment::PaymentPreimage;
 use parking_lot::Mutex;
@@ -33,6 +33,8 @@ use crate::{
     node_store::Store,
     outbox::Outbox,
     recovery::IfBehind,
+    stalls::Stalls,
+    store::Commits,
     subscription, worker,
 };
 
@@ -40,6 +42,11 @@ pub(crate) struct Desk {
     pub cluster: Cluster,
     pub store: Store,
     pub persister: Persister,
+    /// `None` if the node has a store of its own.
+    pub commits: Option<Arc<Commits>>,
+    pub stalls: Stalls,
+    /// Our funding keys in the openings that never reached the cluster. LDK may still have those channels.
+    pub lost_openings: Mutex<Vec<Point>>,
     pub inbound: Mutex<Inbound>,
     pub barrier: Barrier,
     pub news: Arc<News>,
@@ -99,7 +106,7 @@ impl Desk {
         cluster: Cluster,
         news: Arc<News>,
         store: Store,
-        persister: Persister,
+        commits: Option<Arc<Commits>>,
         if_behind: IfBehind,
     ) -> Arc<Self> {
         let (inbound, barrier, may_sign, contested, adopted, channels, by_funding) = Default::default();
@@ -107,7 +114,10 @@ impl Desk {
         Arc::new(Self {
             cluster,
             store,
-            persister,
+            persister: if commits.is_some() { Persister::Guards } else { Persister::Nodes },
+            commits,
+            stalls: Stalls::default(),
+            lost_openings: Mutex::default(),
             inbound,
             barrier,
             news,
@@ -261,6 +271,10 @@ impl Desk {
                 }
             }
             Event::Resolved { channel } => {
+                // Its funding must stay unsent.
+                if self.with_ledger(channel, |ledger| Some(ledger.is_closable)) == Some(false) {
+                    return;
+                }
                 self.remove(channel);
                 self.inbound.lock().follow(channel, None);
                 // A later start removes a contested channel's record, once its payments are over.

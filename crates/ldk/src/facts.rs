@@ -64,6 +64,14 @@ impl Desk {
         by_channel.into_iter().for_each(|(id, facts)| self.send_facts(id, facts));
     }
 
+    /// Sends them also to the channels that have had them before.
+    pub fn send_preimages_of_claims(self: &Arc<Self>, preimages: impl IntoIterator<Item = Preimage>) {
+        for preimage in preimages {
+            self.inbound.lock().claim(&preimage.hash());
+            self.send_preimages([preimage]);
+        }
+    }
+
     /// What is in flight is bounded by the channels' HTLCs, since none moves on until its facts are saved.
     pub fn send_facts(self: &Arc<Self>, id: ChannelId, facts: Vec<Fact>) {
         let (desk, ticket) = (self.clone(), self.barrier.open());

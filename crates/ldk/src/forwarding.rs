@@ -15,7 +15,7 @@ use client::{Error, Refusal};
 use lightning::{ln::channelmanager::AChannelManager, util::config::ChannelConfigUpdate};
 use parking_lot::Mutex;
 
-use crate::{Notice, desk::Desk, store::Commits};
+use crate::{Notice, desk::Desk};
 
 /// The writer answers from memory. A flood gets this long after the cluster has stopped covering it.
 const ASK_EVERY: Duration = Duration::from_millis(50);
@@ -104,16 +104,18 @@ pub(crate) fn apply(forwarding: &Mutex<Forwarding>, manager: &impl AChannelManag
 }
 
 impl Desk {
-    pub async fn follow_admission(self: Arc<Self>, commits: Option<Arc<Commits>>) {
+    pub async fn follow_admission(self: Arc<Self>) {
         loop {
             tokio::time::sleep(ASK_EVERY).await;
             // With no majority nothing is signed anyway.
-            let _ = self.ask_admission(commits.as_deref()).await;
+            if self.ask_admission().await == Err(Error::Refused(Refusal::NoMajority)) {
+                self.stalls.no_majority.notify_waiters();
+            }
         }
     }
 
-    pub async fn ask_admission(&self, commits: Option<&Commits>) -> Result<(), Error> {
-        let room = commits.map(|commits| commits.appender.room());
+    pub async fn ask_admission(&self) -> Result<(), Error> {
+        let room = self.commits.as_ref().map(|commits| commits.appender.room());
         let objection = match room.filter(|room| !room.fits_forwards()) {
             Some(room) => Some(room.describe()),
             // The cluster has no part in a forward between adopted channels.

@@ -15,7 +15,7 @@ use lightning::{
         msgs::{BaseMessageHandler, ChannelMessageHandler, TxRemoveInput},
         script::ShutdownScript,
     },
-    sign::SignerProvider,
+    sign::{SignerProvider, SpendableOutputDescriptor},
     types::payment::PaymentPreimage,
     util::{
         persist::{KVStoreSync, MigratableKVStore},
@@ -32,8 +32,7 @@ use crate::{
     convert::{self, LdkChannelId},
     desk::Desk,
     directory::Directory,
-    durability::{self, Persister},
-    forwarding,
+    durability, forwarding,
     home::Home,
     keys::KeyPool,
     ledger::Ledger,
@@ -42,7 +41,7 @@ use crate::{
     recovery::IfBehind,
     resume,
     signer::ClusterSigner,
-    store::{self, Commits, Move, Staging},
+    store::{self, Move, Staging},
 };
 
 /// `process` has to notice new blocks, of which LDK does not tell the guard.
@@ -59,8 +58,7 @@ pub struct Guard {
     /// `None` if the node has another cluster's guard.
     home: OnceLock<Option<Home>>,
     compared: Once,
-    /// Neither is there if the node has a store of its own.
-    commits: Option<Arc<Commits>>,
+    /// `None` if the node has a store of its own.
     adoption: Option<Arc<Adoption>>,
     _connection: Connection,
 }
@@ -127,8 +125,8 @@ impl Guard {
             return Err(StartError::MoveUnfinished);
         }
         let staging = Store(Arc::new(Staging(commits.clone())));
-        let desk = Desk::new(connection.cluster.clone(), news, staging, Persister::Guards, if_behind);
-        let guard = Self::start(config, connection, desk.clone(), Some(commits.clone()))?;
+        let desk = Desk::new(connection.cluster.clone(), news, staging, Some(commits.clone()), if_behind);
+        let guard = Self::start(config, connection, desk.clone())?;
         let store = ClusterStore { desk, commits };
         Ok((Self { adoption: Some(Adoption::new(earlier, store.clone())?), ..guard }, store))
     }
@@ -142,24 +140,18 @@ impl Guard {
         if store::load(&connection.cluster, &news)?.is_in_use() {
             return Err(StartError::Moved);
         }
-        let desk = Desk::new(connection.cluster.clone(), news, Store(store), Persister::Nodes, if_behind);
-        Self::start(config, connection, desk, None)
+        let desk = Desk::new(connection.cluster.clone(), news, Store(store), None, if_behind);
+        Self::start(config, connection, desk)
     }
 
-    fn start(
-        config: &ClientConfig,
-        connection: Connection,
-        desk: Arc<Desk>,
-        commits: Option<Arc<Commits>>,
-    ) -> Result<Self, StartError> {
+    fn start(config: &ClientConfig, connection: Connection, desk: Arc<Desk>) -> Result<Self, StartError> {
         let sweep = config.cluster.sweep_script().try_into().map_err(|_| StartError::SweepAddress)?;
         desk.cluster.block_on(async |cluster| cluster.insist(Writer::ask_before_forwarding).await)?;
-        resume::resume(&desk, commits.as_ref().is_some_and(|commits| commits.has_run()))?;
+        resume::resume(&desk, desk.commits.as_ref().is_some_and(|commits| commits.has_run()))?;
         // So the first `process` declines forwards, if it must, before a peer can ask for one.
-        let (asker, store) = (desk.clone(), commits.clone());
-        desk.cluster
-            .block_on(async move |cluster| cluster.insist(|_| asker.ask_admission(store.as_deref())).await)?;
-        desk.cluster.runtime.spawn(desk.clone().follow_admission(commits.clone()));
+        let asker = desk.clone();
+        desk.cluster.block_on(async move |cluster| cluster.insist(|_| asker.ask_admission()).await)?;
+        desk.cluster.runtime.spawn(desk.clone().follow_admission());
         let news = desk.news.clone();
         desk.cluster.runtime.spawn(async move {
             loop {
@@ -177,7 +169,6 @@ impl Guard {
             cluster: config.identity.cluster,
             home: OnceLock::new(),
             compared: Once::new(),
-            commits,
             adoption: None,
             _connection: connection,
         })
@@ -190,7 +181,7 @@ impl Guard {
 
     /// For the node's `PeerManager`, in place of the manager itself.
     pub fn channel_handler<M: Deref<Target: AChannelManager>>(&self, manager: M) -> ChannelHandler<M> {
-        ChannelHandler::new(manager, self.desk.clone(), self.commits.clone())
+        ChannelHandler::new(manager, self.desk.clone())
     }
 
     /// Completes when [`process`](Self::process) has something to do. Await it, or wait on it.
@@ -216,7 +207,7 @@ impl Guard {
             *self.desk.directory.lock() = Directory::of(&channels);
             // No peer has connected, so no secret or signature is owed, but an opening may lack a point.
             cm.signer_unblocked(None);
-            if let Some(commits) = &self.commits {
+            if let Some(commits) = &self.desk.commits {
                 // So a manager that an older release saved with a repeated claim is mended.
                 commits.staged.lock().is_urgent = true;
                 // LDK collects what `read_monitors` has reported as saved. No peer is there to get a message yet.
@@ -226,7 +217,7 @@ impl Guard {
         let notices = self.pass_on(self.desk.news.take(), manager);
         forwarding::apply(&self.desk.forwarding, manager);
         self.desk.prepare_announcements(manager);
-        if let Some(commits) = self.commits.as_ref().filter(|_| *self.desk.may_sign.borrow()) {
+        if let Some(commits) = self.desk.commits.as_ref().filter(|_| *self.desk.may_sign.borrow()) {
             if cm.get_and_clear_needs_persistence() {
                 commits.commit_soon();
             }
@@ -290,6 +281,13 @@ impl Guard {
         self.desk.adopted.lock().contains(channel)
     }
 
+    /// Whether that output of an adopted channel is the node's to sweep. One with no upfront shutdown script closes
+    /// cooperatively to the cluster's sweep address. LDK reports that too, and its sweeper would then sweep nothing.
+    pub fn is_nodes_to_sweep(&self, output: &SpendableOutputDescriptor) -> bool {
+        let sweep = self.sweep.clone().into_inner();
+        !matches!(output, SpendableOutputDescriptor::StaticOutput { output, .. } if output.script_pubkey == sweep)
+    }
+
     /// False while `tx` funds a channel whose first commitment the cluster has not saved. LDK does not wait
     /// for that, so the broadcaster must hold `tx` and ask again after [`process`](Self::process).
     pub fn may_broadcast(&self, tx: &Transaction) -> bool {
@@ -297,8 +295,7 @@ impl Guard {
         !tx.output.iter().filter_map(|output| self.desk.funded_by(&output.script_pubkey)).any(|channel| {
             let ledger = channel.ledger.lock();
             let is_funded_by_it = ledger.params.as_ref().is_some_and(|params| params.funding.txid == txid);
-            let number = ledger.outbox.holder_number();
-            is_funded_by_it && (number.is_none() || number == Some(0) && ledger.holder_is_unsaved)
+            is_funded_by_it && !ledger.is_closable
         })
     }
 }

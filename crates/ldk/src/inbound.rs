@@ -1,6 +1,9 @@
 //! Which channels a preimage would earn money on.
 
-use std::collections::{HashMap, HashSet};
+use std::{
+    collections::{HashMap, HashSet},
+    mem,
+};
 
 use channel::{ChannelId, Commitment, Direction, PaymentHash};
 
@@ -8,8 +11,8 @@ use channel::{ChannelId, Commitment, Direction, PaymentHash};
 #[derive(Default)]
 pub(crate) struct Inbound {
     by_channel: HashMap<ChannelId, HashSet<PaymentHash>>,
-    /// The channels that have not been sent the preimage.
-    waiting: HashMap<PaymentHash, HashSet<ChannelId>>,
+    /// The channels with each hash, and whether they have yet to be sent the preimage.
+    by_hash: HashMap<PaymentHash, HashMap<ChannelId, bool>>,
 }
 
 impl Inbound {
@@ -20,15 +23,15 @@ impl Inbound {
         let now: HashSet<_> = received.map(|htlc| htlc.payment_hash).collect();
         let before = self.by_channel.remove(&id).unwrap_or_default();
         for hash in before.difference(&now) {
-            if let Some(channels) = self.waiting.get_mut(hash)
-                && channels.remove(&id)
+            if let Some(channels) = self.by_hash.get_mut(hash)
+                && channels.remove(&id).is_some()
                 && channels.is_empty()
             {
-                self.waiting.remove(hash);
+                self.by_hash.remove(hash);
             }
         }
         for hash in now.difference(&before) {
-            self.waiting.entry(*hash).or_default().insert(id);
+            self.by_hash.entry(*hash).or_default().insert(id, true);
         }
         if !now.is_empty() {
             self.by_channel.insert(id, now);
@@ -37,14 +40,20 @@ impl Inbound {
 
     /// LDK repeats preimages with every retry, so each channel is returned only once.
     pub fn take_waiting(&mut self, hash: &PaymentHash) -> HashSet<ChannelId> {
-        self.waiting.remove(hash).unwrap_or_default()
+        let channels = self.by_hash.get_mut(hash).into_iter().flatten();
+        channels.filter_map(|(id, is_waiting)| mem::take(is_waiting).then_some(*id)).collect()
     }
 
     /// The cluster did not take the preimage, perhaps because the HTLC was not saved yet.
     pub fn wait_again(&mut self, id: ChannelId, hash: PaymentHash) {
-        if self.by_channel.get(&id).is_some_and(|hashes| hashes.contains(&hash)) {
-            self.waiting.entry(hash).or_default().insert(id);
+        if let Some(is_waiting) = self.by_hash.get_mut(&hash).and_then(|channels| channels.get_mut(&id)) {
+            *is_waiting = true;
         }
+    }
+
+    /// The node claims with the preimage. An HTLC that came after it sets no deadline until it is saved again.
+    pub fn claim(&mut self, hash: &PaymentHash) {
+        self.by_hash.get_mut(hash).into_iter().flatten().for_each(|(_, is_waiting)| *is_waiting = true);
     }
 }
 
@@ -80,6 +89,6 @@ mod tests {
         inbound.follow(id, Some(&holding(Direction::Received)));
         inbound.follow(id, None);
         inbound.wait_again(id, HASH);
-        assert!(inbound.waiting.is_empty() && inbound.by_channel.is_empty());
+        assert!(inbound.by_hash.is_empty() && inbound.by_channel.is_empty());
     }
 }

@@ -79,6 +79,8 @@ pub(crate) struct Ledger {
     pub outbox: Outbox,
     /// The outbox's commitment has yet to be saved, or sent again for its secret.
     pub holder_is_unsaved: bool,
+    /// A majority has a commitment of ours, so the cluster can close the channel.
+    pub is_closable: bool,
     pub durability: Durability,
     /// When LDK last asked for a secret or a signature, other than in a retry.
     pub first_call_at: Moment,
@@ -90,8 +92,6 @@ pub(crate) struct Ledger {
     /// The newest commitment of theirs that a majority has saved.
     pub signed: Option<Arc<CounterpartyCommitment>>,
     pub closing: Ask<Closing, Signature>,
-    /// The signature on a close is waiting for a majority.
-    pub closing_is_stalled: bool,
     pub wants_force_close: bool,
     /// LDK has been told "later", and asks again only when it is woken. Waking it costs a write of the manager.
     pub is_awaited: bool,
@@ -140,8 +140,9 @@ impl Ledger {
     }
 
     pub fn next_work(&self) -> Option<Work> {
-        // A close comes after the steps, so that it freezes the newest state that the node has persisted.
-        let step = self.next_step().filter(|_| self.stage <= Stage::Open).map(Work::Save);
+        // A close comes after the steps, so that it freezes the newest state that the node has persisted. A frozen
+        // channel still answers its last step, whose secret a standby may owe the peer.
+        let step = self.next_step().filter(|_| self.stage <= Stage::Cooperating).map(Work::Save);
         step.or_else(|| match self.stage {
             Stage::New | Stage::Frozen => None,
             // Not while cooperating, when LDK asks at every start until the close confirms. No HTLC is at risk
@@ -184,6 +185,7 @@ impl Ledger {
     pub fn saved(&mut self, step: &Step, saved: Saved) {
         self.reach(Stage::Open);
         self.holder_done(step);
+        self.is_closable |= step.holder.is_some();
         self.secret = saved.secret;
         if let (Some(commitment), Some(signatures)) = (&step.counterparty, saved.signatures) {
             self.signing.answer(commitment, signatures);

@@ -1,9 +1,10 @@
 //! What becomes of a node that is behind the cluster: it signs nothing, or gives those channels up.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, mem};
 
 use channel::Htlc;
 use lightning::ln::channel_state::ChannelDetails;
+use memchr::memmem;
 
 use crate::{
     Notice,
@@ -45,6 +46,11 @@ impl Desk {
                 ledger.outbox.asked = found.counterparty.last().map(|signed| Asked::of(signed));
                 ledger.outbox.write(&self.store, channel.id);
             }
+        }
+        for key in mem::take(&mut *self.lost_openings.lock()) {
+            let names = open.keys().filter(|(_, script)| memmem::find(script.as_bytes(), &key.0).is_some());
+            // A peer that names this key as its own loses only its own channel.
+            names.for_each(|name| self.news.close_quietly(name.clone()));
         }
         let adopted = open.values().filter(|ldk| self.adopted.lock().contains(ldk.channel_id));
         let adopted = adopted.map(|ldk| (ldk.channel_id, behind::refundable(ldk))).collect();

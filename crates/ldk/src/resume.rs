@@ -78,8 +78,15 @@ pub(crate) fn resume(desk: &Arc<Desk>, is_current: bool) -> Result<(), StartErro
         let id = record.id;
         let Some(state) = record.current() else {
             // Unless it is buried, the node crashed while accepting it, and the peer never got our signature.
-            if !record.pruned && ledger.outbox.holder_number() > Some(0) {
-                return Err(StartError::UnknownChannel(id));
+            if !record.pruned {
+                // The cluster's own store cannot be another cluster's.
+                if ledger.outbox.holder_number() > Some(0) && !is_current {
+                    return Err(StartError::UnknownChannel(id));
+                }
+                let keys = desk
+                    .cluster
+                    .block_on(async move |cluster| cluster.insist(|writer| writer.keys(id)).await)?;
+                desk.lost_openings.lock().push(keys.basepoints.funding);
             }
             let paid = ledger.outbox.preimages.iter().copied().chain(record.preimages());
             let uncollected = &paid.map(|preimage| preimage.hash()).collect::<HashSet<_>>() & &incoming;
@@ -90,9 +97,12 @@ pub(crate) fn resume(desk: &Arc<Desk>, is_current: bool) -> Result<(), StartErro
             }
             continue;
         };
-        if ledger.outbox.holder.is_none() && behind::is_unused(state) {
+        // With both first commitments the channel may be funded, and only an old backup would lack it.
+        let may_be_funded = state.holder.is_some() && !record.is_closing() && !is_current;
+        if ledger.outbox.holder.is_none() && behind::is_unused(state) && !may_be_funded {
             continue;
         }
+        ledger.is_closable = state.holder.is_some();
         ledger.params = Some(state.params.clone());
         desk.note_funding(id, &state.params);
         if ledger.stage == Stage::Refused {

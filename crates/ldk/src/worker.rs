@@ -1,14 +1,13 @@
 //! The task that takes one channel's requests to the cluster, one at a time.
 
 use std::{
-    convert::Infallible,
     mem,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use channel::{Closing, Step};
-use client::{Error, Refusal};
+use client::Error;
 
 use crate::{
     TIMINGS,
@@ -21,10 +20,8 @@ use crate::{
 const FORCE_CLOSE_BLOCKS: u32 = 6;
 /// A day for the fee to be agreed and the close to confirm, after which the cluster force-closes.
 const COOPERATIVE_CLOSE_BLOCKS: u32 = 144;
-/// How often a close that is waiting for its signature asks whether there is a majority.
-const MAJORITY_PROBE: Duration = Duration::from_millis(50);
-/// Past this a close counts as stalled, whatever the cause. LDK's ticks are a minute apart.
-const CLOSING_PATIENCE: Duration = Duration::from_secs(10);
+/// How long a force close waits for the step before it. Full disks take no step, and still take a close.
+const STEP_PATIENCE: Duration = Duration::from_secs(1);
 
 pub(crate) async fn run(desk: Arc<Desk>, channel: Arc<Guarded>) {
     let mut may_sign = desk.may_sign.subscribe();
@@ -49,19 +46,21 @@ pub(crate) async fn run(desk: Arc<Desk>, channel: Arc<Guarded>) {
 async fn carry_out(desk: &Desk, channel: &Guarded, work: Option<Work>) -> Result<(), Error> {
     match work {
         None => return Ok(()),
-        Some(Work::Save(step)) => save(desk, channel, step).await?,
+        Some(Work::Save(step)) => match unless_holding_up_a_close(channel, save(desk, channel, step)).await {
+            Some(outcome) => outcome?,
+            None => force_close(desk, channel).await?,
+        },
         Some(Work::SignClosing(closing)) => {
             let outcome = tokio::select! {
                 outcome = sign_closing(desk, channel, closing) => outcome,
-                never = report_stall(desk, channel) => match never {},
+                never = desk.report_stall(channel) => match never {},
             };
-            channel.ledger.lock().closing_is_stalled = false;
+            if desk.stalls.end(channel.id) {
+                desk.news.notifier.notify();
+            }
             outcome?;
         }
-        Some(Work::ForceClose) => {
-            desk.cluster.insist(|writer| writer.close(channel.id, FORCE_CLOSE_BLOCKS)).await?;
-            channel.ledger.lock().reach(Stage::Frozen);
-        }
+        Some(Work::ForceClose) => force_close(desk, channel).await?,
     }
     let mut ledger = channel.ledger.lock();
     let name = mem::take(&mut ledger.is_awaited).then(|| ledger.ldk_name()).flatten();
@@ -70,9 +69,41 @@ async fn carry_out(desk: &Desk, channel: &Guarded, work: Option<Work>) -> Result
     Ok(())
 }
 
+/// Gives a step up for a force close. LDK has had no secret for it, so the close is safe with it or without.
+async fn unless_holding_up_a_close<T>(channel: &Guarded, step: impl Future<Output = T>) -> Option<T> {
+    let is_close_due = || {
+        let ledger = channel.ledger.lock();
+        ledger.wants_force_close && ledger.stage != Stage::Cooperating
+    };
+    let close_is_late = async {
+        while !is_close_due() {
+            channel.changed.notified().await;
+        }
+        tokio::time::sleep(STEP_PATIENCE).await;
+    };
+    tokio::select! {
+        biased;
+        outcome = step => Some(outcome),
+        () = close_is_late => None,
+    }
+}
+
+async fn force_close(desk: &Desk, channel: &Guarded) -> Result<(), Error> {
+    desk.cluster.insist(|writer| writer.close(channel.id, FORCE_CLOSE_BLOCKS)).await?;
+    channel.ledger.lock().reach(Stage::Frozen);
+    Ok(())
+}
+
 async fn save(desk: &Desk, channel: &Guarded, step: Step) -> Result<(), Error> {
     let (earlier_facts, began) = (desk.barrier.earlier_facts(), Instant::now());
-    let saved = desk.cluster.insist(|writer| writer.update(channel.id, step.clone())).await?;
+    let saved = match desk.cluster.insist(|writer| writer.update(channel.id, step.clone())).await {
+        // LDK or the peer has forgotten the shutdown. Only a force close ends the new step's payments.
+        Err(error @ Error::Closing) if channel.ledger.lock().stage == Stage::Cooperating => {
+            desk.refuse(channel.id, error.to_string());
+            return Ok(());
+        }
+        saved => saved?,
+    };
     earlier_facts.await;
     tracing::trace!(target: TIMINGS, step_us = began.elapsed().as_micros());
     let mut ledger = channel.ledger.lock();
@@ -84,6 +115,11 @@ async fn save(desk: &Desk, channel: &Guarded, step: Step) -> Result<(), Error> {
 }
 
 async fn sign_closing(desk: &Desk, channel: &Guarded, closing: Closing) -> Result<(), Error> {
+    // A standby must find the shutdown in the manager, or it would take the frozen channel for usable.
+    let is_first = channel.ledger.lock().stage == Stage::Open;
+    if let Some(commits) = desk.commits.as_ref().filter(|_| is_first) {
+        commits.next_is_saved().await?;
+    }
     channel.ledger.lock().reach(Stage::Cooperating);
     // A revocation still in the node would leave the peer an old commitment to race the close with.
     desk.barrier.earlier_facts().await;
@@ -99,28 +135,6 @@ async fn sign_closing(desk: &Desk, channel: &Guarded, closing: Closing) -> Resul
     Ok(())
 }
 
-/// LDK force-closes a channel whose closing fee is not agreed in two ticks of its timer, and so may the peer.
-/// Neither counts the ticks while they are disconnected, so the node hangs up on a close that has to wait.
-async fn report_stall(desk: &Desk, channel: &Guarded) -> Infallible {
-    let no_majority = async {
-        loop {
-            tokio::time::sleep(MAJORITY_PROBE).await;
-            let answer = tokio::time::timeout(MAJORITY_PROBE, desk.cluster.writer.read(channel.id)).await;
-            if let Ok(Err(Error::Refused(Refusal::NoMajority))) = answer {
-                return;
-            }
-        }
-    };
-    let _ = tokio::time::timeout(CLOSING_PATIENCE, no_majority).await;
-    let name = {
-        let mut ledger = channel.ledger.lock();
-        ledger.closing_is_stalled = true;
-        ledger.ldk_name()
-    };
-    name.into_iter().for_each(|name| desk.news.stalled(name));
-    std::future::pending().await
-}
-
 /// A failure here costs only a wait, if LDK ever asks for the point.
 async fn top_up_points(desk: &Desk, channel: &Guarded) {
     let first = {
@@ -134,5 +148,27 @@ async fn top_up_points(desk: &Desk, channel: &Guarded) {
         && let Ok(points) = keys::fetch_points(&desk.cluster, channel.id, first).await
     {
         channel.ledger.lock().points.insert(first, points);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+
+    use channel::ChannelId;
+    use tokio::time::timeout;
+
+    use super::*;
+    use crate::ledger::Ledger;
+
+    #[tokio::test]
+    async fn a_step_that_is_never_saved_gives_way_to_a_force_close_and_to_nothing_else() {
+        let ledger = Ledger { stage: Stage::Open, ..Ledger::default() }.into();
+        let channel = Guarded { id: ChannelId(1), ledger, changed: <_>::default() };
+        let mut step = Box::pin(unless_holding_up_a_close(&channel, pending::<()>()));
+        assert!(timeout(2 * STEP_PATIENCE, &mut step).await.is_err());
+        channel.ledger.lock().wants_force_close = true;
+        channel.changed.notify_one();
+        assert_eq!(timeout(60 * STEP_PATIENCE, step).await, Ok(None));
     }
 }

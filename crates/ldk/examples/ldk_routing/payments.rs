@@ -11,7 +11,7 @@ use lightning::{
         types::ChannelId,
     },
     routing::router::{self, Route, RouteHop},
-    types::payment::{PaymentHash, PaymentPreimage},
+    types::payment::{PaymentHash, PaymentPreimage, PaymentSecret},
 };
 
 use crate::{
@@ -41,13 +41,17 @@ pub struct Path {
     pub bc: Hop,
 }
 
+impl Hop {
+    pub fn of(channel: &ChannelDetails) -> Result<Self> {
+        let names = channel.funding_txo.zip(channel.get_outbound_payment_scid());
+        let (funding, short_id) = names.context("a channel is not funded")?;
+        Ok(Self { id: channel.channel_id, funding: funding.into_bitcoin_outpoint(), short_id, paid_sat: 0 })
+    }
+}
+
 impl Path {
     pub fn new(ab: &ChannelDetails, bc: &ChannelDetails) -> Result<Self> {
-        let hop = |channel: &ChannelDetails| {
-            let funding = channel.funding_txo?.into_bitcoin_outpoint();
-            Some(Hop { id: channel.channel_id, funding, short_id: channel.short_channel_id?, paid_sat: 0 })
-        };
-        hop(ab).zip(hop(bc)).map(|(ab, bc)| Self { ab, bc }).context("a channel is not confirmed")
+        Ok(Self { ab: Hop::of(ab)?, bc: Hop::of(bc)? })
     }
 
     pub fn count(&mut self, payment: &Payment) {
@@ -59,6 +63,7 @@ impl Path {
 pub struct Payment {
     pub hash: PaymentHash,
     pub preimage: PaymentPreimage,
+    secret: PaymentSecret,
     pub sat: u64,
 }
 
@@ -88,10 +93,23 @@ pub fn send_expiring(
     sat: u64,
     cltv_expiry_delta: u32,
 ) -> Result<Payment> {
-    let (payer, payee) = (&payer.manager, &payee.manager);
     let (hash, secret) =
-        payee.create_inbound_payment(Some(sat * 1000), 86_400, None).ok().context("no invoice")?;
-    let preimage = payee.get_payment_preimage(hash, secret).map_err(|cause| anyhow!("{cause:?}"))?;
+        payee.manager.create_inbound_payment(Some(sat * 1000), 86_400, None).ok().context("no invoice")?;
+    let preimage = payee.manager.get_payment_preimage(hash, secret).map_err(|cause| anyhow!("{cause:?}"))?;
+    let payment = Payment { hash, preimage, secret, sat };
+    send_again(payer, hops, payee, &payment, cltv_expiry_delta)?;
+    Ok(payment)
+}
+
+/// Pays that payment's invoice.
+pub fn send_again(
+    payer: &Node<impl Signing>,
+    hops: &[(PublicKey, &Hop, u64)],
+    payee: &Node<impl Signing>,
+    &Payment { hash, secret, .. }: &Payment,
+    cltv_expiry_delta: u32,
+) -> Result<()> {
+    let (payer, payee) = (&payer.manager, &payee.manager);
     let hops = hops.iter().map(|&(pubkey, over, fee_msat)| RouteHop {
         pubkey,
         node_features: payee.node_features(),
@@ -103,9 +121,8 @@ pub fn send_expiring(
     });
     let paths = vec![router::Path { hops: hops.collect(), blinded_tail: None }];
     let (route, onion) = (Route { paths, route_params: None }, RecipientOnionFields::secret_only(secret));
-    let sent = payer.send_payment_with_route(route, hash, onion, PaymentId(hash.0));
-    sent.map_err(|cause| anyhow!("A cannot send: {cause:?}"))?;
-    Ok(Payment { hash, preimage, sat })
+    let sent = payer.send_payment_with_route(route, hash, onion, PaymentId(rand::random()));
+    sent.map_err(|cause| anyhow!("A cannot send: {cause:?}"))
 }
 
 /// Routes `count` payments, none of which may fail. `between_turns` is told how many are complete.

@@ -43,6 +43,9 @@ pub struct Books {
     pub false_funding: Option<lightning::chain::transaction::OutPoint>,
     /// While false, a channel that closes is a miss.
     pub expects_closes: bool,
+    pub takes_zero_conf: bool,
+    /// What LDK has called spendable for B, with each channel.
+    pub outputs_of_b: Vec<(ChannelId, SpendableOutputDescriptor)>,
 }
 
 pub struct World<S: Signing> {
@@ -204,6 +207,16 @@ impl<S: Signing> World<S> {
     pub fn open_path(&mut self) -> Result<Path> {
         let label = self.offer_path()?;
         self.mine(6)?;
+        // If the announcement's signature was late, LDK asks for it again only at the next block.
+        for _ in 0..10 {
+            let started = Instant::now();
+            self.run_until("a second", |world| {
+                world.is_announced(label) || started.elapsed().as_secs() >= 1
+            })?;
+            if !self.is_announced(label) {
+                self.mine(1)?;
+            }
+        }
         self.await_announcement(label)
     }
 
@@ -231,12 +244,14 @@ impl<S: Signing> World<S> {
     }
 
     /// A checks the signatures of both ends' funding keys before it adds a channel to its graph.
+    fn is_announced(&self, label: u128) -> bool {
+        let (graph, channels) = (self.a.graph.read_only(), self.funded_with(label));
+        channels.iter().all(|channel| channel.is_usable)
+            && channels[0].short_channel_id.is_some_and(|id| graph.channel(id).is_some())
+    }
+
     pub fn await_announcement(&mut self, label: u128) -> Result<Path> {
-        self.run_until("the channels to be announced", |world| {
-            let (graph, channels) = (world.a.graph.read_only(), world.funded_with(label));
-            channels.iter().all(|channel| channel.is_usable)
-                && channels[0].short_channel_id.is_some_and(|id| graph.channel(id).is_some())
-        })?;
+        self.run_until("the channels to be announced", |world| world.is_announced(label))?;
         let channels = self.funded_with(label);
         Path::new(&channels[0], &channels[1])
     }
@@ -296,6 +311,11 @@ fn react(node: &Node<impl Signing>, event: Event, books: &mut Books, cluster: &C
     let (name, manager) = (node.identity.name, &node.manager);
     let refused = |cause| anyhow!("{name}'s LDK refused: {cause:?}");
     match event {
+        Event::OpenChannelRequest { temporary_channel_id: id, counterparty_node_id: peer, .. }
+            if books.takes_zero_conf =>
+        {
+            manager.accept_inbound_channel_from_trusted_peer_0conf(&id, &peer, 0, None).map_err(refused)?;
+        }
         Event::OpenChannelRequest { temporary_channel_id: id, counterparty_node_id: peer, .. } => {
             manager.accept_inbound_channel(&id, &peer, 0, None).map_err(refused)?;
         }
@@ -330,7 +350,10 @@ fn react(node: &Node<impl Signing>, event: Event, books: &mut Books, cluster: &C
             bail!("{name} lost a channel: {reason}")
         }
         // A guarded node ignores this and `BumpTransaction`: the cluster sweeps, and pays the fees.
-        Event::SpendableOutputs { outputs, .. } if name != 'B' => {
+        Event::SpendableOutputs { outputs, channel_id } if name == 'B' => {
+            books.outputs_of_b.extend(outputs.into_iter().filter_map(|output| Some((channel_id?, output))));
+        }
+        Event::SpendableOutputs { outputs, .. } => {
             for descriptor in outputs {
                 let value = match &descriptor {
                     SpendableOutputDescriptor::StaticOutput { output, .. } => output.value,

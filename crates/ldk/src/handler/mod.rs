@@ -1,5 +1,6 @@
 //! Stands between the `PeerManager` and the `ChannelManager`, for what LDK shows neither its signer nor its store.
 
+mod closes;
 #[macro_use]
 mod pass_on;
 
@@ -26,12 +27,12 @@ use lightning::{
 };
 use parking_lot::{Mutex, RwLock};
 
+use self::closes::HeldBack;
 use crate::{
     Notice,
     convert::LdkChannelId,
     desk::{Desk, Guarded},
     recovery::IfBehind,
-    store::Commits,
 };
 
 /// The peer's messages wait meanwhile. One that is hung up on can connect again.
@@ -43,11 +44,12 @@ const REPEATED_COMMITMENTS: u8 = 2;
 /// The `PeerManager`'s `chan_handler`, from [`Guard::channel_handler`](crate::Guard::channel_handler).
 ///
 /// It shows the cluster a peer's proof that the node is behind, on which LDK would panic. And it keeps a repeated
-/// fulfil from reaching a channel whose holding cell is due to be freed, on which LDK 0.2 would panic too.
+/// fulfil from reaching a channel whose holding cell is due to be freed, on which LDK 0.2 would panic too. It
+/// also holds back the messages that would turn a cooperative close into a forced one.
 pub struct ChannelHandler<M> {
     manager: M,
     desk: Arc<Desk>,
-    commits: Option<Arc<Commits>>,
+    closes: Mutex<HeldBack>,
     /// The channels whose peer may be repeating messages: each with how many commitments that can go on for.
     repeating: Mutex<HashMap<(PublicKey, LdkChannelId), u8>>,
     /// Shared by the calls that let a channel sign again, and exclusive for a repeated fulfil.
@@ -65,10 +67,10 @@ struct Early {
 }
 
 impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
-    pub(crate) fn new(manager: M, desk: Arc<Desk>, commits: Option<Arc<Commits>>) -> Self {
-        commits.iter().for_each(|commits| commits.completions.hand_out_only_when_asked(true));
-        let (repeating, holding_cells, has_cells_to_free, early) = Default::default();
-        Self { manager, desk, commits, repeating, holding_cells, has_cells_to_free, early }
+    pub(crate) fn new(manager: M, desk: Arc<Desk>) -> Self {
+        desk.commits.iter().for_each(|commits| commits.completions.hand_out_only_when_asked(true));
+        let (closes, repeating, holding_cells, has_cells_to_free, early) = Default::default();
+        Self { manager, desk, closes, repeating, holding_cells, has_cells_to_free, early }
     }
 
     fn ldk(&self) -> &impl ChannelMessageHandler {
@@ -79,7 +81,20 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
     fn take_messages(&self) -> Vec<MessageSendEvent> {
         self.has_cells_to_free.store(false, Ordering::Relaxed);
         let take = || self.ldk().get_and_clear_pending_msg_events();
-        self.commits.as_ref().map_or_else(take, |commits| commits.completions.ask(take))
+        self.desk.commits.as_ref().map_or_else(take, |commits| commits.completions.ask(take))
+    }
+
+    fn take_greeting(&self, peer: PublicKey, greeting: &msgs::ChannelReestablish) {
+        let _shared = self.holding_cells.read_recursive();
+        self.ldk().handle_channel_reestablish(peer, greeting);
+        self.has_cells_to_free.store(true, Ordering::Relaxed);
+        if self.desk.has_channel_with(peer, greeting.channel_id) {
+            self.repeating.lock().insert((peer, greeting.channel_id), REPEATED_COMMITMENTS);
+        }
+    }
+
+    fn is_stalled(&self, peer: PublicKey, id: LdkChannelId) -> bool {
+        self.desk.named(peer, id).is_some_and(|channel| self.desk.stalls.contains(channel.id))
     }
 
     /// A secret that the node has not released yet is either false, or proof that it has lost state. `None` if the
@@ -127,7 +142,7 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
 
 impl<M> Drop for ChannelHandler<M> {
     fn drop(&mut self) {
-        self.commits.iter().for_each(|commits| commits.completions.hand_out_only_when_asked(false));
+        self.desk.commits.iter().for_each(|commits| commits.completions.hand_out_only_when_asked(false));
     }
 }
 
@@ -136,11 +151,8 @@ impl<M: Deref<Target: AChannelManager>> ChannelMessageHandler for ChannelHandler
         if !self.admits(peer, greeting) {
             return crate::guard::hang_up(self.ldk(), peer, greeting.channel_id);
         }
-        let _shared = self.holding_cells.read_recursive();
-        self.ldk().handle_channel_reestablish(peer, greeting);
-        self.has_cells_to_free.store(true, Ordering::Relaxed);
-        if self.desk.has_channel_with(peer, greeting.channel_id) {
-            self.repeating.lock().insert((peer, greeting.channel_id), REPEATED_COMMITMENTS);
+        if !self.closes.lock().keeps_greeting(peer, greeting) {
+            self.take_greeting(peer, greeting);
         }
     }
 
@@ -179,7 +191,14 @@ impl<M: Deref<Target: AChannelManager>> BaseMessageHandler for ChannelHandler<M>
     fn get_and_clear_pending_msg_events(&self) -> Vec<MessageSendEvent> {
         let _shared = self.holding_cells.read_recursive();
         let mut messages = mem::take(&mut *self.early.lock()).messages;
+        // Held throughout, so that nothing from a connection that ends meanwhile stays for the next.
+        let mut closes = self.closes.lock();
+        for (peer, ours, theirs) in closes.resume(|peer, id| self.is_stalled(peer, id)) {
+            messages.extend(ours);
+            theirs.iter().for_each(|greeting| self.take_greeting(peer, greeting));
+        }
         messages.extend(self.take_messages());
+        closes.sift(&mut messages, |peer| self.manager.get_cm().list_channels_with_counterparty(peer));
         messages
     }
 
@@ -187,13 +206,25 @@ impl<M: Deref<Target: AChannelManager>> BaseMessageHandler for ChannelHandler<M>
         if self.early.lock().gone.contains(&peer) {
             return Err(());
         }
+        let mut closes = self.closes.lock();
         self.ldk().peer_connected(peer, init, inbound)?;
+        closes.forget(peer);
+        if !self.desk.stalls.is_empty() {
+            let ids = self
+                .manager
+                .get_cm()
+                .list_channels_with_counterparty(&peer)
+                .into_iter()
+                .map(|it| it.channel_id);
+            ids.filter(|id| self.is_stalled(peer, *id)).for_each(|id| closes.park(peer, id));
+        }
         self.desk.connections.connected(peer);
         Ok(())
     }
 
     fn peer_disconnected(&self, peer: PublicKey) {
         self.ldk().peer_disconnected(peer);
+        self.closes.lock().forget(peer);
         self.desk.connections.disconnected(peer);
         self.repeating.lock().retain(|(other, _), _| *other != peer);
         let mut early = self.early.lock();

@@ -1,11 +1,16 @@
 //! Takes the log to the cluster: entries at once, and large values, snapshots and erasures behind them.
 
-use std::{collections::HashMap, mem, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, HashMap},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
 
 use client::{Error, Refusal, VALUE_RESERVE_BYTES, ValueId};
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
-use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::sync::{Notify, oneshot, watch};
 
 use super::{
     delta::Bytes,
@@ -44,10 +49,11 @@ struct Progress {
 }
 
 struct Upload {
-    serial: u64,
     key: Key,
     bytes: Bytes,
     with: Vec<Change>,
+    /// Its part of the room.
+    counted_bytes: usize,
     if_full: IfFull,
     appended: oneshot::Sender<Result<Ticket, Error>>,
 }
@@ -58,11 +64,14 @@ struct State {
     queue: Option<Vec<Change>>,
     last: Ticket,
     uploads: u64,
+    /// The uploads that have not begun, by their serial numbers.
+    waiting: BTreeMap<u64, Upload>,
     /// The uploads that no small write or removal of their key has overtaken.
     wanted: HashMap<Key, Vec<u64>>,
     erasable: Vec<ValueId>,
     /// What the queue and the uploads will add to the store.
-    queued_bytes: usize,
+    queued_small_bytes: usize,
+    queued_large_bytes: usize,
     upload_bytes: usize,
     room: Room,
     warned: Warned,
@@ -71,8 +80,10 @@ struct State {
 impl State {
     fn enqueue(&mut self, changes: Vec<Change>) -> Ticket {
         for change in &changes {
-            if let Change::Put(_, bytes) | Change::PutLarge(_, bytes, _) = change {
-                self.queued_bytes += bytes.len();
+            match change {
+                Change::Put(key, bytes) => self.queued_small_bytes += self.log.growth(key, bytes),
+                Change::PutLarge(key, bytes, _) => self.queued_large_bytes += self.log.growth(key, bytes),
+                _ => {}
             }
         }
         self.queue.get_or_insert_default().extend(changes);
@@ -80,10 +91,21 @@ impl State {
     }
 
     fn room(&self) -> Room {
-        Room {
-            used_bytes: (self.log.peak_bytes() + self.queued_bytes + self.upload_bytes) as u64,
-            ..self.room
-        }
+        self.room_with(0)
+    }
+
+    fn room_with(&self, more_small_bytes: usize) -> Room {
+        let in_log = self.log.peak_bytes(self.queued_small_bytes + more_small_bytes);
+        Room { used_bytes: (in_log + self.queued_large_bytes + self.upload_bytes) as u64, ..self.room }
+    }
+
+    /// Takes back the key's last upload if it has not begun, and returns the changes that were to go with it.
+    fn withdraw(&mut self, key: &Key) -> Option<Vec<Change>> {
+        let wanted = self.wanted.get_mut(key)?;
+        let upload = self.waiting.remove(wanted.last()?)?;
+        wanted.pop();
+        self.upload_bytes -= upload.counted_bytes;
+        Some(upload.with)
     }
 }
 
@@ -92,36 +114,36 @@ pub(crate) struct Appender {
     pub news: Arc<News>,
     state: Mutex<State>,
     queued: Notify,
-    uploads: mpsc::UnboundedSender<Upload>,
+    has_uploads: Notify,
+    /// Held from the check of a write's room until the write counts.
+    pub admitting: Mutex<()>,
     progress: watch::Receiver<Progress>,
 }
 
 impl Appender {
     pub fn start(cluster: Cluster, news: Arc<News>, log: Log) -> Arc<Self> {
-        let ((uploads, to_upload), (report, progress)) =
-            (mpsc::unbounded_channel(), watch::channel(<_>::default()));
-        let (queue, last, wanted, erasable, queued_bytes, upload_bytes, warned) = Default::default();
+        let (report, progress) = watch::channel(<_>::default());
+        let (queue, last, waiting, wanted, erasable, warned) = Default::default();
         let state = Mutex::new(State {
             log,
             queue,
             last,
             uploads: 0,
+            waiting,
             wanted,
             erasable,
-            queued_bytes,
-            upload_bytes,
+            queued_small_bytes: 0,
+            queued_large_bytes: 0,
+            upload_bytes: 0,
             room: Room::empty(),
             warned,
         });
-        let appender = Arc::new(Self { cluster, news, state, queued: Notify::new(), uploads, progress });
+        let (queued, has_uploads, admitting) = Default::default();
+        let appender = Arc::new(Self { cluster, news, state, queued, has_uploads, admitting, progress });
         let this = appender.clone();
         appender.cluster.runtime.spawn(async move {
-            let failure = tokio::try_join!(
-                this.write_entries(&report),
-                this.upload(to_upload),
-                this.tidy(),
-                this.probe_room()
-            );
+            let failure =
+                tokio::try_join!(this.write_entries(&report), this.upload(), this.tidy(), this.probe_room());
             if let Err(Error::Fenced) = failure {
                 report.send_modify(|progress| progress.is_fenced = true);
             }
@@ -156,48 +178,55 @@ impl Appender {
     /// A value that is no longer than the one that it replaces always has room.
     pub fn check_room(&self, key: &str, bytes: &[u8]) -> Result<(), String> {
         let state = self.state.lock();
-        let (growth, room) =
-            (bytes.len().saturating_sub(state.log.get(key).map_or(0, |old| old.len())), state.room());
-        if growth == 0 || room.fits(growth as u64) {
+        let growth = state.log.growth(key, bytes);
+        let (small, large) = if bytes.len() > LARGE_BYTES { (0, growth) } else { (growth, 0) };
+        if growth == 0 || state.room_with(small).fits(large as u64) {
             Ok(())
         } else {
-            Err(format!("no room for {key}: {}", room.describe()))
+            Err(format!("no room for {key}: {}", state.room().describe()))
         }
     }
 
     /// Writes one of the node's own keys. It takes its place among the others in this call.
     pub fn put(self: &Arc<Self>, key: Key, bytes: Bytes) -> impl Future<Output = Result<(), Error>> + use<> {
         let ticket = if bytes.len() > LARGE_BYTES {
-            self.append_large(key, bytes, Vec::new(), IfFull::Fail)
-                .map(|sent| sent.unwrap_or(Err(Error::Stopped)))
-                .left_future()
+            let ((appended, ticket), counted_bytes) = (oneshot::channel(), bytes.len());
+            let upload =
+                Upload { key, bytes, with: Vec::new(), counted_bytes, if_full: IfFull::Fail, appended };
+            self.begin(&mut self.state.lock(), upload);
+            ticket.map(|sent| sent.unwrap_or(Err(Error::Stopped))).left_future()
         } else {
             std::future::ready(Ok(self.append(vec![Change::Put(key, bytes)]))).right_future()
         };
         let this = self.clone();
-        async move { this.saved(ticket.await?).await }
+        async move {
+            // No ticket comes once the writer has stopped, and nothing is ever saved with the last.
+            let ticket = tokio::select! {
+                ticket = ticket => ticket?,
+                stopped = this.saved(Ticket(u64::MAX)) => return stopped,
+            };
+            this.saved(ticket).await
+        }
     }
 
-    /// Saves a large monitor at its own pace, and then appends it together `with` other changes.
-    pub fn append_monitor(&self, key: Key, bytes: Bytes, with: Vec<Change>) {
-        drop(self.append_large(key, bytes, with, IfFull::UseReserve));
+    /// Saves a large monitor at its own pace, and then appends it together `with` other changes. LDK writes copy after
+    /// copy as blocks come, so this one takes the place of any that is waiting, and only its growth counts.
+    pub fn append_monitor(&self, key: Key, bytes: Bytes, mut with: Vec<Change>) {
+        let mut state = self.state.lock();
+        with.extend(state.withdraw(&key).into_iter().flatten());
+        let (counted_bytes, (appended, _)) = (state.log.growth(&key, &bytes), oneshot::channel());
+        self.begin(
+            &mut state,
+            Upload { key, bytes, with, counted_bytes, if_full: IfFull::UseReserve, appended },
+        );
     }
 
-    fn append_large(
-        &self,
-        key: Key,
-        bytes: Bytes,
-        with: Vec<Change>,
-        if_full: IfFull,
-    ) -> oneshot::Receiver<Result<Ticket, Error>> {
-        let ((appended, ticket), mut state) = (oneshot::channel(), self.state.lock());
+    fn begin(&self, state: &mut State, upload: Upload) {
         state.uploads += 1;
-        state.upload_bytes += bytes.len();
-        let serial = state.uploads;
-        state.wanted.entry(key.clone()).or_default().push(serial);
-        // If the writer has stopped, the receiver says so.
-        let _ = self.uploads.send(Upload { serial, key, bytes, with, if_full, appended });
-        ticket
+        state.upload_bytes += upload.counted_bytes;
+        state.wanted.entry(upload.key.clone()).or_default().push(state.uploads);
+        state.waiting.insert(state.uploads, upload);
+        self.has_uploads.notify_one();
     }
 
     pub async fn saved(&self, ticket: Ticket) -> Result<(), Error> {
@@ -216,7 +245,7 @@ impl Appender {
                 let mut state = self.state.lock();
                 let Some(changes) = state.queue.take() else { continue };
                 state.last.0 += 1;
-                state.queued_bytes = 0;
+                (state.queued_small_bytes, state.queued_large_bytes) = (0, 0);
                 (state.log.append(changes), state.last)
             };
             self.put_entry(&entry.blob, &entry.bytes).await?;
@@ -251,11 +280,17 @@ impl Appender {
         }
     }
 
-    async fn upload(&self, mut uploads: mpsc::UnboundedReceiver<Upload>) -> Result<(), Error> {
-        while let Some(Upload { serial, key, bytes, mut with, if_full, appended }) = uploads.recv().await {
+    async fn upload(&self) -> Result<(), Error> {
+        loop {
+            let next = self.state.lock().waiting.pop_first();
+            let Some((serial, Upload { key, bytes, mut with, counted_bytes, if_full, appended })) = next
+            else {
+                self.has_uploads.notified().await;
+                continue;
+            };
             let blob = self.put_bulk(&bytes, if_full).await?;
             let mut state = self.state.lock();
-            state.upload_bytes -= bytes.len();
+            state.upload_bytes -= counted_bytes;
             let mut wanted = state.wanted.remove(&key).unwrap_or_default();
             let is_wanted = wanted.first() == Some(&serial);
             wanted.retain(|other| *other != serial);
@@ -273,7 +308,6 @@ impl Appender {
             });
             let _ = appended.send(ticket.map_err(Error::Refused));
         }
-        Ok(())
     }
 
     /// After each entry, erases what it has made obsolete, and shortens the log if it is long.

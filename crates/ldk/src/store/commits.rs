@@ -25,6 +25,7 @@ use lightning::{
     },
 };
 use parking_lot::Mutex;
+use tokio::sync::oneshot;
 
 use super::{
     appender::Appender,
@@ -50,13 +51,14 @@ pub(crate) struct Staged {
     /// `None` removes the key.
     pub writes: BTreeMap<Key, Option<Bytes>>,
     /// Whole monitors that follow the commit at their own pace, each with the updates that it replaces.
-    pub large: Vec<(Key, Bytes, Vec<Key>)>,
+    pub large: BTreeMap<Key, (Bytes, Vec<Key>)>,
     /// The updates that LDK is waiting for.
     pub updates: Vec<(LdkChannelId, u64)>,
     pub steps: Vec<Prepared>,
     /// Something here holds a channel up.
     pub is_urgent: bool,
     has_timer: bool,
+    waiting: Vec<oneshot::Sender<()>>,
 }
 
 pub(crate) struct Commits {
@@ -120,6 +122,18 @@ impl Commits {
         }
     }
 
+    /// Ends once the store has the manager as it is now, or a later one.
+    pub async fn next_is_saved(&self) -> Result<(), client::Error> {
+        let (waiting, saved) = oneshot::channel();
+        {
+            let mut staged = self.staged.lock();
+            staged.waiting.push(waiting);
+            staged.is_urgent = true;
+        }
+        self.appender.news.notifier.notify();
+        saved.await.map_err(|_| client::Error::Stopped)
+    }
+
     /// LDK's background processor encodes the manager again as soon as its last write has returned, which stops every
     /// channel. A write that takes three times as long leaves most of the time to them.
     pub fn pace_manager_writes(&self) -> impl Future<Output = ()> + use<> {
@@ -171,7 +185,7 @@ impl Commits {
             changes.push(Change::Put(keys::HAS_RUN.into(), Bytes::default()));
         }
         let (ticket, began) = (self.appender.append(changes), Instant::now());
-        for (key, monitor, updates) in staged.large {
+        for (key, (monitor, updates)) in staged.large {
             self.appender.append_monitor(key, monitor, updates.into_iter().map(Change::Remove).collect());
         }
 
@@ -184,6 +198,7 @@ impl Commits {
             appender.saved(ticket).await?;
             tracing::trace!(target: TIMINGS, commit_us = began.elapsed().as_micros());
             staged.steps.iter().for_each(Prepared::send);
+            staged.waiting.into_iter().for_each(|waiting| waiting.send(()).unwrap_or_default());
             if let Some(facts) = facts {
                 facts.await;
             }

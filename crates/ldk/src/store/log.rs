@@ -158,7 +158,7 @@ impl Log {
     /// The store as of the last entry, if the log has grown too long, or the store has shrunk to half its snapshot.
     pub fn snapshot_if_due(&self) -> Option<Snapshot> {
         let snapshot_bytes = self.base.as_ref().map_or(0, |(_, blob)| blob.most_bytes());
-        let is_due = self.weight > SHORT_LOG_BYTES.max(self.longest_log_bytes())
+        let is_due = self.weight > SHORT_LOG_BYTES.max(longest_log_bytes(self.small_bytes))
             || snapshot_bytes > 2 * (self.small_bytes + self.values.len() * KEY_BYTES + SHORT_LOG_BYTES);
         let (last, _) = self.entries.back().filter(|_| is_due)?;
         let ops = self.values.iter().map(|(key, value)| match &value.blob {
@@ -168,14 +168,16 @@ impl Log {
         Some(Snapshot { as_of: last.name, ops: ops.collect() })
     }
 
-    /// A longer log spreads a snapshot's bytes over more commits. A large store has no room for that.
-    fn longest_log_bytes(&self) -> usize {
-        (2 * self.small_bytes).min(LONG_LOG_BYTES).max(self.small_bytes / 2)
+    /// The most that the store takes in the cluster, with so many more bytes of small values: a snapshot, the longest
+    /// log, and a new snapshot.
+    pub fn peak_bytes(&self, more_small_bytes: usize) -> usize {
+        let small_bytes = self.small_bytes + more_small_bytes;
+        self.large_bytes + 2 * small_bytes + longest_log_bytes(small_bytes)
     }
 
-    /// The most that the store takes in the cluster: a snapshot, the longest log, and a new snapshot.
-    pub fn peak_bytes(&self) -> usize {
-        self.large_bytes + 2 * self.small_bytes + self.longest_log_bytes()
+    /// By how much those bytes are longer than the key's value.
+    pub fn growth(&self, key: &str, bytes: &[u8]) -> usize {
+        bytes.len().saturating_sub(self.values.get(key).map_or(0, |old| old.bytes.len()))
     }
 
     pub fn discard(&mut self, blob: Blob) {
@@ -236,6 +238,11 @@ impl Log {
             self.discard(old);
         }
     }
+}
+
+/// A longer log spreads a snapshot's bytes over more commits. A large store has no room for that.
+fn longest_log_bytes(small_bytes: usize) -> usize {
+    (2 * small_bytes).min(LONG_LOG_BYTES).max(small_bytes / 2)
 }
 
 enum Replayed {

@@ -111,7 +111,7 @@ fn a_writer_finds_every_acknowledged_entry_and_no_part_of_another() {
                 Log::load(registers.read(), epoch).unwrap_or_else(|cause| panic!("seed {seed}: {cause}"));
             assert!(allowed.contains(&contents(&log)), "seed {seed}, writer {epoch}");
             let live_bytes: usize = contents(&log).values().map(|bytes| bytes.len()).sum();
-            assert!((live_bytes..=live_bytes * 4).contains(&log.peak_bytes()));
+            assert!((live_bytes..=live_bytes * 4).contains(&log.peak_bytes(0)));
             registers.live(&mut log, &mut allowed);
         }
         assert!(registers.saved.len() < 150, "seed {seed} has used {} ids", registers.saved.len());

@@ -97,6 +97,7 @@ impl ClusterStore {
             self.commits.commit_soon();
             return Ok(self.commits.pace_manager_writes().map(Ok).boxed());
         }
+        let _admitting = appender.admitting.lock();
         appender.check_room(&key, &bytes).map_err(|cause| io::Error::new(io::ErrorKind::Other, cause))?;
         if is_cache {
             self.commits.caches.write(&appender, key, bytes);

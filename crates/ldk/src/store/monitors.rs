@@ -53,6 +53,13 @@ pub(super) struct Stored {
     update_bytes: usize,
 }
 
+impl Stored {
+    /// The updates do not count. Each is many times what it adds to the monitor.
+    fn is_heavy(&self) -> bool {
+        self.whole_bytes > HEAVY_MONITOR_BYTES
+    }
+}
+
 /// What LDK will ask its signer for once an update is saved. The cluster starts on it then, without waiting for LDK.
 pub(crate) struct Prepared {
     channel: Arc<Guarded>,
@@ -97,7 +104,7 @@ impl MonitorPersister {
             None => awaited.and_then(|_| self.prepare_first(monitor)),
         };
         stored.update_bytes += encoded.as_ref().map_or(0, Vec::len);
-        if update.is_some() && stored.whole_bytes + stored.update_bytes > HEAVY_MONITOR_BYTES {
+        if update.is_some() && stored.is_heavy() {
             self.close_if_crowded(monitor);
         }
         // So the updates to replay at a start are few, and a large monitor is written seldom.
@@ -115,12 +122,13 @@ impl MonitorPersister {
             let replaced =
                 std::mem::replace(&mut stored, Stored { whole_bytes: whole.len(), ..Stored::default() });
             let key = keys::join(MONITORS, "", &text);
-            staged.large.retain(|(other, ..)| *other != key || whole.len() > LARGE_BYTES);
+            let mut updates = staged.large.remove(&key).map_or_else(Vec::new, |(_, updates)| updates);
+            updates.extend(replaced.updates);
             if whole.len() > LARGE_BYTES && (update.is_some() || awaited.is_none()) {
-                staged.large.push((key, Arc::new(whole), replaced.updates));
+                staged.large.insert(key, (Arc::new(whole), updates));
             } else {
                 staged.writes.insert(key, Some(Arc::new(whole)));
-                staged.writes.extend(replaced.updates.into_iter().map(|key| (key, None)));
+                staged.writes.extend(updates.into_iter().map(|key| (key, None)));
             }
         }
         staged.updates.extend(awaited.map(|id| (monitor.channel_id(), id)));
@@ -179,7 +187,7 @@ impl MonitorPersister {
     /// LDK shows it only in the bytes of the incoming channel's update.
     fn pass_on_new_preimages(&self, update: &[u8]) {
         if !self.desk.adopted.lock().is_empty() {
-            self.desk.send_preimages(update_bytes::possible_preimages(update));
+            self.desk.send_preimages_of_claims(update_bytes::possible_preimages(update));
         }
     }
 
@@ -222,7 +230,7 @@ impl Persist<GuardedSigner> for MonitorPersister {
         let key = keys::join(MONITORS, "", &name);
         let whole = self.commits.appender.log().get(&key);
         let mut staged = self.commits.staged.lock();
-        staged.large.retain(|(other, ..)| *other != key);
+        staged.large.remove(&key);
         staged.writes.insert(keys::join(ARCHIVE, "", &name), whole);
         staged.writes.extend(stored.updates.into_iter().chain([key]).map(|key| (key, None)));
         drop(staged);
@@ -231,5 +239,16 @@ impl Persist<GuardedSigner> for MonitorPersister {
 
     fn get_and_clear_completed_updates(&self) -> Vec<(LdkChannelId, u64)> {
         self.commits.collect_completed()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_monitor_is_heavy_only_by_its_own_size() {
+        let stored = |whole_bytes| Stored { whole_bytes, updates: Vec::new(), update_bytes: whole_bytes };
+        assert!(!stored(1 << 20).is_heavy() && stored((1 << 20) + 1).is_heavy());
     }
 }

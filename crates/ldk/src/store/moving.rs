@@ -66,11 +66,12 @@ impl<'a, S: MigratableKVStore + 'static> Move<'a, S> {
         wait(try_join_all(copies))?;
 
         self.expect_no_change_within(Duration::ZERO)?;
-        self.source.retire(&self.contents)?;
         let patience = if self.source.can_be_locked() { Duration::ZERO } else { QUIET };
-        if let Err(running) = self.expect_no_change_within(patience) {
+        let retired =
+            self.source.retire(&self.contents).and_then(|()| self.expect_no_change_within(patience));
+        if let Err(cause) = retired {
             self.source.reinstate()?;
-            return Err(running);
+            return Err(cause);
         }
         save(vec![Change::Remove(keys::MOVING.into())])?;
         Ok(self.contents.len())

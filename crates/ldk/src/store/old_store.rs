@@ -87,7 +87,7 @@ impl<S: MigratableKVStore + 'static> OldStore<'_, S> {
         self.set_locks(true)
     }
 
-    /// Undoes [`retire`](Self::retire), for a node that has turned out to be running.
+    /// Undoes [`retire`](Self::retire), or as much as it has done.
     pub fn reinstate(&self) -> Result<(), StartError> {
         self.set_locks(false)?;
         if self.0.read("", "", MANAGER).map_err(failed)? == NOTE {

@@ -1,10 +1,16 @@
 //! A guarded LDK node between two stock ones, on five replica processes. A pays C through B, as in `ldk_routing`,
 //! whose nodes these are. `LDK_LOG=1` prints their logs.
 
+mod cooperation;
 mod declines;
+mod limits;
+mod moves;
+mod openings;
+mod preimages;
 mod proofs;
 mod refunds;
 mod scene;
+mod store;
 
 #[allow(dead_code, reason = "the example uses more of it")]
 #[path = "../../examples"]
@@ -42,6 +48,7 @@ mod rig {
 use std::{num::NonZero, sync::Arc, thread};
 
 use anyhow::Result;
+use channel::Limits;
 use clap::Parser;
 use lab::Cluster;
 use libtest_mimic::{Arguments, Trial};
@@ -60,17 +67,20 @@ struct Process {
     role: local_cluster::Role,
 }
 
-fn trial(name: &str, test: fn(&Arc<Cluster>) -> Result<()>) -> Trial {
+fn trial(name: &str, test: fn(&Arc<Cluster>) -> Result<()>, limits: Limits) -> Trial {
     Trial::test(name, move || {
-        let with_proxies =
-            |options: &mut lab::ClusterOptions| (options.partitions, options.chain_cuts) = (true, true);
-        local_cluster::run(with_proxies, |cluster, _| test(cluster))
-            .map_err(|cause| format!("{cause:#}").into())
+        let adjust = |options: &mut lab::ClusterOptions| {
+            (options.partitions, options.chain_cuts) = (true, true);
+            (options.channels, options.limits) = (0, limits);
+        };
+        local_cluster::run(adjust, |cluster, _| test(cluster)).map_err(|cause| format!("{cause:#}").into())
     })
 }
 
 macro_rules! trials {
-    ($($test:path),* $(,)?) => { vec![$(trial(stringify!($test), $test)),*] };
+    ($($test:path $(=> $limits:expr)?),* $(,)?) => {
+        vec![$(trial(stringify!($test), $test, None$(.or(Some($limits)))?.unwrap_or_default())),*]
+    };
 }
 
 fn main() -> Result<()> {
@@ -81,6 +91,27 @@ fn main() -> Result<()> {
     let cores = thread::available_parallelism().map_or(1, NonZero::get);
     arguments.test_threads.get_or_insert(cores.div_ceil(CORES_FOR_EACH));
     let trials = trials![
+        cooperation::a_standby_sends_the_last_secret_of_a_frozen_channel,
+        cooperation::a_standby_knows_of_the_shutdown_of_a_frozen_channel,
+        cooperation::a_payment_on_a_channel_whose_shutdown_is_forgotten_closes_it,
+        cooperation::a_shutdown_does_not_overtake_an_htlc,
+        cooperation::a_close_that_waits_for_the_chain_holds_up_no_other_channel,
+        declines::a_burst_is_forwarded_only_as_far_as_the_wallet_covers_it,
+        limits::a_payers_dust_closes_no_channel,
+        limits::the_history_limit_forces_no_close => Limits { max_past_htlcs: 16, ..Limits::default() },
+        limits::a_fee_update_of_the_nodes_own_forces_no_close,
+        limits::a_new_channel_does_not_block_while_the_cluster_is_away,
+        moves::a_move_that_cannot_retire_the_old_store_leaves_it_as_it_was,
+        moves::the_node_can_sign_for_every_output_that_is_its_to_sweep,
+        openings::no_funding_goes_out_before_the_cluster_has_a_commitment,
+        openings::an_opening_that_never_reached_the_cluster_is_closed,
+        openings::a_backup_that_lacks_an_unused_channel_is_refused,
+        preimages::a_second_payment_with_a_saved_hash_is_collected_while_the_node_is_off,
+        proofs::a_proof_reaches_the_cluster_without_the_handler,
+        refunds::recovery_does_not_fail_an_own_payment_that_was_paid,
+        store::blocks_during_an_outage_do_not_fill_the_store,
+        store::writes_that_wait_count_as_much_as_saved_ones,
+        store::a_monitor_does_not_grow_with_settled_payments,
         declines::the_first_forward_after_a_start_is_declined,
         proofs::a_proof_for_a_channel_that_ldk_has_closed_reaches_the_cluster,
         refunds::a_standby_refunds_nothing_that_a_cut_off_node_has_settled,

@@ -1,6 +1,10 @@
 //! A peer's proof that B and its cluster have lost state.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    panic::{self, AssertUnwindSafe},
+    sync::Arc,
+    time::Instant,
+};
 
 use anyhow::{Result, ensure};
 use lab::Cluster;
@@ -36,5 +40,18 @@ pub fn a_proof_for_a_channel_that_ldk_has_closed_reaches_the_cluster(cluster: &A
         ensure!(started.elapsed() < PATIENCE, "the cluster does not know that its commitment is revoked");
         handler.handle_channel_reestablish(world.c.id(), &greeting);
     }
+    Ok(())
+}
+
+pub fn a_proof_reaches_the_cluster_without_the_handler(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let path = old_cluster::go_back(&mut world)?;
+    let (greeting, b) = (by_hand::rehearse(&world.c, world.b())?, world.b());
+    by_hand::greet(b, &world.c)?;
+    let greet = || b.manager.handle_channel_reestablish(world.c.id(), &greeting);
+    // LDK panics by design.
+    drop(panic::catch_unwind(AssertUnwindSafe(greet)));
+    let is_known = knows_of_loss(&world, &path.bc)?;
+    open_bug::expect_failure("ldk-panics-without-handler", || assert!(is_known, "the cluster has no proof"));
     Ok(())
 }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use client::{ValueId, Writer};
 use lab::Cluster;
 use lightning::sign::KeysManager;
@@ -98,7 +98,7 @@ pub fn a_standby_does_not_fail_its_own_payment_that_can_be_claimed(cluster: &Arc
     let payment = world.pay_from_b(&path.bc, SAT)?;
     closes::hold(&mut world, &payment)?;
     world.save_b()?;
-    payments::send_over(&world.c, &[(world.b().id(), &path.bc, 5_000_000)], world.b(), 5_000)?;
+    world.pay_from_c(&path.bc, 5_000)?;
     take_over_from_a_minority(&mut world, &path.bc)?;
     world.save_b()?;
     world.c.claim(payment.preimage);
@@ -147,6 +147,25 @@ pub fn recovery_refunds_nothing_after_the_paying_channel_is_pruned(cluster: &Arc
     expect_no_refund(&mut world, &path.ab, &payment)
 }
 
+pub fn recovery_does_not_fail_an_own_payment_that_was_paid(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let path = world.open_path()?;
+    let payment = world.pay_from_b(&path.bc, SAT)?;
+    closes::hold(&mut world, &payment)?;
+    world.save_b()?;
+    let backup = world.b().disk.image();
+    world.c.claim(payment.preimage);
+    world.run_until("C to be paid", |world| world.has_ended(&payment) && !world.has_htlcs(path.bc.id))?;
+    world.crash_b();
+    world.books.expects_closes = true;
+    world.recover_b(backup)?;
+    bury_close(&mut world, &path.bc)?;
+    world.save_b()?;
+    let has_failed = world.books.failed.contains(&payment.hash);
+    open_bug::expect_failure("ldk-recover-fails-own-payment", || assert!(!has_failed, "C was paid"));
+    Ok(())
+}
+
 type Values = BTreeMap<ValueId, Arc<[u8]>>;
 
 /// Fences B.
@@ -164,7 +183,7 @@ pub fn an_adopted_channel_refunds_nothing_that_a_lost_step_has_settled(cluster: 
     let path = Path { ab: adopted.ab, bc: world.open_path()?.bc };
     // LDK would forward over either.
     world.books.expects_closes = true;
-    world.b().manager.close_channel(&adopted.bc.id, &world.c.id()).map_err(|cause| anyhow!("{cause:?}"))?;
+    world.b().manager.close_channel(&adopted.bc.id, &world.c.id()).map_err(scene::refused)?;
     closes::mine_until(&mut world, "the close", |world| world.is_spent(&adopted.bc))?;
     let payment = closes::send_held(&mut world, &path, SAT)?;
     world.save_b()?;
@@ -177,9 +196,7 @@ pub fn an_adopted_channel_refunds_nothing_that_a_lost_step_has_settled(cluster: 
     let stored = number(&world).context("the cluster has no commitment")?;
     world.c.claim(payment.preimage);
     world.turn_of_a_and_c()?;
-    while number(&world) <= Some(stored) {
-        world.turn_of_b()?;
-    }
+    world.run_b_until("the step", |world| number(world) > Some(stored))?;
     world.crash_b();
     let (writer, after) = read_values(cluster)?;
     for id in before.keys().chain(after.keys()) {

@@ -1,10 +1,16 @@
 //! Steps that several tests take.
 
-use std::{env, sync::Arc};
+use std::{
+    env,
+    fmt::Debug,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow, ensure};
 use client::Channel;
 use lab::Cluster;
+use quorumwatch_ldk::Notice;
 use trace::Op;
 
 use crate::{
@@ -12,7 +18,7 @@ use crate::{
     disk::Image,
     payments::{self, Hop, Payment},
     signing::{Signing, Store},
-    world::World,
+    world::{PATIENCE, World},
 };
 
 pub type Guarded = World<quorumwatch_ldk::Guard>;
@@ -21,7 +27,52 @@ pub fn start<S: Signing>(cluster: &Arc<Cluster>, store: Store) -> Result<World<S
     World::with_store(cluster, store, env::var_os("LDK_LOG").is_some())
 }
 
+/// LDK's errors are no `Error`s.
+pub fn refused(cause: impl Debug) -> anyhow::Error {
+    anyhow!("LDK refused: {cause:?}")
+}
+
 impl Guarded {
+    /// B's store is in the cluster, and its peers' messages pass the guard's handler.
+    pub fn with_handler(cluster: &Arc<Cluster>) -> Result<Self> {
+        let mut world: Self = start(cluster, Store::Cluster)?;
+        world.b_identity.has_handler = true;
+        world.replace_b()?;
+        world.connect_b()?;
+        Ok(world)
+    }
+
+    /// Unlike a partition, this never delivers what B sends meanwhile, if B is gone by `end_outage`.
+    pub fn begin_outage(&self) -> Result<()> {
+        self.on(0..5, |replica| Op::Pause { replica })
+    }
+
+    pub fn end_outage(&self) -> Result<()> {
+        self.on(0..5, |replica| Op::Kill { replica })?;
+        self.on(0..5, |replica| Op::Start { replica })
+    }
+
+    pub fn has_alarm(&self, about: &str) -> bool {
+        self.b().notices.iter().any(|notice| matches!(notice, Notice::Alarm { text } if text.contains(about)))
+    }
+
+    pub fn refusal(&self) -> Option<&Notice> {
+        self.b().notices.iter().find(|notice| matches!(notice, Notice::Refused { .. }))
+    }
+
+    /// B has the whole of a new channel to C, less what it pushes.
+    pub fn offer_c_a_channel(&self, sat: u64, push_sat: u64) -> Result<()> {
+        self.b()
+            .manager
+            .create_channel(self.c.id(), sat, push_sat * 1000, 0, None, None)
+            .map(drop)
+            .map_err(refused)
+    }
+
+    pub fn pay_from_c(&self, bc: &Hop, sat: u64) -> Result<Payment> {
+        payments::send_over(&self.c, &[(self.b().id(), bc, sat * 1000)], self.b(), sat)
+    }
+
     pub fn on(&self, replicas: impl IntoIterator<Item = u8>, fault: impl Fn(u8) -> Op) -> Result<()> {
         replicas.into_iter().try_for_each(|replica| self.cluster.apply(&fault(replica)))
     }
@@ -55,6 +106,43 @@ impl Guarded {
         })
     }
 
+    /// Gives turns to B alone, which so gets no answer to what it sends.
+    pub fn run_b_until(&mut self, what: &str, is_done: impl Fn(&Self) -> bool) -> Result<()> {
+        let started = Instant::now();
+        while !is_done(self) {
+            ensure!(started.elapsed() < PATIENCE, "waited {} s for {what}", PATIENCE.as_secs());
+            self.run_b_for(Duration::from_millis(1))?;
+        }
+        Ok(())
+    }
+
+    /// Stops before B has read what its peers sent as they got there.
+    pub fn run_peers_to(&mut self, what: &str, is_done: impl Fn(&Self) -> bool) -> Result<()> {
+        self.turn_of_a_and_c()?;
+        while !is_done(self) {
+            self.run_b_until(what, |world| world.a.has_mail() || world.c.has_mail())?;
+            self.turn_of_a_and_c()?;
+        }
+        Ok(())
+    }
+
+    /// B may hang up on a close that has to wait.
+    pub fn keep_c_connected_until(&mut self, what: &str, is_done: impl Fn(&Self) -> bool) -> Result<()> {
+        while !is_done(self) {
+            if !self.c.is_connected() {
+                self.turn()?;
+                self.b.as_mut().context("B is off")?.connect(&mut self.c)?;
+                self.run_until("C to reconnect", |world| world.c.is_connected())?;
+            }
+            self.run_until(what, |world| {
+                // In a plain turn C takes no payment while one of its channels is closing.
+                world.c.manager.process_pending_htlc_forwards();
+                is_done(world) || !world.c.is_connected()
+            })?;
+        }
+        Ok(())
+    }
+
     /// Returns once the cluster's store has all that B has done, and B's own store has too.
     pub fn save_b(&mut self) -> Result<()> {
         self.run_until("the nodes to fall idle", |world| {
@@ -64,7 +152,7 @@ impl Guarded {
                 && world.c.is_idle()
         })?;
         // The manager alone is committed a tenth of a second later.
-        self.run_for(std::time::Duration::from_millis(300))
+        self.run_for(Duration::from_millis(300))
     }
 
     /// Restarts B, and connects nobody.

@@ -85,19 +85,19 @@ impl Forwards {
             View::Unknown { since } if may_wait && now < since + LONGEST_WAIT => return Verdict::Wait,
             View::Known { .. } | View::Unknown { .. } => return Verdict::Refused(Undefended::ChainUnknown),
         };
-        let cost_sat = cover.cost_of_forwards(htlcs.iter().map(Htlc::amount_sat));
-        let least_sat = if htlcs.is_empty() {
+        let booked_sat = cover.cost_of_forwards(htlcs.iter().map(Htlc::amount_sat));
+        let cost_sat = if htlcs.is_empty() {
             cover.cost_of_forwards([cover.least_htlc_sat].into_iter())
         } else {
-            cost_sat
+            booked_sat
         };
         let uncounted_sat = self.in_flight_sat + self.saved.since(as_of) + self.promised.since(as_of);
-        let needed_sat = cover.wanted_sat(uncounted_sat + least_sat);
+        let needed_sat = cover.wanted_sat(uncounted_sat + cost_sat);
         if needed_sat <= cover.held_sat {
-            return Verdict::Defended(cost_sat);
+            return Verdict::Defended(booked_sat);
         }
         // An older measure may count HTLCs that are resolved by now.
-        let is_sure = cover.wanted_sat(least_sat) > cover.held_sat && (as_of >= since || htlcs.is_empty())
+        let is_sure = cover.wanted_sat(cost_sat) > cover.held_sat && (as_of >= since || htlcs.is_empty())
             || now < self.refusing_until;
         if is_sure || !may_wait {
             Verdict::Refused(Undefended::FeeWallet { needed_sat, held_sat: cover.held_sat })

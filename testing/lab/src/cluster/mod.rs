@@ -47,6 +47,7 @@ pub struct ClusterOptions {
     pub chain_cuts: bool,
     /// For the cluster file.
     pub exclude_after: Option<Duration>,
+    pub limits: channel::Limits,
     /// Leaves `cluster/` behind.
     pub keep: bool,
 }
@@ -61,6 +62,7 @@ impl ClusterOptions {
             partitions: false,
             chain_cuts: false,
             exclude_after: None,
+            limits: channel::Limits::default(),
             keep: false,
         }
     }
@@ -96,7 +98,7 @@ impl Cluster {
         let mut ports = Ports::default();
         let chain_address = ports.reserve()?;
         let mut layout = bundles::layout(&mut ports, chain_address, &memory)?;
-        layout.exclude_after = options.exclude_after;
+        (layout.exclude_after, layout.limits) = (options.exclude_after, options.limits);
         wire::provision(&layout, &home)?;
         // Loaded before the bundles point at the proxies, so that it sees through every partition.
         let observer = ClientConfig::load(&home.join(Member::Operator.to_string()))?;

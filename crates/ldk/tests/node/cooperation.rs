@@ -1,0 +1,132 @@
+//! A cooperative close stays one, whatever it meets.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Result, ensure};
+use lab::Cluster;
+use lightning::ln::{
+    channel_state::ChannelShutdownState::{NotShuttingDown, ResolvingHTLCs},
+    msgs::ChannelMessageHandler,
+};
+use trace::{Op, Party};
+
+use crate::{
+    by_hand, closes, faults,
+    payments::Hop,
+    scene::{self, Guarded, refused},
+    signing::Store,
+};
+
+fn expect_cooperative(world: &mut Guarded, bc: &Hop) -> Result<()> {
+    world.run_until("the close", |world| {
+        world.b().channel(bc.id).is_err() && world.c.channel(bc.id).is_err()
+    })?;
+    let has_agreed = world.books.broadcast_by_b.iter().any(|tx| tx.input[0].previous_output == bc.funding);
+    ensure!(has_agreed, "the close was forced");
+    Ok(())
+}
+
+fn run_b_until_sealed(world: &mut Guarded, bc: &Hop) -> Result<()> {
+    world.run_b_until("the freeze", |world| world.record(bc).is_ok_and(|record| record.is_closing()))
+}
+
+pub fn a_standby_sends_the_last_secret_of_a_frozen_channel(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world = Guarded::with_handler(cluster)?;
+    let mut path = world.open_path()?;
+    (0..2).try_for_each(|_| closes::pay(&mut world, &mut path))?;
+    let payment = world.pay_from_c(&path.bc, 5_000)?;
+    closes::hold(&mut world, &payment)?;
+    world.books.expects_closes = true;
+    world.b().manager.close_channel(&path.bc.id, &world.c.id()).map_err(refused)?;
+    world.run_until("C's shutdown", |world| {
+        world.b().channel(path.bc.id).is_ok_and(|end| end.channel_shutdown_state == Some(ResolvingHTLCs))
+    })?;
+    world.b().claim(payment.preimage);
+    // C answers the fulfil, and never gets B's revocation.
+    world.run_until("C's answer", |world| world.books.sent.contains(&payment.hash))?;
+    run_b_until_sealed(&mut world, &path.bc)?;
+    world.replace_b()?;
+    world.b.as_mut().expect("B is on").connect(&mut world.c)?;
+    expect_cooperative(&mut world, &path.bc)
+}
+
+/// B is killed as soon as the cluster has frozen a channel that C asked to close.
+fn kill_at_the_freeze(cluster: &Arc<Cluster>, store: Store) -> Result<(Guarded, Hop)> {
+    let mut world: Guarded = scene::start(cluster, store)?;
+    let bc = world.open_path()?.bc;
+    world.save_b()?;
+    world.books.expects_closes = true;
+    let image = world.b().disk.image();
+    world.c.manager.close_channel(&bc.id, &world.b().id()).map_err(refused)?;
+    world.turn_of_a_and_c()?;
+    run_b_until_sealed(&mut world, &bc)?;
+    world.crash_b();
+    world.start_b(image)?;
+    Ok((world, bc))
+}
+
+pub fn a_standby_knows_of_the_shutdown_of_a_frozen_channel(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, bc) = kill_at_the_freeze(cluster, Store::Cluster)?;
+    let state = world.b().channel(bc.id)?.channel_shutdown_state;
+    ensure!(state != Some(NotShuttingDown), "the standby takes a frozen channel for usable");
+    world.b.as_mut().expect("B is on").connect(&mut world.c)?;
+    expect_cooperative(&mut world, &bc)
+}
+
+/// A node with its own store saves its manager when it likes.
+pub fn a_payment_on_a_channel_whose_shutdown_is_forgotten_closes_it(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, bc) = kill_at_the_freeze(cluster, Store::Own)?;
+    let greeting = by_hand::connect(&world.c, world.b())?;
+    world.b().manager.handle_channel_reestablish(world.c.id(), &greeting);
+    let payment = world.pay_from_b(&bc, 5_000)?;
+    world.run_until("B to close by force", |world| {
+        world
+            .record(&bc)
+            .is_ok_and(|record| record.seal.as_ref().is_some_and(|seal| !seal.intent.cooperative))
+    })?;
+    closes::mine_until(&mut world, "the payment to fail", |world| Ok(world.has_ended(&payment)))
+}
+
+pub fn a_shutdown_does_not_overtake_an_htlc(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world = Guarded::with_handler(cluster)?;
+    let bc = world.open_path()?.bc;
+    world.save_b()?;
+    world.books.expects_closes = true;
+    cluster.apply(&faults::partition(&[Party::Client]))?;
+    let payment = world.pay_from_b(&bc, 5_000)?;
+    world.c.manager.close_channel(&bc.id, &world.b().id()).map_err(refused)?;
+    world.run_for(Duration::from_millis(200))?;
+    cluster.apply(&Op::Heal)?;
+    world.keep_c_connected_until("the close", |world| world.c.channel(bc.id).is_err())?;
+    expect_cooperative(&mut world, &bc)?;
+    ensure!(world.has_ended(&payment), "the payment hangs");
+    Ok(())
+}
+
+pub fn a_close_that_waits_for_the_chain_holds_up_no_other_channel(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world = Guarded::with_handler(cluster)?;
+    let (closing, other) = (world.open_path()?.bc, world.open_path()?.bc);
+    world.books.expects_closes = true;
+    world.on(0..5, |replica| Op::ChainOff { replica })?;
+    world.run_until("the cluster to be blind", |world| world.has_alarm("forwards are declined"))?;
+    world.c.manager.close_channel(&closing.id, &world.b().id()).map_err(refused)?;
+    world.run_until("B to hang up", |world| !world.c.is_connected())?;
+
+    for _ in 0..3 {
+        world.keep_c_connected_until("the other channel", |world| {
+            [world.b().channel(other.id), world.c.channel(other.id)].iter().flatten().all(|end| end.is_usable)
+        })?;
+        let payment = world.pay_from_b(&other, 5_000)?;
+        world.run_until("a payment", |world| {
+            world.c.manager.process_pending_htlc_forwards();
+            world.has_ended(&payment) && !world.has_htlcs(other.id) || !world.c.is_connected()
+        })?;
+        ensure!(world.books.sent.contains(&payment.hash), "B has hung up again");
+        world.b().manager.timer_tick_occurred();
+        world.c.manager.timer_tick_occurred();
+        world.run_for(Duration::from_millis(200))?;
+    }
+    world.on(0..5, |replica| Op::ChainOn { replica })?;
+    world.keep_c_connected_until("the close", |world| world.c.channel(closing.id).is_err())?;
+    expect_cooperative(&mut world, &closing)
+}

@@ -1,0 +1,104 @@
+//! Where LDK cannot wait, or cannot take back what the cluster refuses.
+
+use std::{sync::Arc, thread, time::Duration};
+
+use anyhow::{Context, Result};
+use lab::Cluster;
+use lightning::util::config::UserConfig;
+use trace::{Op, Party};
+
+use crate::{
+    closes, faults,
+    payments::{self, Hop, Path},
+    scene::{self, Guarded, refused},
+    services,
+    signing::Store,
+};
+
+fn expect_no_refusal(world: &Guarded, bug: &str) {
+    open_bug::expect_failure(bug, || assert_eq!(world.refusal(), None));
+}
+
+fn allowing_many_htlcs() -> UserConfig {
+    let mut config = services::config();
+    config.channel_handshake_config.our_max_accepted_htlcs = 483;
+    config.channel_handshake_config.max_inbound_htlc_value_in_flight_percent_of_channel = 100;
+    config
+}
+
+pub fn a_payers_dust_closes_no_channel(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    world.b().manager.set_current_config(allowing_many_htlcs());
+    world.c.manager.set_current_config(allowing_many_htlcs());
+    for host in [&world.a.host, &world.b().host, &world.c.host] {
+        *host.feerate.lock() = 5_000;
+    }
+    let (a, b, c) = (&world.a.manager, world.b().id(), &world.c.manager);
+    a.create_channel(b, 10_000_000, 0, 0, None, None).map_err(refused)?;
+    c.create_channel(b, 100_000, 70_000_000, 0, None, None).map_err(refused)?;
+    closes::mine_until(&mut world, "both channels", |world| {
+        let ends = [world.a.manager.list_usable_channels(), world.c.manager.list_usable_channels()];
+        Ok(ends.iter().all(|ends| ends.len() == 1) && world.b().manager.list_usable_channels().len() == 2)
+    })?;
+    let path = Path::new(&world.a.manager.list_channels()[0], &world.c.manager.list_channels()[0])?;
+    world.books.expects_closes = true;
+    let dust = (0..110).map(|_| payments::send(&world, &path, 350)).collect::<Result<Vec<_>>>()?;
+    world.books.held.extend(dust.iter().map(|payment| (payment.hash, false)));
+    world.run_until("the payments", |world| {
+        world.refusal().is_some() || dust.iter().all(|it| world.books.held[&it.hash] || world.has_ended(it))
+    })?;
+    expect_no_refusal(&world, "ldk-dust-closes-channel");
+    Ok(())
+}
+
+/// A full channel takes 1,932 more HTLCs before the cluster refuses one.
+pub fn the_history_limit_forces_no_close(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let path = world.open_path()?;
+    world.books.expects_closes = true;
+    for _ in 0..140 {
+        let batch = (0..payments::WINDOW)
+            .map(|_| payments::send(&world, &path, 1_000))
+            .collect::<Result<Vec<_>>>()?;
+        world.run_until("the payments", |world| {
+            world.refusal().is_some()
+                || batch.iter().all(|it| world.has_ended(it)) && !world.has_htlcs(path.ab.id)
+        })?;
+        if world.refusal().is_some() {
+            break;
+        }
+    }
+    expect_no_refusal(&world, "ldk-history-limit-closes");
+    Ok(())
+}
+
+pub fn a_fee_update_of_the_nodes_own_forces_no_close(cluster: &Arc<Cluster>) -> Result<()> {
+    const FEERATE: u32 = 250_000;
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let Hop { id, .. } = world.open_path()?.bc;
+    world.books.expects_closes = true;
+    *world.b().host.feerate.lock() = FEERATE;
+    *world.c.host.feerate.lock() = FEERATE;
+    world.b().manager.timer_tick_occurred();
+    world.run_until("the new fee", |world| {
+        world.refusal().is_some()
+            || world.c.channel(id).is_ok_and(|end| end.feerate_sat_per_1000_weight == Some(FEERATE))
+    })?;
+    expect_no_refusal(&world, "ldk-own-fee-update-closes");
+    Ok(())
+}
+
+pub fn a_new_channel_does_not_block_while_the_cluster_is_away(cluster: &Arc<Cluster>) -> Result<()> {
+    let world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let (manager, c) = (world.b().manager.clone(), world.c.id());
+    cluster.apply(&faults::partition(&[Party::Client]))?;
+    let opening = thread::spawn(move || {
+        (0..100).for_each(|_| drop(manager.create_channel(c, 1_000_000, 0, 0, None, None)));
+    });
+    thread::sleep(Duration::from_secs(3));
+    let has_returned = opening.is_finished();
+    cluster.apply(&Op::Heal)?;
+    opening.join().ok().context("LDK has panicked")?;
+    open_bug::expect_failure("ldk-signer-calls-block", || assert!(has_returned, "LDK is blocked"));
+    Ok(())
+}

@@ -1,0 +1,66 @@
+//! A channel that the node and the cluster do not both have yet.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Result, ensure};
+use lab::Cluster;
+
+use crate::{
+    payments::Hop,
+    scene::{self, Guarded, refused},
+    signing::Store,
+    world::CHANNEL_SAT,
+};
+
+/// A reconnect has LDK say `channel_ready` early, and C sends a commitment on that.
+pub fn no_funding_goes_out_before_the_cluster_has_a_commitment(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    (world.books.takes_zero_conf, world.books.expects_closes) = (true, true);
+    world.offer_c_a_channel(CHANNEL_SAT, 1_000_000)?;
+    world.run_peers_to("funding_signed", |world| !world.c.monitors.list_monitors().is_empty())?;
+    world.begin_outage()?;
+    world.run_until("B's monitor", |world| !world.b().monitors.list_monitors().is_empty())?;
+    world.c.disconnect();
+    world.b.as_mut().expect("B is on").lose_peer(1);
+    world.connect_c()?;
+    world.pay_from_c(&Hop::of(&world.c.manager.list_channels()[0])?, 1_000)?;
+    world.run_for(Duration::from_millis(300))?;
+    ensure!(world.books.broadcast_by_b.is_empty(), "B has funded a channel that the cluster cannot close");
+
+    let image = world.crash_b();
+    world.end_outage()?;
+    world.start_b(image)
+}
+
+pub fn an_opening_that_never_reached_the_cluster_is_closed(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    world.books.expects_closes = true;
+    world.a.manager.create_channel(world.b().id(), CHANNEL_SAT, 0, 0, None, None).map_err(refused)?;
+    world
+        .run_peers_to("funding_created", |world| world.a.manager.list_channels()[0].funding_txo.is_some())?;
+    world.begin_outage()?;
+    world.run_until("B's monitor", |world| !world.b().monitors.list_monitors().is_empty())?;
+    let image = world.crash_b();
+    world.end_outage()?;
+    world.start_b(image)?;
+    ensure!(world.b().manager.list_channels().is_empty(), "B has a channel that the cluster does not");
+    world.save_b()?;
+    world.replace_b()
+}
+
+pub fn a_backup_that_lacks_an_unused_channel_is_refused(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let kept = world.open_path()?;
+    world.save_b()?;
+    let backup = world.b().disk.image();
+    let lost = world.open_path()?;
+    world.crash_b();
+    ensure!(!world.try_start_b(backup.clone())?, "B has started without two funded channels");
+    world.books.expects_closes = true;
+    world.recover_b(backup)?;
+    world.run_until("the cluster to close what B lacks", |world| {
+        [lost.ab, lost.bc].iter().all(|hop| world.record(hop).is_ok_and(|record| record.is_closing()))
+    })?;
+    ensure!(!world.record(&kept.bc)?.is_closing(), "a channel that B has is closed");
+    Ok(())
+}

@@ -1,0 +1,72 @@
+//! How much room B's store takes.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use futures_util::future::join_all;
+use lab::Cluster;
+use lightning::util::{persist::KVStore, ser::Writeable};
+use trace::{Op, Party};
+
+use crate::{
+    faults,
+    payments::{self, Path},
+    scene::{self, Guarded},
+    signing::Store,
+};
+
+fn route(world: &mut Guarded, path: &mut Path, count: u32) -> Result<()> {
+    payments::route(world, path, (count, payments::WINDOW), |_, _| Ok(()))
+}
+
+fn monitor_bytes(world: &Guarded, path: &Path) -> Result<usize> {
+    Ok(world.b().monitors.get_monitor(path.bc.id).ok().context("B has no monitor")?.encode().len())
+}
+
+pub fn blocks_during_an_outage_do_not_fill_the_store(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut path = world.open_path()?;
+    route(&mut world, &mut path, 200)?;
+    world.save_b()?;
+    // Each monitor and its updates count five times its size at most, and the two have the same.
+    let quota = 40 * monitor_bytes(&world, &path)?;
+    world.b().store.as_ref().context("B has its own store")?.set_quota(quota as u64);
+    cluster.apply(&faults::partition(&[Party::Client]))?;
+    world.mine(1)?;
+    world.mine(200)?;
+    cluster.apply(&Op::Heal)?;
+    let payment = world.pay_from_b(&path.bc, 5_000)?;
+    world.run_until("a payment", |world| world.has_ended(&payment))?;
+    ensure!(!world.has_alarm("the node's store takes"), "{:?}", world.b().notices);
+    world.save_b()?;
+    world.replace_b()?;
+    world.connect_b()
+}
+
+pub fn writes_that_wait_count_as_much_as_saved_ones(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let store = world.b().store.clone().context("B has its own store")?;
+    store.set_quota(16 << 20);
+    cluster.apply(&faults::partition(&[Party::Client]))?;
+    let writes: Vec<_> =
+        (0..400).map(|key| store.write("app", "", &key.to_string(), vec![7; 30_000])).collect();
+    cluster.apply(&Op::Heal)?;
+    let taken = pollster::block_on(join_all(writes)).iter().flatten().count();
+    world.run_for(Duration::from_millis(300))?;
+    // Each counts four times.
+    ensure!((120..=125).contains(&taken), "{taken} writes were taken");
+    Ok(())
+}
+
+pub fn a_monitor_does_not_grow_with_settled_payments(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut path = world.open_path()?;
+    route(&mut world, &mut path, 50)?;
+    let before = monitor_bytes(&world, &path)?;
+    route(&mut world, &mut path, 200)?;
+    let after = monitor_bytes(&world, &path)?;
+    open_bug::expect_failure("ldk-monitor-never-shrinks", || {
+        assert!(after < 2 * before, "{before} to {after} bytes")
+    });
+    Ok(())
+}
