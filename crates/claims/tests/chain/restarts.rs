@@ -179,6 +179,27 @@ fn a_stale_replica_does_not_report_our_own_close_as_a_cheat() {
 }
 
 #[test]
+fn a_channel_is_not_pruned_on_the_word_of_an_old_disk() {
+    let mut world = World::new();
+    let id = world.open();
+    world.wait(500);
+    let backup = world.machine(2).disk.clone();
+    (3..5).for_each(|replica| world.kill(replica));
+    world.update(id, 0, 0);
+    // None of the three that are now up knows that the first commitment has been replaced.
+    (0..3).for_each(|replica| world.kill(replica));
+    world.machine(2).disk = backup;
+    let cheat = world.publish(id, 0).tx;
+    (2..5).for_each(|replica| world.start(replica, Condition::Unproven));
+    world.mine(3);
+    world.leap(110);
+    world.mine(3);
+    (0..2).for_each(|replica| world.start(replica, Condition::Witnessed));
+    world.mine(3);
+    assert!(world.is_punished(&cheat));
+}
+
+#[test]
 fn a_buried_close_is_pruned_only_once_three_replicas_are_trusted() {
     let mut world = World::new();
     let id = world.open();
