@@ -34,7 +34,7 @@ fn close_over_thin_lines(are_peers_old: bool) -> (u64, u64) {
             return !(are_peers_old && is_by_digest(message));
         };
         let credit = &mut lines.borrow_mut()[usize::from(sender)];
-        let passes = *credit >= 0 && !matches!(message.body, Body::Answer(Answer::Copies { .. }));
+        let passes = *credit >= 0;
         if passes {
             *credit -= bytes;
             *sent.borrow_mut() +=
@@ -55,8 +55,6 @@ fn close_over_thin_lines(are_peers_old: bool) -> (u64, u64) {
             *message =
                 Message::refusal(message.id, Refusal::BadRequest("the message is malformed".to_owned()));
         }
-        // Catching up would share the line, and is tested by itself.
-        bench.held.retain(|(.., message)| !matches!(message.body, Body::Answer(Answer::Copies { .. })));
         bench.deliver_held();
         bench.wait(50);
     }
