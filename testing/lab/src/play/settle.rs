@@ -7,6 +7,7 @@ use std::{
 
 use anyhow::Result;
 use counterparty::TO_SELF_DELAY;
+use quorum::{MAJORITY, Status};
 
 use super::{miner::Task, stage::Stage, traffic::Traffic, venue::statuses};
 use crate::poll_until;
@@ -55,7 +56,7 @@ pub fn mine_until_resolved(
     let mut idle_rounds = 0;
     while !stage.has_failed() {
         let height = stage.chain.tip()?.height;
-        let is_at_tip = || statuses(&stage.observer).all(|status| status.chain.height == Some(height));
+        let is_at_tip = || all_say(stage, |status| status.chain.height == Some(height));
         if !poll_until(patience, is_at_tip) {
             stage.violation(format!("with every fault ended, a replica did not reach block {height}"));
             break;
@@ -77,15 +78,23 @@ pub fn mine_until_resolved(
     Ok(())
 }
 
-/// Whether the mempool came to hold a spend of every output that is due, and something if a replica has a claim to send.
+/// Replicas that are too slow to answer say nothing, so it takes a majority of answers.
+fn all_say(stage: &Stage, holds: impl Fn(&Status) -> bool) -> bool {
+    let answers = Vec::from_iter(statuses(&stage.observer));
+    answers.len() >= MAJORITY && answers.iter().all(holds)
+}
+
+/// Whether every freeze came to its end, and the mempool to hold a spend of every output that is due, and something
+/// if a replica has a claim to send.
 fn wait_for_claims(stage: &Stage) -> Result<bool> {
     let due = stage.dues.lock().at_tip(&stage.chain)?;
-    let has_claim = |status: quorum::Status| status.sealed > 0 || status.chain.nearest_deadline.is_some();
     let end = Instant::now() + CLAIM_WAIT;
     loop {
         let spenders = stage.chain.node(async |node| node.mempool_spenders(&due).await)?;
         let is_any_out = mempool_size(stage)? > 0;
-        if spenders.iter().all(Option::is_some) && (is_any_out || !statuses(&stage.observer).any(has_claim)) {
+        let has_sent =
+            |status: &Status| status.sealed == 0 && (is_any_out || status.chain.nearest_deadline.is_none());
+        if spenders.iter().all(Option::is_some) && all_say(stage, has_sent) {
             return Ok(true);
         }
         if Instant::now() >= end {
