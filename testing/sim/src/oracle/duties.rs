@@ -16,7 +16,13 @@ fn due(htlc: &Htlc, has_preimage: impl Fn(PaymentHash) -> bool) -> Option<u32> {
 
 impl Oracle {
     pub fn preimage_shown(&mut self, preimage: Preimage) {
-        self.shown_preimages.insert(preimage.hash());
+        let hash = preimage.hash();
+        if self.shown_preimages.insert(hash) {
+            for truth in self.channels.values_mut() {
+                let htlcs = truth.saved.iter().flat_map(|state| state.live_htlcs());
+                truth.before_preimage.extend(htlcs.filter(|htlc| htlc.payment_hash == hash));
+            }
+        }
     }
 
     pub fn was_shown(&self, preimage: Preimage) -> bool {
@@ -70,16 +76,17 @@ impl Oracle {
         let unrevoked = theirs.filter(|theirs| !self.shown_revocations.contains(&(id, theirs.number)));
         let htlcs = unrevoked.chain([&state.holder.as_ref()?.commitment]).flat_map(|any| any.htlcs.iter());
         let has_preimage = |hash| self.holds_preimage(id, hash);
-        // A node that has forgotten a step signs its payments again with other expiries. Such an HTLC may have come
-        // after its preimage, and then sets no deadline.
-        let is_signed_again = |htlc: &Htlc| {
+        // A node that has forgotten a step signs its payments again with other expiries. Such an HTLC sets no
+        // deadline if it came after its preimage, or any payer could close the channel.
+        let came_late = |htlc: &Htlc| {
             let mut earlier = truth.saved.iter().flat_map(|state| state.live_htlcs());
             htlc.direction == Direction::Received
+                && !truth.before_preimage.contains(htlc)
                 && earlier
                     .find(|first| first.payment_hash == htlc.payment_hash)
                     .is_some_and(|first| first != htlc)
         };
-        htlcs.filter(|htlc| !is_signed_again(htlc)).filter_map(|htlc| due(htlc, has_preimage)).min()
+        htlcs.filter(|htlc| !came_late(htlc)).filter_map(|htlc| due(htlc, has_preimage)).min()
     }
 
     /// Whether the record keeps an HTLC's deadline only for want of a saved update's receipt.

@@ -85,6 +85,8 @@ struct Truth {
     is_void: bool,
     /// Acknowledged, and still of use.
     facts: Vec<Fact>,
+    /// The HTLCs that were saved before anybody had their preimage.
+    before_preimage: Vec<channel::Htlc>,
     /// Orders and reasons to close, less the orders that were refused.
     reasons_to_close: u32,
     sealed: bool,
