@@ -67,6 +67,12 @@ impl Record {
         self.violation.borrow_mut().get_or_insert_with(violation);
     }
 
+    /// A breach that the open bug in `journal/bugs/<name>.md` explains. The run goes on, so that it hides no other.
+    pub fn open_bug(&self, name: &'static str, detail: impl fmt::Display) {
+        note!(self, "OPEN BUG [{name}] {detail}");
+        self.hit("bug", name);
+    }
+
     pub fn has_failed(&self) -> bool {
         self.violation.borrow().is_some()
     }

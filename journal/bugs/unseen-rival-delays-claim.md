@@ -1,0 +1,12 @@
+# A peer that evicts or pins a claim at the miners alone makes a penalty late, and can win an HTLC
+
+- State: open
+- Harm: money
+- Found by: the simulator's sieges, once three loosened checks were restored
+- Test: `a_rival_that_only_the_miner_sees_makes_no_claim_late` in `testing/sim/tests/open_bugs.rs`
+
+**How it showed.** In 29 of 5,000 sieges a claim that we could afford missed three blocks, or ten before its HTLC was lost. In the two that were read, the peer knocked a penalty out of the miner's mempool and withdrew its own transaction. Our nodes still held ours.
+
+**Cause.** A replica learns that the miner lacks a claim only from the next block, and announces it again once for each block. The judges stopped counting such blocks in 2b81129, 7c3567c and a6d1406. The restored rule counts them for a penalty whatever our nodes can see.
+
+**Tried.** Nothing new. Announcing a due claim again between blocks would make each eviction cost the peer more. No bid rules out an eviction just before a block.

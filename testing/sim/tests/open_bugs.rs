@@ -1,0 +1,44 @@
+//! The rules that an open bug breaks. The simulator counts those breaches under the bug's name, and fails on all others.
+
+use open_bug::{expect_failure, expect_race};
+use quorumwatch_sim::{Outcome, besiege, run};
+
+/// Any change to the replicas changes what each seed does, so a common bug is searched for.
+/// A rare one is marked as a race, and the simulator's summary tells when a run has met it again.
+const SIEGES: u64 = 4_000;
+
+fn first_to_show(
+    bug: &'static str,
+    play: fn(u64, bool) -> Outcome,
+    seeds: impl IntoIterator<Item = u64>,
+) -> Option<u64> {
+    seeds.into_iter().find(|seed| play(*seed, false).coverage.contains_key(&("bug", bug)))
+}
+
+#[test]
+fn a_penalty_outbids_a_cheaters_pin_that_it_can_afford() {
+    let bug = "cheaters-pin-delays-penalty";
+    let seed = first_to_show(bug, besiege, 0..SIEGES);
+    expect_failure(bug, || assert_eq!(seed, None));
+}
+
+#[test]
+fn a_rival_that_only_the_miner_sees_makes_no_claim_late() {
+    let bug = "unseen-rival-delays-claim";
+    let seed = first_to_show(bug, besiege, 0..SIEGES);
+    expect_failure(bug, || assert_eq!(seed, None));
+}
+
+#[test]
+fn a_claim_that_the_miner_lacks_is_announced_again_in_time() {
+    let bug = "claim-too-dear-to-announce-again";
+    let seed = first_to_show(bug, besiege, [8_039]);
+    expect_race(bug, || assert_eq!(seed, None));
+}
+
+#[test]
+fn a_freeze_is_finished_soon_after_its_proposer_has_gone() {
+    let bug = "freeze-waits-for-absent-proposer";
+    let seed = first_to_show(bug, run, [1_343]);
+    expect_race(bug, || assert_eq!(seed, None));
+}
