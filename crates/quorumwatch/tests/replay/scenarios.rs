@@ -1,6 +1,10 @@
 //! Every scenario in `traces/`, at the size that suits two cores, played to the last coin.
 
-use std::{fs, ops::Deref, path::PathBuf};
+use std::{
+    fs,
+    ops::Deref,
+    path::{Path, PathBuf},
+};
 
 use trace::{
     Event, Op, Reader, Report, Scenario, Size,
@@ -8,7 +12,7 @@ use trace::{
     report::{Promise, Promise::*, StallCause, Status},
 };
 
-use crate::Bench;
+use crate::{Bench, turns::Turn};
 
 fn traces() -> PathBuf {
     [env!("CARGO_MANIFEST_DIR"), "..", "..", "traces"].iter().collect()
@@ -55,12 +59,15 @@ impl Played {
     }
 }
 
+fn write_trace(bench: &Bench, scenario: &Path) {
+    let file = fs::File::create(bench.path("trace.jsonl")).unwrap();
+    Scenario::read(scenario, Size::Ci).unwrap().prepare().unwrap().write(file).unwrap();
+}
+
 /// Checks the counts against the trace, and that the run really put `tested` to the test.
 fn play(test: &str, tested: &[Promise]) -> Played {
     let bench = Bench::new();
-    let scenario = traces().join(test.replace('_', "-")).with_extension("scenario");
-    let file = fs::File::create(bench.path("trace.jsonl")).unwrap();
-    Scenario::read(&scenario, Size::Ci).unwrap().prepare().unwrap().write(file).unwrap();
+    write_trace(&bench, &traces().join(test.replace('_', "-")).with_extension("scenario"));
     let ops: Vec<_> =
         Reader::open(&bench.path("trace.jsonl")).unwrap().map(|event| event.unwrap().op).collect();
     let count =
@@ -86,6 +93,31 @@ fn play(test: &str, tested: &[Promise]) -> Played {
     }
     assert!(!report.notes.iter().any(|note| note.contains("had not caught up")), "{:?}", report.notes);
     Played { report, requests, faults: bench.lines(FAULTS) }
+}
+
+/// With blocks 1.25 s apart, where its own test has 4.5. Only a late penalty is the open bug.
+#[test]
+fn mass_cheat_five_nodes_with_quick_blocks() {
+    let bench = Bench::with(Turn::alone());
+    let mut scenario = fs::read_to_string(traces().join("mass-cheat-five-nodes.scenario")).unwrap();
+    for (slow, quick) in [
+        (r#""seconds": 45"#, r#""seconds": 15"#),
+        (r#""relay_ms": 1100"#, r#""relay_ms": 300"#),
+        (r#""ci": 6000"#, r#""ci": 5000"#),
+    ] {
+        assert!(scenario.contains(slow));
+        scenario = scenario.replace(slow, quick);
+    }
+    fs::write(bench.path("quick.scenario"), scenario).unwrap();
+    write_trace(&bench, &bench.path("quick.scenario"));
+    bench.replay_command(&["--settle"]).output().unwrap();
+    let report: Report = serde_json::from_slice(&fs::read(bench.path("out/report.json")).unwrap()).unwrap();
+    assert!(report.cheats.confirmed > 100 && report.cheats.unclaimed_sat == 0, "{report}");
+    let mut broken = report.verdicts.iter().filter(|verdict| verdict.status == Status::Broken);
+    assert!(broken.all(|verdict| verdict.id == Punished), "{report}");
+    open_bug::expect_race("mass-cheat-late-on-slow-cores", || {
+        assert!(report.violations.is_empty(), "{report}")
+    });
 }
 
 macro_rules! scenarios {
