@@ -17,28 +17,24 @@ fn first_to_show(
 
 #[test]
 fn a_penalty_outbids_a_cheaters_pin_that_it_can_afford() {
-    let bug = "cheaters-pin-delays-penalty";
-    let seed = first_to_show(bug, besiege, 0..SIEGES);
-    expect_failure(bug, || assert_eq!(seed, None));
+    let seed = first_to_show("cheaters-pin-delays-penalty", besiege, 0..SIEGES);
+    expect_failure("cheaters-pin-delays-penalty", || assert_eq!(seed, None));
 }
 
 #[test]
 fn a_rival_that_only_the_miner_sees_makes_no_claim_late() {
-    let bug = "unseen-rival-delays-claim";
-    let seed = first_to_show(bug, besiege, 0..SIEGES);
-    expect_failure(bug, || assert_eq!(seed, None));
+    let seed = first_to_show("unseen-rival-delays-claim", besiege, 0..SIEGES);
+    expect_failure("unseen-rival-delays-claim", || assert_eq!(seed, None));
 }
 
 #[test]
 fn a_claim_that_the_miner_lacks_is_announced_again_in_time() {
-    let bug = "claim-too-dear-to-announce-again";
-    let seed = first_to_show(bug, besiege, [8_039]);
-    expect_race(bug, || assert_eq!(seed, None));
+    let seed = first_to_show("claim-too-dear-to-announce-again", besiege, [8_039]);
+    expect_race("claim-too-dear-to-announce-again", || assert_eq!(seed, None));
 }
 
 #[test]
 fn a_freeze_is_finished_soon_after_its_proposer_has_gone() {
-    let bug = "freeze-waits-for-absent-proposer";
-    let seed = first_to_show(bug, run, [1_343]);
-    expect_race(bug, || assert_eq!(seed, None));
+    let seed = first_to_show("freeze-waits-for-absent-proposer", run, [1_343]);
+    expect_race("freeze-waits-for-absent-proposer", || assert_eq!(seed, None));
 }
