@@ -11,4 +11,4 @@
 
 **Fix.** The seal's deadline tells the rest: a freeze that a spend causes is due 12 blocks after it, so a deadline within 6 shows that we were closing already. Such a spend, if it has the amounts of a cooperative close, gets the alarm about an address that is not the sweep address.
 
-**Cost.** A thief who spends a channel that is being force-closed, with exactly those amounts, gets that alarm too, which still has the operator check the address. The false alarm remains if a cooperative close is forced by an order, confirms all the same over 6 blocks before both deadlines, and the address changes within 100 blocks. Ruling that out takes a new field in the seal.
+**Cost.** A thief who spends a channel that is being force-closed, with exactly those amounts, gets that alarm too, which still has the operator check the address. A close that an order has forced can still raise the false alarm, which is `forced-cooperative-close-called-theft`.

@@ -220,6 +220,22 @@ fn an_overdue_cooperative_close_to_an_earlier_sweep_address_is_no_theft_either()
 }
 
 #[test]
+fn nor_is_one_that_confirms_long_before_the_deadline_of_an_order_that_forced_it() {
+    let mut world = World::new();
+    let id = world.open();
+    let (close, _) = agree_to_close(&mut world, id, 144);
+    world.close(&[id], 144);
+    world.give_to_miner([close]);
+    world.mine(1);
+    assert!(told(&world, id, Spender::Cooperative));
+    world.change_sweep_address();
+    world.mine(2);
+    open_bug::expect_failure("forced-cooperative-close-called-theft", || {
+        assert!(!world.has_alarm("matches no known state"))
+    });
+}
+
+#[test]
 fn a_cooperative_close_that_never_comes_is_forced_at_its_deadline() {
     let mut world = World::new();
     let id = world.open();

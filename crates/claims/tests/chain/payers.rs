@@ -205,6 +205,19 @@ fn a_replica_that_missed_a_whole_forward_closes_for_the_late_htlc_that_it_paid()
 }
 
 #[test]
+fn a_replica_that_missed_the_second_saving_of_a_preimage_closes_for_its_htlc() {
+    let mut world = World::new();
+    let (id, first, _) = with_known_preimage(&mut world);
+    world.carry(id, &[first, world.htlc(Received, 0, SAT, 25)]).unwrap();
+    world.machine(0).is_paused = true;
+    world.save_preimages(id, [0]);
+    world.machine(0).is_paused = false;
+    blind_the_others(&mut world);
+    world.mine(10);
+    open_bug::expect_failure("second-saving-missed", || assert!(world.is_closed(id)));
+}
+
+#[test]
 fn a_late_htlc_closes_nothing_for_being_copied() {
     let mut world = World::new();
     let (id, first, late) = with_known_preimage(&mut world);
