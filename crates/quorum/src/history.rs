@@ -99,7 +99,26 @@ impl Gaps {
         let sides = |gap: &Gap| {
             [Gap { end: gap.end.min(closed.first), ..*gap }, Gap { first: gap.first.max(closed.end), ..*gap }]
         };
-        self.list = self.list.iter().flat_map(sides).filter(Gap::is_open).collect();
+        let touched = self.touching(closed);
+        let left = Vec::from_iter(self.list[touched.clone()].iter().flat_map(sides).filter(Gap::is_open));
+        self.list.splice(touched, left);
+    }
+
+    /// As [`Gaps::open`], and quick however long the list is. A mass close on a full disk leaves a gap in each channel.
+    pub fn open_one(&mut self, gap: Gap) {
+        self.era += 1;
+        if gap.is_open() {
+            let touched = self.touching(gap);
+            let join =
+                |all: Gap, one: &Gap| Gap { first: all.first.min(one.first), end: all.end.max(one.end) };
+            let joined = self.list[touched.clone()].iter().fold(gap, join);
+            self.list.splice(touched, [joined]);
+        }
+    }
+
+    fn touching(&self, range: Gap) -> std::ops::Range<usize> {
+        let start = self.list.partition_point(|gap| gap.end < range.first);
+        start..self.list.partition_point(|gap| gap.first <= range.end).max(start)
     }
 
     pub fn first_within(&self, range: Gap) -> Option<Gap> {
@@ -157,5 +176,7 @@ mod tests {
         assert_eq!(gaps.list(), [gap(1, 3), gap(22, 25), gap(26, 30)]);
         assert_eq!(gaps.first_within(gap(3, 24)), Some(gap(22, 24)));
         assert_eq!(gaps.first_within(gap(3, 22)), None);
+        [gap(25, 26), gap(10, 12), gap(0, 2), gap(15, 15)].into_iter().for_each(|gap| gaps.open_one(gap));
+        assert_eq!(gaps.list(), [gap(0, 3), gap(10, 12), gap(22, 30)]);
     }
 }

@@ -36,8 +36,8 @@ impl Missing {
     }
 
     pub fn open(&mut self, gap: Gap) {
-        self.gone.open([gap]);
-        self.all.open([gap]);
+        self.gone.open_one(gap);
+        self.all.open_one(gap);
     }
 
     pub fn close(&mut self, closed: Gap) {

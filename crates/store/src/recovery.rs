@@ -89,6 +89,9 @@ pub(crate) fn open(
     }
     let log = Log::resume(disk.clone(), salt, sizes.segment_bytes, trail);
     let upkeep = Upkeep::new(disk, (&log, checkpoint), records, history, backlog.history.clone(), sizes);
+    if damage.is_some() {
+        upkeep.health.found_damage();
+    }
     let mut store =
         Store::new(log, witness, backlog, upkeep, (owner.replica, proven.then_some(incarnation)), sizes);
     // In the first frame, or frames that say nothing could carry the log past the witness that exposed it.

@@ -220,9 +220,18 @@ impl Core {
         }
     }
 
+    /// Merges a copy that came with a round, which does not depend on it.
+    pub fn take_copy(&mut self, copy: RecordCopy) -> Option<Want> {
+        // While the others go on saving, each look would put another state into the reserve.
+        let is_spared =
+            self.spares_reserve() && copy.record.saved_count() > self.record(copy.record.id).saved_count();
+        if is_spared { None } else { self.take_wanted_copy(copy) }
+    }
+
     /// Merges a peer's record, which must answer a [`Have`](crate::Have) made from this replica's own
     /// history. Returns what is left to fetch.
-    pub fn take_copy(&mut self, copy: RecordCopy) -> Option<Want> {
+    pub fn take_wanted_copy(&mut self, mut copy: RecordCopy) -> Option<Want> {
+        super::fetcher::spare_reserve(self, &mut copy);
         let RecordCopy { mut record, history, more_from } = copy;
         let summary = Summary::of(&record);
         if !self.lacks_of_channel(&summary) {

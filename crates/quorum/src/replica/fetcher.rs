@@ -1,5 +1,6 @@
 //! Copying the records that peers have listed, in batches, each from one peer at a time.
 
+mod reserve;
 mod stalls;
 
 use std::{collections::VecDeque, mem, time::Duration};
@@ -7,6 +8,7 @@ use std::{collections::VecDeque, mem, time::Duration};
 use channel::ChannelId;
 use rustc_hash::FxHashSet;
 
+pub(super) use self::reserve::spare_reserve;
 use self::stalls::Stalls;
 use super::{
     Replica,
@@ -120,7 +122,7 @@ impl Source {
                 Arrival::Value(value) => values::take_copy(core, value),
                 Arrival::Channel { mut copy, is_late } => {
                     stalls.pass_lasting_gap(core, &mut copy);
-                    let Some(rest) = core.take_copy(copy) else { continue };
+                    let Some(rest) = core.take_wanted_copy(copy) else { continue };
                     // A late batch's records were queued again, from before the history that has just come.
                     if is_late {
                         self.regroup();

@@ -379,3 +379,87 @@ fn after_a_blackout_a_full_disk_copies_a_few_small_values() {
     reboot_full(&mut bench, 0..5);
     assert_eq!((bench.status(0).values, bench.trusted().len()), (9, 5));
 }
+
+/// Replicas 0 and 1 are full, and have missed 20 updates of channel `A`.
+fn two_full_and_behind() -> Bench {
+    let mut bench = Bench::new();
+    (0..2).for_each(|index| {
+        set_disk(&mut bench, index, &DiskStatus { is_full: true, ..DiskStatus::default() })
+    });
+    (1..=20).for_each(|htlcs| bench.advance(0, A, htlcs));
+    bench.wait(200);
+    bench
+}
+
+fn look(bench: &mut Bench, index: usize) {
+    let now = bench.now;
+    bench.replicas[index].as_mut().unwrap().look(now, A, true, 1);
+    bench.wait(200);
+}
+
+#[test]
+fn a_close_logs_no_history_on_full_disks_which_mend_it_once_they_have_room() {
+    let mut bench = two_full_and_behind();
+    bench.kill(4);
+    bench.wait(3000);
+    (0..2).for_each(|index| look(&mut bench, index));
+    assert_eq!(bench.close(0, A), Ok(20));
+    bench.wait(500);
+    assert!(bench.disks[..2].iter().all(|disk| disk.rows_written == 0 && has_gaps(disk)));
+    mend_for_two_seconds(&mut bench);
+    assert!(bench.disks[..2].iter().all(|disk| disk.history == bench.disks[2].history && !has_gaps(disk)));
+}
+
+#[test]
+fn a_look_logs_no_newer_state_on_a_full_disk_while_three_others_have_room() {
+    let mut bench = two_full_and_behind();
+    look(&mut bench, 0);
+    assert_eq!((bench.record(0, A).saved_count(), bench.disks[0].rows_written), (1, 0));
+}
+
+#[test]
+fn values_are_read_though_three_disks_filled_under_a_put() {
+    let mut bench = Bench::new();
+    (2..5).for_each(|index| {
+        set_disk(&mut bench, index, &DiskStatus { is_full: true, ..DiskStatus::default() })
+    });
+    // The writer has yet to hear of it.
+    bench.submit(0, Operation::PutValue { id: ValueId(1), bytes: b"under way"[..].into() });
+    bench.wait(200);
+    assert_eq!(replicas().map(|index| bench.status(index).values).sum::<u64>(), 2);
+    bench.silence_writers();
+    let writer = bench.new_writer();
+    let read = bench.run(writer, Operation::ReadValues);
+    open_bug::expect_failure("full-disks-stop-value-reads", || assert!(read.is_ok(), "{read:?}"));
+}
+
+#[test]
+fn three_stores_that_each_lost_another_record_to_a_bad_block_rejoin() {
+    let (mut bench, third) = (Bench::new(), ChannelId(0xc));
+    bench.open(third);
+    bench.wait(200);
+    replicas().for_each(|index| bench.kill(index));
+    for (disk, spoilt) in bench.disks.iter_mut().zip([A, B, third]) {
+        let kept = disk.image.channels.values().filter(|record| record.id != spoilt);
+        disk.image.channels = kept.map(|record| (record.id, record.clone())).collect();
+        (disk.image.meta.blank, disk.image.meta.trusted) = (true, false);
+    }
+    replicas()
+        .for_each(|index| bench.start(index, if index < 3 { Condition::Blank } else { Condition::Unproven }));
+    bench.wait(1000);
+    (0..3).for_each(|index| bench.replace(index));
+    bench.wait(10_000);
+    open_bug::expect_failure("three-bad-blocks-stop-cluster", || assert_eq!(bench.trusted().len(), 5));
+}
+
+#[test]
+fn a_peer_s_48_channels_cannot_take_most_of_the_free_disk() {
+    const BYTES_AN_HTLC: u64 = 35;
+    let (mut bench, mut free) = (Bench::new(), 1 << 40);
+    for _ in 0..48 {
+        let disk = DiskStatus { available_bytes: free, total_bytes: 1 << 40, ..DiskStatus::default() };
+        set_disk(&mut bench, 0, &disk);
+        free -= bench.status(0).history.max_past_htlcs * BYTES_AN_HTLC;
+    }
+    open_bug::expect_failure("peer-fills-disks", || assert!(free >= (1 << 40) / 5, "{free} bytes are left"));
+}

@@ -223,7 +223,9 @@ fn a_wrong_byte_in_a_table_s_manifest_is_damage() {
         let mut bytes = whole.clone();
         bytes[at] ^= 1;
         fs::write(&manifest, bytes).unwrap();
-        assert_eq!(open(&folders.config).unwrap().condition, Condition::Blank, "byte {at}");
+        let opened = open(&folders.config).unwrap();
+        assert_eq!(opened.condition, Condition::Blank, "byte {at}");
+        assert_eq!(opened.store.upkeep().status().0.damage_found, 1, "the operator must hear of it");
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use channel::ChannelId;
 use rustc_hash::FxHashMap;
 
-use crate::{Change, Gap, RecordCopy, Time, replica::core::Core};
+use crate::{Change, Gap, Place, RecordCopy, Time, replica::core::Core};
 
 /// Leaves time for a peer with no gap to answer, and for the others to mend a small one.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -36,9 +36,17 @@ impl Stalls {
         }
         if core.now >= stall.1 + PATIENCE {
             self.0.remove(&id);
-            let first = stops_at.max(own.history_end());
-            core.commit(Change::Gap(Gap { first: (id, first), end: (id, copy.record.history_end()) }));
-            copy.more_from = None;
+            take_state_with_gap(core, copy, stops_at);
         }
     }
+}
+
+/// Logs a gap for the rows from this place on that the copy's state would need, so that it can be taken without them.
+pub(super) fn take_state_with_gap(core: &mut Core, copy: &mut RecordCopy, from: Place) {
+    let (id, own) = (copy.record.id, core.record(copy.record.id));
+    if !own.pruned && own.saved_count() < copy.record.saved_count() {
+        let first = from.max(own.history_end());
+        core.commit(Change::Gap(Gap { first: (id, first), end: (id, copy.record.history_end()) }));
+    }
+    copy.more_from = None;
 }
