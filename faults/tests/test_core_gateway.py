@@ -1,10 +1,15 @@
 """A gateway that was replaced stays so, and says so."""
 
+import shutil
+import subprocess
+
+import grpc
+import pytest
 import quorumwatch
 
 from faults.rig.channel import Channel
-from faults.rig.cluster import NODE, Cluster
-from faults.rig.verdict import require
+from faults.rig.cluster import NODE, PROGRAM, Cluster
+from faults.rig.verdict import open_bug, require
 from faults.rig.waiting import until
 
 
@@ -41,3 +46,46 @@ def test_a_fenced_gateway_says_so_of_a_step_that_was_overtaken(cluster: Cluster)
         require(isinstance(error, quorumwatch.Fenced), f"it answers {error!r}")
     else:
         require(False, "it saves the step")
+
+
+def test_failing_back_leaves_the_standby_fenced_across_its_restart(cluster: Cluster) -> None:
+    channel, address = Channel(cluster), cluster.free_address()
+    assert standing(start_standby(cluster, address), channel) == "serves"
+    subprocess.run([PROGRAM, "gateway", "--dir", cluster.bundle(NODE), "--allow-takeover"], check=True)
+    cluster.restart_gateway()
+    cluster.end("standby")
+    require(
+        standing(start_standby(cluster, address), channel) == "fenced", "the standby has taken over again"
+    )
+    assert standing(cluster.writer, channel) == "serves"
+
+
+@open_bug("restored-gateway-takes-over")
+def test_a_replaced_gateway_stays_fenced_when_its_folder_is_restored(cluster: Cluster) -> None:
+    channel, bundle, backup = Channel(cluster), cluster.bundle(NODE), cluster.folder / "backup"
+    assert standing(start_standby(cluster, cluster.free_address()), channel) == "serves"
+    cluster.end("gateway")
+    shutil.copytree(bundle, backup)
+    cluster.spawn("gateway", "gateway", "--dir", backup, "--listen", cluster.gateway_address)
+    require(standing(connect(cluster, cluster.gateway_address), channel) == "fenced", "it has taken over")
+
+
+def test_a_gateway_that_reaches_only_a_minority_gets_no_announcement_signed(cluster: Cluster) -> None:
+    keys = cluster.writer.new_channel()
+    nodes, funding_keys = sorted(keys.points), keys.basepoints.funding + keys.points[0]
+    announcement = bytes(2 + 32 + 8) + b"".join(nodes) + funding_keys
+    cluster.writer.sign_announcement(keys.channel, announcement)
+    cluster.kill(0, 1, 2)
+    with pytest.raises(quorumwatch.Refused):
+        cluster.writer.sign_announcement(keys.channel, announcement)
+
+
+def test_a_request_that_is_no_protobuf_is_refused(cluster: Cluster) -> None:
+    with quorumwatch.connect(cluster.gateway_address, cluster.bundle(NODE)) as link:
+        update: grpc.UnaryUnaryMultiCallable[bytes, bytes] = link.unary_unary(
+            "/quorumwatch.v1.Gateway/Update"
+        )
+        with pytest.raises(grpc.RpcError) as failure:
+            update(b"\xff" * 8, timeout=60)
+    assert failure.value.code() == grpc.StatusCode.INVALID_ARGUMENT
+    assert "quorumwatch-error" in str(failure.value.trailing_metadata())

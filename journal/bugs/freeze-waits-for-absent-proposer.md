@@ -9,4 +9,4 @@
 
 **Cause.** A replica's turn doubles with each failed try, up to 2 s for each replica before it, and it leaves another's freeze alone for four usual rounds (`quorum/src/replica/freezer.rs`). Neither shrinks when the proposer is known to be away.
 
-**Tried.** Nothing yet. A replica should step in at once when it loses the proposer.
+**Tried.** The four rounds are [no longer waited](dead-proposer-is-waited-for.md) for a proposer that is silent. The doubled turn still is. A replica should step in at once when it loses the proposer.

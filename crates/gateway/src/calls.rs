@@ -24,7 +24,7 @@ use tonic::{Status, body::Body, service::Routes};
 
 use crate::{
     MAX_REQUEST_BYTES,
-    errors::{busy, refused},
+    errors::{self, busy, refused},
     uncancellable::Uncancellable,
 };
 
@@ -117,6 +117,7 @@ impl Caller {
             }
             answer.as_mut().await;
             let Ok(response) = answer.take_output().expect("it has just ended");
+            let response = errors::of_decoding(response.headers()).map_or(response, Status::into_http);
             let hold = move |bytes| Bytes::from_owner(Unread { bytes, _call: call.clone() });
             response.map(|body| Body::new(body.map_frame(move |frame| frame.map_data(&hold))))
         };

@@ -48,6 +48,12 @@ pub(crate) fn busy(cause: &str) -> Status {
     )
 }
 
+/// The refusal for a request that never reached its handler, because gRPC's library could not decode it.
+pub(crate) fn of_decoding(answer: &hyper::HeaderMap) -> Option<Status> {
+    let failure = Status::from_header_map(answer).filter(|_| !answer.contains_key(ERROR_TRAILER))?;
+    (failure.code() == Code::Internal).then(|| refused(Refusal::BadRequest(failure.message().to_owned())))
+}
+
 /// For one item of a batch.
 pub(crate) fn failure(status: &Status) -> pb::Failure {
     let trailer = |name| status.metadata().get(name).and_then(|value| value.to_str().ok());

@@ -65,7 +65,8 @@ impl Service {
         request: pb::SaveFactsRequest,
     ) -> Result<pb::SaveFactsResponse, Status> {
         // The replicas would say the same, after the bytes had held up every update behind them.
-        if request.preimages.len() + request.revocations.len() > MAX_FACTS {
+        let count = request.preimages.len() + request.revocations.len();
+        if count > MAX_FACTS {
             return Err(refused(Refusal::BadRequest(format!("a call may have up to {MAX_FACTS} facts"))));
         }
         let preimages: Vec<_> = field("preimages", request.preimages)?;
@@ -77,10 +78,10 @@ impl Service {
             // A gateway that may have been replaced says of nothing that it is saved.
             let hand_over =
                 || async { self.connecting.save_facts(id, facts.collect()).await.and(Err(Error::Unknown)) };
-            return self.turns.facts.pass(hand_over).await;
+            return self.turns.facts(count).pass(hand_over).await;
         }
         let writer = self.writer()?;
-        let unused = self.turns.facts.pass(|| writer.save_usable_facts(id, facts.collect())).await?;
+        let unused = self.turns.facts(count).pass(|| writer.save_usable_facts(id, facts.collect())).await?;
         let unknown_payment_hashes = unused.iter().map(|preimage| preimage.hash().to_proto()).collect();
         Ok(pb::SaveFactsResponse { unknown_payment_hashes })
     }
@@ -141,7 +142,10 @@ impl pb::gateway_server::Gateway for Service {
         let request = request.into_inner();
         let announcement = field("announcement", request.announcement)?;
         let (writer, id) = (self.writer()?, ChannelId(request.channel));
-        let signature = self.turns.points(1).pass(|| writer.sign_announcement(id, announcement)).await?;
+        // Any one replica signs, and it may have missed a takeover.
+        let both =
+            || async { tokio::try_join!(writer.confirm(), writer.sign_announcement(id, announcement)) };
+        let ((), signature) = self.turns.points(1).pass(both).await?;
         Ok(pb::SignAnnouncementResponse { signature: signature.to_proto() }.into())
     }
 
@@ -155,7 +159,7 @@ impl pb::gateway_server::Gateway for Service {
             return Err(refused(Refusal::BadRequest(format!("a call may have up to {MAX_HTLCS} HTLCs"))));
         }
         let writer = self.writer()?;
-        self.turns.updates.pass(|| writer.may_forward(htlcs)).await?;
+        self.turns.forwards.pass(|| writer.may_forward(htlcs)).await?;
         Ok(pb::MayForwardResponse {}.into())
     }
 

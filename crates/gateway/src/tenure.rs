@@ -27,8 +27,17 @@ pub struct Tenure {
 struct Memory {
     /// The inode and creation time of the file itself. A copy has others, and belongs to a standby that has yet to serve.
     file: (u64, Option<SystemTime>),
+    #[serde(flatten)]
+    roll: Roll,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Roll {
     /// The last to start is last.
     gateways: Vec<Gateway>,
+    /// The operator's word, which lasts until a gateway of this folder serves.
+    #[serde(default)]
+    is_takeover_allowed: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -43,18 +52,23 @@ impl Tenure {
         Self { folder: folder.to_owned(), address }
     }
 
-    /// Lets the next gateway that starts from this folder take over from any writer.
+    /// Lets the next gateway that starts from this folder take over from any writer. The others stay on the roll,
+    /// so that the one which it replaces does not pass for a newcomer afterwards.
     pub fn allow_takeover(&self) -> anyhow::Result<()> {
         let path = self.folder.join(FILE);
-        match fs::remove_file(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            removed => removed.with_context(|| format!("cannot remove {path:?}")),
+        // No file is no error, and leaves none that a gateway under another user could not read.
+        if !path.exists() {
+            return Ok(());
         }
+        if recall(&path).is_err() {
+            fs::remove_file(&path).with_context(|| format!("cannot remove {path:?}"))?;
+        }
+        self.edit(|roll| roll.is_takeover_allowed = true)
     }
 
     /// Whom this gateway may replace. The mark is flushed before any replica hears it.
     pub(crate) fn begin(&self) -> anyhow::Result<Succession> {
-        self.edit(|gateways| {
+        self.edit(|Roll { gateways, is_takeover_allowed }| {
             let known = gateways.extract_if(.., |gateway| gateway.address == self.address).next();
             let own =
                 known.unwrap_or(Gateway { address: self.address, mark: rand::random(), has_served: false });
@@ -64,27 +78,29 @@ impl Tenure {
             gateways.push(own);
             // A new address may be a standby beside the others, or one of them that has moved.
             let neighbours = has_neighbour.then(|| gateways.iter().map(|gateway| gateway.mark).collect());
-            Succession { mark, only_after: if is_restart { Some(vec![mark]) } else { neighbours } }
+            let only_after = if is_restart { Some(vec![mark]) } else { neighbours };
+            Succession { mark, only_after: only_after.filter(|_| !*is_takeover_allowed) }
         })
     }
 
     /// Must succeed before the first call is served.
     pub(crate) fn note_serving(&self, mark: u32) -> anyhow::Result<()> {
-        self.edit(|gateways| {
+        self.edit(|Roll { gateways, is_takeover_allowed }| {
+            *is_takeover_allowed = false;
             gateways.retain(|gateway| gateway.address != self.address);
             gateways.push(Gateway { address: self.address, mark, has_served: true });
         })
     }
 
-    fn edit<T>(&self, change: impl FnOnce(&mut Vec<Gateway>) -> T) -> anyhow::Result<T> {
+    fn edit<T>(&self, change: impl FnOnce(&mut Roll) -> T) -> anyhow::Result<T> {
         let path = self.folder.join(FILE);
         let edit = || {
             let folder = File::open(&self.folder)?;
             folder.lock()?;
-            let mut gateways = recall(&path)?;
-            let result = change(&mut gateways);
+            let mut roll = recall(&path)?;
+            let result = change(&mut roll);
             let mut file = tempfile::NamedTempFile::new_in(&self.folder)?;
-            let memory = Memory { file: identity(&file.as_file().metadata()?), gateways };
+            let memory = Memory { file: identity(&file.as_file().metadata()?), roll };
             file.write_all(&serde_json::to_vec_pretty(&memory)?)?;
             file.as_file().sync_all()?;
             file.persist(&path)?;
@@ -99,13 +115,13 @@ impl Tenure {
     }
 }
 
-fn recall(path: &Path) -> anyhow::Result<Vec<Gateway>> {
+fn recall(path: &Path) -> anyhow::Result<Roll> {
     let metadata = match fs::metadata(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Roll::default()),
         metadata => metadata?,
     };
     let memory: Memory = serde_json::from_slice(&fs::read(path)?)?;
-    Ok(if memory.file == identity(&metadata) { memory.gateways } else { Vec::new() })
+    Ok(if memory.file == identity(&metadata) { memory.roll } else { Roll::default() })
 }
 
 fn identity(metadata: &fs::Metadata) -> (u64, Option<SystemTime>) {

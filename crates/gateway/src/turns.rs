@@ -13,14 +13,19 @@ const LONGEST_WAIT: Duration = Duration::from_secs(10);
 const MAX_UPDATES_OF_A_CHANNEL: usize = 16;
 /// More points than this take a replica's worker over a millisecond.
 const FEW_POINTS: u32 = 30;
+/// So do more facts than this, and their bytes stand before updates on every link.
+const FEW_FACTS: usize = 30;
 
 /// Each line is well inside the writer's own limit, at which it would refuse everyone alike.
 pub(crate) struct Turns {
     pub updates: Line,
-    pub facts: Line,
+    /// These wait for the replicas' next measure of the fee wallet.
+    pub forwards: Line,
     pub closes: Line,
     pub reads: Line,
     pub pages: Line,
+    few_facts: Line,
+    many_facts: Line,
     few_points: Line,
     many_points: Line,
     updating: Mutex<HashMap<ChannelId, usize>>,
@@ -37,14 +42,20 @@ impl Turns {
         let line = |at_once| Line(Semaphore::new(at_once));
         Self {
             updates: line(4096),
-            facts: line(1024),
+            forwards: line(4096),
             closes: line(4096),
             reads: line(128),
             pages: line(2),
+            few_facts: line(1024),
+            many_facts: line(2),
             few_points: line(32),
             many_points: line(2),
             updating: Mutex::default(),
         }
+    }
+
+    pub fn facts(&self, count: usize) -> &Line {
+        if count <= FEW_FACTS { &self.few_facts } else { &self.many_facts }
     }
 
     pub fn points(&self, count: u32) -> &Line {

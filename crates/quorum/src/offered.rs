@@ -62,8 +62,13 @@ impl Offered {
                 let by = |state: Option<&Arc<ChannelState>>| {
                     state.ok_or(Invalid::UnknownCommitment)?.check_revocation(revocation)
                 };
+                // Until it is certified, a rival with another point for its newest commitment can take its place.
+                let has_final_point = |state: &&Arc<ChannelState>| {
+                    record.frozen().is_some() || Some(revocation.number) < state.counterparty_number()
+                };
                 by(record.saved.as_ref()).or_else(|invalid| {
-                    by(record.choice().and_then(|choice| choice.state.as_ref())).or(Err(invalid))
+                    by(record.choice().and_then(|choice| choice.state.as_ref()).filter(has_final_point))
+                        .or(Err(invalid))
                 })
             }
         }

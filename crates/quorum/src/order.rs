@@ -39,6 +39,18 @@ unique_number!(
     Incarnation
 );
 
+impl Ballot {
+    /// The next ballot, with its proposer in the random half.
+    pub(crate) fn next_by(self, proposer: u8, random: u64) -> Self {
+        self.next((random >> 8) * REPLICAS as u64 + u64::from(proposer))
+    }
+
+    /// Only a hint of whom to wait for: the ballots of 0.3.0 and earlier name anyone.
+    pub(crate) fn proposer(self) -> u8 {
+        (self.random % REPLICAS as u64) as u8
+    }
+}
+
 impl Epoch {
     /// More turns than writers take between a backup and its restore.
     const LEAP: u32 = 1 << 16;

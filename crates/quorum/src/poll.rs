@@ -51,9 +51,9 @@ impl<T> Poll<T> {
     }
 
     /// Forgets the answers that may have improved since they were given, so that they are asked for again.
-    pub fn ask_again_where(&mut self, now: Time, may_improve: impl Fn(&T) -> bool) {
-        for (answer, ask_at) in self.answers.iter_mut().zip(self.ask_at) {
-            answer.take_if(|answer| ask_at <= now && may_improve(answer));
+    pub fn ask_again_where(&mut self, now: Time, may_improve: impl Fn(u8, &T) -> bool) {
+        for ((replica, answer), ask_at) in replicas().zip(&mut self.answers).zip(self.ask_at) {
+            answer.take_if(|answer| ask_at <= now && may_improve(replica, answer));
         }
     }
 

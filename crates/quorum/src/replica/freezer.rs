@@ -185,7 +185,7 @@ impl Freezer {
         if task.due.take_if(|due| *due <= core.now).is_none() {
             return;
         }
-        if task.is_left_to_another(core.now, rounds.usual_time(core.now) * ROUNDS_OF_PATIENCE)
+        if task.is_left_to_another(core, rounds.usual_time(core.now) * ROUNDS_OF_PATIENCE)
             && core.record(id).frozen().is_none()
         {
             task.due = Some(core.now + TURN);
@@ -225,8 +225,12 @@ impl Freezer {
 }
 
 impl Task {
-    fn is_left_to_another(&self, now: Time, patience: Duration) -> bool {
-        self.seal_changed.is_some_and(|changed| now < changed + patience)
+    /// On a thin line a proposer's pongs wait behind its states, but for no longer than a round takes.
+    fn is_left_to_another(&self, core: &Core, patience: Duration) -> bool {
+        let proposer = self.last_ballot.proposer();
+        let is_away = !core.liveness.is_live(proposer, core.now)
+            && core.liveness.silence(proposer, core.now) > patience / ROUNDS_OF_PATIENCE;
+        !is_away && self.seal_changed.is_some_and(|changed| core.now < changed + patience)
     }
 
     fn wait_turn(&mut self, core: &Core, id: ChannelId) {
@@ -281,10 +285,10 @@ impl Task {
         } else if promised != self.last_ballot {
             self.last_ballot = promised;
             return None;
-        } else if self.is_left_to_another(core.now, patience) {
+        } else if self.is_left_to_another(core, patience) {
             return None;
         } else {
-            promised.next(core.random())
+            promised.next_by(core.index, core.random())
         };
         self.last_ballot = ballot;
         self.orders.iter_mut().for_each(|order| order.reach(Stage::ActedOn));

@@ -4,10 +4,10 @@ use std::mem;
 
 use super::{
     core::Core,
-    fetcher::{Fetched, Fetcher},
+    fetcher::{FORGIVEN_TIMEOUTS, Fetched, Fetcher},
     setback,
 };
-use crate::{Change, Page, RecordId, Request, Scope, Time, Vector, poll::Poll};
+use crate::{Change, MAJORITY, Page, RecordId, Request, Scope, Time, Vector, poll::Poll};
 
 /// What a full disk may copy for one page, into the room that is kept for freezes: about a megabyte. That covers the
 /// updates that were in flight when the disks filled.
@@ -72,7 +72,12 @@ impl Merge {
 
     pub fn ask(&mut self, core: &mut Core) {
         // A peer that was doubted may be trusted by now, and then fewer answers will do.
-        self.poll.ask_again_where(core.now, |page| page.is_rejoining);
+        // One that does not serve would only send the same again, in front of the pages that are still to come.
+        let is_awaited = |peer| core.liveness.is_live(peer, core.now) && self.poll.next_due(peer).is_some();
+        let has_all = !core.peers().any(is_awaited);
+        self.poll.ask_again_where(core.now, |peer, page| {
+            page.is_rejoining && (has_all || core.liveness.is_serving(peer, core.now))
+        });
         for peer in core.peers() {
             let may_be_arriving = self.poll.was_asked(peer) && core.liveness.is_sending(peer, core.now);
             if !core.liveness.is_live(peer, core.now) {
@@ -135,8 +140,17 @@ impl Merge {
             copying.fetcher.skip_needless(core)
         }
         let owing: Vec<_> = core.peers().filter(|peer| !copying.fetcher.is_done(*peer)).collect();
+        // A peer whose disk hangs answers pings, and no fetch. Among doubted peers, though, none could take its place.
+        let serves = |peer: &u8| core.liveness.is_serving(*peer, core.now);
+        let is_stuck = |peer: &u8| {
+            copying.fetcher.timeouts(*peer) > FORGIVEN_TIMEOUTS + 1
+                && !serves(peer)
+                && core.peers().filter(serves).count() >= MAJORITY - 1
+        };
         let gone = |peer: &u8| {
-            !core.liveness.is_live(*peer, core.now) || core.vector().of(*peer) != copying.vector.of(*peer)
+            is_stuck(peer)
+                || !core.liveness.is_live(*peer, core.now)
+                || core.vector().of(*peer) != copying.vector.of(*peer)
         };
         match owing.as_slice() {
             [] => Step::Merged { end: copying.end, channels: copying.channels },

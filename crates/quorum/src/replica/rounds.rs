@@ -18,8 +18,8 @@ use signer::Vote;
 use self::{tempo::Tempo, window::Window};
 use super::{core::Core, forks};
 use crate::{
-    Answer, Ballot, Change, Channel, Have, Intent, MAJORITY, Refusal, ReplicaSet, Request, Stamp, Summary,
-    Time, Vector, poll::Poll, replicas,
+    Answer, Ballot, Change, Channel, Have, Intent, MAJORITY, RecordSummary, Refusal, ReplicaSet, Request,
+    Stamp, Summary, Time, Vector, poll::Poll, replicas,
 };
 
 /// A replica that was paused for this long gives up its rounds, so that it acts on no answer from before.
@@ -157,7 +157,12 @@ impl Rounds {
                 round.settle_if_saved(core);
             }
             Answer::Vote(vote) => round.poll.count(peer, vector, Some(vote)),
-            Answer::Outbid(_) => {
+            Answer::Outbid(promised) => {
+                // Only a tombstone outbids with no ballot. If its copy is too slow for every look, nothing else brings it.
+                if promised == Ballot::default() {
+                    let tombstone = Summary::of(&Channel::tombstone(round.view.id));
+                    core.lacking.push((Some(peer), RecordSummary::Channel(tombstone).into()));
+                }
                 self.tempo.note(core.now, core.now - round.since);
                 return self.end(id, Err(Failure::Outbid));
             }

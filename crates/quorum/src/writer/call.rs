@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
+use channel::Invalid;
+
 use super::{GIVE_UP, link::Link};
 use crate::{Answer, MAJORITY, Refusal, ReplicaSet, Request, Time, Vector, poll::Poll, replicas};
 
 pub(super) struct Call {
     pub request: Request,
     pub poll: Poll<Answer>,
-    refused_by: ReplicaSet,
-    refusal: Option<Refusal>,
+    refusals: Vec<(u8, Refusal)>,
     sealed_at: ReplicaSet,
     /// Those whose last answer was that they cannot take this channel yet.
     not_ready: ReplicaSet,
@@ -24,16 +25,8 @@ pub(super) enum Ending {
 
 impl Call {
     pub fn new(link: &Link, request: Request) -> Self {
-        let (refused_by, sealed_at, not_ready) = Default::default();
-        Self {
-            request,
-            poll: Poll::new(link.vector),
-            refused_by,
-            refusal: None,
-            sealed_at,
-            not_ready,
-            started: link.now,
-        }
+        let (refusals, sealed_at, not_ready) = Default::default();
+        Self { request, poll: Poll::new(link.vector), refusals, sealed_at, not_ready, started: link.now }
     }
 
     /// For a later part of an operation, which has only the time that is left.
@@ -44,16 +37,13 @@ impl Call {
     /// Returns whether the answer was a yes.
     pub fn hear(&mut self, link: &Link, from: u8, vector: &Vector, answer: Answer) -> bool {
         self.poll.follow(&link.vector);
-        self.refused_by.remove(from);
+        self.refusals.retain(|(by, _)| *by != from);
         self.not_ready.remove(from);
         match answer {
             Answer::Sealed => self.sealed_at.insert(from),
             Answer::Behind | Answer::Doubted => self.not_ready.insert(from),
             Answer::Refused(Refusal::Overloaded) | Answer::Superseded { .. } => {}
-            Answer::Refused(refusal) => {
-                self.refused_by.insert(from);
-                self.refusal = Some(refusal);
-            }
+            Answer::Refused(refusal) => self.refusals.push((from, refusal)),
             // The replica has yet to hear of the newer vector, from a peer or by a relay.
             _ if *vector != link.vector => {
                 self.poll.ask_later(from, link.now);
@@ -73,8 +63,9 @@ impl Call {
         if self.poll.has_majority() {
             return Some(Ending::Agreed);
         }
-        if self.refused_by.len() >= MAJORITY {
-            return self.refusal.clone().map(Ending::Refused);
+        if self.refusals.len() >= MAJORITY {
+            let causes = self.refusals.iter().map(|(_, refusal)| refusal);
+            return causes.max_by_key(|refusal| knowledge(refusal)).cloned().map(Ending::Refused);
         }
         self.is_sealed(link).then_some(Ending::Sealed)
     }
@@ -123,12 +114,22 @@ impl Call {
 
     /// Forgets the answers so far, and asks everyone again after a pause.
     pub fn start_over(&mut self, link: &Link) {
-        self.poll.ask_again_where(Time::MAX, |_| true);
+        self.poll.ask_again_where(Time::MAX, |_, _| true);
         replicas().for_each(|replica| self.poll.ask_later(replica, link.now));
     }
 
     pub fn ask_again(&mut self, replica: u8) {
         self.poll.ask_again(replica);
+    }
+}
+
+/// Of three that refuse, one is current. The others may only lack the channel, or its newest commitments.
+fn knowledge(refusal: &Refusal) -> u8 {
+    match refusal {
+        Refusal::Invalid(Invalid::UnknownChannel) => 0,
+        Refusal::Invalid(Invalid::UnknownCommitment) => 1,
+        Refusal::Invalid(Invalid::UnknownPaymentHash) => 2,
+        _ => 3,
     }
 }
 

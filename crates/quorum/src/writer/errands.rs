@@ -40,6 +40,8 @@ struct Errand {
     asked: ReplicaSet,
     /// A refusal from one of these may answer only an earlier request, even for the second time.
     asked_twice: ReplicaSet,
+    /// Those who were asked and have said nothing at all.
+    silent: ReplicaSet,
     waiting_for: Option<u8>,
     /// Only these lengthen the wait. Laps of quick refusals say nothing of how long the work takes.
     unanswered: u8,
@@ -105,6 +107,7 @@ impl Errands {
 
     pub fn hear(&mut self, link: &mut Link, id: u64, from: u8, answer: Answer) {
         let Some(errand) = self.errands.get_mut(&id) else { return };
+        errand.silent.remove(from);
         let result = match answer {
             Answer::Keys { basepoints, points } => Ok(Reply::Keys { basepoints, points }),
             Answer::Frozen { holder_number, signature } => {
@@ -189,7 +192,7 @@ impl Errands {
 
 impl Errand {
     fn new(link: &Link, asker: Asker, request: Request) -> Self {
-        let (tried, may_have_acted, asked, asked_twice) = Default::default();
+        let (tried, may_have_acted, asked, asked_twice, silent) = Default::default();
         Self {
             asker,
             request,
@@ -198,6 +201,7 @@ impl Errand {
             may_have_acted,
             asked,
             asked_twice,
+            silent,
             waiting_for: None,
             unanswered: 0,
             has_place: false,
@@ -229,6 +233,10 @@ impl Errand {
         }
         let is_last = live().filter(|replica| !self.tried.contains(*replica)).count() == 1;
         let is_gone = |replica: u8| !peers.is_live(replica, now);
+        let awaits_last_refusals = is_close
+            && self.asked_twice.is_empty()
+            && now < self.asked_at + FIRST_WAIT
+            && self.may_have_acted.iter().all(|replica| self.silent.contains(replica) && !is_gone(replica));
         match next {
             Some(replica) if now >= self.next_at || self.waiting_for.is_some_and(lags) => {
                 self.tried.insert(replica);
@@ -236,6 +244,7 @@ impl Errand {
                     self.asked_twice.insert(replica);
                 }
                 self.asked.insert(replica);
+                self.silent.insert(replica);
                 self.may_have_acted.insert(replica);
                 if let Some(late) = self.waiting_for.replace(replica).filter(|_| is_close) {
                     closes.pass_over(late, now);
@@ -249,6 +258,8 @@ impl Errand {
                 self.unanswered = self.unanswered.saturating_add(1);
                 link.send(ReplicaSet::of(replica), id, self.request.clone());
             }
+            // A second lap would turn the refusal that these are likely to give into an unknown outcome.
+            None if awaits_last_refusals => self.next_at = self.asked_at + FIRST_WAIT,
             None if now >= self.next_at || self.waiting_for.is_some_and(is_gone) => {
                 self.waiting_for.take_if(|replica| is_gone(*replica));
                 (self.tried, self.next_at) = (ReplicaSet::default(), now + PAUSE_BETWEEN_LAPS)

@@ -1,6 +1,10 @@
 //! Majority calls that need no epoch and no order: facts, reads, lists, and asking whether this is still the writer.
 
-use std::{collections::hash_map::Entry, mem, time::Duration};
+use std::{
+    collections::{HashSet, hash_map::Entry},
+    mem,
+    time::Duration,
+};
 
 use channel::{ChannelId, Invalid, Revocation, Step};
 use rustc_hash::FxHashMap;
@@ -96,9 +100,14 @@ impl Queries {
         &mut self,
         link: &mut Link,
         ticket: Ticket,
-        set: FactSet,
+        mut set: FactSet,
         is_brisk: bool,
     ) -> Result<(), Error> {
+        // Each copy of a revocation would cost every replica a curve multiplication.
+        if (2..=MAX_FACTS).contains(&set.facts.len()) {
+            let mut seen = HashSet::new();
+            set.facts.retain(|fact| seen.insert(*fact));
+        }
         if is_brisk && link.has_majority() && vouching::lone_secret(&set).is_some() {
             self.quota.take(set.channel)?;
             self.vouching.push(link, ticket, set);

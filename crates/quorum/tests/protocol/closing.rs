@@ -278,3 +278,51 @@ fn an_order_is_not_counted_from_a_height_that_no_replica_stands_by_any_more() {
     bench.wait(100);
     assert_eq!(intent(&bench, 0).dated(HEIGHT + 60).deadline, HEIGHT + 66);
 }
+
+#[test]
+fn a_close_is_called_refused_though_one_refusal_is_slow() {
+    for slow in replicas() {
+        let mut bench = Bench::new();
+        bench.pass_only(|_, _, message| {
+            !is_request(message, |request| matches!(request, Request::Close { .. }))
+        });
+        let ticket = bench.submit(0, FORCED);
+        for millisecond in 0..=500 {
+            let is_due =
+                |(_, to, _): &mut (_, Address, _)| *to != Address::Replica(slow) || millisecond == 500;
+            for (_, to, _) in Vec::from_iter(bench.held.extract_if(.., is_due)) {
+                let Address::Replica(from) = to else { panic!() };
+                bench.writers[0].receive(bench.now, from, Message::refusal(ticket, Refusal::NoMajority));
+            }
+            bench.wait(1);
+        }
+        assert_eq!(bench.result(ticket).unwrap_err(), Error::Refused(Refusal::NoMajority), "{slow}");
+    }
+}
+
+/// A secret for the wrong point would be kept for ever, and hide the commitment that the peer can really publish.
+#[test]
+fn a_choice_that_a_rival_may_replace_vouches_for_no_revocation_of_its_newest_commitment() {
+    let mut bench = Bench::new();
+    bench.pass_only(|_, to, message| match &message.body {
+        Body::Request(Request::Update(..) | Request::Choose { .. }) => to < Address::Replica(2),
+        _ => true,
+    });
+    let step = bench.next_step(A, 1);
+    bench.submit(0, Operation::Update { channel: A, step });
+    bench.wait(50);
+    bench.silence_writers();
+    bench.request(0, Request::Close { channel: A, within_blocks: 6, closing: None });
+    bench.wait(500);
+    let chosen = bench.record(0, A).choice().unwrap();
+    assert!(chosen.certificate.is_none() && chosen.state.as_ref().unwrap().seq == 1);
+
+    let writer = bench.new_writer();
+    let mut save = |number| {
+        let facts = vec![Fact::Revocation(bench.peers[&A].state().revocation_of(number))];
+        bench.run(writer, Operation::Facts { channel: A, facts })
+    };
+    assert!(save(1).is_err());
+    save(0).unwrap();
+    assert!(replicas().all(|index| bench.record(index, A).revocation_fact(1).is_none()));
+}

@@ -300,3 +300,48 @@ fn a_copy_that_pruning_overtakes_becomes_the_tombstone() {
         matches!(answer.body, Body::Answer(Answer::Record { copy: Some(copy), .. }) if copy.record.pruned)
     );
 }
+
+/// Every replica has just seen a round take 2 s, and so would leave a live proposer alone for 8 s.
+#[test]
+fn slow_rounds_do_not_make_the_others_wait_long_for_a_proposer_that_is_away() {
+    for is_away in [true, false] {
+        let mut bench = Bench::new();
+        bench.pass_only(|_, _, message| {
+            !is_request(message, |request| matches!(request, Request::Look { .. }))
+        });
+        bench.replicas.iter_mut().flatten().for_each(|replica| replica.look(bench.now, B, true, 0));
+        bench.wait(2000);
+        let proposer = replicas().find(|index| turn(A, *index) == 0).unwrap();
+        bench.pass_only(move |from, _, message| {
+            from != Address::Replica(proposer)
+                || !is_request(message, |request| matches!(request, Request::Choose { .. }))
+        });
+        bench.deliver_held();
+        bench.replicas[usize::from(proposer)].as_mut().unwrap().freeze(bench.now, A, FORCED);
+        bench.deliver();
+        if is_away {
+            bench.kill(proposer);
+        }
+        bench.wait(3500);
+        assert_eq!(bench.record((proposer + 1) % 5, A).frozen().is_some(), is_away);
+    }
+}
+
+/// A replica catches up from only two of its peers, and a look ends with its first three answers.
+#[test]
+fn a_tombstone_that_only_the_last_replica_holds_ends_the_others_freeze() {
+    let (mut bench, id) = (Bench::new(), ChannelId(0xc));
+    let seal = Seal { ballot: Ballot::default().next(1), intent: FORCED, choice: None };
+    for disk in &mut bench.disks[..4] {
+        disk.image.apply(Change::Seal { channel: id, seal: seal.clone() });
+    }
+    bench.disks[4].image.apply(Change::Merge { record: Channel::tombstone(id).into(), history: Vec::new() });
+    // Nobody follows it, its copy is too slow for a look, and its refusal comes before the third seal.
+    bench.pass_only(|from, to, message| match &message.body {
+        Body::Answer(Answer::Record { .. } | Answer::Changes(_)) => from != Address::Replica(4),
+        Body::Request(Request::Seal { .. }) => to == from || to == Address::Replica(4),
+        _ => true,
+    });
+    replicas().for_each(|index| bench.start(index, Condition::Witnessed));
+    bench.wait_until(|bench| replicas().all(|index| bench.record(index, id).pruned));
+}

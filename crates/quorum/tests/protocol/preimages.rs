@@ -158,3 +158,30 @@ fn doubted_replicas_keep_every_true_fact_of_a_set_that_has_false_ones() {
     assert_eq!(good.map(|fact| holders(&bench, &fact)), [3, 3]);
     assert_eq!(bad.map(|fact| holders(&bench, &fact)), [0, 0]);
 }
+
+#[test]
+fn a_replica_that_lacks_the_channel_does_not_name_the_cause_of_a_refusal() {
+    for lagging in replicas() {
+        let mut bench = Bench::new();
+        let (channel, away) = (channel::ChannelId(0xc), Address::Replica(lagging));
+        bench.pass_only(move |from, to, message| {
+            !is_copying(message)
+                && (to != away || from == to || !is_request(message, |r| matches!(r, Request::Update(..))))
+        });
+        bench.open(channel);
+        let facts = vec![Fact::Preimage(channel::Preimage([1; 32]))];
+        let refusal = Refusal::from(channel::Invalid::UnknownPaymentHash);
+        assert_eq!(bench.run(0, Operation::Facts { channel, facts }).unwrap_err(), refusal.into());
+    }
+}
+
+#[test]
+fn a_fact_that_a_call_repeats_is_sent_once() {
+    let mut bench = Bench::new();
+    bench.advance(0, A, 0);
+    let facts = vec![Fact::Revocation(bench.peers[&A].state().revocation_of(0)); MAX_FACTS];
+    bench.pass_only(|_, _, message| {
+        !is_request(message, |request| matches!(request, Request::Facts(set) if set.facts.len() > 1))
+    });
+    bench.run(0, Operation::Facts { channel: A, facts }).unwrap();
+}

@@ -261,3 +261,49 @@ fn an_answer_that_is_arriving_is_not_asked_for_again() {
 fn copies_that_come_after_the_longest_timeout_still_count() {
     rejoin_over_a_slow_line(9000, false);
 }
+
+#[test]
+fn a_rejoin_does_not_wait_for_a_peer_whose_disk_hangs_after_its_page() {
+    let mut bench = Bench::new();
+    let (rejoining, hanging) = (Address::Replica(0), Address::Replica(1));
+    // Only the replica that is about to hang holds this update, so no other's copy makes its own needless.
+    bench.pass_only(move |from, to, message| match &message.body {
+        Body::Request(Request::Update(..)) => to == hanging,
+        Body::Request(Request::Changes(_) | Request::Fetch(_)) => to != hanging || from == to,
+        _ => true,
+    });
+    let step = bench.next_step(A, 1);
+    bench.submit(0, Operation::Update { channel: A, step });
+    bench.wait(200);
+    bench.silence_writers();
+    bench.restore(0, Disk::default());
+    bench.wait_until(|bench| {
+        bench.held.iter().any(|(from, _, message)| {
+            *from == rejoining && is_request(message, |r| matches!(r, Request::Fetch(_)))
+        })
+    });
+    let hung = DiskStatus { is_hung: true, ..DiskStatus::default() };
+    bench.replicas[1].as_mut().unwrap().set_disk(hung, &Gaps::default());
+    bench.heal();
+    bench.wait(10_000);
+    assert_eq!(bench.status(0).trust, Trust::Trusted);
+}
+
+#[test]
+fn a_rejoin_asks_for_no_page_twice_while_another_is_on_its_way() {
+    let mut bench = Bench::new();
+    let pages = std::rc::Rc::new(std::cell::Cell::new(0));
+    let counted = pages.clone();
+    bench.pass_only(move |from, to, message| {
+        let is_page = matches!(message.body, Body::Answer(Answer::Page(_)));
+        counted.set(
+            counted.get() + usize::from(is_page && (from, to) == (Address::Replica(1), Address::Replica(0))),
+        );
+        !is_page || from != Address::Replica(4) && to != Address::Replica(4)
+    });
+    replicas().for_each(|index| bench.start(index, Condition::Unproven));
+    bench.wait(1000);
+    pages.set(0);
+    bench.wait(10_000);
+    assert_eq!(pages.get(), 0);
+}
