@@ -4,8 +4,41 @@
 //! so stores of one cluster know some of the same ones, and stores of two know none. Each store keeps its *origin*,
 //! the lives that it knew when it was upgraded, so that an old backup is recognised after every life has changed.
 
+use std::time::Duration;
+
 use super::core::Core;
-use crate::{Birth, Change, Lineage, Lives, Meta, Vector};
+use crate::{Birth, Change, Lineage, Lives, Meta, REPLICAS, Request, Time, Vector};
+
+const COMPARE_EVERY: Duration = Duration::from_secs(1);
+
+/// Stores that were upgraded with a round of reboots between them have origins that share no life. The odd ones take
+/// the others', while current lives still show them to be kin.
+#[derive(Default)]
+pub(super) struct Origins {
+    known: [Lives; REPLICAS],
+    ask_at: Time,
+}
+
+impl Origins {
+    pub fn tick(&mut self, core: &mut Core) {
+        if !core.image.meta.origin.is_empty() && core.trusted.everything() && core.now >= self.ask_at {
+            self.ask_at = core.now + COMPARE_EVERY;
+            core.peers().for_each(|peer| core.ask(peer, 0, Request::Lineage));
+        }
+    }
+
+    /// Only for a peer that is familiar.
+    pub fn hear(&mut self, core: &mut Core, peer: u8, theirs: &Lineage) {
+        let mine = core.image.meta.origin;
+        (self.known[usize::from(peer)], self.known[usize::from(core.index)]) = (theirs.origin, mine);
+        let kin_of = |one: Lives| self.known.iter().filter(|other| one.shared_with(**other) > 0).count();
+        let commonest = self.known.into_iter().max_by_key(|origin| (kin_of(*origin), *origin));
+        let knows_all = self.known.iter().all(|origin| !origin.is_empty());
+        if let Some(origin) = commonest.filter(|origin| knows_all && origin.shared_with(mine) == 0) {
+            core.commit(Change::Meta(Meta { origin, ..core.image.meta }));
+        }
+    }
+}
 
 pub(super) fn keep_origin(core: &mut Core) {
     let (mut meta, me) = (core.image.meta, core.index);

@@ -84,6 +84,7 @@ pub struct Replica {
     pages: Pages,
     rejoin: Option<Rejoin>,
     herald: Herald,
+    origins: kinship::Origins,
     exclusion: Exclusion,
     recovery: Recovery,
     proof_wait: ProofWait,
@@ -128,6 +129,7 @@ impl Replica {
             pages: Pages::default(),
             rejoin: None,
             herald: Herald::default(),
+            origins: kinship::Origins::default(),
             exclusion: Exclusion::new(now),
             recovery: Recovery::new(&core),
             proof_wait: ProofWait::new(&core, proven),
@@ -233,6 +235,7 @@ impl Replica {
         }
         self.exclusion.tick(core);
         self.herald.tick(core);
+        self.origins.tick(core);
         self.recovery.copy(core);
         setback::start_looks(core, &mut self.rounds);
         self.catch_up();
@@ -603,6 +606,7 @@ impl Replica {
                 }
                 core.height.reported(peer, height, core.now);
             }
+            Answer::Lineage(theirs) => self.origins.hear(core, peer, &theirs),
             Answer::Changes(listing) => self.catch_up.listed(core, peer, id, listing),
             Answer::Copies { copies, values, covered } => {
                 let fetched = Fetched { copies, values, covered };

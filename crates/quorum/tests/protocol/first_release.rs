@@ -97,3 +97,27 @@ fn a_hidden_copy_of_a_real_store_is_exposed_once_the_real_one_is_upgraded() {
     bench.wait(2000);
     assert!(bench.status(0).recovery.awaits_replace);
 }
+
+#[test]
+fn a_store_that_was_upgraded_a_round_of_reboots_before_the_rest_stays_kin() {
+    let reboot = |bench: &mut Bench, index| {
+        bench.start(index, Condition::Unproven);
+        bench.wait(200);
+    };
+    let mut bench = Bench::new();
+    bench.start(0, Condition::Witnessed);
+    replicas().for_each(|index| reboot(&mut bench, index));
+    let canary = bench.disks[0].clone();
+    bench.disks = as_it_wrote(&bench);
+    bench.disks[0] = canary;
+    replicas().for_each(|index| bench.start(index, Condition::Witnessed));
+    bench.wait(2000);
+    replicas().for_each(|index| reboot(&mut bench, index));
+
+    bench.kill(0);
+    bench.decide(1, Decision::Exclude(0));
+    bench.wait(3000);
+    (1..5).for_each(|index| reboot(&mut bench, index));
+    bench.start(0, Condition::Unproven);
+    bench.wait_until(|bench| bench.trusted().len() == 5);
+}

@@ -134,6 +134,10 @@ impl Restores {
         if !is_accepted || self.dice().percent(40) {
             self.bring_back(newer, is_accepted);
         }
+        // Once three stores have changed, a proof that comes again is taken for another loss.
+        if is_accepted {
+            self.give_accept_loss();
+        }
         self.wait_for("the runbook ends a setback", |run| run.behind() == 0);
         self.await_trust();
         self.check_nothing_revoked_can_be_signed();
@@ -170,6 +174,8 @@ impl Restores {
         if !node_survives {
             self.stop_node();
         }
+        // A node that runs on sends these to the restored stores.
+        self.spoiled.extend(self.asked.iter().map(|(place, ..)| *place));
         self.wait(ms(600));
         let swap = |(index, backup): &(u8, Snapshot)| {
             let machine = &self.cluster.machines[usize::from(*index)];
@@ -254,6 +260,11 @@ impl Restores {
             self.prove(place);
             self.spoiled.insert(place);
         }
+        self.give_accept_loss();
+        self.trade(1..CHANNELS, 4);
+    }
+
+    fn give_accept_loss(&mut self) {
         self.wait_for("the runbook ends a setback", |run| {
             let open = run.cluster.statuses().filter_map(|status| status.recovery.setback);
             let Some(setback) = open.map(|setback| setback.number).max() else { return true };
@@ -261,7 +272,6 @@ impl Restores {
                 .for_each(|index| run.cluster.tell(index, Request::Decide(Decision::AcceptLoss { setback })));
             false
         });
-        self.trade(1..CHANNELS, 4);
     }
 
     /// One at a time and in any order, until all are back or the operator sees no need for more.
