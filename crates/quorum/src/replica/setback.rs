@@ -227,10 +227,11 @@ fn has_accepted_a_loss(core: &Core) -> bool {
     core.image.meta.setback.is_some_and(|earlier| earlier.accepted_under.is_some())
 }
 
-/// The proof may also be of an earlier loss, which the backups know nothing of, and which this store has accepted.
+/// The proof may also be of an earlier loss, which the backups know nothing of, and which this store has got over.
 fn is_from_before(core: &Core, Setback { channel, proven, .. }: Setback) -> bool {
     let record = core.record(channel);
-    holds(&record, proven) || (has_accepted_a_loss(core) && record.proven.merged(proven) == record.proven)
+    let is_settled = has_accepted_a_loss(core) || record.is_forked();
+    holds(&record, proven) || (is_settled && record.proven.merged(proven) == record.proven)
 }
 
 /// Or the states that were lost then would keep this setback from ending.

@@ -467,7 +467,14 @@ impl Restores {
         let give_up = self.cluster.now + PATIENCE;
         while !self.record.has_failed() && !is_done(self) {
             if self.cluster.now > give_up {
+                for status in self.cluster.statuses() {
+                    note!(self.record, "r{} {:?} {:?}", status.replica, status.trust, status.recovery);
+                }
                 return self.record.fail(rule, format!("not within {PATIENCE:?}"));
+            }
+            // As in a storm, work need only finish once messages stop being lost.
+            if self.cluster.now + PATIENCE / 2 > give_up {
+                self.cluster.network.weather = Weather::CALM;
             }
             self.cluster.step();
         }
