@@ -53,6 +53,8 @@ pub(crate) struct Desk {
     pub if_behind: IfBehind,
     /// False until LDK's channels have been compared with the cluster's, and for good if they are behind.
     pub may_sign: watch::Sender<bool>,
+    /// While true, LDK's force closes wait.
+    pub awaits_proof: watch::Sender<bool>,
     pub contested: Mutex<Contested>,
     pub adopted: Mutex<Adopted>,
     pub connections: Connections,
@@ -115,6 +117,7 @@ impl Desk {
             cluster,
             store,
             persister: if commits.is_some() { Persister::Guards } else { Persister::Nodes },
+            awaits_proof: watch::Sender::new(commits.is_some()),
             commits,
             stalls: Stalls::default(),
             lost_openings: Mutex::default(),
@@ -178,10 +181,6 @@ impl Desk {
         let closed =
             scripts.filter(|script| self.directory.lock().peer_of(&(id, (*script).clone())).is_none());
         closed.filter_map(|script| self.funded_by(&script.to_p2wsh())).collect()
-    }
-
-    pub fn has_channel_with(&self, peer: PublicKey, id: LdkChannelId) -> bool {
-        self.directory.lock().with_id(id).any(|(_, with)| with == peer)
     }
 
     pub fn has_channels(&self) -> bool {

@@ -1,8 +1,8 @@
 //! Revocations and preimages on their way to the cluster.
 //!
 //! LDK acts on one channel's revocation by forwarding on another, and gives up an outgoing HTLC for a
-//! preimage that earns on another. So no signature or secret leaves the node, on any channel, until the facts
-//! that the node knew when it asked are saved. They set out first, so this seldom adds a wait.
+//! preimage that earns on another. So no step sets out, on any channel, until the facts that the node knew by then
+//! are saved. The cluster may close at a step whose answer the node never gets.
 
 use std::{
     collections::{BTreeSet, HashMap},
@@ -39,6 +39,12 @@ impl Barrier {
 
     fn close(&self, ticket: u64) {
         self.0.send_if_modified(|tickets| tickets.open.remove(&ticket));
+    }
+
+    /// `step` sends its request when it is called.
+    pub async fn after_earlier_facts<F: Future>(&self, step: impl FnOnce() -> F) -> F::Output {
+        self.earlier_facts().await;
+        step().await
     }
 
     /// Ends once the facts sent before this call are saved.
@@ -107,6 +113,16 @@ mod tests {
     use futures_util::FutureExt;
 
     use super::*;
+
+    #[test]
+    fn a_step_does_not_begin_before_the_earlier_facts_are_saved() {
+        let (barrier, has_begun) = (Barrier::default(), std::cell::Cell::new(false));
+        let preimage = barrier.open();
+        let mut step = Box::pin(barrier.after_earlier_facts(|| std::future::ready(has_begun.replace(true))));
+        assert!((&mut step).now_or_never().is_none() && !has_begun.get());
+        barrier.close(preimage);
+        assert!(step.now_or_never().is_some() && has_begun.get());
+    }
 
     #[test]
     fn the_barrier_waits_for_every_earlier_fact_and_no_later_one() {

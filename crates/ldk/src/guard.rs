@@ -159,6 +159,7 @@ impl Guard {
                 news.notifier.notify();
             }
         });
+        desk.cluster.runtime.spawn(desk.clone().sit_out_proof_wait());
         desk.cluster.runtime.spawn(desk.clone().follow_events());
         desk.cluster.runtime.spawn(desk.clone().await_successor());
         let keys = KeyPool::start(desk.cluster.clone());

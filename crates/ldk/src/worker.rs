@@ -89,14 +89,16 @@ async fn unless_holding_up_a_close<T>(channel: &Guarded, step: impl Future<Outpu
 }
 
 async fn force_close(desk: &Desk, channel: &Guarded) -> Result<(), Error> {
+    drop(desk.awaits_proof.subscribe().wait_for(|awaits| !awaits).await);
     desk.cluster.insist(|writer| writer.close(channel.id, FORCE_CLOSE_BLOCKS)).await?;
     channel.ledger.lock().reach(Stage::Frozen);
     Ok(())
 }
 
 async fn save(desk: &Desk, channel: &Guarded, step: Step) -> Result<(), Error> {
-    let (earlier_facts, began) = (desk.barrier.earlier_facts(), Instant::now());
-    let saved = match desk.cluster.insist(|writer| writer.update(channel.id, step.clone())).await {
+    let began = Instant::now();
+    let update = || desk.cluster.insist(|writer| writer.update(channel.id, step.clone()));
+    let saved = match desk.barrier.after_earlier_facts(update).await {
         // LDK or the peer has forgotten the shutdown. Only a force close ends the new step's payments.
         Err(error @ Error::Closing) if channel.ledger.lock().stage == Stage::Cooperating => {
             desk.refuse(channel.id, error.to_string());
@@ -104,7 +106,6 @@ async fn save(desk: &Desk, channel: &Guarded, step: Step) -> Result<(), Error> {
         }
         saved => saved?,
     };
-    earlier_facts.await;
     tracing::trace!(target: TIMINGS, step_us = began.elapsed().as_micros());
     let mut ledger = channel.ledger.lock();
     ledger.saved(&step, saved);

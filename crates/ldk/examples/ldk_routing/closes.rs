@@ -104,8 +104,12 @@ fn cooperate(world: &mut World<Guard>, path: &Path, owed: &mut Owed) -> Result<(
     world.run_until("the closes to be agreed", |world| {
         world.b().channel(path.ab.id).is_err() && world.b().channel(path.bc.id).is_err()
     })?;
-    // A replica may raise an alarm after a pause, which says nothing of the closes.
-    let forced = world.b().notices.iter().find(|notice| !matches!(notice, Notice::Alarm { .. }));
+    // A replica may raise an alarm after a pause, and retells preimages at any close. Neither says how it closed.
+    let forced = world
+        .b()
+        .notices
+        .iter()
+        .find(|notice| !matches!(notice, Notice::Alarm { .. } | Notice::Preimage { .. }));
     ensure!(forced.is_none(), "the closes were not cooperative: {forced:?}");
     owed.less_fees(A, CHANNEL_SAT - path.ab.paid_sat);
     owed.exactly(B, path.ab.paid_sat);

@@ -5,7 +5,7 @@ mod closes;
 mod pass_on;
 
 use std::{
-    collections::{HashMap, HashSet, hash_map::Entry},
+    collections::HashSet,
     mem,
     ops::Deref,
     sync::{
@@ -38,9 +38,6 @@ use crate::{
 /// The peer's messages wait meanwhile. One that is hung up on can connect again.
 const PATIENCE: Duration = Duration::from_secs(2);
 
-/// The one that the peer had sent, and the one for the updates that it had sent after that.
-const REPEATED_COMMITMENTS: u8 = 2;
-
 /// The `PeerManager`'s `chan_handler`, from [`Guard::channel_handler`](crate::Guard::channel_handler).
 ///
 /// It shows the cluster a peer's proof that the node is behind, on which LDK would panic. And it keeps a repeated
@@ -50,9 +47,7 @@ pub struct ChannelHandler<M> {
     manager: M,
     desk: Arc<Desk>,
     closes: Mutex<HeldBack>,
-    /// The channels whose peer may be repeating messages: each with how many commitments that can go on for.
-    repeating: Mutex<HashMap<(PublicKey, LdkChannelId), u8>>,
-    /// Shared by the calls that let a channel sign again, and exclusive for a repeated fulfil.
+    /// Shared by the calls that let a channel sign again, and exclusive for a fulfil. A peer can repeat one at any time.
     holding_cells: RwLock<()>,
     has_cells_to_free: AtomicBool,
     early: Mutex<Early>,
@@ -69,8 +64,8 @@ struct Early {
 impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
     pub(crate) fn new(manager: M, desk: Arc<Desk>) -> Self {
         desk.commits.iter().for_each(|commits| commits.completions.hand_out_only_when_asked(true));
-        let (closes, repeating, holding_cells, has_cells_to_free, early) = Default::default();
-        Self { manager, desk, closes, repeating, holding_cells, has_cells_to_free, early }
+        let (closes, holding_cells, has_cells_to_free, early) = Default::default();
+        Self { manager, desk, closes, holding_cells, has_cells_to_free, early }
     }
 
     fn ldk(&self) -> &impl ChannelMessageHandler {
@@ -88,9 +83,6 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
         let _shared = self.holding_cells.read_recursive();
         self.ldk().handle_channel_reestablish(peer, greeting);
         self.has_cells_to_free.store(true, Ordering::Relaxed);
-        if self.desk.has_channel_with(peer, greeting.channel_id) {
-            self.repeating.lock().insert((peer, greeting.channel_id), REPEATED_COMMITMENTS);
-        }
     }
 
     fn is_stalled(&self, peer: PublicKey, id: LdkChannelId) -> bool {
@@ -157,29 +149,19 @@ impl<M: Deref<Target: AChannelManager>> ChannelMessageHandler for ChannelHandler
     }
 
     fn handle_update_fulfill_htlc(&self, peer: PublicKey, fulfil: msgs::UpdateFulfillHTLC) {
-        let may_be_repeated = self.repeating.lock().contains_key(&(peer, fulfil.channel_id));
-        let _exclusive = may_be_repeated.then(|| self.holding_cells.write());
-        if may_be_repeated && self.has_cells_to_free.load(Ordering::Relaxed) {
+        let _exclusive = self.holding_cells.write();
+        if self.has_cells_to_free.load(Ordering::Relaxed) {
             let mut early = self.early.lock();
             early.messages.extend(self.take_messages());
         }
         self.ldk().handle_update_fulfill_htlc(peer, fulfil);
     }
 
-    fn handle_commitment_signed(&self, peer: PublicKey, commitment: &msgs::CommitmentSigned) {
-        if let Entry::Occupied(mut left) = self.repeating.lock().entry((peer, commitment.channel_id)) {
-            *left.get_mut() -= 1;
-            if *left.get() == 0 {
-                left.remove();
-            }
-        }
-        self.ldk().handle_commitment_signed(peer, commitment);
-    }
-
     pass_on! { ldk:
         handle_update_add_htlc(&msgs::UpdateAddHTLC),
         handle_update_fail_htlc(&msgs::UpdateFailHTLC),
         handle_update_fail_malformed_htlc(&msgs::UpdateFailMalformedHTLC),
+        handle_commitment_signed(&msgs::CommitmentSigned),
         handle_update_fee(&msgs::UpdateFee),
         handle_revoke_and_ack(&msgs::RevokeAndACK),
     }
@@ -226,7 +208,6 @@ impl<M: Deref<Target: AChannelManager>> BaseMessageHandler for ChannelHandler<M>
         self.ldk().peer_disconnected(peer);
         self.closes.lock().forget(peer);
         self.desk.connections.disconnected(peer);
-        self.repeating.lock().retain(|(other, _), _| *other != peer);
         let mut early = self.early.lock();
         if !early.messages.is_empty() {
             early.gone.insert(peer);

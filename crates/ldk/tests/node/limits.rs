@@ -15,10 +15,6 @@ use crate::{
     signing::Store,
 };
 
-fn expect_no_refusal(world: &Guarded, bug: &str) {
-    open_bug::expect_failure(bug, || assert_eq!(world.refusal(), None));
-}
-
 fn allowing_many_htlcs() -> UserConfig {
     let mut config = services::config();
     config.channel_handshake_config.our_max_accepted_htlcs = 483;
@@ -47,7 +43,7 @@ pub fn a_payers_dust_closes_no_channel(cluster: &Arc<Cluster>) -> Result<()> {
     world.run_until("the payments", |world| {
         world.refusal().is_some() || dust.iter().all(|it| world.books.held[&it.hash] || world.has_ended(it))
     })?;
-    expect_no_refusal(&world, "ldk-dust-closes-channel");
+    open_bug::expect_failure("ldk-dust-closes-channel", || assert_eq!(world.refusal(), None));
     Ok(())
 }
 
@@ -68,7 +64,7 @@ pub fn the_history_limit_forces_no_close(cluster: &Arc<Cluster>) -> Result<()> {
             break;
         }
     }
-    expect_no_refusal(&world, "ldk-history-limit-closes");
+    open_bug::expect_failure("ldk-history-limit-closes", || assert_eq!(world.refusal(), None));
     Ok(())
 }
 
@@ -84,7 +80,7 @@ pub fn a_fee_update_of_the_nodes_own_forces_no_close(cluster: &Arc<Cluster>) -> 
         world.refusal().is_some()
             || world.c.channel(id).is_ok_and(|end| end.feerate_sat_per_1000_weight == Some(FEERATE))
     })?;
-    expect_no_refusal(&world, "ldk-own-fee-update-closes");
+    open_bug::expect_failure("ldk-own-fee-update-closes", || assert_eq!(world.refusal(), None));
     Ok(())
 }
 

@@ -9,6 +9,7 @@ mod openings;
 mod preimages;
 mod proofs;
 mod refunds;
+mod repeats;
 mod scene;
 mod store;
 
@@ -109,6 +110,8 @@ fn main() -> Result<()> {
         preimages::a_second_payment_with_a_saved_hash_is_collected_while_the_node_is_off,
         proofs::a_proof_reaches_the_cluster_without_the_handler,
         refunds::recovery_does_not_fail_an_own_payment_that_was_paid,
+        proofs::ldks_close_waits_for_a_proof_after_all_five_were_down,
+        repeats::a_fulfil_that_is_repeated_late_is_claimed_once,
         store::blocks_during_an_outage_do_not_fill_the_store,
         store::writes_that_wait_count_as_much_as_saved_ones,
         store::a_monitor_does_not_grow_with_settled_payments,

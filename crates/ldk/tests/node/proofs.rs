@@ -3,7 +3,7 @@
 use std::{
     panic::{self, AssertUnwindSafe},
     sync::Arc,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Result, ensure};
@@ -53,5 +53,14 @@ pub fn a_proof_reaches_the_cluster_without_the_handler(cluster: &Arc<Cluster>) -
     drop(panic::catch_unwind(AssertUnwindSafe(greet)));
     let is_known = knows_of_loss(&world, &path.bc)?;
     open_bug::expect_failure("ldk-panics-without-handler", || assert!(is_known, "the cluster has no proof"));
+    Ok(())
+}
+
+pub fn ldks_close_waits_for_a_proof_after_all_five_were_down(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let path = old_cluster::go_back(&mut world)?;
+    closes::force_close(world.b(), &path.bc)?;
+    world.run_for(Duration::from_secs(3))?;
+    ensure!(!world.record(&path.bc)?.is_closing(), "B has ordered the close of a revoked commitment");
     Ok(())
 }

@@ -1,0 +1,14 @@
+# An LDK node whose store was restored with the cluster could order the close of a revoked commitment before any peer had greeted it
+
+- State: fixed
+- Harm: revoked state
+- Found by: the fixer of the LDK connector
+- Test: `ldks_close_waits_for_a_proof_after_all_five_were_down` in `crates/ldk/tests/node/proofs.rs`
+
+**How it showed.** All five stores were restored, and the node's with them. LDK closed a channel at its start, as it does for an overdue HTLC, and the cluster froze it at a revoked commitment.
+
+**Cause.** After all five were down, the cluster waits for a proof only with closes that nobody ordered. LDK's own closes are orders.
+
+**Fix.** A node that starts on the cluster's store during that wait holds its force closes until the wait is over.
+
+**Cost.** Such a close is up to a minute later.
