@@ -346,6 +346,14 @@ impl Channel {
         self.add_facts(&ahead);
     }
 
+    pub(crate) fn is_changed_by(&self, other: &Self) -> bool {
+        other.saved_count() > self.saved_count() || {
+            let mut merged = self.clone();
+            merged.merge(other);
+            merged != *self
+        }
+    }
+
     pub(crate) fn merge_seal(&mut self, theirs: &Seal) {
         self.seal =
             Some(Arc::new(self.seal.as_ref().map_or_else(|| theirs.clone(), |mine| mine.merged(theirs))));

@@ -12,8 +12,11 @@ pub struct Summary {
     tail: Option<Stamp>,
     /// The counterparty's commitments below this number are revoked, by updates or by facts.
     revoked: u64,
+    /// Tells apart two histories that have come equally far, or is 0. Release 0.3.0 reads this and the next as one
+    /// hash of the facts, and so at worst asks for a record that it has.
+    saved_digest: u32,
     /// A hash of the facts that `revoked` does not cover and of what is proven, or 0 for none.
-    other_facts: u64,
+    other_facts: u32,
     seal: Option<Box<SealSummary>>,
     pruned: bool,
 }
@@ -37,19 +40,17 @@ impl Summary {
         }
         let digest = match record.proven == Proven::default() {
             true => (!others.is_empty()).then(|| Digest::of(&others)),
-            // Two histories may have come equally far.
-            false if record.proven.saved_count == record.saved_count() => {
-                Some(Digest::of(&(others, record.proven, record.saved.as_ref().map(|state| state.digest))))
-            }
             false => Some(Digest::of(&(others, record.proven))),
         };
-        let hash =
-            |digest: Digest| digest.0.iter().take(8).fold(0, |hash, byte| hash << 8 | u64::from(*byte));
+        let hash = |Digest([a, b, c, d, ..])| u32::from_be_bytes([a, b, c, d]);
+        // Once that is known, the two histories need meet no more.
+        let saved = record.saved.as_ref().filter(|_| !record.is_forked());
         Self {
             id: record.id,
             saved_count: record.saved_count(),
             tail: record.tail.as_ref().map(|tail| tail.stamp),
             revoked,
+            saved_digest: saved.map_or(0, |state| hash(state.digest)),
             other_facts: digest.map_or(0, hash),
             seal: record.seal.as_ref().map(|seal| {
                 let choice = seal.choice.as_ref().map(|choice| choice.rank());
@@ -83,7 +84,11 @@ impl Summary {
         if mine.pruned {
             return self.pruned && facts_add;
         }
+        let is_of_another_history = self.saved_count == mine.saved_count
+            && self.saved_digest != mine.saved_digest
+            && self.saved_digest.min(mine.saved_digest) != 0;
         self.pruned
+            || is_of_another_history
             || (self.saved_count, self.tail) > (mine.saved_count, mine.tail)
             || self.revoked > mine.revoked
             || facts_add

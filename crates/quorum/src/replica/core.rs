@@ -240,6 +240,10 @@ impl Core {
         if let Some(harmless) = forks::made_harmless(&self.record(record.id), &record) {
             record = Arc::new(harmless);
         }
+        // Release 0.3.0 summarises the same record in another way, and each write would have it ask again.
+        if history.is_empty() && more_from.is_none() && !self.record(record.id).is_changed_by(&record) {
+            return None;
+        }
         if more_from.is_some() {
             // A replica holds a state only with all the history up to it.
             let record = Arc::make_mut(&mut record);

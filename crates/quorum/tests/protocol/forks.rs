@@ -195,3 +195,19 @@ fn a_value_of_the_lost_stores_is_not_overwritten_while_they_are_away() {
     bring_back(&mut bench, &newest, 0..5);
     assert_eq!(bench.disks[0].image.values, newest[0].image.values);
 }
+
+#[test]
+fn two_histories_of_one_length_meet_though_no_proof_ever_comes() {
+    let mut bench = Bench::new();
+    let backups = bench.disks.clone();
+    grow(&mut bench, 0, Branch::Theirs(1));
+    let newest = bench.disks.clone();
+    bench.silence_writers();
+    roll_back(&mut bench, &backups);
+    let writer = bench.new_writer();
+    grow(&mut bench, writer, Branch::Ours(1));
+    bench.silence_writers();
+    bring_back(&mut bench, &newest, 0..5);
+    let writer = bench.new_writer();
+    assert_eq!([A, B].map(|id| bench.close(writer, id)), [BEHIND, Ok(0)]);
+}

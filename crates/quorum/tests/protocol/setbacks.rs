@@ -148,3 +148,19 @@ fn a_preimage_for_an_htlc_of_the_lost_stores_can_be_sent_again() {
     bring_back(&mut bench, &newest, 0..3);
     assert!(bench.run(writer, save).is_ok());
 }
+
+#[test]
+fn three_newer_stores_end_it_though_two_missed_the_last_update() {
+    let mut bench = Bench::new();
+    let backups = bench.disks.clone();
+    bench.advance(0, A, 2);
+    bench.wait(100);
+    [0, 1].into_iter().for_each(|index| bench.kill(index));
+    let (_, newest) = lose_since(&mut bench, 0, &backups);
+    bring_back(&mut bench, &newest, 0..3);
+    open_bug::expect_failure("lagging-stores-do-not-count-as-returned", || {
+        assert!(behind(&bench).is_empty())
+    });
+    bring_back(&mut bench, &newest, 3..5);
+    assert!(behind(&bench).is_empty());
+}
