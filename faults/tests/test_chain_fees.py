@@ -27,7 +27,6 @@ from faults.rig.waiting import until, within
 CLOSE_VB = 461
 
 
-@open_race("closes-bid-up-own-floor")
 def test_closes_that_overflow_small_mempools_do_not_outbid_each_other(cleanup: ExitStack) -> None:
     cluster, rate = Cluster(cleanup, coins=[250_000] * 400), 20
     cluster.chain.set_node(mempool_vb=50_000)
@@ -44,7 +43,6 @@ def test_closes_that_overflow_small_mempools_do_not_outbid_each_other(cleanup: E
     require(not late, f"{len(late)} closes are late")
 
 
-@open_race("one-floor-sets-fees")
 def test_one_nodes_high_floor_raises_no_bid(cleanup: ExitStack) -> None:
     cluster = Cluster(cleanup)
     chain = cluster.chain
@@ -69,7 +67,6 @@ def test_one_nodes_high_floor_raises_no_bid(cleanup: ExitStack) -> None:
     require(rate <= 9, f"blocks ask 2 sat/vB, and a claim paid {rate:.0f}")
 
 
-@open_bug("wild-estimates-set-fees")
 def test_two_wild_estimates_among_three_set_no_fee(cleanup: ExitStack) -> None:
     is_wild, misled = threading.Event(), set[int]()
 
@@ -151,7 +148,6 @@ def test_a_restart_does_not_refill_a_channels_budget(cleanup: ExitStack) -> None
     require(cluster.fees_paid() <= 905_000, f"{cluster.fees_paid()} sat were paid to save 1,010,000")
 
 
-@open_bug("start-bids-stale-estimate")
 def test_replicas_that_start_bid_what_the_last_blocks_asked(cluster: Cluster) -> None:
     cluster.chain.set_node(estimate_lag=6)
     channel = Channel(cluster)

@@ -32,7 +32,6 @@ def as_of(tip: Json, call: Json, reply: Json) -> Json:
     return reply
 
 
-@open_bug("stopped-nodes-outvote-longer-chain")
 def test_nodes_that_stopped_on_a_stale_block_do_not_outvote_more_work(cleanup: ExitStack) -> None:
     stuck_at: Json = {}
 
@@ -50,7 +49,6 @@ def test_nodes_that_stopped_on_a_stale_block_do_not_outvote_more_work(cleanup: E
     require(claims_in_time(channel, htlc, seen_by=[]), "the HTLC is unclaimed at its expiry")
 
 
-@open_bug("funding-undone-deep")
 def test_a_funding_that_a_deep_reorg_undoes_is_noticed(cluster: Cluster) -> None:
     chain, fundings = cluster.chain, list[Tx]()
 

@@ -11,11 +11,10 @@ from faults.rig.cluster import ALL, Cluster
 from faults.rig.node_proxy import Forward, HttpFailure, Json
 from faults.rig.scenes import BULKY_OUTPUTS, channels, cheat, cheatable, mine_until_spent
 from faults.rig.transaction import ANYONE, PEER, Tx, named
-from faults.rig.verdict import open_bug, open_race, require
+from faults.rig.verdict import require
 from faults.rig.waiting import until
 
 
-@open_race("stuck-nodes-set-fees")
 def test_nodes_that_are_known_to_be_stuck_hold_no_bid_down(cleanup: ExitStack) -> None:
     is_stuck, last = threading.Event(), dict[str, Json]()
 
@@ -48,7 +47,6 @@ def test_nodes_that_are_known_to_be_stuck_hold_no_bid_down(cleanup: ExitStack) -
     require(not mine_until_spent(cluster, [balance], 3, seen_by=well), "the penalty is late")
 
 
-@open_bug("cheap-parents-cap-bids")
 def test_cheap_parents_do_not_set_a_blocks_rate(cluster: Cluster) -> None:
     chain = cluster.chain
 
@@ -72,7 +70,6 @@ def test_cheap_parents_do_not_set_a_blocks_rate(cluster: Cluster) -> None:
     require(cluster.is_ours(balance), "the penalty is late")
 
 
-@open_race("small-htlcs-behind-closes")
 def test_a_penalty_that_is_worth_its_fee_goes_ahead_of_our_closes(cleanup: ExitStack) -> None:
     cluster = Cluster(cleanup, coins=[250_000] * 12_000)
     cheater = Channel(cluster, 20_000_000)
@@ -100,7 +97,6 @@ def test_a_penalty_that_is_worth_its_fee_goes_ahead_of_our_closes(cleanup: ExitS
     require(not late, f"{len(late)} revoked HTLCs are left after 3 blocks")
 
 
-@open_race("start-finds-cheats-late")
 def test_replicas_that_start_look_for_cheats_before_routine_work(cleanup: ExitStack) -> None:
     is_busy, nodes = threading.Event(), [threading.Lock() for _ in ALL]
 
@@ -127,7 +123,6 @@ def test_replicas_that_start_look_for_cheats_before_routine_work(cleanup: ExitSt
     require(not late, f"{len(late)} of 10 penalties are late")
 
 
-@open_bug("stale-index-entry-hides-cheats")
 def test_one_stale_index_entry_hides_no_other_cheat(cleanup: ExitStack) -> None:
     stale_blocks: dict[str, str] = {}
 

@@ -9,12 +9,11 @@ from faults.rig.cluster import Cluster
 from faults.rig.disks import HUNG_MS, SlowDisk
 from faults.rig.node_proxy import Forward, HttpFailure, Json
 from faults.rig.scenes import channels, claims_in_time, mine_until_spent, owed
-from faults.rig.verdict import open_bug, open_race, require
+from faults.rig.verdict import require
 from faults.rig.waiting import until
 
 
 # Which replica owns the coin goes by its hash, so one run in 800 never gives it to the hung one.
-@open_race("hung-disk-keeps-coin")
 def test_the_only_coin_passes_from_a_replica_whose_disk_hangs(cleanup: ExitStack) -> None:
     cluster = Cluster(cleanup, coins=[700_000])
     disk, closing = SlowDisk(cluster, 4), channels(cluster, 30)
@@ -32,7 +31,6 @@ def test_the_only_coin_passes_from_a_replica_whose_disk_hangs(cleanup: ExitStack
         )
 
 
-@open_bug("mined-fee-coin")
 def test_a_miners_reward_is_used_once_it_has_matured(cleanup: ExitStack) -> None:
     def hook(_: int, call: Json, forward: Forward) -> Json:
         reply = forward(call)
@@ -48,7 +46,6 @@ def test_a_miners_reward_is_used_once_it_has_matured(cleanup: ExitStack) -> None
     require(claims_in_time(channel, htlc), "the HTLC is unclaimed at its expiry")
 
 
-@open_race("failed-getblock-drops-wallet")
 def test_a_passing_failure_does_not_throw_the_wallet_away(cleanup: ExitStack) -> None:
     is_away, is_back, overloaded = threading.Event(), threading.Event(), set[int]()
 

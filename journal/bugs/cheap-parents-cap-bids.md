@@ -1,6 +1,6 @@
 # Other people's cheap parents hide a jump in fees, and a penalty is late
 
-- State: open
+- State: fixed
 - Harm: late penalty
 - Found by: an independent tester of claims on chain
 - Test: `test_cheap_parents_do_not_set_a_blocks_rate` in `faults/tests/test_chain_penalties.py`
@@ -9,4 +9,6 @@
 
 **Cause.** The block's 10th percentile is of single transactions, and is taken for what it asked. The climb stops at four times that (`claims/src/resolver/market.rs`, `bidding.rs`).
 
-**Tried.** Nothing yet. A bid that blocks pass over should go on rising.
+**Fix.** If a block leaves out a bid of ours that beats its cheapest tenth, its rate is the first quartile that reaches that bid. If none up to the third does, the claim is taken for pinned as before.
+
+**Cost.** A claim that a block leaves out for another reason can lift the rate to that block's third quartile, for one block.

@@ -1,12 +1,14 @@
 # Replicas that start amid other work find a cheat late
 
-- State: open
+- State: fixed
 - Harm: late penalty
 - Found by: an independent tester of clients' records under load
-- Test: `test_replicas_that_start_look_for_cheats_before_routine_work` in `faults/tests/test_chain_penalties.py`
+- Test: `test_replicas_that_start_look_for_cheats_before_routine_work` in `faults/tests/test_chain_penalties.py`, and `replicas_that_start_find_a_recent_cheat_before_any_routine_look_up` in `crates/claims/tests/chain/nodes.rs`
 
 **How it showed.** All five restarted during 10,000 closes, with a block every 3 s. Of 300 cheats, 92 took 4 or 5 blocks, and the last penalty left after 12.8 s.
 
 **Cause.** A start reads no old block. It finds a cheat only when its look-up of every funding gets there, at low priority (`claims/src/tracker/channels.rs`).
 
-**Tried.** Nothing yet. A start should read the newest blocks first.
+**Fix.** A replica that starts, or skips blocks, reads the last three in a task of its own. Any close in them that may be a cheat is looked up first, at full priority.
+
+**Cost.** Three more blocks are fetched at each start.

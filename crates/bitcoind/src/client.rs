@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::consensus::{Decodable, deserialize, serialize};
-use bitcoin::constants::COINBASE_MATURITY;
 use bitcoin::{Block, BlockHash, FeeRate, Network, OutPoint, ScriptBuf, Transaction, Txid, block};
 use serde_json::{Value, json};
 
@@ -17,8 +16,9 @@ use crate::{
     Spender, Tip,
 };
 
-/// Reading every unspent output of the real chain takes minutes.
-const SCAN_TIMEOUT: Duration = Duration::from_secs(900);
+/// Reading every unspent output of the real chain takes minutes, or hours on a slow disk. So a scan has no limit,
+/// and the node is asked this often whether it is still at it.
+const SCAN_CHECK_EVERY: Duration = Duration::from_secs(900);
 /// Turns off the node's cap of 10,000 sat/vB for each transaction. A small child that pays for a
 /// commitment with hundreds of HTLCs goes over it at ordinary rates.
 const NO_FEE_CAP: u8 = 0;
@@ -197,18 +197,30 @@ impl Client {
         found.into_iter().map(|item| item.spender.map(read).transpose()).collect()
     }
 
-    /// Finds the confirmed outputs that pay any of `scripts` and can be spent. On the real chain this takes
+    /// Finds the confirmed outputs that pay any of `scripts`, miners' rewards of any age included. On the real chain this takes
     /// minutes, and a node runs one scan at a time: scan once, then follow the blocks.
     pub async fn scan(&self, scripts: &[ScriptBuf]) -> Result<Scan, Error> {
         let descriptors: Vec<_> = scripts.iter().map(|script| format!("raw({script:x})")).collect();
-        let rpc = self.rpc.with_timeout(SCAN_TIMEOUT);
-        let mut scan: Scan = rpc.call("scantxoutset", json!(["start", descriptors])).await?;
+        let rpc = self.rpc.with_timeout(Duration::MAX);
+        let scan: Scan = tokio::select! {
+            biased;
+            scan = rpc.call("scantxoutset", json!(["start", descriptors])) => scan?,
+            () = self.until_no_scan_runs() => return Err(Error::Timeout),
+        };
         if !scan.success {
             return Err(RpcError::new(RpcError::MISC_ERROR, "the scan was aborted").into());
         }
-        scan.coins
-            .retain(|coin| !coin.coinbase || scan.height.saturating_sub(coin.height) >= COINBASE_MATURITY);
         Ok(scan)
+    }
+
+    /// Ends once the node says so, which shows that a request or its answer was lost.
+    async fn until_no_scan_runs(&self) {
+        loop {
+            tokio::time::sleep(SCAN_CHECK_EVERY).await;
+            if matches!(self.rpc.call("scantxoutset", json!(["status"])).await, Ok(Value::Null)) {
+                return;
+            }
+        }
     }
 
     async fn spendings(&self, outpoints: &[OutPoint], options: Value) -> Result<Vec<Spending>, Error> {

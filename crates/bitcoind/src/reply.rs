@@ -107,6 +107,10 @@ pub struct Coin {
 }
 
 impl Coin {
+    pub fn is_spendable_at(&self, tip: u32) -> bool {
+        !self.coinbase || tip.saturating_sub(self.height) >= bitcoin::constants::COINBASE_MATURITY
+    }
+
     pub fn outpoint(&self) -> OutPoint {
         OutPoint::new(self.txid, self.vout)
     }

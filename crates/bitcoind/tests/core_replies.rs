@@ -115,12 +115,13 @@ async fn an_aborted_scan_is_not_an_empty_wallet() {
 }
 
 #[tokio::test]
-async fn a_scan_leaves_out_a_miners_reward_until_it_can_be_spent() {
+async fn a_scan_finds_a_miners_reward_and_says_when_it_can_be_spent() {
     let coin = |height, coinbase| json!({"txid": HASH, "vout": 0, "scriptPubKey": "51", "amount": 50.0, "coinbase": coinbase, "height": height});
     let coins = [coin(100, true), coin(101, true), coin(200, true), coin(199, false)];
     let scan = json!({"success": true, "height": 200, "bestblock": HASH, "unspents": coins});
     let found = answering(&scan.to_string()).await.scan(&[ScriptBuf::from(vec![0x51])]).await.unwrap();
-    assert_eq!(Vec::from_iter(found.coins.iter().map(|coin| coin.height)), [100, 199]);
+    let spendable = found.coins.iter().map(|coin| coin.is_spendable_at(found.height));
+    assert_eq!(Vec::from_iter(spendable), [true, false, false, true]);
 }
 
 #[tokio::test]

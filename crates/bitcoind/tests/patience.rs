@@ -91,3 +91,41 @@ async fn past_blocks_are_asked_alone_when_the_combined_estimate_has_nothing() {
     });
     assert_eq!(core_31.await.estimate_fees(&[1]).await.unwrap(), [None]);
 }
+
+/// A node that holds a scan until it has been asked twice about it, and gives this answer. An hour passes before each time.
+async fn scan_with_status(status: Value) -> Result<(), Error> {
+    let (requests, seen) = tokio::sync::watch::channel(0);
+    let client = node(move |number, request| {
+        let (requests, status) = (requests.clone(), status.clone());
+        async move {
+            requests.send_replace(number + 1);
+            if request["params"][0] == "status" {
+                return json!({"id": 0, "result": status});
+            }
+            requests.subscribe().wait_for(|count| *count >= 3).await.unwrap();
+            let scan = json!({"success": true, "height": 1, "bestblock": "00".repeat(32), "unspents": []});
+            json!({"id": 0, "result": scan})
+        }
+    })
+    .await;
+    let pass_hours = async {
+        loop {
+            sleep(Duration::from_millis(500)).await;
+            if (1..3).contains(&*seen.borrow()) {
+                tokio::time::pause();
+                tokio::time::advance(60 * MINUTE).await;
+                tokio::time::resume();
+            }
+        }
+    };
+    tokio::select! {
+        scan = client.scan(&[]) => scan.map(drop),
+        () = pass_hours => unreachable!(),
+    }
+}
+
+#[tokio::test]
+async fn a_scan_is_awaited_for_as_long_as_the_node_is_at_it() {
+    scan_with_status(json!({"progress": 40})).await.unwrap();
+    assert!(matches!(scan_with_status(Value::Null).await, Err(Error::Timeout)));
+}

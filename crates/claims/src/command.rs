@@ -46,10 +46,10 @@ impl Command {
             Self::Tell(news) => tell_peers(replica, now, &news),
             Self::Beat(mut beat) => {
                 replica.hear_watcher(now);
-                // Only the replica knows whether a majority answers it, and whether it has its channels.
+                // Only the replica knows whether a majority answers it, and whether it has its channels and hears of freezes.
                 let status = replica.status(now);
                 let is_blank = matches!(status.trust, Trust::Doubted { blank: true, .. });
-                beat.able &= 1 + status.live_peers.len() >= MAJORITY && !is_blank;
+                beat.able &= 1 + status.live_peers.len() >= MAJORITY && !is_blank && !status.disk.is_hung;
                 beat.chain.is_trusted = status.trust == Trust::Trusted;
                 tell_peers(replica, now, &beat.encode());
             }

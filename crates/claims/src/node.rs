@@ -33,7 +33,7 @@ pub trait Node {
     fn mempool_transactions(&self, spent: &[OutPoint]) -> Result<Vec<Option<Transaction>>, Error>;
     /// `None` for a transaction that has left the mempool.
     fn mempool_entries(&self, txids: &[Txid]) -> Result<Vec<Option<MempoolEntry>>, Error>;
-    /// The confirmed, unspent outputs that pay `script`. May take minutes.
+    /// The confirmed, unspent outputs that pay `script`, even those too young to spend. May take minutes.
     fn scan(&self, script: &Script) -> Result<Vec<Coin>, Error>;
     /// Sends each package: one transaction, or a parent and its child.
     fn broadcast(&self, packages: &[Vec<Transaction>]) -> Result<Vec<Result<(), Rejection>>, Error>;

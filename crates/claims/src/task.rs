@@ -25,6 +25,7 @@ use crate::tracker::follow::{self, Spend, Step};
 use crate::tracker::identify::{Closure, identify_around_gaps};
 use crate::tracker::look_ups::{Batch, Lane};
 use crate::tracker::past::{Answers, look_up};
+use crate::tracker::recent::read_closes;
 
 /// To be run off the engine's thread, in any order. Its [`Report`] must always go back to the engine.
 ///
@@ -36,6 +37,7 @@ pub struct Report(pub(crate) Finding);
 
 pub(crate) enum Work {
     Follow(follow::Ask),
+    ReadCloses { tip: u32 },
     ScanWallet { era: u64 },
     CheckCoins(Vec<OutPoint>),
     FindLeaving(Vec<OutPoint>),
@@ -50,6 +52,7 @@ pub(crate) enum Work {
 
 pub(crate) enum Finding {
     Followed(Result<Step, Error>),
+    ClosesRead(Vec<Spend>),
     WalletScanned { era: u64, coins: Result<Vec<Coin>, Error> },
     CoinsChecked(Vec<OutPoint>, Result<Vec<Option<CoinUse>>, Error>),
     FoundLeaving(Result<Vec<OutPoint>, Error>),
@@ -62,7 +65,7 @@ pub(crate) enum Finding {
     Sent(Vec<Order>, Result<Vec<Verdict>, Error>),
 }
 
-// How many tasks of each kind may be out. Following, scanning, checking the node, checking coins and the two
+// How many tasks of each kind may be out. Following, reading recent blocks, scanning, checking the node, checking coins and the two
 // watches of the mempool have one each.
 pub(crate) const MAX_LOOK_UPS: usize = 4;
 pub(crate) const MAX_IDENTIFIES: usize = 2;
@@ -70,12 +73,16 @@ pub(crate) const MAX_SURVEYS: usize = 2;
 pub(crate) const MAX_SENDS: usize = 3;
 
 impl Task {
-    pub const MAX_AT_ONCE: usize = 6 + MAX_LOOK_UPS + MAX_IDENTIFIES + MAX_SURVEYS + MAX_SENDS;
+    pub const MAX_AT_ONCE: usize = 7 + MAX_LOOK_UPS + MAX_IDENTIFIES + MAX_SURVEYS + MAX_SENDS;
 
     /// Whether a penalty may be waiting for it. The others can give way to updates.
     pub fn is_urgent(&self) -> bool {
         match &self.0 {
-            Work::Follow(_) | Work::Check { .. } | Work::Probe(_) | Work::ReadSpenders(_) => true,
+            Work::Follow(_)
+            | Work::ReadCloses { .. }
+            | Work::Check { .. }
+            | Work::Probe(_)
+            | Work::ReadSpenders(_) => true,
             Work::ScanWallet { .. } | Work::CheckCoins(_) | Work::FindLeaving(_) => false,
             Work::LookUp { batch, .. } => batch.lane != Lane::Routine,
             Work::Identify { has_suspects, .. } => *has_suspects,
@@ -87,6 +94,7 @@ impl Task {
     pub fn run(self, signer: &Signer, history: &dyn History, node: &dyn Node) -> Report {
         Report(match self.0 {
             Work::Follow(ask) => Finding::Followed(follow::step(node, ask)),
+            Work::ReadCloses { tip } => Finding::ClosesRead(read_closes(node, tip)),
             Work::ScanWallet { era } => Finding::WalletScanned { era, coins: node.scan(signer.fee_script()) },
             Work::CheckCoins(coins) => {
                 let uses = check_coins(node, signer, &coins);

@@ -13,6 +13,7 @@ use crate::broadcaster::mempool_watch::MempoolWatch;
 use crate::broadcaster::pending::{Entry, Trouble};
 
 use crate::broadcaster::draft::Draft;
+use crate::broadcaster::echoes::Echoes;
 use crate::broadcaster::preimages::PreimageWatch;
 use crate::broadcaster::shared::Shared;
 use crate::broadcaster::state::State;
@@ -35,12 +36,18 @@ const MIN_PLAN_GAP: Duration = Duration::from_millis(20);
 const MAX_PLAN_GAP: Duration = Duration::from_millis(100);
 /// After a round finds no majority, only penalties try again sooner than this.
 const PAUSE_WITHOUT_MAJORITY: Duration = Duration::from_millis(100);
+/// Time for the others to see a real rise in the floor, before this replica takes its own for wild and stands aside.
+const WILD_FLOOR_PATIENCE: Duration = Duration::from_secs(1);
 /// Another close in the mempool is left to confirm until our own deadline is this near.
 const RIVAL_PATIENCE: u32 = 1;
 
-/// Each announcement raises a fee by 1%, so a claim with no HTLC at risk stops once that has added half. Where blocks
+/// Each announcement raises a fee a little, so a claim with no HTLC at risk stops after so many blocks. Where blocks
 /// do not say that they took less, it stops once a penalty is late, unless the cheater can evict it at any time.
 const ANNOUNCED_MISSES: u32 = 40;
+
+/// A transaction reaches nearly every miner within this. A block that came sooner says nothing of it, unless the
+/// transaction had most of the time that there was since the block before.
+const LONGEST_RELAY: Duration = Duration::from_secs(15);
 
 /// One block may have been made before the claim reached its miner.
 pub(super) const SKIPS_BEFORE_OUTBIDDING_SPLIT: u32 = 2;
@@ -58,12 +65,16 @@ pub(crate) struct Attempts {
     pub(super) cleared: Vec<(Cleared, Time)>,
     paused_until: Time,
     pub(super) has_sent: bool,
+    /// The node refused the last call to broadcast.
+    pub(super) is_refused: bool,
+    wild_floor_since: Option<Time>,
     pub(super) checking_coins: bool,
     pub(super) wants_coin_check: bool,
     /// A claim found no coin where the plan had counted one.
     pub(super) ran_short: bool,
     /// The height at which the mempool was last searched for withdrawals.
     pub(super) searched_at: Option<u32>,
+    pub(super) echoes: Echoes,
     pub(super) mempool_watch: MempoolWatch,
     pub(super) preimage_watch: PreimageWatch,
     pub(super) shared: Shared,
@@ -101,11 +112,26 @@ impl Engine {
         for entry in self.pending.entries.values_mut() {
             entry.missed = if had_room { entry.missed + u32::from(entry.was_offered()) } else { 0 };
         }
-        self.pending.entries.values_mut().for_each(|entry| entry.block_passed(self.gauge.last_block()));
+        let relay_time = LONGEST_RELAY.min((self.now - self.attempts.echoes.block_read) / 2);
+        for entry in self.pending.entries.values_mut() {
+            let latest = self.attempts.shared.latest(&entry.claim, &self.wallet);
+            // Announcing it again does not make it new.
+            let sent_at = entry.first_echo.take().or(latest.map(|latest| latest.sent_at));
+            let is_recent = sent_at.is_some_and(|sent_at| self.now < sent_at + relay_time);
+            entry.block_passed(self.gauge.last_block(), is_recent);
+        }
+        self.attempts.echoes = Echoes::after_block(self.now);
         self.attempts.shared.block_passed(height);
         self.attempts.wants_coin_check |= self.wallet.spent_in_mempool().next().is_some();
         self.attempts.wallet_changed();
         self.retry_claims();
+    }
+
+    /// Whether the others should leave this replica its claims and its fee coins.
+    pub(crate) fn is_able_to_send(&self) -> bool {
+        self.tracker.takes_turns(self.now)
+            && !self.attempts.is_refused
+            && self.attempts.wild_floor_since.is_none_or(|since| self.now < since + WILD_FLOOR_PATIENCE)
     }
 
     pub(crate) fn retry_claims(&mut self) {
@@ -115,6 +141,8 @@ impl Engine {
 
     /// Takes the market that claims are now to go by.
     pub(crate) fn follow_market(&mut self, market: Market) {
+        let since = self.attempts.wild_floor_since.unwrap_or(self.now);
+        self.attempts.wild_floor_since = market.has_wild_floor.then_some(since);
         let rates = |market: Market| [true, false].map(|is_penalty| market.grouping_rate(is_penalty));
         let before = self.gauge.planned_for().map(rates);
         if self.gauge.take_change(market) {
@@ -131,6 +159,7 @@ impl Engine {
     }
 
     pub(crate) fn advance_attempts(&mut self, market: &Market) {
+        self.echo_skipped_claims(market);
         let gap = if self.attempts.is_outdated { MIN_PLAN_GAP } else { MAX_PLAN_GAP };
         if self.attempts.planned.is_none_or(|planned| self.now >= planned + gap) {
             self.make_plan(market);
@@ -156,6 +185,7 @@ impl Engine {
         let coming_cost = self.cost_of_unread_closes(market.planning_rate());
         self.attempts.plan =
             Planner { wallet, peers, market, coming_cost, height, now: self.now }.plan(&mut self.pending);
+        self.gauge.note_own_bids(self.attempts.plan.crowd_rate);
         (self.attempts.planned, self.attempts.is_outdated) = (Some(self.now), false);
     }
 
@@ -312,8 +342,9 @@ impl Engine {
             || claim.deadline <= self.tracker.height() + 1
             || entry.missed >= PROMPT;
         let paid = draft.standing.paid;
-        let skipped =
-            entry.passed_over_at.filter(|(_, rate)| is_pressing && *rate > self.gauge.block_took(market));
+        let skipped = entry.passed_over_at.filter(|(_, rate)| {
+            is_pressing && !entry.was_on_its_way && *rate > self.gauge.block_took(market)
+        });
         draft.was_skipped = skipped.is_some_and(|(fee, _)| paid == Some(fee));
         draft.was_skipped_and_dropped = skipped.is_some() && sighting.spends.is_empty();
         // The parts of a batch leave that to the one that replaces it.
@@ -328,8 +359,8 @@ impl Engine {
         };
         let is_worth_it =
             entry.missed <= most_misses || !claim.is_penalty && !claim.stake.contested.is_empty();
-        draft.standing.needs_announcing =
-            draft.was_skipped && is_whole && is_worth_it && !sighting.inputs.is_empty();
+        let is_due = draft.was_skipped && is_worth_it || paid.is_some() && paid == entry.to_echo;
+        draft.standing.needs_announcing = is_due && is_whole && !sighting.inputs.is_empty();
         // The coins of a transaction that is being split stay with one part, or the parts would conflict.
         let is_heir = claim.is_commitment()
             || sighting.inputs.first().is_some_and(|first| claim.outpoints.contains(first));

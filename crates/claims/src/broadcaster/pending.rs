@@ -54,6 +54,19 @@ pub(crate) struct Entry {
     pub(super) spends_nothing: bool,
     /// What it paid when the last block passed it over, in all and for its weight.
     pub(super) passed_over_at: Option<(Amount, FeeRate)>,
+    /// That block asked less than it paid, or than the batch did that it was then a part of.
+    paid_enough: bool,
+    /// A penalty that had been sent too shortly before that block to have reached its miner. Dividing it, as if it were
+    /// pinned, would replace what the next block is about to take.
+    pub(super) was_on_its_way: bool,
+    /// The rate at which it was passed over, or that of the batch that it was then a part of.
+    pub(super) missed_at: Option<FeeRate>,
+    /// The fee at which it is to be announced again, before the next block.
+    pub(super) to_echo: Option<Amount>,
+    /// When it was first due for that since the last block. It had been sent by then.
+    pub(super) first_echo: Option<Time>,
+    /// Another replica has sent this penalty since the last block. This one may not have looked for it yet.
+    pub(super) was_heard_of: bool,
     /// It has lost its place in the mempool since the last block.
     pub(super) was_evicted: bool,
     /// No rival has taken that place, so it is about to be sent again.
@@ -105,6 +118,12 @@ impl Entry {
             ran_short: None,
             is_provisional: false,
             passed_over_at: None,
+            paid_enough: false,
+            was_on_its_way: false,
+            missed_at: None,
+            to_echo: None,
+            first_echo: None,
+            was_heard_of: false,
             was_evicted: false,
             is_coming_back: false,
             was_blocked: false,
@@ -146,19 +165,28 @@ impl Entry {
 
     /// Whether miners could have taken it since the last block, but for a rival.
     pub fn was_offered(&self) -> bool {
-        self.paid.is_some() || self.was_evicted
+        self.paid.is_some() || self.was_evicted || self.was_heard_of
+    }
+
+    fn rate_paid(&self) -> Option<FeeRate> {
+        Some((self.paid? + self.claim.parent.fee) / self.claim.weight_with(self.coins.len()))
     }
 
     /// `asked` is the rate that got into it, if that is known.
-    pub fn block_passed(&mut self, asked: Option<FeeRate>) {
+    pub fn block_passed(&mut self, asked: Option<FeeRate>, was_just_sent: bool) {
+        // Not if a rival or an earlier miss had it sent again, or a peer could keep it new for ever.
+        self.was_on_its_way =
+            self.claim.is_penalty && was_just_sent && !self.was_evicted && !self.paid_enough;
         let paid = self.paid.filter(|_| self.missed > 0);
-        self.passed_over_at = paid
-            .map(|paid| (paid, (paid + self.claim.parent.fee) / self.claim.weight_with(self.coins.len())));
+        self.passed_over_at = paid.zip(self.rate_paid());
         let was_too_cheap = self.passed_over_at.is_some_and(|(_, rate)| Some(rate) <= asked);
+        (self.missed_at, self.to_echo) = (self.passed_over_at.map(|(_, rate)| rate), None);
+        self.paid_enough = self.passed_over_at.is_some() && !was_too_cheap;
         let has_sat_out = was_too_cheap && self.bid.is_some_and(|bid| !bid.heeds_block);
         self.sat_out = self.missed.min(self.sat_out + u32::from(has_sat_out));
         // One that is not worth its fee has an alarm of its own.
         self.was_kept_out = self.was_blocked && !self.bid.is_some_and(|bid| bid.is_priced_out);
+        self.was_heard_of = false;
         self.progress.wake();
         (self.was_evicted, self.full_cluster, self.cannot_grow) = (false, None, false);
     }
@@ -167,6 +195,11 @@ impl Entry {
     pub fn fee_from_coins(&self, bid: Bid) -> Option<Amount> {
         let usual = || bid.needs_coins(&self.claim).then(|| bid.fee(&self.claim, 1));
         self.rival_price.or_else(usual)
+    }
+
+    /// Whether its last bid needs the fee wallet, and it holds no coin.
+    pub fn lacks_coins(&self) -> bool {
+        self.coins.is_empty() && self.bid.is_some_and(|bid| self.fee_from_coins(bid).is_some())
     }
 
     pub fn set_funded(&mut self, funded: bool) {
@@ -199,7 +232,7 @@ impl Pending {
         let late = old.values().filter(|entry| entry.missed > 0);
         let climbs: BTreeMap<_, _> = late
             .flat_map(|entry| {
-                let climb = (entry.missed, promised_reach(&entry.claim));
+                let climb = (entry.missed, promised_reach(&entry.claim), entry.missed_at, entry.paid_enough);
                 entry.claim.outpoints.iter().map(move |outpoint| (*outpoint, climb))
             })
             .collect();
@@ -207,7 +240,8 @@ impl Pending {
         let mut changed = false;
         for mut claim in claims {
             let climb = claim.outpoints.iter().filter_map(|outpoint| climbs.get(outpoint)).max();
-            let (missed, reach) = climb.copied().unwrap_or((0, FeeRate::ZERO));
+            let (missed, reach, missed_at, paid_enough) =
+                climb.copied().unwrap_or((0, FeeRate::ZERO, None, false));
             let earlier = old.remove(&claim.key);
             let same = earlier.as_ref().filter(|entry| entry.claim.outpoints == claim.outpoints);
             if claim.is_penalty {
@@ -220,12 +254,23 @@ impl Pending {
                 Some(entry) if entry.claim.outpoints == claim.outpoints => {
                     changed = true;
                     let Entry { coins, sat_out, paid, passed_over_at, came_late, .. } = entry;
-                    Entry { coins, missed, sat_out, paid, passed_over_at, came_late, ..Entry::new(claim) }
+                    Entry {
+                        coins,
+                        missed,
+                        missed_at,
+                        sat_out,
+                        paid,
+                        passed_over_at,
+                        paid_enough,
+                        was_on_its_way: entry.was_on_its_way,
+                        came_late,
+                        ..Entry::new(claim)
+                    }
                 }
                 earlier => {
                     changed = true;
                     let coins = earlier.map_or(Vec::new(), |entry| entry.coins);
-                    let mut entry = Entry { coins, missed, ..Entry::new(claim) };
+                    let mut entry = Entry { coins, missed, missed_at, paid_enough, ..Entry::new(claim) };
                     // The many parts of a batch may be more than their sender has coins for.
                     entry.progress.is_disturbed = is_regrouped && entry.claim.takes_coins();
                     entry
@@ -244,6 +289,12 @@ impl Pending {
             changed |= std::mem::replace(&mut entry.is_provisional, now) != now;
         }
         changed
+    }
+
+    /// In the mempool, by any claim of these channels.
+    pub fn highest_rate_paid(&self, counts: impl Fn(ChannelId) -> bool) -> Option<FeeRate> {
+        let entries = self.entries.values().filter(|entry| entry.claim.key.channel.is_some_and(&counts));
+        entries.filter_map(Entry::rate_paid).max()
     }
 
     pub fn split(&self) -> Option<&Claim> {

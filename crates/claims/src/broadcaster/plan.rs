@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use bitcoin::Amount;
+use bitcoin::{Amount, FeeRate, Weight};
 use channel::ChannelId;
 use quorum::{REPLICAS, Time};
 use signer::onchain::FeeCoin;
@@ -20,6 +20,9 @@ use crate::resolver::bids::{Bidder, bids};
 use crate::resolver::claim::Key;
 use crate::resolver::market::{Market, fee_at};
 use crate::resolver::wallet::{Wallet, worth};
+
+/// Less than this of our claims overflows no mempool.
+const CROWD: Weight = Weight::from_wu(100_000);
 
 /// What this replica is to do, until the next plan.
 #[derive(Default)]
@@ -40,6 +43,8 @@ pub(crate) struct Plan {
     pub priced_out: Option<Tally>,
     /// Some penalty is this replica's to send, and is not known to be out.
     pub is_punishing: bool,
+    /// The highest rate that a [`CROWD`] of claims bids.
+    pub crowd_rate: Option<FeeRate>,
 }
 
 pub(crate) struct Planner<'a> {
@@ -60,6 +65,20 @@ fn headroom(held: Amount, cost: Amount, doubled: Amount) -> u64 {
     (spare * STEPS).checked_div((doubled - cost).to_sat()).unwrap_or(STEPS).min(STEPS) * 1000 / STEPS
 }
 
+fn crowd_rate(entries: &[&mut Entry]) -> Option<FeeRate> {
+    let bids = entries
+        .iter()
+        .filter_map(|entry| Some((entry.bid?.capped_rate(&entry.claim), entry.claim.usual_weight())));
+    let mut bids: Vec<_> = bids.collect();
+    bids.sort_unstable();
+    let mut above = Weight::ZERO;
+    let last = bids.into_iter().rfind(|(_, weight)| {
+        above += *weight;
+        above >= CROWD
+    });
+    last.map(|(rate, _)| rate)
+}
+
 impl Planner<'_> {
     pub fn plan(&self, pending: &mut Pending) -> Plan {
         let mut ranked: Vec<&mut Entry> = pending.entries.values_mut().collect();
@@ -74,12 +93,15 @@ impl Planner<'_> {
         if ranked.iter().any(|entry| entry.claim.takes_coins()) {
             let held = ranked.iter().flat_map(|entry| &entry.coins).map(|coin| coin.outpoint).collect();
             // A split that blocks pass over, or that cannot get in, is of no use to the claims that wait for its coins.
-            let is_split_stuck = ranked
-                .iter()
-                .any(|entry| entry.claim.key.channel.is_none() && (entry.missed > 0 || entry.was_blocked));
+            // But taking its coin serves only one of them, so for several it first gets a block at a higher bid.
+            let patience = u32::from(ranked.iter().filter(|entry| entry.lacks_coins()).nth(1).is_some());
+            let is_split_stuck = ranked.iter().any(|entry| {
+                entry.claim.key.channel.is_none() && (entry.missed > patience || entry.was_blocked)
+            });
             shares = Shares::deal(self.wallet, is_split_stuck, &held, spenders, going_rate);
         }
         self.set_bids(&mut ranked, headroom(shares.worth(), cost, doubled));
+        plan.crowd_rate = crowd_rate(&ranked);
         // What cannot reach the going rate gets only the coins that are left.
         ranked.sort_by_key(|entry| entry.bid.is_some_and(|bid| bid.is_priced_out));
 
@@ -139,8 +161,9 @@ impl Planner<'_> {
         plan
     }
 
-    /// Whether a claim gets no further until the wallet's only coin has been split. Either it has no coin while blocks
-    /// pass the split over, or it has taken that coin, and cannot afford to outbid a split of ours that only miners have.
+    /// Whether a claim gets no further until the wallet's only coin has been split. Either it has no coin, and blocks
+    /// pass the split over or it has none to spare, or it has taken that coin, and cannot afford to outbid a split of
+    /// ours that only miners have.
     fn is_split_awaited(&self, ranked: &[&mut Entry]) -> bool {
         let Some(split) = ranked.iter().find(|entry| entry.claim.key.channel.is_none()) else { return false };
         let is_skipped = |entry: &Entry| {
@@ -149,7 +172,8 @@ impl Planner<'_> {
                 && self.market.block_took.is_some_and(|took| paid > Some(took))
         };
         let waits = |entry: &Entry| {
-            if entry.coins.is_empty() { entry.paid.is_none() && split.missed > 0 } else { is_skipped(entry) }
+            let is_pressed = split.missed > 0 || entry.deadline(self.height) <= self.height + 2;
+            if entry.coins.is_empty() { entry.lacks_coins() && is_pressed } else { is_skipped(entry) }
         };
         self.wallet.usable(false).next().is_none()
             && ranked.iter().any(|entry| entry.claim.takes_coins() && waits(entry))

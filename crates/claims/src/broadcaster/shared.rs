@@ -8,6 +8,7 @@ use bitcoin::hashes::Hash;
 use bitcoin::{Amount, OutPoint, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{ChannelId, Preimage};
+use quorum::Time;
 use rustc_hash::FxHashMap;
 use signer::onchain::Payment;
 
@@ -117,6 +118,8 @@ pub(crate) struct Latest {
     pub their_anchor: Option<OutPoint>,
     /// This replica's node has had it. If the node lacks it now, it was evicted.
     pub has_arrived: bool,
+    /// When this replica sent it, or heard of it.
+    pub sent_at: Time,
     height: u32,
 }
 
@@ -131,13 +134,23 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    pub fn record(&mut self, sent: &Sent, wallet: &Wallet, height: u32, has_arrived: bool) {
+    pub fn record(
+        &mut self,
+        sent: &Sent,
+        wallet: &mut Wallet,
+        (height, sent_at): (u32, Time),
+        has_arrived: bool,
+    ) {
         let coins = sent.coins.iter().map(|coin| wallet.coin(coin.into()));
         let Some(coins) = coins.collect::<Option<Vec<_>>>() else { return };
+        coins.iter().for_each(|coin| wallet.record_offered(coin.outpoint));
         self.users.extend(coins.iter().map(|coin| (coin.outpoint, (sent.channel, sent.claim))));
         let payment = Payment { fee: Amount::from_sat(sent.fee_sat), coins };
         let their_anchor = sent.their_anchor.as_ref().map(OutPoint::from);
-        self.latest.insert((sent.channel, sent.claim), Latest { payment, their_anchor, has_arrived, height });
+        self.latest.insert(
+            (sent.channel, sent.claim),
+            Latest { payment, their_anchor, has_arrived, sent_at, height },
+        );
     }
 
     /// `None` once one of its coins has been spent, or has gone to another claim.
@@ -178,7 +191,7 @@ impl Engine {
     }
 
     fn hear_of(&mut self, sent: &Sent) {
-        self.attempts.shared.record(sent, &self.wallet, self.tracker.height(), false);
+        self.attempts.shared.record(sent, &mut self.wallet, (self.tracker.height(), self.now), false);
         let Some(id) = sent.channel else { return };
         if let Some((_, outpoints)) = &sent.batch {
             self.record_sent(
@@ -187,10 +200,11 @@ impl Engine {
                 Amount::from_sat(sent.fee_sat),
             );
         }
-        // Should the sender fail, its coins pass to the others, who must not take these for free.
         let mut entries = self.pending.of_channel(id);
-        if let Some(entry) = entries.find(|entry| ClaimPrint::of(&entry.claim) == sent.claim)
-            && !entry.progress.is_busy()
+        let Some(entry) = entries.find(|entry| ClaimPrint::of(&entry.claim) == sent.claim) else { return };
+        entry.was_heard_of = entry.claim.is_penalty;
+        // Should the sender fail, its coins pass to the others, who must not take these for free.
+        if !entry.progress.is_busy()
             && let Some(latest) = self.attempts.shared.latest(&entry.claim, &self.wallet)
         {
             entry.coins.clone_from(&latest.payment.coins);

@@ -91,15 +91,13 @@ impl Shares {
         Some(Funding { payer: payer as u8, is_enough: missing == Amount::ZERO })
     }
 
-    /// To be taken from the end: the replica's own, largest first, and then what it may borrow.
-    /// Among either, a coin that takes a replacement to get comes last.
+    /// To be taken from the end: the replica's own, and then what it may borrow.
     pub fn into_free_coins(mut self, replica: u8, wallet: &Wallet) -> Vec<FeeCoin> {
         let Share { free: mut own, lenders, .. } = std::mem::take(&mut self.0[usize::from(replica)]);
         let lent = self.0.into_iter().zip(lenders).filter(|(_, lends)| *lends);
         let mut coins: Vec<_> = lent.flat_map(|(share, _)| share.free).collect();
-        let rank = |coin: &FeeCoin| (wallet.idle_spend(coin.outpoint).is_none(), coin.value);
-        coins.sort_by_key(rank);
-        own.sort_by_key(rank);
+        coins.sort_by_cached_key(|coin| wallet.preference(coin));
+        own.sort_by_cached_key(|coin| wallet.preference(coin));
         coins.append(&mut own);
         coins
     }

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use bitcoin::{Amount, OutPoint};
+use bitcoin::{Amount, FeeRate, OutPoint};
 use channel::ChannelId;
 
 use crate::broadcaster::draft::Draft;
@@ -34,9 +34,10 @@ impl Engine {
         };
         let mut is_news = false;
         let mut unopposed: BTreeSet<_> = claim.outpoints.iter().collect();
-        // Another replica's transaction may be about to replace what our node holds.
-        let is_outdated =
-            self.attempts.shared.latest(claim, &self.wallet).is_some_and(|sent| !sent.has_arrived);
+        // Another replica's transaction may be about to replace what our node holds, if it pays a higher rate.
+        let to_match = fee_at(sighting.standing.top_rate.unwrap_or(FeeRate::ZERO), claim.weight);
+        let latest = self.attempts.shared.latest(claim, &self.wallet);
+        let is_outdated = latest.is_some_and(|sent| !sent.has_arrived && sent.payment.fee >= to_match);
         for spend in &sighting.spends {
             if spend.is_ours {
                 let batch: BTreeSet<_> = spend

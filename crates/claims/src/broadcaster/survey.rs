@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bitcoin::{Amount, FeeRate, OutPoint, Script, Transaction, Txid, Weight};
+use bitcoin::opcodes::all::{OP_DUP, OP_IF};
+use bitcoin::{Amount, FeeRate, OutPoint, Script, Transaction, Txid, Weight, Witness};
 use bitcoind::{Error, MempoolEntry, Tip};
 use channel::{ChannelState, Preimage, Side, tx};
 use signer::Signer;
@@ -234,6 +235,24 @@ fn is_ours(claim: &Claim, spender: &Transaction, spent: OutPoint, scripts: [&Scr
     } else {
         // One output would prove nothing, as the counterparty can add it to a claim that is meant to stall.
         spender.output.iter().all(|output| scripts.contains(&output.script_pubkey.as_script()))
+            || spender.input.iter().any(|input| {
+                input.previous_output == spent && needs_our_key_alone(&input.witness, claim.is_penalty)
+            })
+    }
+}
+
+/// Whether a witness takes a path of BOLT 3 that only we can sign for. Such a transaction is ours whatever it pays:
+/// replicas differ on the sweep address while it is being changed.
+fn needs_our_key_alone(witness: &Witness, is_penalty: bool) -> bool {
+    let opcode = witness.witness_script().and_then(Script::first_opcode);
+    match witness.len() {
+        // Our balance on their commitment.
+        2 => true,
+        // An HTLC on their commitment, which they can spend only with five items.
+        3 if opcode == Some(OP_DUP) => true,
+        // A delayed output: theirs by revocation, or ours after its delay.
+        3 if opcode == Some(OP_IF) => witness[1] == *if is_penalty { &[1][..] } else { &[] },
+        _ => false,
     }
 }
 

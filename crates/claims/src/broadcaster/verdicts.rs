@@ -15,12 +15,20 @@ impl Engine {
         self.attempts.sends -= 1;
         self.attempts.running -= orders.len();
         let refusal = Trouble::of(&verdicts);
+        if verdicts.is_ok() || refusal.is_some() {
+            self.attempts.is_refused = refusal.is_some();
+        }
         let (mut verdicts, mut news) = (verdicts.into_iter().flatten(), Vec::new());
         for order in orders {
             match verdicts.next() {
                 Some(Verdict::Accepted(probe)) => {
                     let sent = Sent::of(&order);
-                    self.attempts.shared.record(&sent, &self.wallet, self.tracker.height(), true);
+                    self.attempts.shared.record(
+                        &sent,
+                        &mut self.wallet,
+                        (self.tracker.height(), self.now),
+                        true,
+                    );
                     news.extend(order.draft.copy.is_none().then_some(sent));
                     let (claim, fee) = (order.claim.clone(), order.payment.fee);
                     self.accepted(order, probe);

@@ -165,6 +165,7 @@ impl Engine {
         self.now = now;
         match report.0 {
             Finding::Followed(step) => self.followed(step),
+            Finding::ClosesRead(closes) => self.closes_read(closes),
             Finding::WalletScanned { era, coins } => self.wallet_scanned(era, coins),
             Finding::CoinsChecked(coins, taken) => self.coins_checked(coins, taken),
             Finding::FoundLeaving(coins) => self.found_leaving(coins),
@@ -187,9 +188,9 @@ impl Engine {
             let sending = self.attempts.take_sending();
             self.command(Command::Beat(Heartbeat {
                 height: self.tracker.height(),
-                able: self.tracker.takes_turns(now),
+                able: self.is_able_to_send(),
                 has_wallet: self.wallet.is_ready(),
-                quote: self.tracker.market(now).map(|_| self.gauge.quote).unwrap_or_default(),
+                quote: if self.tracker.has_say_on_fees(now) { self.gauge.quote } else { Default::default() },
                 sending,
                 punishing: self.attempts.plan().is_punishing,
                 chain,

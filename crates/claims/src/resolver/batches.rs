@@ -8,6 +8,9 @@
 //! - Those that we sent together stay together, since regrouping them would mean replacing our own transaction.
 //! - Once such a batch has been attacked, it is divided. Otherwise the peer could void it again in every block, at
 //!   the price of one output.
+//! - A few revoked outputs that are too small for a penalty of their own go with our balance, which is in no danger.
+
+mod riders;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,7 +18,7 @@ use std::sync::Arc;
 use bitcoin::{Amount, FeeRate, OutPoint, Txid, Weight};
 use signer::onchain::Swept;
 
-use crate::resolver::budget::{OVERHEAD_WEIGHT, WHOLE, just_above, less};
+use crate::resolver::budget::{OVERHEAD_WEIGHT, WHOLE, less};
 use crate::resolver::market::fee_at;
 
 /// A quarter of the largest standard transaction, so that little has to be signed again when the counterparty takes
@@ -28,8 +31,6 @@ const RIVAL_SPAN: u32 = 485;
 /// Dividing twice leaves each output of the largest batch alone, in time for a penalty's third block.
 const MAX_PARTS: u64 = 16;
 const _: () = assert!(MAX_PARTS * MAX_PARTS >= SWEEP_SPAN as u64);
-/// So few outputs that cannot pay for a transaction of their own ride with better ones. More would cost those too much.
-const MAX_RIDERS: usize = 8;
 
 /// An unspent output that we can claim now.
 #[derive(Clone, Copy, Debug)]
@@ -52,8 +53,9 @@ pub(crate) enum Path {
     Balance,
     /// It goes alone, so that no race for an HTLC holds it up.
     CheatersBalance,
-    /// Our balance on a revoked commitment goes with them.
     RevokedHtlc,
+    /// What the cheater cannot spend: our balance, and the HTLCs that it cannot time out yet.
+    Locked,
     /// The delayed output of either side's HTLC transaction.
     SecondStage,
     /// An HTLC of their commitment.
@@ -146,6 +148,13 @@ enum Worth {
     TooLittle,
 }
 
+impl Path {
+    /// Locked outputs save a transaction by going with the revoked HTLCs, but only if they could pay to leave again.
+    fn shared_at(self, worth: Worth) -> Self {
+        if self == Self::Locked && worth == Worth::Ample { Self::RevokedHtlc } else { self }
+    }
+}
+
 /// What keeps some outputs together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Bond {
@@ -175,6 +184,7 @@ pub(crate) fn size_class(value: Amount) -> u32 {
 struct Grouping<'a> {
     spends: &'a Spends,
     rate: FeeRate,
+    height: u32,
     is_penalty: bool,
 }
 
@@ -183,14 +193,17 @@ pub(crate) fn batches(
     outputs: &[Claimable],
     spends: &Spends,
     mined: &BTreeSet<OutPoint>,
-    rate: FeeRate,
+    (rate, height): (FeeRate, u32),
     is_penalty: bool,
 ) -> Vec<Vec<Claimable>> {
-    let grouping = Grouping { spends, rate, is_penalty };
+    let grouping = Grouping { spends, rate, height, is_penalty };
     let mut groups: BTreeMap<Group, Vec<Claimable>> = BTreeMap::new();
     for output in outputs {
         let worth = grouping.worth(output);
-        groups.entry((output.path, worth, grouping.bond(output, worth))).or_default().push(*output);
+        groups
+            .entry((output.path.shared_at(worth), worth, grouping.bond(output, worth)))
+            .or_default()
+            .push(*output);
     }
     let attacked = groups.extract_if(.., |(.., bond), members| {
         matches!(bond, Bond::Sent(..)) && grouping.was_attacked(members, mined)
@@ -199,6 +212,7 @@ pub(crate) fn batches(
     grouping.add_riders(&mut groups);
     grouping.add_newcomers(&mut groups);
     batches.extend(groups.into_values());
+    grouping.carry_with_our_balance(&mut batches, mined);
     batches.iter_mut().for_each(|batch| batch.sort_by_key(|output| output.position));
     batches
 }
@@ -276,10 +290,23 @@ impl Grouping<'_> {
         let able_to_replace = sure.to_sat().checked_div(to_replace.to_sat()).unwrap_or(MAX_PARTS);
         let count = affordable.min(able_to_replace).clamp(1, MAX_PARTS) as usize;
 
-        let mut parts: BTreeMap<usize, Vec<Claimable>> = BTreeMap::new();
+        // Where no even share could replace it, its richest output may.
+        let can_replace = |output: &&Claimable| output.swept.value * WHOLE / 100 >= to_replace;
+        let richest = members.iter().max_by_key(|output| output.swept.value).filter(can_replace);
+        let alone =
+            richest.filter(|_| count == 1 && to_replace > Amount::ZERO).map(|output| output.swept.outpoint);
+        // No attack reaches the locked outputs once they are by themselves.
+        let is_locked = |output: &Claimable| output.path == Path::Locked;
+        let locked: Amount =
+            members.iter().filter(|output| is_locked(output)).map(|output| output.swept.value).sum();
+        let sets_locked_apart = locked * WHOLE / 100 * 2 / 3 >= to_replace;
+        let mut parts: BTreeMap<Option<usize>, Vec<Claimable>> = BTreeMap::new();
         for output in members {
             let place = batch.outpoints.partition_point(|sent| *sent < output.swept.outpoint);
-            parts.entry(place * count / batch.outpoints.len()).or_default().push(output);
+            let share =
+                if alone == Some(output.swept.outpoint) { 1 } else { place * count / batch.outpoints.len() };
+            let part = (!(sets_locked_apart && is_locked(&output))).then_some(share);
+            parts.entry(part).or_default().push(output);
         }
         parts.into_values().collect()
     }
@@ -299,22 +326,6 @@ impl Grouping<'_> {
                 && let Some(newcomers) = groups.remove(&(path, worth, likeness))
             {
                 groups.entry(group).or_default().extend(newcomers);
-            }
-        }
-    }
-
-    /// An output may be worth its input and yet not a transaction. It joins only outputs that it would have gone with
-    /// at a lower rate, so that it never undoes a division.
-    fn add_riders(&self, groups: &mut BTreeMap<Group, Vec<Claimable>>) {
-        let thin = groups.iter().filter(|((_, worth, _), members)| {
-            let is_short = value(members) * WHOLE / 100 < just_above(self.rate, weight(members));
-            *worth == Worth::Thin && members.len() <= MAX_RIDERS && is_short
-        });
-        for group @ (path, _, bond) in Vec::from_iter(thin.map(|(group, _)| *group)) {
-            let host = (path, Worth::Ample, bond);
-            if groups.contains_key(&host) {
-                let riders = groups.remove(&group).unwrap_or_default();
-                groups.entry(host).or_default().extend(riders);
             }
         }
     }
@@ -346,7 +357,7 @@ mod tests {
     fn grouped(outputs: &[Claimable], spends: &Spends, sat_vb: u32) -> Vec<Vec<u32>> {
         let has_gone = |sent: &&OutPoint| outputs.iter().all(|output| output.swept.outpoint != **sent);
         let mined = spends.ours.keys().filter(has_gone).copied().collect();
-        let batches = batches(outputs, spends, &mined, FeeRate::from_sat_per_vb_u32(sat_vb), true);
+        let batches = batches(outputs, spends, &mined, (FeeRate::from_sat_per_vb_u32(sat_vb), 0), true);
         let mut places: Vec<Vec<_>> =
             batches.iter().map(|batch| batch.iter().map(|output| output.position).collect()).collect();
         places.sort();
@@ -398,6 +409,18 @@ mod tests {
         send(&mut spends, 0..16, 300_000);
         spends.record_passed_over(outpoint(0));
         assert_eq!(grouped(&outputs, &spends, 2).len(), 2);
+    }
+
+    #[test]
+    fn the_richest_output_leaves_a_batch_that_no_half_could_replace() {
+        for (sats, fee_sat, parts) in
+            [([60_000, 300_000], 150_000, 2), ([20_000, 20_001], 13_400, 2), ([20_000, 20_001], 30_000, 1)]
+        {
+            let mut spends = Spends::default();
+            send(&mut spends, 0..2, fee_sat);
+            spends.record_passed_over(outpoint(0));
+            assert_eq!(grouped(&revoked(&sats), &spends, 2).len(), parts, "{sats:?}");
+        }
     }
 
     #[test]

@@ -32,7 +32,7 @@ const LEAST_HEADROOM: u64 = 30;
 
 // How far a claim climbs when blocks pass it over, while nothing is at risk.
 /// Times the going rate. Blocks have shown their price, so this only allows for it to double twice more.
-const REACH: u64 = 4;
+pub(super) const REACH: u64 = 4;
 /// With only estimates to go by, which may be far too low: so many times the estimate, and this much more.
 /// The factor meets a tenfold jump, and the sum a jump from the floor to a busy day's rate.
 const BLIND_REACH: (u64, FeeRate) = (12, FeeRate::from_sat_per_vb_u32(50));
@@ -66,6 +66,8 @@ pub(crate) struct Urgency {
     pub headroom: u64,
     /// A penalty that gets one block at most, so no block can correct its bid in time.
     pub has_one_chance: bool,
+    /// Our claims do not all fit in one block.
+    pub is_crowded: bool,
     /// A split of the wallet's only coin, which another claim is waiting for.
     pub holds_others_up: bool,
 }
@@ -89,10 +91,14 @@ pub(crate) struct Bid {
     pub limit: Amount,
     /// The part of that which it may pay to replace a transaction of the peer's.
     pub rival_limit: Amount,
+    /// For a penalty: what our other claims open at, while they leave it no room in the next block. Otherwise zero.
+    pub backlog_rate: FeeRate,
     /// The limit does not reach what blocks ask.
     pub is_priced_out: bool,
     /// It has no time to find out whether the last block was a fluke.
     pub heeds_block: bool,
+    /// The next block is its last in time.
+    pub is_last_chance: bool,
     /// There is time and room, so a commitment that beats the going rate needs no child.
     pub relaxed: bool,
 }
@@ -173,14 +179,18 @@ impl Urgency {
     }
 }
 
+/// How far the market may have jumped from this rate, unseen.
+pub(super) fn blind_reach(rate: FeeRate) -> FeeRate {
+    let (times, more) = BLIND_REACH;
+    FeeRate::from_sat_per_kwu(scaled(rate, 1000 * times).to_sat_per_kwu() + more.to_sat_per_kwu())
+}
+
 /// How high a claim climbs while nothing is at risk.
 fn reach(claim: &Claim, market: &Market, going_rate: FeeRate) -> FeeRate {
     if market.last_block.is_some() {
         return scaled(going_rate, 1000 * REACH);
     }
-    let (times, more) = BLIND_REACH;
-    let blind =
-        FeeRate::from_sat_per_kwu(scaled(going_rate, 1000 * times).to_sat_per_kwu() + more.to_sat_per_kwu());
+    let blind = blind_reach(going_rate);
     let blind = if market.has_estimate { blind } else { blind.max(UNGUIDED_REACH) };
     if claim.is_penalty { blind.max(promised_reach(claim)) } else { blind }
 }
@@ -209,6 +219,21 @@ fn rival_limit(claim: &Claim, urgency: &Urgency, opening_rate: FeeRate, going_ra
         // Another close ends the channel as well as ours would, and whatever spends a split's coin needs it more.
         stake.for_outbidding(urgency.height, going_rate)
     }
+}
+
+/// A replacement's rate has to rise too. Each new signature may be a byte longer than the old, and one of them two.
+fn at_same_rate(fee: Amount, claim: &Claim, coins: usize) -> Amount {
+    // A claim's weight is that of its longest witnesses, which is under a tenth too much.
+    let least_weight = (claim.weight_with(coins) - claim.parent.weight).to_wu() * 9 / 10;
+    let longer_by = (claim.outpoints.len() + coins + 1) as u64;
+    fee + Amount::from_sat((fee.to_sat() * longer_by).div_ceil(least_weight))
+}
+
+/// Each refusal adds a quarter. If only our own transaction is in the way, the likely cause is that its signatures came
+/// out unusually short, so the steps begin at half a percent and double.
+fn after_refusals(fee: Amount, refusals: u32, replaces_ours: bool) -> Amount {
+    let divisor = |step: u32| if replaces_ours { (200 >> step).max(4) } else { 4 };
+    (0..refusals.min(MAX_REFUSALS)).fold(fee, |fee, step| fee + fee / divisor(step))
 }
 
 impl Bid {
@@ -257,15 +282,38 @@ impl Bid {
             limit: allowance
                 .map_or(price.limit(claim, market, &urgency, opening_rate), |allowance| allowance.limit),
             rival_limit: rival_limit(claim, &urgency, opening_rate, going_rate),
+            backlog_rate: if urgency.is_crowded && above > FeeRate::ZERO { others } else { FeeRate::ZERO },
             is_priced_out: is_priced_out && (claim.has_anchor || !claim.is_commitment()),
             heeds_block,
+            is_last_chance: blocks_left == 1,
             relaxed: slack.is_none() && blocks_left > 0 && missed == 0 && !claim.is_penalty,
         }
     }
 
     /// The rate once the claim's limit has capped it.
     pub fn capped_rate(&self, claim: &Claim) -> FeeRate {
-        self.rate.min((self.limit + claim.parent.fee) / claim.usual_weight())
+        let weight = claim.usual_weight();
+        let limit = if claim.is_penalty { self.most(claim, weight) } else { self.limit };
+        self.rate.min((limit + claim.parent.fee) / weight)
+    }
+
+    /// Part of the limit is held back for replacements, which are the only way to announce a claim again. With money at
+    /// risk that is enough for its last few blocks, and a revoked HTLC can spare enough for all of its announcements.
+    fn held_back(&self, claim: &Claim) -> Amount {
+        self.limit / if claim.is_penalty && claim.stake.contested.is_empty() { 3 } else { 20 }
+    }
+
+    /// The most that it bids. What is held back yields to what it takes to get into the next block, and in its last block in time to its premium.
+    fn most(&self, claim: &Claim, weight: Weight) -> Amount {
+        let nearly_all = self.limit - self.limit / 20;
+        let usual = self.limit - self.held_back(claim);
+        let to_confirm = less(just_above(self.going_rate, weight), claim.parent.fee);
+        let needed = if self.is_priced_out { Amount::ZERO } else { to_confirm.min(self.limit) };
+        let to_pass = fee_at(scaled(self.backlog_rate, 1100), weight).min(nearly_all);
+        let passes = to_pass > fee_at(self.backlog_rate, weight);
+        let opening = less(fee_at(self.opening_rate, weight), claim.parent.fee).min(nearly_all);
+        let wanted = passes.then_some(to_pass).max(self.is_last_chance.then_some(opening));
+        usual.max(needed).max(wanted.unwrap_or(Amount::ZERO))
     }
 
     /// Whether the claim has to draw on the fee wallet.
@@ -289,12 +337,6 @@ impl Bid {
     /// The fee that reaches this bid, not counting a parent's.
     pub fn fee(&self, claim: &Claim, coins: usize) -> Amount {
         let weight = claim.weight_with(coins);
-        // Part of the limit is held back for replacements, which are the only way to announce it again. With money at
-        // risk that is enough for its last few blocks, and a revoked HTLC can spare enough for all of its announcements.
-        let held_back =
-            self.limit / if claim.is_penalty && claim.stake.contested.is_empty() { 3 } else { 20 };
-        let to_confirm = less(just_above(self.going_rate, weight), claim.parent.fee);
-        let needed = if self.is_priced_out { Amount::ZERO } else { to_confirm.min(self.limit) };
         // What is at risk sets the rate for one coin. It does not grow with the further coins that it takes to pay it.
         let usual = claim.weight_with(coins.min(1));
         let for_coins = self.rate.min(scaled(self.going_rate, 1000 * REACH).max(self.opening_rate));
@@ -303,9 +345,16 @@ impl Bid {
         } else {
             fee_at(self.rate, usual) + fee_at(for_coins, weight - usual)
         };
-        let most = (self.limit - held_back).max(needed);
         let fee = whole.checked_sub(claim.parent.fee).max(self.place_in_cluster(claim));
-        fee.unwrap_or(Amount::ZERO).min(most)
+        fee.unwrap_or(Amount::ZERO).min(self.most(claim, weight))
+    }
+
+    /// Whether a claim that pays this much may be announced again before the next block. That never takes what is held
+    /// back for the announcements after blocks, and a peer that pins the claim can at most double its fee.
+    pub fn has_room_to_echo(&self, claim: &Claim, market: &Market, paid: Amount) -> bool {
+        let increment = fee_at(market.increment, claim.usual_weight());
+        let most = (self.fee(claim, 1) * 2).min(self.limit - self.held_back(claim));
+        (paid + increment).max(at_same_rate(paid, claim, 0)) <= most
     }
 
     /// Whether anything would be sent, given so many coins of any size.
@@ -321,7 +370,7 @@ impl Bid {
         matches!(self.offer(claim, standing, market, (coins, limit), refusals), Offer::Pay(_))
     }
 
-    /// `limit` is what the claim and the coins at hand can pay. Each earlier `refusal` adds a quarter to what a
+    /// `limit` is what the claim and the coins at hand can pay. Each earlier `refusal` adds to what a
     /// replacement pays, since a node may ask for more than the fees it loses.
     pub fn offer(
         &self,
@@ -354,9 +403,8 @@ impl Bid {
         let mut least = fee_at(market.floor, relayed).checked_sub(claim.parent.fee).unwrap_or(Amount::ZERO);
         if standing.conflicts > Amount::ZERO {
             let mut replacing = standing.conflicts + fee_at(market.increment, weight);
-            // The rate has to rise too, and the new signatures may be a byte longer.
-            if standing.needs_announcing {
-                replacing = replacing.max(standing.conflicts + standing.conflicts / 100);
+            if standing.paid.is_some() {
+                replacing = replacing.max(at_same_rate(standing.conflicts, claim, coins));
             }
             // Each further coin has to be paid for at the old rate, or that would fall.
             if let Some(fewer) = standing.coins.filter(|had| (1..coins).contains(had)) {
@@ -368,7 +416,7 @@ impl Bid {
             if let Some(rate) = standing.top_rate.filter(|_| standing.paid.is_none()) {
                 replacing = replacing.max(fee_at(rate, weight));
             }
-            least = least.max((0..refusals.min(MAX_REFUSALS)).fold(replacing, |fee, _| fee + fee / 4));
+            least = least.max(after_refusals(replacing, refusals, standing.paid.is_some()));
         }
         if let Some(paid) = standing.paid {
             let competes = paid + claim.parent.fee > fee_at(self.going_rate, weight);

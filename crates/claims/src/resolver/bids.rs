@@ -87,6 +87,7 @@ fn urgencies(ranked: &[Bidder], height: u32, headroom: u64) -> Vec<Urgency> {
             sat_out,
             headroom,
             has_one_chance: claim.is_penalty && came_late && missed == 0 && backlog <= MOST_INSURED,
+            is_crowded: backlog > Weight::MAX_BLOCK,
             holds_others_up,
         }
     };

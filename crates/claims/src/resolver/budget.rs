@@ -10,7 +10,8 @@ use signer::onchain::{BARE_WEIGHT, FeeCoin, HtlcClaim};
 
 use crate::resolver::claim::CHANGE_WEIGHT;
 use crate::resolver::market::fee_at;
-use crate::resolver::reserve::close_cost;
+use crate::resolver::reserve::{Reserve, close_cost};
+use crate::resolver::wallet::worth;
 use crate::tracker::deadlines::{PREIMAGE_MARGIN, PROMPT};
 
 /// The percentage of a contested output that all of its transactions together may spend. A peer that wants the
@@ -172,7 +173,10 @@ impl Stake {
         let for_bid = fee_at(bid, weight) * 5 / 4;
         if self.stage == Stage::Commitment {
             let promised = if self.is_ordered { close_cost(bid) * 2 } else { Amount::ZERO };
-            return for_bid.min(self.balance / 2 + self.spendable(WHOLE, going_rate)).max(promised);
+            let for_htlcs = self.spendable(WHOLE, going_rate);
+            // At the highest rates they add far more, which only HTLCs are worth.
+            let with_all_coins = fee_with_further_coins(bid, weight).min(for_htlcs);
+            return for_bid.min(self.balance / 2 + for_htlcs).max(with_all_coins).max(promised);
         }
         // What the commitment cost is spent either way, so it is no reason to leave an HTLC that still brings more
         // than it takes. It only uses up the premium.
@@ -229,6 +233,13 @@ impl Stake {
         let each = fee_at(rate, each);
         fee_at(rate, once) + self.contested.iter().map(|output| each.min(output.value)).sum()
     }
+}
+
+/// The fee for this weight, which has one fee coin, and for the inputs of the others that it takes to pay that.
+fn fee_with_further_coins(rate: FeeRate, weight: Weight) -> Amount {
+    let each = worth(Amount::from_sat(Reserve::COIN_SAT), rate).to_sat();
+    let further = fee_at(rate, weight).to_sat().checked_div(each).unwrap_or(0);
+    fee_at(rate, weight + FeeCoin::INPUT_WEIGHT * further)
 }
 
 /// The least fee that gets this weight into a block: paying exactly the going rate loses the tie.

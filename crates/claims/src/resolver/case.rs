@@ -196,7 +196,7 @@ impl<'a> Assessor<'a> {
             Role::ToRemote => {
                 let Some(Fate::Unspent) = self.watch(outpoint) else { return };
                 let (path, allowed) =
-                    if self.is_revoked() { (Path::RevokedHtlc, PENALTY) } else { (Path::Balance, LEISURELY) };
+                    if self.is_revoked() { (Path::Locked, PENALTY) } else { (Path::Balance, LEISURELY) };
                 let swept = Swept { outpoint, value: output.value, lock: Lock::ToRemote };
                 self.add((path, output.vout), swept, confirmed + allowed, None);
             }
@@ -256,7 +256,10 @@ impl<'a> Assessor<'a> {
         let swept = |preimage| Swept { outpoint, value, lock: Lock::Htlc(htlc, preimage) };
         if self.is_revoked() {
             // It is never at risk. The cheater can only move it, whole, to an output that has the delay to run.
-            return self.add((Path::RevokedHtlc, outpoint.vout), swept(None), confirmed + PENALTY, None);
+            let is_locked =
+                htlc.direction == Direction::Received && expiry > self.circumstances.height + PENALTY;
+            let path = if is_locked { Path::Locked } else { Path::RevokedHtlc };
+            return self.add((path, outpoint.vout), swept(None), confirmed + PENALTY, None);
         }
         let hash = &htlc.payment_hash;
         match (htlc.direction, self.facts.get(hash).or(self.circumstances.preimages.get(hash)).copied()) {
@@ -376,7 +379,13 @@ impl<'a> Assessor<'a> {
         let fees_paid = if is_penalty { FeesPaid::default() } else { self.circumstances.fees_paid };
         let mined = self.case.fates.iter().filter(|(_, fate)| matches!(fate, Fate::Spent(_)));
         let mined = mined.map(|(outpoint, _)| *outpoint).collect();
-        let batches = batches(&self.claimable, &self.case.spends, &mined, rate, is_penalty);
+        let batches = batches(
+            &self.claimable,
+            &self.case.spends,
+            &mined,
+            (rate, self.circumstances.height),
+            is_penalty,
+        );
         self.result.claims =
             batches.iter().filter_map(|batch| self.claim(batch, fees_paid.percent_left(open))).collect();
         self.result.waiting = self.result.wake.is_some() || self.result.is_partial;

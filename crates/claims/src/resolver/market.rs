@@ -7,9 +7,10 @@ use std::time::Duration;
 use bitcoin::{Amount, FeeRate, Weight};
 use bitcoind::{BlockRates, Error, MempoolInfo};
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorum::Time;
+use quorum::{MAJORITY, Time};
 
 use crate::node::Node;
+use crate::resolver::bidding::{REACH, blind_reach, scaled};
 
 /// About the highest rate that blocks have ever asked. No more is believed while nothing is at risk.
 pub(crate) const HIGHEST_BELIEVED: FeeRate = FeeRate::from_sat_per_vb_u32(2_000);
@@ -17,9 +18,13 @@ pub(crate) const HIGHEST_BELIEVED: FeeRate = FeeRate::from_sat_per_vb_u32(2_000)
 const TARGETS: [u32; 5] = [1, 3, 6, 24, 144];
 /// Where no node has an estimate, the cheapest of so many blocks stands in for one. One dear block then sets no fee,
 /// and a lasting rise is followed within half an hour.
-const RECENT_BLOCKS: usize = 3;
+pub(super) const RECENT_BLOCKS: usize = 3;
 /// Time for the others to see a rise that this replica saw first.
 const SETTLING: Duration = Duration::from_millis(150);
+/// A floor of over so many times the going rate is that node's own affair.
+const WILD_FLOOR: u64 = 2;
+/// Cheap parents cannot fill more of a block than this percentage, beside the children that pay for them.
+const MOST_PARENTS: u64 = 75;
 /// A lighter block took whatever it was offered.
 const FULL_BLOCK: Weight = Weight::from_wu(3_000_000);
 
@@ -43,8 +48,14 @@ pub(crate) struct Market {
     pub block_took: Option<FeeRate>,
     /// What each of the last [`RECENT_BLOCKS`] asked, or zero. No one miner sets it.
     pub lasting: FeeRate,
-    /// The least that gets into this replica's mempool.
+    /// The same of the last two.
+    pub twice_asked: FeeRate,
+    /// The median estimate for the next block, however few nodes bear it out.
+    pub unvouched: FeeRate,
+    /// The least that gets into this replica's mempool, unless that is no evidence of what others ask.
     pub floor: FeeRate,
+    /// That mempool refuses what the others take, so the claims are better left to them.
+    pub has_wild_floor: bool,
     /// What a replacement pays on its own size, on top of the fees that it replaces.
     pub increment: FeeRate,
 }
@@ -77,7 +88,10 @@ impl Market {
             last_block: None,
             block_took: None,
             lasting: FeeRate::ZERO,
+            twice_asked: FeeRate::ZERO,
+            unvouched: FeeRate::ZERO,
             floor: mempool.floor,
+            has_wild_floor: false,
             increment: mempool.replacement_increment,
         }
     }
@@ -130,6 +144,10 @@ pub(crate) struct Gauge {
     planned_for: Option<Market>,
     /// Since when this replica has seen a higher rate than most.
     ahead_since: Option<Time>,
+    /// The node's last market since the last block that our own bids do not explain.
+    sound: Option<Market>,
+    /// The highest floor that our own bids since the last block can have caused.
+    own_floor: Option<FeeRate>,
 }
 
 /// The lower of two middles: a low rate is mended by the next block, and a high one is spent.
@@ -137,6 +155,13 @@ pub(crate) fn median(rates: impl Iterator<Item = u64>) -> Option<FeeRate> {
     let mut rates: Vec<_> = rates.collect();
     rates.sort_unstable();
     rates.get(rates.len().checked_sub(1)? / 2).copied().map(FeeRate::from_sat_per_kwu)
+}
+
+/// The highest rate that three replicas reach, or zero.
+fn highest_of_a_majority(rates: impl Iterator<Item = u64>) -> FeeRate {
+    let mut rates: Vec<_> = rates.collect();
+    rates.sort_unstable();
+    FeeRate::from_sat_per_kwu(rates.into_iter().nth_back(MAJORITY - 1).unwrap_or(0))
 }
 
 impl Gauge {
@@ -149,15 +174,25 @@ impl Gauge {
         self.planned_for
     }
 
-    /// Takes what a new tip paid. `ours` is the weight of our own transactions in it.
-    pub fn read_block(&mut self, rates: Option<BlockRates>, ours: Weight) {
+    /// Takes what a new tip paid. `ours` is the weight of our own transactions in it, and `passed_over` the highest rate
+    /// among those that it left out.
+    pub fn read_block(&mut self, rates: Option<BlockRates>, ours: Weight, passed_over: Option<FeeRate>) {
+        (self.sound, self.own_floor) = (None, None);
         // Our commitments are the cheapest in a block, and our other claims the dearest. Neither is the market's
         // rate, and following our own bid would raise it with every block.
         let is_others = |percent: u64| {
             (ours..Weight::MAX_BLOCK - ours.min(Weight::MAX_BLOCK))
                 .contains(&(Weight::MAX_BLOCK * percent / 100))
         };
-        let cheapest = BlockRates::PERCENTILES.into_iter().position(is_others);
+        // A node rates each transaction alone. What paid less than a bid that was left out got in with a child.
+        let beats_ours = |(place, percent): (usize, u64)| {
+            let paid = rates.map(|rates| u64::from(rates.sat_vb[place]));
+            is_others(percent)
+                && percent <= MOST_PARENTS
+                && paid >= passed_over.map(FeeRate::to_sat_per_vb_floor)
+        };
+        let percentiles = || BlockRates::PERCENTILES.into_iter();
+        let cheapest = percentiles().enumerate().position(beats_ours).or(percentiles().position(is_others));
         self.was_wrong &= cheapest.is_none();
         self.last_block = rates.map(|rates| match cheapest.map(|place| rates.sat_vb[place]) {
             None => self.last_block.unwrap_or(FeeRate::ZERO),
@@ -174,8 +209,29 @@ impl Gauge {
         shown.unwrap_or(FeeRate::MAX).min(agreed.going_rate(1))
     }
 
+    /// Takes the rate that enough of our claims bid to overflow a mempool.
+    pub fn note_own_bids(&mut self, rate: Option<FeeRate>) {
+        self.own_floor = self.own_floor.max(rate);
+    }
+
+    /// Claims that overflow a mempool lift its floor to their own bid, and the estimate with it. Bids that followed
+    /// that would lift it again, so such a rise counts only from the next block.
+    fn without_own_bids(&self, node: Market) -> Market {
+        let Some(own_floor) = self.own_floor else { return node };
+        // A transaction is often lighter than it was priced for.
+        let explained = scaled(own_floor, 1100).to_sat_per_kwu() + node.increment.to_sat_per_kwu();
+        let is_ours = |sound: &Market| {
+            node.floor > sound.floor
+                && node.floor.to_sat_per_kwu() <= explained
+                && node.estimates[0] <= node.floor
+        };
+        self.sound.filter(is_ours).unwrap_or(node)
+    }
+
     /// Returns whether the quote has changed.
     pub fn read_node(&mut self, node: Option<Market>) -> bool {
+        let node = node.map(|node| self.without_own_bids(node));
+        self.sound = node.or(self.sound);
         let quote = node.map_or(self.quote, |node| self.quote_of(&node));
         std::mem::replace(&mut self.quote, quote) != quote
     }
@@ -196,6 +252,7 @@ impl Gauge {
 
     /// The median of the replicas that have something to say.
     pub fn agreed(&self, node: &Market, others: impl Iterator<Item = Quote>) -> Market {
+        let node = &self.without_own_bids(*node);
         let quotes: Vec<_> = others.chain([self.quote_of(node)]).collect();
         let known = || quotes.iter().filter_map(|quote| quote.estimates);
         // Nodes round a block's rates down to whole sat/vB.
@@ -205,7 +262,18 @@ impl Gauge {
             median(known().map(|rates| rates[target])).unwrap_or(node.estimates[target].max(recent))
         });
         let last_block = median(quotes.iter().filter_map(|quote| quote.last_block));
-        let block_took = last_block.map(|rate| rounded_up(rate).max(node.floor));
+        let (unvouched, has_estimate) = (estimates[0], known().next().is_some());
+        let going_rate = unvouched.max(last_block.unwrap_or(FeeRate::ZERO));
+        let has_wild_floor = node.floor > scaled(going_rate, 1000 * WILD_FLOOR);
+        let floor = if has_wild_floor { estimates[TARGETS.len() - 1] } else { node.floor };
+        let block_took = last_block.map(|rate| rounded_up(rate).max(floor));
+        // A leap that no block has shown takes three nodes' word. Without it, bids go as high as if they had been passed over.
+        let leapt_from = block_took.filter(|took| has_estimate && unvouched > blind_reach(*took));
+        let estimates: [_; TARGETS.len()] = std::array::from_fn(|target| {
+            let vouched = highest_of_a_majority(known().map(|rates| rates[target]));
+            estimates[target]
+                .min(leapt_from.map_or(FeeRate::MAX, |took| scaled(took, 1000 * REACH).max(vouched)))
+        });
         let last_block = last_block.map(|rate| {
             if rate > estimates[0] || self.was_wrong && rate > FeeRate::ZERO {
                 rounded_up(rate)
@@ -214,10 +282,22 @@ impl Gauge {
             }
         });
         // The others vouch only for the last block, which is enough to keep a wild node out.
-        let lasting = last_block
-            .filter(|_| self.recent.len() == RECENT_BLOCKS)
-            .map_or(FeeRate::ZERO, |last| last.min(recent));
-        Market { estimates, has_estimate: known().next().is_some(), last_block, block_took, lasting, ..*node }
+        let [lasting, twice_asked] = [RECENT_BLOCKS, 2].map(|blocks| {
+            let cheapest = self.recent.iter().rev().take(blocks).copied().min().map(rounded_up);
+            last_block.min(cheapest).filter(|_| self.recent.len() >= blocks).unwrap_or(FeeRate::ZERO)
+        });
+        Market {
+            estimates,
+            has_estimate,
+            last_block,
+            block_took,
+            lasting,
+            twice_asked,
+            unvouched,
+            floor,
+            has_wild_floor,
+            ..*node
+        }
     }
 
     pub fn take_change(&mut self, agreed: Market) -> bool {

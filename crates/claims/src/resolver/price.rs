@@ -4,7 +4,7 @@ use bitcoin::{Amount, FeeRate};
 
 use crate::resolver::bidding::{Urgency, scaled};
 use crate::resolver::claim::{Claim, Recipe, Slot};
-use crate::resolver::market::{HIGHEST_BELIEVED, Market, fee_at};
+use crate::resolver::market::{HIGHEST_BELIEVED, Market, RECENT_BLOCKS, fee_at};
 
 /// The rate that one claim takes block space to cost.
 #[derive(Clone, Copy)]
@@ -40,6 +40,8 @@ impl Price {
                 && claim.limit(height, rate, rate) + claim.parent.fee >= fee_at(rate, weight)
         };
         let (estimate, shown) = (market.estimate(target), market.going_rate(target));
+        // In its last block, no later one can show that a lone estimate was right.
+        let shown = if urgency.blocks_left == 1 { shown.max(market.unvouched) } else { shown };
         let cannot_wait = claim.is_penalty
             || urgency.holds_others_up
             || claim.key.slot != Slot::Split && urgency.has_no_block_to_spare()
@@ -54,9 +56,11 @@ impl Price {
         if cannot_wait && affords(shown) {
             return Self { heeds_block: true, ..at(shown, market.going_rate(1), false) };
         }
-        // An HTLC is not left open for as long as an estimate lags a rise.
-        if claim.is_for_htlcs() && market.lasting > estimate && affords(market.lasting) {
-            return at(market.lasting, market.lasting.max(market.estimate(1)), cannot_wait);
+        // An HTLC is not left open for as long as an estimate lags a rise, nor does it wait as long for each further rise.
+        let has_waited = urgency.sat_out as usize >= RECENT_BLOCKS;
+        let lasting = if has_waited { market.twice_asked } else { market.lasting };
+        if claim.is_for_htlcs() && lasting > estimate && affords(lasting) {
+            return at(lasting, lasting.max(market.estimate(1)), cannot_wait);
         }
         // A bid that follows the blocks and still falls short gains nothing, and is paid when rates fall.
         let by_estimate = at(estimate, market.estimate(1), cannot_wait || !affords(estimate));

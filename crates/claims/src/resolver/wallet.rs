@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bitcoin::constants::COINBASE_MATURITY;
 use bitcoin::{Amount, FeeRate, OutPoint, Txid};
 use signer::onchain::FeeCoin;
 
@@ -29,6 +30,8 @@ struct Coin {
     value: Amount,
     height: u32,
     state: State,
+    /// A transaction of ours has spent it, which miners may still hold after our nodes have dropped it.
+    was_offered: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -62,7 +65,11 @@ pub(crate) struct Wallet {
     coins: BTreeMap<OutPoint, Coin>,
     /// The height of the last scan. Spends before it are not known, so a reorg past it needs another.
     scanned: Option<u32>,
+    /// Blocks have gone by unread since that scan, and may have made further coins.
+    may_lack_coins: bool,
     unverified: usize,
+    /// Miners' rewards that cannot be spent yet, with their heights.
+    immature: BTreeMap<OutPoint, (Amount, u32)>,
     /// What the mempool was last seen doing with the coins that it spends.
     in_mempool: BTreeMap<OutPoint, CoinUse>,
     /// Coins that a withdrawal was last seen spending in the mempool.
@@ -76,18 +83,60 @@ impl Wallet {
         self.scanned.is_some()
     }
 
+    pub fn wants_scan(&self) -> bool {
+        !self.is_scanned() || self.may_lack_coins
+    }
+
     pub fn is_ready(&self) -> bool {
         self.is_scanned() && self.unverified == 0
     }
 
     /// Returns the coins that have to be looked up.
     pub fn add_scan(&mut self, found: &[bitcoind::Coin], height: u32) -> Vec<OutPoint> {
-        self.scanned = Some(height);
-        let new =
-            found.iter().filter(|coin| self.add(coin.outpoint(), coin.value, coin.height, State::Unverified));
-        let new: Vec<_> = new.map(bitcoind::Coin::outpoint).collect();
+        (self.scanned, self.may_lack_coins) = (Some(height), false);
+        let (rewards, others): (Vec<_>, Vec<_>) = found.iter().partition(|coin| coin.coinbase);
+        rewards.into_iter().for_each(|coin| self.add_reward(coin.outpoint(), coin.value, coin.height));
+        let mut new =
+            self.add_unverified(others.iter().map(|coin| (coin.outpoint(), (coin.value, coin.height))));
+        new.extend(self.take_matured(height));
+        new
+    }
+
+    pub fn add_reward(&mut self, outpoint: OutPoint, value: Amount, height: u32) {
+        self.immature.insert(outpoint, (value, height));
+    }
+
+    /// Adds the rewards that can now be spent, and returns those that have to be looked up.
+    pub fn take_matured(&mut self, tip: u32) -> Vec<OutPoint> {
+        let matured =
+            self.immature.extract_if(.., |_, (_, height)| tip.saturating_sub(*height) >= COINBASE_MATURITY);
+        let matured: Vec<_> = matured.collect();
+        self.add_unverified(matured)
+    }
+
+    fn add_unverified(
+        &mut self,
+        coins: impl IntoIterator<Item = (OutPoint, (Amount, u32))>,
+    ) -> Vec<OutPoint> {
+        let new = coins
+            .into_iter()
+            .filter(|(at, (value, height))| self.add(*at, *value, *height, State::Unverified));
+        let new: Vec<_> = new.map(|(outpoint, _)| outpoint).collect();
         self.unverified += new.len();
         new
+    }
+
+    /// For when blocks have gone by unread. Returns the coins that have to be looked up, which then serve until a new
+    /// scan has found the rest.
+    pub fn doubt_coins(&mut self) -> Vec<OutPoint> {
+        self.may_lack_coins = true;
+        let unspent = self.coins.iter_mut().filter(|(_, coin)| coin.state == State::Unspent);
+        let doubted = Vec::from_iter(unspent.map(|(outpoint, coin)| {
+            coin.state = State::Unverified;
+            *outpoint
+        }));
+        self.unverified += doubted.len();
+        doubted
     }
 
     /// Also of a coin that is spent, until that is buried.
@@ -102,7 +151,7 @@ impl Wallet {
     fn add(&mut self, outpoint: OutPoint, value: Amount, height: u32, state: State) -> bool {
         let is_new = value >= MIN_COIN && !self.coins.contains_key(&outpoint);
         if is_new {
-            self.coins.insert(outpoint, Coin { value, height, state });
+            self.coins.insert(outpoint, Coin { value, height, state, was_offered: false });
         }
         is_new
     }
@@ -127,6 +176,17 @@ impl Wallet {
             Some(used) => self.in_mempool.insert(coin, used),
             None => self.in_mempool.remove(&coin),
         };
+    }
+
+    pub fn record_offered(&mut self, coin: OutPoint) {
+        self.coins.entry(coin).and_modify(|coin| coin.was_offered = true);
+    }
+
+    /// A claim takes the highest first. A coin that takes a replacement to get comes last, and one that may take a
+    /// replacement at the miners comes after any other of half its size.
+    pub fn preference(&self, coin: &FeeCoin) -> (bool, Amount) {
+        let was_offered = self.coins.get(&coin.outpoint).is_some_and(|coin| coin.was_offered);
+        (self.idle_spend(coin.outpoint).is_none(), if was_offered { coin.value / 2 } else { coin.value })
     }
 
     pub fn spent_in_mempool(&self) -> impl Iterator<Item = OutPoint> {
@@ -158,6 +218,7 @@ impl Wallet {
 
     pub fn undo_above(&mut self, fork: u32) {
         self.coins.retain(|_, coin| coin.height <= fork);
+        self.immature.retain(|_, (_, height)| *height <= fork);
         for coin in self.coins.values_mut() {
             if matches!(coin.state, State::Spent { height } if height > fork) {
                 coin.state = State::Unspent;

@@ -170,7 +170,9 @@ fn sort_out(
     signer: &Signer,
     scanned: &[Coin],
 ) -> Result<(Vec<FeeCoin>, Vec<Payment>), bitcoind::Error> {
-    let outpoints: Vec<OutPoint> = scanned.iter().map(Coin::outpoint).collect();
+    let height = node.tip()?.height;
+    let scanned = Vec::from_iter(scanned.iter().filter(|coin| coin.is_spendable_at(height)));
+    let outpoints: Vec<OutPoint> = scanned.iter().map(|coin| coin.outpoint()).collect();
     let mut free = Vec::new();
     // By first input, which no two transactions in a mempool share.
     let mut spends = BTreeMap::new();

@@ -70,6 +70,8 @@ pub(super) struct Agreement {
     peers: [Option<Peer>; REPLICAS],
     /// Recent blocks of our chain, and the older ones that peers stand on.
     ours: BTreeMap<u32, BlockHash>,
+    /// The peers' tips that our node has left behind for a chain with more work.
+    left_behind: Vec<Tip>,
     lead: Option<Lead>,
 }
 
@@ -93,7 +95,15 @@ impl Agreement {
         });
     }
 
+    pub fn add_left_behind(&mut self, tips: Vec<Tip>) {
+        self.left_behind.retain(|old| {
+            !tips.contains(old) && self.peers.iter().flatten().any(|peer| peer.tip == Some(*old))
+        });
+        self.left_behind.extend(tips);
+    }
+
     pub fn undo_above(&mut self, fork: u32) {
+        self.left_behind.clear();
         self.ours.retain(|height, _| *height <= fork);
         self.lead.take_if(|lead| lead.proved.height > fork);
     }
@@ -190,7 +200,9 @@ impl Agreement {
     }
 
     fn is_stranger(&self, tip: Tip, own: Tip) -> bool {
-        tip.height <= own.height && self.ours.get(&tip.height) != Some(&tip.hash)
+        // A node that stopped at a block which our chain has since outgrown is merely behind.
+        let is_outgrown = self.left_behind.contains(&tip) && own.height.saturating_sub(tip.height) > MAX_LAG;
+        tip.height <= own.height && self.ours.get(&tip.height) != Some(&tip.hash) && !is_outgrown
     }
 
     fn heard(&self, now: Time) -> impl Iterator<Item = &Peer> + Clone {

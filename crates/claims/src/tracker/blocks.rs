@@ -46,13 +46,20 @@ impl Engine {
                 self.tracker.agreement.undo_above(fork);
                 self.wallet.undo_above(fork);
                 self.undo_cases_above(fork);
+                self.doubt_fundings_above(fork);
             }
             if step.has_skipped || step.fork_height.is_none() {
                 self.tracker.follower.era += 1;
-                self.wallet = Wallet::default();
+                if step.block_failure.is_some() {
+                    self.wallet.doubt_coins().into_iter().for_each(|coin| self.tracker.ask(coin, None));
+                } else {
+                    self.wallet = Wallet::default();
+                }
                 self.look_up_everything();
             }
         }
+        self.tracker.recent.is_unread |=
+            (step.has_skipped || step.fork_height.is_none()) && step.block_failure.is_none();
         let first = step.tip.height + 1 - step.blocks.len() as u32;
         let (mut had_room, mut ours) = (false, Weight::ZERO);
         for (height, block) in (first..).zip(&step.blocks) {
@@ -61,11 +68,14 @@ impl Engine {
             had_room |= ours < Weight::MAX_BLOCK / 2;
         }
         if step.market.is_some() {
-            self.gauge.read_block(step.rates, ours);
+            // A channel of which these blocks have spent something is stale, and its claims may have confirmed.
+            let passed_over = self.pending.highest_rate_paid(|id| !self.channels.stale.contains(&id));
+            self.gauge.read_block(step.rates, ours, passed_over);
         }
         self.tracker.follower.tip = Some(step.tip);
         self.tracker.agreement.add_block(step.tip);
         self.wallet.forget_buried(step.tip.height);
+        self.wallet.take_matured(step.tip.height).into_iter().for_each(|coin| self.tracker.ask(coin, None));
         self.block_passed(had_room);
         self.review_incomplete_cases();
     }
@@ -100,10 +110,10 @@ impl Engine {
         {
             self.note_anchor_child(&spend());
         }
-        // A miner's reward could not be spent for 100 blocks.
-        for (vout, output) in (0..).zip(&transaction.output).filter(|_| !transaction.is_coinbase()) {
+        for (vout, output) in (0..).zip(&transaction.output) {
             if output.script_pubkey == self.fee_script {
-                self.wallet.add_confirmed(OutPoint::new(spend().txid, vout), output.value, height);
+                let add = if transaction.is_coinbase() { Wallet::add_reward } else { Wallet::add_confirmed };
+                add(&mut self.wallet, OutPoint::new(spend().txid, vout), output.value, height);
             }
         }
         is_ours

@@ -38,18 +38,25 @@ pub(crate) struct Checkup {
     outcome: Result<(), Error>,
     /// Those of the peers' tips that are on the node's best chain.
     shared: Vec<Tip>,
+    /// Those that it knows, and has left behind for a chain with more work.
+    left_behind: Vec<Tip>,
     lead: Option<Lead>,
 }
 
-pub(crate) fn check(node: &dyn Node, era: u64, mut tips: Vec<Tip>, lead: Option<Lead>) -> Checkup {
-    tips.retain(|tip| {
-        let header = node.header(tip.hash).ok().flatten();
-        header.is_some_and(|header| header.is_on_best_chain() && header.height == tip.height)
-    });
+pub(crate) fn check(node: &dyn Node, era: u64, tips: Vec<Tip>, lead: Option<Lead>) -> Checkup {
+    let (mut shared, mut left_behind) = (Vec::new(), Vec::new());
+    for tip in tips {
+        match node.header(tip.hash).ok().flatten().filter(|header| header.height == tip.height) {
+            Some(header) if header.is_on_best_chain() => shared.push(tip),
+            Some(_) => left_behind.push(tip),
+            None => {}
+        }
+    }
     Checkup {
         era,
         outcome: node.check_fitness(),
-        shared: tips,
+        shared,
+        left_behind,
         lead: lead.map(|lead| lead.proved_further(node)),
     }
 }
@@ -76,6 +83,7 @@ impl Engine {
     pub(crate) fn checked(&mut self, checkup: Checkup) {
         if checkup.era == self.tracker.follower.era {
             checkup.shared.into_iter().for_each(|tip| self.tracker.agreement.add_block(tip));
+            self.tracker.agreement.add_left_behind(checkup.left_behind);
             checkup.lead.into_iter().for_each(|lead| self.tracker.agreement.take_proof(lead));
         }
         let checker = &mut self.tracker.checker;

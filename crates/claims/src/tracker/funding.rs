@@ -15,11 +15,16 @@ use crate::tracker::index::{funding, params};
 use crate::tracker::look_ups::Lane;
 use crate::tracker::past::Past;
 
+/// A node counts confirmations from its own tip, which may be so many blocks past ours.
+const NODES_LEAD: u32 = 2;
+
 #[derive(Default)]
 pub(super) struct Fundings {
     lacking: BTreeMap<ChannelId, Lack>,
     /// What is to be looked up again once the chain has passed this height.
     to_recheck: BTreeSet<(u32, ChannelId)>,
+    /// No funding that has been taken as final is in a later block.
+    newest_final: u32,
 }
 
 struct Lack {
@@ -64,7 +69,7 @@ impl Engine {
         let (fault, is_final) = match past {
             _ if self.channels.cases.contains_key(&id) => (None, true),
             Past::Spent(_) => (None, true),
-            Past::SpentLater | Past::Unseen => (None, false),
+            Past::SpentLater | Past::Stale | Past::Unseen => (None, false),
             Past::Missing => (Some(Fault::Missing), false),
             Past::Unspent(found) => {
                 let TxOut { value, script_pubkey } = &found.output;
@@ -82,6 +87,12 @@ impl Engine {
         if !is_final {
             // What a doubtful node said is asked again as soon as it is believed.
             fundings.to_recheck.insert((believed.unwrap_or(0), id));
+        } else {
+            let latest = match past {
+                Past::Unspent(found) => (as_of + 1 + NODES_LEAD).saturating_sub(found.confirmations),
+                _ => (as_of + 1).saturating_sub(FUNDING_DEPTH),
+            };
+            fundings.newest_final = fundings.newest_final.max(latest);
         }
         let Some(fault) = fault else { return self.clear_funding_fault(id) };
         let lack = fundings.lacking.entry(id).or_insert(Lack { fault, seen: None });
@@ -95,6 +106,18 @@ impl Engine {
             self.command(Command::FlagMisfunded(id));
         }
         self.schedule_review(id);
+    }
+
+    /// Has every funding looked up again, if a reorg may have undone one that was taken as final.
+    pub(super) fn doubt_fundings_above(&mut self, fork: u32) {
+        let fundings = &mut self.tracker.fundings;
+        if fork < fundings.newest_final {
+            fundings.newest_final = fork;
+            let ids = self.channels.index.records_from(ChannelId(0)).map(|record| record.id);
+            fundings
+                .to_recheck
+                .extend(ids.filter(|id| !self.channels.cases.contains_key(id)).map(|id| (0, id)));
+        }
     }
 
     pub(super) fn clear_funding_fault(&mut self, id: ChannelId) {

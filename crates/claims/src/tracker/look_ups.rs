@@ -123,9 +123,14 @@ impl LookUps {
         }
     }
 
-    /// Halving what timed out finds the size that the node can manage, or the one question that it cannot.
-    fn set_aside(&mut self, now: Time, batch: &Batch, timed_out: bool) {
-        let size = batch.questions.len().div_ceil(if timed_out { 2 } else { 1 }).max(1);
+    /// Halving finds the size that the node can manage, or the one question that it cannot.
+    fn set_aside(&mut self, now: Time, batch: &Batch, failure: Option<&Error>) {
+        let halves = match failure {
+            Some(Error::Timeout) => true,
+            Some(Error::Changed | Error::Malformed(_)) => batch.failures > 0,
+            _ => false,
+        };
+        let size = batch.questions.len().div_ceil(if halves { 2 } else { 1 }).max(1);
         let at = now + doubled(FIRST_RETRY, batch.failures, LONGEST_RETRY);
         for part in batch.questions.chunks(size) {
             let failures = batch.failures.saturating_add(1);
@@ -154,7 +159,7 @@ impl Engine {
             return;
         };
         let (era, look_ups) = (self.tracker.follower.era, &mut self.tracker.look_ups);
-        if !self.wallet.is_scanned() && !look_ups.scanning && self.now >= look_ups.scan_not_before {
+        if self.wallet.wants_scan() && !look_ups.scanning && self.now >= look_ups.scan_not_before {
             look_ups.scanning = true;
             self.start(Work::ScanWallet { era });
         }
@@ -171,6 +176,10 @@ impl Engine {
         {
             match (past.filter(|_| era == self.tracker.follower.era), channel) {
                 (None, _) => batch.questions.push((outpoint, channel)),
+                (Some(Past::Stale), _) => {
+                    index_lags = true;
+                    batch.questions.push((outpoint, channel));
+                }
                 // A confirmed transaction made it, so something has spent it.
                 (Some(Past::Missing), Some(_))
                     if self.channels.watched.channels(outpoint).next().is_some() =>
@@ -190,7 +199,7 @@ impl Engine {
             }
         }
         self.tracker.look_ups.count_failure(self.now, answers.failure.as_ref(), index_lags);
-        self.tracker.look_ups.set_aside(self.now, &batch, timed_out);
+        self.tracker.look_ups.set_aside(self.now, &batch, answers.failure.as_ref());
     }
 
     pub(crate) fn wallet_scanned(&mut self, era: u64, coins: Result<Vec<Coin>, Error>) {

@@ -17,6 +17,7 @@ pub(crate) mod identify;
 pub(crate) mod index;
 pub(crate) mod look_ups;
 pub(crate) mod past;
+pub(crate) mod recent;
 mod refunds;
 mod reviews;
 
@@ -31,6 +32,7 @@ use self::follower::Follower;
 use self::funding::Fundings;
 use self::index::Arrival;
 use self::look_ups::{Lane, LookUps};
+use self::recent::Recent;
 use self::refunds::Refunds;
 use self::reviews::Reviews;
 use crate::engine::Engine;
@@ -44,6 +46,7 @@ pub(crate) struct Tracker {
     look_ups: LookUps,
     fundings: Fundings,
     expiries: Expiries,
+    recent: Recent,
     refunds: Refunds,
     reviews: Reviews,
     /// The first tick.
@@ -84,6 +87,11 @@ impl Tracker {
     /// Whether the others should wait for this replica's turn to send.
     pub fn takes_turns(&self, now: Time) -> bool {
         self.is_reachable(now) && (self.unfitness(now).is_none() || !self.agreement.has_peer_with_a_say(now))
+    }
+
+    /// Whether the others should count this replica's last reading of the market.
+    pub fn has_say_on_fees(&self, now: Time) -> bool {
+        self.level_height(now).is_some() && self.takes_turns(now)
     }
 
     /// `None` while nothing may be sent.
@@ -151,6 +159,7 @@ impl Engine {
         // After the claims, since the first of them calls for a poll at once.
         self.follow();
         self.recheck_fundings();
+        self.start_reading_recent_blocks();
         self.start_look_ups();
     }
 

@@ -18,6 +18,8 @@ pub(crate) enum Past {
     SpentLater,
     /// It is in no block, or else the index lags and hides its spend.
     Missing,
+    /// The index names a spend in a block that a reorg has left behind.
+    Stale,
     /// The index knows of no spend, and the node forbids asking whether the output exists.
     Unseen,
 }
@@ -45,8 +47,7 @@ fn answer(node: &dyn Node, tip: Tip, outpoints: &[OutPoint]) -> Result<Answers, 
         Ok(spends) => (spends, None),
         Err(error) => (Vec::new(), Some(error)),
     };
-    // Answers from another chain are void.
-    height_of(node, tip.hash)?;
+    check_chain(node, tip)?;
     let mut spends = spends.into_iter();
     let pasts = unspent.into_iter().map(|found| found.map(Past::Unspent).or_else(|| spends.next()));
     Ok(Answers { pasts: pasts.collect(), failure })
@@ -54,7 +55,7 @@ fn answer(node: &dyn Node, tip: Tip, outpoints: &[OutPoint]) -> Result<Answers, 
 
 fn by_index_alone(node: &dyn Node, tip: Tip, outpoints: &[OutPoint]) -> Result<Answers, Error> {
     let spends = spends(node, tip, outpoints)?;
-    height_of(node, tip.hash)?;
+    check_chain(node, tip)?;
     let pasts =
         spends.into_iter().map(|past| Some(if matches!(past, Past::Missing) { Past::Unseen } else { past }));
     Ok(Answers { pasts: pasts.collect(), failure: None })
@@ -72,7 +73,11 @@ fn spends(node: &dyn Node, tip: Tip, outpoints: &[OutPoint]) -> Result<Vec<Past>
         };
         let height = match heights.entry(block) {
             Entry::Occupied(known) => *known.get(),
-            Entry::Vacant(unknown) => *unknown.insert(height_of(node, block)?),
+            Entry::Vacant(unknown) => *unknown.insert(height_on_best_chain(node, block)?),
+        };
+        let Some(height) = height else {
+            found.push(Past::Stale);
+            continue;
         };
         let same = last.take().filter(|last| last.transaction == transaction);
         let spend = same.unwrap_or_else(|| Spend { txid: transaction.compute_txid(), transaction, height });
@@ -82,16 +87,20 @@ fn spends(node: &dyn Node, tip: Tip, outpoints: &[OutPoint]) -> Result<Vec<Past>
     Ok(found)
 }
 
-fn height_of(node: &dyn Node, block: BlockHash) -> Result<u32, Error> {
-    let header = node.header(block)?.filter(|header| header.is_on_best_chain());
-    Ok(header.ok_or(Error::Changed)?.height)
+/// Answers from another chain are void.
+fn check_chain(node: &dyn Node, tip: Tip) -> Result<(), Error> {
+    height_on_best_chain(node, tip.hash)?.map(drop).ok_or(Error::Changed)
+}
+
+fn height_on_best_chain(node: &dyn Node, block: BlockHash) -> Result<Option<u32>, Error> {
+    Ok(node.header(block)?.filter(|header| header.is_on_best_chain()).map(|header| header.height))
 }
 
 impl Past {
     pub fn into_spend(self) -> Option<Spend> {
         match self {
             Self::Spent(spend) => Some(spend),
-            Self::Unspent(_) | Self::SpentLater | Self::Missing | Self::Unseen => None,
+            Self::Unspent(_) | Self::SpentLater | Self::Missing | Self::Stale | Self::Unseen => None,
         }
     }
 }

@@ -1,10 +1,12 @@
 //! Bids when the nodes' fee estimates are missing, stale, too low or wild.
 
+use std::time::Duration;
+
 use bitcoin::{FeeRate, OutPoint, Transaction};
 use channel::Direction::Received;
 use quorum::{Fact, replicas};
 use quorumwatch_claims::close_cost;
-use simchain::NodeSettings;
+use simchain::{Chain, NodeSettings};
 
 use crate::budgets::{holding, htlc, preimage};
 use crate::cheats::{cheat_with, in_turn, revoked};
@@ -231,4 +233,82 @@ fn a_replica_that_is_cut_off_with_a_wild_estimate_raises_no_alarm_about_fees() {
     world.heal();
     world.wait(3000);
     assert!(!world.has_alarm(""));
+}
+
+/// An idle replica reads the market afresh when it gets a claim, and a slow node takes a while to answer.
+#[test]
+fn a_wild_node_is_outvoted_while_the_others_read_the_market_afresh() {
+    let mut world = world_of(node(100, 0, false));
+    let id = world.open();
+    let order = in_turn(id);
+    world.chain.set_node(order[0], node(5_000, 0, false));
+    order[1..].iter().for_each(|other| world.machine(*other).node.delay = Duration::from_millis(150));
+    world.set_fees(20, 1);
+    world.wait(10_000);
+    world.close(&[id], 6);
+    world.wait(3000);
+    world.mine(1);
+    assert!(world.is_closed(id) && world.fees_and_anchors().0 < cost_of_closes(1, 40));
+}
+
+#[test]
+fn a_leap_in_the_estimate_that_no_block_has_shown_takes_three_nodes() {
+    for percents in [[75_000, 75_000, 100], [75_000, 0, 0]] {
+        let mut world = World::new();
+        let id = world.open();
+        (3..5).for_each(|replica| world.kill(replica));
+        (0..)
+            .zip(percents)
+            .for_each(|(replica, percent)| world.chain.set_node(replica, node(percent, 0, true)));
+        world.mine(2);
+        world.close(&[id], 6);
+        world.wait(1000);
+        world.mine(1);
+        assert!(world.is_closed(id) && world.fees_and_anchors().0 < cost_of_closes(1, 15), "{percents:?}");
+    }
+}
+
+#[test]
+fn a_close_with_one_block_believes_the_only_estimate() {
+    let mut world = world_of(node(0, 0, true));
+    let id = world.open();
+    world.chain.set_node(0, node(100, 0, true));
+    world.mine(2);
+    world.set_fees(120, 1);
+    world.wait(1000);
+    world.close(&[id], 1);
+    world.wait(1000);
+    world.mine(1);
+    assert!(world.is_closed(id));
+}
+
+#[test]
+fn replicas_that_start_go_by_the_block_that_came_meanwhile() {
+    let mut world = world_of(node(100, 144, true));
+    let id = world.open();
+    world.close(&[id], 2);
+    replicas().for_each(|replica| world.kill(replica));
+    world.set_fees(120, 1);
+    world.mine(1);
+    world.restart_all();
+    world.wait(2000);
+    world.chain.mine();
+    assert!(world.is_closed(id));
+}
+
+#[test]
+fn closes_that_overflow_small_mempools_do_not_outbid_each_other() {
+    let mut world = World::on(Chain::without_script_checks(), &[250_000; 400]);
+    let small = NodeSettings { mempool_vb: Some(50_000), ..NodeSettings::default() };
+    replicas().for_each(|replica| world.chain.set_node(replica, small));
+    let ids = world.open_many(300);
+    world.set_fees(20, 1);
+    world.mine(1);
+    world.close(&ids, 6);
+    for _ in 0..6 {
+        world.wait(10_000);
+        world.chain.mine();
+    }
+    assert!(ids.iter().all(|id| world.is_closed(*id)));
+    assert!(world.fees_and_anchors().0 < cost_of_closes(300, 40), "{:?}", world.fees_and_anchors());
 }

@@ -316,3 +316,48 @@ fn a_sender_that_lost_the_chain_is_replaced_within_a_block() {
     world.assert_coins_add_up(world.ours(id, &[]));
     assert!(world.has_alarm("not watching the chain"));
 }
+
+/// Were the first close to take the coin from each split, they would close one at a time.
+#[test]
+fn the_only_coin_is_split_for_many_closes_although_a_block_passed_the_split_over() {
+    let mut world = World::with_wallet(&[25_000_000]);
+    let node = simchain::NodeSettings { estimate_lag: 144, ..Default::default() };
+    quorum::replicas().for_each(|replica| world.chain.set_node(replica, node));
+    let ids = world.open_many(8);
+    world.set_fees(9, 1);
+    world.close(&ids, 1);
+    world.wait(8000);
+    for _ in 0..3 {
+        world.mine(1);
+        world.wait(8000);
+    }
+    assert_eq!(closed(&world, &ids), 8);
+    let lump = world.sent[0].package[0].input[0].previous_output;
+    let mut children = world.sent.iter().filter_map(|sent| sent.package.get(1));
+    assert!(children.all(|child| child.input.iter().all(|input| input.previous_output != lump)));
+}
+
+/// The block after the HTLC calls for a close, at a rate at which a coin's own input takes half of it.
+fn closing_at_1_700_sat_vb(htlc_sat: u64) -> (World, channel::ChannelId) {
+    let mut world = World::with_wallet(&[Reserve::COIN_SAT; 200]);
+    let (id, expiry) = (world.open(), world.height() + 19);
+    world.update_with(id, 0, 0, holding(40_000_000, &[htlc(Received, 0, htlc_sat, expiry)]));
+    world.save_facts(id, vec![quorum::Fact::Preimage(preimage(0))]);
+    world.set_fees(1_700, 1_700);
+    world.mine(1);
+    world.wait(11_000);
+    world.mine(1);
+    (world, id)
+}
+
+#[test]
+fn a_commitment_with_an_htlc_pays_the_going_rate_however_many_coins_that_takes() {
+    let (world, id) = closing_at_1_700_sat_vb(5_000_000);
+    assert!(world.is_closed(id));
+}
+
+#[test]
+fn further_coins_take_no_more_than_the_htlcs_are_worth() {
+    let (world, _) = closing_at_1_700_sat_vb(1_500_000);
+    assert!(world.fees_and_anchors().0 < 1_500_000, "{:?}", world.fees_and_anchors());
+}

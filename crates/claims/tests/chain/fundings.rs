@@ -1,10 +1,11 @@
 //! Funding outputs that are wrong, late or never come.
 
-use bitcoin::{Amount, ScriptBuf, TxOut};
+use bitcoin::{Amount, OutPoint, ScriptBuf, TxOut};
 use channel::{ChannelId, Commitment, CounterpartyCommitment};
 use counterparty::Peer;
 use quorum::{Error, replicas};
 
+use crate::rival;
 use crate::world::{Remote, World};
 
 const UNFUNDED: &str = "is not funded";
@@ -141,4 +142,43 @@ fn a_node_that_catches_up_does_not_take_a_new_promise_for_an_old_one() {
     world.machine(0).node = Default::default();
     world.mine(5);
     assert!(!world.is_sealed_anywhere(id));
+}
+
+#[test]
+fn a_funding_that_a_deep_reorg_undoes_raises_an_alarm() {
+    let mut world = rival::world();
+    let (peer, mut funding) = (peer(&world), rival::claim(&mut world, &[], 1_000, 1));
+    funding.input.extend([(); 2].map(|()| rival::claim(&mut world, &[], 1_000, 1).input.remove(0)));
+    funding.output[0] = peer.funding_output();
+    world.give_to_miner([funding.clone()]);
+    let id = world.open_unfunded(peer.funded_at(OutPoint::new(funding.compute_txid(), 0)));
+    world.update(id, 0, 500);
+    world.mine(9);
+    world.chain.reorg(9).unwrap();
+    world.give_to_miner([rival::withdrawal(&funding, 1_000)]);
+    world.mine(7);
+    assert!(!world.chain.is_unspent(world.funding(id)));
+    assert!(world.has_alarm(UNFUNDED));
+}
+
+#[test]
+fn channels_that_were_never_funded_count_towards_the_limit_after_they_are_closed() {
+    let mut world = World::new();
+    for machine in &mut world.machines {
+        let limits = channel::Limits { max_unfunded_channels: 2, ..Default::default() };
+        machine.running.as_mut().unwrap().0.set_limits(limits);
+    }
+    let ids = [(); 2].map(|()| world.open_unfunded(peer(&world)));
+    let is_refused = |world: &mut World| {
+        world.mine(2);
+        let peer = peer(world);
+        let (id, step) = (peer.id(), world.step_to(&peer.state()));
+        world.remotes.insert(id, Remote { peer, signatures: Vec::new() });
+        matches!(world.save(id, step), Err(Error::Refused(_)))
+    };
+    assert!(is_refused(&mut world));
+    world.close(&ids, 6);
+    let is_still_refused = is_refused(&mut world);
+    assert_eq!(pruned(&world), [0; 5]);
+    open_bug::expect_failure("closed-unfunded-channels-pile-up", || assert!(is_still_refused));
 }

@@ -2,10 +2,11 @@
 
 use bitcoind::Unfit;
 use channel::ChannelId;
-use quorum::{Condition, Operation, replicas};
-use simchain::Chain;
+use quorum::{Condition, DiskStatus, Operation, replicas};
+use simchain::{Chain, NodeSettings};
 
-use crate::cheats::revoked;
+use crate::cheats::{in_turn, revoked};
+use crate::rival;
 use crate::world::World;
 
 /// A chain that shares the world's blocks so far, and then has so many of its own.
@@ -198,4 +199,133 @@ fn while_every_node_is_behind_a_cooperative_close_waits_and_a_forced_one_goes_ah
     assert_eq!(deadline(&world, agreed), world.height() + 144);
     world.wait(1000);
     assert_eq!(deadline(&world, forced), world.height() + 6);
+}
+
+#[test]
+fn nodes_that_stopped_on_a_stale_block_do_not_outvote_the_chain_that_went_on() {
+    let mut world = World::new();
+    let id = with_htlcs(&mut world, 40);
+    world.mine(1);
+    for replica in 0..3 {
+        world.machine(replica).node.own_chain = Some(fork(&world, 0));
+    }
+    world.chain.reorg(1).unwrap();
+    world.mine(10);
+    assert_eq!(unready(&world), [0, 1, 2]);
+    world.mine(34);
+    assert!(world.is_closed(id));
+}
+
+#[test]
+fn stuck_nodes_hold_no_penaltys_bid_down() {
+    let mut world = World::new();
+    let id = revoked(&mut world, 0);
+    for replica in 0..3 {
+        world.machine(replica).node.own_chain = Some(fork(&world, 0));
+    }
+    world.set_fees(30, 1);
+    world.mine(8);
+    let cheat = world.publish(id, 1).tx;
+    world.mine(2);
+    assert!(world.is_punished(&cheat));
+}
+
+#[test]
+fn one_stale_index_entry_hides_no_other_cheat_and_raises_an_alarm() {
+    let mut world = World::new();
+    let (honest, cheated) = (world.open(), revoked(&mut world, 0));
+    let funding = world.funding(honest);
+    replicas().for_each(|replica| world.kill(replica));
+    world.publish(honest, 0);
+    let cheat = world.publish(cheated, 1).tx;
+    world.leap(10);
+    world.machines.iter_mut().for_each(|machine| machine.node.stale_entry = Some(funding));
+    world.restart_all();
+    world.mine(4);
+    assert!(world.is_punished(&cheat) && world.has_alarm("lacks a spend"));
+}
+
+#[test]
+fn replicas_that_start_find_a_recent_cheat_before_any_routine_look_up() {
+    let mut world = World::new();
+    let id = revoked(&mut world, 0);
+    replicas().for_each(|replica| world.kill(replica));
+    let cheat = world.publish(id, 1).tx;
+    world.leap(2);
+    world.machines.iter_mut().for_each(|machine| machine.is_slow = true);
+    world.restart_all();
+    world.wait(1000);
+    world.mine(1);
+    assert!(world.is_punished(&cheat));
+}
+
+#[test]
+fn the_fee_coins_serve_on_after_a_block_that_could_not_be_read() {
+    let mut world = World::new();
+    let id = world.open();
+    world.set_fees(50, 1);
+    for machine in &mut world.machines {
+        (machine.node.refuses, machine.is_scanning) = (Some("block_at"), true);
+    }
+    world.mine(1);
+    world.wait(1000);
+    world.machines.iter_mut().for_each(|machine| machine.node.refuses = None);
+    world.close(&[id], 6);
+    world.wait(1000);
+    world.mine(1);
+    assert!(world.is_closed(id));
+}
+
+#[test]
+fn the_only_coin_passes_from_a_replica_that_cannot_send() {
+    let ailments: [fn(&mut World, u8); 3] = [
+        |world, replica| world.machine(replica).is_read_only = true,
+        |world, replica| {
+            let disk = DiskStatus { is_hung: true, ..DiskStatus::default() };
+            world.machine(replica).running.as_mut().unwrap().0.set_disk(disk, &Default::default());
+        },
+        |world, replica| raise_floor(world, replica),
+    ];
+    for (kind, replica) in (0..ailments.len()).flat_map(|kind| replicas().map(move |replica| (kind, replica)))
+    {
+        let mut world = World::on(Chain::without_script_checks(), &[700_000]);
+        let id = world.open();
+        ailments[kind](&mut world, replica);
+        world.set_fees(10, 1);
+        world.wait(3000);
+        world.close(&[id], 6);
+        world.wait(8000);
+        world.mine(1);
+        assert!(world.is_closed(id), "ailment {kind} on replica {replica}");
+        assert!(world.fees_and_anchors().0 < 10_000, "ailment {kind} on replica {replica}");
+    }
+}
+
+/// A burst at 400 sat/vB overflows that node's mempool, and has confirmed.
+fn raise_floor(world: &mut World, replica: u8) {
+    replicas().for_each(|each| world.chain.set_node(each, NodeSettings::default()));
+    world.chain.set_node(replica, NodeSettings { mempool_vb: Some(20_000), ..NodeSettings::default() });
+    for _ in 0..4 {
+        let payment = rival::claim(world, &[], 4_000_000, 230);
+        world.chain.broadcast(&[payment]).unwrap();
+        world.step();
+    }
+    world.mine(3);
+    assert!(world.chain.node(replica).mempool_info().floor.to_sat_per_vb_floor() > 100);
+}
+
+#[test]
+fn one_nodes_high_floor_raises_no_bid() {
+    let mut world = rival::world();
+    let id = revoked(&mut world, 0);
+    raise_floor(&mut world, in_turn(id)[0]);
+    let cheat = world.publish(id, 1).tx;
+    world.mine(1);
+    world.wait(8000);
+    world.mine(1);
+    assert!(
+        world.is_punished(&cheat) && world.fees_and_anchors().0 < 3_000,
+        "{:?}",
+        world.fees_and_anchors()
+    );
 }

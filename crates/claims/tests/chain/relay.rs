@@ -9,10 +9,10 @@ use quorumwatch_claims::{Reserve, close_cost};
 use simchain::{Chain, NodeSettings, Place};
 
 use crate::budgets::{holding, htlc};
-use crate::cheats::in_turn;
+use crate::cheats::{in_turn, revoked};
 use crate::mempool::{Close, closed, is_saved_everywhere, is_taken, upstream};
 use crate::rival;
-use crate::world::World;
+use crate::world::{Sent, World};
 
 const RELAY_MS: u32 = 10_000;
 
@@ -298,4 +298,50 @@ fn study_of_evictions_among_many_claims() {
     waits.sort();
     let waiting = world.chain.mempool_info().transactions;
     println!("among {waiting} transactions: back in {:?} at the median, {:?} at most", waits[10], waits[19]);
+}
+
+#[test]
+fn a_penalty_that_is_still_on_its_way_to_the_miner_is_not_taken_for_pinned() {
+    let mut world = world_with(60);
+    let id = revoked(&mut world, 12);
+    let cheat = world.publish(id, 1).tx;
+    // The replicas may send only so late that the next block comes while the penalties are being relayed.
+    world.connected.clear();
+    world.mine(1);
+    world.wait(30_000);
+    world.heal();
+    world.wait(3_000);
+    let batches = |world: &World| {
+        let inputs =
+            |sent: &Sent| Vec::from_iter(sent.package[0].input.iter().map(|input| input.previous_output));
+        BTreeSet::from_iter(world.sent.iter().map(inputs))
+    };
+    let first = batches(&world);
+    assert!(first.iter().any(|batch| batch.len() > 1));
+    world.mine(1);
+    assert!(!world.is_punished(&cheat));
+    world.wait(RELAY_MS.into());
+    assert_eq!(batches(&world), first);
+    world.mine(1);
+    assert!(world.is_punished(&cheat));
+}
+
+#[test]
+fn a_part_that_was_echoed_just_before_a_block_is_divided_again() {
+    let mut world = world_with(100);
+    replicas().for_each(|replica| delay_relay(&mut world, replica, 100));
+    let closed = closed(&mut world, Close::Revoked, Offered, &Vec::from_iter(100_000..100_040));
+    world.set_fees(20, 1);
+    let pin = rival::claim(&mut world, &closed.targets[1..2], 1_500_000, 2_200);
+    world.chain.plant(Place::Miner, &[pin]).unwrap();
+    world.wait(1000);
+    // The first echo comes 2 s after a block. The sender then dies, so only what the others heard of it counts.
+    world.chain.mine();
+    world.wait(3_400);
+    let sender = in_turn(*world.remotes.keys().next().unwrap())[0];
+    world.kill(sender);
+    world.chain.mine();
+    world.wait(5_000);
+    world.mine(1);
+    assert_eq!(closed.targets.iter().filter(|target| !is_taken(&world, target.outpoint)).count(), 1);
 }

@@ -162,3 +162,169 @@ fn a_commitment_at_its_limit_is_announced_again_until_its_forward_is_lost() {
         ignore_us(&mut world);
     }
 }
+
+/// As while the address is being changed, if a link fails.
+#[test]
+fn replicas_that_differ_on_the_sweep_address_do_not_outbid_each_other() {
+    for close in [Close::Theirs, Close::Revoked] {
+        let mut world = World::new();
+        let other = bitcoin::ScriptBuf::new().to_p2wsh();
+        world.machine(4).signer = std::sync::Arc::new(signer::Signer::new(&signer::Seed([7; 32]), 4, other));
+        world.start(4, quorum::Condition::Witnessed);
+        let closed = closed(&mut world, close, Received, &[200_000]);
+        world.save_facts(closed.id, vec![Fact::Preimage(preimage(0))]);
+        world.wait(20_000);
+        world.mine(1);
+        assert!(is_taken(&world, closed.targets[0].outpoint), "{close:?}");
+        let accepted = world.sent.iter().filter(|sent| sent.outcome.is_ok()).count();
+        assert!(accepted < 10 && world.fees_and_anchors().0 < 3_000, "{close:?}: {accepted}");
+    }
+}
+
+/// The peer evicts the claim once in every block, after the announcement that follows the block before.
+#[test]
+fn a_claim_that_is_evicted_at_the_miner_before_every_block_is_announced_between_blocks() {
+    for (close, direction) in [(Close::Revoked, Offered), (Close::Theirs, Received), (Close::Ours, Received)]
+    {
+        let mut world = with_coins(OWN_NODE);
+        let closed = closed(&mut world, close, direction, &[5_000_000]);
+        if direction == Received {
+            world.save_facts(closed.id, vec![Fact::Preimage(preimage(0))]);
+        }
+        for _ in 0..2 {
+            world.wait(3_000);
+            knock_out(&mut world, closed.targets[0], 100_000, &[Place::Miner]);
+            world.wait(7_000);
+            world.chain.mine();
+        }
+        assert!(is_taken(&world, closed.targets[0].outpoint), "{close:?}");
+    }
+}
+
+/// The estimate trails each rise by three blocks.
+#[test]
+fn an_htlc_waits_less_for_a_second_rise_where_no_node_has_an_estimate() {
+    let mut world = with_coins(NodeSettings { estimate_percent: 0, ..OWN_NODE });
+    world.mine(3);
+    let closed = closed(&mut world, Close::Theirs, Received, &[30_000]);
+    world.save_facts(closed.id, vec![Fact::Preimage(preimage(0))]);
+    world.wait(1000);
+    for sat_vb in [6, 6, 6, 13, 13, 13] {
+        world.set_fees(sat_vb, 1);
+        world.mine(1);
+    }
+    assert!(is_taken(&world, closed.targets[0].outpoint));
+}
+
+/// Our nodes drop the first claim after two blocks, and the miner keeps it.
+#[test]
+fn a_claim_does_not_take_a_coin_that_miners_may_see_spent() {
+    let mut world = world_of(NodeSettings { expiry: 2, ..OWN_NODE }, &[Reserve::COIN_SAT; 60]);
+    let first = closed(&mut world, Close::Ours, Received, &Vec::from_iter(5_000..5_020));
+    let id = (0..).map(|_| world.open()).find(|id| in_turn(*id)[0] == in_turn(first.id)[0]).unwrap();
+    world.set_fees(20, 1);
+    world.save_facts(first.id, (0..20).map(|n| Fact::Preimage(preimage(n))).collect());
+    world.wait(1000);
+    world.set_fees(40, 30);
+    world.chain.plant(Place::Miner, &world.sent.last().unwrap().package.clone()).ok();
+    world.mine(3);
+    world.close(&[id], 1);
+    world.wait(1000);
+    let coins =
+        |sent: &crate::world::Sent| sent.package.last().unwrap().input.last().unwrap().previous_output;
+    let spends_htlc = |sent: &&crate::world::Sent| sent.package[0].input.len() > 20;
+    let offered = BTreeSet::from_iter(world.sent.iter().filter(spends_htlc).map(coins));
+    assert!(!offered.is_empty() && !offered.contains(&coins(world.sent.last().unwrap())));
+}
+
+#[test]
+fn an_htlc_that_the_cheater_cannot_spend_is_not_held_up_by_one_that_it_can() {
+    let mut world = with_coins(OWN_NODE);
+    let (id, expiry) = (world.open(), world.height() + 500);
+    let htlcs =
+        (0..64).map(|n| htlc(if n % 2 == 0 { Offered } else { Received }, n, 100_000 + n as u64, expiry));
+    let commitment = world.update_with(id, 0, 0, holding(1_000_000, &Vec::from_iter(htlcs)));
+    world.update(id, 0, 0);
+    let cheat = world.publish_edited(id, &commitment);
+    world.chain.mine();
+    let target = |n: usize| {
+        let sat = 100_000 + n as u64;
+        let vout = cheat.output.iter().position(|output| output.value.to_sat() == sat).unwrap() as u32;
+        Target { outpoint: OutPoint::new(cheat.compute_txid(), vout), sat, preimage: Some(preimage(n)) }
+    };
+    let pin = rival::claim(&mut world, &Vec::from_iter((0..64).step_by(2).map(target)), 150_000, 2_100);
+    world.chain.plant(Place::Miner, &[pin]).unwrap();
+    world.wait(1000);
+    world.mine(2);
+    assert!((1..64).step_by(2).all(|n| is_taken(&world, target(n).outpoint)));
+}
+
+/// One replica's node shows a bluff on one HTLC, and the others' a bluff on all of them.
+#[test]
+fn our_answer_to_a_rival_on_one_output_does_not_set_the_rate_for_its_batch() {
+    let mut world = with_coins(NodeSettings { relay_ms: 10_000, ..OWN_NODE });
+    let closed = closed(&mut world, Close::Theirs, Received, &Vec::from_iter(3_000_000..3_000_006));
+    let [sender, other] = in_turn(closed.id)[..2].try_into().unwrap();
+    let on_one = rival::claim(&mut world, &closed.targets[5..], 800_000, 1);
+    let on_all = rival::claim(&mut world, &closed.targets, 800_000, 10);
+    world.chain.plant(other, &[on_one]).unwrap();
+    world.machine(sender).is_paused = true;
+    world.save_facts(closed.id, (0..6).map(|n| Fact::Preimage(preimage(n))).collect());
+    world.wait(2000);
+    world.chain.plant(sender, &[on_all]).unwrap();
+    world.machine(sender).is_paused = false;
+    while !world.sent.iter().any(|sent| sent.package[0].input.len() == 6) {
+        world.step();
+    }
+    knock_out(&mut world, closed.targets[0], 50_000, &[other.into()]);
+    world.wait(25_000);
+    world.mine(2);
+    assert!(closed.targets.iter().all(|target| is_taken(&world, target.outpoint)));
+    assert!(world.fees_and_anchors().0 < 1_000_000, "{:?}", world.fees_and_anchors());
+}
+
+/// The others leave a penalty to its sender at first, and so have not looked at it when the block comes.
+#[test]
+fn a_penalty_goes_on_climbing_after_its_sender_dies() {
+    let mut world = with_coins(NodeSettings { estimate_percent: 0, block_stats: false, ..OWN_NODE });
+    world.set_fees(150, 1);
+    let closed = closed(&mut world, Close::Revoked, Offered, &[3_000_000]);
+    while world.sent.is_empty() {
+        world.step();
+    }
+    world.wait(20);
+    world.mine(1);
+    world.kill(in_turn(closed.id)[0]);
+    world.mine(1);
+    world.wait(1000);
+    world.chain.mine();
+    assert!(is_taken(&world, closed.targets[0].outpoint));
+}
+
+/// It pays nearly all of its budget, so it has only what it held back.
+#[test]
+fn a_small_htlc_at_its_limit_is_announced_for_as_long_as_its_forward_can_be_saved() {
+    let mut world = with_coins(OWN_NODE);
+    let closed = closed(&mut world, Close::Theirs, Offered, &[60_000]);
+    world.leap(closed.expiry - world.height());
+    let mut txids = BTreeSet::new();
+    while world.height() < closed.expiry + 28 {
+        let txid = waiting(&world, closed.targets[0].outpoint).unwrap();
+        assert!(txids.insert(txid), "{} blocks after its expiry", world.height() - closed.expiry);
+        ignore_us(&mut world);
+    }
+}
+
+#[test]
+fn a_hidden_pin_cannot_run_up_a_penalty_by_having_it_announced() {
+    let mut world = with_coins(OWN_NODE);
+    let target = closed(&mut world, Close::Revoked, Offered, &[5_000_000]).targets[0];
+    let pin = rival::claim(&mut world, &[target], 150_000, 2_200);
+    world.chain.plant(Place::Miner, &[pin]).unwrap();
+    for _ in 0..36 {
+        world.wait(33_000);
+        world.chain.mine();
+    }
+    let fee = world.chain.node(0).mempool_entry(waiting(&world, target.outpoint).unwrap()).unwrap().fees.base;
+    assert!(fee.to_sat() < 145 * 28, "{fee}");
+}

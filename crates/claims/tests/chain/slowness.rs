@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use quorum::{Operation, replicas};
+use bitcoin::Transaction;
+use channel::ChannelId;
+use quorum::{Body, Operation, Request, replicas};
 use quorumwatch_claims::Reserve;
 
 use crate::cheats::revoked;
@@ -122,4 +124,63 @@ fn an_urgent_close_is_raised_before_a_backlog_of_relaxed_ones_is_sent() {
             assert!(own.map(|sent| !is_urgent(sent)).is_sorted(), "{rate}, replica {replica}");
         }
     }
+}
+
+/// As on a machine that updates keep full.
+fn starve_routine_tasks(world: &mut World) {
+    world.machines.iter_mut().for_each(|machine| machine.is_slow = true);
+}
+
+fn cheat_on(world: &mut World, ids: &[ChannelId]) -> Vec<Transaction> {
+    ids.iter().map(|id| world.publish(*id, 1).tx).collect()
+}
+
+#[test]
+fn a_penalty_waits_for_no_place_that_a_mass_close_holds() {
+    let mut world = World::with_wallet(&[Reserve::COIN_SAT; 400]);
+    let (cheated, mined, waiting) = (revoked(&mut world, 2), world.open_many(200), world.open_many(100));
+    world.close(&mined, 20);
+    world.wait(2000);
+    starve_routine_tasks(&mut world);
+    world.mine(1);
+    assert!(mined.iter().all(|id| world.is_closed(*id)));
+    for wave in waiting.chunks(20) {
+        world.close(wave, 20);
+        world.wait(200);
+    }
+
+    let cheat = world.publish(cheated, 1).tx;
+    world.mine(2);
+    assert!(!waiting.iter().any(|id| world.is_closed(*id)));
+    open_bug::expect_failure("urgent-claims-wait-behind-routine-work", || assert!(world.is_punished(&cheat)));
+}
+
+#[test]
+fn a_close_near_its_deadline_does_not_give_way_to_updates() {
+    let mut world = World::new();
+    let ids = world.open_many(5);
+    // Their funding outputs have yet to be looked up too.
+    starve_routine_tasks(&mut world);
+    world.close(&ids, 2);
+    world.wait(1000);
+    world.mine(1);
+    open_bug::expect_failure("urgent-claims-wait-behind-routine-work", || {
+        assert!(ids.iter().all(|id| world.is_closed(*id)))
+    });
+}
+
+#[test]
+fn a_penalty_waits_for_no_look_at_the_cheaters_channel() {
+    let mut world = World::new();
+    let ids = [(); 3].map(|()| revoked(&mut world, 2));
+    // As if each had a large update in flight, which a replica must check before it answers.
+    world.drops = |message| match &message.body {
+        Body::Request(Request::Look { have, .. }) => have.summary.id != ChannelId::default(),
+        _ => false,
+    };
+    let cheats = cheat_on(&mut world, &ids);
+    world.mine(2);
+    open_bug::expect_failure("urgent-claims-wait-behind-routine-work", || {
+        assert!(cheats.iter().all(|cheat| world.is_punished(cheat)))
+    });
 }

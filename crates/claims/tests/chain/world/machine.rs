@@ -124,6 +124,7 @@ impl Machine {
             unfit: self.node.unfit.clone(),
             largest_look_up: self.node.largest_look_up,
             has_empty_index: self.node.has_empty_index,
+            stale_entry: self.node.stale_entry,
             forbids_gettxout: self.node.forbids_gettxout,
             blocks_read: &self.node.blocks_read,
             invents_above: self.node.invents_above,

@@ -1,0 +1,60 @@
+//! Finding cheats in the last blocks that went by unread, ahead of the look-up of every funding output.
+
+use std::sync::Arc;
+
+use bitcoin::Transaction;
+
+use crate::engine::Engine;
+use crate::node::Node;
+use crate::task::Work;
+use crate::tracker::channels::is_suspect;
+use crate::tracker::deadlines::PENALTY;
+use crate::tracker::follow::Spend;
+
+#[derive(Default)]
+pub(super) struct Recent {
+    pub is_unread: bool,
+    is_reading: bool,
+}
+
+/// What may close a channel, in the blocks whose cheats can still be punished in time. A block that the node will not
+/// give costs only time, since every funding output is looked up anyway.
+pub(crate) fn read_closes(node: &dyn Node, tip: u32) -> Vec<Spend> {
+    let spends_multisig =
+        |transaction: &&Transaction| matches!(&transaction.input[..], [only] if only.witness.len() == 4);
+    let mut closes = Vec::new();
+    for height in (0..=tip).rev().take(PENALTY as usize) {
+        let Ok(Some(block)) = node.block_at(height) else { break };
+        closes.extend(block.txdata.iter().filter(spends_multisig).map(|transaction| Spend {
+            transaction: Arc::new(transaction.clone()),
+            txid: transaction.compute_txid(),
+            height,
+        }));
+    }
+    closes
+}
+
+impl Engine {
+    pub(super) fn start_reading_recent_blocks(&mut self) {
+        let recent = &mut self.tracker.recent;
+        if !recent.is_reading && std::mem::take(&mut recent.is_unread) && self.channels.index.len() > 0 {
+            recent.is_reading = true;
+            self.start(Work::ReadCloses { tip: self.tracker.height() });
+        }
+    }
+
+    /// The look-up decides, since the chain may have changed meanwhile.
+    pub(crate) fn closes_read(&mut self, closes: Vec<Spend>) {
+        self.tracker.recent.is_reading = false;
+        for close in closes {
+            let funding = close.transaction.input[0].previous_output;
+            for id in self.channels.index.funded_by(funding) {
+                let may_be_cheat =
+                    self.channels.index.get(id).is_some_and(|record| is_suspect(record, &close));
+                if may_be_cheat && !self.channels.cases.contains_key(&id) {
+                    self.tracker.ask_first(funding, id);
+                }
+            }
+        }
+    }
+}

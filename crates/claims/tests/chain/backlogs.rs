@@ -1,0 +1,190 @@
+//! Claims that compete with a backlog of our own closes, or have little room for a rise in fees.
+
+use bitcoin::OutPoint;
+use channel::Direction::Offered;
+use quorum::{Condition, replicas};
+use quorumwatch_claims::Reserve;
+use simchain::{Chain, NodeSettings, Place};
+
+use crate::cheats::revoked;
+use crate::mempool::{Close, closed, is_taken};
+use crate::rival;
+use crate::world::World;
+
+/// A block holds 2,184.
+const OVER_A_BLOCK: usize = 2_300;
+
+fn world_with(coins: usize, estimate_lag: u32) -> World {
+    let mut world = World::on(Chain::without_script_checks(), &vec![Reserve::COIN_SAT; coins]);
+    let node = NodeSettings { estimate_lag, ..NodeSettings::default() };
+    replicas().for_each(|replica| world.chain.set_node(replica, node));
+    world
+}
+
+/// The HTLCs hold 20,000 sat or more. Alone, the smaller ones could not outbid the closes.
+#[test]
+fn small_revoked_outputs_get_past_a_mass_close_after_the_cheater_voids_their_batch() {
+    let mut world = world_with(2_500, 0);
+    let (cheated, crowd) =
+        (Vec::from_iter((0..20).map(|_| revoked(&mut world, 4))), world.open_many(OVER_A_BLOCK));
+    world.set_fees(120, 1);
+    let cheats = Vec::from_iter(cheated.iter().map(|id| world.publish(*id, 1)));
+    world.mine(1);
+    cheats.iter().for_each(|cheat| world.give_to_miner(cheat.second_stage(world.height(), false)));
+    world.mine(1);
+    world.close(&crowd, 2);
+    world.wait(2000);
+    world.chain.mine();
+    assert!(!crowd.iter().all(|id| world.is_closed(*id)));
+    let late = cheats.iter().filter(|cheat| !world.is_punished(&cheat.tx)).count();
+    open_bug::expect_failure("urgent-close-behind-dearer-backlog", || assert_eq!(late, 0));
+}
+
+#[test]
+fn an_urgent_close_outbids_a_backlog_that_was_priced_before_fees_fell() {
+    let mut world = world_with(2_500, 0);
+    let (urgent, crowd) = (world.open_many(10), world.open_many(OVER_A_BLOCK));
+    world.set_fees(120, 1);
+    world.close(&crowd, 6);
+    world.wait(2000);
+    world.set_fees(5, 1);
+    world.wait(1000);
+    world.close(&urgent, 1);
+    world.wait(8000);
+    world.chain.mine();
+    open_bug::expect_failure("urgent-close-behind-dearer-backlog", || {
+        assert!(urgent.iter().all(|id| world.is_closed(*id)))
+    });
+}
+
+/// The HTLC is worth its input at 100 sat/vB, and not a transaction of its own.
+#[test]
+fn a_revoked_htlc_that_cannot_pay_for_a_transaction_is_taken_after_its_batch_is_divided() {
+    let mut world = world_with(60, 0);
+    world.set_fees(100, 1);
+    let targets = closed(&mut world, Close::Revoked, Offered, &[13_000, 900_000]).targets;
+    world.wait(1000);
+    let rival = rival::claim(&mut world, &targets[1..], 500_000, 1);
+    world.give_to_miner([rival]);
+    world.mine(2);
+    assert!(is_taken(&world, targets[0].outpoint));
+}
+
+/// With a third of its budget held back it would bid 61 sat/vB.
+#[test]
+fn a_small_penalty_holds_little_back_in_its_last_block() {
+    let mut world = world_with(60, 144);
+    world.set_fees(50, 1);
+    let sats = Vec::from_iter((0..12).map(|n| 11_000 + n));
+    let targets = closed(&mut world, Close::Revoked, Offered, &sats).targets;
+    world.set_fees(51, 1);
+    replicas().for_each(|replica| world.machine(replica).is_read_only = true);
+    world.mine(2);
+    replicas().for_each(|replica| world.machine(replica).is_read_only = false);
+    world.wait(1000);
+    world.set_fees(80, 1);
+    world.chain.mine();
+    assert!(targets.iter().all(|target| is_taken(&world, target.outpoint)));
+}
+
+/// Fees jump at each moment from before the blackout until the close's first block.
+#[test]
+fn a_close_that_is_ordered_after_a_blackout_takes_two_blocks_whenever_fees_jump() {
+    for (estimate_lag, floor) in [(1, 1), (3, 1), (3, 60)] {
+        for jump in 0..5 {
+            let mut world = world_with(60, estimate_lag);
+            let id = world.open();
+            for moment in 0..5 {
+                if moment == jump {
+                    world.set_fees(120, floor);
+                }
+                match moment {
+                    0 => replicas().for_each(|replica| world.kill(replica)),
+                    1 => drop(world.chain.mine()),
+                    2 => replicas().for_each(|replica| world.start(replica, Condition::Unproven)),
+                    3 => {
+                        while world.try_close(id, 2).is_err() {
+                            world.wait(20);
+                        }
+                    }
+                    _ => {}
+                }
+                world.wait(if moment == 2 { 5 } else { 300 });
+            }
+            world.mine(2);
+            assert!(world.is_closed(id), "lag {estimate_lag}, floor {floor}, jump {jump}");
+        }
+    }
+}
+
+/// The closes pay 184 sat/vB in a market of 80, which would take 95% of the HTLC. A pin keeps it from going with our balance.
+#[test]
+fn a_penalty_does_not_pass_its_budget_to_outbid_our_own_backlog() {
+    let mut world = world_with(2_500, 0);
+    let crowd = world.open_many(OVER_A_BLOCK);
+    world.set_fees(80, 1);
+    let cheat = closed(&mut world, Close::Revoked, Offered, &[28_500]).targets[0];
+    let pin = rival::claim(&mut world, &[cheat], 6_000_000, 2_200);
+    world.chain.broadcast(std::slice::from_ref(&pin)).unwrap();
+    world.wait(1000);
+    world.mine(1);
+    world.set_fees(120, 1);
+    world.wait(1000);
+    world.close(&crowd, 2);
+    world.wait(8000);
+    world.set_fees(80, 1);
+    world.wait(1000);
+    world.chain.broadcast(&[rival::withdrawal(&pin, 6_100_000)]).unwrap();
+    world.wait(2000);
+    let penalty = world.chain.mempool_entry(world.chain.mempool_spender(cheat.outpoint).unwrap()).unwrap();
+    assert!(penalty.fees.base.to_sat() <= 28_500 * 9 / 10, "{penalty:?}");
+}
+
+/// With a third of its budget held back, the penalty would bid less than the closes.
+#[test]
+fn a_penalty_on_small_htlcs_goes_ahead_of_our_closes_whichever_came_first() {
+    for closes_come_first in [true, false] {
+        let mut world = world_with(2_500, 0);
+        let crowd = world.open_many(OVER_A_BLOCK);
+        world.set_fees(120, 1);
+        let targets = closed(&mut world, Close::Revoked, Offered, &Vec::from_iter(22_000..22_230)).targets;
+        replicas().for_each(|replica| world.machine(replica).reaches_chain = !closes_come_first);
+        world.wait(1000);
+        world.close(&crowd, 6);
+        replicas().for_each(|replica| world.machine(replica).reaches_chain = true);
+        world.wait(4000);
+        world.chain.mine();
+        assert!(!crowd.iter().all(|id| world.is_closed(*id)));
+        assert!(targets.iter().all(|target| is_taken(&world, target.outpoint)), "{closes_come_first}");
+    }
+}
+
+#[test]
+fn a_pin_on_a_small_htlc_does_not_hold_up_the_balance_that_it_rides_with() {
+    let mut world = world_with(60, 0);
+    world.set_fees(100, 1);
+    let target = closed(&mut world, Close::Revoked, Offered, &[13_000]).targets[0];
+    let pin = rival::claim(&mut world, &[target], 5_000_000, 2_200);
+    world.chain.plant(Place::Miner, &[pin]).unwrap();
+    world.wait(1000);
+    world.mine(3);
+    let mut outputs = (0..5).map(|vout| OutPoint::new(target.outpoint.txid, vout));
+    let is_balance = |at: &OutPoint| {
+        world.chain.unspent_output(*at).is_some_and(|(out, _)| out.value.to_sat() >= 1_000_000)
+    };
+    assert_eq!(outputs.find(is_balance), None);
+}
+
+/// Our balance went out at a rate at which the HTLC was not worth its input.
+#[test]
+fn a_small_htlc_does_not_join_a_balance_that_pays_far_over_the_going_rate() {
+    let mut world = world_with(60, 0);
+    world.set_fees(1_000, 1);
+    let target = closed(&mut world, Close::Revoked, Offered, &[20_000]).targets[0];
+    world.wait(1000);
+    world.set_fees(80, 1);
+    world.chain.reorg(0).unwrap();
+    world.wait(1000);
+    world.mine(1);
+    assert_eq!(world.chain.spender(target.outpoint).unwrap().transaction.input.len(), 1);
+}
