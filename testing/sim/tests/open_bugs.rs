@@ -38,3 +38,11 @@ fn a_freeze_is_finished_soon_after_its_proposer_has_gone() {
     let seed = first_to_show("freeze-waits-for-absent-proposer", run, [1_343]);
     expect_race("freeze-waits-for-absent-proposer", || assert_eq!(seed, None));
 }
+
+#[test]
+fn seeds_that_once_missed_a_deadline_or_overpaid_break_no_rule() {
+    let seeds = [21_251_711, 21_863_917, 21_949_245, 24_002_099].map(|seed| run(seed, false));
+    let sieges = [23_033_215, 23_080_841, 310_024_573, 310_029_410].map(|seed| besiege(seed, false));
+    let violations = Vec::from_iter(seeds.into_iter().chain(sieges).filter_map(|outcome| outcome.violation));
+    expect_race("rare-seeds-miss-deadlines", || assert!(violations.is_empty(), "{violations:?}"));
+}
