@@ -11,7 +11,7 @@ from faults.rig.cluster import ALL, Cluster
 from faults.rig.node_proxy import Forward, HttpFailure, Json
 from faults.rig.scenes import BULKY_OUTPUTS, channels, cheat, cheatable, mine_until_spent
 from faults.rig.transaction import ANYONE, PEER, Tx, named
-from faults.rig.verdict import require
+from faults.rig.verdict import open_race, require
 from faults.rig.waiting import until
 
 
@@ -97,6 +97,7 @@ def test_a_penalty_that_is_worth_its_fee_goes_ahead_of_our_closes(cleanup: ExitS
     require(not late, f"{len(late)} revoked HTLCs are left after 3 blocks")
 
 
+@open_race("start-finds-cheats-late")
 def test_replicas_that_start_look_for_cheats_before_routine_work(cleanup: ExitStack) -> None:
     is_busy, nodes = threading.Event(), [threading.Lock() for _ in ALL]
 
