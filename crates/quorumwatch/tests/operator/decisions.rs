@@ -73,6 +73,8 @@ fn a_peer_s_secret_stops_closes_until_the_loss_is_accepted() {
     site.run("accept-loss --yes").output();
     site.run("status --wait 90").output();
     assert_eq!(writer.close(outdated.id(), 6).wait(), behind);
-    site.run(&format!("close {} --timeout 60", outdated.id())).fails_with("is proven to have lost updates");
+    let close = site.run(&format!("close {} --timeout 60", outdated.id()));
+    close.fails_with("is proven to have lost updates");
+    assert!(!close.stderr.contains("no majority answered in time"), "{close:?}");
     assert_eq!(writer.close(spared.id(), 6).wait().unwrap().holder_number, Some(1));
 }
