@@ -103,6 +103,14 @@ impl Htlc {
 }
 
 impl Commitment {
+    /// Whether both make the same transaction, in whatever order they list their HTLCs.
+    pub fn is_same_as(&self, other: &Self) -> bool {
+        let figures = |one: &Self| {
+            (one.number, one.to_holder_sat, one.to_counterparty_sat, one.fee_sat, one.htlcs.len())
+        };
+        figures(self) == figures(other) && crate::ledger::added(&self.htlcs, &other.htlcs).is_empty()
+    }
+
     pub fn balance_sat(&self, side: Side) -> u64 {
         match side {
             Side::Holder => self.to_holder_sat,

@@ -108,6 +108,24 @@ impl Ledger {
         commitments(step).all(|commitment| commitment.validate(self.funding_sat).is_ok())
     }
 
+    /// Gives a commitment that is sent again the order of HTLCs that it had, so that it is the same one.
+    pub fn align(&self, step: &mut Step) {
+        let reordered = |sheet: &Option<Sheet>, new: &Commitment| {
+            let held = sheet.as_ref().map(|sheet| &sheet.commitment);
+            held.filter(|held| *held != new && held.is_same_as(new)).cloned()
+        };
+        if let Some(ours) = &mut step.holder
+            && let Some(held) = reordered(&self.holder, &ours.commitment)
+        {
+            Arc::make_mut(ours).commitment = held;
+        }
+        if let Some(theirs) = &mut step.counterparty
+            && let Some(held) = reordered(&self.counterparty, &theirs.commitment)
+        {
+            Arc::make_mut(theirs).commitment = held;
+        }
+    }
+
     /// Whether the step has other contents under the number of either side's newest commitment.
     pub fn is_replaced_by(&self, step: &Step) -> bool {
         let ours = self.holder.as_ref().zip(step.holder.as_ref().map(|ours| &ours.commitment));

@@ -57,8 +57,17 @@ impl ChannelState {
         let Step { open, holder, counterparty, revocation } = step;
         (holder.is_some() || counterparty.is_some() || revocation.is_some())
             && open.as_ref().is_none_or(|params| *params == self.params)
-            && (holder.is_none() || *holder == self.holder)
-            && counterparty.as_ref().is_none_or(|theirs| self.counterparty.contains(theirs))
+            && holder.as_ref().is_none_or(|ours| {
+                self.holder.as_ref().is_some_and(|held| {
+                    held.counterparty_signatures == ours.counterparty_signatures
+                        && held.commitment.is_same_as(&ours.commitment)
+                })
+            })
+            && counterparty.as_ref().is_none_or(|theirs| {
+                self.counterparty
+                    .iter()
+                    .any(|held| held.point == theirs.point && held.commitment.is_same_as(&theirs.commitment))
+            })
             && revocation.is_none_or(|theirs| self.revocations.get(theirs.number) == Some(theirs.secret))
     }
 

@@ -93,3 +93,19 @@ impl Drop for Updating<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_line_that_is_full_takes_no_turn_from_updates_or_few_facts() {
+        let turns = Turns::new();
+        let _floods = [&turns.forwards, turns.facts(FEW_FACTS + 1)]
+            .map(|line| line.0.try_acquire_many(line.0.available_permits() as u32).unwrap());
+        assert_eq!(
+            [&turns.updates, turns.facts(FEW_FACTS)].map(|line| line.0.available_permits()),
+            [4096, 1024]
+        );
+    }
+}

@@ -242,6 +242,9 @@ pub enum Answer {
         /// What is left of its [`PROOF_WAIT`](crate::PROOF_WAIT).
         #[borsh(deserialize_with = "extensible::trailing")]
         proof_wait_ms: u32,
+        /// That wait runs, and no witness has proven its store.
+        #[borsh(deserialize_with = "extensible::trailing")]
+        may_be_restored: bool,
     } = 6,
     Status(
         #[borsh(serialize_with = "extensible::json::write", deserialize_with = "extensible::json::read")]

@@ -32,6 +32,8 @@ pub struct Bounds {
     pub late_fetches: u8,
     /// Looks that settle a tail.
     pub looks: u8,
+    /// One writer answers a read of its node, or refuses a step.
+    pub has_read: bool,
     /// Incarnations that are retired, so as to exclude their replica. With any, only `restarts` and `slow_polls` apply.
     pub retirements: u8,
     /// Rejoins and exclusions whose pages come one at a time.
@@ -92,6 +94,8 @@ pub enum Focus {
     Openings,
     /// Looks that settle copied tails, against rival writers and a freeze
     Looks,
+    /// A node's read, against an earlier writer's tails and a freeze
+    Reads,
     /// Reboots and lost disks
     Rejoins,
     /// Rejoins that fetch late, among invalid tails
@@ -135,6 +139,7 @@ const LEAST: Bounds = Bounds {
     retries: 0,
     late_fetches: 0,
     looks: 0,
+    has_read: false,
     retirements: 0,
     slow_polls: 0,
     is_past_fault_model: false,
@@ -153,6 +158,9 @@ impl Focus {
             Focus::Freezes => Bounds { ballots: 2, copies: 1, ..LEAST },
             Focus::Openings => Bounds { is_unopened: true, ..Focus::Freezes.small() },
             Focus::Looks => Bounds { epochs: 2, ballots: 1, copies: 1, looks: 1, ..LEAST },
+            Focus::Reads => {
+                Bounds { updates: 2, epochs: 2, attempts: 2, ballots: 1, has_read: true, ..LEAST }
+            }
             Focus::Rejoins => Bounds { restarts: 2, reboots: 1, ..LEAST },
             Focus::LateFetches => Bounds { attempts: 2, invalid: 1, restarts: 1, late_fetches: 1, ..LEAST },
             Focus::RejoinAndWriters => Bounds { epochs: 2, restarts: 1, ..LEAST },
@@ -180,6 +188,7 @@ impl Focus {
             Focus::Freezes => Bounds { updates: 2, attempts: 2, ballots: 3, ..small },
             Focus::Openings => Bounds { epochs: 2, invalid: 1, copies: 2, ..small },
             Focus::Looks => Bounds { attempts: 2, invalid: 1, copies: 2, retries: 1, ..small },
+            Focus::Reads => Bounds { copies: 1, ..small },
             Focus::Rejoins => Bounds { restarts: 3, reboots: 3, ..small },
             Focus::LateFetches => Bounds { copies: 1, restarts: 2, reboots: 1, ..small },
             Focus::RejoinAndWriters => Bounds { updates: 2, attempts: 2, restarts: 2, reboots: 1, ..small },

@@ -17,6 +17,8 @@ pub enum Property {
     OneUpdatePerSeq,
     /// Some disk holds the newest saved update, and any three trusted replicas would show it.
     SavedNeverLost,
+    /// No earlier writer's update that a read did not show is saved or frozen.
+    ReadStaysTrue,
 }
 
 impl State {
@@ -52,9 +54,15 @@ impl State {
             Some(Property::NoInvalidFreeze)
         } else if held.chain(self.frozen).any(is_rival) {
             Some(Property::OneUpdatePerSeq)
+        } else if self.saved.into_iter().chain(self.frozen).any(|update| self.was_denied(update)) {
+            Some(Property::ReadStaysTrue)
         } else {
             self.is_lost(newest).then_some(Property::SavedNeverLost)
         }
+    }
+
+    fn was_denied(&self, update: Update) -> bool {
+        self.shown.is_some_and(|(epoch, shown)| update.seq() > shown.seq() && update.origin() < epoch)
     }
 
     fn is_lost(&self, saved: Update) -> bool {
@@ -77,6 +85,7 @@ impl State {
             && self.frozen.is_some() == (bounds.ballots > 0)
             && self.used.restarts == bounds.restarts
             && self.used.looks == bounds.looks
+            && self.shown.is_some() == bounds.has_read
             && self.replicas.iter().all(|replica| replica.rejoining.is_none())
     }
 }

@@ -41,6 +41,11 @@ impl Update {
         self.0 >> 5
     }
 
+    /// The epoch of the writer that first proposed it.
+    pub fn origin(self) -> u8 {
+        Stamp(self.0 >> 1 & 0xf).epoch()
+    }
+
     /// Whether its signatures would pass a signer's check.
     pub fn is_valid(self) -> bool {
         self.0 & 1 == 0

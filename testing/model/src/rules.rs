@@ -16,6 +16,8 @@ pub enum Rule {
     ReadRaisesPromise,
     /// A new writer saves again the highest tail that it reads
     AdoptTail,
+    /// A writer tells its node where the channel stands only once it has saved an update of its own there
+    OutrankUnseenTails,
     /// An update that comes again under a higher stamp takes that stamp
     Restamp,
     /// Within an epoch, a later attempt outranks an earlier one
@@ -133,6 +135,7 @@ impl Rule {
             | RefuseLowerBallot
             | RecallNeedsCertificate
             | ThreeVotes => Focus::Freezes.small(),
+            OutrankUnseenTails => Focus::Reads.small(),
             ThreeAcceptances | LookHeedsPromise | LookHeedsSeal => Focus::Looks.small(),
             KeepUntilSaved => Bounds { epochs: 1, attempts: 2, retries: 1, ..Focus::Looks.small() },
             VoteOnNoState | TombstoneNeverVotes => Focus::Openings.small(),

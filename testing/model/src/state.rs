@@ -110,6 +110,8 @@ pub struct State {
     pub newest_saved: u8,
     /// What a certificate names, and so a signer would sign.
     pub frozen: Option<Update>,
+    /// The writer that has told its node of the newest update, and which that was.
+    pub shown: Option<(u8, Update)>,
     pub broken: Option<Property>,
 }
 

@@ -12,6 +12,9 @@ impl Steps<'_> {
         let state = self.state;
         for (epoch, writer) in state.writers().take(self.bounds.epochs.into()) {
             let has_attempts = writer.attempts < self.bounds.attempts;
+            if let Stage::Ready(saved) = writer.stage {
+                self.show(epoch, saved);
+            }
             match writer.stage {
                 Stage::Reading if has_attempts => self.read(epoch),
                 Stage::Ready(saved) if has_attempts => self.propose_after(epoch, saved),
@@ -42,6 +45,16 @@ impl Steps<'_> {
                 format_args!("writer {epoch} reads {:?} under vector {vector:b}", shown.newest()),
             );
         });
+    }
+
+    /// A filler is an update like any other here.
+    fn show(&mut self, epoch: u8, saved: Update) {
+        let is_decided = saved.origin() == epoch || !self.rules.hold(Rule::OutrankUnseenTails);
+        if self.bounds.has_read && self.state.shown.is_none() && is_decided {
+            let mut next = *self.state;
+            next.shown = Some((epoch, saved));
+            self.emit(next, format_args!("writer {epoch} shows its node {saved:?}"));
+        }
     }
 
     fn propose_after(&mut self, epoch: u8, saved: Update) {

@@ -35,6 +35,14 @@ fn every_rule_is_needed_and_every_property_can_fail() {
     use Property::*;
     assert_eq!(
         broken,
-        [NeverRevoked, OneFrozenState, NoUncheckedSecret, NoInvalidFreeze, OneUpdatePerSeq, SavedNeverLost]
+        [
+            NeverRevoked,
+            OneFrozenState,
+            NoUncheckedSecret,
+            NoInvalidFreeze,
+            OneUpdatePerSeq,
+            SavedNeverLost,
+            ReadStaysTrue
+        ]
     );
 }

@@ -35,6 +35,11 @@ pub(super) fn promise(core: &mut Core, reply: ReplyTo, epoch: Epoch, announce: b
 }
 
 pub(super) fn read(core: &mut Core, reply: ReplyTo, id: ChannelId, epoch: Epoch) {
+    // No freeze ends during a setback, so a node's read must not wait for one.
+    let is_half_frozen = |record: &Channel| record.seal.is_some() && record.frozen().is_none();
+    if core.trusted.channel(id) && setback::is_open(core) && is_half_frozen(&core.record(id)) {
+        return core.answer_now(reply, Answer::Refused(Refusal::ClusterBehind));
+    }
     match admit(core, reply, id, epoch) {
         // The writer would judge the node's next step by a state that is known to be old.
         Some(_) if setback::is_behind_on(core, id) => {

@@ -1,6 +1,6 @@
 //! Freezing a channel: look, seal, choose, certify. Any trusted replica may do it, and they take turns.
 
-use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BinaryHeap, mem, sync::Arc, time::Duration};
 
 use channel::{ChannelId, ChannelState, Invalid};
 use rustc_hash::FxHashMap;
@@ -43,6 +43,8 @@ struct Task {
     /// What the chain watcher has asked for.
     wanted: Option<Intent>,
     wanted_at: Time,
+    /// What the orders of the last look asked for, if it found no height.
+    undated: Option<Intent>,
     /// When to start. `None` while a round is under way.
     due: Option<Time>,
     /// The last `due` that was put among the deadlines.
@@ -59,6 +61,9 @@ pub(super) struct Freezer {
     tasks: FxHashMap<ChannelId, Task>,
     /// Every time that a task has been due at, soonest first. The task knows whether it still holds.
     deadlines: BinaryHeap<Reverse<(Time, ChannelId)>>,
+    /// Orders that came while no height was known. In a seal, those give way to an earlier order's deadline.
+    undated: FxHashMap<ChannelId, Intent>,
+    dated_at: Time,
     /// When the first of the tasks came, or a task last ended with its channel frozen.
     progressed: Time,
 }
@@ -110,7 +115,24 @@ impl Freezer {
         self.conclude(core, id);
     }
 
+    /// Has each undated order hasten its close, once its blocks can be counted.
+    fn date_orders(&mut self, core: &mut Core, rounds: &mut Rounds) {
+        if self.undated.is_empty() || core.now < self.dated_at + TURN {
+            return;
+        }
+        self.dated_at = core.now;
+        let Some(height @ 1..) = core.height.for_deadline(core.now, false) else { return };
+        for (id, intent) in mem::take(&mut self.undated) {
+            let intent = intent.dated(height);
+            if core.record(id).seal.as_ref().is_some_and(|seal| !seal.intent.covers(intent)) {
+                self.undated.insert(id, intent);
+                self.want(core, rounds, id, intent);
+            }
+        }
+    }
+
     pub fn tick(&mut self, core: &mut Core, rounds: &mut Rounds) {
+        self.date_orders(core, rounds);
         while let Some(&Reverse((due, id))) = self.deadlines.peek()
             && due <= core.now
         {
@@ -131,6 +153,11 @@ impl Freezer {
             (Phase::Look { .. }, Ok(agreed)) => {
                 let late: Vec<_> = task.orders.extract_if(.., |order| order.stage == Stage::New).collect();
                 let next = task.looked(core, agreed.view, patience);
+                if let (Some((_, Phase::Seal { intent, .. })), Some(order)) = (&next, task.undated.take())
+                    && intent.is_dated()
+                {
+                    self.undated.entry(id).and_modify(|known| *known = known.merged(order)).or_insert(order);
+                }
                 task.orders.extend(late);
                 next
             }
@@ -274,6 +301,7 @@ impl Task {
         let mut asked = Vec::from_iter(self.wanted.into_iter().chain(seal.map(|seal| seal.intent)));
         let state = state.map(Arc::as_ref);
         self.orders.retain(|order| order.intent(core, state).map(|intent| asked.push(intent)).is_some());
+        self.undated = asked.iter().copied().filter(|intent| !intent.is_dated()).reduce(Intent::merged);
         let intent = asked.into_iter().reduce(Intent::merged)?;
         let promised = seal.map(|seal| seal.ballot).unwrap_or_default();
         let ballot = if view.frozen().is_some() {

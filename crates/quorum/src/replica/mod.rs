@@ -717,6 +717,7 @@ impl Replica {
                 advice,
                 load: self.demand.load,
                 proof_wait_ms: self.proof_wait.left().map_or(0, |left| left.as_millis() as u32),
+                may_be_restored: self.proof_wait.may_be_restored(),
             },
         );
     }

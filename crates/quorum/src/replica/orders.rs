@@ -66,11 +66,7 @@ impl Order {
             core.answer_now(self.reply, Answer::Behind);
             return None;
         };
-        // An undated intent would give way to an earlier order's deadline, which this one may be meant to hasten.
-        let has_deadline = |state: &ChannelState| {
-            core.record(state.id).seal.as_ref().is_some_and(|seal| seal.intent.is_dated())
-        };
-        if height == 0 && !state.is_some_and(has_deadline) {
+        if height == 0 {
             return Some(Intent::undated(self.within_blocks));
         }
         Some(Intent { cooperative, deadline: height.saturating_add(self.within_blocks) })

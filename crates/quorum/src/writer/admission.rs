@@ -74,6 +74,12 @@ pub(super) struct Admission {
 }
 
 impl Admission {
+    pub fn align(&self, channel: ChannelId, step: &mut Step) {
+        if let Some(ledger) = self.accounts.get(&channel).and_then(|account| account.ledger.as_ref()) {
+            ledger.align(step);
+        }
+    }
+
     /// Judges a step that is not saved yet. It is asked again after each [`Next::Ask`] and [`Next::Wait`].
     pub fn review(&mut self, now: Time, channel: ChannelId, step: &Step, case: &mut Case) -> Next {
         if let Some(terms) = case.admitted {

@@ -375,7 +375,11 @@ impl Lanes {
                         break again;
                     }
                 }
-                (None, _, Some(epoch)) => self.decide(link, epoch, channel),
+                (None, _, Some(epoch)) => {
+                    if let Some(again) = self.decide(link, epoch, channel) {
+                        break again;
+                    }
+                }
                 (Some(Task::Read(call) | Task::Look(call) | Task::Ask(call)), _, Some(epoch)) => {
                     let ending = call.ending(link);
                     let is_read =
@@ -410,6 +414,7 @@ impl Lanes {
     /// Sends the first step, or does what admission wants instead. Returns until when it waits, if it does.
     fn send_first(&mut self, link: &mut Link, epoch: Epoch, channel: ChannelId) -> Option<Time> {
         let first = self.lanes.get_mut(&channel)?.queue.front_mut()?;
+        self.admission.align(channel, &mut first.step);
         let (next, proposed) = match self.tips.place(channel, first.follows, first.step.clone()) {
             Placed::New(update) => {
                 let next = self.admission.review(link.now, channel, &first.step, &mut first.case);

@@ -50,7 +50,7 @@ use self::{
 };
 use crate::{
     Answer, Birth, Body, Epoch, Event, FOUNDER, FactSet, Head, MAJORITY, Message, Refusal, ReplicaSet,
-    Request, Role, Time, cadence::Cadence,
+    Request, Role, Time, Trust, cadence::Cadence,
 };
 
 /// After this long an operation ends with an error, even if the replicas still answer pings.
@@ -154,6 +154,18 @@ impl Writer {
         let link = &mut self.link;
         let is_stranger = birth.is_none() || link.birth.is_some_and(|known| Some(known) != birth);
         let answer = match answer {
+            // It takes nothing from this node, whatever it is to its own.
+            Answer::Status(mut status)
+                if is_stranger && self.role == Role::Node && status.trust == Trust::Trusted =>
+            {
+                status.trust = Trust::Doubted {
+                    blank: false,
+                    awaiting: Vec::new(),
+                    channels_trusted: 0,
+                    too_many_lost: false,
+                };
+                Answer::Status(status)
+            }
             Answer::Status(_) | Answer::Lineage(_) | Answer::Refused(_) => answer,
             Answer::Pong { .. } if is_stranger => {
                 link.peers.set_serving(from, false);
@@ -175,7 +187,18 @@ impl Writer {
         }
         match answer {
             _ if self.takeover.is_fenced() => {}
-            Answer::Pong { endorsement, serving, has_room, events, advice, load, promised, .. } => {
+            Answer::Pong {
+                endorsement,
+                serving,
+                has_room,
+                events,
+                advice,
+                load,
+                promised,
+                may_be_restored,
+                ..
+            } => {
+                link.peers.of(from).may_be_restored = may_be_restored;
                 link.peers.of(from).load = load;
                 link.peers.of(from).is_full = !has_room;
                 advice.into_iter().for_each(|advice| self.lanes.admission.hear(from, events.run, *advice));

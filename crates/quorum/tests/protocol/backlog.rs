@@ -133,3 +133,21 @@ fn a_replica_that_catches_up_makes_its_peers_check_no_tail_but_one_that_it_wants
         assert_eq!((copies[0].record.saved_count(), copies[0].record.tail.is_some()), (2, has_tail));
     }
 }
+
+/// Replicas 3 and 4 are away, and replica 2 is trusted for `A` and not yet for the rest.
+#[test]
+fn channels_that_have_no_majority_leave_room_for_one_that_has() {
+    let mut bench = Bench::new();
+    bench.pass_only(|from, to, message| {
+        let is_up = |address| !matches!(address, Address::Replica(3..));
+        let is_doubted =
+            matches!(&message.body, Body::Request(Request::Read { .. }) if to == Address::Replica(2));
+        is_up(from) && is_up(to) && !is_doubted
+    });
+    let (step, stuck) = (bench.next_step(A, 0), bench.opening(ChannelId(100)));
+    for id in 100..20_100 {
+        bench.submit(0, Operation::Update { channel: ChannelId(id), step: stuck.clone() });
+    }
+    let result = bench.save(0, A, step);
+    open_bug::expect_failure("stuck-channels-fill-the-writer", || assert!(result.is_ok(), "{result:?}"));
+}

@@ -169,3 +169,12 @@ fn a_late_founding_takes_no_other_empty_store() {
 fn a_cluster_with_channels_is_not_bootstrapped() {
     assert_eq!(Bootstrap::of(&Bench::new().lineages()), Err(NotEmpty::HoldsChannels(0)));
 }
+
+#[test]
+fn a_node_does_not_take_another_births_replicas_for_trusted_ones() {
+    let mut bench = with_two_stale();
+    start_empty(&mut bench);
+    bench.bootstrap();
+    let Ok(Reply::Status(status)) = bench.run(0, Operation::Status { replica: 0 }) else { panic!() };
+    assert_ne!(status.trust, Trust::Trusted);
+}

@@ -326,3 +326,23 @@ fn a_choice_that_a_rival_may_replace_vouches_for_no_revocation_of_its_newest_com
     save(0).unwrap();
     assert!(replicas().all(|index| bench.record(index, A).revocation_fact(1).is_none()));
 }
+
+#[test]
+fn a_second_order_while_no_height_is_known_gets_its_own_blocks_and_no_fewer() {
+    for (within_blocks, deadline) in [(144, HEIGHT + 144), (6, HEIGHT + 16)] {
+        let mut bench = Bench::new();
+        bench.run(0, Operation::Close { channel: A, within_blocks: 144, closing: None }).unwrap();
+        bench.wait(100);
+        replicas().for_each(|index| bench.start(index, Condition::Unproven));
+        bench.wait(2000);
+        bench.run(0, Operation::Close { channel: A, within_blocks, closing: None }).unwrap();
+        bench.wait(5000);
+        replicas().for_each(|index| bench.show_chain(index, HEIGHT + 10));
+        bench.wait(3000);
+        assert!(
+            replicas().all(|index| intent(&bench, index).deadline == deadline),
+            "{:?}",
+            intent(&bench, 0)
+        );
+    }
+}

@@ -164,3 +164,22 @@ fn doubted_replicas_do_not_settle_a_tail() {
     bench.wait_until(|bench| tails(bench, A) == 3);
     assert!(!a_look_settles(&mut bench, false));
 }
+
+#[test]
+fn a_look_finds_an_update_saved_though_a_later_writer_has_come_and_gone() {
+    let mut bench = Bench::new();
+    bench.advance(0, A, 1);
+    bench.wait(100);
+    bench.pass_only(|_, _, message| {
+        !is_request(message, |r| matches!(r, Request::Settle(_) | Request::Unsettled))
+    });
+    bench.advance(0, A, 0);
+    bench.silence_writers();
+    bench.new_writer();
+    bench.silence_writers();
+    bench.heal();
+    bench.replicas[0].as_mut().unwrap().look(bench.now, A, true, 0);
+    bench.wait(1000);
+    let saved = bench.record(0, A).saved.clone().unwrap();
+    open_bug::expect_failure("lost-receipt-closes", || assert_eq!(saved.holder_number(), Some(2)));
+}

@@ -13,6 +13,8 @@ pub(super) struct Fate {
     last_asked: u64,
     /// A node was told that it is not saved, and nobody has asked for it since.
     pub is_written_off: bool,
+    /// Only a read during the wait for a proof has said so.
+    pub was_read_after_blackout: bool,
 }
 
 impl Fate {
@@ -83,6 +85,9 @@ impl Oracle {
             let is_opening = answers.update.seq == 0;
             if is_given_up && !step.taken && !is_opening && only.is_none_or(|only| only == name) {
                 self.record.path(step.valid, "a node is told that a step which was sent is not saved");
+                let is_first = !step.fate.is_written_off || step.fate.was_read_after_blackout;
+                step.fate.was_read_after_blackout =
+                    is_first && only.is_none() && self.may_be_restored.contains(&true);
                 step.fate.is_written_off = true;
             }
         }

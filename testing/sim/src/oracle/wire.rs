@@ -167,6 +167,9 @@ impl Oracle {
                 let is_valid = self.step_of.get(&update.digest()).is_some_and(|step| self.steps[step].valid);
                 require!(self.record, is_valid, "no invalid tail is shown", "channel {}", update.channel);
             }
+            Answer::Pong { may_be_restored, .. } => {
+                self.may_be_restored[usize::from(from)] = *may_be_restored
+            }
             Answer::Page(_) => self.check_vector_flushed(from, vector),
             Answer::Record { copy, accepts } => {
                 copy.iter().for_each(|copy| self.check_shown(&copy.record));

@@ -93,7 +93,13 @@ impl Lanes {
                 self.clear_reads(channel, Horizon::Update(tip), |reader| reader.ticket < next_step);
                 self.tips.forget_if_unopened(channel);
             }
-            _ if link.has_majority_with_room() || !link.has_majority() => {}
+            _ if !link.has_majority() => {}
+            // The node must know its channels before its peers can prove a loss.
+            None if self.must_not_fill(link, channel) => {
+                self.clear_reads(channel, Horizon::Update(tip), |_| true);
+                self.tips.forget(channel);
+            }
+            _ if link.has_majority_with_room() => {}
             // Full disks can decide nothing for a long time, and the node needs the channel's preimages meanwhile.
             None if certainty == Certainty::Doubtful => {
                 self.clear_reads(channel, Horizon::Update(tip), |_| true)
@@ -106,8 +112,18 @@ impl Lanes {
         }
     }
 
-    /// Takes the next step towards a decision.
-    pub(super) fn decide(&mut self, link: &mut Link, epoch: Epoch, channel: ChannelId) {
+    /// On backups a filler would start a second history, and only the channel's peer could close it then.
+    fn must_not_fill(&self, link: &Link, channel: ChannelId) -> bool {
+        self.tips.certainty(channel) == Certainty::Doubtful && link.peers.may_be_restored(link.now)
+    }
+
+    /// Takes the next step towards a decision. Returns until when it waits, if it does.
+    pub(super) fn decide(&mut self, link: &mut Link, epoch: Epoch, channel: ChannelId) -> Option<Time> {
+        if self.must_not_fill(link, channel) {
+            self.tips.forget(channel);
+            self.leave_window(channel);
+            return Some(link.now + PATIENCE);
+        }
         match (self.tips.certainty(channel), self.tips.filler(channel)) {
             (Certainty::Unasked, _) => self.begin_read(link, epoch, channel),
             _ if self.tips.lacks_state(channel) => {
@@ -122,6 +138,7 @@ impl Lanes {
                 first.into_iter().for_each(|first| first.awaits_decision = false);
             }
         }
+        None
     }
 
     pub(super) fn looked(&mut self, channel: ChannelId, look: &Call) {

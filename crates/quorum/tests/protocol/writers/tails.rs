@@ -5,7 +5,10 @@ use std::sync::Arc;
 use channel::{ChannelId, ChannelState, Invalid, Step};
 use quorumwatch_quorum::*;
 
-use crate::bench::*;
+use crate::{
+    bench::*,
+    proofs::{Loss, bring_back, check, loss},
+};
 
 const OUT_OF_ORDER: Error = Error::Refused(Refusal::Invalid(Invalid::OutOfOrder));
 
@@ -178,4 +181,89 @@ fn a_step_that_may_be_late_replaces_no_commitment_under_any_writer() {
         halves.iter().chain([&late]).for_each(|step| assert_eq!(send(step).unwrap_err(), OUT_OF_ORDER));
         assert!(matches!(send(&anew), Ok(Reply::Saved(Saved { seq: 1, .. }))));
     }
+}
+
+#[test]
+fn the_order_of_a_commitments_htlcs_does_not_make_it_another() {
+    let mut bench = Bench::new();
+    let mut step = bench.next_step(A, 12);
+    let answer = bench.save(0, A, step.clone()).unwrap();
+    for turn in 0..11 {
+        let ours = &mut Arc::make_mut(step.holder.as_mut().unwrap()).commitment;
+        let theirs = &mut Arc::make_mut(step.counterparty.as_mut().unwrap()).commitment;
+        [ours, theirs].into_iter().for_each(|commitment| Arc::make_mut(&mut commitment.htlcs).rotate_left(1));
+        if turn == 10 {
+            bench.close(0, A).unwrap();
+        }
+        assert_eq!(bench.save(0, A, step.clone()), Ok(answer.clone()), "{turn}");
+    }
+}
+
+#[test]
+fn an_opening_that_a_read_has_not_shown_never_appears() {
+    let mut bench = Bench::new();
+    let (channel, opening) = (ChannelId(0xc), bench.opening(ChannelId(0xc)));
+    strand(&mut bench, channel, opening);
+    let writer = bench.new_writer();
+    let unknown = Error::from(Refusal::from(Invalid::UnknownChannel));
+    assert_eq!(bench.run(writer, Operation::Read { channel }).unwrap_err(), unknown);
+    bench.heal();
+    bench.wait(1000);
+    let writer = restart(&mut bench);
+    let later = bench.run(writer, Operation::Read { channel });
+    open_bug::expect_failure("opening-comes-back", || assert_eq!(later.err(), Some(unknown)));
+}
+
+#[test]
+fn an_operators_read_shows_only_what_is_saved() {
+    let mut bench = Bench::new();
+    let step = bench.next_step(A, 1);
+    strand(&mut bench, A, step);
+    bench.connect_only(&[1, 2, 3]);
+    bench.writers.push(Writer::new(Role::Operator, 99, bench.now));
+    bench.run(1, Operation::Connect).unwrap();
+    let shown = read(&mut bench, 1).holder_number();
+    let is_saved =
+        (1..4).filter(|index| bench.record(*index, A).states().any(|state| state.seq == 1)).count() == 3;
+    assert!(!is_saved);
+    open_bug::expect_failure("lists-show-unsaved-step", || assert_eq!(shown, Some(0)));
+}
+
+#[test]
+fn reads_and_refusals_start_no_second_history_on_restored_stores() {
+    let Loss { mut bench, writer, newest, secrets } = loss();
+    bench.connect_only(&[0, 1, 2, 3]);
+    assert_eq!(read(&mut bench, writer).seq, 0);
+    let step = bench.next_step(A, 1);
+    assert!(save_after(&mut bench, writer, 1, &step).is_err());
+    assert!(replicas().all(|index| bench.record(index, A).states().all(|state| state.seq == 0)));
+    bench.heal();
+    assert_eq!(check(&mut bench, writer, A, secrets[0]), Verdict::Behind);
+    bring_back(&mut bench, &newest, 0..5);
+    assert_eq!(bench.close(writer, A), Ok(1));
+}
+
+#[test]
+fn a_step_that_a_read_has_not_shown_just_after_a_blackout_never_appears() {
+    let mut bench = Bench::new();
+    replicas().for_each(|index| bench.start(index, Condition::Unproven));
+    bench.wait(2000);
+    let step = bench.next_step(A, 1);
+    strand(&mut bench, A, step);
+    let writer = bench.new_writer();
+    assert_eq!(read(&mut bench, writer).holder_number(), Some(0));
+    let number = number_in_the_end(&mut bench);
+    open_bug::expect_failure("unshown-step-after-blackout", || assert_eq!(number, 0));
+}
+
+#[test]
+fn a_channel_whose_freeze_a_setback_has_stopped_can_be_read() {
+    let Loss { mut bench, writer, secrets, .. } = loss();
+    bench
+        .pass_only(|_, _, message| !is_request(message, |request| matches!(request, Request::Choose { .. })));
+    bench.request(0, Request::Close { channel: A, within_blocks: 6, closing: None });
+    bench.wait_until(|bench| replicas().all(|index| bench.record(index, A).is_closing()));
+    assert_eq!(check(&mut bench, writer, B, secrets[1]), Verdict::Behind);
+    bench.heal();
+    assert_eq!(read(&mut bench, writer).seq, 0);
 }

@@ -1,0 +1,15 @@
+# A read on restored stores, with a replica away, forked the channel
+
+- State: fixed
+- Harm: revoked state
+- Found by: an independent tester of the fixes
+- Test: `reads_and_refusals_start_no_second_history_on_restored_stores` in `crates/quorum/tests/protocol/writers/tails.rs`
+
+**How it showed.** A node only read its channels at its start, before any proof. Once the newer stores were back, none of 8 channels could be closed. With no proof at all, a revoked commitment was mined on 4. No release had this bug.
+
+**Cause.** The read saved a filler, which is a second history if the lost stores had gone on.
+
+**Fix.** Each pong says whether the wait for a proof runs on a store that no witness has proven. Unless three serving replicas say no, the writer saves no filler: a read shows the writer's tip, and a refusal waits.
+A first read that comes after that wait, with a replica away and still no proof, forks the channel as a step would.
+
+**Cost.** In that minute [a step that a read did not show can come back](unshown-step-after-blackout.md).
