@@ -7,6 +7,6 @@
 
 **How it showed.** In 29 of 5,000 sieges a claim that we could afford missed three blocks, or ten before its HTLC was lost. In the two that were read, the peer knocked a penalty out of the miner's mempool and withdrew its own transaction. Our nodes still held ours.
 
-**Cause.** A replica learns that the miner lacks a claim only from the next block, and announces it again once for each block. The judges stopped counting such blocks in 2b81129, 7c3567c and a6d1406. The restored rule counts them for a penalty whatever our nodes can see.
+**Cause.** A replica learns that the miner lacks a claim only from the next block. The judges stopped counting such blocks in 2b81129, 7c3567c and a6d1406. The restored rule counts them for a penalty whatever our nodes can see.
 
-**Tried.** Nothing new. Announcing a due claim again between blocks would make each eviction cost the peer more. No bid rules out an eviction just before a block.
+**Tried.** A skipped claim is now [announced between blocks](evicted-at-miners-each-block.md), so the peer has to pay for each eviction. Sieges still meet the bug. No bid rules out an eviction just before a block.

@@ -76,7 +76,7 @@ impl Engine {
         true
     }
 
-    /// Announcing a claim again takes 1% more, and a further coin would then have to be paid for at its whole rate. So
+    /// Announcing a claim again takes a little more, and a further coin would then have to be paid for at its whole rate. So
     /// one that replaces a rival keeps a twentieth in hand.
     fn wants_spare_coin(
         &self,
