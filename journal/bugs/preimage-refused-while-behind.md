@@ -9,4 +9,4 @@
 
 **Cause.** A trusted replica took its own record for the whole truth, though it knew of the loss.
 
-**Fix.** During a setback, and for a channel that is below its proof, a fact for an HTLC, a commitment or a channel that the record lacks is refused as `ClusterBehind`. That is a passing refusal, so the node sends it again. The gateway saves the other facts of such a call, which ends as unknown.
+**Fix.** During a setback, and for a channel that is below its proof, a fact for an HTLC, a commitment or a channel that the record lacks is refused as `ClusterBehind`. That is a passing refusal, so the node sends it again. A call with several facts ends as unknown, and the writer sends each alone.

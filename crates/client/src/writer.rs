@@ -176,18 +176,16 @@ impl Writer {
         channel: ChannelId,
         mut facts: Vec<Fact>,
     ) -> Result<Vec<Preimage>, Error> {
-        let (mut unused, mut is_behind) = (Vec::new(), false);
+        let mut unused = Vec::new();
         loop {
             let refusal = match self.save_facts(channel, facts.clone()).await {
-                Err(
-                    error @ Error::Refused(
-                        Refusal::Invalid(Invalid::UnknownPaymentHash) | Refusal::ClusterBehind,
-                    ),
-                ) if facts.len() > 1 => error,
-                Ok(()) if is_behind => return Err(Error::Unknown),
+                Err(error @ Error::Refused(Refusal::Invalid(Invalid::UnknownPaymentHash)))
+                    if facts.len() > 1 =>
+                {
+                    error
+                }
                 result => return result.map(|()| unused),
             };
-            is_behind |= refusal == Error::Refused(Refusal::ClusterBehind);
             // A read would wait for the channel's steps, which a preimage must not.
             let look = self.thread.submit(Operation::Look { channel }, |reply| match reply {
                 Reply::Channel(record) => Some(Ok(record)),

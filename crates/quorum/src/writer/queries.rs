@@ -199,7 +199,9 @@ impl Queries {
             (Some(Ending::Agreed), _) => Ok(Reply::Confirmed),
             (Some(Ending::Refused(refusal)), Request::Facts(set)) => {
                 proofs::show_refused(link, set);
-                Err(if *is_split { Error::Unknown } else { refusal.into() })
+                // The fact that stops the others may be a true one, of a state that the stores have lost.
+                let is_split = *is_split || (refusal == Refusal::ClusterBehind && send_one_by_one(link, set));
+                Err(if is_split { Error::Unknown } else { refusal.into() })
             }
             (Some(Ending::Refused(refusal)), _) => Err(refusal.into()),
             (Some(Ending::Sealed), _) => Err(Error::Closing),

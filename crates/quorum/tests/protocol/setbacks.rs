@@ -164,3 +164,19 @@ fn three_newer_stores_end_it_though_two_missed_the_last_update() {
     bring_back(&mut bench, &newest, 3..5);
     assert!(behind(&bench).is_empty());
 }
+
+#[test]
+fn a_fact_that_the_stores_cannot_place_takes_no_good_one_with_it() {
+    let mut bench = Bench::new();
+    bench.advance(0, A, 2);
+    bench.wait(100);
+    let good = Fact::Preimage(bench.peers[&A].state().preimages().next().unwrap());
+    let backups = bench.disks.clone();
+    bench.advance(0, A, 2);
+    let (writer, _) = lose_since(&mut bench, 0, &backups);
+    let facts = vec![Fact::Revocation(bench.peers[&A].state().revocation_of(2)), good];
+    let result = bench.run(writer, Operation::Facts { channel: A, facts });
+    bench.wait(100);
+    assert!(replicas().all(|index| bench.record(index, A).facts.contains(&good)));
+    assert_eq!(result.err(), Some(Error::Unknown));
+}
