@@ -9,6 +9,6 @@
 
 **Cause.** Neither the folder's owner nor its entries were checked. A forged witness could have vouched for an old disk in the same way.
 
-**Fix.** The folder is first closed to others. It, the folders above it and its entries must then belong to the replica's user or to root, and no entry may be a link.
+**Fix.** The folder is first closed to others. It, the folders above it and its entries must then belong to the replica's user or to root, and no entry may be a link. A folder that the whole host shares, such as `/dev/shm` itself, is refused and not closed. That has no test, since a failing one would close the host's folder.
 
 **Cost.** Whoever makes that folder first can keep the replica from starting, until the operator removes it. The units put it under `/run`, where only root can.

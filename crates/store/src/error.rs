@@ -27,6 +27,8 @@ pub enum Error {
     WitnessOnDisk(PathBuf),
     #[error("{} is a link or belongs to another user; remove it, or give it to the replica's user", .0.display())]
     Foreign(PathBuf),
+    #[error("{} is shared by the whole host; name a folder of the replica's own under it", .0.display())]
+    Shared(PathBuf),
     /// Bytes were read and fail their check, or a file or a sector is gone. Opening never returns this for old
     /// data: it keeps what it can, and the store counts as lost.
     #[error("the store is damaged: {0}")]

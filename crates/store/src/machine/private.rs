@@ -17,6 +17,9 @@ pub(super) fn make_private(folder: &Path) -> Result<()> {
     if found.mode() & OTHERS_RIGHTS == 0 {
         return Ok(());
     }
+    if is_the_hosts(&folder.canonicalize().doing("resolve", folder)?) {
+        return Err(Error::Shared(folder.to_owned()));
+    }
     let private = Permissions::from_mode(found.mode() & !OTHERS_RIGHTS);
     fs::set_permissions(folder, private).doing("make private", folder)
 }
@@ -38,6 +41,13 @@ pub(super) fn require_untouched(folder: &Path) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Closing one of these would break the host's other programs.
+fn is_the_hosts(folder: &Path) -> bool {
+    let shared =
+        ["/", "/dev", "/dev/shm", "/home", "/mnt", "/run", "/srv", "/tmp", "/var", "/var/lib", "/var/tmp"];
+    shared.iter().any(|shared| folder == Path::new(shared))
 }
 
 fn require_trusted_owner(path: &Path, found: &Metadata) -> Result<()> {
