@@ -67,9 +67,9 @@ pub(crate) fn resume(desk: &Arc<Desk>, is_current: bool) -> Result<(), StartErro
         looks.buffer_unordered(AT_ONCE).try_collect().await
     })?;
 
-    let live_htlcs =
-        found.iter().filter_map(|(record, _)| record.current()).flat_map(|state| state.live_htlcs());
-    let incoming = contested::hashes(live_htlcs, Direction::Received);
+    // An incoming HTLC leaves our commitment last. The peer's older ones also list payments that are over.
+    let ours = found.iter().filter_map(|(record, _)| record.current()?.holder.as_ref());
+    let incoming = contested::hashes(ours.flat_map(|ours| ours.commitment.htlcs.iter()), Direction::Received);
     let preimages = found.iter().flat_map(|(record, _)| record.preimages());
     desk.contested.lock().paid = preimages.filter(|preimage| incoming.contains(&preimage.hash())).collect();
 
@@ -88,9 +88,15 @@ pub(crate) fn resume(desk: &Arc<Desk>, is_current: bool) -> Result<(), StartErro
                     .block_on(async move |cluster| cluster.insist(|writer| writer.keys(id)).await)?;
                 desk.lost_openings.lock().push(keys.basepoints.funding);
             }
-            let paid = ledger.outbox.preimages.iter().copied().chain(record.preimages());
-            let uncollected = &paid.map(|preimage| preimage.hash()).collect::<HashSet<_>>() & &incoming;
-            if ledger.outbox.is_given_up && !uncollected.is_empty() {
+            // A tombstone cannot show that the node is behind, so the channel may have paid for any that it offered.
+            let htlcs = ledger.outbox.holder.iter().flat_map(|ours| ours.commitment.htlcs.iter());
+            let offered = contested::hashes(htlcs, Direction::Offered);
+            let mut paid = desk.contested.lock().paid.clone();
+            paid.retain(|preimage| offered.contains(&preimage.hash()));
+            paid.extend(ledger.outbox.preimages.iter().copied().chain(record.preimages()));
+            let uncollected =
+                &paid.iter().map(|preimage| preimage.hash()).collect::<HashSet<_>>() & &incoming;
+            if !uncollected.is_empty() {
                 desk.contested.lock().forbid_refunds(id, uncollected);
             } else {
                 Outbox::remove(&desk.store, id);

@@ -112,6 +112,8 @@ fn main() -> Result<()> {
         refunds::recovery_does_not_fail_an_own_payment_that_was_paid,
         proofs::ldks_close_waits_for_a_proof_after_all_five_were_down,
         repeats::a_fulfil_that_is_repeated_late_is_claimed_once,
+        refunds::recovery_refunds_nothing_if_the_paying_channel_was_pruned_before,
+        refunds::paying_an_old_invoice_after_a_recovery_closes_nothing,
         store::blocks_during_an_outage_do_not_fill_the_store,
         store::writes_that_wait_count_as_much_as_saved_ones,
         store::a_monitor_does_not_grow_with_settled_payments,

@@ -105,8 +105,8 @@ pub fn a_standby_does_not_fail_its_own_payment_that_can_be_claimed(cluster: &Arc
     expect_collected(&mut world, &payment)
 }
 
-/// C is paid while A is away, and B then recovers from a backup in which the payment is pending.
-fn recover_from_before_a_settlement(cluster: &Arc<Cluster>) -> Result<(Guarded, Path, Payment)> {
+/// C is paid while A is away, and B then loses all but a backup in which the payment is pending.
+fn lose_a_settlement(cluster: &Arc<Cluster>) -> Result<(Guarded, Path, Payment, Image)> {
     let mut world: Guarded = scene::start(cluster, Store::Own)?;
     let path = world.open_path()?;
     // Far enough for the payment to outlast C's channel.
@@ -122,9 +122,59 @@ fn recover_from_before_a_settlement(cluster: &Arc<Cluster>) -> Result<(Guarded, 
     world.run_until("C to be paid", |world| world.has_ended(&next) && !world.has_htlcs(path.bc.id))?;
     world.crash_b();
     world.books.expects_closes = true;
+    Ok((world, path, payment, backup))
+}
+
+fn recover_from_before_a_settlement(cluster: &Arc<Cluster>) -> Result<(Guarded, Path, Payment)> {
+    let (mut world, path, payment, backup) = lose_a_settlement(cluster)?;
     world.recover_b(backup)?;
     bury_close(&mut world, &path.bc)?;
     Ok((world, path, payment))
+}
+
+fn await_pruning(world: &mut Guarded, hop: &Hop) -> Result<()> {
+    let id = world.cluster_id(hop)?;
+    while !world.cluster.observer().read(id).wait()?.pruned {
+        ensure!(world.cluster.chain().tip()?.height < 900, "the channel is not pruned");
+        world.mine(20)?;
+        world.run_for(Duration::from_millis(300))?;
+    }
+    Ok(())
+}
+
+pub fn recovery_refunds_nothing_if_the_paying_channel_was_pruned_before(
+    cluster: &Arc<Cluster>,
+) -> Result<()> {
+    let (mut world, path, payment, backup) = lose_a_settlement(cluster)?;
+    order_close(&mut world, &path.bc)?;
+    await_pruning(&mut world, &path.bc)?;
+    world.recover_b(backup)?;
+    world.save_b()?;
+    world.replace_b()?;
+    expect_no_refund(&mut world, &path.ab, &payment)
+}
+
+pub fn paying_an_old_invoice_after_a_recovery_closes_nothing(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let path = world.open_path()?;
+    let old = payments::send(&world, &path, 10_000)?;
+    world.run_until("a payment", |world| world.has_ended(&old) && !world.has_htlcs(path.ab.id))?;
+    let lost = world.open_path()?.bc;
+    world.save_b()?;
+    let backup = world.b().disk.image();
+    let own = world.pay_from_b(&lost, 5_000)?;
+    world.run_until("B's payment", |world| world.has_ended(&own))?;
+    world.crash_b();
+    world.books.expects_closes = true;
+    world.recover_b(backup)?;
+    world.connect_b()?;
+
+    world.books.held.insert(old.hash, false);
+    let hops = [(world.b().id(), &path.ab, 1_000), (world.c.id(), &path.bc, old.sat * 1000)];
+    payments::send_again(&world.a, &hops, &world.c, &old, payments::EXPIRY_BLOCKS)?;
+    world.run_until("the forward", |world| world.books.held[&old.hash] || world.refusal().is_some())?;
+    ensure!(world.refusal().is_none(), "{:?}", world.refusal());
+    Ok(())
 }
 
 pub fn recovery_refunds_nothing_that_was_settled_since_the_backup(cluster: &Arc<Cluster>) -> Result<()> {
@@ -135,12 +185,7 @@ pub fn recovery_refunds_nothing_that_was_settled_since_the_backup(cluster: &Arc<
 
 pub fn recovery_refunds_nothing_after_the_paying_channel_is_pruned(cluster: &Arc<Cluster>) -> Result<()> {
     let (mut world, path, payment) = recover_from_before_a_settlement(cluster)?;
-    let id = world.cluster_id(&path.bc)?;
-    while !world.cluster.observer().read(id).wait()?.pruned {
-        ensure!(world.cluster.chain().tip()?.height < 900, "C's channel is not pruned");
-        world.mine(20)?;
-        world.run_for(Duration::from_millis(300))?;
-    }
+    await_pruning(&mut world, &path.bc)?;
     world.save_b()?;
     world.replace_b()?;
     assert!(world.b().channel(path.ab.id).is_ok());
