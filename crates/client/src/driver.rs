@@ -228,6 +228,9 @@ impl Driver {
         for event in machine.take_events() {
             subscribers.retain(|subscriber| subscriber.try_send(event.clone()).is_ok());
         }
+        if machine.take_event_gap() {
+            subscribers.clear();
+        }
         let results = machine.take_results();
         let callers: Vec<_> = results.iter().map(|(ticket, _)| callers.remove(ticket)).collect();
         drop(state);

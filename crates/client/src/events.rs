@@ -14,7 +14,8 @@ const MAX_UNREAD: usize = 1 << 18;
 
 /// Freezes, spends, preimages and alarms. An event may come more than once.
 ///
-/// The stream ends when the client stops, or when 262,144 events are unread. It never skips silently.
+/// The stream never skips silently. It ends when the client stops, when 262,144 events are unread, or when the
+/// replicas may have lost some, as after a restart that follows a channel's pruning. Then subscribe and read again.
 pub struct Events(mpsc::Receiver<Event>);
 
 impl Events {

@@ -1,5 +1,7 @@
 //! The messages that only the gateway sends.
 
+use std::collections::HashSet;
+
 use bitcoin::Address;
 use channel::{Basepoints, ChannelId, Limits, Point, Revocation};
 use quorum::{Channel, ChannelBrief, Event, FailedHtlc, OnChain, Saved, Spender, Status, Trust};
@@ -48,6 +50,9 @@ pub(crate) fn settings(statuses: &[Option<Status>], limits: Limits) -> Option<pb
 
 pub(crate) fn channel(record: &Channel, on_chain: &OnChain) -> pb::Channel {
     let state = record.current();
+    // A replica that has told of a failure may have yet to copy a preimage that came after it.
+    let paid: HashSet<_> = record.preimages().map(|preimage| preimage.hash()).collect();
+    let unpaid = on_chain.failed_htlcs.iter().filter(|htlc| !paid.contains(&htlc.payment_hash));
     pb::Channel {
         channel: record.id.0,
         phase: phase(&ChannelBrief::of(record)).into(),
@@ -56,8 +61,9 @@ pub(crate) fn channel(record: &Channel, on_chain: &OnChain) -> pb::Channel {
         holder: state.and_then(|state| state.holder.to_proto()),
         counterparty: state.map(|state| state.counterparty.to_proto()).unwrap_or_default(),
         preimages: record.preimages().map(|preimage| preimage.to_proto()).collect(),
-        failed_htlcs: on_chain.failed_htlcs.iter().map(failed).collect(),
+        failed_htlcs: unpaid.map(failed).collect(),
         is_close_final: on_chain.is_close_final || record.pruned,
+        is_chain_unknown: on_chain.is_unknown,
     }
 }
 

@@ -245,6 +245,8 @@ pub enum Answer {
         /// That wait runs, and no witness has proven its store.
         #[borsh(deserialize_with = "extensible::trailing")]
         may_be_restored: bool,
+        #[borsh(deserialize_with = "extensible::trailing")]
+        tombstones: Tombstones,
     } = 6,
     Status(
         #[borsh(serialize_with = "extensible::json::write", deserialize_with = "extensible::json::read")]
@@ -321,6 +323,16 @@ pub enum Answer {
 
     Insight(Insight) = 48,
 }
+
+/// How many channels a replica has pruned. After a restart it tells the events of all others again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Tombstones {
+    pub at_start: u64,
+    pub now: u64,
+}
+
+/// Several events for each channel of a node whose channels all close at once.
+pub(crate) const EVENTS_KEPT: usize = 1 << 18;
 
 impl Answer {
     pub(crate) fn copies(&self) -> &[RecordCopy] {

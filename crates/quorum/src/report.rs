@@ -50,7 +50,7 @@ pub struct FailedHtlc {
     pub is_absent: bool,
 }
 
-/// What the chain has shown of a channel. A replica that has just started may not know all of it yet.
+/// What the chain has shown of a channel.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct OnChain {
     /// The output that it names as its funding is not its own.
@@ -59,6 +59,12 @@ pub struct OnChain {
     pub is_close_final: bool,
     /// Sorted.
     pub failed_htlcs: Vec<FailedHtlc>,
+    /// No replica that answered has read the channel from today's chain. What is set above is true, but more may be.
+    #[borsh(deserialize_with = "crate::extensible::trailing")]
+    pub is_unknown: bool,
+    /// It is unknown, but a replica is at work on it.
+    #[borsh(deserialize_with = "crate::extensible::trailing")]
+    pub is_being_read: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

@@ -143,7 +143,8 @@ impl Engine {
 
     fn reconsider(&mut self, id: ChannelId) {
         self.refresh(id);
-        if self.channels.cases.contains_key(&id) {
+        let is_closing = self.channels.index.get(id).is_some_and(|record| record.is_closing());
+        if is_closing || self.channels.cases.contains_key(&id) {
             self.tracker.refunds.reconsider(id);
         }
     }
@@ -203,6 +204,9 @@ impl Engine {
             let Some(case) = self.channels.cases.get_mut(&record.id) else {
                 self.channels.openness.unchecked.insert(record.id);
                 self.look_up_funding(&record);
+                if record.is_closing() {
+                    self.tracker.refunds.reconsider(record.id);
+                }
                 continue;
             };
             let lane = if is_suspect(&record, &case.spend) { Lane::Suspect } else { Lane::Urgent };

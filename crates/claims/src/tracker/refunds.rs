@@ -38,7 +38,23 @@ impl Engine {
         let Refunds { changed, waiting } = &mut self.tracker.refunds;
         changed.extend(waiting.extract_if(..=(height, ChannelId(u64::MAX)), |_| true).map(|(_, id)| id));
         let due: Vec<_> = std::iter::from_fn(|| changed.pop_first()).take(CHANNELS_PER_TICK).collect();
-        due.into_iter().for_each(|id| self.report_refunds_of(id, height));
+        for id in due {
+            self.report_refunds_of(id, height);
+            if self.channels.index.get(id).is_some() {
+                self.command(Command::SetRead(id, self.is_read(id)));
+            }
+        }
+    }
+
+    /// Whether the chain can hold no final close or failure of this channel that has not been reported.
+    fn is_read(&self, id: ChannelId) -> bool {
+        let Some(case) = self.channels.cases.get(&id) else {
+            return self.channels.index.may_be_funded(id) || self.lacks_funding_output(id);
+        };
+        self.channels.index.get(id).is_some_and(|record| record.frozen().is_some())
+            && case.closure.as_ref().is_some_and(Closure::is_complete)
+            && !case.is_unread
+            && !case.fates.values().any(|fate| matches!(fate, Fate::Unknown))
     }
 
     pub(super) fn report_refunds_of(&mut self, id: ChannelId, height: u32) {

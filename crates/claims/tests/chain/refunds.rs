@@ -280,3 +280,50 @@ fn a_part_that_was_taken_back_is_told_although_its_twin_is_too_small_to_claim() 
     assert!(on_chain(&mut world, id).is_close_final);
     open_bug::expect_failure("refund-waits-for-small-htlc", || assert_eq!(told(&world).len(), 1));
 }
+
+/// A channel whose HTLC has failed, and whose close is final.
+fn with_failed_htlc(world: &mut World) -> ChannelId {
+    let [_, onward] = forward(world);
+    remove_from_ours(world, onward);
+    close_for_good(world, onward);
+    onward
+}
+
+#[test]
+fn one_replica_that_sees_the_chain_answers_for_it() {
+    for seer in replicas() {
+        let mut world = World::new();
+        let id = with_failed_htlc(&mut world);
+        replicas().for_each(|replica| world.machine(replica).reaches_chain = replica == seer);
+        world.restart_all();
+        world.wait(10_000);
+        let found = on_chain(&mut world, id);
+        assert!(found.is_close_final && found.failed_htlcs.len() == 1 && !found.is_unknown, "{seer}");
+    }
+}
+
+#[test]
+fn a_read_just_after_a_restart_has_the_failure_or_says_that_it_does_not_know() {
+    let mut world = World::new();
+    let id = with_failed_htlc(&mut world);
+    world.restart_all();
+    for _ in 0..100 {
+        let found = on_chain(&mut world, id);
+        assert!(found.is_unknown || (found.is_close_final && found.failed_htlcs.len() == 1), "{found:?}");
+        world.wait(30);
+    }
+    assert!(!on_chain(&mut world, id).is_unknown);
+}
+
+#[test]
+fn a_read_says_at_once_that_nobody_sees_the_chain() {
+    let mut world = World::new();
+    let id = world.open();
+    world.close(&[id], 6);
+    assert_eq!(on_chain(&mut world, id), OnChain::default());
+    world.machines.iter_mut().for_each(|machine| machine.reaches_chain = false);
+    world.wait(10_000);
+    let asked = world.now;
+    assert!(on_chain(&mut world, id).is_unknown);
+    assert_eq!(world.now, asked);
+}

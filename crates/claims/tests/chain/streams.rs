@@ -81,3 +81,52 @@ fn a_preimage_that_only_the_disks_still_have_is_told_after_a_restart() {
     let preimage = crate::world::payments::preimage(0);
     assert!(world.events.contains(&Event::Preimage { channel: id, preimage }));
 }
+
+/// A peer closes the channel, and all of it is buried.
+fn bury(world: &mut World, id: ChannelId) {
+    world.publish(id, 0);
+    world.mine(3);
+    world.leap(110);
+    world.mine(2);
+    assert!(world.machines.iter().all(|machine| machine.disk.image.channels[&id].pruned));
+}
+
+fn restart_one_by_one(world: &mut World) {
+    for replica in replicas() {
+        world.start(replica, quorum::Condition::Witnessed);
+        world.wait(1000);
+    }
+}
+
+#[test]
+fn a_stream_ends_only_if_a_restart_has_lost_the_events_of_a_pruned_channel() {
+    let mut world = World::new();
+    let [heard, missed] = [world.open(), world.open()];
+    bury(&mut world, heard);
+    restart_one_by_one(&mut world);
+    world.restart_all();
+    world.wait(1000);
+    assert!(!world.writers[0].take_event_gap());
+
+    world.drops = |message| matches!(message.body, quorum::Body::Request(quorum::Request::Events { .. }));
+    bury(&mut world, missed);
+    restart_one_by_one(&mut world);
+    world.drops = |_| false;
+    world.wait(3000);
+    assert!(!world.events.contains(&Event::Resolved { channel: missed }));
+    assert!(world.writers[0].take_event_gap());
+    restart_one_by_one(&mut world);
+    assert!(!world.writers[0].take_event_gap());
+}
+
+#[test]
+fn a_stream_ends_if_the_replicas_have_dropped_events_that_it_had_yet_to_read() {
+    let mut world = World::new();
+    publish(&mut world, 0..300_000);
+    world.wait(200);
+    assert!(world.writers[0].take_event_gap());
+    world.writers[0].subscribe();
+    world.wait(200);
+    assert!(!world.writers[0].take_event_gap());
+    assert!(world.events.contains(&resolved(40_000)) && world.events.contains(&resolved(299_999)));
+}

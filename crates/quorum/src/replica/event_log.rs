@@ -2,25 +2,31 @@
 
 use std::collections::VecDeque;
 
-use crate::{Answer, Cursor, Event};
+use crate::{
+    Answer, Cursor, Event,
+    message::{EVENTS_KEPT, Tombstones},
+};
 
-/// Several for each channel of a node whose channels all close at once.
-const KEPT: usize = 1 << 18;
 const PER_ANSWER: usize = 1024;
 
 pub(super) struct EventLog {
     run: u64,
     events: VecDeque<Event>,
     dropped: u64,
+    pruned_at_start: u64,
 }
 
 impl EventLog {
-    pub fn new(run: u64) -> Self {
-        Self { run, events: VecDeque::new(), dropped: 0 }
+    pub fn new(run: u64, pruned_at_start: u64) -> Self {
+        Self { run, events: VecDeque::new(), dropped: 0, pruned_at_start }
+    }
+
+    pub fn tombstones(&self, now: u64) -> Tombstones {
+        Tombstones { at_start: self.pruned_at_start, now }
     }
 
     pub fn push(&mut self, event: Event) {
-        if self.events.len() == KEPT {
+        if self.events.len() == EVENTS_KEPT {
             self.events.pop_front();
             self.dropped += 1;
         }

@@ -139,7 +139,7 @@ impl Replica {
             facts: facts::Incoming::default(),
             demand: demand::Demand::default(),
             saving: saving::Saving::default(),
-            events: EventLog::new(core.run),
+            events: EventLog::new(core.run, core.census.pruned),
             findings: on_chain::Findings::default(),
             chain: ChainStatus::default(),
             settings: SettingsReport::default(),
@@ -535,7 +535,7 @@ impl Replica {
             Request::Look { have, trusted_only } => source::look(core, reply, have, trusted_only),
             Request::List { from, limit } => source::list(core, reply, from, limit),
             Request::OnChain(channel) => {
-                core.answer_now(reply, Answer::OnChain(self.findings.of(core, channel)))
+                core.answer_now(reply, Answer::OnChain(self.findings.of(core, &self.chain, channel)))
             }
             Request::Recall { channel, step } => acceptor::recall(core, reply, channel, step),
             Request::Changes(cursor) => source::changes(core, reply, cursor),
@@ -716,6 +716,7 @@ impl Replica {
                 unheard,
                 advice,
                 load: self.demand.load,
+                tombstones: self.events.tombstones(self.core.census.pruned),
                 proof_wait_ms: self.proof_wait.left().map_or(0, |left| left.as_millis() as u32),
                 may_be_restored: self.proof_wait.may_be_restored(),
             },

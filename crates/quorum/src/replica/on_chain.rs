@@ -3,15 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use channel::ChannelId;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Replica, core::Core, setback};
-use crate::{Answer, Cursor, Event, FailedHtlc, OnChain, Time, outlook::prefix};
+use crate::{Answer, ChainStatus, Cursor, Event, FailedHtlc, OnChain, Time, outlook::prefix};
 
 #[derive(Default)]
 pub(super) struct Findings {
     /// Only unpruned channels that are misfunded or closed have an entry.
     told: FxHashMap<ChannelId, OnChain>,
+    /// The closing channels of which the watcher has looked up every output.
+    read: FxHashSet<ChannelId>,
     /// Final closes, with when each was reported. One is told once this replica holds all that was saved by then,
     /// since it may have missed a preimage that any channel was given.
     held_back: BTreeMap<ChannelId, (Time, Vec<FailedHtlc>)>,
@@ -20,9 +22,15 @@ pub(super) struct Findings {
 }
 
 impl Findings {
-    pub fn of(&self, core: &Core, id: ChannelId) -> OnChain {
+    pub fn of(&self, core: &Core, chain: &ChainStatus, id: ChannelId) -> OnChain {
         let mut found = self.told.get(&id).cloned().unwrap_or_default();
         found.failed_htlcs.retain(|htlc| !core.hashes.has_preimage(&htlc.payment_hash));
+        let is_sealed = core.record(id).seal.is_some();
+        let is_unread = is_sealed && (!self.read.contains(&id) || self.held_back.contains_key(&id));
+        found.is_unknown = core.height.own == 0 || is_unread;
+        // A replica that has just started gives its node a moment before it raises the alarm.
+        let is_blind = !chain.reachable && !chain.alarms.is_empty();
+        found.is_being_read = found.is_unknown && is_sealed && !is_blind;
         found
     }
 
@@ -34,14 +42,26 @@ impl Findings {
 impl Replica {
     /// The channel's close is final, and the counterparty can no longer claim these HTLCs of ours, which are sorted.
     pub fn report_final_close(&mut self, now: Time, channel: ChannelId, unclaimable: Vec<FailedHtlc>) {
-        if self.findings.held_back.get(&channel).is_none_or(|(_, held)| *held != unclaimable) {
+        let told = self.findings.told.get(&channel).filter(|found| found.is_close_final);
+        let held_back = self.findings.held_back.get(&channel).map(|(_, held)| held);
+        if held_back.or(told.map(|found| &found.failed_htlcs)) != Some(&unclaimable) {
             self.findings.held_back.insert(channel, (now, unclaimable));
         }
+    }
+
+    /// Whether the watcher has reported all that the chain shows of a closing channel.
+    pub fn set_read(&mut self, channel: ChannelId, is_read: bool) {
+        if is_read {
+            self.findings.read.insert(channel)
+        } else {
+            self.findings.read.remove(&channel)
+        };
     }
 
     /// For a channel that is pruned, or whose close a reorg has undone.
     pub fn forget_findings(&mut self, channel: ChannelId) {
         self.findings.told.remove(&channel);
+        self.findings.read.remove(&channel);
         self.findings.held_back.remove(&channel);
     }
 
@@ -80,8 +100,8 @@ impl Replica {
         (found.is_close_final, found.failed_htlcs) = (true, failed_htlcs);
     }
 
-    /// Leaves out the failures that a preimage has since overtaken.
-    pub(super) fn events_after(&self, cursor: Cursor) -> Answer {
+    /// What a client that has come this far is sent next. It leaves out the failures that a preimage has overtaken.
+    pub fn events_after(&self, cursor: Cursor) -> Answer {
         self.events.after(cursor, |event| match event {
             Event::HtlcFailed { htlc, .. } => !self.core.hashes.has_preimage(&htlc.payment_hash),
             _ => true,

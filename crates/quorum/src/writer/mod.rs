@@ -6,6 +6,7 @@ mod call;
 mod closes;
 mod duties;
 mod errands;
+mod findings;
 mod forwards;
 mod lanes;
 mod link;
@@ -196,6 +197,7 @@ impl Writer {
                 load,
                 promised,
                 may_be_restored,
+                tombstones,
                 ..
             } => {
                 link.peers.of(from).may_be_restored = may_be_restored;
@@ -212,7 +214,7 @@ impl Writer {
                 if serving {
                     self.greeted.insert(from);
                 }
-                self.subscription.ends_at(link, from, events);
+                self.subscription.ends_at(link, from, events, tombstones);
             }
             Answer::Events { events, next } => self.subscription.collect(link, from, id, events, next),
             Answer::Unsettled(channels) => channels.into_iter().for_each(|id| self.lanes.settle(link, id)),
@@ -351,6 +353,11 @@ impl Writer {
 
     pub fn take_events(&mut self) -> Vec<Event> {
         self.subscription.take()
+    }
+
+    /// Whether events may have been lost since the last call. Subscribers must then read their channels again.
+    pub fn take_event_gap(&mut self) -> bool {
+        self.subscription.take_gap()
     }
 
     fn begin(&mut self, ticket: Ticket, operation: Operation) -> Result<(), Error> {

@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 use super::{
     Error, Reply, Saved, Ticket,
     call::{Call, Ending},
+    findings,
     link::Link,
     listing, proofs,
     quota::Quota,
@@ -149,6 +150,9 @@ impl Queries {
             (Request::OnChain(_), Answer::Refused(Refusal::BadRequest(_))) => {
                 (Answer::OnChain(OnChain::default()), &{ link.vector })
             }
+            (_, Answer::OnChain(found)) if findings::is_worth_awaiting(&found, call, link) => {
+                (Answer::Behind, vector)
+            }
             (_, answer) => (answer, vector),
         };
         let goes_well = call.hear(link, from, vector, answer) && *vector == link.vector;
@@ -164,7 +168,8 @@ impl Queries {
     pub fn drive(&mut self, link: &mut Link, id: u64) {
         let Entry::Occupied(mut entry) = self.queries.entry(id) else { return };
         let Query { ticket, channel, ref mut call, horizon, ref mut is_split } = **entry.get_mut();
-        let result = match (call.ending(link), &call.request) {
+        let ending = call.ending(link).filter(|_| !findings::lacks_a_reader(call, link));
+        let result = match (ending, &call.request) {
             (Some(Ending::Agreed), Request::Look { .. }) => match horizon.cut(views::merge(channel, call)) {
                 Some(view) if view.exists() => Ok(Reply::Channel(view.into())),
                 Some(_) => Err(Error::Refused(Invalid::UnknownChannel.into())),
@@ -181,7 +186,7 @@ impl Queries {
             (Some(Ending::Agreed), Request::List { limit, .. }) => {
                 Ok(Reply::List(listing::merge(call, *limit)))
             }
-            (Some(Ending::Agreed), Request::OnChain(_)) => Ok(Reply::OnChain(merge_findings(call))),
+            (Some(Ending::Agreed), Request::OnChain(_)) => Ok(Reply::OnChain(findings::merge(call))),
             (Some(Ending::Agreed), Request::Recall { .. }) => {
                 recalled(call).map(Reply::Saved).ok_or(Error::Unknown)
             }
@@ -281,20 +286,6 @@ fn least_saved(call: &Call) -> Option<u64> {
     };
     let newest = standings().map(|standing| standing.newest).max()?;
     standings().any(|standing| standing.saved_count < newest).then_some(newest)
-}
-
-fn merge_findings(call: &Call) -> OnChain {
-    let mut all = OnChain::default();
-    for (_, answer) in call.poll.answers() {
-        if let Answer::OnChain(OnChain { is_misfunded, is_close_final, failed_htlcs }) = answer {
-            all.is_misfunded |= is_misfunded;
-            all.is_close_final |= is_close_final;
-            all.failed_htlcs.extend(failed_htlcs);
-        }
-    }
-    all.failed_htlcs.sort_unstable();
-    all.failed_htlcs.dedup();
-    all
 }
 
 /// The secret's point is taken from another replica than the secret.

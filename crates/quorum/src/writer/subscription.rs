@@ -1,11 +1,14 @@
-//! Collecting events from every replica.
+//! Collecting events from every replica, and noticing when some may have been lost.
 
 use std::{mem, time::Duration};
 
 use rustc_hash::FxHashSet;
 
 use super::link::Link;
-use crate::{Cursor, Event, REPLICAS, ReplicaSet, Request, Time};
+use crate::{
+    Cursor, Event, REPLICAS, ReplicaSet, Request, Time,
+    message::{EVENTS_KEPT, Tombstones},
+};
 
 /// Older events are forgotten, and may be passed on again.
 const REMEMBERED: usize = 1 << 18;
@@ -15,6 +18,9 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 pub(super) struct Subscription {
     started: bool,
     sources: [Source; REPLICAS],
+    /// The most channels that a replica had pruned at a time when all of its events had been collected.
+    pruned_and_told: Option<u64>,
+    has_gap: bool,
     seen: [FxHashSet<Event>; 2],
     fresh: Vec<Event>,
 }
@@ -22,6 +28,8 @@ pub(super) struct Subscription {
 /// One replica's events. Old ones are read apart from new ones, so that no subscriber holds up another.
 #[derive(Default)]
 struct Source {
+    /// The run that last answered a ping.
+    run: Option<u64>,
     news: Reader,
     /// With the place at which it stops.
     replay: Option<(Reader, Cursor)>,
@@ -46,18 +54,43 @@ impl Subscription {
         mem::take(&mut self.fresh)
     }
 
+    pub fn take_gap(&mut self) -> bool {
+        mem::take(&mut self.has_gap)
+    }
+
     /// A replica's answer to a ping says where its events end.
-    pub fn ends_at(&mut self, link: &mut Link, replica: u8, end: Cursor) {
+    pub fn ends_at(&mut self, link: &mut Link, replica: u8, end: Cursor, tombstones: Tombstones) {
         if !self.started {
             return;
         }
-        let Source { news, replay, owes_replay } = &mut self.sources[usize::from(replica)];
+        self.look_for_gap(replica, end, tombstones);
+        let Source { news, replay, owes_replay, .. } = &mut self.sources[usize::from(replica)];
         if replay.is_none() && mem::take(owes_replay) && news.cursor.run == end.run && news.cursor.index > 0 {
             *replay = Some((Reader::default(), news.cursor));
         }
         replay.iter_mut().for_each(|(replay, _)| replay.ask_if_due(link, replica));
-        if news.cursor != end {
+        if news.cursor == end {
+            self.pruned_and_told = self.pruned_and_told.max(Some(tombstones.now));
+        } else {
             news.ask_if_due(link, replica);
+        }
+    }
+
+    /// Events are lost if a replica has dropped them unread, or if it has restarted since it pruned their channel.
+    fn look_for_gap(&mut self, replica: u8, end: Cursor, tombstones: Tombstones) {
+        let source = &mut self.sources[usize::from(replica)];
+        let (last_run, cursor) = (source.run.replace(end.run), &mut source.news.cursor);
+        let told = self.pruned_and_told.get_or_insert(tombstones.now);
+        if last_run.is_some_and(|run| run != end.run) && tombstones.at_start > *told {
+            (*told, self.has_gap) = (tombstones.at_start, true);
+        }
+        let oldest_kept = end.index.saturating_sub(EVENTS_KEPT as u64);
+        if oldest_kept > if cursor.run == end.run { cursor.index } else { 0 } {
+            // Half of the log is skipped, or the next event would end the next stream too.
+            *cursor = Cursor { index: oldest_kept + EVENTS_KEPT as u64 / 2, ..end };
+            source.news.asked = None;
+            self.has_gap |= last_run.is_some();
+            source.owes_replay = true;
         }
     }
 

@@ -1,0 +1,45 @@
+//! Asking what the chain has shown of a channel. One replica that has read it is enough, and the others prove nothing.
+
+use std::time::Duration;
+
+use super::{call::Call, link::Link};
+use crate::{Answer, OnChain, Request, replicas};
+
+/// After this, a majority's word that they do not know is the answer.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// Whether its replica is to be asked again.
+pub(super) fn is_worth_awaiting(found: &OnChain, call: &Call, link: &Link) -> bool {
+    found.is_being_read && call.age(link) < PATIENCE
+}
+
+/// Whether nobody has known so far, and a replica that may know has yet to answer.
+pub(super) fn lacks_a_reader(call: &Call, link: &Link) -> bool {
+    let is_awaited = |replica| link.peers.is_live(replica, link.now) && call.poll.next_due(replica).is_some();
+    matches!(call.request, Request::OnChain(_))
+        && call.age(link) < PATIENCE
+        && answers(call).all(|found| found.is_unknown)
+        && replicas().any(is_awaited)
+}
+
+pub(super) fn merge(call: &Call) -> OnChain {
+    let mut all = OnChain { is_unknown: true, ..OnChain::default() };
+    for OnChain { is_misfunded, is_close_final, failed_htlcs, is_unknown, is_being_read } in answers(call) {
+        all.is_misfunded |= is_misfunded;
+        all.is_close_final |= is_close_final;
+        all.failed_htlcs.extend(failed_htlcs);
+        all.is_unknown &= is_unknown;
+        all.is_being_read |= is_being_read;
+    }
+    all.is_being_read &= all.is_unknown;
+    all.failed_htlcs.sort_unstable();
+    all.failed_htlcs.dedup();
+    all
+}
+
+fn answers(call: &Call) -> impl Iterator<Item = &OnChain> {
+    call.poll.answers().filter_map(|(_, answer)| match answer {
+        Answer::OnChain(found) => Some(found),
+        _ => None,
+    })
+}
