@@ -32,6 +32,8 @@ fn the_first_seeds_break_no_rule_and_meet_every_kind_of_trouble() {
         ("chain", "penalty timed"),
         ("chain", "their second stage sent"),
         ("chain", "Reorg"),
+        ("event", "a preimage is told"),
+        ("event", "a failure is told"),
         ("message", "page of several"),
         ("path", "a value is written back"),
         ("result", "values read"),

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use bitcoin::{Amount, OutPoint, Transaction, TxOut};
+use bitcoin::{Amount, OutPoint, Transaction, TxOut, Txid};
 use channel::{
-    ANCHOR_SAT, Direction, Side,
+    ANCHOR_SAT, ChannelId, ChannelParams, Direction, Side,
     tx::{CommitmentTx, to_remote_script},
 };
 use counterparty::{State, TO_SELF_DELAY};
@@ -63,6 +63,23 @@ impl World {
             && open_until <= on_chain.height()
     }
 
+    /// The one that they published or that we froze at, if it has this id.
+    pub(super) fn commitment_with(
+        &self,
+        txid: Txid,
+        id: ChannelId,
+        params: &ChannelParams,
+    ) -> Option<CommitmentTx> {
+        let built = if let Some((state, _)) = self.chain.as_ref()?.published.get(&txid) {
+            let point = state.revocation().secret.point().expect("the peer's secrets are good");
+            CommitmentTx::build(params, Side::Counterparty, point, &state.commitment())
+        } else {
+            let ours = &self.oracle.frozen(id)?.holder.as_ref()?.commitment;
+            CommitmentTx::build(params, Side::Holder, self.signer.commitment_point(id, ours.number), ours)
+        };
+        built.ok().filter(|built| built.txid == txid)
+    }
+
     fn audit(&self, first: &State) -> Audit<'_> {
         let on_chain = self.chain.as_ref().expect("only a run with a chain does this");
         let mut audit = Audit {
@@ -82,12 +99,9 @@ impl World {
 }
 
 impl Audit<'_> {
-    /// The confirmed transaction that spends the output, and its height.
     fn spend(&mut self, outpoint: OutPoint) -> Option<(Arc<Transaction>, u32)> {
-        let spender = self.on_chain.chain.spender(outpoint)?;
-        let height = self.on_chain.chain.header(spender.block?)?.height;
-        self.last_spend = self.last_spend.max(height);
-        Some((spender.transaction, height))
+        let spend = self.on_chain.confirmed_spend(outpoint);
+        spend.inspect(|(_, height)| self.last_spend = self.last_spend.max(*height))
     }
 
     fn channel(&mut self, first: &State) {
@@ -99,18 +113,10 @@ impl Audit<'_> {
         };
         let txid = close.compute_txid();
         let theirs = self.on_chain.published.get(&txid);
-        let built = match (theirs, world.oracle.frozen(id).and_then(|state| state.holder.as_ref())) {
-            (Some((state, _)), _) => {
-                let point = state.revocation().secret.point().expect("the peer's secrets are good");
-                CommitmentTx::build(first.params(), Side::Counterparty, point, &state.commitment())
-            }
-            (None, Some(ours)) => {
-                let point = world.signer.commitment_point(id, ours.commitment.number);
-                CommitmentTx::build(first.params(), Side::Holder, point, &ours.commitment)
-            }
-            (None, None) => return world.record.fail("only the frozen state is broadcast", txid),
-        };
-        match built.ok().filter(|built| built.txid == txid) {
+        if theirs.is_none() && world.oracle.frozen(id).is_none_or(|state| state.holder.is_none()) {
+            return world.record.fail("only the frozen state is broadcast", txid);
+        }
+        match world.commitment_with(txid, id, first.params()) {
             Some(built) => {
                 let is_revoked =
                     theirs.is_some_and(|(state, _)| world.oracle.holds_revocation(id, state.number()));

@@ -3,6 +3,7 @@
 use channel::{ChannelId, Direction, Htlc, PaymentHash, Preimage};
 use counterparty::State;
 use quorum::{Channel, Fact, Time};
+use rustc_hash::FxHashSet;
 
 use super::Oracle;
 
@@ -66,6 +67,19 @@ impl Oracle {
             .facts
             .iter()
             .any(|fact| matches!(fact, Fact::Preimage(known) if known.hash() == hash))
+    }
+
+    /// The hashes that frozen channels have offered, and whose preimage is acknowledged on any channel.
+    pub fn paid_on_frozen_channels(&self) -> Vec<(ChannelId, PaymentHash)> {
+        let facts = self.channels.values().filter(|truth| !truth.pruned).flat_map(|truth| &truth.facts);
+        let held: FxHashSet<_> = facts.filter_map(Fact::preimage).map(|preimage| preimage.hash()).collect();
+        let frozen =
+            self.channels.values().filter(|truth| !truth.pruned).filter_map(|truth| truth.frozen.as_ref());
+        let htlcs = frozen.flat_map(|state| state.live_htlcs().map(|htlc| (state.id, htlc)));
+        htlcs
+            .filter(|(_, htlc)| htlc.direction == Direction::Offered && held.contains(&htlc.payment_hash))
+            .map(|(id, htlc)| (id, htlc.payment_hash))
+            .collect()
     }
 
     /// The height from which the channel *must* close. It counts only what is certain to be known.
