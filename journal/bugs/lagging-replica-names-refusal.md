@@ -9,4 +9,4 @@
 
 **Cause.** The cause of a refusal was that of whoever answered last. The client leaves a useless preimage out only for `UnknownPaymentHash`.
 
-**Fix.** Of three refusals, the writer reports the one that shows the most knowledge of the channel.
+**Fix.** Of three refusals, the writer reports the one that shows the most knowledge of the channel. It passes over a lone `ClusterBehind`, which a replica that lags says until it has asked its peers.

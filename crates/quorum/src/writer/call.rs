@@ -65,6 +65,9 @@ impl Call {
         }
         if self.refusals.len() >= MAJORITY {
             let causes = self.refusals.iter().map(|(_, refusal)| refusal);
+            // One replica that lags says this until it has asked its peers.
+            let is_lone = causes.clone().filter(|refusal| **refusal == Refusal::ClusterBehind).count() == 1;
+            let causes = causes.filter(|refusal| !is_lone || **refusal != Refusal::ClusterBehind);
             return causes.max_by_key(|refusal| knowledge(refusal)).cloned().map(Ending::Refused);
         }
         self.is_sealed(link).then_some(Ending::Sealed)

@@ -185,3 +185,21 @@ fn a_fact_that_a_call_repeats_is_sent_once() {
     });
     bench.run(0, Operation::Facts { channel: A, facts }).unwrap();
 }
+
+#[test]
+fn nor_does_one_that_only_suspects_the_cluster_to_be_behind() {
+    let unused = Refusal::from(channel::Invalid::UnknownPaymentHash);
+    for (suspecting, cause) in [(1, unused.clone()), (2, Refusal::ClusterBehind)] {
+        let mut bench = Bench::new();
+        bench.pass_only(|_, _, message| !is_request(message, |request| matches!(request, Request::Facts(_))));
+        let facts = vec![Fact::Preimage(channel::Preimage([1; 32]))];
+        let ticket = bench.submit(0, Operation::Facts { channel: A, facts });
+        bench.wait(2);
+        let id = bench.held[0].2.id;
+        for from in 0..3 {
+            let refusal = if from < suspecting { Refusal::ClusterBehind } else { unused.clone() };
+            bench.writers[0].receive(bench.now, from, Message::refusal(id, refusal));
+        }
+        assert_eq!(bench.result(ticket).unwrap_err(), cause.into());
+    }
+}
