@@ -11,4 +11,7 @@
 
 **Fix.** A step waits until a majority has its commit. For a step that 0.3.0 left behind, the guard contests the HTLCs of both commitments, and on adopted channels too.
 
-**Cost.** Each commitment takes one more round trip and flush.
+**Cost.** Each commitment takes one more round trip and flush. With `ldk_failover --speed-only --channels 8 --measure-s 2` on 32 shared cores at a load near 25, a lone payment took 27 ms, against 19 in 0.3.0,
+and 16 in flight made 137 payments a second, against 190. With 256 in flight, three runs made 460 to 525, against 603 to 671. The figures include the other fixes of this release.
+
+The first test also passes without the wait, probably because a standby's read now decides the tail. It lacks a scene in which the freeze comes before the standby.
