@@ -218,6 +218,26 @@ fn a_replica_that_missed_the_second_saving_of_a_preimage_closes_for_its_htlc() {
 }
 
 #[test]
+fn a_replica_that_has_copied_the_first_forward_still_knows_a_late_htlc() {
+    for updates_since in [0, 3] {
+        let mut world = World::new();
+        let [incoming, onward] = [world.open(), world.open()];
+        let first = world.htlc(Received, 0, 30_000, 500);
+        world.carry(incoming, &[first]).unwrap();
+        // So it has the preimage before it copies the forward, as when the incoming channel is copied first.
+        world.save_preimages(incoming, [0]);
+        world.machine(0).is_paused = true;
+        world.carry(onward, &[world.htlc(Offered, 0, 30_000, 460)]).unwrap();
+        (0..updates_since).for_each(|_| drop(world.carry(onward, &[]).unwrap()));
+        world.machine(0).is_paused = false;
+        blind_the_others(&mut world);
+        world.carry(incoming, &[first, world.htlc(Received, 0, SAT, 15)]).unwrap();
+        world.mine(6);
+        assert!(!world.is_sealed_anywhere(incoming), "{updates_since}");
+    }
+}
+
+#[test]
 fn a_late_htlc_closes_nothing_for_being_copied() {
     let mut world = World::new();
     let (id, first, late) = with_known_preimage(&mut world);

@@ -23,6 +23,7 @@ use crate::{
 
 struct Known {
     preimage: Preimage,
+    /// Or when a copy last showed a forward, whose incoming HTLC may be among the copies still to come.
     learned_at: Time,
     /// The records that hold it, tombstones aside.
     channels: usize,
@@ -113,7 +114,7 @@ impl Hashes {
         let htlcs = history.iter().flat_map(|row| &row.htlcs);
         for htlc in htlcs.filter(|htlc| htlc.direction == Direction::Offered) {
             if let Some(known) = self.known.get_mut(&htlc.payment_hash) {
-                known.is_forwarded_again = true;
+                known.learned_at = self.now;
                 self.count_in(&htlc.payment_hash);
             }
         }
@@ -135,7 +136,12 @@ impl Hashes {
             match htlc.direction {
                 // Even one that was there before may be a new forward, in the place of a twin that has just gone.
                 Direction::Offered => {
-                    known.is_forwarded_again |= *count > had;
+                    if *count > had && self.order.is_whole_until(self.now) {
+                        known.is_forwarded_again = true;
+                    } else if *count > had {
+                        known.learned_at = self.now;
+                        self.order.break_at(self.now);
+                    }
                     forwarded.push(htlc.payment_hash);
                 }
                 // A twin of an HTLC that came in time cannot be told from it.
