@@ -122,6 +122,28 @@ fn a_pin_that_only_the_miner_has_is_outbid_before_the_refund() {
     assert!(is_taken(&world, closed.targets[0].outpoint));
 }
 
+/// The pin shows the preimage, and is mined only once our payer may have taken its refund.
+#[test]
+fn a_pin_that_only_the_miner_has_wins_no_htlc_by_offering_more_than_our_budget() {
+    let mut world = world_with(60);
+    replicas().for_each(|replica| delay_relay(&mut world, replica, 100));
+    let closed = closed(&mut world, Close::Theirs, Offered, &[300_000]);
+    let (target, refund_at) = (closed.targets[0], closed.expiry + 40);
+    let payer = crate::mempool::upstream(&mut world, &[300_000], refund_at);
+    world.set_fees(10, 1);
+    let pin = rival::claim(&mut world, &[target], 290_000, 2_200);
+    world.chain.plant(Place::Miner, std::slice::from_ref(&pin)).unwrap();
+    world.leap(closed.expiry - world.height());
+    world.mine(refund_at - world.height());
+    let is_safe = is_taken(&world, target.outpoint) || crate::mempool::is_saved_everywhere(&world, payer, 1);
+    let mut sent = world.sent.iter().flat_map(|sent| &sent.package).flat_map(|sent| &sent.input);
+    assert!(sent.any(|input| input.previous_output == target.outpoint));
+    world.set_fees(1, 1);
+    world.mine(2);
+    assert!(is_safe || world.chain.confirmed_spender(target.outpoint) == Some(pin.compute_txid()));
+    open_bug::expect_failure("hidden-pin-over-budget", || assert!(is_safe, "the peer has the HTLC"));
+}
+
 #[test]
 fn a_pin_that_only_the_miner_has_holds_up_no_other_output_past_the_third_block() {
     for (close, count) in [(Close::Revoked, 3), (Close::Revoked, 40), (Close::Theirs, 40), (Close::Ours, 40)]

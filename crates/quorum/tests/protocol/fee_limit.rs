@@ -171,3 +171,29 @@ fn the_whole_fee_is_limited_while_a_replica_of_the_last_release_is_there() {
     bench.wait(1_100);
     assert!(bench.takes(dear));
 }
+
+#[test]
+fn no_fee_mark_is_saved_while_a_replica_of_an_old_release_is_away() {
+    let mut bench = bench();
+    bench.pass_only(|_, to, message| {
+        to != Address::Replica(4) || !is_request(message, |request| matches!(request, Request::Inquire(_)))
+    });
+    bench.wait(200);
+    let (.., question) = bench.held.pop().unwrap();
+    let refusal = Message::refusal(question.id, Refusal::BadRequest("unknown".to_owned()));
+    bench.writers[0].receive(bench.now, 4, refusal);
+    let dear = Change { theirs_sat: 3_000_000, ..NONE };
+    let has_mark = |bench: &Bench| {
+        replicas()
+            .any(|index| bench.record(index, THEIRS).facts.iter().any(|fact| matches!(fact, Fact::Fee(_))))
+    };
+    assert!(!bench.takes(dear) && !has_mark(&bench));
+
+    bench.kill(4);
+    bench.new_writer();
+    bench.wait(1_100);
+    bench.takes(dear);
+    open_bug::expect_failure("fee-mark-blinds-old-replica", || {
+        assert!(!has_mark(&bench), "replica 4 cannot read what it has to fetch")
+    });
+}

@@ -1,0 +1,12 @@
+# A peer whose dust limit is over 546 sat may get no cooperative close
+
+- State: open
+- Harm: minor
+- Found by: the documentation of the channel rules
+- Test: `test_a_balance_under_the_peers_dust_limit_may_be_trimmed_from_a_close` in `faults/tests/test_closes_dust.py`
+
+**How it showed.** The peer funds the channel and has a dust limit of 1,000 sat. Our balance is 800 sat, which its commitment trims. A close that trims it too is refused as `CAUSE_CLOSING_UNDERPAYS`, so the channel has to be closed by force. With 546 sat the close is signed.
+
+**Cause.** The cluster is not told the peer's dust limit, and the signer takes 546 sat for the most that can be trimmed (`signer/src/close.rs`).
+
+**Tried.** Nothing yet. The signer could let a close trim a balance that the peer's newest commitment already trims, up to a bound.
