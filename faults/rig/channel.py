@@ -196,15 +196,15 @@ class Channel:
         tx.witness[0] = [b"", *(for_witness(signature) for _, signature in both), self.script]
         return tx
 
-    def peer_takes(self, commitment: Commitment, htlc: Htlc, fee: int = 5_000) -> Tx:
-        """The peer's spend of an HTLC: of ours by preimage, or of its own after the expiry."""
+    def peer_takes(self, commitment: Commitment, htlc: Htlc, fee: int = 5_000, padding: int = 0) -> Tx:
+        """The peer's spend of an HTLC: of ours by preimage, or of its own after the expiry. `padding` adds outputs."""
         script, is_theirs = commitment.htlcs[htlc][1], commitment in self.theirs
         shown = htlc.preimage if htlc.direction == OUT else b""
         tx = commitment.second_stage(htlc, is_timeout=not shown)
         if not is_theirs:
             tx.outputs = [(htlc.sat, PEER)]
-        tx.inputs.append((self.cluster.chain.coin(fee + 10_000, PEER), 1 << 31))
-        tx.outputs.append((10_000, PEER))
+        tx.inputs.append((self.cluster.chain.coin(fee + 10_000 + 330 * padding, PEER), 1 << 31))
+        tx.outputs += [(10_000, PEER)] + [(330, PEER)] * padding
         signature = sign(self._htlc_secret(commitment.point), tx.sighash(0, script, htlc.sat))
         stack = [for_witness(signature), shown, script]
         if is_theirs:

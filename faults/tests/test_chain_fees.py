@@ -160,3 +160,22 @@ def test_replicas_that_start_bid_what_the_last_blocks_asked(cluster: Cluster) ->
     cluster.wait_until_ready()
     until(lambda: cluster.writer.close(channel.id, 1), "the freeze")
     require(not mine_until_spent(cluster, [channel.funding], 1, pause=8), "the close missed its one block")
+
+
+@open_race("wild-floor-vouches-for-itself")
+def test_a_high_floor_sets_no_fee_where_its_node_has_the_only_estimate(cluster: Cluster) -> None:
+    chain = cluster.chain
+    chain.set_node(estimate_percent=0)
+    chain.set_node(0, mempool_vb=100_000)
+    closing = channels(cluster, 10)
+    for _ in range(12):
+        chain.relay(chain.strangers_payment(BULKY_OUTPUTS, 400 * 10_000))
+    time.sleep(1)
+    for _ in range(4):
+        cluster.mine()
+    for channel in closing:
+        cluster.writer.close(channel.id, 6)
+    # Long enough for the turn of each of the five.
+    time.sleep(12)
+    fee = highest_fee_offered(cluster)
+    require(fee <= 50 * CLOSE_VB, f"blocks ask 2 sat/vB, and a close offers {fee} sat")

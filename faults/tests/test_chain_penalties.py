@@ -5,7 +5,7 @@ import threading
 import time
 from contextlib import ExitStack
 
-from faults.rig.bolt3 import IN, Htlc
+from faults.rig.bolt3 import IN, OUT, Htlc
 from faults.rig.channel import Channel
 from faults.rig.cluster import ALL, Cluster
 from faults.rig.node_proxy import Forward, HttpFailure, Json
@@ -47,6 +47,7 @@ def test_nodes_that_are_known_to_be_stuck_hold_no_bid_down(cleanup: ExitStack) -
     require(not mine_until_spent(cluster, [balance], 3, seen_by=well), "the penalty is late")
 
 
+@open_race("cheap-parents-cap-bids")
 def test_cheap_parents_do_not_set_a_blocks_rate(cluster: Cluster) -> None:
     chain = cluster.chain
 
@@ -149,3 +150,35 @@ def test_one_stale_index_entry_hides_no_other_cheat(cleanup: ExitStack) -> None:
     cluster.start(*ALL)
     late = mine_until_spent(cluster, balances, 3, pause=0, seen_by=[0])
     require(not late, f"{len(late)} of 20 cheats are unpunished")
+
+
+def test_a_pin_at_the_miners_does_not_pass_for_a_rise_in_fees(cluster: Cluster) -> None:
+    chain = cluster.chain
+
+    def others_pay_more() -> None:
+        """For three tenths of a block."""
+        for _ in range(7):
+            chain.relay(chain.strangers_payment([(1_000, PEER)] * 1_000, 43_060 * 60))
+
+    chain.set_node()
+    chain.ask(10)
+    channel, htlcs = Channel(cluster, 30_000_000, 10_000_000), [Htlc(OUT, 6_000, 900) for _ in range(8)]
+    # The peer has next to no balance, so nothing else of the channel confirms in the first block.
+    channel.update(29_945_940, htlcs, fee=5_000)
+    channel.update(10_000_000)
+    revoked = channel.theirs[1]
+    pinned = htlcs[0]
+    for _ in range(3):
+        others_pay_more()
+        cluster.mine()
+    cheat(channel, 1)
+    # Our nodes get the penalty long before the pin, and so never take the pin.
+    chain.set_node(relay_ms=15_000)
+    others_pay_more()
+    chain.mine()
+    chain.relay(channel.peer_takes(revoked, pinned, fee=8 * 86_300, padding=2_000))
+    time.sleep(17)
+    chain.set_node(relay_ms=100)
+    others_pay_more()
+    cluster.mine(pause=6)
+    assert cluster.status()["chain"]["feerate_sat_vb"] < 20

@@ -1,6 +1,6 @@
 # Other people's cheap parents hide a jump in fees, and a penalty is late
 
-- State: fixed
+- State: open
 - Harm: late penalty
 - Found by: an independent tester of claims on chain
 - Test: `test_cheap_parents_do_not_set_a_blocks_rate` in `faults/tests/test_chain_penalties.py`
@@ -9,6 +9,4 @@
 
 **Cause.** The block's 10th percentile is of single transactions, and is taken for what it asked. The climb stops at four times that (`claims/src/resolver/market.rs`, `bidding.rs`).
 
-**Fix.** If a block leaves out a bid of ours that beats its cheapest tenth, its rate is the first quartile that reaches that bid. If none up to the third does, the claim is taken for pinned as before.
-
-**Cost.** A claim that a block leaves out for another reason can lift the rate to that block's third quartile, for one block.
+**Tried.** A block that left out a bid of ours was taken to have asked the first quartile that reached it. That passed this test, but let [a peer's pin](pin-passes-for-fee-rise.md) set the rate, which is worse, so it is undone. A claim that is passed over should be both divided and raised, with no effect on the rate of others.

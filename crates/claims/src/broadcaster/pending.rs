@@ -291,12 +291,6 @@ impl Pending {
         changed
     }
 
-    /// In the mempool, by any claim of these channels.
-    pub fn highest_rate_paid(&self, counts: impl Fn(ChannelId) -> bool) -> Option<FeeRate> {
-        let entries = self.entries.values().filter(|entry| entry.claim.key.channel.is_some_and(&counts));
-        entries.filter_map(Entry::rate_paid).max()
-    }
-
     pub fn split(&self) -> Option<&Claim> {
         self.entries.get(&Key { channel: None, slot: Slot::Split }).map(|entry| &*entry.claim)
     }

@@ -23,8 +23,6 @@ pub(super) const RECENT_BLOCKS: usize = 3;
 const SETTLING: Duration = Duration::from_millis(150);
 /// A floor of over so many times the going rate is that node's own affair.
 const WILD_FLOOR: u64 = 2;
-/// Cheap parents cannot fill more of a block than this percentage, beside the children that pay for them.
-const MOST_PARENTS: u64 = 75;
 /// A lighter block took whatever it was offered.
 const FULL_BLOCK: Weight = Weight::from_wu(3_000_000);
 
@@ -174,9 +172,8 @@ impl Gauge {
         self.planned_for
     }
 
-    /// Takes what a new tip paid. `ours` is the weight of our own transactions in it, and `passed_over` the highest rate
-    /// among those that it left out.
-    pub fn read_block(&mut self, rates: Option<BlockRates>, ours: Weight, passed_over: Option<FeeRate>) {
+    /// Takes what a new tip paid. `ours` is the weight of our own transactions in it.
+    pub fn read_block(&mut self, rates: Option<BlockRates>, ours: Weight) {
         (self.sound, self.own_floor) = (None, None);
         // Our commitments are the cheapest in a block, and our other claims the dearest. Neither is the market's
         // rate, and following our own bid would raise it with every block.
@@ -184,15 +181,7 @@ impl Gauge {
             (ours..Weight::MAX_BLOCK - ours.min(Weight::MAX_BLOCK))
                 .contains(&(Weight::MAX_BLOCK * percent / 100))
         };
-        // A node rates each transaction alone. What paid less than a bid that was left out got in with a child.
-        let beats_ours = |(place, percent): (usize, u64)| {
-            let paid = rates.map(|rates| u64::from(rates.sat_vb[place]));
-            is_others(percent)
-                && percent <= MOST_PARENTS
-                && paid >= passed_over.map(FeeRate::to_sat_per_vb_floor)
-        };
-        let percentiles = || BlockRates::PERCENTILES.into_iter();
-        let cheapest = percentiles().enumerate().position(beats_ours).or(percentiles().position(is_others));
+        let cheapest = BlockRates::PERCENTILES.into_iter().position(is_others);
         self.was_wrong &= cheapest.is_none();
         self.last_block = rates.map(|rates| match cheapest.map(|place| rates.sat_vb[place]) {
             None => self.last_block.unwrap_or(FeeRate::ZERO),

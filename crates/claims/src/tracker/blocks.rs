@@ -68,9 +68,7 @@ impl Engine {
             had_room |= ours < Weight::MAX_BLOCK / 2;
         }
         if step.market.is_some() {
-            // A channel of which these blocks have spent something is stale, and its claims may have confirmed.
-            let passed_over = self.pending.highest_rate_paid(|id| !self.channels.stale.contains(&id));
-            self.gauge.read_block(step.rates, ours, passed_over);
+            self.gauge.read_block(step.rates, ours);
         }
         self.tracker.follower.tip = Some(step.tip);
         self.tracker.agreement.add_block(step.tip);
