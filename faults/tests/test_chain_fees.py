@@ -6,6 +6,7 @@ from contextlib import ExitStack
 
 from quorumwatch import pb
 
+from faults.rig.bolt3 import OUT, Htlc
 from faults.rig.channel import Channel
 from faults.rig.cluster import ALL, SWEEP, Cluster
 from faults.rig.node_proxy import Forward, Json
@@ -148,6 +149,7 @@ def test_a_restart_does_not_refill_a_channels_budget(cleanup: ExitStack) -> None
     require(cluster.fees_paid() <= 905_000, f"{cluster.fees_paid()} sat were paid to save 1,010,000")
 
 
+@open_race("start-bids-stale-estimate")
 def test_replicas_that_start_bid_what_the_last_blocks_asked(cluster: Cluster) -> None:
     cluster.chain.set_node(estimate_lag=6)
     channel = Channel(cluster)
@@ -179,3 +181,24 @@ def test_a_high_floor_sets_no_fee_where_its_node_has_the_only_estimate(cluster: 
     time.sleep(12)
     fee = highest_fee_offered(cluster)
     require(fee <= 50 * CLOSE_VB, f"blocks ask 2 sat/vB, and a close offers {fee} sat")
+
+
+def test_replicas_that_start_do_not_take_a_block_of_our_penalties_for_the_market(cluster: Cluster) -> None:
+    cluster.chain.ask(10)
+    cheated, htlcs = (
+        channels(cluster, 25, 100_000_000, 50_000_000),
+        [Htlc(OUT, 100_000, 900) for _ in range(400)],
+    )
+    for channel in cheated:
+        channel.update(5_000_000, htlcs)
+        channel.update(50_000_000)
+        cheat(channel, 1)
+    cluster.mine()
+    revoked = [channel.theirs[1].outpoint(htlc) for channel in cheated for htlc in htlcs[::40]]
+    until(lambda: all(map(cluster.chain.waiting, revoked)), "a block of penalties")
+    cluster.kill(*ALL)
+    cluster.chain.mine()
+    cluster.start(*ALL)
+    cluster.wait_until_ready()
+    time.sleep(3)
+    assert cluster.status()["chain"]["feerate_sat_vb"] < 15

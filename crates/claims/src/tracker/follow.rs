@@ -44,7 +44,7 @@ pub(crate) struct Step {
     pub tip: Tip,
     /// Absent while the node has more blocks.
     pub market: Option<Market>,
-    /// What the new tip paid, read or not, if it is the node's tip and the node says.
+    /// What the new tip paid, if it was read and the node says. An unread one may be full of our own bids.
     pub rates: Option<BlockRates>,
     /// Why the blocks could not be read, and why the market is incomplete.
     pub block_failure: Option<Error>,
@@ -85,7 +85,7 @@ pub(crate) fn step(node: &dyn Node, ask: Ask) -> Result<Step, Error> {
         blocks.push(block);
     }
     // Bids do without these, so a node that refuses the calls is still followed.
-    let rates = (tip == best && from != Some(best)).then(|| node.block_rates(tip.hash).ok()).flatten();
+    let rates = (tip == best && !blocks.is_empty()).then(|| node.block_rates(tip.hash).ok()).flatten();
     let known = ask.market.filter(|_| from == Some(best)).map(|market| (market, None));
     let (market, market_failure) =
         (tip == best).then(|| known.unwrap_or_else(|| Market::read_what_there_is(node))).unzip();
