@@ -1,13 +1,18 @@
 """Any three connected replicas keep and use a fact."""
 
 import os
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 import quorumwatch
 
+from faults.rig.bolt3 import IN, Htlc
 from faults.rig.channel import Channel
 from faults.rig.cluster import ALL, NODE, Cluster
+from faults.rig.scenes import channels, cheat
 from faults.rig.verdict import require
+from faults.rig.waiting import until, within
 
 
 def test_a_gateway_that_a_blackout_restarted_passes_on_a_revocation(cluster: Cluster) -> None:
@@ -27,3 +32,21 @@ def test_a_gateway_that_a_blackout_restarted_passes_on_a_revocation(cluster: Clu
         return cluster.offers_claim(cheat.balance, 2)
 
     require(any(is_punished_after_a_try() for _ in range(30)), "the cheat goes unpunished")
+
+
+def test_large_calls_of_facts_all_reach_three_doubted_replicas(cluster: Cluster) -> None:
+    def save(channel: Channel) -> None:
+        with suppress(quorumwatch.Error):
+            cluster.writer.save_facts(channel.id, [htlc.preimage for htlc in htlcs], [channel.revocation(0)])
+
+    cheated, htlcs = channels(cluster, 12), [Htlc(IN, 10_000, 5_000) for _ in range(30)]
+    for channel in cheated:
+        channel.save(channel.joint_step(9_000_000, htlcs))
+    cluster.kill(*ALL, power_cut=True)
+    cluster.start(0, 2, 4)
+    until(lambda: len(cluster.writer.status().replicas) == 3, "the gateway to reach the three")
+    with ThreadPoolExecutor(len(cheated)) as pool:
+        list(pool.map(save, cheated))
+    balances = [cheat(channel) for channel in cheated]
+    cluster.chain.mine()
+    assert within(60, lambda: all(map(cluster.chain.waiting, balances)))

@@ -1,5 +1,6 @@
 """A gateway that was replaced stays so, and says so."""
 
+import os
 import shutil
 import subprocess
 
@@ -89,3 +90,11 @@ def test_a_request_that_is_no_protobuf_is_refused(cluster: Cluster) -> None:
             update(b"\xff" * 8, timeout=60)
     assert failure.value.code() == grpc.StatusCode.INVALID_ARGUMENT
     assert "quorumwatch-error" in str(failure.value.trailing_metadata())
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can write another user's file")
+def test_roots_allow_takeover_leaves_the_tenure_with_its_owner(cluster: Cluster) -> None:
+    tenure, nobody = cluster.bundle("node") / "gateway-tenure.json", 65534
+    os.chown(tenure, nobody, nobody)
+    assert cluster.spawn("allow", "gateway", "--dir", cluster.bundle("node"), "--allow-takeover").wait() == 0
+    assert tenure.stat().st_uid == nobody

@@ -61,7 +61,7 @@ impl Tenure {
             return Ok(());
         }
         if recall(&path).is_err() {
-            fs::remove_file(&path).with_context(|| format!("cannot remove {path:?}"))?;
+            return fs::remove_file(&path).with_context(|| format!("cannot remove {path:?}"));
         }
         self.edit(|roll| roll.is_takeover_allowed = true)
     }
@@ -100,6 +100,11 @@ impl Tenure {
             let mut roll = recall(&path)?;
             let result = change(&mut roll);
             let mut file = tempfile::NamedTempFile::new_in(&self.folder)?;
+            // Root's `--allow-takeover` must leave a file that the service's user can still read.
+            let new = file.as_file().metadata()?;
+            if let Some(old) = fs::metadata(&path).ok().filter(|old| old.uid() != new.uid()) {
+                std::os::unix::fs::fchown(file.as_file(), Some(old.uid()), Some(old.gid()))?;
+            }
             let memory = Memory { file: identity(&file.as_file().metadata()?), roll };
             file.write_all(&serde_json::to_vec_pretty(&memory)?)?;
             file.as_file().sync_all()?;

@@ -15,6 +15,8 @@ const MAX_UPDATES_OF_A_CHANNEL: usize = 16;
 const FEW_POINTS: u32 = 30;
 /// So do more facts than this, and their bytes stand before updates on every link.
 const FEW_FACTS: usize = 30;
+/// Doubted replicas keep facts at once, though the call then waits in vain. It must not keep other facts from them.
+const FACTS_TURN: Duration = Duration::from_millis(200);
 
 /// Each line is well inside the writer's own limit, at which it would refuse everyone alike.
 pub(crate) struct Turns {
@@ -32,22 +34,26 @@ pub(crate) struct Turns {
 }
 
 /// First come, first served.
-pub(crate) struct Line(Semaphore);
+pub(crate) struct Line {
+    turns: Semaphore,
+    /// After this a call goes on without its turn.
+    longest_turn: Duration,
+}
 
 /// One of a channel's updates that wait or are in flight.
 pub(crate) struct Updating<'a>(&'a Turns, ChannelId);
 
 impl Turns {
     pub fn new() -> Self {
-        let line = |at_once| Line(Semaphore::new(at_once));
+        let line = |at_once| Line { turns: Semaphore::new(at_once), longest_turn: Duration::MAX };
         Self {
             updates: line(4096),
             forwards: line(4096),
             closes: line(4096),
             reads: line(128),
             pages: line(2),
-            few_facts: line(1024),
-            many_facts: line(2),
+            few_facts: Line { longest_turn: FACTS_TURN, ..line(1024) },
+            many_facts: Line { longest_turn: FACTS_TURN, ..line(2) },
             few_points: line(32),
             many_points: line(2),
             updating: Mutex::default(),
@@ -79,9 +85,16 @@ impl Line {
     where
         F: Future<Output = Result<T, Error>>,
     {
-        let turn = timeout(LONGEST_WAIT, self.0.acquire()).await;
-        let _turn = turn.map_err(|_| busy("too many calls of this kind are waiting"))?;
-        request().await.map_err(status)
+        let turn = timeout(LONGEST_WAIT, self.turns.acquire()).await;
+        let turn = turn.map_err(|_| busy("too many calls of this kind are waiting"))?;
+        let mut answer = std::pin::pin!(request());
+        let early = timeout(self.longest_turn, &mut answer).await;
+        drop(turn);
+        match early {
+            Ok(answer) => answer,
+            Err(_) => answer.await,
+        }
+        .map_err(status)
     }
 }
 
@@ -102,9 +115,9 @@ mod tests {
     fn a_line_that_is_full_takes_no_turn_from_updates_or_few_facts() {
         let turns = Turns::new();
         let _floods = [&turns.forwards, turns.facts(FEW_FACTS + 1)]
-            .map(|line| line.0.try_acquire_many(line.0.available_permits() as u32).unwrap());
+            .map(|line| line.turns.try_acquire_many(line.turns.available_permits() as u32).unwrap());
         assert_eq!(
-            [&turns.updates, turns.facts(FEW_FACTS)].map(|line| line.0.available_permits()),
+            [&turns.updates, turns.facts(FEW_FACTS)].map(|line| line.turns.available_permits()),
             [4096, 1024]
         );
     }
