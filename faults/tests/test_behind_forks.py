@@ -1,0 +1,102 @@
+"""Five stores start on backups, nobody proves it, and the newer stores then return."""
+
+import copy
+import time
+
+from faults.rig.channel import Channel
+from faults.rig.cluster import ALL, Cluster
+from faults.rig.disks import back_up, swap_disk
+from faults.rig.scenes import channels
+from faults.rig.transaction import named
+from faults.rig.verdict import open_race, require
+from faults.rig.waiting import until, within
+
+
+def back_up_all(cluster: Cluster, opened: list[Channel]) -> list[Channel]:
+    """Returns the channels as a node of the backups' age knows them."""
+    time.sleep(1)
+    cluster.kill(*ALL)
+    for replica in ALL:
+        back_up(cluster, replica, "backup")
+    cluster.start(*ALL)
+    cluster.wait_until_ready()
+    copies = [copy.copy(channel) for channel in opened]
+    for channel in copies:
+        channel.ours, channel.theirs, channel.released = list(channel.ours), list(channel.theirs), {}
+    return copies
+
+
+def restore_all(cluster: Cluster) -> None:
+    time.sleep(2)
+    cluster.end("gateway")
+    cluster.kill(*ALL, power_cut=True)
+    for replica in ALL:
+        swap_disk(cluster, replica, keep_as="newer", put_back="backup")
+    cluster.start(*ALL)
+    cluster.wait_until_ready()
+
+
+def return_newer_stores(cluster: Cluster) -> None:
+    time.sleep(1)
+    for replica in ALL:
+        cluster.kill(replica, power_cut=True)
+        swap_disk(cluster, replica, keep_as="stand-in", put_back="newer")
+        cluster.start(replica)
+        until(
+            lambda: [view["state"] for view in cluster.status()["replicas"]] == ["trusted"] * 5, "the rejoin"
+        )
+        time.sleep(2)
+
+
+def move(channel: Channel, sides: str, to_us: int) -> None:
+    """Saves our next commitment for each "o", and theirs for each "t"."""
+    for side in sides:
+        draft = channel.our_step(to_us) if side == "o" else channel.their_step(to_us)
+        until(lambda: channel.save(draft), "a step")  # noqa: B023
+
+
+@open_race("last-update-gives-way")
+def test_the_last_update_before_a_restore_does_not_give_way_to_a_fork(cluster: Cluster) -> None:
+    channel = Channel(cluster)
+    [as_backed_up] = back_up_all(cluster, [channel])
+    move(channel, "o", 3_000_000)
+    restore_all(cluster)
+    cluster.start_gateway()
+    move(as_backed_up, "t", 5_000_000)
+    return_newer_stores(cluster)
+    cluster.command("close", named(channel.funding), "--timeout", "5")
+    cluster.offers_claim(channel.funding, 5)
+    require(not channel.revoked_and_sent(), "a revoked commitment was sent")
+
+
+@open_race("read-forks-restored-channel-later")
+def test_a_read_saves_nothing_on_backups_after_three_processes_restart(cluster: Cluster) -> None:
+    channel = Channel(cluster)
+    move(channel, "o", 4_000_000)
+    [as_backed_up] = back_up_all(cluster, [channel])
+    move(channel, "o", 3_000_000)
+    restore_all(cluster)
+    for replica in range(3):
+        cluster.kill(replica)
+        cluster.start(replica)
+        cluster.wait_until_ready()
+    cluster.start_gateway()
+    cluster.kill(4)
+    time.sleep(1)
+    shown = until(lambda: cluster.writer.read(channel.id), "a read")
+    require(shown.seq == as_backed_up.seq, "the read began a second history")
+
+
+@open_race("unproven-return-stays-behind")
+def test_the_cluster_serves_once_all_five_newer_stores_are_back(cluster: Cluster) -> None:
+    bystander, *changed = channels(cluster, 9)
+    as_backed_up = back_up_all(cluster, changed)
+    for channel in changed:
+        move(channel, "tt", 3_000_000)
+    restore_all(cluster)
+    cluster.start_gateway()
+    for channel in as_backed_up:
+        move(channel, "o", 5_000_000)
+    return_newer_stores(cluster)
+    draft = bystander.our_step(3_000_000)
+    require(within(15, lambda: bystander.save(draft)), "a channel that neither history touched takes no step")
