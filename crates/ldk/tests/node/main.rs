@@ -113,6 +113,7 @@ fn main() -> Result<()> {
         proofs::ldks_close_waits_for_a_proof_after_all_five_were_down,
         repeats::a_fulfil_that_is_repeated_late_is_claimed_once,
         refunds::recovery_refunds_nothing_if_the_paying_channel_was_pruned_before,
+        refunds::a_backup_from_the_middle_of_a_forward_refunds_nothing,
         refunds::paying_an_old_invoice_after_a_recovery_closes_nothing,
         store::blocks_during_an_outage_do_not_fill_the_store,
         store::writes_that_wait_count_as_much_as_saved_ones,

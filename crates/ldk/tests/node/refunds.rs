@@ -61,13 +61,17 @@ fn bury_close(world: &mut Guarded, hop: &Hop) -> Result<()> {
 
 /// B either collects the payment from A, or closes A's channel rather than refund it.
 fn expect_no_refund(world: &mut Guarded, ab: &Hop, payment: &Payment) -> Result<()> {
+    settle_with_a(world, ab, payment)?;
+    ensure!(!world.books.failed.contains(&payment.hash), "B has paid C, and refunded A");
+    Ok(())
+}
+
+fn settle_with_a(world: &mut Guarded, ab: &Hop, payment: &Payment) -> Result<()> {
     world.connect_a()?;
     world.run_until("B to settle with A", |world| {
         world.b().manager.process_pending_htlc_forwards();
         world.has_ended(payment) || world.b().channel(ab.id).is_err()
-    })?;
-    ensure!(!world.books.failed.contains(&payment.hash), "B has paid C, and refunded A");
-    Ok(())
+    })
 }
 
 fn expect_collected(world: &mut Guarded, payment: &Payment) -> Result<()> {
@@ -107,16 +111,27 @@ pub fn a_standby_does_not_fail_its_own_payment_that_can_be_claimed(cluster: &Arc
 
 /// C is paid while A is away, and B then loses all but a backup in which the payment is pending.
 fn lose_a_settlement(cluster: &Arc<Cluster>) -> Result<(Guarded, Path, Payment, Image)> {
+    lose_a_settlement_since(cluster, |world, _, payment| {
+        closes::hold(world, payment)?;
+        world.save_b()
+    })
+}
+
+fn lose_a_settlement_since(
+    cluster: &Arc<Cluster>,
+    until_backup: impl FnOnce(&mut Guarded, &Path, &Payment) -> Result<()>,
+) -> Result<(Guarded, Path, Payment, Image)> {
     let mut world: Guarded = scene::start(cluster, Store::Own)?;
     let path = world.open_path()?;
     // Far enough for the payment to outlast C's channel.
     let hops = [(world.b().id(), &path.ab, 1_000), (world.c.id(), &path.bc, SAT * 1000)];
     let payment = payments::send_expiring(&world.a, &hops, &world.c, SAT, 500)?;
-    closes::hold(&mut world, &payment)?;
-    world.save_b()?;
+    world.books.held.insert(payment.hash, false);
+    until_backup(&mut world, &path, &payment)?;
     let backup = world.crash_b();
     world.start_b(backup.clone())?;
     world.connect_c()?;
+    world.run_until("the payment to arrive", |world| world.books.held[&payment.hash])?;
     world.c.claim(payment.preimage);
     let next = world.pay_from_b(&path.bc, 5_000)?;
     world.run_until("C to be paid", |world| world.has_ended(&next) && !world.has_htlcs(path.bc.id))?;
@@ -152,6 +167,23 @@ pub fn recovery_refunds_nothing_if_the_paying_channel_was_pruned_before(
     world.save_b()?;
     world.replace_b()?;
     expect_no_refund(&mut world, &path.ab, &payment)
+}
+
+pub fn a_backup_from_the_middle_of_a_forward_refunds_nothing(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, path, payment, backup) = lose_a_settlement_since(cluster, |world, path, _| {
+        world.run_peers_to("C to hear of the forward", |world| {
+            world.c.channel(path.bc.id).is_ok_and(|channel| !channel.pending_inbound_htlcs.is_empty())
+        })
+    })?;
+    order_close(&mut world, &path.bc)?;
+    await_pruning(&mut world, &path.bc)?;
+    world.recover_b(backup)?;
+    world.save_b()?;
+    world.replace_b()?;
+    settle_with_a(&mut world, &path.ab, &payment)?;
+    let is_refunded = world.books.failed.contains(&payment.hash);
+    open_bug::expect_race("ldk-backup-mid-forward-refunds-paid", || assert!(!is_refunded, "C was paid"));
+    Ok(())
 }
 
 pub fn paying_an_old_invoice_after_a_recovery_closes_nothing(cluster: &Arc<Cluster>) -> Result<()> {

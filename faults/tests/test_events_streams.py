@@ -1,0 +1,36 @@
+"""An open stream of events carries every failure, or ends so that the node reads again."""
+
+import time
+from contextlib import ExitStack
+
+from faults.rig.bolt3 import OUT, Htlc
+from faults.rig.channel import Channel
+from faults.rig.cluster import NODE, Cluster
+from faults.rig.events import Listener
+from faults.rig.verdict import open_race, require
+from faults.rig.waiting import within
+
+
+@open_race("copied-tombstone-hides-gap")
+def test_a_replica_that_only_copied_a_tombstone_hides_no_gap(cleanup: ExitStack) -> None:
+    cluster = Cluster(cleanup, linked=True)
+    channel, listener = Channel(cluster), Listener(cluster.writer)
+    channel.update(3_000_000, [Htlc(OUT, 1_000_000, 203)])
+    time.sleep(2)
+    cluster.kill(4)
+    cluster.split(NODE)
+    cluster.chain.hand_to_miner(channel.theirs[-1].tx)
+    while not cluster.command("channel", "list", "--phase", "closed", "--ids").stdout.strip():
+        assert cluster.chain.height < 2_000, "the channel is never pruned"
+        cluster.chain.mine(10)
+        time.sleep(0.5)
+    time.sleep(2)
+    for replica in (4, 0, 1, 2, 3):
+        cluster.kill(replica)
+        cluster.start(replica)
+        cluster.wait_until_ready()
+    cluster.links[NODE, 4].is_cut = False
+    time.sleep(3)
+    cluster.split()
+    is_told = within(15, lambda: listener.has_ended or listener.of_kind("htlc_failed"))
+    require(is_told, "the stream is open, and has skipped the HTLC's failure")

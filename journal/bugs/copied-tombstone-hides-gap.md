@@ -1,0 +1,12 @@
+# An open stream can skip a pruned channel's failed HTLC, after the node was cut off
+
+- State: open
+- Harm: stops
+- Found by: the upgrade and the last fixes
+- Test: `test_a_replica_that_only_copied_a_tombstone_hides_no_gap` in `faults/tests/test_events_streams.py`
+
+**How it showed.** While the node was cut off, a channel was pruned and the replicas restarted. The first to answer had only copied the tombstone. The stream stayed open, with no `HtlcFailed`.
+
+**Cause.** That replica counts as having told the channel's events (`quorum/src/writer/subscription.rs`).
+
+**Tried.** Nothing yet. Only tombstones that a replica made itself should count.
