@@ -14,6 +14,7 @@ use crate::broadcaster::preimages::{Offered, Reading, read_spenders};
 use crate::broadcaster::send::{Order, Verdict, send};
 use crate::broadcaster::survey::{Survey, survey};
 use crate::node::Node;
+use crate::priority::Priority;
 use crate::resolver::case::Vetting;
 use crate::resolver::claim::{Claim, Key};
 use crate::resolver::market::Market;
@@ -43,9 +44,9 @@ pub(crate) enum Work {
     FindLeaving(Vec<OutPoint>),
     Check { era: u64, tips: Vec<Tip>, lead: Option<Lead> },
     LookUp { era: u64, tip: Tip, batch: Batch },
-    Identify { closes: Vec<(Arc<Channel>, Arc<ChannelParams>, Spend, Vetting)>, has_suspects: bool },
-    Survey(Vec<Arc<Claim>>),
-    Send(Vec<Order>),
+    Identify(Priority, Vec<(Arc<Channel>, Arc<ChannelParams>, Spend, Vetting)>),
+    Survey(Priority, Vec<Arc<Claim>>),
+    Send(Priority, Vec<Order>),
     Probe(Vec<(Key, Probe)>),
     ReadSpenders(Vec<Offered>),
 }
@@ -58,24 +59,25 @@ pub(crate) enum Finding {
     FoundLeaving(Result<Vec<OutPoint>, Error>),
     Checked(Checkup),
     LookedUp { era: u64, tip: Tip, batch: Batch, answers: Answers },
-    Identified(Vec<(ChannelId, Spend, Closure, Vetting)>),
-    Surveyed(Vec<Arc<Claim>>, Result<(Market, Survey), Error>),
+    Identified(Priority, Vec<(ChannelId, Spend, Closure, Vetting)>),
+    Surveyed(Priority, Vec<Arc<Claim>>, Result<(Market, Survey), Error>),
     Probed(Result<Option<Changes>, Error>),
     SpendersRead(Result<Vec<Reading>, Error>),
-    Sent(Vec<Order>, Result<Vec<Verdict>, Error>),
+    Sent(Priority, Vec<Order>, Result<Vec<Verdict>, Error>),
 }
 
 // How many tasks of each kind may be out. Following, reading recent blocks, scanning, checking the node, checking coins and the two
-// watches of the mempool have one each.
+// watches of the mempool have one each. The last three are for each priority.
 pub(crate) const MAX_LOOK_UPS: usize = 4;
 pub(crate) const MAX_IDENTIFIES: usize = 2;
 pub(crate) const MAX_SURVEYS: usize = 2;
 pub(crate) const MAX_SENDS: usize = 3;
 
 impl Task {
-    pub const MAX_AT_ONCE: usize = 7 + MAX_LOOK_UPS + MAX_IDENTIFIES + MAX_SURVEYS + MAX_SENDS;
+    pub const MAX_AT_ONCE: usize =
+        7 + MAX_LOOK_UPS + Priority::COUNT * (MAX_IDENTIFIES + MAX_SURVEYS + MAX_SENDS);
 
-    /// Whether a penalty may be waiting for it. The others can give way to updates.
+    /// Whether a penalty, or a claim near its deadline, may be waiting for it. The others can give way to updates.
     pub fn is_urgent(&self) -> bool {
         match &self.0 {
             Work::Follow(_)
@@ -85,9 +87,9 @@ impl Task {
             | Work::ReadSpenders(_) => true,
             Work::ScanWallet { .. } | Work::CheckCoins(_) | Work::FindLeaving(_) => false,
             Work::LookUp { batch, .. } => batch.lane != Lane::Routine,
-            Work::Identify { has_suspects, .. } => *has_suspects,
-            Work::Survey(claims) => claims.iter().any(|claim| claim.is_penalty),
-            Work::Send(orders) => orders.iter().any(Order::is_penalty),
+            Work::Identify(priority, _) | Work::Survey(priority, _) | Work::Send(priority, _) => {
+                *priority != Priority::Routine
+            }
         }
     }
 
@@ -106,24 +108,24 @@ impl Task {
                 let outpoints: Vec<_> = batch.questions.iter().map(|(outpoint, _)| *outpoint).collect();
                 Finding::LookedUp { era, tip, batch, answers: look_up(node, tip, &outpoints) }
             }
-            Work::Identify { closes, .. } => {
+            Work::Identify(priority, closes) => {
                 let identified = closes.into_iter().map(|(record, params, spend, evidence)| {
                     let (closure, has_gap) =
                         identify_around_gaps(signer, history, (&record, &params), &spend);
                     (record.id, spend, closure, if has_gap { Vetting::Own } else { evidence })
                 });
-                Finding::Identified(identified.collect())
+                Finding::Identified(priority, identified.collect())
             }
-            Work::Survey(claims) => {
+            Work::Survey(priority, claims) => {
                 let (market, _) = Market::read_what_there_is(node);
                 let standings = survey(node, signer, &claims).map(|survey| (market, survey));
-                Finding::Surveyed(claims, standings)
+                Finding::Surveyed(priority, claims, standings)
             }
             Work::Probe(probes) => Finding::Probed(probe(node, probes)),
             Work::ReadSpenders(outputs) => Finding::SpendersRead(read_spenders(node, outputs)),
-            Work::Send(orders) => {
+            Work::Send(priority, orders) => {
                 let verdicts = send(node, signer, &orders);
-                Finding::Sent(orders, verdicts)
+                Finding::Sent(priority, orders, verdicts)
             }
         })
     }

@@ -21,12 +21,13 @@ use crate::broadcaster::survey::{Sighting, Survey};
 use crate::engine::{Engine, Purpose};
 
 use crate::broadcaster::plan::{Plan, Planner};
+use crate::priority::{ByPriority, Priority};
 use crate::resolver::claim::Claim;
 use crate::resolver::market::{Market, fee_at};
-use crate::task::{MAX_SENDS, MAX_SURVEYS, Work};
+use crate::task::{MAX_SURVEYS, Work};
 use crate::tracker::deadlines::{PENALTY, PROMPT};
 
-/// Enough to keep the node busy, and few enough that a penalty or a higher bid waits only briefly.
+/// For each priority. Enough to keep the node busy, and few enough that a higher bid waits only briefly.
 const MAX_ATTEMPTS: usize = 192;
 pub(crate) const BATCH_CLAIMS: usize = 32;
 pub(crate) const BATCH_WEIGHT: Weight = Weight::from_wu(100_000);
@@ -58,9 +59,7 @@ pub(crate) struct Attempts {
     planned: Option<Time>,
     is_outdated: bool,
     wallet_changed: bool,
-    pub(super) running: usize,
-    surveys: usize,
-    pub(super) sends: usize,
+    pub(super) loads: ByPriority<Load>,
     /// Those that a majority round has cleared, and when.
     pub(super) cleared: Vec<(Cleared, Time)>,
     paused_until: Time,
@@ -80,8 +79,17 @@ pub(crate) struct Attempts {
     pub(super) shared: Shared,
 }
 
+/// The claims that are being attempted, and the tasks that are out for them.
+#[derive(Default)]
+pub(super) struct Load {
+    pub claims: usize,
+    surveys: usize,
+    pub sends: usize,
+}
+
 /// A claim that the mempool lacks at its bid.
 pub(crate) struct Cleared {
+    pub(super) priority: Priority,
     pub(super) claim: Arc<Claim>,
     pub(super) draft: Draft,
 }
@@ -101,7 +109,7 @@ impl Attempts {
 
     /// Whether anything got into the mempool since the last call.
     pub fn take_sending(&mut self) -> bool {
-        std::mem::take(&mut self.has_sent) || self.sends > 0
+        std::mem::take(&mut self.has_sent) || self.loads.0.iter().any(|load| load.sends > 0)
     }
 }
 
@@ -167,8 +175,8 @@ impl Engine {
         self.start_mempool_watch();
         self.start_coin_check();
         self.start_withdrawal_search();
-        while self.attempts.sends < MAX_SENDS && self.start_send(market) {}
-        while self.attempts.surveys < MAX_SURVEYS && self.has_current_bids() && self.start_survey() {}
+        while self.start_send(market) {}
+        while self.has_current_bids() && self.start_survey() {}
     }
 
     fn has_current_bids(&self) -> bool {
@@ -189,42 +197,51 @@ impl Engine {
         (self.attempts.planned, self.attempts.is_outdated) = (Some(self.now), false);
     }
 
-    fn start_survey(&mut self) -> bool {
-        let attempts = &mut self.attempts;
+    fn has_room_to_survey(&mut self, priority: Priority) -> bool {
+        let is_bulk = self.attempts.plan.queue.len() > BATCH_CLAIMS;
+        let gives_way = self.now < self.attempts.paused_until || is_bulk && self.is_answering_cheats();
+        let Load { claims, surveys, .. } = self.attempts.loads[priority];
         // Waiting for room for a whole batch saves calls to the node.
-        let has_room = attempts.running + BATCH_CLAIMS <= MAX_ATTEMPTS && self.now >= attempts.paused_until;
-        let has_room_for_penalties = attempts.running < 2 * MAX_ATTEMPTS;
+        let has_room = match priority {
+            Priority::Penalty => claims < 2 * MAX_ATTEMPTS,
+            Priority::Pressing | Priority::Routine => claims + BATCH_CLAIMS <= MAX_ATTEMPTS && !gives_way,
+        };
+        has_room && surveys < MAX_SURVEYS
+    }
+
+    /// Returns whether it has taken anything from the queue.
+    fn start_survey(&mut self) -> bool {
+        let first = self.attempts.plan.queue.front().map(|(priority, _)| *priority);
+        let Some(priority) = first.filter(|first| self.has_room_to_survey(*first)) else { return false };
         let (mut batch, mut weight) = (Vec::new(), Weight::ZERO);
         while batch.len() < BATCH_CLAIMS
             && weight < BATCH_WEIGHT
-            && let Some(key) = attempts.plan.queue.front()
+            && let Some((_, key)) = self.attempts.plan.queue.pop_front_if(|(next, _)| *next == priority)
         {
-            if let Some(entry) = self
-                .pending
-                .entries
-                .get_mut(key)
-                .filter(|entry| entry.progress.is_ready(self.now) && entry.bid.is_some())
+            let entry = self.pending.entries.get_mut(&key);
+            if let Some(entry) =
+                entry.filter(|entry| entry.progress.is_ready(self.now) && entry.bid.is_some())
             {
-                if !(has_room || entry.claim.is_penalty && has_room_for_penalties) {
-                    break;
-                }
                 entry.progress.enter(State::Surveying);
                 weight += entry.claim.weight_with(0);
                 batch.push(entry.claim.clone());
             }
-            attempts.plan.queue.pop_front();
         }
-        if batch.is_empty() {
-            return false;
+        if !batch.is_empty() {
+            let load = &mut self.attempts.loads[priority];
+            (load.claims, load.surveys) = (load.claims + batch.len(), load.surveys + 1);
+            self.start(Work::Survey(priority, batch));
         }
-        attempts.running += batch.len();
-        attempts.surveys += 1;
-        self.start(Work::Survey(batch));
         true
     }
 
-    pub(crate) fn surveyed(&mut self, claims: Vec<Arc<Claim>>, found: Result<(Market, Survey), Error>) {
-        self.attempts.surveys -= 1;
+    pub(crate) fn surveyed(
+        &mut self,
+        priority: Priority,
+        claims: Vec<Arc<Claim>>,
+        found: Result<(Market, Survey), Error>,
+    ) {
+        self.attempts.loads[priority].surveys -= 1;
         let refusal = Trouble::of(&found);
         let is_current = found.as_ref().is_ok_and(|(fresh, survey)| {
             // If fees have risen since the bids were set, what went out now would only have to be replaced.
@@ -245,11 +262,12 @@ impl Engine {
                 self.fail(&claim, refusal.clone());
                 None
             };
-            self.attempts.running -= usize::from(draft.is_none());
+            self.attempts.loads[priority].claims -= usize::from(draft.is_none());
             if let Some(draft) = draft {
-                // The fee wallet belongs to no channel, and a round for any id shows that a majority is there.
-                let (id, cleared) =
-                    (claim.key.channel.unwrap_or_default(), Cleared { claim: claim.clone(), draft });
+                // A round for any id shows that a majority is there. The fee wallet belongs to no channel, and no view
+                // can make a penalty wrong, while the cheater could keep its own channel's slow to come.
+                let id = claim.key.channel.filter(|_| !claim.is_penalty).unwrap_or_default();
+                let cleared = Cleared { priority, claim: claim.clone(), draft };
                 self.look(id, claim.is_commitment(), Purpose::Send(Box::new(cleared)));
             }
         }
@@ -407,7 +425,7 @@ impl Engine {
             return self.attempts.cleared.push((cleared, self.now));
         }
         self.attempts.paused_until = self.now + PAUSE_WITHOUT_MAJORITY;
-        self.attempts.running -= 1;
+        self.attempts.loads[cleared.priority].claims -= 1;
         if let Some(entry) = self.pending.current(&cleared.claim) {
             // It is no fault of this claim's, so its own waits do not grow.
             entry.retry_now();

@@ -17,7 +17,7 @@ use crate::engine::Engine;
 use crate::resolver::bidding::Offer;
 use crate::resolver::claim::Claim;
 use crate::resolver::market::Market;
-use crate::task::Work;
+use crate::task::{MAX_SENDS, Work};
 
 /// A claim that has waited this long since its majority round needs a new one.
 const CLEARANCE: Duration = Duration::from_secs(1);
@@ -49,13 +49,18 @@ fn varied(fee: Amount, most: Amount, last: Option<Amount>, height: u32) -> Amoun
 
 impl Engine {
     pub(crate) fn start_send(&mut self, market: &Market) -> bool {
-        let urgency = |(cleared, _): &(Cleared, Time)| (!cleared.claim.is_penalty, cleared.claim.deadline);
+        let urgency = |(cleared, _): &(Cleared, Time)| (cleared.priority, cleared.claim.deadline);
         self.attempts.cleared.sort_by_key(urgency);
-        let mut waiting = std::mem::take(&mut self.attempts.cleared).into_iter();
+        let first = self.attempts.cleared.first().map(|(first, _)| first.priority);
+        let Some(priority) = first.filter(|first| self.attempts.loads[*first].sends < MAX_SENDS) else {
+            return false;
+        };
+        let mut waiting = std::mem::take(&mut self.attempts.cleared).into_iter().peekable();
         let (mut orders, mut weight) = (Vec::new(), Weight::ZERO);
         while orders.len() < BATCH_CLAIMS
             && weight < BATCH_WEIGHT
-            && let Some((Cleared { claim, draft }, at)) = waiting.next()
+            && let Some((Cleared { claim, draft, .. }, at)) =
+                waiting.next_if(|(next, _)| next.priority == priority)
         {
             let order = if self.now < at + CLEARANCE {
                 self.make_order(&claim, draft, market)
@@ -64,15 +69,15 @@ impl Engine {
                 None
             };
             weight += order.as_ref().map_or(Weight::ZERO, |_| claim.weight_with(0));
-            self.attempts.running -= usize::from(order.is_none());
+            self.attempts.loads[priority].claims -= usize::from(order.is_none());
             orders.extend(order);
         }
         self.attempts.cleared = waiting.collect();
         if orders.is_empty() {
-            return false;
+            return !self.attempts.cleared.is_empty();
         }
-        self.attempts.sends += 1;
-        self.start(Work::Send(orders));
+        self.attempts.loads[priority].sends += 1;
+        self.start(Work::Send(priority, orders));
         true
     }
 

@@ -218,6 +218,8 @@ impl Entry {
 #[derive(Default)]
 pub(crate) struct Pending {
     pub(super) entries: BTreeMap<Key, Entry>,
+    /// Penalties on new outputs, until their first attempt is seen to have ended.
+    untried: BTreeSet<Key>,
 }
 
 fn keys_of(channel: Option<ChannelId>) -> RangeInclusive<Key> {
@@ -249,6 +251,9 @@ impl Pending {
             }
             let is_regrouped =
                 same.is_none() && claim.outpoints.iter().all(|output| in_batches.contains(output));
+            if claim.is_penalty && claim.outpoints.iter().all(|output| !in_batches.contains(output)) {
+                self.untried.insert(claim.key);
+            }
             let entry = match earlier {
                 Some(entry) if *entry.claim == claim => entry,
                 Some(entry) if entry.claim.outpoints == claim.outpoints => {
@@ -289,6 +294,14 @@ impl Pending {
             changed |= std::mem::replace(&mut entry.is_provisional, now) != now;
         }
         changed
+    }
+
+    pub fn has_untried_penalties(&mut self) -> bool {
+        let is_untried = |entry: &Entry| entry.progress.is_under_way() && !entry.was_offered();
+        while self.untried.first().is_some_and(|key| !self.entries.get(key).is_some_and(is_untried)) {
+            self.untried.pop_first();
+        }
+        !self.untried.is_empty()
     }
 
     pub fn split(&self) -> Option<&Claim> {

@@ -16,13 +16,18 @@ use crate::broadcaster::peers::Peers;
 use crate::broadcaster::pending::{Entry, Pending};
 use crate::broadcaster::shares::{Funding, Shares};
 use crate::broadcaster::turns::{PATIENCE, Turns};
+use crate::priority::Priority;
 use crate::resolver::bids::{Bidder, bids};
 use crate::resolver::claim::Key;
 use crate::resolver::market::{Market, fee_at};
 use crate::resolver::wallet::{Wallet, worth};
+use crate::tracker::deadlines::PROMPT;
 
 /// Less than this of our claims overflows no mempool.
 const CROWD: Weight = Weight::from_wu(100_000);
+
+/// A claim with no more blocks to spare than this stops giving way to updates.
+const PRESSING: u32 = 2;
 
 /// What this replica is to do, until the next plan.
 #[derive(Default)]
@@ -30,7 +35,7 @@ pub(crate) struct Plan {
     /// Its bids hold only until the next block.
     pub height: u32,
     /// The claims to attempt, most urgent first.
-    pub queue: VecDeque<Key>,
+    pub queue: VecDeque<(Priority, Key)>,
     /// The coins that we may take, from the end.
     pub free_coins: Vec<FeeCoin>,
     /// Claims that hold coins which more urgent ones need, to be taken from the end.
@@ -108,6 +113,7 @@ impl Planner<'_> {
         // Each replica takes back its own share first, or they would all reach for the same coins.
         let mut yielding = [Vec::new(), Vec::new()];
         let mut due = Vec::new();
+        let pressing_until = self.pressing_until(&ranked);
         let turns = Turns::new(self.peers, self.height, self.now);
         for entry in ranked {
             let (claim, Some(bid)) = (&entry.claim, entry.bid) else { continue };
@@ -150,15 +156,27 @@ impl Planner<'_> {
                 let can_wait = competes || entry.claim.is_penalty && entry.is_deputy;
                 // A premium that is due now goes before a first bid that has more blocks.
                 let urgency = (!entry.claim.is_penalty).then_some((bid.is_priced_out, deadline));
-                due.push(((urgency, can_wait), entry.claim.key));
+                let priority = match urgency {
+                    None => Priority::Penalty,
+                    Some((false, deadline)) if deadline <= pressing_until => Priority::Pressing,
+                    Some(_) => Priority::Routine,
+                };
+                due.push(((urgency, can_wait), (priority, entry.claim.key)));
             }
         }
         // Signing thousands of claims takes seconds. Among equals, those that the next block would not take go first.
         due.sort_by_key(|(rank, _)| *rank);
-        plan.queue = due.into_iter().map(|(_, key)| key).collect();
+        plan.queue = due.into_iter().map(|(_, claim)| claim).collect();
         plan.yielding = yielding.concat();
         plan.free_coins = shares.into_free_coins(self.peers.me, self.wallet);
         plan
+    }
+
+    /// The last deadline that is pressing. Each block that our claims fill leaves them one fewer to spare.
+    fn pressing_until(&self, ranked: &[&mut Entry]) -> u32 {
+        let soon = ranked.iter().filter(|entry| entry.deadline(self.height) <= self.height + PROMPT);
+        let queued: Weight = soon.map(|entry| entry.claim.usual_weight()).sum();
+        self.height + PRESSING + (queued / Weight::MAX_BLOCK) as u32
     }
 
     /// Whether a claim gets no further until the wallet's only coin has been split. Either it has no coin, and blocks

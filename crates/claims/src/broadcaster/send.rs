@@ -38,10 +38,6 @@ pub(crate) enum Verdict {
 }
 
 impl Order {
-    pub fn is_penalty(&self) -> bool {
-        self.claim.is_penalty
-    }
-
     /// Their commitment is never sent along with its child: it may be a revoked one.
     fn sign(&self, signer: &Signer) -> Result<Vec<Transaction>, ClaimError> {
         match (&self.claim.recipe, self.draft.their_anchor) {

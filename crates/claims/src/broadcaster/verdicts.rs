@@ -8,12 +8,18 @@ use crate::broadcaster::send::{Order, Verdict};
 use crate::broadcaster::shared::{News, Sent};
 use crate::broadcaster::state::{State, Watch};
 use crate::engine::Engine;
+use crate::priority::Priority;
 use crate::resolver::wallet::CoinUse;
 
 impl Engine {
-    pub(crate) fn sent(&mut self, orders: Vec<Order>, verdicts: Result<Vec<Verdict>, Error>) {
-        self.attempts.sends -= 1;
-        self.attempts.running -= orders.len();
+    pub(crate) fn sent(
+        &mut self,
+        priority: Priority,
+        orders: Vec<Order>,
+        verdicts: Result<Vec<Verdict>, Error>,
+    ) {
+        self.attempts.loads[priority].sends -= 1;
+        self.attempts.loads[priority].claims -= orders.len();
         let refusal = Trouble::of(&verdicts);
         if verdicts.is_ok() || refusal.is_some() {
             self.attempts.is_refused = refusal.is_some();

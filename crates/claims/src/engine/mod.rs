@@ -171,11 +171,11 @@ impl Engine {
             Finding::FoundLeaving(coins) => self.found_leaving(coins),
             Finding::Checked(checkup) => self.checked(checkup),
             Finding::LookedUp { era, tip, batch, answers } => self.looked_up(era, tip, batch, answers),
-            Finding::Identified(closures) => self.identified(closures),
-            Finding::Surveyed(claims, standings) => self.surveyed(claims, standings),
+            Finding::Identified(priority, closures) => self.identified(priority, closures),
+            Finding::Surveyed(priority, claims, standings) => self.surveyed(priority, claims, standings),
             Finding::Probed(changes) => self.mempool_probed(changes),
             Finding::SpendersRead(readings) => self.spenders_read(readings),
-            Finding::Sent(orders, verdicts) => self.sent(orders, verdicts),
+            Finding::Sent(priority, orders, verdicts) => self.sent(priority, orders, verdicts),
         }
     }
 

@@ -68,12 +68,12 @@ impl Engine {
     /// `None` until every output is looked up: a claim on some of them would only get in the way.
     fn assess_case(&mut self, record: &Channel) -> Option<Vec<Claim>> {
         let id = record.id;
-        let Channels { index, cases, incomplete, watched, to_identify, preimages, .. } = &mut self.channels;
+        let Channels { index, cases, incomplete, watched, unread, preimages, .. } = &mut self.channels;
         let (case, params) = (cases.get_mut(&id)?, params(record)?);
         let may_be_cheat = is_suspect(record, &case.spend);
         if case.outdated && !case.identifying {
             case.identifying = true;
-            if may_be_cheat { to_identify.push_front(id) } else { to_identify.push_back(id) }
+            unread.add(record, &case.spend, self.peers.me);
         }
         let (height, sweep_script) = (self.tracker.height(), &*self.sweep_script);
         let (market, fees_paid) = (self.gauge.planned_for(), self.chronicle.fees_paid(id));

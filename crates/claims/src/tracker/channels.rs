@@ -2,7 +2,7 @@
 
 mod openness;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bitcoin::OutPoint;
@@ -12,16 +12,14 @@ use rustc_hash::FxHashMap;
 
 use crate::Command;
 use crate::engine::{Engine, Look};
+use crate::priority::Priority;
 use crate::resolver::case::{Case, Fate, Vetting};
-use crate::task::{MAX_IDENTIFIES, Work};
 use crate::tracker::deadlines::RECONFIRM;
 use crate::tracker::follow::Spend;
 use crate::tracker::identify::Closure;
-use crate::tracker::index::{Arrival, Index, funding, params};
+use crate::tracker::index::{Arrival, Index, funding};
 use crate::tracker::look_ups::Lane;
-
-/// In outputs, each of which takes a script to be built.
-const IDENTIFY_BATCH: usize = 256;
+use crate::tracker::unread::Unread;
 
 #[derive(Default)]
 pub(crate) struct Channels {
@@ -35,9 +33,7 @@ pub(crate) struct Channels {
     pub watched: Watched,
     /// Those whose claims have to be worked out again.
     pub stale: BTreeSet<ChannelId>,
-    /// Suspected cheats are at the front.
-    pub to_identify: VecDeque<ChannelId>,
-    identifying: usize,
+    pub unread: Unread,
     /// Seen on the chain, and kept as long as the channel that showed them.
     pub preimages: BTreeMap<PaymentHash, Preimage>,
     openness: openness::Openness,
@@ -90,11 +86,12 @@ impl Engine {
                 case.closure.as_ref().is_none_or(|closure| !closure.is_complete()) && record != *held;
         }
         self.tell_of_record(&record, self.tracker.started.is_none());
-        // A close pays nothing while its funding is missing, so that must not rest on an old answer.
+        // A close pays nothing while its funding is missing, so that must not rest on an old answer. Nor may
+        // it wait for a first answer behind those for all the open channels.
         let begins_to_close =
             record.is_closing() && self.channels.index.get(id).is_some_and(|held| !held.is_closing());
-        if let Some(outpoint) = funding(&record).filter(|_| begins_to_close && self.lacks_funding_output(id))
-        {
+        let is_unsure = || self.lacks_funding_output(id) || !self.channels.index.may_be_funded(id);
+        if let Some(outpoint) = funding(&record).filter(|_| begins_to_close && is_unsure()) {
             self.tracker.ask(outpoint, Some(id));
         }
         if !self.channels.index.update(&record) {
@@ -244,8 +241,12 @@ impl Engine {
         }
     }
 
-    pub(crate) fn identified(&mut self, closures: Vec<(ChannelId, Spend, Closure, Vetting)>) {
-        self.channels.identifying -= 1;
+    pub(crate) fn identified(
+        &mut self,
+        priority: Priority,
+        closures: Vec<(ChannelId, Spend, Closure, Vetting)>,
+    ) {
+        self.channels.unread.tasks[priority] -= 1;
         for (id, spend, closure, evidence) in closures {
             if let Some(case) = self.channels.cases.get_mut(&id).filter(|case| case.spend.txid == spend.txid)
             {
@@ -257,28 +258,6 @@ impl Engine {
                 (case.closure, case.identifying) = (Some(closure), false);
                 self.channels.stale.insert(id);
             }
-        }
-    }
-
-    fn start_identifying(&mut self) {
-        while self.channels.identifying < MAX_IDENTIFIES {
-            let Channels { index, cases, to_identify, .. } = &mut self.channels;
-            let (mut batch, mut outputs) = (Vec::new(), 0);
-            while outputs < IDENTIFY_BATCH
-                && let Some(id) = to_identify.pop_front()
-            {
-                let (Some(case), Some(record)) = (cases.get_mut(&id), index.get(id)) else { continue };
-                case.outdated = false;
-                outputs += case.spend.transaction.output.len();
-                let (spend, evidence) = (case.spend.clone(), case.evidence(record));
-                batch.extend(params(record).map(|params| (record.clone(), params.clone(), spend, evidence)));
-            }
-            if batch.is_empty() {
-                return;
-            }
-            self.channels.identifying += 1;
-            let has_suspects = batch.iter().any(|(record, _, spend, _)| is_suspect(record, spend));
-            self.start(Work::Identify { closes: batch, has_suspects });
         }
     }
 

@@ -1,6 +1,6 @@
 //! Asking the node about what happened before this replica was watching.
 //!
-//! Each lane has one task, so none waits for another. What fails steps aside into a further task.
+//! Each lane has one task, and a long one waits while cheats are being answered. What fails steps aside into a further task.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -88,12 +88,20 @@ impl LookUps {
         (self.scan_failure, self.scans_failing_since) = (None, None);
     }
 
-    fn next_batch(&mut self, now: Time) -> Option<Batch> {
+    /// Leaves out those that have failed.
+    pub fn has_suspects(&self) -> bool {
+        let suspects = &self.queues[Lane::Suspect as usize];
+        suspects.is_running || !suspects.questions.is_empty()
+    }
+
+    fn next_batch(&mut self, now: Time, is_answering_cheats: bool) -> Option<Batch> {
         for (lane, queue) in LANES.into_iter().zip(&mut self.queues) {
+            let gives_way =
+                is_answering_cheats && lane != Lane::Suspect && queue.questions.len() > FIRST_BATCH;
             if queue.questions.is_empty() {
                 // After a start it held every channel.
                 queue.questions.shrink_to(LARGEST_BATCH);
-            } else if !std::mem::replace(&mut queue.is_running, true) {
+            } else if !gives_way && !std::mem::replace(&mut queue.is_running, true) {
                 let questions = queue.questions.drain(..queue.batch_size.min(queue.questions.len()));
                 return Some(Batch { lane, questions: questions.collect(), failures: 0, at: now });
             }
@@ -163,7 +171,8 @@ impl Engine {
             look_ups.scanning = true;
             self.start(Work::ScanWallet { era });
         }
-        while let Some(batch) = self.tracker.look_ups.next_batch(self.now) {
+        let is_answering_cheats = self.is_answering_cheats();
+        while let Some(batch) = self.tracker.look_ups.next_batch(self.now, is_answering_cheats) {
             self.start(Work::LookUp { era, tip, batch });
         }
     }

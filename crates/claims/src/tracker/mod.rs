@@ -20,6 +20,7 @@ pub(crate) mod past;
 pub(crate) mod recent;
 mod refunds;
 mod reviews;
+mod unread;
 
 use bitcoin::OutPoint;
 use channel::ChannelId;
@@ -97,6 +98,10 @@ impl Tracker {
     /// `None` while nothing may be sent.
     pub fn market(&self, now: Time) -> Option<Market> {
         self.follower.market_for_bids(now)
+    }
+
+    pub fn is_looking_up_suspects(&self) -> bool {
+        self.look_ups.has_suspects()
     }
 
     /// As [`Tracker::ask`], for an output that a penalty may be waiting for.

@@ -152,7 +152,7 @@ fn a_penalty_waits_for_no_place_that_a_mass_close_holds() {
     let cheat = world.publish(cheated, 1).tx;
     world.mine(2);
     assert!(!waiting.iter().any(|id| world.is_closed(*id)));
-    open_bug::expect_failure("urgent-claims-wait-behind-routine-work", || assert!(world.is_punished(&cheat)));
+    assert!(world.is_punished(&cheat));
 }
 
 #[test]
@@ -164,9 +164,7 @@ fn a_close_near_its_deadline_does_not_give_way_to_updates() {
     world.close(&ids, 2);
     world.wait(1000);
     world.mine(1);
-    open_bug::expect_failure("urgent-claims-wait-behind-routine-work", || {
-        assert!(ids.iter().all(|id| world.is_closed(*id)))
-    });
+    assert!(ids.iter().all(|id| world.is_closed(*id)));
 }
 
 #[test]
@@ -180,7 +178,50 @@ fn a_penalty_waits_for_no_look_at_the_cheaters_channel() {
     };
     let cheats = cheat_on(&mut world, &ids);
     world.mine(2);
-    open_bug::expect_failure("urgent-claims-wait-behind-routine-work", || {
-        assert!(cheats.iter().all(|cheat| world.is_punished(cheat)))
-    });
+    assert!(cheats.iter().all(|cheat| world.is_punished(cheat)));
+}
+
+#[test]
+fn a_mass_close_leaves_the_nodes_to_a_cheat_until_it_is_answered() {
+    let mut world = World::with_wallet(&[Reserve::COIN_SAT; 500]);
+    let (cheated, crowd) = (revoked(&mut world, 2), world.open_many(400));
+    world.wait(1000);
+    world.machines.iter_mut().for_each(|machine| machine.node.delay = Duration::from_millis(50));
+    let cheat = world.publish(cheated, 1).tx;
+    world.chain.mine();
+    while replicas().any(|replica| world.status(replica).height < Some(world.height())) {
+        world.step();
+    }
+    world.close(&crowd, 2);
+    world.wait(10_000);
+    assert_eq!(world.sent[0].package[0].input[0].previous_output.txid, cheat.compute_txid());
+    world.mine(1);
+    assert!(world.is_punished(&cheat) && crowd.iter().all(|id| world.is_closed(*id)));
+}
+
+#[test]
+fn a_cheat_that_cannot_be_answered_holds_no_mass_close_up() {
+    let mut world = World::with_wallet(&[Reserve::COIN_SAT; 500]);
+    let (cheated, crowd) = (revoked(&mut world, 2), world.open_many(400));
+    world.wait(1000);
+    world.machines.iter_mut().for_each(|machine| machine.node.largest_look_up = Some(0));
+    let cheat = world.publish(cheated, 1).tx;
+    world.chain.mine();
+    world.close(&crowd, 2);
+    world.wait(2000);
+    world.mine(1);
+    assert!(!world.is_punished(&cheat) && crowd.iter().all(|id| world.is_closed(*id)));
+}
+
+#[test]
+fn a_backlog_stops_giving_way_to_updates_a_block_sooner_for_each_that_it_fills() {
+    let mut world = World::on(simchain::Chain::without_script_checks(), &[Reserve::COIN_SAT; 2_500]);
+    let crowd = world.open_many(2_300);
+    world.set_fees(50, 1);
+    world.mine(1);
+    world.close(&crowd, 3);
+    starve_routine_tasks(&mut world);
+    world.wait(3000);
+    world.chain.mine();
+    assert!(crowd.iter().filter(|id| world.is_closed(**id)).count() > 2_000);
 }

@@ -1,0 +1,46 @@
+//! The order of the engine's work, for when a machine or a node has more of it than time.
+
+use std::ops::{Index, IndexMut};
+
+use crate::engine::Engine;
+
+/// Each has places for tasks of its own, so none waits for a task of a later one to end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Priority {
+    Penalty,
+    /// Near a deadline.
+    Pressing,
+    /// It gives way to updates, which on a full machine leave it little.
+    Routine,
+}
+
+impl Priority {
+    pub const COUNT: usize = 3;
+}
+
+#[derive(Default)]
+pub(crate) struct ByPriority<T>(pub [T; Priority::COUNT]);
+
+impl<T> Index<Priority> for ByPriority<T> {
+    type Output = T;
+
+    fn index(&self, priority: Priority) -> &T {
+        &self.0[priority as usize]
+    }
+}
+
+impl<T> IndexMut<Priority> for ByPriority<T> {
+    fn index_mut(&mut self, priority: Priority) -> &mut T {
+        &mut self.0[priority as usize]
+    }
+}
+
+impl Engine {
+    /// Whether what may be a cheat is on the way to its first penalty. Bulk work waits meanwhile, since it shares the
+    /// node and the cores. A step counts only until it first fails, so no peer or node can make that wait last.
+    pub(crate) fn is_answering_cheats(&mut self) -> bool {
+        self.pending.has_untried_penalties()
+            || self.channels.unread.has_suspects()
+            || self.tracker.is_looking_up_suspects()
+    }
+}
