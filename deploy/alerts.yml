@@ -220,7 +220,7 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: The node's own state in the cluster is over 3 GiB. At 4 GiB it can save nothing more.
+          summary: The node's own state in the cluster is over 3 GiB. At 4 GiB no value may grow.
           action: Have the node remove what it no longer needs, such as old payments and closed channels.
 
       - alert: QuorumwatchWritersDuel
