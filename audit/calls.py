@@ -84,25 +84,7 @@ def _refusals(history: list[Line], saves: list[Line], findings: Findings) -> Non
             call["result"] != "ok" and before["number"] <= call["number"] <= save["number"]
             for call in possible
         )
-        explained = between + _fillers(history, before, save)
-        findings.holds(Promise.REFUSED, save["seq"] - before["seq"] - 1 <= explained, save, "after", before)
-
-
-def _fillers(history: list[Line], before: Line, save: Line) -> int:
-    """A writer may save one, for a read or a refusal that comes before its first new step of the channel."""
-    first = min(call["writer"] for call in history if call["op"] == "update" and _step(call) == _step(before))
-    needing = (
-        call
-        for call in history
-        if call["op"] == "read" or (call["op"] == "update" and call["result"] != "ok")
-    )
-    return len(
-        {
-            call["writer"]
-            for call in needing
-            if first < call["writer"] <= save["writer"] and call["t"] < save["done"]
-        }
-    )
+        findings.holds(Promise.REFUSED, save["seq"] - before["seq"] - 1 <= between, save, "after", before)
 
 
 def _closes(history: list[Line], saves: list[Line], findings: Findings) -> None:

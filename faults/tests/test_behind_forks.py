@@ -55,7 +55,6 @@ def move(channel: Channel, sides: str, to_us: int) -> None:
         until(lambda: channel.save(draft), "a step")  # noqa: B023
 
 
-@open_race("last-update-gives-way")
 def test_the_last_update_before_a_restore_does_not_give_way_to_a_fork(cluster: Cluster) -> None:
     channel = Channel(cluster)
     [as_backed_up] = back_up_all(cluster, [channel])
@@ -69,7 +68,6 @@ def test_the_last_update_before_a_restore_does_not_give_way_to_a_fork(cluster: C
     require(not channel.revoked_and_sent(), "a revoked commitment was sent")
 
 
-@open_race("read-forks-restored-channel-later")
 def test_a_read_saves_nothing_on_backups_after_three_processes_restart(cluster: Cluster) -> None:
     channel = Channel(cluster)
     move(channel, "o", 4_000_000)

@@ -1,12 +1,14 @@
 # An opening that a read did not find can appear later as a channel
 
-- State: open
+- State: fixed
 - Harm: minor
 - Found by: a developer
 - Test: `an_opening_that_a_read_has_not_shown_never_appears` in `crates/quorum/tests/protocol/writers/tails.rs`
 
 **How it showed.** Only in a test. An opening reached two replicas before its writer died. The next writer's read found no channel, and a later one did. Nobody got its signatures.
 
-**Cause.** No filler can take the place of an opening.
+**Cause.** Unseen tails were outranked by repeating the channel's newest commitment, and a channel that is not open has none.
 
-**Tried.** Nothing yet. Waiting for all five would stop a node's start while a replica is away. A freeze at no state would decide it, but burns the id.
+**Fix.** A [veto](read-forks-restored-channel-later.md) needs no state, so it voids an opening too.
+
+**Cost.** With a replica away, a read of an unknown channel or a refused opening leaves an empty record.

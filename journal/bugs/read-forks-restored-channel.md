@@ -9,7 +9,4 @@
 
 **Cause.** The read saved a filler, which is a second history if the lost stores had gone on.
 
-**Fix.** Each pong says whether the wait for a proof runs on a store that no witness has proven. Unless three serving replicas say no, the writer saves no filler: a read shows the writer's tip, and a refusal waits.
-A first read that comes after that wait, with a replica away and still no proof, forks the channel as a step would.
-
-**Cost.** In that minute [a step that a read did not show can come back](unshown-step-after-blackout.md).
+**Fix.** At first no filler was saved during the wait for a proof, which [left later reads](read-forks-restored-channel-later.md). A read now saves no update at all.

@@ -9,7 +9,7 @@
 
 **Cause.** A new writer whose majority had no tail left nothing that outranked one.
 
-**Fix.** Before a read's answer or a final refusal, the writer waits up to 250 ms for all five. If one is missing, it saves our newest commitment again as a filler.
-A mark in each record would have kept `seq` still, but replicas of 0.3.0 could not read it.
+**Fix.** Before a read's answer or a final refusal, the writer waits up to 250 ms for all five. If one is missing, it has a majority flush a veto, which voids earlier writers' tails.
+At first it saved our newest commitment again instead, which [forked restored stores](read-forks-restored-channel-later.md).
 
-**Cost.** With a replica away, a new writer's first read or refusal of a channel takes two more round trips and a flush, and raises `seq` by one. A node that ignores the `seq` of its reads is refused as out of order after a second such restart, and must read again.
+**Cost.** With a replica away, a new writer's first read or refusal of a channel takes one more round trip and a flush.

@@ -71,17 +71,6 @@ impl ChannelState {
             && revocation.is_none_or(|theirs| self.revocations.get(theirs.number) == Some(theirs.secret))
     }
 
-    /// Whether this state includes the step, and saving that again would sign the same commitment of theirs.
-    pub fn is_unchanged_by(&self, step: &Step) -> bool {
-        self.includes(step) && step.counterparty.iter().all(|theirs| self.counterparty.last() == Some(theirs))
-    }
-
-    /// A step that is valid after this state, and changes nothing but its `seq`.
-    pub fn idle_step(&self) -> Step {
-        let counterparty = self.counterparty.last().filter(|_| self.holder.is_none()).cloned();
-        Step { holder: self.holder.clone(), counterparty, ..Step::default() }
-    }
-
     /// The HTLCs of every commitment that may still be published. One that is in several comes repeatedly.
     pub fn live_htlcs(&self) -> impl Iterator<Item = &Htlc> {
         self.live_commitments().flat_map(|commitment| commitment.htlcs.iter())

@@ -89,6 +89,11 @@ pub enum Change {
     CopyValue(Value) = 9,
     /// The record that is merged next comes without these rows, which no peer could give.
     Gap(Gap) = 10,
+    /// Voids the tails of earlier epochs that would follow the saved state.
+    Veto {
+        channel: ChannelId,
+        epoch: Epoch,
+    } = 11,
 }
 
 /// A change, with what it did to the image.
@@ -123,6 +128,7 @@ impl Change {
             Self::Merge { record, .. } => Some(record.id),
             Self::Settle(channel)
             | Self::Judge { channel, .. }
+            | Self::Veto { channel, .. }
             | Self::Facts { channel, .. }
             | Self::Seal { channel, .. }
             | Self::Certify { channel, .. } => Some(*channel),
@@ -158,11 +164,15 @@ impl Change {
                     let lists_all =
                         before / HTLCS_BETWEEN_FULL_ROWS != record.past_htlcs / HTLCS_BETWEEN_FULL_ROWS;
                     rows.extend(if lists_all { tail.state.history_row(None) } else { row });
-                    record.saved = Some(tail.state.clone());
+                    (record.saved, record.veto) = (Some(tail.state.clone()), None);
                     record.drop_spent_facts();
                 }
             }
             Self::Judge { valid, .. } => record.judge_tail(*valid),
+            Self::Veto { epoch, .. } => {
+                record.veto = record.veto.max(Some(*epoch));
+                record.apply_veto();
+            }
             Self::Facts { facts, .. } => record.add_facts(facts),
             Self::Seal { seal, .. } => record.merge_seal(seal),
             Self::Certify { certificate, .. } => {

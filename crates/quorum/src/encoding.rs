@@ -6,7 +6,9 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::fixed_encoding;
 
-use crate::{Birth, Channel, Choice, Intent, Meta, Proven, ReplicaSet, Seal, Stamp, Tail, Value, Vector};
+use crate::{
+    Birth, Channel, Choice, Epoch, Intent, Meta, Proven, ReplicaSet, Seal, Stamp, Tail, Value, Vector,
+};
 
 fixed_encoding!(Tail { update, state, stamp, checked });
 fixed_encoding!(Seal { ballot, intent, choice });
@@ -57,34 +59,47 @@ impl BorshDeserialize for Meta {
 const CHANNEL_VERSION_2: u8 = 2;
 /// Adds what is proven. Only a record with a proof takes it, so release 0.2.0 can copy every other.
 const CHANNEL_VERSION_3: u8 = 3;
+/// Adds a veto. Only the disk takes it, since release 0.3.0 must be able to read every copy.
+const CHANNEL_VERSION_4: u8 = 4;
 
 impl BorshSerialize for Channel {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { id, saved, tail, facts, seal, pruned, past_htlcs, proven } = self;
-        (id, saved, tail, facts, seal).serialize(writer)?;
-        match past_htlcs {
-            _ if *proven != Proven::default() => {
-                (CHANNEL_VERSION_3, pruned, past_htlcs, proven).serialize(writer)
-            }
-            0 => pruned.serialize(writer),
-            _ => (CHANNEL_VERSION_2, pruned, past_htlcs).serialize(writer),
+        write_channel(self, self.veto, writer)
+    }
+}
+
+pub(crate) fn write_without_veto(record: &Channel, writer: &mut impl io::Write) -> io::Result<()> {
+    write_channel(record, None, writer)
+}
+
+fn write_channel(record: &Channel, veto: Option<Epoch>, writer: &mut impl io::Write) -> io::Result<()> {
+    let Channel { id, saved, tail, veto: _, facts, seal, pruned, past_htlcs, proven } = record;
+    (id, saved, tail, facts, seal).serialize(writer)?;
+    match past_htlcs {
+        _ if veto.is_some() => (CHANNEL_VERSION_4, pruned, past_htlcs, proven, veto).serialize(writer),
+        _ if *proven != Proven::default() => {
+            (CHANNEL_VERSION_3, pruned, past_htlcs, proven).serialize(writer)
         }
+        0 => pruned.serialize(writer),
+        _ => (CHANNEL_VERSION_2, pruned, past_htlcs).serialize(writer),
     }
 }
 
 impl BorshDeserialize for Channel {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (id, saved, tail, facts, seal) = BorshDeserialize::deserialize_reader(reader)?;
-        let (pruned, past_htlcs, proven) = match u8::deserialize_reader(reader)? {
+        let version = u8::deserialize_reader(reader)?;
+        let (pruned, past_htlcs, proven) = match version {
             pruned @ (0 | 1) => (pruned == 1, 0, Proven::default()),
             CHANNEL_VERSION_2 => {
                 (bool::deserialize_reader(reader)?, u64::deserialize_reader(reader)?, Proven::default())
             }
-            CHANNEL_VERSION_3 => BorshDeserialize::deserialize_reader(reader)?,
+            CHANNEL_VERSION_3 | CHANNEL_VERSION_4 => BorshDeserialize::deserialize_reader(reader)?,
             version => {
                 return Err(io::Error::other(format!("unknown version {version} of a channel's record")));
             }
         };
-        Ok(Self { id, saved, tail, facts, seal, pruned, past_htlcs, proven })
+        let veto = if version == CHANNEL_VERSION_4 { Option::deserialize_reader(reader)? } else { None };
+        Ok(Self { id, saved, tail, veto, facts, seal, pruned, past_htlcs, proven })
     }
 }

@@ -307,6 +307,7 @@ pub(crate) fn tip(signer: &Signer, record: &Channel) -> Answer {
         saved,
         tail: record.tail.as_ref().map(|tail| (tail.stamp, tail.update.clone())),
         background,
+        veto: record.veto,
     }
 }
 

@@ -3,7 +3,7 @@
 //! Within one wire version a release may only add: a request or an answer with a new number, fields after a
 //! message's last if it can do without them, and what [`extensible`] allows.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{
@@ -17,7 +17,7 @@ use signer::{
 use crate::{
     Background, Ballot, Birth, Channel, ChannelBrief, Epoch, Event, Fact, Gap, Inquiry, Insight, Intent,
     Lineage, OnChain, Proof, RecordId, RecordSummary, ReplicaSet, Rows, Setback, Stamp, Status, Summary,
-    Value, ValueId, ValueSummary, Vector, Verdict, extensible,
+    Value, ValueId, ValueSummary, Vector, Verdict, encoding, extensible,
 };
 
 /// A preimage for each HTLC, and the revocations, with room to spare.
@@ -61,7 +61,7 @@ pub struct Head {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Body {
     Request(Request),
-    Answer(Answer),
+    Answer(#[borsh(serialize_with = "Answer::write", deserialize_with = "Answer::read")] Answer),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -197,6 +197,14 @@ pub enum Request {
         ballot: Ballot,
         intent: Intent,
     } = 52,
+    /// A majority has shown this epoch's writer no tail after `tip`, so none that an earlier writer left there may
+    /// be adopted. Release 0.3.0 refuses it.
+    Veto {
+        channel: ChannelId,
+        epoch: Epoch,
+        /// `None` for a channel that is not open.
+        tip: Option<Box<Position>>,
+    } = 53,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -242,9 +250,6 @@ pub enum Answer {
         /// What is left of its [`PROOF_WAIT`](crate::PROOF_WAIT).
         #[borsh(deserialize_with = "extensible::trailing")]
         proof_wait_ms: u32,
-        /// That wait runs, and no witness has proven its store.
-        #[borsh(deserialize_with = "extensible::trailing")]
-        may_be_restored: bool,
         #[borsh(deserialize_with = "extensible::trailing")]
         tombstones: Tombstones,
     } = 6,
@@ -284,6 +289,8 @@ pub enum Answer {
         /// `None` from 0.2.0.
         #[borsh(deserialize_with = "extensible::trailing")]
         background: Option<Box<Background>>,
+        #[borsh(deserialize_with = "extensible::trailing")]
+        veto: Option<Epoch>,
     } = 14,
     /// The update is flushed here.
     Accepted(Share) = 15,
@@ -322,6 +329,8 @@ pub enum Answer {
     OnChain(OnChain) = 41,
 
     Insight(Insight) = 48,
+    /// The veto is flushed here.
+    Vetoed = 53,
 }
 
 /// How many channels a replica has pruned. After a restart it tells the events of all others again.
@@ -341,6 +350,31 @@ impl Answer {
             Self::Copies { copies, .. } => copies,
             _ => &[],
         }
+    }
+
+    pub(crate) fn copies_mut(&mut self) -> &mut [RecordCopy] {
+        match self {
+            Self::Record { copy, .. } => copy.as_mut_slice(),
+            Self::Copies { copies, .. } => copies,
+            _ => &mut [],
+        }
+    }
+
+    /// The vetoes of its copies follow the last field, where release 0.3.0 passes over them.
+    fn write(&self, writer: &mut impl io::Write) -> io::Result<()> {
+        self.serialize(writer)?;
+        let vetoes = self.copies().iter().map(|copy| copy.record.veto);
+        if vetoes.len() == 0 { Ok(()) } else { vetoes.collect::<Vec<_>>().serialize(writer) }
+    }
+
+    fn read(reader: &mut impl io::Read) -> io::Result<Self> {
+        let mut answer = Self::deserialize_reader(reader)?;
+        if !answer.copies().is_empty() {
+            for (copy, veto) in answer.copies_mut().iter_mut().zip(extensible::trailing::<Vec<_>>(reader)?) {
+                Arc::make_mut(&mut copy.record).veto = veto;
+            }
+        }
+        Ok(answer)
     }
 }
 
@@ -464,6 +498,7 @@ pub struct Have {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct RecordCopy {
     /// Its tail is checked.
+    #[borsh(serialize_with = "encoding::write_without_veto")]
     pub record: Arc<Channel>,
     pub history: Vec<HistoryRow>,
     /// Where the history goes on, if it did not fit or the sender cannot read it.
@@ -565,6 +600,7 @@ impl Request {
             | Self::Promise(_)
             | Self::Announce(_)
             | Self::Read { .. }
+            | Self::Veto { .. }
             | Self::Recall { .. }
             | Self::Update(..)
             | Self::Facts(_)

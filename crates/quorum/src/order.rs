@@ -99,6 +99,13 @@ pub struct Stamp {
     pub attempt: u64,
 }
 
+impl Stamp {
+    /// Outranks every earlier epoch's tail and none of this one's, whose attempts count from 1.
+    pub fn of_veto(epoch: Epoch) -> Self {
+        Self { epoch, attempt: 0 }
+    }
+}
+
 /// The highest incarnation seen for each replica. A quorum counts only answers with identical vectors,
 /// which cancels a vote that a replica gave just before it lost its disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

@@ -10,7 +10,7 @@ use channel::{
 use rustc_hash::FxHashSet;
 use signer::Certificate;
 
-use crate::{Ballot, Proven, Stamp};
+use crate::{Ballot, Epoch, Proven, Stamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Channel {
@@ -18,6 +18,8 @@ pub struct Channel {
     /// The newest state known to be on a majority.
     pub saved: Option<Arc<ChannelState>>,
     pub tail: Option<Arc<Tail>>,
+    /// This epoch's writer found that nothing was saved after `saved`, so earlier epochs' tails are void there.
+    pub veto: Option<Epoch>,
     /// Sorted. A fact is dropped only once a saved state makes it useless.
     pub facts: Vec<Fact>,
     pub seal: Option<Arc<Seal>>,
@@ -138,8 +140,8 @@ impl Seal {
 
 impl Channel {
     pub fn empty(id: ChannelId) -> Self {
-        let (facts, proven) = Default::default();
-        Self { id, saved: None, tail: None, facts, seal: None, pruned: false, past_htlcs: 0, proven }
+        let (saved, tail, veto, facts, proven) = Default::default();
+        Self { id, saved, tail, veto, facts, seal: None, pruned: false, past_htlcs: 0, proven }
     }
 
     pub fn tombstone(id: ChannelId) -> Self {
@@ -279,6 +281,13 @@ impl Channel {
         }
     }
 
+    /// Drops a tail that the veto outranks. Only a tail can reach a state that is proven and not saved, so there the
+    /// veto gives way: it may be the work of stores that had lost that update.
+    pub(crate) fn apply_veto(&mut self) {
+        self.veto = self.veto.filter(|_| self.proven.is_reached_by(self.saved.as_deref()));
+        self.tail.take_if(|tail| Some(tail.stamp.epoch) < self.veto);
+    }
+
     pub(crate) fn add_facts(&mut self, facts: &[Fact]) {
         self.facts.reserve_exact(facts.len());
         self.facts.extend(facts);
@@ -323,15 +332,17 @@ impl Channel {
         let order = other.saved_count().cmp(&self.saved_count());
         match order {
             Ordering::Greater => {
-                (self.saved, self.tail, self.past_htlcs) =
-                    (other.saved.clone(), other.tail.clone(), other.past_htlcs);
+                (self.saved, self.tail, self.veto, self.past_htlcs) =
+                    (other.saved.clone(), other.tail.clone(), other.veto, other.past_htlcs);
             }
             Ordering::Equal => {
                 let tails = other.tail.iter().chain(&self.tail);
                 self.tail = tails.max_by_key(|tail| (tail.stamp, tail.checked)).cloned();
+                self.veto = self.veto.max(other.veto);
             }
             Ordering::Less => {}
         }
+        self.apply_veto();
         if let Some(theirs) = &other.seal {
             self.merge_seal(theirs);
         }

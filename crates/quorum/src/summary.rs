@@ -9,6 +9,7 @@ use crate::{Ballot, Channel, Fact, Intent, Proven, Stamp};
 pub struct Summary {
     pub id: ChannelId,
     saved_count: u64,
+    /// The tail's, or else a veto's.
     tail: Option<Stamp>,
     /// The counterparty's commitments below this number are revoked, by updates or by facts.
     revoked: u64,
@@ -48,7 +49,7 @@ impl Summary {
         Self {
             id: record.id,
             saved_count: record.saved_count(),
-            tail: record.tail.as_ref().map(|tail| tail.stamp),
+            tail: record.tail.as_ref().map(|tail| tail.stamp).or(record.veto.map(Stamp::of_veto)),
             revoked,
             saved_digest: saved.map_or(0, |state| hash(state.digest)),
             other_facts: digest.map_or(0, hash),
@@ -67,7 +68,8 @@ impl Summary {
 
     /// Saved or not.
     pub(crate) fn update_count(&self) -> u64 {
-        self.saved_count.saturating_add(self.tail.is_some().into())
+        self.saved_count
+            .saturating_add(self.tail.is_some_and(|stamp| stamp != Stamp::of_veto(stamp.epoch)).into())
     }
 
     /// Whether the record summarised may hold something that `mine` lacks. It errs only towards yes.

@@ -2,12 +2,12 @@
 
 use std::{cmp::Ordering, sync::Arc};
 
-use channel::{ChannelId, ChannelState, Digest, Step, Update};
+use channel::{ChannelId, ChannelState, Digest, Invalid, Step, Update};
 use signer::{Attempt, Receipt};
 
 use super::{core::Core, fetcher::Want, setback};
 use crate::{
-    Answer, Change, Channel, Duties, Epoch, Fact, Meta, Proof, Proposal, Refusal, Request, Stamp,
+    Answer, Change, Channel, Duties, Epoch, Fact, Meta, Position, Proof, Proposal, Refusal, Request, Stamp,
     durable::next_state,
     job::{self, ReplyTo, Unchecked, Verdict, Work},
 };
@@ -17,6 +17,7 @@ pub(super) fn may_raise_promise(core: &mut Core, request: &Request) -> bool {
     let epoch = match request {
         Request::Promise(epoch) | Request::Announce(epoch) | Request::Read { epoch, .. } => *epoch,
         Request::PutValues { epoch, .. } | Request::ListValues { epoch, .. } => *epoch,
+        Request::Veto { epoch, .. } => *epoch,
         Request::Update(proposal, _) => proposal.stamp.epoch,
         _ => return true,
     };
@@ -48,6 +49,37 @@ pub(super) fn read(core: &mut Core, reply: ReplyTo, id: ChannelId, epoch: Epoch)
         Some(record) if record.unchecked_tail().is_some() => core.work(reply, Work::Tip(record)),
         Some(record) => core.answer(reply, job::tip(&core.signer, &record)),
         None => {}
+    }
+}
+
+/// It is taken as an update after `tip` would be, and for the same reasons.
+pub(super) fn veto(core: &mut Core, reply: ReplyTo, id: ChannelId, epoch: Epoch, tip: Option<&Position>) {
+    tip.into_iter().for_each(|tip| settle(core, id, &tip.receipt));
+    let Some(record) = admit(core, reply, id, epoch) else { return };
+    let saved_count = tip.map_or(0, |tip| tip.seq.saturating_add(1));
+    let declined = if setback::is_behind_on(core, id) {
+        Answer::Refused(Refusal::ClusterBehind)
+    } else if core.disk.is_full {
+        Answer::Refused(Refusal::Overloaded)
+    } else if record.saved_count() < saved_count {
+        fetch_up_to(core, id, saved_count, tip.map(|tip| (tip.digest, tip.receipt)));
+        Answer::Behind
+    } else if record.saved.as_ref().map(|saved| saved.digest) != tip.map(|tip| tip.digest) {
+        Answer::Refused(Invalid::OutOfOrder.into())
+    } else {
+        if record.veto < Some(epoch) {
+            core.commit(Change::Veto { channel: id, epoch });
+        }
+        return core.answer(reply, Answer::Vetoed);
+    };
+    core.answer_now(reply, declined);
+}
+
+/// `last` is the digest and the receipt of the last of those updates.
+fn fetch_up_to(core: &mut Core, channel: ChannelId, saved_count: u64, last: Option<(Digest, Receipt)>) {
+    core.lacking.push((None, Want::reaching(channel, saved_count)));
+    if let Some((digest, receipt)) = last {
+        setback::note_receipt(core, Proof::Receipt { channel, seq: saved_count - 1, digest, receipt });
     }
 }
 
@@ -178,11 +210,7 @@ fn hold(
         // Copies would use up the room that is kept for freezes.
         Ordering::Greater if core.disk.is_full => Err(Answer::Behind.into()),
         Ordering::Greater => {
-            core.lacking.push((None, Want::reaching(record.id, update.seq)));
-            if let Some(receipt) = *receipt {
-                let (channel, seq, digest) = (record.id, update.seq - 1, update.previous);
-                setback::note_receipt(core, Proof::Receipt { channel, seq, digest, receipt });
-            }
+            fetch_up_to(core, record.id, update.seq, receipt.map(|receipt| (update.previous, receipt)));
             Err(Answer::Behind.into())
         }
         Ordering::Less => match &record.saved {
@@ -191,6 +219,7 @@ fn hold(
         },
         // Not a refusal, which would let the writer offer a rival to a tail that other replicas hold.
         Ordering::Equal if setback::holds_updates(core, record.id) => Err(Answer::Behind.into()),
+        Ordering::Equal if Some(stamp.epoch) < record.veto => Err(core.superseded().into()),
         Ordering::Equal => match &record.tail {
             Some(tail) if tail.stamp == *stamp && tail.state.digest == digest => {
                 Ok((tail.state.clone(), tail.checked))

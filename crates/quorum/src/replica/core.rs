@@ -1,6 +1,6 @@
 //! What a replica's roles share: the image, the way out for effects, and trust.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use channel::{ChannelId, ChannelState, Digest};
 use rand::{Rng, SeedableRng};
@@ -21,6 +21,9 @@ use crate::{
     liveness::Liveness,
     replicas,
 };
+
+/// A receipt waits this long for a flush that something else needs.
+const RECEIPT_WAITS: Duration = Duration::from_millis(250);
 
 pub(super) struct Core {
     pub index: u8,
@@ -61,6 +64,8 @@ pub(super) struct Core {
     pub turn: Turn,
     /// Every channel's, at its place in the image. Working one out again takes five cache misses.
     summaries: Chunked<Summary>,
+    /// When the oldest receipt came that no flush has followed.
+    unflushed_receipt: Option<Time>,
     random: ChaCha8Rng,
     last_id: u64,
 }
@@ -98,6 +103,7 @@ impl Core {
             disk: DiskStatus::default(),
             copied_ahead: FxHashMap::default(),
             turn: Turn::default(),
+            unflushed_receipt: None,
             // A late answer to an earlier run must match no request of this one.
             last_id: random.random(),
             random,
@@ -190,6 +196,11 @@ impl Core {
     }
 
     pub fn commit_with(&mut self, change: Change, state: Option<Arc<ChannelState>>) {
+        if change.needs_flush() {
+            self.unflushed_receipt = None;
+        } else if matches!(change, Change::Settle(_)) {
+            self.unflushed_receipt.get_or_insert(self.now);
+        }
         let (write, before) = self.image.apply_with(change, state);
         if let (Some(before), Some(after)) = (before, &write.channel) {
             self.census.replace(&before, after);
@@ -212,6 +223,14 @@ impl Core {
             self.changes.push(self.now, RecordSummary::Value(value.summary()));
         }
         self.effects.writes.push(write);
+    }
+
+    /// Until then a disk shows its last update as a mere tail, which another history could outrank unnoticed.
+    pub fn flush_old_receipts(&mut self) {
+        let is_due = self.unflushed_receipt.is_some_and(|since| self.now >= since + RECEIPT_WAITS);
+        if is_due && !self.disk.is_full && !self.disk.is_hung {
+            self.commit(Change::Meta(self.image.meta));
+        }
     }
 
     pub fn prune(&mut self, id: ChannelId) {
@@ -247,7 +266,7 @@ impl Core {
         if more_from.is_some() {
             // A replica holds a state only with all the history up to it.
             let record = Arc::make_mut(&mut record);
-            (record.saved, record.tail) = (None, None);
+            (record.saved, record.tail, record.veto) = (None, None, None);
         }
         let ahead = self.copied_ahead.remove(&record.id).max(history.last().map(|row| row.seq + 1));
         let saved_count = record.saved_count().max(self.record(record.id).saved_count());

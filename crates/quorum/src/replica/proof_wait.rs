@@ -17,7 +17,6 @@ const LONGEST_TICK: Duration = Duration::from_secs(1);
 pub(super) struct ProofWait {
     left: Option<Duration>,
     ticked: Time,
-    is_witnessed: bool,
     /// The name of the setback that was open in a store which could not prove itself.
     inherited: Option<u32>,
     waiting_peers: ReplicaSet,
@@ -27,15 +26,11 @@ impl ProofWait {
     pub fn new(core: &Core, is_witnessed: bool) -> Self {
         let open = core.image.meta.setback.filter(|setback| setback.is_open() && !is_witnessed);
         let (inherited, waiting_peers) = (open.map(|setback| setback.name()), ReplicaSet::default());
-        Self { left: Some(PROOF_WAIT), ticked: core.now, is_witnessed, inherited, waiting_peers }
+        Self { left: Some(PROOF_WAIT), ticked: core.now, inherited, waiting_peers }
     }
 
     pub fn left(&self) -> Option<Duration> {
         self.left
-    }
-
-    pub fn may_be_restored(&self) -> bool {
-        self.left.is_some() && !self.is_witnessed
     }
 
     /// Only time in which a majority could weigh a proof counts.

@@ -53,12 +53,7 @@ pub(super) fn copies(core: &mut Core, reply: ReplyTo, haves: Vec<(Have, u64)>) {
 
 /// A channel that was pruned while its copy was being made may have lost rows, so its tombstone goes instead.
 pub(super) fn send_copies(core: &mut Core, reply: ReplyTo, mut answer: Answer) {
-    let copies = match &mut answer {
-        Answer::Record { copy, .. } => copy.as_mut_slice(),
-        Answer::Copies { copies, .. } => copies,
-        _ => &mut [],
-    };
-    for copy in copies {
+    for copy in answer.copies_mut() {
         let record = core.record(copy.record.id);
         if record.pruned {
             *copy = RecordCopy { record, history: Vec::new(), more_from: None };

@@ -66,8 +66,7 @@ struct Queued {
 
 enum Task {
     Read(Box<Call>),
-    /// Fetches the state at the tip.
-    Look(Box<Call>),
+    Veto(Box<Call>),
     /// What admission needs of a majority, before the first of the queue may go out.
     Ask(Box<Call>),
     /// `for_caller` is false for what no caller has sent, and once the caller has been told `Unknown`.
@@ -81,11 +80,10 @@ enum Task {
 #[derive(Clone, Copy)]
 enum Purpose {
     NewStep,
-    /// To get the answer to the step that was saved as this `seq`.
-    Repeat(u64),
+    /// To get the answer to the newest saved step.
+    Repeat,
     /// An earlier writer's, with what the read that found it says of the place after it.
     Tail(Certainty),
-    Filler,
 }
 
 #[derive(Default)]
@@ -181,7 +179,11 @@ impl Lanes {
             && matches!(answer, Answer::Accepted(_) | Answer::Checked(_) | Answer::Signed(_));
         let is_not_ready = matches!(answer, Answer::Behind | Answer::Doubted);
         match task {
-            Task::Read(call) | Task::Look(call) | Task::Ask(call) => {
+            // Release 0.3.0 would heed no veto, so the node has only its word that it holds no tail.
+            Task::Veto(call) if matches!(answer, Answer::Refused(Refusal::BadRequest(_))) => {
+                _ = call.hear(link, from, &link.vector, Answer::Vetoed)
+            }
+            Task::Read(call) | Task::Veto(call) | Task::Ask(call) => {
                 _ = call.hear(link, from, vector, answer)
             }
             Task::Save { save, .. } => {
@@ -307,7 +309,7 @@ impl Lanes {
     ) {
         self.attempts += 1;
         let (channel, stamp) = (update.channel, Stamp { epoch, attempt: self.attempts });
-        let for_caller = matches!(purpose, Purpose::NewStep | Purpose::Repeat(_));
+        let for_caller = matches!(purpose, Purpose::NewStep | Purpose::Repeat);
         let first = self.lanes.get_mut(&channel).and_then(|lane| lane.queue.front_mut());
         let first = first.filter(|_| for_caller);
         let sign = first.as_ref().is_some_and(|first| first.step.counterparty.is_some());
@@ -352,7 +354,8 @@ impl Lanes {
             let wants_decision = lane.wants_decision();
             match (&mut lane.task, lane.queue.front_mut(), self.epoch) {
                 _ if lane.is_in_line => break Time::MAX,
-                (None, None, _) if !wants_decision => {
+                (None | Some(Task::Veto(_)), None, _) if !wants_decision => {
+                    self.tips.forget_if_unopened(channel);
                     self.end_task(link, channel);
                     self.leave_window(channel);
                     return drop(self.lanes.remove(&channel));
@@ -375,12 +378,8 @@ impl Lanes {
                         break again;
                     }
                 }
-                (None, _, Some(epoch)) => {
-                    if let Some(again) = self.decide(link, epoch, channel) {
-                        break again;
-                    }
-                }
-                (Some(Task::Read(call) | Task::Look(call) | Task::Ask(call)), _, Some(epoch)) => {
+                (None, _, Some(epoch)) => self.decide(link, epoch, channel),
+                (Some(Task::Read(call) | Task::Veto(call) | Task::Ask(call)), _, Some(epoch)) => {
                     let ending = call.ending(link);
                     let is_read =
                         matches!((&ending, &call.request), (Some(Ending::Agreed), Request::Read { .. }));
@@ -420,7 +419,7 @@ impl Lanes {
                 let next = self.admission.review(link.now, channel, &first.step, &mut first.case);
                 (next, Some((update, Purpose::NewStep)))
             }
-            Placed::Repeat { update, seq } => (Next::Send(None), Some((update, Purpose::Repeat(seq)))),
+            Placed::Repeat(update) => (Next::Send(None), Some((update, Purpose::Repeat))),
             Placed::OutOfOrder => (Next::Refuse(Invalid::OutOfOrder.into()), None),
         };
         match next {
@@ -447,12 +446,14 @@ impl Lanes {
     fn called(&mut self, link: &mut Link, channel: ChannelId, epoch: Epoch, ending: Ending) {
         match (ending, self.end_task(link, channel)) {
             (Ending::Sealed, _) => self.shut(channel),
+            // A store has returned with more than the read showed.
+            (Ending::Refused(Refusal::Invalid(_)), Some(Task::Veto(_))) => self.tips.forget(channel),
             (Ending::Refused(refusal), _) => {
                 self.refuse_unsent(link, channel, &refusal);
                 // A cluster that is behind decides nothing. Any other refusal will meet the reads too.
                 self.clear_reads(channel, Horizon::None, |_| true);
             }
-            (Ending::Agreed, Some(Task::Look(call))) => self.looked(channel, &call),
+            (Ending::Agreed, Some(Task::Veto(_))) => self.tips.note_vetoed(channel),
             (Ending::Agreed, Some(Task::Read(call))) => self.read(link, channel, epoch, &call),
             (Ending::Agreed, Some(Task::Ask(call))) => {
                 let first = self.lanes.get_mut(&channel).and_then(|lane| lane.queue.front_mut());
@@ -465,29 +466,36 @@ impl Lanes {
     /// Adopts the highest that a majority holds. A tail may have been saved, so it is saved again.
     fn read(&mut self, link: &mut Link, channel: ChannelId, epoch: Epoch, call: &Call) {
         let tips = call.poll.answers().filter_map(|(_, answer)| match answer {
-            Answer::Tip { saved, tail, .. } => Some((saved, tail)),
+            Answer::Tip { saved, tail, veto, .. } => Some((saved, tail, *veto)),
             _ => None,
         });
-        let highest =
-            tips.max_by_key(|(saved, tail)| (saved.as_ref().map(|at| at.seq), tail.as_ref().map(|t| t.0)));
-        self.admission.read(channel, call, highest.and_then(|(saved, _)| Some(saved.as_ref()?.seq)));
+        let tips: Vec<_> = tips.collect();
+        let seq = |saved: &Option<Position>| saved.as_ref().map(|at| at.seq);
+        let Some(&(saved, tail, _)) = tips.iter().max_by_key(|(saved, tail, veto)| {
+            (seq(saved), tail.as_ref().map(|(stamp, _)| *stamp).or(veto.map(Stamp::of_veto)))
+        }) else {
+            return;
+        };
+        self.admission.read(channel, call, seq(saved));
+        // The veto that outranks it may be on a minority too.
+        let has_void_tail =
+            tail.is_none() && tips.iter().any(|tip| seq(tip.0) == seq(saved) && tip.1.is_some());
         let lane = &self.lanes[&channel];
-        let certainty = match call.poll.answers().count() {
-            REPLICAS => Certainty::Decided,
+        let certainty = match tips.len() {
+            REPLICAS if !has_void_tail => Certainty::Decided,
             _ if lane.wants_decision() => Certainty::Doubtful,
             _ => Certainty::Unasked,
         };
-        match highest {
-            Some((saved, Some((_, update)))) => {
+        match tail {
+            Some((_, update)) => {
                 let receipt = saved.as_ref().map(|at| at.receipt);
                 self.begin_save(link, epoch, update.clone(), receipt, None, Purpose::Tail(certainty));
             }
             // The channel stays cold, so a tail that this majority lacked can still be found and saved.
-            Some((saved, None)) if lane.queue.is_empty() && lane.readers.is_empty() => {
+            None if lane.queue.is_empty() && lane.readers.is_empty() => {
                 link.tell_the_live(Request::Settle(saved.iter().map(|at| (channel, at.receipt)).collect()));
             }
-            Some((saved, None)) => self.tips.set(channel, saved.clone(), certainty),
-            None => {}
+            None => self.tips.set(channel, saved.clone(), certainty),
         }
     }
 
@@ -502,19 +510,15 @@ impl Lanes {
                 let next_number = holder_number_of(&update.step).map(|number| number + 1);
                 next_number.into_iter().for_each(|number| self.points.keep(channel, number, next_point));
                 if for_caller {
-                    let seq = if let Purpose::Repeat(seq) = purpose { seq } else { update.seq };
-                    let saved = Saved { seq, secret, secret_point: None, signatures, next_point };
+                    let saved = Saved { seq: update.seq, secret, secret_point: None, signatures, next_point };
                     self.answer_first(link, channel, Ok(saved));
                 }
             }
             SaveEnding::Refused(refusal) => {
                 self.admission.not_saved(link.now, channel);
                 link.send(ReplicaSet::ALL, 0, Request::Withdraw(channel));
-                match purpose {
-                    _ if for_caller => self.refuse_first(link, channel, refusal),
-                    // It repeats what is saved, so the tip was wrong.
-                    Purpose::Filler => self.tips.forget(channel),
-                    _ => self.tips.forget_if_unopened(channel),
+                if for_caller {
+                    self.refuse_first(link, channel, refusal);
                 }
             }
             SaveEnding::Sealed => {
@@ -530,10 +534,9 @@ impl Lanes {
         let (channel, digest) = (update.channel, update.digest());
         let position = Position { seq: update.seq, digest, previous: update.previous, receipt };
         match purpose {
-            Purpose::NewStep => self.tips.advance(update, position, false),
-            Purpose::Filler => self.tips.advance(update, position, true),
+            Purpose::NewStep => self.tips.advance(update, position),
             Purpose::Tail(certainty) => self.tips.set(channel, Some(position), certainty),
-            Purpose::Repeat(_) => {}
+            Purpose::Repeat => {}
         }
         if matches!(purpose, Purpose::NewStep | Purpose::Tail(_)) {
             self.admission.saved(link.now, channel, &update.step);
@@ -555,7 +558,7 @@ impl Lanes {
 impl Task {
     fn call(&mut self) -> &mut Call {
         match self {
-            Self::Read(call) | Self::Look(call) | Self::Ask(call) => call,
+            Self::Read(call) | Self::Veto(call) | Self::Ask(call) => call,
             Self::Save { save, .. } => &mut save.call,
         }
     }

@@ -196,11 +196,9 @@ impl Writer {
                 advice,
                 load,
                 promised,
-                may_be_restored,
                 tombstones,
                 ..
             } => {
-                link.peers.of(from).may_be_restored = may_be_restored;
                 link.peers.of(from).load = load;
                 link.peers.of(from).is_full = !has_room;
                 advice.into_iter().for_each(|advice| self.lanes.admission.hear(from, events.run, *advice));

@@ -43,7 +43,6 @@ pub(super) struct Peer {
     pub load: Load,
     /// Its disk has no room for new updates.
     pub is_full: bool,
-    pub may_be_restored: bool,
 }
 
 pub(super) struct Peers {
@@ -107,13 +106,6 @@ impl Peers {
 
     pub fn takes_updates(&self, replica: u8, now: Time) -> bool {
         self.is_serving(replica, now) && !self.peers[usize::from(replica)].is_full
-    }
-
-    /// Whether the cluster may be running on backups, and is still waiting for a proof of that.
-    pub fn may_be_restored(&self, now: Time) -> bool {
-        let is_current =
-            |one: &u8| self.is_serving(*one, now) && !self.peers[usize::from(*one)].may_be_restored;
-        replicas().filter(is_current).count() < MAJORITY
     }
 
     /// No update is saved sooner than this.

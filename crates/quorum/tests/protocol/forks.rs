@@ -211,3 +211,39 @@ fn two_histories_of_one_length_meet_though_no_proof_ever_comes() {
     let writer = bench.new_writer();
     assert_eq!([A, B].map(|id| bench.close(writer, id)), [BEHIND, Ok(0)]);
 }
+
+/// The stores are lost with `A`'s last update as a tail, though its secret is out. No proof ever comes.
+fn lose_a_tail() -> (Bench, usize, [Disk; 5]) {
+    let mut bench = Bench::new();
+    let backups = bench.disks.clone();
+    bench.pass_only(|_, _, message| !is_request(message, |request| matches!(request, Request::Settle(_))));
+    grow(&mut bench, 0, Branch::Ours(1));
+    let newest = bench.disks.clone();
+    assert!(replicas().all(|index| bench.record(index, A).tail.is_some()));
+    bench.silence_writers();
+    bench.heal();
+    roll_back(&mut bench, &backups);
+    let writer = bench.new_writer();
+    (bench, writer, newest)
+}
+
+#[test]
+fn a_saved_tail_does_not_give_way_to_a_step_on_the_backups() {
+    for steps in 1..4 {
+        let (mut bench, writer, newest) = lose_a_tail();
+        grow(&mut bench, writer, Branch::Theirs(steps));
+        bring_back(&mut bench, &newest, 0..5);
+        assert_eq!([A, B].map(|id| bench.close(writer, id)), [BEHIND, Ok(0)]);
+    }
+}
+
+#[test]
+fn a_saved_tail_outranks_the_veto_of_a_read_on_the_backups() {
+    let (mut bench, writer, newest) = lose_a_tail();
+    bench.connect_only(&[0, 1, 2, 3]);
+    bench.run(writer, Operation::Read { channel: A }).unwrap();
+    assert!(bench.record(0, A).veto.is_some());
+    bench.heal();
+    bring_back(&mut bench, &newest, 0..5);
+    assert_eq!(bench.close(writer, A), Ok(1));
+}

@@ -35,12 +35,8 @@ pub struct Oracle {
     steps: FxHashMap<Digest, KnownStep>,
     /// The step of each update that has been sent.
     step_of: FxHashMap<Digest, Digest>,
-    /// The updates that only repeat a commitment. In `step_of`, each has the step of the update before it.
-    fillers: FxHashSet<Digest>,
     /// How many operations have been asked for.
     asks: u64,
-    /// The replicas whose last pong said that they may run on a backup.
-    may_be_restored: [bool; REPLICAS],
     false_facts: FxHashSet<Fact>,
     /// The highest that a writer has used.
     epoch: Epoch,
@@ -120,9 +116,7 @@ impl Oracle {
             values: ValueTruth::default(),
             steps: FxHashMap::default(),
             step_of: FxHashMap::default(),
-            fillers: FxHashSet::default(),
             asks: 0,
-            may_be_restored: Default::default(),
             false_facts: FxHashSet::default(),
             epoch: Epoch::default(),
             birth: None,
@@ -286,9 +280,6 @@ impl Oracle {
         };
         let (id, seq) = (state.id, state.seq);
         let comes_back = !std::mem::replace(&mut step.taken, true) && step.fate.is_written_off;
-        if comes_back && step.fate.was_read_after_blackout {
-            return self.record.open_bug("unshown-step-after-blackout", format_args!("update {seq} of {id}"));
-        }
         require!(
             self.record,
             !comes_back,

@@ -193,10 +193,7 @@ impl Oracle {
 
     fn check_saved(&mut self, id: ChannelId, step: &Step, saved: &Saved) {
         let state = self.channels.get(&id).and_then(|truth| truth.saved.get(saved.seq as usize));
-        let by_shares = state.filter(|state| {
-            self.step_of.get(&state.digest) == Some(&Digest::of(step))
-                || self.fillers.contains(&state.digest) && is_part_of(step, state)
-        });
+        let by_shares = state.filter(|state| self.step_of.get(&state.digest) == Some(&Digest::of(step)));
         // Three votes have flushed a frozen state, just as three shares have a saved one.
         let frozen = self.channels.get(&id).and_then(|truth| truth.frozen.as_ref());
         let by_votes = frozen.filter(|frozen| frozen.seq == saved.seq && is_part_of(step, frozen));

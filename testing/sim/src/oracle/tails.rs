@@ -1,6 +1,6 @@
 //! A node acts on its reads and refusals, so each is a promise about the updates that only a minority holds.
 
-use channel::{ChannelId, Digest, Update};
+use channel::{ChannelId, Digest};
 use quorum::{Channel, Error, Operation, Refusal, Reply};
 
 use super::{Asked, Oracle};
@@ -13,8 +13,6 @@ pub(super) struct Fate {
     last_asked: u64,
     /// A node was told that it is not saved, and nobody has asked for it since.
     pub is_written_off: bool,
-    /// Only a read during the wait for a proof has said so.
-    pub was_read_after_blackout: bool,
 }
 
 impl Fate {
@@ -25,20 +23,6 @@ impl Fate {
 }
 
 impl Oracle {
-    pub(super) fn note_update(&mut self, update: &Update, digest: Digest) {
-        let saved = self.channels.get(&update.channel).map_or(&[][..], |truth| &truth.saved);
-        let before = saved.iter().rfind(|state| state.digest == update.previous);
-        let step = match before.filter(|state| state.idle_step() == update.step) {
-            Some(state) => {
-                self.fillers.insert(digest);
-                self.step_of[&state.digest]
-            }
-            None => Digest::of(&update.step),
-        };
-        self.record.path(self.fillers.contains(&digest), "a filler is sent");
-        self.step_of.insert(digest, step);
-    }
-
     pub(super) fn hold_to_its_word(&mut self, asked: &Asked, result: &Result<Reply, Error>) {
         if !self.nodes.contains_key(&asked.client) {
             return;
@@ -72,7 +56,7 @@ impl Oracle {
     fn write_off(&mut self, asked: &Asked, channel: ChannelId, only: Option<Digest>) {
         let epoch_of = |client: &u64| self.nodes[client].epoch;
         let own = epoch_of(&asked.client);
-        for (digest, answers) in self.updates.iter().filter(|(_, sent)| sent.update.channel == channel) {
+        for (digest, _) in self.updates.iter().filter(|(_, sent)| sent.update.channel == channel) {
             let name = self.step_of[digest];
             let step = self.steps.get_mut(&name).expect("every step is introduced");
             let is_given_up = step.fate.last_asked <= asked.number
@@ -81,13 +65,8 @@ impl Oracle {
                     .askers
                     .iter()
                     .all(|asker| epoch_of(asker).is_some_and(|theirs| Some(theirs) <= own));
-            // See journal/bugs/opening-comes-back.md.
-            let is_opening = answers.update.seq == 0;
-            if is_given_up && !step.taken && !is_opening && only.is_none_or(|only| only == name) {
+            if is_given_up && !step.taken && only.is_none_or(|only| only == name) {
                 self.record.path(step.valid, "a node is told that a step which was sent is not saved");
-                let is_first = !step.fate.is_written_off || step.fate.was_read_after_blackout;
-                step.fate.was_read_after_blackout =
-                    is_first && only.is_none() && self.may_be_restored.contains(&true);
                 step.fate.is_written_off = true;
             }
         }

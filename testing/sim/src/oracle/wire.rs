@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use channel::{ChannelId, ChannelState, Update};
+use channel::{ChannelId, ChannelState, Digest, Update};
 use quorum::{Address, Answer, Body, Epoch, MAJORITY, Message, ReplicaSet, Request, Stamp, Vector};
 use rustc_hash::FxHashMap;
 use signer::{LockedRelease, Release, Share};
@@ -86,7 +86,7 @@ impl Oracle {
             Request::Update(proposal, _) if !self.attempts.contains_key(&key) => {
                 self.epoch_used(key.0, proposal.stamp.epoch);
                 let (update, digest) = (proposal.update.clone(), proposal.update.digest());
-                self.note_update(&update, digest);
+                self.step_of.insert(digest, Digest::of(&update.step));
                 let (shares, locks) = Default::default();
                 self.attempts.insert(key, (digest, proposal.stamp));
                 self.record.path(self.updates.contains_key(&digest), "an update is sent under a new stamp");
@@ -117,6 +117,7 @@ impl Oracle {
         let is_a_vote = matches!(
             answer,
             Answer::Accepted(_)
+                | Answer::Vetoed
                 | Answer::Vote(_)
                 | Answer::Epochs { .. }
                 | Answer::FactsSaved(_)
@@ -167,9 +168,7 @@ impl Oracle {
                 let is_valid = self.step_of.get(&update.digest()).is_some_and(|step| self.steps[step].valid);
                 require!(self.record, is_valid, "no invalid tail is shown", "channel {}", update.channel);
             }
-            Answer::Pong { may_be_restored, .. } => {
-                self.may_be_restored[usize::from(from)] = *may_be_restored
-            }
+            Answer::Vetoed => self.record.path(true, "a veto is flushed"),
             Answer::Page(_) => self.check_vector_flushed(from, vector),
             Answer::Record { copy, accepts } => {
                 copy.iter().for_each(|copy| self.check_shown(&copy.record));

@@ -1,28 +1,23 @@
 //! Deciding what became of an earlier writer's last update, before a read or a refusal tells the node.
 //!
 //! A majority that shows no tail proves that none was saved, but the other two may hold one, and a later writer or a
-//! freeze would adopt it. Only an update in its place outranks it. So unless all five show none, the writer saves
-//! a *filler*, which repeats the channel's newest commitment.
+//! freeze would adopt it. So unless all five show none, the writer has a majority flush a *veto*, which outranks
+//! such a tail as an update in its place would, and takes no `seq`.
 
 use std::time::Duration;
 
-use channel::{ChannelId, Invalid};
+use channel::ChannelId;
 
-use super::{Lane, Lanes, Purpose, Task};
+use super::{Lane, Lanes, Task};
 use crate::{
-    Epoch, Refusal, Time, replicas,
+    Epoch, Refusal, Request, Time, replicas,
     writer::{
-        Error, GIVE_UP, Ticket,
-        call::Call,
-        link::Link,
-        queries::MAX_PENDING,
-        quota::Quota,
-        tips::Certainty,
-        views::{self, Horizon},
+        Error, GIVE_UP, Ticket, call::Call, link::Link, queries::MAX_PENDING, quota::Quota, tips::Certainty,
+        views::Horizon,
     },
 };
 
-/// How long the last two answers are waited for, to spare a filler.
+/// How long the last two answers are waited for, to spare a veto.
 const PATIENCE: Duration = Duration::from_millis(250);
 /// After a wait in vain there is none for this long, or a hung replica would slow the read of every channel.
 const IMPATIENT_FOR: Duration = Duration::from_secs(2);
@@ -89,19 +84,11 @@ impl Lanes {
         let next_step = lane.queue.front().map_or(Ticket::MAX, |step| step.ticket);
         match &lane.task {
             None if certainty == Certainty::Decided && lane.has_reader_due() => {
-                self.tips.note_shown(channel);
                 self.clear_reads(channel, Horizon::Update(tip), |reader| reader.ticket < next_step);
-                self.tips.forget_if_unopened(channel);
             }
-            _ if !link.has_majority() => {}
-            // The node must know its channels before its peers can prove a loss.
-            None if self.must_not_fill(link, channel) => {
-                self.clear_reads(channel, Horizon::Update(tip), |_| true);
-                self.tips.forget(channel);
-            }
-            _ if link.has_majority_with_room() => {}
+            _ if !link.has_majority() || link.has_majority_with_room() => {}
             // Full disks can decide nothing for a long time, and the node needs the channel's preimages meanwhile.
-            None if certainty == Certainty::Doubtful => {
+            None | Some(Task::Veto(_)) if certainty == Certainty::Doubtful => {
                 self.clear_reads(channel, Horizon::Update(tip), |_| true)
             }
             Some(Task::Save { save, .. }) if save.call.age(link) >= PATIENCE => {
@@ -112,49 +99,25 @@ impl Lanes {
         }
     }
 
-    /// On backups a filler would start a second history, and only the channel's peer could close it then.
-    fn must_not_fill(&self, link: &Link, channel: ChannelId) -> bool {
-        self.tips.certainty(channel) == Certainty::Doubtful && link.peers.may_be_restored(link.now)
-    }
-
-    /// Takes the next step towards a decision. Returns until when it waits, if it does.
-    pub(super) fn decide(&mut self, link: &mut Link, epoch: Epoch, channel: ChannelId) -> Option<Time> {
-        if self.must_not_fill(link, channel) {
-            self.tips.forget(channel);
-            self.leave_window(channel);
-            return Some(link.now + PATIENCE);
-        }
-        match (self.tips.certainty(channel), self.tips.filler(channel)) {
-            (Certainty::Unasked, _) => self.begin_read(link, epoch, channel),
-            _ if self.tips.lacks_state(channel) => {
-                self.begin_task(link, channel, Task::Look(Call::new(link, views::look(channel)).into()));
+    /// Takes the next step towards a decision.
+    pub(super) fn decide(&mut self, link: &mut Link, epoch: Epoch, channel: ChannelId) {
+        match self.tips.certainty(channel) {
+            Certainty::Unasked => self.begin_read(link, epoch, channel),
+            Certainty::Doubtful => {
+                let veto =
+                    Request::Veto { channel, epoch, tip: self.tips.position(channel).cloned().map(Box::new) };
+                self.begin_task(link, channel, Task::Veto(Call::new(link, veto).into()));
             }
-            (Certainty::Doubtful, Some(filler)) => {
-                let receipt = self.tips.take_receipt(channel);
-                self.begin_save(link, epoch, filler.into(), receipt, None, Purpose::Filler);
-            }
-            _ => {
+            Certainty::Decided => {
                 let first = self.lanes.get_mut(&channel).and_then(|lane| lane.queue.front_mut());
                 first.into_iter().for_each(|first| first.awaits_decision = false);
             }
-        }
-        None
-    }
-
-    pub(super) fn looked(&mut self, channel: ChannelId, look: &Call) {
-        let (view, tip) = (views::merge(channel, look), self.tips.position(channel).map(|tip| tip.digest));
-        match view.states().find(|state| Some(state.digest) == tip) {
-            Some(state) => self.tips.keep_state(state.clone()),
-            None => self.tips.forget(channel),
         }
     }
 
     /// The node will take the step for one that can never be saved. Until that is so, it waits and is judged again.
     pub(super) fn refuse_first(&mut self, link: &mut Link, channel: ChannelId, refusal: Refusal) {
-        let may_be_saved = matches!(refusal, Refusal::Invalid(Invalid::OutOfOrder | Invalid::AlreadyOpen))
-            && self.tips.lacks_state(channel);
-        if self.tips.certainty(channel) == Certainty::Decided && !may_be_saved {
-            self.tips.forget_if_unopened(channel);
+        if self.tips.certainty(channel) == Certainty::Decided {
             self.answer_first(link, channel, Err(refusal.into()));
         } else if let Some(first) = self.lanes.get_mut(&channel).and_then(|lane| lane.queue.front_mut()) {
             first.awaits_decision = true;

@@ -1,6 +1,6 @@
 //! What a read or a refusal tells the node of an update that only a minority holds stays true.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use channel::{ChannelId, ChannelState, Invalid, Step};
 use quorumwatch_quorum::*;
@@ -131,41 +131,96 @@ fn a_read_that_all_five_answer_saves_nothing() {
     bench.advance(0, A, 1);
     let writer = restart(&mut bench);
     assert_eq!(read(&mut bench, writer).seq, 1);
+    assert!(replicas().all(|index| bench.record(index, A).veto.is_none()));
 }
 
 #[test]
-fn fillers_change_no_answer_to_the_newest_step() {
+fn reads_beside_absent_replicas_change_no_seq_and_no_answer() {
     let mut bench = Bench::new();
     let [newest, next] = [1, 2].map(|htlcs| bench.next_step(A, htlcs));
     let answer = save_after(&mut bench, 0, 0, &newest).unwrap();
     bench.connect_only(&[2, 3, 4]);
-    for fillers in 1..4 {
+    for _ in 0..3 {
         let writer = restart(&mut bench);
-        assert_eq!([(); 2].map(|()| read(&mut bench, writer).seq), [1 + fillers; 2]);
+        assert_eq!(read(&mut bench, writer).seq, 1);
         assert_eq!(save_after(&mut bench, writer, 0, &newest), Ok(answer.clone()));
     }
     let writer = restart(&mut bench);
-    assert_eq!(read(&mut bench, writer).seq, 5);
-    let saved = save_after(&mut bench, writer, 4, &next).unwrap();
+    let saved = save_after(&mut bench, writer, 1, &next).unwrap();
     bench.check(A, &saved);
-    assert_eq!(
-        save_after(&mut bench, writer, 4, &next),
-        Ok(saved),
-        "it is not where it said, but is the newest"
-    );
+    assert_eq!(saved.seq, 2);
 }
 
 #[test]
-fn nor_to_an_opening() {
+fn a_step_that_a_read_has_not_shown_can_be_sent_again() {
     let mut bench = Bench::new();
-    let (id, opening) = (ChannelId(0xc), bench.opening(ChannelId(0xc)));
-    let answer = bench.save(0, id, opening.clone()).unwrap();
-    bench.connect_only(&[2, 3, 4]);
-    for _ in 0..2 {
-        let writer = restart(&mut bench);
-        bench.run(writer, Operation::Read { channel: id }).unwrap();
-        assert_eq!(bench.save(writer, id, opening.clone()), Ok(answer.clone()));
+    let step = bench.next_step(A, 1);
+    strand(&mut bench, A, step.clone());
+    let writer = bench.new_writer();
+    assert_eq!(read(&mut bench, writer).seq, 0);
+    assert_eq!(save_after(&mut bench, writer, 0, &step).unwrap().seq, 1);
+    assert_eq!(number_in_the_end(&mut bench), 1);
+}
+
+#[test]
+fn a_veto_that_one_replica_holds_decides_nothing() {
+    let mut bench = Bench::new();
+    let step = bench.next_step(A, 1);
+    strand(&mut bench, A, step);
+    let writer = bench.new_writer();
+    let copies = |request: &Request| matches!(request, Request::Changes(_) | Request::Fetch(_));
+    bench.pass_only(move |from, to, message| match (from, to) {
+        (Address::Replica(0 | 1), _) | (_, Address::Replica(0 | 1)) => false,
+        (_, Address::Replica(2 | 3)) if is_request(message, |r| matches!(r, Request::Veto { .. })) => false,
+        _ => !is_request(message, copies),
+    });
+    bench.submit(writer, Operation::Read { channel: A });
+    bench.wait_until(|bench| bench.record(4, A).veto.is_some());
+    bench.silence_writers();
+    bench.pass_only(move |_, _, message| !is_request(message, copies));
+    let writer = bench.new_writer();
+    bench.wait(500);
+    assert_eq!(read(&mut bench, writer).seq, 0);
+    bench.connect_only(&[0, 1, 2]);
+    let writer = restart(&mut bench);
+    assert_eq!(read(&mut bench, writer).seq, 0);
+}
+
+#[test]
+fn a_veto_outlasts_an_invalid_step_and_the_disks_that_took_it() {
+    let mut bench = Bench::new();
+    let [lost, next] = rivals(&mut bench);
+    strand(&mut bench, A, lost);
+    let writer = bench.new_writer();
+    assert_eq!(read(&mut bench, writer).seq, 0);
+    assert!(bench.save(writer, A, with_bad_signature(next)).is_err());
+    bench.kill(0);
+    bench.connect_only(&[1, 2, 3, 4]);
+    for index in 2..5 {
+        bench.restore(index, Disk::default());
+        bench.wait_until(|bench| bench.status(index).trust == Trust::Trusted);
     }
+    bench.start(0, Condition::Witnessed);
+    assert_eq!(number_in_the_end(&mut bench), 0);
+}
+
+#[test]
+fn a_copy_carries_its_veto_after_all_that_release_0_3_reads() {
+    let plain = Bench::new().record(0, A).clone();
+    let vetoed = Channel { veto: Some(Epoch { counter: 7, random: 9 }), ..plain.clone() };
+    let answer = |record: &Channel| {
+        let copy = RecordCopy { record: record.clone().into(), history: Vec::new(), more_from: None };
+        Answer::Record { copy: Some(copy), accepts: None }
+    };
+    let record_in = |bytes: &[u8]| match borsh::from_slice(bytes).unwrap() {
+        Body::Answer(Answer::Record { copy: Some(copy), .. }) => Channel::clone(&copy.record),
+        other => panic!("{other:?}"),
+    };
+    let as_0_3_sends = borsh::to_vec(&(1_u8, answer(&plain))).unwrap();
+    let sent = borsh::to_vec(&Body::Answer(answer(&vetoed))).unwrap();
+    assert!(sent.starts_with(&as_0_3_sends));
+    assert_eq!([record_in(&as_0_3_sends), record_in(&sent)], [plain, vetoed.clone()]);
+    assert_eq!(borsh::from_slice::<Channel>(&borsh::to_vec(&vetoed).unwrap()).unwrap(), vetoed);
 }
 
 #[test]
@@ -211,7 +266,7 @@ fn an_opening_that_a_read_has_not_shown_never_appears() {
     bench.wait(1000);
     let writer = restart(&mut bench);
     let later = bench.run(writer, Operation::Read { channel });
-    open_bug::expect_failure("opening-comes-back", || assert_eq!(later.err(), Some(unknown)));
+    assert_eq!(later.err(), Some(unknown));
 }
 
 #[test]
@@ -232,6 +287,7 @@ fn an_operators_read_shows_only_what_is_saved() {
 #[test]
 fn reads_and_refusals_start_no_second_history_on_restored_stores() {
     let Loss { mut bench, writer, newest, secrets } = loss();
+    bench.idle(PROOF_WAIT + Duration::from_secs(1));
     bench.connect_only(&[0, 1, 2, 3]);
     assert_eq!(read(&mut bench, writer).seq, 0);
     let step = bench.next_step(A, 1);
@@ -252,8 +308,24 @@ fn a_step_that_a_read_has_not_shown_just_after_a_blackout_never_appears() {
     strand(&mut bench, A, step);
     let writer = bench.new_writer();
     assert_eq!(read(&mut bench, writer).holder_number(), Some(0));
+    assert_eq!(number_in_the_end(&mut bench), 0);
+}
+
+#[test]
+fn a_step_that_a_read_has_not_shown_does_not_come_back_with_an_old_disk() {
+    let mut bench = Bench::new();
+    let step = bench.next_step(A, 1);
+    strand(&mut bench, A, step);
+    let old = bench.disks[0].clone();
+    (0..2).for_each(|index| bench.restore(index, Disk::default()));
+    bench.heal();
+    bench.wait_until(|bench| bench.trusted().len() == 5);
+    let writer = bench.new_writer();
+    bench.wait(500);
+    assert_eq!(read(&mut bench, writer).holder_number(), Some(0));
+    bench.restore(0, old);
     let number = number_in_the_end(&mut bench);
-    open_bug::expect_failure("unshown-step-after-blackout", || assert_eq!(number, 0));
+    open_bug::expect_failure("unvetoed-step-comes-back", || assert_eq!(number, 0));
 }
 
 #[test]

@@ -1,0 +1,80 @@
+//! Hands each peer's answer to the role that asked for it.
+
+use std::time::Duration;
+
+use super::{
+    Replica,
+    exclusion::Exclusion,
+    fetcher::Fetched,
+    merge::Merge,
+    rejoin::Rejoin,
+    setback::{self, Recovery},
+};
+use crate::{Answer, Vector};
+
+impl Replica {
+    pub(super) fn hear(&mut self, peer: u8, id: u64, vector: &Vector, answer: Answer) {
+        let core = &mut self.core;
+        core.liveness.heard(peer, core.now);
+        let sweeps = (&mut self.exclusion, &mut self.recovery);
+        match answer {
+            Answer::Pong { serving, has_room, height, promised, unheard, proof_wait_ms, .. } => {
+                if id == core.run {
+                    self.proof_wait.hear_peer(core, peer, Duration::from_millis(proof_wait_ms.into()));
+                }
+                self.exclusion.hear_pong(core, peer, serving, unheard);
+                core.epochs.hear_peer(promised);
+                core.liveness.set_serving(peer, serving);
+                if has_room {
+                    core.full_replicas.remove(peer)
+                } else {
+                    core.full_replicas.insert(peer)
+                }
+                core.height.reported(peer, height, core.now);
+            }
+            Answer::Lineage(theirs) => self.origins.hear(core, peer, &theirs),
+            Answer::Changes(listing) => self.catch_up.listed(core, peer, id, listing),
+            Answer::Copies { copies, values, covered } => {
+                let fetched = Fetched { copies, values, covered };
+                match open_page(&mut self.rejoin, sweeps, |merge| merge.awaits_copies(peer, id)) {
+                    Some(merge) => {
+                        merge.copied(core, peer, id, vector, fetched);
+                        self.turn_pages();
+                    }
+                    None => self.catch_up.copied(core, peer, id, fetched),
+                }
+            }
+            Answer::Rows(_) => self.mender.hear(core, peer, id, answer),
+            _ if self.mender.awaits(id) => self.mender.hear(core, peer, id, answer),
+            Answer::Page(page) => {
+                self.merge_rejoined(&page.rejoined);
+                page.setback.iter().for_each(|theirs| setback::merge(&mut self.core, **theirs));
+                let sweeps = (&mut self.exclusion, &mut self.recovery);
+                if let Some(merge) = open_page(&mut self.rejoin, sweeps, |merge| merge.awaits_page(id)) {
+                    merge.listed(&self.core, peer, vector, page);
+                    self.turn_pages();
+                }
+            }
+            Answer::Doubted
+                if let Some(merge) = open_page(&mut self.rejoin, sweeps, |merge| merge.awaits_page(id)) =>
+            {
+                merge.ask_later(core, peer)
+            }
+            answer => self.rounds.hear(core, peer, id, vector, answer),
+        }
+    }
+}
+
+/// The page of the rejoin or of a sweep that an answer belongs to.
+fn open_page<'a>(
+    rejoin: &'a mut Option<Rejoin>,
+    (exclusion, recovery): (&'a mut Exclusion, &'a mut Recovery),
+    awaits: impl Fn(&Merge) -> bool,
+) -> Option<&'a mut Merge> {
+    rejoin
+        .iter_mut()
+        .flat_map(Rejoin::merges)
+        .chain(exclusion.page())
+        .chain(recovery.page())
+        .find(|merge| awaits(merge))
+}
