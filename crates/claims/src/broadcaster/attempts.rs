@@ -351,8 +351,9 @@ impl Engine {
             entry.refusals = 0;
         }
         let mut draft = Draft::cheapest(entry, entry.bid?, sighting, market, self.tracker.height());
-        if entry.refusals > 0 && sighting.spends.is_empty() {
-            // Whatever outbid us has gone, or is out of sight. It may be there again when we send.
+        if entry.refusals > 0 && sighting.spends.is_empty() && !claim.is_penalty {
+            // Whatever outbid us has gone, or is out of sight. It may be there again when we send, which costs a
+            // penalty only time.
             draft.standing.conflicts = draft.bid.fee(claim, entry.coins.len()).max(Amount::ONE_SAT);
         }
         let is_pressing = !claim.stake.contested.is_empty()
@@ -391,7 +392,10 @@ impl Engine {
             && entry.coins.iter().any(|held| held.outpoint == coin)
             && fee_at(took, weight) * 2 <= draft.bid.limit
         {
-            draft.standing.conflicts = draft.standing.conflicts.max(fee_at(took, weight));
+            // After a reorg, what was paid from the split's pieces hangs on it too.
+            let times = if entry.missed > SKIPS_BEFORE_OUTBIDDING_SPLIT { 2 } else { 1 };
+            let hidden = (fee_at(took, weight) * times).min(draft.bid.limit * 3 / 4);
+            draft.standing.conflicts = draft.standing.conflicts.max(hidden);
         }
         draft.standing.coins = paid.filter(|_| is_whole).map(|_| entry.coins.len());
         entry.was_evicted |= entry.paid.is_some() && paid.is_none();

@@ -95,6 +95,16 @@ impl Draft {
         self.bid.offer(&self.priced, &self.standing, market, coins, refusals)
     }
 
+    /// Whether a raise is better made with the coins at hand, which can pay `means`. A further one has to be paid for
+    /// at the old rate, and that may pass the bid.
+    pub fn would_overshoot(&self, market: &Market, (coins, means): (usize, Amount), refusals: u32) -> bool {
+        let with_one_more = self.offer(market, (coins + 1, Amount::MAX_MONEY), refusals);
+        self.standing.coins == Some(coins)
+            && coins > 0
+            && matches!(with_one_more, Offer::Pay(fee) if fee > self.bid.fee(&self.priced, coins + 1))
+            && matches!(self.offer(market, (coins, means), refusals), Offer::Pay(_))
+    }
+
     pub fn would_pay_with(&self, coins: usize, market: &Market, refusals: u32) -> bool {
         self.bid.would_pay(&self.priced, &self.standing, market, coins, refusals)
     }

@@ -122,6 +122,9 @@ impl Engine {
                 || fee > means(claim, &coins)
                 || funded && self.wants_spare_coin(&draft, fee, &coins, market, refusals))
         {
+            if draft.would_overshoot(market, (coins.len(), means(claim, &coins)), refusals) {
+                break;
+            }
             is_short = true;
             if !funded || coins.len() >= MAX_COINS {
                 break;

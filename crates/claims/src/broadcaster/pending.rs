@@ -79,7 +79,7 @@ pub(crate) struct Entry {
     pub(super) rival_price: Option<Amount>,
     /// Our anchor on a commitment of theirs whose mempool cluster had no room for a child, since the last block.
     pub(super) full_cluster: Option<OutPoint>,
-    /// Our child's cluster had no room for a further coin, since the last block.
+    /// The node has refused it with a further coin, since the last block.
     pub(super) cannot_grow: bool,
 }
 

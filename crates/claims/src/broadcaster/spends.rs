@@ -63,10 +63,11 @@ impl Engine {
         // A penalty has too few blocks to wait for better evidence.
         let is_whole =
             matches!(sighting.spends.as_slice(), [only] if only.inputs.starts_with(&claim.outpoints));
+        // One half has to replace the whole, which it cannot once that pays over a fifth of the outputs.
+        let is_last_call = entry.missed >= BLIND_MISSES || draft.bid.fee(claim, 1) > claim.stake.value() / 5;
         let may_be_pinned = (draft.was_skipped && is_whole || draft.was_skipped_and_dropped)
             && claim.outpoints.len() > 1
-            && (claim.is_penalty
-                || claim.is_for_htlcs() && (market.last_block.is_some() || entry.missed >= BLIND_MISSES));
+            && (claim.is_penalty || claim.is_for_htlcs() && (market.last_block.is_some() || is_last_call));
         let was_passed_over = may_be_pinned && case.spends.record_passed_over(claim.outpoints[0]);
         if is_news || was_passed_over {
             self.refresh(id);

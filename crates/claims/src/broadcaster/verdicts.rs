@@ -77,8 +77,11 @@ impl Engine {
         self.attempts.shared.forget(&claim);
         let Some(entry) = self.pending.current(&claim) else { return };
         entry.spends_nothing = false;
+        let has_grown = (1..payment.coins.len()).contains(&new_coins.len());
+        // If the peer's child pays for the parent, a node rates ours alone, and a further coin dilutes that rate.
+        let is_diluted = has_grown && draft.standing.coins.is_some();
         match rejection.kind() {
-            RejectionKind::ReplacementUnderpaid => {
+            RejectionKind::ReplacementUnderpaid if !is_diluted => {
                 (entry.refusals, entry.refused_fee) = (entry.refusals + 1, payment.fee);
                 entry.retry_later(self.now);
             }
@@ -86,7 +89,7 @@ impl Engine {
                 entry.full_cluster = draft.their_anchor;
                 entry.retry_later(self.now);
             }
-            RejectionKind::ClusterTooLarge if (1..payment.coins.len()).contains(&new_coins.len()) => {
+            RejectionKind::ClusterTooLarge | RejectionKind::ReplacementUnderpaid if has_grown => {
                 entry.cannot_grow = true;
                 entry.retry_later(self.now);
             }

@@ -1,5 +1,7 @@
 //! Claims that have to go out again, because miners or our own nodes have lost them.
 
+mod narrow_spots;
+
 use std::collections::BTreeSet;
 
 use bitcoin::{OutPoint, Txid};
