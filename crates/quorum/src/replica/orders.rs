@@ -69,7 +69,7 @@ impl Order {
         if height == 0 {
             return Some(Intent::undated(self.within_blocks));
         }
-        Some(Intent { cooperative, deadline: height.saturating_add(self.within_blocks) })
+        Some(Intent::ordered(cooperative, height.saturating_add(self.within_blocks)))
     }
 
     pub fn refuse(&self, core: &mut Core, refusal: Refusal) {

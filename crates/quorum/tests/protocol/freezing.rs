@@ -345,3 +345,18 @@ fn a_tombstone_that_only_the_last_replica_holds_ends_the_others_freeze() {
     replicas().for_each(|index| bench.start(index, Condition::Witnessed));
     bench.wait_until(|bench| replicas().all(|index| bench.record(index, id).pruned));
 }
+
+#[test]
+fn a_close_stays_unasked_until_it_is_ordered_forced_and_keeps_the_earliest_deadline() {
+    let (cooperative, unasked) = (Intent { cooperative: true, deadline: 100 }, Intent::unasked(106));
+    let order = Intent { cooperative: false, deadline: 200 };
+    assert_eq!(cooperative.merged(unasked), Intent::unasked(100));
+    assert!(unasked.is_dated() && unasked.height() == 106 && !unasked.covers(order));
+    for [a, b, c] in
+        [[cooperative, unasked, order], [order, cooperative, unasked], [unasked, order, cooperative]]
+    {
+        assert_eq!(a.merged(b).merged(c), Intent { cooperative: false, deadline: 100 });
+    }
+    // Release 0.3.0 keeps the lower number, which must be an order's.
+    assert!(order.deadline < unasked.deadline);
+}
