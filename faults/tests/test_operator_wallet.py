@@ -12,7 +12,7 @@ from faults.rig.cluster import ALL, PROGRAM, SWEEP, Cluster
 from faults.rig.disks import swap_disk
 from faults.rig.node_proxy import Forward, Json
 from faults.rig.scenes import channels, with_estimate
-from faults.rig.verdict import open_bug, require
+from faults.rig.verdict import require
 from faults.rig.waiting import PATIENCE, until
 
 
@@ -63,17 +63,26 @@ def test_a_withdrawal_is_sent_while_payments_come_and_go(cleanup: ExitStack, pen
     assert 48_000_000 < withdrawn(cluster) < (201 - max(pending, 12) // 12) * 250_000
 
 
-@open_bug("withdrawal-after-mistaken-bootstrap")
-def test_a_mistaken_bootstrap_does_not_free_the_real_clusters_reserve(cluster: Cluster) -> None:
+@pytest.mark.parametrize("slip", ["none", "bundle of 0.3.0", "a channel on the empty stores"])
+def test_a_mistaken_bootstrap_does_not_free_the_real_clusters_reserve(cluster: Cluster, slip: str) -> None:
     Channel(cluster)
+    if slip == "bundle of 0.3.0":
+        (cluster.bundle("operator") / "birth").unlink(missing_ok=True)
     cluster.kill(*ALL, power_cut=True)
     for replica in ALL:
         swap_disk(cluster, replica, keep_as="unmounted")
     cluster.start(*ALL)
     cluster.must("bootstrap", "--wait", f"{PATIENCE:.0f}")
     until(lambda: cluster.status()["all_ready"], "the empty cluster")
-    withdraw(cluster, 0)
-    require(withdrawn(cluster) < 30 * 250_000, "the reserve of a cluster with an open channel was withdrawn")
+    if slip == "a channel on the empty stores":
+        cluster.end("gateway")
+        for memory in ("birth", "gateway-tenure.json"):
+            (cluster.bundle("node") / memory).unlink()
+        cluster.start_gateway()
+        Channel(cluster)
+    said = withdraw(cluster, 0).stderr
+    require(withdrawn(cluster) == 0, "the wallet of a hidden cluster was withdrawn from")
+    assert "a bootstrap may have hidden" in said
 
 
 def test_raising_a_withdrawal_leaves_the_reserve_that_has_grown_since(cleanup: ExitStack) -> None:

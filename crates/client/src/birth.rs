@@ -1,4 +1,4 @@
-//! Founding a cluster, and a node's memory of the one that it has used.
+//! Founding a cluster, and a bundle's memory of the one that it belongs to.
 
 use std::{
     fs,
@@ -7,11 +7,9 @@ use std::{
 };
 
 use quorum::{Birth, Bootstrap, Lineage, NotEmpty, Operation, REPLICAS, Reply, replicas};
+use wire::{BIRTH_FILE, NO_BIRTH_YET};
 
 use crate::{ConnectError, Operator, Pending};
-
-/// In the node's bundle.
-const FILE: &str = "birth";
 
 #[derive(Debug, thiserror::Error)]
 pub enum BootstrapError {
@@ -25,7 +23,23 @@ pub enum BootstrapError {
 impl Operator {
     /// Founds a cluster on five empty stores, or finds the one that an earlier call founded, if it has no
     /// channel yet. It needs the operator's bundle. The replicas serve a moment later.
+    ///
+    /// A new bundle keeps its first birth. Any later one may be a mistake that hides the real cluster.
     pub async fn bootstrap(&self) -> Result<Birth, BootstrapError> {
+        let birth = self.found().await?;
+        let path = path(&self.thread.bundle);
+        if fs::read_to_string(&path).is_ok_and(|text| text.trim() == NO_BIRTH_YET) {
+            remember(&path, birth);
+        }
+        Ok(birth)
+    }
+
+    /// The birth that the bundle names, which need not be the one that the replicas run on.
+    pub fn known_birth(&self) -> Result<Option<Birth>, ConnectError> {
+        recall(&path(&self.thread.bundle))
+    }
+
+    async fn found(&self) -> Result<Birth, BootstrapError> {
         let mut stores = Vec::with_capacity(REPLICAS);
         for replica in replicas() {
             let lineage = self.lineage(Operation::Lineage { replica }).await;
@@ -49,19 +63,27 @@ impl Operator {
 }
 
 pub(crate) fn path(bundle: &Path) -> PathBuf {
-    bundle.join(FILE)
+    bundle.join(BIRTH_FILE)
 }
 
 pub(crate) fn recall(path: &Path) -> Result<Option<Birth>, ConnectError> {
     let unreadable = |cause: String| ConnectError::UnreadableBirth { path: path.to_owned(), cause };
     match fs::read_to_string(path) {
+        Ok(text) if text.trim() == NO_BIRTH_YET => Ok(None),
         Ok(text) => text.trim().parse().map(Some).map_err(|cause: &str| unreadable(cause.to_owned())),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         Err(error) => Err(unreadable(error.to_string())),
     }
 }
 
-pub(crate) fn remember(path: &Path, birth: Birth) -> io::Result<()> {
+/// A client that forgets is still safe: another birth has other keys, and an unused one frees no fee coin.
+pub(crate) fn remember(path: &Path, birth: Birth) {
+    if let Err(cause) = write(path, birth) {
+        tracing::warn!(?path, %birth, %cause, "cannot remember the cluster's birth, so write it there");
+    }
+}
+
+fn write(path: &Path, birth: Birth) -> io::Result<()> {
     let folder = path.parent().unwrap_or(path);
     let mut file = tempfile::NamedTempFile::new_in(folder)?;
     writeln!(file, "{birth}")?;

@@ -2,10 +2,13 @@
 
 use std::{path::PathBuf, sync::Arc};
 
+use channel::Preimage;
 use quorum::{Operation, Reply, Role, Succession};
 use wire::Member;
 
-use crate::{ChannelId, ClientConfig, ConnectError, Fact, Operator, Pending, Writer, birth, thread::Handle};
+use crate::{
+    ChannelId, ClientConfig, ConnectError, Error, Fact, Operator, Pending, Writer, birth, thread::Handle,
+};
 
 /// Taking over needs three trusted replicas, and after a blackout that can take long. Any three keep facts, so
 /// a node that must not wait with a revocation or a preimage saves it through this. Clones are the same client.
@@ -36,13 +39,19 @@ impl Connecting {
             _ => None,
         });
         let birth = connected.await.map_err(|cause| self.writer.connect_error(cause))?;
-        // A node that forgets is still safe, since another birth has other keys. It only learns of it later.
-        if let Some(path) = &self.memory
-            && let Err(cause) = birth::remember(path, birth)
-        {
-            tracing::warn!(?path, %birth, %cause, "cannot remember the cluster's birth, so write it there");
+        if let Some(path) = &self.memory {
+            birth::remember(path, birth);
         }
         Ok(self.writer.clone())
+    }
+
+    /// See [`Writer::save_usable_facts`].
+    pub async fn save_usable_facts(
+        &self,
+        channel: ChannelId,
+        facts: Vec<Fact>,
+    ) -> Result<Vec<Preimage>, Error> {
+        self.writer.save_usable_facts(channel, facts).await
     }
 
     /// See [`Writer::save_facts`].

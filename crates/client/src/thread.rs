@@ -1,6 +1,7 @@
 //! The client's threads, and the callers' handle to them.
 
 use std::{
+    path::PathBuf,
     sync::{Arc, Weak},
     thread,
     time::Duration,
@@ -33,6 +34,7 @@ enum LinkState {
 
 /// The callers' side of the threads, which end when this is dropped.
 pub(crate) struct Handle {
+    pub bundle: PathBuf,
     /// It ends with the threads, and so does every call that still waits.
     driver: Weak<Driver>,
     inbox: Closing,
@@ -93,7 +95,7 @@ impl Handle {
             let _until_it_ends = (for_sender, sending);
             driver.send_until_closed();
         })?;
-        Ok(Self { driver: weak, inbox, links, fenced })
+        Ok(Self { bundle: config.bundle.clone(), driver: weak, inbox, links, fenced })
     }
 
     /// Queues an operation. `finish` picks its kind of reply.

@@ -12,6 +12,10 @@ use crate::{
 };
 
 pub const CLUSTER_FILE: &str = "cluster.toml";
+/// The birth that a client knows its cluster by.
+pub const BIRTH_FILE: &str = "birth";
+/// What that file holds in a new cluster's operator's bundle, until the first bootstrap.
+pub const NO_BIRTH_YET: &str = "none yet";
 const SEED_FILE: &str = "seed";
 
 /// Creates a cluster with a new seed: under `dir`, a bundle named after each [`Member`], and `authority`.
@@ -40,6 +44,9 @@ pub fn provision_with_seed(
         write_private(&bundle.join(CLUSTER_FILE), &text)?;
         if matches!(member, Member::Replica(_)) {
             write_private(&bundle.join(SEED_FILE), &(hex::encode(seed) + "\n"))?;
+        }
+        if member == Member::Operator {
+            write_private(&bundle.join(BIRTH_FILE), &format!("{NO_BIRTH_YET}\n"))?;
         }
     }
     Ok(cluster)

@@ -29,7 +29,8 @@ pub use addresses::bind;
 pub use authority::{RotationStep, renew_certificates, rotate_authority};
 pub use batch::{Batch, Item};
 pub use bundle::{
-    CLUSTER_FILE, ChainAccess, ClientConfig, ReplicaConfig, SeedBytes, provision, provision_with_seed,
+    BIRTH_FILE, CLUSTER_FILE, ChainAccess, ClientConfig, NO_BIRTH_YET, ReplicaConfig, SeedBytes, provision,
+    provision_with_seed,
 };
 pub use cluster_file::{ChainEntry, ClusterFile, HostPort, REPLICAS, ReplicaEntry};
 pub use connection::{Connection, LinkError, SILENCE_LIMIT};

@@ -41,7 +41,13 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         sleep(TRY_EVERY).await;
     }
     say!("The cluster is bootstrapped. Its birth is {birth}.")?;
-    say!("Keep that with the seed's backup: every channel's keys derive from both.")?;
+    match operator.known_birth()?.filter(|known| *known != birth) {
+        None => say!("Keep that with the seed's backup: every channel's keys derive from both."),
+        Some(known) => say!(
+            "This bundle knows the cluster by another birth, {known}. If those disks are only not mounted, \
+             nothing guards their channels: see \"Disks that were not mounted\" in the runbook."
+        ),
+    }?;
     Ok(())
 }
 

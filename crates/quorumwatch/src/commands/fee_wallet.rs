@@ -1,14 +1,18 @@
 //! `quorumwatch fee-wallet withdraw`: pays what the reserve does not need to the sweep address.
 
-use std::path::PathBuf;
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use bitcoin::{Address, Amount, FeeRate};
 use claims::{Node, Withdrawal};
+use client::{Birth, Status};
 use replica::RpcNode;
 use signer::{Seed, Signer, onchain::FeeCoin};
 use tokio::{runtime::Runtime, sync::watch};
-use wire::ReplicaConfig;
+use wire::{BIRTH_FILE, ReplicaConfig};
 
 use crate::{
     operator::Bundle,
@@ -62,6 +66,7 @@ pub fn run(Args { action: Action::Withdraw(args) }: Args) -> anyhow::Result<()> 
         let height = node.tip().context("cannot ask the Bitcoin node")?.height;
         let statuses: Vec<_> = runtime.block_on(operator.status()).into_iter().flatten().collect();
         let reserve = Withdrawal::reserve(&statuses, height)?;
+        ensure_real_cluster(&statuses, operator.known_birth()?, &client.bundle.join(BIRTH_FILE))?;
         let ours = address.to_string();
         let agreeing = statuses.iter().filter(|status| status.settings.sweep_address.as_ref() == Some(&ours));
         ensure!(
@@ -107,6 +112,23 @@ pub fn run(Args { action: Action::Withdraw(args) }: Args) -> anyhow::Result<()> 
         say!("Sent {txid}")?;
     }
     Ok(())
+}
+
+/// Every birth of one seed has the same wallet, and a mistaken one sees none of the channels that need it.
+fn ensure_real_cluster(statuses: &[Status], known: Option<Birth>, memory: &Path) -> anyhow::Result<()> {
+    let births = BTreeSet::from_iter(statuses.iter().filter_map(|status| status.birth));
+    ensure!(births.len() <= 1, "the replicas are of different births, which `quorumwatch status` lists");
+    let was_used =
+        statuses.iter().any(|status| status.open + status.sealed + status.frozen + status.pruned > 0);
+    let doubt = match known {
+        Some(known) if !births.contains(&known) => format!("the replicas are not of the birth {known}"),
+        None if !was_used => "the cluster has never had a channel".to_owned(),
+        _ => return Ok(()),
+    };
+    bail!(
+        "{doubt}, so a bootstrap may have hidden the stores whose channels need this wallet. \
+         If it has not, write the birth that you keep with the backup into {memory:?}"
+    )
 }
 
 fn is_confirmed() -> std::io::Result<bool> {
