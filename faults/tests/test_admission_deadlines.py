@@ -8,7 +8,7 @@ from faults.rig.bolt3 import IN, Htlc
 from faults.rig.channel import Channel
 from faults.rig.cluster import Cluster
 from faults.rig.scenes import owed
-from faults.rig.verdict import open_bug, open_race, require
+from faults.rig.verdict import open_bug, require
 
 
 @open_bug("grace-runs-past-expiry")
@@ -21,7 +21,6 @@ def test_no_grace_runs_into_the_blocks_that_a_claim_needs(cluster: Cluster) -> N
     require(cluster.offers_claim(channel.funding, 5), "a block after 5 s would find the channel still open")
 
 
-@open_race("twins-after-restart")
 def test_twins_close_no_channel_when_a_replica_restarts(cluster: Cluster) -> None:
     channel = Channel(cluster)
     paid = owed(channel, 1_000, 700)

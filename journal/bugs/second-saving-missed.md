@@ -1,6 +1,6 @@
 # A replica that was away sets no deadline for a second payment to a known hash
 
-- State: open
+- State: fixed
 - Harm: money
 - Found by: a reading of the code
 - Test: `a_replica_that_missed_the_second_saving_of_a_preimage_closes_for_its_htlc` in `crates/claims/tests/chain/payers.rs`
@@ -9,4 +9,7 @@
 
 **Cause.** Saving a preimage again changes no record, so there is nothing for that replica to copy. The three or more that heard it do set the deadline.
 
-**Tried.** Nothing yet. A replica could ask its peers, shortly before such an HTLC would fall due, whether any of them counts it. Storing which HTLCs count would also mend `twins-after-restart`, and takes a new kind of fact.
+**Fix.** A replica with a late HTLC near its deadline asks the others' watchers what they make of it (`claims/src/tracker/expiries/lateness.rs`). It counts the HTLC if one of them does, unless three call it late. Any three include one that heard the second saving.
+Storing the second saving was weighed. It takes a new kind of fact, which a replica of 0.3.0 could not copy during an upgrade.
+
+**Cost.** 16 bytes for each such HTLC, four times a second, between each pair of replicas. Replicas of 0.3.0 give no opinion, and are judged as before.

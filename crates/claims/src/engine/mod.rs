@@ -149,6 +149,7 @@ impl Engine {
                 if let Some(news) = News::decode(&bytes) {
                     return self.hear(news);
                 }
+                self.hear_if_opinion(from, &bytes);
                 if let Some(beat) = Heartbeat::decode(&bytes) {
                     self.tracker.hear(now, from, beat.chain);
                 }

@@ -1,5 +1,6 @@
 //! The HTLCs that are about to call for a close: when they really do, and whether the cluster can make it.
 
+mod lateness;
 mod outages;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -8,12 +9,12 @@ use std::time::Duration;
 use channel::{ChannelId, Htlc, PastHtlc};
 use quorum::{Channel, Intent, MAJORITY, Time};
 
+use self::lateness::Lateness;
 use self::outages::Outages;
 use crate::Command;
 use crate::alarm::Alarm;
 use crate::engine::{Engine, Purpose};
 use crate::resolver::budget::is_worth_forcing;
-use crate::tracker::Tracker;
 use crate::tracker::agreement::PATIENCE;
 use crate::tracker::deadlines::{NEAR, closing_htlcs, fallback_due, is_about_to_be_lost, is_forced};
 use crate::tracker::index::Arrival;
@@ -70,8 +71,7 @@ struct Near {
 #[derive(Default)]
 pub(super) struct Expiries {
     near: BTreeMap<ChannelId, Near>,
-    /// The received HTLCs that came after their preimage, as the replica has told them.
-    late: BTreeMap<ChannelId, Vec<Htlc>>,
+    lateness: Lateness,
     /// The closes that were ordered with no height known, until this replica has one to count their blocks from.
     undated: BTreeMap<ChannelId, Intent>,
     outages: Outages,
@@ -100,23 +100,7 @@ impl Expiries {
     }
 }
 
-impl Tracker {
-    pub fn late_htlcs(&self, id: ChannelId) -> &[Htlc] {
-        self.expiries.late.get(&id).map_or(&[], Vec::as_slice)
-    }
-}
-
 impl Engine {
-    pub(crate) fn set_late_htlcs(&mut self, id: ChannelId, htlcs: Vec<Htlc>) {
-        let late = &mut self.tracker.expiries.late;
-        if htlcs.is_empty() {
-            late.remove(&id)
-        } else {
-            late.insert(id, htlcs)
-        };
-        self.channels.stale.insert(id);
-    }
-
     pub(crate) fn set_saving(&mut self, is_saving: bool) {
         self.tracker.expiries.outages.is_saving = is_saving;
     }
@@ -169,8 +153,8 @@ impl Engine {
             Arrival::BeforeStart | Arrival::OffChain => self.tracker.level_height(self.now),
         };
         let was_stored = arrival == Arrival::BeforeStart;
-        let Expiries { near, graces, late, .. } = &mut self.tracker.expiries;
-        let late = late.get(&record.id).map_or(&[][..], Vec::as_slice);
+        let Expiries { near, graces, lateness, .. } = &mut self.tracker.expiries;
+        let late = lateness.of(record.id);
         let sighted = &mut near.entry(record.id).or_default().htlcs;
         let (earlier, counts) = (std::mem::take(sighted), count_twins(record));
         for (due, htlc) in closing_htlcs(record, late, self.forecast.rush).filter(|(due, _)| *due <= horizon)
@@ -207,6 +191,7 @@ impl Engine {
         let node_had_its_chance = self.tracker.expiries.outages.is_grace_over();
         let for_htlcs = closing_htlcs(record, self.tracker.late_htlcs(record.id), self.forecast.rush)
             .filter(|(due, htlc)| *due <= height && has_had_its_grace(htlc))
+            .filter(|(_, htlc)| !self.tracker.expiries.lateness.awaits_opinions_on(htlc))
             .any(|(_, htlc)| node_had_its_chance || is_about_to_be_lost(htlc, height));
         let is_overdue = fallback_due(record).is_some_and(|due| due <= height)
             && self.gauge.planned_for().is_none_or(|market| is_worth_forcing(record, market.estimate(1)));
@@ -214,6 +199,7 @@ impl Engine {
     }
 
     pub(super) fn tend_expiries(&mut self) {
+        self.tend_lateness();
         let (height, believed) = (self.tracker.height(), self.tracker.believed_height(self.now));
         if let Some(height) = believed {
             for (id, intent) in std::mem::take(&mut self.tracker.expiries.undated) {

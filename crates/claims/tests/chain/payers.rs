@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use channel::Direction::{Offered, Received};
 use channel::{ChannelId, Htlc, Invalid};
-use quorum::{Condition, Fact, Operation, Refusal, replicas};
+use quorum::{Answer, Body, Condition, Fact, Operation, Refusal, replicas};
 
 use crate::world::{World, payments::preimage};
 
@@ -214,7 +214,25 @@ fn a_replica_that_missed_the_second_saving_of_a_preimage_closes_for_its_htlc() {
     world.machine(0).is_paused = false;
     blind_the_others(&mut world);
     world.mine(10);
-    open_bug::expect_failure("second-saving-missed", || assert!(world.is_closed(id)));
+    assert!(world.is_closed(id));
+}
+
+#[test]
+fn two_replicas_that_restart_close_nothing_for_an_htlc_that_three_saw_come_late() {
+    let mut world = World::new();
+    let (id, first, late) = with_known_preimage(&mut world);
+    world.carry(id, &[first, late]).unwrap();
+    (0..2).for_each(|replica| world.start(replica, Condition::Witnessed));
+    world.wait(15_000);
+    world.mine(4);
+    assert!(!world.is_sealed_anywhere(id));
+
+    // Only three hear that it is owed, and two of those have forgotten how it came.
+    (3..5).for_each(|replica| world.machine(replica).is_paused = true);
+    world.save_preimages(id, [0]);
+    (3..5).for_each(|replica| world.machine(replica).is_paused = false);
+    world.mine(6);
+    assert!(world.is_closed(id));
 }
 
 #[test]
@@ -224,10 +242,14 @@ fn a_replica_that_has_copied_the_first_forward_still_knows_a_late_htlc() {
         let [incoming, onward] = [world.open(), world.open()];
         let first = world.htlc(Received, 0, 30_000, 500);
         world.carry(incoming, &[first]).unwrap();
-        // So it has the preimage before it copies the forward, as when the incoming channel is copied first.
-        world.save_preimages(incoming, [0]);
         world.machine(0).is_paused = true;
         world.carry(onward, &[world.htlc(Offered, 0, 30_000, 460)]).unwrap();
+        // It alone has the preimage before it copies the forward, as when the incoming channel is copied first.
+        world.drops = |message| matches!(message.body, Body::Answer(Answer::Copies { .. }));
+        world.machine(0).is_paused = false;
+        world.save_preimages(incoming, [0]);
+        world.machine(0).is_paused = true;
+        world.drops = |_| false;
         (0..updates_since).for_each(|_| drop(world.carry(onward, &[]).unwrap()));
         world.machine(0).is_paused = false;
         blind_the_others(&mut world);
