@@ -3,7 +3,7 @@
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
-    time::{SystemTime, UNIX_EPOCH},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use rustls::{
@@ -26,6 +26,9 @@ use crate::{
 
 /// The wire version. Peers that share none fail the handshake and never misread each other.
 pub const ALPN: &[u8] = b"quorumwatch/3";
+
+/// The certificates of one renewal end within this of each other.
+const ISSUED_TOGETHER: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// A member's key and trusted authorities. Each handshake reads the files afresh, so renewed certificates
 /// need no restart.
@@ -111,10 +114,11 @@ struct Clock(UnixTime);
 
 impl Clock {
     /// A clock by which our own certificate is not valid would refuse every peer's too, and leave the funds
-    /// unguarded. Peers are then judged as of the day when ours was issued.
+    /// unguarded. Peers are then judged as of the nearest day on which ours is valid, so a certificate that had
+    /// lapsed by then stays refused.
     fn of(bundle: &Path) -> Result<Self, ConfigError> {
         let (own, now) = (Identity::load(bundle)?, SystemTime::now());
-        let time = if (own.issued()..own.expires).contains(&now) { now } else { own.issued() };
+        let time = if now < own.expires { now.max(own.issued()) } else { own.expires - ISSUED_TOGETHER };
         Ok(Self(UnixTime::since_unix_epoch(time.duration_since(UNIX_EPOCH).unwrap_or_default())))
     }
 }

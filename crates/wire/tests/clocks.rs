@@ -61,8 +61,6 @@ async fn an_expired_certificate_is_refused_by_a_member_with_a_newer_one_whatever
 
 #[tokio::test]
 async fn a_certificate_that_lapsed_years_before_our_own_is_refused() {
-    let dir = issued(-6, -9);
-    let replica = Credentials::load(&dir.path().join("replica0")).unwrap();
-    let is_admitted = replica.objection_to(nodes_certificate(dir.path())).await.is_none();
-    open_bug::expect_failure("lapsed-cluster-admits-old-certificates", || assert!(!is_admitted));
+    assert!(!connects(-6, -9).await);
+    assert!(connects(-6, -6).await && connects(-9, -9).await);
 }
