@@ -7,12 +7,14 @@ import threading
 import time
 from contextlib import ExitStack, suppress
 
+import pytest
+
 from faults.rig.channel import Channel
 from faults.rig.cluster import ALL, NODE, Cluster
 from faults.rig.disks import SlowDisk
 from faults.rig.node_proxy import Forward, Json
 from faults.rig.scenes import channels
-from faults.rig.verdict import open_race, require
+from faults.rig.verdict import require
 from faults.rig.waiting import until, within
 
 
@@ -66,15 +68,24 @@ def test_a_replica_is_not_ready_before_it_has_scanned_the_wallet(cleanup: ExitSt
     cluster.wait_until_ready()
 
 
-def flood_with_decisions(cluster: Cluster, replica: int, stop: threading.Event) -> None:
-    """Repeats an `accept-loss` that applies to nothing, in the wire format, and reads no answer."""
+# In the wire format: what an operator may ask, and a replica answers only after its next flush.
+WAIT_FOR_THE_FLUSH = {
+    "an accept-loss that applies to nothing": struct.pack("<BBI", 32, 2, 9),
+    "events": struct.pack("<BQQB", 4, 0, 0, 0),
+    "a look": b"\x02" + bytes(8 + 8 + 1 + 8 + 4 + 4 + 1 + 1 + 1) + b"\x01",
+    "the lineage": b"\x17",
+}
+
+
+def flood(cluster: Cluster, replica: int, request: bytes, stop: threading.Event) -> None:
+    """Repeats the request, and reads no answer."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
     context.load_cert_chain(cluster.bundle("operator") / "identity.pem")
     context.set_alpn_protocols(["quorumwatch/3"])
-    head, count = bytes(63) + struct.pack("<BBI", 32, 2, 9), 20_000
+    head, count = bytes(63) + request, 20_000
     batch = struct.pack("<IQ", 1 << 31 | len(head), count) + head
-    batch += b"".join(struct.pack("<IQ", 0, request) for request in range(count))
+    batch += b"".join(struct.pack("<IQ", 0, number) for number in range(count))
     host, port = cluster.addresses[replica].split(":")
     while not stop.wait(0.1):
         with suppress(OSError), context.wrap_socket(socket.create_connection((host, int(port)), 5)) as link:
@@ -83,15 +94,17 @@ def flood_with_decisions(cluster: Cluster, replica: int, stop: threading.Event) 
                 link.sendall(batch)
 
 
-@open_race("operator-flood-stops-updates")
-def test_an_operators_requests_hold_up_no_update(cluster: Cluster) -> None:
+@pytest.mark.parametrize("asked", WAIT_FOR_THE_FLUSH)
+def test_an_operators_requests_hold_up_no_update(cluster: Cluster, asked: str) -> None:
     channel, stop = Channel(cluster), threading.Event()
     cluster.cleanup.callback(stop.set)
     # Every majority has one of these three.
     for disk in [SlowDisk(cluster, replica) for replica in range(3)]:
         disk.delay_flushes(300)
     for replica in (0, 1, 2) * 2:
-        threading.Thread(target=flood_with_decisions, args=(cluster, replica, stop), daemon=True).start()
+        threading.Thread(
+            target=flood, args=(cluster, replica, WAIT_FOR_THE_FLUSH[asked], stop), daemon=True
+        ).start()
     end = time.monotonic() + 20
     while (began := time.monotonic()) < end:
         until(lambda: channel.save(channel.joint_step(4_000_000)), "an update")

@@ -1,6 +1,6 @@
 # A flood of an operator's requests holds up updates
 
-- State: open
+- State: fixed
 - Harm: stops
 - Found by: the guards and limits
 - Test: `test_an_operators_requests_hold_up_no_update` in `faults/tests/test_operator_status.py`
@@ -9,4 +9,5 @@
 
 **Cause.** Each waits for the flush with a whole status, and the queue counts none of that (`quorum/src/replica/decisions.rs`).
 
-**Tried.** Nothing yet. A decision that changes nothing should not wait for a flush.
+**Fix.** A replica takes eight decisions from one read of a socket, as it does pages of events, and refuses the rest as `Overloaded`. The test also floods with the operator's other requests that wait for a flush.
+Answering a decision that changes nothing at once was weighed. A repeat could then report an acceptance that is not flushed yet.

@@ -17,8 +17,8 @@ const TICK: Duration = Duration::from_millis(5);
 const LOG_TRUST_EVERY: Duration = Duration::from_millis(250);
 /// Own messages fed back at a time, about as many as one read from a socket gives.
 const OWN_BATCH: usize = 128;
-/// Pages of channels or events for one read from a socket, which could hold hundreds of such requests. Each page
-/// is made under the lock.
+/// Pages of channels or events, or decisions, for one read from a socket, which could hold thousands of such requests.
+/// Each has a large answer, which is made under the lock and may wait for a flush.
 const PAGES_PER_READ: usize = 8;
 /// No standard output script is longer. An order keeps its scripts until the channel is frozen.
 const MAX_SCRIPT_BYTES: usize = 128;
@@ -130,7 +130,10 @@ fn take_frames(
     let mut refusals = Vec::new();
     let mut pages = 0;
     while let Some((id, frame)) = frames.next_frame() {
-        let is_page = matches!(frame, Ok((_, Body::Request(Request::List { .. } | Request::Events { .. }))));
+        let is_page = matches!(
+            frame,
+            Ok((_, Body::Request(Request::List { .. } | Request::Events { .. } | Request::Decide(_))))
+        );
         pages += usize::from(is_page);
         let screened = if is_page && pages > PAGES_PER_READ {
             Err(Refusal::Overloaded)
