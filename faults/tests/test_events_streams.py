@@ -7,11 +7,10 @@ from faults.rig.bolt3 import OUT, Htlc
 from faults.rig.channel import Channel
 from faults.rig.cluster import NODE, Cluster
 from faults.rig.events import Listener
-from faults.rig.verdict import open_race, require
+from faults.rig.verdict import require
 from faults.rig.waiting import within
 
 
-@open_race("copied-tombstone-hides-gap")
 def test_a_replica_that_only_copied_a_tombstone_hides_no_gap(cleanup: ExitStack) -> None:
     cluster = Cluster(cleanup, linked=True)
     channel, listener = Channel(cluster), Listener(cluster.writer)

@@ -1,6 +1,6 @@
 # An open stream can skip a pruned channel's failed HTLC, after the node was cut off
 
-- State: open
+- State: fixed
 - Harm: stops
 - Found by: the upgrade and the last fixes
 - Test: `test_a_replica_that_only_copied_a_tombstone_hides_no_gap` in `faults/tests/test_events_streams.py`
@@ -9,4 +9,6 @@
 
 **Cause.** That replica counts as having told the channel's events (`quorum/src/writer/subscription.rs`).
 
-**Tried.** Nothing yet. Only tombstones that a replica made itself should count.
+**Fix.** A replica counts a tombstone as told only if it had told the channel's final close, or pruned the channel itself. The stream then ends, and the node reads again.
+
+**Cost.** If every replica that the node hears has copied some tombstone without its close, the next restart ends the stream needlessly.

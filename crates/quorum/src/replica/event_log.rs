@@ -14,15 +14,24 @@ pub(super) struct EventLog {
     events: VecDeque<Event>,
     dropped: u64,
     pruned_at_start: u64,
+    /// Since the start. A tombstone that was only copied comes without its channel's events.
+    told_and_pruned: u64,
 }
 
 impl EventLog {
     pub fn new(run: u64, pruned_at_start: u64) -> Self {
-        Self { run, events: VecDeque::new(), dropped: 0, pruned_at_start }
+        Self { run, events: VecDeque::new(), dropped: 0, pruned_at_start, told_and_pruned: 0 }
     }
 
-    pub fn tombstones(&self, now: u64) -> Tombstones {
-        Tombstones { at_start: self.pruned_at_start, now }
+    pub fn tombstones(&self, held: u64) -> Tombstones {
+        Tombstones {
+            at_start: self.pruned_at_start,
+            now: held.min(self.pruned_at_start + self.told_and_pruned),
+        }
+    }
+
+    pub fn note_told_and_pruned(&mut self) {
+        self.told_and_pruned += 1;
     }
 
     pub fn push(&mut self, event: Event) {

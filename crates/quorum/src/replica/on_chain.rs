@@ -34,6 +34,10 @@ impl Findings {
         found
     }
 
+    fn is_final(&self, id: ChannelId) -> bool {
+        self.told.get(&id).is_some_and(|found| found.is_close_final)
+    }
+
     pub fn note_misfunded(&mut self, id: ChannelId) {
         self.told.entry(id).or_default().is_misfunded = true;
     }
@@ -60,6 +64,9 @@ impl Replica {
 
     /// For a channel that is pruned, or whose close a reorg has undone.
     pub fn forget_findings(&mut self, channel: ChannelId) {
+        if self.findings.is_final(channel) && self.core.record(channel).pruned {
+            self.events.note_told_and_pruned();
+        }
         self.findings.told.remove(&channel);
         self.findings.read.remove(&channel);
         self.findings.held_back.remove(&channel);
@@ -74,6 +81,10 @@ impl Replica {
         // It cannot wait any longer: a full disk does not catch up until pruning has made room.
         if let Some((_, unclaimable)) = self.findings.held_back.remove(&id) {
             self.tell_final_close(id, unclaimable);
+        }
+        // One that never closed on chain has nothing to tell.
+        if !self.findings.is_final(id) && !self.core.record(id).pruned {
+            self.events.note_told_and_pruned();
         }
         self.core.prune(id);
     }
