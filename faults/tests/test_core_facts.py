@@ -10,7 +10,8 @@ import quorumwatch
 from faults.rig.bolt3 import IN, Htlc
 from faults.rig.channel import Channel
 from faults.rig.cluster import ALL, NODE, Cluster
-from faults.rig.scenes import channels, cheat
+from faults.rig.disks import SlowDisk
+from faults.rig.scenes import channels, cheat, refusal
 from faults.rig.verdict import require
 from faults.rig.waiting import until, within
 
@@ -32,6 +33,24 @@ def test_a_gateway_that_a_blackout_restarted_passes_on_a_revocation(cluster: Clu
         return cluster.offers_claim(cheat.balance, 2)
 
     require(any(is_punished_after_a_try() for _ in range(30)), "the cheat goes unpunished")
+
+
+def test_a_starting_gateway_refuses_no_good_preimage_for_a_trimmed_one(cluster: Cluster) -> None:
+    channel, htlc = Channel(cluster), Htlc(IN, 1_000_000, 400)
+    channel.update(4_000_000, [htlc])
+    cluster.end("gateway")
+    # A takeover waits for three flushes, and a refusal for one.
+    for disk in [SlowDisk(cluster, replica) for replica in range(3)]:
+        disk.delay_flushes(1_000)
+    cluster.spawn("gateway", "gateway", "--dir", cluster.bundle(NODE), "--listen", cluster.gateway_address)
+
+    def is_saved() -> bool:
+        cause = refusal(lambda: cluster.writer.save_facts(channel.id, [htlc.preimage, os.urandom(32)]))
+        require(cause != "CAUSE_UNKNOWN_PAYMENT_HASH", "a call with a good preimage is refused for good")
+        return cause is None
+
+    until(is_saved, "the facts")
+    assert htlc.preimage in channel.read().preimages
 
 
 def test_large_calls_of_facts_all_reach_three_doubted_replicas(cluster: Cluster) -> None:

@@ -76,8 +76,9 @@ impl Service {
         let id = ChannelId(request.channel);
         if self.writer.get().is_none() {
             // A gateway that may have been replaced says of nothing that it is saved.
-            let hand_over =
-                || async { self.connecting.save_facts(id, facts.collect()).await.and(Err(Error::Unknown)) };
+            let hand_over = || async {
+                self.connecting.save_usable_facts(id, facts.collect()).await.and(Err(Error::Unknown))
+            };
             return self.turns.facts(count).pass(hand_over).await;
         }
         let writer = self.writer()?;
