@@ -66,6 +66,28 @@ tests:
         eval_time: 3m
         exp_samples: [{labels: '{alertname="QuorumwatchNodeCutOff"}', value: 1}]
 
+  - name: a node that is cut off from a zone has no spare, and is stopped by a hung disk
+    interval: 1m
+    input_series:
+      - {series: 'quorumwatch_trusted{instance="r0"}', values: 1x14}
+      - {series: 'quorumwatch_trusted{instance="r1"}', values: 1x14}
+      - {series: 'quorumwatch_trusted{instance="r2"}', values: 1x14}
+      - {series: 'quorumwatch_trusted{instance="r3"}', values: 1x14}
+      - {series: 'quorumwatch_trusted{instance="r4"}', values: 1x14}
+      - {series: 'quorumwatch_node_connected{instance="r0"}', values: 1x14}
+      - {series: 'quorumwatch_node_connected{instance="r1"}', values: 1x14}
+      - {series: 'quorumwatch_node_connected{instance="r2"}', values: 0x14}
+      - {series: 'quorumwatch_node_connected{instance="r3"}', values: 0x14}
+      - {series: 'quorumwatch_node_connected{instance="r4"}', values: 1x14}
+      - {series: 'quorumwatch_disk_hung{instance="r0"}', values: 0x9 1x4}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 7m
+        exp_samples: [{labels: '{alertname="QuorumwatchNodeHasNoSpare"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 13m
+        exp_samples: [{labels: '{alertname="QuorumwatchNodeCutOff"}', value: 1}]
+
   - name: a replica that has reached no peer since its start is behind
     interval: 1m
     input_series:

@@ -5,10 +5,16 @@ groups:
     rules:
       # A replica that cannot be scraped has no series, so it counts as not trusted. Nor does one that cannot write,
       # or that reaches too few others to freeze a channel or punish a cheat.
-      - record: quorumwatch:trusted_replicas
+      - record: quorumwatch:saving
         expr: >
-          sum(quorumwatch_trusted unless quorumwatch_disk_hung == 1 unless quorumwatch_disk_full == 1
-          unless quorumwatch_live_peers < 2) or vector(0)
+          quorumwatch_trusted unless quorumwatch_disk_hung == 1 unless quorumwatch_disk_full == 1
+          unless quorumwatch_live_peers < 2
+
+      - record: quorumwatch:trusted_replicas
+        expr: sum(quorumwatch:saving) or vector(0)
+
+      - record: quorumwatch:replicas_saving_for_node
+        expr: sum(quorumwatch:saving unless quorumwatch_node_connected == 0) or vector(0)
 
       - alert: QuorumwatchNoMajority
         expr: quorumwatch:trusted_replicas < 3
@@ -21,14 +27,22 @@ groups:
       # A node that has stopped looks the same. A cluster that has had none for an hour is taken to be idle.
       - alert: QuorumwatchNodeCutOff
         expr: >
-          (count(quorumwatch_trusted unless quorumwatch_node_connected == 0) or vector(0)) < 3
+          quorumwatch:replicas_saving_for_node < 3
           and max(max_over_time(quorumwatch_node_connected[1h])) == 1
           and quorumwatch:trusted_replicas >= 3
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: The node reaches only {{ $value }} replicas, so no update is saved.
+          summary: The node reaches only {{ $value }} replicas that can save, so no update is saved.
           action: Check that the node or its gateway runs, the addresses in its cluster file, and its firewall.
+
+      - alert: QuorumwatchNodeHasNoSpare
+        expr: quorumwatch:replicas_saving_for_node == 3 and quorumwatch:trusted_replicas > 3
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: The node reaches only three replicas that can save, so one more failure will stop updates.
+          action: Check the addresses in the node's cluster file, and its firewall.
 
       - alert: QuorumwatchNoSpareReplica
         expr: >
