@@ -90,6 +90,15 @@ def test_a_renewed_key_that_would_stop_the_next_start_is_reported(cluster: Clust
     require(within(60, is_reported), "`status` says nothing of five keys that no replica would start with")
 
 
+@pytest.mark.parametrize("slip", ["plain HTTP", "is on a disk"])
+def test_a_cluster_file_that_would_stop_the_next_start_is_reported(cluster: Cluster, slip: str) -> None:
+    file = cluster.bundle(0) / "cluster.toml"
+    # Any folder on a disk would do, but only /proc is sure to be no tmpfs.
+    old, new = ("http://", "https://") if "HTTP" in slip else (str(cluster.witnesses), "/proc/witnesses")
+    file.write_text(file.read_text().replace(old, new))
+    require(within(20, lambda: slip in cluster.command("status").stdout), "`status` says nothing of it")
+
+
 def test_a_replica_writes_through_no_link_in_its_witness_folder(cluster: Cluster) -> None:
     seed, folder = cluster.bundle(4) / "seed", cluster.witnesses / "4"
     before = seed.read_bytes()

@@ -1,6 +1,9 @@
 //! Finding out now, and not at the next start, that the bundle has become one that a start refuses.
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use tracing::error;
 use wire::ReplicaConfig;
@@ -14,10 +17,7 @@ pub(crate) async fn keep_checking(replica: Handle, bundle: PathBuf) {
     loop {
         tokio::time::sleep(CHECK_EVERY).await;
         let bundle = bundle.clone();
-        let Ok(loaded) = tokio::task::spawn_blocking(move || ReplicaConfig::load(&bundle)).await else {
-            continue;
-        };
-        let obstacle = loaded.err().map(|cause| cause.to_string());
+        let Ok(obstacle) = tokio::task::spawn_blocking(move || obstacle_in(&bundle)).await else { continue };
         if obstacle != reported {
             if let Some(obstacle) = &obstacle {
                 error!("this replica would not start again: {obstacle}");
@@ -25,5 +25,12 @@ pub(crate) async fn keep_checking(replica: Handle, bundle: PathBuf) {
             reported.clone_from(&obstacle);
             replica.drive(|machine, _| machine.set_start_obstacle(obstacle));
         }
+    }
+}
+
+fn obstacle_in(bundle: &Path) -> Option<String> {
+    match ReplicaConfig::load(bundle) {
+        Ok(config) => store::require_in_memory(&config.witness).err().map(|cause| cause.to_string()),
+        Err(cause) => Some(cause.to_string()),
     }
 }

@@ -42,6 +42,7 @@ pub use flusher::{FlushReport, Flusher};
 pub use health::Lag;
 pub use history::HistoryReader;
 pub use identity::{FORMAT_VERSION, Owner};
+pub use machine::require_in_memory;
 pub use recovery::Opened;
 pub use store::{Sizes, Store};
 pub use upkeep::{Chore, Upkeep};

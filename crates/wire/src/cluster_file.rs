@@ -245,8 +245,8 @@ fn http_url<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<String,
         Ok(url) if !url.username().is_empty() || url.password().is_some() => refuse(
             "every host gets this file, so keep credentials out of the URL; set user and password_file",
         ),
-        Ok(url) if matches!(url.scheme(), "http" | "https") => Ok(text.trim().to_owned()),
-        _ => refuse("expected a URL such as http://127.0.0.1:8332"),
+        Ok(url) if url.scheme() == "http" => Ok(text.trim().to_owned()),
+        _ => refuse("expected a URL such as http://127.0.0.1:8332, for plain HTTP"),
     }
 }
 

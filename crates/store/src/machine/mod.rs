@@ -23,6 +23,7 @@ use std::{
 
 pub(crate) use folder::Folder;
 pub(crate) use tmpfs::Tmpfs;
+pub use tmpfs::require_in_memory;
 
 use crate::{Error, Result, error::Doing};
 

@@ -39,12 +39,19 @@ impl Tmpfs {
     }
 }
 
-fn take_folder(folder: &Path) -> Result<FolderLock> {
-    create_folder(folder)?;
-    let file_system = rustix::fs::statfs(folder).doing("inspect", folder)?;
+/// Refuses a witness folder that is on a disk, or would be once it is made.
+pub fn require_in_memory(folder: &Path) -> Result<()> {
+    let nearest = folder.ancestors().find(|path| path.exists()).unwrap_or(folder);
+    let file_system = rustix::fs::statfs(nearest).doing("inspect", nearest)?;
     if !MEMORY_FILE_SYSTEMS.contains(&(file_system.f_type as u32)) {
         return Err(Error::WitnessOnDisk(folder.to_owned()));
     }
+    Ok(())
+}
+
+fn take_folder(folder: &Path) -> Result<FolderLock> {
+    create_folder(folder)?;
+    require_in_memory(folder)?;
     // In this order, nobody can add anything after the check.
     make_private(folder)?;
     require_untouched(folder)?;
