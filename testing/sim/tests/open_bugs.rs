@@ -16,12 +16,6 @@ fn first_to_show(
 }
 
 #[test]
-fn a_penalty_outbids_a_cheaters_pin_that_it_can_afford() {
-    let seed = first_to_show("cheaters-pin-delays-penalty", besiege, 0..SIEGES);
-    expect_failure("cheaters-pin-delays-penalty", || assert_eq!(seed, None));
-}
-
-#[test]
 fn a_rival_that_only_the_miner_sees_makes_no_claim_late() {
     let seed = first_to_show("unseen-rival-delays-claim", besiege, 0..SIEGES);
     expect_failure("unseen-rival-delays-claim", || assert_eq!(seed, None));

@@ -122,7 +122,7 @@ impl Planner<'_> {
                 Tally::add(&mut plan.priced_out, claim.stake.value(), deadline);
             }
             // What already pays the going rate in the mempool lacks only a premium.
-            let going_fee = fee_at(bid.going_rate, claim.weight_with(entry.coins.len()));
+            let going_fee = fee_at(bid.to_beat, claim.weight_with(entry.coins.len()));
             let competes = entry.paid.is_some_and(|paid| paid + claim.parent.fee > going_fee);
             let mut payer = None;
             if let Some(fee) = entry.fee_from_coins(bid) {

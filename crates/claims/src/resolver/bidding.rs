@@ -8,7 +8,7 @@ use crate::resolver::budget::{just_above, less};
 use crate::resolver::claim::{Claim, Slot};
 use crate::resolver::market::{HIGHEST_BELIEVED, Market, fee_at};
 use crate::resolver::price::{Price, believed};
-use crate::tracker::deadlines::LEISURELY;
+use crate::tracker::deadlines::{LEISURELY, PENALTY};
 
 // Premiums over the going rate, in thousandths.
 /// Paying exactly the going rate loses the tie.
@@ -66,8 +66,6 @@ pub(crate) struct Urgency {
     pub headroom: u64,
     /// A penalty that gets one block at most, so no block can correct its bid in time.
     pub has_one_chance: bool,
-    /// Our claims do not all fit in one block.
-    pub is_crowded: bool,
     /// A split of the wallet's only coin, which another claim is waiting for.
     pub holds_others_up: bool,
 }
@@ -78,6 +76,15 @@ pub(crate) struct Allowance {
     pub limit: Amount,
     /// What it climbs towards, as of this block.
     pub at_risk: Amount,
+}
+
+/// What our less urgent claims offer miners.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Competition {
+    /// The highest opening rate among them.
+    pub highest: FeeRate,
+    /// The rate at which they fill the blocks that this claim has left, or zero if they leave it room.
+    pub backlog: FeeRate,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,8 +98,8 @@ pub(crate) struct Bid {
     pub limit: Amount,
     /// The part of that which it may pay to replace a transaction of the peer's.
     pub rival_limit: Amount,
-    /// For a penalty: what our other claims open at, while they leave it no room in the next block. Otherwise zero.
-    pub backlog_rate: FeeRate,
+    /// What it has to beat to be mined: the going rate, or that of our own backlog if it can afford to.
+    pub to_beat: FeeRate,
     /// The limit does not reach what blocks ask.
     pub is_priced_out: bool,
     /// It has no time to find out whether the last block was a fluke.
@@ -201,15 +208,29 @@ pub(crate) fn promised_reach(claim: &Claim) -> FeeRate {
     (claim.stake.value() / 1000 * thousandths / claim.usual_weight()).min(most).max(claim.inherited_reach)
 }
 
+/// The limit with which a claim can get ahead of our own backlog, if that leaves it worth sending.
+fn limit_against(
+    backlog: FeeRate,
+    going_rate: FeeRate,
+    claim: &Claim,
+    market: &Market,
+    height: u32,
+) -> Option<Amount> {
+    // A backlog takes a penalty past 90% of its outputs only within the usual premium, less room for rounding.
+    let most = if claim.is_penalty { scaled(going_rate, 900 + PENALTY_PREMIUM) } else { backlog };
+    let limit = claim.limit(height, backlog, backlog.min(most));
+    let is_affordable = limit + claim.parent.fee > fee_at(backlog, claim.usual_weight());
+    (is_affordable && believed(backlog, claim, market, height, backlog) == backlog).then_some(limit)
+}
+
 /// The most that a claim pays to replace a transaction of the peer's.
 fn rival_limit(claim: &Claim, urgency: &Urgency, opening_rate: FeeRate, going_rate: FeeRate) -> Amount {
     let stake = &claim.stake;
     if claim.is_penalty {
-        // We take a rival's output too, so it costs only time, and any offer of the cheater's may be a bluff. One
-        // that has held us up for as long as a sweep may take is worth what a sweep is.
-        let is_overdue = urgency.blocks_left < -i64::from(LEISURELY);
-        let for_time = if is_overdue { stake.value() / 100 } else { Amount::ZERO };
-        fee_at(opening_rate, claim.weight).max(for_time).max(stake.at_risk(urgency.height, going_rate))
+        // We take a rival's output too, so the first block may as well take the rival.
+        let for_time =
+            if urgency.blocks_left < i64::from(PENALTY) { claim.against_pins } else { Amount::ZERO };
+        (fee_at(opening_rate, claim.weight) + for_time).max(stake.at_risk(urgency.height, going_rate))
     } else if claim.is_for_htlcs() {
         Amount::MAX_MONEY
     } else if urgency.holds_others_up {
@@ -237,19 +258,27 @@ fn after_refusals(fee: Amount, refusals: u32, replaces_ours: bool) -> Amount {
 }
 
 impl Bid {
-    /// A penalty that can pay the going rate stays a tenth above `others`, the highest opening rate of our other claims.
+    /// A penalty that can pay the going rate stays a tenth above our other claims, and any claim just above a backlog.
     pub fn new(
         claim: &Claim,
         market: &Market,
         urgency: Urgency,
         allowance: Option<Allowance>,
-        others: FeeRate,
+        competition: Competition,
     ) -> Self {
         let Urgency { height, blocks_left, slack, missed, .. } = urgency;
         let price = Price::of(claim, market, &urgency);
         let Price { going_rate, next_block, heeds_block, is_priced_out, .. } = price;
         let follows_block = market.is_corrected() && heeds_block;
-        let above = if claim.is_penalty && !is_priced_out { scaled(others, 1100) } else { FeeRate::ZERO };
+        let backlog_limit = Some(competition.backlog)
+            .filter(|backlog| *backlog > going_rate && !is_priced_out)
+            .and_then(|backlog| limit_against(backlog, going_rate, claim, market, height));
+        let to_beat = if backlog_limit.is_some() { competition.backlog } else { going_rate };
+        let above = match (claim.is_penalty && !is_priced_out, backlog_limit) {
+            (true, _) => scaled(competition.highest.max(to_beat), 1100),
+            (false, Some(_)) => scaled(to_beat, 1000 + BASE_PREMIUM),
+            (false, None) => FeeRate::ZERO,
+        };
         let opening_rate = believed(
             urgency.opening_rate(claim, going_rate, follows_block).max(above),
             claim,
@@ -257,6 +286,9 @@ impl Bid {
             height,
             going_rate,
         );
+        let at_risk = allowance
+            .map_or(claim.stake.at_risk(height, going_rate), |allowance| allowance.at_risk)
+            / Weight::from_wu(4 * claim.usual_weight().to_vbytes_ceil());
         // A miss that the block's own rate explains is mended by following that rate.
         let unexplained = if follows_block { missed.saturating_sub(urgency.sat_out + 1) } else { missed };
         let rate = if urgency.has_one_chance {
@@ -264,9 +296,6 @@ impl Bid {
         } else if unexplained == 0 {
             opening_rate
         } else {
-            let at_risk = allowance
-                .map_or(claim.stake.at_risk(height, going_rate), |allowance| allowance.at_risk)
-                / Weight::from_wu(4 * claim.usual_weight().to_vbytes_ceil());
             let top = reach(claim, market, next_block).min(HIGHEST_BELIEVED).max(at_risk);
             Urgency { missed: unexplained, ..urgency }.climb(
                 claim,
@@ -275,14 +304,19 @@ impl Bid {
                 market.last_block.is_none(),
             )
         };
+        // With nothing to go by, a climb from the floor takes blocks that money at risk does not have.
+        let is_unguided = !market.has_estimate && market.last_block.is_none();
+        let rate = if is_unguided { rate.max(at_risk.min(UNGUIDED_REACH)) } else { rate };
+        // What it borrows beyond its own outputs it cannot pay, and must not count as held back.
+        let means = if claim.takes_coins() { Amount::MAX_MONEY } else { claim.own_means };
+        let alone = price.limit(claim, market, &urgency, opening_rate).max(backlog_limit.unwrap_or_default());
         Self {
             rate,
             opening_rate,
             going_rate,
-            limit: allowance
-                .map_or(price.limit(claim, market, &urgency, opening_rate), |allowance| allowance.limit),
+            limit: allowance.map_or(alone, |allowance| allowance.limit.min(means)),
             rival_limit: rival_limit(claim, &urgency, opening_rate, going_rate),
-            backlog_rate: if urgency.is_crowded && above > FeeRate::ZERO { others } else { FeeRate::ZERO },
+            to_beat,
             is_priced_out: is_priced_out && (claim.has_anchor || !claim.is_commitment()),
             heeds_block,
             is_last_chance: blocks_left == 1,
@@ -307,13 +341,10 @@ impl Bid {
     fn most(&self, claim: &Claim, weight: Weight) -> Amount {
         let nearly_all = self.limit - self.limit / 20;
         let usual = self.limit - self.held_back(claim);
-        let to_confirm = less(just_above(self.going_rate, weight), claim.parent.fee);
+        let to_confirm = less(just_above(self.to_beat, weight), claim.parent.fee);
         let needed = if self.is_priced_out { Amount::ZERO } else { to_confirm.min(self.limit) };
-        let to_pass = fee_at(scaled(self.backlog_rate, 1100), weight).min(nearly_all);
-        let passes = to_pass > fee_at(self.backlog_rate, weight);
         let opening = less(fee_at(self.opening_rate, weight), claim.parent.fee).min(nearly_all);
-        let wanted = passes.then_some(to_pass).max(self.is_last_chance.then_some(opening));
-        usual.max(needed).max(wanted.unwrap_or(Amount::ZERO))
+        usual.max(needed).max(if self.is_last_chance { opening } else { Amount::ZERO })
     }
 
     /// Whether the claim has to draw on the fee wallet.
@@ -386,7 +417,7 @@ impl Bid {
             && !claim.takes_coins()
             && standing.conflicts <= fee_at(self.going_rate, claim.weight) * 2;
         // A further coin would have to be paid for at the whole rate, so those at hand keep room to announce it again.
-        let to_confirm = less(just_above(self.going_rate, claim.weight_with(coins)), claim.parent.fee);
+        let to_confirm = less(just_above(self.to_beat, claim.weight_with(coins)), claim.parent.fee);
         let keeps_room = coins > 0 && !claim.stake.contested.is_empty();
         let usable = if keeps_room { (limit - limit / 20).max(to_confirm) } else { limit };
         // A commitment that miners never hear of again loses all of its HTLCs. A tenth of them lasts until they expire.
@@ -419,7 +450,7 @@ impl Bid {
             least = least.max(after_refusals(replacing, refusals, standing.paid.is_some()));
         }
         if let Some(paid) = standing.paid {
-            let competes = paid + claim.parent.fee > fee_at(self.going_rate, weight);
+            let competes = paid + claim.parent.fee > fee_at(self.to_beat, weight);
             let is_enough = paid >= wanted || (least > wanted && competes);
             if least > limit || is_enough && !standing.needs_announcing {
                 return Offer::Leave;

@@ -2,17 +2,20 @@
 //!
 //! [`bids`] is a pure function of the claims, what each has paid and missed, the market, the height and the wallet.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
 
 use bitcoin::{Amount, FeeRate, Weight};
 
-use crate::resolver::bidding::{Allowance, Bid, Urgency};
+use crate::resolver::bidding::{Allowance, Bid, Competition, Urgency};
 use crate::resolver::budget::{WHOLE, less};
 use crate::resolver::claim::Claim;
 use crate::resolver::market::Market;
 
 /// A tenth of a block. With more waiting, as when a mass cheat follows an outage, our own bids would make the market.
 const MOST_INSURED: Weight = Weight::from_wu(400_000);
+/// A quarter of a block. A replica knows at least what its own fifth of a backlog pays, and a few dear claims set no rate.
+const CROWD: Weight = Weight::from_wu(1_000_000);
 
 /// A claim, and how it has fared.
 pub(crate) struct Bidder<'a> {
@@ -36,19 +39,27 @@ pub(crate) struct Bidder<'a> {
 /// premium that the fee wallet could pay on all of them at once, in thousandths.
 pub(crate) fn bids(ranked: &[Bidder], market: &Market, height: u32, headroom: u64) -> Vec<Bid> {
     let urgencies = urgencies(ranked, height, headroom);
-    let bid = |place: usize, allowance, others| {
-        Bid::new(ranked[place].claim, market, urgencies[place], allowance, others)
+    let bid = |place: usize, allowance, competition| {
+        Bid::new(ranked[place].claim, market, urgencies[place], allowance, competition)
     };
-    // From the least urgent up, so that the penalties know what the others open at.
-    let (mut bids, mut highest) = (Vec::with_capacity(ranked.len()), FeeRate::ZERO);
-    for (place, Bidder { claim, .. }) in ranked.iter().enumerate().rev() {
-        let alone = bid(place, None, highest);
-        if !claim.is_penalty {
-            highest = highest.max(alone.capped_rate(claim).min(alone.opening_rate));
+    let weight: Weight = ranked.iter().map(|bidder| bidder.claim.usual_weight()).sum();
+    let blocks = weight.to_wu().div_ceil(Weight::MAX_BLOCK.to_wu()) as i64;
+    // From the least urgent up, so that each knows what those behind it offer.
+    let (mut behind, mut offers) = (Behind::default(), Vec::new());
+    let (mut bids, mut competitions) = (Vec::with_capacity(ranked.len()), Vec::with_capacity(ranked.len()));
+    for (place, bidder @ Bidder { claim, .. }) in ranked.iter().enumerate().rev() {
+        // Those with one deadline do not outbid each other.
+        if claim.is_penalty || ranked.get(place + 1).is_some_and(|next| next.deadline > bidder.deadline) {
+            offers.drain(..).for_each(|(bidder, bid)| behind.add(bidder, bid, blocks > 1));
         }
+        let competition = behind.competition(claim.is_penalty || urgencies[place].blocks_left <= blocks);
+        let alone = bid(place, None, competition);
+        offers.extend((!claim.is_penalty).then_some((bidder, alone)));
         bids.push(alone);
+        competitions.push(competition);
     }
     bids.reverse();
+    competitions.reverse();
 
     let mut on_htlcs: BTreeMap<_, Vec<usize>> = BTreeMap::new();
     for (place, Bidder { claim, .. }) in
@@ -59,10 +70,48 @@ pub(crate) fn bids(ranked: &[Bidder], market: &Market, height: u32, headroom: u6
     for places in on_htlcs.into_values().filter(|places| places.len() > 1) {
         let members: Vec<_> = places.iter().map(|place| (&ranked[*place], bids[*place])).collect();
         for (place, allowance) in places.into_iter().zip(share_budget(&members, height)) {
-            bids[place] = bid(place, Some(allowance), FeeRate::ZERO);
+            bids[place] = bid(place, Some(allowance), competitions[place]);
         }
     }
     bids
+}
+
+/// What the less urgent claims offer miners.
+#[derive(Default)]
+struct Behind {
+    highest: Option<FeeRate>,
+    /// The fewest of the dearest that make a [`CROWD`], and their weight.
+    dearest: BinaryHeap<Reverse<(FeeRate, Weight)>>,
+    weight: u64,
+}
+
+impl Behind {
+    fn add(&mut self, bidder: &Bidder, bid: Bid, is_backlog: bool) {
+        let (claim, weight) = (bidder.claim, bidder.claim.usual_weight());
+        let opening = bid.capped_rate(claim).min(bid.opening_rate);
+        self.highest = self.highest.max(Some(opening));
+        if !is_backlog {
+            return;
+        }
+        // A fee is never lowered, so it may be far above today's bid. One that blocks pass over takes no room.
+        let paid = bidder.paid.filter(|_| bidder.missed == 0).map(|paid| (paid + claim.parent.fee) / weight);
+        self.dearest.push(Reverse((paid.map_or(opening, |paid| paid.max(opening)), weight)));
+        self.weight += weight.to_wu();
+        while let Some(&Reverse((_, cheapest))) = self.dearest.peek()
+            && self.weight - cheapest.to_wu() >= CROWD.to_wu()
+        {
+            self.weight -= cheapest.to_wu();
+            self.dearest.pop();
+        }
+    }
+
+    fn competition(&self, is_in_the_way: bool) -> Competition {
+        let cheapest = self.dearest.peek().filter(|_| is_in_the_way && self.weight >= CROWD.to_wu());
+        Competition {
+            highest: self.highest.unwrap_or(FeeRate::ZERO),
+            backlog: cheapest.map_or(FeeRate::ZERO, |Reverse((rate, _))| *rate),
+        }
+    }
 }
 
 fn urgencies(ranked: &[Bidder], height: u32, headroom: u64) -> Vec<Urgency> {
@@ -87,7 +136,6 @@ fn urgencies(ranked: &[Bidder], height: u32, headroom: u64) -> Vec<Urgency> {
             sat_out,
             headroom,
             has_one_chance: claim.is_penalty && came_late && missed == 0 && backlog <= MOST_INSURED,
-            is_crowded: backlog > Weight::MAX_BLOCK,
             holds_others_up,
         }
     };

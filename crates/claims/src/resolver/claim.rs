@@ -1,5 +1,7 @@
 //! One transaction that has to confirm, apart from its fee.
 
+mod pins;
+
 use std::sync::Arc;
 
 use bitcoin::{Amount, FeeRate, OutPoint, Script, Transaction, Weight};
@@ -74,6 +76,10 @@ pub(crate) struct Claim {
     pub is_penalty: bool,
     /// How far the penalty that this one was split from could climb with no blocks to go by.
     pub inherited_reach: FeeRate,
+    /// What a penalty may add to its fee, to outbid a rival that would make it late.
+    pub against_pins: Amount,
+    /// A close that was ordered within two blocks. For whoever gave the order, the last block may be the first of them.
+    pub is_rushed: bool,
 }
 
 /// The commitment that a child pays for. Zero for every other claim.
@@ -112,6 +118,8 @@ impl Claim {
             deadline,
             is_penalty: false,
             inherited_reach: FeeRate::ZERO,
+            against_pins: Amount::ZERO,
+            is_rushed: false,
         })
     }
 
@@ -144,6 +152,8 @@ impl Claim {
             deadline,
             is_penalty,
             inherited_reach: FeeRate::ZERO,
+            against_pins: Amount::ZERO,
+            is_rushed: false,
         }
         .unless_dust()
     }
@@ -174,6 +184,8 @@ impl Claim {
             deadline,
             is_penalty: false,
             inherited_reach: FeeRate::ZERO,
+            against_pins: Amount::ZERO,
+            is_rushed: false,
         }
         .unless_dust()
     }
@@ -192,6 +204,8 @@ impl Claim {
             deadline,
             is_penalty: false,
             inherited_reach: FeeRate::ZERO,
+            against_pins: Amount::ZERO,
+            is_rushed: false,
         }
     }
 

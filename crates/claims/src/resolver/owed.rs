@@ -10,7 +10,7 @@ use crate::resolver::case::{Circumstances, Fate, Vetting};
 use crate::resolver::claim::Claim;
 use crate::tracker::channels::{Channels, is_suspect};
 use crate::tracker::deadlines::{PROMPT, htlcs_due};
-use crate::tracker::index::params;
+use crate::tracker::index::{Arrival, params};
 
 impl Engine {
     /// Tells the node of a preimage that a closed channel has shown, and has it saved wherever it is of use.
@@ -62,6 +62,9 @@ impl Engine {
         // A child would pay for the peer's funding transaction too.
         claim.is_unfunded = self.lacks_funding_output(record.id) && claim.stake.contested.is_empty();
         claim.has_anchor &= !claim.is_unfunded;
+        let arrival = self.channels.index.arrival(record.id);
+        claim.is_rushed = claim.stake.is_ordered
+            && matches!(arrival, Arrival::AtHeight(height) if intent.deadline <= height + 2);
         Some(claim)
     }
 
@@ -77,7 +80,7 @@ impl Engine {
         }
         let (height, sweep_script) = (self.tracker.height(), &*self.sweep_script);
         let (market, fees_paid) = (self.gauge.planned_for(), self.chronicle.fees_paid(id));
-        let assessment = case.assess(&Circumstances {
+        let mut assessment = case.assess(&Circumstances {
             record,
             params,
             height,
@@ -86,6 +89,9 @@ impl Engine {
             market,
             fees_paid,
         });
+        if let Some(closure) = &case.closure {
+            Claim::share_against_pins(&mut assessment.claims, closure, params);
+        }
         index.set_wake(id, assessment.wake);
         (case.resolved, case.waiting) = (assessment.resolved, assessment.waiting);
         case.is_unread &= case.closure.is_none() || assessment.is_partial;

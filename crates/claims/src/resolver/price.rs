@@ -43,6 +43,7 @@ impl Price {
         // In its last block, no later one can show that a lone estimate was right.
         let shown = if urgency.blocks_left == 1 { shown.max(market.unvouched) } else { shown };
         let cannot_wait = claim.is_penalty
+            || claim.is_rushed
             || urgency.holds_others_up
             || claim.key.slot != Slot::Split && urgency.has_no_block_to_spare()
             || claim.stake.at_risk(height, shown) / weight >= shown;

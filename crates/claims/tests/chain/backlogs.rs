@@ -37,7 +37,7 @@ fn small_revoked_outputs_get_past_a_mass_close_after_the_cheater_voids_their_bat
     world.chain.mine();
     assert!(!crowd.iter().all(|id| world.is_closed(*id)));
     let late = cheats.iter().filter(|cheat| !world.is_punished(&cheat.tx)).count();
-    open_bug::expect_failure("urgent-close-behind-dearer-backlog", || assert_eq!(late, 0));
+    assert_eq!(late, 0);
 }
 
 #[test]
@@ -52,9 +52,7 @@ fn an_urgent_close_outbids_a_backlog_that_was_priced_before_fees_fell() {
     world.close(&urgent, 1);
     world.wait(8000);
     world.chain.mine();
-    open_bug::expect_failure("urgent-close-behind-dearer-backlog", || {
-        assert!(urgent.iter().all(|id| world.is_closed(*id)))
-    });
+    assert!(urgent.iter().all(|id| world.is_closed(*id)));
 }
 
 /// The HTLC is worth its input at 100 sat/vB, and not a transaction of its own.
@@ -187,4 +185,19 @@ fn a_small_htlc_does_not_join_a_balance_that_pays_far_over_the_going_rate() {
     world.wait(1000);
     world.mine(1);
     assert_eq!(world.chain.spender(target.outpoint).unwrap().transaction.input.len(), 1);
+}
+
+/// The block that showed the jump may be the first of the two, for whoever gave the order.
+#[test]
+fn a_close_that_is_ordered_within_two_blocks_goes_by_the_last_block_at_once() {
+    for (within_blocks, follows) in [(2, true), (3, false)] {
+        let mut world = world_with(60, 144);
+        let id = world.open();
+        world.set_fees(120, 1);
+        world.mine(1);
+        world.close(&[id], within_blocks);
+        world.wait(1000);
+        world.chain.mine();
+        assert_eq!(world.is_closed(id), follows);
+    }
 }

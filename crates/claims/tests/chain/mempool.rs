@@ -383,18 +383,65 @@ fn a_cheaters_offer_for_a_revoked_htlc_is_not_outbid() {
     }
 }
 
+/// The pins pay under 1 sat/vB for every 10 that blocks ask.
 #[test]
-fn a_pin_that_holds_up_a_revoked_htlc_for_a_day_is_worth_a_hundredth_of_it() {
+fn a_pin_on_a_revoked_htlc_is_outbid_once_a_block_has_passed_it_over() {
+    for (sats, pinned, fee_sat) in [
+        ([9_000_000, 200_000], 0..1, 50_000),
+        ([9_000_000, 200_000], 1..2, 50_000),
+        ([300_000, 200_000], 0..2, 120_000),
+    ] {
+        let mut world = rival::world();
+        world.set_fees(20, 1);
+        let targets = closed(&mut world, Close::Revoked, Offered, &sats).targets;
+        let pin = rival::claim(&mut world, &targets[pinned], fee_sat, 1_000);
+        world.chain.broadcast(&[pin]).unwrap();
+        world.wait(1_000);
+        world.mine(2);
+        assert!(targets.iter().all(|target| is_taken(&world, target.outpoint)), "{sats:?}");
+    }
+}
+
+/// Each pin comes once the penalty has dealt with the one before, and all of the replicas have forgotten that.
+#[test]
+fn pins_on_revoked_htlcs_cost_under_a_hundredth_of_the_channel_in_all() {
+    for thousandths in [1, 3, 7] {
+        let mut world = rival::world();
+        world.set_fees(20, 1);
+        let Closed { id, targets, .. } = closed(&mut world, Close::Revoked, Offered, &alike(4, 5_000_000));
+        let channel_sat = world.state(id).params().funding.value_sat;
+        let fee_sat = channel_sat * thousandths / 1000;
+        let mut pins = Vec::from_iter(
+            targets.iter().map(|target| rival::claim(&mut world, &[*target], 2_000_000, 2_200)),
+        );
+        world.set_fees(30, 1);
+        pins.iter().for_each(|pin| world.chain.broadcast(std::slice::from_ref(pin)).unwrap());
+        world.wait(1_000);
+        for target in &targets {
+            world.chain.broadcast(&[rival::withdrawal(&pins.remove(0), 2_100_000)]).unwrap();
+            let pin = rival::claim(&mut world, &[*target], fee_sat, 2_200);
+            world.chain.broadcast(&[pin]).unwrap();
+            world.restart_all();
+            world.wait(2_000);
+            world.mine(2);
+        }
+        assert!(world.fees_and_anchors().0 < channel_sat / 100, "{:?}", world.fees_and_anchors());
+        assert_eq!(targets.iter().all(|target| is_taken(&world, target.outpoint)), thousandths == 1);
+    }
+}
+
+/// Outbidding it would take 2% of the channel, and save only time.
+#[test]
+fn a_dear_pin_on_a_revoked_htlc_makes_no_penalty_late() {
     let mut world = rival::world();
-    world.set_fees(20, 1);
-    let target = closed(&mut world, Close::Revoked, Offered, &[9_000_000]).targets[0];
-    let pin = rival::claim(&mut world, &[target], 50_000, 1_000);
+    world.set_fees(30, 1);
+    let Closed { id, targets, .. } = closed(&mut world, Close::Revoked, Offered, &[9_000_000]);
+    let fee_sat = world.state(id).params().funding.value_sat / 50;
+    let pin = rival::claim(&mut world, &targets, fee_sat, 2_200);
     world.chain.broadcast(&[pin]).unwrap();
-    world.mine(10);
-    assert!(!is_taken(&world, target.outpoint) && !world.has_alarm(""));
-    world.leap(140);
-    world.mine(1);
-    assert!(is_taken(&world, target.outpoint));
+    world.wait(1_000);
+    world.mine(3);
+    open_bug::expect_failure("dear-pin-delays-penalty", || assert!(is_taken(&world, targets[0].outpoint)));
 }
 
 /// Blocks now ask more than their commitment pays.

@@ -2,6 +2,18 @@
 
 use super::*;
 
+#[test]
+fn money_at_risk_does_not_climb_from_the_floor_where_no_node_knows_any_rate() {
+    let mut world = with_coins(NodeSettings { estimate_percent: 0, block_stats: false, ..OWN_NODE });
+    let closed = closed(&mut world, Close::Theirs, Received, &[900_000]);
+    world.leap(closed.expiry - 1 - world.height());
+    world.set_fees(150, 1);
+    world.save_facts(closed.id, vec![Fact::Preimage(preimage(0))]);
+    world.wait(1000);
+    world.mine(1);
+    assert!(is_taken(&world, closed.targets[0].outpoint));
+}
+
 /// A blind climb would soon pay so much that no half of the batch could replace it.
 #[test]
 fn small_htlcs_are_divided_before_their_fee_is_too_high_for_that() {
@@ -13,6 +25,20 @@ fn small_htlcs_are_divided_before_their_fee_is_too_high_for_that() {
     world.leap(closed.expiry + 4 - world.height());
     world.mine(5);
     assert!(is_taken(&world, closed.targets[1].outpoint));
+}
+
+#[test]
+fn a_claim_that_borrows_more_than_its_own_output_can_still_be_announced_again() {
+    let mut world = with_coins(OWN_NODE);
+    let closed = closed(&mut world, Close::Theirs, Received, &[900_000, 800_000, 700_000]);
+    world.save_facts(closed.id, (0..3).map(|n| Fact::Preimage(preimage(n))).collect());
+    world.wait(1000);
+    let mut txids = BTreeSet::new();
+    while world.height() < closed.expiry {
+        let txid = waiting(&world, closed.targets[0].outpoint).unwrap();
+        assert!(txids.insert(txid), "{} blocks before its expiry", closed.expiry - world.height());
+        ignore_us(&mut world);
+    }
 }
 
 /// Eight coins just pay its bid, until a rise in fees adds less to that than a ninth coin's input would cost.
