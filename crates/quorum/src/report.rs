@@ -264,6 +264,9 @@ pub struct DiskStatus {
     pub is_hung: bool,
     /// What room is left is kept for freezes and facts.
     pub is_full: bool,
+    /// The log has no spare segment, so it goes on in the reserve unless room is made.
+    #[serde(default)]
+    pub is_near_reserve: bool,
     /// Checkpoints have fallen behind the log, so values and copies from peers are tried again later.
     #[serde(default)]
     pub is_behind: bool,

@@ -212,6 +212,7 @@ impl Upkeep {
         let status = DiskStatus {
             is_hung: health.is_out_of_room(Writer::Log),
             is_full: self.is_full(),
+            is_near_reserve: self.segments.spares().is_empty(),
             damaged: parts.into_iter().filter(|(_, is)| *is).map(|(part, _)| part.to_owned()).collect(),
             damage_found: health.damage_found.load(Ordering::Relaxed)
                 + self.records.flaws_found()

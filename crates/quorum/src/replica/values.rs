@@ -40,14 +40,26 @@ fn hold(core: &mut Core, epoch: Epoch, value: Value) -> Result<(), Refusal> {
     if !held.lacks(&value.summary()) {
         return Ok(());
     }
-    let grows = value.bytes.len() > held.get(value.id).map_or(0, |old| old.bytes.len());
+    let held_len = held.get(value.id).map_or(0, |old| old.bytes.len());
     // Not a refusal that ends the put: replicas with room may hold it.
-    let is_pressed = core.disk.is_full || core.disk.is_behind;
-    if (is_pressed && !value.bytes.is_empty()) || (grows && held.bytes() >= MOST_BYTES_HELD) {
+    if !has_room_for(core, epoch, &value, held_len)
+        || (value.bytes.len() > held_len && held.bytes() >= MOST_BYTES_HELD)
+    {
         return Err(Refusal::Overloaded);
     }
     core.commit(Change::PutValue(value));
     Ok(())
+}
+
+/// A full disk keeps its reserve for freezes, and for the frees that give it room. A node that cannot read cannot
+/// learn what to free, so its write-backs may use what log is left before that.
+fn has_room_for(core: &Core, epoch: Epoch, value: &Value, held_len: usize) -> bool {
+    let is_free = value.bytes.is_empty();
+    if !core.disk.is_full {
+        return is_free || !core.disk.is_behind;
+    }
+    let may_use_spare_log = !core.spares_reserve() && !core.disk.is_near_reserve;
+    (is_free && held_len > 0) || ((is_free || value.stamp.epoch < epoch) && may_use_spare_log)
 }
 
 pub(super) fn list(core: &mut Core, reply: ReplyTo, epoch: Epoch, from: ValueId) {

@@ -430,7 +430,37 @@ fn values_are_read_though_three_disks_filled_under_a_put() {
     bench.silence_writers();
     let writer = bench.new_writer();
     let read = bench.run(writer, Operation::ReadValues);
-    open_bug::expect_failure("full-disks-stop-value-reads", || assert!(read.is_ok(), "{read:?}"));
+    assert!(read.is_ok(), "{read:?}");
+    assert!(replicas().filter(|index| bench.status(*index).values == 1).count() >= MAJORITY);
+}
+
+#[test]
+fn frees_that_give_a_full_replica_no_room_take_none_of_its_reserve() {
+    let put = |bench: &mut Bench, id, bytes: &[u8]| {
+        bench.run(0, Operation::PutValue { id: ValueId(id), bytes: bytes.into() })
+    };
+    let holds =
+        |bench: &Bench, id| bench.disks[4].image.values.get(ValueId(id)).map(|value| value.bytes.len());
+    let mut bench = Bench::new();
+    (1..=2).for_each(|id| drop(put(&mut bench, id, b"held").unwrap()));
+    let full = DiskStatus { is_full: true, ..DiskStatus::default() };
+    (3..5).for_each(|index| set_disk(&mut bench, index, &full));
+    bench.wait(1000);
+    for (id, bytes) in [(3, &b"missed"[..]), (3, b""), (1, b"")] {
+        put(&mut bench, id, bytes).unwrap();
+    }
+    bench.wait(1000);
+    assert_eq!([holds(&bench, 1), holds(&bench, 3)], [Some(0), None]);
+
+    // With a third disk full it is needed, but not at the cost of its reserve.
+    set_disk(&mut bench, 2, &full);
+    bench.wait(1000);
+    put(&mut bench, 4, b"").unwrap();
+    (2..5)
+        .for_each(|index| set_disk(&mut bench, index, &DiskStatus { is_near_reserve: true, ..full.clone() }));
+    put(&mut bench, 2, b"").unwrap();
+    assert!(put(&mut bench, 5, b"").is_err());
+    assert_eq!(holds(&bench, 5), None);
 }
 
 #[test]

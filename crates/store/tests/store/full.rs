@@ -57,10 +57,12 @@ fn a_store_says_that_it_is_full_while_its_reserve_is_left_and_goes_on_once_there
         let before = segments(&machine);
         assert!(use_up_the_log(&mut store, &mut model) >= 6);
         assert!(segments(&machine) >= before + 2, "the reserve was not drawn on");
+        assert!(store.upkeep().status().0.is_near_reserve);
 
         machine.set_full(false);
         save(&mut store, &mut model);
         assert!(!do_chores(&store));
+        assert!(!store.upkeep().status().0.is_near_reserve);
         drop(store);
         let opened = machine.open().unwrap();
         assert_eq!((opened.condition, opened.image), (Condition::Witnessed, model.image));
