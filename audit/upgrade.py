@@ -214,6 +214,9 @@ def age(site: Site, node: Node, seconds: int) -> None:
         "--cluster",
         site.hosts / "node",
     )
+    # The replay was another writer. From 0.3.0 on a gateway remembers that, and would stay fenced.
+    if (site.hosts / "node" / "gateway-tenure.json").exists():
+        site.run("gateway", "--dir", site.hosts / "node", "--allow-takeover")
     node.start_gateway()
 
 
