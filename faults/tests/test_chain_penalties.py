@@ -98,7 +98,6 @@ def test_a_penalty_that_is_worth_its_fee_goes_ahead_of_our_closes(cleanup: ExitS
     require(not late, f"{len(late)} revoked HTLCs are left after 3 blocks")
 
 
-@open_race("start-finds-cheats-late")
 def test_replicas_that_start_look_for_cheats_before_routine_work(cleanup: ExitStack) -> None:
     is_busy, nodes = threading.Event(), [threading.Lock() for _ in ALL]
 

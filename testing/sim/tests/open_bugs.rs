@@ -22,12 +22,6 @@ fn a_rival_that_only_the_miner_sees_makes_no_claim_late() {
 }
 
 #[test]
-fn a_claim_that_the_miner_lacks_is_announced_again_in_time() {
-    let seed = first_to_show("claim-too-dear-to-announce-again", besiege, [8_039]);
-    expect_race("claim-too-dear-to-announce-again", || assert_eq!(seed, None));
-}
-
-#[test]
 fn a_freeze_is_finished_soon_after_its_proposer_has_gone() {
     let seed = first_to_show("freeze-waits-for-absent-proposer", run, [1_343]);
     expect_race("freeze-waits-for-absent-proposer", || assert_eq!(seed, None));

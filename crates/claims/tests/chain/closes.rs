@@ -203,6 +203,20 @@ fn a_cooperative_close_to_an_earlier_sweep_address_is_no_theft_and_is_pruned() {
 }
 
 #[test]
+fn an_overdue_cooperative_close_is_forced_once_the_wait_for_a_proof_is_over() {
+    let mut world = World::new();
+    let id = world.open();
+    agree_to_close(&mut world, id, 3);
+    replicas().for_each(|index| world.kill(index));
+    replicas().for_each(|index| world.start(index, quorum::Condition::Unproven));
+    world.mine(20);
+    assert!(world.sent.is_empty());
+    world.wait(quorum::PROOF_WAIT.as_millis() as u64 - 18_000);
+    world.mine(1);
+    assert!(world.is_closed(id));
+}
+
+#[test]
 fn an_overdue_cooperative_close_to_an_earlier_sweep_address_is_no_theft_either() {
     let mut world = World::new();
     let id = world.open();

@@ -128,3 +128,27 @@ fn a_close_outbids_a_split_and_its_children_that_only_the_miner_holds() {
     }
     assert!(world.is_closed(id));
 }
+
+/// A timeout goes out at this rate, which takes most of the HTLC. Fees fall, and the miner drops the claim each time.
+fn is_taken_after_evictions(sat_vb: u32, evictions: usize) -> bool {
+    let mut world = with_coins(OWN_NODE);
+    let closed = closed(&mut world, Close::Theirs, Offered, &[60_000]);
+    let target = closed.targets[0];
+    world.set_fees(sat_vb, 1);
+    world.leap(closed.expiry - world.height());
+    world.wait(1000);
+    world.set_fees(2, 1);
+    for _ in 0..evictions {
+        knock_out(&mut world, target, 100_000, &[Place::Miner]);
+        world.mine(1);
+    }
+    world.mine(3);
+    is_taken(&world, target.outpoint)
+}
+
+#[test]
+fn a_claim_that_the_going_rate_has_eaten_is_announced_again() {
+    assert!(is_taken_after_evictions(300, 10));
+    let is_taken = is_taken_after_evictions(380, 10);
+    open_bug::expect_failure("claim-too-dear-to-announce-again", || assert!(is_taken));
+}
