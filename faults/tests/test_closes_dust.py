@@ -7,11 +7,11 @@ from faults.rig.channel import Channel
 from faults.rig.cluster import SWEEP, Cluster
 from faults.rig.scenes import refusal
 from faults.rig.transaction import PEER
-from faults.rig.verdict import open_bug, require
+from faults.rig.verdict import require
 
 
 def close_without_our_output(cluster: Cluster, ours: int) -> str | None:
-    """The peer's dust limit is 1,000 sat, so its commitment trims our balance, and so does its close."""
+    """The peer's dust limit is so high that its commitment trims our balance, and so does its close."""
     fee = 562
     channel = Channel(cluster)
     channel.move_ours(ours, fee=fee)
@@ -30,9 +30,9 @@ def close_without_our_output(cluster: Cluster, ours: int) -> str | None:
     return refusal(lambda: cluster.writer.close_cooperatively(close))
 
 
-@open_bug("high-dust-limit-blocks-close")
 def test_a_balance_under_the_peers_dust_limit_may_be_trimmed_from_a_close(cluster: Cluster) -> None:
     assert close_without_our_output(cluster, 546) is None
     cause = close_without_our_output(cluster, 800)
     assert cause in (None, "CAUSE_CLOSING_UNDERPAYS")
     require(not cause, f"the close is refused as {cause}")
+    assert close_without_our_output(cluster, 5_001) == "CAUSE_CLOSING_UNDERPAYS"

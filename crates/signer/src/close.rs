@@ -11,6 +11,8 @@ pub const MAX_CLOSING_FEE_SAT: u64 = 100_000;
 /// The highest dust limit in common use. A smaller balance may have an output in one transaction and
 /// none in another.
 const TRIMMABLE_SAT: u64 = 546;
+/// The same for a balance that one side's commitment shows it to trim. A forced close would cost more.
+const SEEN_TRIMMED_SAT: u64 = 5_000;
 
 #[derive(
     Clone, Debug, PartialEq, Eq, Hash, thiserror::Error, borsh::BorshSerialize, borsh::BorshDeserialize,
@@ -76,9 +78,8 @@ impl Signer {
     pub fn check_closing(&self, state: &ChannelState, closing: &Closing) -> Result<(), SignError> {
         let ours = &state.holder.as_ref().ok_or(SignError::NoHolderCommitment)?.commitment;
         // An older commitment of theirs may still be listed, with its revocation saved only as a fact.
-        let theirs_has_htlcs =
-            state.counterparty.last().is_some_and(|newest| !newest.commitment.htlcs.is_empty());
-        if !ours.htlcs.is_empty() || theirs_has_htlcs {
+        let theirs = state.counterparty.last().map_or(ours, |newest| &newest.commitment);
+        if !ours.htlcs.is_empty() || !theirs.htlcs.is_empty() {
             return Err(SignError::PendingHtlcs);
         }
         if closing.to_holder_sat > 0 && closing.holder_script != self.sweep_script.as_bytes() {
@@ -87,9 +88,10 @@ impl Signer {
         let fee_sat = (state.params.funding.value_sat.checked_sub(closing.to_holder_sat))
             .and_then(|rest| rest.checked_sub(closing.to_counterparty_sat))
             .ok_or(SignError::Overspends)?;
+        let trimmable_sat = if theirs.to_holder_sat == 0 { SEEN_TRIMMED_SAT } else { TRIMMABLE_SAT };
         if state.params.holder_is_funder {
-            check_funders_terms(ours, closing, fee_sat)
-        } else if closing.to_holder_sat < ours.to_holder_sat && ours.to_holder_sat > TRIMMABLE_SAT {
+            check_funders_terms(ours, theirs, closing, fee_sat)
+        } else if closing.to_holder_sat < ours.to_holder_sat && ours.to_holder_sat > trimmable_sat {
             Err(SignError::Underpays)
         } else {
             Ok(())
@@ -98,8 +100,17 @@ impl Signer {
 }
 
 /// The funder gets whatever the other side and the miner do not, so those two are what is bounded.
-fn check_funders_terms(ours: &Commitment, closing: &Closing, fee_sat: u64) -> Result<(), SignError> {
-    if closing.to_counterparty_sat > ours.to_counterparty_sat.max(TRIMMABLE_SAT) {
+fn check_funders_terms(
+    ours: &Commitment,
+    theirs: &Commitment,
+    closing: &Closing,
+    fee_sat: u64,
+) -> Result<(), SignError> {
+    let balance_sat = match ours.to_counterparty_sat {
+        0 => theirs.to_counterparty_sat.min(SEEN_TRIMMED_SAT),
+        listed_sat => listed_sat,
+    };
+    if closing.to_counterparty_sat > balance_sat.max(TRIMMABLE_SAT) {
         return Err(SignError::Underpays);
     }
     let limit_sat = MAX_CLOSING_FEE_SAT.max(ours.fee_sat.saturating_add(2 * ANCHOR_SAT));
