@@ -8,10 +8,9 @@ from faults.rig.bolt3 import IN, Htlc
 from faults.rig.channel import Channel
 from faults.rig.cluster import Cluster
 from faults.rig.scenes import owed
-from faults.rig.verdict import open_bug, require
+from faults.rig.verdict import require
 
 
-@open_bug("grace-runs-past-expiry")
 def test_no_grace_runs_into_the_blocks_that_a_claim_needs(cluster: Cluster) -> None:
     channel, htlc = Channel(cluster), Htlc(IN, 3_000_000, 222)
     channel.update(4_000_000, [htlc])

@@ -1,12 +1,15 @@
 # The 10 s of grace before a close can run past an HTLC's expiry
 
-- State: open
+- State: fixed
 - Harm: money
 - Found by: an independent tester of suspected losses
 - Test: `test_no_grace_runs_into_the_blocks_that_a_claim_needs` in `faults/tests/test_admission_deadlines.py`
 
 **How it showed.** A preimage was saved 2 blocks before the expiry, and a block came 5 s later. The peer timed out 3,000,000 sat.
 
-**Cause.** The grace is applied before it is asked whether the HTLC is about to be lost (`claims/src/tracker/expiries.rs`).
+**Cause.** The grace was applied before it was asked whether the HTLC is about to be lost.
 
-**Tried.** Nothing yet. The last blocks should have no grace.
+**Fix.** A received HTLC has no grace 2 blocks before its expiry, and in the 3 blocks before that, any block or a restart ends it. An offered one has none 12 blocks after its expiry (`claims/src/tracker/deadlines.rs`).
+One that is first seen with under 2 blocks to live keeps its grace, since the claim races the timeout for the same block whenever the channel closes.
+
+**Cost.** A preimage that is saved exactly 2 blocks before its HTLC's expiry closes the channel, even if the node is about to settle.

@@ -3,6 +3,7 @@
 
 mod lead;
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
@@ -128,6 +129,14 @@ impl Agreement {
     /// The peers' tips that our node should be asked about.
     pub fn unknown_tips(&self, now: Time, own: Tip) -> Vec<Tip> {
         self.tips(now).map(|(_, tip)| tip).filter(|tip| self.is_stranger(*tip, own)).collect()
+    }
+
+    /// A lagging node has yet to see blocks that are mined already. One wrong node can add only a few.
+    pub fn mined_height(&self, now: Time, own: u32) -> u32 {
+        let mut heights = Vec::from_iter(self.tips(now).map(|(_, tip)| tip.height));
+        heights.sort_unstable_by_key(|height| Reverse(*height));
+        let by_one = heights.first().map_or(own, |highest| own.saturating_add(MAX_LAG).min(*highest));
+        own.max(by_one).max(heights.get(MAJORITY - 1).copied().unwrap_or(0))
     }
 
     pub fn trusted_peers(&self, now: Time) -> usize {

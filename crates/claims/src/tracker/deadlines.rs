@@ -19,6 +19,8 @@ pub(crate) const PROMPT: u32 = 6;
 pub(crate) const PENALTY: u32 = 3;
 /// A claim by preimage aims to confirm this long before the counterparty can time it out.
 pub(crate) const PREIMAGE_MARGIN: u32 = 3;
+/// One block for the commitment, and one for that claim.
+const CLAIM_BLOCKS: u32 = 2;
 /// For outputs that nobody else can take.
 pub(crate) const LEISURELY: u32 = 144;
 /// For our commitment, should a reorg undo another close. That close usually just confirms again.
@@ -79,6 +81,17 @@ pub(super) fn is_about_to_be_lost(htlc: &Htlc, height: u32) -> bool {
     match htlc.direction {
         Direction::Offered => height >= htlc.cltv_expiry.saturating_add(LAST_CALL),
         Direction::Received => height.saturating_add(LAST_CALL) >= htlc.cltv_expiry,
+    }
+}
+
+/// Whether any more grace could lose an HTLC that has been watched since the height `first`. One that came too late
+/// to be sure of keeps its grace, since we and the payer then race for the same block whenever we close.
+pub(super) fn has_no_time_to_spare(htlc: &Htlc, first: u32, height: u32) -> bool {
+    let last = htlc.cltv_expiry.saturating_sub(CLAIM_BLOCKS);
+    match htlc.direction {
+        Direction::Offered => is_about_to_be_lost(htlc, height),
+        Direction::Received if first > last => false,
+        Direction::Received => height >= last || (height > first && height + PREIMAGE_MARGIN >= last),
     }
 }
 

@@ -16,7 +16,9 @@ use crate::alarm::Alarm;
 use crate::engine::{Engine, Purpose};
 use crate::resolver::budget::is_worth_forcing;
 use crate::tracker::agreement::PATIENCE;
-use crate::tracker::deadlines::{NEAR, closing_htlcs, fallback_due, is_about_to_be_lost, is_forced};
+use crate::tracker::deadlines::{
+    NEAR, closing_htlcs, fallback_due, has_no_time_to_spare, is_about_to_be_lost, is_forced,
+};
 use crate::tracker::index::Arrival;
 
 /// A payer chooses an HTLC's expiry, so it may be due as it arrives. The node gets this long to resolve it.
@@ -55,6 +57,8 @@ struct Sighting {
     /// A height at which it was already there. `None` until this replica is level with its node.
     height: Option<u32>,
     was_stored: bool,
+    /// This replica's own height then, or 0 if it may have come long before.
+    watched_from: u32,
     /// How many share its key.
     twins: usize,
     /// Twins have come or gone, so the time says nothing about any one of them. Blocks still count, since a
@@ -153,6 +157,7 @@ impl Engine {
             Arrival::BeforeStart | Arrival::OffChain => self.tracker.level_height(self.now),
         };
         let was_stored = arrival == Arrival::BeforeStart;
+        let watched_from = if matches!(arrival, Arrival::AtHeight(_)) { self.tracker.height() } else { 0 };
         let Expiries { near, graces, lateness, .. } = &mut self.tracker.expiries;
         let late = lateness.of(record.id);
         let sighted = &mut near.entry(record.id).or_default().htlcs;
@@ -165,6 +170,7 @@ impl Engine {
                 at: self.now,
                 height,
                 was_stored,
+                watched_from,
                 twins,
                 may_be_another: false,
             });
@@ -185,6 +191,7 @@ impl Engine {
             near.and_then(|near| near.htlcs.get(&key(htlc))).is_some_and(|first| {
                 (self.now >= first.at + GRACE && !first.may_be_another)
                     || (first.was_stored && all_restarted)
+                    || has_no_time_to_spare(htlc, first.watched_from, height)
                     || first.height.is_some_and(|then| height.saturating_sub(then) >= GRACE_BLOCKS)
             })
         };

@@ -130,7 +130,7 @@ impl Tracker {
         match (self.started, self.level_height(now)) {
             (None, _) => Arrival::BeforeStart,
             (_, None) => Arrival::OffChain,
-            (_, Some(height)) => Arrival::AtHeight(height),
+            (_, Some(height)) => Arrival::AtHeight(self.agreement.mined_height(now, height)),
         }
     }
 

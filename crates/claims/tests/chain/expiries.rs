@@ -126,3 +126,47 @@ fn twins_that_come_and_go_without_a_gap_close_a_channel_only_after_two_blocks() 
     world.mine(2);
     assert!(world.is_closed(id));
 }
+
+#[test]
+fn no_grace_runs_into_the_blocks_that_a_claim_needs() {
+    for (blocks, has_restarted) in [(2, false), (3, false), (5, false), (4, true)] {
+        let mut world = World::new();
+        let id = world.open();
+        world.wait(10_000);
+        if has_restarted {
+            world.machines.iter_mut().for_each(|machine| machine.reaches_chain = false);
+        }
+        let commitment = add(&mut world, id, Received, 1, blocks);
+        if has_restarted {
+            for replica in 0..4 {
+                world.start(replica, Condition::Witnessed);
+                world.machine(replica).reaches_chain = true;
+                world.wait(1000);
+            }
+        } else if blocks > 2 {
+            world.wait(500);
+            assert!(!world.is_sealed_anywhere(id), "the node may be settling it");
+            world.chain.mine();
+        }
+        world.wait(1000);
+        world.chain.mine();
+        assert!(world.is_closed(id), "with {blocks} blocks to live");
+        world.assert_coins_add_up(commitment.to_holder_sat + 30_000);
+    }
+}
+
+#[test]
+fn blocks_that_a_lagging_node_catches_up_on_use_up_no_grace() {
+    let mut world = World::new();
+    let id = world.open();
+    world.wait(10_000);
+    world.machine(2).node.own_chain = Some(world.chain.clone());
+    world.mine(2);
+    add(&mut world, id, Received, 1, 15);
+    world.wait(500);
+    world.machine(2).node.own_chain = None;
+    world.wait(5000);
+    assert!(!world.is_sealed_anywhere(id));
+    world.mine(2);
+    assert!(world.is_sealed_anywhere(id));
+}
