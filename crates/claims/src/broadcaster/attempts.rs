@@ -71,8 +71,6 @@ pub(crate) struct Attempts {
     pub(super) wants_coin_check: bool,
     /// A claim found no coin where the plan had counted one.
     pub(super) ran_short: bool,
-    /// The height at which the mempool was last searched for withdrawals.
-    pub(super) searched_at: Option<u32>,
     pub(super) echoes: Echoes,
     pub(super) mempool_watch: MempoolWatch,
     pub(super) preimage_watch: PreimageWatch,

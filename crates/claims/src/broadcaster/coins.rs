@@ -10,6 +10,7 @@ use signer::Signer;
 use crate::engine::Engine;
 use crate::node::Node;
 use crate::resolver::wallet::{CoinUse, IdleSpend};
+use crate::resolver::withdrawal::first_to_leave;
 use crate::task::Work;
 
 /// `None` for a coin that nothing spends.
@@ -64,28 +65,31 @@ impl Engine {
     }
 
     /// A plan that counted a withdrawal's coins would see enough for all, and take none back for urgent claims.
-    /// The search is a large call, so it is made only after a shortage, and once a block.
+    /// Forwards would be admitted that the rest of the wallet cannot defend.
     pub(super) fn start_withdrawal_search(&mut self) {
-        let (attempts, height) = (&mut self.attempts, Some(self.tracker.height()));
-        if attempts.checking_coins {
+        if self.wallet.leaving.is_asking() || !self.wallet.is_ready() {
             return;
         }
-        let is_called_for = std::mem::take(&mut attempts.ran_short) || self.wallet.is_being_withdrawn_from();
-        if is_called_for && attempts.searched_at != height {
-            (attempts.checking_coins, attempts.searched_at) = (true, height);
+        let ran_short = std::mem::take(&mut self.attempts.ran_short);
+        if self.wallet.leaving.take_search(self.now, self.tracker.height(), ran_short) {
             let held = self.pending.entries.values().flat_map(|entry| &entry.coins);
             let held: FxHashSet<_> =
                 held.map(|coin| coin.outpoint).filter(|coin| !self.wallet.is_taken(*coin)).collect();
             let coins = self.wallet.unspent().map(|coin| coin.outpoint).filter(|coin| !held.contains(coin));
             self.start(Work::FindLeaving(coins.collect()));
+        } else if self.wallet.leaving.take_turn_to_watch(self.now) {
+            let staying = Vec::from_iter(self.wallet.staying());
+            if let Some(likeliest) = first_to_leave(&staying, self.funded_channels()) {
+                let coins = self.wallet.leaving.watch(likeliest, staying.iter().map(|coin| coin.outpoint));
+                self.start(Work::FindLeaving(coins));
+            }
         }
     }
 
     pub(crate) fn found_leaving(&mut self, coins: Result<Vec<OutPoint>, Error>) {
-        self.attempts.checking_coins = false;
-        // After a failure, the next shortage asks again.
-        self.attempts.searched_at.take_if(|_| coins.is_err());
-        self.wallet.set_leaving(coins.into_iter().flatten());
-        self.attempts.replan();
+        if self.wallet.leaving.answered(self.now, coins.ok()) {
+            self.forecast.cover.wallet_changed();
+            self.attempts.wallet_changed();
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! What the HTLCs that hold our money would take of the fee wallet. The writer admits forwards by this.
 //!
 //! An incoming HTLC counts only once we can claim it. Until then it is the payer's money, and the offered HTLC
-//! that pays it onward stands for it. So no peer can stop our forwards by what it sends.
+//! that pays it onward stands for it. Its weight counts only in a commitment that we may have to confirm for another.
 
 use std::time::Duration;
 
@@ -87,7 +87,8 @@ impl Liability {
             if ours == 0 {
                 return Self { upstream, ..Self::default() };
             }
-            let close_sat = (prices.close_sat + ours * prices.output_sat).saturating_sub(commitment.fee_sat);
+            let outputs_sat = commitment.htlcs.len() as u64 * prices.output_sat;
+            let close_sat = (prices.close_sat + outputs_sat).saturating_sub(commitment.fee_sat);
             let cost_sat = close_sat + ours * prices.claim_sat + offered * prices.output_sat;
             Self { cost_sat, offered, upstream: 0 }
         };
@@ -103,6 +104,10 @@ impl Liability {
 }
 
 impl CoverReport {
+    pub fn wallet_changed(&mut self) {
+        self.next_report = Time::ZERO;
+    }
+
     pub fn measured(&mut self, liability: Liability, prices: Prices, began: Time) {
         (self.measure, self.next_report) = (Some((liability, prices, began)), Time::ZERO);
     }
@@ -120,9 +125,8 @@ impl Engine {
         report.next_report = self.now + REPORT_EVERY;
         let cover = measure.map(|(Liability { cost_sat, offered, upstream }, prices, began)| {
             let Prices { rate, close_sat, output_sat, claim_sat } = prices;
-            let coins = self.wallet.unspent().filter(|coin| !self.wallet.is_leaving(coin.outpoint));
             Cover {
-                held_sat: coins.map(|coin| worth(coin.value, rate).to_sat()).sum(),
+                held_sat: self.wallet.staying().map(|coin| worth(coin.value, rate).to_sat()).sum(),
                 needed_sat: self.attempts.plan().cost.to_sat() + cost_sat + offered.min(upstream) * close_sat,
                 close_sat,
                 output_sat,

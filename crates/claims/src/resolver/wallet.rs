@@ -1,11 +1,14 @@
 //! The fee coins, as the chain shows them. Only confirmed coins are used, so no claim depends on another.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod leaving;
+
+use std::collections::BTreeMap;
 
 use bitcoin::constants::COINBASE_MATURITY;
 use bitcoin::{Amount, FeeRate, OutPoint, Txid};
 use signer::onchain::FeeCoin;
 
+use self::leaving::Leaving;
 use crate::resolver::claim::Claim;
 use crate::resolver::market::fee_at;
 use crate::resolver::reserve::Reserve;
@@ -72,8 +75,7 @@ pub(crate) struct Wallet {
     immature: BTreeMap<OutPoint, (Amount, u32)>,
     /// What the mempool was last seen doing with the coins that it spends.
     in_mempool: BTreeMap<OutPoint, CoinUse>,
-    /// Coins that a withdrawal was last seen spending in the mempool.
-    leaving: BTreeSet<OutPoint>,
+    pub leaving: Leaving,
     /// The coin being split, which claims leave alone unless the split is stuck.
     splitting: Option<OutPoint>,
 }
@@ -204,16 +206,9 @@ impl Wallet {
         }
     }
 
-    pub fn set_leaving(&mut self, coins: impl IntoIterator<Item = OutPoint>) {
-        self.leaving = coins.into_iter().collect();
-    }
-
-    pub fn is_being_withdrawn_from(&self) -> bool {
-        !self.leaving.is_empty()
-    }
-
-    pub fn is_leaving(&self, coin: OutPoint) -> bool {
-        self.leaving.contains(&coin)
+    /// The confirmed coins that no withdrawal is known to take.
+    pub fn staying(&self) -> impl Iterator<Item = FeeCoin> {
+        self.unspent().filter(|coin| !self.leaving.contains(coin.outpoint))
     }
 
     pub fn undo_above(&mut self, fork: u32) {
@@ -246,8 +241,7 @@ impl Wallet {
 
     pub fn usable(&self, is_split_stuck: bool) -> impl Iterator<Item = FeeCoin> {
         let splitting = self.splitting.filter(|_| !is_split_stuck);
-        self.unspent()
-            .filter(move |coin| Some(coin.outpoint) != splitting && !self.leaving.contains(&coin.outpoint))
+        self.staying().filter(move |coin| Some(coin.outpoint) != splitting)
     }
 
     /// The number and the sum of the coins in each power of two.
@@ -263,10 +257,10 @@ impl Wallet {
     /// Splits the largest coin while the wallet has fewer than `wanted`. A worn coin counts for what is left of it.
     pub fn plan_split(&mut self, wanted: usize, height: u32) -> Option<Claim> {
         self.splitting = None;
-        let held: u64 = self.unspent().map(|coin| coin.value.to_sat().min(Reserve::COIN_SAT)).sum();
+        let held: u64 = self.staying().map(|coin| coin.value.to_sat().min(Reserve::COIN_SAT)).sum();
         let missing =
             wanted.checked_sub((held / Reserve::COIN_SAT) as usize).filter(|missing| *missing > 0)?;
-        let largest = self.unspent().max().filter(|coin| coin.value >= SPLITTABLE && self.is_ready())?;
+        let largest = self.staying().max().filter(|coin| coin.value >= SPLITTABLE && self.is_ready())?;
         // The change is a coin too, and pays the fee.
         let affordable =
             (largest.value.to_sat() - Reserve::COIN_SAT) / (Reserve::COIN_SAT + SPLIT_BUDGET_PER_PIECE);

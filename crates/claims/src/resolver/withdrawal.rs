@@ -159,9 +159,17 @@ pub(crate) fn leaving(
     signer: &Signer,
     coins: Vec<OutPoint>,
 ) -> Result<Vec<OutPoint>, bitcoind::Error> {
-    let spenders = node.mempool_transactions(&coins)?;
-    let spent = coins.into_iter().zip(spenders).filter_map(|(coin, spender)| Some((coin, spender?)));
-    Ok(spent.filter(|(_, spender)| is_withdrawal(signer, spender)).map(|(coin, _)| coin).collect())
+    let spenders = node.mempool_spenders(&coins)?;
+    let spent =
+        Vec::from_iter(coins.into_iter().zip(spenders).filter_map(|(coin, txid)| Some((txid?, coin))));
+    // Each answer is a copy of the transaction, which may have a thousand inputs.
+    let samples = BTreeMap::from_iter(spent.iter().copied());
+    let transactions = node.mempool_transactions(&Vec::from_iter(samples.values().copied()))?;
+    let withdrawals = samples.keys().zip(transactions).filter_map(|(txid, transaction)| {
+        transaction.filter(|transaction| is_withdrawal(signer, transaction)).map(|_| *txid)
+    });
+    let withdrawals = BTreeSet::from_iter(withdrawals);
+    Ok(spent.into_iter().filter(|(txid, _)| withdrawals.contains(txid)).map(|(_, coin)| coin).collect())
 }
 
 /// The coins that nothing spends, and the withdrawals that are in the mempool.
@@ -201,9 +209,20 @@ fn worth_as_reserve(coin: &FeeCoin) -> u64 {
     if coin.value < MIN_COIN { 0 } else { coin.value.to_sat().min(Reserve::COIN_SAT) }
 }
 
+fn order_of_keeping(coin: &FeeCoin) -> impl Ord + use<> {
+    (coin.value < MIN_COIN, coin.value.to_sat().abs_diff(Reserve::COIN_SAT), *coin)
+}
+
+/// The coin that a withdrawal is surest to take, if one could take any.
+pub(crate) fn first_to_leave(coins: &[FeeCoin], channels: usize) -> Option<OutPoint> {
+    let last = coins.iter().max_by_key(|coin| order_of_keeping(coin))?;
+    let others = coins.iter().map(worth_as_reserve).sum::<u64>() - worth_as_reserve(last);
+    (channels == 0 || others >= Reserve::recommended(channels).total_sat()).then_some(last.outpoint)
+}
+
 /// Returns the coins that make up the reserve, and the rest.
 fn set_aside(mut coins: Vec<FeeCoin>, reserve: Amount) -> (Vec<FeeCoin>, Vec<FeeCoin>) {
-    coins.sort_by_key(|coin| (coin.value < MIN_COIN, coin.value.to_sat().abs_diff(Reserve::COIN_SAT), *coin));
+    coins.sort_by_key(order_of_keeping);
     let mut missing = reserve.to_sat();
     coins.into_iter().partition(|coin| {
         let is_needed = missing > 0;

@@ -145,7 +145,7 @@ fn a_flood_too_large_for_the_usual_lead_goes_on_chain_early() {
 }
 
 impl World {
-    fn top_up(&mut self, sat: u64) {
+    pub(crate) fn top_up(&mut self, sat: u64) {
         let coin = TxOut { value: Amount::from_sat(sat), script_pubkey: self.signer().fee_script().into() };
         let input =
             vec![TxIn { previous_output: OutPoint::new(Txid::hash(b"top-up"), 0), ..TxIn::default() }];

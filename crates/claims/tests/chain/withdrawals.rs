@@ -1,6 +1,8 @@
 //! Claims while a withdrawal holds most of the wallet's coins in the mempool.
 
 use bitcoin::{Amount, FeeRate};
+use channel::Direction::Offered;
+use quorum::Operation;
 use quorumwatch_claims::{Node, Reserve, SimulatedNode, Withdrawal};
 
 use crate::world::World;
@@ -70,4 +72,43 @@ fn a_close_whose_coin_a_withdrawal_takes_loses_one_block() {
     assert!(world.chain.mempool_entry(child).is_none());
     world.mine(2);
     assert!(world.is_closed(id));
+}
+
+#[test]
+fn coins_that_are_being_withdrawn_back_no_forward() {
+    for restarts in [false, true] {
+        let mut world = world_that_will_keep(101);
+        world.open();
+        world.set_fees(50, 1);
+        world.wait(2_000);
+        // Their defence takes about 45,000,000 sat with the margin, and 25,250,000 stay.
+        let flood = Vec::from_iter((0..2_000).map(|payment| world.htlc(Offered, payment, 100_000, 30)));
+        let is_admitted = |world: &mut World| {
+            let result = world.run(Operation::MayForward(flood.clone()));
+            world.wait(5_000);
+            result.is_ok()
+        };
+        assert!(is_admitted(&mut world));
+        withdraw_too_cheaply(&mut world, 101);
+        if restarts {
+            world.restart_all();
+        }
+        world.wait(500);
+        assert!(!is_admitted(&mut world));
+        assert!(world.run(Operation::MayForward(Vec::new())).is_ok());
+    }
+}
+
+#[test]
+fn a_top_up_is_split_while_a_larger_coin_is_being_withdrawn() {
+    let mut world = World::with_wallet(&[vec![Reserve::COIN_SAT; 101], vec![500_000_000]].concat());
+    world.open();
+    world.set_fees(50, 1);
+    withdraw_too_cheaply(&mut world, 101);
+    world.wait(1_000);
+    world.open_many(20);
+    world.top_up(20_000_000);
+    world.mine(4);
+    let status = world.status(0);
+    assert!(status.fee_coins >= 122 && status.claims_pending == 0, "{status:?}");
 }
