@@ -8,7 +8,7 @@ from faults.rig.bolt3 import IN, OUT, Htlc
 from faults.rig.channel import Channel
 from faults.rig.cluster import Cluster
 from faults.rig.scenes import refusal
-from faults.rig.verdict import open_bug, require
+from faults.rig.verdict import require
 
 
 def we_start(channel: Channel, to_us: int, fee: int) -> None:
@@ -17,7 +17,6 @@ def we_start(channel: Channel, to_us: int, fee: int) -> None:
     channel.move_ours(to_us, fee=fee)
 
 
-@open_bug("settle-hides-fee")
 @pytest.mark.parametrize("we_fund", [False, True])
 def test_a_settled_htlc_hides_no_money_of_ours_in_the_fee(cluster: Cluster, we_fund: bool) -> None:
     each, limit, ours, first_fee = 200_000, 240_500, 4_000_000, 1_000
@@ -38,7 +37,6 @@ def test_a_settled_htlc_hides_no_money_of_ours_in_the_fee(cluster: Cluster, we_f
     require(each <= burnt <= limit, f"the peer holds a commitment that gives a miner {burnt} sat of ours")
 
 
-@open_bug("refused-step-leaves-fee-mark")
 @pytest.mark.parametrize("flaw", ["secret", "signature"])
 def test_a_refused_step_leaves_no_fee_mark(cluster: Cluster, flaw: str) -> None:
     channel = Channel(cluster)
@@ -55,7 +53,6 @@ def test_a_refused_step_leaves_no_fee_mark(cluster: Cluster, flaw: str) -> None:
     require(not cause, f"an ordinary payment is refused as {cause}")
 
 
-@open_bug("settled-dust-adds-up")
 def test_dust_that_is_long_settled_does_not_count_as_fee(cluster: Cluster) -> None:
     # The peer's own fee is over this channel's limit of 66,666 sat.
     fee, dust = 70_000, 400
@@ -76,7 +73,6 @@ def test_dust_that_is_long_settled_does_not_count_as_fee(cluster: Cluster) -> No
     require(not cause, f"a step is refused with {dust} sat of ours in its fee")
 
 
-@open_bug("restart-counts-peers-fee")
 def test_a_restart_of_the_gateway_does_not_count_the_peers_fee_as_ours(cluster: Cluster) -> None:
     # The limit of these channels is 33,333 sat.
     fee, dust = 33_000, 340

@@ -10,11 +10,10 @@ from faults.rig.channel import Channel
 from faults.rig.cluster import SWEEP, Cluster
 from faults.rig.scenes import channels, claims_in_time, pay_onward, refusal
 from faults.rig.transaction import PEER
-from faults.rig.verdict import open_bug, open_race, require
+from faults.rig.verdict import open_bug, require
 from faults.rig.waiting import until, within
 
 
-@open_bug("padding-prices-out-htlc")
 def test_a_forward_from_a_padded_commitment_is_refused_or_defended(cluster: Cluster) -> None:
     cluster.chain.ask(50)
     incoming, htlc = Channel(cluster, to_us=10_000), Htlc(IN, 1_000_000, 245)
@@ -44,7 +43,6 @@ def forward_all(incoming: list[Channel], onward: Channel) -> int:
     return made
 
 
-@open_bug("forwards-on-withdrawn-coins")
 def test_coins_that_are_being_withdrawn_back_no_forward(cleanup: ExitStack) -> None:
     cluster = Cluster(cleanup, coins=[250_000] * 107 + [100_000_000])
     surplus = max(cluster.chain.values, key=lambda coin: cluster.chain.values[coin])
@@ -74,7 +72,6 @@ def test_forwards_are_claimed_when_fees_outgrow_the_wallet(cleanup: ExitStack) -
     require(not lost, f"{len(lost)} HTLCs that are worth ten times their fee are unclaimed at their expiry")
 
 
-@open_race("refused-close-stops-forwards")
 def test_a_refused_close_stops_no_forward(cluster: Cluster) -> None:
     incoming, onward, htlc = Channel(cluster), Channel(cluster), Htlc(IN, 100_000, 400)
     incoming.update(4_000_000, [htlc])
@@ -91,7 +88,6 @@ def test_a_refused_close_stops_no_forward(cluster: Cluster) -> None:
     require(not cause, f"a forward from an open channel is refused as {cause}")
 
 
-@open_bug("pruned-channel-blocks-forward")
 def test_a_pruned_channel_blocks_no_forward(cluster: Cluster) -> None:
     (closed, incoming, onward), first = channels(cluster, 3), Htlc(IN, 100_000, 240)
     closed.update(4_000_000, [first])

@@ -1,12 +1,14 @@
 # A refused step can lower a channel's capacity for good
 
-- State: open
+- State: fixed
 - Harm: stops
 - Found by: the clients and gateway
 - Test: `test_a_refused_step_leaves_no_fee_mark` in `faults/tests/test_admission_fees.py`
 
 **How it showed.** A fee rise with a wrong secret was refused. An ordinary payment was then refused as over the fee limit.
 
-**Cause.** The writer saves the mark before the replicas have checked the step (`quorum/src/writer/admission.rs`).
+**Cause.** The writer saved the mark before the replicas had checked the step, and could decline its forwards afterwards.
 
-**Tried.** Nothing yet. The step should be checked before its mark is saved.
+**Fix.** A majority first tries the step out, which stores and releases nothing (`Inquiry::Trial`). Once the mark has gone out, the step's forwards are not judged again, and a loss of the majority ends as `Unknown`.
+
+**Cost.** One more round trip for a step that raises a mark. Replicas of 0.3.0 cannot try a step out, so while three of them answer first, the old order holds.

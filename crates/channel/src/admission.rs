@@ -86,6 +86,8 @@ pub enum Undefended {
     IncomingClosed,
     #[error("the onward channel has had all the HTLCs that it may (limits.max_past_htlcs)")]
     ChannelFull,
+    #[error("the commitment that it came in on has too many smaller HTLCs to be worth confirming for it")]
+    IncomingPadded,
 }
 
 impl Default for Limits {

@@ -3,12 +3,15 @@
 //! A node cannot decline a commitment that its peer has signed, so refusing one closes the channel. A step is
 //! therefore refused only for what it could cost the holder, and never for what the peer does with its own money.
 
+mod sheet;
+
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::{ChannelState, Commitment, Direction, Htlc, Limits, MAX_HTLCS, OverLimit, Step};
+use self::sheet::Sheet;
+use crate::{ChannelState, Commitment, Direction, Htlc, Limits, MAX_HTLCS, OverLimit, PaymentHash, Step};
 
 /// What outlives the commitments whose fees were over the limit. Both figures only ever rise.
 #[derive(
@@ -33,16 +36,9 @@ pub struct Ledger {
     /// The count at which this writer first found the channel full. The limit may have fallen far below it.
     #[borsh(skip)]
     full_at: Option<u64>,
-}
-
-/// One side's newest commitment, with upper bounds on the holder's money in its fee.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct Sheet {
-    commitment: Commitment,
-    /// What has left the holder's balance: a funder's fee, and trimmed HTLCs that it offered.
-    paid_sat: u64,
-    /// Received HTLCs that only the counterparty's dust limit trims. The holder would pay them onward.
-    trimmed_sat: u64,
+    /// The received HTLCs whose preimages are saved. One of these that leaves a commitment is taken to be settled.
+    #[borsh(skip)]
+    claimable: FxHashSet<Htlc>,
 }
 
 impl FeeMark {
@@ -67,16 +63,13 @@ impl Ledger {
             mark: None,
             past_htlcs: 0,
             full_at: None,
+            claimable: FxHashSet::default(),
         })
     }
 
     /// A state does not say whose money its fees are, so all of it counts as the holder's.
     pub fn of(state: &ChannelState, past_htlcs: u64) -> Self {
-        let sheet = |commitment: &Commitment| Sheet {
-            commitment: commitment.clone(),
-            paid_sat: commitment.fee_sat,
-            trimmed_sat: 0,
-        };
+        let sheet = |commitment: &Commitment| Sheet::new(commitment, commitment.fee_sat);
         Self {
             funding_sat: state.params.funding.value_sat,
             holder_is_funder: state.params.holder_is_funder,
@@ -85,18 +78,31 @@ impl Ledger {
             mark: None,
             past_htlcs,
             full_at: None,
+            claimable: FxHashSet::default(),
         }
     }
 
     /// Takes up the channel's saved mark, which says how little of a fee over the limit is the holder's.
     pub fn recall(&mut self, mark: FeeMark, limits: &Limits) {
         self.mark = Some(mark);
-        for sheet in self.holder.iter_mut().chain(&mut self.counterparty) {
-            if sheet.commitment.fee_sat > limits.fee_limit_sat(self.funding_sat, sheet.commitment.htlcs.len())
-            {
+        let marked = self.marked_sides(limits);
+        for (sheet, is_marked) in [&mut self.holder, &mut self.counterparty].into_iter().zip(marked) {
+            if let Some(sheet) = sheet.as_mut().filter(|_| is_marked) {
                 sheet.paid_sat = sheet.paid_sat.min(mark.holder_sat);
             }
         }
+        if let (Some(ours), Some(theirs), false) =
+            (&mut self.holder, &self.counterparty, self.holder_is_funder)
+        {
+            ours.bound_by(theirs);
+        }
+    }
+
+    /// The node has saved the preimages of these hashes, as it does before it settles.
+    pub fn note_preimages(&mut self, hashes: &FxHashSet<PaymentHash>) {
+        let claimable: Vec<_> =
+            self.received().filter(|htlc| hashes.contains(&htlc.payment_hash)).copied().collect();
+        self.claimable.extend(claimable);
     }
 
     pub fn mark(&self) -> Option<FeeMark> {
@@ -139,38 +145,47 @@ impl Ledger {
     pub fn after(&self, step: &Step) -> Self {
         let mut next = self.clone();
         if let Some(holder) = &step.holder {
-            next.holder = Some(self.sheet_after(self.holder.as_ref(), &holder.commitment));
+            next.move_ours(&holder.commitment);
         }
         if let Some(counterparty) = &step.counterparty {
-            let mut sheet = self.sheet_after(self.counterparty.as_ref(), &counterparty.commitment);
-            if let Some(ours) = &next.holder {
-                sheet.count_trimmed(&ours.commitment, self.counterparty.as_ref());
-                if sheet.commitment.htlcs == ours.commitment.htlcs {
-                    sheet.commitment.htlcs = Arc::clone(&ours.commitment.htlcs);
-                }
-            }
-            next.past_htlcs += added(listed(&self.counterparty), &sheet.commitment.htlcs).len() as u64;
-            next.counterparty = Some(sheet);
+            next.move_theirs(&counterparty.commitment);
+            next.past_htlcs += added(listed(&self.counterparty), listed(&next.counterparty)).len() as u64;
+        }
+        if let (Some(ours), Some(theirs)) = (&next.holder, &mut next.counterparty)
+            && theirs.htlcs() == ours.htlcs()
+        {
+            theirs.commitment.htlcs = Arc::clone(&ours.commitment.htlcs);
+        }
+        if !next.claimable.is_empty() {
+            next.claimable = next.received().filter(|htlc| next.claimable.contains(htlc)).copied().collect();
         }
         next
     }
 
-    fn sheet_after(&self, before: Option<&Sheet>, commitment: &Commitment) -> Sheet {
-        let paid_sat = match before {
-            None if self.holder_is_funder => commitment.fee_sat,
-            None => 0,
-            // Whatever leaves the balance for no new output may have gone into the fee. That the fee stays as
-            // it was proves nothing, since the funder can lower its own part in the same commitment.
-            Some(Sheet { commitment: old, paid_sat, .. }) => {
-                let mut fall_sat = old.to_holder_sat.saturating_sub(commitment.to_holder_sat);
-                if fall_sat > 0 {
-                    let new = added(&old.htlcs, &commitment.htlcs);
-                    fall_sat = fall_sat.saturating_sub(sum_sat(&new, Direction::Offered));
-                }
-                paid_sat.saturating_add(fall_sat)
+    fn move_ours(&mut self, new: &Commitment) {
+        self.holder = Some(match (&self.holder, &mut self.counterparty) {
+            (None, _) => self.first_sheet(new),
+            (Some(old), _) if old.commitment == *new => return,
+            (Some(old), Some(theirs)) if !self.holder_is_funder => {
+                old.next_of_ours(new, theirs, &self.claimable)
             }
-        };
-        Sheet { paid_sat: paid_sat.min(commitment.fee_sat), trimmed_sat: 0, commitment: commitment.clone() }
+            (Some(old), _) => old.next_if_funding(new, None, &self.claimable),
+        });
+    }
+
+    fn move_theirs(&mut self, new: &Commitment) {
+        self.counterparty = Some(match (&self.counterparty, &self.holder) {
+            (None, _) => self.first_sheet(new),
+            (Some(old), _) if old.commitment == *new => return,
+            (Some(old), Some(ours)) if !self.holder_is_funder => {
+                old.next_of_theirs(new, ours, &self.claimable)
+            }
+            (Some(old), ours) => old.next_if_funding(new, ours.as_ref(), &self.claimable),
+        });
+    }
+
+    fn first_sheet(&self, commitment: &Commitment) -> Sheet {
+        Sheet::new(commitment, if self.holder_is_funder { commitment.fee_sat } else { 0 })
     }
 
     /// The HTLCs that the holder offers with this step. It can still take them back.
@@ -179,6 +194,10 @@ impl Ledger {
         let mut new = added(listed(&self.counterparty), &theirs.commitment.htlcs);
         new.retain(|htlc| htlc.direction == Direction::Offered);
         new
+    }
+
+    pub fn holder_commitment(&self) -> Option<&Commitment> {
+        self.holder.as_ref().map(|sheet| &sheet.commitment)
     }
 
     /// One that both sides list comes twice.
@@ -197,7 +216,7 @@ impl Ledger {
     /// highest rate. A refusal would save nothing, since it forces a close in the same fee spike.
     pub fn admit(&self, step: &Step, limits: &Limits, can_take_back: bool) -> Result<Self, OverLimit> {
         let least_sat = if self.holder_is_funder && !can_take_back { limits.fee_by_rate_sat(0) } else { 0 };
-        let mut next = self.after(step);
+        let (mut next, mut mark) = (self.after(step), self.mark);
         // A channel that is over the limit has to shrink and close, at what it costs the holder already.
         let staked_sat = self.sheets().map(Sheet::staked_sat).max().unwrap_or(0);
         let holder = next.holder.as_ref().filter(|_| step.holder.is_some());
@@ -209,12 +228,28 @@ impl Ledger {
             if sheet.staked_sat() > allowed_sat {
                 return Err(OverLimit::Fee { fee_sat: sheet.staked_sat(), limit_sat });
             }
-            if commitment.fee_sat > allowed_sat {
-                let excess_sat = if is_theirs { commitment.fee_sat - allowed_sat } else { 0 };
-                let mark = FeeMark { excess_sat, holder_sat: sheet.paid_sat };
-                next.mark = Some(mark.joined(next.mark.unwrap_or_default()));
+            let foreseen_sat = if is_theirs { next.small_offers_sat() } else { 0 };
+            let coming_sat = sheet.staked_sat().saturating_add(foreseen_sat);
+            // Dust that may be long settled must not fill the limit, or a step that cannot be taken back would pass it.
+            let spared_sat = sheet.doubtful_sat.min(sheet.paid_sat).min(allowed_sat / 4);
+            if is_theirs
+                && can_take_back
+                && sheet.paid_sat > 0
+                && coming_sat > allowed_sat - spared_sat
+                && commitment.fee_sat.saturating_add(foreseen_sat) > allowed_sat
+                && self.gets_dust_from(commitment)
+            {
+                return Err(OverLimit::Fee { fee_sat: coming_sat + spared_sat, limit_sat });
+            }
+            let is_marked = next.marked_sides(limits)[usize::from(is_theirs)];
+            if commitment.fee_sat > allowed_sat || (is_marked && !self.holder_is_funder) {
+                let excess_sat = if is_theirs { commitment.fee_sat.saturating_sub(allowed_sat) } else { 0 };
+                mark = Some(FeeMark { excess_sat, holder_sat: 0 }.joined(mark.unwrap_or_default()));
             }
         }
+        // The mark is saved first, so it may be recalled with either ledger.
+        let holder_sat = self.marked_sat(limits).max(next.marked_sat(limits));
+        next.mark = mark.map(|mark| mark.joined(FeeMark { excess_sat: 0, holder_sat }));
         if next.overdrawn_sat() > self.overdrawn_sat() {
             let limit_sat = limits.fee_limit_sat(self.funding_sat, 0);
             return Err(OverLimit::Fee { fee_sat: limit_sat + next.overdrawn_sat(), limit_sat });
@@ -236,6 +271,40 @@ impl Ledger {
         held_sat.saturating_add(mark.excess_sat).saturating_sub(self.funding_sat)
     }
 
+    /// Where the peer funds, the small HTLCs of the holder's that only the counterparty's commitment lists.
+    fn small_offers_sat(&self) -> u64 {
+        let sides = self.holder.as_ref().zip(self.counterparty.as_ref()).filter(|_| !self.holder_is_funder);
+        sides.map_or(0, |(ours, theirs)| ours.small_offers_sat(theirs))
+    }
+
+    /// Whether the counterparty's next commitment has new HTLCs of the holder's that either side may trim.
+    fn gets_dust_from(&self, new: &Commitment) -> bool {
+        let sides = self.holder.as_ref().zip(self.counterparty.as_ref()).filter(|_| !self.holder_is_funder);
+        sides.is_some_and(|(ours, theirs)| theirs.gets_dust_from(new, ours))
+    }
+
+    /// Whether a mark speaks for the holder's fee, and for the counterparty's. Where the peer funds, the first follows
+    /// from the second, which is marked from half the limit so that a new writer finds room left.
+    fn marked_sides(&self, limits: &Limits) -> [bool; 2] {
+        let is_over = |sheet: &Option<Sheet>, parts: u64| {
+            sheet.as_ref().is_some_and(|Sheet { commitment, .. }| {
+                commitment.fee_sat > limits.fee_limit_sat(self.funding_sat, commitment.htlcs.len()) / parts
+            })
+        };
+        match self.holder_is_funder {
+            true => [is_over(&self.holder, 1), is_over(&self.counterparty, 1)],
+            false => [false, is_over(&self.counterparty, 2)],
+        }
+    }
+
+    fn marked_sat(&self, limits: &Limits) -> u64 {
+        let sides = [&self.holder, &self.counterparty].into_iter().zip(self.marked_sides(limits));
+        sides
+            .filter_map(|(sheet, is_marked)| Some(sheet.as_ref().filter(|_| is_marked)?.paid_sat))
+            .max()
+            .unwrap_or(0)
+    }
+
     /// An HTLC that one side has must get into the other's commitment before it can be failed.
     fn lacks_an_htlc_of(&self, commitment: &Commitment) -> bool {
         !added(listed(&self.counterparty), &added(listed(&self.holder), &commitment.htlcs)).is_empty()
@@ -243,41 +312,6 @@ impl Ledger {
 
     fn sheets(&self) -> impl Iterator<Item = &Sheet> {
         self.holder.iter().chain(&self.counterparty)
-    }
-}
-
-impl Sheet {
-    /// The holder's commitment shows the HTLCs that a higher dust limit hides in the counterparty's fee.
-    fn count_trimmed(&mut self, ours: &Commitment, before: Option<&Self>) {
-        let gap_sat = self.commitment.fee_sat.saturating_sub(ours.fee_sat);
-        if gap_sat > 0 {
-            let hidden = added(&self.commitment.htlcs, &ours.htlcs);
-            let offered_sat = sum_sat(&hidden, Direction::Offered).min(gap_sat);
-            self.paid_sat = self.paid_sat.max(offered_sat);
-            self.trimmed_sat = sum_sat(&hidden, Direction::Received).min(gap_sat);
-            if let Some(before) = before {
-                // An HTLC that fails can make up for what the balance loses to the fee, and one that is settled looks
-                // the same. The holder's commitment tells them apart, since either reaches it first.
-                let lost_since = |other| own_sat(other).saturating_sub(own_sat(&self.commitment));
-                let new_sat =
-                    lost_since(ours).saturating_sub(offered_sat).min(lost_since(&before.commitment));
-                let paid_sat = before.paid_sat.saturating_add(new_sat.min(gap_sat));
-                self.paid_sat = self.paid_sat.max(paid_sat.min(self.commitment.fee_sat));
-            }
-        }
-    }
-
-    fn staked_sat(&self) -> u64 {
-        self.paid_sat.saturating_add(self.trimmed_sat).min(self.commitment.fee_sat)
-    }
-
-    /// An offered HTLC may fail, and a received one may be paid onward, so all count as the holder's.
-    fn held_sat(&self) -> u64 {
-        self.commitment
-            .htlcs
-            .iter()
-            .map(Htlc::amount_sat)
-            .fold(self.commitment.to_holder_sat, u64::saturating_add)
     }
 }
 
@@ -292,16 +326,7 @@ fn commitments(step: &Step) -> impl Iterator<Item = &Commitment> {
 }
 
 fn listed(sheet: &Option<Sheet>) -> &[Htlc] {
-    sheet.as_ref().map_or(&[], |sheet| &sheet.commitment.htlcs)
-}
-
-/// The holder's balance, with the HTLCs that it has offered.
-fn own_sat(commitment: &Commitment) -> u64 {
-    commitment.to_holder_sat.saturating_add(sum_sat(&commitment.htlcs, Direction::Offered))
-}
-
-fn sum_sat(htlcs: &[Htlc], direction: Direction) -> u64 {
-    htlcs.iter().filter(|htlc| htlc.direction == direction).map(Htlc::amount_sat).fold(0, u64::saturating_add)
+    sheet.as_ref().map_or(&[], Sheet::htlcs)
 }
 
 /// The HTLCs that `after` has beyond `before`. Twins count each.

@@ -8,7 +8,7 @@ use std::{io, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{
     Announcement, Basepoints, ChannelId, ChannelState, Closing, Digest, Flag, HistoryRow, Invalid, Limits,
-    OverLimit, Point, Secret, Signature, Step, Terms, Undefended, Update,
+    OverLimit, PaymentHash, Point, Secret, Signature, Step, Terms, Undefended, Update,
 };
 use signer::{
     Certificate, LockedRelease, LockedSignatures, Recalled, Receipt, Share, SignError, Vote, Voucher,
@@ -291,6 +291,9 @@ pub enum Answer {
         background: Option<Box<Background>>,
         #[borsh(deserialize_with = "extensible::trailing")]
         veto: Option<Epoch>,
+        /// The hashes of the channel's saved preimages.
+        #[borsh(deserialize_with = "extensible::trailing")]
+        claimable: Vec<PaymentHash>,
     } = 14,
     /// The update is flushed here.
     Accepted(Share) = 15,

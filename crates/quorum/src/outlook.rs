@@ -1,9 +1,10 @@
 //! What the writer asks the replicas, to decide whether a forward could be defended on chain.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::{ChannelId, FeeMark, Ledger, PaymentHash};
+use channel::{ChannelId, FeeMark, Invalid, Ledger, PaymentHash, Update};
+use signer::Receipt;
 
 /// The start of a payment hash. A payer who makes two collide gains no more than by using one hash twice.
 pub type HashPrefix = u64;
@@ -18,6 +19,8 @@ pub enum Inquiry {
     Outlook { run: u64, read: u64 },
     /// Whether any channel has received an HTLC with one of these hashes.
     Incoming(Vec<HashPrefix>),
+    /// Whether an update is valid. It is not stored, and releases nothing. The receipt is for the update before.
+    Trial(Arc<Update>, Option<Receipt>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -25,6 +28,8 @@ pub enum Insight {
     Outlook(Box<Outlook>),
     /// For each hash.
     Incoming(Vec<bool>),
+    /// `None` if the update is valid, or if only sending it can tell.
+    Flaw(Option<Invalid>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -76,9 +81,14 @@ impl Cover {
         }
     }
 
-    /// What the wallet must hold to take on this much more: enough for fees to rise by half.
+    /// What the wallet must hold to take on this much more.
     pub fn wanted_sat(&self, more_sat: u64) -> u64 {
-        self.needed_sat.saturating_add(more_sat).saturating_mul(3) / 2
+        Self::with_margin(self.needed_sat.saturating_add(more_sat))
+    }
+
+    /// Enough for fees to rise by half.
+    pub(crate) fn with_margin(cost_sat: u64) -> u64 {
+        cost_sat.saturating_mul(3) / 2
     }
 
     pub(crate) fn age(&self) -> Duration {

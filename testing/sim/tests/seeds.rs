@@ -68,15 +68,18 @@ fn the_first_sieges_lose_and_burn_nothing_and_meet_every_move() {
 
 #[test]
 fn the_first_payers_take_and_close_nothing_and_try_every_trick() {
-    let mut met = Coverage::new();
-    for seed in 0..40 {
+    let mut untried =
+        vec!["Flood", "Jam", "ClosedUnseen", "Parts", "Replay", "Outage", "DearCommitment", "Churn"];
+    // Any change to the replicas changes which tricks a seed draws, so a rare one may take more than the first 40.
+    for seed in 0..400 {
         let outcome = meet_payer(seed, false);
         assert_eq!(outcome.violation, None, "payer {seed}");
-        met.extend(outcome.coverage);
+        untried.retain(|trick| !outcome.coverage.contains_key(&("trick", *trick)));
+        if seed >= 39 && untried.is_empty() {
+            return;
+        }
     }
-    for trick in ["Flood", "Jam", "ClosedUnseen", "Parts", "Replay", "Outage", "DearCommitment", "Churn"] {
-        assert!(met.contains_key(&("trick", trick)), "no payer tried {trick}");
-    }
+    panic!("no payer tried {untried:?}");
 }
 
 #[test]

@@ -205,3 +205,91 @@ fn nothing_is_paid_onward_from_a_channel_that_is_closing_even_by_a_new_writer() 
         assert_eq!(world.offer(onward, payment..payment + 1), Some(Undefended::IncomingClosed));
     }
 }
+
+#[test]
+fn a_forward_is_declined_if_smaller_htlcs_price_its_commitment_out() {
+    let mut world = World::new();
+    world.set_fees(200, 1);
+    world.mine(1);
+    let [padded, busy, onward] = [world.open(), world.open(), world.open()];
+    let mut fill = |id, first: u32, others_sat| {
+        let others = (2..400).map(|payment| world.htlc(Received, first + payment, others_sat, 500));
+        let forwards = [(first, 1_000_000), (first + 1, 9_000_000)];
+        let forwards = forwards.map(|(payment, sat)| world.htlc(Received, payment, sat, 60));
+        let htlcs = Vec::from_iter(others.chain(forwards));
+        world.update_with(id, 0, 0, |commitment| {
+            commitment.to_counterparty_sat += commitment.to_holder_sat - 10_000;
+            commitment.to_counterparty_sat -= htlcs.iter().map(Htlc::amount_sat).sum::<u64>();
+            (commitment.to_holder_sat, commitment.htlcs) = (10_000, htlcs.as_slice().into());
+        });
+    };
+    fill(padded, 0, 354);
+    fill(busy, 1000, 150_000);
+    let forward = |world: &mut World, payment, sat| {
+        let htlcs = vec![world.htlc(Offered, payment, sat, 30)];
+        let asked = cause(world.run(Operation::MayForward(htlcs.clone())));
+        assert_eq!(cause(world.carry(onward, &htlcs)), asked);
+        asked
+    };
+    assert_eq!(forward(&mut world, 0, 1_000_000), Some(Undefended::IncomingPadded));
+    assert_eq!(forward(&mut world, 1, 9_000_000), None, "this one is worth the whole commitment");
+    assert_eq!(forward(&mut world, 2, 354), None, "this one is not worth any");
+    assert_eq!(forward(&mut world, 1002, 150_000), None, "a burst of equals is no padding");
+
+    world.new_writer();
+    world.run(Operation::Read { channel: padded }).unwrap();
+    assert_eq!(forward(&mut world, 0, 1_000_000), Some(Undefended::IncomingPadded));
+    world.set_fees(20, 1);
+    world.mine(1);
+    world.wait(2000);
+    assert_eq!(forward(&mut world, 0, 1_000_000), None);
+}
+
+#[test]
+fn the_wallet_must_cover_the_padding_of_a_commitment_that_it_has_to_confirm() {
+    let mut world = World::with_small_wallet();
+    let id = world.open();
+    let owed = world.htlc(Received, 0, 5_000_000, 500);
+    world.carry(id, &[owed]).unwrap();
+    world.save_preimages(id, [0]);
+    world.wait(2000);
+    assert_eq!(world.ask(0..0), None);
+    let padding = (1..480).map(|payment| world.htlc(Received, payment, 354, 500));
+    world.carry(id, &Vec::from_iter(padding.chain([owed]))).unwrap();
+    world.wait(2000);
+    assert!(is_short(world.ask(0..0)));
+}
+
+#[test]
+fn a_close_that_is_refused_stops_no_forward() {
+    let mut world = World::new();
+    let [incoming, closed] = [world.open(), world.open()];
+    world.receive(incoming, 0..1);
+    world.receive(closed, 1..2);
+    world.close(&[closed], 6);
+    for channel in [incoming, closed] {
+        let closing = Some(world.state(channel).closing(world.signer().sweep_script()).into());
+        assert!(world.run(Operation::Close { channel, within_blocks: 6, closing }).is_err());
+    }
+    assert_eq!((world.ask(0..1), world.ask(1..2)), (None, Some(Undefended::IncomingClosed)));
+}
+
+#[test]
+fn a_pruned_channel_stops_no_forward_even_if_a_replica_has_died_meanwhile() {
+    let mut world = World::new();
+    let [closed, incoming] = [world.open(), world.open()];
+    world.receive(closed, 0..1);
+    world.save_preimages(closed, [0]);
+    world.close(&[closed], 6);
+    world.wait(1000);
+    world.kill(4);
+    assert_eq!(world.ask(0..1), Some(Undefended::IncomingClosed));
+    while !world.machine(0).disk.image.channels.get(&closed).unwrap().pruned {
+        assert!(world.height() < 2000);
+        world.leap(20);
+        world.wait(2000);
+    }
+    world.wait(2000);
+    world.receive(incoming, 0..1);
+    assert_eq!(world.ask(0..1), None);
+}

@@ -7,7 +7,7 @@ use std::{
 
 use channel::{ChannelId, Flag, Limits};
 
-use super::{core::Core, hashes::received_by};
+use super::{acceptor, core::Core, hashes::received_by};
 use crate::{
     Advice, Answer, Channel, Cover, DiskStatus, HistoryReport, Image, Inquiry, Insight, Outlook, Time,
     job::ReplyTo,
@@ -144,6 +144,7 @@ pub(super) fn answer(core: &mut Core, reply: ReplyTo, inquiry: Inquiry) {
         }
         // A saved HTLC is on a majority, but only of disks that are current.
         Inquiry::Incoming(_) if !core.trusted.every_channel() => Answer::Doubted,
+        Inquiry::Trial(update, receipt) => return acceptor::try_out(core, reply, update, receipt),
         Inquiry::Incoming(hashes) => Answer::Insight(Insight::Incoming(
             hashes.iter().map(|hash| core.hashes.is_received(*hash)).collect(),
         )),

@@ -18,7 +18,7 @@ impl Replica {
         core.liveness.heard(peer, core.now);
         let sweeps = (&mut self.exclusion, &mut self.recovery);
         match answer {
-            Answer::Pong { serving, has_room, height, promised, unheard, proof_wait_ms, .. } => {
+            Answer::Pong { serving, has_room, height, promised, unheard, proof_wait_ms, load, .. } => {
                 if id == core.run {
                     self.proof_wait.hear_peer(core, peer, Duration::from_millis(proof_wait_ms.into()));
                 }
@@ -29,6 +29,12 @@ impl Replica {
                     core.full_replicas.remove(peer)
                 } else {
                     core.full_replicas.insert(peer)
+                }
+                // Since 0.3.0 every replica says how many workers it has, if its shell has any.
+                if load.workers == 0 && self.demand.load.workers > 0 {
+                    core.reads_no_marks.insert(peer)
+                } else {
+                    core.reads_no_marks.remove(peer)
                 }
                 core.height.reported(peer, height, core.now);
             }

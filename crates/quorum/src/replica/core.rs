@@ -45,6 +45,8 @@ pub(super) struct Core {
     pub started_whole: bool,
     /// Those whose last pong said that their disk is full.
     pub full_replicas: ReplicaSet,
+    /// Those whose last pong was of release 0.2.0, which loses any answer that has a fee mark in it.
+    pub reads_no_marks: ReplicaSet,
     /// The operator's word for a lost store. It is not stored, so no copy of the disk can bring it back.
     pub is_replaced: bool,
     /// What this replica's rejoin waits for, if that is more than answers.
@@ -93,6 +95,7 @@ impl Core {
             liveness: Liveness::new(now),
             backlog_until: Time::ZERO,
             started_whole: false,
+            reads_no_marks: ReplicaSet::default(),
             full_replicas: ReplicaSet::default(),
             is_replaced: false,
             lack: None,

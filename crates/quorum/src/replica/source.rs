@@ -1,10 +1,12 @@
 //! Showing what this replica holds. An unchecked tail goes through a job, which checks it first.
 
+use std::sync::Arc;
+
 use channel::ChannelId;
 
 use super::{acceptor, core::Core};
 use crate::{
-    Answer, Cursor, Have, Listing, MAX_POINTS, RecordCopy, RecordId, RecordSummary, Refusal,
+    Address, Answer, Cursor, Have, Listing, MAX_POINTS, RecordCopy, RecordId, RecordSummary, Refusal,
     job::{Export, ReplyTo, Work},
 };
 
@@ -31,7 +33,7 @@ pub(super) fn look(core: &mut Core, reply: ReplyTo, have: Have, trusted_only: bo
 
 pub(super) fn record(core: &mut Core, reply: ReplyTo, have: Have) {
     let accepts = acceptor::accept_tail_again(core, have.summary.id);
-    match export(core, &have) {
+    match export(core, reply, &have) {
         Some(export) => core.work(reply, Work::Record { export, accepts }),
         None => core.answer(reply, Answer::Record { copy: None, accepts }),
     }
@@ -40,7 +42,7 @@ pub(super) fn record(core: &mut Core, reply: ReplyTo, have: Have) {
 pub(super) fn copies(core: &mut Core, reply: ReplyTo, haves: Vec<(Have, u64)>) {
     let haves = &haves[..haves.len().min(PAGE_CHANNELS)];
     let export = |(place, (have, updates_wanted)): (u32, &(Have, u64))| {
-        let mut export = export(core, have)?;
+        let mut export = export(core, reply, have)?;
         // A busy channel nearly always has a newer tail, whose check would cost as much as its update.
         if export.record.unchecked_tail().is_some() && export.record.saved_count() >= *updates_wanted {
             export.record = export.record.without_unchecked_tail().into();
@@ -103,10 +105,15 @@ pub(super) fn changes(core: &mut Core, reply: ReplyTo, cursor: Cursor) {
     core.answer_now(reply, Answer::Changes(listing));
 }
 
-fn export(core: &Core, have: &Have) -> Option<Export> {
-    let record = core.image.channels.get(&have.summary.id)?;
-    let adds = core.summary(have.summary.id).adds_to(&have.summary);
-    adds.then(|| Export { record: record.clone(), history_from: have.history_from })
+fn export(core: &Core, reply: ReplyTo, have: &Have) -> Option<Export> {
+    let id = have.summary.id;
+    let mut record =
+        core.image.channels.get(&id).filter(|_| core.summary(id).adds_to(&have.summary))?.clone();
+    // Such a replica is never one of the three that save a mark.
+    if matches!(reply.to, Address::Replica(peer) if core.reads_no_marks.contains(peer)) {
+        Arc::make_mut(&mut record).facts.retain(|fact| fact.fee_mark().is_none());
+    }
+    Some(Export { record, history_from: have.history_from })
 }
 
 /// Adds summaries of one kind, channels or values, and returns the first record that did not fit.

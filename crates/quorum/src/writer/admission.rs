@@ -3,10 +3,13 @@
 //! If each replica judged by its own limits, some could store an update that the rest refuse, and a freeze
 //! could then choose it. So the writer settles the limits and judges, before it sends anything.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, sync::Arc};
 
-use channel::{ChannelId, Flag, Htlc, Invalid, Ledger, Limits, OverLimit, Step, Terms, Undefended};
-use rustc_hash::FxHashMap;
+use channel::{
+    ChannelId, Digest, Flag, Htlc, Invalid, Ledger, Limits, OverLimit, Step, Terms, Undefended, Update,
+};
+use rustc_hash::{FxHashMap, FxHashSet};
+use signer::Receipt;
 
 use super::{
     call::Call,
@@ -43,6 +46,10 @@ pub(super) struct Case {
     since: Option<Time>,
     /// Those of its new HTLCs that pay an incoming one onward, once the replicas have been asked.
     forwards: Option<Vec<Htlc>>,
+    /// What the replicas found wrong with it as the update after this digest. Asked only if it needs a fee mark.
+    trial: Option<(Digest, Option<Invalid>)>,
+    /// Its fee mark has gone out, so it may no longer be declined for its forwards, which cost this much.
+    marked: Option<u64>,
     /// Fixed when it first goes out, or a later attempt could refuse what an earlier one has stored.
     admitted: Option<Option<Terms>>,
 }
@@ -50,6 +57,10 @@ pub(super) struct Case {
 impl Case {
     pub fn new(may_be_late: bool) -> Self {
         Self { may_be_late, ..Self::default() }
+    }
+
+    pub fn may_have_left_a_mark(&self) -> bool {
+        self.marked.is_some()
     }
 }
 
@@ -81,11 +92,12 @@ impl Admission {
     }
 
     /// Judges a step that is not saved yet. It is asked again after each [`Next::Ask`] and [`Next::Wait`].
-    pub fn review(&mut self, now: Time, channel: ChannelId, step: &Step, case: &mut Case) -> Next {
+    /// `receipt` is for the update before.
+    pub fn review(&mut self, now: Time, update: &Update, receipt: Option<Receipt>, case: &mut Case) -> Next {
         if let Some(terms) = case.admitted {
             return Next::Send(terms);
         }
-        let next = self.judge(now, channel, step, case).unwrap_or_else(Next::Refuse);
+        let next = self.judge(now, update, receipt, case).unwrap_or_else(Next::Refuse);
         if let Next::Send(terms) = next {
             case.admitted = Some(terms);
         }
@@ -95,10 +107,11 @@ impl Admission {
     fn judge(
         &mut self,
         now: Time,
-        channel: ChannelId,
-        step: &Step,
+        update: &Update,
+        receipt: Option<Receipt>,
         case: &mut Case,
     ) -> Result<Next, Refusal> {
+        let (channel, step) = (update.channel, &update.step);
         let terms = self.terms(channel);
         let for_old_replicas = self.forwards.outlooks.has_old_replica().then_some(terms);
         // A node may decline to open a channel, so there the whole fee is limited, whoever pays it.
@@ -126,9 +139,19 @@ impl Admission {
         }
         let next = ledger.admit(step, &terms.limits, !self.node_asks_first)?;
 
+        // A mark stays for good, so only a step that nothing else can refuse may leave one.
+        let mark = next.mark().filter(|mark| Some(*mark) != ledger.mark());
+        match &case.trial {
+            _ if mark.is_none() => {}
+            Some((after, flaw)) if *after == update.previous => flaw.clone().map_or(Ok(()), Err)?,
+            _ => return Ok(Next::Ask(Request::Inquire(Inquiry::Trial(Arc::new(update.clone()), receipt)))),
+        }
+
         let (htlcs, since) = (case.forwards.as_ref().unwrap_or(&offered), *case.since.get_or_insert(now));
-        let verdict =
-            if htlcs.is_empty() { Verdict::Defended(0) } else { self.forwards.judge(now, since, htlcs) };
+        let verdict = match case.marked {
+            None if !htlcs.is_empty() => self.forwards.judge(now, since, htlcs),
+            cost_sat => Verdict::Defended(cost_sat.unwrap_or(0)),
+        };
         let cost_sat = match verdict {
             Verdict::Defended(cost_sat) => cost_sat,
             // The node's own payments go on. Telling them apart takes a round, so it is done only now.
@@ -140,7 +163,11 @@ impl Admission {
             Verdict::Refused(cause) => return Err(self.forwards.refuse(now, cause)),
         };
 
-        if let Some(mark) = next.mark().filter(|mark| Some(*mark) != ledger.mark()) {
+        if let Some(mark) = mark {
+            if case.marked.replace(cost_sat).is_none() {
+                self.forwards.begin(cost_sat);
+                self.forwards.end(now, cost_sat);
+            }
             let facts = vec![Fact::Fee(mark)];
             let set = FactSet { channel, receipt: None, facts, least_saved: 0, voucher: None };
             return Ok(Next::Ask(Request::Facts(set)));
@@ -160,6 +187,13 @@ impl Admission {
             (Request::Facts(FactSet { facts, .. }), _) => {
                 facts.iter().filter_map(Fact::fee_mark).for_each(|mark| ledger.recall(mark, &limits));
             }
+            (Request::Inquire(Inquiry::Trial(update, _)), Some((step, case))) if *step == update.step => {
+                let flaw = call.poll.answers().find_map(|(_, answer)| match answer {
+                    Answer::Insight(Insight::Flaw(flaw)) => flaw.clone(),
+                    _ => None,
+                });
+                case.trial = Some((update.previous, flaw));
+            }
             (Request::Inquire(Inquiry::Incoming(asked)), Some((step, case))) => {
                 let offered = ledger.offered_by(step);
                 let is_incoming = |place: usize| {
@@ -178,10 +212,11 @@ impl Admission {
 
     /// Takes up a channel from a majority's tips. `seq` is that of the newest saved update among them.
     pub fn read(&mut self, channel: ChannelId, call: &Call, seq: Option<u64>) {
-        let (mut ledger, mut marks) = (None, Vec::new());
+        let (mut ledger, mut marks, mut paid) = (None, Vec::new(), FxHashSet::default());
         for (replica, answer) in call.poll.answers() {
             match answer {
-                Answer::Tip { saved, background: Some(background), .. } => {
+                Answer::Tip { saved, background: Some(background), claimable, .. } => {
+                    paid.extend(claimable);
                     marks.extend(background.mark);
                     if ledger.is_none() && saved.as_ref().map(|saved| saved.seq) == seq {
                         ledger.clone_from(&background.ledger);
@@ -194,6 +229,8 @@ impl Admission {
         {
             ledger.recall(mark, &self.terms(channel).limits);
         }
+        ledger.iter_mut().for_each(|ledger| ledger.note_preimages(&paid));
+        self.forwards.padding.note(channel, ledger.as_ref().and_then(Ledger::holder_commitment));
         match seq {
             Some(_) => self.accounts.insert(channel, Box::new(Account { ledger, in_flight: None })),
             None => self.accounts.remove(&channel),
@@ -206,6 +243,9 @@ impl Admission {
         let (next, cost_sat) = account.in_flight.take().unzip();
         let before = account.ledger.take().or_else(|| Ledger::opened_by(step));
         account.ledger = next.or_else(|| Some(before?.after(step)));
+        if step.holder.is_some() {
+            self.forwards.padding.note(channel, account.ledger.as_ref().and_then(Ledger::holder_commitment));
+        }
         self.forwards.end(now, cost_sat.unwrap_or(0));
     }
 
@@ -215,15 +255,38 @@ impl Admission {
         self.forwards.end(now, in_flight.map_or(0, |(_, cost_sat)| cost_sat));
     }
 
-    /// The writer has ordered a close or met one, and need not wait for a replica to tell of it.
-    pub fn closing(&mut self, now: Time, channel: ChannelId) {
+    /// The node is about to settle what these preimages unlock.
+    pub fn note_facts(&mut self, channel: ChannelId, facts: &[Fact]) {
+        let hashes: FxHashSet<_> =
+            facts.iter().filter_map(Fact::preimage).map(|preimage| preimage.hash()).collect();
+        if let Some(Account { ledger, in_flight }) =
+            self.accounts.get_mut(&channel).map(Box::as_mut).filter(|_| !hashes.is_empty())
+        {
+            let in_flight = in_flight.as_mut().map(|(ledger, _)| ledger);
+            ledger.iter_mut().chain(in_flight).for_each(|ledger| ledger.note_preimages(&hashes));
+        }
+    }
+
+    /// The writer need not wait for a replica to tell of its own order.
+    pub fn close_ordered(&mut self, now: Time, channel: ChannelId) {
+        self.foresee_closed(channel);
+        self.forwards.outlooks.foreseen.ordered(now, channel);
+    }
+
+    pub fn found_sealed(&mut self, now: Time, channel: ChannelId) {
+        self.foresee_closed(channel);
+        self.forwards.outlooks.foreseen.may_be_closed(now, channel);
+    }
+
+    fn foresee_closed(&mut self, channel: ChannelId) {
         let ledger = self.accounts.get(&channel).and_then(|account| account.ledger.as_ref());
         let hashes = ledger.into_iter().flat_map(Ledger::received).map(|htlc| prefix(&htlc.payment_hash));
-        self.forwards.outlooks.foresee_closed(now, hashes);
+        self.forwards.outlooks.foreseen.add(channel, hashes);
     }
 
     pub fn forget(&mut self, now: Time, channel: ChannelId) {
         self.not_saved(now, channel);
+        self.forwards.padding.note(channel, None);
         self.accounts.remove(&channel);
     }
 

@@ -3,10 +3,13 @@
 //! The replicas measure the fee wallet's need about twice a second, and a flood is quicker than that. So the
 //! writer adds what it has admitted since. That may count a forward twice, so it only ever makes one wait.
 
+mod padding;
+
 use std::{collections::VecDeque, time::Duration};
 
 use channel::{Htlc, Undefended};
 
+use self::padding::Padding;
 use super::{
     Error, Reply, Ticket,
     link::{self, Link},
@@ -44,6 +47,7 @@ struct Bookings {
 #[derive(Default)]
 pub(super) struct Forwards {
     pub outlooks: Outlooks,
+    pub padding: Padding,
     in_flight_sat: u64,
     saved: Bookings,
     promised: Bookings,
@@ -85,7 +89,10 @@ impl Forwards {
             View::Unknown { since } if may_wait && now < since + LONGEST_WAIT => return Verdict::Wait,
             View::Known { .. } | View::Unknown { .. } => return Verdict::Refused(Undefended::ChainUnknown),
         };
-        let booked_sat = cover.cost_of_forwards(htlcs.iter().map(Htlc::amount_sat));
+        let Some(padding_sat) = self.padding.cost_sat(htlcs, &cover) else {
+            return Verdict::Refused(Undefended::IncomingPadded);
+        };
+        let booked_sat = cover.cost_of_forwards(htlcs.iter().map(Htlc::amount_sat)) + padding_sat;
         let cost_sat = if htlcs.is_empty() {
             cover.cost_of_forwards([cover.least_htlc_sat].into_iter())
         } else {

@@ -29,7 +29,10 @@ use super::{
     views::Horizon,
     window::{Place, Window},
 };
-use crate::{Answer, Epoch, Position, Proposal, REPLICAS, Refusal, ReplicaSet, Request, Stamp, Time, Vector};
+use crate::{
+    Answer, Epoch, Inquiry, Insight, Position, Proposal, REPLICAS, Refusal, ReplicaSet, Request, Stamp, Time,
+    Vector,
+};
 
 /// About a quarter of a second of the cluster's capacity. A longer queue would only add to every wait.
 const MAX_PENDING: usize = 16_384;
@@ -183,6 +186,15 @@ impl Lanes {
             Task::Veto(call) if matches!(answer, Answer::Refused(Refusal::BadRequest(_))) => {
                 _ = call.hear(link, from, &link.vector, Answer::Vetoed)
             }
+            // Nor can it try an update out.
+            Task::Ask(call)
+                if matches!(
+                    (&call.request, &answer),
+                    (Request::Inquire(Inquiry::Trial(..)), Answer::Refused(Refusal::BadRequest(_)))
+                ) =>
+            {
+                _ = call.hear(link, from, &link.vector, Answer::Insight(Insight::Flaw(None)))
+            }
             Task::Read(call) | Task::Veto(call) | Task::Ask(call) => {
                 _ = call.hear(link, from, vector, answer)
             }
@@ -266,7 +278,7 @@ impl Lanes {
         }
         for queued in mem::take(&mut lane.queue) {
             self.quota.give_back(channel);
-            link.finish(queued.ticket, Err(error(queued.sent)));
+            link.finish(queued.ticket, Err(error(queued.sent || queued.case.may_have_left_a_mark())));
         }
     }
 
@@ -416,7 +428,8 @@ impl Lanes {
         self.admission.align(channel, &mut first.step);
         let (next, proposed) = match self.tips.place(channel, first.follows, first.step.clone()) {
             Placed::New(update) => {
-                let next = self.admission.review(link.now, channel, &first.step, &mut first.case);
+                let receipt = self.tips.position(channel).map(|tip| tip.receipt);
+                let next = self.admission.review(link.now, &update, receipt, &mut first.case);
                 (next, Some((update, Purpose::NewStep)))
             }
             Placed::Repeat(update) => (Next::Send(None), Some((update, Purpose::Repeat))),
@@ -522,7 +535,7 @@ impl Lanes {
                 }
             }
             SaveEnding::Sealed => {
-                self.admission.closing(link.now, channel);
+                self.admission.found_sealed(link.now, channel);
                 self.admission.forget(link.now, channel);
                 self.tips.forget(channel);
                 self.shut(channel);

@@ -410,6 +410,7 @@ impl Writer {
                 return Ok(());
             }
             Operation::Facts { channel, facts } => {
+                self.lanes.admission.note_facts(channel, &facts);
                 let receipt = self.lanes.take_receipt(channel);
                 let set = FactSet { channel, receipt, facts, least_saved: 0, voucher: None };
                 return self.queries.save_facts(link, ticket, set, self.updates.is_brisk(link.now));
@@ -447,7 +448,7 @@ impl Writer {
             }
             Operation::Keys { channel, first, count } => Request::Keys { channel, first, count },
             Operation::Close { channel, within_blocks, closing } => {
-                self.lanes.admission.closing(link.now, channel);
+                self.lanes.admission.close_ordered(link.now, channel);
                 Request::Close { channel, within_blocks, closing }
             }
             Operation::List { from, limit } => return self.queries.list(link, ticket, from, limit),
@@ -500,6 +501,10 @@ impl Writer {
         points.wanted.drain(..).for_each(|fetch| self.errands.fetch_points(link, fetch));
         self.errands.begin_closes(link);
         for (asker, request, result) in self.errands.ended.drain(..) {
+            if let Request::Close { channel, .. } = request {
+                let is_refused = matches!(result, Err(Error::Refused(_)));
+                self.lanes.admission.forwards.outlooks.foreseen.order_ended(link.now, channel, is_refused);
+            }
             if let (Request::Keys { channel, first: 0, .. }, Ok(Reply::Keys { points: fetched, .. })) =
                 (request, &result)
             {

@@ -1,9 +1,12 @@
 //! What each replica last said of the chain and the fee wallet.
 
+mod foreseen;
+
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 
+use self::foreseen::Foreseen;
 use super::link::Link;
 use crate::{
     Answer, Cover, HashPrefix, Inquiry, Insight, MAJORITY, Outlook, REPLICAS, Refusal, ReplicaSet, Request,
@@ -18,8 +21,10 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const OUTLOOK_LASTS: Duration = Duration::from_secs(3);
 /// A replica's watcher gets an update within a tick, unless the machine is very busy.
 const WATCHER_LAG: Duration = Duration::from_millis(100);
-/// The hashes of pruned channels are dropped by reading the list again, once they are most of what is held.
-const PRUNED_SLACK: u64 = 64;
+/// The hashes of pruned channels are dropped by reading the list again, at most this often.
+const READ_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// By then the other replicas have seen what a silent one had, and only they can tell that it is pruned.
+const SILENT_LIST_LASTS: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 struct Source {
@@ -33,6 +38,7 @@ struct Source {
     read: u64,
     closed_hashes: FxHashSet<HashPrefix>,
     closed_channels: u64,
+    read_again_at: Time,
 }
 
 #[derive(Clone, Copy)]
@@ -57,9 +63,7 @@ pub(super) enum View {
 #[derive(Default)]
 pub(super) struct Outlooks {
     sources: [Source; REPLICAS],
-    /// Hashes of closing channels that the replicas' lists may not have brought yet, and until when they are kept.
-    foreseen: FxHashSet<HashPrefix>,
-    foreseen_until: Time,
+    pub foreseen: Foreseen,
     /// When a replica last gave a cover, or else when the first was asked.
     known_at: Option<Time>,
 }
@@ -67,9 +71,7 @@ pub(super) struct Outlooks {
 impl Outlooks {
     pub fn ask(&mut self, link: &mut Link) {
         self.known_at.get_or_insert(link.now);
-        if link.now >= self.foreseen_until {
-            self.foreseen = FxHashSet::default();
-        }
+        self.foreseen.sweep(link.now);
         for (replica, source) in replicas().zip(&mut self.sources) {
             if link.now >= source.ask_at && link.peers.is_live(replica, link.now) {
                 source.ask(link, replica);
@@ -115,15 +117,18 @@ impl Outlooks {
         self.has_old_replica() && upgraded.count() < MAJORITY
     }
 
-    pub fn foresee_closed(&mut self, now: Time, hashes: impl Iterator<Item = HashPrefix>) {
-        self.foreseen.extend(hashes);
-        self.foreseen_until = now + OUTLOOK_LASTS;
-    }
-
     /// One replica's word is enough, since a spend that only its node has seen may be the newest block's.
     pub fn is_closed(&self, hash: HashPrefix) -> bool {
-        self.foreseen.contains(&hash)
-            || self.sources.iter().any(|source| source.closed_hashes.contains(&hash))
+        let asked_at = |source: &Source| source.last.map_or(Time::ZERO, |last| last.asked_at);
+        let newest = self
+            .sources
+            .iter()
+            .filter(|source| source.last.is_some_and(|last| last.is_whole && last.cover.is_some()))
+            .map(asked_at)
+            .max();
+        let mut current =
+            self.sources.iter().filter(|source| Some(asked_at(source) + SILENT_LIST_LASTS) > newest);
+        self.foreseen.has(hash) || current.any(|source| source.closed_hashes.contains(&hash))
     }
 
     /// A replica gives a cover only while the others' nodes bear its chain out, so one is enough. Of several,
@@ -164,12 +169,14 @@ impl Source {
     fn take(&mut self, asked_at: Time, outlook: Outlook) {
         if outlook.after == 0 {
             (self.closed_hashes, self.closed_channels) = Default::default();
+            self.read_again_at = asked_at + READ_AGAIN_AFTER;
         }
         self.closed_channels += outlook.closed.len() as u64;
         self.closed_hashes.extend(outlook.closed.into_iter().flat_map(|(_, hashes)| hashes));
         let is_whole = outlook.read == outlook.end;
-        let is_mostly_pruned = is_whole && self.closed_channels > 2 * outlook.closed_channels + PRUNED_SLACK;
-        (self.run, self.read) = (outlook.run, if is_mostly_pruned { 0 } else { outlook.read });
+        let has_pruned =
+            is_whole && self.closed_channels > outlook.closed_channels && asked_at >= self.read_again_at;
+        (self.run, self.read) = (outlook.run, if has_pruned { 0 } else { outlook.read });
         (self.is_old, self.ask_at) = (false, asked_at + ASK_EVERY);
         self.last = Some(Heard { asked_at, cover: outlook.cover, is_whole });
     }

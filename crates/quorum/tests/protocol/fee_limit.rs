@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use channel::{ChannelId, Commitment, Direction, Htlc, Limits, OverLimit, PaymentHash, Step};
+use channel::{ChannelId, Commitment, Direction, Htlc, Invalid, Limits, OverLimit, Preimage, Step};
 use counterparty::Peer;
 use quorumwatch_quorum::*;
 
@@ -11,6 +11,7 @@ use crate::bench::{A, Bench, is_request};
 /// The peer funds it.
 const THEIRS: ChannelId = ChannelId(0xc);
 const LIMIT_SAT: u64 = 240_500;
+const PREIMAGE: Preimage = Preimage([1; 32]);
 
 fn bench() -> Bench {
     let mut bench = Bench::new();
@@ -42,7 +43,7 @@ impl Bench {
         let (state, first) =
             (self.peers[&id].state().next(0, 0), self.peers[&id].state_at(0).unwrap().commitment());
         let commitment = |Change { ours_sat, theirs_sat, paid_sat, htlc_sat, offered_sat }| {
-            let payment_hash = PaymentHash([1; 32]);
+            let payment_hash = PREIMAGE.hash();
             let htlc = |(direction, sat): (Direction, u64)| {
                 (sat > 0).then_some(Htlc {
                     direction,
@@ -172,28 +173,99 @@ fn the_whole_fee_is_limited_while_a_replica_of_the_last_release_is_there() {
     assert!(bench.takes(dear));
 }
 
-#[test]
-fn no_fee_mark_is_saved_while_a_replica_of_an_old_release_is_away() {
-    let mut bench = bench();
-    bench.pass_only(|_, to, message| {
-        to != Address::Replica(4) || !is_request(message, |request| matches!(request, Request::Inquire(_)))
-    });
-    bench.wait(200);
-    let (.., question) = bench.held.pop().unwrap();
-    let refusal = Message::refusal(question.id, Refusal::BadRequest("unknown".to_owned()));
-    bench.writers[0].receive(bench.now, 4, refusal);
-    let dear = Change { theirs_sat: 3_000_000, ..NONE };
-    let has_mark = |bench: &Bench| {
-        replicas()
-            .any(|index| bench.record(index, THEIRS).facts.iter().any(|fact| matches!(fact, Fact::Fee(_))))
-    };
-    assert!(!bench.takes(dear) && !has_mark(&bench));
+fn has_mark(bench: &Bench, index: u8) -> bool {
+    bench.record(index, THEIRS).facts.iter().any(|fact| matches!(fact, Fact::Fee(_)))
+}
 
+/// It cannot decode a mark, and would lose every other record of the same answer too.
+#[test]
+fn a_replica_of_an_old_release_that_was_away_catches_up_without_the_fee_mark() {
+    let mut bench = bench();
+    // Release 0.2.0 does not say how many it has.
+    bench.replicas.iter_mut().flatten().take(4).for_each(|replica| replica.set_workers(2));
+    bench.wait(100);
     bench.kill(4);
     bench.new_writer();
     bench.wait(1_100);
-    bench.takes(dear);
-    open_bug::expect_failure("fee-mark-blinds-old-replica", || {
-        assert!(!has_mark(&bench), "replica 4 cannot read what it has to fetch")
+    assert!(bench.takes(Change { theirs_sat: 3_000_000, ..NONE }));
+    bench.start(4, Condition::Witnessed);
+    bench.wait(2_000);
+    assert_eq!(bench.record(4, THEIRS).newest().unwrap().seq, 1);
+    assert!(has_mark(&bench, 0) && !has_mark(&bench, 4));
+
+    bench.start(4, Condition::Witnessed);
+    bench.replicas[4].as_mut().unwrap().set_workers(2);
+    bench.wait(100);
+    assert!(bench.takes(NONE));
+    bench.wait(2_000);
+    assert!(has_mark(&bench, 4), "it has been upgraded");
+}
+
+#[test]
+fn a_step_that_is_not_valid_leaves_no_mark() {
+    let mut bench = bench();
+    let state = bench.peers[&THEIRS].state().next(0, 0);
+    let mut step = state.step(bench.signer().commitment_point(THEIRS, state.number() + 1));
+    let theirs = &mut Arc::make_mut(step.counterparty.as_mut().unwrap()).commitment;
+    (theirs.to_counterparty_sat, theirs.fee_sat) =
+        (theirs.to_counterparty_sat - 3_000_000, theirs.fee_sat + 3_000_000);
+    assert_eq!(
+        bench.save(0, THEIRS, step).unwrap_err(),
+        Error::Refused(Invalid::BadCommitmentSignature.into())
+    );
+    assert!(replicas().all(|index| !has_mark(&bench, index)));
+}
+
+#[test]
+fn a_step_with_a_mark_is_saved_though_most_replicas_cannot_try_it_out() {
+    let mut bench = bench();
+    let state = bench.peers[&THEIRS].state().next(0, 0);
+    let mut step =
+        Step { holder: None, ..state.step(bench.signer().commitment_point(THEIRS, state.number())) };
+    let theirs = &mut Arc::make_mut(step.counterparty.as_mut().unwrap()).commitment;
+    (theirs.to_counterparty_sat, theirs.fee_sat) =
+        (theirs.to_counterparty_sat - 3_000_000, theirs.fee_sat + 3_000_000);
+    bench.pass_only(|_, to, message| {
+        to == Address::Replica(0)
+            || !is_request(message, |request| matches!(request, Request::Inquire(Inquiry::Trial(..))))
     });
+    let now = bench.now;
+    bench.writers[0].submit(now, Operation::Update { channel: THEIRS, step });
+    bench.wait(10);
+    for (_, to, question) in std::mem::take(&mut bench.held) {
+        let (Address::Replica(from), now) = (to, bench.now) else { continue };
+        bench.writers[0].receive(
+            now,
+            from,
+            Message::refusal(question.id, Refusal::BadRequest("unknown".to_owned())),
+        );
+    }
+    bench.wait(200);
+    assert!(has_mark(&bench, 0) && bench.record(0, THEIRS).saved_count() == 2);
+}
+
+#[test]
+fn a_settled_htlc_hides_no_dust_behind_the_fee_that_its_output_frees() {
+    for restarts in [false, true] {
+        let mut bench = bench();
+        // At this rate an output costs the peer about 400,000 sat.
+        let pending = Change { theirs_sat: 3_000_000, htlc_sat: 300_000, ..NONE };
+        assert!(bench.takes(pending));
+        bench.run(0, Operation::Facts { channel: THEIRS, facts: vec![Fact::Preimage(PREIMAGE)] }).unwrap();
+        if restarts {
+            bench.restart_everything();
+        }
+        let settled = Change { theirs_sat: 2_610_000, paid_sat: 300_000, ..NONE };
+        assert!(!bench.takes_apart(THEIRS, pending, Change { ours_sat: 300_000, ..settled }));
+        assert!(bench.takes_apart(THEIRS, pending, settled));
+    }
+}
+
+#[test]
+fn a_new_writer_knows_whose_a_fee_just_under_the_limit_is() {
+    let mut bench = bench();
+    let theirs_sat = LIMIT_SAT - 1_000 - bench.peers[&THEIRS].state().commitment().fee_sat;
+    assert!(bench.takes(Change { theirs_sat, ..NONE }));
+    bench.restart_everything();
+    assert!(bench.takes(Change { theirs_sat, ours_sat: 100_000, ..NONE }));
 }
