@@ -10,7 +10,7 @@ from faults.rig.cluster import Cluster
 from faults.rig.node_proxy import Forward, Json, failure, success
 from faults.rig.scenes import cheat, cheatable, claims_in_time, owed
 from faults.rig.transaction import ANYONE, PEER, Outpoint, Tx, decode
-from faults.rig.verdict import open_bug, require
+from faults.rig.verdict import require
 from faults.rig.waiting import until, within
 
 
@@ -78,7 +78,6 @@ def test_a_funding_that_a_deep_reorg_undoes_is_noticed(cluster: Cluster) -> None
     require(within(10, is_in_alarm), "9,000,000 sat were credited in silence, in a channel with no funding")
 
 
-@open_bug("private-broadcast-resends")
 def test_a_claim_that_is_slow_to_come_back_is_not_made_anew(cleanup: ExitStack) -> None:
     queued: list[Tx] = []
 

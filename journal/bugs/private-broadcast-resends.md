@@ -1,6 +1,6 @@
 # With Bitcoin Core's `-privatebroadcast`, each claim is signed anew several times a second
 
-- State: open
+- State: fixed
 - Harm: minor
 - Found by: an independent tester of other projects' public bug reports
 - Test: `test_a_claim_that_is_slow_to_come_back_is_not_made_anew` in `faults/tests/test_chain_nodes.py`
@@ -9,4 +9,6 @@
 
 **Cause.** An accepted call is taken to mean that the mempool has it, so the next probe reads as an eviction (`claims/src/broadcaster/verdicts.rs`).
 
-**Tried.** Nothing yet. Only a transaction that was seen in the mempool can be evicted.
+**Fix.** After a broadcast the replica asks who spends the claim's first input. If the mempool is as it was, the transaction counts as on its way, as one that another replica sent does (`claims/src/broadcaster/send.rs`).
+
+**Cost.** One more call for each batch that is sent.

@@ -28,6 +28,8 @@ pub(crate) struct Order {
 pub(crate) enum Verdict {
     /// The probe holds for as long as the mempool keeps it.
     Accepted(Probe),
+    /// The node took it, and its mempool is as it was. Core's `-privatebroadcast` waits to hear of it from the network.
+    Queued(Probe),
     CoinsTaken(Vec<OutPoint>),
     /// Their commitment has left the mempool, so a child would pay for nothing.
     ParentGone,
@@ -46,6 +48,10 @@ impl Order {
             }
             _ => self.claim.sign(signer, &self.payment),
         }
+    }
+
+    fn goes_alone(&self) -> bool {
+        !self.claim.is_commitment() || self.draft.their_anchor.is_some() || self.payment.coins.is_empty()
     }
 
     /// What must still be so when it is sent.
@@ -101,5 +107,25 @@ pub(crate) fn send(node: &dyn Node, signer: &Signer, orders: &[Order]) -> Result
             verdicts[place] = if lacks_funding { Verdict::NoFunding } else { Verdict::Rejected(rejection) };
         }
     }
+    find_queued(node, orders, &mut verdicts);
     Ok(verdicts)
+}
+
+/// If the node will not say, what it accepted is taken to be in its mempool.
+fn find_queued(node: &dyn Node, orders: &[Order], verdicts: &mut [Verdict]) {
+    let accepted = orders.iter().zip(verdicts).filter_map(|(order, verdict)| match *verdict {
+        // Only a transaction that goes alone can be queued.
+        Verdict::Accepted(sent) if order.goes_alone() => Some((order, verdict, sent)),
+        _ => None,
+    });
+    let accepted: Vec<_> = accepted.collect();
+    let outpoints: Vec<_> = accepted.iter().map(|(.., sent)| sent.outpoint).collect();
+    let spenders =
+        if outpoints.is_empty() { Vec::new() } else { node.mempool_spenders(&outpoints).unwrap_or_default() };
+    for ((order, verdict, sent), spender) in accepted.into_iter().zip(spenders) {
+        let found = Probe { spender, ..sent };
+        if found != sent && (spender.is_none() || order.draft.watch.probes.contains(&found)) {
+            *verdict = Verdict::Queued(found);
+        }
+    }
 }

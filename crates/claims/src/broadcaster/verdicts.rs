@@ -27,13 +27,13 @@ impl Engine {
         let (mut verdicts, mut news) = (verdicts.into_iter().flatten(), Vec::new());
         for order in orders {
             match verdicts.next() {
-                Some(Verdict::Accepted(probe)) => {
+                Some(verdict @ (Verdict::Accepted(probe) | Verdict::Queued(probe))) => {
                     let sent = Sent::of(&order);
                     self.attempts.shared.record(
                         &sent,
                         &mut self.wallet,
                         (self.tracker.height(), self.now),
-                        true,
+                        matches!(verdict, Verdict::Accepted(_)),
                     );
                     news.extend(order.draft.copy.is_none().then_some(sent));
                     let (claim, fee) = (order.claim.clone(), order.payment.fee);
