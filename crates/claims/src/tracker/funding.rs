@@ -1,6 +1,7 @@
 //! Checking that each channel's funding output is on the chain, with its amount and script.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
 
 use bitcoin::{Amount, OutPoint, TxOut};
 use channel::{ChannelId, ChannelState, tx};
@@ -17,6 +18,8 @@ use crate::tracker::past::Past;
 
 /// A node counts confirmations from its own tip, which may be so many blocks past ours.
 const NODES_LEAD: u32 = 2;
+/// So many dormant channels are looked up for each block, in turn.
+const DORMANT_PER_BLOCK: usize = 128;
 
 #[derive(Default)]
 pub(super) struct Fundings {
@@ -25,6 +28,11 @@ pub(super) struct Fundings {
     to_recheck: BTreeSet<(u32, ChannelId)>,
     /// No funding that has been taken as final is in a later block.
     newest_final: u32,
+    /// Closed channels whose funding was only ever promised. Nothing in them is at risk, and a peer makes them for
+    /// nothing, so they have no claim and wait for their turn to be looked up.
+    dormant: BTreeSet<ChannelId>,
+    /// The height of the last such turn, and the last channel in it.
+    dormant_turn: (u32, ChannelId),
 }
 
 struct Lack {
@@ -51,6 +59,15 @@ impl Fundings {
     pub fn is_abandoned(&self, record: &Channel) -> bool {
         self.lacking.get(&record.id).is_some_and(|lack| lack.blocks() >= ABANDONED)
             && record.states().all(|state| is_only_promised(state))
+    }
+
+    fn take_dormant_turn(&mut self, height: u32) -> Vec<ChannelId> {
+        let (turned_at, last) = self.dormant_turn;
+        let in_turn = self.dormant.range((Excluded(last), Unbounded)).chain(self.dormant.range(..=last));
+        let due: Vec<_> =
+            in_turn.take(if turned_at == height { 0 } else { DORMANT_PER_BLOCK }).copied().collect();
+        self.dormant_turn = (height, due.last().copied().unwrap_or(last));
+        due
     }
 }
 
@@ -84,7 +101,15 @@ impl Engine {
         };
         let believed = self.tracker.believed_height(self.now).map(|_| as_of);
         let fundings = &mut self.tracker.fundings;
-        if !is_final {
+        let is_dormant = fault == Some(Fault::Missing)
+            && fundings.lacking.get(&id).is_some_and(|lack| lack.blocks() >= FUNDING_DEPTH)
+            && record.is_some_and(|record| {
+                record.is_closing() && record.states().all(|state| is_only_promised(state))
+            });
+        if is_dormant {
+            fundings.dormant.insert(id);
+        } else if !is_final {
+            fundings.dormant.remove(&id);
             // What a doubtful node said is asked again as soon as it is believed.
             fundings.to_recheck.insert((believed.unwrap_or(0), id));
         } else {
@@ -101,7 +126,7 @@ impl Engine {
             lack.seen = Some((lack.seen.map_or(height, |(first, _)| first), height));
         }
         // No commitment can spend a wrong output.
-        self.channels.index.set_may_be_funded(id, fault == Fault::Missing);
+        self.channels.index.set_may_be_funded(id, fault == Fault::Missing && !is_dormant);
         if fault != Fault::Missing {
             self.command(Command::FlagMisfunded(id));
         }
@@ -121,6 +146,7 @@ impl Engine {
     }
 
     pub(super) fn clear_funding_fault(&mut self, id: ChannelId) {
+        self.tracker.fundings.dormant.remove(&id);
         if self.tracker.fundings.lacking.remove(&id).is_some() {
             self.channels.stale.insert(id);
         }
@@ -138,7 +164,7 @@ impl Engine {
 
     pub(super) fn recheck_fundings(&mut self) {
         let Some(height) = self.tracker.believed_height(self.now) else { return };
-        let mut due = BTreeSet::new();
+        let mut due = BTreeSet::from_iter(self.tracker.fundings.take_dormant_turn(height));
         while let Some((as_of, id)) = self.tracker.fundings.to_recheck.first().copied()
             && as_of < height
         {
@@ -152,23 +178,30 @@ impl Engine {
         }
     }
 
-    /// The open channels whose funding is lacking.
-    fn lacking_funding(&self) -> impl Iterator<Item = (&Lack, &ChannelState)> {
+    fn lacking_funding(&self) -> impl Iterator<Item = (&Lack, &Channel, &ChannelState)> {
         self.tracker.fundings.lacking.iter().filter_map(|(id, lack)| {
-            let record = self.channels.index.get(*id).filter(|record| !record.is_closing())?;
-            Some((lack, &**record.newest()?))
+            let record = self.channels.index.get(*id)?;
+            Some((lack, &**record, &**record.newest()?))
         })
     }
 
-    /// How many of them a peer was to fund.
+    /// How many of them a peer was to fund. Closing one makes room only after as long as abandoning it would take.
     pub(crate) fn unfunded(&self) -> u64 {
-        let confirmed = self.lacking_funding().filter(|(lack, _)| lack.seen.is_some());
-        confirmed.filter(|(_, state)| !state.params.holder_is_funder).count() as u64
+        let height = self.tracker.height();
+        let takes_room = |record: &Channel| {
+            record.seal.as_ref().is_none_or(|seal| {
+                !seal.intent.is_unasked() && height < seal.intent.height().saturating_add(ABANDONED)
+            })
+        };
+        let confirmed = self.lacking_funding().filter(|(lack, ..)| lack.seen.is_some());
+        confirmed.filter(|(_, record, state)| !state.params.holder_is_funder && takes_room(record)).count()
+            as u64
     }
 
     /// A mere promise raises none: any peer could then raise as many as it liked.
     pub(super) fn funding_alarms(&self) -> impl Iterator<Item = Alarm> {
-        self.lacking_funding().filter(|(_, state)| !is_only_promised(state)).filter_map(|(lack, state)| {
+        let open = self.lacking_funding().filter(|(_, record, _)| !record.is_closing());
+        open.filter(|(.., state)| !is_only_promised(state)).filter_map(|(lack, _, state)| {
             let is_in_use = state.holder_number().max(state.counterparty_number()) > Some(0);
             let cause = match lack.fault {
                 Fault::Missing if is_in_use && lack.blocks() >= FUNDING_DEPTH => {

@@ -178,7 +178,46 @@ fn channels_that_were_never_funded_count_towards_the_limit_after_they_are_closed
     };
     assert!(is_refused(&mut world));
     world.close(&ids, 6);
-    let is_still_refused = is_refused(&mut world);
+    assert!(is_refused(&mut world));
     assert_eq!(pruned(&world), [0; 5]);
-    open_bug::expect_failure("closed-unfunded-channels-pile-up", || assert!(is_still_refused));
+    world.leap(2020);
+    assert!(!is_refused(&mut world), "one peer has stopped all inbound channels for good");
+}
+
+#[test]
+fn closed_channels_that_were_never_funded_cost_no_broadcasts_and_a_late_funding_is_still_found() {
+    let mut world = World::new();
+    let outputs: Vec<_> = (0..300)
+        .map(|_| {
+            let peer = peer(&world);
+            (peer.funding_output(), world.open_unfunded(peer))
+        })
+        .collect();
+    world.close(&Vec::from_iter(outputs.iter().map(|(_, id)| *id)), 6);
+    world.mine(9);
+    world.sent.clear();
+    world.mine(3);
+    assert_eq!(world.sent.len(), 0);
+    let (output, id) = outputs[299].clone();
+    world.mint(world.funding(id), output);
+    world.mine(5);
+    assert!(world.is_closed(id));
+}
+
+#[test]
+fn a_channel_that_names_the_funding_of_another_does_not_hinder_its_penalty() {
+    let mut world = World::new();
+    let real = crate::cheats::revoked(&mut world, 4);
+    let copy = world.open_unfunded(peer(&world).funded_at(world.funding(real)));
+    world.mine(1);
+    world.close(&[copy], 6);
+    world.mine(1);
+    assert!(!world.is_closed(real) && !world.is_sealed_anywhere(real));
+    let cheat = world.publish(real, 1).tx;
+    world.mine(2);
+    assert!(world.is_punished(&cheat));
+    world.leap(100);
+    world.mine(2);
+    assert_eq!(pruned(&world), [2; 5]);
+    assert!(!world.has_alarm(""));
 }
