@@ -21,7 +21,7 @@ from faults.rig.scenes import (
     with_estimate,
 )
 from faults.rig.transaction import PEER
-from faults.rig.verdict import open_bug, open_race, require
+from faults.rig.verdict import require
 from faults.rig.waiting import until, within
 
 # A commitment with no HTLCs, and its child.
@@ -94,7 +94,6 @@ def test_two_wild_estimates_among_three_set_no_fee(cleanup: ExitStack) -> None:
     require(rate <= 50, f"blocks ask 2 sat/vB, and the penalty paid {rate:.0f}")
 
 
-@open_bug("unordered-close-overpays")
 def test_a_close_that_nobody_ordered_pays_no_more_than_it_saves(cluster: Cluster) -> None:
     ours = 1_000
     channel = Channel(cluster, 1_000_000, ours)
@@ -119,7 +118,6 @@ def test_a_close_that_nobody_ordered_pays_no_more_than_it_saves(cluster: Cluster
         )
 
 
-@open_race("budget-spent-twice")
 def test_a_restart_does_not_refill_a_channels_budget(cleanup: ExitStack) -> None:
     def hook(_: int, call: Json, forward: Forward) -> Json:
         """Blocks pass us over for a reason that the nodes cannot see."""
@@ -149,7 +147,6 @@ def test_a_restart_does_not_refill_a_channels_budget(cleanup: ExitStack) -> None
     require(cluster.fees_paid() <= 905_000, f"{cluster.fees_paid()} sat were paid to save 1,010,000")
 
 
-@open_race("start-bids-stale-estimate")
 def test_replicas_that_start_bid_what_the_last_blocks_asked(cluster: Cluster) -> None:
     cluster.chain.set_node(estimate_lag=6)
     channel = Channel(cluster)
@@ -164,7 +161,6 @@ def test_replicas_that_start_bid_what_the_last_blocks_asked(cluster: Cluster) ->
     require(not mine_until_spent(cluster, [channel.funding], 1, pause=8), "the close missed its one block")
 
 
-@open_race("wild-floor-vouches-for-itself")
 def test_a_high_floor_sets_no_fee_where_its_node_has_the_only_estimate(cluster: Cluster) -> None:
     chain = cluster.chain
     chain.set_node(estimate_percent=0)

@@ -11,7 +11,7 @@ from faults.rig.cluster import ALL, Cluster
 from faults.rig.node_proxy import Forward, HttpFailure, Json
 from faults.rig.scenes import BULKY_OUTPUTS, channels, cheat, cheatable, mine_until_spent
 from faults.rig.transaction import ANYONE, PEER, Tx, named
-from faults.rig.verdict import open_race, require
+from faults.rig.verdict import require
 from faults.rig.waiting import until
 
 
@@ -47,7 +47,6 @@ def test_nodes_that_are_known_to_be_stuck_hold_no_bid_down(cleanup: ExitStack) -
     require(not mine_until_spent(cluster, [balance], 3, seen_by=well), "the penalty is late")
 
 
-@open_race("cheap-parents-cap-bids")
 def test_cheap_parents_do_not_set_a_blocks_rate(cluster: Cluster) -> None:
     chain = cluster.chain
 

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::consensus::{Decodable, deserialize, serialize};
-use bitcoin::{Block, BlockHash, FeeRate, Network, OutPoint, ScriptBuf, Transaction, Txid, block};
+use bitcoin::{Amount, Block, BlockHash, FeeRate, Network, OutPoint, ScriptBuf, Transaction, Txid, block};
 use serde_json::{Value, json};
 
-use crate::reply::{Estimate, PackageResult, Spending};
+use crate::reply::{Estimate, MinedTransaction, PackageResult, Spending};
 use crate::rpc::parse;
 use crate::{
     BlockRates, ChainInfo, Error, Header, Login, MempoolEntry, MempoolInfo, Rejection, Rpc, RpcError, Scan,
@@ -151,6 +151,12 @@ impl Client {
 
     pub async fn block_rates(&self, hash: BlockHash) -> Result<BlockRates, Error> {
         self.rpc.call("getblockstats", json!([hash, ["feerate_percentiles", "total_weight"]])).await
+    }
+
+    /// `None` if the block does not hold the transaction, or the node lacks the outputs that the block spent.
+    pub async fn mined_fee(&self, txid: Txid, block: BlockHash) -> Result<Option<Amount>, Error> {
+        let found = self.rpc.call::<MinedTransaction>("getrawtransaction", json!([txid, 2, block])).await;
+        Ok(none_on(RpcError::INVALID_ADDRESS_OR_KEY, found)?.and_then(|transaction| transaction.fee))
     }
 
     pub async fn mempool_info(&self) -> Result<MempoolInfo, Error> {

@@ -138,7 +138,15 @@ impl BlockRates {
 pub struct Estimate {
     /// Absent while the node has seen too few blocks.
     pub feerate: Option<Rate>,
+    /// May be absent along with the rate.
+    #[serde(default)]
     pub blocks: u16,
+}
+
+#[derive(Deserialize)]
+pub(crate) struct MinedTransaction {
+    #[serde(with = "as_btc::opt", default)]
+    pub fee: Option<Amount>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

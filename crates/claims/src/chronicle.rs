@@ -7,7 +7,6 @@ use channel::{ANCHOR_SAT, ChannelId, Direction};
 use quorum::{Channel, Spender};
 
 use crate::engine::Engine;
-use crate::resolver::budget::FeesPaid;
 use crate::resolver::case::{Case, Fate};
 use crate::tracker::follow::Spend;
 use crate::tracker::identify::{Closure, Kind, Role};
@@ -61,24 +60,6 @@ pub(crate) struct Chronicle {
     closes: BTreeMap<Txid, ChannelId>,
 }
 
-impl Chronicle {
-    /// A claim whose coins this replica never saw counts as having spent its own budget and no more.
-    pub fn fees_paid(&self, id: ChannelId) -> FeesPaid {
-        let mut paid = FeesPaid::default();
-        for told in self.stories.get(&id).into_iter().flat_map(|story| story.told.values()) {
-            match (told.kind, told.fee_sat.map(Amount::from_sat)) {
-                ("anchor", Some(fee)) => paid.by_anchor += fee,
-                ("htlc_success" | "htlc_timeout", Some(fee)) => {
-                    paid.by_htlc_claims += fee;
-                    paid.won += Amount::from_sat(told.claimed_sat);
-                }
-                _ => {}
-            }
-        }
-        paid
-    }
-}
-
 #[derive(Default)]
 struct Story {
     /// Why this replica asked for a freeze.
@@ -123,7 +104,7 @@ impl Engine {
             None if self.channels.cases.contains_key(&record.id) => "its funding output is spent",
             None => "the node, an operator or another replica ordered a forced close",
         };
-        let (holder_number, deadline) = (state.holder_number(), seal.intent.deadline);
+        let (holder_number, deadline) = (state.holder_number(), seal.intent.height());
         self.effects.milestones.push((record.id, Milestone::Frozen { cause, holder_number, deadline }));
     }
 
@@ -142,7 +123,7 @@ impl Engine {
         }
     }
 
-    /// For a confirmed transaction that spends fee coins. No case watches an anchor.
+    /// For a confirmed transaction that spends fee coins. Only a close with HTLCs has its anchor watched.
     pub(crate) fn note_anchor_child(&mut self, spend: &Spend) {
         for OutPoint { txid, vout } in spent_by(&spend.transaction) {
             let Some(&id) = self.chronicle.closes.get(&txid) else { continue };
@@ -220,8 +201,6 @@ impl Engine {
         });
         for (kind, spend, payout) in close.into_iter().chain(children).chain(claims) {
             story.told.entry(spend.txid).or_insert_with(|| {
-                // Its fee comes out of what the channel's other claims may pay.
-                self.channels.stale.insert(id);
                 let confirmed = account(kind, spend, payout);
                 self.effects.milestones.push((id, Milestone::Confirmed(confirmed.clone())));
                 confirmed

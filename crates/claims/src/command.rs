@@ -53,7 +53,7 @@ impl Command {
                 let is_blank = matches!(status.trust, Trust::Doubted { blank: true, .. });
                 beat.able &= 1 + status.live_peers.len() >= MAJORITY && !is_blank && !status.disk.is_hung;
                 beat.chain.is_trusted = status.trust == Trust::Trusted;
-                tell_peers(replica, now, &beat.encode());
+                beat.encode().for_each(|bytes| tell_peers(replica, now, &bytes));
             }
         }
     }

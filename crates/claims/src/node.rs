@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use bitcoin::{Block, BlockHash, FeeRate, OutPoint, Script, Transaction, Txid, block};
+use bitcoin::{Amount, Block, BlockHash, FeeRate, OutPoint, Script, Transaction, Txid, block};
 use bitcoind::{
     BlockRates, Coin, Error, Header, MempoolEntry, MempoolInfo, Rejection, Spender, Tip, Unspent,
 };
@@ -24,6 +24,8 @@ pub trait Node {
     /// For each target, the rate likely to confirm within that many blocks.
     fn estimates(&self, targets: &[u32]) -> Result<Vec<Option<FeeRate>>, Error>;
     fn block_rates(&self, hash: BlockHash) -> Result<BlockRates, Error>;
+    /// What a transaction of the best chain's block at this height paid, if it is there and the node can tell.
+    fn mined_fee(&self, txid: Txid, height: u32) -> Result<Option<Amount>, Error>;
     fn mempool_info(&self) -> Result<MempoolInfo, Error>;
     /// What spends each output, in the mempool or on the best chain. `None` must mean that nothing does:
     /// a node that answers from an unfinished index would hide a cheat.

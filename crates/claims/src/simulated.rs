@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use bitcoin::{Block, BlockHash, FeeRate, OutPoint, Script, Transaction, Txid, block};
+use bitcoin::{Amount, Block, BlockHash, FeeRate, OutPoint, Script, Transaction, Txid, block};
 use bitcoind::{
     BlockRates, Coin, Error, Header, MempoolEntry, MempoolInfo, Rejection, Spender, Tip, Unspent,
 };
@@ -90,6 +90,10 @@ impl Node for SimulatedNode<'_> {
         let rates = self.with(|chain| chain.node(self.place).block_rates(hash))?.ok_or(Error::Forbidden)?;
         let sat_vb = rates.percentiles.map(|rate| rate.to_sat_per_vb_floor().try_into().unwrap_or(u32::MAX));
         Ok(BlockRates { sat_vb, weight: rates.weight })
+    }
+
+    fn mined_fee(&self, txid: Txid, height: u32) -> Result<Option<Amount>, Error> {
+        self.with(|chain| chain.mined_fee(txid, chain.block_hash(height)?))
     }
 
     fn mempool_info(&self) -> Result<MempoolInfo, Error> {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bitcoin::OutPoint;
+use bitcoin::{Amount, Block, OutPoint};
 use bitcoind::{Coin, Error, Tip};
 use channel::{ChannelId, ChannelParams};
 use quorum::{Channel, History};
@@ -15,9 +15,11 @@ use crate::broadcaster::send::{Order, Verdict, send};
 use crate::broadcaster::survey::{Survey, survey};
 use crate::node::Node;
 use crate::priority::Priority;
+use crate::resolver::block_rates::Paid;
 use crate::resolver::case::Vetting;
 use crate::resolver::claim::{Claim, Key};
 use crate::resolver::market::Market;
+use crate::resolver::outlay::{Unpriced, read_fees};
 use crate::resolver::wallet::CoinUse;
 use crate::resolver::withdrawal::leaving;
 use crate::tracker::agreement::Lead;
@@ -26,6 +28,7 @@ use crate::tracker::follow::{self, Spend, Step};
 use crate::tracker::identify::{Closure, identify_around_gaps};
 use crate::tracker::look_ups::{Batch, Lane};
 use crate::tracker::past::{Answers, look_up};
+use crate::tracker::past_rates::read_past_rates;
 use crate::tracker::recent::read_closes;
 
 /// To be run off the engine's thread, in any order. Its [`Report`] must always go back to the engine.
@@ -39,6 +42,8 @@ pub struct Report(pub(crate) Finding);
 pub(crate) enum Work {
     Follow(follow::Ask),
     ReadCloses { tip: u32 },
+    ReadPastRates(Vec<Arc<Block>>),
+    ReadFees(Vec<Unpriced>),
     ScanWallet { era: u64 },
     CheckCoins(Vec<OutPoint>),
     FindLeaving(Vec<OutPoint>),
@@ -53,7 +58,9 @@ pub(crate) enum Work {
 
 pub(crate) enum Finding {
     Followed(Result<Step, Error>),
-    ClosesRead(Vec<Spend>),
+    ClosesRead((Vec<Spend>, Vec<Arc<Block>>)),
+    PastRatesRead(Vec<(Arc<Block>, Paid)>),
+    FeesRead(Vec<Unpriced>, Vec<Option<Amount>>),
     WalletScanned { era: u64, coins: Result<Vec<Coin>, Error> },
     CoinsChecked(Vec<OutPoint>, Result<Vec<Option<CoinUse>>, Error>),
     FoundLeaving(Result<Vec<OutPoint>, Error>),
@@ -66,8 +73,8 @@ pub(crate) enum Finding {
     Sent(Priority, Vec<Order>, Result<Vec<Verdict>, Error>),
 }
 
-// How many tasks of each kind may be out. Following, reading recent blocks, scanning, checking the node, checking coins and the two
-// watches of the mempool have one each. The last three are for each priority.
+// How many tasks of each kind may be out. Following, reading recent blocks, their rates or old fees, scanning, checking the
+// node, checking coins and the two watches of the mempool have one each. The last three are for each priority.
 pub(crate) const MAX_LOOK_UPS: usize = 4;
 pub(crate) const MAX_IDENTIFIES: usize = 2;
 pub(crate) const MAX_SURVEYS: usize = 2;
@@ -75,17 +82,18 @@ pub(crate) const MAX_SENDS: usize = 3;
 
 impl Task {
     pub const MAX_AT_ONCE: usize =
-        7 + MAX_LOOK_UPS + Priority::COUNT * (MAX_IDENTIFIES + MAX_SURVEYS + MAX_SENDS);
+        9 + MAX_LOOK_UPS + Priority::COUNT * (MAX_IDENTIFIES + MAX_SURVEYS + MAX_SENDS);
 
     /// Whether a penalty, or a claim near its deadline, may be waiting for it. The others can give way to updates.
     pub fn is_urgent(&self) -> bool {
         match &self.0 {
             Work::Follow(_)
             | Work::ReadCloses { .. }
+            | Work::ReadPastRates(_)
             | Work::Check { .. }
             | Work::Probe(_)
             | Work::ReadSpenders(_) => true,
-            Work::ScanWallet { .. } | Work::CheckCoins(_) | Work::FindLeaving(_) => false,
+            Work::ReadFees(_) | Work::ScanWallet { .. } | Work::CheckCoins(_) | Work::FindLeaving(_) => false,
             Work::LookUp { batch, .. } => batch.lane != Lane::Routine,
             Work::Identify(priority, _) | Work::Survey(priority, _) | Work::Send(priority, _) => {
                 *priority != Priority::Routine
@@ -97,6 +105,11 @@ impl Task {
         Report(match self.0 {
             Work::Follow(ask) => Finding::Followed(follow::step(node, ask)),
             Work::ReadCloses { tip } => Finding::ClosesRead(read_closes(node, tip)),
+            Work::ReadPastRates(blocks) => Finding::PastRatesRead(read_past_rates(node, blocks)),
+            Work::ReadFees(asked) => {
+                let fees = read_fees(node, &asked);
+                Finding::FeesRead(asked, fees)
+            }
             Work::ScanWallet { era } => Finding::WalletScanned { era, coins: node.scan(signer.fee_script()) },
             Work::CheckCoins(coins) => {
                 let uses = check_coins(node, signer, &coins);

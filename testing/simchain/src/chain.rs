@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bitcoin::{Block, BlockHash, FeeRate, OutPoint, ScriptBuf, Transaction, TxOut, Txid};
+use bitcoin::{Amount, Block, BlockHash, FeeRate, OutPoint, ScriptBuf, Transaction, TxOut, Txid};
 use bitcoind::{Header, MempoolEntry, MempoolInfo, Rejection, Scan, Spender, Tip};
 use rustc_hash::FxHashSet;
 
@@ -211,6 +211,10 @@ impl Chain {
 
     pub fn block_rates(&self, hash: BlockHash) -> Option<BlockRates> {
         self.ledger.rates(hash)
+    }
+
+    pub fn mined_fee(&self, txid: Txid, block: BlockHash) -> Option<Amount> {
+        self.ledger.fee(txid, block)
     }
 
     pub fn estimate_fee(&self) -> FeeRate {

@@ -4,7 +4,9 @@ use std::iter;
 use std::sync::Arc;
 
 use bitcoin::constants::genesis_block;
-use bitcoin::{Block, BlockHash, FeeRate, Network, OutPoint, Transaction, TxOut, absolute, relative};
+use bitcoin::{
+    Amount, Block, BlockHash, FeeRate, Network, OutPoint, Transaction, TxOut, Txid, absolute, relative,
+};
 use bitcoind::{Header, Tip};
 use rustc_hash::FxHashMap;
 
@@ -102,6 +104,17 @@ impl Ledger {
 
     pub fn rates(&self, hash: BlockHash) -> Option<BlockRates> {
         self.blocks.get(&hash).map(|stored| stored.market.rates)
+    }
+
+    /// `None` off the best chain, and for a deposit.
+    pub fn fee(&self, txid: Txid, block: BlockHash) -> Option<Amount> {
+        let height = self.blocks.get(&block)?.height;
+        let Connected { transactions, spent, .. } =
+            self.best.get(height as usize).filter(|at| at.hash == block)?;
+        let candidate = &transactions.iter().find(|mined| mined.candidate.txid == txid)?.candidate;
+        let value_of = |input| spent.iter().find(|(at, _)| *at == input).map(|(_, coin)| coin.output.value);
+        let taken: Amount = candidate.inputs().map(value_of).sum::<Option<_>>()?;
+        taken.checked_sub(candidate.outputs().map(|(_, output)| output.value).sum())
     }
 
     pub fn background_at(&self, height: u32) -> FeeRate {

@@ -9,12 +9,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use channel::ChannelId;
 use quorum::{MAJORITY, REPLICAS, Time, replicas, turn};
 
-use crate::resolver::market::Quote;
+use crate::resolver::market::{Quote, Remarks};
 use crate::tracker::agreement::ChainView;
 
 const BEAT_EVERY: Duration = Duration::from_millis(100);
 /// Long enough that a busy machine is not taken for dead. Penalties do not wait for it.
 const SILENT_AFTER: Duration = Duration::from_millis(750);
+/// Long enough for the others' nodes to restart, and little of a block.
+const STAYS_UNABLE: Duration = Duration::from_secs(10);
 
 /// What a watcher tells the others about itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -33,9 +35,20 @@ pub struct Heartbeat {
 
 impl Heartbeat {
     const VERSION: u8 = 2;
+    /// Begins the message with a quote's remarks, which release 0.3.0 ignores.
+    const REMARKS: u8 = 0x40;
 
-    pub(crate) fn encode(&self) -> Vec<u8> {
-        borsh::to_vec(&(Self::VERSION, self)).expect("encoding to memory cannot fail")
+    /// The remarks go first, if there are any, so that no quote is believed without them.
+    pub(crate) fn encode(&self) -> impl Iterator<Item = Vec<u8>> {
+        let remarks = Some(self.quote.remarks).filter(|remarks| *remarks != Remarks::default());
+        let remarks = remarks.map(|remarks| borsh::to_vec(&(Self::REMARKS, self.height, remarks)));
+        let messages = remarks.into_iter().chain([borsh::to_vec(&(Self::VERSION, self))]);
+        messages.map(|bytes| bytes.expect("encoding to memory cannot fail"))
+    }
+
+    /// With the height that they are for.
+    fn decode_remarks(bytes: &[u8]) -> Option<(u32, Remarks)> {
+        borsh::from_slice(bytes.strip_prefix(&[Self::REMARKS])?).ok()
     }
 
     /// A peer of another version counts as silent, which costs only some doubled work.
@@ -56,6 +69,20 @@ struct Peer {
     punishing: Time,
     quote: Quote,
     height: u32,
+    remarked: Option<Time>,
+    /// With the height that they are for.
+    remarks: (u32, Remarks),
+}
+
+impl Peer {
+    fn quote(&self, now: Time) -> Quote {
+        let (height, mut remarks) =
+            if is_recent(self.remarked, now) { self.remarks } else { Default::default() };
+        if height != self.height {
+            remarks.beyond_parents = 0;
+        }
+        self.quote.with(remarks)
+    }
 }
 
 /// The replicas that take turns at something.
@@ -89,11 +116,13 @@ pub(crate) struct Peers {
     peers: [Peer; REPLICAS],
     beat: Option<Time>,
     started: Time,
+    /// When any other replica last said that it can send.
+    other_able: Time,
 }
 
 impl Peers {
     pub fn new(me: u8, now: Time) -> Self {
-        Self { me, peers: Default::default(), beat: None, started: now }
+        Self { me, peers: Default::default(), beat: None, started: now, other_able: now }
     }
 
     /// Whether to send a heartbeat now. News does not wait. A yes is taken as done.
@@ -121,13 +150,17 @@ impl Peers {
 
     /// Returns whether the peer has come back from silence.
     pub fn hear(&mut self, now: Time, from: u8, bytes: &[u8], our_height: u32) -> bool {
-        let (Some(peer), Some(beat)) = (self.peers.get_mut(usize::from(from)), Heartbeat::decode(bytes))
-        else {
-            return false;
-        };
+        let Some(peer) = self.peers.get_mut(usize::from(from)) else { return false };
+        if let Some(remarks) = Heartbeat::decode_remarks(bytes) {
+            (peer.remarked, peer.remarks) = (Some(now), remarks);
+        }
+        let Some(beat) = Heartbeat::decode(bytes) else { return false };
         let returned = !is_recent(peer.heard.replace(now), now);
         if returned {
             peer.heard_since = now;
+        }
+        if beat.able {
+            self.other_able = now;
         }
         if !beat.able {
             peer.able = None;
@@ -154,11 +187,19 @@ impl Peers {
         self.rotation(|peer| is_recent(peer.able, now) && peer.has_wallet)
     }
 
+    /// Whether a majority has been there for a while, in which no other replica could send.
+    pub fn is_only_sender(&self, now: Time) -> bool {
+        now >= self.other_able + STAYS_UNABLE && self.has_heard_a_majority_for(STAYS_UNABLE, now)
+    }
+
     /// What the others make of the fee market. Those without a majority count too: the first to regain one
     /// would otherwise bid on its own estimate alone.
     /// Each comes with the height that it is for.
     pub fn quotes(&self, now: Time) -> impl Iterator<Item = (Quote, u32)> {
-        self.peers.iter().filter(move |peer| is_recent(peer.heard, now)).map(|peer| (peer.quote, peer.height))
+        self.peers
+            .iter()
+            .filter(move |peer| is_recent(peer.heard, now))
+            .map(move |peer| (peer.quote(now), peer.height))
     }
 
     pub fn has_heard_a_majority_for(&self, span: Duration, now: Time) -> bool {

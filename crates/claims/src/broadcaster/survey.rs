@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bitcoin::opcodes::all::{OP_DUP, OP_IF};
+use bitcoin::secp256k1::constants::PUBLIC_KEY_SIZE;
 use bitcoin::{Amount, FeeRate, OutPoint, Script, Transaction, Txid, Weight, Witness};
 use bitcoind::{Error, MempoolEntry, Tip};
 use channel::{ChannelState, Preimage, Side, tx};
@@ -243,7 +244,7 @@ fn is_ours(claim: &Claim, spender: &Transaction, spent: OutPoint, scripts: [&Scr
 
 /// Whether a witness takes a path of BOLT 3 that only we can sign for. Such a transaction is ours whatever it pays:
 /// replicas differ on the sweep address while it is being changed.
-fn needs_our_key_alone(witness: &Witness, is_penalty: bool) -> bool {
+pub(crate) fn needs_our_key_alone(witness: &Witness, is_penalty: bool) -> bool {
     let opcode = witness.witness_script().and_then(Script::first_opcode);
     match witness.len() {
         // Our balance on their commitment.
@@ -254,6 +255,14 @@ fn needs_our_key_alone(witness: &Witness, is_penalty: bool) -> bool {
         3 if opcode == Some(OP_IF) => witness[1] == *if is_penalty { &[1][..] } else { &[] },
         _ => false,
     }
+}
+
+/// Whether a witness spends an output of anyone's revoked commitment.
+pub(crate) fn is_by_revocation(witness: &Witness) -> bool {
+    // An HTLC's is told from its other paths by the key that it shows.
+    witness.len() == 3
+        && [1, PUBLIC_KEY_SIZE].contains(&witness[1].len())
+        && needs_our_key_alone(witness, true)
 }
 
 fn is_our_commitment(signer: &Signer, state: &ChannelState, transaction: &Transaction) -> bool {

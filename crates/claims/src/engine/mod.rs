@@ -20,6 +20,7 @@ use crate::chronicle::{Chronicle, Milestone};
 use crate::resolver::case::Vetting;
 use crate::resolver::forecast::Forecast;
 use crate::resolver::market::{Gauge, Market};
+use crate::resolver::outlay::Outlays;
 use crate::resolver::wallet::Wallet;
 use crate::task::{Finding, Work};
 use crate::tracker::Tracker;
@@ -41,6 +42,7 @@ pub struct Engine {
     pub(crate) forecast: Forecast,
     pub(crate) gauge: Gauge,
     pub(crate) wallet: Wallet,
+    pub(crate) outlays: Outlays,
     pub(crate) pending: Pending,
     pub(crate) attempts: Attempts,
     pub(crate) peers: Peers,
@@ -94,6 +96,7 @@ impl Engine {
             forecast: Forecast::default(),
             gauge: Gauge::default(),
             wallet: Wallet::default(),
+            outlays: Outlays::default(),
             pending: Pending::default(),
             attempts: Attempts::default(),
             peers: Peers::new(replica, now),
@@ -166,7 +169,9 @@ impl Engine {
         self.now = now;
         match report.0 {
             Finding::Followed(step) => self.followed(step),
-            Finding::ClosesRead(closes) => self.closes_read(closes),
+            Finding::ClosesRead((closes, blocks)) => self.closes_read(closes, blocks),
+            Finding::PastRatesRead(blocks) => self.past_rates_read(blocks),
+            Finding::FeesRead(asked, fees) => self.fees_read(asked, fees),
             Finding::WalletScanned { era, coins } => self.wallet_scanned(era, coins),
             Finding::CoinsChecked(coins, taken) => self.coins_checked(coins, taken),
             Finding::FoundLeaving(coins) => self.found_leaving(coins),
@@ -225,7 +230,7 @@ impl Engine {
         let quotes = self.peers.quotes(self.now).map(|(quote, height)| {
             if height < self.tracker.height() { self.gauge.superseded(quote) } else { quote }
         });
-        Some(self.gauge.agreed(&self.tracker.market(self.now)?, quotes))
+        Some(self.gauge.agreed(&self.tracker.market(self.now)?, quotes, self.peers.is_only_sender(self.now)))
     }
 
     pub(crate) fn command(&mut self, command: Command) {

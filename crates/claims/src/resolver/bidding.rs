@@ -194,7 +194,7 @@ pub(super) fn blind_reach(rate: FeeRate) -> FeeRate {
 
 /// How high a claim climbs while nothing is at risk.
 fn reach(claim: &Claim, market: &Market, going_rate: FeeRate) -> FeeRate {
-    if market.last_block.is_some() {
+    if !market.is_blind() {
         return scaled(going_rate, 1000 * REACH);
     }
     let blind = blind_reach(going_rate);
@@ -279,6 +279,7 @@ impl Bid {
             (false, Some(_)) => scaled(to_beat, 1000 + BASE_PREMIUM),
             (false, None) => FeeRate::ZERO,
         };
+        let above = if heeds_block { above.max(market.last_resort) } else { above };
         let opening_rate = believed(
             urgency.opening_rate(claim, going_rate, follows_block).max(above),
             claim,
@@ -297,12 +298,7 @@ impl Bid {
             opening_rate
         } else {
             let top = reach(claim, market, next_block).min(HIGHEST_BELIEVED).max(at_risk);
-            Urgency { missed: unexplained, ..urgency }.climb(
-                claim,
-                opening_rate,
-                top,
-                market.last_block.is_none(),
-            )
+            Urgency { missed: unexplained, ..urgency }.climb(claim, opening_rate, top, market.is_blind())
         };
         // With nothing to go by, a climb from the floor takes blocks that money at risk does not have.
         let is_unguided = !market.has_estimate && market.last_block.is_none();

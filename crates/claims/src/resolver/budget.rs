@@ -66,10 +66,13 @@ pub(crate) struct Stake {
 /// What a channel's confirmed transactions have paid to win its HTLCs.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct FeesPaid {
+    /// All the money there is, while that is not known.
     pub by_anchor: Amount,
     pub by_htlc_claims: Amount,
     /// The HTLCs that those claims took.
     pub won: Amount,
+    /// Some claim's fee is not known. It may have borrowed half of what the others had.
+    pub lacks_a_claim: bool,
 }
 
 impl FeesPaid {
@@ -79,7 +82,9 @@ impl FeesPaid {
         let all = open + self.won;
         // Anything more that the commitment cost was paid for our balance.
         let paid = self.by_anchor.min(all * FOR_COMMITMENT / 100) + self.by_htlc_claims;
-        less(all * WHOLE, paid * 100).to_sat().checked_div(open.to_sat()).unwrap_or(WHOLE).min(WHOLE)
+        let left =
+            less(all * WHOLE, paid.min(all) * 100).to_sat().checked_div(open.to_sat()).unwrap_or(WHOLE);
+        left.min(WHOLE) / if self.lacks_a_claim { 2 } else { 1 }
     }
 }
 
@@ -255,7 +260,7 @@ mod tests {
     fn percent_left(by_anchor: u64, by_htlc_claims: u64, won: u64, open: u64) -> u64 {
         let [by_anchor, by_htlc_claims, won, open] =
             [by_anchor, by_htlc_claims, won, open].map(Amount::from_sat);
-        FeesPaid { by_anchor, by_htlc_claims, won }.percent_left(open)
+        FeesPaid { by_anchor, by_htlc_claims, won, lacks_a_claim: false }.percent_left(open)
     }
 
     #[test]

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bitcoin::{Amount, FeeRate, OutPoint, Script};
-use channel::{ChannelParams, Direction, PastHtlc, PaymentHash, Preimage};
+use bitcoin::{Amount, FeeRate, OutPoint, Script, Txid};
+use channel::{ChannelParams, Direction, PastHtlc, PaymentHash, Preimage, Side, tx};
 use quorum::{Channel, Spender, Time};
 use signer::onchain::{Basis, HtlcClaim, Lock, Swept};
 
@@ -29,6 +29,8 @@ pub(crate) struct Case {
     /// The outputs being watched.
     pub fates: BTreeMap<OutPoint, Fate>,
     pub spends: Spends,
+    /// The fees of confirmed transactions that the node is asked for, and its answers.
+    pub fees_asked: BTreeMap<Txid, Option<Amount>>,
     /// The best view that was asked for after the spend was seen, and merged into the record.
     pub vetting: Vetting,
     /// The history of so many saved updates is known to be flushed, and so can be read.
@@ -103,6 +105,7 @@ impl Case {
             closure: None,
             fates: BTreeMap::new(),
             spends: Spends::default(),
+            fees_asked: BTreeMap::new(),
             vetting: Vetting::Own,
             readable: 0,
             read_against: Vetting::Own,
@@ -125,6 +128,13 @@ impl Case {
             Kind::Cooperative { .. } => Spender::Cooperative,
             Kind::Foreign | Kind::Unknown => Spender::Unknown,
         })
+    }
+
+    pub fn our_anchor(&self, params: &ChannelParams) -> Option<OutPoint> {
+        let script = tx::anchor_script(params, Side::Holder).to_p2wsh();
+        let mut outputs = (0..).zip(&self.spend.transaction.output);
+        let (vout, _) = outputs.find(|(_, output)| output.script_pubkey == script)?;
+        Some(OutPoint::new(self.spend.txid, vout))
     }
 
     pub fn is_incomplete(&self) -> bool {
@@ -171,6 +181,11 @@ impl Case {
             result: Assessment::default(),
         };
         closure.outputs.iter().for_each(|output| assessor.output(output));
+        // What its child paid comes out of the HTLCs' budget. No claim waits for the look-up.
+        if !assessor.is_revoked() && closure.outputs.iter().any(|output| matches!(output.role, Role::Htlc(_)))
+        {
+            assessor.result.watched.extend(self.our_anchor(circumstances.params));
+        }
         assessor.finish()
     }
 }
@@ -376,7 +391,7 @@ impl<'a> Assessor<'a> {
         let rate = self.circumstances.market.map_or(FeeRate::ZERO, |market| market.grouping_rate(is_penalty));
         let contested = self.claimable.iter().filter(|output| output.due.is_some());
         let open = self.waiting_htlcs + contested.map(|output| output.swept.value).sum();
-        let fees_paid = if is_penalty { FeesPaid::default() } else { self.circumstances.fees_paid };
+        let fees_paid = self.circumstances.fees_paid;
         let mined = self.case.fates.iter().filter(|(_, fate)| matches!(fate, Fate::Spent(_)));
         let mined = mined.map(|(outpoint, _)| *outpoint).collect();
         let batches = batches(

@@ -1,30 +1,25 @@
 //! What block space costs now. A node's estimate may be missing, stale or wild, so it is one voice among the
 //! replicas', and the last block corrects them all.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use bitcoin::{Amount, FeeRate, Weight};
-use bitcoind::{BlockRates, Error, MempoolInfo};
+use bitcoind::{Error, MempoolInfo};
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorum::{MAJORITY, Time};
 
 use crate::node::Node;
 use crate::resolver::bidding::{REACH, blind_reach, scaled};
+use crate::resolver::block_rates::{LastBlocks, RECENT_BLOCKS, Reading};
 
 /// About the highest rate that blocks have ever asked. No more is believed while nothing is at risk.
 pub(crate) const HIGHEST_BELIEVED: FeeRate = FeeRate::from_sat_per_vb_u32(2_000);
 /// The targets that the node is asked about. A deadline between two uses the nearer-term one.
 const TARGETS: [u32; 5] = [1, 3, 6, 24, 144];
-/// Where no node has an estimate, the cheapest of so many blocks stands in for one. One dear block then sets no fee,
-/// and a lasting rise is followed within half an hour.
-pub(super) const RECENT_BLOCKS: usize = 3;
 /// Time for the others to see a rise that this replica saw first.
 const SETTLING: Duration = Duration::from_millis(150);
 /// A floor of over so many times the going rate is that node's own affair.
 const WILD_FLOOR: u64 = 2;
-/// A lighter block took whatever it was offered.
-const FULL_BLOCK: Weight = Weight::from_wu(3_000_000);
 
 pub(crate) fn fee_at(rate: FeeRate, weight: Weight) -> Amount {
     // Nodes round sizes up to whole virtual bytes, for each transaction of a package.
@@ -44,6 +39,9 @@ pub(crate) struct Market {
     pub last_block: Option<FeeRate>,
     /// The same whatever the estimate, which lags a fall in rates too.
     pub block_took: Option<FeeRate>,
+    /// The most that it can have asked, were its cheapest transactions parents that their children paid for. Zero if
+    /// it held too few parents for that, and `None` if blocks tell nothing or may show nothing else.
+    pub beyond_parents: Option<FeeRate>,
     /// What each of the last [`RECENT_BLOCKS`] asked, or zero. No one miner sets it.
     pub lasting: FeeRate,
     /// The same of the last two.
@@ -54,6 +52,8 @@ pub(crate) struct Market {
     pub floor: FeeRate,
     /// That mempool refuses what the others take, so the claims are better left to them.
     pub has_wild_floor: bool,
+    /// That floor, once no other replica has been able to send for a while. Otherwise zero.
+    pub last_resort: FeeRate,
     /// What a replacement pays on its own size, on top of the fees that it replaces.
     pub increment: FeeRate,
 }
@@ -85,11 +85,13 @@ impl Market {
             has_estimate: answers.iter().any(Option::is_some),
             last_block: None,
             block_took: None,
+            beyond_parents: None,
             lasting: FeeRate::ZERO,
             twice_asked: FeeRate::ZERO,
             unvouched: FeeRate::ZERO,
             floor: mempool.floor,
             has_wild_floor: false,
+            last_resort: FeeRate::ZERO,
             increment: mempool.replacement_increment,
         }
     }
@@ -109,6 +111,11 @@ impl Market {
         if is_penalty { self.planning_rate() } else { self.estimate(1).min(HIGHEST_BELIEVED) }
     }
 
+    /// Whether the last block sets no bound on what a claim that it left out would have had to pay.
+    pub fn is_blind(&self) -> bool {
+        self.beyond_parents.is_none()
+    }
+
     /// Whether the last block asked more than the estimate.
     pub fn is_corrected(&self) -> bool {
         self.last_block > Some(FeeRate::ZERO)
@@ -126,16 +133,35 @@ impl Market {
 pub(crate) struct Quote {
     estimates: Option<[u64; TARGETS.len()]>,
     last_block: Option<u64>,
+    /// Release 0.3.0 reads no longer heartbeat, so these travel apart.
+    #[borsh(skip)]
+    pub remarks: Remarks,
+}
+
+/// What a quote has to add in a market that is not calm. Each is zero otherwise.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Remarks {
+    floor: u64,
+    pub beyond_parents: u64,
+}
+
+impl Quote {
+    pub fn with(self, remarks: Remarks) -> Self {
+        Self { remarks, ..self }
+    }
+
+    /// Nodes lift their estimates to their floor, which is read a moment apart from them.
+    fn only_repeats_floor(&self) -> bool {
+        self.estimates
+            .is_some_and(|rates| rates[0] <= self.remarks.floor.saturating_add(self.remarks.floor / 10))
+    }
 }
 
 /// Makes one market out of this replica's node, the blocks and the other replicas.
 #[derive(Default)]
 pub(crate) struct Gauge {
-    /// What others paid at the cheap end of the last block that had room for them.
-    last_block: Option<FeeRate>,
-    /// The same of the last few such blocks, the newest last.
-    recent: VecDeque<FeeRate>,
-    /// That block proved the estimate wrong. One that then catches up with it is still as far behind the market.
+    blocks: LastBlocks,
+    /// The last block proved the estimate wrong. One that then catches up with it is still as far behind the market.
     was_wrong: bool,
     /// This replica's own view, which it tells the others.
     pub quote: Quote,
@@ -162,9 +188,18 @@ fn highest_of_a_majority(rates: impl Iterator<Item = u64>) -> FeeRate {
     FeeRate::from_sat_per_kwu(rates.into_iter().nth_back(MAJORITY - 1).unwrap_or(0))
 }
 
+/// Nodes round a block's rates down to whole sat/vB.
+fn rounded_up(rate: FeeRate) -> FeeRate {
+    FeeRate::from_sat_per_kwu(rate.to_sat_per_kwu().saturating_add(250))
+}
+
+fn is_wild(floor: FeeRate, going_rate: FeeRate) -> bool {
+    floor > scaled(going_rate, 1000 * WILD_FLOOR)
+}
+
 impl Gauge {
     pub fn last_block(&self) -> Option<FeeRate> {
-        self.last_block
+        self.blocks.cheapest
     }
 
     /// The market that the claims were last planned for.
@@ -172,29 +207,15 @@ impl Gauge {
         self.planned_for
     }
 
-    /// Takes what a new tip paid. `ours` is the weight of our own transactions in it.
-    pub fn read_block(&mut self, rates: Option<BlockRates>, ours: Weight) {
+    /// Takes what a new tip paid, if that is known.
+    pub fn read_block(&mut self, reading: Option<Reading>) {
         (self.sound, self.own_floor) = (None, None);
-        // Our commitments are the cheapest in a block, and our other claims the dearest. Neither is the market's
-        // rate, and following our own bid would raise it with every block.
-        let is_others = |percent: u64| {
-            (ours..Weight::MAX_BLOCK - ours.min(Weight::MAX_BLOCK))
-                .contains(&(Weight::MAX_BLOCK * percent / 100))
-        };
-        let cheapest = BlockRates::PERCENTILES.into_iter().position(is_others);
-        self.was_wrong &= cheapest.is_none();
-        self.last_block = rates.map(|rates| match cheapest.map(|place| rates.sat_vb[place]) {
-            None => self.last_block.unwrap_or(FeeRate::ZERO),
-            Some(_) if rates.weight < FULL_BLOCK.to_wu() => FeeRate::ZERO,
-            Some(sat_vb) => FeeRate::from_sat_per_vb_u32(sat_vb),
-        });
-        self.recent.extend(self.last_block.filter(|_| cheapest.is_some()));
-        self.recent.drain(..self.recent.len().saturating_sub(RECENT_BLOCKS));
+        self.was_wrong &= !self.blocks.read(reading);
     }
 
     /// What got into the last block. An estimate that lags a fall in rates is far above it.
     pub fn block_took(&self, agreed: &Market) -> FeeRate {
-        let shown = self.last_block.filter(|rate| *rate > FeeRate::ZERO);
+        let shown = self.last_block().filter(|rate| *rate > FeeRate::ZERO);
         shown.unwrap_or(FeeRate::MAX).min(agreed.going_rate(1))
     }
 
@@ -228,41 +249,55 @@ impl Gauge {
     fn quote_of(&self, node: &Market) -> Quote {
         Quote {
             estimates: node.has_estimate.then(|| node.estimates.map(FeeRate::to_sat_per_kwu)),
-            last_block: self.last_block.map(FeeRate::to_sat_per_kwu),
+            last_block: self.last_block().map(FeeRate::to_sat_per_kwu),
+            remarks: Remarks {
+                floor: if node.floor > FeeRate::BROADCAST_MIN { node.floor.to_sat_per_kwu() } else { 0 },
+                beyond_parents: self.blocks.beyond_parents.map_or(0, FeeRate::to_sat_per_kwu),
+            },
         }
     }
 
     /// The quote of a replica that has yet to read our last block. A dear block before that one sets no fee.
     pub fn superseded(&self, quote: Quote) -> Quote {
-        let newer = self.last_block.map_or(u64::MAX, FeeRate::to_sat_per_kwu);
+        let newer = self.last_block().map_or(u64::MAX, FeeRate::to_sat_per_kwu);
         let most = newer.max(quote.estimates.map_or(0, |rates| rates[0]));
-        Quote { last_block: quote.last_block.map(|rate| rate.min(most)), ..quote }
+        let remarks = Remarks { beyond_parents: 0, ..quote.remarks };
+        Quote { last_block: quote.last_block.map(|rate| rate.min(most)), remarks, ..quote }
     }
 
     /// The median of the replicas that have something to say.
-    pub fn agreed(&self, node: &Market, others: impl Iterator<Item = Quote>) -> Market {
+    pub fn agreed(&self, node: &Market, others: impl Iterator<Item = Quote>, is_only_sender: bool) -> Market {
         let node = &self.without_own_bids(*node);
         let quotes: Vec<_> = others.chain([self.quote_of(node)]).collect();
-        let known = || quotes.iter().filter_map(|quote| quote.estimates);
-        // Nodes round a block's rates down to whole sat/vB.
-        let rounded_up = |rate: FeeRate| FeeRate::from_sat_per_kwu(rate.to_sat_per_kwu().saturating_add(250));
-        let recent = self.recent.iter().copied().min().map_or(FeeRate::ZERO, rounded_up);
-        let estimates: [_; TARGETS.len()] = std::array::from_fn(|target| {
-            median(known().map(|rates| rates[target])).unwrap_or(node.estimates[target].max(recent))
-        });
         let last_block = median(quotes.iter().filter_map(|quote| quote.last_block));
+        // A floor may be left from a burst that has passed, in a mempool that is smaller than the others.
+        let common_floor = highest_of_a_majority(quotes.iter().map(|quote| quote.remarks.floor));
+        let shown = last_block.unwrap_or(FeeRate::ZERO).max(common_floor).max(FeeRate::BROADCAST_MIN);
+        let is_sound = |quote: &&Quote| {
+            !quote.only_repeats_floor() || !is_wild(FeeRate::from_sat_per_kwu(quote.remarks.floor), shown)
+        };
+        let known = || quotes.iter().filter(is_sound).filter_map(|quote| quote.estimates);
+        let recent = self.blocks.cheapest_of(RECENT_BLOCKS).map_or(FeeRate::ZERO, rounded_up);
+        let stand_in = recent.max(common_floor).max(FeeRate::BROADCAST_MIN);
+        let estimates: [_; TARGETS.len()] =
+            std::array::from_fn(|target| median(known().map(|rates| rates[target])).unwrap_or(stand_in));
         let (unvouched, has_estimate) = (estimates[0], known().next().is_some());
-        let going_rate = unvouched.max(last_block.unwrap_or(FeeRate::ZERO));
-        let has_wild_floor = node.floor > scaled(going_rate, 1000 * WILD_FLOOR);
-        let floor = if has_wild_floor { estimates[TARGETS.len() - 1] } else { node.floor };
-        let block_took = last_block.map(|rate| rounded_up(rate).max(floor));
         // A leap that no block has shown takes three nodes' word. Without it, bids go as high as if they had been passed over.
-        let leapt_from = block_took.filter(|took| has_estimate && unvouched > blind_reach(*took));
+        let leapt_from = last_block.map(|rate| rounded_up(rate).max(common_floor));
+        let leapt_from = leapt_from.filter(|took| has_estimate && unvouched > blind_reach(*took));
         let estimates: [_; TARGETS.len()] = std::array::from_fn(|target| {
-            let vouched = highest_of_a_majority(known().map(|rates| rates[target]));
+            let vouched =
+                highest_of_a_majority(quotes.iter().filter_map(|quote| Some(quote.estimates?[target])));
             estimates[target]
                 .min(leapt_from.map_or(FeeRate::MAX, |took| scaled(took, 1000 * REACH).max(vouched)))
         });
+        let has_wild_floor = is_wild(node.floor, estimates[0].max(shown));
+        let floor = if has_wild_floor { estimates[TARGETS.len() - 1] } else { node.floor };
+        let block_took = last_block.map(|rate| rounded_up(rate).max(floor));
+        let of_blocks = quotes.iter().filter(|quote| quote.last_block.is_some());
+        let beyond_parents = median(of_blocks.map(|quote| quote.remarks.beyond_parents))
+            .filter(|rate| *rate < FeeRate::MAX)
+            .map(|rate| if rate > FeeRate::ZERO { rounded_up(rate) } else { rate });
         let last_block = last_block.map(|rate| {
             if rate > estimates[0] || self.was_wrong && rate > FeeRate::ZERO {
                 rounded_up(rate)
@@ -272,19 +307,21 @@ impl Gauge {
         });
         // The others vouch only for the last block, which is enough to keep a wild node out.
         let [lasting, twice_asked] = [RECENT_BLOCKS, 2].map(|blocks| {
-            let cheapest = self.recent.iter().rev().take(blocks).copied().min().map(rounded_up);
-            last_block.min(cheapest).filter(|_| self.recent.len() >= blocks).unwrap_or(FeeRate::ZERO)
+            let cheapest = self.blocks.cheapest_of(blocks).map(rounded_up);
+            last_block.min(cheapest).filter(|_| self.blocks.has_read(blocks)).unwrap_or(FeeRate::ZERO)
         });
         Market {
             estimates,
             has_estimate,
             last_block,
             block_took,
+            beyond_parents,
             lasting,
             twice_asked,
             unvouched,
             floor,
             has_wild_floor,
+            last_resort: if has_wild_floor && is_only_sender { node.floor } else { FeeRate::ZERO },
             ..*node
         }
     }

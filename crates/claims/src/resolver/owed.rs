@@ -56,15 +56,16 @@ impl Engine {
             return None;
         }
         let for_htlcs = htlcs_due(record, state).map_or(u32::MAX, |due| due.saturating_add(PROMPT));
-        // A close for an HTLC is given a deadline no earlier than that HTLC's.
-        let stake = Stake { is_ordered: intent.deadline < for_htlcs, ..Stake::of_channel(record, state) };
-        let mut claim = Claim::commitment(state, certificate, stake, intent.deadline.min(for_htlcs))?;
+        // Release 0.3.0 does not mark its own closes. One for an HTLC has a deadline no earlier than that HTLC's.
+        let is_ordered = !intent.is_unasked() && intent.height() < for_htlcs;
+        let stake = Stake { is_ordered, ..Stake::of_channel(record, state) };
+        let mut claim = Claim::commitment(state, certificate, stake, intent.height().min(for_htlcs))?;
         // A child would pay for the peer's funding transaction too.
         claim.is_unfunded = self.lacks_funding_output(record.id) && claim.stake.contested.is_empty();
         claim.has_anchor &= !claim.is_unfunded;
         let arrival = self.channels.index.arrival(record.id);
         claim.is_rushed = claim.stake.is_ordered
-            && matches!(arrival, Arrival::AtHeight(height) if intent.deadline <= height + 2);
+            && matches!(arrival, Arrival::AtHeight(height) if intent.height() <= height + 2);
         Some(claim)
     }
 
@@ -79,7 +80,8 @@ impl Engine {
             unread.add(record, &case.spend, self.peers.me);
         }
         let (height, sweep_script) = (self.tracker.height(), &*self.sweep_script);
-        let (market, fees_paid) = (self.gauge.planned_for(), self.chronicle.fees_paid(id));
+        let (market, fees_paid) =
+            (self.gauge.planned_for(), self.outlays.fees_paid(record, case, params, &self.wallet));
         let mut assessment = case.assess(&Circumstances {
             record,
             params,

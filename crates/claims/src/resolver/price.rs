@@ -3,8 +3,9 @@
 use bitcoin::{Amount, FeeRate};
 
 use crate::resolver::bidding::{Urgency, scaled};
+use crate::resolver::block_rates::RECENT_BLOCKS;
 use crate::resolver::claim::{Claim, Recipe, Slot};
-use crate::resolver::market::{HIGHEST_BELIEVED, Market, RECENT_BLOCKS, fee_at};
+use crate::resolver::market::{HIGHEST_BELIEVED, Market, fee_at};
 
 /// The rate that one claim takes block space to cost.
 #[derive(Clone, Copy)]
@@ -42,11 +43,18 @@ impl Price {
         let (estimate, shown) = (market.estimate(target), market.going_rate(target));
         // In its last block, no later one can show that a lone estimate was right.
         let shown = if urgency.blocks_left == 1 { shown.max(market.unvouched) } else { shown };
-        let cannot_wait = claim.is_penalty
-            || claim.is_rushed
-            || urgency.holds_others_up
-            || claim.key.slot != Slot::Split && urgency.has_no_block_to_spare()
-            || claim.stake.at_risk(height, shown) / weight >= shown;
+        let cannot_wait_at = |rate| {
+            claim.is_penalty
+                || claim.is_rushed
+                || urgency.holds_others_up
+                || claim.key.slot != Slot::Split && urgency.has_no_block_to_spare()
+                || claim.stake.at_risk(height, rate) / weight >= rate
+        };
+        // Most blocks hold parents that paid their own way, so this takes a miss, or no time for one.
+        let beyond_parents = market.beyond_parents.filter(|_| urgency.missed > 0 || urgency.blocks_left == 1);
+        let shown =
+            shown.max(beyond_parents.filter(|rate| cannot_wait_at(*rate) && affords(*rate)).unwrap_or(shown));
+        let cannot_wait = cannot_wait_at(shown);
         let at = |going_rate, next_block, is_priced_out| Self {
             going_rate,
             next_block,

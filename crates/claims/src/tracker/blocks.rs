@@ -6,6 +6,7 @@ use bitcoin::{Block, OutPoint, Transaction, Weight};
 use bitcoind::{Error, Tip};
 
 use crate::engine::Engine;
+use crate::resolver::block_rates::weight_of;
 use crate::resolver::wallet::Wallet;
 use crate::task::Work;
 use crate::tracker::follow::{Spend, Step};
@@ -61,14 +62,15 @@ impl Engine {
         self.tracker.recent.is_unread |=
             (step.has_skipped || step.fork_height.is_none()) && step.block_failure.is_none();
         let first = step.tip.height + 1 - step.blocks.len() as u32;
-        let (mut had_room, mut ours) = (false, Weight::ZERO);
+        let (mut had_room, mut ours) = (false, Vec::new());
         for (height, block) in (first..).zip(&step.blocks) {
             self.tracker.agreement.add_block(Tip { height, hash: block.block_hash() });
             ours = self.connect(height, block);
-            had_room |= ours < Weight::MAX_BLOCK / 2;
+            had_room |= weight_of(block, &ours) < Weight::MAX_BLOCK / 2;
         }
         if step.market.is_some() {
-            self.gauge.read_block(step.rates, ours);
+            let newest = step.paid.as_ref().zip(step.blocks.last());
+            self.gauge.read_block(newest.map(|(paid, block)| paid.reading(block, &ours)));
         }
         self.tracker.follower.tip = Some(step.tip);
         self.tracker.agreement.add_block(step.tip);
@@ -78,10 +80,9 @@ impl Engine {
         self.review_incomplete_cases();
     }
 
-    /// Returns the weight of what concerns us.
-    fn connect(&mut self, height: u32, block: &Block) -> Weight {
-        let ours = block.txdata.iter().filter(|transaction| self.confirm(height, transaction));
-        ours.map(Transaction::weight).sum()
+    /// Returns for each transaction whether it concerns us.
+    fn connect(&mut self, height: u32, block: &Block) -> Vec<bool> {
+        block.txdata.iter().map(|transaction| self.confirm(height, transaction)).collect()
     }
 
     fn confirm(&mut self, height: u32, transaction: &Transaction) -> bool {

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use bitcoin::{Block, Transaction, Txid};
-use bitcoind::{BlockRates, Error, Tip};
+use bitcoind::{Error, Tip};
 
 use crate::node::Node;
+use crate::resolver::block_rates::Paid;
 use crate::resolver::market::Market;
 
 /// Bounds what one step holds in memory, unless a single block is larger.
@@ -45,7 +46,7 @@ pub(crate) struct Step {
     /// Absent while the node has more blocks.
     pub market: Option<Market>,
     /// What the new tip paid, if it was read and the node says. An unread one may be full of our own bids.
-    pub rates: Option<BlockRates>,
+    pub paid: Option<Paid>,
     /// Why the blocks could not be read, and why the market is incomplete.
     pub block_failure: Option<Error>,
     pub market_failure: Option<Error>,
@@ -85,12 +86,13 @@ pub(crate) fn step(node: &dyn Node, ask: Ask) -> Result<Step, Error> {
         blocks.push(block);
     }
     // Bids do without these, so a node that refuses the calls is still followed.
-    let rates = (tip == best && !blocks.is_empty()).then(|| node.block_rates(tip.hash).ok()).flatten();
+    let newest = blocks.last().filter(|_| tip == best);
+    let paid = newest.and_then(|block| Some(Paid::new(block, node.block_rates(tip.hash).ok()?)));
     let known = ask.market.filter(|_| from == Some(best)).map(|market| (market, None));
     let (market, market_failure) =
         (tip == best).then(|| known.unwrap_or_else(|| Market::read_what_there_is(node))).unzip();
     let (fork_height, market_failure) = (fork.map(|fork| fork.height), market_failure.flatten());
-    Ok(Step { fork_height, has_skipped, blocks, tip, market, rates, block_failure, market_failure })
+    Ok(Step { fork_height, has_skipped, blocks, tip, market, paid, block_failure, market_failure })
 }
 
 fn last_shared_block(node: &dyn Node, from: Tip) -> Result<Option<Tip>, Error> {

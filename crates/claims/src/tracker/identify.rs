@@ -146,7 +146,7 @@ fn paid_cooperatively(signer: &Signer, record: &Channel, spend: &Spend) -> Optio
     // A seal forgets that it was cooperative once the close is forced. But a freeze that a spend has caused is
     // given longer than this, so an earlier deadline shows that we were closing already.
     let was_ordered = (record.seal.as_ref())
-        .is_some_and(|seal| seal.intent.cooperative || seal.intent.deadline <= spend.height + PROMPT);
+        .is_some_and(|seal| seal.intent.cooperative || seal.intent.height() <= spend.height + PROMPT);
     let outputs = transaction.output.iter().take(if was_ordered { 2 } else { 0 });
     let mut scripts = [signer.sweep_script()].into_iter().chain(outputs.map(|output| &*output.script_pubkey));
     scripts.find(|ours| could_be_cooperative(signer, record, transaction, ours)).map(Script::to_owned)

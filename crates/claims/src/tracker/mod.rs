@@ -17,6 +17,7 @@ pub(crate) mod identify;
 pub(crate) mod index;
 pub(crate) mod look_ups;
 pub(crate) mod past;
+pub(crate) mod past_rates;
 pub(crate) mod recent;
 mod refunds;
 mod reviews;
@@ -33,6 +34,7 @@ use self::follower::Follower;
 use self::funding::Fundings;
 use self::index::Arrival;
 use self::look_ups::{Lane, LookUps};
+use self::past_rates::PastRates;
 use self::recent::Recent;
 use self::refunds::Refunds;
 use self::reviews::Reviews;
@@ -47,6 +49,7 @@ pub(crate) struct Tracker {
     look_ups: LookUps,
     fundings: Fundings,
     expiries: Expiries,
+    past_rates: PastRates,
     recent: Recent,
     refunds: Refunds,
     reviews: Reviews,
@@ -165,7 +168,9 @@ impl Engine {
         self.follow();
         self.recheck_fundings();
         self.start_reading_recent_blocks();
+        self.start_reading_past_rates();
         self.start_look_ups();
+        self.start_reading_fees();
     }
 
     fn judge_chain(&mut self) {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bitcoin::Transaction;
+use bitcoin::{Block, Transaction};
 
 use crate::engine::Engine;
 use crate::node::Node;
@@ -18,11 +18,11 @@ pub(super) struct Recent {
 }
 
 /// What may close a channel, in the blocks whose cheats can still be punished in time. A block that the node will not
-/// give costs only time, since every funding output is looked up anyway.
-pub(crate) fn read_closes(node: &dyn Node, tip: u32) -> Vec<Spend> {
+/// give costs only time, since every funding output is looked up anyway. The blocks come too, for their rates.
+pub(crate) fn read_closes(node: &dyn Node, tip: u32) -> (Vec<Spend>, Vec<Arc<Block>>) {
     let spends_multisig =
         |transaction: &&Transaction| matches!(&transaction.input[..], [only] if only.witness.len() == 4);
-    let mut closes = Vec::new();
+    let (mut closes, mut blocks) = (Vec::new(), Vec::new());
     for height in (0..=tip).rev().take(PENALTY as usize) {
         let Ok(Some(block)) = node.block_at(height) else { break };
         closes.extend(block.txdata.iter().filter(spends_multisig).map(|transaction| Spend {
@@ -30,8 +30,9 @@ pub(crate) fn read_closes(node: &dyn Node, tip: u32) -> Vec<Spend> {
             txid: transaction.compute_txid(),
             height,
         }));
+        blocks.push(block);
     }
-    closes
+    (closes, blocks)
 }
 
 impl Engine {
@@ -44,7 +45,8 @@ impl Engine {
     }
 
     /// The look-up decides, since the chain may have changed meanwhile.
-    pub(crate) fn closes_read(&mut self, closes: Vec<Spend>) {
+    pub(crate) fn closes_read(&mut self, closes: Vec<Spend>, blocks: Vec<Arc<Block>>) {
+        self.tracker.past_rates.to_read = blocks;
         self.tracker.recent.is_reading = false;
         for close in closes {
             let funding = close.transaction.input[0].previous_output;

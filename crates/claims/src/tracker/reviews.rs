@@ -187,7 +187,7 @@ impl Engine {
             return;
         }
         let height = self.tracker.height();
-        let forced = |blocks| Command::Freeze(id, Intent { cooperative: false, deadline: height + blocks });
+        let forced = |blocks| Command::Freeze(id, Intent::unasked(height + blocks));
         match concern {
             // The view alone decides: our own record may hold a tail that is junk.
             Concern::Due if trusted && self.is_close_due(view) => {

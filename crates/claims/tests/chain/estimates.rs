@@ -293,8 +293,7 @@ fn replicas_that_start_go_by_the_block_that_came_meanwhile() {
     world.restart_all();
     world.wait(2000);
     world.chain.mine();
-    let is_closed = world.is_closed(id);
-    open_bug::expect_failure("start-bids-stale-estimate", || assert!(is_closed));
+    assert!(world.is_closed(id));
 }
 
 #[test]

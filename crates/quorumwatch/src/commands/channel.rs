@@ -213,7 +213,7 @@ impl Details {
             forked: record.is_forked(),
             close: intent.map(|intent| Close {
                 cooperative: intent.cooperative,
-                deadline_height: intent.is_dated().then_some(intent.deadline),
+                deadline_height: intent.is_dated().then_some(intent.height()),
             }),
             commitments: ours.into_iter().chain(theirs).collect(),
         }

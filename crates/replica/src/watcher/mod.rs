@@ -123,7 +123,7 @@ fn watch(mut engine: Engine, replica: &Handle, [urgent, routine]: [&Runtime; 2],
 fn log(command: &Command) {
     match command {
         Command::Publish(Event::Alarm { text, .. }) => warn!("{text}"),
-        Command::Freeze(channel, intent) => debug!(%channel, intent.deadline, "freezing unasked"),
+        Command::Freeze(channel, intent) => debug!(%channel, deadline = intent.height(), "freezing unasked"),
         _ => {}
     }
 }

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant, UNIX_EPOCH},
 };
 
-use bitcoin::{Block, BlockHash, FeeRate, Network, OutPoint, Script, Transaction, Txid, block};
+use bitcoin::{Amount, Block, BlockHash, FeeRate, Network, OutPoint, Script, Transaction, Txid, block};
 use bitcoind::{
     BlockRates, Client, Coin, Error, Header, Login, MempoolEntry, MempoolInfo, Rejection, Spender, Tip,
     Unspent,
@@ -111,6 +111,11 @@ impl Node for RpcNode {
 
     fn block_rates(&self, hash: BlockHash) -> Result<BlockRates, Error> {
         self.wait(self.optional().block_rates(hash))
+    }
+
+    fn mined_fee(&self, txid: Txid, height: u32) -> Result<Option<Amount>, Error> {
+        let Some(block) = self.wait(self.needed.block_hash(height))? else { return Ok(None) };
+        self.wait(self.needed.mined_fee(txid, block))
     }
 
     fn mempool_info(&self) -> Result<MempoolInfo, Error> {

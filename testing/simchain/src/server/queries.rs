@@ -90,8 +90,11 @@ fn estimate(rate: Option<FeeRate>, blocks: u16) -> Value {
 fn raw_transaction(node: Node, call: &Call) -> Outcome {
     let txid: Txid = call.required(0)?;
     let verbosity = call.optional::<Value>(1)?;
-    only(verbosity.is_none_or(|verbosity| verbosity == 0 || verbosity == false), "verbosity = 0")?;
-    let bytes = match call.optional(2)? {
+    let block = call.optional(2)?;
+    let with_fee = block.filter(|_| verbosity == Some(json!(2)));
+    let is_raw = verbosity.is_none_or(|verbosity| verbosity == 0 || verbosity == false);
+    only(is_raw || with_fee.is_some(), "verbosity = 0, or 2 with a block")?;
+    let bytes = match block {
         None => node.mempool_transaction(txid).map(serialize).ok_or("No such mempool transaction"),
         Some(hash) => {
             let block = node.chain.block(hash).ok_or_else(|| not_found("Block hash not found"))?;
@@ -99,7 +102,13 @@ fn raw_transaction(node: Node, call: &Call) -> Outcome {
             found.map(serialize).ok_or("No such transaction found in the provided block")
         }
     };
-    Ok(json!(hex::encode(bytes.map_err(not_found)?)))
+    let hex = hex::encode(bytes.map_err(not_found)?);
+    let Some(block) = with_fee else { return Ok(json!(hex)) };
+    let mut reply = json!({"txid": txid, "hex": hex, "blockhash": block});
+    if let Some(fee) = node.chain.mined_fee(txid, block) {
+        reply["fee"] = json!(fee.to_btc());
+    }
+    Ok(reply)
 }
 
 #[derive(Default, Deserialize)]

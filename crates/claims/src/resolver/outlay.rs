@@ -1,0 +1,148 @@
+//! What a channel's confirmed transactions have taken from its budget. It all comes from the chain, so a replica that
+//! has just started knows as much as the others.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bitcoin::{Amount, OutPoint, Txid, Witness};
+use channel::{ChannelId, ChannelParams};
+use quorum::{Channel, Spender, Time};
+
+use crate::broadcaster::survey::needs_our_key_alone;
+use crate::engine::Engine;
+use crate::node::Node;
+use crate::resolver::budget::FeesPaid;
+use crate::resolver::case::{Case, Fate};
+use crate::resolver::wallet::Wallet;
+use crate::task::Work;
+use crate::tracker::follow::Spend;
+use crate::tracker::identify::{Kind, Role};
+
+/// The node reads a whole block for each.
+const FEES_PER_TASK: usize = 16;
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
+
+/// A transaction of ours that spent fee coins which this replica never saw.
+pub(crate) struct Unpriced {
+    channel: ChannelId,
+    txid: Txid,
+    height: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Outlays {
+    to_ask: VecDeque<Unpriced>,
+    is_asking: bool,
+    paused_until: Time,
+}
+
+/// A failure ends the task, and leaves the rest unanswered.
+pub(crate) fn read_fees(node: &dyn Node, asked: &[Unpriced]) -> Vec<Option<Amount>> {
+    asked.iter().map_while(|one| node.mined_fee(one.txid, one.height).ok()).collect()
+}
+
+/// The transaction that has spent an output, if the witness shows it to be ours.
+fn our_spend(case: &Case, outpoint: OutPoint, is_ours: impl Fn(&Witness) -> bool) -> Option<&Spend> {
+    let Fate::Spent(spend) = case.fates.get(&outpoint)? else { return None };
+    let input = spend.transaction.input.iter().find(|input| input.previous_output == outpoint)?;
+    is_ours(&input.witness).then_some(spend)
+}
+
+impl Outlays {
+    /// Has the node asked for any fee that the wallet cannot work out.
+    pub fn fees_paid(
+        &mut self,
+        record: &Channel,
+        case: &mut Case,
+        params: &ChannelParams,
+        wallet: &Wallet,
+    ) -> FeesPaid {
+        let (channel, mut paid) = (record.id, FeesPaid::default());
+        let is_cheat = case.spender(record) == Some(Spender::Revoked);
+        let Some(closure) = case.closure.as_ref().filter(|_| !is_cheat) else { return paid };
+        let htlcs = closure.outputs.iter().filter(|output| matches!(output.role, Role::Htlc(_)));
+        let htlcs = htlcs.map(|output| (OutPoint::new(case.spend.txid, output.vout), output.value));
+        if htlcs.clone().all(|(outpoint, _)| matches!(case.fates.get(&outpoint), Some(Fate::Spent(_)))) {
+            return paid;
+        }
+
+        let mut unpriced = Vec::new();
+        let mut fee_of = |spend: &Spend| {
+            let fee = case.fee_of(spend, wallet);
+            if fee.is_none() && !case.fees_asked.contains_key(&spend.txid) {
+                unpriced.push(Unpriced { channel, txid: spend.txid, height: spend.height });
+            }
+            fee
+        };
+        if let Some(anchor) = case.our_anchor(params) {
+            // After 16 blocks anyone can spend an anchor, with no signature.
+            let child =
+                our_spend(case, anchor, |witness| witness.nth(0).is_some_and(|item| !item.is_empty()));
+            paid.by_anchor = match case.fates.get(&anchor) {
+                None | Some(Fate::Unknown) => Amount::MAX_MONEY,
+                Some(_) => child.map_or(Some(Amount::ZERO), &mut fee_of).unwrap_or(Amount::MAX_MONEY),
+            };
+        }
+        let is_ours = |witness: &Witness| match closure.kind {
+            Kind::Holder(_) => witness.len() == 5,
+            _ => needs_our_key_alone(witness, false),
+        };
+        let mut claims = BTreeMap::new();
+        for (spend, value) in htlcs.filter_map(|(at, value)| Some((our_spend(case, at, is_ours)?, value))) {
+            claims.entry(spend.txid).or_insert((spend, Amount::ZERO)).1 += value;
+        }
+        for (spend, won) in claims.into_values() {
+            match fee_of(spend) {
+                Some(fee) => (paid.by_htlc_claims, paid.won) = (paid.by_htlc_claims + fee, paid.won + won),
+                None => paid.lacks_a_claim = true,
+            }
+        }
+
+        case.fees_asked.extend(unpriced.iter().map(|one| (one.txid, None)));
+        self.to_ask.extend(unpriced);
+        paid
+    }
+}
+
+impl Case {
+    fn fee_of(&self, spend: &Spend, wallet: &Wallet) -> Option<Amount> {
+        let value_of = |outpoint: OutPoint| {
+            let of_close = self.spend.transaction.output.get(outpoint.vout as usize);
+            let of_close = of_close.filter(|_| outpoint.txid == self.spend.txid).map(|output| output.value);
+            of_close.or_else(|| wallet.value_of(outpoint))
+        };
+        let taken: Option<Amount> =
+            spend.transaction.input.iter().map(|input| value_of(input.previous_output)).sum();
+        let left = spend.transaction.output.iter().map(|output| output.value).sum();
+        taken.and_then(|taken| taken.checked_sub(left)).or_else(|| *self.fees_asked.get(&spend.txid)?)
+    }
+}
+
+impl Engine {
+    pub(crate) fn start_reading_fees(&mut self) {
+        let Outlays { to_ask, is_asking, paused_until } = &mut self.outlays;
+        if !*is_asking && !to_ask.is_empty() && self.now >= *paused_until {
+            *is_asking = true;
+            let asked = to_ask.drain(..to_ask.len().min(FEES_PER_TASK)).collect();
+            self.start(Work::ReadFees(asked));
+        }
+    }
+
+    pub(crate) fn fees_read(&mut self, asked: Vec<Unpriced>, fees: Vec<Option<Amount>>) {
+        self.outlays.is_asking = false;
+        if fees.iter().flatten().count() < asked.len() {
+            self.outlays.paused_until = self.now + PAUSE_AFTER_FAILURE;
+        }
+        let mut fees = fees.into_iter();
+        for Unpriced { channel, txid, .. } in asked {
+            let fee = fees.next().flatten().map(|fee| fee.min(Amount::MAX_MONEY));
+            let Some(case) = self.channels.cases.get_mut(&channel) else { continue };
+            // If it is still needed, the case asks again, with the height that it has by now.
+            match fee {
+                Some(_) => case.fees_asked.insert(txid, fee),
+                None => case.fees_asked.remove(&txid),
+            };
+            self.channels.stale.insert(channel);
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! Learning what the last blocks asked, after they went by unread.
+
+use std::sync::Arc;
+
+use bitcoin::{Block, Transaction};
+
+use crate::broadcaster::survey::is_by_revocation;
+use crate::engine::Engine;
+use crate::node::Node;
+use crate::resolver::block_rates::Paid;
+use crate::task::Work;
+
+#[derive(Default)]
+pub(super) struct PastRates {
+    /// The newest first.
+    pub to_read: Vec<Arc<Block>>,
+    is_reading: bool,
+}
+
+/// As far back as the node says.
+pub(crate) fn read_past_rates(node: &dyn Node, blocks: Vec<Arc<Block>>) -> Vec<(Arc<Block>, Paid)> {
+    let read = |block: Arc<Block>| {
+        let paid = Paid::new(&block, node.block_rates(block.block_hash()).ok()?);
+        Some((block, paid))
+    };
+    blocks.into_iter().map_while(read).collect()
+}
+
+impl Engine {
+    pub(super) fn start_reading_past_rates(&mut self) {
+        let past = &mut self.tracker.past_rates;
+        if !past.is_reading && !past.to_read.is_empty() {
+            past.is_reading = true;
+            let blocks = std::mem::take(&mut past.to_read);
+            self.start(Work::ReadPastRates(blocks));
+        }
+    }
+
+    pub(crate) fn past_rates_read(&mut self, blocks: Vec<(Arc<Block>, Paid)>) {
+        self.tracker.past_rates.is_reading = false;
+        if self.tracker.follower.tip.map(|tip| tip.hash)
+            != blocks.first().map(|(block, _)| block.block_hash())
+        {
+            return;
+        }
+        for (block, paid) in blocks.iter().rev() {
+            let ours: Vec<_> = block.txdata.iter().map(|transaction| self.may_be_ours(transaction)).collect();
+            self.gauge.read_block(Some(paid.reading(block, &ours)));
+        }
+    }
+
+    /// Needs no look-up of the closes. A penalty may pay a sweep address that has changed since.
+    fn may_be_ours(&self, transaction: &Transaction) -> bool {
+        let scripts = [&self.sweep_script, &self.fee_script];
+        transaction.output.iter().any(|output| scripts.contains(&&output.script_pubkey))
+            || transaction.input.iter().any(|input| {
+                is_by_revocation(&input.witness)
+                    || self.channels.index.funded_by(input.previous_output).next().is_some()
+            })
+    }
+}

@@ -1,0 +1,181 @@
+//! Floors and blocks that misstate the going rate.
+
+use bitcoin::{OutPoint, Transaction};
+use quorum::replicas;
+use simchain::NodeSettings;
+
+use crate::cheats::{cheat_with, revoked};
+use crate::rival::{self, Target};
+use crate::world::World;
+
+fn world_of(nodes: NodeSettings) -> World {
+    let mut world = rival::world();
+    replicas().for_each(|replica| world.chain.set_node(replica, nodes));
+    world
+}
+
+fn stale_estimates() -> NodeSettings {
+    NodeSettings { estimate_lag: 144, ..NodeSettings::default() }
+}
+
+fn no_estimates() -> NodeSettings {
+    NodeSettings { estimate_percent: 0, ..NodeSettings::default() }
+}
+
+/// A burst at 400 sat/vB overflows these nodes' small mempools, and has confirmed.
+fn raise_floors(world: &mut World, small: &[u8], nodes: NodeSettings) {
+    for replica in small {
+        world.chain.set_node(*replica, NodeSettings { mempool_vb: Some(20_000), ..nodes });
+    }
+    for _ in 0..4 {
+        let payment = rival::claim(world, &[], 4_000_000, 230);
+        world.chain.broadcast(&[payment]).unwrap();
+        world.step();
+    }
+    world.mine(3);
+    assert!(world.chain.node(small[0]).mempool_info().floor.to_sat_per_vb_floor() > 100);
+}
+
+/// Leaves time for the turn of each of the five.
+fn assert_closes_cheaply(world: &mut World) {
+    let ids = world.open_many(10);
+    world.close(&ids, 6);
+    world.wait(12_000);
+    world.mine(1);
+    assert!(ids.iter().all(|id| world.is_closed(*id)));
+    assert!(world.fees_and_anchors().0 < 20_000, "{:?}", world.fees_and_anchors());
+}
+
+#[test]
+fn a_high_floor_sets_no_fee_where_its_node_has_the_only_estimate() {
+    let mut world = world_of(no_estimates());
+    raise_floors(&mut world, &[0], NodeSettings::default());
+    assert_closes_cheaply(&mut world);
+}
+
+#[test]
+fn a_high_floor_sets_no_fee_where_no_node_has_an_estimate() {
+    let mut world = world_of(no_estimates());
+    raise_floors(&mut world, &[0], no_estimates());
+    assert_closes_cheaply(&mut world);
+}
+
+#[test]
+fn two_high_floors_among_three_set_no_fee() {
+    let mut world = world_of(NodeSettings::default());
+    raise_floors(&mut world, &[0, 1], NodeSettings::default());
+    (3..5).for_each(|replica| world.kill(replica));
+    assert_closes_cheaply(&mut world);
+}
+
+#[test]
+fn a_floor_that_all_nodes_have_is_paid_with_no_estimate_and_before_any_block_shows_it() {
+    let mut world = world_of(no_estimates());
+    let id = world.open();
+    world.mine(3);
+    world.set_fees(60, 60);
+    world.close(&[id], 6);
+    world.wait(2000);
+    world.mine(1);
+    assert!(world.is_closed(id));
+}
+
+#[test]
+fn the_only_node_that_takes_transactions_gets_its_floor_for_a_claim_that_cannot_wait() {
+    let mut world = world_of(NodeSettings::default());
+    let (cheated, closed) = (revoked(&mut world, 0), world.open());
+    raise_floors(&mut world, &[0], NodeSettings::default());
+    (1..5).for_each(|replica| world.machine(replica).is_read_only = true);
+    world.close(&[closed], 144);
+    let cheat = world.publish(cheated, 1).tx;
+    world.mine(1);
+    world.wait(20_000);
+    world.mine(1);
+    assert!(world.is_punished(&cheat) && !world.is_closed(closed));
+}
+
+/// Other people's parents of 10,000 vB at 1 sat/vB, with children that bring each pair to 60.
+fn relay_cheap_parents(world: &mut World, pairs: usize) {
+    for _ in 0..pairs {
+        let parent = rival::claim(world, &[], 11_000, 230);
+        let (outpoint, sat) = (OutPoint::new(parent.compute_txid(), 0), parent.output[0].value.to_sat());
+        let child = rival::claim(world, &[Target { outpoint, sat, preimage: None }], 610_000, 1);
+        world.chain.broadcast(&[parent, child]).unwrap();
+    }
+}
+
+fn mine_with_cheap_parents(world: &mut World, blocks: u32, pairs: usize) {
+    for _ in 0..blocks {
+        relay_cheap_parents(world, pairs);
+        world.mine(1);
+    }
+}
+
+#[test]
+fn cheap_parents_hide_no_rise_from_a_penalty() {
+    for pairs in [12, 30, 60, 92] {
+        let mut world = world_of(stale_estimates());
+        let cheat = cheat_with(&mut world, &[200_000, 300_000]);
+        world.set_fees(40, 1);
+        mine_with_cheap_parents(&mut world, 4, pairs);
+        assert!(world.is_punished(&cheat), "{pairs} pairs");
+        assert!(pairs > 90 || world.fees_and_anchors().0 < 150_000, "{:?}", world.fees_and_anchors());
+    }
+}
+
+#[test]
+fn cheap_parents_hide_no_rise_from_a_close_in_its_last_block() {
+    for blocks in [1, 6] {
+        let mut world = world_of(stale_estimates());
+        let id = world.open();
+        world.set_fees(40, 1);
+        mine_with_cheap_parents(&mut world, 1, 30);
+        world.close(&[id], blocks);
+        world.wait(1000);
+        mine_with_cheap_parents(&mut world, blocks, 30);
+        assert!(world.is_closed(id), "within {blocks}");
+    }
+}
+
+/// Some people pay 60 sat/vB, and 2 gets in.
+#[test]
+fn a_block_with_parents_raises_no_first_bid_of_a_claim_that_has_time() {
+    let mut world = world_of(NodeSettings::default());
+    let cheat = cheat_with(&mut world, &[200_000]);
+    for _ in 0..80 {
+        let dear = rival::claim(&mut world, &[], 600_000, 230);
+        world.chain.broadcast(&[dear]).unwrap();
+    }
+    mine_with_cheap_parents(&mut world, 2, 12);
+    assert!(
+        world.is_punished(&cheat) && world.fees_and_anchors().0 < 5_000,
+        "{:?}",
+        world.fees_and_anchors()
+    );
+}
+
+fn is_any_spent_in_mempool(world: &World, close: &Transaction) -> bool {
+    (0..close.output.len() as u32)
+        .any(|vout| world.chain.mempool_spender(OutPoint::new(close.compute_txid(), vout)).is_some())
+}
+
+#[test]
+fn replicas_that_start_do_not_take_a_block_of_our_penalties_for_the_market() {
+    for changes_address in [false, true] {
+        let mut world = rival::world();
+        world.set_fees(10, 1);
+        let cheats: Vec<_> = (0..25).map(|_| cheat_with(&mut world, &[100_000; 400])).collect();
+        world.mine(1);
+        world.wait(3000);
+        assert!(cheats.iter().all(|cheat| is_any_spent_in_mempool(&world, cheat)));
+        replicas().for_each(|replica| world.kill(replica));
+        world.chain.mine();
+        if changes_address {
+            world.change_sweep_address()
+        } else {
+            world.restart_all()
+        }
+        world.wait(3000);
+        assert!((10..15).contains(&world.status(0).feerate_sat_vb));
+    }
+}
