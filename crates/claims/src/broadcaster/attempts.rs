@@ -39,6 +39,8 @@ const MAX_PLAN_GAP: Duration = Duration::from_millis(100);
 const PAUSE_WITHOUT_MAJORITY: Duration = Duration::from_millis(100);
 /// Time for the others to see a real rise in the floor, before this replica takes its own for wild and stands aside.
 const WILD_FLOOR_PATIENCE: Duration = Duration::from_secs(1);
+/// The others stop waiting for a replica whose surveys and broadcasts have all been out for this long.
+const STALLED_AFTER: Duration = Duration::from_secs(3);
 /// Another close in the mempool is left to confirm until our own deadline is this near.
 const RIVAL_PATIENCE: u32 = 1;
 
@@ -60,6 +62,10 @@ pub(crate) struct Attempts {
     is_outdated: bool,
     wallet_changed: bool,
     pub(super) loads: ByPriority<Load>,
+    /// How many tasks the last tick left out, and when one last ended or none was out.
+    tasks_left: usize,
+    last_progress: Time,
+    is_stalled: bool,
     /// Those that a majority round has cleared, and when.
     pub(super) cleared: Vec<(Cleared, Time)>,
     paused_until: Time,
@@ -107,7 +113,19 @@ impl Attempts {
 
     /// Whether anything got into the mempool since the last call.
     pub fn take_sending(&mut self) -> bool {
-        std::mem::take(&mut self.has_sent) || self.loads.0.iter().any(|load| load.sends > 0)
+        std::mem::take(&mut self.has_sent)
+            || !self.is_stalled && self.loads.0.iter().any(|load| load.sends > 0)
+    }
+
+    fn tasks_out(&self) -> usize {
+        self.loads.0.iter().map(|load| load.surveys + load.sends).sum()
+    }
+
+    fn note_progress(&mut self, now: Time) {
+        if self.tasks_left == 0 || self.tasks_out() < self.tasks_left {
+            self.last_progress = now;
+        }
+        self.is_stalled = now >= self.last_progress + STALLED_AFTER;
     }
 }
 
@@ -165,6 +183,7 @@ impl Engine {
     }
 
     pub(crate) fn advance_attempts(&mut self, market: &Market) {
+        self.attempts.note_progress(self.now);
         self.echo_skipped_claims(market);
         let gap = if self.attempts.is_outdated { MIN_PLAN_GAP } else { MAX_PLAN_GAP };
         if self.attempts.planned.is_none_or(|planned| self.now >= planned + gap) {
@@ -175,6 +194,7 @@ impl Engine {
         self.start_withdrawal_search();
         while self.start_send(market) {}
         while self.has_current_bids() && self.start_survey() {}
+        self.attempts.tasks_left = self.attempts.tasks_out();
     }
 
     fn has_current_bids(&self) -> bool {
@@ -191,6 +211,7 @@ impl Engine {
         let coming_cost = self.cost_of_unread_closes(market.planning_rate());
         self.attempts.plan =
             Planner { wallet, peers, market, coming_cost, height, now: self.now }.plan(&mut self.pending);
+        self.attempts.plan.is_punishing &= !self.attempts.is_stalled;
         self.gauge.note_own_bids(self.attempts.plan.crowd_rate);
         (self.attempts.planned, self.attempts.is_outdated) = (Some(self.now), false);
     }

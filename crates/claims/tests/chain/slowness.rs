@@ -6,8 +6,9 @@ use bitcoin::Transaction;
 use channel::ChannelId;
 use quorum::{Body, Operation, Request, replicas};
 use quorumwatch_claims::Reserve;
+use simchain::{Chain, NodeSettings};
 
-use crate::cheats::revoked;
+use crate::cheats::{in_turn, revoked};
 use crate::world::{Sent, World};
 
 fn slow_disks(world: &mut World, flush_ms: u64) {
@@ -215,7 +216,7 @@ fn a_cheat_that_cannot_be_answered_holds_no_mass_close_up() {
 
 #[test]
 fn a_backlog_stops_giving_way_to_updates_a_block_sooner_for_each_that_it_fills() {
-    let mut world = World::on(simchain::Chain::without_script_checks(), &[Reserve::COIN_SAT; 2_500]);
+    let mut world = World::on(Chain::without_script_checks(), &[Reserve::COIN_SAT; 2_500]);
     let crowd = world.open_many(2_300);
     world.set_fees(50, 1);
     world.mine(1);
@@ -224,4 +225,27 @@ fn a_backlog_stops_giving_way_to_updates_a_block_sooner_for_each_that_it_fills()
     world.wait(3000);
     world.chain.mine();
     assert!(crowd.iter().filter(|id| world.is_closed(**id)).count() > 2_000);
+}
+
+/// The estimates show neither rise, so the penalty needs a higher bid after each.
+#[test]
+fn a_sender_whose_broadcasts_hang_makes_no_penalty_late() {
+    let mut world = World::new();
+    let id = revoked(&mut world, 2);
+    let sender = in_turn(id)[0];
+    for replica in replicas() {
+        let relay_ms = if replica == sender { 600_000 } else { 0 };
+        world
+            .chain
+            .set_node(replica, NodeSettings { relay_ms, estimate_lag: 144, ..NodeSettings::default() });
+    }
+    world.machine(sender).broadcast_time = Duration::from_secs(600);
+    let cheat = world.publish(id, 1).tx;
+    world.chain.mine();
+    for sat_vb in [30, 100, 100] {
+        world.set_fees(sat_vb, 1);
+        world.wait(10_000);
+        world.chain.mine();
+    }
+    assert!(world.is_punished(&cheat));
 }

@@ -152,3 +152,17 @@ fn a_claim_that_the_going_rate_has_eaten_is_announced_again() {
     let is_taken = is_taken_after_evictions(380, 10);
     open_bug::expect_failure("claim-too-dear-to-announce-again", || assert!(is_taken));
 }
+
+/// The cheat's block asks 1,000 sat/vB, and the next asks 20.
+#[test]
+fn one_dear_block_makes_no_cheat_cost_a_hundredth_of_the_channel() {
+    let mut world = with_coins(OWN_NODE);
+    world.set_fees(1_000, 1);
+    let closed = closed(&mut world, Close::Revoked, Offered, &[5_000_000, 4_000_000, 3_000_000, 2_000_000]);
+    world.set_fees(20, 1);
+    world.wait(1000);
+    world.mine(1);
+    assert!(closed.targets.iter().all(|target| is_taken(&world, target.outpoint)));
+    let (fees, most) = (world.fees_and_anchors().0, world.state(closed.id).params().funding.value_sat / 100);
+    open_bug::expect_failure("dear-block-raises-penalties", || assert!(fees < most, "{fees}"));
+}

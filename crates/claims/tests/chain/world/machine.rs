@@ -41,6 +41,8 @@ pub struct Machine {
     pub look_up_error: Option<fn() -> bitcoind::Error>,
     /// Tasks that no penalty waits for never end.
     pub is_slow: bool,
+    /// How much longer a task takes if it broadcasts.
+    pub broadcast_time: Duration,
     pub node: Ailments,
     pub next_move: Cell<Option<Move>>,
     pub writes: usize,
@@ -87,6 +89,7 @@ impl Machine {
             is_scanning: false,
             look_up_error: None,
             is_slow: false,
+            broadcast_time: Duration::ZERO,
             node: Ailments::default(),
             next_move: Cell::default(),
             writes: 0,
@@ -135,9 +138,11 @@ impl Machine {
         };
         tasks.retain(|task| task.is_urgent() || !self.is_slow);
         for task in tasks.drain(..) {
-            let calls_before = node.calls.get();
+            let (calls_before, sent_before) = (node.calls.get(), node.sent.borrow().len());
             let report = task.run(&self.signer, &self.disk, &node);
-            self.late_reports.push((now + self.node.delay * (node.calls.get() - calls_before), report));
+            let for_calls = self.node.delay * (node.calls.get() - calls_before);
+            let for_broadcast = self.broadcast_time * u32::from(node.sent.borrow().len() > sent_before);
+            self.late_reports.push((now + for_calls + for_broadcast, report));
         }
         let due = self.late_reports.extract_if(.., |(at, _)| *at <= now);
         due.for_each(|(_, report)| engine.finished(now, report));
