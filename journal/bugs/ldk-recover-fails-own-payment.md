@@ -1,6 +1,6 @@
 # After `recover` from an old backup, an LDK node can report its own payment as failed though it was paid
 
-- State: open
+- State: fixed
 - Harm: wrong answer
 - Found by: the documents' own limits
 - Test: `recovery_does_not_fail_an_own_payment_that_was_paid` in `crates/ldk/tests/node/refunds.rs`
@@ -9,4 +9,6 @@
 
 **Cause.** LDK takes a commitment that it does not know for one without HTLCs. An own payment fails with no call to the signer or the store.
 
-**Tried.** Nothing yet. LDK takes a preimage only from the peer's message on a connected channel, or from a transaction of a commitment that its monitor knows. The likely fix is a call with which the node asks the guard about each `PaymentFailed`.
+**Fix.** The guard notes each payment that may have gone over a lost channel, stops LDK from retrying it, and names it in an alarm (`ldk/src/doubts.rs`). The node asks `may_have_been_paid` about each `PaymentFailed`.
+
+**Cost.** That is a new step for the node. LDK still gives the event, and nothing outside it can prevent that: it takes a preimage only from a connected peer or a commitment that its monitor knows, and the cluster keeps none of a payment that was settled off chain. So the true answer is that the outcome is unknown.

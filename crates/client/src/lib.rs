@@ -41,8 +41,8 @@ pub use events::Events;
 pub use operator::{Frozen, Operator};
 pub use pending::Pending;
 pub use quorum::{
-    Birth, Channel, ChannelBrief, Decision, Event, Fact, FailedHtlc, MAX_TOTAL_VALUE_BYTES, MAX_VALUE_BYTES,
-    MAX_VALUES, OnChain, Refusal, Saved, SignError, Stage, StageWaits, Status, Succession,
+    Birth, Channel, ChannelBrief, Cover, Decision, Event, Fact, FailedHtlc, MAX_TOTAL_VALUE_BYTES,
+    MAX_VALUE_BYTES, MAX_VALUES, OnChain, Refusal, Saved, SignError, Stage, StageWaits, Status, Succession,
     VALUE_RESERVE_BYTES, ValueId, Values, Verdict,
 };
 pub use wire::ClientConfig;

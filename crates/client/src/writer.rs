@@ -145,6 +145,15 @@ impl Writer {
         self.thread.submit(Operation::MayForward(htlcs), |_| Some(Ok(())))
     }
 
+    /// [`may_forward`](Self::may_forward) with no HTLCs, and how the fee wallet stands, unless the replicas are of 0.2.0.
+    /// It is for a node that cannot be asked about each forward, and has to count them itself.
+    pub fn cover(&self) -> Pending<Option<quorum::Cover>> {
+        self.thread.submit(Operation::MayForward(Vec::new()), |reply| match reply {
+            Reply::Covered(cover) => Some(Ok(cover)),
+            _ => None,
+        })
+    }
+
     /// For a node that cannot take an HTLC back once it has built the commitment. No later step of this writer
     /// is refused for its forwards, so the node must call [`may_forward`](Self::may_forward) before each.
     pub fn ask_before_forwarding(&self) -> Pending<()> {

@@ -47,6 +47,11 @@ pub(crate) fn is_at_most_a_step_ahead(outbox: &Outbox, state: &ChannelState) -> 
         && outbox.asked.is_none_or(|asked| state.counterparty_number() <= Some(asked.number + 1))
 }
 
+/// The guard takes a revocation only once the cluster has signed the next commitment, so the cluster has lost that.
+pub(crate) fn is_ahead(outbox: &Outbox, state: &ChannelState) -> bool {
+    outbox.revocation.is_some_and(|revocation| Some(revocation.number) >= state.counterparty_number())
+}
+
 /// The newest commitment of theirs that both LDK and the cluster have.
 pub(crate) fn last_signed(outbox: &Outbox, state: &ChannelState) -> Option<Arc<CounterpartyCommitment>> {
     let is_known = |signed: &CounterpartyCommitment| {

@@ -47,9 +47,22 @@ impl Cluster {
     where
         F: Future<Output = Result<T, Error>>,
     {
+        self.insist_but_for(|_| false, request).await
+    }
+
+    pub async fn insist_but_for<T, F>(
+        &self,
+        is_final: impl Fn(&Error) -> bool,
+        request: impl Fn(&Writer) -> F,
+    ) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
         loop {
             match request(&self.writer).await {
-                Err(error) if error.is_transient() => tokio::time::sleep(RETRY_AFTER).await,
+                Err(error) if error.is_transient() && !is_final(&error) => {
+                    tokio::time::sleep(RETRY_AFTER).await
+                }
                 outcome => return outcome,
             }
         }

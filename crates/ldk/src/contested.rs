@@ -29,6 +29,17 @@ pub(crate) fn hashes<'a>(
     htlcs.filter(|htlc| htlc.direction == direction).map(|htlc| htlc.payment_hash).collect()
 }
 
+/// Whether the commitment with the HTLCs `next` drops that one without collecting it.
+pub(crate) fn is_refunded(htlc: &Htlc, signed: &[Htlc], next: &[Htlc], collected: &[Preimage]) -> bool {
+    htlc.direction == Direction::Received
+        && count(next, htlc) < count(signed, htlc)
+        && !collected.iter().any(|preimage| preimage.hash() == htlc.payment_hash)
+}
+
+fn count(htlcs: &[Htlc], htlc: &Htlc) -> usize {
+    htlcs.iter().filter(|other| *other == htlc).count()
+}
+
 impl Contested {
     pub fn insert(&mut self, saved: &ChannelState, known_to_node: &[Htlc]) {
         let mut claimable = hashes(saved.live_htlcs(), Direction::Offered);
@@ -73,17 +84,13 @@ impl Contested {
     /// it collects.
     pub fn objection(&self, signed: &[Htlc], next: &[Htlc], preimages: &[Preimage]) -> Option<&'static str> {
         self.by_channel.values().find_map(|Payments { claimable, handled }| {
-            let count = |htlcs: &[Htlc], htlc| htlcs.iter().filter(|other| **other == htlc).count();
             let is_refunded = |htlc: &Htlc| {
-                htlc.direction == Direction::Received
-                    && claimable.contains(&htlc.payment_hash)
-                    && count(next, *htlc) < count(signed, *htlc)
-                    && !preimages.iter().any(|preimage| preimage.hash() == htlc.payment_hash)
+                claimable.contains(&htlc.payment_hash) && is_refunded(htlc, signed, next, preimages)
             };
             let is_sent_again = |htlc: &Htlc| {
                 htlc.direction == Direction::Offered
                     && handled.contains(&htlc.payment_hash)
-                    && count(next, *htlc) > count(signed, *htlc)
+                    && count(next, htlc) > count(signed, htlc)
             };
             if signed.iter().any(is_refunded) {
                 return Some("the node would refund a payment that the next peer has got or can still claim");

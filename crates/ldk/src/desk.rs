@@ -2,7 +2,10 @@
 
 use std::{
     collections::HashMap,
-    sync::{Arc, OnceLock, Weak},
+    sync::{
+        Arc, OnceLock, Weak,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use bitcoin::{ScriptBuf, secp256k1::PublicKey};
@@ -19,12 +22,15 @@ use crate::{
     Notice,
     adopted::Adopted,
     announcing::Announcing,
+    bursts::Bursts,
     cluster::Cluster,
     connections::Connections,
     contested::Contested,
     convert::LdkChannelId,
     directory::Directory,
+    doubts::Doubts,
     durability::Persister,
+    earned::Earned,
     facts::Barrier,
     forwarding::Forwarding,
     inbound::Inbound,
@@ -33,6 +39,7 @@ use crate::{
     node_store::Store,
     outbox::Outbox,
     recovery::IfBehind,
+    restores::Restores,
     stalls::Stalls,
     store::Commits,
     subscription, worker,
@@ -53,13 +60,18 @@ pub(crate) struct Desk {
     pub if_behind: IfBehind,
     /// False until LDK's channels have been compared with the cluster's, and for good if they are behind.
     pub may_sign: watch::Sender<bool>,
-    /// While true, LDK's force closes wait.
-    pub awaits_proof: watch::Sender<bool>,
+    pub restores: Restores,
     pub contested: Mutex<Contested>,
+    pub earned: Mutex<Earned>,
+    pub doubts: Mutex<Doubts>,
     pub adopted: Mutex<Adopted>,
     pub connections: Connections,
+    /// A peer has connected through the guard's channel handler.
+    pub has_handler: AtomicBool,
     pub announcing: Announcing,
     pub forwarding: Mutex<Forwarding>,
+    /// Held across calls to LDK, so the guard's own thread must not take it.
+    pub bursts: Mutex<Bursts>,
     pub directory: Mutex<Directory>,
     channels: Mutex<HashMap<ChannelId, Slot>>,
     /// By the scripts of their funding outputs, which is how a monitor names its channel.
@@ -117,7 +129,7 @@ impl Desk {
             cluster,
             store,
             persister: if commits.is_some() { Persister::Guards } else { Persister::Nodes },
-            awaits_proof: watch::Sender::new(commits.is_some()),
+            restores: Restores::default(),
             commits,
             stalls: Stalls::default(),
             lost_openings: Mutex::default(),
@@ -127,10 +139,14 @@ impl Desk {
             if_behind,
             may_sign,
             contested,
+            earned: Mutex::default(),
+            doubts: Mutex::default(),
             adopted,
             connections,
+            has_handler: AtomicBool::new(false),
             announcing,
             forwarding,
+            bursts: Mutex::default(),
             directory,
             channels,
             by_funding,
@@ -181,6 +197,18 @@ impl Desk {
         let closed =
             scripts.filter(|script| self.directory.lock().peer_of(&(id, (*script).clone())).is_none());
         closed.filter_map(|script| self.funded_by(&script.to_p2wsh())).collect()
+    }
+
+    /// Only the handler sees a peer's proof that the cluster is behind. A node that lacks it would find that out only
+    /// when the proof is lost, so it gets no peer and no signature from the start.
+    pub fn require_handler(&self) -> Result<(), ()> {
+        if self.has_handler.load(Ordering::Relaxed) {
+            return Ok(());
+        }
+        let text = "the node is not guarded, so nothing is signed: give its PeerManager \
+                    guard.channel_handler(manager) as the chan_handler";
+        self.news.tell(Notice::Alarm { text: text.to_owned() });
+        Err(())
     }
 
     pub fn has_channels(&self) -> bool {
@@ -279,7 +307,7 @@ impl Desk {
                 // A later start removes a contested channel's record, once its payments are over.
                 if !self.contested.lock().pruned(channel) {
                     let store = self.store.clone();
-                    tokio::task::spawn_blocking(move || Outbox::remove(&store, channel));
+                    tokio::task::spawn_blocking(move || Outbox::retire(&store, channel));
                 }
             }
             Event::Alarm { text, .. } => self.news.tell(Notice::Alarm { text }),

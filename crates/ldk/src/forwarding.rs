@@ -11,13 +11,17 @@ use std::{
     time::{Duration, Instant},
 };
 
-use client::{Error, Refusal};
+use client::{Error, Refusal, Undefended};
 use lightning::{ln::channelmanager::AChannelManager, util::config::ChannelConfigUpdate};
 use parking_lot::Mutex;
 
-use crate::{Notice, desk::Desk};
+use crate::{
+    Notice,
+    bursts::{Bursts, Link, Measure},
+    desk::Desk,
+};
 
-/// The writer answers from memory. A flood gets this long after the cluster has stopped covering it.
+/// The writer answers from memory.
 const ASK_EVERY: Duration = Duration::from_millis(50);
 /// Each change sends gossip for every channel, so forwards resume only after this long without a refusal. It doubles
 /// with each relapse, up to the second, and starts again after twice that.
@@ -38,6 +42,9 @@ pub(crate) struct Forwarding {
     is_applied: bool,
     refused_at: Option<Instant>,
     pause: Duration,
+    measure: Option<Measure>,
+    /// The node takes HTLCs to intercept while forwards are open.
+    intercepts: bool,
 }
 
 impl Forwarding {
@@ -75,13 +82,22 @@ fn changes(delta: u16, is_open: bool) -> Vec<u16> {
     }
 }
 
-pub(crate) fn apply(forwarding: &Mutex<Forwarding>, manager: &impl AChannelManager) {
+fn apply(forwarding: &Mutex<Forwarding>, manager: &impl AChannelManager) {
     let is_open = {
         let mut forwarding = forwarding.lock();
         let was_applied = std::mem::replace(&mut forwarding.is_applied, true);
         forwarding.is_open.filter(|_| !was_applied)
     };
     let (Some(is_open), manager) = (is_open, manager.get_cm()) else { return };
+    // LDK checks no delta for an HTLC that the node forwards by hand.
+    let mut config = manager.get_current_config();
+    let was_paused = std::mem::take(&mut forwarding.lock().intercepts);
+    let intercepts = config.accept_intercept_htlcs || was_paused;
+    forwarding.lock().intercepts = intercepts && !is_open;
+    if config.accept_intercept_htlcs != (intercepts && is_open) {
+        config.accept_intercept_htlcs = intercepts && is_open;
+        manager.set_current_config(config);
+    }
     let mut alike = HashMap::<_, Vec<_>>::new();
     for channel in manager.list_channels() {
         if let Some(config) = channel.config {
@@ -104,6 +120,40 @@ pub(crate) fn apply(forwarding: &Mutex<Forwarding>, manager: &impl AChannelManag
 }
 
 impl Desk {
+    pub fn follow_forwarding(&self, manager: &impl AChannelManager) {
+        let mut bursts = self.bursts.lock();
+        if bursts.is_look_due(Instant::now()) {
+            self.weigh(&mut bursts, manager);
+        }
+        apply(&self.forwarding, manager);
+    }
+
+    /// When this returns, LDK either declines the HTLCs that the revocation frees, or the fee wallet covers them all.
+    pub fn prepare_for_revocation(&self, link: Link, manager: &impl AChannelManager) {
+        let mut bursts = self.bursts.lock();
+        if !bursts.begin_revocation(link) {
+            return;
+        }
+        let measure = self.forwarding.lock().measure;
+        if measure.is_some_and(|measure| bursts.uncovered_need_sat(&measure.cover).is_some()) {
+            self.weigh(&mut bursts, manager);
+        }
+        apply(&self.forwarding, manager);
+    }
+
+    fn weigh(&self, bursts: &mut Bursts, manager: &impl AChannelManager) {
+        let measure = self.forwarding.lock().measure;
+        let channels = manager.get_cm().list_channels();
+        bursts.look(&channels, measure, Instant::now());
+        if let Some(Measure { cover, .. }) = measure
+            && let Some(needed_sat) = bursts.uncovered_need_sat(&cover)
+        {
+            self.hear_objection(Some(
+                Undefended::FeeWallet { needed_sat, held_sat: cover.held_sat }.to_string(),
+            ));
+        }
+    }
+
     pub async fn follow_admission(self: Arc<Self>) {
         loop {
             tokio::time::sleep(ASK_EVERY).await;
@@ -120,11 +170,24 @@ impl Desk {
             Some(room) => Some(room.describe()),
             // The cluster has no part in a forward between adopted channels.
             None if !self.has_channels() => None,
-            None => match self.cluster.writer.may_forward(Vec::new()).await {
-                Err(Error::Refused(Refusal::Forward(cause))) => Some(cause.to_string()),
-                answer => answer.map(|()| None)?,
-            },
+            None => {
+                let asked_at = Instant::now();
+                let (cover, objection) = match self.cluster.writer.cover().await {
+                    Err(Error::Refused(Refusal::Forward(cause))) => (None, Some(cause.to_string())),
+                    answer => (answer?, None),
+                };
+                let measure = |cover: client::Cover| {
+                    Some(Measure { cover, as_of: asked_at.checked_sub(Duration::from_millis(cover.age_ms))? })
+                };
+                self.forwarding.lock().measure = cover.and_then(measure);
+                objection
+            }
         };
+        self.hear_objection(objection);
+        Ok(())
+    }
+
+    fn hear_objection(&self, objection: Option<String>) {
         if self.forwarding.lock().hear(objection.is_none(), Instant::now()) {
             match objection {
                 Some(cause) => {
@@ -133,7 +196,6 @@ impl Desk {
                 None => self.news.notifier.notify(),
             }
         }
-        Ok(())
     }
 }
 

@@ -25,6 +25,7 @@ impl BaseMessageHandler for PeerGate {
         if !*self.0.may_sign.borrow() {
             return Err(());
         }
+        self.0.require_handler()?;
         self.0.cluster.block_on_within(PATIENCE, self.0.cluster.writer.confirm()).map_err(drop)?;
         self.0.connections.connected(peer);
         Ok(())

@@ -11,12 +11,12 @@ use channel::Preimage;
 use client::{ClientConfig, Writer};
 use lightning::{
     ln::{
-        channelmanager::AChannelManager,
+        channelmanager::{AChannelManager, PaymentId},
         msgs::{BaseMessageHandler, ChannelMessageHandler, TxRemoveInput},
         script::ShutdownScript,
     },
     sign::{SignerProvider, SpendableOutputDescriptor},
-    types::payment::PaymentPreimage,
+    types::payment::{PaymentHash, PaymentPreimage},
     util::{
         persist::{KVStoreSync, MigratableKVStore},
         wakers::Future,
@@ -32,7 +32,7 @@ use crate::{
     convert::{self, LdkChannelId},
     desk::Desk,
     directory::Directory,
-    durability, forwarding,
+    durability,
     home::Home,
     keys::KeyPool,
     ledger::Ledger,
@@ -124,6 +124,7 @@ impl Guard {
         if commits.is_moving() {
             return Err(StartError::MoveUnfinished);
         }
+        commits.appender.gate.hold();
         let staging = Store(Arc::new(Staging(commits.clone())));
         let desk = Desk::new(connection.cluster.clone(), news, staging, Some(commits.clone()), if_behind);
         let guard = Self::start(config, connection, desk.clone())?;
@@ -159,7 +160,8 @@ impl Guard {
                 news.notifier.notify();
             }
         });
-        desk.cluster.runtime.spawn(desk.clone().sit_out_proof_wait());
+        desk.cluster.runtime.spawn(desk.clone().watch_for_restores());
+        desk.cluster.runtime.spawn(desk.clone().release_store());
         desk.cluster.runtime.spawn(desk.clone().follow_events());
         desk.cluster.runtime.spawn(desk.clone().await_successor());
         let keys = KeyPool::start(desk.cluster.clone());
@@ -180,7 +182,7 @@ impl Guard {
         PeerGate(self.desk.clone())
     }
 
-    /// For the node's `PeerManager`, in place of the manager itself.
+    /// For the node's `PeerManager`, in place of the manager itself. Without it the guard signs nothing.
     pub fn channel_handler<M: Deref<Target: AChannelManager>>(&self, manager: M) -> ChannelHandler<M> {
         ChannelHandler::new(manager, self.desk.clone())
     }
@@ -215,8 +217,9 @@ impl Guard {
                 drop(cm.get_and_clear_pending_msg_events());
             }
         });
+        self.desk.list_doubts(manager);
         let notices = self.pass_on(self.desk.news.take(), manager);
-        forwarding::apply(&self.desk.forwarding, manager);
+        self.desk.follow_forwarding(manager);
         self.desk.prepare_announcements(manager);
         if let Some(commits) = self.desk.commits.as_ref().filter(|_| *self.desk.may_sign.borrow()) {
             if cm.get_and_clear_needs_persistence() {
@@ -274,6 +277,13 @@ impl Guard {
     pub fn save_preimage(&self, preimage: PaymentPreimage) {
         claimed::write(&self.desk.store, Preimage(preimage.0));
         self.desk.send_claimed(Preimage(preimage.0));
+    }
+
+    /// Whether a payment for which LDK gives `PaymentFailed` may have been paid all the same, because the node has
+    /// lost state since it began. Only its payee can tell. Ask before you report the failure, or pay again.
+    pub fn may_have_been_paid(&self, id: PaymentId, hash: Option<PaymentHash>) -> bool {
+        let doubts = self.desk.doubts.lock();
+        doubts.contains(&id.0) || hash.is_some_and(|hash| doubts.contains(&hash.0))
     }
 
     /// Whether the channel's keys are in the node, which must then handle its `BumpTransaction` and

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use channel::{
     Basepoints, ChannelParams, ChannelState, Closing, CommitmentSignatures, CounterpartyCommitment,
-    HolderCommitment, Secret, Signature, Step,
+    HolderCommitment, Revocation, Secret, Signature, Step,
 };
 use client::Saved;
 
@@ -85,9 +85,13 @@ pub(crate) struct Ledger {
     /// When LDK last asked for a secret or a signature, other than in a retry.
     pub first_call_at: Moment,
     /// Once our first commitment is saved, LDK sends `funding_signed` or `channel_ready` without waiting for the
-    /// monitor, and the peer may use the channel. So that step waits until a standby would find the monitor.
+    /// monitor, and the peer may use the channel. So that step waits until a standby would find the monitor, or with
+    /// the node's own persister, until a start would find the record.
     pub awaits_first_monitor: bool,
     pub secret: Option<(u64, Secret)>,
+    /// The secret in the peer's last greeting, which may be false.
+    pub greeting: Option<Revocation>,
+    pub is_proof_queued: bool,
     pub signing: Ask<Arc<CounterpartyCommitment>, CommitmentSignatures>,
     /// The newest commitment of theirs that a majority has saved.
     pub signed: Option<Arc<CounterpartyCommitment>>,
@@ -105,6 +109,20 @@ impl Ledger {
     pub fn newest_holder(&self) -> Option<&Arc<HolderCommitment>> {
         let saved = self.found.as_ref().and_then(|state| state.holder.as_ref());
         saved.filter(|saved| !self.outbox.covers_holder(saved)).or(self.outbox.holder.as_ref())
+    }
+
+    /// Those of ours that would best prove the cluster to be behind.
+    pub fn newest_secrets(&self) -> [Option<Revocation>; 2] {
+        match self.secret {
+            Some((number, secret)) => [Some(Revocation { number, secret }), None],
+            None => [self.greeting, self.outbox.released],
+        }
+    }
+
+    /// The node has a commitment that the cluster lacked at the start, and has not been given since.
+    pub fn holder_is_ahead(&self) -> bool {
+        let found = self.found.as_ref().map(|state| state.holder_number());
+        self.holder_is_unsaved && found.is_some_and(|number| number < self.outbox.holder_number())
     }
 
     pub fn is_unfunded(&self) -> bool {

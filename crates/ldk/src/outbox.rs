@@ -13,6 +13,8 @@ use crate::node_store::Store;
 
 /// The primary namespace of the node's store that holds one small record for each channel.
 pub const NAMESPACE: &str = "quorumwatch";
+/// An empty record for each channel that was pruned. One replica tells of that, and a later start may not meet it.
+const RETIRED_NAMESPACE: &str = "quorumwatch_retired";
 /// Format 3 is format 2 and then [`Outbox::released`]. A record without that stays in format 2.
 const VERSION: u8 = 3;
 
@@ -65,6 +67,16 @@ impl Outbox {
 
     pub fn remove(store: &Store, id: ChannelId) {
         store.remove(NAMESPACE, &id.to_string());
+    }
+
+    /// Removes the record of a pruned channel, and notes that the store does not lack it for being old.
+    pub fn retire(store: &Store, id: ChannelId) {
+        store.write(RETIRED_NAMESPACE, &id.to_string(), Vec::new());
+        Self::remove(store, id);
+    }
+
+    pub fn is_retired(store: &Store, id: ChannelId) -> bool {
+        store.0.read(RETIRED_NAMESPACE, "", &id.to_string()).is_ok()
     }
 
     pub fn read_all(store: &Store) -> Result<Vec<(ChannelId, Self)>, String> {

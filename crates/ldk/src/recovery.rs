@@ -33,7 +33,7 @@ impl Desk {
             let known = open.get(&convert::ldk_name(&found.params)).map(|ldk| behind::known_to(ldk));
             let is_behind = match &known {
                 _ if ledger.age == Age::Behind => true,
-                _ if behind::is_unused(&found) => false,
+                _ if behind::is_unused(&found) || behind::is_ahead(&ledger.outbox, &found) => false,
                 Some(known) => !behind::ldk_knows(known, &found),
                 None => ledger.age == Age::Unproven || !is_loaded && ledger.stage == Stage::Open,
             };
@@ -67,13 +67,16 @@ impl Desk {
             self.news.tell(Notice::Behind { channel: name.0 });
             return false;
         }
+        known_to_node.extend(ledger.outbox.holder.iter().flat_map(|holder| holder.commitment.htlcs.iter()));
+        if !ledger.outbox.is_given_up {
+            self.doubt_payments(known_to_node.iter().chain(found.live_htlcs()));
+        }
         let outbox = &mut ledger.outbox;
         outbox.is_given_up = true;
         outbox.preimages.extend(&self.contested.lock().paid);
         outbox.preimages.sort_unstable();
         outbox.preimages.dedup();
         outbox.write(&self.store, channel.id);
-        known_to_node.extend(ledger.outbox.holder.iter().flat_map(|holder| holder.commitment.htlcs.iter()));
         if ledger.stage == Stage::Open {
             ledger.reach(Stage::Refused);
             ledger.wants_force_close = true;

@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use channel::{ChannelId, Direction};
+use channel::{ChannelId, Direction, Htlc, PaymentHash, Preimage};
 use client::{Channel, ConnectError, Error, Fact, Invalid, Refusal, Verdict};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
@@ -16,7 +16,8 @@ use crate::{
     cluster::Cluster,
     contested, convert,
     desk::Desk,
-    keys,
+    doubts::Doubts,
+    earned, keys,
     ledger::{Ledger, Stage},
     outbox::{Asked, Outbox},
     recovery::IfBehind,
@@ -58,10 +59,13 @@ pub enum StartError {
 pub(crate) fn resume(desk: &Arc<Desk>, is_current: bool) -> Result<(), StartError> {
     let outboxes = Outbox::read_all(&desk.store).map_err(StartError::Store)?;
     let claimed = claimed::read_all(&desk.store).map_err(StartError::Store)?;
-    let found: Vec<_> = desk.cluster.block_on(async |cluster| {
+    *desk.doubts.lock() = Doubts::read(&desk.store).map_err(StartError::Store)?;
+    let store = desk.store.clone();
+    let found: Vec<_> = desk.cluster.block_on(async move |cluster| {
         let in_store: HashSet<_> = outboxes.iter().map(|(id, _)| *id).collect();
         let listed = cluster.insist(|_| cluster.writer.list_all()).await?;
         let unknown = listed.into_iter().filter(|brief| !brief.pruned && !in_store.contains(&brief.id));
+        let unknown = unknown.filter(|brief| !Outbox::is_retired(&store, brief.id));
         let all = outboxes.into_iter().chain(unknown.map(|brief| (brief.id, Outbox::default())));
         let looks = stream::iter(all.collect::<Vec<_>>()).map(|(id, outbox)| look_up(&cluster, id, outbox));
         looks.buffer_unordered(AT_ONCE).try_collect().await
@@ -72,8 +76,11 @@ pub(crate) fn resume(desk: &Arc<Desk>, is_current: bool) -> Result<(), StartErro
     let incoming = contested::hashes(ours.flat_map(|ours| ours.commitment.htlcs.iter()), Direction::Received);
     let preimages = found.iter().flat_map(|(record, _)| record.preimages());
     desk.contested.lock().paid = preimages.filter(|preimage| incoming.contains(&preimage.hash())).collect();
+    let unexplained = if is_current { HashSet::new() } else { unexplained_preimages(desk, &found) };
+    let earned = earned::carry_over(&desk.store, unexplained, &incoming).map_err(StartError::Store)?;
 
     let (mut ledgers, mut behind) = (Vec::new(), Vec::new());
+    let (mut lost_htlcs, mut over) = (None::<Vec<Htlc>>, Vec::new());
     for (record, mut ledger) in found {
         let id = record.id;
         let Some(state) = record.current() else {
@@ -90,6 +97,9 @@ pub(crate) fn resume(desk: &Arc<Desk>, is_current: bool) -> Result<(), StartErro
             }
             // A tombstone cannot show that the node is behind, so the channel may have paid for any that it offered.
             let htlcs = ledger.outbox.holder.iter().flat_map(|ours| ours.commitment.htlcs.iter());
+            if record.pruned && !is_current && !ledger.outbox.is_given_up {
+                lost_htlcs.get_or_insert_default().extend(htlcs.clone());
+            }
             let offered = contested::hashes(htlcs, Direction::Offered);
             let mut paid = desk.contested.lock().paid.clone();
             paid.retain(|preimage| offered.contains(&preimage.hash()));
@@ -99,7 +109,7 @@ pub(crate) fn resume(desk: &Arc<Desk>, is_current: bool) -> Result<(), StartErro
             if !uncollected.is_empty() {
                 desk.contested.lock().forbid_refunds(id, uncollected);
             } else {
-                Outbox::remove(&desk.store, id);
+                over.push((id, record.pruned));
             }
             continue;
         };
@@ -108,6 +118,7 @@ pub(crate) fn resume(desk: &Arc<Desk>, is_current: bool) -> Result<(), StartErro
         if ledger.outbox.holder.is_none() && behind::is_unused(state) && !may_be_funded {
             continue;
         }
+        desk.earned.lock().insert(id, state.live_htlcs().copied(), &earned);
         ledger.is_closable = state.holder.is_some();
         ledger.params = Some(state.params.clone());
         desk.note_funding(id, &state.params);
@@ -130,6 +141,7 @@ pub(crate) fn resume(desk: &Arc<Desk>, is_current: bool) -> Result<(), StartErro
                 ledger.holder_is_unsaved = outbox.holder_number() == state.holder_number();
                 // The cluster would close at the lost one. What that has dropped may have been paid.
                 let htlcs = outbox.holder.iter().chain([lost]).flat_map(|ours| ours.commitment.htlcs.iter());
+                lost_htlcs.get_or_insert_default().extend(htlcs.clone());
                 desk.contested.lock().forbid_refunds(id, contested::hashes(htlcs, Direction::Offered));
             }
         } else {
@@ -144,6 +156,10 @@ pub(crate) fn resume(desk: &Arc<Desk>, is_current: bool) -> Result<(), StartErro
     }
     if !behind.is_empty() && desk.if_behind == IfBehind::Stop {
         return Err(StartError::Behind(behind));
+    }
+    lost_htlcs.iter().for_each(|htlcs| desk.doubt_payments(htlcs.iter()));
+    for (id, is_pruned) in over {
+        if is_pruned { Outbox::retire(&desk.store, id) } else { Outbox::remove(&desk.store, id) }
     }
 
     let mut preimages = Vec::new();
@@ -160,6 +176,8 @@ pub(crate) fn resume(desk: &Arc<Desk>, is_current: bool) -> Result<(), StartErro
     // Every fact is on its way before the first step, which must wait for them all.
     desk.send_preimages(preimages);
     claimed.into_iter().for_each(|preimage| desk.send_claimed(preimage));
+    let open = ledgers.iter().filter(|(_, ledger)| ledger.stage == Stage::Open);
+    desk.restores.ungreeted.send_replace(open.map(|(id, _)| *id).collect());
     let mut by_ldk_id = HashMap::<_, Vec<_>>::new();
     for (id, script) in ledgers.iter().filter_map(|(_, ledger)| ledger.ldk_name()) {
         by_ldk_id.entry(id).or_default().push(script);
@@ -167,6 +185,15 @@ pub(crate) fn resume(desk: &Arc<Desk>, is_current: bool) -> Result<(), StartErro
     desk.from_before_start.get_or_init(|| by_ldk_id);
     ledgers.into_iter().for_each(|(id, ledger)| desk.insert(id, ledger));
     Ok(())
+}
+
+/// The hashes of the incoming HTLCs whose preimages the cluster has, and which no open channel still offers. What
+/// becomes of an offered one, LDK hears from its peer, or else the node is behind on that channel.
+fn unexplained_preimages(desk: &Desk, found: &[(Arc<Channel>, Ledger)]) -> HashSet<PaymentHash> {
+    let open =
+        found.iter().filter(|(record, _)| !record.is_closing()).filter_map(|(record, _)| record.current());
+    let offered = contested::hashes(open.flat_map(|state| state.live_htlcs()), Direction::Offered);
+    desk.contested.lock().paid.iter().map(Preimage::hash).filter(|hash| !offered.contains(hash)).collect()
 }
 
 async fn look_up(cluster: &Cluster, id: ChannelId, outbox: Outbox) -> Result<(Arc<Channel>, Ledger), Error> {

@@ -14,6 +14,7 @@ use crate::{
     desk::{Desk, Guarded},
     keys,
     ledger::{Stage, Work},
+    restores,
 };
 
 /// LDK force-closes when an HTLC is getting late, and leaves 18 blocks for the commitment to confirm.
@@ -89,15 +90,20 @@ async fn unless_holding_up_a_close<T>(channel: &Guarded, step: impl Future<Outpu
 }
 
 async fn force_close(desk: &Desk, channel: &Guarded) -> Result<(), Error> {
-    drop(desk.awaits_proof.subscribe().wait_for(|awaits| !awaits).await);
-    desk.cluster.insist(|writer| writer.close(channel.id, FORCE_CLOSE_BLOCKS)).await?;
+    desk.await_proof_before_closing(channel).await;
+    // Each try may be the first on restored stores.
+    let close = async |writer: client::Writer| {
+        restores::show_secrets(writer.clone(), channel).await?;
+        writer.close(channel.id, FORCE_CLOSE_BLOCKS).await
+    };
+    desk.insist_unless_lost(channel.id, |writer| close(writer.clone())).await?;
     channel.ledger.lock().reach(Stage::Frozen);
     Ok(())
 }
 
 async fn save(desk: &Desk, channel: &Guarded, step: Step) -> Result<(), Error> {
     let began = Instant::now();
-    let update = || desk.cluster.insist(|writer| writer.update(channel.id, step.clone()));
+    let update = || desk.insist_unless_lost(channel.id, |writer| writer.update(channel.id, step.clone()));
     let saved = match desk.barrier.after_earlier_facts(update).await {
         // LDK or the peer has forgotten the shutdown. Only a force close ends the new step's payments.
         Err(error @ Error::Closing) if channel.ledger.lock().stage == Stage::Cooperating => {

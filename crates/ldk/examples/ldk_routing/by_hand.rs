@@ -24,7 +24,7 @@ pub struct Mail {
 pub fn collect(node: &Node<impl Signing>) -> Result<Mail> {
     let mut mail = Mail::default();
     for _ in 0..4 {
-        for event in node.manager.get_and_clear_pending_msg_events() {
+        for event in node.handler.get_and_clear_pending_msg_events() {
             match event {
                 MessageSendEvent::SendChannelReestablish { msg, .. } => mail.greeting = Some(msg),
                 MessageSendEvent::SendRevokeAndACK { msg, .. } => mail.revocation = Some(msg),
@@ -37,24 +37,24 @@ pub fn collect(node: &Node<impl Signing>) -> Result<Mail> {
     Ok(mail)
 }
 
-fn init_of(node: &Node<impl Signing>) -> Init {
+pub fn init_of(node: &Node<impl Signing>) -> Init {
     Init { features: node.manager.init_features(), networks: None, remote_network_address: None }
 }
 
 pub fn greet(node: &Node<impl Signing>, peer: &Node<impl Signing>) -> Result<ChannelReestablish> {
-    node.manager.peer_connected(peer.id(), &init_of(peer), false).ok().context("the peer was turned away")?;
+    node.handler.peer_connected(peer.id(), &init_of(peer), false).ok().context("the peer was turned away")?;
     collect(node)?.greeting.context("the node sent no channel_reestablish")
 }
 
 /// Connects a peer that has one channel with B, and returns its greeting, which B has yet to get.
 pub fn connect(peer: &Node<KeysManager>, b: &Node<Guard>) -> Result<ChannelReestablish> {
-    let greeting = greet(peer, b)?;
+    let (greeting, answer) = (greet(peer, b)?, greet(b, peer)?);
     b.signing
         .peer_gate()
         .peer_connected(peer.id(), &init_of(peer), false)
         .ok()
         .context("B has shut its gate")?;
-    peer.manager.handle_channel_reestablish(b.id(), &greet(b, peer)?);
+    peer.manager.handle_channel_reestablish(b.id(), &answer);
     Ok(greeting)
 }
 
@@ -67,6 +67,6 @@ pub fn rehearse(peer: &Node<KeysManager>, b: &Node<Guard>) -> Result<ChannelRees
 
 pub fn hang_up(peer: &Node<KeysManager>, b: &Node<Guard>) {
     peer.manager.peer_disconnected(b.id());
-    b.manager.peer_disconnected(peer.id());
+    b.handler.peer_disconnected(peer.id());
     b.signing.peer_gate().peer_disconnected(peer.id());
 }

@@ -1,6 +1,6 @@
 //! A node's store, in memory. A crash loses whatever was written since the last commit.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use lightning::{
     chain::{
@@ -21,11 +21,13 @@ pub type Image = BTreeMap<(String, String), Arc<Vec<u8>>>;
 pub struct Disk {
     written: Mutex<Image>,
     committed: Mutex<Image>,
+    /// How long each write takes.
+    pub delay: Mutex<Duration>,
 }
 
 impl Disk {
     pub fn holding(image: Image) -> Self {
-        Self { written: Mutex::new(image.clone()), committed: Mutex::new(image) }
+        Self { written: Mutex::new(image.clone()), committed: Mutex::new(image), delay: Mutex::default() }
     }
 
     pub fn commit(&self) {
@@ -45,6 +47,7 @@ impl KVStoreSync for Disk {
     }
 
     fn write(&self, namespace: &str, _: &str, key: &str, value: Vec<u8>) -> io::Result<()> {
+        std::thread::sleep(*self.delay.lock());
         self.written.lock().insert((namespace.to_owned(), key.to_owned()), Arc::new(value));
         Ok(())
     }

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use lightning::ln::msgs::ChannelMessageHandler;
 use quorumwatch_ldk::{Guard, Notice};
 use trace::Op;
 
@@ -60,7 +59,7 @@ pub fn shown_by_a_peer(world: &mut World<Guard>) -> Result<()> {
     let path = go_back(world)?;
     let (greeting, b) = (by_hand::rehearse(&world.c, world.b())?, world.b());
     by_hand::greet(b, &world.c)?;
-    b.signing.channel_handler(b.manager.clone()).handle_channel_reestablish(world.c.id(), &greeting);
+    b.handler.handle_channel_reestablish(world.c.id(), &greeting);
     let notices = b.signing.process(&*b.manager);
     ensure!(notices.contains(&Notice::Behind { channel: path.bc.id }), "B was told only {notices:?}");
     world.crash_b();

@@ -30,7 +30,7 @@ pub const EXPIRY_BLOCKS: u32 = 72;
 pub struct Hop {
     pub id: ChannelId,
     pub funding: OutPoint,
-    short_id: u64,
+    pub short_id: u64,
     /// What has been paid over it to the end that did not fund it.
     pub paid_sat: u64,
 }

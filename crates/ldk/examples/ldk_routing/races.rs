@@ -16,7 +16,7 @@ const TO_SAVE: Duration = Duration::from_millis(500);
 
 /// B has claimed a payment while A was away. Both peers come back at once, and C repeats its fulfil before LDK has
 /// freed the holding cell of A's channel.
-fn repeat_a_fulfil(world: &mut World<Guard>, has_handler: bool) -> Result<(Path, Payment)> {
+fn repeat_a_fulfil(world: &mut World<Guard>, passes_handler: bool) -> Result<(Path, Payment)> {
     let path = world.open_path()?;
     let payment = closes::send_held(world, &path, 10_000)?;
     world.run_for(TO_SAVE)?;
@@ -43,8 +43,8 @@ fn repeat_a_fulfil(world: &mut World<Guard>, has_handler: bool) -> Result<(Path,
 
     let (manager, fulfil) = (world.b().manager.clone(), fulfil.context("C has sent no fulfil")?);
     let (from_a, from_c) = (by_hand::connect(&world.a, world.b())?, by_hand::connect(&world.c, world.b())?);
-    let handler = has_handler.then(|| world.b().signing.channel_handler(manager.clone()));
-    let handler: &dyn ChannelMessageHandler = handler.as_ref().map_or(&*manager, |handler| handler);
+    // A node of 0.3.0 could run without the handler, and leave its store like this.
+    let handler: &dyn ChannelMessageHandler = if passes_handler { &*world.b().handler } else { &*manager };
     handler.handle_channel_reestablish(a, &from_a);
     handler.handle_channel_reestablish(c, &from_c);
     handler.handle_update_fulfill_htlc(c, fulfil);

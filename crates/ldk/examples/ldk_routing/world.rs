@@ -34,6 +34,9 @@ const NAP: Duration = Duration::from_millis(1);
 pub struct Books {
     pub sent: HashSet<PaymentHash>,
     pub failed: HashSet<PaymentHash>,
+    /// LDK has failed these, and the guard says that they may have been paid.
+    pub in_doubt: HashSet<PaymentHash>,
+    pub intercepted: HashSet<PaymentHash>,
     /// The payee claims every payment but these. They are true once they have reached it.
     pub held: HashMap<PaymentHash, bool>,
     /// What A and C can spend on chain. B's money goes to the cluster's sweep address.
@@ -66,7 +69,7 @@ impl<S: Signing> World<S> {
 
     pub fn with_store(cluster: &Arc<Cluster>, store: Store, verbose: bool) -> Result<Self> {
         let identity =
-            |name| Identity { name, seed: rand::random(), verbose, store: Store::Own, has_handler: false };
+            |name| Identity { name, seed: rand::random(), verbose, store: Store::Own, has_handler: true };
         let mut world = Self {
             cluster: cluster.clone(),
             a: Node::start(identity('A'), Image::new(), cluster)?,
@@ -344,7 +347,13 @@ fn react(node: &Node<impl Signing>, event: Event, books: &mut Books, cluster: &C
             Some(has_arrived) => *has_arrived = true,
             None => node.claim(purpose.preimage().context("the payment has no preimage")?),
         },
+        Event::HTLCIntercepted { payment_hash, .. } => drop(books.intercepted.insert(payment_hash)),
         Event::PaymentSent { payment_hash, .. } => drop(books.sent.insert(payment_hash)),
+        Event::PaymentFailed { payment_id, payment_hash, .. }
+            if node.signing.may_have_been_paid(payment_id, payment_hash) =>
+        {
+            books.in_doubt.extend(payment_hash);
+        }
         Event::PaymentFailed { payment_hash, .. } => books.failed.extend(payment_hash),
         Event::ChannelClosed { reason, .. } if !books.expects_closes => {
             bail!("{name} lost a channel: {reason}")

@@ -42,7 +42,8 @@ const PATIENCE: Duration = Duration::from_secs(2);
 ///
 /// It shows the cluster a peer's proof that the node is behind, on which LDK would panic. And it keeps a repeated
 /// fulfil from reaching a channel whose holding cell is due to be freed, on which LDK 0.2 would panic too. It
-/// also holds back the messages that would turn a cooperative close into a forced one.
+/// also holds back the messages that would turn a cooperative close into a forced one, and has forwards
+/// declined before LDK can make more than the fee wallet covers.
 pub struct ChannelHandler<M> {
     manager: M,
     desk: Arc<Desk>,
@@ -90,18 +91,19 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
     }
 
     /// A secret that the node has not released yet is either false, or proof that it has lost state. `None` if the
-    /// greeting has no such secret of that channel's.
+    /// greeting has no such secret of that channel's. Any other goes to the cluster in the background.
     fn show_proof(
         &self,
-        channel: &Guarded,
+        channel: &Arc<Guarded>,
         greeting: &msgs::ChannelReestablish,
     ) -> Option<Result<Verdict, Error>> {
         let number = greeting.next_remote_commitment_number.checked_sub(1)?;
-        if Some(number) < channel.ledger.lock().outbox.holder_number() {
-            return None;
-        }
         let (id, revocation) =
             (channel.id, Revocation { number, secret: Secret(greeting.your_last_per_commitment_secret) });
+        if Some(number) < channel.ledger.lock().outbox.holder_number() {
+            self.desk.show_greeting(channel, revocation);
+            return None;
+        }
         Some(self.desk.cluster.block_on(async move |cluster| {
             let verdict = cluster.insist(|writer| writer.check_secret(id, revocation));
             tokio::time::timeout(PATIENCE, verdict).await.unwrap_or(Err(Error::Unknown))
@@ -124,6 +126,7 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
             }
             Ok(Verdict::Current | Verdict::Behind) => {
                 self.desk.may_sign.send_replace(false);
+                self.desk.commits.iter().for_each(|commits| commits.appender.gate.never_release());
                 self.desk.news.tell(Notice::Behind { channel: greeting.channel_id });
             }
             Err(_) => {}
@@ -143,6 +146,9 @@ impl<M: Deref<Target: AChannelManager>> ChannelMessageHandler for ChannelHandler
         if !self.admits(peer, greeting) {
             return crate::guard::hang_up(self.ldk(), peer, greeting.channel_id);
         }
+        if let Some(channel) = self.desk.named(peer, greeting.channel_id) {
+            self.desk.restores.ungreeted.send_if_modified(|ids| ids.remove(&channel.id) && ids.is_empty());
+        }
         if !self.closes.lock().keeps_greeting(peer, greeting) {
             self.take_greeting(peer, greeting);
         }
@@ -157,13 +163,27 @@ impl<M: Deref<Target: AChannelManager>> ChannelMessageHandler for ChannelHandler
         self.ldk().handle_update_fulfill_htlc(peer, fulfil);
     }
 
+    fn handle_update_add_htlc(&self, peer: PublicKey, htlc: &msgs::UpdateAddHTLC) {
+        self.desk.bursts.lock().added((peer, htlc.channel_id), htlc.amount_msat);
+        self.ldk().handle_update_add_htlc(peer, htlc);
+    }
+
+    fn handle_commitment_signed(&self, peer: PublicKey, commitment: &msgs::CommitmentSigned) {
+        self.ldk().handle_commitment_signed(peer, commitment);
+        self.desk.bursts.lock().signed((peer, commitment.channel_id));
+    }
+
+    fn handle_revoke_and_ack(&self, peer: PublicKey, revocation: &msgs::RevokeAndACK) {
+        let link = (peer, revocation.channel_id);
+        self.desk.prepare_for_revocation(link, self.manager.get_cm());
+        self.ldk().handle_revoke_and_ack(peer, revocation);
+        self.desk.bursts.lock().end_revocation(link);
+    }
+
     pass_on! { ldk:
-        handle_update_add_htlc(&msgs::UpdateAddHTLC),
         handle_update_fail_htlc(&msgs::UpdateFailHTLC),
         handle_update_fail_malformed_htlc(&msgs::UpdateFailMalformedHTLC),
-        handle_commitment_signed(&msgs::CommitmentSigned),
         handle_update_fee(&msgs::UpdateFee),
-        handle_revoke_and_ack(&msgs::RevokeAndACK),
     }
 
     pass_on_all_but_updates!(ldk);
@@ -185,6 +205,7 @@ impl<M: Deref<Target: AChannelManager>> BaseMessageHandler for ChannelHandler<M>
     }
 
     fn peer_connected(&self, peer: PublicKey, init: &msgs::Init, inbound: bool) -> Result<(), ()> {
+        self.desk.has_handler.store(true, Ordering::Relaxed);
         if self.early.lock().gone.contains(&peer) {
             return Err(());
         }
@@ -208,6 +229,7 @@ impl<M: Deref<Target: AChannelManager>> BaseMessageHandler for ChannelHandler<M>
         self.ldk().peer_disconnected(peer);
         self.closes.lock().forget(peer);
         self.desk.connections.disconnected(peer);
+        self.desk.bursts.lock().disconnected(peer);
         let mut early = self.early.lock();
         if !early.messages.is_empty() {
             early.gone.insert(peer);

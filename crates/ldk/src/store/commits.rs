@@ -124,6 +124,7 @@ impl Commits {
 
     /// Ends once the store has the manager as it is now, or a later one.
     pub async fn next_is_saved(&self) -> Result<(), client::Error> {
+        self.appender.gate.need();
         let (waiting, saved) = oneshot::channel();
         {
             let mut staged = self.staged.lock();

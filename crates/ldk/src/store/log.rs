@@ -70,6 +70,8 @@ struct Value {
 
 pub(crate) struct Log {
     pub space: Space,
+    /// What it was read from.
+    pub loaded: Vec<(Blob, Bytes)>,
     values: BTreeMap<Key, Value>,
     /// Of the values that a snapshot would hold.
     small_bytes: usize,
@@ -103,9 +105,18 @@ impl Snapshot {
 impl Log {
     pub fn load(pages: Vec<Page>, epoch: u64) -> Result<Self, String> {
         let space = Space::around(&pages, epoch);
-        let (values, entries, obsolete) = Default::default();
-        let mut log =
-            Self { space, values, small_bytes: 0, large_bytes: 0, base: None, entries, weight: 0, obsolete };
+        let (loaded, values, entries, obsolete) = Default::default();
+        let mut log = Self {
+            space,
+            loaded,
+            values,
+            small_bytes: 0,
+            large_bytes: 0,
+            base: None,
+            entries,
+            weight: 0,
+            obsolete,
+        };
         let mut found = Found::sort(pages)?;
 
         let (mut next, mut base, mut newest_first) = (found.newest_entry(), None::<Base>, Vec::new());
@@ -125,12 +136,13 @@ impl Log {
             let value = match replayed {
                 Replayed::Whole(bytes) => Value { bytes, blob: None },
                 Replayed::Patched(patchwork) => Value { bytes: patchwork.join(), blob: None },
-                Replayed::Large(name) => found
-                    .take(name)
-                    .map(|(blob, bytes)| Value { bytes: Arc::new(bytes), blob: Some(blob) })?,
+                Replayed::Large(name) => {
+                    found.take(name).map(|(blob, bytes)| Value { bytes, blob: Some(blob) })?
+                }
             };
             log.set(key, Some(value));
         }
+        log.loaded = mem::take(&mut found.taken);
         log.obsolete = found.rest();
         Ok(log)
     }

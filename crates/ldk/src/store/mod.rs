@@ -5,8 +5,10 @@ mod caches;
 mod commits;
 mod completions;
 mod delta;
+mod gate;
 mod keys;
 mod log;
+mod mending;
 mod monitors;
 mod moving;
 mod old_store;
@@ -34,7 +36,7 @@ use self::{
     log::{Change, Log},
 };
 pub(crate) use self::{appender::Ticket, commits::Commits, moving::Move};
-use crate::{StartError, cluster::Cluster, desk::Desk, news::News};
+use crate::{StartError, cluster::Cluster, desk::Desk, news::News, runs::Runs};
 
 type Eventually<T> = Pin<Box<dyn Future<Output = io::Result<T>> + Send>>;
 
@@ -67,6 +69,7 @@ impl ClusterStore {
 
     pub(crate) fn is_saved_within(&self, ticket: Ticket, patience: Duration) -> bool {
         let appender = self.commits.appender.clone();
+        appender.gate.need();
         self.desk.cluster.block_on_within(patience, async move { appender.saved(ticket).await }).is_ok()
     }
 
@@ -90,6 +93,7 @@ impl ClusterStore {
         let failed = |cause| io::Error::new(io::ErrorKind::Other, cause);
         let Some(bytes) = value.map(Arc::new) else {
             self.commits.caches.forget(&key);
+            appender.gate.need();
             let ticket = appender.append(vec![Change::Remove(key)]);
             return Ok(async move { appender.saved(ticket).await.map_err(failed) }.boxed());
         };
@@ -103,6 +107,7 @@ impl ClusterStore {
             self.commits.caches.write(&appender, key, bytes);
             return Ok(Box::pin(std::future::ready(Ok(()))));
         }
+        appender.gate.need();
         Ok(appender.put(key, bytes).map_err(failed).boxed())
     }
 }
@@ -212,7 +217,10 @@ impl KVStoreSync for Staging {
 
 /// Reads the whole store. It may be written for as long as the cluster's runtime lasts.
 pub(crate) fn load(cluster: &Cluster, news: &Arc<News>) -> Result<Arc<Commits>, StartError> {
-    let found = cluster.block_on(async |cluster| cluster.insist(client::Writer::read_values).await)?;
+    let (majority, found) = cluster.block_on(async |cluster| {
+        let majority = cluster.insist(|_| cluster.statuses()).await?;
+        Ok((majority, cluster.insist(client::Writer::read_values).await?))
+    })?;
     let log = Log::load(found.values, found.epoch).map_err(StartError::Store)?;
-    Ok(Arc::new(Commits::new(Appender::start(cluster.clone(), news.clone(), log))))
+    Ok(Arc::new(Commits::new(Appender::start(cluster.clone(), news.clone(), log, Runs::of(&majority)))))
 }

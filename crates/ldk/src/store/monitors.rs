@@ -112,6 +112,7 @@ impl MonitorPersister {
         let whole =
             is_whole_due.then(|| [MONITOR_UPDATING_PERSISTER_PREPEND_SENTINEL, &monitor.encode()].concat());
 
+        awaited.iter().for_each(|_| self.commits.appender.gate.need());
         let mut staged = self.commits.staged.lock();
         if let Some((update, encoded)) = update.zip(encoded) {
             let key = keys::join(UPDATES, &text, &update.update_id.to_string());
@@ -150,6 +151,7 @@ impl MonitorPersister {
         let their_number = theirs.as_ref().map(|tx| convert::number(tx.commitment_number()));
         // Whether a commitment refunds a contested payment shows only when LDK asks for it.
         let theirs = theirs.filter(|_| self.desk.contested.lock().is_empty());
+        let theirs = theirs.filter(|_| !self.desk.earned.lock().has_any_on(channel.id));
         let mut ledger = channel.ledger.lock();
         let funding = ledger.params.as_ref()?.funding;
         let theirs = theirs.map(|tx| convert::counterparty_commitment(&tx, &funding));

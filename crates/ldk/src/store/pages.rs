@@ -9,6 +9,8 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use client::{MAX_VALUE_BYTES, ValueId};
 
+use super::delta::Bytes;
+
 const VERSION: u8 = 2;
 /// It differs only in that entries and snapshots are not compressed.
 const PLAIN_VERSION: u8 = 1;
@@ -47,6 +49,7 @@ pub(crate) struct Blob {
     pub name: Name,
     pub kind: Kind,
     pub ids: Vec<ValueId>,
+    version: u8,
 }
 
 impl Kind {
@@ -66,7 +69,7 @@ impl Blob {
     pub fn pages<'a>(&'a self, bytes: &'a [u8]) -> impl Iterator<Item = Page> + 'a {
         let (name, kind, parts) = (self.name, self.kind, self.ids.len() as u32);
         self.ids.iter().zip(bytes.chunks(kind.page_bytes())).zip(0..).map(move |((id, body), part)| {
-            let header = borsh::to_vec(&(VERSION, Header { name, kind, part, parts }));
+            let header = borsh::to_vec(&(self.version, Header { name, kind, part, parts }));
             (*id, [&header.expect("encoding to memory cannot fail"), body].concat().into())
         })
     }
@@ -100,7 +103,7 @@ impl Space {
                 ValueId(self.first_unused - 1)
             })
         });
-        Blob { ids: ids.collect(), name: self.next_name, kind }
+        Blob { ids: ids.collect(), name: self.next_name, kind, version: VERSION }
     }
 
     pub fn free(&mut self, ids: impl IntoIterator<Item = ValueId>) {
@@ -109,7 +112,10 @@ impl Space {
 }
 
 /// The pages that a writer found, by what they are part of.
-pub(crate) struct Found(BTreeMap<Name, Parts>);
+pub(crate) struct Found {
+    parts: BTreeMap<Name, Parts>,
+    pub taken: Vec<(Blob, Bytes)>,
+}
 
 struct Parts {
     kind: Kind,
@@ -138,36 +144,40 @@ impl Found {
             let parts = found.entry(name).or_insert(Parts { kind, count: parts, pages: BTreeMap::new() });
             parts.pages.insert(part, (id, bytes));
         }
-        Ok(Self(found))
+        Ok(Self { parts: found, taken: Vec::new() })
     }
 
     /// One that lacks a page was never acknowledged.
     pub fn newest_entry(&self) -> Option<Name> {
         let is_it = |parts: &Parts| parts.kind == Kind::Entry && parts.is_whole();
-        self.0.iter().rev().find(|(_, parts)| is_it(parts)).map(|(name, _)| *name)
+        self.parts.iter().rev().find(|(_, parts)| is_it(parts)).map(|(name, _)| *name)
     }
 
-    pub fn take(&mut self, name: Name) -> Result<(Blob, Vec<u8>), String> {
-        let parts = self.0.remove(&name).filter(Parts::is_whole);
+    pub fn take(&mut self, name: Name) -> Result<(Blob, Bytes), String> {
+        let parts = self.parts.remove(&name).filter(Parts::is_whole);
         let parts = parts.ok_or_else(|| format!("a page of {}.{} is missing", name.epoch, name.serial))?;
         let (ids, bodies): (_, Vec<_>) =
             parts.pages.values().map(|(id, page)| (*id, &page[HEADER_BYTES..])).unzip();
-        Ok((Blob { name, kind: parts.kind, ids }, bodies.concat()))
+        let version = parts.pages.values().next().map_or(VERSION, |(_, page)| page[0]);
+        let taken = (Blob { name, kind: parts.kind, ids, version }, Arc::new(bodies.concat()));
+        self.taken.push(taken.clone());
+        Ok(taken)
     }
 
     /// For what was written by [`pack`]. Returns its length in the cluster too.
     pub fn unpack<T: BorshDeserialize>(&mut self, name: Name) -> Result<(Blob, usize, T), String> {
-        let first_page = self.0.get(&name).and_then(|parts| parts.pages.values().next());
-        let is_plain = first_page.is_some_and(|(_, page)| page[0] == PLAIN_VERSION);
         let (blob, stored) = self.take(name)?;
         let unreadable = |cause: &dyn Display| format!("{}.{}: {cause}", name.epoch, name.serial);
-        let (length, plain) =
-            (stored.len(), if is_plain { Ok(stored) } else { lz4_flex::decompress_size_prepended(&stored) });
+        let is_plain = blob.version == PLAIN_VERSION;
+        let (length, plain) = (
+            stored.len(),
+            if is_plain { Ok(stored.to_vec()) } else { lz4_flex::decompress_size_prepended(&stored) },
+        );
         let plain = plain.map_err(|cause| unreadable(&cause))?;
         Ok((blob, length, borsh::from_slice(&plain).map_err(|cause| unreadable(&cause))?))
     }
 
     pub fn rest(self) -> Vec<ValueId> {
-        self.0.into_values().flat_map(|parts| parts.pages.into_values().map(|(id, _)| id)).collect()
+        self.parts.into_values().flat_map(|parts| parts.pages.into_values().map(|(id, _)| id)).collect()
     }
 }

@@ -31,7 +31,7 @@ fn run_b_until_sealed(world: &mut Guarded, bc: &Hop) -> Result<()> {
 }
 
 pub fn a_standby_sends_the_last_secret_of_a_frozen_channel(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world = Guarded::with_handler(cluster)?;
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
     let mut path = world.open_path()?;
     (0..2).try_for_each(|_| closes::pay(&mut world, &mut path))?;
     let payment = world.pay_from_c(&path.bc, 5_000)?;
@@ -88,7 +88,7 @@ pub fn a_payment_on_a_channel_whose_shutdown_is_forgotten_closes_it(cluster: &Ar
 }
 
 pub fn a_shutdown_does_not_overtake_an_htlc(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world = Guarded::with_handler(cluster)?;
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
     let bc = world.open_path()?.bc;
     world.save_b()?;
     world.books.expects_closes = true;
@@ -104,7 +104,7 @@ pub fn a_shutdown_does_not_overtake_an_htlc(cluster: &Arc<Cluster>) -> Result<()
 }
 
 pub fn a_close_that_waits_for_the_chain_holds_up_no_other_channel(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world = Guarded::with_handler(cluster)?;
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
     let (closing, other) = (world.open_path()?.bc, world.open_path()?.bc);
     world.books.expects_closes = true;
     world.on(0..5, |replica| Op::ChainOff { replica })?;

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use bitcoin::FeeRate;
 use lab::Cluster;
+use lightning::util::config::UserConfig;
 use trace::Op;
 
 use crate::{
-    payments,
+    payments::{self, Path},
     scene::{self, Guarded},
     signing::Store,
 };
@@ -36,21 +37,50 @@ pub fn a_burst_is_forwarded_only_as_far_as_the_wallet_covers_it(cluster: &Arc<Cl
     world.b().manager.set_current_config(config.clone());
     world.c.manager.set_current_config(config);
     let path = world.open_path()?;
-    // The wallet holds 25,000,000 sat, of which a forward then takes some 900,000.
+    // The wallet holds 25,000,000 sat, of which a forward then takes some 900,000, and half as much again to spare.
     let rate = FeeRate::from_sat_per_vb_u32(2_000);
     cluster.chain().set_feerate(rate, FeeRate::from_sat_per_vb_u32(1))?;
     world.mine(3)?;
-    let burst = (0..31).map(|_| payments::send(&world, &path, SAT)).collect::<Result<Vec<_>>>()?;
-    world.books.held.extend(burst.iter().map(|payment| (payment.hash, false)));
-    world.run_until("the burst", |world| {
-        burst.iter().all(|it| world.books.held[&it.hash] || world.has_ended(it))
+    let mut forwarded = 0;
+    for count in [5, 26] {
+        let burst = (0..count).map(|_| payments::send(&world, &path, SAT)).collect::<Result<Vec<_>>>()?;
+        world.books.held.extend(burst.iter().map(|payment| (payment.hash, false)));
+        world.run_until("the burst", |world| {
+            burst.iter().all(|it| world.books.held[&it.hash] || world.has_ended(it))
+        })?;
+        forwarded = world.books.held.values().filter(|has_arrived| **has_arrived).count();
+        ensure!(forwarded >= 5, "B declined a forward that the wallet covers");
+    }
+    ensure!(forwarded <= 18, "B forwarded {forwarded} payments");
+    let own = payments::send_to_b(&world, &path.ab, SAT)?;
+    world.run_until("a payment to B", |world| world.books.sent.contains(&own.hash))
+}
+
+pub fn no_htlc_is_intercepted_while_forwards_are_declined(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let path = world.open_path()?;
+    let config = UserConfig { accept_intercept_htlcs: true, ..world.b().manager.get_current_config() };
+    world.b().manager.set_current_config(config);
+    let mut by_hand = path;
+    by_hand.bc.short_id = world.b().manager.get_intercept_scid();
+    world.on(0..5, |replica| Op::ChainOff { replica })?;
+    world.run_until("the decline", |world| world.has_alarm("forwards are declined"))?;
+    ensure!(!is_intercepted(&mut world, &by_hand)?, "B may forward though no replica sees the chain");
+
+    world.on(0..5, |replica| Op::ChainOn { replica })?;
+    world.run_until("forwards to resume", |world| {
+        world
+            .b()
+            .channel(path.bc.id)
+            .is_ok_and(|end| end.config.is_some_and(|it| it.cltv_expiry_delta < 2016))
     })?;
-    world.run_until("the replicas to count the burst", |world| {
-        let status = world.cluster.observer().status_of(0).wait();
-        !world.books.failed.is_empty()
-            || status.is_ok_and(|status| status.chain.fee_reserve_needed_sat > status.chain.fee_reserve_sat)
-    })?;
-    let declined = world.books.failed.len();
-    open_bug::expect_failure("ldk-burst-outruns-decline", || assert!(declined > 0, "B forwarded them all"));
+    ensure!(is_intercepted(&mut world, &by_hand)?, "B no longer intercepts");
     Ok(())
+}
+
+fn is_intercepted(world: &mut Guarded, path: &Path) -> Result<bool> {
+    let payment = payments::send(world, path, 200_000)?;
+    let is_held = |world: &Guarded| world.books.intercepted.contains(&payment.hash);
+    world.run_until("the payment", |world| is_held(world) || world.has_ended(&payment))?;
+    Ok(is_held(world))
 }

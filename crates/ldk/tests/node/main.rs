@@ -10,6 +10,7 @@ mod preimages;
 mod proofs;
 mod refunds;
 mod repeats;
+mod restores;
 mod scene;
 mod store;
 
@@ -98,6 +99,7 @@ fn main() -> Result<()> {
         cooperation::a_shutdown_does_not_overtake_an_htlc,
         cooperation::a_close_that_waits_for_the_chain_holds_up_no_other_channel,
         declines::a_burst_is_forwarded_only_as_far_as_the_wallet_covers_it,
+        declines::no_htlc_is_intercepted_while_forwards_are_declined,
         limits::a_payers_dust_closes_no_channel,
         limits::the_history_limit_forces_no_close => Limits { max_past_htlcs: 16, ..Limits::default() },
         limits::a_fee_update_of_the_nodes_own_forces_no_close,
@@ -108,13 +110,25 @@ fn main() -> Result<()> {
         openings::an_opening_that_never_reached_the_cluster_is_closed,
         openings::a_backup_that_lacks_an_unused_channel_is_refused,
         preimages::a_second_payment_with_a_saved_hash_is_collected_while_the_node_is_off,
-        proofs::a_proof_reaches_the_cluster_without_the_handler,
+        proofs::a_node_without_the_handler_gets_no_peer_and_no_signature,
+        proofs::a_node_that_outlives_a_restore_gets_no_revoked_commitment_closed,
+        refunds::a_backup_refunds_nothing_that_the_node_has_claimed_since,
+        refunds::a_payment_that_fails_after_a_recovery_is_not_in_doubt,
         refunds::recovery_does_not_fail_an_own_payment_that_was_paid,
         proofs::ldks_close_waits_for_a_proof_after_all_five_were_down,
         repeats::a_fulfil_that_is_repeated_late_is_claimed_once,
         refunds::recovery_refunds_nothing_if_the_paying_channel_was_pruned_before,
         refunds::a_backup_from_the_middle_of_a_forward_refunds_nothing,
         refunds::paying_an_old_invoice_after_a_recovery_closes_nothing,
+        restores::a_peers_proof_is_shown_though_the_node_is_current,
+        restores::a_record_has_the_last_secret_that_was_released_before_it,
+        restores::a_start_that_does_not_meet_a_prune_is_not_behind,
+        store::no_step_sets_out_before_its_commit_is_saved,
+        restores::an_idle_standby_proves_a_restore,
+        restores::a_running_node_puts_back_what_a_restore_took_from_its_store,
+        restores::a_node_that_starts_on_backups_writes_nothing_before_the_proof,
+        restores::a_lost_channel_holds_up_no_other,
+        openings::a_crash_while_the_first_record_is_written_leaves_a_node_that_starts,
         store::blocks_during_an_outage_do_not_fill_the_store,
         store::writes_that_wait_count_as_much_as_saved_ones,
         store::a_monitor_does_not_grow_with_settled_payments,

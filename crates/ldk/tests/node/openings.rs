@@ -1,9 +1,18 @@
 //! A channel that the node and the cluster do not both have yet.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    iter,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    thread,
+    time::Duration,
+};
 
 use anyhow::{Result, ensure};
 use lab::Cluster;
+use lightning::util::persist::KVStoreSync;
 
 use crate::{
     payments::Hop,
@@ -63,4 +72,29 @@ pub fn a_backup_that_lacks_an_unused_channel_is_refused(cluster: &Arc<Cluster>) 
     })?;
     ensure!(!world.record(&kept.bc)?.is_closing(), "a channel that B has is closed");
     Ok(())
+}
+
+pub fn a_crash_while_the_first_record_is_written_leaves_a_node_that_starts(
+    cluster: &Arc<Cluster>,
+) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    world.offer_c_a_channel(CHANNEL_SAT, 0)?;
+    world.run_peers_to("funding_signed", |world| !world.c.monitors.list_monitors().is_empty())?;
+    let disk = world.b().disk.clone();
+    *disk.delay.lock() = Duration::from_secs(2);
+    // What a start would find at each moment. The cluster is asked first, so the record is never the older.
+    let is_behind = || {
+        let listed = cluster.observer().list(client::ChannelId(0), 1).wait().unwrap_or_default();
+        listed.iter().any(|channel| channel.holder_number.is_some())
+            && disk.list(quorumwatch_ldk::NAMESPACE, "").is_ok_and(|records| records.is_empty())
+    };
+    let is_written = AtomicBool::new(false);
+    thread::scope(|scope| {
+        let watcher = scope.spawn(|| iter::repeat_with(is_behind).find(|is| *is || is_written.load(Relaxed)));
+        let outcome =
+            world.run_b_until("B's monitor", |world| !world.b().monitors.list_monitors().is_empty());
+        is_written.store(true, Relaxed);
+        ensure!(watcher.join().ok() == Some(Some(false)), "the cluster had the commitment before the store");
+        outcome
+    })
 }

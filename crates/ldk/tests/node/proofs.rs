@@ -1,14 +1,13 @@
 //! A peer's proof that B and its cluster have lost state.
 
 use std::{
-    panic::{self, AssertUnwindSafe},
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use anyhow::{Result, ensure};
 use lab::Cluster;
-use lightning::ln::msgs::ChannelMessageHandler;
+use lightning::ln::msgs::BaseMessageHandler;
 use trace::Op;
 
 use crate::{
@@ -33,26 +32,61 @@ pub fn a_proof_for_a_channel_that_ldk_has_closed_reaches_the_cluster(cluster: &A
     assert!(world.b().channel(path.bc.id).is_err() && !knows_of_loss(&world, &path.bc)?);
 
     let (greeting, b) = (by_hand::rehearse(&world.c, world.b())?, world.b());
-    let handler = b.signing.channel_handler(b.manager.clone());
     // A peer that is hung up on greets again.
     let started = Instant::now();
     while !knows_of_loss(&world, &path.bc)? {
         ensure!(started.elapsed() < PATIENCE, "the cluster does not know that its commitment is revoked");
-        handler.handle_channel_reestablish(world.c.id(), &greeting);
+        b.handler.handle_channel_reestablish(world.c.id(), &greeting);
     }
     Ok(())
 }
 
-pub fn a_proof_reaches_the_cluster_without_the_handler(cluster: &Arc<Cluster>) -> Result<()> {
+/// Only the handler can pass a proof on, so a node must find out that it lacks one long before there is any.
+pub fn a_node_without_the_handler_gets_no_peer_and_no_signature(cluster: &Arc<Cluster>) -> Result<()> {
     let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
-    let path = old_cluster::go_back(&mut world)?;
-    let (greeting, b) = (by_hand::rehearse(&world.c, world.b())?, world.b());
-    by_hand::greet(b, &world.c)?;
-    let greet = || b.manager.handle_channel_reestablish(world.c.id(), &greeting);
-    // LDK panics by design.
-    drop(panic::catch_unwind(AssertUnwindSafe(greet)));
-    let is_known = knows_of_loss(&world, &path.bc)?;
-    open_bug::expect_failure("ldk-panics-without-handler", || assert!(is_known, "the cluster has no proof"));
+    let path = world.open_path()?;
+    world.save_b()?;
+    world.b_identity.has_handler = false;
+    world.replace_b()?;
+    let init = by_hand::init_of(&world.c);
+    let is_let_in = world.b().signing.peer_gate().peer_connected(world.c.id(), &init, true).is_ok();
+    ensure!(!is_let_in, "the gate let a peer in");
+
+    // This one has no gate either.
+    world.replace_b()?;
+    world.connect_b()?;
+    let payment = world.pay_from_b(&path.bc, 5_000)?;
+    world.run_until("an alarm", |world| world.has_alarm("channel_handler") || world.has_ended(&payment))?;
+    world.save_b()?;
+    ensure!(!world.has_ended(&payment), "B has paid");
+
+    world.b_identity.has_handler = true;
+    world.replace_b()?;
+    world.connect_b()?;
+    world.run_until("the payment", |world| world.books.sent.contains(&payment.hash))
+}
+
+/// The writer shows its newest secrets to every replica that has restarted.
+pub fn a_node_that_outlives_a_restore_gets_no_revoked_commitment_closed(
+    cluster: &Arc<Cluster>,
+) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut path = world.open_path()?;
+    closes::pay(&mut world, &mut path)?;
+    world.save_b()?;
+    world.on(0..5, |replica| Op::Snapshot { replica })?;
+    (0..2).try_for_each(|_| closes::pay(&mut world, &mut path))?;
+    world.save_b()?;
+    world.on(0..5, |replica| Op::PowerOff { replica })?;
+    world.on(0..5, |replica| Op::Restore { replica })?;
+    world.books.expects_closes = true;
+    closes::force_close(world.b(), &path.bc)?;
+    world.run_b_for(Duration::from_millis(300))?;
+    world.on(0..5, |replica| Op::Start { replica })?;
+    world.run_until("the proof", |world| knows_of_loss(world, &path.bc).unwrap_or(false))?;
+    world.run_for(Duration::from_secs(1))?;
+    world.mine(2)?;
+    ensure!(!world.is_spent(&path.bc)?, "the cluster has closed at a revoked commitment");
     Ok(())
 }
 

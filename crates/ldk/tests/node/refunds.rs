@@ -1,9 +1,8 @@
 //! No payment is both paid onward and refunded, or reported as failed while it can be claimed.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use client::{ValueId, Writer};
 use lab::Cluster;
 use lightning::sign::KeysManager;
 use trace::Op;
@@ -39,7 +38,7 @@ fn take_over_from_a_minority(world: &mut Guarded, bc: &Hop) -> Result<()> {
     bury_close(world, bc)
 }
 
-fn order_close(world: &mut Guarded, hop: &Hop) -> Result<()> {
+pub fn order_close(world: &mut Guarded, hop: &Hop) -> Result<()> {
     world.books.expects_closes = true;
     world.run_until("the channel to be frozen", |world| {
         world.cluster_id(hop).is_ok_and(|id| world.cluster.observer().close(id, 6).wait().is_ok())
@@ -62,7 +61,10 @@ fn bury_close(world: &mut Guarded, hop: &Hop) -> Result<()> {
 /// B either collects the payment from A, or closes A's channel rather than refund it.
 fn expect_no_refund(world: &mut Guarded, ab: &Hop, payment: &Payment) -> Result<()> {
     settle_with_a(world, ab, payment)?;
-    ensure!(!world.books.failed.contains(&payment.hash), "B has paid C, and refunded A");
+    ensure!(
+        !world.books.failed.contains(&payment.hash),
+        "B has refunded A for a payment that it has paid for or claimed"
+    );
     Ok(())
 }
 
@@ -147,7 +149,7 @@ fn recover_from_before_a_settlement(cluster: &Arc<Cluster>) -> Result<(Guarded, 
     Ok((world, path, payment))
 }
 
-fn await_pruning(world: &mut Guarded, hop: &Hop) -> Result<()> {
+pub fn await_pruning(world: &mut Guarded, hop: &Hop) -> Result<()> {
     let id = world.cluster_id(hop)?;
     while !world.cluster.observer().read(id).wait()?.pruned {
         ensure!(world.cluster.chain().tip()?.height < 900, "the channel is not pruned");
@@ -180,10 +182,30 @@ pub fn a_backup_from_the_middle_of_a_forward_refunds_nothing(cluster: &Arc<Clust
     world.recover_b(backup)?;
     world.save_b()?;
     world.replace_b()?;
-    settle_with_a(&mut world, &path.ab, &payment)?;
-    let is_refunded = world.books.failed.contains(&payment.hash);
-    open_bug::expect_race("ldk-backup-mid-forward-refunds-paid", || assert!(!is_refunded, "C was paid"));
-    Ok(())
+    expect_no_refund(&mut world, &path.ab, &payment)
+}
+
+/// A is away as B claims, so the channel does not move on, and nothing shows the backup to be old.
+pub fn a_backup_refunds_nothing_that_the_node_has_claimed_since(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let path = world.open_path()?;
+    let payment = payments::send_to_b(&world, &path.ab, SAT)?;
+    closes::hold(&mut world, &payment)?;
+    world.save_b()?;
+    let backup = world.crash_b();
+    world.start_b(backup.clone())?;
+    world.b().claim(payment.preimage);
+    world.run_until("the preimage to be saved", |world| {
+        world.record(&path.ab).is_ok_and(|record| record.preimages().next().is_some())
+    })?;
+    world.crash_b();
+
+    world.books.expects_closes = true;
+    world.start_b(backup)?;
+    // As LDK does by itself, some blocks before the HTLC expires.
+    world.b().manager.fail_htlc_backwards(&payment.hash);
+    expect_no_refund(&mut world, &path.ab, &payment)?;
+    expect_collected(&mut world, &payment)
 }
 
 pub fn paying_an_old_invoice_after_a_recovery_closes_nothing(cluster: &Arc<Cluster>) -> Result<()> {
@@ -237,19 +259,34 @@ pub fn recovery_does_not_fail_an_own_payment_that_was_paid(cluster: &Arc<Cluster
     world.books.expects_closes = true;
     world.recover_b(backup)?;
     bury_close(&mut world, &path.bc)?;
-    world.save_b()?;
-    let has_failed = world.books.failed.contains(&payment.hash);
-    open_bug::expect_failure("ldk-recover-fails-own-payment", || assert!(!has_failed, "C was paid"));
+    world.run_until("LDK to give the payment up", |world| {
+        world.books.failed.contains(&payment.hash) || world.books.in_doubt.contains(&payment.hash)
+    })?;
+    ensure!(
+        !world.books.failed.contains(&payment.hash),
+        "the payment is said to have failed, and C was paid"
+    );
     Ok(())
 }
 
-type Values = BTreeMap<ValueId, Arc<[u8]>>;
-
-/// Fences B.
-fn read_values(cluster: &Cluster) -> Result<(Writer, Values)> {
-    let writer = Writer::connect_blocking(&cluster.node()?)?;
-    let values = writer.read_values().wait()?.values.into_iter().collect();
-    Ok((writer, values))
+pub fn a_payment_that_fails_after_a_recovery_is_not_in_doubt(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let (kept, lost) = (world.open_path()?.bc, world.open_path()?.bc);
+    let [waiting, paid] = [world.pay_from_b(&kept, SAT)?, world.pay_from_b(&lost, SAT)?];
+    world.books.held.extend([(waiting.hash, false), (paid.hash, false)]);
+    world.run_until("both payments", |world| world.books.held.values().all(|has_arrived| *has_arrived))?;
+    world.save_b()?;
+    let backup = world.b().disk.image();
+    world.c.claim(paid.preimage);
+    world.run_until("C to be paid", |world| world.has_ended(&paid) && !world.has_htlcs(lost.id))?;
+    world.crash_b();
+    world.books.expects_closes = true;
+    world.recover_b(backup)?;
+    let alarms = world.b().notices.iter().filter(|it| it.to_string().contains("may have been paid")).count();
+    ensure!(alarms == 1, "B was told {:?}", world.b().notices);
+    world.connect_b()?;
+    world.c.manager.fail_htlc_backwards(&waiting.hash);
+    world.run_until("the failure", |world| world.books.failed.contains(&waiting.hash))
 }
 
 /// A node of 0.3.0 could leave the cluster with a step whose commit was lost. Here the commit is taken away.
@@ -265,7 +302,7 @@ pub fn an_adopted_channel_refunds_nothing_that_a_lost_step_has_settled(cluster: 
     let payment = closes::send_held(&mut world, &path, SAT)?;
     world.save_b()?;
     world.crash_b();
-    let (_, before) = read_values(cluster)?;
+    let (_, before) = scene::read_values(cluster)?;
 
     world.start_b(Image::new())?;
     world.connect_c()?;
@@ -275,7 +312,7 @@ pub fn an_adopted_channel_refunds_nothing_that_a_lost_step_has_settled(cluster: 
     world.turn_of_a_and_c()?;
     world.run_b_until("the step", |world| number(world) > Some(stored))?;
     world.crash_b();
-    let (writer, after) = read_values(cluster)?;
+    let (writer, after) = scene::read_values(cluster)?;
     for id in before.keys().chain(after.keys()) {
         writer.put_value(*id, before.get(id).cloned().unwrap_or_default()).wait()?;
     }

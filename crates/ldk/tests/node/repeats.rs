@@ -9,10 +9,15 @@ use anyhow::{Context, Result, ensure};
 use lab::Cluster;
 use lightning::ln::msgs::{ChannelMessageHandler, MessageSendEvent, UpdateFulfillHTLC};
 
-use crate::{by_hand, closes, scene::Guarded, world::PATIENCE};
+use crate::{
+    by_hand, closes,
+    scene::{self, Guarded},
+    signing::Store,
+    world::PATIENCE,
+};
 
 pub fn a_fulfil_that_is_repeated_late_is_claimed_once(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world = Guarded::with_handler(cluster)?;
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
     let mut path = world.open_path()?;
     (0..2).try_for_each(|_| closes::pay(&mut world, &mut path))?;
     let payment = closes::send_held(&mut world, &path, 10_000)?;

@@ -1,6 +1,7 @@
 //! Steps that several tests take.
 
 use std::{
+    collections::BTreeMap,
     env,
     fmt::Debug,
     sync::Arc,
@@ -8,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use client::Channel;
+use client::{Channel, ValueId, Writer};
 use lab::Cluster;
 use quorumwatch_ldk::Notice;
 use trace::Op;
@@ -32,16 +33,16 @@ pub fn refused(cause: impl Debug) -> anyhow::Error {
     anyhow!("LDK refused: {cause:?}")
 }
 
-impl Guarded {
-    /// B's store is in the cluster, and its peers' messages pass the guard's handler.
-    pub fn with_handler(cluster: &Arc<Cluster>) -> Result<Self> {
-        let mut world: Self = start(cluster, Store::Cluster)?;
-        world.b_identity.has_handler = true;
-        world.replace_b()?;
-        world.connect_b()?;
-        Ok(world)
-    }
+pub type Values = BTreeMap<ValueId, Arc<[u8]>>;
 
+/// Fences B.
+pub fn read_values(cluster: &Cluster) -> Result<(Writer, Values)> {
+    let writer = Writer::connect_blocking(&cluster.node()?)?;
+    let values = writer.read_values().wait()?.values.into_iter().collect();
+    Ok((writer, values))
+}
+
+impl Guarded {
     /// Unlike a partition, this never delivers what B sends meanwhile, if B is gone by `end_outage`.
     pub fn begin_outage(&self) -> Result<()> {
         self.on(0..5, |replica| Op::Pause { replica })

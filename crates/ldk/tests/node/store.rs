@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use futures_util::future::join_all;
+use futures_util::{FutureExt, future::join_all};
 use lab::Cluster;
 use lightning::util::{persist::KVStore, ser::Writeable};
 use trace::{Op, Party};
@@ -68,5 +68,27 @@ pub fn a_monitor_does_not_grow_with_settled_payments(cluster: &Arc<Cluster>) -> 
     open_bug::expect_failure("ldk-monitor-never-shrinks", || {
         assert!(after < 2 * before, "{before} to {after} bytes")
     });
+    Ok(())
+}
+
+/// B's commit follows writes that take the cluster far longer to save than a step does.
+pub fn no_step_sets_out_before_its_commit_is_saved(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let path = world.open_path()?;
+    world.save_b()?;
+    let number = |world: &Guarded| world.record(&path.bc).ok()?.newest()?.counterparty_number();
+    let before = number(&world).context("the cluster has no commitment")?;
+    let store = world.b().store.clone().context("B has its own store")?;
+    let noise = || rand::random_iter().take(30_000).collect::<Vec<u8>>();
+    let values: Vec<_> = (0..2_000).map(|_| noise()).collect();
+    let mut writes: Vec<_> = values
+        .into_iter()
+        .zip(0..)
+        .map(|(value, key)| store.write("app", "", &format!("{key}"), value))
+        .collect();
+    let last = writes.pop().context("there is no write")?;
+    world.pay_from_b(&path.bc, 5_000)?;
+    world.run_until("the step", |world| number(world) > Some(before))?;
+    ensure!(last.now_or_never().is_some(), "the cluster has a step that B's store lacks");
     Ok(())
 }

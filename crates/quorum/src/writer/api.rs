@@ -8,7 +8,8 @@ use channel::{
 };
 
 use crate::{
-    Birth, Channel, ChannelBrief, Decision, Fact, Lineage, OnChain, Refusal, Status, ValueId, Vector, Verdict,
+    Birth, Channel, ChannelBrief, Cover, Decision, Fact, Lineage, OnChain, Refusal, Status, ValueId, Vector,
+    Verdict,
 };
 
 /// Ties a result to its operation. Every ticket gets exactly one result.
@@ -139,16 +140,24 @@ impl Operation {
 #[derive(Clone, Debug)]
 pub enum Reply {
     Connected(Birth),
-    Keys { basepoints: Box<Basepoints>, points: Vec<Point> },
+    Keys {
+        basepoints: Box<Basepoints>,
+        points: Vec<Point>,
+    },
     AnnouncementSigned(Signature),
     Saved(Saved),
     FactsSaved,
     Verdict(Verdict),
     Confirmed,
+    /// The measure by which a forward was allowed, with its age as of now. Replicas of 0.2.0 give none.
+    Covered(Option<Cover>),
     Channel(Arc<Channel>),
     OnChain(OnChain),
     Limits(Limits),
-    Frozen { holder_number: Option<u64>, signature: Option<Signature> },
+    Frozen {
+        holder_number: Option<u64>,
+        signature: Option<Signature>,
+    },
     List(Vec<ChannelBrief>),
     Status(Box<Status>),
     Lineage(Box<Lineage>),

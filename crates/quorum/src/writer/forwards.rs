@@ -15,7 +15,7 @@ use super::{
     link::{self, Link},
     outlooks::{Outlooks, View},
 };
-use crate::{Refusal, Time, outlook::prefix};
+use crate::{Cover, Refusal, Time, outlook::prefix};
 
 /// Two measures of 40,000 channels take about this long. The channel's later steps wait too.
 const LONGEST_WAIT: Duration = Duration::from_secs(4);
@@ -155,7 +155,12 @@ impl Forwards {
             Verdict::Wait => return false,
             Verdict::Defended(cost_sat) => {
                 self.promised.add(link.now + PROMISE_LASTS, cost_sat);
-                Ok(Reply::Confirmed)
+                Ok(Reply::Covered(match self.outlooks.view(link.now) {
+                    View::Known { cover, as_of } => {
+                        Some(Cover { age_ms: link.now.saturating_sub(as_of).as_millis() as u64, ..cover })
+                    }
+                    View::Unknown { .. } => None,
+                }))
             }
             Verdict::Refused(cause) => Err(self.refuse(link.now, cause).into()),
         };

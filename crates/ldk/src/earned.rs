@@ -1,0 +1,85 @@
+//! Incoming HTLCs whose preimages the cluster had when the node started from a store that may be a backup.
+//!
+//! Since the backup the node may have claimed one, or paid for it on a channel that is now pruned. Neither moves the
+//! HTLC's own channel on while its peer is away, so nothing shows the store to be old.
+
+use std::collections::{HashMap, HashSet};
+
+use bitcoin::hex::DisplayHex;
+use channel::{ChannelId, Direction, Htlc, PaymentHash, Preimage};
+
+use crate::{contested, node_store::Store};
+
+/// Its keys are payment hashes. A store that has moved into the cluster counts as current after its first start.
+const NAMESPACE: &str = "quorumwatch_earned";
+
+/// By the HTLC and not by its hash, or a payer could close any channel by sending a known hash over it.
+#[derive(Default)]
+pub(crate) struct Earned(HashMap<ChannelId, Vec<Htlc>>);
+
+impl Earned {
+    pub fn insert(&mut self, id: ChannelId, live: impl Iterator<Item = Htlc>, paid: &HashSet<PaymentHash>) {
+        let earned: Vec<_> = live
+            .filter(|htlc| htlc.direction == Direction::Received && paid.contains(&htlc.payment_hash))
+            .collect();
+        self.0.extend((!earned.is_empty()).then_some((id, earned)));
+    }
+
+    pub fn has_any_on(&self, id: ChannelId) -> bool {
+        self.0.contains_key(&id)
+    }
+
+    /// Why the commitment with the HTLCs `next` must not follow the one with `signed`.
+    pub fn objection(
+        &mut self,
+        id: ChannelId,
+        signed: &[Htlc],
+        next: &[Htlc],
+        collected: &[Preimage],
+    ) -> Option<&'static str> {
+        let earned = self.0.get_mut(&id)?;
+        earned.retain(|htlc| signed.contains(htlc) || next.contains(htlc));
+        let is_refunded = earned.iter().any(|htlc| contested::is_refunded(htlc, signed, next, collected));
+        if earned.is_empty() {
+            self.0.remove(&id);
+        }
+        is_refunded.then_some("the node would refund a payment that it may have claimed or paid for")
+    }
+}
+
+/// Adds `new` to the hashes of earlier starts, and returns those that are still `incoming`.
+pub(crate) fn carry_over(
+    store: &Store,
+    new: HashSet<PaymentHash>,
+    incoming: &HashSet<PaymentHash>,
+) -> Result<HashSet<PaymentHash>, String> {
+    let decode = |_: &str, bytes: &[u8]| {
+        bytes.try_into().map(PaymentHash).map_err(|_| "it is not 32 bytes long".to_owned())
+    };
+    let earlier: HashSet<_> = store.read_all(NAMESPACE, decode)?.into_iter().collect();
+    for hash in earlier.difference(incoming) {
+        store.remove(NAMESPACE, &hash.0.to_lower_hex_string());
+    }
+    for hash in new.difference(&earlier) {
+        store.write(NAMESPACE, &hash.0.to_lower_hex_string(), hash.0.to_vec());
+    }
+    Ok(&(&earlier & incoming) | &new)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::samples::htlc;
+
+    #[test]
+    fn only_the_htlc_that_was_there_at_the_start_is_not_refunded() {
+        let (id, other, got) = (ChannelId(1), ChannelId(2), htlc(Direction::Received, 1));
+        let mut earned = Earned::default();
+        earned.insert(id, [got].into_iter(), &[got.payment_hash].into());
+        assert!(earned.objection(id, &[got], &[], &[]).is_some());
+        assert!(earned.objection(other, &[got], &[], &[]).is_none());
+        assert!(earned.objection(id, &[got], &[], &[Preimage([1; 32])]).is_none());
+        assert!(earned.objection(id, &[], &[], &[]).is_none());
+        assert!(earned.objection(id, &[got], &[], &[]).is_none());
+    }
+}

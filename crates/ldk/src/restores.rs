@@ -1,0 +1,168 @@
+//! What the node does for a cluster that may have been restored from backups.
+//!
+//! After all five replicas were down they wait a while for a proof of that, which is any secret of ours that they
+//! have not released. So the node shows them each that it has or is shown.
+//!
+//! A node that starts on the cluster's store meanwhile is as old as they are. LDK orders a close as soon as it finds an
+//! HTLC overdue, and the replicas spare an ordered close, so such a node sits the wait out too. It also holds its
+//! writes back, which would outrank those on the newer stores if these return.
+
+use std::{collections::HashSet, future::pending, mem, sync::Arc, time::Duration};
+
+use channel::{ChannelId, Revocation};
+use client::{Error, Refusal, Writer};
+use futures_util::{StreamExt, stream};
+use tokio::sync::{Semaphore, watch};
+
+use crate::{
+    desk::{Desk, Guarded},
+    runs::Runs,
+};
+
+const ASK_EVERY: Duration = Duration::from_millis(500);
+/// Few enough that the channels' steps do not queue behind them.
+const PROOFS_AT_ONCE: usize = 16;
+/// How long a write that something is waiting for leaves the other peers to greet the node.
+const TIME_TO_GREET: Duration = Duration::from_secs(5);
+
+pub(crate) struct Restores {
+    /// The replicas have been waiting for a proof ever since the start.
+    awaits_proof: watch::Sender<bool>,
+    /// Sent with each answer of the replicas'.
+    standing: watch::Sender<Standing>,
+    /// The channels from before the start whose peers have yet to show a secret.
+    pub ungreeted: watch::Sender<HashSet<ChannelId>>,
+    turns: Semaphore,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Standing {
+    /// They are waiting for a proof.
+    Unproven,
+    /// A proven loss is waiting for the operator.
+    Behind,
+    Settled,
+}
+
+impl Default for Restores {
+    fn default() -> Self {
+        Self {
+            awaits_proof: watch::Sender::new(true),
+            standing: watch::Sender::new(Standing::Unproven),
+            ungreeted: watch::Sender::default(),
+            turns: Semaphore::new(PROOFS_AT_ONCE),
+        }
+    }
+}
+
+impl Desk {
+    pub async fn watch_for_restores(self: Arc<Self>) -> Result<(), Error> {
+        let mut runs = Runs::default();
+        loop {
+            let majority = self.cluster.insist(|_| self.cluster.statuses()).await?;
+            let is_waiting = majority.iter().all(|status| status.recovery.proof_wait_ms.is_some());
+            self.restores.awaits_proof.send_if_modified(|awaits| !is_waiting && mem::take(awaits));
+            self.restores.standing.send_replace(match is_waiting {
+                _ if majority.iter().any(|status| status.recovery.setback.is_some()) => Standing::Behind,
+                true => Standing::Unproven,
+                false => Standing::Settled,
+            });
+            if runs.have_all_changed(&majority) && *self.restores.standing.borrow() != Standing::Settled {
+                let desk = self.clone();
+                self.cluster.runtime.spawn(async move {
+                    let show =
+                        async |(channel, _): (Arc<Guarded>, _)| desk.show_secrets_in_turn(&channel).await;
+                    stream::iter(desk.all()).for_each_concurrent(PROOFS_AT_ONCE, show).await;
+                });
+            }
+            tokio::time::sleep(ASK_EVERY).await;
+        }
+    }
+
+    /// A store of the node's own vouches for the cluster's commitment, unless it has a later one.
+    pub async fn await_proof_before_closing(&self, channel: &Guarded) {
+        if self.commits.is_some() || channel.ledger.lock().holder_is_ahead() {
+            drop(self.restores.awaits_proof.subscribe().wait_for(|awaits| !awaits).await);
+        }
+    }
+
+    pub async fn release_store(self: Arc<Self>) {
+        let Some(commits) = &self.commits else { return };
+        let (mut standing, mut ungreeted) =
+            (self.restores.standing.subscribe(), self.restores.ungreeted.subscribe());
+        let has_waited = async {
+            commits.appender.gate.needed().await;
+            tokio::time::sleep(TIME_TO_GREET).await;
+            if *self.restores.standing.borrow() == Standing::Behind {
+                pending::<()>().await;
+            }
+        };
+        tokio::select! {
+            _ = standing.wait_for(|standing| *standing == Standing::Settled) => {}
+            _ = ungreeted.wait_for(HashSet::is_empty) => {}
+            () = has_waited => {}
+        }
+        commits.appender.gate.release();
+    }
+
+    /// For a secret that the node has released itself. That it knows it does not mean that the cluster still does.
+    pub fn show_greeting(self: &Arc<Self>, channel: &Arc<Guarded>, secret: Revocation) {
+        let mut ledger = channel.ledger.lock();
+        if ledger.greeting.replace(secret) == Some(secret) || mem::replace(&mut ledger.is_proof_queued, true)
+        {
+            return;
+        }
+        let (desk, channel) = (self.clone(), channel.clone());
+        self.cluster.runtime.spawn(async move { desk.show_secrets_in_turn(&channel).await });
+    }
+
+    async fn show_secrets_in_turn(&self, channel: &Guarded) {
+        let _turn = self.restores.turns.acquire().await;
+        channel.ledger.lock().is_proof_queued = false;
+        drop(self.cluster.insist(|writer| show_secrets(writer.clone(), channel)).await);
+    }
+
+    /// Like [`insist`](crate::cluster::Cluster::insist), but [`Refusal::ClusterBehind`] is final once the operator has
+    /// accepted the loss of this channel.
+    pub async fn insist_unless_lost<T, F>(
+        &self,
+        id: ChannelId,
+        request: impl Fn(&Writer) -> F,
+    ) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        const BEHIND: Error = Error::Refused(Refusal::ClusterBehind);
+        loop {
+            match self.cluster.insist_but_for(|error| *error == BEHIND, &request).await {
+                Err(BEHIND) if !self.is_lost(id).await? => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn is_lost(&self, id: ChannelId) -> Result<bool, Error> {
+        let mut standing = self.restores.standing.subscribe();
+        // The first answer may be to a question from before the refusal.
+        for _ in 0..2 {
+            tokio::select! {
+                _ = standing.changed() => {}
+                error = self.cluster.writer.finished() => return Err(error),
+            }
+        }
+        if *standing.borrow() == Standing::Behind {
+            return Ok(false);
+        }
+        let record = self.cluster.insist(|writer| writer.read(id)).await;
+        Ok(record.is_ok_and(|record| record.is_outdated()))
+    }
+}
+
+/// Shows the newest that the node has of that channel.
+pub(crate) async fn show_secrets(writer: Writer, channel: &Guarded) -> Result<(), Error> {
+    let secrets = channel.ledger.lock().newest_secrets();
+    for secret in secrets.into_iter().flatten() {
+        writer.check_secret(channel.id, secret).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,180 @@
+//! All five replicas come back on backups of their stores.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use lab::Cluster;
+use lightning::util::persist::KVStoreSync;
+use trace::Op;
+
+use crate::{
+    closes,
+    disk::Image,
+    payments::{self, Path},
+    refunds,
+    scene::{self, Guarded},
+    signing::Store,
+};
+
+fn back_up(cluster: &Arc<Cluster>, store: Store) -> Result<(Guarded, Path)> {
+    let mut world: Guarded = scene::start(cluster, store)?;
+    let mut path = world.open_path()?;
+    closes::pay(&mut world, &mut path)?;
+    world.save_b()?;
+    world.on(0..5, |replica| Op::Snapshot { replica })?;
+    Ok((world, path))
+}
+
+fn restore(world: &mut Guarded) -> Result<()> {
+    world.books.expects_closes = true;
+    world.on(0..5, |replica| Op::PowerOff { replica })?;
+    world.on(0..5, |replica| Op::Restore { replica })?;
+    world.on(0..5, |replica| Op::Start { replica })
+}
+
+fn pay_c(world: &mut Guarded, path: &Path) -> Result<()> {
+    let payment = world.pay_from_b(&path.bc, 5_000)?;
+    world.run_until("B's payment", |world| world.has_ended(&payment) && !world.has_htlcs(path.bc.id))?;
+    world.save_b()
+}
+
+fn await_proof(world: &mut Guarded, path: &Path) -> Result<()> {
+    world.run_until("the proof", |world| world.record(&path.bc).is_ok_and(|record| record.is_outdated()))
+}
+
+/// B starts from its own store, which is current. The cluster has lost the settlement of one payment.
+fn lose_one_commitment(cluster: &Arc<Cluster>, is_b_the_payee: bool) -> Result<(Guarded, Path)> {
+    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let mut path = world.open_path()?;
+    (0..2).try_for_each(|_| closes::pay(&mut world, &mut path))?;
+    let payment = if is_b_the_payee {
+        world.pay_from_c(&path.bc, 5_000)?
+    } else {
+        world.pay_from_b(&path.bc, 5_000)?
+    };
+    closes::hold(&mut world, &payment)?;
+    world.save_b()?;
+    world.on(0..5, |replica| Op::Snapshot { replica })?;
+    if is_b_the_payee {
+        world.b().claim(payment.preimage)
+    } else {
+        world.c.claim(payment.preimage)
+    }
+    world.run_until("the settlement", |world| world.has_ended(&payment) && !world.has_htlcs(path.bc.id))?;
+    world.save_b()?;
+    let image = world.crash_b();
+    restore(&mut world)?;
+    world.start_b(image)?;
+    Ok((world, path))
+}
+
+/// B has written nothing since it released its last secret.
+pub fn a_peers_proof_is_shown_though_the_node_is_current(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, path) = lose_one_commitment(cluster, true)?;
+    closes::force_close(world.b(), &path.bc)?;
+    world.run_for(Duration::from_secs(1))?;
+    ensure!(!world.record(&path.bc)?.is_closing(), "B has ordered the close of a revoked commitment");
+    world.b.as_mut().context("B is off")?.connect(&mut world.c)?;
+    await_proof(&mut world, &path)
+}
+
+pub fn a_record_has_the_last_secret_that_was_released_before_it(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, path) = lose_one_commitment(cluster, false)?;
+    await_proof(&mut world, &path)
+}
+
+/// Its writer has saved nothing, and its peers stay connected.
+pub fn an_idle_standby_proves_a_restore(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, path) = back_up(cluster, Store::Cluster)?;
+    pay_c(&mut world, &path)?;
+    world.replace_b()?;
+    world.connect_b()?;
+    world.save_b()?;
+    restore(&mut world)?;
+    await_proof(&mut world, &path)
+}
+
+pub fn a_running_node_puts_back_what_a_restore_took_from_its_store(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, mut path) = back_up(cluster, Store::Cluster)?;
+    let store = world.b().store.clone().context("B has its own store")?;
+    let values = [("small", vec![1; 100]), ("large", vec![2; 200_000])];
+    values.iter().try_for_each(|(key, value)| store.write("app", "", key, value.clone()))?;
+    restore(&mut world)?;
+    store.write("app", "", "later", vec![3])?;
+    drop(store);
+    closes::pay(&mut world, &mut path)?;
+    world.save_b()?;
+    world.replace_b()?;
+    world.connect_b()?;
+    let store = world.b().store.clone().context("B has its own store")?;
+    for (key, value) in values {
+        ensure!(store.read("app", "", key)? == value, "{key} has changed");
+    }
+    closes::pay(&mut world, &mut path)
+}
+
+/// A page of that node's would outrank the one with its id on the newer stores.
+pub fn a_node_that_starts_on_backups_writes_nothing_before_the_proof(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, path) = back_up(cluster, Store::Cluster)?;
+    pay_c(&mut world, &path)?;
+    world.crash_b();
+    restore(&mut world)?;
+    let before = scene::read_values(cluster)?.1;
+    world.start_b(Image::new())?;
+    world.mine(1)?;
+    world.connect_a()?;
+    world.run_for(Duration::from_secs(1))?;
+    world.b.as_mut().context("B is off")?.connect(&mut world.c)?;
+    await_proof(&mut world, &path)?;
+    world.crash_b();
+    ensure!(scene::read_values(cluster)?.1 == before, "B has written on top of the backup");
+    Ok(())
+}
+
+pub fn a_lost_channel_holds_up_no_other(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, path) = back_up(cluster, Store::Own)?;
+    (0..2).try_for_each(|_| pay_c(&mut world, &path))?;
+    let image = world.crash_b();
+    restore(&mut world)?;
+    world.start_b(image)?;
+    await_proof(&mut world, &path)?;
+    accept_loss(&mut world)?;
+    world.connect_a()?;
+    world.run_until("A to reconnect", |world| !world.a.manager.list_usable_channels().is_empty())?;
+    let payment = payments::send_to_b(&world, &path.ab, 5_000)?;
+    world.run_until("A's payment", |world| world.books.sent.contains(&payment.hash))
+}
+
+/// One replica's word tells the node of a prune. Here the others are put back to before they had it.
+pub fn a_start_that_does_not_meet_a_prune_is_not_behind(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let mut path = world.open_path()?;
+    closes::pay(&mut world, &mut path)?;
+    refunds::order_close(&mut world, &path.bc)?;
+    closes::mine_until(&mut world, "the close", |world| world.is_spent(&path.bc))?;
+    world.on(0..5, |replica| Op::Snapshot { replica })?;
+    refunds::await_pruning(&mut world, &path.bc)?;
+    world.run_until("B to drop its record", |world| {
+        world.b().disk.list(quorumwatch_ldk::NAMESPACE, "").is_ok_and(|records| records.len() == 1)
+    })?;
+    world.b().disk.commit();
+    let image = world.crash_b();
+    world.on(0..5, |replica| Op::ChainOff { replica })?;
+    restore(&mut world)?;
+    world.start_b(image)?;
+    ensure!(!world.record(&path.bc)?.pruned, "the replicas have pruned it again");
+    Ok(())
+}
+
+fn accept_loss(world: &mut Guarded) -> Result<()> {
+    world.run_until("the loss to be accepted", |world| {
+        let operator = world.cluster.observer();
+        let accept = |replica| {
+            let recovery = operator.status_of(replica).wait().ok()?.recovery;
+            let Some(setback) = recovery.setback else { return Some(()) };
+            drop(operator.decide(replica, client::Decision::AcceptLoss { setback: setback.number }).wait());
+            None
+        };
+        (0..5).filter_map(accept).count() == 5
+    })
+}
