@@ -35,6 +35,8 @@ use crate::{
 
 /// The adopted channels whose commitment has been signed, by the ids of their keys.
 const CLOSING_NAMESPACE: &str = "quorumwatch_closing";
+/// The same for those whose peer has proved that the commitment is revoked.
+const LOST_NAMESPACE: &str = "quorumwatch_lost";
 /// After this LDK gets no signature for now. It asks again at each block, and twice a minute.
 const CLOSING_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -45,19 +47,20 @@ pub type EarlierSigner = Arc<dyn SignerProvider<EcdsaSigner = InMemorySigner> + 
 /// The channels whose keys are in the node.
 #[derive(Default)]
 pub(crate) struct Adopted {
-    ids: HashSet<LdkChannelId>,
+    /// With the id of each one's keys.
+    ids: HashMap<LdkChannelId, [u8; 32]>,
     /// The name of each one's monitor, by the id of its keys.
     monitors: HashMap<[u8; 32], String>,
 }
 
 impl Adopted {
     pub fn insert(&mut self, id: LdkChannelId, keys_id: [u8; 32], monitor: String) {
-        self.ids.insert(id);
+        self.ids.insert(id, keys_id);
         self.monitors.insert(keys_id, monitor);
     }
 
     pub fn contains(&self, id: LdkChannelId) -> bool {
-        self.ids.contains(&id)
+        self.ids.contains_key(&id)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -77,6 +80,7 @@ pub(crate) struct Adoption {
     pub provider: EarlierSigner,
     store: ClusterStore,
     closing: Mutex<HashMap<String, Note>>,
+    lost: Mutex<HashSet<String>>,
 }
 
 impl Adoption {
@@ -90,7 +94,30 @@ impl Adoption {
             closing.insert(key, Note::default());
             store.desk.news.close_quietly(name);
         }
-        Ok(Arc::new(Self { provider, store, closing: Mutex::new(closing) }))
+        let lost = store.desk.store.read_all(LOST_NAMESPACE, |key, _| Ok(key.to_owned()));
+        let lost = Mutex::new(lost.map_err(StartError::Store)?.into_iter().collect());
+        Ok(Arc::new(Self { provider, store, closing: Mutex::new(closing), lost }))
+    }
+
+    /// Whether that is the channel's secret for our commitment `number`.
+    pub fn is_secret(&self, id: LdkChannelId, number: u64, secret: [u8; 32]) -> bool {
+        let Some(keys_id) = self.keys_of(id).filter(|_| number == convert::number(!number)) else {
+            return false;
+        };
+        self.provider.derive_channel_signer(keys_id).release_commitment_secret(convert::number(number))
+            == Ok(secret)
+    }
+
+    /// No node signs that channel's commitment again.
+    pub fn give_up(&self, id: LdkChannelId) {
+        if let Some(key) = self.keys_of(id).map(|keys_id| keys_id.to_lower_hex_string()) {
+            self.store.append(LOST_NAMESPACE, &key, Vec::new());
+            self.lost.lock().insert(key);
+        }
+    }
+
+    fn keys_of(&self, id: LdkChannelId) -> Option<[u8; 32]> {
+        self.store.desk.adopted.lock().ids.get(&id).copied()
     }
 
     /// Closes the channel if that commitment of theirs would refund or repeat a payment over a guarded channel.
@@ -125,6 +152,9 @@ impl Adoption {
         tx: &HolderCommitmentTransaction,
     ) -> Option<()> {
         let (key, name) = (keys_id.to_lower_hex_string(), convert::ldk_name(&convert::params(params)?));
+        if self.store.desk.awaits_proof() || self.lost.lock().contains(&key) {
+            return None;
+        }
         let monitor = self.store.desk.adopted.lock().monitors.get(&keys_id).cloned();
         let monitor =
             monitor.or_else(|| Some(MonitorName::V1Channel(params.funding_outpoint?).to_string()))?;

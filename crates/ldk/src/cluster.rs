@@ -2,13 +2,17 @@
 
 use std::{sync::mpsc, time::Duration};
 
-use client::{ClientConfig, Error, Writer};
+use client::{ChannelId, ClientConfig, Connecting, Error, Fact, Writer};
+use futures_util::{StreamExt, stream};
 use tokio::runtime::{Handle, Runtime};
 
 use crate::StartError;
 
 /// Short beside the 500 ms in which a replica counts as away, and long enough not to spin.
 const RETRY_AFTER: Duration = Duration::from_millis(20);
+/// A start that gets further sends the facts itself.
+const SLOW_TAKEOVER: Duration = Duration::from_secs(1);
+const FACTS_AT_ONCE: usize = 256;
 
 #[derive(Clone)]
 pub(crate) struct Cluster {
@@ -25,11 +29,39 @@ pub(crate) struct Connection {
 impl Connection {
     /// Fences any earlier node.
     pub fn open(config: &ClientConfig) -> Result<Self, StartError> {
-        let writer = Writer::connect_blocking(config)?;
+        Self::open_saving(config, Vec::new())
+    }
+
+    /// The same, and if that takes long or fails, the replicas get these facts meanwhile.
+    pub fn open_saving(config: &ClientConfig, facts: Vec<(ChannelId, Fact)>) -> Result<Self, StartError> {
+        let connecting = Connecting::start(config, None)?;
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let runtime = builder.worker_threads(1).thread_name("quorum-ldk").enable_time().build()?;
-        Ok(Self { cluster: Cluster { writer, runtime: runtime.handle().clone() }, runtime: Some(runtime) })
+        let saving = runtime.spawn(save_meanwhile(connecting.clone(), facts));
+        let connected = pollster::block_on(tokio::task::unconstrained(connecting.connected()));
+        saving.abort();
+        match connected {
+            Ok(writer) => Ok(Self {
+                cluster: Cluster { writer, runtime: runtime.handle().clone() },
+                runtime: Some(runtime),
+            }),
+            Err(error) => {
+                // Dropping it would panic inside the node's own runtime.
+                runtime.shutdown_background();
+                Err(error.into())
+            }
+        }
     }
+}
+
+async fn save_meanwhile(connecting: Connecting, facts: Vec<(ChannelId, Fact)>) {
+    tokio::time::sleep(SLOW_TAKEOVER).await;
+    let save = async |(id, fact)| {
+        while connecting.save_facts(id, vec![fact]).await.is_err_and(|error| error.is_transient()) {
+            tokio::time::sleep(RETRY_AFTER).await;
+        }
+    };
+    stream::iter(facts).for_each_concurrent(FACTS_AT_ONCE, save).await;
 }
 
 impl Drop for Connection {

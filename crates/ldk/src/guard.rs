@@ -32,7 +32,7 @@ use crate::{
     convert::{self, LdkChannelId},
     desk::Desk,
     directory::Directory,
-    durability,
+    durability, early_facts,
     home::Home,
     keys::KeyPool,
     ledger::Ledger,
@@ -137,11 +137,12 @@ impl Guard {
         store: OwnStore,
         if_behind: IfBehind,
     ) -> Result<Self, StartError> {
-        let (connection, news) = (Connection::open(config)?, Arc::new(News::new()));
+        let (store, news) = (Store(store), Arc::new(News::new()));
+        let connection = Connection::open_saving(config, early_facts::read(&store)?)?;
         if store::load(&connection.cluster, &news)?.is_in_use() {
             return Err(StartError::Moved);
         }
-        let desk = Desk::new(connection.cluster.clone(), news, Store(store), None, if_behind);
+        let desk = Desk::new(connection.cluster.clone(), news, store, None, if_behind);
         Self::start(config, connection, desk)
     }
 
@@ -184,7 +185,7 @@ impl Guard {
 
     /// For the node's `PeerManager`, in place of the manager itself. Without it the guard signs nothing.
     pub fn channel_handler<M: Deref<Target: AChannelManager>>(&self, manager: M) -> ChannelHandler<M> {
-        ChannelHandler::new(manager, self.desk.clone())
+        ChannelHandler::new(manager, self.desk.clone(), self.adoption.clone())
     }
 
     /// Completes when [`process`](Self::process) has something to do. Await it, or wait on it.

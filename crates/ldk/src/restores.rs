@@ -7,7 +7,13 @@
 //! HTLC overdue, and the replicas spare an ordered close, so such a node sits the wait out too. It also holds its
 //! writes back, which would outrank those on the newer stores if these return.
 
-use std::{collections::HashSet, future::pending, mem, sync::Arc, time::Duration};
+use std::{
+    collections::HashSet,
+    future::pending,
+    mem,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use channel::{ChannelId, Revocation};
 use client::{Error, Refusal, Writer};
@@ -16,6 +22,7 @@ use tokio::sync::{Semaphore, watch};
 
 use crate::{
     desk::{Desk, Guarded},
+    recovery::IfBehind,
     runs::Runs,
 };
 
@@ -24,6 +31,8 @@ const ASK_EVERY: Duration = Duration::from_millis(500);
 const PROOFS_AT_ONCE: usize = 16;
 /// How long a write that something is waiting for leaves the other peers to greet the node.
 const TIME_TO_GREET: Duration = Duration::from_secs(5);
+/// As long as the replicas wait.
+const RECOVERY_WAIT: Duration = Duration::from_secs(60);
 
 pub(crate) struct Restores {
     /// The replicas have been waiting for a proof ever since the start.
@@ -33,6 +42,7 @@ pub(crate) struct Restores {
     /// The channels from before the start whose peers have yet to show a secret.
     pub ungreeted: watch::Sender<HashSet<ChannelId>>,
     turns: Semaphore,
+    started: Instant,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -50,6 +60,7 @@ impl Default for Restores {
             awaits_proof: watch::Sender::new(true),
             standing: watch::Sender::new(Standing::Unproven),
             ungreeted: watch::Sender::default(),
+            started: Instant::now(),
             turns: Semaphore::new(PROOFS_AT_ONCE),
         }
     }
@@ -77,6 +88,13 @@ impl Desk {
             }
             tokio::time::sleep(ASK_EVERY).await;
         }
+    }
+
+    /// Whether a peer may be about to prove that the node's store is a backup.
+    pub fn awaits_proof(&self) -> bool {
+        let is_recovering =
+            self.if_behind == IfBehind::Recover && self.restores.started.elapsed() < RECOVERY_WAIT;
+        is_recovering || *self.restores.awaits_proof.borrow()
     }
 
     /// A store of the node's own vouches for the cluster's commitment, unless it has a later one.

@@ -5,7 +5,7 @@ mod closes;
 mod pass_on;
 
 use std::{
-    collections::HashSet,
+    collections::{HashMap, HashSet},
     mem,
     ops::Deref,
     sync::{
@@ -30,6 +30,7 @@ use parking_lot::{Mutex, RwLock};
 use self::closes::HeldBack;
 use crate::{
     Notice,
+    adopted::Adoption,
     convert::LdkChannelId,
     desk::{Desk, Guarded},
     recovery::IfBehind,
@@ -37,6 +38,7 @@ use crate::{
 
 /// The peer's messages wait meanwhile. One that is hung up on can connect again.
 const PATIENCE: Duration = Duration::from_secs(2);
+const LOST: &str = "the peer has proved that the node has lost state";
 
 /// The `PeerManager`'s `chan_handler`, from [`Guard::channel_handler`](crate::Guard::channel_handler).
 ///
@@ -47,6 +49,9 @@ const PATIENCE: Duration = Duration::from_secs(2);
 pub struct ChannelHandler<M> {
     manager: M,
     desk: Arc<Desk>,
+    adoption: Option<Arc<Adoption>>,
+    /// The number of the next commitment of each adopted channel, as LDK has greeted the peer with it.
+    adopted_numbers: Mutex<HashMap<(PublicKey, LdkChannelId), u64>>,
     closes: Mutex<HeldBack>,
     /// Shared by the calls that let a channel sign again, and exclusive for a fulfil. A peer can repeat one at any time.
     holding_cells: RwLock<()>,
@@ -63,10 +68,10 @@ struct Early {
 }
 
 impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
-    pub(crate) fn new(manager: M, desk: Arc<Desk>) -> Self {
+    pub(crate) fn new(manager: M, desk: Arc<Desk>, adoption: Option<Arc<Adoption>>) -> Self {
         desk.commits.iter().for_each(|commits| commits.completions.hand_out_only_when_asked(true));
-        let (closes, holding_cells, has_cells_to_free, early) = Default::default();
-        Self { manager, desk, closes, holding_cells, has_cells_to_free, early }
+        let (adopted_numbers, closes, holding_cells, has_cells_to_free, early) = Default::default();
+        Self { manager, desk, adoption, adopted_numbers, closes, holding_cells, has_cells_to_free, early }
     }
 
     fn ldk(&self) -> &impl ChannelMessageHandler {
@@ -77,7 +82,17 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
     fn take_messages(&self) -> Vec<MessageSendEvent> {
         self.has_cells_to_free.store(false, Ordering::Relaxed);
         let take = || self.ldk().get_and_clear_pending_msg_events();
-        self.desk.commits.as_ref().map_or_else(take, |commits| commits.completions.ask(take))
+        let messages = self.desk.commits.as_ref().map_or_else(take, |commits| commits.completions.ask(take));
+        for message in &messages {
+            if let MessageSendEvent::SendChannelReestablish { node_id, msg } = message
+                && self.desk.adopted.lock().contains(msg.channel_id)
+            {
+                self.adopted_numbers
+                    .lock()
+                    .insert((*node_id, msg.channel_id), msg.next_local_commitment_number);
+            }
+        }
+        messages
     }
 
     fn take_greeting(&self, peer: PublicKey, greeting: &msgs::ChannelReestablish) {
@@ -110,7 +125,46 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
         }))
     }
 
+    /// LDK tells the number of an adopted channel's commitment only in its own greeting.
+    fn proves_adopted_lost(
+        &self,
+        adoption: &Adoption,
+        peer: PublicKey,
+        greeting: &msgs::ChannelReestablish,
+    ) -> bool {
+        let (id, revoked) = (greeting.channel_id, greeting.next_remote_commitment_number);
+        if revoked == 0 || !adoption.is_secret(id, revoked - 1, greeting.your_last_per_commitment_secret) {
+            return false;
+        }
+        let _exclusive = self.holding_cells.write();
+        if !self.adopted_numbers.lock().contains_key(&(peer, id)) {
+            self.early.lock().messages.extend(self.take_messages());
+        }
+        self.adopted_numbers.lock().remove(&(peer, id)).is_some_and(|next| revoked >= next)
+    }
+
+    fn stop_for_proof(&self, channel: LdkChannelId) {
+        self.desk.may_sign.send_replace(false);
+        self.desk.commits.iter().for_each(|commits| commits.appender.gate.never_release());
+        self.desk.news.tell(Notice::Behind { channel });
+    }
+
     fn admits(&self, peer: PublicKey, greeting: &msgs::ChannelReestablish) -> bool {
+        if let Some(adoption) =
+            self.adoption.as_ref().filter(|it| self.proves_adopted_lost(it, peer, greeting))
+        {
+            let channel = greeting.channel_id;
+            if self.desk.if_behind == IfBehind::Stop {
+                self.stop_for_proof(channel);
+                return false;
+            }
+            adoption.give_up(channel);
+            // LDK then tells the peer, which closes from its side.
+            drop(self.manager.get_cm().force_close_broadcasting_latest_txn(&channel, &peer, LOST.to_owned()));
+            self.desk.doubt_payments(std::iter::empty());
+            self.desk.news.tell(Notice::Refused { channel, cause: LOST.to_owned() });
+            return true;
+        }
         let Some(channel) = self.desk.named(peer, greeting.channel_id) else {
             // LDK would have the peer close, which then never sends its proof again.
             let closed = self.desk.closed_with_id(greeting.channel_id);
@@ -122,13 +176,9 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
             Ok(Verdict::NotOurs) => return true,
             // LDK then tells the peer, which closes from its side.
             Ok(_) if self.desk.if_behind == IfBehind::Recover => {
-                self.desk.refuse(id, "the peer has proved that the node has lost state".to_owned());
+                self.desk.refuse(id, LOST.to_owned());
             }
-            Ok(Verdict::Current | Verdict::Behind) => {
-                self.desk.may_sign.send_replace(false);
-                self.desk.commits.iter().for_each(|commits| commits.appender.gate.never_release());
-                self.desk.news.tell(Notice::Behind { channel: greeting.channel_id });
-            }
+            Ok(Verdict::Current | Verdict::Behind) => self.stop_for_proof(greeting.channel_id),
             Err(_) => {}
         }
         false
@@ -209,6 +259,7 @@ impl<M: Deref<Target: AChannelManager>> BaseMessageHandler for ChannelHandler<M>
         if self.early.lock().gone.contains(&peer) {
             return Err(());
         }
+        self.adopted_numbers.lock().retain(|(other, _), _| *other != peer);
         let mut closes = self.closes.lock();
         self.ldk().peer_connected(peer, init, inbound)?;
         closes.forget(peer);

@@ -124,6 +124,8 @@ fn main() -> Result<()> {
         restores::a_record_has_the_last_secret_that_was_released_before_it,
         restores::a_start_that_does_not_meet_a_prune_is_not_behind,
         store::no_step_sets_out_before_its_commit_is_saved,
+        restores::an_adopted_channel_waits_for_its_peers_proof,
+        preimages::a_node_that_cannot_start_still_saves_its_preimages,
         restores::an_idle_standby_proves_a_restore,
         restores::a_running_node_puts_back_what_a_restore_took_from_its_store,
         restores::a_node_that_starts_on_backups_writes_nothing_before_the_proof,

@@ -1,10 +1,14 @@
 //! All five replicas come back on backups of their stores.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, ensure};
 use lab::Cluster;
-use lightning::util::persist::KVStoreSync;
+use lightning::{events::Event, sign::KeysManager, util::persist::KVStoreSync};
+use quorumwatch_ldk::Notice;
 use trace::Op;
 
 use crate::{
@@ -163,6 +167,39 @@ pub fn a_start_that_does_not_meet_a_prune_is_not_behind(cluster: &Arc<Cluster>) 
     restore(&mut world)?;
     world.start_b(image)?;
     ensure!(!world.record(&path.bc)?.pruned, "the replicas have pruned it again");
+    Ok(())
+}
+
+pub fn an_adopted_channel_waits_for_its_peers_proof(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut stock = scene::start::<KeysManager>(cluster, Store::Own)?;
+    let adopted = stock.open_path()?;
+    let mut world = stock.move_in()?;
+    // Replicas with no channel do not wait.
+    world.open_path()?;
+    world.save_b()?;
+    world.on(0..5, |replica| Op::Snapshot { replica })?;
+    let payment = payments::send_to_b(&world, &adopted.ab, 5_000)?;
+    world.run_until("A's payment", |world| world.has_ended(&payment) && !world.has_htlcs(adopted.ab.id))?;
+    world.crash_b();
+    restore(&mut world)?;
+    world.start_b(Image::new())?;
+    world.b.as_mut().context("B is off")?.connect(&mut world.a)?;
+    let behind = Notice::Behind { channel: adopted.ab.id };
+    world.run_until("the proof", |world| world.b().notices.contains(&behind))?;
+
+    world.replace_b()?;
+    closes::force_close(world.b(), &adopted.ab)?;
+    let started = Instant::now();
+    while started.elapsed() < Duration::from_secs(8) {
+        world.b().monitors.rebroadcast_pending_claims();
+        let events = world.b.as_mut().context("B is off")?.handle()?;
+        ensure!(
+            !events.iter().any(|it| matches!(it, Event::BumpTransaction(_))),
+            "B has signed a revoked state"
+        );
+        world.b().send()?;
+        world.b().signing.get_update_future().wait_timeout(Duration::from_millis(100));
+    }
     Ok(())
 }
 
