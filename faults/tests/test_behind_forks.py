@@ -8,7 +8,7 @@ from faults.rig.cluster import ALL, Cluster
 from faults.rig.disks import back_up, swap_disk
 from faults.rig.scenes import channels
 from faults.rig.transaction import named
-from faults.rig.verdict import open_race, require
+from faults.rig.verdict import require
 from faults.rig.waiting import until, within
 
 
@@ -85,7 +85,6 @@ def test_a_read_saves_nothing_on_backups_after_three_processes_restart(cluster: 
     require(shown.seq == as_backed_up.seq, "the read began a second history")
 
 
-@open_race("unproven-return-stays-behind")
 def test_the_cluster_serves_once_all_five_newer_stores_are_back(cluster: Cluster) -> None:
     bystander, *changed = channels(cluster, 9)
     as_backed_up = back_up_all(cluster, changed)

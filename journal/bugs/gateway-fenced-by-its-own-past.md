@@ -11,4 +11,4 @@
 
 **Fix.** A doubted replica fences nobody by its own store's word, and a store that returns forgets which writer it last heard announced. It keeps its promise, so the writer takes a higher epoch and goes on. Each replica also raises its promise when a setback opens or ends, so that the writer reads every channel again. That leap alone was tried first, and the simulator showed stores that returned before the writer had followed it.
 
-One case is left, outside the runbook: a second loss is accepted, on backups from before the first, and its stores are then put back after all. The node may be fenced, and must connect again.
+[One case](second-accepted-loss-fences-gateway.md) is left, outside the runbook.

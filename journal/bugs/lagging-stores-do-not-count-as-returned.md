@@ -9,4 +9,4 @@
 
 **Cause.** A store counts only if it starts with the state of the setback's first proof, which two of five sound stores may lack.
 
-**Tried.** Nothing yet. Counting every store that starts unaware of the setback would count the backups too. The likely fix is to count one that starts with any saved state beyond what the stand-ins noted, and to rely on the check at the end for the proven states.
+**Tried.** No rule can count such a store safely. It has the same bytes as a later backup, which is newer than the stand-in and older than the loss. Two such backups and one current store meet no earlier majority, so they can lack another channel's last update, for which no proof has come. Ending the setback would then publish a revoked commitment, while waiting only leaves the choice to the operator.

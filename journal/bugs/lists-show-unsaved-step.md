@@ -9,4 +9,4 @@
 
 **Cause.** Both merge a majority's records, with their tails. Only the writer can decide a tail, and an operator has no epoch.
 
-**Tried.** Nothing yet. Leaving tails out would hide an update whose receipt was lost. The likely fix marks such figures as undecided.
+**Tried.** A [veto](read-forks-restored-channel-later.md) takes a tail out of lists too, once a node's read has decided it. Before that, three answers cannot tell a tail that is saved from one that is not: leaving it out would hide a saved update whose receipt was lost. What is left is to mark such figures as undecided, which needs a new field in every client.

@@ -11,4 +11,4 @@
 
 **Fix.** A setback's number now holds a rank and a name, which is a hash of the replicas' incarnations. Only setbacks of one name share an ending. An open one that meets an ended one of a higher rank is ranked above it. A setback that is still open after all five machines have rebooted takes a new name, since the stores may be backups from its time. No format changes.
 
-**Cost.** Stores that had returned before such a blackout no longer count, so three others must return. A replica that slept from one setback until the end of the next opens the first again.
+**Cost.** Stores that had returned before such a blackout no longer count, so three others must return. A replica that slept from one setback until the end of the next opens the first again. [An old store](old-store-reopens-setback.md) no longer does.

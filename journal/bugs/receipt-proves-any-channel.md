@@ -11,4 +11,4 @@
 
 **Fix.** A writer now shows its newest secrets, which belong to their channel, and the whole of its newest updates that released none. It also tells each replica that it does so. While that writer is the newest, the replica takes a bare receipt for no proof, whether it is shown or comes in an update.
 
-A bare receipt is still believed beside a writer of 0.3.0 or earlier, or one that the replica has not heard since it started. Such a writer has no other proof, and ignoring it could publish a revoked commitment.
+A bare receipt is [still believed](bare-receipts-are-believed.md) beside a writer of 0.3.0 or earlier.

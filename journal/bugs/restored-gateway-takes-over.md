@@ -9,4 +9,4 @@
 
 **Cause.** A standby is made by copying the folder too, and must take over. Nothing in a copy tells the two apart.
 
-**Tried.** Nothing yet. A copy of a folder that has served could stay fenced until `--allow-takeover`, but every documented failover would then need that step.
+**Tried.** No rule can tell them apart. A backup from before the fencing has the same bytes as a standby's copy from that time, and meets the same cluster if the successor has just died, when the standby must take over. Keeping every copy fenced until `--allow-takeover` would add that step to every documented failover.

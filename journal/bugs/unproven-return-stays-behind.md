@@ -1,12 +1,12 @@
 # Newer stores that return with no proof, after a step on the backups, can leave the cluster behind until `accept-loss`
 
-- State: open
+- State: fixed
 - Harm: stops
 - Found by: the fixes to reads and restores
-- Test: `test_the_cluster_serves_once_all_five_newer_stores_are_back` in `faults/tests/test_behind_forks.py`
+- Test: `a_secret_of_the_history_that_gave_way_stops_no_other_channel` in `crates/quorum/tests/protocol/forks.rs`
 
 **How it showed.** With all five newer stores back, every update and close was refused, on untouched channels too.
 
-**Cause.** By reading: the longer history wins the merge, and the running gateway's proof of the other one starts a setback that no store can end (`quorum/src/replica/setback.rs`).
+**Cause.** The longer history won the merge, and the channel was marked as forked. The running gateway then showed a secret of the other history, which the record did not cover and which a look by the longer history did not find. That opened a setback, and no store could end it.
 
-**Tried.** Nothing yet.
+**Fix.** The mark of a fork now holds our newest commitment of both histories, so a secret of either proves nothing new (`quorum/src/replica/forks.rs`). A look that weighs a proof asks for every record, and not only for what adds to its own.

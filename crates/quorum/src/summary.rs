@@ -9,14 +9,13 @@ use crate::{Ballot, Channel, Fact, Intent, Proven, Stamp};
 pub struct Summary {
     pub id: ChannelId,
     saved_count: u64,
-    /// The tail's, or else a veto's.
     tail: Option<Stamp>,
     /// The counterparty's commitments below this number are revoked, by updates or by facts.
     revoked: u64,
     /// Tells apart two histories that have come equally far, or is 0. Release 0.3.0 reads this and the next as one
     /// hash of the facts, and so at worst asks for a record that it has.
     saved_digest: u32,
-    /// A hash of the facts that `revoked` does not cover and of what is proven, or 0 for none.
+    /// A hash of the facts that `revoked` does not cover, of what is proven and of the veto, or 0 for none.
     other_facts: u32,
     seal: Option<Box<SealSummary>>,
     pruned: bool,
@@ -40,6 +39,7 @@ impl Summary {
             others = rest;
         }
         let digest = match record.proven == Proven::default() {
+            _ if record.veto.is_some() => Some(Digest::of(&(others, record.proven, record.veto))),
             true => (!others.is_empty()).then(|| Digest::of(&others)),
             false => Some(Digest::of(&(others, record.proven))),
         };
@@ -49,7 +49,7 @@ impl Summary {
         Self {
             id: record.id,
             saved_count: record.saved_count(),
-            tail: record.tail.as_ref().map(|tail| tail.stamp).or(record.veto.map(Stamp::of_veto)),
+            tail: record.tail.as_ref().map(|tail| tail.stamp),
             revoked,
             saved_digest: saved.map_or(0, |state| hash(state.digest)),
             other_facts: digest.map_or(0, hash),
@@ -68,8 +68,7 @@ impl Summary {
 
     /// Saved or not.
     pub(crate) fn update_count(&self) -> u64 {
-        self.saved_count
-            .saturating_add(self.tail.is_some_and(|stamp| stamp != Stamp::of_veto(stamp.epoch)).into())
+        self.saved_count.saturating_add(self.tail.is_some().into())
     }
 
     /// Whether the record summarised may hold something that `mine` lacks. It errs only towards yes.

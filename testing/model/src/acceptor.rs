@@ -34,8 +34,19 @@ impl Acceptor {
             tail.update == saved || (!rules.hold(Rule::SettleByDigest) && tail.update.seq() == saved.seq())
         };
         if let Some(tail) = self.record.tail.take_if(fits) {
-            self.record.saved = tail.update;
+            (self.record.saved, self.record.veto) = (tail.update, 0);
         }
+    }
+
+    /// Whether it has flushed the veto.
+    pub fn veto(&mut self, epoch: u8, tip: Update, rules: Rules) -> bool {
+        self.settle(tip, rules);
+        let is_admitted = self.admit(epoch, rules) || !rules.hold(Rule::VetoAsAnUpdate);
+        let is_taken = is_admitted && self.record.saved == tip;
+        if is_taken {
+            self.record.merge(&Record { saved: tip, veto: epoch, ..Record::default() });
+        }
+        is_taken
     }
 
     /// `Some` is a share, with whether a check made here would pass.
@@ -50,6 +61,7 @@ impl Acceptor {
         match (update.seq().cmp(&(self.record.saved.seq() + 1)), self.record.tail) {
             (Ordering::Greater, _) => None,
             (Ordering::Less, _) => (self.record.saved == update).then_some(true),
+            _ if stamp.epoch() < self.record.veto => None,
             (_, Some(tail))
                 if tail.update == update && (tail.stamp == stamp || !rules.hold(Rule::Restamp)) =>
             {

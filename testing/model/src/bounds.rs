@@ -96,6 +96,8 @@ pub enum Focus {
     Looks,
     /// A node's read, against an earlier writer's tails and a freeze
     Reads,
+    /// A node's read, against an earlier writer's tail and a later writer
+    ReadsAndWriters,
     /// Reboots and lost disks
     Rejoins,
     /// Rejoins that fetch late, among invalid tails
@@ -161,6 +163,7 @@ impl Focus {
             Focus::Reads => {
                 Bounds { updates: 2, epochs: 2, attempts: 2, ballots: 1, has_read: true, ..LEAST }
             }
+            Focus::ReadsAndWriters => Bounds { epochs: 3, has_read: true, ..LEAST },
             Focus::Rejoins => Bounds { restarts: 2, reboots: 1, ..LEAST },
             Focus::LateFetches => Bounds { attempts: 2, invalid: 1, restarts: 1, late_fetches: 1, ..LEAST },
             Focus::RejoinAndWriters => Bounds { epochs: 2, restarts: 1, ..LEAST },
@@ -189,6 +192,7 @@ impl Focus {
             Focus::Openings => Bounds { epochs: 2, invalid: 1, copies: 2, ..small },
             Focus::Looks => Bounds { attempts: 2, invalid: 1, copies: 2, retries: 1, ..small },
             Focus::Reads => Bounds { copies: 1, ..small },
+            Focus::ReadsAndWriters => Bounds { invalid: 1, copies: 1, ..small },
             Focus::Rejoins => Bounds { restarts: 3, reboots: 3, ..small },
             Focus::LateFetches => Bounds { copies: 1, restarts: 2, reboots: 1, ..small },
             Focus::RejoinAndWriters => Bounds { updates: 2, attempts: 2, restarts: 2, reboots: 1, ..small },

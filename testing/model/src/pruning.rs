@@ -6,7 +6,9 @@ use crate::state::{Asker, REPLICAS, Stage, State};
 use crate::{Bounds, Rule, Rules};
 
 /// Without any of these, a poll that looks hopeless may not be.
-const RELIED_ON: [Rule; 14] = [
+const RELIED_ON: [Rule; 16] = [
+    Rule::ThreeVetoes,
+    Rule::VetoAsAnUpdate,
     Rule::FlushBeforeAnswer,
     Rule::ThreeShares,
     Rule::ThreeReads,
@@ -39,7 +41,7 @@ impl State {
                 continue;
             }
             match asker {
-                Asker::Writer { epoch } if self.writer(epoch).stage == Stage::Saving => {}
+                Asker::Writer { epoch } if self.writer(epoch).stage != Stage::Reading => {}
                 Asker::Freezer { ballot } if self.freezer(ballot).choice.is_some() => {}
                 _ => return false,
             }
@@ -57,7 +59,8 @@ impl State {
                 Asker::Look => {
                     let tail = self.polls[asker.index()].view.record.tail;
                     acceptor.record.ballot == 0
-                        && tail.is_some_and(|tail| acceptor.promised <= tail.stamp.epoch())
+                        && (self.replicas[replica].has_accepted
+                            || tail.is_some_and(|tail| acceptor.promised <= tail.stamp.epoch()))
                 }
                 Asker::Rejoin { restart } => self.replicas[replica].rejoining != Some(restart),
             };

@@ -82,6 +82,8 @@ pub struct Choice {
 pub struct Record {
     pub saved: Update,
     pub tail: Option<Tail>,
+    /// Tails of earlier epochs are void.
+    pub veto: u8,
     /// The highest ballot promised. 0 while the channel is not sealed.
     pub ballot: u8,
     pub choice: Option<Choice>,
@@ -89,7 +91,7 @@ pub struct Record {
 
 impl Record {
     /// It has forgotten everything, and outranks every ballot.
-    pub const TOMBSTONE: Self = Self { saved: Update(0), tail: None, ballot: u8::MAX, choice: None };
+    pub const TOMBSTONE: Self = Self { saved: Update(0), tail: None, veto: 0, ballot: u8::MAX, choice: None };
 
     pub fn newest(&self) -> Update {
         self.tail.map_or(self.saved, |tail| tail.update)
@@ -110,9 +112,11 @@ impl Record {
             return;
         }
         let rank = |record: &Self| (record.saved.seq(), record.tail);
+        (_, self.veto) = (self.saved.seq(), self.veto).max((other.saved.seq(), other.veto));
         if rank(other) > rank(self) {
             (self.saved, self.tail) = (other.saved, other.tail);
         }
+        self.tail.take_if(|tail| tail.stamp.epoch() < self.veto);
         self.ballot = self.ballot.max(other.ballot);
         self.choice = self.choice.max(other.choice);
     }

@@ -58,6 +58,7 @@ impl Steps<'_> {
         let restart = next.used.restarts;
         let Replica { lives, vector, rejoining, owes, .. } = next.replicas[replica];
         next.used.restarts += 1;
+        next.replicas[replica].has_accepted = false;
         if !self.rules.hold(Rule::DoubtUnprovenDisk) {
             return self.emit(next, format_args!("a replica starts with {disk}, and trusts it"));
         }

@@ -16,8 +16,12 @@ pub enum Rule {
     ReadRaisesPromise,
     /// A new writer saves again the highest tail that it reads
     AdoptTail,
-    /// A writer tells its node where the channel stands only once it has saved an update of its own there
+    /// A writer tells its node where the channel stands only once it has saved a veto or an update of its own there
     OutrankUnseenTails,
+    /// A veto counts once three replicas have flushed it
+    ThreeVetoes,
+    /// A replica takes no veto when it is sealed, or has promised a higher epoch
+    VetoAsAnUpdate,
     /// An update that comes again under a higher stamp takes that stamp
     Restamp,
     /// Within an epoch, a later attempt outranks an earlier one
@@ -135,7 +139,7 @@ impl Rule {
             | RefuseLowerBallot
             | RecallNeedsCertificate
             | ThreeVotes => Focus::Freezes.small(),
-            OutrankUnseenTails => Focus::Reads.small(),
+            OutrankUnseenTails | ThreeVetoes | VetoAsAnUpdate => Focus::Reads.small(),
             ThreeAcceptances | LookHeedsPromise | LookHeedsSeal => Focus::Looks.small(),
             KeepUntilSaved => Bounds { epochs: 1, attempts: 2, retries: 1, ..Focus::Looks.small() },
             VoteOnNoState | TombstoneNeverVotes => Focus::Openings.small(),

@@ -17,6 +17,8 @@ pub type Vector = u8;
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Replica {
     pub acceptor: Acceptor,
+    /// It took its tail from that tail's writer, and has not restarted since. Kept only in a search with looks.
+    pub has_accepted: bool,
     pub vector: Vector,
     /// The restarts that were this replica's, whether its disk remembers them or not.
     pub lives: Vector,
@@ -68,6 +70,8 @@ pub enum Stage {
     Ready(Update),
     /// Its latest proposal is in flight.
     Saving,
+    /// Its veto is.
+    Vetoing,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -75,6 +79,8 @@ pub struct Writer {
     pub stage: Stage,
     pub attempts: u8,
     pub proposals: [Update; MAX_ATTEMPTS as usize],
+    /// The saved update after which it has sent a veto.
+    pub vetoed_after: Option<Update>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -147,6 +153,13 @@ impl State {
             (0..writer.attempts)
                 .zip(writer.proposals)
                 .map(move |(attempt, update)| Tail::new(Stamp::new(epoch, attempt), update))
+        })
+    }
+
+    /// Every veto ever sent, as the record of a replica that holds it.
+    pub fn vetoes(&self) -> impl Iterator<Item = Record> {
+        self.writers().filter_map(|(veto, writer)| {
+            Some(Record { saved: writer.vetoed_after?, veto, ..Record::default() })
         })
     }
 

@@ -51,7 +51,7 @@ impl Steps<'_> {
     }
 
     /// The parts of which any copy is made, however stale: whatever was ever saved, proposed and valid,
-    /// or chosen, and the tombstone of a freeze at no state. A bare seal is left out, since it only stops a replica from answering.
+    /// vetoed or chosen, and the tombstone of a freeze at no state. A bare seal is left out, since it only stops a replica from answering.
     pub fn copies(&self) -> Vec<Record> {
         let state = self.state;
         let saved = (1..=state.newest_saved)
@@ -72,7 +72,7 @@ impl Steps<'_> {
                 })
             });
         let tombstone = state.frozen.filter(|frozen| self.is_no_state(*frozen)).map(|_| Record::TOMBSTONE);
-        saved.chain(tails).chain(choices).chain(tombstone).collect()
+        saved.chain(tails).chain(state.vetoes()).chain(choices).chain(tombstone).collect()
     }
 
     /// Doubted replicas copy too. A receipt does what a copy of the saved state does, and a certificate
@@ -90,7 +90,9 @@ impl Steps<'_> {
         change(&mut acceptor);
         if acceptor != self.state.replicas[replica].acceptor {
             let mut next = *self.state;
-            next.replicas[replica].acceptor = acceptor;
+            let learner = &mut next.replicas[replica];
+            learner.has_accepted &= acceptor.record.tail == learner.acceptor.record.tail;
+            learner.acceptor = acceptor;
             next.used.copies += 1;
             self.emit(next, format_args!("a replica {what}"));
         }

@@ -23,6 +23,7 @@ impl Steps<'_> {
             }
         }
         state.proposals().for_each(|proposal| self.accept(proposal));
+        state.vetoes().for_each(|veto| self.take_veto(veto));
     }
 
     fn read(&mut self, epoch: u8) {
@@ -47,14 +48,44 @@ impl Steps<'_> {
         });
     }
 
-    /// A filler is an update like any other here.
     fn show(&mut self, epoch: u8, saved: Update) {
-        let is_decided = saved.origin() == epoch || !self.rules.hold(Rule::OutrankUnseenTails);
-        if self.bounds.has_read && self.state.shown.is_none() && is_decided {
-            let mut next = *self.state;
+        let mut next = *self.state;
+        if !self.bounds.has_read || next.shown.is_some() {
+            return;
+        }
+        if saved.origin() == epoch || !self.rules.hold(Rule::OutrankUnseenTails) {
             next.shown = Some((epoch, saved));
             self.emit(next, format_args!("writer {epoch} shows its node {saved:?}"));
+        } else if next.vetoes().next().is_none() {
+            (next.writer(epoch).stage, next.writer(epoch).vetoed_after) = (Stage::Vetoing, Some(saved));
+            self.emit(next, format_args!("writer {epoch} sends a veto after {saved:?}"));
         }
+    }
+
+    /// It arrives with the receipt for its tip, which a replica that is behind fetches.
+    fn take_veto(&mut self, Record { saved, veto: epoch, .. }: Record) {
+        let (asker, rules) = (Asker::Writer { epoch }, self.rules);
+        self.deliver(|steps, mut next, replica, vector| {
+            let acceptor = &mut next.replicas[replica].acceptor;
+            acceptor.record.merge(&Record { saved, ..Record::default() });
+            if !acceptor.veto(epoch, saved, rules) {
+                return;
+            }
+            if next.writer(epoch).stage == Stage::Vetoing && next.would_count(asker, replica, vector, rules) {
+                next.count(asker, replica, vector, rules);
+                if next.answers(asker) == rules.quorum(Rule::ThreeVetoes) {
+                    next.end_poll(asker);
+                    next.writer(epoch).stage = Stage::Ready(saved);
+                    next.shown.get_or_insert((epoch, saved));
+                }
+            } else if vector != steps.state.replicas[replica].vector {
+                return;
+            }
+            steps.emit(
+                next,
+                format_args!("a replica takes the veto of writer {epoch} under vector {vector:b}"),
+            );
+        });
     }
 
     fn propose_after(&mut self, epoch: u8, saved: Update) {
@@ -116,6 +147,8 @@ impl Steps<'_> {
             acceptor.settle(previous.saved, rules);
             acceptor.record.merge(&previous);
             let Some(passes_check) = acceptor.accept(stamp, update, rules) else { return };
+            let is_tail = acceptor.record.tail.is_some_and(|tail| tail.stamp == stamp);
+            next.replicas[replica].has_accepted |= is_tail && steps.bounds.looks > 0;
 
             let writer = *next.writer(stamp.epoch());
             let is_awaited = writer.stage == Stage::Saving && writer.attempts == stamp.attempt() + 1;

@@ -21,6 +21,7 @@ const INTENT: quorum::Intent = quorum::Intent { cooperative: false, deadline: 6 
 enum Input {
     Read { epoch: u8 },
     Accept(Tail),
+    Veto { epoch: u8, tip: Update },
     Settle(Update),
     Judge,
     Look,
@@ -35,6 +36,7 @@ enum Output {
     Shown { saved: Update, tail: Option<Tail> },
     Share { passes_check: bool },
     Vote,
+    Vetoed,
     Accepts(Stamp),
 }
 
@@ -50,6 +52,7 @@ fn model(acceptor: &mut Acceptor, input: Input) -> Output {
         Input::Accept(Tail { stamp, update, .. }) => {
             output = acceptor.accept(stamp, update, rules).map(|passes_check| Output::Share { passes_check });
         }
+        Input::Veto { epoch, tip } => output = acceptor.veto(epoch, tip, rules).then_some(Output::Vetoed),
         Input::Settle(update) => acceptor.settle(update, rules),
         Input::Judge => acceptor.judge(),
         Input::Look => output = acceptor.accept_tail_again(rules).map(|tail| Output::Accepts(tail.stamp)),
@@ -140,6 +143,7 @@ impl Real {
         Channel {
             saved: self.state(record.saved),
             tail: tail.map(Arc::new),
+            veto: (record.veto > 0).then(|| epoch(record.veto)),
             seal: seal.map(Arc::new),
             ..Channel::empty(ID)
         }
@@ -155,6 +159,7 @@ impl Real {
                 .tail
                 .as_ref()
                 .map(|tail| Tail::new(model_stamp(tail.stamp), self.name(tail.state.digest))),
+            veto: channel.veto.map_or(0, |veto| veto.counter as u8),
             ballot: channel.seal.as_ref().map_or(0, |seal| seal.ballot.counter as u8),
             choice: channel.choice().map(|choice| Choice {
                 certified: choice.certificate.is_some(),
@@ -182,6 +187,13 @@ impl Real {
             Input::Settle(update) => {
                 Request::Settle(vec![(ID, self.signer.receipt(&self.updates[&update].1.digest))])
             }
+            Input::Veto { epoch: number, tip } => {
+                let saved = self.state(tip);
+                let tip = saved.as_deref().map(|&ChannelState { seq, digest, previous, .. }| {
+                    quorum::Position { seq, digest, previous, receipt: self.signer.receipt(&digest) }.into()
+                });
+                Request::Veto { channel: ID, epoch: epoch(number), tip }
+            }
             Input::Judge => Request::Withdraw(ID),
             Input::Look => Request::Look { have, trusted_only: true },
             Input::Seal { ballot: number } => Request::Seal { have, ballot: ballot(number), intent: INTENT },
@@ -208,6 +220,7 @@ impl Real {
         let passes_check = answers.iter().any(|answer| matches!(answer, Answer::Checked(_)));
         let output = answers.iter().find_map(|answer| match answer {
             Answer::Accepted(_) => Some(Output::Share { passes_check }),
+            Answer::Vetoed => Some(Output::Vetoed),
             Answer::Vote(_) => Some(Output::Vote),
             Answer::Record { accepts, .. } if matches!(input, Input::Look) => {
                 accepts.map(model_stamp).map(Output::Accepts)
@@ -304,6 +317,12 @@ fn compare(is_unopened: bool) {
         Input::Copy(Record { saved: first.update, ..Record::default() }),
     ];
     inputs.extend((1..=3).map(|epoch| Input::Read { epoch }));
+    for (epoch, tip) in [(2, Update::default()), (3, first.update)] {
+        inputs.extend([
+            Input::Veto { epoch, tip },
+            Input::Copy(Record { saved: tip, veto: epoch, ..Record::default() }),
+        ]);
+    }
     for tail in proposals {
         let saved = if tail.update.seq() == 1 { Update::default() } else { first.update };
         inputs.push(Input::Accept(tail));

@@ -22,12 +22,6 @@ fn a_rival_that_only_the_miner_sees_makes_no_claim_late() {
 }
 
 #[test]
-fn a_freeze_is_finished_soon_after_its_proposer_has_gone() {
-    let seed = first_to_show("freeze-waits-for-absent-proposer", run, [1_343]);
-    expect_race("freeze-waits-for-absent-proposer", || assert_eq!(seed, None));
-}
-
-#[test]
 fn seeds_that_once_missed_a_deadline_or_overpaid_break_no_rule() {
     let seeds = [21_251_711, 21_863_917, 21_949_245, 24_002_099].map(|seed| run(seed, false));
     let sieges = [23_033_215, 23_080_841, 310_024_573, 310_029_410].map(|seed| besiege(seed, false));

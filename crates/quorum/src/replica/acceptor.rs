@@ -143,7 +143,7 @@ pub(super) fn settle(core: &mut Core, id: ChannelId, receipt: &Receipt) {
     }
 }
 
-/// Takes the tail as [`accept`] would if it came again, and gives its stamp. A tail that was copied under a
+/// The stamp of a tail that it has accepted, or would if it came again. A tail that was copied under a
 /// higher promise, or after a seal, is no acceptance: a rival may have been told that it was not there.
 pub(super) fn accept_tail_again(core: &mut Core, id: ChannelId) -> Option<Stamp> {
     if setback::holds_updates(core, id) {
@@ -151,7 +151,8 @@ pub(super) fn accept_tail_again(core: &mut Core, id: ChannelId) -> Option<Stamp>
     }
     let record =
         core.image.channels.get(&id).filter(|record| core.trusted.channel(id) && !record.is_closing());
-    Some(record?.tail.as_ref()?.stamp).filter(|stamp| raise_promise(core, stamp.epoch))
+    Some(record?.tail.as_ref()?.stamp)
+        .filter(|stamp| raise_promise(core, stamp.epoch) || !core.late_tails.contains(id))
 }
 
 /// The writer's word is only a hint: the tail is dropped if it fails its check here too.

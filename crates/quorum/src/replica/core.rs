@@ -10,8 +10,8 @@ use signer::{Signer, Vote};
 
 use super::{
     advice::Adviser, census::Census, change_log::ChangeLog, epochs::EpochAllowance, fetcher::Want, forks,
-    hashes::Hashes, height::Height, rejoin_quorum::Lack, setback::Suspicions, trusted::Trusted, turn::Turn,
-    unsettled::Unsettled,
+    hashes::Hashes, height::Height, late_tails::LateTails, rejoin_quorum::Lack, setback::Suspicions,
+    trusted::Trusted, turn::Turn, unsettled::Unsettled,
 };
 use crate::{
     Action, Address, Answer, Body, Change, Channel, DiskStatus, Effects, Epoch, Head, Image, Job, MAJORITY,
@@ -57,6 +57,7 @@ pub(super) struct Core {
     pub hashes: Hashes,
     pub changes: ChangeLog,
     pub unsettled: Unsettled,
+    pub late_tails: LateTails,
     /// Channels whose seal has changed, and whether each was frozen before.
     pub seal_changes: Vec<(ChannelId, bool)>,
     /// Channels to fetch at once, with the peer to ask if it matters.
@@ -84,6 +85,7 @@ impl Core {
             signer,
             census: image.channels.unordered().map(Arc::as_ref).collect(),
             unsettled: image.channels.unordered().map(Arc::as_ref).collect(),
+            late_tails: LateTails::all_in(&image),
             hashes: Hashes::of(image.channels.unordered().map(Arc::as_ref), now),
             adviser: Adviser::of(image.channels.unordered().map(Arc::as_ref)),
             summaries: image.channels.unordered().map(|record| Summary::of(record)).collect(),
@@ -208,6 +210,8 @@ impl Core {
         if let (Some(before), Some(after)) = (before, &write.channel) {
             self.census.replace(&before, after);
             self.unsettled.note(after);
+            let promised = self.trusted.channel(after.id).then_some(self.image.meta.promised);
+            self.late_tails.note(&write.change, &before, after, promised);
             self.adviser.note(after);
             self.hashes.note(self.now, &write.change, &before, after, self.trusted.every_channel());
             if before.seal.as_ref().map(Arc::as_ptr) != after.seal.as_ref().map(Arc::as_ptr) || after.pruned {

@@ -153,7 +153,11 @@ fn conclude(core: &mut Core, Offered { reply, channel, trusted, facts, standing,
         Err(Invalid::UnknownPaymentHash | Invalid::UnknownCommitment | Invalid::UnknownChannel)
             if trusted && setback::holds_updates(core, channel) =>
         {
-            core.answer(reply, Answer::Refused(Refusal::ClusterBehind))
+            match setback::is_behind_on(core, channel) {
+                true => core.answer(reply, Answer::Refused(Refusal::ClusterBehind)),
+                // Until its look has ended, this replica may be the only one that is behind.
+                false => core.answer_now(reply, Answer::Behind),
+            }
         }
         // Other channels may have kept a preimage that this one has no use for.
         Err(unused @ Invalid::UnknownPaymentHash) if trusted => {

@@ -81,7 +81,9 @@ pub(super) fn made_harmless(mine: &Channel, theirs: &Channel) -> Option<Channel>
     if !have_forked && !frozen_apart && !merge_falls_short(mine, theirs) {
         return None;
     }
-    let mut harmless = Channel { proven: theirs.proven.merged(Proven::FORKED), ..theirs.clone() };
+    // A secret of the history that gives way then proves nothing new. No store could end a setback for that.
+    let forked = Proven { revoked_count: revoked_count(mine).max(revoked_count(theirs)), ..Proven::FORKED };
+    let mut harmless = Channel { proven: theirs.proven.merged(forked), ..theirs.clone() };
     if have_forked {
         (harmless.tail, harmless.veto) = (None, None);
     }

@@ -14,8 +14,8 @@ use super::{
     voter,
 };
 use crate::{
-    Answer, Ballot, Change, Channel, Choice, Intent, Proven, Refusal, Request, Seal, Time, poll::doubled,
-    replicas, turn,
+    Answer, Ballot, Change, Channel, Choice, Intent, Proven, Refusal, ReplicaSet, Request, Seal, Time,
+    poll::doubled, replicas, turn,
 };
 
 /// Many times what a freeze takes, so that the next replica seldom steps in on a live one.
@@ -66,6 +66,8 @@ pub(super) struct Freezer {
     dated_at: Time,
     /// When the first of the tasks came, or a task last ended with its channel frozen.
     progressed: Time,
+    /// The peers that were away at the last tick.
+    away: ReplicaSet,
 }
 
 impl Freezer {
@@ -103,11 +105,12 @@ impl Freezer {
     pub fn seal_changed(&mut self, core: &mut Core, id: ChannelId) {
         let record = core.record(id);
         if let Some(seal) = record.seal.as_ref().filter(|_| record.frozen().is_none()) {
-            let task = self.task(core, id, core.now);
+            let (away, task) = (self.away, self.task(core, id, core.now));
             task.seal_changed = Some(core.now);
             if task.due.is_some() && task.last_ballot != seal.ballot {
                 task.last_ballot = seal.ballot;
                 task.wait_turn(core, id);
+                task.hasten_if_abandoned(core, id, away);
             }
         } else if let Some(task) = self.tasks.get_mut(&id) {
             task.hasten_if_frozen(core, id);
@@ -131,8 +134,22 @@ impl Freezer {
         }
     }
 
+    fn notice_absences(&mut self, core: &mut Core, round: Duration) {
+        let away: ReplicaSet = core.peers().filter(|peer| is_away(core, *peer, round)).collect();
+        if mem::replace(&mut self.away, away) != away
+            && !away.is_empty()
+            && core.liveness.majority_live(core.now)
+        {
+            for id in self.tasks.keys().copied().collect::<Vec<_>>() {
+                self.tasks.entry(id).and_modify(|task| task.hasten_if_abandoned(core, id, away));
+                self.conclude(core, id);
+            }
+        }
+    }
+
     pub fn tick(&mut self, core: &mut Core, rounds: &mut Rounds) {
         self.date_orders(core, rounds);
+        self.notice_absences(core, rounds.usual_time(core.now));
         while let Some(&Reverse((due, id))) = self.deadlines.peek()
             && due <= core.now
         {
@@ -193,6 +210,7 @@ impl Freezer {
                 task.wait_turn(core, id);
                 if had_majority {
                     task.hasten_if_frozen(core, id);
+                    task.hasten_if_abandoned(core, id, self.away);
                 }
                 self.conclude(core, id);
             }
@@ -252,12 +270,9 @@ impl Freezer {
 }
 
 impl Task {
-    /// On a thin line a proposer's pongs wait behind its states, but for no longer than a round takes.
     fn is_left_to_another(&self, core: &Core, patience: Duration) -> bool {
-        let proposer = self.last_ballot.proposer();
-        let is_away = !core.liveness.is_live(proposer, core.now)
-            && core.liveness.silence(proposer, core.now) > patience / ROUNDS_OF_PATIENCE;
-        !is_away && self.seal_changed.is_some_and(|changed| core.now < changed + patience)
+        !is_away(core, self.last_ballot.proposer(), patience / ROUNDS_OF_PATIENCE)
+            && self.seal_changed.is_some_and(|changed| core.now < changed + patience)
     }
 
     fn wait_turn(&mut self, core: &Core, id: ChannelId) {
@@ -266,6 +281,13 @@ impl Task {
             tries => doubled(TURN, tries, LONGEST_TURN) * (1 + place(core, id)),
         };
         self.due = Some(core.now + wait);
+    }
+
+    /// Turns grow with each try so that rivals stop outbidding each other, and a proposer that is away outbids nobody.
+    fn hasten_if_abandoned(&mut self, core: &Core, id: ChannelId, away: ReplicaSet) {
+        if self.last_ballot != Ballot::default() && away.contains(self.last_ballot.proposer()) {
+            self.due = self.due.map(|due| due.min(core.now + TURN * (1 + place(core, id))));
+        }
     }
 
     /// There is nothing left to duel over, so a client need not wait for this replica's turn.
@@ -331,6 +353,11 @@ impl Task {
 /// was never saved and never can be, though a rival may have found a copy of it.
 fn state_to_freeze(view: &Channel) -> Option<&Arc<ChannelState>> {
     view.choice().map_or(view.newest(), |choice| choice.state.as_ref())
+}
+
+/// On a thin line a proposer's pongs wait behind its states, but for no longer than a round takes.
+fn is_away(core: &Core, peer: u8, round: Duration) -> bool {
+    !core.liveness.is_live(peer, core.now) && core.liveness.silence(peer, core.now) > round
 }
 
 /// How many of the replicas that could freeze the channel come before this one.

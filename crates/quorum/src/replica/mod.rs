@@ -21,6 +21,7 @@ mod hashes;
 mod height;
 mod hung;
 mod kinship;
+mod late_tails;
 mod mender;
 mod merge;
 mod on_chain;

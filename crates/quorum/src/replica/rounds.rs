@@ -122,7 +122,12 @@ impl Rounds {
             let is_hopeless = |phase: &Phase| !phase.has_majority(core);
             let (id, purpose, phase) =
                 self.watching.next(is_hopeless).or_else(|| self.freezing.next(is_hopeless))?;
-            self.start(core, core.record(id).without_unchecked_tail(), purpose, phase);
+            let view = match purpose {
+                // A peer sends only what adds to the view, and a shorter history may be the one that is proven.
+                Purpose::Suspicion => Channel::empty(id),
+                _ => core.record(id).without_unchecked_tail(),
+            };
+            self.start(core, view, purpose, phase);
         }
         self.ended.pop_front()
     }

@@ -34,6 +34,8 @@ pub(super) struct Suspicions {
     open: BTreeMap<ChannelId, Suspicion>,
     /// The last writer that said that it shows no bare receipt.
     exact_writer: Option<Epoch>,
+    /// What trusted peers have told of setbacks since this replica was last doubted.
+    vouched: Option<Setback>,
 }
 
 struct Suspicion {
@@ -198,8 +200,42 @@ pub(super) fn begin_again(core: &mut Core, setback: Setback) {
     }
 }
 
+/// A doubted store may be an old copy from a setback that has ended, so it has no say with a trusted replica.
+pub(super) fn hear_page(core: &mut Core, page: &Page) {
+    match page.setback.as_deref() {
+        Some(&theirs) if !page.doubted => merge_vouched(core, theirs),
+        Some(&theirs) if !core.trusted.anything() || is_open(core) => merge(core, theirs),
+        _ => {}
+    }
+}
+
+fn merge_vouched(core: &mut Core, theirs: Setback) {
+    let vouched = &mut core.suspicions.vouched;
+    *vouched = Some(vouched.map_or(theirs, |known| known.merged(theirs)));
+    merge(core, theirs);
+}
+
+pub(super) fn forget_vouched(core: &mut Core) {
+    core.suspicions.vouched = None;
+}
+
+/// For a replica that is about to be trusted on the word of three trusted peers. If they know of no open setback, its
+/// own came from an old store. The proof is weighed again all the same, in case they had only not heard of it.
+pub(super) fn drop_unless_vouched(core: &mut Core) {
+    let vouched = core.suspicions.vouched;
+    let Some(own) = core.image.meta.setback.filter(Setback::is_open) else { return };
+    if vouched.is_some_and(|theirs| theirs.is_open()) {
+        return;
+    }
+    core.commit(Change::Meta(Meta { setback: vouched, ..core.image.meta }));
+    tell_watcher(core);
+    if !has_accepted_a_loss(core) {
+        core.suspicions.raise(own.channel, own.proven, true, core.now);
+    }
+}
+
 /// Takes in what a peer knows.
-pub(super) fn merge(core: &mut Core, theirs: Setback) {
+fn merge(core: &mut Core, theirs: Setback) {
     let known = core.image.meta.setback;
     let mut merged = known.map_or(theirs, |mine| mine.merged(theirs));
     let is_news = !is_open(core) && known.is_none_or(|mine| mine.name() != merged.name());
@@ -246,14 +282,19 @@ fn write_off_accepted_loss(core: &mut Core) {
 
 /// A peer repeats an open setback with every ping, until somebody tells it how that has ended.
 pub(super) fn hear(core: &mut Core, peer: u8, theirs: Setback) {
-    merge(core, theirs);
-    if let Some(mine) = core.image.meta.setback.filter(|mine| *mine != theirs) {
+    merge_vouched(core, theirs);
+    if let Some(mine) = to_tell(core).filter(|mine| *mine != theirs) {
         core.ask_after_flush(peer, 0, Request::Setback(Box::new(mine)));
     }
 }
 
+/// A doubted replica shows its setback only in its pages.
+fn to_tell(core: &Core) -> Option<Setback> {
+    core.image.meta.setback.filter(|_| core.trusted.anything())
+}
+
 pub(super) fn repeat_if_open(core: &mut Core) {
-    if let Some(setback) = core.image.meta.setback.filter(Setback::is_open) {
+    if let Some(setback) = to_tell(core).filter(Setback::is_open) {
         core.peers().for_each(|peer| core.ask(peer, 0, Request::Setback(Box::new(setback))));
     }
 }

@@ -143,9 +143,10 @@ impl Lanes {
         order: Order,
         step: Step,
     ) -> Result<(), Error> {
-        // A lane outlives a caller that has given up, and so its part of the quota.
+        // A lane outlives a caller that has given up, and so its part of the quota. One that is stuck must not
+        // keep out the channels that have a majority.
         let other_lanes = self.lanes.len() - usize::from(self.lanes.contains_key(&channel));
-        let updating = other_lanes.saturating_sub(self.readers.lanes);
+        let updating = other_lanes.saturating_sub(self.readers.lanes + self.window.stuck());
         super::link::admit(link.has_majority(), updating, MAX_PENDING)?;
         if !link.has_majority_with_room() {
             return Err(Refusal::DisksFull.into());
@@ -208,7 +209,7 @@ impl Lanes {
             }
         }
         if is_not_ready && task.call().is_stuck(link) {
-            self.step_aside(channel);
+            self.step_aside(link, channel);
         }
         self.drive(link, channel);
     }
@@ -341,8 +342,16 @@ impl Lanes {
     }
 
     /// A stuck channel gives up its place, and asks again in turn with the others that are stuck.
-    fn step_aside(&mut self, channel: ChannelId) {
+    fn step_aside(&mut self, link: &mut Link, channel: ChannelId) {
         self.leave_window(channel);
+        if self.quota.is_tight() {
+            self.refuse_unsent(link, channel, &Refusal::Overloaded);
+        }
+        let Some(lane) = self.lanes.get(&channel) else { return };
+        // Only an update that has gone out has to be seen through.
+        if lane.queue.is_empty() && lane.readers.is_empty() && !matches!(lane.task, Some(Task::Save { .. })) {
+            return drop(self.end_task(link, channel));
+        }
         if self.lanes.get_mut(&channel).is_some_and(|lane| !mem::replace(&mut lane.is_in_line, true)) {
             self.window.join_line(channel, Place::STUCK);
         }

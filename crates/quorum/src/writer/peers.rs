@@ -108,6 +108,11 @@ impl Peers {
         self.is_serving(replica, now) && !self.peers[usize::from(replica)].is_full
     }
 
+    /// By their last word. No replica's return can then let an update be saved.
+    pub fn are_most_full(&self) -> bool {
+        self.median(|peer| peer.is_full)
+    }
+
     /// No update is saved sooner than this.
     pub fn round_trip_to_majority(&self) -> Duration {
         self.median(|peer| peer.round_trip.unwrap_or_default())

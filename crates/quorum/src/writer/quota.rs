@@ -26,6 +26,11 @@ impl<const LIMIT: usize> Quota<LIMIT> {
         Ok(())
     }
 
+    /// Whether under an eighth of the places for further channels are free.
+    pub fn is_tight(&self) -> bool {
+        self.held.len() > LIMIT - LIMIT / 8
+    }
+
     pub fn give_back(&mut self, channel: ChannelId) {
         self.total -= 1;
         if let Some(held @ 2..) = self.held.remove(&channel) {

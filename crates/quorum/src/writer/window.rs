@@ -108,6 +108,11 @@ impl Window {
         self.lines[place.line].waiting.push_back((channel, place));
     }
 
+    /// How many channels wait for replicas, in line or in flight.
+    pub fn stuck(&self) -> usize {
+        self.lines[STUCK].waiting.len() + self.lines[STUCK].in_flight
+    }
+
     /// A channel whose turn has come, and the place that it now holds.
     pub fn admit_next(&mut self) -> Option<(ChannelId, Place)> {
         let line = (0..=STUCK).find(|line| !self.lines[*line].waiting.is_empty() && self.has_room(*line))?;

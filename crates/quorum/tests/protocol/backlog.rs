@@ -145,9 +145,21 @@ fn channels_that_have_no_majority_leave_room_for_one_that_has() {
         is_up(from) && is_up(to) && !is_doubted
     });
     let (step, stuck) = (bench.next_step(A, 0), bench.opening(ChannelId(100)));
-    for id in 100..20_100 {
-        bench.submit(0, Operation::Update { channel: ChannelId(id), step: stuck.clone() });
+    bench.wait(600);
+    for thousand in 1..=20 {
+        for id in 1000 * thousand..1000 * (thousand + 1) {
+            bench.submit(0, Operation::Update { channel: ChannelId(id), step: stuck.clone() });
+        }
+        bench.wait(1);
+        for (_, to, Message { id, .. }) in std::mem::take(&mut bench.held) {
+            if to == Address::Replica(2) {
+                bench.writers[0].receive(
+                    bench.now,
+                    2,
+                    Message { id, head: HEAD, body: Body::Answer(Answer::Doubted) },
+                );
+            }
+        }
     }
-    let result = bench.save(0, A, step);
-    open_bug::expect_failure("stuck-channels-fill-the-writer", || assert!(result.is_ok(), "{result:?}"));
+    bench.save(0, A, step).unwrap();
 }

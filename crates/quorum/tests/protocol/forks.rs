@@ -247,3 +247,43 @@ fn a_saved_tail_outranks_the_veto_of_a_read_on_the_backups() {
     bring_back(&mut bench, &newest, 0..5);
     assert_eq!(bench.close(writer, A), Ok(1));
 }
+
+#[test]
+fn a_secret_of_the_history_that_gave_way_stops_no_other_channel() {
+    let mut bench = Bench::new();
+    let backups = bench.disks.clone();
+    grow(&mut bench, 0, Branch::Theirs(2));
+    let newest = bench.disks.clone();
+    bench.silence_writers();
+    roll_back(&mut bench, &backups);
+    let writer = bench.new_writer();
+    grow(&mut bench, writer, Branch::Ours(1));
+    bring_back(&mut bench, &newest, 0..5);
+    assert_eq!([A, B].map(|id| bench.close(writer, id)), [BEHIND, Ok(0)]);
+}
+
+#[test]
+fn two_histories_that_are_far_apart_are_known_for_two() {
+    let (mut bench, _, newest) = fork(Branch::Theirs(1), Branch::Both(3));
+    bring_back(&mut bench, &newest, 0..5);
+    open_bug::expect_failure("distant-fork-goes-unmarked", || assert!(bench.record(0, A).is_forked()));
+}
+
+#[test]
+fn a_value_that_was_put_on_the_backups_is_not_overwritten_by_an_earlier_put() {
+    let put = |byte| Operation::PutValue { id: ValueId(1), bytes: vec![byte].into() };
+    let mut bench = Bench::new();
+    let backups = bench.disks.clone();
+    let secret = revoke(&mut bench, A);
+    let writer = (0..3).map(|_| bench.new_writer()).last().unwrap();
+    bench.run(writer, put(1)).unwrap();
+    let newest = bench.disks.clone();
+    bench.silence_writers();
+    roll_back(&mut bench, &backups);
+    let writer = bench.new_writer();
+    bench.run(writer, put(2)).unwrap();
+    check(&mut bench, writer, A, secret);
+    bring_back(&mut bench, &newest, 0..5);
+    let held = bench.disks[0].image.values.get(ValueId(1)).unwrap().bytes.to_vec();
+    open_bug::expect_failure("restored-values-merge-by-stamp", || assert_eq!(held, [2]));
+}

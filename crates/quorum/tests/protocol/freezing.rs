@@ -327,6 +327,25 @@ fn slow_rounds_do_not_make_the_others_wait_long_for_a_proposer_that_is_away() {
     }
 }
 
+#[test]
+fn failed_tries_do_not_make_the_others_wait_long_for_a_proposer_that_is_away() {
+    for apart_ms in (8000..16_000).step_by(1000) {
+        let mut bench = Bench::new();
+        let proposer = replicas().find(|index| turn(A, *index) == 0).unwrap();
+        let is_choice = |request: &Request| matches!(request, Request::Choose { .. });
+        bench.pass_only(move |_, _, message| !is_request(message, is_choice));
+        bench.replicas[usize::from(proposer)].as_mut().unwrap().freeze(bench.now, A, FORCED);
+        bench.deliver();
+        // With no majority each try fails, and doubles the wait for the next.
+        bench.connect_only(&[]);
+        bench.wait(apart_ms);
+        bench.kill(proposer);
+        bench.heal();
+        bench.wait(1000);
+        assert!(bench.record((proposer + 1) % 5, A).frozen().is_some(), "after {apart_ms} ms");
+    }
+}
+
 /// A replica catches up from only two of its peers, and a look ends with its first three answers.
 #[test]
 fn a_tombstone_that_only_the_last_replica_holds_ends_the_others_freeze() {

@@ -203,3 +203,19 @@ fn nor_does_one_that_only_suspects_the_cluster_to_be_behind() {
         assert_eq!(bench.result(ticket).unwrap_err(), cause.into());
     }
 }
+
+#[test]
+fn two_replicas_that_lag_do_not_say_that_the_cluster_is_behind() {
+    let mut bench = Bench::new();
+    bench.connect_only(&[2, 3, 4]);
+    (0..3).for_each(|_| bench.advance(0, A, 1));
+    bench.pass_only(|from, to, _| match (from, to) {
+        (Address::Replica(from), Address::Replica(to)) => (from < 2) == (to < 2),
+        _ => true,
+    });
+    (0..2).for_each(|index| bench.start(index, Condition::Witnessed));
+    bench.wait(1000);
+    let facts = vec![Fact::Preimage(channel::Preimage([1; 32]))];
+    let unused = Refusal::from(channel::Invalid::UnknownPaymentHash);
+    assert_eq!(bench.run(0, Operation::Facts { channel: A, facts }).unwrap_err(), unused.into());
+}

@@ -315,3 +315,15 @@ fn a_running_node_proves_the_loss_of_an_update_that_released_no_secret() {
     roll_back(&mut bench, &backups);
     bench.wait_until(|bench| behind(bench).len() == 5);
 }
+
+#[test]
+fn a_bare_receipt_proves_nothing_of_another_channel_before_a_writer_has_spoken() {
+    let mut bench = Bench::new();
+    bench.silence_writers();
+    bench.start(0, Condition::Witnessed);
+    let digest = bench.record(0, A).saved.as_ref().unwrap().digest;
+    let bare = Proof::Receipt { channel: B, seq: 1000, digest, receipt: bench.signer().receipt(&digest) };
+    bench.request(0, Request::Prove(vec![bare]));
+    bench.wait(500);
+    open_bug::expect_failure("bare-receipts-are-believed", || assert!(behind(&bench).is_empty()));
+}

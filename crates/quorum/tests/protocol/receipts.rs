@@ -181,5 +181,5 @@ fn a_look_finds_an_update_saved_though_a_later_writer_has_come_and_gone() {
     bench.replicas[0].as_mut().unwrap().look(bench.now, A, true, 0);
     bench.wait(1000);
     let saved = bench.record(0, A).saved.clone().unwrap();
-    open_bug::expect_failure("lost-receipt-closes", || assert_eq!(saved.holder_number(), Some(2)));
+    assert_eq!(saved.holder_number(), Some(2));
 }

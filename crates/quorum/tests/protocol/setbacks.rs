@@ -180,3 +180,79 @@ fn a_fact_that_the_stores_cannot_place_takes_no_good_one_with_it() {
     assert!(replicas().all(|index| bench.record(index, A).facts.contains(&good)));
     assert_eq!(result.err(), Some(Error::Unknown));
 }
+
+#[test]
+fn one_old_store_from_a_setback_that_has_ended_does_not_open_it_again() {
+    for is_accepted in [false, true] {
+        let Loss { mut bench, writer, newest, secrets } = loss();
+        check(&mut bench, writer, A, secrets[0]);
+        bench.wait(500);
+        let during = bench.disks.clone();
+        // A second blackout gives the setback another name.
+        roll_back(&mut bench, &during);
+        bench.wait(500);
+        if is_accepted {
+            accept_loss(&mut bench)
+        } else {
+            bring_back(&mut bench, &newest, 0..5)
+        }
+        bench.start(1, Condition::Unproven);
+        bring_back(&mut bench, &during, [0]);
+        bench.wait(1000);
+        assert!(behind(&bench).is_empty());
+        assert!(bench.close(writer, B).is_ok());
+    }
+}
+
+#[test]
+fn a_setback_that_only_one_replica_has_stored_outlasts_its_reboot() {
+    let Loss { mut bench, secrets, .. } = loss();
+    bench.pass_only(|_, _, message| !is_request(message, |request| matches!(request, Request::Setback(_))));
+    bench.request(0, Request::Prove(vec![Proof::Secret { channel: A, revocation: secrets[0] }]));
+    bench.wait_until(|bench| behind(bench) == [0]);
+    bench.heal();
+    reboot(&mut bench, 0);
+    bench.wait_until(|bench| behind(bench).len() == 5);
+}
+
+#[test]
+fn stores_that_return_after_a_second_accepted_loss_do_not_fence_the_writer() {
+    // Either of the two setbacks may rank higher, by the luck of its name.
+    let is_fenced = |restarts| {
+        let mut bench = Bench::new();
+        let backups = bench.disks.clone();
+        let (writer, _) = lose_since(&mut bench, 0, &backups);
+        accept_loss(&mut bench);
+        let step = bench.next_step(B, 1);
+        let (number, secret) = bench.save(writer, B, step).unwrap().secret.unwrap();
+        (0..restarts).for_each(|_| _ = bench.new_writer());
+        let newest = bench.disks.clone();
+        bench.silence_writers();
+        roll_back(&mut bench, &backups);
+        let writer = bench.new_writer();
+        check(&mut bench, writer, B, channel::Revocation { number, secret });
+        accept_loss(&mut bench);
+        bench.wait(1000);
+        bring_back(&mut bench, &newest, 0..5);
+        bench.writers[writer].is_fenced()
+    };
+    let fenced = (1..12).find(|restarts| is_fenced(*restarts));
+    open_bug::expect_failure("second-accepted-loss-fences-gateway", || assert_eq!(fenced, None));
+}
+
+#[test]
+fn three_newer_stores_end_it_though_a_machine_is_down() {
+    let mut bench = Bench::new();
+    let backups = bench.disks.clone();
+    replicas().chain(replicas()).for_each(|index| reboot(&mut bench, index));
+    let (_, newest) = lose_since(&mut bench, 0, &backups);
+    bench.kill(4);
+    for index in 0..3 {
+        bench.restore(index, newest[usize::from(index)].clone());
+        bench.wait(2000);
+    }
+    let status = bench.status(0);
+    open_bug::expect_failure("way-back-needs-all-five", || {
+        assert!(status.trust == Trust::Trusted && status.recovery.setback.is_none())
+    });
+}

@@ -86,7 +86,7 @@ impl Lanes {
             None if certainty == Certainty::Decided && lane.has_reader_due() => {
                 self.clear_reads(channel, Horizon::Update(tip), |reader| reader.ticket < next_step);
             }
-            _ if !link.has_majority() || link.has_majority_with_room() => {}
+            _ if !link.has_majority() || !link.peers.are_most_full() => {}
             // Full disks can decide nothing for a long time, and the node needs the channel's preimages meanwhile.
             None | Some(Task::Veto(_)) if certainty == Certainty::Doubtful => {
                 self.clear_reads(channel, Horizon::Update(tip), |_| true)

@@ -312,6 +312,38 @@ fn a_step_that_a_read_has_not_shown_just_after_a_blackout_never_appears() {
 }
 
 #[test]
+fn one_full_disk_beside_two_absent_replicas_lets_no_read_show_an_unsaved_step() {
+    let mut bench = Bench::new();
+    let step = bench.next_step(A, 1);
+    bench.connect_only(&[2, 3, 4]);
+    let full = DiskStatus { is_full: true, ..DiskStatus::default() };
+    bench.replicas[2].as_mut().unwrap().set_disk(full, &Gaps::default());
+    bench.submit(0, Operation::Update { channel: A, step });
+    bench.wait(1000);
+    assert_eq!(bench.run(0, Operation::Read { channel: A }).unwrap_err(), Refusal::NoMajority.into());
+}
+
+#[test]
+fn no_read_overtakes_a_step_just_after_a_blackout() {
+    let mut bench = Bench::new();
+    replicas().for_each(|index| bench.start(index, Condition::Unproven));
+    bench.wait(2000);
+    bench.connect_only(&[2, 3, 4]);
+    let (writer, step) = (restart(&mut bench), bench.next_step(A, 1));
+    bench.submit(writer, Operation::Read { channel: A });
+    bench.submit(writer, Operation::Update { channel: A, step });
+    bench.pass_only(|from, to, message| {
+        let is_away = |address| matches!(address, Address::Replica(0 | 1));
+        !is_away(from) && !is_away(to) && !is_request(message, |r| matches!(r, Request::Update(..)))
+    });
+    let ticket = bench.submit(writer, Operation::Read { channel: A });
+    bench.wait(1000);
+    assert!(!bench.has_ended(ticket));
+    bench.connect_only(&[2, 3, 4]);
+    assert!(matches!(bench.result(ticket), Ok(Reply::Channel(view)) if view.current().unwrap().seq == 1));
+}
+
+#[test]
 fn a_step_that_a_read_has_not_shown_does_not_come_back_with_an_old_disk() {
     let mut bench = Bench::new();
     let step = bench.next_step(A, 1);
