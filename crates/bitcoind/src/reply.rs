@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bitcoin::amount::serde::as_btc;
-use bitcoin::{Amount, BlockHash, FeeRate, Network, OutPoint, ScriptBuf, Transaction, Txid, Wtxid};
+use bitcoin::{Amount, BlockHash, FeeRate, Network, OutPoint, ScriptBuf, Transaction, Txid, Weight, Wtxid};
 use serde::{Deserialize, Serialize};
 
 use crate::Rejection;
@@ -62,6 +62,9 @@ pub struct MempoolInfo {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MempoolEntry {
     pub weight: u64,
+    /// Over a quarter of the weight if it has many signature checks.
+    #[serde(default)]
+    pub vsize: u64,
     pub fees: EntryFees,
     #[serde(rename = "ancestorsize", default)]
     pub ancestor_vsize: u64,
@@ -69,6 +72,14 @@ pub struct MempoolEntry {
     pub descendant_vsize: u64,
     #[serde(rename = "depends", default)]
     pub parents: Vec<Txid>,
+}
+
+impl MempoolEntry {
+    /// Its own, as miners see it.
+    pub fn rate(&self) -> FeeRate {
+        let counted = self.vsize.saturating_mul(4).saturating_sub(3);
+        self.fees.base / Weight::from_wu(self.weight.max(counted).max(1))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

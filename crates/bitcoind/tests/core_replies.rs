@@ -77,6 +77,31 @@ async fn amounts_and_rates_are_read_exactly() {
 }
 
 #[tokio::test]
+async fn a_failed_estimate_need_not_name_its_blocks() {
+    let young = answering_batch(r#"{"errors":["Insufficient data or no feerate found"]}"#).await;
+    assert_eq!(young.estimate_fees(&[6]).await.unwrap(), [None]);
+}
+
+#[tokio::test]
+async fn a_transaction_with_many_signature_checks_is_rated_at_the_size_that_the_node_counts() {
+    for (sizes, sat_vb) in [(r#""vsize":1000,"weight":400"#, 10), (r#""vsize":100,"weight":400"#, 100)] {
+        let entry = format!(r#"{{{sizes},"fees":{{"base":0.0001,"descendant":0.0001}}}}"#);
+        let entries = answering_batch(&entry).await.mempool_entries(&[HASH.parse().unwrap()]).await.unwrap();
+        assert_eq!(entries[0].as_ref().unwrap().rate().to_sat_per_vb_floor(), sat_vb);
+    }
+}
+
+#[tokio::test]
+async fn a_mined_transactions_fee_is_read_if_the_node_knows_it() {
+    let (txid, block) = (HASH.parse().unwrap(), HASH.parse().unwrap());
+    let known =
+        answering(r#"{"in_active_chain":true,"vsize":180,"vin":[],"vout":[],"fee":0.00384750}"#).await;
+    assert_eq!(known.mined_fee(txid, block).await.unwrap(), Some(Amount::from_sat(384_750)));
+    let unknown = answering(r#"{"in_active_chain":true,"vsize":180,"vin":[],"vout":[]}"#).await;
+    assert_eq!(unknown.mined_fee(txid, block).await.unwrap(), None);
+}
+
+#[tokio::test]
 async fn the_main_chain_is_recognised() {
     let info = format!(
         r#"{{"chain":"main","blocks":9,"headers":12,"bestblockhash":"{HASH}","initialblockdownload":true}}"#

@@ -140,6 +140,7 @@ impl Mempool {
         let (descendant_vsize, descendant) = totals(self.with_descendants([txid]));
         Some(MempoolEntry {
             weight: entry.candidate.weight,
+            vsize: entry.candidate.vsize(),
             ancestor_vsize,
             descendant_vsize,
             fees: EntryFees { base: entry.fee, ancestor, descendant },

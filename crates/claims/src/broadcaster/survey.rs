@@ -144,7 +144,7 @@ impl Standing {
     fn add(&mut self, entry: &MempoolEntry, is_ours: bool) {
         self.paid = self.paid.filter(|_| is_ours).map(|paid| paid + entry.fees.base);
         self.conflicts += entry.fees.descendant;
-        self.top_rate = self.top_rate.max(Some(entry.fees.base / Weight::from_wu(entry.weight.max(1))));
+        self.top_rate = self.top_rate.max(Some(entry.rate()));
     }
 }
 
