@@ -1,5 +1,6 @@
 """Bitcoin nodes that are stuck, slow to relay or on a chain that changed cost no money."""
 
+import threading
 from collections import Counter
 from contextlib import ExitStack
 
@@ -8,7 +9,7 @@ import quorumwatch
 from faults.rig.channel import Channel
 from faults.rig.cluster import Cluster
 from faults.rig.node_proxy import Forward, Json, failure, success
-from faults.rig.scenes import cheat, cheatable, claims_in_time, owed
+from faults.rig.scenes import channels, cheat, cheatable, claims_in_time, owed
 from faults.rig.transaction import ANYONE, PEER, Outpoint, Tx, decode
 from faults.rig.verdict import require
 from faults.rig.waiting import until, within
@@ -97,3 +98,22 @@ def test_a_claim_that_is_slow_to_come_back_is_not_made_anew(cleanup: ExitStack) 
     until(lambda: queued, "the penalty")
     within(20, lambda: most_made() > 5)
     require(most_made() <= 5, f"{most_made()} different transactions were made for one output")
+
+
+def test_a_node_whose_broadcasts_hang_holds_up_no_close(cleanup: ExitStack) -> None:
+    is_over = threading.Event()
+
+    def hook(replica: int, call: Json, forward: Forward) -> Json:
+        if replica == 0 and call["method"] in ("sendrawtransaction", "submitpackage"):
+            is_over.wait()
+        return forward(call)
+
+    cluster = Cluster(cleanup, node_hook=hook)
+    cleanup.callback(is_over.set)
+    closing = channels(cluster, 30)
+    cluster.chain.ask(20)
+    cluster.mine()
+    for channel in closing:
+        cluster.writer.close(channel.id, 6)
+    is_out = within(60, lambda: all(cluster.chain.waiting(channel.funding) for channel in closing))
+    require(bool(is_out), "some closes are not sent before the next block")
