@@ -13,6 +13,8 @@ use signer::onchain::FeeCoin;
 use crate::broadcaster::state::{Progress, State};
 use crate::resolver::bidding::{Bid, promised_reach};
 use crate::resolver::claim::{Claim, Key, Slot};
+use crate::resolver::market::Market;
+use crate::resolver::resume::misses_behind;
 use crate::tracker::deadlines::LEISURELY;
 
 /// A new block also ends the wait.
@@ -220,6 +222,8 @@ pub(crate) struct Pending {
     pub(super) entries: BTreeMap<Key, Entry>,
     /// Penalties on new outputs, until their first attempt is seen to have ended.
     untried: BTreeSet<Key>,
+    /// The height of this process's first plan.
+    first_planned: Option<u32>,
 }
 
 fn keys_of(channel: Option<ChannelId>) -> RangeInclusive<Key> {
@@ -302,6 +306,19 @@ impl Pending {
             self.untried.pop_first();
         }
         !self.untried.is_empty()
+    }
+
+    /// Until a block has passed over them, claims that were climbing before this process began go by what they pay.
+    pub fn resume_climbs(&mut self, market: &Market, height: u32) {
+        if *self.first_planned.get_or_insert(height) != height {
+            return;
+        }
+        for entry in self.entries.values_mut().filter(|entry| entry.missed == 0) {
+            let offer = entry.bid.zip(entry.rate_paid());
+            if let Some((bid, paid)) = offer.filter(|_| !entry.claim.stake.contested.is_empty()) {
+                entry.missed = misses_behind(&entry.claim, bid.opening_rate, paid, market, height);
+            }
+        }
     }
 
     pub fn split(&self) -> Option<&Claim> {

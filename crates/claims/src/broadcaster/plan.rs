@@ -86,6 +86,7 @@ fn crowd_rate(entries: &[&mut Entry]) -> Option<FeeRate> {
 
 impl Planner<'_> {
     pub fn plan(&self, pending: &mut Pending) -> Plan {
+        pending.resume_climbs(self.market, self.height);
         let mut ranked: Vec<&mut Entry> = pending.entries.values_mut().collect();
         ranked.sort_by_cached_key(|entry| (!entry.claim.is_penalty, entry.deadline(self.height)));
         let (going_rate, spenders) = (self.market.planning_rate(), self.peers.spenders(self.now));

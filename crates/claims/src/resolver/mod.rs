@@ -15,6 +15,7 @@ pub(crate) mod outlay;
 mod owed;
 mod price;
 pub(crate) mod reserve;
+pub(crate) mod resume;
 pub(crate) mod rush;
 pub(crate) mod wallet;
 pub(crate) mod withdrawal;

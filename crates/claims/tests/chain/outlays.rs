@@ -120,3 +120,36 @@ fn a_fee_that_the_nodes_will_not_tell_counts_as_the_most_that_it_can_have_been()
     });
     assert!(claim > HTLC_SAT * 4 / 10 && child + claim <= HTLC_SAT * 9 / 10 + 5_000, "{child} and {claim}");
 }
+
+/// What an HTLC's claim bids in its last block in time, if blocks pass it over and all restart after so many.
+fn last_bid_with_restart(after: Option<u32>) -> u64 {
+    let mut world = World::new();
+    let stale = NodeSettings { estimate_lag: 1000, ..NodeSettings::default() };
+    replicas().for_each(|replica| world.chain.set_node(replica, stale));
+    let (id, expiry) = (world.open(), world.height() + 20);
+    world.update_with(id, 0, 0, holding(10_000, &[htlc(Received, 0, HTLC_SAT, expiry)]));
+    world.save_facts(id, vec![Fact::Preimage(preimage(0))]);
+    world.mine(3);
+    assert!(world.is_closed(id));
+    world.set_fees(1_000_000, 1);
+    if let Some(blocks) = after {
+        world.mine(blocks);
+        world.restart_all();
+        world.wait(10_000);
+    }
+    pass_over_until(&mut world, expiry - 4);
+    world.fees_and_anchors().0
+}
+
+#[test]
+fn replicas_that_restart_take_up_a_climb_where_it_was() {
+    let undisturbed = last_bid_with_restart(None);
+    assert!(undisturbed > HTLC_SAT * 8 / 10, "{undisturbed}");
+    for blocks in [3, 5, 7, 9, 11] {
+        let bid = last_bid_with_restart(Some(blocks));
+        assert!(
+            (undisturbed * 9 / 10..=HTLC_SAT * 9 / 10).contains(&bid),
+            "{bid} after {blocks}, of {undisturbed}"
+        );
+    }
+}
