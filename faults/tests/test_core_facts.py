@@ -1,11 +1,13 @@
 """Any three connected replicas keep and use a fact."""
 
+import asyncio
 import os
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
 import quorumwatch
+from quorumwatch import aio
 
 from faults.rig.bolt3 import IN, Htlc
 from faults.rig.channel import Channel
@@ -69,3 +71,22 @@ def test_large_calls_of_facts_all_reach_three_doubted_replicas(cluster: Cluster)
     balances = [cheat(channel) for channel in cheated]
     cluster.chain.mine()
     assert within(60, lambda: all(map(cluster.chain.waiting, balances)))
+
+
+def test_the_asyncio_writer_brings_all_of_a_channels_facts_to_doubted_replicas(cluster: Cluster) -> None:
+    channel, htlcs = Channel(cluster), [Htlc(IN, 200_000, 400) for _ in range(12)]
+    channel.update(4_000_000, htlcs)
+    cluster.kill(*ALL, power_cut=True)
+    cluster.start(0, 2, 4)
+    until(lambda: sum(view["state"] == "doubted" for view in cluster.status()["replicas"]) == 3, "the three")
+
+    async def save_each_once() -> list[object]:
+        writer = aio.Writer(aio.connect(cluster.gateway_address, cluster.bundle(NODE)))
+        calls = [writer.save_facts(channel.id, [htlc.preimage]) for htlc in htlcs]
+        return list(await asyncio.gather(*calls, return_exceptions=True))
+
+    ends = asyncio.run(save_each_once())
+    require(all(isinstance(end, quorumwatch.Unknown) for end in ends), f"some were never sent: {ends}")
+    cluster.start(1, 3)
+    cluster.wait_until_ready()
+    assert set(until(channel.read, "a read").preimages) == {htlc.preimage for htlc in htlcs}

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import deque
+from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any
 
 import grpc
@@ -14,43 +15,62 @@ if TYPE_CHECKING:
     from quorumwatch.v1.gateway_pb2_grpc import GatewayAsyncStub
 
 
+@dataclass(slots=True)
+class _Line:
+    """One channel's calls."""
+
+    sent: list[Item] = field(default_factory=list)
+    # A bare future waits only for its turn.
+    behind: deque[Item | asyncio.Future[None]] = field(default_factory=deque)
+
+
 class Queues:
-    """A channel has one request with the gateway at a time."""
+    """A channel has one step with the gateway at a time, or any number of facts.
+
+    Doubted replicas keep a fact at once, though its call then waits in vain. It must not hold up the next.
+    """
 
     def __init__(self, stub: "GatewayAsyncStub", timeout: float) -> None:
         self._batcher = Batcher(stub, timeout, self._ended)
         self._timeout = timeout
-        # What waits behind each busy channel's request. A bare future waits only for its turn.
-        self._behind: dict[int, deque[Item | asyncio.Future[None]]] = {}
+        self._lines: dict[int, _Line] = {}
 
     def submit(self, request: Request) -> asyncio.Future[Any]:
         loop = asyncio.get_running_loop()
         item = Item(request, loop.create_future(), loop.time() + self._timeout)
-        if request.channel in self._behind:
-            self._behind[request.channel].append(item)
-        else:
-            self._behind[request.channel] = deque()
-            self._batcher.add(item)
+        self._lines.setdefault(request.channel, _Line()).behind.append(item)
+        self._go_on(request.channel)
         return item.answer
 
     async def wait_for_earlier_calls(self, channel: int) -> None:
-        if channel in self._behind:
+        if channel in self._lines:
             turn = asyncio.get_running_loop().create_future()
-            self._behind[channel].append(turn)
+            self._lines[channel].behind.append(turn)
             await turn
 
     def _ended(self, item: Item, outcome: Outcome) -> None:
         _answer(item.answer, outcome)
-        behind = self._behind[item.request.channel]
+        line = self._lines[item.request.channel]
+        line.sent.remove(item)
         if isinstance(outcome, Error):
-            _drop_steps(behind, item.request, outcome)
-        while behind:
-            following = behind.popleft()
+            _drop_steps(line.behind, item.request, outcome)
+        self._go_on(item.request.channel)
+
+    def _go_on(self, channel: int) -> None:
+        line = self._lines[channel]
+        while line.behind and (not line.sent or (_is_facts(line.sent[0]) and _is_facts(line.behind[0]))):
+            following = line.behind.popleft()
             if isinstance(following, Item):
+                line.sent.append(following)
                 self._batcher.add(following)
-                return
-            _answer(following, None)
-        del self._behind[item.request.channel]
+            else:
+                _answer(following, None)
+        if not line.sent:
+            del self._lines[channel]
+
+
+def _is_facts(call: Item | asyncio.Future[None]) -> bool:
+    return isinstance(call, Item) and isinstance(call.request, pb.SaveFactsRequest)
 
 
 def _drop_steps(behind: deque[Item | asyncio.Future[None]], failed: Request, error: Error) -> None:
