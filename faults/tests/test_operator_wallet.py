@@ -9,7 +9,7 @@ import pytest
 from faults.rig.bolt3 import IN, Htlc
 from faults.rig.channel import Channel
 from faults.rig.cluster import ALL, PROGRAM, SWEEP, Cluster
-from faults.rig.disks import swap_disk
+from faults.rig.disks import back_up, swap_disk
 from faults.rig.node_proxy import Forward, Json
 from faults.rig.scenes import channels, with_estimate
 from faults.rig.verdict import require
@@ -83,6 +83,26 @@ def test_a_mistaken_bootstrap_does_not_free_the_real_clusters_reserve(cluster: C
     said = withdraw(cluster, 0).stderr
     require(withdrawn(cluster) == 0, "the wallet of a hidden cluster was withdrawn from")
     assert "a bootstrap may have hidden" in said
+
+
+def test_nothing_is_withdrawn_while_the_cluster_is_behind(cluster: Cluster) -> None:
+    channel = Channel(cluster)
+    cluster.kill(*ALL)
+    for replica in ALL:
+        back_up(cluster, replica, "backup")
+    cluster.start(*ALL)
+    cluster.wait_until_ready()
+    for _ in range(3):
+        until(lambda: channel.update(4_000_000), "an update")
+    cluster.kill(*ALL, power_cut=True)
+    for replica in ALL:
+        swap_disk(cluster, replica, keep_as="newer", put_back="backup")
+    cluster.start(*ALL)
+    until(lambda: cluster.status().get("behind") and cluster.status()["serving"], "the proof")
+    until(lambda: len(set(cluster.heights().values())) == 1, "the chain")
+    said = withdraw(cluster, 0).stderr
+    require(withdrawn(cluster) == 0, "old stores were taken to know what the channels need")
+    assert "has lost updates" in said
 
 
 def test_raising_a_withdrawal_leaves_the_reserve_that_has_grown_since(cleanup: ExitStack) -> None:

@@ -114,8 +114,12 @@ pub fn run(Args { action: Action::Withdraw(args) }: Args) -> anyhow::Result<()> 
     Ok(())
 }
 
-/// Every birth of one seed has the same wallet, and a mistaken one sees none of the channels that need it.
+/// Old stores, and those of a mistaken bootstrap, have the real cluster's wallet and not all of its channels.
 fn ensure_real_cluster(statuses: &[Status], known: Option<Birth>, memory: &Path) -> anyhow::Result<()> {
+    ensure!(
+        statuses.iter().all(|status| status.recovery.setback.is_none()),
+        "the cluster has lost updates, so it may lack channels that need this wallet"
+    );
     let births = BTreeSet::from_iter(statuses.iter().filter_map(|status| status.birth));
     ensure!(births.len() <= 1, "the replicas are of different births, which `quorumwatch status` lists");
     let was_used =
