@@ -237,6 +237,14 @@ impl Engine {
         expiries.untrusted_since = if found_majority { None } else { expiries.untrusted_since.or(began) };
     }
 
+    /// A replica that cannot check its record may hold an HTLC that ended long ago.
+    pub(super) fn leave_alarm_to_trusted_peers(&mut self, id: ChannelId) {
+        let has_trusted_peers = self.tracker.agreement.trusted_peers(self.now) >= MAJORITY;
+        if let Some(near) = self.tracker.expiries.near.get_mut(&id).filter(|_| has_trusted_peers) {
+            near.close_due_since = near.close_due_since.map(|_| self.now);
+        }
+    }
+
     pub(crate) fn htlcs_at_risk(&self) -> Option<AtRisk> {
         // A height that the others contradict says nothing about deadlines.
         self.tracker.shown_height(self.now)?;

@@ -179,7 +179,7 @@ impl Engine {
             );
         }
 
-        let Some(view) = view else { return };
+        let Some(view) = view else { return self.leave_alarm_to_trusted_peers(id) };
         if self.channels.incomplete.contains(&id) {
             self.identify_again(id);
         }

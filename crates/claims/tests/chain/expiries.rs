@@ -2,7 +2,7 @@
 
 use channel::Direction::{self, Offered, Received};
 use channel::{ChannelId, Commitment, Htlc, Preimage};
-use quorum::{Condition, Fact, replicas};
+use quorum::{Answer, Body, Condition, Fact, replicas};
 
 use crate::world::World;
 
@@ -169,4 +169,18 @@ fn blocks_that_a_lagging_node_catches_up_on_use_up_no_grace() {
     assert!(!world.is_sealed_anywhere(id));
     world.mine(2);
     assert!(world.is_sealed_anywhere(id));
+}
+
+#[test]
+fn a_replica_that_cannot_rejoin_raises_no_alarm_for_an_htlc_that_the_others_saw_end() {
+    let mut world = World::new();
+    let id = world.open();
+    add(&mut world, id, Offered, 1, 10);
+    world.kill(0);
+    (0..2).for_each(|_| drop(world.carry(id, &[]).unwrap()));
+    world.drops = |message| matches!(message.body, Body::Answer(Answer::Changes(_) | Answer::Page(_)));
+    world.start(0, Condition::Unproven);
+    world.mine(20);
+    world.wait(60_000);
+    assert!(!world.is_sealed_anywhere(id) && !world.has_alarm(CANNOT_FREEZE));
 }

@@ -2,7 +2,7 @@
 
 use channel::Direction::{Offered, Received};
 use channel::{ChannelId, Htlc, Preimage};
-use quorum::{Body, Condition, Event, FailedHtlc, OnChain, Operation, Reply, Request, replicas};
+use quorum::{Answer, Body, Condition, Event, FailedHtlc, OnChain, Operation, Reply, Request, replicas};
 
 use crate::world::{World, payments::preimage};
 
@@ -300,6 +300,21 @@ fn one_replica_that_sees_the_chain_answers_for_it() {
         let found = on_chain(&mut world, id);
         assert!(found.is_close_final && found.failed_htlcs.len() == 1 && !found.is_unknown, "{seer}");
     }
+}
+
+#[test]
+fn replicas_that_missed_a_channel_do_not_answer_for_its_chain() {
+    let mut world = World::new();
+    (0..2).for_each(|replica| world.machine(replica).is_paused = true);
+    let id = with_failed_htlc(&mut world);
+    world.drops = |message| matches!(message.body, Body::Answer(Answer::Changes(_) | Answer::Copies { .. }));
+    (0..2).for_each(|replica| world.machine(replica).is_paused = false);
+    world.machine(2).reaches_chain = false;
+    world.start(2, Condition::Witnessed);
+    (3..5).for_each(|replica| world.machine(replica).is_paused = true);
+    world.wait(10_000);
+    let found = on_chain(&mut world, id);
+    assert!(found.is_unknown || found.is_close_final, "{found:?}");
 }
 
 #[test]

@@ -1,12 +1,18 @@
 //! What the chain watcher has found out about channels, for clients to read. It finds it all again after a restart.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use channel::ChannelId;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Replica, core::Core, setback};
 use crate::{Answer, ChainStatus, Cursor, Event, FailedHtlc, OnChain, Time, outlook::prefix};
+
+/// A replica that has not caught up for this long may have missed a whole close.
+const STALE_AFTER: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Findings {
@@ -27,7 +33,9 @@ impl Findings {
         found.failed_htlcs.retain(|htlc| !core.hashes.has_preimage(&htlc.payment_hash));
         let is_sealed = core.record(id).seal.is_some();
         let is_unread = is_sealed && (!self.read.contains(&id) || self.held_back.contains_key(&id));
-        found.is_unknown = core.height.own == 0 || is_unread;
+        let is_stale = self.current_as_of.is_none_or(|current| core.now > current + STALE_AFTER);
+        let may_be_sealed_elsewhere = is_stale && !core.record(id).is_closing();
+        found.is_unknown = core.height.own == 0 || is_unread || may_be_sealed_elsewhere;
         // A replica that has just started gives its node a moment before it raises the alarm.
         let is_blind = !chain.reachable && !chain.alarms.is_empty();
         found.is_being_read = found.is_unknown && is_sealed && !is_blind;
