@@ -55,6 +55,9 @@ impl Replica {
             Request::Close { channel, .. } if setback::is_behind_on(core, channel) => {
                 core.answer_now(reply, Answer::Refused(Refusal::ClusterBehind))
             }
+            Request::Close { channel, .. } if voter::stands_aside(core, channel) => {
+                core.answer_now(reply, Answer::Refused(Refusal::Overloaded))
+            }
             Request::Close { channel, within_blocks, closing } => {
                 self.freezer.order(
                     core,

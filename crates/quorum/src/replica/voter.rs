@@ -6,10 +6,22 @@ use channel::{ChannelId, ChannelState, Digest};
 use signer::{Certificate, Motion};
 
 use super::{core::Core, setback, source};
-use crate::{Answer, Ballot, Change, Choice, Have, Intent, Seal, Vector, job::ReplyTo};
+use crate::{Answer, Ballot, Change, Choice, Have, Intent, MAJORITY, Seal, Vector, job::ReplyTo};
+
+/// Whether a full replica leaves a freeze to three others that can vote. Its reserve fits only the states that it held
+/// when it filled. Once it has a seal, it must see the freeze through.
+pub(super) fn stands_aside(core: &Core, id: ChannelId) -> bool {
+    let can_vote =
+        |peer: &u8| !core.full_replicas.contains(*peer) && core.liveness.is_serving(*peer, core.now);
+    core.disk.is_full && core.record(id).seal.is_none() && core.peers().filter(can_vote).count() >= MAJORITY
+}
 
 pub(super) fn seal(core: &mut Core, reply: ReplyTo, have: Have, ballot: Ballot, intent: Intent) {
-    if promise(core, reply, have.summary.id, Seal { ballot, intent, choice: None }) {
+    let id = have.summary.id;
+    if stands_aside(core, id) && have.summary.update_count() > core.summary(id).update_count() {
+        return core.answer_now(reply, Answer::Behind);
+    }
+    if promise(core, reply, id, Seal { ballot, intent, choice: None }) {
         source::record(core, reply, have);
     }
 }
@@ -22,7 +34,7 @@ pub(super) fn choose(
     ballot: Ballot,
     intent: Intent,
 ) {
-    if setback::suspects(core, id, state.as_deref()) {
+    if setback::suspects(core, id, state.as_deref()) || stands_aside(core, id) {
         return core.answer_now(reply, Answer::Behind);
     }
     let motion = motion(state.as_deref(), ballot, &reply.vector);

@@ -463,6 +463,44 @@ fn frees_that_give_a_full_replica_no_room_take_none_of_its_reserve() {
     assert_eq!(holds(&bench, 5), None);
 }
 
+/// Replicas 0 and 1 fill, and miss that every channel comes to hold 100 HTLCs.
+fn with_states_that_outgrew_a_full_zone() -> (Bench, Vec<ChannelId>) {
+    let (mut bench, ids) = (Bench::new(), Vec::from_iter((100..110).map(ChannelId)));
+    ids.iter().for_each(|id| bench.open(*id));
+    bench.wait(200);
+    (0..2).for_each(|index| {
+        set_disk(&mut bench, index, &DiskStatus { is_full: true, ..DiskStatus::default() })
+    });
+    bench.wait(1000);
+    ids.iter().for_each(|id| bench.advance(0, *id, 100));
+    (bench, ids)
+}
+
+fn has_logged_a_grown_state(bench: &Bench, ids: &[ChannelId]) -> bool {
+    (0..2).any(|index| ids.iter().any(|id| bench.record(index, *id).states().any(|state| state.seq > 0)))
+}
+
+#[test]
+fn closes_take_no_reserve_from_full_replicas_that_are_not_needed() {
+    let (mut bench, ids) = with_states_that_outgrew_a_full_zone();
+    let (last, ids) = ids.split_last().unwrap();
+    ids.iter().for_each(|id| assert_eq!(bench.close(0, *id), Ok(1)));
+    bench.wait(5000);
+    assert!(!has_logged_a_grown_state(&bench, ids));
+    bench.kill(4);
+    assert_eq!(bench.close(0, *last), Ok(1));
+}
+
+#[test]
+fn closes_take_no_more_from_a_needed_replica_than_it_had_reserved() {
+    let (mut bench, ids) = with_states_that_outgrew_a_full_zone();
+    bench.kill(4);
+    ids.iter().for_each(|id| assert_eq!(bench.close(0, *id), Ok(1)));
+    open_bug::expect_failure("grown-states-outgrow-reserve", || {
+        assert!(!has_logged_a_grown_state(&bench, &ids))
+    });
+}
+
 #[test]
 fn three_stores_that_each_lost_another_record_to_a_bad_block_rejoin() {
     let (mut bench, third) = (Bench::new(), ChannelId(0xc));
