@@ -218,6 +218,23 @@ fn a_replica_that_missed_the_second_saving_of_a_preimage_closes_for_its_htlc() {
 }
 
 #[test]
+fn a_replica_that_hears_the_second_saving_before_its_htlc_does_not_call_that_late() {
+    let mut world = World::new();
+    let (id, first, _) = with_known_preimage(&mut world);
+    world.wait(1000);
+    world.machine(2).is_paused = true;
+    world.carry(id, &[first, world.htlc(Received, 0, SAT, 25)]).unwrap();
+    world.drops = |message| matches!(message.body, Body::Answer(Answer::Changes(_) | Answer::Copies { .. }));
+    world.machine(2).is_paused = false;
+    (3..5).for_each(|replica| world.machine(replica).is_paused = true);
+    world.save_preimages(id, [0]);
+    (3..5).for_each(|replica| world.machine(replica).is_paused = false);
+    world.drops = |_| false;
+    world.mine(12);
+    assert!(world.is_closed(id));
+}
+
+#[test]
 fn two_replicas_that_restart_close_nothing_for_an_htlc_that_three_saw_come_late() {
     let mut world = World::new();
     let (id, first, late) = with_known_preimage(&mut world);

@@ -23,7 +23,7 @@ use crate::{
 
 struct Known {
     preimage: Preimage,
-    /// Or when a copy last showed a forward, whose incoming HTLC may be among the copies still to come.
+    /// Or when the node last saved it again, or a copy last showed a forward, whose incoming HTLC may be among the copies still to come.
     learned_at: Time,
     /// The records that hold it, tombstones aside.
     channels: usize,
@@ -191,10 +191,10 @@ impl Hashes {
         } else if self.has_late_htlcs() {
             self.count_in(&hash);
         }
-        // Or it has overtaken its HTLC.
+        // It may have overtaken its HTLC, which is then among the copies still to come. It has if there is none.
+        self.known.entry(hash).and_modify(|known| known.learned_at = self.now);
         if !self.received.has(prefix(&hash), id) && !self.offered.has(prefix(&hash), id) {
             self.order.break_at(self.now);
-            self.known.entry(hash).and_modify(|known| known.learned_at = self.now);
         }
     }
 
