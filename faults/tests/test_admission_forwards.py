@@ -57,19 +57,31 @@ def test_coins_that_are_being_withdrawn_back_no_forward(cleanup: ExitStack) -> N
     require(2 <= made <= 4, f"the forwards of {made} of 6 channels were admitted")
 
 
-@open_bug("fees-outgrow-wallet")
-def test_forwards_are_claimed_when_fees_outgrow_the_wallet(cleanup: ExitStack) -> None:
-    cluster = Cluster(cleanup, coins=[250_000] * 8)
+def lost_in_a_rise(cleanup: ExitStack, coins: int, rate: int) -> int | None:
+    """How many of 483 forwards that were made in a calm are unclaimed at this rate. `None` if they are declined."""
+    cluster = Cluster(cleanup, coins=[250_000] * coins)
     onward, incoming = channels(cluster, 2, 100_000_000)
     cluster.mine()
-    assert forward_all([incoming], onward) == 1
-    cluster.chain.ask(50)
+    if not forward_all([incoming], onward):
+        return None
+    cluster.chain.ask(rate)
     ours = incoming.ours[-1]
     expiry = max(htlc.expiry for htlc in ours.htlcs)
     while cluster.chain.height < expiry:
         cluster.mine(pause=1.5)
-    lost = [htlc for htlc in ours.htlcs if not cluster.is_ours(ours.outpoint(htlc))]
-    require(not lost, f"{len(lost)} HTLCs that are worth ten times their fee are unclaimed at their expiry")
+    return sum(not cluster.is_ours(ours.outpoint(htlc)) for htlc in ours.htlcs)
+
+
+def test_forwards_of_a_calm_are_declined_or_claimed_in_an_ordinary_spike(cleanup: ExitStack) -> None:
+    lost = lost_in_a_rise(cleanup, 8, 50)
+    require(not lost, f"{lost} HTLCs that are worth ten times their fee are unclaimed at their expiry")
+
+
+@open_bug("fees-outgrow-wallet")
+def test_forwards_are_claimed_when_fees_outgrow_the_wallet(cleanup: ExitStack) -> None:
+    lost = lost_in_a_rise(cleanup, 48, 150)
+    assert lost is not None
+    require(not lost, f"{lost} HTLCs that are worth three times their fee are unclaimed at their expiry")
 
 
 def test_a_refused_close_stops_no_forward(cluster: Cluster) -> None:

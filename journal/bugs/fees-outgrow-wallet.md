@@ -1,4 +1,4 @@
-# HTLCs that are pending when fees outgrow the fee wallet are lost
+# HTLCs that are pending when fees rise past 75 sat/vB, and by more than half, can outgrow the fee wallet and be lost
 
 - State: open
 - Harm: money
@@ -7,6 +7,14 @@
 
 **How it showed.** With 2,000,000 sat in the wallet and a rise from 2 to 50 sat/vB, 425 of 483 HTLCs of 100,000 sat were unclaimed at their expiry.
 
-**Cause.** On our commitment an HTLC's claim is signed with no fee, and its output is locked for our delay, so only the wallet can pay. Admission goes by the rate of its own time.
+**Cause.** On our commitment an HTLC's claim is signed with no fee, and its output is locked for our delay, so only the wallet can pay. A forward is admitted before its claim's rate is known.
 
-**Tried.** Nothing yet.
+**Tried.** Forwards are now admitted as if fees were at least 50 sat/vB, with the margin of a half on top (`Cover::LEAST_SAT_VB`). That mends the case above, and every rise up to 75 sat/vB. A wallet of the recommended size declines nothing for it.
+The test now rises to 150 sat/vB. Nothing else helps:
+
+- **Paying from the channel.** Every output of ours on our commitment, and of an HTLC's claim, is locked for at least the peer's `to_self_delay`, which can end after the HTLC expires. The claim's own input and output are fixed by the peer's signature. The peer's commitment would pay for its own claims, but only the peer can publish it.
+- **Closing as fees rise.** One block can bring the whole rise, and each spike would close every busy channel of an honest peer.
+- **Admitting only what is safe at any rate.** An HTLC is worth claiming until its fee is 90% of it, so the wallet would have to hold 90% of all that is pending: 87,000,000 sat for 966 forwards of 100,000 sat.
+  That is the only rule that loses nothing. Any wallet that admits more loses at some rate, so this is the operator's choice of size, which `status` guides.
+
+**Cost.** While fees are low, a wallet must hold about 22,000 sat for each pending forward, where 900 did at 2 sat/vB.

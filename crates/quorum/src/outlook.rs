@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::{ChannelId, FeeMark, Invalid, Ledger, PaymentHash, Update};
+use channel::{ChannelId, FeeMark, Invalid, Ledger, PaymentHash, Update, commitment_weight};
 use signer::Receipt;
 
 /// The start of a payment hash. A payer who makes two collide gains no more than by using one hash twice.
@@ -47,10 +47,11 @@ pub struct Outlook {
     pub closed_channels: u64,
 }
 
-/// How the fee wallet stands against the HTLCs that it would have to defend. All is at the going rate.
+/// How the fee wallet stands against the HTLCs that it would have to defend. Prices are at the going rate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Cover {
     pub held_sat: u64,
+    /// At the going rate, or at [`Cover::LEAST_SAT_VB`] if that costs more.
     pub needed_sat: u64,
     /// A close without HTLCs.
     pub close_sat: u64,
@@ -73,12 +74,23 @@ pub struct Background {
 }
 
 impl Cover {
+    /// From a calm of a few sat/vB, fees can rise many times over while an HTLC is pending. So the wallet must
+    /// always cover this rate.
+    pub const LEAST_SAT_VB: u32 = 50;
+
     /// A forward may take both of its channels on chain, but only one of its two HTLCs is ours to claim.
-    pub fn cost_of_forwards(&self, amounts_sat: impl Iterator<Item = u64>) -> u64 {
-        match amounts_sat.filter(|sat| *sat >= self.least_htlc_sat).count() as u64 {
-            0 => 0,
-            htlcs => 2 * self.close_sat + htlcs * (self.claim_sat + 2 * self.output_sat),
-        }
+    pub fn cost_of_forwards(&self, amounts_sat: impl Iterator<Item = u64> + Clone) -> u64 {
+        let output_weight = commitment_weight(1) - commitment_weight(0);
+        let least_output_sat = output_weight.to_vbytes_ceil() * u64::from(Self::LEAST_SAT_VB);
+        let cost_if_outputs_cost = |output_sat: u64| {
+            let scaled =
+                |sat: u64| sat.saturating_mul(output_sat).checked_div(self.output_sat).unwrap_or(sat);
+            match amounts_sat.clone().filter(|sat| *sat >= scaled(self.least_htlc_sat)).count() as u64 {
+                0 => 0,
+                htlcs => scaled(2 * self.close_sat + htlcs * (self.claim_sat + 2 * self.output_sat)),
+            }
+        };
+        cost_if_outputs_cost(self.output_sat).max(cost_if_outputs_cost(least_output_sat.max(self.output_sat)))
     }
 
     /// What the wallet must hold to take on this much more.

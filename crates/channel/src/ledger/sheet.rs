@@ -91,10 +91,9 @@ impl Sheet {
         // not come back to the balance, was settled.
         let settling = claimed(&added(theirs.htlcs(), &old.htlcs), claimable);
         let arriving = own(old) - own(&theirs.commitment) + settling + self.small_offers(theirs);
-        let offered = sum(
-            added(&old.htlcs, theirs.htlcs()).iter().filter(|htlc| new.htlcs.contains(htlc)),
-            Direction::Offered,
-        );
+        let offering = added(&old.htlcs, theirs.htlcs());
+        let listed: FxHashSet<_> = new.htlcs.iter().filter(|_| !offering.is_empty()).collect();
+        let offered = sum(offering.iter().filter(|htlc| listed.contains(htlc)), Direction::Offered);
         let most_refunded =
             msat(new.to_holder_sat) - msat(old.to_holder_sat) + offered + arriving.max(0) + 2 * SAT;
         let settled = gone.iter().filter(|htlc| Msat::from(htlc.amount_msat) > most_refunded);

@@ -56,6 +56,11 @@ impl Prices {
         }
     }
 
+    /// At the least rate that the wallet must cover.
+    fn in_a_spike(&self) -> Self {
+        Self::at(self.rate.max(FeeRate::from_sat_per_vb_u32(Cover::LEAST_SAT_VB)))
+    }
+
     fn is_worth_claiming(&self, sat: u64) -> bool {
         second_stage_cost(Amount::from_sat(sat), self.rate) > Amount::ZERO
     }
@@ -74,7 +79,7 @@ impl Liability {
     /// The dearest of an open channel's commitments. We may have signed an HTLC that ours does not have yet.
     pub fn of(record: &Channel, late: &[Htlc], prices: &Prices) -> Self {
         let known: FxHashSet<_> = record.preimages().map(|preimage| preimage.hash()).collect();
-        let of_commitment = |commitment: &Commitment| {
+        let of_commitment = |commitment: &Commitment, prices: &Prices| {
             let (mut offered, mut claimable, mut upstream) = (0, 0, 0);
             for htlc in commitment.htlcs.iter().filter(|htlc| prices.is_worth_claiming(htlc.amount_sat())) {
                 match htlc.direction {
@@ -93,7 +98,12 @@ impl Liability {
             Self { cost_sat, offered, upstream: 0 }
         };
         let commitments = record.states().flat_map(|state| record.unrevoked_commitments(state));
-        commitments.map(of_commitment).max_by_key(|one| (one.cost_sat, one.upstream)).unwrap_or_default()
+        // Small HTLCs cost more at the lower rate, since only there are they worth claiming.
+        let both = [*prices, prices.in_a_spike()];
+        commitments
+            .flat_map(|one| both.map(|prices| of_commitment(one, &prices)))
+            .max_by_key(|one| (one.cost_sat, one.upstream))
+            .unwrap_or_default()
     }
 
     pub fn add(&mut self, other: Self) {
@@ -127,7 +137,9 @@ impl Engine {
             let Prices { rate, close_sat, output_sat, claim_sat } = prices;
             Cover {
                 held_sat: self.wallet.staying().map(|coin| worth(coin.value, rate).to_sat()).sum(),
-                needed_sat: self.attempts.plan().cost.to_sat() + cost_sat + offered.min(upstream) * close_sat,
+                needed_sat: self.attempts.plan().cost.to_sat()
+                    + cost_sat
+                    + offered.min(upstream) * prices.in_a_spike().close_sat,
                 close_sat,
                 output_sat,
                 claim_sat,

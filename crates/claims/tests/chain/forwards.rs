@@ -63,12 +63,21 @@ fn no_forward_can_be_made_on_a_wallet_too_small_for_one() {
 
 #[test]
 fn a_flood_is_forwarded_only_as_far_as_the_wallet_can_claim_it() {
-    flood(|_| {});
-    flood(|world| _ = world.new_writer());
+    flood(50, |_| {});
+    flood(50, |world| _ = world.new_writer());
 }
 
-fn flood(between_batches: fn(&mut World)) {
+#[test]
+fn a_flood_in_a_calm_is_forwarded_only_as_far_as_the_wallet_can_claim_it_in_a_spike() {
+    flood(2, |_| {});
+    flood(2, |world| _ = world.new_writer());
+}
+
+/// Fees are at 50 sat/vB by the time of the claims.
+fn flood(sat_vb: u32, between_batches: fn(&mut World)) {
     let mut world = World::with_small_wallet();
+    world.set_fees(sat_vb, 1);
+    world.mine(4);
     let (onward, incoming) = (world.open(), world.open_many(4));
     let (mut taken, mut owed_sat) = (Vec::new(), 0);
     // No time passes between these, so no replica has measured the earlier ones.
@@ -91,6 +100,7 @@ fn flood(between_batches: fn(&mut World)) {
         }
     }
     assert_eq!(taken.len(), 3);
+    world.set_fees(50, 1);
     world.mine(30);
     assert!(!world.is_sealed_anywhere(onward));
     world.assert_coins_add_up(owed_sat);
