@@ -3,6 +3,8 @@
 import time
 from contextlib import ExitStack
 
+import pytest
+
 from faults.rig.bolt3 import OUT, Htlc
 from faults.rig.channel import Channel
 from faults.rig.cluster import NODE, Cluster
@@ -11,8 +13,12 @@ from faults.rig.verdict import require
 from faults.rig.waiting import within
 
 
-def test_a_replica_that_only_copied_a_tombstone_hides_no_gap(cleanup: ExitStack) -> None:
+@pytest.mark.parametrize("was_heard", [True, False])
+def test_a_replica_that_only_copied_a_tombstone_hides_no_gap(cleanup: ExitStack, was_heard: bool) -> None:
     cluster = Cluster(cleanup, linked=True)
+    if not was_heard:
+        cluster.kill(4)
+        cluster.restart_gateway()
     channel, listener = Channel(cluster), Listener(cluster.writer)
     channel.update(3_000_000, [Htlc(OUT, 1_000_000, 203)])
     time.sleep(2)
@@ -24,7 +30,7 @@ def test_a_replica_that_only_copied_a_tombstone_hides_no_gap(cleanup: ExitStack)
         cluster.chain.mine(10)
         time.sleep(0.5)
     time.sleep(2)
-    for replica in (4, 0, 1, 2, 3):
+    for replica in (4, 0, 1, 2, 3) if was_heard else (4, 0, 1, 2, 3, 4):
         cluster.kill(replica)
         cluster.start(replica)
         cluster.wait_until_ready()

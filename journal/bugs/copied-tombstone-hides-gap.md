@@ -10,5 +10,6 @@
 **Cause.** That replica counts as having told the channel's events (`quorum/src/writer/subscription.rs`).
 
 **Fix.** A replica counts a tombstone as told only if it had told the channel's final close, or pruned the channel itself. The stream then ends, and the node reads again.
+An independent tester of that fix got round it with a replica that the gateway had never heard, and that had restarted on the copy. Its count is now taken only if all that it started with has been told.
 
 **Cost.** If every replica that the node hears has copied some tombstone without its close, the next restart ends the stream needlessly.

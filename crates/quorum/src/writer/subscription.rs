@@ -70,7 +70,10 @@ impl Subscription {
         }
         replay.iter_mut().for_each(|(replay, _)| replay.ask_if_due(link, replica));
         if news.cursor == end {
-            self.pruned_and_told = self.pruned_and_told.max(Some(tombstones.now));
+            // One that is heard for the first time may have started with tombstones that nobody has told of.
+            if self.pruned_and_told >= Some(tombstones.at_start) {
+                self.pruned_and_told = self.pruned_and_told.max(Some(tombstones.now));
+            }
         } else {
             news.ask_if_due(link, replica);
         }
