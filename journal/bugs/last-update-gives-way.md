@@ -9,9 +9,9 @@
 
 **Cause.** A receipt waited for the next flush however long that took, so the newest update was still a tail on disk. The comparison of two histories looks only at saved states, and the merge dropped the tail.
 
-**Fix.** A receipt is flushed after 250 ms at the latest. For the updates of the last moment, a store notes the commitments that its tails revoke when it finds that another has stood in for it, and that all five replicas have taken new incarnations since it last ran (`quorum/src/replica/forks.rs`). A merge that then gives one up marks the fork.
-Marking every dropped tail would be wrong, since any writer that dies can leave one that is rightly outranked.
+**Fix.** A receipt is flushed after 250 ms at the latest. For the updates of the last moment, a store remembers its tails if another has stood in for it and all five replicas have rejoined since it last ran. Once three such stores have brought the same tail, they note the commitment that it revokes, which is then never signed (`quorum/src/replica/brought_tails.rs`).
+Marking every dropped tail would be wrong, since any writer that dies can leave one that is rightly outranked. So was [taking one store's word](old-backup-strands-channel.md).
 
-**Cost.** An idle replica flushes once more after its last update. One old backup looks the same as such a store if all five machines have rebooted since. If it holds a commitment of ours that was never saved, and the channel has not reached that number since, the channel is left to its peer.
+**Cost.** An idle replica flushes once more after its last update.
 
-**What stays.** A store whose machine rebooted more often in the lost history than its stand-in's did is not found to have had one. Its last 250 ms then fall under [old disks with no proof](old-disks-with-no-proof-publish-a-revoked-state.md), as do those of stand-ins that lose power in turn.
+**What stays.** Those last 250 ms fall under [old disks with no proof](old-disks-with-no-proof-publish-a-revoked-state.md) until three of their holders are back, and have not restarted. They stay there for a store whose machine rebooted more often in the lost history than its stand-in's did, and for stand-ins that lose power in turn.

@@ -205,6 +205,8 @@ pub enum Request {
         /// `None` for a channel that is not open.
         tip: Option<Box<Position>>,
     } = 53,
+    /// The tails with which the sender's store came back after another had stood in for it. Not answered.
+    Brought(Vec<(ChannelId, Stamp)>) = 57,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -626,6 +628,7 @@ impl Request {
             | Self::Page { .. }
             | Self::Setback(_)
             | Self::Rejoined(_)
+            | Self::Brought(_)
             | Self::Gossip(_) => role == Role::Replica,
         }
     }

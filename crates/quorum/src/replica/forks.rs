@@ -1,62 +1,30 @@
 //! Updates that restored stores saved before any proof came. They start a second history, which cannot be merged
 //! with the first. Both have released secrets, so the channel is marked, and is left to its peer to close.
 
-use std::{mem, sync::Arc};
+use std::sync::Arc;
 
 use channel::{ChannelId, ChannelState, Revocation};
 
-use super::{acceptor, core::Core};
-use crate::{Change, Channel, Fact, Lives, MAX_FACTS, Proven, job::Verdict};
+use super::core::Core;
+use crate::{Change, Channel, Fact, MAX_FACTS, Proven};
 
 /// Writes into each record how far it has come here. That outlasts any merge, and makes the records of two histories
 /// differ in their summaries, so that each side gets to see the other.
 pub(super) fn note_progress(core: &mut Core) {
     for id in ids_where(core, |record| !record.pruned) {
-        note(core, &core.record(id));
-    }
-}
-
-fn note(core: &mut Core, record: &Channel) {
-    let mut record = record.clone();
-    // It may be saved, and its secret released.
-    if let Some(tail) = record.unchecked_tail() {
-        let valid = core.signer.check(record.saved.as_deref(), &tail.update, &tail.state).is_ok();
-        acceptor::judge(core, &Verdict { channel: record.id, tail: tail.state.digest, valid });
-        record.judge_tail(valid);
-    }
-    let proven = Proven { saved_count: record.saved_count(), revoked_count: revoked_count(&record) };
-    keep_proven(core, record.id, proven);
-}
-
-/// The tails that a store started with, if they revoke a commitment of ours. Three stores may have saved such a tail
-/// just before they were all put back to backups. It must then not give way unnoticed to what the backups did.
-pub(super) struct BroughtTails {
-    lives: Lives,
-    records: Vec<Arc<Channel>>,
-}
-
-impl BroughtTails {
-    pub fn new(core: &Core, may_be_returning: bool) -> Self {
-        let revokes = |record: &&Arc<Channel>| {
-            let saved = record.saved.as_ref().and_then(|saved| saved.holder_number()).unwrap_or(0);
-            record.tail.as_ref().is_some_and(|tail| tail.state.holder_number() > Some(saved))
-        };
-        let records = core.image.channels.unordered().filter(|_| may_be_returning).filter(revokes);
-        Self { lives: (&core.vector()).into(), records: records.cloned().collect() }
-    }
-
-    /// Any other store's tail gives way as usual, since it is outranked only by a writer that knew it to be unsaved.
-    pub fn note_if_due(&mut self, core: &mut Core) {
-        if self.records.is_empty() {
-            return;
+        let record = core.record(id);
+        // It may be saved, and its secret released.
+        if let Some(tail) = record.unchecked_tail() {
+            let valid = core.signer.check(record.saved.as_deref(), &tail.update, &tail.state).is_ok();
+            core.commit(Change::Judge { channel: id, valid });
         }
-        let had_stand_in = core.image.meta.blank;
-        if had_stand_in && self.lives.shared_with((&core.vector()).into()) == 0 {
-            mem::take(&mut self.records).iter().for_each(|record| note(core, record));
-        } else if core.trusted.everything() {
-            self.records = Vec::new();
-        }
+        keep_proven(core, id, progress_of(&core.record(id)));
     }
+}
+
+/// The tail counts if it is checked.
+pub(super) fn progress_of(record: &Channel) -> Proven {
+    Proven { saved_count: record.saved_count(), revoked_count: revoked_count(record) }
 }
 
 pub(super) fn ids_where(core: &Core, is_wanted: impl Fn(&Channel) -> bool) -> Vec<ChannelId> {

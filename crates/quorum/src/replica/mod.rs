@@ -4,6 +4,7 @@ mod acceptor;
 mod advice;
 mod answers;
 mod birth;
+mod brought_tails;
 mod catch_up;
 mod census;
 mod change_log;
@@ -52,6 +53,7 @@ use signer::Signer;
 pub(crate) use self::values::VALUE_BYTES_PER_ANSWER;
 use self::{
     birth::Unborn,
+    brought_tails::BroughtTails,
     catch_up::CatchUp,
     core::Core,
     event_log::EventLog,
@@ -88,7 +90,7 @@ pub struct Replica {
     exclusion: Exclusion,
     recovery: Recovery,
     proof_wait: ProofWait,
-    brought_tails: forks::BroughtTails,
+    brought_tails: BroughtTails,
     twins: Twins,
     /// The peers of this birth that are of another cluster all the same.
     strangers: ReplicaSet,
@@ -134,7 +136,7 @@ impl Replica {
             exclusion: Exclusion::new(now),
             recovery: Recovery::new(&core),
             proof_wait: ProofWait::new(&core, proven),
-            brought_tails: forks::BroughtTails::new(&core, started_whole && !proven),
+            brought_tails: BroughtTails::new(&core, started_whole && !proven),
             twins: Twins::default(),
             strangers: ReplicaSet::default(),
             unborn: None,
@@ -372,7 +374,7 @@ impl Replica {
     /// Passes on what one role has left for another.
     fn follow_up(&mut self) {
         let core = &mut self.core;
-        self.brought_tails.note_if_due(core);
+        self.brought_tails.follow(core);
         while let Some(ended) = self.rounds.next_ended(core) {
             match ended.purpose {
                 Purpose::Watch { token } => {

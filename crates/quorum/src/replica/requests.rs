@@ -44,6 +44,11 @@ impl Replica {
                     setback::hear(core, peer, *theirs);
                 }
             }
+            Request::Brought(tails) => {
+                if let Address::Replica(peer) = reply.to {
+                    self.brought_tails.hear(core, peer, &tails);
+                }
+            }
             Request::Status => {
                 let status = Box::new(self.status(self.core.now));
                 self.core.answer_now(reply, Answer::Status(status));

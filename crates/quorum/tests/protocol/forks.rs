@@ -287,3 +287,29 @@ fn a_value_that_was_put_on_the_backups_is_not_overwritten_by_an_earlier_put() {
     let held = bench.disks[0].image.values.get(ValueId(1)).unwrap().bytes.to_vec();
     open_bug::expect_failure("restored-values-merge-by-stamp", || assert_eq!(held, [2]));
 }
+
+#[test]
+fn two_old_stores_with_a_tail_that_was_never_saved_change_nothing() {
+    let mut bench = Bench::new();
+    let (opened, step) = (bench.peers[&A].clone(), bench.next_step(A, 1));
+    bench.pass_only(|from, to, message| match (from, to) {
+        (Address::Replica(from), Address::Replica(to)) => (from < 2) == (to < 2),
+        (_, Address::Replica(2..)) => !is_request(message, |request| matches!(request, Request::Update(..))),
+        _ => true,
+    });
+    bench.submit(0, Operation::Update { channel: A, step });
+    bench.wait_until(|bench| bench.record(1, A).tail.is_some());
+    let backups = bench.disks.clone();
+    bench.silence_writers();
+    bench.peers.insert(A, opened);
+    bench.connect_only(&[2, 3, 4]);
+    let writer = bench.new_writer();
+    grow(&mut bench, writer, Branch::Theirs(1));
+    bench.heal();
+    for index in replicas() {
+        bench.start(index, Condition::Unproven);
+        bench.wait_until(|bench| bench.trusted().len() == 5);
+    }
+    bring_back(&mut bench, &backups, 0..2);
+    assert_eq!(bench.close(writer, A), Ok(0));
+}
