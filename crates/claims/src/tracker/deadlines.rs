@@ -13,7 +13,7 @@ pub(crate) const RECEIVED_LEAD: u32 = 18;
 /// An HTLC that is this near its expiry if we received it, or this far past it if we offered it, waits for no
 /// outage's grace. The first then has [`PROMPT`] and [`PREIMAGE_MARGIN`] left after the grace's own blocks. The
 /// second has used a third of the 34 blocks that BOLT 2 asks between a forward's two expiries.
-const LAST_CALL: u32 = 12;
+pub(super) const LAST_CALL: u32 = 12;
 /// For a close that nobody asked for, and for an HTLC that has expired.
 pub(crate) const PROMPT: u32 = 6;
 pub(crate) const PENALTY: u32 = 3;

@@ -1,14 +1,16 @@
 //! The HTLCs that are about to call for a close: when they really do, and whether the cluster can make it.
 
+mod ages;
 mod lateness;
 mod outages;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use channel::{ChannelId, Htlc, PastHtlc};
+use channel::{ChannelId, Direction, Htlc, PastHtlc};
 use quorum::{Channel, Intent, MAJORITY, Time};
 
+use self::ages::Ages;
 use self::lateness::Lateness;
 use self::outages::Outages;
 use crate::Command;
@@ -78,6 +80,7 @@ pub(super) struct Expiries {
     lateness: Lateness,
     /// The closes that were ordered with no height known, until this replica has one to count their blocks from.
     undated: BTreeMap<ChannelId, Intent>,
+    ages: Ages,
     outages: Outages,
     /// The node and its peers have had their time to prove that the stores are old, or there was no blackout.
     is_proof_wait_over: bool,
@@ -101,6 +104,7 @@ pub(crate) struct AtRisk {
 impl Expiries {
     pub fn forget(&mut self, id: ChannelId) {
         self.near.remove(&id);
+        self.ages.forget(id);
     }
 }
 
@@ -125,7 +129,11 @@ impl Engine {
         if first_near.is_some_and(|near| near <= height) {
             self.sight_htlcs(record);
         } else {
-            self.tracker.expiries.forget(id);
+            self.tracker.expiries.near.remove(&id);
+        }
+        let arrival = self.channels.index.arrival(id);
+        if let Some(next) = self.tracker.expiries.ages.note(record, arrival, self.now, height) {
+            self.channels.index.wake_by(id, next);
         }
         let for_htlcs = first_near.map(|near| near.max(height.saturating_add(1)));
         let for_fallback = fallback_due(record).map(|due| due.max(height.saturating_add(1)));
@@ -187,11 +195,15 @@ impl Engine {
         let (height, near) = (self.tracker.height(), self.tracker.expiries.near.get(&record.id));
         // What has outlived a blackout has been pending long enough. One replica's restart proves nothing.
         let all_restarted = self.tracker.agreement.are_all_new(self.now);
+        let is_old = |htlc: &Htlc| {
+            htlc.direction == Direction::Offered
+                || self.tracker.expiries.ages.is_old(record.id, htlc, self.now, height)
+        };
         let has_had_its_grace = |htlc: &Htlc| {
             near.and_then(|near| near.htlcs.get(&key(htlc))).is_some_and(|first| {
                 (self.now >= first.at + GRACE && !first.may_be_another)
                     || (first.was_stored && all_restarted)
-                    || has_no_time_to_spare(htlc, first.watched_from, height)
+                    || (has_no_time_to_spare(htlc, first.watched_from, height) && is_old(htlc))
                     || first.height.is_some_and(|then| height.saturating_sub(then) >= GRACE_BLOCKS)
             })
         };

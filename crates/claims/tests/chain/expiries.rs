@@ -132,11 +132,14 @@ fn no_grace_runs_into_the_blocks_that_a_claim_needs() {
     for (blocks, has_restarted) in [(2, false), (3, false), (5, false), (4, true)] {
         let mut world = World::new();
         let id = world.open();
-        world.wait(10_000);
+        let htlc = world.htlc(Received, 1, 30_000, 20 + blocks);
+        let commitment = world.carry(id, &[htlc]).unwrap();
+        world.leap(20);
+        world.wait(1000);
         if has_restarted {
             world.machines.iter_mut().for_each(|machine| machine.reaches_chain = false);
         }
-        let commitment = add(&mut world, id, Received, 1, blocks);
+        world.save_preimages(id, [1]);
         if has_restarted {
             for replica in 0..4 {
                 world.start(replica, Condition::Witnessed);
@@ -183,4 +186,18 @@ fn a_replica_that_cannot_rejoin_raises_no_alarm_for_an_htlc_that_the_others_saw_
     world.mine(20);
     world.wait(60_000);
     assert!(!world.is_sealed_anywhere(id) && !world.has_alarm(CANNOT_FREEZE));
+}
+
+#[test]
+fn an_htlc_that_arrives_with_no_time_to_spare_keeps_its_grace() {
+    for blocks in 1..8 {
+        let mut world = World::new();
+        let id = world.open();
+        world.wait(10_000);
+        add(&mut world, id, Received, 1, blocks);
+        world.wait(1000);
+        world.chain.mine();
+        world.wait(1000);
+        assert!(!world.is_sealed_anywhere(id), "with {blocks} blocks to live");
+    }
 }
