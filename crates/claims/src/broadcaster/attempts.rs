@@ -133,8 +133,11 @@ impl Engine {
     /// `had_room` is false if the new blocks were full of our own claims, which a higher bid cannot mend.
     pub(crate) fn block_passed(&mut self, had_room: bool) {
         let height = self.tracker.height();
+        let tells_no_rate = self.gauge.last_block().is_none();
         for entry in self.pending.entries.values_mut() {
-            entry.missed = if had_room { entry.missed + u32::from(entry.was_offered()) } else { 0 };
+            // A blind climb takes all of a penalty's blocks, also one that a rival kept it out of.
+            let is_miss = entry.was_offered() || tells_no_rate && entry.claim.is_penalty && entry.was_blocked;
+            entry.missed = if had_room { entry.missed + u32::from(is_miss) } else { 0 };
         }
         let relay_time = LONGEST_RELAY.min((self.now - self.attempts.echoes.block_read) / 2);
         for entry in self.pending.entries.values_mut() {

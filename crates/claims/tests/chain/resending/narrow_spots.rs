@@ -166,3 +166,26 @@ fn one_dear_block_makes_no_cheat_cost_a_hundredth_of_the_channel() {
     let (fees, most) = (world.fees_and_anchors().0, world.state(closed.id).params().funding.value_sat / 100);
     open_bug::expect_failure("dear-block-raises-penalties", || assert!(fees < most, "{fees}"));
 }
+
+/// The pin is there for the first block only. A penalty that began its climb then would bid 48 sat/vB in the third.
+#[test]
+fn a_blind_penalty_climbs_also_for_a_block_that_a_pin_kept_it_out_of() {
+    let mut world = with_coins(NodeSettings { estimate_percent: 0, block_stats: false, ..OWN_NODE });
+    world.set_fees(100, 1);
+    let target = closed(&mut world, Close::Revoked, Offered, &[5_000_000]).targets[0];
+    let pin = rival::claim(&mut world, &[target], 3_000_000, 2_200);
+    let everywhere = |world: &mut World, sent: &bitcoin::Transaction| {
+        for place in our_nodes().into_iter().chain([Place::Miner]) {
+            world.chain.plant(place, std::slice::from_ref(sent)).unwrap();
+        }
+    };
+    everywhere(&mut world, &pin);
+    world.wait(2000);
+    world.mine(1);
+    everywhere(&mut world, &rival::withdrawal(&pin, 3_100_000));
+    for _ in 0..2 {
+        world.wait(2000);
+        world.chain.mine();
+    }
+    assert!(is_taken(&world, target.outpoint));
+}
