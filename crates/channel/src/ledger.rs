@@ -13,6 +13,10 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use self::sheet::Sheet;
 use crate::{ChannelState, Commitment, Direction, Htlc, Limits, MAX_HTLCS, OverLimit, PaymentHash, Step};
 
+/// Set in a mark that has been kept true for every fee since. Release 0.3.0 kept its own only for fees over the limit,
+/// and takes one with this bit to say that the whole fee may be the holder's.
+const COVERS_ALL: u64 = 1 << 63;
+
 /// What outlives the commitments whose fees were over the limit. Both figures only ever rise.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
@@ -21,8 +25,8 @@ pub struct FeeMark {
     /// The most by which a commitment that the counterparty holds, revoked or not, is over the limit. That much
     /// of the channel must stay the counterparty's, or mining the commitment would burn the holder's money.
     pub excess_sat: u64,
-    /// The most of the holder's money that has been in such a fee.
-    pub holder_sat: u64,
+    /// The most of the holder's money that has been in such a fee. With [`COVERS_ALL`], in any of the counterparty's.
+    holder_sat: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -82,13 +86,13 @@ impl Ledger {
         }
     }
 
-    /// Takes up the channel's saved mark, which says how little of a fee over the limit is the holder's.
+    /// Takes up the channel's saved mark, which says how little of a high fee is the holder's.
     pub fn recall(&mut self, mark: FeeMark, limits: &Limits) {
         self.mark = Some(mark);
-        let marked = self.marked_sides(limits);
+        let marked = self.sides_covered_by(mark, limits);
         for (sheet, is_marked) in [&mut self.holder, &mut self.counterparty].into_iter().zip(marked) {
             if let Some(sheet) = sheet.as_mut().filter(|_| is_marked) {
-                sheet.paid_sat = sheet.paid_sat.min(mark.holder_sat);
+                sheet.paid_sat = sheet.paid_sat.min(mark.holder_sat & !COVERS_ALL);
             }
         }
         if let (Some(ours), Some(theirs), false) =
@@ -241,15 +245,16 @@ impl Ledger {
             {
                 return Err(OverLimit::Fee { fee_sat: coming_sat + spared_sat, limit_sat });
             }
-            let is_marked = next.marked_sides(limits)[usize::from(is_theirs)];
-            if commitment.fee_sat > allowed_sat || (is_marked && !self.holder_is_funder) {
+            // A peer's fee is marked early, so that a new writer finds room left.
+            let is_early = is_theirs && !self.holder_is_funder && commitment.fee_sat > limit_sat / 2;
+            if commitment.fee_sat > allowed_sat || is_early {
                 let excess_sat = if is_theirs { commitment.fee_sat.saturating_sub(allowed_sat) } else { 0 };
-                mark = Some(FeeMark { excess_sat, holder_sat: 0 }.joined(mark.unwrap_or_default()));
+                let holder_sat = if self.holder_is_funder { 0 } else { COVERS_ALL };
+                mark = Some(FeeMark { excess_sat, holder_sat }.joined(mark.unwrap_or_default()));
             }
         }
         // The mark is saved first, so it may be recalled with either ledger.
-        let holder_sat = self.marked_sat(limits).max(next.marked_sat(limits));
-        next.mark = mark.map(|mark| mark.joined(FeeMark { excess_sat: 0, holder_sat }));
+        next.mark = mark.map(|mark| self.cover_by(next.cover_by(mark, limits), limits));
         if next.overdrawn_sat() > self.overdrawn_sat() {
             let limit_sat = limits.fee_limit_sat(self.funding_sat, 0);
             return Err(OverLimit::Fee { fee_sat: limit_sat + next.overdrawn_sat(), limit_sat });
@@ -283,26 +288,26 @@ impl Ledger {
         sides.is_some_and(|(ours, theirs)| theirs.gets_dust_from(new, ours))
     }
 
-    /// Whether a mark speaks for the holder's fee, and for the counterparty's. Where the peer funds, the first follows
-    /// from the second, which is marked from half the limit so that a new writer finds room left.
-    fn marked_sides(&self, limits: &Limits) -> [bool; 2] {
-        let is_over = |sheet: &Option<Sheet>, parts: u64| {
+    /// Whether the mark speaks for the holder's fee, and for the counterparty's. Where the peer funds, the first follows
+    /// from the second.
+    fn sides_covered_by(&self, mark: FeeMark, limits: &Limits) -> [bool; 2] {
+        let is_over = |sheet: &Option<Sheet>| {
             sheet.as_ref().is_some_and(|Sheet { commitment, .. }| {
-                commitment.fee_sat > limits.fee_limit_sat(self.funding_sat, commitment.htlcs.len()) / parts
+                commitment.fee_sat > limits.fee_limit_sat(self.funding_sat, commitment.htlcs.len())
             })
         };
-        match self.holder_is_funder {
-            true => [is_over(&self.holder, 1), is_over(&self.counterparty, 1)],
-            false => [false, is_over(&self.counterparty, 2)],
-        }
+        [
+            self.holder_is_funder && is_over(&self.holder),
+            mark.holder_sat >= COVERS_ALL || is_over(&self.counterparty),
+        ]
     }
 
-    fn marked_sat(&self, limits: &Limits) -> u64 {
-        let sides = [&self.holder, &self.counterparty].into_iter().zip(self.marked_sides(limits));
-        sides
-            .filter_map(|(sheet, is_marked)| Some(sheet.as_ref().filter(|_| is_marked)?.paid_sat))
-            .max()
-            .unwrap_or(0)
+    /// Raises the mark until it is true of this ledger.
+    fn cover_by(&self, mark: FeeMark, limits: &Limits) -> FeeMark {
+        let sides = [&self.holder, &self.counterparty].into_iter().zip(self.sides_covered_by(mark, limits));
+        let covered = sides.filter_map(|(sheet, is_covered)| sheet.as_ref().filter(|_| is_covered));
+        let paid_sat = covered.map(|sheet| sheet.paid_sat).max().unwrap_or(0);
+        mark.joined(FeeMark { excess_sat: 0, holder_sat: paid_sat | (mark.holder_sat & COVERS_ALL) })
     }
 
     /// An HTLC that one side has must get into the other's commitment before it can be failed.

@@ -80,8 +80,6 @@ impl Cover {
 
     /// A forward may take both of its channels on chain, but only one of its two HTLCs is ours to claim.
     pub fn cost_of_forwards(&self, amounts_sat: impl Iterator<Item = u64> + Clone) -> u64 {
-        let output_weight = commitment_weight(1) - commitment_weight(0);
-        let least_output_sat = output_weight.to_vbytes_ceil() * u64::from(Self::LEAST_SAT_VB);
         let cost_if_outputs_cost = |output_sat: u64| {
             let scaled =
                 |sat: u64| sat.saturating_mul(output_sat).checked_div(self.output_sat).unwrap_or(sat);
@@ -90,7 +88,12 @@ impl Cover {
                 htlcs => scaled(2 * self.close_sat + htlcs * (self.claim_sat + 2 * self.output_sat)),
             }
         };
-        cost_if_outputs_cost(self.output_sat).max(cost_if_outputs_cost(least_output_sat.max(self.output_sat)))
+        cost_if_outputs_cost(self.output_sat).max(cost_if_outputs_cost(self.output_sat_in_a_spike()))
+    }
+
+    pub(crate) fn output_sat_in_a_spike(&self) -> u64 {
+        let weight = commitment_weight(1) - commitment_weight(0);
+        self.output_sat.max(weight.to_vbytes_ceil() * u64::from(Self::LEAST_SAT_VB))
     }
 
     /// What the wallet must hold to take on this much more.

@@ -1,7 +1,7 @@
 //! What the HTLCs that hold our money would take of the fee wallet. The writer admits forwards by this.
 //!
 //! An incoming HTLC counts only once we can claim it. Until then it is the payer's money, and the offered HTLC
-//! that pays it onward stands for it. Its weight counts only in a commitment that we may have to confirm for another.
+//! that pays it onward stands for it. Its weight counts only in a commitment that we may have to confirm.
 
 use std::time::Duration;
 
@@ -34,8 +34,9 @@ pub(crate) struct Prices {
 pub(crate) struct Liability {
     cost_sat: u64,
     offered: u64,
-    /// Channels that cost nothing yet, but have a received HTLC that an offered one may be paying onward.
-    upstream: u64,
+    /// The closes of channels that cost nothing yet, but have a received HTLC that an offered one may be paying onward.
+    upstream_sat: u64,
+    dearest_upstream_sat: u64,
 }
 
 #[derive(Default)]
@@ -80,36 +81,43 @@ impl Liability {
     pub fn of(record: &Channel, late: &[Htlc], prices: &Prices) -> Self {
         let known: FxHashSet<_> = record.preimages().map(|preimage| preimage.hash()).collect();
         let of_commitment = |commitment: &Commitment, prices: &Prices| {
-            let (mut offered, mut claimable, mut upstream) = (0, 0, 0);
+            let (mut offered, mut claimable, mut is_upstream) = (0, 0, false);
             for htlc in commitment.htlcs.iter().filter(|htlc| prices.is_worth_claiming(htlc.amount_sat())) {
                 match htlc.direction {
                     Direction::Offered => offered += 1,
                     _ if known.contains(&htlc.payment_hash) && !late.contains(htlc) => claimable += 1,
-                    Direction::Received => upstream = 1,
+                    Direction::Received => is_upstream = true,
                 }
             }
             let ours = offered + claimable;
-            if ours == 0 {
-                return Self { upstream, ..Self::default() };
-            }
             let outputs_sat = commitment.htlcs.len() as u64 * prices.output_sat;
             let close_sat = (prices.close_sat + outputs_sat).saturating_sub(commitment.fee_sat);
+            if ours == 0 {
+                let upstream_sat = if is_upstream { close_sat.max(prices.close_sat) } else { 0 };
+                return Self { upstream_sat, dearest_upstream_sat: upstream_sat, ..Self::default() };
+            }
             let cost_sat = close_sat + ours * prices.claim_sat + offered * prices.output_sat;
-            Self { cost_sat, offered, upstream: 0 }
+            Self { cost_sat, offered, ..Self::default() }
         };
         let commitments = record.states().flat_map(|state| record.unrevoked_commitments(state));
         // Small HTLCs cost more at the lower rate, since only there are they worth claiming.
         let both = [*prices, prices.in_a_spike()];
         commitments
             .flat_map(|one| both.map(|prices| of_commitment(one, &prices)))
-            .max_by_key(|one| (one.cost_sat, one.upstream))
+            .max_by_key(|one| one.cost_sat + one.upstream_sat)
             .unwrap_or_default()
     }
 
     pub fn add(&mut self, other: Self) {
         self.cost_sat += other.cost_sat;
         self.offered += other.offered;
-        self.upstream += other.upstream;
+        self.upstream_sat += other.upstream_sat;
+        self.dearest_upstream_sat = self.dearest_upstream_sat.max(other.dearest_upstream_sat);
+    }
+
+    /// It is not known which channel an offered HTLC came in on, so it may be the dearest.
+    fn total_sat(self) -> u64 {
+        self.cost_sat + self.upstream_sat.min(self.offered.saturating_mul(self.dearest_upstream_sat))
     }
 }
 
@@ -133,13 +141,11 @@ impl Engine {
             return;
         }
         report.next_report = self.now + REPORT_EVERY;
-        let cover = measure.map(|(Liability { cost_sat, offered, upstream }, prices, began)| {
+        let cover = measure.map(|(liability, prices, began)| {
             let Prices { rate, close_sat, output_sat, claim_sat } = prices;
             Cover {
                 held_sat: self.wallet.staying().map(|coin| worth(coin.value, rate).to_sat()).sum(),
-                needed_sat: self.attempts.plan().cost.to_sat()
-                    + cost_sat
-                    + offered.min(upstream) * prices.in_a_spike().close_sat,
+                needed_sat: self.attempts.plan().cost.to_sat() + liability.total_sat(),
                 close_sat,
                 output_sat,
                 claim_sat,

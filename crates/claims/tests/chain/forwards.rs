@@ -303,3 +303,18 @@ fn a_pruned_channel_stops_no_forward_even_if_a_replica_has_died_meanwhile() {
     world.receive(incoming, 0..1);
     assert_eq!(world.ask(0..1), None);
 }
+
+#[test]
+fn the_padding_of_a_pending_forwards_incoming_channel_goes_on_counting() {
+    let mut world = World::with_small_wallet();
+    let (onward, mut made) = (world.open(), 0);
+    for id in world.open_many(12) {
+        let padding = (1..50).map(|more| world.htlc(Received, 100 * (made + 1) + more, 354, 500));
+        let htlcs = Vec::from_iter(padding.chain([world.htlc(Received, made, SAT, 40)]));
+        world.carry(id, &htlcs).unwrap();
+        world.wait(2000);
+        made += u32::from(world.offer(onward, 0..made + 1).is_none());
+    }
+    // Each takes about 140,000 sat, and the wallet has 1,000,000 before its margin.
+    assert!((5..=7).contains(&made), "{made}");
+}

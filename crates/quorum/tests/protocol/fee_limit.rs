@@ -75,6 +75,24 @@ impl Bench {
         self.takes_apart(THEIRS, change, change)
     }
 
+    /// As beside a replica of 0.2.0, which leaves no mark.
+    fn takes_under_the_whole_fee_rule(&mut self, change: Change) {
+        self.hear_that_a_replica_is_old();
+        assert!(self.takes(change));
+        self.heal();
+    }
+
+    fn hear_that_a_replica_is_old(&mut self) {
+        self.pass_only(|_, to, message| {
+            to != Address::Replica(4)
+                || !is_request(message, |request| matches!(request, Request::Inquire(_)))
+        });
+        self.wait(200);
+        let (.., question) = self.held.pop().unwrap();
+        let refusal = Message::refusal(question.id, Refusal::BadRequest("unknown".to_owned()));
+        self.writers[0].receive(self.now, 4, refusal);
+    }
+
     fn restart_everything(&mut self) {
         self.wait(100);
         replicas().for_each(|index| self.start(index, Condition::Witnessed));
@@ -158,13 +176,7 @@ fn only_a_funder_that_cannot_take_a_fee_back_may_always_pay_the_highest_rate() {
 #[test]
 fn the_whole_fee_is_limited_while_a_replica_of_the_last_release_is_there() {
     let mut bench = bench();
-    bench.pass_only(|_, to, message| {
-        to != Address::Replica(4) || !is_request(message, |request| matches!(request, Request::Inquire(_)))
-    });
-    bench.wait(200);
-    let (.., question) = bench.held.pop().unwrap();
-    let refusal = Message::refusal(question.id, Refusal::BadRequest("unknown".to_owned()));
-    bench.writers[0].receive(bench.now, 4, refusal);
+    bench.hear_that_a_replica_is_old();
     let dear = Change { theirs_sat: 3_000_000, ..NONE };
     assert!(!bench.takes(dear) && bench.takes(NONE));
 
@@ -268,4 +280,16 @@ fn a_new_writer_knows_whose_a_fee_just_under_the_limit_is() {
     assert!(bench.takes(Change { theirs_sat, ..NONE }));
     bench.restart_everything();
     assert!(bench.takes(Change { theirs_sat, ours_sat: 100_000, ..NONE }));
+}
+
+#[test]
+fn a_mark_of_the_last_release_says_nothing_of_a_fee_under_the_limit() {
+    let mut bench = bench();
+    let set = |facts| Operation::Facts { channel: THEIRS, facts };
+    // That release left it as it was while this dust came.
+    let old_mark = borsh::from_slice(&borsh::to_vec(&(10_000_u64, 0_u64)).unwrap()).unwrap();
+    bench.run(0, set(vec![Fact::Fee(old_mark)])).unwrap();
+    bench.takes_under_the_whole_fee_rule(Change { ours_sat: 200_000, ..NONE });
+    bench.restart_everything();
+    assert!(!bench.takes(Change { ours_sat: 400_000, ..NONE }));
 }

@@ -58,10 +58,10 @@ fn cost_for(forward_sat: u64, ours: &Commitment, cover: &Cover) -> Option<u64> {
     }
     let weight = |htlcs| u128::from(commitment_weight(htlcs).to_wu());
     let prepaid_sat = (u128::from(ours.fee_sat) * weight(padding) / weight(ours.htlcs.len())) as u64;
-    let padding_sat = padding as u64 * cover.output_sat;
-    let wanted_sat = Cover::with_margin(cover.close_sat + cover.output_sat + padding_sat);
+    let wanted_sat = Cover::with_margin(cover.close_sat + (padding as u64 + 1) * cover.output_sat);
     // The commitment's budget, as the replicas will work it out.
     let budget_sat = ours.to_holder_sat / 2 + (forward_sat / 10 * 9).min(forward_sat - later_fees_sat(cover));
+    let padding_sat = padding as u64 * cover.output_sat_in_a_spike();
     (wanted_sat <= budget_sat + prepaid_sat).then_some(padding_sat.saturating_sub(prepaid_sat))
 }
 
