@@ -318,3 +318,30 @@ fn the_padding_of_a_pending_forwards_incoming_channel_goes_on_counting() {
     // Each takes about 140,000 sat, and the wallet has 1,000,000 before its margin.
     assert!((5..=7).contains(&made), "{made}");
 }
+
+#[test]
+fn an_htlc_is_claimed_though_its_commitment_is_padded_after_the_forward() {
+    let mut world = World::new();
+    world.set_fees(50, 1);
+    world.mine(1);
+    let [incoming, onward] = [world.open(), world.open()];
+    let owed = world.htlc(Received, 0, 500_000, 60);
+    let hold = |world: &mut World, htlcs: Vec<Htlc>| {
+        world.update_with(incoming, 0, 0, |commitment| {
+            commitment.to_counterparty_sat += commitment.to_holder_sat - 10_000;
+            commitment.to_counterparty_sat -= htlcs.iter().map(Htlc::amount_sat).sum::<u64>();
+            (commitment.to_holder_sat, commitment.htlcs) = (10_000, htlcs.as_slice().into());
+        })
+    };
+    hold(&mut world, vec![owed]);
+    world.carry(onward, &[world.htlc(Offered, 0, 500_000, 20)]).unwrap();
+    world.save_preimages(incoming, [0]);
+    world.carry(onward, &[]).unwrap();
+    let padding =
+        Vec::from_iter((1..480).map(|payment| world.htlc(Received, payment, 354, 500)).chain([owed]));
+    hold(&mut world, padding);
+    world.leap(40);
+    world.mine(19);
+    assert!(world.is_sealed_anywhere(incoming));
+    open_bug::expect_failure("padding-after-the-forward", || assert!(world.is_closed(incoming)));
+}

@@ -293,3 +293,14 @@ fn a_mark_of_the_last_release_says_nothing_of_a_fee_under_the_limit() {
     bench.restart_everything();
     assert!(!bench.takes(Change { ours_sat: 400_000, ..NONE }));
 }
+
+#[test]
+fn received_dust_that_is_settled_hides_no_dust_of_ours() {
+    let mut bench = bench();
+    // Twice, 170,000 sat come in HTLCs that both sides trim. We settle them as we offer as much, which changes nothing.
+    let rounds = [170_000, 340_000].map(|theirs_sat| [Change { theirs_sat, ..NONE }; 2]);
+    let is_saved = rounds.concat().into_iter().all(|change| bench.takes(change));
+    open_bug::expect_failure("received-dust-hides-ours", || {
+        assert!(!is_saved, "340,000 sat of ours are in the fee")
+    });
+}
