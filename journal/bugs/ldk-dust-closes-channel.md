@@ -1,6 +1,6 @@
 # Any payer's small payments can close a small channel of an LDK router
 
-- State: open
+- State: fixed
 - Harm: stops
 - Found by: an independent tester of the LDK connector
 - Test: `a_payers_dust_closes_no_channel` in `crates/ldk/tests/node/limits.rs`
@@ -9,4 +9,6 @@
 
 **Cause.** LDK allows 10,000 times its highest fee estimate in dust, and the cluster a third of a small channel. LDK cannot take the HTLCs back.
 
-**Tried.** Nothing yet. The guard could set each channel's `max_dust_htlc_exposure` to half its fee limit. But it cannot see the node's estimate, so a fixed figure would raise the exposure at low fees, and LDK closes a channel whose peer's `update_fee` passes a lowered one. A node can set `FixedLimitMsat` itself.
+**Fix.** The guard fixes each guarded channel's `max_dust_htlc_exposure` at no more than half its fee limit (`ldk/src/dust.rs`). It cannot see the node's fee estimate, and a figure that ignored it would raise the exposure at low fees. So it applies the node's multiplier to the channel's own fee rate. LDK closes a channel whose peer's `update_fee` passes the same limit, so the handler puts the node's setting back for that one message.
+
+**Cost.** While the node's highest estimate is above a channel's fee rate, that channel carries less dust than LDK would allow. The guard lists LDK's channels every 2 s.

@@ -9,4 +9,4 @@
 
 **Cause.** LDK takes the rate from the node's `FeeEstimator`, which the guard does not see, and cannot take the update back.
 
-**Tried.** Nothing yet. The likely fix is an estimator that caps `AnchorChannelFee` at the limit. A node can do that itself.
+**Tried.** Every place where LDK decides on its own `update_fee` was read. It checks only its balance, and its dust limit against the part of the rate that is over its own highest estimate, which is none. It writes the commitment to the monitor before the signer or the handler sees it, and does not roll it back at a reconnect. So only the node's `FeeEstimator` can prevent it, by keeping `AnchorChannelFee` at or under 125,000, and the guard is never given that. The cluster could accept the fee, but the limit is what keeps a node from burning its channels.

@@ -9,4 +9,4 @@
 
 **Cause.** LDK allows no error when it asks for a new channel's keys, and panics on one for a point at a reconnect. Only the cluster can derive either.
 
-**Tried.** The pool and the window of points make it rare. The channel handler could turn a peer's opening away while the pool is empty. The node's own `create_channel` has no such place.
+**Tried.** The pool and the window of points make it rare. `generate_channel_keys_id` and `pubkeys` return no `Result`, and made-up keys would open a channel that nobody can sign for. The handler cannot help either: LDK asks for the keys when the node accepts or creates a channel, and not when the peer's message comes. A larger pool only moves the point at which it blocks.

@@ -35,6 +35,7 @@ use crate::{
     forwarding::Forwarding,
     inbound::Inbound,
     ledger::{Ledger, Stage},
+    limits::Limiting,
     news::News,
     node_store::Store,
     outbox::Outbox,
@@ -72,6 +73,7 @@ pub(crate) struct Desk {
     pub forwarding: Mutex<Forwarding>,
     /// Held across calls to LDK, so the guard's own thread must not take it.
     pub bursts: Mutex<Bursts>,
+    pub limiting: Limiting,
     pub directory: Mutex<Directory>,
     channels: Mutex<HashMap<ChannelId, Slot>>,
     /// By the scripts of their funding outputs, which is how a monitor names its channel.
@@ -147,6 +149,7 @@ impl Desk {
             announcing,
             forwarding,
             bursts: Mutex::default(),
+            limiting: Limiting::default(),
             directory,
             channels,
             by_funding,

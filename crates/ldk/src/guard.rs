@@ -221,6 +221,7 @@ impl Guard {
         self.desk.list_doubts(manager);
         let notices = self.pass_on(self.desk.news.take(), manager);
         self.desk.follow_forwarding(manager);
+        self.desk.keep_within_limits(manager);
         self.desk.prepare_announcements(manager);
         if let Some(commits) = self.desk.commits.as_ref().filter(|_| *self.desk.may_sign.borrow()) {
             if cm.get_and_clear_needs_persistence() {
@@ -240,6 +241,7 @@ impl Guard {
             let directory = Directory::of(&manager.list_channels());
             *self.desk.directory.lock() = directory;
             self.desk.forwarding.lock().note_new_channels();
+            self.desk.limiting.state.lock().note_new_channels();
         }
         for name in &unread.answered {
             if let Some(peer) = peer_of(name) {
@@ -313,7 +315,7 @@ impl Guard {
 }
 
 /// The manager has no call for this. It hangs up, and does nothing else, on a message out of place.
-pub(crate) fn hang_up(manager: &impl ChannelMessageHandler, peer: PublicKey, channel_id: LdkChannelId) {
+fn hang_up(manager: &impl ChannelMessageHandler, peer: PublicKey, channel_id: LdkChannelId) {
     manager.handle_tx_remove_input(peer, &TxRemoveInput { channel_id, serial_id: 0 });
 }
 

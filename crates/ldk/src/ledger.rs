@@ -95,6 +95,8 @@ pub(crate) struct Ledger {
     pub signing: Ask<Arc<CounterpartyCommitment>, CommitmentSignatures>,
     /// The newest commitment of theirs that a majority has saved.
     pub signed: Option<Arc<CounterpartyCommitment>>,
+    /// As the cluster counts them against its limit.
+    pub past_htlcs: u64,
     pub closing: Ask<Closing, Signature>,
     pub wants_force_close: bool,
     /// LDK has been told "later", and asks again only when it is woken. Waking it costs a write of the manager.
@@ -207,7 +209,9 @@ impl Ledger {
         self.secret = saved.secret;
         if let (Some(commitment), Some(signatures)) = (&step.counterparty, saved.signatures) {
             self.signing.answer(commitment, signatures);
-            self.signed = Some(commitment.clone());
+            let before = self.signed.replace(commitment.clone());
+            let before = before.as_ref().map_or(&[][..], |signed| &signed.commitment.htlcs);
+            self.past_htlcs += channel::added(before, &commitment.commitment.htlcs).len() as u64;
         }
     }
 

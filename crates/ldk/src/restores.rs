@@ -123,7 +123,7 @@ impl Desk {
         commits.appender.gate.release();
     }
 
-    /// For a secret that the node has released itself. That it knows it does not mean that the cluster still does.
+    /// In the background. Even one that the node has released itself may be news to the cluster.
     pub fn show_greeting(self: &Arc<Self>, channel: &Arc<Guarded>, secret: Revocation) {
         let mut ledger = channel.ledger.lock();
         if ledger.greeting.replace(secret) == Some(secret) || mem::replace(&mut ledger.is_proof_queued, true)

@@ -17,6 +17,7 @@ use crate::{
     contested, convert,
     desk::Desk,
     doubts::Doubts,
+    dust::Dust,
     earned, keys,
     ledger::{Ledger, Stage},
     outbox::{Asked, Outbox},
@@ -60,6 +61,7 @@ pub(crate) fn resume(desk: &Arc<Desk>, is_current: bool) -> Result<(), StartErro
     let outboxes = Outbox::read_all(&desk.store).map_err(StartError::Store)?;
     let claimed = claimed::read_all(&desk.store).map_err(StartError::Store)?;
     *desk.doubts.lock() = Doubts::read(&desk.store).map_err(StartError::Store)?;
+    desk.limiting.state.lock().dust = Dust::read(&desk.store).map_err(StartError::Store)?;
     let store = desk.store.clone();
     let found: Vec<_> = desk.cluster.block_on(async move |cluster| {
         let in_store: HashSet<_> = outboxes.iter().map(|(id, _)| *id).collect();
@@ -119,6 +121,7 @@ pub(crate) fn resume(desk: &Arc<Desk>, is_current: bool) -> Result<(), StartErro
             continue;
         }
         desk.earned.lock().insert(id, state.live_htlcs().copied(), &earned);
+        ledger.past_htlcs = record.past_htlcs;
         ledger.is_closable = state.holder.is_some();
         ledger.params = Some(state.params.clone());
         desk.note_funding(id, &state.params);

@@ -217,6 +217,7 @@ impl<S: Signing> World<S> {
                 world.is_announced(label) || started.elapsed().as_secs() >= 1
             })?;
             if !self.is_announced(label) {
+                eprintln!("An announcement is late, so one more block is mined.");
                 self.mine(1)?;
             }
         }

@@ -119,10 +119,11 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
             self.desk.show_greeting(channel, revocation);
             return None;
         }
-        Some(self.desk.cluster.block_on(async move |cluster| {
+        let verdict = self.desk.cluster.block_on(async move |cluster| {
             let verdict = cluster.insist(|writer| writer.check_secret(id, revocation));
             tokio::time::timeout(PATIENCE, verdict).await.unwrap_or(Err(Error::Unknown))
-        }))
+        });
+        Some(verdict.inspect_err(|_| self.desk.show_greeting(channel, revocation)))
     }
 
     /// LDK tells the number of an adopted channel's commitment only in its own greeting.
@@ -143,6 +144,11 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
         self.adopted_numbers.lock().remove(&(peer, id)).is_some_and(|next| revoked >= next)
     }
 
+    /// LDK then sends the peer an error, on which that closes from its side. It fails if LDK has closed already.
+    fn leave_to_peer(&self, peer: PublicKey, channel: LdkChannelId) {
+        drop(self.manager.get_cm().force_close_broadcasting_latest_txn(&channel, &peer, LOST.to_owned()));
+    }
+
     fn stop_for_proof(&self, channel: LdkChannelId) {
         self.desk.may_sign.send_replace(false);
         self.desk.commits.iter().for_each(|commits| commits.appender.gate.never_release());
@@ -159,8 +165,7 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
                 return false;
             }
             adoption.give_up(channel);
-            // LDK then tells the peer, which closes from its side.
-            drop(self.manager.get_cm().force_close_broadcasting_latest_txn(&channel, &peer, LOST.to_owned()));
+            self.leave_to_peer(peer, channel);
             self.desk.doubt_payments(std::iter::empty());
             self.desk.news.tell(Notice::Refused { channel, cause: LOST.to_owned() });
             return true;
@@ -174,9 +179,10 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
         let (id, Some(verdict)) = (channel.id, self.show_proof(&channel, greeting)) else { return true };
         match verdict {
             Ok(Verdict::NotOurs) => return true,
-            // LDK then tells the peer, which closes from its side.
             Ok(_) if self.desk.if_behind == IfBehind::Recover => {
                 self.desk.refuse(id, LOST.to_owned());
+                self.leave_to_peer(peer, greeting.channel_id);
+                return true;
             }
             Ok(Verdict::Current | Verdict::Behind) => self.stop_for_proof(greeting.channel_id),
             Err(_) => {}
@@ -194,7 +200,9 @@ impl<M> Drop for ChannelHandler<M> {
 impl<M: Deref<Target: AChannelManager>> ChannelMessageHandler for ChannelHandler<M> {
     fn handle_channel_reestablish(&self, peer: PublicKey, greeting: &msgs::ChannelReestablish) {
         if !self.admits(peer, greeting) {
-            return crate::guard::hang_up(self.ldk(), peer, greeting.channel_id);
+            // The manager would send an error for a channel that it has closed, and the peer would never greet again.
+            let action = msgs::ErrorAction::DisconnectPeer { msg: None };
+            return self.early.lock().messages.push(MessageSendEvent::HandleError { node_id: peer, action });
         }
         if let Some(channel) = self.desk.named(peer, greeting.channel_id) {
             self.desk.restores.ungreeted.send_if_modified(|ids| ids.remove(&channel.id) && ids.is_empty());
@@ -219,8 +227,22 @@ impl<M: Deref<Target: AChannelManager>> ChannelMessageHandler for ChannelHandler
     }
 
     fn handle_commitment_signed(&self, peer: PublicKey, commitment: &msgs::CommitmentSigned) {
-        self.ldk().handle_commitment_signed(peer, commitment);
-        self.desk.bursts.lock().signed((peer, commitment.channel_id));
+        let (link, take) =
+            ((peer, commitment.channel_id), || self.ldk().handle_commitment_signed(peer, commitment));
+        let mut limiting = self.desk.limiting.state.lock();
+        if limiting.new_fees.remove(&link) {
+            limiting.dust.lifted_for(link, self.manager.get_cm(), take);
+            drop(limiting);
+        } else {
+            drop(limiting);
+            take();
+        }
+        self.desk.bursts.lock().signed(link);
+    }
+
+    fn handle_update_fee(&self, peer: PublicKey, fee: &msgs::UpdateFee) {
+        self.desk.limiting.state.lock().new_fees.insert((peer, fee.channel_id));
+        self.ldk().handle_update_fee(peer, fee);
     }
 
     fn handle_revoke_and_ack(&self, peer: PublicKey, revocation: &msgs::RevokeAndACK) {
@@ -233,7 +255,6 @@ impl<M: Deref<Target: AChannelManager>> ChannelMessageHandler for ChannelHandler
     pass_on! { ldk:
         handle_update_fail_htlc(&msgs::UpdateFailHTLC),
         handle_update_fail_malformed_htlc(&msgs::UpdateFailMalformedHTLC),
-        handle_update_fee(&msgs::UpdateFee),
     }
 
     pass_on_all_but_updates!(ldk);

@@ -37,21 +37,30 @@ pub fn a_burst_is_forwarded_only_as_far_as_the_wallet_covers_it(cluster: &Arc<Cl
     world.b().manager.set_current_config(config.clone());
     world.c.manager.set_current_config(config);
     let path = world.open_path()?;
-    // The wallet holds 25,000,000 sat, of which a forward then takes some 900,000, and half as much again to spare.
+    // The wallet is then worth 11,400,000 sat, and a forward takes some 900,000 and half as much again to spare.
     let rate = FeeRate::from_sat_per_vb_u32(2_000);
     cluster.chain().set_feerate(rate, FeeRate::from_sat_per_vb_u32(1))?;
     world.mine(3)?;
-    let mut forwarded = 0;
-    for count in [5, 26] {
-        let burst = (0..count).map(|_| payments::send(&world, &path, SAT)).collect::<Result<Vec<_>>>()?;
+    let forward = |world: &mut Guarded, count| {
+        let burst = (0..count).map(|_| payments::send(world, &path, SAT)).collect::<Result<Vec<_>>>()?;
         world.books.held.extend(burst.iter().map(|payment| (payment.hash, false)));
         world.run_until("the burst", |world| {
             burst.iter().all(|it| world.books.held[&it.hash] || world.has_ended(it))
         })?;
-        forwarded = world.books.held.values().filter(|has_arrived| **has_arrived).count();
-        ensure!(forwarded >= 5, "B declined a forward that the wallet covers");
-    }
-    ensure!(forwarded <= 18, "B forwarded {forwarded} payments");
+        anyhow::Ok(world.books.held.values().filter(|has_arrived| **has_arrived).count())
+    };
+    forward(&mut world, 1)?;
+    world.run_until("the replicas to measure at the new rate", |world| {
+        let status = |replica| world.cluster.observer().status_of(replica).wait();
+        (0..5).all(|replica| status(replica).is_ok_and(|it| it.chain.fee_reserve_needed_sat > 1_000_000))
+    })?;
+    // A start takes the newest measure.
+    world.save_b()?;
+    world.replace_b()?;
+    world.connect_b()?;
+    ensure!(forward(&mut world, 1)? == 2, "B declined what the wallet covers: {:?}", world.b().notices);
+    let forwarded = forward(&mut world, 29)?;
+    ensure!(forwarded <= 8, "B forwarded {forwarded} payments");
     let own = payments::send_to_b(&world, &path.ab, SAT)?;
     world.run_until("a payment to B", |world| world.books.sent.contains(&own.hash))
 }

@@ -1,8 +1,12 @@
 //! Where LDK cannot wait, or cannot take back what the cluster refuses.
 
-use std::{sync::Arc, thread, time::Duration};
+use std::{
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use lab::Cluster;
 use lightning::util::config::UserConfig;
 use trace::{Op, Party};
@@ -13,6 +17,7 @@ use crate::{
     scene::{self, Guarded, refused},
     services,
     signing::Store,
+    world::PATIENCE,
 };
 
 fn allowing_many_htlcs() -> UserConfig {
@@ -43,8 +48,24 @@ pub fn a_payers_dust_closes_no_channel(cluster: &Arc<Cluster>) -> Result<()> {
     world.run_until("the payments", |world| {
         world.refusal().is_some() || dust.iter().all(|it| world.books.held[&it.hash] || world.has_ended(it))
     })?;
-    open_bug::expect_failure("ldk-dust-closes-channel", || assert_eq!(world.refusal(), None));
+    ensure!(world.refusal().is_none(), "{:?}", world.refusal());
+    ensure!(world.books.held.values().any(|has_arrived| *has_arrived), "no payment has arrived");
     Ok(())
+}
+
+/// The guard's limit on that channel is 25,000 sat, and the new fee is 39,000 sat over B's estimate.
+pub fn a_peers_new_fee_is_judged_by_the_nodes_own_dust_limit(cluster: &Arc<Cluster>) -> Result<()> {
+    const FEERATE: u32 = 55_000;
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let Hop { id, .. } = world.open_path()?.ab;
+    world.save_b()?;
+    world.replace_b()?;
+    world.connect_b()?;
+    (*world.a.host.feerate.lock(), *world.b().host.feerate.lock()) = (FEERATE, 20_000);
+    world.a.manager.timer_tick_occurred();
+    world.run_until("the new fee", |world| {
+        world.b().channel(id).is_ok_and(|end| end.feerate_sat_per_1000_weight == Some(FEERATE))
+    })
 }
 
 /// A full channel takes 1,932 more HTLCs before the cluster refuses one.
@@ -52,19 +73,23 @@ pub fn the_history_limit_forces_no_close(cluster: &Arc<Cluster>) -> Result<()> {
     let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
     let path = world.open_path()?;
     world.books.expects_closes = true;
-    for _ in 0..140 {
-        let batch = (0..payments::WINDOW)
-            .map(|_| payments::send(&world, &path, 1_000))
-            .collect::<Result<Vec<_>>>()?;
-        world.run_until("the payments", |world| {
-            world.refusal().is_some()
-                || batch.iter().all(|it| world.has_ended(it)) && !world.has_htlcs(path.ab.id)
-        })?;
-        if world.refusal().is_some() {
-            break;
+    let (mut under_way, started) = (Vec::new(), Instant::now());
+    while !world.b().manager.list_channels().is_empty() && world.refusal().is_none() {
+        ensure!(started.elapsed() < 5 * PATIENCE, "the full channels are still open");
+        under_way.retain(|payment| !world.has_ended(payment));
+        if under_way.len() < payments::WINDOW {
+            under_way.extend(payments::send(&world, &path, 1_000));
         }
+        // In a plain turn nobody takes a payment while one of its channels is closing.
+        world.b().manager.process_pending_htlc_forwards();
+        world.c.manager.process_pending_htlc_forwards();
+        world.turn()?;
     }
-    open_bug::expect_failure("ldk-history-limit-closes", || assert_eq!(world.refusal(), None));
+    ensure!(world.refusal().is_none(), "{:?}", world.refusal());
+    for hop in [path.ab, path.bc] {
+        let seal = world.record(&hop)?.seal.clone();
+        ensure!(seal.is_some_and(|seal| seal.intent.cooperative), "a close was not cooperative");
+    }
     Ok(())
 }
 

@@ -100,6 +100,8 @@ fn main() -> Result<()> {
         cooperation::a_close_that_waits_for_the_chain_holds_up_no_other_channel,
         declines::a_burst_is_forwarded_only_as_far_as_the_wallet_covers_it,
         declines::no_htlc_is_intercepted_while_forwards_are_declined,
+        limits::a_peers_new_fee_is_judged_by_the_nodes_own_dust_limit,
+        proofs::a_proof_that_meets_an_outage_is_not_lost,
         limits::a_payers_dust_closes_no_channel,
         limits::the_history_limit_forces_no_close => Limits { max_past_htlcs: 16, ..Limits::default() },
         limits::a_fee_update_of_the_nodes_own_forces_no_close,

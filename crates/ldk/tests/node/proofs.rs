@@ -41,6 +41,24 @@ pub fn a_proof_for_a_channel_that_ldk_has_closed_reaches_the_cluster(cluster: &A
     Ok(())
 }
 
+pub fn a_proof_that_meets_an_outage_is_not_lost(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let path = old_cluster::go_back(&mut world)?;
+    world.on(0..5, |replica| Op::ChainOff { replica })?;
+    closes::force_close(world.b(), &path.bc)?;
+    world.save_b()?;
+    world.replace_b()?;
+
+    let (greeting, b, c) = (by_hand::rehearse(&world.c, world.b())?, world.b(), world.c.id());
+    b.handler.peer_connected(c, &by_hand::init_of(&world.c), true).map_err(scene::refused)?;
+    world.begin_outage()?;
+    b.handler.handle_channel_reestablish(c, &greeting);
+    let sent = format!("{:?}", b.handler.get_and_clear_pending_msg_events());
+    ensure!(!sent.contains("ErrorMessage"), "B has told C to close: {sent}");
+    world.end_outage()?;
+    world.run_until("the proof", |world| knows_of_loss(world, &path.bc).unwrap_or(false))
+}
+
 /// Only the handler can pass a proof on, so a node must find out that it lacks one long before there is any.
 pub fn a_node_without_the_handler_gets_no_peer_and_no_signature(cluster: &Arc<Cluster>) -> Result<()> {
     let mut world: Guarded = scene::start(cluster, Store::Cluster)?;

@@ -174,8 +174,6 @@ pub fn an_adopted_channel_waits_for_its_peers_proof(cluster: &Arc<Cluster>) -> R
     let mut stock = scene::start::<KeysManager>(cluster, Store::Own)?;
     let adopted = stock.open_path()?;
     let mut world = stock.move_in()?;
-    // Replicas with no channel do not wait.
-    world.open_path()?;
     world.save_b()?;
     world.on(0..5, |replica| Op::Snapshot { replica })?;
     let payment = payments::send_to_b(&world, &adopted.ab, 5_000)?;

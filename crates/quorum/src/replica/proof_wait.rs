@@ -45,8 +45,9 @@ impl ProofWait {
         let Some(left) = self.left.filter(|_| core.trusted.every_channel()) else { return };
         let is_proven =
             self.inherited.is_some() && core.peers().all(|peer| self.waiting_peers.contains(peer));
-        // A cluster with no channel, such as a new one, has nothing to close from old data.
-        if left.is_zero() || is_proven || core.census.channels() == 0 {
+        // A new cluster has nothing to close from old data. Values may hold a node's channels, and it waits too.
+        let is_empty = core.census.channels() == 0 && core.image.values.bytes() == 0;
+        if left.is_zero() || is_proven || is_empty {
             self.end_here(core);
         }
     }

@@ -93,11 +93,8 @@ impl Forwards {
             return Verdict::Refused(Undefended::IncomingPadded);
         };
         let booked_sat = cover.cost_of_forwards(htlcs.iter().map(Htlc::amount_sat)) + padding_sat;
-        let cost_sat = if htlcs.is_empty() {
-            cover.cost_of_forwards([cover.least_htlc_sat].into_iter())
-        } else {
-            booked_sat
-        };
+        let cost_sat =
+            if htlcs.is_empty() { cover.cost_of_forwards([u64::MAX].into_iter()) } else { booked_sat };
         let uncounted_sat = self.in_flight_sat + self.saved.since(as_of) + self.promised.since(as_of);
         let needed_sat = cover.wanted_sat(uncounted_sat + cost_sat);
         if needed_sat <= cover.held_sat {

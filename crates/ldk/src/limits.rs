@@ -1,0 +1,97 @@
+//! Keeps LDK's channels within the cluster's limits, where a refused step would close one by force.
+
+use std::{
+    collections::HashSet,
+    time::{Duration, Instant},
+};
+
+use channel::Limits;
+use lightning::{
+    ln::{
+        channel_state::{ChannelDetails, ChannelShutdownState},
+        channelmanager::AChannelManager,
+    },
+    util::config::ChannelConfigUpdate,
+};
+use parking_lot::Mutex;
+
+use crate::{Notice, bursts::Link, desk::Desk, dust::Dust};
+
+/// For fee rates, limits and the node's own settings, of which nothing tells the guard.
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(crate) struct Limiting {
+    /// What the replicas last agreed on.
+    pub limits: Mutex<Limits>,
+    /// Held across calls to LDK, so the guard's own thread must not take it.
+    pub state: Mutex<State>,
+}
+
+#[derive(Default)]
+pub(crate) struct State {
+    pub dust: Dust,
+    /// The channels whose peers have yet to sign for an `update_fee`.
+    pub new_fees: HashSet<Link>,
+    /// Those that have had all the HTLCs that they may, and have yet to shut down.
+    full: HashSet<Link>,
+    looked_at: Option<Instant>,
+}
+
+impl State {
+    pub fn note_new_channels(&mut self) {
+        self.looked_at = None;
+    }
+}
+
+impl Desk {
+    pub fn keep_within_limits(&self, manager: &impl AChannelManager) {
+        let mut state = self.limiting.state.lock();
+        if state.looked_at.is_none_or(|then| then.elapsed() >= LOOK_EVERY) {
+            self.look_at_limits(&mut state, manager);
+        }
+        // LDK refuses while the peer is away, or a monitor update or a new HTLC is under way.
+        state.full.retain(|(peer, id)| manager.get_cm().close_channel(id, peer).is_err());
+    }
+
+    fn look_at_limits(&self, state: &mut State, manager: &impl AChannelManager) {
+        let (limits, channels) = (*self.limiting.limits.lock(), manager.get_cm().list_channels());
+        let (mut guarded, mut full, mut links) = (Vec::new(), HashSet::new(), HashSet::new());
+        for ldk in &channels {
+            let script = ldk.funding_redeem_script.as_ref();
+            let Some(channel) = script.and_then(|script| self.funded_by(&script.to_p2wsh())) else {
+                continue;
+            };
+            let link = (ldk.counterparty.node_id, ldk.channel_id);
+            let is_open = ldk.channel_shutdown_state == Some(ChannelShutdownState::NotShuttingDown);
+            if is_open && channel.ledger.lock().past_htlcs >= limits.max_past_htlcs {
+                if !state.full.contains(&link) {
+                    self.stop_forwards_over(ldk, manager);
+                }
+                full.insert(link);
+            }
+            guarded.push(ldk);
+            links.insert(link);
+        }
+        state.dust.cap(&guarded, &limits, &self.store, manager);
+        state.new_fees.retain(|link| links.contains(link));
+        (state.full, state.looked_at) = (full, Some(Instant::now()));
+    }
+
+    /// Or there may never be a moment with no new HTLC. LDK also honours the delta before the last.
+    fn stop_forwards_over(&self, channel: &ChannelDetails, manager: &impl AChannelManager) {
+        let id = channel.channel_id;
+        for delta in [u16::MAX - 1, u16::MAX] {
+            let update =
+                ChannelConfigUpdate { cltv_expiry_delta: Some(delta), ..ChannelConfigUpdate::default() };
+            drop(manager.get_cm().update_partial_channel_config(
+                &channel.counterparty.node_id,
+                &[id],
+                &update,
+            ));
+        }
+        let text =
+            format!("channel {id} has reached limits.max_past_htlcs, and is being closed cooperatively");
+        self.news.tell(Notice::Alarm { text });
+    }
+}
