@@ -23,7 +23,7 @@ use tokio::sync::{Semaphore, watch};
 use crate::{
     desk::{Desk, Guarded},
     recovery::IfBehind,
-    runs::Runs,
+    runs::{Continuity, Runs},
 };
 
 const ASK_EVERY: Duration = Duration::from_millis(500);
@@ -78,7 +78,9 @@ impl Desk {
                 true => Standing::Unproven,
                 false => Standing::Settled,
             });
-            if runs.have_all_changed(&majority) && *self.restores.standing.borrow() != Standing::Settled {
+            if runs.follow(&majority) == Continuity::Broken
+                && *self.restores.standing.borrow() != Standing::Settled
+            {
                 let desk = self.clone();
                 self.cluster.runtime.spawn(async move {
                     let show =

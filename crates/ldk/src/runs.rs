@@ -6,22 +6,51 @@ use wire::REPLICAS;
 
 use crate::cluster::Cluster;
 
-/// The run of each replica's process when it last answered.
+/// A replica, and the run of its process if its release tells that.
+type Run = (u8, Option<u64>);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Continuity {
+    Unbroken,
+    /// One answer may be from before all five went down, and another from after. The next majority will tell.
+    Unsure,
+    Broken,
+}
+
 #[derive(Default)]
-pub(crate) struct Runs([Option<Option<u64>>; REPLICAS]);
+pub(crate) struct Runs {
+    /// Each was up together with an earlier one of them, or before the last break was dealt with.
+    known: [Option<Option<u64>>; REPLICAS],
+    last: Vec<Run>,
+}
 
 impl Runs {
     pub fn of(majority: &[Status]) -> Self {
         let mut runs = Self::default();
-        runs.have_all_changed(majority);
+        runs.follow(majority);
         runs
     }
 
-    /// Whether none of this majority is known to have been up all the time since the last one answered.
-    pub fn have_all_changed(&mut self, majority: &[Status]) -> bool {
-        let before = self.0;
-        majority.iter().for_each(|status| self.0[usize::from(status.replica)] = Some(status.recovery.run));
-        majority.iter().all(|status| before[usize::from(status.replica)] != Some(status.recovery.run))
+    /// Whether some replica has been up at every moment since the last majority answered.
+    pub fn follow(&mut self, majority: &[Status]) -> Continuity {
+        self.follow_runs(majority.iter().map(|status| (status.replica, status.recovery.run)).collect())
+    }
+
+    fn follow_runs(&mut self, runs: Vec<Run>) -> Continuity {
+        let is_broken = !runs.iter().any(|run| self.knows(run));
+        let last = std::mem::replace(&mut self.last, runs.clone());
+        for (replica, run) in if is_broken { runs } else { last } {
+            self.known[usize::from(replica)] = Some(run);
+        }
+        match is_broken {
+            true => Continuity::Broken,
+            false if self.last.iter().all(|run| self.knows(run)) => Continuity::Unbroken,
+            false => Continuity::Unsure,
+        }
+    }
+
+    fn knows(&self, (replica, run): &Run) -> bool {
+        self.known[usize::from(*replica)] == Some(*run)
     }
 }
 
@@ -42,5 +71,23 @@ impl Cluster {
             }
         }
         Err(Error::Refused(Refusal::NoMajority))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Continuity::*, *};
+
+    #[test]
+    fn answers_from_both_sides_of_a_blackout_do_not_hide_it() {
+        let mut runs = Runs::default();
+        let mut after =
+            |answers: [(u8, u64); 3]| runs.follow_runs(answers.map(|(at, run)| (at, Some(run))).into());
+        assert_eq!(after([(0, 1), (1, 1), (2, 1)]), Broken);
+        assert_eq!(after([(0, 1), (1, 1), (2, 2)]), Unsure);
+        assert_eq!(after([(0, 1), (1, 1), (2, 2)]), Unbroken);
+        assert_eq!(after([(0, 1), (1, 3), (2, 3)]), Unsure);
+        assert_eq!(after([(0, 3), (1, 3), (2, 3)]), Broken);
+        assert_eq!(after([(0, 3), (1, 3), (2, 3)]), Unbroken);
     }
 }

@@ -18,7 +18,10 @@ use super::{
     gate::Gate,
     pages::{Blob, Page},
 };
-use crate::{cluster::Cluster, runs::Runs};
+use crate::{
+    cluster::Cluster,
+    runs::{Continuity, Runs},
+};
 
 const ASK_EVERY: Duration = Duration::from_millis(500);
 const PAGES_AT_ONCE: usize = 16;
@@ -42,9 +45,9 @@ impl Written {
         loop {
             drop(tokio::time::timeout(ASK_EVERY, gate.unchecked()).await);
             let ask = async || cluster.statuses().await.inspect_err(|_| gate.set_unchecked(true));
-            let may_be_restored = runs.have_all_changed(&cluster.insist(|_| ask()).await?);
-            gate.set_unchecked(may_be_restored);
-            if may_be_restored {
+            let continuity = runs.follow(&cluster.insist(|_| ask()).await?);
+            gate.set_unchecked(continuity != Continuity::Unbroken);
+            if continuity == Continuity::Broken {
                 gate.released().await;
                 self.put_back(cluster).await?;
             }
