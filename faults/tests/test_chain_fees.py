@@ -198,3 +198,28 @@ def test_replicas_that_start_do_not_take_a_block_of_our_penalties_for_the_market
     cluster.wait_until_ready()
     time.sleep(3)
     assert cluster.status()["chain"]["feerate_sat_vb"] < 15
+
+
+def test_replicas_that_start_do_not_bid_blind_while_they_read_the_last_blocks(cleanup: ExitStack) -> None:
+    def hook(_: int, call: Json, forward: Forward) -> Json:
+        if call["method"] == "getblockstats":
+            time.sleep(0.6)
+        return forward(call)
+
+    cluster = Cluster(cleanup, node_hook=hook)
+    chain = cluster.chain
+    chain.set_node(estimate_percent=0)
+    chain.ask(5)
+    channel = Channel(cluster, 20_000_000)
+    htlc = owed(channel, 5_000_000, chain.height + 20)
+    outpoint = channel.theirs[-1].outpoint(htlc)
+    cluster.kill(*ALL)
+    chain.mine(10)
+    chain.hand_to_miner(channel.theirs[-1].tx)
+    chain.mine()
+    cluster.start(*ALL)
+    assert not mine_until_spent(cluster, [outpoint], 6, pause=6)
+    claim = chain.spent[outpoint]
+    require(
+        chain.fee(claim) < 25 * claim.vsize, f"blocks ask 5 sat/vB, and a claim paid {chain.fee(claim)} sat"
+    )

@@ -6,6 +6,7 @@ from contextlib import ExitStack
 
 import quorumwatch
 
+from faults.rig.bolt3 import OUT, Htlc
 from faults.rig.channel import Channel
 from faults.rig.cluster import Cluster
 from faults.rig.node_proxy import Forward, Json, failure, success
@@ -117,3 +118,30 @@ def test_a_node_whose_broadcasts_hang_holds_up_no_close(cleanup: ExitStack) -> N
         cluster.writer.close(channel.id, 6)
     is_out = within(60, lambda: all(cluster.chain.waiting(channel.funding) for channel in closing))
     require(bool(is_out), "some closes are not sent before the next block")
+
+
+def test_a_claim_that_is_evicted_before_its_broadcast_is_answered_comes_back(cleanup: ExitStack) -> None:
+    evictions: list[tuple[Tx, Tx]] = []
+    one_at_a_time = threading.Lock()
+
+    def hook(_: int, call: Json, forward: Forward) -> Json:
+        if call["method"] != "sendrawtransaction" or outpoint not in decode(call["params"][0]).spends:
+            return forward(call)
+        with one_at_a_time:
+            reply = forward(call)
+            for tx in evictions.pop() if evictions else ():
+                cluster.chain.relay(tx)
+            return reply
+
+    cluster = Cluster(cleanup, node_hook=hook)
+    channel, htlc = Channel(cluster), Htlc(OUT, 2_000_000, 900)
+    channel.update(2_000_000, [htlc])
+    channel.update(4_000_000)
+    outpoint = channel.theirs[1].outpoint(htlc)
+    for _ in range(8):
+        rival = channel.peer_takes(channel.theirs[1], htlc, fee=20_000)
+        evictions.append((rival, Tx([(rival.spends[1], 0)], [(5_000, PEER)], witness={0: [ANYONE]})))
+    cheat(channel, 1)
+    cluster.mine(pause=0)
+    is_back = within(60, lambda: not evictions and cluster.chain.waiting(outpoint))
+    require(bool(is_back), "the penalty stays out of the mempool")

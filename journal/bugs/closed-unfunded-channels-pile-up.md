@@ -9,6 +9,6 @@
 
 **Cause.** Only open channels count towards `max_unfunded_channels` (`claims/src/tracker/funding.rs`). A closed one is kept because its funding may still confirm.
 
-**Fix.** A channel that is ordered closed counts for 2,016 blocks past its deadline, which is as long as one that is left open does. So closing is no way round the limit, and no peer fills it for good. Once its promised funding has been missing for 6 blocks, a closed channel has no claim, and 128 such channels are looked up for each block, in turn.
+**Fix.** A closed channel counts until it has lacked its funding for 2,016 blocks, as one that is left open does, and never for over that long past its deadline. A first fix left out every close that the cluster had forced, and a tester got round the limit with cooperative closes. So closing is no way round the limit, and no peer fills it for good. Once its promised funding has been missing for 6 blocks, a closed channel has no claim, and 128 such channels are looked up for each block, in turn.
 
 **Cost.** Closing a peer's unfunded channels no longer makes room at once: raise `max_unfunded_channels` instead. The record of one with a balance of ours is still kept, since its funding may come.

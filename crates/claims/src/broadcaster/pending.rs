@@ -21,6 +21,8 @@ use crate::tracker::deadlines::LEISURELY;
 const LONGEST_RETRY: Duration = Duration::from_secs(5);
 /// For a penalty, and for any claim that has been evicted.
 const LONGEST_URGENT_RETRY: Duration = Duration::from_millis(400);
+/// For one that the node took, and that its mempool lacks.
+const LONGEST_QUEUED: Duration = Duration::from_secs(3);
 
 /// Two fifths of a fee coin. An operator need not be woken for less that is not worth its fee.
 const NEGLIGIBLE: Amount = Amount::from_sat(100_000);
@@ -69,6 +71,8 @@ pub(crate) struct Entry {
     pub(super) first_echo: Option<Time>,
     /// Another replica has sent this penalty since the last block. This one may not have looked for it yet.
     pub(super) was_heard_of: bool,
+    /// The node took it last time, and its mempool lacked it just after.
+    was_queued: bool,
     /// It has lost its place in the mempool since the last block.
     pub(super) was_evicted: bool,
     /// No rival has taken that place, so it is about to be sent again.
@@ -126,6 +130,7 @@ impl Entry {
             to_echo: None,
             first_echo: None,
             was_heard_of: false,
+            was_queued: false,
             was_evicted: false,
             is_coming_back: false,
             was_blocked: false,
@@ -158,6 +163,20 @@ impl Entry {
     pub fn retry_later(&mut self, now: Time) {
         let is_urgent = self.claim.is_penalty || self.progress.is_disturbed;
         self.progress.retry_later(now, if is_urgent { LONGEST_URGENT_RETRY } else { LONGEST_RETRY });
+    }
+
+    /// It is on its way back from the network, or was evicted at once. The same bytes go again until the mempool has them.
+    pub fn await_arrival(&mut self, now: Time) {
+        self.was_queued = true;
+        self.progress.retry_later(now, LONGEST_QUEUED);
+    }
+
+    /// A copy that gets straight in shows an eviction, and nodes do not announce the same bytes twice.
+    pub fn note_arrival(&mut self, is_copy: bool) {
+        if std::mem::take(&mut self.was_queued) && is_copy {
+            self.to_echo = self.paid;
+            self.progress.wake();
+        }
     }
 
     pub fn retry_now(&mut self) {
@@ -310,7 +329,7 @@ impl Pending {
 
     /// Until a block has passed over them, claims that were climbing before this process began go by what they pay.
     pub fn resume_climbs(&mut self, market: &Market, height: u32) {
-        if *self.first_planned.get_or_insert(height) != height {
+        if *self.first_planned.get_or_insert(height) != height || market.awaits_blocks {
             return;
         }
         for entry in self.entries.values_mut().filter(|entry| entry.missed == 0) {

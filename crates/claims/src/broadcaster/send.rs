@@ -29,7 +29,7 @@ pub(crate) enum Verdict {
     /// The probe holds for as long as the mempool keeps it.
     Accepted(Probe),
     /// The node took it, and its mempool is as it was. Core's `-privatebroadcast` waits to hear of it from the network.
-    Queued(Probe),
+    Queued,
     CoinsTaken(Vec<OutPoint>),
     /// Their commitment has left the mempool, so a child would pay for nothing.
     ParentGone,
@@ -125,7 +125,7 @@ fn find_queued(node: &dyn Node, orders: &[Order], verdicts: &mut [Verdict]) {
     for ((order, verdict, sent), spender) in accepted.into_iter().zip(spenders) {
         let found = Probe { spender, ..sent };
         if found != sent && (spender.is_none() || order.draft.watch.probes.contains(&found)) {
-            *verdict = Verdict::Queued(found);
+            *verdict = Verdict::Queued;
         }
     }
 }

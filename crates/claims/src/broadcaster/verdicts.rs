@@ -27,13 +27,14 @@ impl Engine {
         let (mut verdicts, mut news) = (verdicts.into_iter().flatten(), Vec::new());
         for order in orders {
             match verdicts.next() {
-                Some(verdict @ (Verdict::Accepted(probe) | Verdict::Queued(probe))) => {
+                Some(verdict @ (Verdict::Accepted(_) | Verdict::Queued)) => {
+                    let probe = if let Verdict::Accepted(probe) = verdict { Some(probe) } else { None };
                     let sent = Sent::of(&order);
                     self.attempts.shared.record(
                         &sent,
                         &mut self.wallet,
                         (self.tracker.height(), self.now),
-                        matches!(verdict, Verdict::Accepted(_)),
+                        probe.is_some(),
                     );
                     news.extend(order.draft.copy.is_none().then_some(sent));
                     let (claim, fee) = (order.claim.clone(), order.payment.fee);
@@ -61,14 +62,18 @@ impl Engine {
         }
     }
 
-    fn accepted(&mut self, Order { claim, draft, payment, .. }: Order, probe: Probe) {
+    /// There is no probe if the mempool does not show it.
+    fn accepted(&mut self, Order { claim, draft, payment, .. }: Order, probe: Option<Probe>) {
         let Some(entry) = self.pending.current(&claim) else { return };
         self.attempts.has_sent |= draft.copy.is_none();
         (entry.paid, entry.spends_nothing) = (Some(payment.fee), false);
         if entry.trouble == Some(Trouble::NoCoins) && entry.funded {
             entry.retry_later(self.now);
-        } else {
+        } else if let Some(probe) = probe {
             entry.rest(State::InMempool(Watch { probes: vec![probe], ..draft.watch }));
+            entry.note_arrival(draft.copy.is_some());
+        } else {
+            entry.await_arrival(self.now);
         }
     }
 

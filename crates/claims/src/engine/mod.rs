@@ -230,7 +230,9 @@ impl Engine {
         let quotes = self.peers.quotes(self.now).map(|(quote, height)| {
             if height < self.tracker.height() { self.gauge.superseded(quote) } else { quote }
         });
-        Some(self.gauge.agreed(&self.tracker.market(self.now)?, quotes, self.peers.is_only_sender(self.now)))
+        let market =
+            self.gauge.agreed(&self.tracker.market(self.now)?, quotes, self.peers.is_only_sender(self.now));
+        Some(Market { awaits_blocks: market.last_block.is_none() && self.is_reading_past_rates(), ..market })
     }
 
     pub(crate) fn command(&mut self, command: Command) {

@@ -298,10 +298,16 @@ impl Bid {
             opening_rate
         } else {
             let top = reach(claim, market, next_block).min(HIGHEST_BELIEVED).max(at_risk);
-            Urgency { missed: unexplained, ..urgency }.climb(claim, opening_rate, top, market.is_blind())
+            let urgency = Urgency { missed: unexplained, ..urgency };
+            // Where a block's cheapest may be parents, what it asked lies anywhere up to the rate beyond them.
+            let hidden = market.beyond_parents.filter(|rate| heeds_block && *rate > going_rate);
+            let hidden =
+                scaled(hidden.unwrap_or(FeeRate::ZERO), 1000 + PENALTY_PREMIUM).min(HIGHEST_BELIEVED);
+            let to_hidden = urgency.climb(claim, opening_rate, hidden, true);
+            urgency.climb(claim, opening_rate, top, market.is_blind()).max(to_hidden)
         };
         // With nothing to go by, a climb from the floor takes blocks that money at risk does not have.
-        let is_unguided = !market.has_estimate && market.last_block.is_none();
+        let is_unguided = !market.has_estimate && market.last_block.is_none() && !market.awaits_blocks;
         let rate = if is_unguided { rate.max(at_risk.min(UNGUIDED_REACH)) } else { rate };
         // What it borrows beyond its own outputs it cannot pay, and must not count as held back.
         let means = if claim.takes_coins() { Amount::MAX_MONEY } else { claim.own_means };

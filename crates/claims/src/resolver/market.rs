@@ -37,7 +37,9 @@ pub(crate) struct Market {
     /// The rate that would have got into the last block, or zero if the estimate would. `None` while blocks
     /// tell nothing.
     pub last_block: Option<FeeRate>,
-    /// The same whatever the estimate, which lags a fall in rates too.
+    /// Blocks tell nothing only because this replica is still reading them.
+    pub awaits_blocks: bool,
+    /// The same as `last_block` whatever the estimate, which lags a fall in rates too.
     pub block_took: Option<FeeRate>,
     /// The most that it can have asked, were its cheapest transactions parents that their children paid for. Zero if
     /// it held too few parents for that, and `None` if blocks tell nothing or may show nothing else.
@@ -84,6 +86,7 @@ impl Market {
             estimates,
             has_estimate: answers.iter().any(Option::is_some),
             last_block: None,
+            awaits_blocks: false,
             block_took: None,
             beyond_parents: None,
             lasting: FeeRate::ZERO,

@@ -52,6 +52,8 @@ impl Price {
         };
         // Most blocks hold parents that paid their own way, so this takes a miss, or no time for one.
         let beyond_parents = market.beyond_parents.filter(|_| urgency.missed > 0 || urgency.blocks_left == 1);
+        // A penalty climbs towards that rate for as long as it has a block to spare.
+        let beyond_parents = beyond_parents.filter(|_| !claim.is_penalty || urgency.blocks_left <= 1);
         let shown =
             shown.max(beyond_parents.filter(|rate| cannot_wait_at(*rate) && affords(*rate)).unwrap_or(shown));
         let cannot_wait = cannot_wait_at(shown);

@@ -185,17 +185,19 @@ impl Engine {
         })
     }
 
-    /// How many of them a peer was to fund. Closing one makes room only after as long as abandoning it would take.
+    /// How many of them a peer was to fund. Closing one makes room no sooner than abandoning it would. Its deadline
+    /// keeps that from beginning anew with each restart.
     pub(crate) fn unfunded(&self) -> u64 {
         let height = self.tracker.height();
-        let takes_room = |record: &Channel| {
+        let takes_room = |lack: &Lack, record: &Channel| {
             record.seal.as_ref().is_none_or(|seal| {
-                !seal.intent.is_unasked() && height < seal.intent.height().saturating_add(ABANDONED)
+                lack.blocks() < ABANDONED && height < seal.intent.height().saturating_add(ABANDONED)
             })
         };
         let confirmed = self.lacking_funding().filter(|(lack, ..)| lack.seen.is_some());
-        confirmed.filter(|(_, record, state)| !state.params.holder_is_funder && takes_room(record)).count()
-            as u64
+        confirmed
+            .filter(|(lack, record, state)| !state.params.holder_is_funder && takes_room(lack, record))
+            .count() as u64
     }
 
     /// A mere promise raises none: any peer could then raise as many as it liked.

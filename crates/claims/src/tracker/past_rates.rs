@@ -27,6 +27,11 @@ pub(crate) fn read_past_rates(node: &dyn Node, blocks: Vec<Arc<Block>>) -> Vec<(
 }
 
 impl Engine {
+    pub(crate) fn is_reading_past_rates(&self) -> bool {
+        let past = &self.tracker.past_rates;
+        self.tracker.recent.is_pending() || past.is_reading || !past.to_read.is_empty()
+    }
+
     pub(super) fn start_reading_past_rates(&mut self) {
         let past = &mut self.tracker.past_rates;
         if !past.is_reading && !past.to_read.is_empty() {

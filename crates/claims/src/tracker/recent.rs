@@ -17,6 +17,12 @@ pub(super) struct Recent {
     is_reading: bool,
 }
 
+impl Recent {
+    pub fn is_pending(&self) -> bool {
+        self.is_unread || self.is_reading
+    }
+}
+
 /// What may close a channel, in the blocks whose cheats can still be punished in time. A block that the node will not
 /// give costs only time, since every funding output is looked up anyway. The blocks come too, for their rates.
 pub(crate) fn read_closes(node: &dyn Node, tip: u32) -> (Vec<Spend>, Vec<Arc<Block>>) {

@@ -3,7 +3,7 @@
 use bitcoin::{Amount, OutPoint, ScriptBuf, TxOut};
 use channel::{ChannelId, Commitment, CounterpartyCommitment};
 use counterparty::Peer;
-use quorum::{Error, replicas};
+use quorum::{Error, Operation, replicas};
 
 use crate::rival;
 use crate::world::{Remote, World};
@@ -177,7 +177,11 @@ fn channels_that_were_never_funded_count_towards_the_limit_after_they_are_closed
         matches!(world.save(id, step), Err(Error::Refused(_)))
     };
     assert!(is_refused(&mut world));
-    world.close(&ids, 6);
+    world.close(&ids[..1], 6);
+    let closing = Some(world.state(ids[1]).closing(world.signer().sweep_script()).into());
+    world.run(Operation::Close { channel: ids[1], within_blocks: 3, closing }).unwrap();
+    world.set_fees(1, 1);
+    world.mine(10);
     assert!(is_refused(&mut world));
     assert_eq!(pruned(&world), [0; 5]);
     world.leap(2020);

@@ -179,3 +179,22 @@ fn replicas_that_start_do_not_take_a_block_of_our_penalties_for_the_market() {
         assert!((10..15).contains(&world.status(0).feerate_sat_vb));
     }
 }
+
+/// Most of each block pays 300 sat/vB, which the penalty cannot afford and does not need.
+#[test]
+fn cheap_parents_below_dear_payments_neither_delay_a_small_penalty_nor_make_a_large_one_pay_as_much() {
+    for (sat, most_fees) in [(30_000, 50_000), (9_000_000, 60_000)] {
+        let mut world = world_of(stale_estimates());
+        let cheat = cheat_with(&mut world, &[sat]);
+        world.set_fees(40, 1);
+        for _ in 0..4 {
+            for _ in 0..78 {
+                let dear = rival::claim(&mut world, &[], 3_000_000, 230);
+                world.chain.broadcast(&[dear]).unwrap();
+            }
+            mine_with_cheap_parents(&mut world, 1, 12);
+        }
+        let fees = world.fees_and_anchors().0;
+        assert!(world.is_punished(&cheat) && fees < most_fees, "{fees} sat for {sat}");
+    }
+}
