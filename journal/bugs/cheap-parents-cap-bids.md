@@ -9,7 +9,7 @@
 
 **Cause.** The block's 10th percentile is of single transactions, and is taken for what it asked. The climb stops at four times that (`claims/src/resolver/market.rs`, `bidding.rs`).
 
-**Fix.** Each replica weighs the transactions that have a child in the same block, and takes the first percentile that they cannot fill (`claims/src/resolver/block_rates.rs`). The median of that is the most that the block can have asked. A claim that cannot wait goes by it after a miss, or in its last block. A penalty with a block to spare climbs towards it, and so does a claim that cannot afford it: a tester showed that a small penalty which dropped that rate was still late. Where parents fill nine tenths, it climbs blind.
+**Fix.** Each replica weighs the transactions that have a child in the same block, and takes the first percentile that they cannot fill (`claims/src/resolver/block_rates.rs`). The median of that is the most that the block can have asked. A claim that cannot wait goes by it after a miss, or in its last block. A penalty with a block to spare climbs towards it if it is far off, and so does a claim that cannot afford it: a tester showed that a small penalty which dropped that rate was still late. Where parents fill nine tenths, it climbs blind.
 
 A first fix took any bid that was passed over for proof of a higher rate, and let [a peer's pin](pin-passes-for-fee-rise.md) set everyone's. Now the evidence is in the block, the going rate does not change, and a claim that is passed over is still divided.
 

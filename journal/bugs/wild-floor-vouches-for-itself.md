@@ -9,6 +9,6 @@
 
 **Cause.** A node's estimate includes its floor, so the floor is compared with itself, and it also lifts the block's rate from which a leap is measured (`claims/src/resolver/market.rs`).
 
-**Fix.** Replicas tell each other their floors. One that is over twice both the last block's rate and the floor that three nodes reach is no evidence, nor is an estimate that only repeats it. A leap is measured, and a missing estimate replaced, without the node's own floor.
+**Fix.** Replicas tell each other their floors. One that is over twice both the last block's rate and the floor that three nodes reach is no evidence, nor is an estimate that only repeats it. A leap is measured, and a missing estimate replaced, without the node's own floor. Leaving an estimate out never raises the median: siege 511023256 showed that it could leave a wild one alone.
 
 **Cost.** A second small message with each heartbeat while a floor is over 1 sat/vB. Release 0.3.0 ignores it.

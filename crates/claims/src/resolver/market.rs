@@ -282,15 +282,17 @@ impl Gauge {
         let known = || quotes.iter().filter(is_sound).filter_map(|quote| quote.estimates);
         let recent = self.blocks.cheapest_of(RECENT_BLOCKS).map_or(FeeRate::ZERO, rounded_up);
         let stand_in = recent.max(common_floor).max(FeeRate::BROADCAST_MIN);
-        let estimates: [_; TARGETS.len()] =
-            std::array::from_fn(|target| median(known().map(|rates| rates[target])).unwrap_or(stand_in));
+        let all = |target: usize| quotes.iter().filter_map(move |quote| Some(quote.estimates?[target]));
+        let estimates: [_; TARGETS.len()] = std::array::from_fn(|target| {
+            // A floor is no reason to pay more, but it still outvotes an estimate that is wilder yet.
+            median(known().map(|rates| rates[target])).min(median(all(target))).unwrap_or(stand_in)
+        });
         let (unvouched, has_estimate) = (estimates[0], known().next().is_some());
         // A leap that no block has shown takes three nodes' word. Without it, bids go as high as if they had been passed over.
         let leapt_from = last_block.map(|rate| rounded_up(rate).max(common_floor));
         let leapt_from = leapt_from.filter(|took| has_estimate && unvouched > blind_reach(*took));
         let estimates: [_; TARGETS.len()] = std::array::from_fn(|target| {
-            let vouched =
-                highest_of_a_majority(quotes.iter().filter_map(|quote| Some(quote.estimates?[target])));
+            let vouched = highest_of_a_majority(all(target));
             estimates[target]
                 .min(leapt_from.map_or(FeeRate::MAX, |took| scaled(took, 1000 * REACH).max(vouched)))
         });

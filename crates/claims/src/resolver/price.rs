@@ -2,7 +2,7 @@
 
 use bitcoin::{Amount, FeeRate};
 
-use crate::resolver::bidding::{Urgency, scaled};
+use crate::resolver::bidding::{Urgency, blind_reach, scaled};
 use crate::resolver::block_rates::RECENT_BLOCKS;
 use crate::resolver::claim::{Claim, Recipe, Slot};
 use crate::resolver::market::{HIGHEST_BELIEVED, Market, fee_at};
@@ -52,8 +52,9 @@ impl Price {
         };
         // Most blocks hold parents that paid their own way, so this takes a miss, or no time for one.
         let beyond_parents = market.beyond_parents.filter(|_| urgency.missed > 0 || urgency.blocks_left == 1);
-        // A penalty climbs towards that rate for as long as it has a block to spare.
-        let beyond_parents = beyond_parents.filter(|_| !claim.is_penalty || urgency.blocks_left <= 1);
+        // A penalty climbs towards one that is far off, for as long as it has a block to spare.
+        let beyond_parents = beyond_parents
+            .filter(|rate| !claim.is_penalty || urgency.blocks_left <= 1 || *rate <= blind_reach(shown));
         let shown =
             shown.max(beyond_parents.filter(|rate| cannot_wait_at(*rate) && affords(*rate)).unwrap_or(shown));
         let cannot_wait = cannot_wait_at(shown);

@@ -22,18 +22,22 @@ fn no_estimates() -> NodeSettings {
     NodeSettings { estimate_percent: 0, ..NodeSettings::default() }
 }
 
-/// A burst at 400 sat/vB overflows these nodes' small mempools, and has confirmed.
 fn raise_floors(world: &mut World, small: &[u8], nodes: NodeSettings) {
+    raise_floors_to(world, small, nodes, 400);
+}
+
+/// A burst at this rate overflows these nodes' small mempools, and has confirmed.
+fn raise_floors_to(world: &mut World, small: &[u8], nodes: NodeSettings, sat_vb: u64) {
     for replica in small {
         world.chain.set_node(*replica, NodeSettings { mempool_vb: Some(20_000), ..nodes });
     }
     for _ in 0..4 {
-        let payment = rival::claim(world, &[], 4_000_000, 230);
+        let payment = rival::claim(world, &[], sat_vb * 10_000, 230);
         world.chain.broadcast(&[payment]).unwrap();
         world.step();
     }
     world.mine(3);
-    assert!(world.chain.node(small[0]).mempool_info().floor.to_sat_per_vb_floor() > 100);
+    assert!(world.chain.node(small[0]).mempool_info().floor.to_sat_per_vb_floor() > sat_vb / 2);
 }
 
 /// Leaves time for the turn of each of the five.
@@ -197,4 +201,17 @@ fn cheap_parents_below_dear_payments_neither_delay_a_small_penalty_nor_make_a_la
         let fees = world.fees_and_anchors().0;
         assert!(world.is_punished(&cheat) && fees < most_fees, "{fees} sat for {sat}");
     }
+}
+
+#[test]
+fn two_high_floors_do_not_leave_the_rate_to_a_wild_estimate() {
+    let mut world = world_of(NodeSettings::default());
+    let id = world.open();
+    (3..5).for_each(|replica| world.kill(replica));
+    world.chain.set_node(2, NodeSettings { estimate_percent: 2_500, ..NodeSettings::default() });
+    raise_floors_to(&mut world, &[0, 1], NodeSettings::default(), 10);
+    world.close(&[id], 6);
+    world.wait(5000);
+    world.mine(1);
+    assert!(world.is_closed(id) && world.fees_and_anchors().0 < 6_000, "{:?}", world.fees_and_anchors());
 }
