@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use channel::Direction::{Offered, Received};
 use channel::{ChannelId, Htlc, Invalid};
-use quorum::{Answer, Body, Condition, Fact, Operation, Refusal, replicas};
+use quorum::{Answer, Body, Condition, Fact, Operation, Refusal, Request, replicas};
 
 use crate::world::{World, payments::preimage};
 
@@ -169,10 +169,17 @@ fn blind_the_others(world: &mut World) {
     world.wait(8000);
 }
 
+/// Drops the replicas' opinions on late HTLCs, as beside release 0.3.0, so that none covers for another's mistake.
+fn judge_alone(world: &mut World) {
+    world.drops =
+        |message| matches!(&message.body, Body::Request(Request::Gossip(bytes)) if bytes[0] == 0x81);
+}
+
 #[test]
 fn a_replica_that_has_caught_up_closes_for_every_part_of_a_payment() {
     for restarts in [false, true] {
         let mut world = World::new();
+        judge_alone(&mut world);
         let parts = [world.open(), world.open()];
         world.machine(0).is_paused = true;
         let htlc = world.htlc(Received, 0, SAT, 25);
@@ -191,6 +198,7 @@ fn a_replica_that_has_caught_up_closes_for_every_part_of_a_payment() {
 #[test]
 fn a_replica_that_missed_a_whole_forward_closes_for_the_late_htlc_that_it_paid() {
     let mut world = World::new();
+    judge_alone(&mut world);
     let onward = world.open();
     let (id, first, _) = with_known_preimage(&mut world);
     world.carry(id, &[first, world.htlc(Received, 0, SAT, 25)]).unwrap();
@@ -256,17 +264,14 @@ fn two_replicas_that_restart_close_nothing_for_an_htlc_that_three_saw_come_late(
 fn a_replica_that_has_copied_the_first_forward_still_knows_a_late_htlc() {
     for updates_since in [0, 3] {
         let mut world = World::new();
+        judge_alone(&mut world);
         let [incoming, onward] = [world.open(), world.open()];
         let first = world.htlc(Received, 0, 30_000, 500);
         world.carry(incoming, &[first]).unwrap();
-        world.machine(0).is_paused = true;
-        world.carry(onward, &[world.htlc(Offered, 0, 30_000, 460)]).unwrap();
-        // It alone has the preimage before it copies the forward, as when the incoming channel is copied first.
-        world.drops = |message| matches!(message.body, Body::Answer(Answer::Copies { .. }));
-        world.machine(0).is_paused = false;
+        // So it has the preimage before it copies the forward, as when the incoming channel is copied first.
         world.save_preimages(incoming, [0]);
         world.machine(0).is_paused = true;
-        world.drops = |_| false;
+        world.carry(onward, &[world.htlc(Offered, 0, 30_000, 460)]).unwrap();
         (0..updates_since).for_each(|_| drop(world.carry(onward, &[]).unwrap()));
         world.machine(0).is_paused = false;
         blind_the_others(&mut world);
@@ -279,6 +284,7 @@ fn a_replica_that_has_copied_the_first_forward_still_knows_a_late_htlc() {
 #[test]
 fn a_late_htlc_closes_nothing_for_being_copied() {
     let mut world = World::new();
+    judge_alone(&mut world);
     let (id, first, late) = with_known_preimage(&mut world);
     world.wait(500);
     world.machine(0).is_paused = true;

@@ -29,7 +29,7 @@ fn print(htlc: &Htlc) -> Print {
 }
 
 /// What one replica makes of a channel's received HTLCs. It leaves out those that it does not hold with their preimage.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Opinion {
     channel: ChannelId,
     /// The sender has a late HTLC that is near its deadline, and wants the others' opinions.
@@ -122,8 +122,12 @@ impl Engine {
         let (id, lateness) = (opinion.channel, &mut self.tracker.expiries.lateness);
         let agreed_late = lateness.own(id).to_vec();
         let heard = lateness.heard.entry(id).or_insert(Heard { agreed_late, ..Heard::default() });
+        // A payer can keep hundreds of HTLCs in question on each channel, so a repeat must cost little.
+        let is_repeat = heard.opinions.get(&from).is_some_and(|(_, last)| *last == opinion);
         heard.opinions.insert(from, (self.now, opinion));
-        self.weigh_opinions(id);
+        if !is_repeat {
+            self.weigh_opinions(id);
+        }
     }
 
     pub(super) fn tend_lateness(&mut self) {
