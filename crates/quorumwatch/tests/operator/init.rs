@@ -34,7 +34,7 @@ fn each_bundle_holds_only_what_its_host_needs() {
     let holds = |bundle: &str| private_files(&cluster.join(bundle)).join(" ");
     assert_eq!(holds("replica3"), "cluster.toml identity.pem quorumwatch-replica3.service seed trusted.pem");
     assert_eq!(holds("node"), "cluster.toml identity.pem quorumwatch-gateway.service trusted.pem");
-    assert_eq!(holds("operator"), "cluster.toml identity.pem trusted.pem");
+    assert_eq!(holds("operator"), "birth cluster.toml identity.pem trusted.pem");
 
     let unit = fs::read_to_string(cluster.join("replica3/quorumwatch-replica3.service")).unwrap();
     let witness =
