@@ -9,4 +9,4 @@
 
 **Cause.** With neither an estimate nor a block's rate, money at risk is bid at once. That also held while a start was still reading the blocks (`claims/src/resolver/bidding.rs`).
 
-**Fix.** That bid waits until the reading has ended. The claim goes out at the floor meanwhile.
+**Fix.** That bid waits until the reading has ended. The claim goes out at the floor meanwhile. One or two blocks whose rates a node fails to tell did the same, and now leave the earlier ones as a guide.

@@ -11,4 +11,4 @@
 
 **Fix.** Replicas tell each other their floors. One that is over twice both the last block's rate and the floor that three nodes reach is no evidence, nor is an estimate that only repeats it. A leap is measured, and a missing estimate replaced, without the node's own floor. Leaving an estimate out never raises the median: siege 511023256 showed that it could leave a wild one alone.
 
-**Cost.** A second small message with each heartbeat while a floor is over 1 sat/vB. Release 0.3.0 ignores it.
+**Cost.** A second small message with each heartbeat while a floor is over 1 sat/vB. Release 0.3.0 ignores it. With three replicas up, a real jump that only two floors show is followed from the next block. A claim in its last block believes them at once, since a tester showed it late otherwise.

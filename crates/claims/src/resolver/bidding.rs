@@ -307,7 +307,7 @@ impl Bid {
             urgency.climb(claim, opening_rate, top, market.is_blind()).max(to_hidden)
         };
         // With nothing to go by, a climb from the floor takes blocks that money at risk does not have.
-        let is_unguided = !market.has_estimate && market.last_block.is_none() && !market.awaits_blocks;
+        let is_unguided = market.is_unguided && !market.awaits_blocks;
         let rate = if is_unguided { rate.max(at_risk.min(UNGUIDED_REACH)) } else { rate };
         // What it borrows beyond its own outputs it cannot pay, and must not count as held back.
         let means = if claim.takes_coins() { Amount::MAX_MONEY } else { claim.own_means };

@@ -62,11 +62,14 @@ pub(crate) struct LastBlocks {
     /// The cheap end of the last few such blocks, the newest last.
     recent: VecDeque<FeeRate>,
     was_light: bool,
+    /// The tips in a row whose rates were not known.
+    untold: usize,
 }
 
 impl LastBlocks {
     /// Returns whether the block says what others paid. `None` is one whose rates are not known.
     pub fn read(&mut self, reading: Option<Reading>) -> bool {
+        self.untold = if reading.is_some() { 0 } else { self.untold + 1 };
         let Some(Reading { rates, ours, parents }) = reading else {
             (self.cheapest, self.beyond_parents) = (None, None);
             return true;
@@ -103,6 +106,11 @@ impl LastBlocks {
     /// The least that any of so many blocks asked, or of as many as have been read.
     pub fn cheapest_of(&self, blocks: usize) -> Option<FeeRate> {
         self.recent.iter().rev().take(blocks).copied().min()
+    }
+
+    /// Whether one of the last few has told its rate.
+    pub fn are_a_guide(&self) -> bool {
+        !self.recent.is_empty() && self.untold < RECENT_BLOCKS
     }
 
     pub fn has_read(&self, blocks: usize) -> bool {

@@ -37,6 +37,8 @@ pub(crate) struct Market {
     /// The rate that would have got into the last block, or zero if the estimate would. `None` while blocks
     /// tell nothing.
     pub last_block: Option<FeeRate>,
+    /// There is neither an estimate nor the rate of a recent block.
+    pub is_unguided: bool,
     /// Blocks tell nothing only because this replica is still reading them.
     pub awaits_blocks: bool,
     /// The same as `last_block` whatever the estimate, which lags a fall in rates too.
@@ -48,7 +50,7 @@ pub(crate) struct Market {
     pub lasting: FeeRate,
     /// The same of the last two.
     pub twice_asked: FeeRate,
-    /// The median estimate for the next block, however few nodes bear it out.
+    /// The median estimate for the next block, however few nodes bear it out. Two floors count here, but not one.
     pub unvouched: FeeRate,
     /// The least that gets into this replica's mempool, unless that is no evidence of what others ask.
     pub floor: FeeRate,
@@ -86,6 +88,7 @@ impl Market {
             estimates,
             has_estimate: answers.iter().any(Option::is_some),
             last_block: None,
+            is_unguided: false,
             awaits_blocks: false,
             block_took: None,
             beyond_parents: None,
@@ -287,10 +290,11 @@ impl Gauge {
             // A floor is no reason to pay more, but it still outvotes an estimate that is wilder yet.
             median(known().map(|rates| rates[target])).min(median(all(target))).unwrap_or(stand_in)
         });
-        let (unvouched, has_estimate) = (estimates[0], known().next().is_some());
+        let has_estimate = known().next().is_some();
+        let unvouched = median(all(0)).filter(|_| all(0).count() > 1).unwrap_or(estimates[0]);
         // A leap that no block has shown takes three nodes' word. Without it, bids go as high as if they had been passed over.
         let leapt_from = last_block.map(|rate| rounded_up(rate).max(common_floor));
-        let leapt_from = leapt_from.filter(|took| has_estimate && unvouched > blind_reach(*took));
+        let leapt_from = leapt_from.filter(|took| has_estimate && estimates[0] > blind_reach(*took));
         let estimates: [_; TARGETS.len()] = std::array::from_fn(|target| {
             let vouched = highest_of_a_majority(all(target));
             estimates[target]
@@ -319,6 +323,7 @@ impl Gauge {
             estimates,
             has_estimate,
             last_block,
+            is_unguided: !has_estimate && last_block.is_none() && !self.blocks.are_a_guide(),
             block_took,
             beyond_parents,
             lasting,

@@ -1,9 +1,11 @@
 //! Floors and blocks that misstate the going rate.
 
 use bitcoin::{OutPoint, Transaction};
-use quorum::replicas;
+use channel::Direction::Received;
+use quorum::{Fact, replicas};
 use simchain::NodeSettings;
 
+use crate::budgets::{holding, htlc, preimage};
 use crate::cheats::{cheat_with, revoked};
 use crate::rival::{self, Target};
 use crate::world::World;
@@ -214,4 +216,32 @@ fn two_high_floors_do_not_leave_the_rate_to_a_wild_estimate() {
     world.wait(5000);
     world.mine(1);
     assert!(world.is_closed(id) && world.fees_and_anchors().0 < 6_000, "{:?}", world.fees_and_anchors());
+}
+
+#[test]
+fn a_close_with_one_block_believes_two_floors_among_three() {
+    let mut world = world_of(stale_estimates());
+    let id = world.open();
+    (3..5).for_each(|replica| world.kill(replica));
+    raise_floors_to(&mut world, &[0, 1], stale_estimates(), 100);
+    world.set_fees(100, 1);
+    world.close(&[id], 1);
+    world.wait(5000);
+    world.mine(1);
+    assert!(world.is_closed(id));
+}
+
+#[test]
+fn one_block_whose_rates_are_not_told_makes_no_bid_blind() {
+    let mut world = world_of(no_estimates());
+    let (id, expiry) = (world.open(), world.height() + 30);
+    let commitment = world.update_with(id, 0, 0, holding(0, &[htlc(Received, 0, 1_000_000, expiry)]));
+    world.save_facts(id, vec![Fact::Preimage(preimage(0))]);
+    world.mine(3);
+    world.machines.iter_mut().for_each(|machine| machine.node.refuses = Some("block_rates"));
+    world.publish_edited(id, &commitment);
+    world.leap(20);
+    world.wait(5000);
+    world.mine(1);
+    assert!((1..2_000).contains(&world.fees_and_anchors().0), "{:?}", world.fees_and_anchors());
 }
