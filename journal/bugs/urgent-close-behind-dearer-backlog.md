@@ -9,6 +9,6 @@
 
 **Cause.** Bids were ordered by today's rate, and not by what has been paid (`claims/src/resolver/bids.rs`). A penalty was ranked in the same way.
 
-**Fix.** A claim that our less urgent claims would keep out of its blocks bids just above what their dearest quarter of a block pays, if its budget allows. Claims with one deadline do not outbid each other, so the rate cannot feed on itself.
+**Fix.** A claim that our less urgent claims would keep out of its blocks bids just above the rate at which they do, if its budget allows. One empty block does not make it forget what they pay. Claims with one deadline do not outbid each other, so the rate cannot feed on itself.
 
 **Cost.** Such a claim pays the backlog's rate, which may be far above the market's.

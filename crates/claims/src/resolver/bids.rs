@@ -2,20 +2,21 @@
 //!
 //! [`bids`] is a pure function of the claims, what each has paid and missed, the market, the height and the wallet.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::BTreeMap;
 
 use bitcoin::{Amount, FeeRate, Weight};
 
 use crate::resolver::bidding::{Allowance, Bid, Competition, Urgency};
 use crate::resolver::budget::{WHOLE, less};
 use crate::resolver::claim::Claim;
-use crate::resolver::market::Market;
+use crate::resolver::market::{Market, fee_at};
 
 /// A tenth of a block. With more waiting, as when a mass cheat follows an outage, our own bids would make the market.
 const MOST_INSURED: Weight = Weight::from_wu(400_000);
-/// A quarter of a block. A replica knows at least what its own fifth of a backlog pays, and a few dear claims set no rate.
+/// A quarter of a block. Fewer dear claims than this set no rate, even for those that have no room to spare.
 const CROWD: Weight = Weight::from_wu(1_000_000);
+/// One miner may leave anything out. What so many blocks have passed over is held up by something, and takes no room.
+const STUCK_AFTER: u32 = 3;
 
 /// A claim, and how it has fared.
 pub(crate) struct Bidder<'a> {
@@ -42,21 +43,29 @@ pub(crate) fn bids(ranked: &[Bidder], market: &Market, height: u32, headroom: u6
     let bid = |place: usize, allowance, competition| {
         Bid::new(ranked[place].claim, market, urgencies[place], allowance, competition)
     };
-    let weight: Weight = ranked.iter().map(|bidder| bidder.claim.usual_weight()).sum();
-    let blocks = weight.to_wu().div_ceil(Weight::MAX_BLOCK.to_wu()) as i64;
-    // From the least urgent up, so that each knows what those behind it offer.
-    let (mut behind, mut offers) = (Behind::default(), Vec::new());
+    // Small outputs may wait for lower fees for years.
+    let room_taken = |Bidder { claim, .. }: &Bidder| {
+        let weight = claim.usual_weight();
+        let waits = !claim.is_commitment() && claim.stake.value() < fee_at(market.estimate(1), weight);
+        if waits { Weight::ZERO } else { weight }
+    };
+    let mut ahead: Weight = ranked.iter().map(room_taken).sum();
     let (mut bids, mut competitions) = (Vec::with_capacity(ranked.len()), Vec::with_capacity(ranked.len()));
-    for (place, bidder @ Bidder { claim, .. }) in ranked.iter().enumerate().rev() {
-        // Those with one deadline do not outbid each other.
-        if claim.is_penalty || ranked.get(place + 1).is_some_and(|next| next.deadline > bidder.deadline) {
-            offers.drain(..).for_each(|(bidder, bid)| behind.add(bidder, bid, blocks > 1));
+    // From the least urgent up, so that each knows what those behind it offer. Equals do not outbid each other.
+    let rank = |bidder: &Bidder| (!bidder.claim.is_penalty).then_some(bidder.deadline);
+    let (mut behind, mut end) = (Behind::default(), ranked.len());
+    for equals in ranked.chunk_by(|one, next| rank(one) == rank(next)).rev() {
+        let blocks = rank(&equals[0]).map_or(1, |deadline| deadline.saturating_sub(height).max(1));
+        let room = (Weight::MAX_BLOCK * u64::from(blocks)).checked_sub(ahead);
+        let competition = behind.competition(room.map_or(CROWD, |room| room.max(CROWD)));
+        for place in (end - equals.len()..end).rev() {
+            let alone = bid(place, None, competition);
+            behind.add(&ranked[place], alone);
+            ahead -= room_taken(&ranked[place]);
+            bids.push(alone);
+            competitions.push(competition);
         }
-        let competition = behind.competition(claim.is_penalty || urgencies[place].blocks_left <= blocks);
-        let alone = bid(place, None, competition);
-        offers.extend((!claim.is_penalty).then_some((bidder, alone)));
-        bids.push(alone);
-        competitions.push(competition);
+        end -= equals.len();
     }
     bids.reverse();
     competitions.reverse();
@@ -80,36 +89,35 @@ pub(crate) fn bids(ranked: &[Bidder], market: &Market, height: u32, headroom: u6
 #[derive(Default)]
 struct Behind {
     highest: Option<FeeRate>,
-    /// The fewest of the dearest that make a [`CROWD`], and their weight.
-    dearest: BinaryHeap<Reverse<(FeeRate, Weight)>>,
+    weights: BTreeMap<FeeRate, u64>,
     weight: u64,
 }
 
 impl Behind {
-    fn add(&mut self, bidder: &Bidder, bid: Bid, is_backlog: bool) {
+    fn add(&mut self, bidder: &Bidder, bid: Bid) {
         let (claim, weight) = (bidder.claim, bidder.claim.usual_weight());
         let opening = bid.capped_rate(claim).min(bid.opening_rate);
         self.highest = self.highest.max(Some(opening));
-        if !is_backlog {
-            return;
-        }
-        // A fee is never lowered, so it may be far above today's bid. One that blocks pass over takes no room.
-        let paid = bidder.paid.filter(|_| bidder.missed == 0).map(|paid| (paid + claim.parent.fee) / weight);
-        self.dearest.push(Reverse((paid.map_or(opening, |paid| paid.max(opening)), weight)));
+        // A fee is never lowered, so it may be far above today's bid.
+        let paid = bidder
+            .paid
+            .filter(|_| bidder.missed < STUCK_AFTER)
+            .map(|paid| (paid + claim.parent.fee) / weight);
+        *self.weights.entry(paid.map_or(opening, |paid| paid.max(opening))).or_default() += weight.to_wu();
         self.weight += weight.to_wu();
-        while let Some(&Reverse((_, cheapest))) = self.dearest.peek()
-            && self.weight - cheapest.to_wu() >= CROWD.to_wu()
-        {
-            self.weight -= cheapest.to_wu();
-            self.dearest.pop();
-        }
     }
 
-    fn competition(&self, is_in_the_way: bool) -> Competition {
-        let cheapest = self.dearest.peek().filter(|_| is_in_the_way && self.weight >= CROWD.to_wu());
+    /// For claims that are in time if these take no more than `room` ahead of them.
+    fn competition(&self, room: Weight) -> Competition {
+        let mut dearer = 0;
+        let overflows = |(_, weight): &(&FeeRate, &u64)| {
+            dearer += **weight;
+            dearer > room.to_wu()
+        };
+        let first_out = (self.weight > room.to_wu()).then(|| self.weights.iter().rfind(overflows)).flatten();
         Competition {
             highest: self.highest.unwrap_or(FeeRate::ZERO),
-            backlog: cheapest.map_or(FeeRate::ZERO, |Reverse((rate, _))| *rate),
+            backlog: first_out.map_or(FeeRate::ZERO, |(rate, _)| *rate),
         }
     }
 }

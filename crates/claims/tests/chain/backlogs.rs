@@ -1,9 +1,9 @@
 //! Claims that compete with a backlog of our own closes, or have little room for a rise in fees.
 
-use bitcoin::OutPoint;
+use bitcoin::{FeeRate, OutPoint};
 use channel::Direction::Offered;
 use quorum::{Condition, replicas};
-use quorumwatch_claims::Reserve;
+use quorumwatch_claims::{Reserve, close_cost};
 use simchain::{Chain, NodeSettings, Place};
 
 use crate::cheats::revoked;
@@ -42,17 +42,22 @@ fn small_revoked_outputs_get_past_a_mass_close_after_the_cheater_voids_their_bat
 
 #[test]
 fn an_urgent_close_outbids_a_backlog_that_was_priced_before_fees_fell() {
-    let mut world = world_with(2_500, 0);
-    let (urgent, crowd) = (world.open_many(10), world.open_many(OVER_A_BLOCK));
-    world.set_fees(120, 1);
-    world.close(&crowd, 6);
-    world.wait(2000);
-    world.set_fees(5, 1);
-    world.wait(1000);
-    world.close(&urgent, 1);
-    world.wait(8000);
-    world.chain.mine();
-    assert!(urgent.iter().all(|id| world.is_closed(*id)));
+    for is_block_empty in [false, true] {
+        let mut world = world_with(2_500, 0);
+        let (urgent, crowd) = (world.open_many(10), world.open_many(OVER_A_BLOCK));
+        world.set_fees(120, 1);
+        world.close(&crowd, 6);
+        world.wait(10_000);
+        world.set_fees(5, 1);
+        if is_block_empty {
+            world.chain.reorg(0).unwrap();
+        }
+        world.wait(1000);
+        world.close(&urgent, 1);
+        world.wait(8000);
+        world.chain.mine();
+        assert!(urgent.iter().all(|id| world.is_closed(*id)), "{is_block_empty}");
+    }
 }
 
 /// The HTLC is worth its input at 100 sat/vB, and not a transaction of its own.
@@ -200,4 +205,26 @@ fn a_close_that_is_ordered_within_two_blocks_goes_by_the_last_block_at_once() {
         world.chain.mine();
         assert_eq!(world.is_closed(id), follows);
     }
+}
+
+/// A third of a block went out at 120 sat/vB. With the urgent closes that makes more than one block, and less than two.
+#[test]
+fn dear_closes_that_leave_the_urgent_ones_room_do_not_set_their_rate() {
+    let mut world = world_with(2_600, 0);
+    let (urgent, dear) = (world.open_many(1_700), world.open_many(700));
+    world.set_fees(120, 1);
+    world.close(&dear, 144);
+    world.wait(10_000);
+    world.set_fees(5, 1);
+    world.wait(1000);
+    world.close(&urgent, 2);
+    world.wait(8000);
+    world.mine(2);
+    assert!(urgent.iter().all(|id| world.is_closed(*id)));
+    let most = |sat_vb| close_cost(FeeRate::from_sat_per_vb_u32(sat_vb)).to_sat();
+    assert!(
+        world.fees_and_anchors().0 < 700 * most(130) + 1_700 * most(10),
+        "{:?}",
+        world.fees_and_anchors()
+    );
 }
