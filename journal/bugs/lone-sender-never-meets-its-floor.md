@@ -9,4 +9,4 @@
 
 **Cause.** A replica with a wild floor left its claims to the others, whether or not any of them could send (`claims/src/resolver/market.rs`).
 
-**Fix.** Once no other replica has been able to send for 10 s, a claim that cannot wait pays that floor, within its budget. The others still wait.
+**Fix.** Once no other replica has been able to send for 10 s, a claim that cannot wait pays that floor, within its budget. The others still wait. A refusal counts for 15 s: a tester showed that one from long ago had a wild floor paid at once.

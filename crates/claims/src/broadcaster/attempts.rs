@@ -37,6 +37,8 @@ const MIN_PLAN_GAP: Duration = Duration::from_millis(20);
 const MAX_PLAN_GAP: Duration = Duration::from_millis(100);
 /// After a round finds no majority, only penalties try again sooner than this.
 const PAUSE_WITHOUT_MAJORITY: Duration = Duration::from_millis(100);
+/// Longer than any pause between attempts. Once they have ended, nothing would show that the node is mended.
+const REFUSAL_KEEPS: Duration = Duration::from_secs(15);
 /// Time for the others to see a real rise in the floor, before this replica takes its own for wild and stands aside.
 const WILD_FLOOR_PATIENCE: Duration = Duration::from_secs(1);
 /// The others stop waiting for a replica whose surveys and broadcasts have all been out for this long.
@@ -70,8 +72,8 @@ pub(crate) struct Attempts {
     pub(super) cleared: Vec<(Cleared, Time)>,
     paused_until: Time,
     pub(super) has_sent: bool,
-    /// The node refused the last call to broadcast.
-    pub(super) is_refused: bool,
+    /// When the node refused the last call to broadcast.
+    pub(super) refused_at: Option<Time>,
     wild_floor_since: Option<Time>,
     pub(super) checking_coins: bool,
     pub(super) wants_coin_check: bool,
@@ -157,7 +159,7 @@ impl Engine {
     /// Whether the others should leave this replica its claims and its fee coins.
     pub(crate) fn is_able_to_send(&self) -> bool {
         self.tracker.takes_turns(self.now)
-            && !self.attempts.is_refused
+            && self.attempts.refused_at.is_none_or(|at| self.now >= at + REFUSAL_KEEPS)
             && self.attempts.wild_floor_since.is_none_or(|since| self.now < since + WILD_FLOOR_PATIENCE)
     }
 

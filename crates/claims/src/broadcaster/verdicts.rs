@@ -22,7 +22,7 @@ impl Engine {
         self.attempts.loads[priority].claims -= orders.len();
         let refusal = Trouble::of(&verdicts);
         if verdicts.is_ok() || refusal.is_some() {
-            self.attempts.is_refused = refusal.is_some();
+            self.attempts.refused_at = refusal.is_some().then_some(self.now);
         }
         let (mut verdicts, mut news) = (verdicts.into_iter().flatten(), Vec::new());
         for order in orders {

@@ -50,11 +50,11 @@ impl Price {
                 || claim.key.slot != Slot::Split && urgency.has_no_block_to_spare()
                 || claim.stake.at_risk(height, rate) / weight >= rate
         };
-        // Most blocks hold parents that paid their own way, so this takes a miss, or no time for one.
-        let beyond_parents = market.beyond_parents.filter(|_| urgency.missed > 0 || urgency.blocks_left == 1);
-        // A penalty climbs towards one that is far off, for as long as it has a block to spare.
-        let beyond_parents = beyond_parents
-            .filter(|rate| !claim.is_penalty || urgency.blocks_left <= 1 || *rate <= blind_reach(shown));
+        // Most blocks hold parents that paid their own way, so this takes a miss that the block's rate does not explain.
+        let beyond_parents = market.beyond_parents.filter(|_| urgency.missed > urgency.sat_out);
+        // A claim climbs towards one that is far off, for as long as it has a block to spare.
+        let beyond_parents =
+            beyond_parents.filter(|rate| urgency.blocks_left <= 1 || *rate <= blind_reach(shown));
         let shown =
             shown.max(beyond_parents.filter(|rate| cannot_wait_at(*rate) && affords(*rate)).unwrap_or(shown));
         let cannot_wait = cannot_wait_at(shown);

@@ -131,7 +131,7 @@ fn cheap_parents_hide_no_rise_from_a_penalty() {
 
 #[test]
 fn cheap_parents_hide_no_rise_from_a_close_in_its_last_block() {
-    for blocks in [1, 6] {
+    for blocks in [2, 6] {
         let mut world = world_of(stale_estimates());
         let id = world.open();
         world.set_fees(40, 1);
@@ -145,14 +145,18 @@ fn cheap_parents_hide_no_rise_from_a_close_in_its_last_block() {
 
 /// Some people pay 60 sat/vB, and 2 gets in.
 #[test]
-fn a_block_with_parents_raises_no_first_bid_of_a_claim_that_has_time() {
+fn a_block_with_parents_raises_no_bid_that_it_has_not_passed_over() {
     let mut world = world_of(NodeSettings::default());
-    let cheat = cheat_with(&mut world, &[200_000]);
+    let (closed, cheat) = (world.open(), cheat_with(&mut world, &[200_000]));
     for _ in 0..80 {
         let dear = rival::claim(&mut world, &[], 600_000, 230);
         world.chain.broadcast(&[dear]).unwrap();
     }
-    mine_with_cheap_parents(&mut world, 2, 12);
+    mine_with_cheap_parents(&mut world, 1, 12);
+    world.close(&[closed], 1);
+    world.wait(1000);
+    mine_with_cheap_parents(&mut world, 1, 12);
+    assert!(world.is_closed(closed));
     assert!(
         world.is_punished(&cheat) && world.fees_and_anchors().0 < 5_000,
         "{:?}",
@@ -244,4 +248,24 @@ fn one_block_whose_rates_are_not_told_makes_no_bid_blind() {
     world.wait(5000);
     world.mine(1);
     assert!((1..2_000).contains(&world.fees_and_anchors().0), "{:?}", world.fees_and_anchors());
+}
+
+#[test]
+fn a_refusal_long_past_does_not_make_a_wild_floor_the_last_resort() {
+    let mut world = world_of(NodeSettings::default());
+    let (closed, cheated) = (world.open_many(10), revoked(&mut world, 0));
+    (3..5).for_each(|replica| world.kill(replica));
+    (1..3).for_each(|replica| world.machine(replica).is_read_only = true);
+    world.close(&closed, 6);
+    world.wait(8000);
+    world.mine(1);
+    (1..3).for_each(|replica| world.machine(replica).is_read_only = false);
+    raise_floors(&mut world, &[0], NodeSettings::default());
+    world.wait(30_000);
+    let (before, cheat) = (world.fees_and_anchors().0, world.publish(cheated, 1).tx);
+    world.mine(1);
+    world.wait(3000);
+    world.mine(1);
+    let fees = world.fees_and_anchors().0 - before;
+    assert!(world.is_punished(&cheat) && fees < 3_000, "{fees}");
 }
