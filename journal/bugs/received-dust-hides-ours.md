@@ -5,7 +5,7 @@
 - Found by: the developers
 - Test: `received_dust_that_is_settled_hides_no_dust_of_ours` in `crates/quorum/tests/protocol/fee_limit.rs`
 
-**How it showed.** Twice, 170,000 sat come in HTLCs that both sides trim, and the node settles them in the commitment that offers as much in trimmed ones. 340,000 sat of ours are then in a fee whose limit is 240,500.
+**How it showed.** Twice, 170,000 sat come in HTLCs that both sides trim, and the node settles them in the commitment that offers as much in trimmed ones. 340,000 sat of ours are then in a fee whose limit is 240,500. Failing such dust can hide ours too, beside HTLCs that share a hash or an offered one that fails.
 
 **Cause.** Those commitments are the same, byte for byte, as the ones of a peer that raises its own fee twice, which must be saved.
 

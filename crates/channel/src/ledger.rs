@@ -3,6 +3,7 @@
 //! A node cannot decline a commitment that its peer has signed, so refusing one closes the channel. A step is
 //! therefore refused only for what it could cost the holder, and never for what the peer does with its own money.
 
+mod claimable;
 mod sheet;
 
 use std::sync::Arc;
@@ -10,8 +11,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use self::sheet::Sheet;
-use crate::{ChannelState, Commitment, Direction, Htlc, Limits, MAX_HTLCS, OverLimit, PaymentHash, Step};
+use self::{claimable::Claimable, sheet::Sheet};
+use crate::{
+    ChannelState, Commitment, DUST_SAT, Direction, Htlc, Limits, MAX_HTLCS, OverLimit, PaymentHash, Step,
+};
 
 /// Set in a mark that has been kept true for every fee since. Release 0.3.0 kept its own only for fees over the limit,
 /// and takes one with this bit to say that the whole fee may be the holder's.
@@ -25,7 +28,7 @@ pub struct FeeMark {
     /// The most by which a commitment that the counterparty holds, revoked or not, is over the limit. That much
     /// of the channel must stay the counterparty's, or mining the commitment would burn the holder's money.
     pub excess_sat: u64,
-    /// The most of the holder's money that has been in such a fee. With [`COVERS_ALL`], in any of the counterparty's.
+    /// The most of the holder's money that has been in such a fee. With [`COVERS_ALL`], in any fee.
     holder_sat: u64,
 }
 
@@ -40,9 +43,8 @@ pub struct Ledger {
     /// The count at which this writer first found the channel full. The limit may have fallen far below it.
     #[borsh(skip)]
     full_at: Option<u64>,
-    /// The received HTLCs whose preimages are saved. One of these that leaves a commitment is taken to be settled.
     #[borsh(skip)]
-    claimable: FxHashSet<Htlc>,
+    claimable: Claimable,
 }
 
 impl FeeMark {
@@ -67,7 +69,7 @@ impl Ledger {
             mark: None,
             past_htlcs: 0,
             full_at: None,
-            claimable: FxHashSet::default(),
+            claimable: Claimable::default(),
         })
     }
 
@@ -82,7 +84,7 @@ impl Ledger {
             mark: None,
             past_htlcs,
             full_at: None,
-            claimable: FxHashSet::default(),
+            claimable: Claimable::default(),
         }
     }
 
@@ -102,11 +104,14 @@ impl Ledger {
         }
     }
 
-    /// The node has saved the preimages of these hashes, as it does before it settles.
+    /// The node is saving the preimages of these hashes, as it does before it settles.
     pub fn note_preimages(&mut self, hashes: &FxHashSet<PaymentHash>) {
-        let claimable: Vec<_> =
-            self.received().filter(|htlc| hashes.contains(&htlc.payment_hash)).copied().collect();
-        self.claimable.extend(claimable);
+        self.claimable.note(listed(&self.holder), hashes, true);
+    }
+
+    /// The replicas hold the preimages of these.
+    pub fn recall_preimages(&mut self, hashes: &FxHashSet<PaymentHash>) {
+        self.claimable.note(listed(&self.holder), hashes, false);
     }
 
     pub fn mark(&self) -> Option<FeeMark> {
@@ -160,9 +165,7 @@ impl Ledger {
         {
             theirs.commitment.htlcs = Arc::clone(&ours.commitment.htlcs);
         }
-        if !next.claimable.is_empty() {
-            next.claimable = next.received().filter(|htlc| next.claimable.contains(htlc)).copied().collect();
-        }
+        next.claimable = next.claimable.keep_only(next.received());
         next
     }
 
@@ -245,12 +248,16 @@ impl Ledger {
             {
                 return Err(OverLimit::Fee { fee_sat: coming_sat + spared_sat, limit_sat });
             }
-            // A peer's fee is marked early, so that a new writer finds room left.
-            let is_early = is_theirs && !self.holder_is_funder && commitment.fee_sat > limit_sat / 2;
+            // A fee with the peer's money in it is marked early, so that a new writer finds room left.
+            let is_shared = if self.holder_is_funder {
+                sheet.paid_sat + DUST_SAT <= commitment.fee_sat
+            } else {
+                is_theirs
+            };
+            let is_early = is_shared && commitment.fee_sat > limit_sat / 2;
             if commitment.fee_sat > allowed_sat || is_early {
                 let excess_sat = if is_theirs { commitment.fee_sat.saturating_sub(allowed_sat) } else { 0 };
-                let holder_sat = if self.holder_is_funder { 0 } else { COVERS_ALL };
-                mark = Some(FeeMark { excess_sat, holder_sat }.joined(mark.unwrap_or_default()));
+                mark = Some(FeeMark { excess_sat, holder_sat: COVERS_ALL }.joined(mark.unwrap_or_default()));
             }
         }
         // The mark is saved first, so it may be recalled with either ledger.
@@ -291,15 +298,13 @@ impl Ledger {
     /// Whether the mark speaks for the holder's fee, and for the counterparty's. Where the peer funds, the first follows
     /// from the second.
     fn sides_covered_by(&self, mark: FeeMark, limits: &Limits) -> [bool; 2] {
-        let is_over = |sheet: &Option<Sheet>| {
+        let is_covered = |sheet: &Option<Sheet>| {
             sheet.as_ref().is_some_and(|Sheet { commitment, .. }| {
-                commitment.fee_sat > limits.fee_limit_sat(self.funding_sat, commitment.htlcs.len())
+                mark.holder_sat >= COVERS_ALL
+                    || commitment.fee_sat > limits.fee_limit_sat(self.funding_sat, commitment.htlcs.len())
             })
         };
-        [
-            self.holder_is_funder && is_over(&self.holder),
-            mark.holder_sat >= COVERS_ALL || is_over(&self.counterparty),
-        ]
+        [self.holder_is_funder && is_covered(&self.holder), is_covered(&self.counterparty)]
     }
 
     /// Raises the mark until it is true of this ledger.

@@ -349,7 +349,7 @@ impl Model {
         let mark = self.ledger.mark();
         self.ledger = Ledger::of(&self.state, 0);
         mark.into_iter().for_each(|mark| self.ledger.recall(mark, &limits()));
-        self.ledger.note_preimages(&self.preimages.iter().copied().collect());
+        self.ledger.recall_preimages(&self.preimages.iter().copied().collect());
         None
     }
 }

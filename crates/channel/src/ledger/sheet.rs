@@ -2,12 +2,12 @@
 //!
 //! A commitment shows only the sum, so these are upper bounds. They rest on BOLT 2's order: what the holder does
 //! reaches the counterparty's commitment first, and what the counterparty does reaches the holder's first.
-//! A falling fee is never credited, since a funder could lower its own part to wipe out the holder's.
+//! A fall of the counterparty's fee is never credited, since it could lower its own part to wipe out the holder's.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rustc_hash::FxHashSet;
 
-use super::added;
+use super::{Claimable, added};
 use crate::{Commitment, Direction, Htlc, commitment_weight};
 
 /// The highest dust limit that nodes commonly choose for their own commitments.
@@ -30,6 +30,9 @@ pub(super) struct Sheet {
     /// Offered HTLCs in this fee that have left the holder's commitment, and so leave the next of this side.
     #[borsh(skip)]
     leaving_sat: u64,
+    /// Where the holder funds, the received HTLCs in `paid_sat` that only the counterparty's dust limit trims.
+    #[borsh(skip)]
+    hidden_sat: u64,
     /// How much of `paid_sat` may be settled by now, going by the falls of the holder's commitment's fee.
     #[borsh(skip)]
     pub doubtful_sat: u64,
@@ -38,7 +41,15 @@ pub(super) struct Sheet {
 impl Sheet {
     pub fn new(commitment: &Commitment, paid_sat: u64) -> Self {
         let (commitment, paid_sat) = (commitment.clone(), paid_sat.min(commitment.fee_sat));
-        Self { commitment, paid_sat, trimmed_sat: 0, least_listed_sat: 0, leaving_sat: 0, doubtful_sat: 0 }
+        Self {
+            commitment,
+            paid_sat,
+            trimmed_sat: 0,
+            least_listed_sat: 0,
+            leaving_sat: 0,
+            hidden_sat: 0,
+            doubtful_sat: 0,
+        }
     }
 
     pub fn staked_sat(&self) -> u64 {
@@ -62,26 +73,33 @@ impl Sheet {
 
     /// Either side's next sheet where the holder funds. The fee is all the holder's, but for dust that was seen
     /// to leave the counterparty's balance. `ours` is given for the counterparty's side.
-    pub fn next_if_funding(
-        &self,
-        new: &Commitment,
-        ours: Option<&Self>,
-        claimable: &FxHashSet<Htlc>,
-    ) -> Self {
+    pub fn next_if_funding(&self, new: &Commitment, ours: Option<&Self>, claimable: &Claimable) -> Self {
         let (old, mut next) = (&self.commitment, self.followed_by(new));
         let hidden = ours.map_or_else(Vec::new, |ours| next.unlisted(ours.htlcs()));
         // One that seems to stay may have been settled, with a twin in its place.
         let twins = claimed(&new.htlcs, claimable);
-        let received = sum(added(&old.htlcs, &new.htlcs).iter().chain(&hidden), Direction::Received) + twins;
-        let their_dust = (msat(old.to_counterparty_sat) - msat(new.to_counterparty_sat) - received).max(0);
-        next.charge(
-            self.paid() + fall(old, new).max(msat(new.fee_sat) - msat(old.fee_sat) - their_dust).max(0),
-        );
+        let gain = msat(new.to_counterparty_sat) - msat(old.to_counterparty_sat)
+            + sum(&added(&old.htlcs, &new.htlcs), Direction::Received);
+        let their_new_dust = (-gain - sum(&hidden, Direction::Received) - twins).max(0);
+        // Dust that goes back to the counterparty makes as much room in the fee.
+        let gone = added(&new.htlcs, &old.htlcs);
+        let may_be_theirs = sum(&gone, Direction::Offered) + sum(&gone, Direction::Received)
+            - sum(claimable.sure_among(&gone), Direction::Received);
+        next.hidden_sat = sat(sum(&hidden, Direction::Received));
+        let newly_hidden = msat(next.hidden_sat.saturating_sub(self.hidden_sat));
+        let their_old_dust = (gain + newly_hidden - may_be_theirs).max(0);
+        let change = msat(new.fee_sat) - msat(old.fee_sat) - their_new_dust + their_old_dust;
+        // Only what outputs cost is credited. Any other fall may be received dust that is settled.
+        let least = match fall(old, new) {
+            0 => cost_of_outputs(old, new).min(0) * self.paid() / msat(old.fee_sat).max(1),
+            fall => fall,
+        };
+        next.charge(self.paid() + change.max(least));
         next
     }
 
     /// The holder's next sheet where the counterparty funds. What is in both fees is known from `theirs`.
-    pub fn next_of_ours(&self, new: &Commitment, theirs: &mut Self, claimable: &FxHashSet<Htlc>) -> Self {
+    pub fn next_of_ours(&self, new: &Commitment, theirs: &mut Self, claimable: &Claimable) -> Self {
         let (old, mut next) = (&self.commitment, self.followed_by(new));
         let gone = added(&new.htlcs, &old.htlcs);
         theirs.leaving_sat += sat(sum(&theirs.unlisted(&gone), Direction::Offered));
@@ -124,12 +142,17 @@ impl Sheet {
     }
 
     /// The counterparty's next sheet where it funds. `claimable` are the received HTLCs whose preimages are saved.
-    pub fn next_of_theirs(&self, new: &Commitment, ours: &Self, claimable: &FxHashSet<Htlc>) -> Self {
+    pub fn next_of_theirs(&self, new: &Commitment, ours: &Self, claimable: &Claimable) -> Self {
         let (old, mut next) = (&self.commitment, self.followed_by(new));
         let hidden = next.unlisted(&ours.commitment.htlcs);
         let missing = added(&new.htlcs, ours.htlcs());
         // A step may settle an HTLC in both commitments at once.
-        let left_both = claimed(&added(&missing, &added(&new.htlcs, &old.htlcs)), claimable);
+        let left_both = added(&missing, &added(&new.htlcs, &old.htlcs));
+        let sure = sum(
+            claimable.sure_among(&missing).union(&claimable.sure_among(&left_both)).copied(),
+            Direction::Received,
+        );
+        let left_both = claimed(&left_both, claimable);
         let room = room_over(&ours.commitment, new) + ours.small_offers(&next);
         let kept = (self.paid() - msat(self.leaving_sat)).max(0);
 
@@ -144,6 +167,9 @@ impl Sheet {
 
         let most = if left_both == 0 { room } else { room.max(room_over(old, new)) };
         let by_preimages = if_settling(claimed(&missing, claimable) + left_both).min(kept + most.max(fall));
+        // The fee need not grow for these, since the counterparty's dust may be failed to make room.
+        let by_preimages =
+            by_preimages.max(if sure > 0 { if_settling(sure).min(kept + fall + sure) } else { 0 });
         // For a node that settles without saving the preimage, as far as the fee has plainly grown.
         let all_hidden = sum(&hidden, Direction::Offered) + sum(&hidden, Direction::Received);
         let gap = (growth_over(&ours.commitment, new) - all_hidden).min(growth_over(old, new));
@@ -152,7 +178,10 @@ impl Sheet {
 
         let shown = sum(&hidden, Direction::Offered).min(room);
         next.charge((kept + fall).max(by_preimages).max(by_gap).max(shown));
-        next.trimmed_sat = sat((sum(&hidden, Direction::Received) - claimed(&hidden, claimable)).min(room));
+        // They may only be late, unless the fee has grown by more than the holder's own HTLCs explain.
+        let is_trimming = growth_over(&ours.commitment, new) > sum(&hidden, Direction::Offered) + fall;
+        let most = if is_trimming { room + msat(ours.commitment.fee_sat) } else { room };
+        next.trimmed_sat = sat((sum(&hidden, Direction::Received) - claimed(&hidden, claimable)).min(most));
         next
     }
 
@@ -208,8 +237,8 @@ fn sum<'a>(htlcs: impl IntoIterator<Item = &'a Htlc>, direction: Direction) -> M
         .sum()
 }
 
-fn claimed(htlcs: &[Htlc], claimable: &FxHashSet<Htlc>) -> Msat {
-    sum(htlcs.iter().filter(|htlc| claimable.contains(htlc)), Direction::Received)
+fn claimed(htlcs: &[Htlc], claimable: &Claimable) -> Msat {
+    sum(claimable.among(htlcs), Direction::Received)
 }
 
 /// The holder's balance, with the HTLCs that it has offered.

@@ -229,7 +229,7 @@ impl Admission {
         {
             ledger.recall(mark, &self.terms(channel).limits);
         }
-        ledger.iter_mut().for_each(|ledger| ledger.note_preimages(&paid));
+        ledger.iter_mut().for_each(|ledger| ledger.recall_preimages(&paid));
         self.forwards.padding.note(channel, ledger.as_ref().and_then(Ledger::holder_commitment));
         match seq {
             Some(_) => self.accounts.insert(channel, Box::new(Account { ledger, in_flight: None })),

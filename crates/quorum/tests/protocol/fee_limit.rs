@@ -304,3 +304,41 @@ fn received_dust_that_is_settled_hides_no_dust_of_ours() {
         assert!(!is_saved, "340,000 sat of ours are in the fee")
     });
 }
+
+#[test]
+fn the_peers_dust_that_is_failed_makes_no_room_for_ours() {
+    for id in [THEIRS, A] {
+        let mut bench = bench();
+        let mut round = |ours_sat| {
+            let pending =
+                Change { ours_sat, paid_sat: ours_sat, theirs_sat: 150_000, htlc_sat: 150_000, ..NONE };
+            assert!(bench.takes_apart(id, pending, pending));
+            bench.run(0, Operation::Facts { channel: id, facts: vec![Fact::Preimage(PREIMAGE)] }).unwrap();
+            let swapped = Change { ours_sat: ours_sat + 150_000, paid_sat: ours_sat + 150_000, ..NONE };
+            bench.takes_apart(id, pending, swapped) && bench.takes_apart(id, swapped, swapped)
+        };
+        assert!(round(0) && !round(150_000));
+
+        let mut bench = self::bench();
+        let dust = Change { theirs_sat: 200_000, ..NONE };
+        assert!(bench.takes_apart(id, dust, dust));
+        assert!(!bench.takes_apart(
+            id,
+            Change { htlc_sat: 400_000, ..dust },
+            Change { theirs_sat: 400_000, ..NONE }
+        ));
+    }
+}
+
+#[test]
+fn what_outputs_cost_a_funder_does_not_add_up_beside_the_peers_dust() {
+    let mut bench = bench();
+    let idle = Change { ours_sat: 150_000, theirs_sat: 80_000, ..NONE };
+    let busy = Change { ours_sat: 172_000, htlc_sat: 1_000, ..idle };
+    assert!(bench.takes_apart(A, Change { theirs_sat: 0, ..idle }, Change { theirs_sat: 0, ..idle }));
+    assert!(bench.takes_apart(A, idle, idle));
+    bench.restart_everything();
+    for _ in 0..10 {
+        assert!(bench.takes_apart(A, busy, busy) && bench.takes_apart(A, idle, idle));
+    }
+}
