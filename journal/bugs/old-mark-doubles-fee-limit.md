@@ -9,6 +9,6 @@
 
 **Cause.** A mark was believed for any fee over half the limit, and 0.3.0 had kept it true only for fees over the whole limit.
 
-**Fix.** A new mark has a bit that says it is kept true for every fee of the peer's, whatever the limits are set to later. One without it speaks only for a fee over the limit (`channel/src/ledger.rs`).
+**Fix.** A new mark has a bit that says it is kept true for every fee, whatever the limits are set to later. One without it speaks only for a fee over the limit (`channel/src/ledger/mark.rs`).
 
 **Cost.** A writer of 0.3.0 that meets such a mark counts the whole fee as ours, and does not keep the mark true for a later writer.

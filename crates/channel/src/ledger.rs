@@ -4,6 +4,7 @@
 //! therefore refused only for what it could cost the holder, and never for what the peer does with its own money.
 
 mod claimable;
+mod mark;
 mod sheet;
 
 use std::sync::Arc;
@@ -11,26 +12,12 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+pub use self::mark::FeeMark;
 use self::{claimable::Claimable, sheet::Sheet};
 use crate::{
     ChannelState, Commitment, DUST_SAT, Direction, Htlc, Limits, MAX_HTLCS, OverLimit, PaymentHash, Step,
+    Update,
 };
-
-/// Set in a mark that has been kept true for every fee since. Release 0.3.0 kept its own only for fees over the limit,
-/// and takes one with this bit to say that the whole fee may be the holder's.
-const COVERS_ALL: u64 = 1 << 63;
-
-/// What outlives the commitments whose fees were over the limit. Both figures only ever rise.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
-)]
-pub struct FeeMark {
-    /// The most by which a commitment that the counterparty holds, revoked or not, is over the limit. That much
-    /// of the channel must stay the counterparty's, or mining the commitment would burn the holder's money.
-    pub excess_sat: u64,
-    /// The most of the holder's money that has been in such a fee. With [`COVERS_ALL`], in any fee.
-    holder_sat: u64,
-}
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Ledger {
@@ -45,15 +32,6 @@ pub struct Ledger {
     full_at: Option<u64>,
     #[borsh(skip)]
     claimable: Claimable,
-}
-
-impl FeeMark {
-    pub fn joined(self, other: Self) -> Self {
-        Self {
-            excess_sat: self.excess_sat.max(other.excess_sat),
-            holder_sat: self.holder_sat.max(other.holder_sat),
-        }
-    }
 }
 
 impl Ledger {
@@ -90,11 +68,13 @@ impl Ledger {
 
     /// Takes up the channel's saved mark, which says how little of a high fee is the holder's.
     pub fn recall(&mut self, mark: FeeMark, limits: &Limits) {
-        self.mark = Some(mark);
-        let marked = self.sides_covered_by(mark, limits);
-        for (sheet, is_marked) in [&mut self.holder, &mut self.counterparty].into_iter().zip(marked) {
-            if let Some(sheet) = sheet.as_mut().filter(|_| is_marked) {
-                sheet.paid_sat = sheet.paid_sat.min(mark.holder_sat & !COVERS_ALL);
+        // A lower bound may have reached only a minority, so this writer relies on none that it has not saved.
+        self.mark = Some(if mark.is_dated() { mark.with_holder_sat(0, 0) } else { mark });
+        let ours = self.holder.as_mut().filter(|_| self.holder_is_funder);
+        for sheet in ours.into_iter().chain(&mut self.counterparty) {
+            let limit_sat = limits.fee_limit_sat(self.funding_sat, sheet.htlcs().len());
+            if mark.is_dated() || sheet.commitment.fee_sat > limit_sat {
+                sheet.paid_sat = sheet.paid_sat.min(mark.holder_sat());
             }
         }
         if let (Some(ours), Some(theirs), false) =
@@ -102,6 +82,19 @@ impl Ledger {
         {
             ours.bound_by(theirs);
         }
+    }
+
+    pub fn note_saved(&mut self, mark: FeeMark) {
+        self.mark = Some(mark);
+    }
+
+    /// A mark to save once the update before `seq` is, if the last one is now much too high. Nothing need wait for it.
+    pub fn lower_mark(&mut self, seq: u64, limits: &Limits) -> Option<FeeMark> {
+        let (paid_sat, slack_sat) = (self.marked_sat(), limits.fee_limit_sat(self.funding_sat, 0) / 32);
+        let mark =
+            self.mark.as_mut().filter(|mark| mark.is_dated() && mark.holder_sat() > paid_sat + slack_sat)?;
+        *mark = mark.with_holder_sat(paid_sat, seq);
+        Some(*mark)
     }
 
     /// The node is saving the preimages of these hashes, as it does before it settles.
@@ -217,11 +210,12 @@ impl Ledger {
         self.past_htlcs >= limits.max_past_htlcs
     }
 
-    /// The ledger once `step` is saved, if the limits allow that. Its mark must be saved before the step.
+    /// The ledger once `update` is saved, if the limits allow that. Its mark must be saved first.
     ///
     /// A funder that cannot take its own `update_fee` back may always pay what a bare commitment costs at the
     /// highest rate. A refusal would save nothing, since it forces a close in the same fee spike.
-    pub fn admit(&self, step: &Step, limits: &Limits, can_take_back: bool) -> Result<Self, OverLimit> {
+    pub fn admit(&self, update: &Update, limits: &Limits, can_take_back: bool) -> Result<Self, OverLimit> {
+        let step = &update.step;
         let least_sat = if self.holder_is_funder && !can_take_back { limits.fee_by_rate_sat(0) } else { 0 };
         let (mut next, mut mark) = (self.after(step), self.mark);
         // A channel that is over the limit has to shrink and close, at what it costs the holder already.
@@ -257,11 +251,16 @@ impl Ledger {
             let is_early = is_shared && commitment.fee_sat > limit_sat / 2;
             if commitment.fee_sat > allowed_sat || is_early {
                 let excess_sat = if is_theirs { commitment.fee_sat.saturating_sub(allowed_sat) } else { 0 };
-                mark = Some(FeeMark { excess_sat, holder_sat: COVERS_ALL }.joined(mark.unwrap_or_default()));
+                let mark = mark.get_or_insert_default();
+                mark.excess_sat = mark.excess_sat.max(excess_sat);
             }
         }
         // The mark is saved first, so it may be recalled with either ledger.
-        next.mark = mark.map(|mark| self.cover_by(next.cover_by(mark, limits), limits));
+        let paid_sat = self.marked_sat().max(next.marked_sat());
+        let is_kept =
+            |mark: &FeeMark| Some(*mark) == self.mark && mark.is_dated() && mark.holder_sat() >= paid_sat;
+        next.mark =
+            mark.map(|mark| if is_kept(&mark) { mark } else { mark.with_holder_sat(paid_sat, update.seq) });
         if next.overdrawn_sat() > self.overdrawn_sat() {
             let limit_sat = limits.fee_limit_sat(self.funding_sat, 0);
             return Err(OverLimit::Fee { fee_sat: limit_sat + next.overdrawn_sat(), limit_sat });
@@ -295,24 +294,10 @@ impl Ledger {
         sides.is_some_and(|(ours, theirs)| theirs.gets_dust_from(new, ours))
     }
 
-    /// Whether the mark speaks for the holder's fee, and for the counterparty's. Where the peer funds, the first follows
-    /// from the second.
-    fn sides_covered_by(&self, mark: FeeMark, limits: &Limits) -> [bool; 2] {
-        let is_covered = |sheet: &Option<Sheet>| {
-            sheet.as_ref().is_some_and(|Sheet { commitment, .. }| {
-                mark.holder_sat >= COVERS_ALL
-                    || commitment.fee_sat > limits.fee_limit_sat(self.funding_sat, commitment.htlcs.len())
-            })
-        };
-        [self.holder_is_funder && is_covered(&self.holder), is_covered(&self.counterparty)]
-    }
-
-    /// Raises the mark until it is true of this ledger.
-    fn cover_by(&self, mark: FeeMark, limits: &Limits) -> FeeMark {
-        let sides = [&self.holder, &self.counterparty].into_iter().zip(self.sides_covered_by(mark, limits));
-        let covered = sides.filter_map(|(sheet, is_covered)| sheet.as_ref().filter(|_| is_covered));
-        let paid_sat = covered.map(|sheet| sheet.paid_sat).max().unwrap_or(0);
-        mark.joined(FeeMark { excess_sat: 0, holder_sat: paid_sat | (mark.holder_sat & COVERS_ALL) })
+    /// What a mark has to cover. Where the peer funds, the holder's commitment follows from the counterparty's.
+    fn marked_sat(&self) -> u64 {
+        let ours = self.holder.iter().filter(|_| self.holder_is_funder);
+        ours.chain(&self.counterparty).map(|sheet| sheet.paid_sat).max().unwrap_or(0)
     }
 
     /// An HTLC that one side has must get into the other's commitment before it can be failed.

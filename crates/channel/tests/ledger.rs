@@ -70,6 +70,9 @@ struct Model {
     awaits_revocation: bool,
     preimages: Vec<PaymentHash>,
     ledger: Ledger,
+    /// What a majority holds, and a lower mark that has reached only a minority.
+    mark: Option<FeeMark>,
+    stray_mark: Option<FeeMark>,
     state: ChannelState,
 }
 
@@ -192,6 +195,8 @@ impl Model {
             awaits_revocation: false,
             preimages: Vec::new(),
             ledger,
+            mark: None,
+            stray_mark: None,
             state,
         }
     }
@@ -327,12 +332,19 @@ impl Model {
         };
         commitment.number = self.state.seq + 1;
         let step = step(side, commitment, self.state.params.holder.keys.funding);
-        let Ok(next) = self.ledger.admit(&step, &limits(), true) else { return Some(ours_in_fee_sat) };
+        let update = Update::after(self.state.id, Some(&self.state), step.clone());
+        let Ok(next) = self.ledger.admit(&update, &limits(), true) else { return Some(ours_in_fee_sat) };
         assert!(
             ours_in_fee_sat <= limit_sat() + ROUNDING_SAT,
             "{ours_in_fee_sat} sat of ours in the fee of {side:?}"
         );
+        let raised = next.mark().filter(|mark| Some(*mark) != self.ledger.mark());
         self.ledger = next;
+        let mut lowered = self.ledger.lower_mark(update.seq + 1, &limits());
+        if self.dice.random_ratio(1, 10) {
+            self.stray_mark = lowered.take().or(self.stray_mark);
+        }
+        self.mark = [self.mark, raised, lowered].into_iter().flatten().reduce(FeeMark::joined);
         self.state.seq += 1;
         self.state.holder = step.holder.or(self.state.holder.take());
         if let Some(theirs) = step.counterparty {
@@ -346,7 +358,8 @@ impl Model {
 
     /// A new writer has only what the replicas store.
     fn restart(&mut self) -> Option<u64> {
-        let mark = self.ledger.mark();
+        let stray = self.stray_mark.filter(|_| self.dice.random());
+        let mark = self.mark.into_iter().chain(stray).reduce(FeeMark::joined);
         self.ledger = Ledger::of(&self.state, 0);
         mark.into_iter().for_each(|mark| self.ledger.recall(mark, &limits()));
         self.ledger.recall_preimages(&self.preimages.iter().copied().collect());

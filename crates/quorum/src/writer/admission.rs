@@ -6,7 +6,8 @@
 use std::{cmp::Reverse, sync::Arc};
 
 use channel::{
-    ChannelId, Digest, Flag, Htlc, Invalid, Ledger, Limits, OverLimit, Step, Terms, Undefended, Update,
+    ChannelId, Digest, FeeMark, Flag, Htlc, Invalid, Ledger, Limits, OverLimit, Step, Terms, Undefended,
+    Update,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 use signer::Receipt;
@@ -137,9 +138,9 @@ impl Admission {
         if !offered.is_empty() && ledger.is_full(&terms.limits) {
             return Err(Refusal::Forward(Undefended::ChannelFull));
         }
-        let next = ledger.admit(step, &terms.limits, !self.node_asks_first)?;
+        let next = ledger.admit(update, &terms.limits, !self.node_asks_first)?;
 
-        // A mark stays for good, so only a step that nothing else can refuse may leave one.
+        // A mark's excess stays for good, so only a step that nothing else can refuse may leave one.
         let mark = next.mark().filter(|mark| Some(*mark) != ledger.mark());
         match &case.trial {
             _ if mark.is_none() => {}
@@ -168,9 +169,7 @@ impl Admission {
                 self.forwards.begin(cost_sat);
                 self.forwards.end(now, cost_sat);
             }
-            let facts = vec![Fact::Fee(mark)];
-            let set = FactSet { channel, receipt: None, facts, least_saved: 0, voucher: None };
-            return Ok(Next::Ask(Request::Facts(set)));
+            return Ok(Next::Ask(save_mark(channel, mark)));
         }
         self.forwards.begin(cost_sat);
         account.in_flight = Some((next, cost_sat));
@@ -179,13 +178,12 @@ impl Admission {
 
     /// A majority has answered a [`Next::Ask`]. `waiting` is the step that it was for, unless its caller gave up.
     pub fn answered(&mut self, channel: ChannelId, call: &Call, waiting: Option<(&Step, &mut Case)>) {
-        let limits = self.terms(channel).limits;
         let Some(ledger) = self.accounts.get_mut(&channel).and_then(|account| account.ledger.as_mut()) else {
             return;
         };
         match (&call.request, waiting) {
             (Request::Facts(FactSet { facts, .. }), _) => {
-                facts.iter().filter_map(Fact::fee_mark).for_each(|mark| ledger.recall(mark, &limits));
+                facts.iter().filter_map(Fact::fee_mark).for_each(|mark| ledger.note_saved(mark));
             }
             (Request::Inquire(Inquiry::Trial(update, _)), Some((step, case))) if *step == update.step => {
                 let flaw = call.poll.answers().find_map(|(_, answer)| match answer {
@@ -225,8 +223,7 @@ impl Admission {
                 _ => self.forwards.outlooks.note_old(replica),
             }
         }
-        if let (Some(ledger), Some(mark)) = (&mut ledger, marks.into_iter().reduce(channel::FeeMark::joined))
-        {
+        if let (Some(ledger), Some(mark)) = (&mut ledger, marks.into_iter().reduce(FeeMark::joined)) {
             ledger.recall(mark, &self.terms(channel).limits);
         }
         ledger.iter_mut().for_each(|ledger| ledger.recall_preimages(&paid));
@@ -247,6 +244,15 @@ impl Admission {
             self.forwards.padding.note(channel, account.ledger.as_ref().and_then(Ledger::holder_commitment));
         }
         self.forwards.end(now, cost_sat.unwrap_or(0));
+    }
+
+    /// What to tell the replicas once `update` is saved, if less of the fee is the holder's than they hold.
+    pub fn lower_mark(&mut self, update: &Update) -> Option<Request> {
+        let channel = update.channel;
+        self.accounts.get(&channel)?.ledger.as_ref()?.mark()?;
+        let limits = self.terms(channel).limits;
+        let mark = self.accounts.get_mut(&channel)?.ledger.as_mut()?.lower_mark(update.seq + 1, &limits)?;
+        Some(save_mark(channel, mark))
     }
 
     /// The step in flight has ended in another way.
@@ -346,4 +352,14 @@ impl Admission {
     fn third_highest<T: Copy + Ord>(&self, value: impl Fn(&Heard) -> T) -> Option<T> {
         Some(self.third_lowest(|one| Reverse(value(one)))?.0)
     }
+}
+
+fn save_mark(channel: ChannelId, mark: FeeMark) -> Request {
+    Request::Facts(FactSet {
+        channel,
+        receipt: None,
+        facts: vec![Fact::Fee(mark)],
+        least_saved: 0,
+        voucher: None,
+    })
 }

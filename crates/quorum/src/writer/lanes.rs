@@ -552,7 +552,7 @@ impl Lanes {
         }
     }
 
-    fn note_saved(&mut self, link: &Link, update: &Update, receipt: Receipt, purpose: Purpose) {
+    fn note_saved(&mut self, link: &mut Link, update: &Update, receipt: Receipt, purpose: Purpose) {
         let (channel, digest) = (update.channel, update.digest());
         let position = Position { seq: update.seq, digest, previous: update.previous, receipt };
         match purpose {
@@ -562,6 +562,7 @@ impl Lanes {
         }
         if matches!(purpose, Purpose::NewStep | Purpose::Tail(_)) {
             self.admission.saved(link.now, channel, &update.step);
+            self.admission.lower_mark(update).into_iter().for_each(|mark| link.tell_the_live(mark));
         }
         self.tips.tell_again(channel);
     }

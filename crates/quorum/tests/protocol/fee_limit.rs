@@ -333,7 +333,7 @@ fn the_peers_dust_that_is_failed_makes_no_room_for_ours() {
 #[test]
 fn what_outputs_cost_a_funder_does_not_add_up_beside_the_peers_dust() {
     let mut bench = bench();
-    let idle = Change { ours_sat: 150_000, theirs_sat: 80_000, ..NONE };
+    let idle = Change { ours_sat: 150_000, theirs_sat: 120_000, ..NONE };
     let busy = Change { ours_sat: 172_000, htlc_sat: 1_000, ..idle };
     assert!(bench.takes_apart(A, Change { theirs_sat: 0, ..idle }, Change { theirs_sat: 0, ..idle }));
     assert!(bench.takes_apart(A, idle, idle));
@@ -341,4 +341,39 @@ fn what_outputs_cost_a_funder_does_not_add_up_beside_the_peers_dust() {
     for _ in 0..10 {
         assert!(bench.takes_apart(A, busy, busy) && bench.takes_apart(A, idle, idle));
     }
+}
+
+#[test]
+fn dust_that_has_gone_does_not_add_up_over_new_writers() {
+    let mut bench = bench();
+    let idle = Change { theirs_sat: 3_000_000, ..NONE };
+    assert!(bench.takes(idle));
+    for _ in 0..4 {
+        // Only the peer's commitment trims it, and it fails.
+        let trimmed = Change { ours_sat: 90_000, ..idle };
+        assert!(bench.takes_apart(THEIRS, idle, trimmed));
+        assert!(bench.takes_apart(THEIRS, Change { offered_sat: 90_000, ..idle }, trimmed));
+        assert!(bench.takes(idle));
+        bench.restart_everything();
+    }
+}
+
+#[test]
+fn a_lower_mark_that_arrives_late_wipes_out_no_newer_dust() {
+    let mut bench = bench();
+    let trimmed = Change { ours_sat: 200_000, ..NONE };
+    assert!(bench.takes_apart(THEIRS, NONE, trimmed));
+    assert!(bench.takes_apart(THEIRS, Change { offered_sat: 200_000, ..NONE }, trimmed));
+    bench.pass_only(|_, _, message| !is_request(message, |request| matches!(request, Request::Facts(_))));
+    assert!(bench.takes(NONE));
+    bench.wait(10);
+    let Body::Request(Request::Facts(lower)) = std::mem::take(&mut bench.held).remove(0).2.body else {
+        panic!()
+    };
+    bench.heal();
+    bench.restart_everything();
+    assert!(bench.takes(Change { ours_sat: 198_000, ..NONE }));
+    bench.run(1, Operation::Facts { channel: THEIRS, facts: lower.facts }).unwrap();
+    bench.restart_everything();
+    assert!(!bench.takes(Change { ours_sat: 380_000, ..NONE }));
 }
