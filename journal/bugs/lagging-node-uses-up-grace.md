@@ -9,6 +9,7 @@
 
 **Cause.** The grace's 2 blocks were counted from the height of the replica's own node.
 
-**Fix.** They count from the height that three other replicas have reached, or that one has if it is at most 2 blocks ahead (`claims/src/tracker/agreement.rs`).
+**Fix.** They count from the height that most other replicas have reached, or that one has if it is at most 2 blocks ahead (`claims/src/tracker/agreement.rs`).
+An independent tester showed that the first version missed a replica that had restarted, and one that heard only two others.
 
 **Cost.** One wrong node can add 2 blocks to the grace of twins, for which only blocks count.

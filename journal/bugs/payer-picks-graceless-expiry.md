@@ -9,4 +9,4 @@
 
 **Cause.** The grace ended in an HTLC's last blocks, whether it had been pending for long or had only just come.
 
-**Fix.** Only an HTLC that has been pending for 10 s or 2 blocks, or that a restart finds stored, loses its grace (`claims/src/tracker/expiries/ages.rs`).
+**Fix.** Only an HTLC that has been pending for 10 s or 2 blocks, or that a restart finds stored when no other replica knows its age, loses its grace (`claims/src/tracker/expiries/ages.rs`).

@@ -136,7 +136,7 @@ impl Agreement {
         let mut heights = Vec::from_iter(self.tips(now).map(|(_, tip)| tip.height));
         heights.sort_unstable_by_key(|height| Reverse(*height));
         let by_one = heights.first().map_or(own, |highest| own.saturating_add(MAX_LAG).min(*highest));
-        own.max(by_one).max(heights.get(MAJORITY - 1).copied().unwrap_or(0))
+        own.max(by_one).max(heights.get((heights.len() / 2).max(1)).copied().unwrap_or(0))
     }
 
     pub fn trusted_peers(&self, now: Time) -> usize {
@@ -145,7 +145,16 @@ impl Agreement {
 
     /// Peers that have yet to be heard may be old.
     pub fn are_all_new(&self, now: Time) -> bool {
-        self.heard(now).count() + 1 >= MAJORITY && self.heard(now).all(|peer| peer.view.is_new)
+        self.has_heard_enough(now) && self.heard(now).all(|peer| peer.view.is_new)
+    }
+
+    pub fn has_heard_enough(&self, now: Time) -> bool {
+        self.heard(now).count() + 1 >= MAJORITY
+    }
+
+    /// Whether some peer has seen both the chain and the HTLCs for long enough to know their age.
+    pub fn has_seasoned_peer(&self, now: Time) -> bool {
+        self.heard(now).any(|peer| !peer.view.is_new && peer.view.tip.is_some())
     }
 
     pub fn has_peer_with_a_say(&self, now: Time) -> bool {

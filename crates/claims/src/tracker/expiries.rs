@@ -56,7 +56,7 @@ fn count_twins(record: &Channel) -> BTreeMap<Key, usize> {
 struct Sighting {
     due: u32,
     at: Time,
-    /// A height at which it was already there. `None` until this replica is level with its node.
+    /// A height at which it was already there. `None` until this replica is level with its node, and has heard the others.
     height: Option<u32>,
     was_stored: bool,
     /// This replica's own height then, or 0 if it may have come long before.
@@ -162,7 +162,12 @@ impl Engine {
         let arrival = self.channels.index.arrival(record.id);
         let height = match arrival {
             Arrival::AtHeight(height) => Some(height),
-            Arrival::BeforeStart | Arrival::OffChain => self.tracker.level_height(self.now),
+            Arrival::BeforeStart | Arrival::OffChain => {
+                let agreement = &self.tracker.agreement;
+                let own =
+                    self.tracker.level_height(self.now).filter(|_| agreement.has_heard_enough(self.now));
+                own.map(|own| agreement.mined_height(self.now, own))
+            }
         };
         let was_stored = arrival == Arrival::BeforeStart;
         let watched_from = if matches!(arrival, Arrival::AtHeight(_)) { self.tracker.height() } else { 0 };
@@ -195,9 +200,12 @@ impl Engine {
         let (height, near) = (self.tracker.height(), self.tracker.expiries.near.get(&record.id));
         // What has outlived a blackout has been pending long enough. One replica's restart proves nothing.
         let all_restarted = self.tracker.agreement.are_all_new(self.now);
+        let agreement = &self.tracker.agreement;
+        let nobody_knows_better =
+            agreement.has_heard_enough(self.now) && !agreement.has_seasoned_peer(self.now);
         let is_old = |htlc: &Htlc| {
             htlc.direction == Direction::Offered
-                || self.tracker.expiries.ages.is_old(record.id, htlc, self.now, height)
+                || self.tracker.expiries.ages.is_old(record.id, htlc, (self.now, height), nobody_knows_better)
         };
         let has_had_its_grace = |htlc: &Htlc| {
             near.and_then(|near| near.htlcs.get(&key(htlc))).is_some_and(|first| {

@@ -160,18 +160,31 @@ fn no_grace_runs_into_the_blocks_that_a_claim_needs() {
 
 #[test]
 fn blocks_that_a_lagging_node_catches_up_on_use_up_no_grace() {
-    let mut world = World::new();
-    let id = world.open();
-    world.wait(10_000);
-    world.machine(2).node.own_chain = Some(world.chain.clone());
-    world.mine(2);
-    add(&mut world, id, Received, 1, 15);
-    world.wait(500);
-    world.machine(2).node.own_chain = None;
-    world.wait(5000);
-    assert!(!world.is_sealed_anywhere(id));
-    world.mine(2);
-    assert!(world.is_sealed_anywhere(id));
+    for (lag, blocks, restarts, two_are_down) in [
+        (2, 15, false, false),
+        (2, 15, true, false),
+        (4, 15, false, true),
+        (1, 5, false, false),
+        (0, 5, true, false),
+    ] {
+        let mut world = World::new();
+        let id = world.open();
+        (3..5).filter(|_| two_are_down).for_each(|replica| world.kill(replica));
+        world.wait(15_000);
+        world.machine(2).node.own_chain = Some(world.chain.clone());
+        world.mine(lag);
+        add(&mut world, id, Received, 1, blocks);
+        world.wait(500);
+        if restarts {
+            world.start(2, Condition::Witnessed);
+            world.wait(2000);
+        }
+        world.machine(2).node.own_chain = None;
+        world.wait(4000);
+        assert!(!world.is_sealed_anywhere(id), "{lag} blocks behind, with {blocks} to live");
+        world.mine(2);
+        assert!(world.is_sealed_anywhere(id));
+    }
 }
 
 #[test]

@@ -37,11 +37,18 @@ impl Ages {
         self.0.remove(&id);
     }
 
-    pub fn is_old(&self, id: ChannelId, htlc: &Htlc, now: Time, height: u32) -> bool {
+    /// One that a start found stored may be of any age. It counts as old only if `nobody_knows_better`.
+    pub fn is_old(
+        &self,
+        id: ChannelId,
+        htlc: &Htlc,
+        (now, height): (Time, u32),
+        nobody_knows_better: bool,
+    ) -> bool {
         self.0.get(&id).and_then(|ages| ages.get(&key(htlc))).is_some_and(|(at, arrival)| match arrival {
-            Arrival::BeforeStart => true,
+            Arrival::BeforeStart if nobody_knows_better => true,
             Arrival::AtHeight(then) if height.saturating_sub(*then) >= GRACE_BLOCKS => true,
-            Arrival::AtHeight(_) | Arrival::OffChain => now >= *at + GRACE,
+            _ => now >= *at + GRACE,
         })
     }
 }
