@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use channel::{ChannelId, ChannelState};
 
 use super::{core::Core, forks};
-use crate::{Change, Channel, Lives, MAJORITY, ReplicaSet, Request, Stamp, Time};
+use crate::{Change, Channel, Lives, MAJORITY, Meta, ReplicaSet, Request, Stamp, Time};
 
 const TELL_EVERY: Duration = Duration::from_millis(100);
 /// After a peer has rejoined. Most tails are forgotten sooner, when their channel is found to have gone on.
@@ -21,6 +21,7 @@ pub(super) struct BroughtTails {
     records: BTreeMap<ChannelId, (Arc<Channel>, ReplicaSet)>,
     /// Another store has stood in for this one, and all five replicas have rejoined since it last ran.
     may_have_returned: bool,
+    is_rejoining: bool,
     /// The lives at the last tick, and since when they have held.
     seen: (Lives, Time),
     tell_at: Time,
@@ -33,12 +34,19 @@ impl BroughtTails {
         let records =
             records.map(|record| (record.id, (record.clone(), ReplicaSet::of(core.index)))).collect();
         let lives = (&core.vector()).into();
-        Self { lives, records, may_have_returned: false, seen: (lives, core.now), tell_at: core.now }
+        Self {
+            lives,
+            records,
+            may_have_returned: false,
+            is_rejoining: is_unproven,
+            seen: (lives, core.now),
+            tell_at: core.now,
+        }
     }
 
     /// To be called after every event, since a rejoin ends the store's being lost.
     pub fn follow(&mut self, core: &mut Core) {
-        if self.records.is_empty() {
+        if !self.is_rejoining && self.records.is_empty() {
             return;
         }
         let lives = (&core.vector()).into();
@@ -46,11 +54,19 @@ impl BroughtTails {
         if self.seen.0 != lives {
             self.seen = (lives, core.now);
         }
-        if !self.may_have_returned {
-            if core.trusted.everything() {
+        if self.is_rejoining && core.trusted.everything() {
+            self.is_rejoining = false;
+            if self.may_have_returned {
+                // The writer may know its channels only as the backups showed them. A new epoch has it read them again.
+                core.commit(Change::Meta(Meta {
+                    promised: core.image.meta.promised.leap(),
+                    ..core.image.meta
+                }));
+            } else {
                 self.records.clear();
             }
-        } else if (self.tell_at..self.seen.1 + TELL_FOR).contains(&core.now) {
+        }
+        if self.may_have_returned && (self.tell_at..self.seen.1 + TELL_FOR).contains(&core.now) {
             self.tell_at = core.now + TELL_EVERY;
             self.tell(core);
         }

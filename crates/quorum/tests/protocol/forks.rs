@@ -313,3 +313,11 @@ fn two_old_stores_with_a_tail_that_was_never_saved_change_nothing() {
     bring_back(&mut bench, &backups, 0..2);
     assert_eq!(bench.close(writer, A), Ok(0));
 }
+
+#[test]
+fn a_writer_that_has_read_the_backups_goes_on_once_the_newer_stores_are_back_with_no_proof() {
+    let Loss { mut bench, writer, newest, .. } = loss();
+    bench.run(writer, Operation::Read { channel: A }).unwrap();
+    bring_back(&mut bench, &newest, 0..5);
+    bench.advance(writer, A, 2);
+}

@@ -1,0 +1,14 @@
+# After newer stores returned with no proof, a running node could save no step on a channel that it had read from the backups
+
+- State: fixed
+- Harm: stops
+- Found by: a developer
+- Test: `a_writer_that_has_read_the_backups_goes_on_once_the_newer_stores_are_back_with_no_proof` in `crates/quorum/tests/protocol/forks.rs`
+
+**How it showed.** Only in a test. Every step of the channel ended as unknown until the node connected again.
+
+**Cause.** A writer reads each channel once in an epoch. Only the start or end of a setback made it take a new one, and with no proof there is neither.
+
+**Fix.** A store that another has stood in for, and that finds all five incarnations changed, raises its promise in the same way when it has rejoined. As for [its tails](last-update-gives-way.md), that misses a store whose machine rebooted more often than its stand-in's.
+
+**Cost.** One old backup can do the same, and the writer then reads each channel again.
