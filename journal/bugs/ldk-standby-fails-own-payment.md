@@ -9,4 +9,4 @@
 
 **Cause.** As in [the refund after a failover](ldk-standby-refunds-paid.md), a step outlived its commit. An own payment fails without a signature, so the guard had nothing to withhold.
 
-**Fix.** A step waits until a majority has its commit. Like that bug's test, this one also passes without the wait.
+**Fix.** A step waits until a majority has its commit. `no_step_sets_out_before_its_commit_is_saved` in `crates/ldk/tests/node/store.rs` fails without it.

@@ -14,4 +14,4 @@
 **Cost.** Each commitment takes one more round trip and flush. With `ldk_failover --speed-only --channels 8 --measure-s 2` on 32 shared cores at a load near 25, a lone payment took 27 ms, against 19 in 0.3.0,
 and 16 in flight made 137 payments a second, against 190. With 256 in flight, three runs made 460 to 525, against 603 to 671. The figures include the other fixes of this release.
 
-The first test also passes without the wait, probably because a standby's read now decides the tail. It lacks a scene in which the freeze comes before the standby.
+That test also passes without the wait, because a standby's read now decides the tail. `no_step_sets_out_before_its_commit_is_saved` in `crates/ldk/tests/node/store.rs` fails without it.

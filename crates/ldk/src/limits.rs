@@ -19,6 +19,8 @@ use crate::{Notice, bursts::Link, desk::Desk, dust::Dust};
 
 /// For fee rates, limits and the node's own settings, of which nothing tells the guard.
 const LOOK_EVERY: Duration = Duration::from_secs(2);
+/// What most peers take at once, which the node's own payments can reach.
+const LEAST_DUST_HTLCS: usize = 50;
 
 #[derive(Default)]
 pub(crate) struct Limiting {
@@ -36,6 +38,8 @@ pub(crate) struct State {
     /// Those that have had all the HTLCs that they may, and have yet to shut down.
     full: HashSet<Link>,
     looked_at: Option<Instant>,
+    /// The dust limits hold for this many incoming HTLCs.
+    dust_htlcs: usize,
 }
 
 impl State {
@@ -45,6 +49,14 @@ impl State {
 }
 
 impl Desk {
+    /// For a revocation that LDK is about to take. Any incoming HTLC can be forwarded as dust.
+    pub fn limit_dust(&self, manager: &impl AChannelManager) {
+        let mut state = self.limiting.state.lock();
+        if self.bursts.lock().incoming > state.dust_htlcs {
+            self.look_at_limits(&mut state, manager);
+        }
+    }
+
     pub fn keep_within_limits(&self, manager: &impl AChannelManager) {
         let mut state = self.limiting.state.lock();
         if state.looked_at.is_none_or(|then| then.elapsed() >= LOOK_EVERY) {
@@ -73,7 +85,8 @@ impl Desk {
             guarded.push(ldk);
             links.insert(link);
         }
-        state.dust.cap(&guarded, &limits, &self.store, manager);
+        state.dust_htlcs = self.bursts.lock().incoming.next_power_of_two().max(LEAST_DUST_HTLCS);
+        state.dust.cap(&guarded, state.dust_htlcs, &limits, &self.store, manager);
         state.new_fees.retain(|link| links.contains(link));
         (state.full, state.looked_at) = (full, Some(Instant::now()));
     }

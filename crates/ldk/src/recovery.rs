@@ -25,6 +25,7 @@ impl Desk {
     /// Compares the channels that LDK has open with what the cluster held at the start, and lets the signers go
     /// ahead if nothing speaks against it.
     pub fn compare_with(&self, open: &[ChannelDetails]) {
+        self.expect_greetings(open);
         let open: HashMap<_, _> = open.iter().filter_map(|ldk| Some((convert::name_of(ldk)?, ldk))).collect();
         let mut may_sign = true;
         for (channel, is_loaded) in self.all() {

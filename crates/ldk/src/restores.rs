@@ -15,13 +15,17 @@ use std::{
     time::{Duration, Instant},
 };
 
+use bitcoin::secp256k1::PublicKey;
 use channel::{ChannelId, Revocation};
 use client::{Error, Refusal, Writer};
 use futures_util::{StreamExt, stream};
+use lightning::ln::channel_state::ChannelDetails;
 use tokio::sync::{Semaphore, watch};
 
 use crate::{
+    convert::LdkChannelId,
     desk::{Desk, Guarded},
+    ledger::Stage,
     recovery::IfBehind,
     runs::{Continuity, Runs},
 };
@@ -39,8 +43,8 @@ pub(crate) struct Restores {
     awaits_proof: watch::Sender<bool>,
     /// Sent with each answer of the replicas'.
     standing: watch::Sender<Standing>,
-    /// The channels from before the start whose peers have yet to show a secret.
-    pub ungreeted: watch::Sender<HashSet<ChannelId>>,
+    /// The channels whose peers have yet to show a secret, once LDK has listed them.
+    ungreeted: watch::Sender<Option<HashSet<LdkChannelId>>>,
     turns: Semaphore,
     started: Instant,
 }
@@ -106,6 +110,23 @@ impl Desk {
         }
     }
 
+    /// LDK's are adopted ones too, and it may have closed some that the cluster has open.
+    pub fn expect_greetings(&self, in_ldk: &[ChannelDetails]) {
+        let guarded = self.all().into_iter().filter_map(|(channel, _)| {
+            let ledger = channel.ledger.lock();
+            Some(ledger.ldk_name().filter(|_| ledger.stage == Stage::Open)?.0)
+        });
+        let ids = guarded.chain(in_ldk.iter().map(|channel| channel.channel_id)).collect();
+        self.restores.ungreeted.send_replace(Some(ids));
+    }
+
+    pub fn note_greeting(&self, peer: PublicKey, id: LdkChannelId) {
+        if self.directory.lock().with_id(id).all(|(_, with)| with == peer) {
+            let is_last = |ids: &mut HashSet<_>| ids.remove(&id) && ids.is_empty();
+            self.restores.ungreeted.send_if_modified(|ids| ids.as_mut().is_some_and(is_last));
+        }
+    }
+
     pub async fn release_store(self: Arc<Self>) {
         let Some(commits) = &self.commits else { return };
         let (mut standing, mut ungreeted) =
@@ -119,7 +140,7 @@ impl Desk {
         };
         tokio::select! {
             _ = standing.wait_for(|standing| *standing == Standing::Settled) => {}
-            _ = ungreeted.wait_for(HashSet::is_empty) => {}
+            _ = ungreeted.wait_for(|ids| ids.as_ref().is_some_and(HashSet::is_empty)) => {}
             () = has_waited => {}
         }
         commits.appender.gate.release();

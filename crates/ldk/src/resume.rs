@@ -179,8 +179,6 @@ pub(crate) fn resume(desk: &Arc<Desk>, is_current: bool) -> Result<(), StartErro
     // Every fact is on its way before the first step, which must wait for them all.
     desk.send_preimages(preimages);
     claimed.into_iter().for_each(|preimage| desk.send_claimed(preimage));
-    let open = ledgers.iter().filter(|(_, ledger)| ledger.stage == Stage::Open);
-    desk.restores.ungreeted.send_replace(open.map(|(id, _)| *id).collect());
     let mut by_ldk_id = HashMap::<_, Vec<_>>::new();
     for (id, script) in ledgers.iter().filter_map(|(_, ledger)| ledger.ldk_name()) {
         by_ldk_id.entry(id).or_default().push(script);

@@ -204,9 +204,7 @@ impl<M: Deref<Target: AChannelManager>> ChannelMessageHandler for ChannelHandler
             let action = msgs::ErrorAction::DisconnectPeer { msg: None };
             return self.early.lock().messages.push(MessageSendEvent::HandleError { node_id: peer, action });
         }
-        if let Some(channel) = self.desk.named(peer, greeting.channel_id) {
-            self.desk.restores.ungreeted.send_if_modified(|ids| ids.remove(&channel.id) && ids.is_empty());
-        }
+        self.desk.note_greeting(peer, greeting.channel_id);
         if !self.closes.lock().keeps_greeting(peer, greeting) {
             self.take_greeting(peer, greeting);
         }
@@ -248,6 +246,7 @@ impl<M: Deref<Target: AChannelManager>> ChannelMessageHandler for ChannelHandler
     fn handle_revoke_and_ack(&self, peer: PublicKey, revocation: &msgs::RevokeAndACK) {
         let link = (peer, revocation.channel_id);
         self.desk.prepare_for_revocation(link, self.manager.get_cm());
+        self.desk.limit_dust(self.manager.get_cm());
         self.ldk().handle_revoke_and_ack(peer, revocation);
         self.desk.bursts.lock().end_revocation(link);
     }

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use lab::Cluster;
-use lightning::util::config::UserConfig;
+use lightning::util::config::{MaxDustHTLCExposure, UserConfig};
 use trace::{Op, Party};
 
 use crate::{
@@ -57,7 +57,13 @@ pub fn a_payers_dust_closes_no_channel(cluster: &Arc<Cluster>) -> Result<()> {
 pub fn a_peers_new_fee_is_judged_by_the_nodes_own_dust_limit(cluster: &Arc<Cluster>) -> Result<()> {
     const FEERATE: u32 = 55_000;
     let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
-    let Hop { id, .. } = world.open_path()?.ab;
+    world.a.manager.create_channel(world.b().id(), 160_000, 0, 0, None, None).map_err(refused)?;
+    closes::mine_until(&mut world, "the channel", |world| {
+        Ok(!world.a.manager.list_usable_channels().is_empty())
+    })?;
+    let id = world.a.manager.list_channels()[0].channel_id;
+    let limit = world.b().channel(id)?.config.map(|config| config.max_dust_htlc_exposure);
+    ensure!(limit == Some(MaxDustHTLCExposure::FixedLimitMsat(25_000_000)), "the limit is {limit:?}");
     world.save_b()?;
     world.replace_b()?;
     world.connect_b()?;

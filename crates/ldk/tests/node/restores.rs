@@ -180,22 +180,23 @@ pub fn an_adopted_channel_waits_for_its_peers_proof(cluster: &Arc<Cluster>) -> R
     world.run_until("A's payment", |world| world.has_ended(&payment) && !world.has_htlcs(adopted.ab.id))?;
     world.crash_b();
     restore(&mut world)?;
+    let before = scene::read_values(cluster)?.1;
     world.start_b(Image::new())?;
+    world.run_for(Duration::from_millis(500))?;
     world.b.as_mut().context("B is off")?.connect(&mut world.a)?;
     let behind = Notice::Behind { channel: adopted.ab.id };
     world.run_until("the proof", |world| world.b().notices.contains(&behind))?;
+    world.crash_b();
+    ensure!(scene::read_values(cluster)?.1 == before, "B has written on top of the backup");
 
-    world.replace_b()?;
+    world.start_b(Image::new())?;
     closes::force_close(world.b(), &adopted.ab)?;
     let started = Instant::now();
     while started.elapsed() < Duration::from_secs(8) {
         world.b().monitors.rebroadcast_pending_claims();
         let events = world.b.as_mut().context("B is off")?.handle()?;
-        ensure!(
-            !events.iter().any(|it| matches!(it, Event::BumpTransaction(_))),
-            "B has signed a revoked state"
-        );
-        world.b().send()?;
+        let is_bumped = events.iter().any(|event| matches!(event, Event::BumpTransaction(_)));
+        ensure!(!is_bumped && world.b().send()?.is_empty(), "B has signed a revoked commitment");
         world.b().signing.get_update_future().wait_timeout(Duration::from_millis(100));
     }
     Ok(())
