@@ -182,8 +182,6 @@ pub struct Run {
     pub settled: bool,
     /// The cluster file's setting, if the trace gave one.
     pub exclude_after_s: Option<f64>,
-    /// The cluster was not the player's own, so faults that no line records may have struck it.
-    pub may_lack_faults: bool,
     pub catch_up_ms_max: Option<f64>,
     pub replicas: Vec<Usage>,
     /// Anything else that the player saw go wrong, such as a replica that exited by itself.

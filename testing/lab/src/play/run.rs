@@ -68,7 +68,6 @@ pub fn play(
             name,
             sweep_script: Some(sweep_script.clone()),
             exclude_after_s: script.header.exclude_after_s,
-            may_lack_faults: venue.cluster.is_none(),
             ..Run::default()
         }),
         dues: Mutex::default(),

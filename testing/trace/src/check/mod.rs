@@ -46,7 +46,7 @@ pub fn check(dir: &Path) -> Result<Report, Error> {
     let mut closes = closes::judge(&evidence, &mut findings);
     (closes.unasked, closes.needless) = broadcasts::judge(&evidence, &mut findings);
     let cheats = cheats::judge(&evidence, &mut findings);
-    let stalls = stalls::judge(&evidence, &mut findings);
+    let stalls = stalls::judge(&evidence.requests.progress, &evidence.timeline, &mut findings);
     let coins = evidence.run.settled.then(|| coins::judge(&evidence, &wallet, &mut findings));
 
     let Evidence { run, requests, .. } = evidence;

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use super::Evidence;
 use super::faults::{Conditions, IN_FLIGHT_MS, Timeline};
 use super::findings::Findings;
 use crate::report::{Promise, Stall, StallCause};
@@ -58,17 +57,16 @@ impl Progress {
     }
 }
 
-/// Every stall is reported. One breaks the promise if the record shows three that needed no rejoin and let it go on.
-pub fn judge(evidence: &Evidence, findings: &mut Findings) -> Vec<Stall> {
-    let Evidence { run, timeline, requests, .. } = evidence;
-    let standstills = requests.progress.standstills().into_iter();
+/// Every stall is reported. One breaks the promise if three replicas that needed no rejoin let it go on.
+pub fn judge(progress: &Progress, timeline: &Timeline, findings: &mut Findings) -> Vec<Stall> {
+    let standstills = progress.standstills().into_iter();
     let spells =
         standstills.flat_map(|(from, to)| timeline.spells(Conditions::client_has_majority, from, to));
     let mut stalls = Vec::new();
     for (from, to) in spells.filter(|(from, to)| to - from >= SHORTEST_STALL_MS) {
         let stall = Stall { t: from, ms: to - from, cause: main_cause(timeline, from, to) };
         let unexcused = timeline.longest_duty_to_save(from, to);
-        if unexcused > IN_FLIGHT_MS && !run.may_lack_faults {
+        if unexcused > IN_FLIGHT_MS {
             let how = format!("three replicas with current disks saved nothing for {unexcused:.0} ms");
             findings.broken(Promise::MajorityServes, format!("{how}, in the stall from {from:.0} ms"));
         } else {

@@ -71,10 +71,3 @@ fn an_absence_excuses_a_stall_only_after_the_delay_that_the_operator_set() {
     record.run.exclude_after_s = Some(25.0);
     assert_eq!(stalls(&record), [(20, StallCause::Exclusion)]);
 }
-
-#[test]
-fn a_stall_of_a_cluster_whose_faults_are_unknown_is_only_reported() {
-    let mut record = waiting_after(&[]);
-    record.run.may_lack_faults = true;
-    assert_eq!(stalls(&record), [(20, StallCause::Unexplained)]);
-}
