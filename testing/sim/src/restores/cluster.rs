@@ -9,6 +9,7 @@ use quorum::{
 use signer::Signer;
 use store::{Chore, Store, sim::Machine};
 
+use super::histories::Histories;
 use crate::{
     agenda::Agenda,
     dice::{Dice, ms},
@@ -41,6 +42,7 @@ pub struct Cluster {
     pub machines: [Machine; REPLICAS],
     pub network: Network,
     pub results: BTreeMap<Ticket, Result<Reply, Error>>,
+    pub histories: Histories,
     processes: [Option<Process>; REPLICAS],
     node: Option<(u64, Writer)>,
     agenda: Agenda<Event>,
@@ -54,6 +56,7 @@ impl Cluster {
             machines: [0, 1, 2, 3, 4].map(|index| Machine::new(dice.bits(), index)),
             network: Network::new(Weather::CALM),
             results: BTreeMap::new(),
+            histories: Histories::default(),
             processes: Default::default(),
             node: None,
             agenda: Agenda::new(),
@@ -177,6 +180,7 @@ impl Cluster {
                 (None, change) => note!(self.record, "r{index} writes {change:?}"),
             }
         }
+        writes.iter().flat_map(|write| &write.channel).for_each(|record| self.histories.note(record));
         store.append(writes).expect("a sound disk works");
         if store.needs_flush() {
             store.flush().expect("a sound disk works");

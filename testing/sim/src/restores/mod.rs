@@ -5,9 +5,10 @@
 //! node was given: its secrets, and the closes that the cluster agreed to.
 
 mod cluster;
+mod histories;
 mod node;
 
-use std::{collections::BTreeSet, rc::Rc, sync::Arc, time::Duration};
+use std::{rc::Rc, sync::Arc, time::Duration};
 
 use channel::ChannelId;
 use quorum::{
@@ -37,8 +38,9 @@ pub struct Restores {
     books: Vec<Book>,
     /// What is in flight, by the channel's place.
     asked: Vec<(usize, Ticket, Operation)>,
-    /// The channels that restored stores may have changed, or whose loss was accepted.
-    spoiled: BTreeSet<usize>,
+    has_accepted_a_loss: bool,
+    /// As of the first loss. The same updates, made again on the same backups, do not bring such a channel back.
+    written_off: Vec<ChannelId>,
 }
 
 type Stores = Vec<(u8, Snapshot)>;
@@ -46,8 +48,8 @@ type Stores = Vec<(u8, Snapshot)>;
 impl Restores {
     pub fn new(seed: u64, record: Rc<Record>) -> Self {
         let cluster = Cluster::new(Dice::new(seed), record.clone());
-        let (books, asked, spoiled) = Default::default();
-        Self { record, cluster, signer: new_signer(0), books, asked, spoiled }
+        let (books, asked, has_accepted_a_loss, written_off) = Default::default();
+        Self { record, cluster, signer: new_signer(0), books, asked, has_accepted_a_loss, written_off }
     }
 
     pub fn run(&mut self) {
@@ -61,6 +63,8 @@ impl Restores {
         if restored.len() == 5 && self.dice().percent(25) {
             self.record
                 .path(true, if is_accepted { "a loss after an accepted one" } else { "a second loss" });
+            self.written_off =
+                self.books.iter().map(|book| book.id).filter(|id| self.is_written_off(*id)).collect();
             self.renew_prover();
             // If that loss is accepted and its stores turn up after all, their epochs may fence the node.
             if self.lose_and_recover(&backups) {
@@ -102,8 +106,6 @@ impl Restores {
         self.open();
         let last = self.books.len() - 1;
         self.books.swap(PROVER, last);
-        self.spoiled.extend(self.spoiled.contains(&PROVER).then_some(last));
-        self.spoiled.remove(&PROVER);
     }
 
     /// Each is taken at its own moment. The other replicas stop meanwhile, so that they miss all that follows.
@@ -123,6 +125,7 @@ impl Restores {
     /// Returns whether the loss was accepted.
     fn lose_and_recover(&mut self, backups: &Stores) -> bool {
         self.live_on(backups.len());
+        let lagging = self.lagging();
         let newer = self.restore(backups);
         self.go_on_unaware();
         self.prove(PROVER);
@@ -132,7 +135,7 @@ impl Restores {
             self.accept_loss();
         }
         if !is_accepted || self.dice().percent(40) {
-            self.bring_back(newer, is_accepted);
+            self.bring_back(newer, lagging, is_accepted);
         }
         // Once three stores have changed, a proof that comes again is taken for another loss.
         if is_accepted {
@@ -174,8 +177,6 @@ impl Restores {
         if !node_survives {
             self.stop_node();
         }
-        // A node that runs on sends these to the restored stores.
-        self.spoiled.extend(self.asked.iter().map(|(place, ..)| *place));
         self.wait(ms(600));
         let swap = |(index, backup): &(u8, Snapshot)| {
             let machine = &self.cluster.machines[usize::from(*index)];
@@ -195,27 +196,25 @@ impl Restores {
     fn go_on_unaware(&mut self) {
         for place in 1..CHANNELS {
             if self.behind() == 0 && self.dice().percent(50) {
-                self.spoiled.insert(place);
                 self.books[place].forget();
                 self.trade(place..place + 1, 6);
             }
         }
         if self.behind() == 0 {
-            let frozen = self.close_one_now_and_then();
-            self.spoiled.extend(frozen);
+            self.close_one_now_and_then();
         }
         // A step that is in flight as the proof comes.
         if self.dice().percent(30) {
             self.begin_steps(1..CHANNELS, 1);
         }
-        self.spoiled.extend(self.asked.iter().map(|(place, ..)| *place));
     }
 
     /// As the watcher does when a peer has closed it.
-    fn close_one_now_and_then(&mut self) -> Option<usize> {
-        let place = self.dice().percent(30).then(|| 1 + self.dice().below(CHANNELS - 1))?;
-        drop(self.close(place));
-        Some(place)
+    fn close_one_now_and_then(&mut self) {
+        if self.dice().percent(30) {
+            let place = 1 + self.dice().below(CHANNELS - 1);
+            drop(self.close(place));
+        }
     }
 
     /// Returns whether the cluster lacks the secret's successor.
@@ -243,14 +242,7 @@ impl Restores {
             let held = self.books[place].secret.map(|secret| secret.number);
             drop(self.ask(place, operation));
             let is_new = self.books[place].secret.map(|secret| secret.number) > held;
-            let was_in_flight = self.spoiled.contains(&place);
-            require!(
-                self.record,
-                !is_new || was_in_flight,
-                "nothing is saved while behind",
-                "{}",
-                self.books[place].id
-            );
+            require!(self.record, !is_new, "nothing is saved while behind", "{}", self.books[place].id);
         }
     }
 
@@ -258,8 +250,8 @@ impl Restores {
         self.record.hit("restore", "the loss is accepted");
         for place in 0..self.books.len() {
             self.prove(place);
-            self.spoiled.insert(place);
         }
+        self.has_accepted_a_loss = true;
         self.give_accept_loss();
         self.trade(1..CHANNELS, 4);
     }
@@ -275,25 +267,17 @@ impl Restores {
     }
 
     /// One at a time and in any order, until all are back or the operator sees no need for more.
-    fn bring_back(&mut self, mut newer: Stores, is_accepted: bool) {
+    fn bring_back(&mut self, mut newer: Stores, lagging: ReplicaSet, is_accepted: bool) {
         if self.dice().percent(50) {
             self.cluster.network.weather = Weather::draw(self.dice());
         }
-        let mut back = 0;
+        let (mut back, mut current) = (0, 0);
         while !newer.is_empty() && (back < MAJORITY || self.dice().percent(70)) {
             let is_held = is_accepted || back >= MAJORITY || self.behind() == 5;
             require!(self.record, is_held, "a setback takes three stores to end", "{back} are back");
-            let (index, store) = newer.swap_remove(self.cluster.dice.below(newer.len()));
-            note!(self.record, "RETURN r{index}");
-            let loses_power = self.dice().percent(50);
-            self.cluster.stop(index, loses_power);
-            self.cluster.machines[usize::from(index)].restore(&store);
-            self.cluster.start(index);
-            // The runbook has no step for a store that turns up after all, and `status` may ask for a word.
-            if is_accepted {
-                self.wait_for("every replica rejoins", |run| run.replace_if_asked(index));
-            }
-            self.await_trust();
+            let store = newer.swap_remove(self.cluster.dice.below(newer.len()));
+            current += usize::from(!lagging.contains(store.0));
+            self.put_back(store, is_accepted);
             back += 1;
             match self.dice().below(10) {
                 0 => self.reboot_one(),
@@ -307,6 +291,38 @@ impl Restores {
             }
         }
         self.cluster.network.weather = Weather::CALM;
+        if !is_accepted && current < MAJORITY && !newer.is_empty() {
+            let give_up = self.cluster.now + PATIENCE / 2;
+            self.wait_for("time passes", |run| run.behind() == 0 || run.cluster.now >= give_up);
+            if self.behind() > 0 {
+                self.record.open_bug("lagging-stores-do-not-count-as-returned", format_args!("{lagging:?}"));
+                newer.into_iter().for_each(|store| self.put_back(store, false));
+            }
+        }
+    }
+
+    fn put_back(&mut self, (index, store): (u8, Snapshot), is_accepted: bool) {
+        note!(self.record, "RETURN r{index}");
+        let loses_power = self.dice().percent(50);
+        self.cluster.stop(index, loses_power);
+        self.cluster.machines[usize::from(index)].restore(&store);
+        self.cluster.start(index);
+        // The runbook has no step for a store that turns up after all, and `status` may ask for a word.
+        if is_accepted {
+            self.wait_for("every replica rejoins", |run| run.replace_if_asked(index));
+        }
+        self.await_trust();
+    }
+
+    /// The replicas that lack an update which three others hold.
+    fn lagging(&self) -> ReplicaSet {
+        let newest = |index, book: &Book| {
+            self.cluster.replica(index)?.image().channels.get(&book.id)?.states().map(|state| state.seq).max()
+        };
+        let lacks = |index, book| {
+            replicas().filter(|peer| newest(*peer, book) > newest(index, book)).count() >= MAJORITY
+        };
+        replicas().filter(|index| self.books.iter().any(|book| lacks(*index, book))).collect()
     }
 
     /// Returns whether the replica is trusted.
@@ -343,7 +359,7 @@ impl Restores {
     fn close_all(&mut self) {
         self.finish_steps();
         for place in 0..self.books.len() {
-            let (id, is_sound) = (self.books[place].id, !self.spoiled.contains(&place));
+            let id = self.books[place].id;
             self.books[place].forget();
             self.trade(place..place + 1, 3);
             let mut result = Err(Error::Unknown);
@@ -354,12 +370,20 @@ impl Restores {
             self.record.hit("result", if result.is_ok() { "frozen" } else { "left to its peer" });
             require!(
                 self.record,
-                result.is_ok() || !is_sound,
+                result.is_ok() || self.cluster.histories.has_two(id) || self.is_written_off(id),
                 "a channel with one history closes",
                 "{id}: {result:?}"
             );
         }
         self.check_nothing_revoked_can_be_signed();
+    }
+
+    /// A loss was accepted, and no replica has the channel's newest update.
+    fn is_written_off(&self, id: ChannelId) -> bool {
+        let records = replicas().filter_map(|index| self.cluster.replica(index)?.image().channels.get(&id));
+        let held = records.filter_map(|record| Some(record.current()?.seq)).max();
+        self.written_off.contains(&id)
+            || (self.has_accepted_a_loss && held < self.cluster.histories.newest(id))
     }
 
     fn close(&mut self, place: usize) -> Result<Reply, Error> {
