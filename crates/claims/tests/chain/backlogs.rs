@@ -42,12 +42,12 @@ fn small_revoked_outputs_get_past_a_mass_close_after_the_cheater_voids_their_bat
 
 #[test]
 fn an_urgent_close_outbids_a_backlog_that_was_priced_before_fees_fell() {
-    for is_block_empty in [false, true] {
+    for (ms_to_bid, is_block_empty) in [(2_000, false), (10_000, false), (10_000, true)] {
         let mut world = world_with(2_500, 0);
         let (urgent, crowd) = (world.open_many(10), world.open_many(OVER_A_BLOCK));
         world.set_fees(120, 1);
         world.close(&crowd, 6);
-        world.wait(10_000);
+        world.wait(ms_to_bid);
         world.set_fees(5, 1);
         if is_block_empty {
             world.chain.reorg(0).unwrap();
@@ -56,7 +56,7 @@ fn an_urgent_close_outbids_a_backlog_that_was_priced_before_fees_fell() {
         world.close(&urgent, 1);
         world.wait(8000);
         world.chain.mine();
-        assert!(urgent.iter().all(|id| world.is_closed(*id)), "{is_block_empty}");
+        assert!(urgent.iter().all(|id| world.is_closed(*id)), "{ms_to_bid} {is_block_empty}");
     }
 }
 

@@ -97,15 +97,19 @@ fn restored_stores_close_nothing_before_a_peer_has_had_a_minute_to_show_its_proo
 
 #[test]
 fn current_stores_close_for_an_overdue_htlc_once_that_minute_is_over() {
-    let mut world = World::new();
-    let id = world.open();
-    world.update(id, 6, 10);
-    replicas().for_each(|index| world.kill(index));
-    world.leap(30);
-    replicas().for_each(|index| world.start(index, Condition::Unproven));
-    world.wait(PROOF_WAIT_MS + 2000);
-    world.mine(1);
-    assert!(world.is_closed(id));
+    for condition in [Condition::Unproven, Condition::Witnessed] {
+        let mut world = World::new();
+        let id = world.open();
+        world.update(id, 6, 10);
+        replicas().for_each(|index| world.kill(index));
+        world.leap(30);
+        replicas().for_each(|index| world.start(index, condition));
+        world.wait(PROOF_WAIT_MS - 2000);
+        assert!(!world.is_sealed_anywhere(id));
+        world.wait(4000);
+        world.mine(1);
+        assert!(world.is_closed(id));
+    }
 }
 
 #[test]

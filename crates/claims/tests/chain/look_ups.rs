@@ -127,6 +127,7 @@ fn an_upgrade_that_leaves_gettxout_forbidden_still_punishes_and_closes() {
     let cheat = world.publish(cheated, 1).tx;
     world.mine(4);
     assert!(world.is_punished(&cheat));
+    world.wait(quorum::PROOF_WAIT.as_millis() as u64 - 9000);
     world.mine(10);
     assert!(world.is_closed(due));
 }

@@ -28,7 +28,7 @@ fn a_preimage_that_is_saved_on_one_channel_claims_its_htlcs_on_all() {
         world.carry(told, &[world.htlc(direction, 0, 30_000, 500)]).unwrap();
         world.save_preimages(told, [0]);
         (0..2).for_each(|_| drop(world.carry(told, &[]).unwrap()));
-        world.restart_all();
+        world.restart_all_and_wait_for_a_proof();
         world.mine(12);
         assert!(world.is_closed(other) && !world.is_sealed_anywhere(told));
         world.assert_coins_add_up(commitment.to_holder_sat + SAT);
@@ -89,7 +89,7 @@ fn a_restart_forgets_which_htlcs_came_late_and_so_claims_them() {
     let mut world = World::new();
     let (id, first, late) = with_known_preimage(&mut world);
     world.carry(id, &[first, late]).unwrap();
-    world.restart_all();
+    world.restart_all_and_wait_for_a_proof();
     world.mine(4);
     assert!(world.is_closed(id));
 }
@@ -111,7 +111,7 @@ fn after_an_outage(first_down: u8, overdue: u32) -> (World, ChannelId) {
 
 #[test]
 fn an_outage_leaves_the_node_its_grace_and_no_more() {
-    for first_down in [0, 2] {
+    for first_down in [1, 2] {
         let (mut world, id) = after_an_outage(first_down, 3);
         world.carry(id, &[]).unwrap();
         world.wait(10_000);
@@ -128,9 +128,20 @@ fn an_outage_leaves_the_node_its_grace_and_no_more() {
 
 #[test]
 fn an_htlc_that_is_about_to_be_lost_gets_no_grace_for_an_outage() {
-    for first_down in [0, 2] {
+    for first_down in [1, 2] {
         let (world, id) = after_an_outage(first_down, 12);
         assert!(world.is_sealed_anywhere(id));
+    }
+}
+
+#[test]
+fn an_outage_of_all_five_adds_no_grace_to_the_wait_for_a_proof() {
+    for overdue in [3, 12] {
+        let (mut world, id) = after_an_outage(0, overdue);
+        world.wait(quorum::PROOF_WAIT.as_millis() as u64 - 6000);
+        assert!(!world.is_sealed_anywhere(id));
+        world.wait(2000);
+        assert!(world.is_sealed_anywhere(id), "{overdue}");
     }
 }
 
@@ -156,7 +167,7 @@ fn the_preimage_of_a_trimmed_part_claims_the_other_parts() {
     let facts = vec![Fact::Preimage(preimage(0))];
     let refusal = world.run(Operation::Facts { channel: trimmed, facts }).err();
     assert_eq!(refusal, Some(Refusal::from(Invalid::UnknownPaymentHash).into()));
-    world.restart_all();
+    world.restart_all_and_wait_for_a_proof();
     world.mine(12);
     assert!(world.is_closed(other) && !world.is_sealed_anywhere(trimmed));
     world.assert_coins_add_up(commitment.to_holder_sat + SAT);
@@ -170,16 +181,21 @@ fn blind_the_others(world: &mut World) {
 }
 
 /// Drops the replicas' opinions on late HTLCs, as beside release 0.3.0, so that none covers for another's mistake.
-fn judge_alone(world: &mut World) {
+fn without_opinions() -> World {
+    let mut world = World::new();
     world.drops =
         |message| matches!(&message.body, Body::Request(Request::Gossip(bytes)) if bytes[0] == 0x81);
+    world
 }
+
+const WITH_AND_WITHOUT_OPINIONS: [fn() -> World; 2] = [World::new, without_opinions];
 
 #[test]
 fn a_replica_that_has_caught_up_closes_for_every_part_of_a_payment() {
-    for restarts in [false, true] {
-        let mut world = World::new();
-        judge_alone(&mut world);
+    for (restarts, new) in
+        [false, true].into_iter().flat_map(|case| WITH_AND_WITHOUT_OPINIONS.map(|new| (case, new)))
+    {
+        let mut world = new();
         let parts = [world.open(), world.open()];
         world.machine(0).is_paused = true;
         let htlc = world.htlc(Received, 0, SAT, 25);
@@ -197,19 +213,20 @@ fn a_replica_that_has_caught_up_closes_for_every_part_of_a_payment() {
 
 #[test]
 fn a_replica_that_missed_a_whole_forward_closes_for_the_late_htlc_that_it_paid() {
-    let mut world = World::new();
-    judge_alone(&mut world);
-    let onward = world.open();
-    let (id, first, _) = with_known_preimage(&mut world);
-    world.carry(id, &[first, world.htlc(Received, 0, SAT, 25)]).unwrap();
-    world.machine(0).is_paused = true;
-    world.carry(onward, &[world.htlc(Offered, 0, SAT, 100)]).unwrap();
-    world.save_preimages(id, [0]);
-    (0..3).for_each(|_| drop(world.carry(onward, &[]).unwrap()));
-    world.machine(0).is_paused = false;
-    blind_the_others(&mut world);
-    world.mine(10);
-    assert!(world.is_closed(id));
+    for new in WITH_AND_WITHOUT_OPINIONS {
+        let mut world = new();
+        let onward = world.open();
+        let (id, first, _) = with_known_preimage(&mut world);
+        world.carry(id, &[first, world.htlc(Received, 0, SAT, 25)]).unwrap();
+        world.machine(0).is_paused = true;
+        world.carry(onward, &[world.htlc(Offered, 0, SAT, 100)]).unwrap();
+        world.save_preimages(id, [0]);
+        (0..3).for_each(|_| drop(world.carry(onward, &[]).unwrap()));
+        world.machine(0).is_paused = false;
+        blind_the_others(&mut world);
+        world.mine(10);
+        assert!(world.is_closed(id));
+    }
 }
 
 #[test]
@@ -263,8 +280,8 @@ fn two_replicas_that_restart_close_nothing_for_an_htlc_that_three_saw_come_late(
 #[test]
 fn a_replica_that_has_copied_the_first_forward_still_knows_a_late_htlc() {
     for updates_since in [0, 3] {
-        let mut world = World::new();
-        judge_alone(&mut world);
+        // To the others this is a forward after its preimage, so they would rightly count any HTLC with that hash.
+        let mut world = without_opinions();
         let [incoming, onward] = [world.open(), world.open()];
         let first = world.htlc(Received, 0, 30_000, 500);
         world.carry(incoming, &[first]).unwrap();
@@ -283,13 +300,14 @@ fn a_replica_that_has_copied_the_first_forward_still_knows_a_late_htlc() {
 
 #[test]
 fn a_late_htlc_closes_nothing_for_being_copied() {
-    let mut world = World::new();
-    judge_alone(&mut world);
-    let (id, first, late) = with_known_preimage(&mut world);
-    world.wait(500);
-    world.machine(0).is_paused = true;
-    world.carry(id, &[first, late]).unwrap();
-    world.machine(0).is_paused = false;
-    world.mine(4);
-    assert!(!world.is_sealed_anywhere(id));
+    for new in WITH_AND_WITHOUT_OPINIONS {
+        let mut world = new();
+        let (id, first, late) = with_known_preimage(&mut world);
+        world.wait(500);
+        world.machine(0).is_paused = true;
+        world.carry(id, &[first, late]).unwrap();
+        world.machine(0).is_paused = false;
+        world.mine(4);
+        assert!(!world.is_sealed_anywhere(id));
+    }
 }

@@ -134,9 +134,14 @@ fn a_replica_that_catches_up_makes_its_peers_check_no_tail_but_one_that_it_wants
     }
 }
 
-/// Replicas 3 and 4 are away, and replica 2 is trusted for `A` and not yet for the rest.
 #[test]
 fn channels_that_have_no_majority_leave_room_for_one_that_has() {
+    save_beside_stuck_channels(1000);
+    save_beside_stuck_channels(20_000);
+}
+
+/// Replicas 3 and 4 are away, and replica 2 is trusted for `A` and not yet for the rest.
+fn save_beside_stuck_channels(burst: usize) {
     let mut bench = Bench::new();
     bench.pass_only(|from, to, message| {
         let is_up = |address| !matches!(address, Address::Replica(3..));
@@ -146,8 +151,9 @@ fn channels_that_have_no_majority_leave_room_for_one_that_has() {
     });
     let (step, stuck) = (bench.next_step(A, 0), bench.opening(ChannelId(100)));
     bench.wait(600);
-    for thousand in 1..=20 {
-        for id in 1000 * thousand..1000 * (thousand + 1) {
+    let mut ids = 1000..21_000;
+    for _ in 0..20 {
+        for id in ids.by_ref().take(burst) {
             bench.submit(0, Operation::Update { channel: ChannelId(id), step: stuck.clone() });
         }
         bench.wait(1);

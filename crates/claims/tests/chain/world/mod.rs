@@ -109,16 +109,17 @@ impl World {
 
     pub fn start(&mut self, index: u8, condition: Condition) {
         self.starts += 1;
-        let machine = &mut self.machines[usize::from(index)];
-        machine.start(condition, self.starts, self.now);
-        // The wait for a proof is a tenth of a real block, and sixty of these. Only a reboot plays it out.
-        if let Some((_, engine, _)) = machine.running.as_mut().filter(|_| condition == Condition::Witnessed) {
-            engine.notice(self.now, quorum::Notice::ProofWaitOver);
-        }
+        self.machines[usize::from(index)].start(condition, self.starts, self.now);
     }
 
+    /// Closes that nobody ordered then wait for a proof, which takes as long as sixty of these blocks.
     pub fn restart_all(&mut self) {
         replicas().for_each(|index| self.start(index, Condition::Witnessed));
+    }
+
+    pub fn restart_all_and_wait_for_a_proof(&mut self) {
+        self.restart_all();
+        self.wait(quorum::PROOF_WAIT.as_millis() as u64 + 100);
     }
 
     pub fn change_sweep_address(&mut self) {

@@ -152,6 +152,19 @@ fn reads_beside_absent_replicas_change_no_seq_and_no_answer() {
 }
 
 #[test]
+fn nor_the_answer_to_an_opening() {
+    let mut bench = Bench::new();
+    let (id, opening) = (ChannelId(0xc), bench.opening(ChannelId(0xc)));
+    let answer = bench.save(0, id, opening.clone()).unwrap();
+    bench.connect_only(&[2, 3, 4]);
+    for _ in 0..2 {
+        let writer = restart(&mut bench);
+        bench.run(writer, Operation::Read { channel: id }).unwrap();
+        assert_eq!(bench.save(writer, id, opening.clone()), Ok(answer.clone()));
+    }
+}
+
+#[test]
 fn a_step_that_a_read_has_not_shown_can_be_sent_again() {
     let mut bench = Bench::new();
     let step = bench.next_step(A, 1);
@@ -286,8 +299,13 @@ fn an_operators_read_shows_only_what_is_saved() {
 
 #[test]
 fn reads_and_refusals_start_no_second_history_on_restored_stores() {
+    read_on_restored_stores_after(Duration::ZERO);
+    read_on_restored_stores_after(PROOF_WAIT + Duration::from_secs(1));
+}
+
+fn read_on_restored_stores_after(time: Duration) {
     let Loss { mut bench, writer, newest, secrets } = loss();
-    bench.idle(PROOF_WAIT + Duration::from_secs(1));
+    bench.idle(time);
     bench.connect_only(&[0, 1, 2, 3]);
     assert_eq!(read(&mut bench, writer).seq, 0);
     let step = bench.next_step(A, 1);
