@@ -29,7 +29,9 @@ impl World {
         if let Err(error) = process.tend_store() {
             return self.die_of(index, &error);
         }
-        let setback = process.replica.status(process.clock.read(now)).recovery.setback;
+        let recovery = process.replica.status(process.clock.read(now)).recovery;
+        self.blackouts.judge(index, recovery.proof_wait_ms.is_some(), now, &self.record);
+        let setback = recovery.setback;
         require!(self.record, setback.is_none(), "no false setback", "replica {index}: {setback:?}");
         let (mut disk, gaps) = upkeep.status();
         disk.is_hung = process.flushing_since.is_some_and(|since| now > since + HUNG_AFTER);
@@ -58,13 +60,17 @@ impl World {
 
     /// A gap may stay only where the faults can have taken every copy, and only with its alarm.
     pub fn all_mended(&self) -> Pending {
+        let processes = self.hosts.iter().filter_map(|host| host.process.as_ref());
+        let histories = Vec::from_iter(processes.map(|process| process.store.history()));
         let is_damaged = |index: &u8| {
             let process = self.hosts[usize::from(*index)].process.as_ref();
             process.is_some_and(|process| {
                 let ((disk, gaps), alarmed) =
-                    (process.store.upkeep().status(), process.replica.lost_history());
-                let excused = Vec::from_iter(alarmed.filter(|id| self.oracle.may_have_lost_rows(*id)));
-                let is_excused = |gap: &Gap| gap.first.0 == gap.end.0 && excused.contains(&gap.first.0);
+                    (process.store.upkeep().status(), Vec::from_iter(process.replica.lost_history()));
+                let is_excused = |gap: &Gap| {
+                    alarmed.contains(&gap.first.0)
+                        && self.oracle.excuses(*gap, &process.store.history(), &histories)
+                };
                 disk.damaged.iter().any(|part| part != Gaps::PART)
                     || gaps.is_provisional
                     || !gaps.list().iter().all(is_excused)

@@ -30,6 +30,19 @@ fn neither_a_bootstrap_nor_a_rolling_restart_starts_it() {
 }
 
 #[test]
+fn three_that_restart_while_two_are_cut_off_do_not_wait() {
+    let mut bench = Bench::new();
+    bench.connect_only(&[0, 1, 2]);
+    (0..3).for_each(|index| bench.start(index, Condition::Witnessed));
+    bench.wait(2000);
+    let waited = waiting(&bench);
+    bench.heal();
+    bench.wait(2000);
+    assert!(waiting(&bench).is_empty());
+    open_bug::expect_failure("proof-wait-without-blackout", || assert_eq!(waited, [0; 0]));
+}
+
+#[test]
 fn it_lasts_for_a_minute_in_which_a_majority_serves_whatever_restarts_meanwhile() {
     let mut bench = Bench::new();
     replicas().for_each(|index| bench.kill(index));

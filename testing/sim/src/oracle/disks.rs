@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use channel::{ChannelId, ChannelState, HistoryRow};
 use quorum::{
-    Change, Channel, History, Image, MAJORITY, Meta, Place, REPLICAS, Registers, ReplicaSet, Vector, Write,
-    replicas,
+    Change, Channel, Gap, History, Image, MAJORITY, Meta, Place, REPLICAS, Registers, ReplicaSet, Vector,
+    Write, replicas,
 };
 
 use super::{Oracle, holds_fact, holds_state, results::Known, values::first_lacking};
@@ -205,8 +205,22 @@ impl Oracle {
         );
     }
 
-    pub fn may_have_lost_rows(&self, id: ChannelId) -> bool {
-        self.rows_maybe_lost.iter().any(|(channel, _)| *channel == id)
+    /// Whether the faults can have taken a row of this channel from every disk, and `own` lacks no row of the gap
+    /// that they cannot have taken, or that a peer still has.
+    pub fn excuses(&self, gap: Gap, own: &dyn History, all: &[impl History]) -> bool {
+        let id = gap.first.0;
+        let place = |row: &HistoryRow| (row.number, row.seq);
+        let holds = |history: &dyn History, row: &HistoryRow| {
+            history.page_from(id, place(row), 1).0.first() == Some(row)
+        };
+        let is_lost = |row: &HistoryRow| {
+            self.rows_maybe_lost.contains(&(id, row.seq)) && !all.iter().any(|history| holds(history, row))
+        };
+        let rows = self.channels.get(&id).into_iter().flat_map(|truth| &truth.history);
+        let mut within = rows.filter(|row| (gap.first..gap.end).contains(&(id, place(row))));
+        gap.end.0 == id
+            && self.rows_maybe_lost.iter().any(|(channel, _)| *channel == id)
+            && within.all(|row| holds(own, row) || is_lost(row))
     }
 
     pub fn rows_on_every_disk(&self) -> Vec<(ChannelId, Place)> {

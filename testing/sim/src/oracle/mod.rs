@@ -87,6 +87,7 @@ struct Truth {
     before_preimage: Vec<channel::Htlc>,
     /// Orders and reasons to close, less the orders that were refused.
     reasons_to_close: u32,
+    was_asked_to_cooperate: bool,
     sealed: bool,
     was_sealed_undated: bool,
     /// A client has been told that its forced close is under way.
@@ -158,6 +159,15 @@ impl Oracle {
 
     pub fn close_ordered(&mut self, id: ChannelId) {
         self.truth(id).reasons_to_close += 1;
+    }
+
+    pub fn has_saved_a_channel(&self) -> bool {
+        self.channels.values().any(|truth| !truth.saved.is_empty() && !truth.finished)
+    }
+
+    /// A cooperative close was asked for, and nobody has been told of a forced one.
+    pub fn is_only_cooperative(&self, id: ChannelId) -> bool {
+        self.channels.get(&id).is_some_and(|truth| truth.was_asked_to_cooperate && !truth.is_forced)
     }
 
     pub fn was_sealed_undated(&self, id: ChannelId) -> bool {

@@ -74,7 +74,10 @@ impl Oracle {
                 step.wanted += 1;
                 step.fate.asked_again(client, self.asks);
             }
-            Operation::Close { channel, .. } => self.close_ordered(*channel),
+            Operation::Close { channel, closing, .. } => {
+                self.close_ordered(*channel);
+                self.truth(*channel).was_asked_to_cooperate |= closing.is_some();
+            }
             Operation::PutValue { id, bytes } => self.put_asked(client, *id, bytes.clone()),
             Operation::ReadValues => values_before = self.values.newest.clone(),
             Operation::Read { channel } | Operation::Facts { channel, .. } => before = self.known(*channel),
