@@ -15,8 +15,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 pub use self::mark::FeeMark;
 use self::{claimable::Claimable, sheet::Sheet};
 use crate::{
-    ChannelState, Commitment, DUST_SAT, Direction, Htlc, Limits, MAX_HTLCS, OverLimit, PaymentHash, Step,
-    Update,
+    ChannelState, Commitment, DUST_SAT, Direction, Htlc, Limits, MAX_HTLCS, OverLimit, PaymentHash, Side,
+    Step, Update,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -169,7 +169,7 @@ impl Ledger {
             (Some(old), Some(theirs)) if !self.holder_is_funder => {
                 old.next_of_ours(new, theirs, &self.claimable)
             }
-            (Some(old), _) => old.next_if_funding(new, None, &self.claimable),
+            (Some(old), theirs) => old.next_if_funding(Side::Holder, new, theirs.as_ref(), &self.claimable),
         });
     }
 
@@ -180,7 +180,7 @@ impl Ledger {
             (Some(old), Some(ours)) if !self.holder_is_funder => {
                 old.next_of_theirs(new, ours, &self.claimable)
             }
-            (Some(old), ours) => old.next_if_funding(new, ours.as_ref(), &self.claimable),
+            (Some(old), ours) => old.next_if_funding(Side::Counterparty, new, ours.as_ref(), &self.claimable),
         });
     }
 

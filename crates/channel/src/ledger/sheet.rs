@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rustc_hash::FxHashSet;
 
 use super::{Claimable, added};
-use crate::{Commitment, Direction, Htlc, commitment_weight};
+use crate::{Commitment, Direction, Htlc, Side, commitment_weight};
 
 /// The highest dust limit that nodes commonly choose for their own commitments.
 const COMMON_DUST_SAT: u64 = 546;
@@ -33,6 +33,9 @@ pub(super) struct Sheet {
     /// Where the holder funds, the received HTLCs in `paid_sat` that only the counterparty's dust limit trims.
     #[borsh(skip)]
     hidden_sat: u64,
+    /// Where the holder funds, what outputs were charged beyond the rise that the fee showed.
+    #[borsh(skip)]
+    presumed_sat: u64,
     /// How much of `paid_sat` may be settled by now, going by the falls of the holder's commitment's fee.
     #[borsh(skip)]
     pub doubtful_sat: u64,
@@ -48,6 +51,7 @@ impl Sheet {
             least_listed_sat: 0,
             leaving_sat: 0,
             hidden_sat: 0,
+            presumed_sat: 0,
             doubtful_sat: 0,
         }
     }
@@ -72,15 +76,23 @@ impl Sheet {
     }
 
     /// Either side's next sheet where the holder funds. The fee is all the holder's, but for dust that was seen
-    /// to leave the counterparty's balance. `ours` is given for the counterparty's side.
-    pub fn next_if_funding(&self, new: &Commitment, ours: Option<&Self>, claimable: &Claimable) -> Self {
+    /// to leave the counterparty's balance. `other` is the other side's sheet.
+    pub fn next_if_funding(
+        &self,
+        side: Side,
+        new: &Commitment,
+        other: Option<&Self>,
+        claimable: &Claimable,
+    ) -> Self {
         let (old, mut next) = (&self.commitment, self.followed_by(new));
+        let ours = other.filter(|_| side == Side::Counterparty);
         let hidden = ours.map_or_else(Vec::new, |ours| next.unlisted(ours.htlcs()));
         // One that seems to stay may have been settled, with a twin in its place.
         let twins = claimed(&new.htlcs, claimable);
         let gain = msat(new.to_counterparty_sat) - msat(old.to_counterparty_sat)
             + sum(&added(&old.htlcs, &new.htlcs), Direction::Received);
-        let their_new_dust = (-gain - sum(&hidden, Direction::Received) - twins).max(0);
+        let their_loss = -gain - sum(&hidden, Direction::Received) - twins;
+        let their_new_dust = their_loss.max(0);
         // Dust that goes back to the counterparty makes as much room in the fee.
         let gone = added(&new.htlcs, &old.htlcs);
         let may_be_theirs = sum(&gone, Direction::Offered) + sum(&gone, Direction::Received)
@@ -89,12 +101,30 @@ impl Sheet {
         let newly_hidden = msat(next.hidden_sat.saturating_sub(self.hidden_sat));
         let their_old_dust = (gain + newly_hidden - may_be_theirs).max(0);
         let change = msat(new.fee_sat) - msat(old.fee_sat) - their_new_dust + their_old_dust;
+        // The refund of a failed HTLC hides as much of their new dust, if the other side bears that out.
+        let borne_out = other.map_or(0, |other| {
+            let failed = if ours.is_some() { gone } else { added(other.htlcs(), &gone) };
+            let refund = sum(&failed, Direction::Received) - claimed(&failed, claimable);
+            let most = match side {
+                Side::Holder => self.paid() + change - other.paid(),
+                Side::Counterparty => other.unpaid() - self.unpaid() - their_new_dust,
+            };
+            ((their_loss + refund).max(0) - their_new_dust).min(most).max(0)
+        });
+        let change = change - borne_out;
+
         // Only what outputs cost is credited. Any other fall may be received dust that is settled.
-        let least = match fall(old, new) {
-            0 => cost_of_outputs(old, new).min(0) * self.paid() / msat(old.fee_sat).max(1),
-            fall => fall,
+        let outputs = cost_of_outputs(old, new) * self.paid() / msat(old.fee_sat).max(1);
+        let least = Some(fall(old, new)).filter(|fall| *fall > 0).unwrap_or(outputs.min(0));
+        let shown = change.max(least);
+        // Such dust can also hide what new outputs cost. If it did not, that is given back as they go.
+        let presumed = if outputs > 0 {
+            outputs.min(msat(new.fee_sat) - their_new_dust - borne_out - self.paid()).max(shown) - shown
+        } else {
+            (least - shown).max(-msat(self.presumed_sat)) * Msat::from(outputs < 0)
         };
-        next.charge(self.paid() + change.max(least));
+        next.presumed_sat = sat(msat(self.presumed_sat) + presumed);
+        next.charge(self.paid() + shown + presumed);
         next
     }
 
@@ -212,6 +242,10 @@ impl Sheet {
 
     fn paid(&self) -> Msat {
         msat(self.paid_sat)
+    }
+
+    fn unpaid(&self) -> Msat {
+        msat(self.commitment.fee_sat) - self.paid()
     }
 
     fn charge(&mut self, paid: Msat) {

@@ -33,16 +33,19 @@ struct Change {
     htlc_sat: u64,
     /// From our balance, as an HTLC.
     offered_sat: u64,
+    /// Further HTLCs from the peer, of 600 sat each.
+    crowd: u64,
 }
 
-const NONE: Change = Change { ours_sat: 0, theirs_sat: 0, paid_sat: 0, htlc_sat: 0, offered_sat: 0 };
+const NONE: Change =
+    Change { ours_sat: 0, theirs_sat: 0, paid_sat: 0, htlc_sat: 0, offered_sat: 0, crowd: 0 };
 
 impl Bench {
     /// Returns whether the newest writer saves the step.
     fn takes_apart(&mut self, id: ChannelId, holder: Change, counterparty: Change) -> bool {
         let (state, first) =
             (self.peers[&id].state().next(0, 0), self.peers[&id].state_at(0).unwrap().commitment());
-        let commitment = |Change { ours_sat, theirs_sat, paid_sat, htlc_sat, offered_sat }| {
+        let commitment = |Change { ours_sat, theirs_sat, paid_sat, htlc_sat, offered_sat, crowd }| {
             let payment_hash = PREIMAGE.hash();
             let htlc = |(direction, sat): (Direction, u64)| {
                 (sat > 0).then_some(Htlc {
@@ -53,12 +56,17 @@ impl Bench {
                 })
             };
             let htlcs = [(Direction::Received, htlc_sat), (Direction::Offered, offered_sat)];
+            let htlcs = htlcs.into_iter().chain((0..crowd).map(|_| (Direction::Received, 600)));
             Commitment {
                 number: state.number(),
                 to_holder_sat: first.to_holder_sat + paid_sat - ours_sat - offered_sat,
-                to_counterparty_sat: first.to_counterparty_sat - theirs_sat - paid_sat - htlc_sat,
+                to_counterparty_sat: first.to_counterparty_sat
+                    - theirs_sat
+                    - paid_sat
+                    - htlc_sat
+                    - 600 * crowd,
                 fee_sat: first.fee_sat + ours_sat + theirs_sat,
-                htlcs: htlcs.into_iter().filter_map(htlc).collect(),
+                htlcs: htlcs.filter_map(htlc).collect(),
             }
         };
         let point = self.signer().commitment_point(id, state.number());
@@ -179,10 +187,13 @@ fn the_whole_fee_is_limited_while_a_replica_of_the_last_release_is_there() {
     bench.hear_that_a_replica_is_old();
     let dear = Change { theirs_sat: 3_000_000, ..NONE };
     assert!(!bench.takes(dear) && bench.takes(NONE));
+    // Beside newer replicas, a fee over half the limit would get one too.
+    assert!(bench.takes(Change { theirs_sat: 200_000, ..NONE }));
+    assert!(replicas().all(|index| !has_mark(&bench, index)));
 
     bench.heal();
     bench.wait(1_100);
-    assert!(bench.takes(dear));
+    assert!(bench.takes(dear) && has_mark(&bench, 0));
 }
 
 fn has_mark(bench: &Bench, index: u8) -> bool {
@@ -376,4 +387,133 @@ fn a_lower_mark_that_arrives_late_wipes_out_no_newer_dust() {
     bench.run(1, Operation::Facts { channel: THEIRS, facts: lower.facts }).unwrap();
     bench.restart_everything();
     assert!(!bench.takes(Change { ours_sat: 380_000, ..NONE }));
+}
+
+impl Bench {
+    /// Beside a high fee of the peer's, in payments that both sides trim. Returns the state that they leave.
+    fn settles_all_the_dust_that_it_may(&mut self) -> Change {
+        let mut idle = Change { theirs_sat: 600_000, paid_sat: 1_000_000, ..NONE };
+        assert!(self.takes(idle));
+        for _ in 0..12 {
+            let dust = Change { ours_sat: 20_000, ..idle };
+            if !self.takes_apart(THEIRS, idle, dust) {
+                break;
+            }
+            let settled = Change { paid_sat: idle.paid_sat - 20_000, ..idle };
+            assert!(self.takes(dust) && self.takes_apart(THEIRS, settled, dust) && self.takes(settled));
+            idle = settled;
+        }
+        idle
+    }
+
+    /// The limit is then the same for any number of HTLCs.
+    fn limit_fees_to(&mut self, max_dust_sat: u64) {
+        let limits = Limits { max_feerate_sat_vb: 0, max_dust_sat, ..Limits::default() };
+        self.replicas.iter_mut().flatten().for_each(|replica| replica.set_limits(limits));
+        self.wait(100);
+    }
+}
+
+#[test]
+fn settled_dust_hides_no_cost_of_outputs_from_a_funder() {
+    const OUTPUT_SAT: u64 = 6_450;
+    let mut bench = bench();
+    bench.limit_fees_to(133_333);
+    let rate_sat = 42_150 - bench.peers[&A].state().commitment().fee_sat;
+    assert!(bench.takes_apart(
+        A,
+        Change { ours_sat: rate_sat, ..NONE },
+        Change { ours_sat: rate_sat, ..NONE }
+    ));
+    // Each round has one more output, and as much dust, which is settled in the next.
+    let terms = |crowd: u64, settled: u64| {
+        let (paid_sat, theirs_sat) = (OUTPUT_SAT * settled, OUTPUT_SAT * (crowd + 1 - settled));
+        Change { ours_sat: rate_sat + OUTPUT_SAT * crowd, paid_sat, theirs_sat, crowd, ..NONE }
+    };
+    let rounds = (0..30).take_while(|n| bench.takes_apart(A, terms(*n, n.saturating_sub(1)), terms(*n, *n)));
+    let paid_sat = 42_150 + OUTPUT_SAT * rounds.last().unwrap();
+    assert!((133_333 - 3 * OUTPUT_SAT..=133_333).contains(&paid_sat), "{paid_sat}");
+}
+
+#[test]
+fn what_outputs_may_have_cost_a_funder_does_not_add_up() {
+    let mut bench = bench();
+    // A third of what we pay is dust, which makes the rate look higher than it is.
+    let ours = Change { ours_sat: 150_000, ..NONE };
+    let idle = Change { theirs_sat: 120_000, ..ours };
+    let busy = Change { ours_sat: 165_300, htlc_sat: 1_000, ..idle };
+    assert!(bench.takes_apart(A, ours, ours) && bench.takes_apart(A, idle, idle));
+    for _ in 0..30 {
+        assert!(bench.takes_apart(A, busy, busy) && bench.takes_apart(A, idle, idle));
+    }
+}
+
+#[test]
+fn a_payers_dust_that_comes_beside_a_failed_htlc_is_not_the_funders() {
+    for is_in_both in [false, true] {
+        let mut bench = bench();
+        let idle = Change { ours_sat: 150_000, ..NONE };
+        let probed = Change { ours_sat: 173_000, htlc_sat: 130_000, ..NONE };
+        let dusted = Change { theirs_sat: 110_000, ..idle };
+        assert!(bench.takes_apart(A, idle, idle) && bench.takes_apart(A, probed, probed));
+        if is_in_both {
+            // The dust reaches our commitment first, and the peer's together with our failing.
+            assert!(bench.takes_apart(A, Change { theirs_sat: 110_000, ..probed }, probed));
+            assert!(bench.takes_apart(A, Change { theirs_sat: 110_000, ..probed }, dusted));
+        } else {
+            assert!(bench.takes_apart(A, probed, idle) && bench.takes_apart(A, dusted, idle));
+        }
+        assert!(bench.takes_apart(A, dusted, dusted));
+    }
+}
+
+#[test]
+fn an_incoming_htlc_is_saved_after_dust_that_is_long_settled() {
+    for (can_take_back, htlc_sat, is_late) in
+        (0..8).map(|n| (n & 1 > 0, [2_000, 5_000_000][n >> 1 & 1], n & 4 > 0))
+    {
+        let mut bench = bench();
+        if !can_take_back {
+            bench.run(0, Operation::AskBeforeForwarding).unwrap();
+        }
+        let idle = bench.settles_all_the_dust_that_it_may();
+        let busy = Change { theirs_sat: 691_900, htlc_sat, ..idle };
+        let scene = format!("{can_take_back} {htlc_sat} {is_late}");
+        assert!(bench.takes_apart(THEIRS, busy, if is_late { idle } else { busy }), "{scene}");
+        assert!(bench.takes(busy), "{scene}");
+        assert!(bench.takes_apart(THEIRS, busy, idle) && bench.takes(idle), "{scene}");
+    }
+}
+
+#[test]
+fn an_incoming_htlc_that_the_peer_trims_is_saved_after_dust_that_is_long_settled() {
+    let mut bench = bench();
+    let idle = bench.settles_all_the_dust_that_it_may();
+    let ours = Change { theirs_sat: 691_900, htlc_sat: 100_000, ..idle };
+    let is_saved = bench.takes_apart(THEIRS, ours, Change { theirs_sat: 700_000, ..idle });
+    open_bug::expect_failure("settled-dust-then-incoming", || assert!(is_saved));
+}
+
+#[test]
+fn a_mark_of_the_last_release_says_nothing_once_the_limits_are_lowered() {
+    let mut bench = bench();
+    let old_mark = borsh::from_slice(&borsh::to_vec(&(10_000_u64, 0_u64)).unwrap()).unwrap();
+    bench.run(0, Operation::Facts { channel: THEIRS, facts: vec![Fact::Fee(old_mark)] }).unwrap();
+    bench.takes_under_the_whole_fee_rule(Change { ours_sat: 200_000, ..NONE });
+    bench.restart_everything();
+    bench.limit_fees_to(190_000);
+    let is_saved = bench.takes(Change { ours_sat: 380_000, ..NONE });
+    open_bug::expect_failure("old-mark-under-lowered-limits", || assert!(!is_saved));
+}
+
+#[test]
+fn a_payers_dust_that_comes_beside_a_settled_htlc_of_ours_is_not_the_funders() {
+    let mut bench = bench();
+    let paid = Change { paid_sat: 130_000, ..NONE };
+    assert!(bench.takes_apart(A, paid, paid));
+    let idle = Change { ours_sat: 150_000, ..paid };
+    let pending = Change { ours_sat: 173_000, offered_sat: 130_000, ..idle };
+    assert!(bench.takes_apart(A, idle, idle) && bench.takes_apart(A, pending, pending));
+    let is_saved = bench.takes_apart(A, Change { theirs_sat: 110_000, paid_sat: 0, ..idle }, pending);
+    open_bug::expect_failure("dust-beside-settled-htlc-closes", || assert!(is_saved));
 }
