@@ -165,6 +165,8 @@ fn blocks_that_a_lagging_node_catches_up_on_use_up_no_grace() {
         (2, 15, true, false),
         (4, 15, false, true),
         (1, 5, false, false),
+        (2, 5, false, false),
+        (3, 4, false, false),
         (0, 5, true, false),
     ] {
         let mut world = World::new();
@@ -213,4 +215,21 @@ fn an_htlc_that_arrives_with_no_time_to_spare_keeps_its_grace() {
         world.wait(1000);
         assert!(!world.is_sealed_anywhere(id), "with {blocks} blocks to live");
     }
+}
+
+#[test]
+fn blocks_that_most_nodes_catch_up_on_use_up_no_grace() {
+    let mut world = World::new();
+    let id = world.open();
+    (3..5).for_each(|replica| world.kill(replica));
+    world.wait(15_000);
+    for replica in 0..2 {
+        world.machine(replica).node.own_chain = Some(world.chain.clone());
+    }
+    world.mine(5);
+    add(&mut world, id, Received, 1, 17);
+    world.wait(500);
+    (0..2).for_each(|replica| world.machine(replica).node.own_chain = None);
+    world.wait(4000);
+    open_bug::expect_failure("most-nodes-lag-and-end-grace", || assert!(!world.is_sealed_anywhere(id)));
 }
