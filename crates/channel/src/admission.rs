@@ -88,6 +88,8 @@ pub enum Undefended {
     ChannelFull,
     #[error("the commitment that it came in on has too many smaller HTLCs to be worth confirming for it")]
     IncomingPadded,
+    #[error("the onward channel would have too many small HTLCs to be worth closing for its larger ones")]
+    OnwardPadded,
 }
 
 impl Default for Limits {

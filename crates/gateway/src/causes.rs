@@ -13,6 +13,7 @@ pub(crate) fn of(refusal: &Refusal) -> Cause {
         Refusal::Forward(Undefended::ChainUnknown) => Cause::ForwardChainUnknown,
         Refusal::Forward(Undefended::IncomingClosed) => Cause::ForwardIncomingClosed,
         Refusal::Forward(Undefended::IncomingPadded) => Cause::ForwardIncomingPadded,
+        Refusal::Forward(Undefended::OnwardPadded) => Cause::ForwardOnwardPadded,
         Refusal::Forward(Undefended::ChannelFull) => Cause::ForwardChannelFull,
         Refusal::NoMajority => Cause::NoMajority,
         Refusal::Overloaded => Cause::Overloaded,

@@ -79,16 +79,33 @@ impl Cover {
     pub const LEAST_SAT_VB: u32 = 50;
 
     /// A forward may take both of its channels on chain, but only one of its two HTLCs is ours to claim.
-    pub fn cost_of_forwards(&self, amounts_sat: impl Iterator<Item = u64> + Clone) -> u64 {
-        let cost_if_outputs_cost = |output_sat: u64| {
-            let scaled =
-                |sat: u64| sat.saturating_mul(output_sat).checked_div(self.output_sat).unwrap_or(sat);
-            match amounts_sat.clone().filter(|sat| *sat >= scaled(self.least_htlc_sat)).count() as u64 {
-                0 => 0,
-                htlcs => scaled(2 * self.close_sat + htlcs * (self.claim_sat + 2 * self.output_sat)),
-            }
-        };
-        cost_if_outputs_cost(self.output_sat).max(cost_if_outputs_cost(self.output_sat_in_a_spike()))
+    /// A small one costs most at the highest rate at which it is still worth claiming.
+    pub fn cost_of_forwards(&self, amounts_sat: impl Iterator<Item = u64>) -> u64 {
+        let (mut closes_sat, mut htlcs_sat) = (0, 0);
+        for sat in amounts_sat.filter(|sat| *sat >= self.least_htlc_sat) {
+            let output_sat = sat.saturating_mul(self.output_sat).checked_div(self.least_htlc_sat);
+            let prices =
+                self.if_outputs_cost(output_sat.unwrap_or(u64::MAX).min(self.output_sat_in_a_spike()));
+            closes_sat = closes_sat.max(2 * prices.close_sat);
+            htlcs_sat += prices.claim_sat + 2 * prices.output_sat;
+        }
+        closes_sat + htlcs_sat
+    }
+
+    pub(crate) fn in_a_spike(&self) -> Self {
+        self.if_outputs_cost(self.output_sat_in_a_spike())
+    }
+
+    /// With its prices at another rate.
+    fn if_outputs_cost(&self, output_sat: u64) -> Self {
+        let scaled = |sat: u64| sat.saturating_mul(output_sat).checked_div(self.output_sat).unwrap_or(sat);
+        Self {
+            close_sat: scaled(self.close_sat),
+            output_sat: scaled(self.output_sat),
+            claim_sat: scaled(self.claim_sat),
+            least_htlc_sat: scaled(self.least_htlc_sat),
+            ..*self
+        }
     }
 
     pub(crate) fn output_sat_in_a_spike(&self) -> u64 {

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use bitcoin::{Amount, FeeRate};
+use bitcoin::{Amount, FeeRate, OutPoint};
 use channel::{Commitment, Direction, Htlc, commitment_weight};
 use quorum::{Channel, Cover, Time};
 use rustc_hash::FxHashSet;
@@ -13,10 +13,12 @@ use signer::onchain::HtlcClaim;
 
 use crate::Command;
 use crate::engine::Engine;
-use crate::resolver::budget::second_stage_cost;
+use crate::resolver::budget::{WHOLE, second_stage_cost};
+use crate::resolver::case::{Case, Fate};
 use crate::resolver::market::fee_at;
 use crate::resolver::reserve::close_cost;
 use crate::resolver::wallet::worth;
+use crate::tracker::identify::{Kind, Role};
 
 /// A replica drops a report that is a few seconds old.
 const REPORT_EVERY: Duration = Duration::from_millis(500);
@@ -62,6 +64,14 @@ impl Prices {
         Self::at(self.rate.max(FeeRate::from_sat_per_vb_u32(Cover::LEAST_SAT_VB)))
     }
 
+    /// At the highest rate, up to this one, at which an HTLC is worth claiming. That is where a small one costs most.
+    fn while_worth_claiming(&self, sat: u64) -> Self {
+        if self.is_worth_claiming(sat) {
+            return *self;
+        }
+        Self::at(FeeRate::from_sat_per_kwu(sat * WHOLE * 10 / HtlcClaim::MAX_WEIGHT.to_wu()))
+    }
+
     fn is_worth_claiming(&self, sat: u64) -> bool {
         second_stage_cost(Amount::from_sat(sat), self.rate) > Amount::ZERO
     }
@@ -77,35 +87,70 @@ impl Prices {
 }
 
 impl Liability {
-    /// The dearest of an open channel's commitments. We may have signed an HTLC that ours does not have yet.
+    /// Of a channel whose funding is unspent. Once it is frozen, the plan counts its close at the going rate.
     pub fn of(record: &Channel, late: &[Htlc], prices: &Prices) -> Self {
+        let mut whole = Self::up_to(&prices.in_a_spike(), record, late, prices);
+        if record.frozen().is_some() {
+            whole.cost_sat =
+                whole.cost_sat.saturating_sub(Self::up_to(prices, record, late, prices).cost_sat);
+        }
+        whole
+    }
+
+    /// Of a close that has confirmed. The plan counts an HTLC only once it can be claimed, and at the going rate.
+    pub fn of_case(record: &Channel, case: &Case, height: u32, prices: &Prices) -> Self {
+        let mut sum = Self::default();
+        let Some(closure) = case.closure.as_ref().filter(|_| !case.resolved) else { return sum };
         let known: FxHashSet<_> = record.preimages().map(|preimage| preimage.hash()).collect();
-        let of_commitment = |commitment: &Commitment, prices: &Prices| {
-            let (mut offered, mut claimable, mut is_upstream) = (0, 0, false);
+        let spike = prices.in_a_spike();
+        for output in &closure.outputs {
+            let (Role::Htlc(htlc), sat) = (output.role, output.value.to_sat()) else { continue };
+            let fate = case.fates.get(&OutPoint::new(case.spend.txid, output.vout));
+            let is_offered = htlc.direction == Direction::Offered;
+            let is_ours = is_offered || known.contains(&htlc.payment_hash);
+            if !is_ours || matches!(fate, Some(Fate::Spent(_))) || !prices.is_worth_claiming(sat) {
+                continue;
+            }
+            sum.offered += u64::from(is_offered);
+            // On their commitment an HTLC pays for its own claim.
+            if matches!(closure.kind, Kind::Holder(_)) {
+                let planned_sat = if is_offered && height < htlc.cltv_expiry { 0 } else { prices.claim_sat };
+                sum.cost_sat += spike.while_worth_claiming(sat).claim_sat.saturating_sub(planned_sat);
+            }
+        }
+        sum
+    }
+
+    /// The dearest of its commitments. We may have signed an HTLC that ours does not have yet.
+    fn up_to(spike: &Prices, record: &Channel, late: &[Htlc], prices: &Prices) -> Self {
+        let known: FxHashSet<_> = record.preimages().map(|preimage| preimage.hash()).collect();
+        let of_commitment = |commitment: &Commitment| {
+            let (mut offered, mut claims_sat, mut ours_sat, mut upstream_sat) = (0, 0, None, None);
             for htlc in commitment.htlcs.iter().filter(|htlc| prices.is_worth_claiming(htlc.amount_sat())) {
-                match htlc.direction {
-                    Direction::Offered => offered += 1,
-                    _ if known.contains(&htlc.payment_hash) && !late.contains(htlc) => claimable += 1,
-                    Direction::Received => is_upstream = true,
+                let (sat, is_offered) = (htlc.amount_sat(), htlc.direction == Direction::Offered);
+                if is_offered || (known.contains(&htlc.payment_hash) && !late.contains(htlc)) {
+                    let Prices { claim_sat, output_sat, .. } = spike.while_worth_claiming(sat);
+                    offered += u64::from(is_offered);
+                    claims_sat += claim_sat + if is_offered { output_sat } else { 0 };
+                    ours_sat = ours_sat.max(Some(sat));
+                } else {
+                    upstream_sat = upstream_sat.max(Some(sat));
                 }
             }
-            let ours = offered + claimable;
-            let outputs_sat = commitment.htlcs.len() as u64 * prices.output_sat;
-            let close_sat = (prices.close_sat + outputs_sat).saturating_sub(commitment.fee_sat);
-            if ours == 0 {
-                let upstream_sat = if is_upstream { close_sat.max(prices.close_sat) } else { 0 };
+            let close_for = |sat: u64| {
+                let Prices { close_sat, output_sat, .. } = spike.while_worth_claiming(sat);
+                let whole_sat = close_sat + commitment.htlcs.len() as u64 * output_sat;
+                (close_sat, whole_sat.saturating_sub(commitment.fee_sat))
+            };
+            if ours_sat.is_none() {
+                let upstream_sat = upstream_sat.map(close_for).map_or(0, |(bare, unpaid)| bare.max(unpaid));
                 return Self { upstream_sat, dearest_upstream_sat: upstream_sat, ..Self::default() };
             }
-            let cost_sat = close_sat + ours * prices.claim_sat + offered * prices.output_sat;
-            Self { cost_sat, offered, ..Self::default() }
+            let close_sat = ours_sat.max(upstream_sat).map(close_for).map_or(0, |(_, unpaid)| unpaid);
+            Self { cost_sat: close_sat + claims_sat, offered, ..Self::default() }
         };
         let commitments = record.states().flat_map(|state| record.unrevoked_commitments(state));
-        // Small HTLCs cost more at the lower rate, since only there are they worth claiming.
-        let both = [*prices, prices.in_a_spike()];
-        commitments
-            .flat_map(|one| both.map(|prices| of_commitment(one, &prices)))
-            .max_by_key(|one| one.cost_sat + one.upstream_sat)
-            .unwrap_or_default()
+        commitments.map(of_commitment).max_by_key(|one| one.cost_sat + one.upstream_sat).unwrap_or_default()
     }
 
     pub fn add(&mut self, other: Self) {

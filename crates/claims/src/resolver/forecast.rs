@@ -73,7 +73,8 @@ impl Engine {
         let (prices, began) = (Prices::at(rate), *walk.began.get_or_insert(self.now));
         for id in ids.by_ref().take(CHANNELS_PER_STEP) {
             let Some((record, known)) = self.channels.index.exposure(id) else { continue };
-            if self.channels.cases.contains_key(&id) {
+            if let Some(case) = self.channels.cases.get(&id) {
+                walk.exposure.liability.add(Liability::of_case(record, case, self.tracker.height(), &prices));
                 continue;
             }
             // Most channels are as they were, and reading a record takes several cache misses.
@@ -88,9 +89,7 @@ impl Engine {
             let mut exposure =
                 commitment.filter(|_| is_open).map(|ours| Exposure::of(ours, rate)).unwrap_or_default();
             let late = self.tracker.late_htlcs(id);
-            if is_open {
-                exposure.liability = Liability::of(record, late, &prices);
-            }
+            exposure.liability = Liability::of(record, late, &prices);
             walk.exposure.add(exposure);
             match commitment.filter(|_| record.preimages().next().is_some()) {
                 Some(commitment) => {

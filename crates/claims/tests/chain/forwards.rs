@@ -1,10 +1,10 @@
 //! A forward is declined when the cluster could not defend it, and that closes nothing.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use bitcoind::Unfit;
 use channel::Direction::{Offered, Received};
-use channel::{ChannelId, Htlc, Undefended};
+use channel::{ChannelId, Commitment, Htlc, Undefended};
 use quorum::{Condition, Error, Operation, Refusal, replicas};
 use quorumwatch_claims::Reserve;
 
@@ -344,4 +344,115 @@ fn an_htlc_is_claimed_though_its_commitment_is_padded_after_the_forward() {
     world.mine(19);
     assert!(world.is_sealed_anywhere(incoming));
     open_bug::expect_failure("padding-after-the-forward", || assert!(world.is_closed(incoming)));
+}
+
+#[test]
+fn small_forwards_count_at_the_highest_rate_at_which_they_are_worth_claiming() {
+    for waits_ms in [0, 2000] {
+        let mut world = World::with_small_wallet();
+        world.set_fees(2, 1);
+        world.mine(4);
+        let (onward, mut made) = (world.open(), 0);
+        for (first, id) in (0..).step_by(50).zip(world.open_many(8)) {
+            let htlcs = |world: &World, direction, blocks| {
+                Vec::from_iter(
+                    (first..first + 50).map(|payment| world.htlc(direction, payment, 9_000, blocks)),
+                )
+            };
+            world.carry(id, &htlcs(&world, Received, 40)).unwrap();
+            world.wait(waits_ms);
+            if cause(world.carry(onward, &htlcs(&world, Offered, 30))).is_none() {
+                world.save_preimages(id, first..first + 50);
+                world.carry(onward, &[]).unwrap();
+                made += 50;
+            }
+        }
+        // At 30 sat/vB each is still worth its claim and its output, which take 7,560 sat of the wallet.
+        assert!((50..=1_500_000 / 7_560).contains(&made), "{made}");
+    }
+}
+
+#[test]
+fn our_own_small_forwards_price_no_commitment_out() {
+    for (direction, comes_first, asks) in
+        [(Received, true, false), (Offered, true, false), (Offered, false, false), (Received, true, true)]
+    {
+        let mut world = World::new();
+        if asks {
+            world.run(Operation::AskBeforeForwarding).unwrap();
+        }
+        let [padded, other, payers] = [world.open(), world.open(), world.open()];
+        let hold = |world: &mut World, htlcs: &[Htlc]| {
+            let sat = htlcs.iter().map(Htlc::amount_sat).sum::<u64>();
+            let state = world.state(padded).next(0, 0);
+            let first = world.remotes[&padded].peer.state_at(0).unwrap().commitment();
+            let commitment = Commitment {
+                number: state.number(),
+                to_holder_sat: 10_000,
+                to_counterparty_sat: first.to_counterparty_sat + first.to_holder_sat - 10_000 - sat,
+                htlcs: htlcs.into(),
+                ..first
+            };
+            let holder =
+                state.sign(world.signer().commitment_point(padded, state.number()), commitment.clone());
+            cause(world.carry_with(padded, &[], |step| {
+                step.holder = Some(holder);
+                Arc::make_mut(step.counterparty.as_mut().unwrap()).commitment = commitment;
+            }))
+        };
+        let small = |world: &World, direction| {
+            Vec::from_iter((1..480).map(|payment| world.htlc(direction, payment, 354, 500)))
+        };
+        world.carry(payers, &small(&world, Received)).unwrap();
+        let (small, large) = (small(&world, Offered), world.htlc(direction, 0, 500_000, 60));
+        if direction == Offered {
+            world.carry(other, &[world.htlc(Received, 0, 500_000, 100)]).unwrap();
+        }
+        if !comes_first {
+            assert_eq!(hold(&mut world, &small), None, "they put nothing at stake");
+            assert!(hold(&mut world, &[&small[..], &[large]].concat()).is_some());
+            continue;
+        }
+        assert_eq!(hold(&mut world, &[large]), None);
+        if direction == Received {
+            world.save_preimages(padded, [0]);
+        }
+        let mut held = vec![large];
+        for batch in small.chunks(50) {
+            let more = [&held, batch].concat();
+            let may = !asks || world.run(Operation::MayForward(batch.to_vec())).is_ok();
+            if may && hold(&mut world, &more).is_none() {
+                held = more;
+            }
+        }
+        assert!(held.len() > 50);
+        world.set_fees(50, 1);
+        world.leap(if direction == Offered { 60 } else { 40 });
+        world.mine(12);
+        assert!(world.is_sealed_anywhere(padded));
+        let judge = || assert!(world.is_closed(padded), "{direction:?}, beside {} HTLCs", held.len() - 1);
+        if asks { open_bug::expect_failure("asking-node-pads-onward", judge) } else { judge() }
+    }
+}
+
+#[test]
+fn the_htlcs_of_a_channel_that_we_have_closed_go_on_counting() {
+    for (sat_vb, blocks) in [(50, 1), (2, 1), (2, 0)] {
+        let mut world = World::with_small_wallet();
+        world.set_fees(sat_vb, 1);
+        world.mine(4);
+        let mut made = 0;
+        for first in (0..200).step_by(25) {
+            let [incoming, onward] = [world.open(), world.open()];
+            world.receive(incoming, first..first + 25);
+            if world.offer(onward, first..first + 25).is_none() {
+                made += 25;
+                world.close(&[onward], 6);
+                world.mine(blocks);
+            }
+            world.wait(2000);
+        }
+        // Each claim takes over 10,000 sat at 50 sat/vB, and the wallet has 1,000,000 before its margin.
+        assert!((25..100).contains(&made), "{made} at {sat_vb} sat/vB, after {blocks} blocks");
+    }
 }

@@ -150,7 +150,10 @@ impl Admission {
 
         let (htlcs, since) = (case.forwards.as_ref().unwrap_or(&offered), *case.since.get_or_insert(now));
         let verdict = match case.marked {
-            None if !htlcs.is_empty() => self.forwards.judge(now, since, htlcs),
+            None if !htlcs.is_empty() => {
+                let onward = step.counterparty.as_ref().map(|theirs| &theirs.commitment);
+                self.forwards.judge(now, since, htlcs, onward)
+            }
             cost_sat => Verdict::Defended(cost_sat.unwrap_or(0)),
         };
         let cost_sat = match verdict {

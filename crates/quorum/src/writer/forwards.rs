@@ -7,7 +7,7 @@ mod padding;
 
 use std::{collections::VecDeque, time::Duration};
 
-use channel::{Htlc, Undefended};
+use channel::{Commitment, Htlc, Undefended};
 
 use self::padding::Padding;
 use super::{
@@ -72,11 +72,11 @@ impl Bookings {
 }
 
 impl Forwards {
-    /// Judges HTLCs that were first put to it at `since`.
+    /// Judges HTLCs that were first put to it at `since`. Only a step has the `onward` commitment that lists them.
     ///
     /// None stand for any one forward, and book nothing. That question is asked again and again while forwards go on,
     /// so it does not wait for a newer measure to bear the last one out.
-    pub fn judge(&self, now: Time, since: Time, htlcs: &[Htlc]) -> Verdict {
+    pub fn judge(&self, now: Time, since: Time, htlcs: &[Htlc], onward: Option<&Commitment>) -> Verdict {
         if htlcs.iter().any(|htlc| self.outlooks.is_closed(prefix(&htlc.payment_hash))) {
             return Verdict::Refused(Undefended::IncomingClosed);
         }
@@ -92,6 +92,9 @@ impl Forwards {
         let Some(padding_sat) = self.padding.cost_sat(htlcs, &cover) else {
             return Verdict::Refused(Undefended::IncomingPadded);
         };
+        if onward.is_some_and(|onward| padding::prices_out(htlcs, onward, &cover)) {
+            return Verdict::Refused(Undefended::OnwardPadded);
+        }
         let booked_sat = cover.cost_of_forwards(htlcs.iter().map(Htlc::amount_sat)) + padding_sat;
         let cost_sat =
             if htlcs.is_empty() { cover.cost_of_forwards([u64::MAX].into_iter()) } else { booked_sat };
@@ -148,7 +151,7 @@ impl Forwards {
     }
 
     fn try_answer(&mut self, link: &mut Link, ticket: Ticket, htlcs: &[Htlc], since: Time) -> bool {
-        let result = match self.judge(link.now, since, htlcs) {
+        let result = match self.judge(link.now, since, htlcs, None) {
             Verdict::Wait => return false,
             Verdict::Defended(cost_sat) => {
                 self.promised.add(link.now + PROMISE_LASTS, cost_sat);

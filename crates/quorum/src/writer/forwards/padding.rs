@@ -1,4 +1,4 @@
-//! Incoming HTLCs whose commitment is so full of smaller ones that confirming it could cost more than it saves.
+//! HTLCs whose commitment is so full of smaller ones that confirming it could cost more than it saves.
 
 use channel::{ChannelId, Commitment, Direction, Htlc, added, commitment_weight};
 use rustc_hash::FxHashMap;
@@ -8,6 +8,8 @@ use crate::{Cover, HashPrefix, outlook::prefix};
 
 /// So many outputs weigh about as much as a close without them.
 const HARMLESS: usize = 10;
+/// A node lets its peer add this many, so declining fewer of our own would close no gap.
+const UNAVOIDABLE: usize = 50;
 
 /// The holder's commitments that have more HTLCs than that.
 #[derive(Default)]
@@ -56,13 +58,39 @@ fn cost_for(forward_sat: u64, ours: &Commitment, cover: &Cover) -> Option<u64> {
     if padding <= HARMLESS {
         return Some(0);
     }
-    let weight = |htlcs| u128::from(commitment_weight(htlcs).to_wu());
-    let prepaid_sat = (u128::from(ours.fee_sat) * weight(padding) / weight(ours.htlcs.len())) as u64;
+    let padding_sat = padding as u64 * cover.output_sat_in_a_spike();
+    is_affordable(forward_sat, padding, ours, cover)
+        .then_some(padding_sat.saturating_sub(prepaid_sat(padding, ours)))
+}
+
+/// Whether these forwards would leave an HTLC of the `onward` commitment too little to confirm it in a spike.
+/// The node's `max_accepted_htlcs` does not bound what it offers, and a payer can hold those for days.
+pub(super) fn prices_out(forwards: &[Htlc], onward: &Commitment, cover: &Cover) -> bool {
+    let cover = cover.in_a_spike();
+    let own_output_sat = later_fees_sat(&cover) + Cover::with_margin(cover.output_sat);
+    let (small, large): (Vec<u64>, Vec<u64>) =
+        onward.htlcs.iter().map(Htlc::amount_sat).partition(|sat| *sat < own_output_sat);
+    let pads = |sat: u64, other_sat: u64| sat < own_output_sat.min(other_sat / 2);
+    let is_priced_out = |large_sat: u64| {
+        let padding = small.iter().filter(|sat| pads(**sat, large_sat)).count();
+        padding > UNAVOIDABLE
+            && !is_affordable(large_sat, padding, onward, &cover)
+            && forwards.iter().map(Htlc::amount_sat).any(|sat| sat == large_sat || pads(sat, large_sat))
+    };
+    large.into_iter().any(is_priced_out)
+}
+
+fn is_affordable(htlc_sat: u64, padding: usize, commitment: &Commitment, cover: &Cover) -> bool {
     let wanted_sat = Cover::with_margin(cover.close_sat + (padding as u64 + 1) * cover.output_sat);
     // The commitment's budget, as the replicas will work it out.
-    let budget_sat = ours.to_holder_sat / 2 + (forward_sat / 10 * 9).min(forward_sat - later_fees_sat(cover));
-    let padding_sat = padding as u64 * cover.output_sat_in_a_spike();
-    (wanted_sat <= budget_sat + prepaid_sat).then_some(padding_sat.saturating_sub(prepaid_sat))
+    let budget_sat = commitment.to_holder_sat / 2 + (htlc_sat / 10 * 9).min(htlc_sat - later_fees_sat(cover));
+    wanted_sat <= budget_sat + prepaid_sat(padding, commitment)
+}
+
+/// The part of the commitment's own fee that stays if only the padding does.
+fn prepaid_sat(padding: usize, commitment: &Commitment) -> u64 {
+    let weight = |htlcs| u128::from(commitment_weight(htlcs).to_wu());
+    (u128::from(commitment.fee_sat) * weight(padding) / weight(commitment.htlcs.len())) as u64
 }
 
 /// An HTLC's own transaction and the sweep of its output.

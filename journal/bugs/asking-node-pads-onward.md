@@ -1,0 +1,13 @@
+# A node that cannot take a forward back, such as LDK, can price a commitment out with its own small forwards, and lose a larger HTLC on it
+
+- State: open
+- Harm: money
+- Found by: the developers
+- Test: `our_own_small_forwards_price_no_commitment_out` in `crates/claims/tests/chain/forwards.rs`
+
+**How it showed.** `may_forward` allowed 479 forwards of 354 sat onto a channel that owed us 500,000 sat. At 50 sat/vB its commitment did not confirm.
+
+**Cause.** `may_forward` does not name the onward channel, and no step of such a node is refused for a forward. The LDK guard asks for no single forward, so it gets no check for padding at all. On the incoming side LDK's default of 50 accepted HTLCs bounds that.
+
+**Tried.** [The check of the onward commitment](own-forwards-pad-commitment.md) needs the step. Refusing the step of such a node closes the channel, which any payer could then do. LDK has no setting for the number of HTLCs that it offers.
+The guard could raise one channel's `cltv_expiry_delta`, as it does for all when the wallet is short, but only after the burst that pads it. HTLCs that only the peer's commitment trims are not seen either, for any node, and are bounded by its cap on dust.
