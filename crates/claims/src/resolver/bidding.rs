@@ -230,7 +230,11 @@ fn rival_limit(claim: &Claim, urgency: &Urgency, opening_rate: FeeRate, going_ra
         // We take a rival's output too, so the first block may as well take the rival.
         let for_time =
             if urgency.blocks_left < i64::from(PENALTY) { claim.against_pins } else { Amount::ZERO };
-        (fee_at(opening_rate, claim.weight) + for_time).max(stake.at_risk(urgency.height, going_rate))
+        // One that has held us up for as long as a sweep may take is worth what a sweep is.
+        let is_overdue = urgency.blocks_left < -i64::from(LEISURELY);
+        (fee_at(opening_rate, claim.weight) + for_time)
+            .max(if is_overdue { stake.value() / 100 } else { Amount::ZERO })
+            .max(stake.at_risk(urgency.height, going_rate))
     } else if claim.is_for_htlcs() {
         Amount::MAX_MONEY
     } else if urgency.holds_others_up {

@@ -91,9 +91,7 @@ impl Engine {
             market,
             fees_paid,
         });
-        if let Some(closure) = &case.closure {
-            Claim::share_against_pins(&mut assessment.claims, closure, params);
-        }
+        Claim::share_against_pins(&mut assessment.claims, case, params);
         index.set_wake(id, assessment.wake);
         (case.resolved, case.waiting) = (assessment.resolved, assessment.waiting);
         case.is_unread &= case.closure.is_none() || assessment.is_partial;

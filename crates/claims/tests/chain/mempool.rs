@@ -96,7 +96,7 @@ pub fn is_taken(world: &World, outpoint: OutPoint) -> bool {
     is_sent(world, world.chain.confirmed_spender(outpoint))
 }
 
-fn alike(count: u64, sat: u64) -> Vec<u64> {
+pub fn alike(count: u64, sat: u64) -> Vec<u64> {
     (0..count).map(|n| sat + n).collect()
 }
 

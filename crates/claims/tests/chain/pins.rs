@@ -1,0 +1,82 @@
+//! What is left against a pin on a revoked HTLC, when the cheater has filled its commitment with others.
+
+use channel::Direction::Offered;
+
+use crate::cheats::revoked;
+use crate::mempool::{Close, alike, closed, is_taken};
+use crate::rival::{self, Target};
+use crate::world::World;
+
+/// A cheat with one large HTLC, which comes first, and 400 of about `crowd_sat`. The channel has 100,000,000 sat.
+fn crowded(large_sat: u64, crowd_sat: u64) -> (World, Vec<Target>) {
+    let mut world = rival::world();
+    world.set_fees(60, 1);
+    let sats = [vec![large_sat], alike(400, crowd_sat)].concat();
+    let targets = closed(&mut world, Close::Revoked, Offered, &sats).targets;
+    (world, targets)
+}
+
+/// It has 95 kvB, and so pays under 10 sat/vB.
+fn pin(world: &mut World, targets: &[Target], fee_sat: u64) {
+    let pin = rival::claim(world, targets, fee_sat, 2_200);
+    world.chain.broadcast(&[pin]).unwrap();
+}
+
+#[test]
+fn htlcs_that_the_first_block_took_leave_the_whole_allowance_against_a_pin() {
+    let (mut world, targets) = crowded(3_000_000, 60_000);
+    pin(&mut world, &targets[..1], 750_000);
+    world.wait(2_000);
+    world.mine(3);
+    assert!(targets.iter().all(|target| is_taken(&world, target.outpoint)));
+}
+
+/// They are not worth their inputs, or have a pin of their own.
+#[test]
+fn small_htlcs_that_stay_unspent_do_not_thin_out_what_a_large_one_has_against_a_pin() {
+    for (crowd_sat, is_pinned) in [(5_500, false), (10_000, true)] {
+        let (mut world, targets) = crowded(9_000_000, crowd_sat);
+        pin(&mut world, &targets[..1], 250_000);
+        if is_pinned {
+            let pin = rival::claim(&mut world, &targets[1..], 2_500_000, 1_500);
+            world.chain.broadcast(&[pin]).unwrap();
+        }
+        world.wait(2_000);
+        world.mine(3);
+        assert!(is_taken(&world, targets[0].outpoint), "{crowd_sat}");
+    }
+}
+
+/// The pin offers more than the promise of three blocks may cost.
+#[test]
+fn a_pin_that_holds_up_a_revoked_htlc_for_a_day_is_worth_a_hundredth_of_it() {
+    let mut world = rival::world();
+    world.set_fees(20, 1);
+    let targets = closed(&mut world, Close::Revoked, Offered, &[95_000_000]).targets;
+    pin(&mut world, &targets, 900_000);
+    world.mine(10);
+    assert!(!is_taken(&world, targets[0].outpoint) && !world.has_alarm(""));
+    world.leap(140);
+    world.mine(1);
+    assert!(is_taken(&world, targets[0].outpoint));
+}
+
+/// The cheater's delay starts again with its HTLC transaction, so however long a pin lasts it wins nothing.
+#[test]
+fn a_revoked_htlc_that_outlasts_the_cheaters_delay_is_still_taken() {
+    let mut world = World::new();
+    let id = revoked(&mut world, 6);
+    world.set_fees(500, 100);
+    let cheat = world.publish(id, 1);
+    world.mine(4);
+    world.leap(u32::from(world.state(id).params().counterparty.to_self_delay) + 10);
+    let second_stage = cheat.second_stage(world.height(), true);
+    assert!(!second_stage.is_empty());
+    world.give_to_miner(second_stage);
+    world.mine(1);
+    assert!(!world.is_punished(&cheat.tx));
+    world.set_fees(20, 1);
+    world.wait(1_000);
+    world.mine(1);
+    assert!(world.is_punished(&cheat.tx));
+}
