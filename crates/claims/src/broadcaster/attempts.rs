@@ -43,6 +43,8 @@ const REFUSAL_KEEPS: Duration = Duration::from_secs(15);
 const WILD_FLOOR_PATIENCE: Duration = Duration::from_secs(1);
 /// The others stop waiting for a replica whose surveys and broadcasts have all been out for this long.
 const STALLED_AFTER: Duration = Duration::from_secs(3);
+/// They take its fee coins too, once its node has answered no broadcast for this long.
+const HUNG_AFTER: Duration = Duration::from_secs(5);
 /// Another close in the mempool is left to confirm until our own deadline is this near.
 const RIVAL_PATIENCE: u32 = 1;
 
@@ -68,6 +70,8 @@ pub(crate) struct Attempts {
     tasks_left: usize,
     last_progress: Time,
     is_stalled: bool,
+    /// Since when a broadcast has been out, and none has ended.
+    pub(super) unanswered_since: Option<Time>,
     /// Those that a majority round has cleared, and when.
     pub(super) cleared: Vec<(Cleared, Time)>,
     paused_until: Time,
@@ -128,6 +132,8 @@ impl Attempts {
             self.last_progress = now;
         }
         self.is_stalled = now >= self.last_progress + STALLED_AFTER;
+        let is_sending = self.loads.0.iter().any(|load| load.sends > 0);
+        self.unanswered_since = is_sending.then(|| self.unanswered_since.unwrap_or(now));
     }
 }
 
@@ -139,7 +145,11 @@ impl Engine {
         for entry in self.pending.entries.values_mut() {
             // A blind climb takes all of a penalty's blocks, also one that a rival kept it out of.
             let is_miss = entry.was_offered() || tells_no_rate && entry.claim.is_penalty && entry.was_blocked;
-            entry.missed = if had_room { entry.missed + u32::from(is_miss) } else { 0 };
+            if had_room {
+                entry.missed += u32::from(is_miss);
+            } else if !entry.may_be_pinned() {
+                entry.missed = 0;
+            }
         }
         let relay_time = LONGEST_RELAY.min((self.now - self.attempts.echoes.block_read) / 2);
         for entry in self.pending.entries.values_mut() {
@@ -160,6 +170,7 @@ impl Engine {
     pub(crate) fn is_able_to_send(&self) -> bool {
         self.tracker.takes_turns(self.now)
             && self.attempts.refused_at.is_none_or(|at| self.now >= at + REFUSAL_KEEPS)
+            && self.attempts.unanswered_since.is_none_or(|since| self.now < since + HUNG_AFTER)
             && self.attempts.wild_floor_since.is_none_or(|since| self.now < since + WILD_FLOOR_PATIENCE)
     }
 
@@ -408,6 +419,8 @@ impl Engine {
         let is_heir = claim.is_commitment()
             || sighting.inputs.first().is_some_and(|first| claim.outpoints.contains(first));
         let inputs = sighting.inputs.iter().filter(|_| claim.takes_coins() && is_heir);
+        let claimed = if claim.is_commitment() { 1 } else { claim.outpoints.len() };
+        entry.coins_seen = inputs.clone().count().saturating_sub(claimed);
         entry.coins = inputs.filter_map(|input| self.wallet.coin(*input)).collect();
         // Miners may hold a split of its coin that our node never had. That pays less than blocks take.
         if let Some(((coin, weight), took)) = split.zip(market.block_took)

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bitcoin::{Amount, FeeRate, OutPoint};
+use bitcoin::{Amount, FeeRate, OutPoint, Weight};
 use channel::ChannelId;
 use quorum::Time;
 use signer::onchain::FeeCoin;
@@ -40,6 +40,8 @@ pub(crate) struct Entry {
     pub(super) paid: Option<Amount>,
     /// The fee coins that it holds, there or in an attempt.
     pub(super) coins: Vec<FeeCoin>,
+    /// How many the mempool last showed it to have, whether or not the wallet knows them yet.
+    pub(super) coins_seen: usize,
     pub(super) missed: u32,
     /// Those of the misses that it chose, by not following a dear block.
     pub(super) sat_out: u32,
@@ -115,6 +117,7 @@ impl Entry {
             is_deputy: false,
             paid: None,
             coins: Vec::new(),
+            coins_seen: 0,
             missed: 0,
             sat_out: 0,
             came_late: None,
@@ -190,7 +193,13 @@ impl Entry {
     }
 
     fn rate_paid(&self) -> Option<FeeRate> {
-        Some((self.paid? + self.claim.parent.fee) / self.claim.weight_with(self.coins.len()))
+        let coins = if self.coins.is_empty() { self.coins_seen } else { self.coins.len() };
+        Some((self.paid? + self.claim.parent.fee) / self.claim.weight_with(coins))
+    }
+
+    /// The peer may be holding it up to take its outputs, since the last block left it out although it paid enough.
+    pub fn may_be_pinned(&self) -> bool {
+        self.paid_enough && !self.claim.is_penalty && !self.claim.stake.contested.is_empty()
     }
 
     /// `asked` is the rate that got into it, if that is known.
@@ -290,6 +299,7 @@ impl Pending {
                         paid,
                         passed_over_at,
                         paid_enough,
+                        coins_seen: entry.coins_seen,
                         was_on_its_way: entry.was_on_its_way,
                         came_late,
                         ..Entry::new(claim)
@@ -338,6 +348,15 @@ impl Pending {
                 entry.missed = misses_behind(&entry.claim, bid.opening_rate, paid, market, height);
             }
         }
+    }
+
+    /// Of the claims that miners could have taken since the last block.
+    pub fn weight_offered(&self) -> Weight {
+        self.entries
+            .values()
+            .filter(|entry| entry.was_offered())
+            .map(|entry| entry.claim.usual_weight())
+            .sum()
     }
 
     pub fn split(&self) -> Option<&Claim> {

@@ -106,7 +106,9 @@ impl Planner<'_> {
             });
             shares = Shares::deal(self.wallet, is_split_stuck, &held, spenders, going_rate);
         }
-        self.set_bids(&mut ranked, headroom(shares.worth(), cost, doubled));
+        // Before its scan a replica pays nothing, and must not take the others' full premiums for a climb.
+        let is_unscanned = !self.wallet.is_ready() && shares.worth() == Amount::ZERO;
+        self.set_bids(&mut ranked, if is_unscanned { 1000 } else { headroom(shares.worth(), cost, doubled) });
         plan.crowd_rate = crowd_rate(&ranked);
         // What cannot reach the going rate gets only the coins that are left.
         ranked.sort_by_key(|entry| entry.bid.is_some_and(|bid| bid.is_priced_out));

@@ -19,6 +19,7 @@ impl Engine {
         verdicts: Result<Vec<Verdict>, Error>,
     ) {
         self.attempts.loads[priority].sends -= 1;
+        self.attempts.unanswered_since = None;
         self.attempts.loads[priority].claims -= orders.len();
         let refusal = Trouble::of(&verdicts);
         if verdicts.is_ok() || refusal.is_some() {

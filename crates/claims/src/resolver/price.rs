@@ -51,7 +51,9 @@ impl Price {
                 || claim.stake.at_risk(height, rate) / weight >= rate
         };
         // Most blocks hold parents that paid their own way, so this takes a miss that the block's rate does not explain.
-        let beyond_parents = market.beyond_parents.filter(|_| urgency.missed > urgency.sat_out);
+        // With no block left to find that out, any miss will do.
+        let explained = if urgency.blocks_left <= 1 { 0 } else { urgency.sat_out };
+        let beyond_parents = market.beyond_parents.filter(|_| urgency.missed > explained);
         // A claim climbs towards one that is far off, for as long as it has a block to spare.
         let beyond_parents =
             beyond_parents.filter(|rate| urgency.blocks_left <= 1 || *rate <= blind_reach(shown));

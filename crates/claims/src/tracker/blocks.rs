@@ -2,14 +2,20 @@
 
 use std::sync::Arc;
 
-use bitcoin::{Block, OutPoint, Transaction, Weight};
+use bitcoin::hashes::Hash;
+use bitcoin::{Block, OutPoint, ScriptBuf, Transaction, TxIn, WPubkeyHash, Weight};
 use bitcoind::{Error, Tip};
+use channel::tx::funding_script;
 
+use crate::broadcaster::survey::is_by_revocation;
 use crate::engine::Engine;
 use crate::resolver::block_rates::weight_of;
 use crate::resolver::wallet::Wallet;
 use crate::task::Work;
 use crate::tracker::follow::{Spend, Step};
+use crate::tracker::index::params;
+
+const FULL_OF_OURS: Weight = Weight::from_wu(Weight::MAX_BLOCK.to_wu() / 2);
 
 impl Engine {
     pub(super) fn follow(&mut self) {
@@ -62,11 +68,13 @@ impl Engine {
         self.tracker.recent.is_unread |=
             (step.has_skipped || step.fork_height.is_none()) && step.block_failure.is_none();
         let first = step.tip.height + 1 - step.blocks.len() as u32;
-        let (mut had_room, mut ours) = (false, Vec::new());
+        // A block that the node will not give is full of our claims only if they are enough to fill it.
+        let mut had_room = step.block_failure.is_some() && self.pending.weight_offered() < FULL_OF_OURS;
+        let mut ours = Vec::new();
         for (height, block) in (first..).zip(&step.blocks) {
             self.tracker.agreement.add_block(Tip { height, hash: block.block_hash() });
             ours = self.connect(height, block);
-            had_room |= weight_of(block, &ours) < Weight::MAX_BLOCK / 2;
+            had_room |= weight_of(block, &ours) < FULL_OF_OURS;
         }
         if step.market.is_some() {
             let newest = step.paid.as_ref().zip(step.blocks.last());
@@ -80,7 +88,7 @@ impl Engine {
         self.review_incomplete_cases();
     }
 
-    /// Returns for each transaction whether it concerns us.
+    /// Returns for each transaction whether it is ours.
     fn connect(&mut self, height: u32, block: &Block) -> Vec<bool> {
         block.txdata.iter().map(|transaction| self.confirm(height, transaction)).collect()
     }
@@ -96,15 +104,17 @@ impl Engine {
             };
             cached.get_or_insert_with(made).clone()
         };
-        let mut is_ours = false;
+        let (mut has_coin, mut watched) = (false, 0);
         for input in &transaction.input {
             let concerned = self.channels.concerned_with(input.previous_output);
-            is_ours |= !concerned.is_empty() | self.wallet.settle(input.previous_output, Some(height));
+            has_coin |= self.wallet.settle(input.previous_output, Some(height));
+            watched += usize::from(!concerned.is_empty());
             for id in concerned {
                 self.settle_output(id, input.previous_output, Some(spend()));
             }
         }
-        if is_ours
+        let is_ours = has_coin || watched > 0 && self.is_our_spend(transaction, watched);
+        if (has_coin || watched > 0)
             && transaction.input.iter().any(|input| self.wallet.value_of(input.previous_output).is_some())
         {
             self.note_anchor_child(&spend());
@@ -116,5 +126,26 @@ impl Engine {
             }
         }
         is_ours
+    }
+
+    /// For one with so many inputs that we watch. The peer can spend those too, in a transaction of any size.
+    fn is_our_spend(&self, transaction: &Transaction, watched: usize) -> bool {
+        // The wallet may not have been scanned yet.
+        let is_fee_coin = |input: &TxIn| {
+            let key = input.witness.nth(1).filter(|_| input.witness.len() == 2);
+            key.is_some_and(|key| ScriptBuf::new_p2wpkh(&WPubkeyHash::hash(key)) == self.fee_script)
+        };
+        // A peer can name any output as its funding.
+        let is_close = |input: &TxIn| {
+            let index = &self.channels.index;
+            let mut channels = index.funded_by(input.previous_output).filter_map(|id| params(index.get(id)?));
+            channels.any(|params| input.witness.last() == Some(funding_script(params).as_bytes()))
+        };
+        let (inputs, scripts) = (&transaction.input, [&self.sweep_script, &self.fee_script]);
+        let pays_only_us = transaction.output.iter().all(|output| scripts.contains(&&output.script_pubkey));
+        inputs.iter().any(is_fee_coin)
+            || watched == inputs.len()
+                && (pays_only_us
+                    || inputs.iter().any(|input| is_by_revocation(&input.witness) || is_close(input)))
     }
 }

@@ -10,13 +10,13 @@ use crate::cheats::{cheat_with, revoked};
 use crate::rival::{self, Target};
 use crate::world::World;
 
-fn world_of(nodes: NodeSettings) -> World {
+pub fn world_of(nodes: NodeSettings) -> World {
     let mut world = rival::world();
     replicas().for_each(|replica| world.chain.set_node(replica, nodes));
     world
 }
 
-fn stale_estimates() -> NodeSettings {
+pub fn stale_estimates() -> NodeSettings {
     NodeSettings { estimate_lag: 144, ..NodeSettings::default() }
 }
 
@@ -102,8 +102,12 @@ fn the_only_node_that_takes_transactions_gets_its_floor_for_a_claim_that_cannot_
 
 /// Other people's parents of 10,000 vB at 1 sat/vB, with children that bring each pair to 60.
 fn relay_cheap_parents(world: &mut World, pairs: usize) {
+    relay_parents(world, pairs, 11_000);
+}
+
+fn relay_parents(world: &mut World, pairs: usize, fee_sat: u64) {
     for _ in 0..pairs {
-        let parent = rival::claim(world, &[], 11_000, 230);
+        let parent = rival::claim(world, &[], fee_sat, 230);
         let (outpoint, sat) = (OutPoint::new(parent.compute_txid(), 0), parent.output[0].value.to_sat());
         let child = rival::claim(world, &[Target { outpoint, sat, preimage: None }], 610_000, 1);
         world.chain.broadcast(&[parent, child]).unwrap();
@@ -139,6 +143,23 @@ fn cheap_parents_hide_no_rise_from_a_close_in_its_last_block() {
         world.close(&[id], blocks);
         world.wait(1000);
         mine_with_cheap_parents(&mut world, blocks, 30);
+        assert!(world.is_closed(id), "within {blocks}");
+    }
+}
+
+/// The parents pay 15 sat/vB, which seems to explain each miss.
+#[test]
+fn parents_that_pay_more_than_a_stale_bid_make_no_close_late() {
+    for blocks in [3, 6] {
+        let mut world = world_of(stale_estimates());
+        let id = world.open();
+        world.set_fees(55, 1);
+        world.close(&[id], blocks);
+        world.wait(1000);
+        for _ in 0..blocks {
+            relay_parents(&mut world, 12, 150_000);
+            world.mine(1);
+        }
         assert!(world.is_closed(id), "within {blocks}");
     }
 }

@@ -249,3 +249,16 @@ fn a_sender_whose_broadcasts_hang_makes_no_penalty_late() {
     }
     assert!(world.is_punished(&cheat));
 }
+
+#[test]
+fn a_replica_whose_broadcasts_hang_leaves_its_fee_coins_to_the_others() {
+    let mut world = World::with_wallet(&[quorumwatch_claims::Reserve::COIN_SAT; 30]);
+    let ids = world.open_many(30);
+    world.chain.set_node(0, NodeSettings { relay_ms: 600_000, ..NodeSettings::default() });
+    world.machine(0).broadcast_time = Duration::from_secs(600);
+    world.set_fees(50, 1);
+    world.close(&ids, 1);
+    world.wait(20_000);
+    world.chain.mine();
+    assert_eq!(ids.iter().filter(|id| world.is_closed(**id)).count(), 30);
+}

@@ -1,0 +1,109 @@
+//! Which blocks count as having passed a claim over.
+
+use channel::Direction::{Offered, Received};
+use quorum::{Condition, replicas};
+use simchain::{NodeSettings, Place};
+
+use crate::budgets::{holding, htlc};
+use crate::cheats::cheat_with;
+use crate::mempool::{Close, alike, closed, is_taken};
+use crate::rates::{stale_estimates, world_of};
+use crate::rival::{self, Target};
+use crate::world::World;
+
+/// The peer claims six HTLCs, in transactions that fill over half of the next block at 20 sat/vB.
+fn pad_block(world: &mut World, targets: &[Target]) {
+    let bulk =
+        Vec::from_iter(targets[..6].iter().map(|target| rival::claim(world, &[*target], 1_900_000, 2_200)));
+    world.give_to_miner(bulk);
+}
+
+/// An HTLC of 50,000,000 sat has just expired, and the miner has a pin of 0.3% on it. Small ones follow it.
+fn pinned() -> (World, Vec<Target>) {
+    let mut world = world_of(NodeSettings { relay_ms: 100, ..NodeSettings::default() });
+    let closed = closed(&mut world, Close::Theirs, Offered, &[vec![50_000_000], alike(36, 400)].concat());
+    world.set_fees(4, 1);
+    let pin = rival::claim(&mut world, &closed.targets[..1], 150_000, 2_200);
+    world.chain.plant(Place::Miner, &[pin]).unwrap();
+    world.leap(closed.expiry - world.height());
+    (world, closed.targets)
+}
+
+#[test]
+fn a_peers_bulky_claims_do_not_end_the_climb_past_its_pin() {
+    let (mut world, targets) = pinned();
+    for small in targets[1..].chunks(6) {
+        world.mine(2);
+        pad_block(&mut world, small);
+        world.mine(1);
+    }
+    assert!(is_taken(&world, targets[0].outpoint));
+}
+
+#[test]
+fn a_block_of_our_own_penalties_does_not_end_the_climb_past_a_pin() {
+    let (mut world, targets) = pinned();
+    let offered = |world: &World| {
+        let node = world.chain.node(0);
+        node.mempool_entry(node.mempool_spender(targets[0].outpoint).unwrap()).unwrap().fees.base.to_sat()
+    };
+    world.mine(4);
+    (0..14).for_each(|_| drop(cheat_with(&mut world, &[100_000; 400])));
+    world.mine(1);
+    world.wait(3_000);
+    let before = offered(&world);
+    world.mine(2);
+    assert!(offered(&world) > before * 3 / 2, "{} after {before}", offered(&world));
+}
+
+#[test]
+fn a_cheaters_bulky_claims_hide_no_rise_from_a_penalty() {
+    let mut world = world_of(stale_estimates());
+    let small = closed(&mut world, Close::Theirs, Offered, &alike(18, 1_000)).targets;
+    let cheat = cheat_with(&mut world, &[9_000_000]);
+    world.mine(1);
+    world.set_fees(10, 1);
+    for small in small.chunks(6) {
+        pad_block(&mut world, small);
+        world.mine(1);
+    }
+    assert!(world.is_punished(&cheat));
+}
+
+#[test]
+fn a_penalty_climbs_while_no_node_gives_its_blocks() {
+    let mut world = world_of(stale_estimates());
+    let cheat = cheat_with(&mut world, &[9_000_000]);
+    world.machines.iter_mut().for_each(|machine| machine.node.refuses = Some("block_at"));
+    world.set_fees(40, 1);
+    for _ in 0..4 {
+        world.mine(1);
+        world.wait(20_000);
+    }
+    assert!(world.is_punished(&cheat));
+}
+
+#[test]
+fn restarts_with_slow_scans_raise_no_fee() {
+    let fees = [false, true].map(|restarts| {
+        let mut world = World::new();
+        let (id, expiry) = (world.open(), world.height() + 100);
+        let htlcs = [htlc(Offered, 0, 1_000_000, expiry), htlc(Received, 1, 1_000_000, expiry)];
+        world.update_with(id, 0, 0, holding(1_000_000, &htlcs));
+        world.set_fees(50, 1);
+        world.mine(3);
+        world.close(&[id], 6);
+        world.wait(2_000);
+        for replica in replicas().filter(|_| restarts) {
+            world.machine(replica).is_scanning = true;
+            world.start(replica, Condition::Witnessed);
+            world.wait(10_000);
+            world.machine(replica).is_scanning = false;
+            world.wait(20_000);
+        }
+        world.chain.mine();
+        assert!(world.is_closed(id));
+        world.fees_and_anchors().0
+    });
+    assert_eq!(fees[1], fees[0]);
+}
