@@ -1,7 +1,7 @@
 # Other people's parents that paid more than a stale bid made a close miss its deadline
 
 - State: fixed
-- Harm: late close
+- Harm: minor
 - Found by: an independent tester of claims on chain
 - Test: `parents_that_pay_more_than_a_stale_bid_make_no_close_late` in `crates/claims/tests/chain/rates.rs`
 

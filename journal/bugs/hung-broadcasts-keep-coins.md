@@ -1,7 +1,7 @@
 # A replica whose broadcasts hung kept its fifth of the fee coins, so closes were late
 
 - State: fixed
-- Harm: late close
+- Harm: minor
 - Found by: an independent tester of claims on chain
 - Test: `a_replica_whose_broadcasts_hang_leaves_its_fee_coins_to_the_others` in `crates/claims/tests/chain/slowness.rs`
 

@@ -80,3 +80,28 @@ fn a_revoked_htlc_that_outlasts_the_cheaters_delay_is_still_taken() {
     world.mine(1);
     assert!(world.is_punished(&cheat.tx));
 }
+
+/// No other HTLC has a pin, and this one offers less than 0.8% of the channel.
+#[test]
+fn htlcs_that_wait_for_lower_fees_leave_the_whole_allowance_against_a_pin() {
+    let (mut world, targets) = crowded(9_000_000, 5_500);
+    pin(&mut world, &targets[..1], 700_000);
+    world.wait(2_000);
+    world.mine(3);
+    open_bug::expect_failure("unspent-htlcs-hold-back-pin-budget", || {
+        assert!(is_taken(&world, targets[0].outpoint));
+    });
+}
+
+#[test]
+fn a_pin_that_is_outbid_in_time_costs_us_nothing() {
+    let mut world = rival::world();
+    world.set_fees(20, 1);
+    let targets = closed(&mut world, Close::Revoked, Offered, &[9_000_000]).targets;
+    pin(&mut world, &targets, 700_000);
+    world.wait(2_000);
+    world.mine(3);
+    let fees = world.fees_and_anchors().0;
+    assert!(is_taken(&world, targets[0].outpoint) && fees < 800_000, "{fees}");
+    open_bug::expect_failure("cheaters-pin-raises-penalty-fee", || assert!(fees < 50_000, "{fees}"));
+}
