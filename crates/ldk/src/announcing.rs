@@ -37,16 +37,15 @@ type Fetch = watch::Receiver<Option<Signature>>;
 pub(crate) struct Announcing {
     fetches: Mutex<HashMap<ChannelId, (Announcement, Fetch)>>,
     turns: Semaphore,
-    /// When the current allowance of waiting began.
-    waiting_since: Mutex<Option<Instant>>,
+    allowance: Mutex<Allowance>,
     /// The height at which the manager's channels were last looked through.
     looked_at: Mutex<Option<u32>>,
 }
 
 impl Default for Announcing {
     fn default() -> Self {
-        let (fetches, waiting_since, looked_at) = Default::default();
-        Self { fetches, turns: Semaphore::new(FETCHES_AT_ONCE), waiting_since, looked_at }
+        let (fetches, allowance, looked_at) = Default::default();
+        Self { fetches, turns: Semaphore::new(FETCHES_AT_ONCE), allowance, looked_at }
     }
 }
 
@@ -54,11 +53,21 @@ impl Announcing {
     pub fn forget(&self, id: ChannelId) {
         self.fetches.lock().remove(&id);
     }
+}
 
-    fn patience_left(&self) -> Duration {
-        let mut since = self.waiting_since.lock();
-        since.take_if(|since| since.elapsed() > PATIENCE_RENEWS);
-        PATIENCE.saturating_sub(since.get_or_insert_with(Instant::now).elapsed())
+/// Only the time that LDK has spent waiting counts against it.
+#[derive(Default)]
+struct Allowance {
+    since: Option<Instant>,
+    spent: Duration,
+}
+
+impl Allowance {
+    fn left(&mut self, now: Instant) -> Duration {
+        if self.since.is_none_or(|since| now > since + PATIENCE_RENEWS) {
+            *self = Self { since: Some(now), spent: Duration::ZERO };
+        }
+        PATIENCE.saturating_sub(self.spent)
     }
 }
 
@@ -79,10 +88,12 @@ impl Desk {
         if ready.is_some() || !is_new_channel {
             return ready;
         }
-        let patience = Some(self.announcing.patience_left()).filter(|left| !left.is_zero())?;
+        let began = Instant::now();
+        let patience = Some(self.announcing.allowance.lock().left(began)).filter(|left| !left.is_zero())?;
         let outcome = fetch.clone();
         let fetched = async move { fetch.wait_for(Option::is_some).await.map(drop).or(Ok(())) };
-        self.cluster.block_on_within(patience, fetched).ok()?;
+        drop(self.cluster.block_on_within(patience, fetched));
+        self.announcing.allowance.lock().spent += began.elapsed();
         *outcome.borrow()
     }
 
@@ -144,4 +155,18 @@ fn ends([us, peer]: [NodeId; 2], params: &ChannelParams) -> Option<[(NodeId, Nod
     let mut ends = [(us, ours.ok()?), (peer, theirs.ok()?)];
     ends.sort();
     Some(ends)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_short_wait_leaves_the_next_channel_the_rest_of_the_allowance() {
+        let (mut allowance, start) = (Allowance::default(), Instant::now());
+        assert_eq!(allowance.left(start), PATIENCE);
+        allowance.spent += PATIENCE / 5;
+        assert_eq!(allowance.left(start + PATIENCE_RENEWS / 2), PATIENCE * 4 / 5);
+        assert_eq!(allowance.left(start + PATIENCE_RENEWS * 2), PATIENCE);
+    }
 }

@@ -28,6 +28,7 @@ use crate::{
 pub const CHANNEL_SAT: u64 = 16_000_000;
 /// Only a stuck run takes this long over one wait.
 pub const PATIENCE: Duration = Duration::from_secs(120);
+const LATE: Duration = Duration::from_secs(5);
 const NAP: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
@@ -210,16 +211,12 @@ impl<S: Signing> World<S> {
     pub fn open_path(&mut self) -> Result<Path> {
         let label = self.offer_path()?;
         self.mine(6)?;
-        // If the announcement's signature was late, LDK asks for it again only at the next block.
-        for _ in 0..10 {
-            let started = Instant::now();
-            self.run_until("a second", |world| {
-                world.is_announced(label) || started.elapsed().as_secs() >= 1
-            })?;
-            if !self.is_announced(label) {
-                eprintln!("An announcement is late, so one more block is mined.");
-                self.mine(1)?;
-            }
+        // The guard blocks LDK for at most 0.5 s, which a busy machine can miss. LDK asks again at the next block.
+        let started = Instant::now();
+        self.run_until("the announcement", |world| world.is_announced(label) || started.elapsed() > LATE)?;
+        if !self.is_announced(label) {
+            eprintln!("An announcement is late, so one more block is mined.");
+            self.mine(1)?;
         }
         self.await_announcement(label)
     }
