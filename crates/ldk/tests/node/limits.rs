@@ -27,29 +27,48 @@ fn allowing_many_htlcs() -> UserConfig {
     config
 }
 
-pub fn a_payers_dust_closes_no_channel(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+/// At 20 sat/vB, with C's channel yet to be offered.
+fn with_a_large_payer(cluster: &Arc<Cluster>) -> Result<Guarded> {
+    let world: Guarded = scene::start(cluster, Store::Cluster)?;
     world.b().manager.set_current_config(allowing_many_htlcs());
     world.c.manager.set_current_config(allowing_many_htlcs());
     for host in [&world.a.host, &world.b().host, &world.c.host] {
         *host.feerate.lock() = 5_000;
     }
-    let (a, b, c) = (&world.a.manager, world.b().id(), &world.c.manager);
-    a.create_channel(b, 10_000_000, 0, 0, None, None).map_err(refused)?;
-    c.create_channel(b, 100_000, 70_000_000, 0, None, None).map_err(refused)?;
-    closes::mine_until(&mut world, "both channels", |world| {
+    world.a.manager.create_channel(world.b().id(), 10_000_000, 0, 0, None, None).map_err(refused)?;
+    Ok(world)
+}
+
+/// C holds all that reach it.
+fn send_small_payments(world: &mut Guarded, count: usize, sat: u64) -> Result<()> {
+    closes::mine_until(world, "both channels", |world| {
         let ends = [world.a.manager.list_usable_channels(), world.c.manager.list_usable_channels()];
         Ok(ends.iter().all(|ends| ends.len() == 1) && world.b().manager.list_usable_channels().len() == 2)
     })?;
     let path = Path::new(&world.a.manager.list_channels()[0], &world.c.manager.list_channels()[0])?;
     world.books.expects_closes = true;
-    let dust = (0..110).map(|_| payments::send(&world, &path, 350)).collect::<Result<Vec<_>>>()?;
-    world.books.held.extend(dust.iter().map(|payment| (payment.hash, false)));
+    let small = (0..count).map(|_| payments::send(world, &path, sat)).collect::<Result<Vec<_>>>()?;
+    world.books.held.extend(small.iter().map(|payment| (payment.hash, false)));
     world.run_until("the payments", |world| {
-        world.refusal().is_some() || dust.iter().all(|it| world.books.held[&it.hash] || world.has_ended(it))
-    })?;
+        world.refusal().is_some() || small.iter().all(|it| world.books.held[&it.hash] || world.has_ended(it))
+    })
+}
+
+pub fn a_payers_dust_closes_no_channel(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world = with_a_large_payer(cluster)?;
+    world.c.manager.create_channel(world.b().id(), 100_000, 70_000_000, 0, None, None).map_err(refused)?;
+    send_small_payments(&mut world, 110, 350)?;
     ensure!(world.refusal().is_none(), "{:?}", world.refusal());
     ensure!(world.books.held.values().any(|has_arrived| *has_arrived), "no payment has arrived");
+    Ok(())
+}
+
+/// None is dust. B pays 860 sat for each output, and its limit is 240,500.
+pub fn the_fee_of_a_payers_small_htlcs_closes_no_channel(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world = with_a_large_payer(cluster)?;
+    world.offer_c_a_channel(1_000_000, 0)?;
+    send_small_payments(&mut world, 300, 400)?;
+    open_bug::expect_failure("ldk-htlc-fees-close-channel", || assert_eq!(world.refusal(), None));
     Ok(())
 }
 

@@ -103,6 +103,7 @@ fn main() -> Result<()> {
         limits::a_peers_new_fee_is_judged_by_the_nodes_own_dust_limit,
         proofs::a_proof_that_meets_an_outage_is_not_lost,
         limits::a_payers_dust_closes_no_channel,
+        limits::the_fee_of_a_payers_small_htlcs_closes_no_channel,
         limits::the_history_limit_forces_no_close => Limits { max_past_htlcs: 16, ..Limits::default() },
         limits::a_fee_update_of_the_nodes_own_forces_no_close,
         limits::a_new_channel_does_not_block_while_the_cluster_is_away,
