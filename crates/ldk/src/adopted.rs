@@ -29,6 +29,7 @@ use parking_lot::Mutex;
 use crate::{
     ClusterStore, Notice, StartError,
     convert::{self, LdkChannelId},
+    recovery::{IfBehind, LOST},
     signer::{self, ClusterSigner},
     store::Ticket,
 };
@@ -76,11 +77,28 @@ struct Note {
     ticket: Ticket,
 }
 
+/// LDK tells a closed channel's commitment number only by asking for its signature, before or after the peer's greeting.
+#[derive(Default)]
+struct Numbers {
+    /// Of the commitment that LDK wants signed.
+    asked: Option<u64>,
+    /// Of the newest secret of ours that the peer has shown.
+    revoked: Option<u64>,
+}
+
+impl Numbers {
+    fn prove_loss(&self) -> bool {
+        self.asked.is_some() && self.asked <= self.revoked
+    }
+}
+
 pub(crate) struct Adoption {
     pub provider: EarlierSigner,
     store: ClusterStore,
     closing: Mutex<HashMap<String, Note>>,
     lost: Mutex<HashSet<String>>,
+    /// By the id of each channel's keys.
+    numbers: Mutex<HashMap<[u8; 32], Numbers>>,
 }
 
 impl Adoption {
@@ -96,24 +114,51 @@ impl Adoption {
         }
         let lost = store.desk.store.read_all(LOST_NAMESPACE, |key, _| Ok(key.to_owned()));
         let lost = Mutex::new(lost.map_err(StartError::Store)?.into_iter().collect());
-        Ok(Arc::new(Self { provider, store, closing: Mutex::new(closing), lost }))
+        Ok(Arc::new(Self { provider, store, closing: Mutex::new(closing), lost, numbers: Mutex::default() }))
     }
 
-    /// Whether that is the channel's secret for our commitment `number`.
-    pub fn is_secret(&self, id: LdkChannelId, number: u64, secret: [u8; 32]) -> bool {
+    /// Whether that is the channel's secret for our commitment `number`, and LDK has not revoked that. `next` is the
+    /// number that LDK expects, if it has the channel open.
+    pub fn is_proof(&self, id: LdkChannelId, number: u64, secret: [u8; 32], next: Option<u64>) -> bool {
         let Some(keys_id) = self.keys_of(id).filter(|_| number == convert::number(!number)) else {
             return false;
         };
-        self.provider.derive_channel_signer(keys_id).release_commitment_secret(convert::number(number))
-            == Ok(secret)
+        let signer = self.provider.derive_channel_signer(keys_id);
+        if signer.release_commitment_secret(convert::number(number)) != Ok(secret) {
+            return false;
+        }
+        let mut all = self.numbers.lock();
+        let numbers = all.entry(keys_id).or_default();
+        numbers.revoked = numbers.revoked.max(Some(number));
+        numbers.prove_loss() || next.is_some_and(|next| number + 1 >= next)
     }
 
-    /// No node signs that channel's commitment again.
-    pub fn give_up(&self, id: LdkChannelId) {
-        if let Some(key) = self.keys_of(id).map(|keys_id| keys_id.to_lower_hex_string()) {
-            self.store.append(LOST_NAMESPACE, &key, Vec::new());
-            self.lost.lock().insert(key);
+    /// No node signs that channel's commitment again. Returns whether this one may go on with the others.
+    pub fn give_up(&self, channel: LdkChannelId) -> bool {
+        let desk = &self.store.desk;
+        if desk.if_behind == IfBehind::Stop && !self.is_given_up(channel) {
+            desk.stop_as_behind(channel);
+            return false;
         }
+        if let Some(key) = self.keys_of(channel).map(|keys_id| keys_id.to_lower_hex_string())
+            && self.lost.lock().insert(key.clone())
+        {
+            self.store.append(LOST_NAMESPACE, &key, Vec::new());
+            desk.doubt_payments(std::iter::empty());
+            desk.news.tell(Notice::Refused { channel, cause: LOST.to_owned() });
+        }
+        true
+    }
+
+    fn is_given_up(&self, id: LdkChannelId) -> bool {
+        self.keys_of(id).is_some_and(|keys_id| self.lost.lock().contains(&keys_id.to_lower_hex_string()))
+    }
+
+    fn is_revoked(&self, keys_id: [u8; 32], tx: &HolderCommitmentTransaction) -> bool {
+        let mut all = self.numbers.lock();
+        let numbers = all.entry(keys_id).or_default();
+        numbers.asked = Some(convert::number(tx.commitment_number()));
+        numbers.prove_loss()
     }
 
     fn keys_of(&self, id: LdkChannelId) -> Option<[u8; 32]> {
@@ -152,6 +197,10 @@ impl Adoption {
         tx: &HolderCommitmentTransaction,
     ) -> Option<()> {
         let (key, name) = (keys_id.to_lower_hex_string(), convert::ldk_name(&convert::params(params)?));
+        if self.is_revoked(keys_id, tx) {
+            self.give_up(name.0);
+            return None;
+        }
         if self.store.desk.awaits_proof() || self.lost.lock().contains(&key) {
             return None;
         }

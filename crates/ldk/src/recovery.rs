@@ -2,18 +2,20 @@
 
 use std::{collections::HashMap, mem};
 
-use channel::Htlc;
+use channel::{Direction, Htlc};
 use lightning::ln::channel_state::ChannelDetails;
 use memchr::memmem;
 
 use crate::{
     Notice,
     behind::{self, Age},
-    convert,
+    contested, convert,
     desk::{Desk, Guarded},
     ledger::Stage,
     outbox::Asked,
 };
+
+pub(crate) const LOST: &str = "the peer has proved that the node has lost state";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum IfBehind {
@@ -57,6 +59,20 @@ impl Desk {
         let adopted = adopted.map(|ldk| (ldk.channel_id, behind::refundable(ldk))).collect();
         self.contested.lock().adopted = adopted;
         self.may_sign.send_replace(may_sign);
+    }
+
+    /// In a recovery, for a channel whose peer has proved the loss. The cluster may know no more of it than the node.
+    pub fn give_up_to_peer(&self, channel: &Guarded) {
+        let mut ledger = channel.ledger.lock();
+        if !mem::replace(&mut ledger.outbox.is_given_up, true) {
+            let ours = ledger.outbox.holder.iter().flat_map(|ours| ours.commitment.htlcs.iter());
+            let htlcs = ours.chain(ledger.signed.iter().flat_map(|theirs| theirs.commitment.htlcs.iter()));
+            self.doubt_payments(htlcs.clone());
+            self.contested.lock().forbid_refunds(channel.id, contested::hashes(htlcs, Direction::Offered));
+            ledger.outbox.write(&self.store, channel.id);
+        }
+        drop(ledger);
+        self.refuse(channel.id, LOST.to_owned());
     }
 
     /// Returns whether the node may go on with its other channels.

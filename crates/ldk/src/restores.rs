@@ -9,7 +9,6 @@
 
 use std::{
     collections::HashSet,
-    future::pending,
     mem,
     sync::Arc,
     time::{Duration, Instant},
@@ -23,11 +22,13 @@ use lightning::ln::channel_state::ChannelDetails;
 use tokio::sync::{Semaphore, watch};
 
 use crate::{
+    Notice,
     convert::LdkChannelId,
     desk::{Desk, Guarded},
     ledger::Stage,
     recovery::IfBehind,
-    runs::{Continuity, Runs},
+    runs::{self, Continuity, Runs, Standing},
+    store::Commits,
 };
 
 const ASK_EVERY: Duration = Duration::from_millis(500);
@@ -49,15 +50,6 @@ pub(crate) struct Restores {
     started: Instant,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Standing {
-    /// They are waiting for a proof.
-    Unproven,
-    /// A proven loss is waiting for the operator.
-    Behind,
-    Settled,
-}
-
 impl Default for Restores {
     fn default() -> Self {
         Self {
@@ -75,13 +67,10 @@ impl Desk {
         let mut runs = Runs::default();
         loop {
             let majority = self.cluster.insist(|_| self.cluster.statuses()).await?;
-            let is_waiting = majority.iter().all(|status| status.recovery.proof_wait_ms.is_some());
+            let (is_waiting, standing) = (runs::is_waiting(&majority), Standing::of(&majority));
             self.restores.awaits_proof.send_if_modified(|awaits| !is_waiting && mem::take(awaits));
-            self.restores.standing.send_replace(match is_waiting {
-                _ if majority.iter().any(|status| status.recovery.setback.is_some()) => Standing::Behind,
-                true => Standing::Unproven,
-                false => Standing::Settled,
-            });
+            self.commits.iter().for_each(|commits| commits.appender.origin.note_standing(standing));
+            self.restores.standing.send_replace(standing);
             if runs.follow(&majority) == Continuity::Broken
                 && *self.restores.standing.borrow() != Standing::Settled
             {
@@ -96,11 +85,12 @@ impl Desk {
         }
     }
 
-    /// Whether a peer may be about to prove that the node's store is a backup.
+    /// Whether a peer, or the newer stores, may be about to show that the node's store is a backup.
     pub fn awaits_proof(&self) -> bool {
         let is_recovering =
             self.if_behind == IfBehind::Recover && self.restores.started.elapsed() < RECOVERY_WAIT;
-        is_recovering || *self.restores.awaits_proof.borrow()
+        let is_in_doubt = self.commits.iter().any(|commits| !commits.appender.origin.is_confirmed());
+        is_recovering || is_in_doubt || *self.restores.awaits_proof.borrow()
     }
 
     /// A store of the node's own vouches for the cluster's commitment, unless it has a later one.
@@ -127,23 +117,54 @@ impl Desk {
         }
     }
 
-    pub async fn release_store(self: Arc<Self>) {
-        let Some(commits) = &self.commits else { return };
+    /// Lets the node write once its store is unlikely to be a backup's, and stops it if the newer stores return.
+    pub async fn release_store(self: Arc<Self>) -> Result<(), Error> {
+        let Some(commits) = &self.commits else { return Ok(()) };
+        let (gate, origin) = (&commits.appender.gate, &commits.appender.origin);
         let (mut standing, mut ungreeted) =
             (self.restores.standing.subscribe(), self.restores.ungreeted.subscribe());
         let has_waited = async {
-            commits.appender.gate.needed().await;
+            gate.needed().await;
             tokio::time::sleep(TIME_TO_GREET).await;
-            if *self.restores.standing.borrow() == Standing::Behind {
-                pending::<()>().await;
-            }
         };
-        tokio::select! {
-            _ = standing.wait_for(|standing| *standing == Standing::Settled) => {}
-            _ = ungreeted.wait_for(|ids| ids.as_ref().is_some_and(HashSet::is_empty)) => {}
-            () = has_waited => {}
+        let is_early = tokio::select! {
+            biased;
+            _ = standing.wait_for(|standing| *standing != Standing::Unproven) => false,
+            _ = ungreeted.wait_for(|ids| ids.as_ref().is_some_and(HashSet::is_empty)) => true,
+            () = has_waited => true,
+        };
+        if is_early && origin.worst_standing() != Standing::Behind {
+            self.stop_if_outdated(commits).await?;
+            gate.release();
         }
-        commits.appender.gate.release();
+        drop(standing.wait_for(|standing| *standing != Standing::Unproven).await);
+        if origin.worst_standing() == Standing::Behind {
+            // A write that is refused now would land on the newer stores as they return.
+            gate.hold();
+        }
+        drop(standing.wait_for(|standing| *standing == Standing::Settled).await);
+        self.stop_if_outdated(commits).await?;
+        origin.confirm();
+        gate.release();
+        Ok(())
+    }
+
+    async fn stop_if_outdated(&self, commits: &Commits) -> Result<(), Error> {
+        let (gate, origin) = (&commits.appender.gate, &commits.appender.origin);
+        if origin.worst_standing() == Standing::Settled
+            || !origin.is_outdated_by(self.cluster.insist(Writer::read_values).await?.values)
+        {
+            return Ok(());
+        }
+        gate.hold();
+        self.stop_as_behind(LdkChannelId::new_zero());
+        Err(Error::Stopped)
+    }
+
+    pub fn stop_as_behind(&self, channel: LdkChannelId) {
+        self.may_sign.send_replace(false);
+        self.commits.iter().for_each(|commits| commits.appender.gate.never_release());
+        self.news.tell(Notice::Behind { channel });
     }
 
     /// In the background. Even one that the node has released itself may be news to the cluster.

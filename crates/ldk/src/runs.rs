@@ -17,6 +17,30 @@ pub(crate) enum Continuity {
     Broken,
 }
 
+/// The worst comes last.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Standing {
+    Settled,
+    /// They are waiting for a proof.
+    Unproven,
+    /// A proven loss is waiting for the operator.
+    Behind,
+}
+
+impl Standing {
+    pub fn of(majority: &[Status]) -> Self {
+        match is_waiting(majority) {
+            _ if majority.iter().any(|status| status.recovery.setback.is_some()) => Self::Behind,
+            true => Self::Unproven,
+            false => Self::Settled,
+        }
+    }
+}
+
+pub(crate) fn is_waiting(majority: &[Status]) -> bool {
+    majority.iter().all(|status| status.recovery.proof_wait_ms.is_some())
+}
+
 #[derive(Default)]
 pub(crate) struct Runs {
     /// Each was up together with an earlier one of them, or before the last break was dealt with.

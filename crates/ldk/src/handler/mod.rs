@@ -29,16 +29,14 @@ use parking_lot::{Mutex, RwLock};
 
 use self::closes::HeldBack;
 use crate::{
-    Notice,
     adopted::Adoption,
     convert::LdkChannelId,
     desk::{Desk, Guarded},
-    recovery::IfBehind,
+    recovery::{IfBehind, LOST},
 };
 
 /// The peer's messages wait meanwhile. One that is hung up on can connect again.
 const PATIENCE: Duration = Duration::from_secs(2);
-const LOST: &str = "the peer has proved that the node has lost state";
 
 /// The `PeerManager`'s `chan_handler`, from [`Guard::channel_handler`](crate::Guard::channel_handler).
 ///
@@ -134,14 +132,16 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
         greeting: &msgs::ChannelReestablish,
     ) -> bool {
         let (id, revoked) = (greeting.channel_id, greeting.next_remote_commitment_number);
-        if revoked == 0 || !adoption.is_secret(id, revoked - 1, greeting.your_last_per_commitment_secret) {
+        if !self.desk.adopted.lock().contains(id) {
             return false;
         }
         let _exclusive = self.holding_cells.write();
         if !self.adopted_numbers.lock().contains_key(&(peer, id)) {
             self.early.lock().messages.extend(self.take_messages());
         }
-        self.adopted_numbers.lock().remove(&(peer, id)).is_some_and(|next| revoked >= next)
+        // Any greeting uses the number up, since the channel can move on from then.
+        let next = self.adopted_numbers.lock().remove(&(peer, id));
+        revoked > 0 && adoption.is_proof(id, revoked - 1, greeting.your_last_per_commitment_secret, next)
     }
 
     /// LDK then sends the peer an error, on which that closes from its side. It fails if LDK has closed already.
@@ -149,42 +149,36 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
         drop(self.manager.get_cm().force_close_broadcasting_latest_txn(&channel, &peer, LOST.to_owned()));
     }
 
-    fn stop_for_proof(&self, channel: LdkChannelId) {
-        self.desk.may_sign.send_replace(false);
-        self.desk.commits.iter().for_each(|commits| commits.appender.gate.never_release());
-        self.desk.news.tell(Notice::Behind { channel });
-    }
-
     fn admits(&self, peer: PublicKey, greeting: &msgs::ChannelReestablish) -> bool {
         if let Some(adoption) =
             self.adoption.as_ref().filter(|it| self.proves_adopted_lost(it, peer, greeting))
         {
-            let channel = greeting.channel_id;
-            if self.desk.if_behind == IfBehind::Stop {
-                self.stop_for_proof(channel);
-                return false;
+            let goes_on = adoption.give_up(greeting.channel_id);
+            if goes_on {
+                self.leave_to_peer(peer, greeting.channel_id);
             }
-            adoption.give_up(channel);
-            self.leave_to_peer(peer, channel);
-            self.desk.doubt_payments(std::iter::empty());
-            self.desk.news.tell(Notice::Refused { channel, cause: LOST.to_owned() });
-            return true;
+            return goes_on;
         }
         let Some(channel) = self.desk.named(peer, greeting.channel_id) else {
             // LDK would have the peer close, which then never sends its proof again.
             let closed = self.desk.closed_with_id(greeting.channel_id);
-            let mut verdicts = closed.iter().filter_map(|channel| self.show_proof(channel, greeting));
-            return !verdicts.any(|verdict| verdict.is_err_and(|error| error.is_transient()));
+            return closed.iter().all(|channel| match self.show_proof(channel, greeting) {
+                Some(Ok(Verdict::Behind)) if self.desk.if_behind == IfBehind::Recover => {
+                    self.desk.give_up_to_peer(channel);
+                    true
+                }
+                verdict => !verdict.is_some_and(|verdict| verdict.is_err_and(|error| error.is_transient())),
+            });
         };
-        let (id, Some(verdict)) = (channel.id, self.show_proof(&channel, greeting)) else { return true };
+        let Some(verdict) = self.show_proof(&channel, greeting) else { return true };
         match verdict {
             Ok(Verdict::NotOurs) => return true,
             Ok(_) if self.desk.if_behind == IfBehind::Recover => {
-                self.desk.refuse(id, LOST.to_owned());
+                self.desk.give_up_to_peer(&channel);
                 self.leave_to_peer(peer, greeting.channel_id);
                 return true;
             }
-            Ok(Verdict::Current | Verdict::Behind) => self.stop_for_proof(greeting.channel_id),
+            Ok(Verdict::Current | Verdict::Behind) => self.desk.stop_as_behind(greeting.channel_id),
             Err(_) => {}
         }
         false

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use client::{Error, Pending, Refusal, VALUE_RESERVE_BYTES, ValueId, Writer};
+use client::{Error, Pending, Refusal, Status, VALUE_RESERVE_BYTES, ValueId, Writer};
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot, watch};
@@ -17,10 +17,16 @@ use super::{
     gate::Gate,
     log::{Change, Key, Log},
     mending::Written,
+    origin::Origin,
     pages::{Blob, Kind, Page},
     room::{Room, Warned},
 };
-use crate::{Notice, cluster::Cluster, news::News, runs::Runs};
+use crate::{
+    Notice,
+    cluster::Cluster,
+    news::News,
+    runs::{Runs, Standing},
+};
 
 /// A value past this size is saved apart, and then named in an entry, so that no channel waits for its bytes.
 pub(crate) const LARGE_BYTES: usize = 32 << 10;
@@ -115,6 +121,7 @@ pub(crate) struct Appender {
     pub cluster: Cluster,
     pub news: Arc<News>,
     pub gate: Gate,
+    pub origin: Origin,
     written: Written,
     state: Mutex<State>,
     queued: Notify,
@@ -125,7 +132,9 @@ pub(crate) struct Appender {
 }
 
 impl Appender {
-    pub fn start(cluster: Cluster, news: Arc<News>, mut log: Log, runs: Runs) -> Arc<Self> {
+    /// `majority` answered before the log was read.
+    pub fn start(cluster: Cluster, news: Arc<News>, mut log: Log, majority: &[Status]) -> Arc<Self> {
+        let (runs, origin) = (Runs::of(majority), Origin::new(log.newest_entry(), Standing::of(majority)));
         let (gate, written) = (Gate::default(), Written::default());
         mem::take(&mut log.loaded).iter().for_each(|(blob, bytes)| written.insert(blob, bytes));
         let (report, progress) = watch::channel(<_>::default());
@@ -145,8 +154,18 @@ impl Appender {
             warned,
         });
         let (queued, has_uploads, admitting) = Default::default();
-        let appender =
-            Arc::new(Self { cluster, news, gate, written, state, queued, has_uploads, admitting, progress });
+        let appender = Arc::new(Self {
+            cluster,
+            news,
+            gate,
+            origin,
+            written,
+            state,
+            queued,
+            has_uploads,
+            admitting,
+            progress,
+        });
         let this = appender.clone();
         appender.cluster.runtime.spawn(async move {
             let keep_whole = this.written.keep_whole(&this.cluster, &this.gate, runs);
@@ -270,6 +289,7 @@ impl Appender {
 
     /// Every later entry waits for this one, so it is tried until the operator has made room.
     async fn put_entry(&self, blob: &Blob, bytes: &Bytes) -> Result<(), Error> {
+        self.origin.note_written(blob, bytes);
         self.written.insert(blob, bytes);
         while let Err(error) = self.put_all(blob.pages(bytes), PAGES_AT_ONCE, IfFull::UseReserve).await {
             let Error::Refused(cause) = error else { return Err(error) };

@@ -30,15 +30,15 @@ impl Gate {
     }
 
     pub fn hold(&self) {
-        self.0.send_modify(|state| state.hold = Hold::ForProof);
+        self.change_hold(Hold::None, Hold::ForProof);
     }
 
     pub fn release(&self) {
-        self.end_hold(Hold::None);
+        self.change_hold(Hold::ForProof, Hold::None);
     }
 
     pub fn never_release(&self) {
-        self.end_hold(Hold::ForGood);
+        self.change_hold(Hold::ForProof, Hold::ForGood);
     }
 
     pub fn need(&self) {
@@ -63,10 +63,10 @@ impl Gate {
         self.until(|state| state.hold == Hold::None).await;
     }
 
-    fn end_hold(&self, next: Hold) {
+    fn change_hold(&self, from: Hold, to: Hold) {
         self.0.send_modify(|state| {
-            if state.hold == Hold::ForProof {
-                state.hold = next;
+            if state.hold == from {
+                state.hold = to;
             }
         });
     }

@@ -119,7 +119,7 @@ impl Log {
         };
         let mut found = Found::sort(pages)?;
 
-        let (mut next, mut base, mut newest_first) = (found.newest_entry(), None::<Base>, Vec::new());
+        let (mut next, mut base, mut newest_first) = (found.entries().next(), None::<Base>, Vec::new());
         while let Some(name) = next.filter(|name| base.is_none_or(|base| base.as_of != *name)) {
             let (blob, length, entry) = found.unpack::<Entry>(name)?;
             (next, base) = (entry.previous, base.or(entry.base));
@@ -155,9 +155,13 @@ impl Log {
         self.values.range(Key::from(prefix)..).map_while(move |(key, _)| key.strip_prefix(prefix))
     }
 
+    pub fn newest_entry(&self) -> Option<Name> {
+        self.entries.back().map(|(blob, _)| blob.name)
+    }
+
     /// Makes the changes, all in one entry.
     pub fn append(&mut self, changes: Vec<Change>) -> NextEntry {
-        let previous = self.entries.back().map(|(blob, _)| blob.name);
+        let previous = self.newest_entry();
         let ops = changes.into_iter().filter_map(|change| self.make(change)).collect();
         let entry = Entry { previous, base: self.base.as_ref().map(|(base, _)| *base), ops };
         let bytes = pack(&entry);

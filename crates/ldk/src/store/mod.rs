@@ -12,6 +12,7 @@ mod mending;
 mod monitors;
 mod moving;
 mod old_store;
+mod origin;
 mod pages;
 mod reading;
 mod repeated_claims;
@@ -36,7 +37,7 @@ use self::{
     log::{Change, Log},
 };
 pub(crate) use self::{appender::Ticket, commits::Commits, moving::Move};
-use crate::{StartError, cluster::Cluster, desk::Desk, news::News, runs::Runs};
+use crate::{StartError, cluster::Cluster, desk::Desk, news::News};
 
 type Eventually<T> = Pin<Box<dyn Future<Output = io::Result<T>> + Send>>;
 
@@ -222,5 +223,5 @@ pub(crate) fn load(cluster: &Cluster, news: &Arc<News>) -> Result<Arc<Commits>, 
         Ok((majority, cluster.insist(client::Writer::read_values).await?))
     })?;
     let log = Log::load(found.values, found.epoch).map_err(StartError::Store)?;
-    Ok(Arc::new(Commits::new(Appender::start(cluster.clone(), news.clone(), log, Runs::of(&majority)))))
+    Ok(Arc::new(Commits::new(Appender::start(cluster.clone(), news.clone(), log, &majority))))
 }

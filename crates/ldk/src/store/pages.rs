@@ -147,10 +147,10 @@ impl Found {
         Ok(Self { parts: found, taken: Vec::new() })
     }
 
-    /// One that lacks a page was never acknowledged.
-    pub fn newest_entry(&self) -> Option<Name> {
-        let is_it = |parts: &Parts| parts.kind == Kind::Entry && parts.is_whole();
-        self.parts.iter().rev().find(|(_, parts)| is_it(parts)).map(|(name, _)| *name)
+    /// The newest first. One that lacks a page was never acknowledged.
+    pub fn entries(&self) -> impl Iterator<Item = Name> {
+        let is_one = |parts: &Parts| parts.kind == Kind::Entry && parts.is_whole();
+        self.parts.iter().rev().filter(move |(_, parts)| is_one(parts)).map(|(name, _)| *name)
     }
 
     pub fn take(&mut self, name: Name) -> Result<(Blob, Bytes), String> {

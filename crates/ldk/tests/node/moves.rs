@@ -6,14 +6,15 @@ use anyhow::{Result, ensure};
 use bitcoin::{ScriptBuf, secp256k1::Secp256k1};
 use lab::Cluster;
 use lightning::{
+    ln::msgs::BaseMessageHandler,
     sign::{KeysManager, OutputSpender},
     util::persist::KVStoreSync,
 };
 use lightning_persister::fs_store::FilesystemStore;
-use quorumwatch_ldk::{Guard, StartError};
+use quorumwatch_ldk::{Guard, Notice, StartError};
 
 use crate::{
-    closes,
+    by_hand, closes,
     scene::{self, refused},
     services,
     signing::Store,
@@ -57,5 +58,19 @@ pub fn the_node_can_sign_for_every_output_that_is_its_to_sweep(cluster: &Arc<Clu
     let sweep =
         keys.spend_spendable_outputs(&outputs, Vec::new(), ScriptBuf::new(), 253, None, &Secp256k1::new());
     ensure!(outputs.len() == 1 && sweep.is_ok(), "the node cannot sweep its {} outputs", outputs.len());
+    Ok(())
+}
+
+pub fn a_second_greeting_on_an_adopted_channel_proves_nothing(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut stock = scene::start::<KeysManager>(cluster, Store::Own)?;
+    let unused = stock.open_path()?.bc;
+    let mut world = stock.move_in()?;
+    let payment = world.pay_from_b(&unused, 5_000)?;
+    world.run_until("B's payment", |world| world.has_ended(&payment) && !world.has_htlcs(unused.id))?;
+    let b = world.b();
+    world.c.manager.peer_disconnected(b.id());
+    b.handler.handle_channel_reestablish(world.c.id(), &by_hand::rehearse(&world.c, b)?);
+    let notices = b.signing.process(&*b.manager);
+    ensure!(!notices.contains(&Notice::Behind { channel: unused.id }), "C has stopped a current node");
     Ok(())
 }

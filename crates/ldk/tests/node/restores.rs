@@ -1,23 +1,27 @@
 //! All five replicas come back on backups of their stores.
 
 use std::{
+    fs,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
+use futures_util::FutureExt;
 use lab::Cluster;
 use lightning::{events::Event, sign::KeysManager, util::persist::KVStoreSync};
 use quorumwatch_ldk::Notice;
 use trace::Op;
+use wire::Member;
 
 use crate::{
-    closes,
+    by_hand, closes,
     disk::Image,
     payments::{self, Path},
     refunds,
     scene::{self, Guarded},
     signing::Store,
+    world::PATIENCE,
 };
 
 fn back_up(cluster: &Arc<Cluster>, store: Store) -> Result<(Guarded, Path)> {
@@ -135,6 +139,45 @@ pub fn a_node_that_starts_on_backups_writes_nothing_before_the_proof(cluster: &A
     Ok(())
 }
 
+/// The loss is proven before the standby starts, and no peer greets that.
+pub fn a_node_that_has_read_a_backup_stops_when_the_newer_stores_return(
+    cluster: &Arc<Cluster>,
+) -> Result<()> {
+    let (mut world, path) = back_up(cluster, Store::Cluster)?;
+    let store_of_b = |world: &Guarded| world.b().store.clone().context("B has its own store");
+    pay_c(&mut world, &path)?;
+    store_of_b(&world)?.write("app", "", "invoice", vec![1])?;
+    world.crash_b();
+    let folders = |replica| ["data", "newer"].map(|name| cluster.bundle(Member::Replica(replica)).join(name));
+    world.on(0..5, |replica| Op::PowerOff { replica })?;
+    (0..5).map(folders).try_for_each(|[data, newer]| fs::rename(data, newer))?;
+    restore(&mut world)?;
+    world.start_b(Image::new())?;
+    world.b.as_mut().context("B is off")?.connect(&mut world.c)?;
+    await_proof(&mut world, &path)?;
+    world.replace_b()?;
+
+    for replica in 0..5 {
+        let [data, newer] = folders(replica);
+        cluster.apply(&Op::PowerOff { replica })?;
+        fs::remove_dir_all(&data)?;
+        fs::rename(newer, data)?;
+        cluster.apply(&Op::Start { replica })?;
+        world.run_until("the replicas to be ready", |world| lab::is_ready(world.cluster.observer()))?;
+    }
+    let mut write =
+        lightning::util::persist::KVStore::write(&store_of_b(&world)?, "app", "", "later", vec![2]);
+    world.run_until("B to stop", |world| {
+        world.b().notices.iter().any(|notice| matches!(notice, Notice::Behind { .. }))
+            || (&mut write).now_or_never().is_some()
+    })?;
+    drop(write);
+    world.replace_b()?;
+    ensure!(store_of_b(&world)?.read("app", "", "invoice").is_ok(), "B has lost a confirmed write");
+    world.connect_b()?;
+    pay_c(&mut world, &path)
+}
+
 pub fn a_lost_channel_holds_up_no_other(cluster: &Arc<Cluster>) -> Result<()> {
     let (mut world, path) = back_up(cluster, Store::Own)?;
     (0..2).try_for_each(|_| pay_c(&mut world, &path))?;
@@ -170,7 +213,8 @@ pub fn a_start_that_does_not_meet_a_prune_is_not_behind(cluster: &Arc<Cluster>) 
     Ok(())
 }
 
-pub fn an_adopted_channel_waits_for_its_peers_proof(cluster: &Arc<Cluster>) -> Result<()> {
+/// B is off.
+fn lose_a_payment_of_an_adopted_channel(cluster: &Arc<Cluster>) -> Result<(Guarded, Path)> {
     let mut stock = scene::start::<KeysManager>(cluster, Store::Own)?;
     let adopted = stock.open_path()?;
     let mut world = stock.move_in()?;
@@ -180,6 +224,51 @@ pub fn an_adopted_channel_waits_for_its_peers_proof(cluster: &Arc<Cluster>) -> R
     world.run_until("A's payment", |world| world.has_ended(&payment) && !world.has_htlcs(adopted.ab.id))?;
     world.crash_b();
     restore(&mut world)?;
+    Ok((world, adopted))
+}
+
+/// As LDK does at its start, for an HTLC that is overdue in the backup.
+pub fn a_proof_counts_for_an_adopted_channel_that_ldk_has_closed(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, adopted) = lose_a_payment_of_an_adopted_channel(cluster)?;
+    world.start_b(Image::new())?;
+    closes::force_close(world.b(), &adopted.ab)?;
+    let (greeting, b) = (by_hand::rehearse(&world.a, world.b())?, world.b());
+    b.handler.handle_channel_reestablish(world.a.id(), &greeting);
+    let notices = b.signing.process(&*b.manager);
+    ensure!(notices.contains(&Notice::Behind { channel: adopted.ab.id }), "B was told only {notices:?}");
+    Ok(())
+}
+
+/// B's backup is as old as the cluster's, so only C can tell that its payment was settled since.
+pub fn a_recovery_doubts_the_payments_of_a_channel_whose_peer_proves_the_loss(
+    cluster: &Arc<Cluster>,
+) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let path = world.open_path()?;
+    let payment = world.pay_from_b(&path.bc, 5_000)?;
+    closes::hold(&mut world, &payment)?;
+    world.save_b()?;
+    let backup = world.b().disk.image();
+    world.on(0..5, |replica| Op::Snapshot { replica })?;
+    world.c.claim(payment.preimage);
+    world.run_until("the settlement", |world| world.has_ended(&payment) && !world.has_htlcs(path.bc.id))?;
+    world.crash_b();
+    restore(&mut world)?;
+    world.recover_b(backup)?;
+    let (greeting, b) = (by_hand::rehearse(&world.c, world.b())?, world.b());
+    // A peer that is hung up on greets again.
+    let started = Instant::now();
+    while b.channel(path.bc.id).is_ok() {
+        ensure!(started.elapsed() < PATIENCE, "B has kept the channel");
+        b.handler.handle_channel_reestablish(world.c.id(), &greeting);
+    }
+    world.turn()?;
+    ensure!(world.has_alarm("may have been paid"), "B was told only {:?}", world.b().notices);
+    Ok(())
+}
+
+pub fn an_adopted_channel_waits_for_its_peers_proof(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, adopted) = lose_a_payment_of_an_adopted_channel(cluster)?;
     let before = scene::read_values(cluster)?.1;
     world.start_b(Image::new())?;
     world.run_for(Duration::from_millis(500))?;
