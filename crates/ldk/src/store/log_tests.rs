@@ -111,10 +111,38 @@ fn a_writer_finds_every_acknowledged_entry_and_no_part_of_another() {
                 Log::load(registers.read(), epoch).unwrap_or_else(|cause| panic!("seed {seed}: {cause}"));
             assert!(allowed.contains(&contents(&log)), "seed {seed}, writer {epoch}");
             let live_bytes: usize = contents(&log).values().map(|bytes| bytes.len()).sum();
-            assert!((live_bytes..=live_bytes * 4).contains(&log.peak_bytes(0)));
+            let most = (live_bytes * 4).min(live_bytes * 5 / 2 + LONG_LOG_BYTES * 3 / 4);
+            assert!((live_bytes..=most).contains(&log.peak_bytes(0)));
             registers.live(&mut log, &mut allowed);
         }
         assert!(registers.saved.len() < 150, "seed {seed} has used {} ids", registers.saved.len());
+    }
+}
+
+/// The quota is charged with `peak_bytes`, so what the cluster really holds must stay under it.
+#[test]
+fn a_store_takes_no_more_than_it_is_charged_and_a_large_one_two_and_a_half_times_its_size() {
+    const VALUE_BYTES: usize = 4_000;
+    for (keys, most_halves) in [(20, 8), (100, 7), (300, 5), (1_000, 5)] {
+        let (mut rng, mut log) = (StdRng::seed_from_u64(0), Log::load(Vec::new(), 1).unwrap());
+        let (mut held, mut most_held) = (BTreeMap::new(), 0);
+        for turn in 0..6 * keys {
+            let bytes = Vec::from_iter((0..VALUE_BYTES).map(|_| rng.random()));
+            let mut changes = vec![Change::Put((turn % keys).to_string().into(), bytes.into())];
+            if let Some(snapshot) = log.snapshot_if_due() {
+                let blob = log.space.place(Kind::Bulk, snapshot.encode().len());
+                held.extend(blob.pages(&snapshot.encode()));
+                changes.push(Change::Rebase(blob, snapshot.as_of));
+            }
+            let entry = log.append(changes);
+            held.extend(entry.blob.pages(&entry.bytes));
+            most_held = most_held.max(held.values().map(|page| page.len()).sum());
+            entry.obsolete.iter().for_each(|id| drop(held.remove(id)));
+            log.space.free(entry.obsolete);
+        }
+        let (size, charged) = (keys * VALUE_BYTES, log.peak_bytes(0));
+        assert!(2 * size < most_held && most_held <= charged, "{keys} keys take {most_held} of {charged}");
+        assert!(charged <= size * most_halves / 2, "{keys} keys are charged {charged}");
     }
 }
 
