@@ -18,6 +18,8 @@ pub enum Rule {
     AdoptTail,
     /// A writer tells its node where the channel stands only once it has saved a veto or an update of its own there
     OutrankUnseenTails,
+    /// A writer reads again before it builds on a saved update that only some of a read's answers show
+    ConfirmTip,
     /// A veto counts once three replicas have flushed it
     ThreeVetoes,
     /// A replica takes no veto when it is sealed, or has promised a higher epoch
@@ -140,6 +142,7 @@ impl Rule {
             | RecallNeedsCertificate
             | ThreeVotes => Focus::Freezes.small(),
             OutrankUnseenTails | ThreeVetoes | VetoAsAnUpdate => Focus::Reads.small(),
+            ConfirmTip => Bounds { attempts: 1, ..Focus::Reads.large() },
             ThreeAcceptances | LookHeedsPromise | LookHeedsSeal => Focus::Looks.small(),
             KeepUntilSaved => Bounds { epochs: 1, attempts: 2, retries: 1, ..Focus::Looks.small() },
             VoteOnNoState | TombstoneNeverVotes => Focus::Openings.small(),

@@ -58,7 +58,7 @@ pub struct Poll {
     pub vector: Vector,
     /// What they showed, merged.
     pub view: Acceptor,
-    /// One of them came from a checker that passed the update, or from a doubted replica.
+    /// One of them came from a checker that passed the update or from a doubted replica, or a read's answers differ.
     pub is_marked: bool,
 }
 
@@ -81,6 +81,8 @@ pub struct Writer {
     pub proposals: [Update; MAX_ATTEMPTS as usize],
     /// The saved update after which it has sent a veto.
     pub vetoed_after: Option<Update>,
+    /// The saved update that its last read showed on only some replicas. Kept only in a search with a node's read.
+    pub glimpsed: Option<Update>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]

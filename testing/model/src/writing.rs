@@ -33,11 +33,19 @@ impl Steps<'_> {
                 return;
             }
             let Some(shown) = next.replicas[replica].acceptor.read(epoch, rules) else { return };
-            next.count(asker, replica, vector, rules).view.record.merge(&shown);
+            let may_differ = next.answers(asker) > 0 && steps.bounds.has_read;
+            let poll = next.count(asker, replica, vector, rules);
+            poll.is_marked |= may_differ && poll.view.record.saved != shown.saved;
+            poll.view.record.merge(&shown);
             if next.answers(asker) == rules.quorum(Rule::ThreeReads) {
-                let Record { saved, tail, .. } = next.end_poll(asker).view.record;
+                let poll = next.end_poll(asker);
+                let Record { saved, tail, .. } = poll.view.record;
+                let is_new = next.writer(epoch).glimpsed.take() != Some(saved);
                 match tail.filter(|_| rules.hold(Rule::AdoptTail)) {
                     Some(tail) => next.propose(epoch, tail.update),
+                    None if poll.is_marked && is_new && rules.hold(Rule::ConfirmTip) => {
+                        next.writer(epoch).glimpsed = Some(saved)
+                    }
                     None => next.writer(epoch).stage = Stage::Ready(saved),
                 }
             }

@@ -8,7 +8,7 @@ mod deciding;
 
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
-use channel::{ChannelId, Invalid, Step, Terms, Update};
+use channel::{ChannelId, Digest, Invalid, Step, Terms, Update};
 use rustc_hash::FxHashMap;
 use signer::{Receipt, Release};
 
@@ -30,8 +30,8 @@ use super::{
     window::{Place, Window},
 };
 use crate::{
-    Answer, Epoch, Inquiry, Insight, Position, Proposal, REPLICAS, Refusal, ReplicaSet, Request, Stamp, Time,
-    Vector,
+    Answer, Epoch, Inquiry, Insight, MAJORITY, Position, Proposal, REPLICAS, Refusal, ReplicaSet, Request,
+    Stamp, Time, Vector,
 };
 
 /// About a quarter of a second of the cluster's capacity. A longer queue would only add to every wait.
@@ -99,6 +99,14 @@ struct Lane {
     id: Option<u64>,
     place: Option<Place>,
     is_in_line: bool,
+    /// The saved update that the last read showed on only a minority.
+    glimpsed: Option<Digest>,
+}
+
+impl Lane {
+    fn is_idle(&self) -> bool {
+        self.queue.is_empty() && self.readers.is_empty()
+    }
 }
 
 #[derive(Default)]
@@ -349,7 +357,7 @@ impl Lanes {
         }
         let Some(lane) = self.lanes.get(&channel) else { return };
         // Only an update that has gone out has to be seen through.
-        if lane.queue.is_empty() && lane.readers.is_empty() && !matches!(lane.task, Some(Task::Save { .. })) {
+        if lane.is_idle() && !matches!(lane.task, Some(Task::Save { .. })) {
             return drop(self.end_task(link, channel));
         }
         if self.lanes.get_mut(&channel).is_some_and(|lane| !mem::replace(&mut lane.is_in_line, true)) {
@@ -498,6 +506,14 @@ impl Lanes {
         }) else {
             return;
         };
+        // Answers can be far apart in time, so the last may hold a copy of a later writer's update. A step on top of
+        // that would escape that writer's reads. It would have fenced any majority that answers from now on.
+        let is_rare = tips.iter().filter(|tip| seq(tip.0) == seq(saved)).count() < MAJORITY;
+        let (lane, digest) = (self.lanes.entry(channel).or_default(), saved.as_ref().map(|at| at.digest));
+        if is_rare && tail.is_none() && !lane.is_idle() && mem::replace(&mut lane.glimpsed, digest) != digest
+        {
+            return self.begin_read(link, epoch, channel);
+        }
         self.admission.read(channel, call, seq(saved));
         // The veto that outranks it may be on a minority too.
         let has_void_tail =
@@ -514,7 +530,7 @@ impl Lanes {
                 self.begin_save(link, epoch, update.clone(), receipt, None, Purpose::Tail(certainty));
             }
             // The channel stays cold, so a tail that this majority lacked can still be found and saved.
-            None if lane.queue.is_empty() && lane.readers.is_empty() => {
+            None if lane.is_idle() => {
                 link.tell_the_live(Request::Settle(saved.iter().map(|at| (channel, at.receipt)).collect()));
             }
             None => self.tips.set(channel, saved.clone(), certainty),

@@ -175,6 +175,38 @@ fn a_step_that_a_read_has_not_shown_can_be_sent_again() {
     assert_eq!(number_in_the_end(&mut bench), 1);
 }
 
+/// Its step would lie past the later writer's update, where that writer has no reason to look or to veto.
+#[test]
+fn a_slow_read_does_not_let_a_replaced_writer_build_on_its_successors_update() {
+    let mut bench = Bench::new();
+    let [first, second] = [1, 2].map(|htlcs| bench.next_step(A, htlcs));
+    let earlier = restart(&mut bench);
+    let node = Address::Client(earlier as u64);
+    bench.pass_only(move |from, to, _| from != node || matches!(to, Address::Replica(0 | 2)));
+    bench.submit(earlier, Operation::Update { channel: A, step: second });
+    bench.wait(10);
+
+    bench.pass_only(move |from, to, _| match (from, to) {
+        _ if from == node || to == node => false,
+        (Address::Replica(0), _) | (_, Address::Replica(0)) => from == to,
+        (Address::Client(_), Address::Replica(1)) => false,
+        _ => true,
+    });
+    let later = bench.new_writer();
+    bench.save(later, A, first).unwrap();
+    assert_eq!(read(&mut bench, later).seq, 1);
+    bench.wait_until(|bench| bench.record(1, A).saved_count() == 2);
+
+    // Replica 1 has copied the update, and now forgets that its peers have told it of the later writer.
+    let is_aside = move |party| party == node || matches!(party, Address::Replica(0 | 1));
+    bench.pass_only(move |from, to, _| is_aside(from) == is_aside(to));
+    bench.start(1, Condition::Witnessed);
+    bench.held.retain(|(from, to, _)| *from == node && *to == Address::Replica(1));
+    bench.deliver_held();
+    bench.wait(200);
+    assert_eq!(number_in_the_end(&mut bench), 1);
+}
+
 #[test]
 fn a_veto_that_one_replica_holds_decides_nothing() {
     let mut bench = Bench::new();
