@@ -130,22 +130,21 @@ impl Engine {
 
     /// For one with so many inputs that we watch. The peer can spend those too, in a transaction of any size.
     fn is_our_spend(&self, transaction: &Transaction, watched: usize) -> bool {
-        // The wallet may not have been scanned yet.
-        let is_fee_coin = |input: &TxIn| {
+        let (inputs, index) = (&transaction.input, &self.channels.index);
+        let named = inputs.iter().flat_map(|input| index.funded_by(input.previous_output));
+        let mut channels = named.filter_map(|id| params(index.get(id)?)).peekable();
+        // A peer can name any output as its funding, so only a close that we have signed counts.
+        if channels.peek().is_some() {
+            let script = inputs[0].witness.last().filter(|_| inputs.len() == 1);
+            return channels.any(|params| script == Some(funding_script(params).as_bytes()));
+        }
+        let shows_fee_key = |input: &TxIn| {
             let key = input.witness.nth(1).filter(|_| input.witness.len() == 2);
             key.is_some_and(|key| ScriptBuf::new_p2wpkh(&WPubkeyHash::hash(key)) == self.fee_script)
         };
-        // A peer can name any output as its funding.
-        let is_close = |input: &TxIn| {
-            let index = &self.channels.index;
-            let mut channels = index.funded_by(input.previous_output).filter_map(|id| params(index.get(id)?));
-            channels.any(|params| input.witness.last() == Some(funding_script(params).as_bytes()))
-        };
-        let (inputs, scripts) = (&transaction.input, [&self.sweep_script, &self.fee_script]);
+        let scripts = [&self.sweep_script, &self.fee_script];
         let pays_only_us = transaction.output.iter().all(|output| scripts.contains(&&output.script_pubkey));
-        inputs.iter().any(is_fee_coin)
-            || watched == inputs.len()
-                && (pays_only_us
-                    || inputs.iter().any(|input| is_by_revocation(&input.witness) || is_close(input)))
+        let is_sweep = pays_only_us || inputs.iter().any(|input| is_by_revocation(&input.witness));
+        watched == inputs.len() && is_sweep || !self.wallet.is_ready() && inputs.iter().any(shows_fee_key)
     }
 }

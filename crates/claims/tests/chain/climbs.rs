@@ -1,6 +1,9 @@
 //! Which blocks count as having passed a claim over.
 
+use bitcoin::{Amount, TxOut, Witness};
+use channel::ChannelId;
 use channel::Direction::{Offered, Received};
+use counterparty::Peer;
 use quorum::{Condition, replicas};
 use simchain::{NodeSettings, Place};
 
@@ -65,6 +68,32 @@ fn a_cheaters_bulky_claims_hide_no_rise_from_a_penalty() {
     world.set_fees(10, 1);
     for small in small.chunks(6) {
         pad_block(&mut world, small);
+        world.mine(1);
+    }
+    assert!(world.is_punished(&cheat));
+}
+
+/// The peer names coins of its own as fundings. It spends them with padded witnesses, and pays us only dust.
+#[test]
+fn bulky_spends_of_false_fundings_hide_no_rise_from_a_penalty() {
+    let mut world = world_of(stale_estimates());
+    let mut bulk = Vec::new();
+    for _ in 0..18 {
+        let mut spend = rival::claim(&mut world, &[], 1_000, 1);
+        spend.output[0] =
+            TxOut { value: Amount::from_sat(1_000), script_pubkey: world.signer().sweep_script().into() };
+        let script = spend.input[0].witness.last().unwrap().to_vec();
+        spend.input[0].witness = Witness::from_slice(&[vec![0; 380_000], script]);
+        let id = ChannelId(world.remotes.len() as u64 + 1);
+        let peer = Peer::new(id.0, id, world.signer().basepoints(id), false);
+        world.open_unfunded(peer.funded_at(spend.input[0].previous_output));
+        bulk.push(spend);
+    }
+    let cheat = cheat_with(&mut world, &[9_000_000]);
+    world.mine(1);
+    world.set_fees(10, 1);
+    for spends in bulk.chunks(6) {
+        world.give_to_miner(spends.to_vec());
         world.mine(1);
     }
     assert!(world.is_punished(&cheat));
