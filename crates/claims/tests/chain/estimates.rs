@@ -297,6 +297,22 @@ fn replicas_that_start_go_by_the_block_that_came_meanwhile() {
 }
 
 #[test]
+fn a_second_jump_in_fees_makes_no_urgent_close_late() {
+    let mut world = world_of(node(100, 144, true));
+    let id = world.open();
+    world.close(&[id], 2);
+    world.wait(1000);
+    for sat_vb in [40, 120] {
+        world.set_fees(sat_vb, 1);
+        world.mine(1);
+    }
+    let was_in_time = world.is_closed(id);
+    world.mine(1);
+    assert!(world.is_closed(id));
+    open_bug::expect_failure("jump-after-last-bid", || assert!(was_in_time));
+}
+
+#[test]
 fn closes_that_overflow_small_mempools_do_not_outbid_each_other() {
     let mut world = World::on(Chain::without_script_checks(), &[250_000; 400]);
     let small = NodeSettings { mempool_vb: Some(50_000), ..NodeSettings::default() };

@@ -112,3 +112,15 @@ fn a_top_up_is_split_while_a_larger_coin_is_being_withdrawn() {
     let status = world.status(0);
     assert!(status.fee_coins >= 122 && status.claims_pending == 0, "{status:?}");
 }
+
+#[test]
+fn a_withdrawal_is_not_fetched_once_for_each_of_its_coins() {
+    let mut world = world_that_will_keep(101);
+    world.open();
+    world.set_fees(50, 1);
+    withdraw_too_cheaply(&mut world, 101);
+    world.restart_all();
+    world.wait(2_000);
+    let copies = world.machine(0).node.copies_read.get();
+    assert!((1..50).contains(&copies), "{copies}");
+}

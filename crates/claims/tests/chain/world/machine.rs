@@ -130,6 +130,7 @@ impl Machine {
             stale_entry: self.node.stale_entry,
             forbids_gettxout: self.node.forbids_gettxout,
             blocks_read: &self.node.blocks_read,
+            copies_read: &self.node.copies_read,
             invents_above: self.node.invents_above,
             refuses: self.node.refuses,
             calls: &self.node.calls,
