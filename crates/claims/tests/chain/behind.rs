@@ -1,7 +1,7 @@
 //! A cluster that is proven to have lost updates publishes no commitment, and claims all else.
 
 use channel::{ChannelId, Revocation};
-use quorum::{Condition, Decision, Operation, PROOF_WAIT, Reply, Verdict, replicas};
+use quorum::{Answer, Body, Condition, Decision, Operation, PROOF_WAIT, Reply, Verdict, replicas};
 
 use crate::cheats::revoked;
 use crate::world::{Disk, World};
@@ -55,6 +55,51 @@ fn a_cheat_is_punished_while_due_and_frozen_channels_wait_for_the_operator() {
     world.wait(20_000);
     world.mine(6);
     assert_eq!([outdated, due, frozen].map(|id| world.is_closed(id)), [false, true, true]);
+}
+
+#[test]
+fn a_replica_that_has_yet_to_copy_a_fork_publishes_nothing_once_the_setback_has_ended() {
+    let mut world = World::new();
+    let [forked, prover] = [world.open(), world.open()];
+    world.wait(100);
+    let old = backups(&world);
+    let [_, (number, secret)] = [forked, prover].map(|id| {
+        let step = world.next_step(id, 0, 500);
+        world.save(id, step).unwrap().secret.unwrap()
+    });
+    world.wait(100);
+    world.writers.clear();
+    let newer = backups(&world);
+    let put_in = |world: &mut World, index: u8, disks: &[Disk]| {
+        world.machine(index).disk = disks[usize::from(index)].clone();
+        world.machine(index).is_read_only = true;
+        world.start(index, Condition::Unproven);
+    };
+    replicas().for_each(|index| put_in(&mut world, index, &old));
+    world.wait(1000);
+    world.new_writer();
+    world.close(&[forked], 6);
+    world.run(Operation::CheckSecret { channel: prover, revocation: Revocation { number, secret } }).unwrap();
+    world.wait(500);
+    let mut lagging = world.machine(4).disk.clone();
+    let record = &lagging.image.channels[&forked];
+    assert!(record.frozen().is_some() && !record.is_outdated());
+    for index in 0..3 {
+        put_in(&mut world, index, &newer);
+        world.wait(2000);
+    }
+    assert!(world.full_status(4).recovery.setback.is_none());
+
+    // It has heard that the setback is over, and copied nothing.
+    lagging.image.meta = world.machine(4).disk.image.meta;
+    world.machine(4).disk = lagging;
+    world.drops = |message| matches!(message.body, Body::Answer(Answer::Changes(_) | Answer::Copies { .. }));
+    (0..4).for_each(|index| world.machine(index).reaches_chain = false);
+    world.machine(4).is_read_only = false;
+    world.start(4, Condition::Witnessed);
+    world.close(&[prover], 6);
+    world.mine(20);
+    assert!(world.is_closed(prover) && !world.is_closed(forked));
 }
 
 const PROOF_WAIT_MS: u64 = PROOF_WAIT.as_millis() as u64;

@@ -12,8 +12,8 @@ use std::{rc::Rc, sync::Arc, time::Duration};
 
 use channel::ChannelId;
 use quorum::{
-    Bootstrap, Decision, Error, FOUNDER, MAJORITY, Operation, Refusal, ReplicaSet, Reply, Request, Ticket,
-    Trust, Verdict, replicas,
+    Bootstrap, Channel, Decision, Error, FOUNDER, MAJORITY, Operation, REPLICAS, Refusal, ReplicaSet, Reply,
+    Request, Ticket, Trust, Verdict, replicas,
 };
 use signer::Signer;
 use store::sim::Snapshot;
@@ -337,23 +337,29 @@ impl Restores {
     }
 
     fn check_nothing_revoked_can_be_signed(&mut self) {
-        // What a replica signs is what three others show it.
         self.wait(ms(300));
-        for (index, book) in replicas().flat_map(|index| self.books.iter().map(move |book| (index, book))) {
-            let record =
-                self.cluster.replica(index).and_then(|replica| replica.image().channels.get(&book.id));
-            self.record.path(record.is_some_and(|record| record.is_forked()), "a channel has forked");
-            let signable = record.filter(|record| !record.is_outdated()).and_then(|record| record.frozen());
-            let number = signable.and_then(|(state, _)| state.holder_number());
-            let is_revoked = number.is_some_and(|number| book.is_revoked(number));
-            require!(
-                self.record,
-                !is_revoked,
-                "no revoked state is signed",
-                "r{index}: {} at {number:?}",
-                book.id
-            );
+        // A replica looks at a majority before it signs, and any of those can tell it that its state is revoked.
+        for book in &self.books {
+            let records = Vec::from_iter(self.records(book.id));
+            records.iter().for_each(|record| self.record.path(record.is_forked(), "a channel has forked"));
+            let unaware = REPLICAS - records.iter().filter(|record| record.is_outdated()).count();
+            let is_signed = unaware >= MAJORITY && self.is_frozen_at_revoked_state(book);
+            require!(self.record, !is_signed, "no revoked state is signed", "{}", book.id);
         }
+        self.wait_for("every replica learns of a revoked state", |run| {
+            !run.books.iter().any(|book| run.is_frozen_at_revoked_state(book))
+        });
+    }
+
+    /// On some replica that does not know it.
+    fn is_frozen_at_revoked_state(&self, book: &Book) -> bool {
+        let frozen =
+            self.records(book.id).filter(|record| !record.is_outdated()).filter_map(|record| record.frozen());
+        frozen.filter_map(|(state, _)| state.holder_number()).any(|number| book.is_revoked(number))
+    }
+
+    fn records(&self, id: ChannelId) -> impl Iterator<Item = &Arc<Channel>> {
+        replicas().filter_map(move |index| self.cluster.replica(index)?.image().channels.get(&id))
     }
 
     fn close_all(&mut self) {
@@ -380,8 +386,7 @@ impl Restores {
 
     /// A loss was accepted, and no replica has the channel's newest update.
     fn is_written_off(&self, id: ChannelId) -> bool {
-        let records = replicas().filter_map(|index| self.cluster.replica(index)?.image().channels.get(&id));
-        let held = records.filter_map(|record| Some(record.current()?.seq)).max();
+        let held = self.records(id).filter_map(|record| Some(record.current()?.seq)).max();
         self.written_off.contains(&id)
             || (self.has_accepted_a_loss && held < self.cluster.histories.newest(id))
     }
