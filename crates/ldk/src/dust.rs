@@ -26,11 +26,19 @@ const MOST_DUST_MSAT: u64 = 546_000;
 
 #[derive(Clone, Copy, PartialEq, borsh::BorshSerialize, borsh::BorshDeserialize)]
 struct Cap {
-    multiplier: u64,
+    /// The node's own setting is this multiplier, or else a fixed limit of so many millisatoshis.
+    own: u64,
+    is_multiplier: bool,
     msat: u64,
 }
 
-/// The channels on which a fixed limit has stood in for the node's multiplier.
+impl Cap {
+    fn own(self) -> MaxDustHTLCExposure {
+        if self.is_multiplier { FeeRateMultiplier(self.own) } else { FixedLimitMsat(self.own) }
+    }
+}
+
+/// The channels on which a fixed limit has stood in for the node's own.
 #[derive(Default)]
 pub(crate) struct Dust {
     caps: HashMap<LdkChannelId, Cap>,
@@ -63,17 +71,21 @@ impl Dust {
             let most_msat = limits.fee_limit_sat(channel.channel_value_satoshis, 0) * 1000 / 2;
             let rate = channel.feerate_sat_per_1000_weight.unwrap_or(0).max(FEERATE_FLOOR_SATS_PER_KW);
             let own = match old {
-                Some(old) if set == FixedLimitMsat(old.msat) => FeeRateMultiplier(old.multiplier),
+                Some(old) if set == FixedLimitMsat(old.msat) => old.own(),
                 _ => set,
             };
-            let (cap, limit) = match own {
-                FeeRateMultiplier(_) if htlcs as u64 * MOST_DUST_MSAT <= most_msat => (None, own),
-                FeeRateMultiplier(multiplier) => {
-                    let msat = multiplier.saturating_mul(rate.into()).min(most_msat);
-                    (Some(Cap { multiplier, msat }), FixedLimitMsat(msat))
+            let cap = match own {
+                FeeRateMultiplier(_) if htlcs as u64 * MOST_DUST_MSAT <= most_msat => None,
+                FeeRateMultiplier(own) => Some(Cap {
+                    own,
+                    is_multiplier: true,
+                    msat: own.saturating_mul(rate.into()).min(most_msat),
+                }),
+                FixedLimitMsat(own) => {
+                    (own > most_msat).then_some(Cap { own, is_multiplier: false, msat: most_msat })
                 }
-                FixedLimitMsat(msat) => (None, FixedLimitMsat(msat.min(most_msat))),
             };
+            let limit = cap.map_or(own, |cap| FixedLimitMsat(cap.msat));
             // The record stays with a lifted cap, since a manager that is saved later may still have it.
             if let Some(cap) = cap.filter(|cap| Some(*cap) != old) {
                 store.write(
@@ -96,7 +108,7 @@ impl Dust {
         let Some(cap) = self.caps.get(&link.1).filter(|_| self.in_force.contains(&link.1)) else {
             return take_new_fee();
         };
-        set_limit(manager, link, FeeRateMultiplier(cap.multiplier));
+        set_limit(manager, link, cap.own());
         take_new_fee();
         set_limit(manager, link, FixedLimitMsat(cap.msat));
     }

@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use channel::Limits;
 use lab::Cluster;
 use lightning::util::config::{MaxDustHTLCExposure, UserConfig};
 use trace::{Op, Party};
@@ -72,17 +73,28 @@ pub fn the_fee_of_a_payers_small_htlcs_closes_no_channel(cluster: &Arc<Cluster>)
     Ok(())
 }
 
-/// The guard's limit on that channel is 25,000 sat, and the new fee is 39,000 sat over B's estimate.
 pub fn a_peers_new_fee_is_judged_by_the_nodes_own_dust_limit(cluster: &Arc<Cluster>) -> Result<()> {
+    take_a_new_fee(cluster, services::config(), 25_000_000)
+}
+
+pub fn a_peers_new_fee_is_judged_by_the_nodes_own_fixed_limit(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut config = services::config();
+    config.channel_config.max_dust_htlc_exposure = MaxDustHTLCExposure::FixedLimitMsat(50_000_000);
+    take_a_new_fee(cluster, config, Limits::default().fee_limit_sat(160_000, 0) * 1000 / 2)
+}
+
+/// The guard's limit on that channel is under 27,000 sat, and the new fee is 39,000 sat over B's estimate.
+fn take_a_new_fee(cluster: &Arc<Cluster>, config_of_b: UserConfig, cap_msat: u64) -> Result<()> {
     const FEERATE: u32 = 55_000;
     let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    world.b().manager.set_current_config(config_of_b);
     world.a.manager.create_channel(world.b().id(), 160_000, 0, 0, None, None).map_err(refused)?;
     closes::mine_until(&mut world, "the channel", |world| {
         Ok(!world.a.manager.list_usable_channels().is_empty())
     })?;
     let id = world.a.manager.list_channels()[0].channel_id;
     let limit = world.b().channel(id)?.config.map(|config| config.max_dust_htlc_exposure);
-    ensure!(limit == Some(MaxDustHTLCExposure::FixedLimitMsat(25_000_000)), "the limit is {limit:?}");
+    ensure!(limit == Some(MaxDustHTLCExposure::FixedLimitMsat(cap_msat)), "the limit is {limit:?}");
     world.save_b()?;
     world.replace_b()?;
     world.connect_b()?;

@@ -101,6 +101,7 @@ fn main() -> Result<()> {
         declines::a_burst_is_forwarded_only_as_far_as_the_wallet_covers_it,
         declines::no_htlc_is_intercepted_while_forwards_are_declined,
         limits::a_peers_new_fee_is_judged_by_the_nodes_own_dust_limit,
+        limits::a_peers_new_fee_is_judged_by_the_nodes_own_fixed_limit,
         proofs::a_proof_that_meets_an_outage_is_not_lost,
         limits::a_payers_dust_closes_no_channel,
         limits::the_fee_of_a_payers_small_htlcs_closes_no_channel,
