@@ -69,6 +69,7 @@ fn a_bundle_holds_only_what_its_host_needs_and_is_private() {
         let bundle = dir.path().join(member.to_string());
         let expected: &[&str] = match member {
             Member::Replica(_) => &["cluster.toml", "identity.pem", "seed", "trusted.pem"],
+            Member::Operator => &["birth", "cluster.toml", "identity.pem", "trusted.pem"],
             _ => &["cluster.toml", "identity.pem", "trusted.pem"],
         };
         assert_eq!(names_in(&bundle), expected);
