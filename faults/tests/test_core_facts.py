@@ -73,7 +73,10 @@ def test_large_calls_of_facts_all_reach_three_doubted_replicas(cluster: Cluster)
     assert within(60, lambda: all(map(cluster.chain.waiting, balances)))
 
 
-def test_the_asyncio_writer_brings_all_of_a_channels_facts_to_doubted_replicas(cluster: Cluster) -> None:
+@pytest.mark.parametrize("reads_between", [False, True])
+def test_the_asyncio_writer_brings_all_of_a_channels_facts_to_doubted_replicas(
+    cluster: Cluster, reads_between: bool
+) -> None:
     channel, htlcs = Channel(cluster), [Htlc(IN, 200_000, 400) for _ in range(12)]
     channel.update(4_000_000, htlcs)
     cluster.kill(*ALL, power_cut=True)
@@ -82,8 +85,13 @@ def test_the_asyncio_writer_brings_all_of_a_channels_facts_to_doubted_replicas(c
 
     async def save_each_once() -> list[object]:
         writer = aio.Writer(aio.connect(cluster.gateway_address, cluster.bundle(NODE)))
-        calls = [writer.save_facts(channel.id, [htlc.preimage]) for htlc in htlcs]
-        return list(await asyncio.gather(*calls, return_exceptions=True))
+        saves, reads = [], []
+        for htlc in htlcs:
+            saves.append(asyncio.create_task(writer.save_facts(channel.id, [htlc.preimage])))
+            if reads_between:
+                reads.append(asyncio.create_task(writer.read(channel.id)))
+        await asyncio.gather(*reads, return_exceptions=True)
+        return list(await asyncio.gather(*saves, return_exceptions=True))
 
     ends = asyncio.run(save_each_once())
     require(all(isinstance(end, quorumwatch.Unknown) for end in ends), f"some were never sent: {ends}")

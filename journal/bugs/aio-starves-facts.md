@@ -9,4 +9,4 @@
 
 **Cause.** A channel had one call out at a time. Doubted replicas keep a fact at once, but its call takes 10 s to end as unknown. What had waited 30 s was refused unsent, and its retry joined the back.
 
-**Fix.** Facts with no step or read between them go out together.
+**Fix.** Facts with no step between them go out together. At first a waiting read parted them too, and another tester of the clients showed 5 of 8 preimages unsent. A read now waits beside the line, for the calls before it.

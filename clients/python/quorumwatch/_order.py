@@ -20,8 +20,9 @@ class _Line:
     """One channel's calls."""
 
     sent: list[Item] = field(default_factory=list)
-    # A bare future waits only for its turn.
-    behind: deque[Item | asyncio.Future[None]] = field(default_factory=deque)
+    behind: deque[Item] = field(default_factory=deque)
+    # Each waits for the calls that came before it, and holds up none.
+    turns: dict[asyncio.Future[None], list[Item]] = field(default_factory=dict)
 
 
 class Queues:
@@ -43,9 +44,9 @@ class Queues:
         return item.answer
 
     async def wait_for_earlier_calls(self, channel: int) -> None:
-        if channel in self._lines:
+        if line := self._lines.get(channel):
             turn = asyncio.get_running_loop().create_future()
-            self._lines[channel].behind.append(turn)
+            line.turns[turn] = [*line.sent, *line.behind]
             await turn
 
     def _ended(self, item: Item, outcome: Outcome) -> None:
@@ -59,25 +60,29 @@ class Queues:
     def _go_on(self, channel: int) -> None:
         line = self._lines[channel]
         while line.behind and (not line.sent or (_is_facts(line.sent[0]) and _is_facts(line.behind[0]))):
-            following = line.behind.popleft()
-            if isinstance(following, Item):
-                line.sent.append(following)
-                self._batcher.add(following)
-            else:
-                _answer(following, None)
+            line.sent.append(line.behind.popleft())
+            self._batcher.add(line.sent[-1])
+        if line.turns:
+            _give_turns(line)
         if not line.sent:
             del self._lines[channel]
 
 
-def _is_facts(call: Item | asyncio.Future[None]) -> bool:
-    return isinstance(call, Item) and isinstance(call.request, pb.SaveFactsRequest)
+def _give_turns(line: _Line) -> None:
+    unended = {call.answer for call in (*line.sent, *line.behind)}
+    for turn, earlier in list(line.turns.items()):
+        if not any(call.answer in unended for call in earlier):
+            del line.turns[turn]
+            _answer(turn, None)
 
 
-def _drop_steps(behind: deque[Item | asyncio.Future[None]], failed: Request, error: Error) -> None:
+def _is_facts(call: Item) -> bool:
+    return isinstance(call.request, pb.SaveFactsRequest)
+
+
+def _drop_steps(behind: deque[Item], failed: Request, error: Error) -> None:
     """Fails the steps that were built on a failed call, up to a retry of it. Facts go ahead regardless."""
     for waiting in list(behind):
-        if not isinstance(waiting, Item):
-            continue
         if waiting.request == failed:
             return
         if isinstance(waiting.request, pb.UpdateRequest):
