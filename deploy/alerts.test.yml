@@ -162,6 +162,18 @@ tests:
         eval_time: 125m
         exp_samples: [*no_spare, {labels: '{alertname="QuorumwatchChainUnwatched"}', value: 1}]
 
+  - name: the only replica that reaches the chain is cut off from its peers
+    interval: 1m
+    input_series:
+      - {series: 'quorumwatch_chain_reachable{instance="r3"}', values: 0x5}
+      - {series: 'quorumwatch_chain_reachable{instance="r4"}', values: 1x5}
+      - {series: 'quorumwatch_live_peers{instance="r3"}', values: 3x5}
+      - {series: 'quorumwatch_live_peers{instance="r4"}', values: 0x5}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing", alertname="QuorumwatchChainUnwatched"})
+        eval_time: 3m
+        exp_samples: [{labels: '{}', value: 1}]
+
   - name: a fee spike outruns the reserve
     interval: 1m
     input_series:

@@ -179,13 +179,13 @@ groups:
       # Mainnet goes two hours without a block about once in three years.
       - alert: QuorumwatchChainUnwatched
         expr: >
-          max(quorumwatch_chain_reachable) == 0
+          max(quorumwatch_chain_reachable unless quorumwatch_live_peers < 2) == 0
           or (max(quorumwatch_chain_height) == max(quorumwatch_chain_height offset 2h))
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: No replica is seeing new blocks, so a cheat would go unpunished.
-          action: Check the Bitcoin Core nodes.
+          summary: No replica with a majority is seeing new blocks, so a cheat would go unpunished.
+          action: Check the Bitcoin Core nodes, and the links between the replicas.
 
       - alert: QuorumwatchClaimNearDeadline
         expr: max(quorumwatch_claims_near_deadline) > 0
