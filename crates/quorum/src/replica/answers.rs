@@ -22,7 +22,8 @@ impl Replica {
                 if id == core.run {
                     self.proof_wait.hear_peer(core, peer, Duration::from_millis(proof_wait_ms.into()));
                 }
-                self.exclusion.hear_pong(core, peer, serving, unheard);
+                core.unheard_by[usize::from(peer)] = unheard;
+                self.exclusion.hear_pong(core, peer, serving);
                 core.epochs.hear_peer(promised);
                 core.liveness.set_serving(peer, serving);
                 if has_room {

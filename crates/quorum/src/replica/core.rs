@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     Action, Address, Answer, Body, Change, Channel, DiskStatus, Effects, Epoch, Head, Image, Job, MAJORITY,
-    Message, RecordCopy, RecordSummary, ReplicaSet, Request, Summary, Time, Vector,
+    Message, REPLICAS, RecordCopy, RecordSummary, ReplicaSet, Request, Summary, Time, Vector,
     chunked::Chunked,
     job::{ReplyTo, Work},
     liveness::Liveness,
@@ -45,6 +45,8 @@ pub(super) struct Core {
     pub started_whole: bool,
     /// Those whose last pong said that their disk is full.
     pub full_replicas: ReplicaSet,
+    /// Whom each replica does not hear, by its last pong.
+    pub unheard_by: [ReplicaSet; REPLICAS],
     /// Those whose last pong was of release 0.2.0, which loses any answer that has a fee mark in it.
     pub reads_no_marks: ReplicaSet,
     /// The operator's word for a lost store. It is not stored, so no copy of the disk can bring it back.
@@ -99,6 +101,7 @@ impl Core {
             started_whole: false,
             reads_no_marks: ReplicaSet::default(),
             full_replicas: ReplicaSet::default(),
+            unheard_by: Default::default(),
             is_replaced: false,
             lack: None,
             suspicions: Suspicions::default(),
@@ -163,9 +166,17 @@ impl Core {
     /// Whether the disk is full, and the others can do without this replica. It then copies nothing, and so keeps
     /// its reserve for the freezes that it may yet be needed for.
     pub fn spares_reserve(&self) -> bool {
-        let can_save =
-            |peer: &u8| !self.full_replicas.contains(*peer) && self.liveness.is_live(*peer, self.now);
-        self.disk.is_full && self.peers().filter(can_save).count() >= MAJORITY
+        self.is_spare(self.peers(), |peer| self.liveness.is_live(peer, self.now))
+    }
+
+    /// Whether the disk is full, and one of `leaders` hears three other replicas that have room and are fit.
+    pub fn is_spare(&self, mut leaders: impl Iterator<Item = u8>, is_fit: impl Fn(u8) -> bool) -> bool {
+        let has_three = |leader: u8| {
+            let heard = self.peers().filter(|peer| !self.unheard_by[usize::from(leader)].contains(*peer));
+            let with_room = heard.filter(|peer| !self.full_replicas.contains(*peer));
+            is_fit(leader) && with_room.filter(|peer| is_fit(*peer)).count() >= MAJORITY
+        };
+        self.disk.is_full && leaders.any(has_three)
     }
 
     pub fn record(&self, id: ChannelId) -> Arc<Channel> {

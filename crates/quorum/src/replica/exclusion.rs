@@ -23,8 +23,6 @@ const UNHEARD_AFTER: Duration = Duration::from_millis(500);
 pub(super) struct Exclusion {
     pub delay: Duration,
     ticked_at: Time,
-    /// Whom each peer does not hear.
-    unheard_by: [ReplicaSet; REPLICAS],
     absences: [Absence; REPLICAS],
     ordered_until: [Time; REPLICAS],
     sweep: Option<Sweep>,
@@ -46,8 +44,8 @@ struct Sweep {
 
 impl Exclusion {
     pub fn new(now: Time) -> Self {
-        let (unheard_by, absences, ordered_until) = Default::default();
-        Self { delay: EXCLUDE_AFTER, ticked_at: now, unheard_by, absences, ordered_until, sweep: None }
+        let (absences, ordered_until) = Default::default();
+        Self { delay: EXCLUDE_AFTER, ticked_at: now, absences, ordered_until, sweep: None }
     }
 
     /// The operator's word stands in for the delay.
@@ -64,8 +62,7 @@ impl Exclusion {
         core.peers().filter(is_unheard).collect()
     }
 
-    pub fn hear_pong(&mut self, core: &mut Core, peer: u8, serving: bool, unheard: ReplicaSet) {
-        self.unheard_by[usize::from(peer)] = unheard;
+    pub fn hear_pong(&mut self, core: &mut Core, peer: u8, serving: bool) {
         // It has rejoined through the other three.
         if serving && !core.vector().of(peer).is_retired() {
             readmit(core, peer);
@@ -99,7 +96,7 @@ impl Exclusion {
                 && !core.image.meta.excluded.contains(absent);
             // One that others hear would only rejoin through them, again and again.
             let nobody_hears =
-                present.clone().all(|peer| self.unheard_by[usize::from(peer)].contains(absent));
+                present.clone().all(|peer| core.unheard_by[usize::from(peer)].contains(absent));
             if nobody_hears && (absence >= self.delay || is_ordered) {
                 retire(core, absent);
             }

@@ -60,7 +60,7 @@ impl Replica {
             Request::Close { channel, .. } if setback::is_behind_on(core, channel) => {
                 core.answer_now(reply, Answer::Refused(Refusal::ClusterBehind))
             }
-            Request::Close { channel, .. } if voter::stands_aside(core, channel) => {
+            Request::Close { channel, .. } if voter::stands_aside(core, channel, reply.to) => {
                 core.answer_now(reply, Answer::Refused(Refusal::Overloaded))
             }
             Request::Close { channel, within_blocks, closing } => {

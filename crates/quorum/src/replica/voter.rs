@@ -6,19 +6,22 @@ use channel::{ChannelId, ChannelState, Digest};
 use signer::{Certificate, Motion};
 
 use super::{core::Core, setback, source};
-use crate::{Answer, Ballot, Change, Choice, Have, Intent, MAJORITY, Seal, Vector, job::ReplyTo};
+use crate::{Address, Answer, Ballot, Change, Choice, Have, Intent, Seal, Vector, job::ReplyTo, replicas};
 
 /// Whether a full replica leaves a freeze to three others that can vote. Its reserve fits only the states that it held
-/// when it filled. Once it has a seal, it must see the freeze through.
-pub(super) fn stands_aside(core: &Core, id: ChannelId) -> bool {
-    let can_vote =
-        |peer: &u8| !core.full_replicas.contains(*peer) && core.liveness.is_serving(*peer, core.now);
-    core.disk.is_full && core.record(id).seal.is_none() && core.peers().filter(can_vote).count() >= MAJORITY
+/// when it filled. Once it has a seal, it must see the freeze through. A proposer can use only those that it hears.
+pub(super) fn stands_aside(core: &Core, id: ChannelId, asker: Address) -> bool {
+    let proposers = replicas().filter(|one| match asker {
+        Address::Replica(proposer) => *one == proposer,
+        Address::Client(_) => *one != core.index,
+    });
+    core.is_spare(proposers, |peer| core.liveness.is_serving(peer, core.now))
+        && core.record(id).seal.is_none()
 }
 
 pub(super) fn seal(core: &mut Core, reply: ReplyTo, have: Have, ballot: Ballot, intent: Intent) {
     let id = have.summary.id;
-    if stands_aside(core, id) && have.summary.update_count() > core.summary(id).update_count() {
+    if stands_aside(core, id, reply.to) && have.summary.update_count() > core.summary(id).update_count() {
         return core.answer_now(reply, Answer::Behind);
     }
     if promise(core, reply, id, Seal { ballot, intent, choice: None }) {
@@ -34,7 +37,7 @@ pub(super) fn choose(
     ballot: Ballot,
     intent: Intent,
 ) {
-    if setback::suspects(core, id, state.as_deref()) || stands_aside(core, id) {
+    if setback::suspects(core, id, state.as_deref()) || stands_aside(core, id, reply.to) {
         return core.answer_now(reply, Answer::Behind);
     }
     let motion = motion(state.as_deref(), ballot, &reply.vector);

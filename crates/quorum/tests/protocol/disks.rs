@@ -492,6 +492,19 @@ fn closes_take_no_reserve_from_full_replicas_that_are_not_needed() {
 }
 
 #[test]
+fn a_full_replica_votes_if_the_others_cannot_reach_each_other() {
+    let mut bench = Bench::new();
+    set_disk(&mut bench, 4, &DiskStatus { is_full: true, ..DiskStatus::default() });
+    bench.wait(1000);
+    bench.advance(0, A, 2);
+    bench.pass_only(|from, to, _| {
+        !matches!((from, to), (Address::Replica(from @ ..4), Address::Replica(to @ ..4)) if from / 2 != to / 2)
+    });
+    bench.wait(1000);
+    assert_eq!(bench.close(0, A), Ok(1));
+}
+
+#[test]
 fn closes_take_no_more_from_a_needed_replica_than_it_had_reserved() {
     let (mut bench, ids) = with_states_that_outgrew_a_full_zone();
     bench.kill(4);
