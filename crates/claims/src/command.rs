@@ -10,6 +10,8 @@ pub enum Command {
     Look {
         id: ChannelId,
         trusted_only: bool,
+        /// A lost store may hold only part of a channel, so it leaves claims to a peer if any can send.
+        has_able_peer: bool,
         token: u64,
     },
     Freeze(ChannelId, Intent),
@@ -32,7 +34,10 @@ pub enum Command {
 impl Command {
     pub fn apply(self, replica: &mut Replica, now: Time) {
         match self {
-            Self::Look { id, trusted_only, token } => replica.look(now, id, trusted_only, token),
+            Self::Look { id, trusted_only, has_able_peer, token } => {
+                let leaves_to_peers = has_able_peer && replica.image().meta.blank;
+                replica.look(now, id, trusted_only || leaves_to_peers, token)
+            }
             Self::Freeze(id, intent) => replica.freeze(now, id, intent),
             Self::LearnPreimage(id, preimage) => replica.learn_preimage(id, preimage),
             Self::Prune(id) => replica.prune(id),

@@ -182,6 +182,10 @@ impl Peers {
         self.rotation(|peer| is_recent(peer.able, now))
     }
 
+    pub fn has_able_peer(&self, now: Time) -> bool {
+        self.peers.iter().any(|peer| is_recent(peer.able, now))
+    }
+
     /// Those who can send and have found the fee coins.
     pub fn spenders(&self, now: Time) -> Rotation {
         self.rotation(|peer| is_recent(peer.able, now) && peer.has_wallet)

@@ -253,7 +253,8 @@ impl Engine {
         };
         let stored = self.channels.index.stored(id);
         self.looks.insert(token, Look { id, began: self.now, vetting, stored, purpose });
-        self.command(Command::Look { id, trusted_only, token });
+        let has_able_peer = self.peers.has_able_peer(self.now);
+        self.command(Command::Look { id, trusted_only, has_able_peer, token });
     }
 
     fn looked(&mut self, look: Look, view: Option<Arc<Channel>>) {

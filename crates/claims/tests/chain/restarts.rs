@@ -87,6 +87,22 @@ fn empty_stores_make_up_the_majority_for_a_penalty() {
 }
 
 #[test]
+fn stores_that_are_all_old_or_damaged_punish_a_cheat() {
+    for up in [3, 5] {
+        let mut world = World::new();
+        let id = revoked(&mut world, 2);
+        world.wait(200);
+        replicas().for_each(|replica| world.kill(replica));
+        (0..up).for_each(|replica| world.start(replica, Condition::Blank));
+        world.wait(1000);
+        let cheat = world.publish(id, 1).tx;
+        world.mine(4);
+        assert!(world.is_punished(&cheat), "with {up} up");
+        world.assert_coins_add_up(without_anchors(&cheat));
+    }
+}
+
+#[test]
 fn a_doubted_replica_does_not_send_our_commitment() {
     let mut world = World::new();
     let id = world.open();

@@ -297,8 +297,8 @@ impl Replica {
     /// count too, which is enough to claim the outputs of a confirmed commitment and for nothing else.
     pub fn look(&mut self, now: Time, id: ChannelId, trusted_only: bool, token: u64) {
         self.core.now = now;
-        // A doubted replica makes only the round that doubted ones may join, and only if it has its store.
-        if !self.core.trusted.channel(id) && (trusted_only || self.core.image.meta.blank) {
+        // A doubted replica makes only the round that doubted ones may join.
+        if trusted_only && !self.core.trusted.channel(id) {
             let refused = Notice::Looked { token, id, view: None, is_flushed: false };
             return self.core.effects.now.push(Action::Notify(refused));
         }
