@@ -9,6 +9,6 @@
 
 **Cause.** A writer reads each channel once in an epoch. Only the start or end of a setback made it take a new one, and with no proof there is neither.
 
-**Fix.** A store that another has stood in for, and that finds all five incarnations changed, raises its promise in the same way when it has rejoined. As for [its tails](last-update-gives-way.md), that misses a store whose machine rebooted more often than its stand-in's.
+**Fix.** A store that another has stood in for, and that finds all five incarnations changed, raises its promise too when it has rejoined. As for [its tails](last-update-gives-way.md), that misses a store whose machine rebooted more often than its stand-in's.
 
 **Cost.** One old backup can do the same, and the writer then reads each channel again.

@@ -60,6 +60,11 @@ impl Epoch {
         Self { counter: self.counter.saturating_add(Self::LEAP), random: 0 }
     }
 
+    /// The shortest leap, for one replica alone. Its peers may not hear of it, and would refuse a bid that is far ahead.
+    pub(crate) fn short_leap(self) -> Self {
+        Self { counter: self.counter.saturating_add(1), random: 0 }
+    }
+
     pub(crate) fn is_leap(self) -> bool {
         self.counter > 0 && self.random == 0
     }

@@ -29,8 +29,9 @@ pub(super) struct BroughtTails {
 
 impl BroughtTails {
     pub fn new(core: &Core, is_unproven: bool) -> Self {
-        let records =
-            core.image.channels.unordered().filter(|record| is_unproven && outgrows(record, record));
+        // A certificate shows that the tail beside it was never saved.
+        let may_be_saved = |record: &Channel| record.frozen().is_none() && outgrows(record, record);
+        let records = core.image.channels.unordered().filter(|record| is_unproven && may_be_saved(record));
         let records =
             records.map(|record| (record.id, (record.clone(), ReplicaSet::of(core.index)))).collect();
         let lives = (&core.vector()).into();
@@ -59,7 +60,7 @@ impl BroughtTails {
             if self.may_have_returned {
                 // The writer may know its channels only as the backups showed them. A new epoch has it read them again.
                 core.commit(Change::Meta(Meta {
-                    promised: core.image.meta.promised.leap(),
+                    promised: core.image.meta.promised.short_leap(),
                     ..core.image.meta
                 }));
             } else {

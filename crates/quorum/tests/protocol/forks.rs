@@ -306,10 +306,7 @@ fn two_old_stores_with_a_tail_that_was_never_saved_change_nothing() {
     let writer = bench.new_writer();
     grow(&mut bench, writer, Branch::Theirs(1));
     bench.heal();
-    for index in replicas() {
-        bench.start(index, Condition::Unproven);
-        bench.wait_until(|bench| bench.trusted().len() == 5);
-    }
+    reboot_in_turn(&mut bench);
     bring_back(&mut bench, &backups, 0..2);
     assert_eq!(bench.close(writer, A), Ok(0));
 }
@@ -320,4 +317,50 @@ fn a_writer_that_has_read_the_backups_goes_on_once_the_newer_stores_are_back_wit
     bench.run(writer, Operation::Read { channel: A }).unwrap();
     bring_back(&mut bench, &newest, 0..5);
     bench.advance(writer, A, 2);
+}
+
+fn reboot_in_turn(bench: &mut Bench) {
+    for index in replicas() {
+        bench.start(index, Condition::Unproven);
+        bench.wait_until(|bench| bench.trusted().len() == 5);
+    }
+}
+
+#[test]
+fn one_old_store_that_its_peers_cannot_reach_stops_no_update() {
+    let mut bench = Bench::new();
+    let backups = bench.disks.clone();
+    reboot_in_turn(&mut bench);
+    bench.wait(100);
+    bench.pass_only(|from, to, message| match (from, to) {
+        (Address::Replica(..4), Address::Replica(4)) => !is_request(message, |_| true),
+        (Address::Replica(4), Address::Replica(..4)) => is_request(message, |_| true),
+        _ => true,
+    });
+    bring_back(&mut bench, &backups, [4]);
+    bench.wait(1000);
+    bench.advance(0, A, 2);
+}
+
+#[test]
+fn three_backups_in_turn_do_not_take_a_step_that_lost_to_a_close_for_saved() {
+    let mut bench = Bench::new();
+    let step = bench.next_step(A, 1);
+    bench.pass_only(|from, to, message| match (from, to) {
+        (Address::Replica(from), Address::Replica(to)) => (from < 2) == (to < 2),
+        (_, Address::Replica(2..)) => !is_request(message, |request| matches!(request, Request::Update(..))),
+        _ => true,
+    });
+    bench.submit(0, Operation::Update { channel: A, step });
+    bench.wait_until(|bench| bench.record(1, A).tail.is_some());
+    let (now, intent) = (bench.now, Intent { cooperative: false, deadline: 0 });
+    bench.replicas[2].as_mut().unwrap().freeze(now, A, intent);
+    bench.wait_until(|bench| bench.record(2, A).frozen().is_some());
+    bench.heal();
+    bench.wait(2000);
+    let backups = bench.disks.clone();
+    reboot_in_turn(&mut bench);
+    bring_back(&mut bench, &backups, 0..3);
+    bench.wait(1000);
+    assert!(replicas().all(|index| !bench.record(index, A).is_outdated()));
 }
