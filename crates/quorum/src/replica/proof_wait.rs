@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use super::{core::Core, setback};
-use crate::{Action, Notice, ReplicaSet, Time};
+use crate::{Action, Notice, ReplicaSet, Setback, Time};
 
 /// Time for a node to connect, and for its peers to. A block takes ten times as long.
 pub const PROOF_WAIT: Duration = Duration::from_secs(60);
@@ -17,16 +17,15 @@ const LONGEST_TICK: Duration = Duration::from_secs(1);
 pub(super) struct ProofWait {
     left: Option<Duration>,
     ticked: Time,
-    /// The name of the setback that was open in a store which could not prove itself.
-    inherited: Option<u32>,
+    /// The setback that was open in a store which could not prove itself.
+    inherited: Option<Setback>,
     waiting_peers: ReplicaSet,
 }
 
 impl ProofWait {
     pub fn new(core: &Core, is_witnessed: bool) -> Self {
-        let open = core.image.meta.setback.filter(|setback| setback.is_open() && !is_witnessed);
-        let (inherited, waiting_peers) = (open.map(|setback| setback.name()), ReplicaSet::default());
-        Self { left: Some(PROOF_WAIT), ticked: core.now, inherited, waiting_peers }
+        let inherited = core.image.meta.setback.filter(|setback| setback.is_open() && !is_witnessed);
+        Self { left: Some(PROOF_WAIT), ticked: core.now, inherited, waiting_peers: ReplicaSet::default() }
     }
 
     pub fn left(&self) -> Option<Duration> {
@@ -64,8 +63,13 @@ impl ProofWait {
     /// With no word from a peer, as when a loss is proven.
     pub fn end_here(&mut self, core: &mut Core) {
         // The stores may be backups from a setback that has ended since, and that ending must not pass for this one's.
-        let inherited = core.image.meta.setback.filter(|setback| Some(setback.name()) == self.inherited);
-        inherited.into_iter().for_each(|setback| setback::begin_again(core, setback));
+        if let Some((now, inherited)) = core.image.meta.setback.zip(self.inherited) {
+            // Those that have ended it under another name have ranked it anew, and count as returned since this start.
+            let has_met_its_end = now.number != inherited.number && inherited.returned.is_empty();
+            if now.name() == inherited.name() && !has_met_its_end {
+                setback::begin_again(core, now);
+            }
+        }
         self.end(core);
     }
 

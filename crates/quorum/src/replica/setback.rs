@@ -204,7 +204,7 @@ pub(super) fn begin_again(core: &mut Core, setback: Setback) {
 pub(super) fn hear_page(core: &mut Core, page: &Page) {
     match page.setback.as_deref() {
         Some(&theirs) if !page.doubted => merge_vouched(core, theirs),
-        Some(&theirs) if !core.trusted.anything() || is_open(core) => merge(core, theirs),
+        Some(&theirs) if !core.trusted.anything() || is_open(core) => merge(core, theirs, false),
         _ => {}
     }
 }
@@ -212,7 +212,7 @@ pub(super) fn hear_page(core: &mut Core, page: &Page) {
 fn merge_vouched(core: &mut Core, theirs: Setback) {
     let vouched = &mut core.suspicions.vouched;
     *vouched = Some(vouched.map_or(theirs, |known| known.merged(theirs)));
-    merge(core, theirs);
+    merge(core, theirs, true);
 }
 
 pub(super) fn forget_vouched(core: &mut Core) {
@@ -235,7 +235,7 @@ pub(super) fn drop_unless_vouched(core: &mut Core) {
 }
 
 /// Takes in what a peer knows.
-fn merge(core: &mut Core, theirs: Setback) {
+fn merge(core: &mut Core, theirs: Setback, is_vouched: bool) {
     let known = core.image.meta.setback;
     let mut merged = known.map_or(theirs, |mine| mine.merged(theirs));
     let is_news = !is_open(core) && known.is_none_or(|mine| mine.name() != merged.name());
@@ -244,7 +244,8 @@ fn merge(core: &mut Core, theirs: Setback) {
         let has_returned = merged.is_open() && is_from_before(core, merged);
         // The node that runs now has taken over from those that this store knew, whatever their epochs. And a store
         // that returns lacks what its stand-in saved, whichever of the two has counted more incarnations.
-        let blank = core.image.meta.blank || has_returned;
+        // But if this store has seen a setback end, a doubted peer may be an old copy from that time, and no stand-in.
+        let blank = core.image.meta.blank || (has_returned && (is_vouched || known.is_none()));
         core.commit(Change::Meta(Meta { announced: Epoch::default(), blank, ..core.image.meta }));
         if has_returned {
             merged.returned.insert(core.index);

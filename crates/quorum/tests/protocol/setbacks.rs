@@ -205,6 +205,76 @@ fn one_old_store_from_a_setback_that_has_ended_does_not_open_it_again() {
 }
 
 #[test]
+fn nor_does_one_make_the_other_four_count_as_lost_after_a_blackout() {
+    for (is_accepted, real_disk_returns) in [(false, false), (false, true), (true, false), (true, true)] {
+        let Loss { mut bench, writer, newest, secrets } = loss();
+        check(&mut bench, writer, A, secrets[0]);
+        bench.wait(500);
+        let during = bench.disks.clone();
+        roll_back(&mut bench, &during);
+        bench.wait(500);
+        if is_accepted {
+            accept_loss(&mut bench)
+        } else {
+            bring_back(&mut bench, &newest, 0..5)
+        }
+        bench.wait(500);
+        let sound = bench.disks.clone();
+        replicas().for_each(|index| bench.kill(index));
+        bench.restore(4, during[4].clone());
+        (0..4).for_each(|index| bench.start(index, Condition::Unproven));
+        if real_disk_returns {
+            bench.wait(2000);
+            bench.restore(4, sound[4].clone());
+        }
+        bench.wait(5000);
+        assert_eq!((bench.trusted().len(), behind(&bench)), (5, vec![]), "{is_accepted} {real_disk_returns}");
+        assert!(bench.close(writer, B).is_ok());
+    }
+}
+
+#[test]
+fn three_newer_stores_end_it_though_a_blackout_came_between_them() {
+    let Loss { mut bench, writer, newest, secrets } = loss();
+    check(&mut bench, writer, A, secrets[0]);
+    bring_back(&mut bench, &newest, [0]);
+    let running = bench.disks.clone();
+    roll_back(&mut bench, &running);
+    bench.wait(1000);
+    bring_back(&mut bench, &newest, 1..3);
+    open_bug::expect_failure("blackout-forgets-returned-stores", || assert!(behind(&bench).is_empty()));
+    accept_loss(&mut bench);
+    assert_eq!(bench.close(writer, A), Ok(1));
+}
+
+#[test]
+fn newer_stores_return_before_any_proof_though_machines_had_rebooted() {
+    let mut bench = Bench::new();
+    let backups = bench.disks.clone();
+    [1, 2, 1, 2].into_iter().for_each(|index| reboot(&mut bench, index));
+    revoke(&mut bench, A);
+    bench.wait(500);
+    let newest = bench.disks.clone();
+    bench.silence_writers();
+    roll_back(&mut bench, &backups);
+    bench.wait(1500);
+    let stand_ins = bench.disks.clone();
+    for index in [0, 3, 4, 1, 2] {
+        bench.restore(index, newest[usize::from(index)].clone());
+        bench.wait(3000);
+    }
+    open_bug::expect_failure("unproven-return-counts-as-lost", || assert_eq!(bench.trusted().len(), 5));
+
+    // The runbook's way out.
+    bench.restore(4, stand_ins[4].clone());
+    bench.wait(2000);
+    [0, 3].into_iter().for_each(|index| bench.replace(index));
+    bench.wait_until(|bench| bench.trusted().len() == 5);
+    let writer = bench.new_writer();
+    assert_eq!(bench.close(writer, A), Ok(1));
+}
+
+#[test]
 fn a_setback_that_only_one_replica_has_stored_outlasts_its_reboot() {
     let Loss { mut bench, secrets, .. } = loss();
     bench.pass_only(|_, _, message| !is_request(message, |request| matches!(request, Request::Setback(_))));
