@@ -124,6 +124,7 @@ fn main() -> Result<()> {
         repeats::a_fulfil_that_is_repeated_late_is_claimed_once,
         refunds::recovery_refunds_nothing_if_the_paying_channel_was_pruned_before,
         refunds::a_backup_from_the_middle_of_a_forward_refunds_nothing,
+        refunds::a_backup_from_before_a_forward_does_not_repeat_it_after_the_prune,
         refunds::paying_an_old_invoice_after_a_recovery_closes_nothing,
         restores::a_peers_proof_is_shown_though_the_node_is_current,
         restores::a_record_has_the_last_secret_that_was_released_before_it,

@@ -185,6 +185,63 @@ pub fn a_backup_from_the_middle_of_a_forward_refunds_nothing(cluster: &Arc<Clust
     expect_no_refund(&mut world, &path.ab, &payment)
 }
 
+/// B has two channels to C. The payer names the larger, and LDK forwards over the smaller while it has that.
+pub fn a_backup_from_before_a_forward_does_not_repeat_it_after_the_prune(
+    cluster: &Arc<Cluster>,
+) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let path = world.open_path()?;
+    world.offer_c_a_channel(12_000_000, 0)?;
+    closes::mine_until(&mut world, "the channel", |world| {
+        Ok(world.b().manager.list_usable_channels().len() == 3)
+    })?;
+    let channels = world.b().manager.list_channels();
+    let small =
+        Hop::of(channels.iter().min_by_key(|it| it.channel_value_satoshis).context("B has no channel")?)?;
+    world.save_b()?;
+    world.replace_b()?;
+    world.connect_a()?;
+    world.run_until("A to reconnect", |world| !world.a.manager.list_usable_channels().is_empty())?;
+    let hops = [(world.b().id(), &path.ab, 1_000), (world.c.id(), &path.bc, SAT * 1000)];
+    let payment = payments::send_expiring(&world.a, &hops, &world.c, SAT, 500)?;
+    world.books.held.insert(payment.hash, false);
+    world.run_until("the HTLC", |world| world.b().manager.needs_pending_htlc_processing())?;
+    world.run_for(Duration::from_secs(1))?;
+    let backup = world.crash_b();
+    let forward = |world: &mut Guarded| {
+        world.b.as_mut().context("B is off")?.connect(&mut world.c)?;
+        world.run_until("C to reconnect", |world| {
+            let channels = world.b().manager.list_channels_with_counterparty(&world.c.id());
+            world.c.is_connected() && channels.iter().all(|channel| channel.is_usable)
+        })?;
+        world.run_until("the forward", |world| {
+            world.b().manager.process_pending_htlc_forwards();
+            world.refusal().is_some() || [path.bc, small].iter().any(|hop| has_reached_c(world, hop))
+        })
+    };
+
+    world.start_b(backup.clone())?;
+    forward(&mut world)?;
+    ensure!(has_reached_c(&world, &small), "LDK has chosen the larger channel");
+    world.run_until("the payment to arrive", |world| world.books.held[&payment.hash])?;
+    world.c.claim(payment.preimage);
+    let next = world.pay_from_b(&small, 5_000)?;
+    world.run_until("C to be paid", |world| world.has_ended(&next) && !world.has_htlcs(small.id))?;
+    world.crash_b();
+    order_close(&mut world, &small)?;
+    await_pruning(&mut world, &small)?;
+    world.recover_b(backup)?;
+    forward(&mut world)?;
+    open_bug::expect_failure("ldk-backup-repeats-forward", || {
+        assert!(!has_reached_c(&world, &path.bc), "B has forwarded the payment again")
+    });
+    Ok(())
+}
+
+fn has_reached_c(world: &Guarded, hop: &Hop) -> bool {
+    world.c.channel(hop.id).is_ok_and(|channel| !channel.pending_inbound_htlcs.is_empty())
+}
+
 /// A is away as B claims, so the channel does not move on, and nothing shows the backup to be old.
 pub fn a_backup_refunds_nothing_that_the_node_has_claimed_since(cluster: &Arc<Cluster>) -> Result<()> {
     let mut world: Guarded = scene::start(cluster, Store::Own)?;
