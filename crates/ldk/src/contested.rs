@@ -50,7 +50,16 @@ impl Contested {
 
     /// For a channel whose payments LDK would take for failed, though it would send none again.
     pub fn forbid_refunds(&mut self, id: ChannelId, claimable: HashSet<PaymentHash>) {
-        self.by_channel.insert(id, Payments { claimable, handled: HashSet::new() });
+        self.forbid_refunds_and_repeats(id, claimable, HashSet::new());
+    }
+
+    pub fn forbid_refunds_and_repeats(
+        &mut self,
+        id: ChannelId,
+        claimable: HashSet<PaymentHash>,
+        handled: HashSet<PaymentHash>,
+    ) {
+        self.by_channel.insert(id, Payments { claimable, handled });
     }
 
     pub fn is_empty(&self) -> bool {

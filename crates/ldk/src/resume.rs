@@ -99,7 +99,8 @@ pub(crate) fn resume(desk: &Arc<Desk>, is_current: bool) -> Result<(), StartErro
             }
             // A tombstone cannot show that the node is behind, so the channel may have paid for any that it offered.
             let htlcs = ledger.outbox.holder.iter().flat_map(|ours| ours.commitment.htlcs.iter());
-            if record.pruned && !is_current && !ledger.outbox.is_given_up {
+            let may_be_behind = record.pruned && !is_current && !ledger.outbox.is_given_up;
+            if may_be_behind {
                 lost_htlcs.get_or_insert_default().extend(htlcs.clone());
             }
             let offered = contested::hashes(htlcs, Direction::Offered);
@@ -108,7 +109,10 @@ pub(crate) fn resume(desk: &Arc<Desk>, is_current: bool) -> Result<(), StartErro
             paid.extend(ledger.outbox.preimages.iter().copied().chain(record.preimages()));
             let uncollected =
                 &paid.iter().map(|preimage| preimage.hash()).collect::<HashSet<_>>() & &incoming;
-            if !uncollected.is_empty() {
+            if may_be_behind && !earned.is_empty() {
+                // The backup may be from before their forwards.
+                desk.contested.lock().forbid_refunds_and_repeats(id, uncollected, earned.clone());
+            } else if !uncollected.is_empty() {
                 desk.contested.lock().forbid_refunds(id, uncollected);
             } else {
                 over.push((id, record.pruned));

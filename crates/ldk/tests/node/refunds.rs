@@ -232,9 +232,7 @@ pub fn a_backup_from_before_a_forward_does_not_repeat_it_after_the_prune(
     await_pruning(&mut world, &small)?;
     world.recover_b(backup)?;
     forward(&mut world)?;
-    open_bug::expect_failure("ldk-backup-repeats-forward", || {
-        assert!(!has_reached_c(&world, &path.bc), "B has forwarded the payment again")
-    });
+    ensure!(!has_reached_c(&world, &path.bc), "B has forwarded the payment again");
     Ok(())
 }
 
