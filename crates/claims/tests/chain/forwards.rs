@@ -5,6 +5,7 @@ use std::{ops::Range, sync::Arc};
 use bitcoind::Unfit;
 use channel::Direction::{Offered, Received};
 use channel::{ChannelId, Commitment, Htlc, Undefended};
+use counterparty::Peer;
 use quorum::{Condition, Error, Operation, Refusal, replicas};
 use quorumwatch_claims::Reserve;
 
@@ -455,4 +456,54 @@ fn the_htlcs_of_a_channel_that_we_have_closed_go_on_counting() {
         // Each claim takes over 10,000 sat at 50 sat/vB, and the wallet has 1,000,000 before its margin.
         assert!((25..100).contains(&made), "{made} at {sat_vb} sat/vB, after {blocks} blocks");
     }
+}
+
+#[test]
+fn closed_channels_that_were_never_funded_stop_no_forward() {
+    let mut world = World::with_small_wallet();
+    world.set_fees(2, 1);
+    world.mine(4);
+    let (incoming, id) = (world.open(), ChannelId(2));
+    let dead = world.open_unfunded(Peer::new(id.0, id, world.signer().basepoints(id), false));
+    // The wallet does not limit a node's own payments, so these stand for forwards that took all its room.
+    assert_eq!(world.offer(dead, 100..200), None);
+    world.close(&[dead], 6);
+    world.mine(8);
+    world.leap(300);
+    world.wait(3000);
+    world.receive(incoming, 0..1);
+    let cause = world.ask(0..1);
+    open_bug::expect_failure("dead-channels-stop-forwards", || assert_eq!(cause, None));
+}
+
+#[test]
+fn a_forward_is_declined_if_what_we_offered_on_its_channel_prices_it_out_in_a_spike() {
+    let mut world = World::new();
+    world.set_fees(2, 1);
+    world.mine(4);
+    let padded = world.open();
+    let small = (1..480).map(|payment| world.htlc(Offered, payment, 354, 500));
+    let htlcs = Vec::from_iter(small.chain([world.htlc(Received, 0, 500_000, 60)]));
+    world.update_with(padded, 0, 0, |commitment| {
+        commitment.to_counterparty_sat += commitment.to_holder_sat - 10_000;
+        commitment.to_counterparty_sat -= htlcs.iter().map(Htlc::amount_sat).sum::<u64>();
+        (commitment.to_holder_sat, commitment.htlcs) = (10_000, htlcs.as_slice().into());
+    });
+    let cause = cause(world.run(Operation::MayForward(vec![world.htlc(Offered, 0, 500_000, 20)])));
+    open_bug::expect_failure("padding-before-the-forward", || {
+        assert_eq!(cause, Some(Undefended::IncomingPadded))
+    });
+}
+
+#[test]
+fn forwards_in_a_spike_are_made_only_as_far_as_the_wallet_can_claim_them_after_it() {
+    let mut world = World::with_small_wallet();
+    world.set_fees(600, 1);
+    world.mine(4);
+    world.wait(2000);
+    let [incoming, onward] = [world.open(), world.open()];
+    world.receive(incoming, 0..200);
+    // At 50 sat/vB their claims take 2,000,000 sat.
+    let cause = world.offer(onward, 0..200);
+    open_bug::expect_failure("spike-admits-small-forwards", || assert!(is_short(cause)));
 }

@@ -1,0 +1,12 @@
+# The HTLCs of closed channels that were never funded count against the fee wallet for good, and can stop all forwards
+
+- State: open
+- Harm: stops
+- Found by: an independent tester of the fixes for forwards
+- Test: `closed_channels_that_were_never_funded_stop_no_forward` in `crates/claims/tests/chain/forwards.rs`
+
+**How it showed.** A peer's zero-conf channels took forwards until the wallet declined more, and were never funded. The node closed them, and honest forwards were still declined long after those HTLCs had expired. It came with the fix of `closed-channels-htlcs-count-for-nothing`.
+
+**Cause.** A frozen channel counts until its commitment confirms, which an unfunded one never does.
+
+**Tried.** Leaving out a frozen channel that lacks its funding output came too late for an independent test. A larger wallet lets forwards go on.

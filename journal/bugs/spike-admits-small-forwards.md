@@ -1,0 +1,12 @@
+# Forwards that are not worth their claim in a fee spike are admitted without limit, and can outgrow the fee wallet when fees fall
+
+- State: open
+- Harm: money
+- Found by: an independent tester of the fixes for forwards
+- Test: `forwards_in_a_spike_are_made_only_as_far_as_the_wallet_can_claim_them_after_it` in `crates/claims/tests/chain/forwards.rs`
+
+**How it showed.** At 600 sat/vB, a wallet of 2,000,000 sat admitted 600 forwards of 100,000 sat. Fees fell to 50, and 550 were unclaimed at their expiry.
+
+**Cause.** An HTLC that is worth less than its claim at the going rate counts for nothing.
+
+**Tried.** [Small HTLCs](small-forwards-escape-spike-floor.md) now count at the highest rate at which they are worth claiming, but only above the going rate. Doing the same below it came too late for an independent test.
