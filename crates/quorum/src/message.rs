@@ -254,6 +254,9 @@ pub enum Answer {
         proof_wait_ms: u32,
         #[borsh(deserialize_with = "extensible::trailing")]
         tombstones: Tombstones,
+        /// It is trusted, and has no channel and no value.
+        #[borsh(deserialize_with = "extensible::trailing")]
+        is_empty: bool,
     } = 6,
     Status(
         #[borsh(serialize_with = "extensible::json::write", deserialize_with = "extensible::json::read")]

@@ -18,9 +18,20 @@ impl Replica {
         core.liveness.heard(peer, core.now);
         let sweeps = (&mut self.exclusion, &mut self.recovery);
         match answer {
-            Answer::Pong { serving, has_room, height, promised, unheard, proof_wait_ms, load, .. } => {
+            Answer::Pong {
+                serving,
+                has_room,
+                height,
+                promised,
+                unheard,
+                proof_wait_ms,
+                load,
+                is_empty,
+                ..
+            } => {
                 if id == core.run {
-                    self.proof_wait.hear_peer(core, peer, Duration::from_millis(proof_wait_ms.into()));
+                    let left = Duration::from_millis(proof_wait_ms.into());
+                    self.proof_wait.hear_peer(core, peer, left, is_empty);
                 }
                 core.unheard_by[usize::from(peer)] = unheard;
                 self.exclusion.hear_pong(core, peer, serving);

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use super::{core::Core, setback};
-use crate::{Action, Notice, ReplicaSet, Setback, Time};
+use crate::{Action, MAJORITY, Notice, ReplicaSet, Setback, Time};
 
 /// Time for a node to connect, and for its peers to. A block takes ten times as long.
 pub const PROOF_WAIT: Duration = Duration::from_secs(60);
@@ -20,12 +20,25 @@ pub(super) struct ProofWait {
     /// The setback that was open in a store which could not prove itself.
     inherited: Option<Setback>,
     waiting_peers: ReplicaSet,
+    /// `None` if this store has to copy from its peers before it is trusted, and so misses no channel.
+    empty_peers: Option<ReplicaSet>,
+}
+
+/// Values count, since they may hold a node's channels.
+pub(super) fn is_empty(core: &Core) -> bool {
+    core.trusted.every_channel() && core.census.channels() == 0 && core.image.values.bytes() == 0
 }
 
 impl ProofWait {
     pub fn new(core: &Core, is_witnessed: bool) -> Self {
         let inherited = core.image.meta.setback.filter(|setback| setback.is_open() && !is_witnessed);
-        Self { left: Some(PROOF_WAIT), ticked: core.now, inherited, waiting_peers: ReplicaSet::default() }
+        Self {
+            left: Some(PROOF_WAIT),
+            ticked: core.now,
+            inherited,
+            waiting_peers: ReplicaSet::default(),
+            empty_peers: is_witnessed.then(ReplicaSet::default),
+        }
     }
 
     pub fn left(&self) -> Option<Duration> {
@@ -44,17 +57,20 @@ impl ProofWait {
         let Some(left) = self.left.filter(|_| core.trusted.every_channel()) else { return };
         let is_proven =
             self.inherited.is_some() && core.peers().all(|peer| self.waiting_peers.contains(peer));
-        // A new cluster has nothing to close from old data. Values may hold a node's channels, and it waits too.
-        let is_empty = core.census.channels() == 0 && core.image.values.bytes() == 0;
-        if left.is_zero() || is_proven || is_empty {
+        // A new cluster has nothing to close from old data. One store may only have been away for all of it.
+        let is_new = is_empty(core) && self.empty_peers.is_none_or(|peers| peers.len() + 1 >= MAJORITY);
+        if left.is_zero() || is_proven || is_new {
             self.end_here(core);
         }
     }
 
     /// Only from the answer to a ping of this run, which shows that the peer was up after this process started.
-    pub fn hear_peer(&mut self, core: &mut Core, peer: u8, left: Duration) {
+    pub fn hear_peer(&mut self, core: &mut Core, peer: u8, left: Duration, is_empty: bool) {
         self.left = self.left.map(|mine| mine.min(left));
         self.waiting_peers.insert(peer);
+        if let Some(peers) = self.empty_peers.as_mut().filter(|_| is_empty) {
+            peers.insert(peer);
+        }
         if left.is_zero() {
             self.end(core);
         }

@@ -156,6 +156,7 @@ impl Replica {
                 advice,
                 load: self.demand.load,
                 tombstones: self.events.tombstones(self.core.census.pruned),
+                is_empty: super::proof_wait::is_empty(&self.core),
                 proof_wait_ms: self.proof_wait.left().map_or(0, |left| left.as_millis() as u32),
             },
         );

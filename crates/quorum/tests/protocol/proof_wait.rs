@@ -59,6 +59,23 @@ fn it_lasts_for_a_minute_in_which_a_majority_serves_whatever_restarts_meanwhile(
 }
 
 #[test]
+fn a_replica_that_missed_every_channel_does_not_take_the_cluster_for_empty() {
+    for has_channel in [false, true] {
+        let mut bench = Bench::empty();
+        bench.bootstrap();
+        bench.new_writer();
+        bench.kill(4);
+        if has_channel {
+            bench.open(A);
+        }
+        replicas().for_each(|index| bench.kill(index));
+        replicas().for_each(|index| bench.start(index, Condition::Witnessed));
+        bench.wait(1000);
+        assert_eq!(waiting(&bench).len(), if has_channel { 5 } else { 0 });
+    }
+}
+
+#[test]
 fn a_pong_from_before_the_blackout_does_not_end_it() {
     let mut bench = Bench::new();
     bench.pass_only(|_, _, message| !matches!(message.body, Body::Answer(Answer::Pong { .. })));
