@@ -1,6 +1,6 @@
 //! Which blocks count as having passed a claim over.
 
-use bitcoin::{Amount, TxOut, Witness};
+use bitcoin::{Amount, OutPoint, TxOut, Witness};
 use channel::ChannelId;
 use channel::Direction::{Offered, Received};
 use counterparty::Peer;
@@ -73,6 +73,50 @@ fn a_cheaters_bulky_claims_hide_no_rise_from_a_penalty() {
     assert!(world.is_punished(&cheat));
 }
 
+fn name_as_funding(world: &mut World, outpoint: OutPoint) {
+    let id = ChannelId(world.remotes.len() as u64 + 1);
+    world.open_unfunded(Peer::new(id.0, id, world.signer().basepoints(id), false).funded_at(outpoint));
+}
+
+#[test]
+fn penalties_on_outputs_that_are_named_as_fundings_do_not_pass_for_the_market() {
+    let mut world = rival::world();
+    world.set_fees(10, 1);
+    for _ in 0..25 {
+        let cheat = cheat_with(&mut world, &[100_000; 400]).compute_txid();
+        [10, 300].into_iter().for_each(|vout| name_as_funding(&mut world, OutPoint::new(cheat, vout)));
+    }
+    world.mine(1);
+    world.wait(3_000);
+    world.mine(1);
+    let rate = world.status(0).feerate_sat_vb;
+    open_bug::expect_failure("false-fundings-disown-penalties", || {
+        assert!((10..15).contains(&rate), "{rate}")
+    });
+}
+
+/// An HTLC's script takes the path of its timeout for any item that is no preimage and not the revocation key.
+#[test]
+fn bulky_claims_that_look_like_penalties_hide_no_rise_from_a_penalty() {
+    let mut world = world_of(stale_estimates());
+    let htlcs = closed(&mut world, Close::Theirs, Offered, &alike(18, 3_000_000)).targets;
+    let cheat = cheat_with(&mut world, &[9_000_000]);
+    world.mine(1);
+    world.set_fees(10, 1);
+    let script = [&[0x76, 0xa9, 20][..], &[7; 20], &[0x87]].concat();
+    for htlcs in htlcs.chunks(6) {
+        for htlc in htlcs {
+            let mut claim = rival::claim(&mut world, &[*htlc], 1_900_000, 2_200);
+            claim.input.truncate(1);
+            claim.output[0].value = Amount::from_sat(1_000);
+            claim.input[0].witness = Witness::from_slice(&[vec![1; 72], vec![2; 33], script.clone()]);
+            world.give_to_miner([claim]);
+        }
+        world.mine(1);
+    }
+    open_bug::expect_failure("fake-revocation-passes-for-ours", || assert!(world.is_punished(&cheat)));
+}
+
 /// The peer names coins of its own as fundings. It spends them with padded witnesses, and pays us only dust.
 #[test]
 fn bulky_spends_of_false_fundings_hide_no_rise_from_a_penalty() {
@@ -84,9 +128,7 @@ fn bulky_spends_of_false_fundings_hide_no_rise_from_a_penalty() {
             TxOut { value: Amount::from_sat(1_000), script_pubkey: world.signer().sweep_script().into() };
         let script = spend.input[0].witness.last().unwrap().to_vec();
         spend.input[0].witness = Witness::from_slice(&[vec![0; 380_000], script]);
-        let id = ChannelId(world.remotes.len() as u64 + 1);
-        let peer = Peer::new(id.0, id, world.signer().basepoints(id), false);
-        world.open_unfunded(peer.funded_at(spend.input[0].previous_output));
+        name_as_funding(&mut world, spend.input[0].previous_output);
         bulk.push(spend);
     }
     let cheat = cheat_with(&mut world, &[9_000_000]);
