@@ -348,6 +348,21 @@ fn an_htlc_is_claimed_though_its_commitment_is_padded_after_the_forward() {
 }
 
 #[test]
+fn a_forward_is_declined_if_it_takes_the_balance_that_pays_for_our_padding() {
+    let mut world = World::new();
+    let [padded, other] = [world.open(), world.open()];
+    let small = (2..481).map(|payment| world.htlc(Offered, payment, 354, 500));
+    let mut htlcs = Vec::from_iter(small.chain([world.htlc(Received, 0, 500_000, 60)]));
+    let balance_sat = world.carry(padded, &htlcs).unwrap().to_holder_sat;
+    world.carry(other, &[world.htlc(Received, 1, balance_sat - 10_000, 100)]).unwrap();
+    htlcs.push(world.htlc(Offered, 1, balance_sat - 10_000, 60));
+    let cause = cause(world.carry(padded, &htlcs));
+    open_bug::expect_failure("forward-drains-padded-channel", || {
+        assert_eq!(cause, Some(Undefended::OnwardPadded))
+    });
+}
+
+#[test]
 fn small_forwards_count_at_the_highest_rate_at_which_they_are_worth_claiming() {
     for waits_ms in [0, 2000] {
         let mut world = World::with_small_wallet();

@@ -517,3 +517,17 @@ fn a_payers_dust_that_comes_beside_a_settled_htlc_of_ours_is_not_the_funders() {
     let is_saved = bench.takes_apart(A, Change { theirs_sat: 110_000, paid_sat: 0, ..idle }, pending);
     open_bug::expect_failure("dust-beside-settled-htlc-closes", || assert!(is_saved));
 }
+
+#[test]
+fn a_funders_outputs_are_not_priced_at_a_rate_that_it_has_lowered() {
+    let mut bench = bench();
+    bench.limit_fees_to(66_666);
+    let first_sat = bench.peers[&A].state().commitment().fee_sat;
+    let mut takes = |fee_sat: u64, theirs_sat, crowd| {
+        let change = Change { ours_sat: fee_sat - first_sat, theirs_sat, crowd, ..NONE };
+        bench.takes_apart(A, change, change)
+    };
+    assert!(takes(28_100, 0, 0) && takes(28_100, 30_000, 0) && takes(14_050, 30_000, 0));
+    let is_saved = (1..14).all(|crowd| takes(14_050 + 2_150 * crowd, 30_000, crowd));
+    open_bug::expect_failure("old-rate-prices-new-outputs", || assert!(is_saved));
+}
