@@ -5,7 +5,7 @@
 - Found by: an independent tester of the operator's tools
 - Test: `three_newer_stores_end_it_though_a_blackout_came_between_them` in `crates/quorum/tests/protocol/setbacks.rs`
 
-**How it showed.** One newer store returned, all five lost power, and two more returned. The cluster stayed behind. The last two stores end that, unless three were forgotten. `accept-loss` ends it too, and loses nothing then.
+**How it showed.** One newer store returned, all five lost power, and two more returned. The cluster stayed behind. The last two stores end that, unless three were forgotten. `accept-loss` ends it too.
 
 **Cause.** After a blackout the stores may be backups from a setback that has ended since, so the count starts again. A store counts only as it returns, which it cannot do twice.
 

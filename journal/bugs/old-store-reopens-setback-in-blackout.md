@@ -1,14 +1,14 @@
-# After a blackout, one old store made the four sound ones count as lost
+# After a blackout, one old store made the four sound ones count as lost, or mark a sound channel as forked
 
 - State: fixed
-- Harm: stops
-- Found by: an independent tester of the operator's tools
-- Test: `nor_does_one_make_the_other_four_count_as_lost_after_a_blackout` in `crates/quorum/tests/protocol/setbacks.rs`
+- Harm: money
+- Found by: independent testers of the operator's tools and of the fixes
+- Test: `nor_does_one_change_the_other_four_after_a_blackout` in `crates/quorum/tests/protocol/setbacks.rs`
 
-**How it showed.** The cluster had been behind, and had recovered. After a later blackout, one replica started on a copy from that time. `status` asked for `replace` on the four others, and on all five once the real disk was back.
+**How it showed.** The cluster had been behind, and had recovered. After a later blackout, one replica started on a copy from that time. `status` asked for `replace` on the four others, and on all five once the real disk was back. A step that was never saved could also be noted as a revocation, and an HTLC of 3,000,000 sat was lost.
 
 **Cause.** [The earlier fix](old-store-reopens-setback.md) needs trusted peers. With none, the four took up the old setback, and each took itself for a store that returns in place of a stand-in.
 
-**Fix.** A store that has seen a setback end does not count as lost on a doubted peer's word. The setback still opens, since the copy may be a true stand-in, and ends as soon as the five are compared. That needed one more change: the copy gave the setback a new name, which forgot the four. It no longer does so if they have ranked it anew.
+**Fix.** Between an open setback and a later one that has ended, a doubted replica goes by what three peers say. The copy gives its own up and counts as lost, like any old store, and the four change nothing.
 
-**Cost.** A copy from a time when some stores had already returned must still start that count again, and then [the cluster stays behind](blackout-forgets-returned-stores.md).
+**Tried.** The first fix let the four take the setback up without counting as lost. A tester broke it in five ways: the four forgot the last writer, so a replaced gateway took over; [two ways](returning-stores-drop-a-saved-update.md) to a [revoked commitment](old-copy-skips-the-proof-wait.md); the false fork; and a restart that left the cluster behind. It was undone.

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use super::{core::Core, setback};
-use crate::{Action, MAJORITY, Notice, ReplicaSet, Setback, Time};
+use crate::{Action, MAJORITY, Notice, ReplicaSet, Time};
 
 /// Time for a node to connect, and for its peers to. A block takes ten times as long.
 pub const PROOF_WAIT: Duration = Duration::from_secs(60);
@@ -17,8 +17,8 @@ const LONGEST_TICK: Duration = Duration::from_secs(1);
 pub(super) struct ProofWait {
     left: Option<Duration>,
     ticked: Time,
-    /// The setback that was open in a store which could not prove itself.
-    inherited: Option<Setback>,
+    /// The name of the setback that was open in a store which could not prove itself.
+    inherited: Option<u32>,
     waiting_peers: ReplicaSet,
     /// `None` if this store has to copy from its peers before it is trusted, and so misses no channel.
     empty_peers: Option<ReplicaSet>,
@@ -31,11 +31,11 @@ pub(super) fn is_empty(core: &Core) -> bool {
 
 impl ProofWait {
     pub fn new(core: &Core, is_witnessed: bool) -> Self {
-        let inherited = core.image.meta.setback.filter(|setback| setback.is_open() && !is_witnessed);
+        let open = core.image.meta.setback.filter(|setback| setback.is_open() && !is_witnessed);
         Self {
             left: Some(PROOF_WAIT),
             ticked: core.now,
-            inherited,
+            inherited: open.map(|setback| setback.name()),
             waiting_peers: ReplicaSet::default(),
             empty_peers: is_witnessed.then(ReplicaSet::default),
         }
@@ -55,8 +55,10 @@ impl ProofWait {
 
     pub fn end_if_due(&mut self, core: &mut Core) {
         let Some(left) = self.left.filter(|_| core.trusted.every_channel()) else { return };
-        let is_proven =
-            self.inherited.is_some() && core.peers().all(|peer| self.waiting_peers.contains(peer));
+        // One that has turned out to be over proves nothing of these stores.
+        let is_proven = self.inherited.is_some()
+            && setback::is_open(core)
+            && core.peers().all(|peer| self.waiting_peers.contains(peer));
         // A new cluster has nothing to close from old data. One store may only have been away for all of it.
         let is_new = is_empty(core) && self.empty_peers.is_none_or(|peers| peers.len() + 1 >= MAJORITY);
         if left.is_zero() || is_proven || is_new {
@@ -79,13 +81,8 @@ impl ProofWait {
     /// With no word from a peer, as when a loss is proven.
     pub fn end_here(&mut self, core: &mut Core) {
         // The stores may be backups from a setback that has ended since, and that ending must not pass for this one's.
-        if let Some((now, inherited)) = core.image.meta.setback.zip(self.inherited) {
-            // Those that have ended it under another name have ranked it anew, and count as returned since this start.
-            let has_met_its_end = now.number != inherited.number && inherited.returned.is_empty();
-            if now.name() == inherited.name() && !has_met_its_end {
-                setback::begin_again(core, now);
-            }
-        }
+        let inherited = core.image.meta.setback.filter(|setback| Some(setback.name()) == self.inherited);
+        inherited.into_iter().for_each(|setback| setback::begin_again(core, setback));
         self.end(core);
     }
 

@@ -204,32 +204,75 @@ fn one_old_store_from_a_setback_that_has_ended_does_not_open_it_again() {
     }
 }
 
-#[test]
-fn nor_does_one_make_the_other_four_count_as_lost_after_a_blackout() {
-    for (is_accepted, real_disk_returns) in [(false, false), (false, true), (true, false), (true, true)] {
-        let Loss { mut bench, writer, newest, secrets } = loss();
-        check(&mut bench, writer, A, secrets[0]);
-        bench.wait(500);
-        let during = bench.disks.clone();
+/// A cluster that was behind and has got over it, and its stores from that time.
+fn after_a_setback(is_renamed: bool, is_accepted: bool) -> (Bench, usize, [Disk; 5]) {
+    let Loss { mut bench, writer, newest, secrets } = loss();
+    check(&mut bench, writer, A, secrets[0]);
+    bench.wait(500);
+    let during = bench.disks.clone();
+    if is_renamed {
         roll_back(&mut bench, &during);
         bench.wait(500);
-        if is_accepted {
-            accept_loss(&mut bench)
-        } else {
-            bring_back(&mut bench, &newest, 0..5)
-        }
-        bench.wait(500);
+    }
+    if is_accepted {
+        accept_loss(&mut bench)
+    } else {
+        bring_back(&mut bench, &newest, 0..5)
+    }
+    bench.wait(500);
+    (bench, writer, during)
+}
+
+#[test]
+fn nor_does_one_change_the_other_four_after_a_blackout() {
+    for (is_accepted, real_disk_returns) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut bench, writer, during) = after_a_setback(true, is_accepted);
         let sound = bench.disks.clone();
         replicas().for_each(|index| bench.kill(index));
         bench.restore(4, during[4].clone());
         (0..4).for_each(|index| bench.start(index, Condition::Unproven));
+        bench.wait(2000);
+        let kept = |disk: &Disk| (disk.image.meta.blank, disk.image.meta.setback, disk.image.meta.announced);
+        (0..4).for_each(|index| assert_eq!(kept(&bench.disks[index]), kept(&sound[index])));
+        assert!(bench.trusted().is_empty());
         if real_disk_returns {
-            bench.wait(2000);
             bench.restore(4, sound[4].clone());
+        } else {
+            bench.replace(4);
         }
         bench.wait(5000);
         assert_eq!((bench.trusted().len(), behind(&bench)), (5, vec![]), "{is_accepted} {real_disk_returns}");
         assert!(bench.close(writer, B).is_ok());
+    }
+}
+
+#[test]
+fn one_backup_from_a_setback_that_has_ended_does_not_cut_the_wait_for_a_proof_short() {
+    for is_renamed in [false, true] {
+        let (mut bench, _, during) = after_a_setback(is_renamed, true);
+        replicas().for_each(|index| bench.kill(index));
+        bench.restore(4, during[4].clone());
+        (0..4).for_each(|index| bench.start(index, Condition::Unproven));
+        bench.wait(2000);
+        bench.replace(4);
+        bench.wait(3000);
+        assert_eq!(bench.trusted().len(), 5);
+        assert!(replicas().all(|index| bench.status(index).recovery.proof_wait_ms.is_some()), "{is_renamed}");
+    }
+}
+
+#[test]
+fn three_stores_that_return_together_from_a_second_setback_wait_for_the_operator() {
+    for backups_know_the_first in [false, true] {
+        let first = Bench::new().disks;
+        let (mut bench, writer, _) = after_a_setback(true, false);
+        let backups = if backups_know_the_first { bench.disks.clone() } else { first };
+        let (_, newest) = lose_since(&mut bench, writer, &backups);
+        replicas().for_each(|index| bench.kill(index));
+        (0..3).for_each(|index| bench.restore(index, newest[usize::from(index)].clone()));
+        (3..5).for_each(|index| bench.start(index, Condition::Unproven));
+        bench.wait(3000);
+        assert!(bench.trusted().is_empty(), "{backups_know_the_first}");
     }
 }
 

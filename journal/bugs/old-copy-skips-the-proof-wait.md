@@ -1,0 +1,12 @@
+# One backup from a past setback ended the wait for a proof at once, and a revoked commitment was published
+
+- State: fixed
+- Harm: revoked state
+- Found by: an independent tester of the fixes
+- Test: `one_backup_from_a_setback_that_has_ended_does_not_cut_the_wait_for_a_proof_short` in `crates/quorum/tests/protocol/setbacks.rs`
+
+**How it showed.** All five were restored with an HTLC overdue, four from after a setback and one from during it. The commitment went out 2 s after the start, and the node's proof came at 20 s. No release had this bug.
+
+**Cause.** A store that starts with an open setback ends the wait, since the setback holds all closes anyway. It did so even when its peers had shown that setback to be over.
+
+**Fix.** Only a setback that is still open ends the wait.
