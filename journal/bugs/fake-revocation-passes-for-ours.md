@@ -1,6 +1,6 @@
 # A peer's bulky HTLC timeouts that look like penalties hide a rise in fees, and a penalty is late
 
-- State: open
+- State: fixed
 - Harm: late penalty
 - Found by: an independent tester of claims on chain
 - Test: `bulky_claims_that_look_like_penalties_hide_no_rise_from_a_penalty` in `crates/claims/tests/chain/climbs.rs`
@@ -9,4 +9,4 @@
 
 **Cause.** Any such item passes for the revocation key, but an HTLC's script takes the path of its timeout for every other key.
 
-**Tried.** Nothing yet. The likely fix compares the item's hash with the one in the script (`claims/src/broadcaster/survey.rs`).
+**Fix.** The item's hash is compared with the one in the script (`claims/src/broadcaster/survey.rs`).

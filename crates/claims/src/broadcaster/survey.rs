@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bitcoin::hashes::{Hash, hash160};
 use bitcoin::opcodes::all::{OP_DUP, OP_IF};
-use bitcoin::secp256k1::constants::PUBLIC_KEY_SIZE;
 use bitcoin::{Amount, FeeRate, OutPoint, Script, Transaction, Txid, Weight, Witness};
 use bitcoind::{Error, MempoolEntry, Tip};
 use channel::{ChannelState, Preimage, Side, tx};
@@ -260,8 +260,9 @@ pub(crate) fn needs_our_key_alone(witness: &Witness, is_penalty: bool) -> bool {
 /// Whether a witness spends an output of anyone's revoked commitment.
 pub(crate) fn is_by_revocation(witness: &Witness) -> bool {
     // An HTLC's is told from its other paths by the key that it shows.
+    let shows_key = || witness[2].get(3..23) == Some(hash160::Hash::hash(&witness[1]).as_byte_array());
     witness.len() == 3
-        && [1, PUBLIC_KEY_SIZE].contains(&witness[1].len())
+        && (witness[2].first() != Some(&OP_DUP.to_u8()) || shows_key())
         && needs_our_key_alone(witness, true)
 }
 

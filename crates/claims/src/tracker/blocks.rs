@@ -104,17 +104,18 @@ impl Engine {
             };
             cached.get_or_insert_with(made).clone()
         };
-        let (mut has_coin, mut watched) = (false, 0);
+        let (mut has_coin, mut is_concerned, mut of_closes) = (false, false, 0);
         for input in &transaction.input {
             let concerned = self.channels.concerned_with(input.previous_output);
             has_coin |= self.wallet.settle(input.previous_output, Some(height));
-            watched += usize::from(!concerned.is_empty());
+            is_concerned |= !concerned.is_empty();
+            of_closes += usize::from(self.channels.watched.channels(input.previous_output).next().is_some());
             for id in concerned {
                 self.settle_output(id, input.previous_output, Some(spend()));
             }
         }
-        let is_ours = has_coin || watched > 0 && self.is_our_spend(transaction, watched);
-        if (has_coin || watched > 0)
+        let is_ours = has_coin || is_concerned && self.is_our_spend(transaction, of_closes);
+        if (has_coin || is_concerned)
             && transaction.input.iter().any(|input| self.wallet.value_of(input.previous_output).is_some())
         {
             self.note_anchor_child(&spend());
@@ -128,15 +129,15 @@ impl Engine {
         is_ours
     }
 
-    /// For one with so many inputs that we watch. The peer can spend those too, in a transaction of any size.
-    fn is_our_spend(&self, transaction: &Transaction, watched: usize) -> bool {
+    /// For one with so many inputs that are outputs of closes. The peer can spend those too, in a transaction of any size.
+    fn is_our_spend(&self, transaction: &Transaction, of_closes: usize) -> bool {
         let (inputs, index) = (&transaction.input, &self.channels.index);
         let named = inputs.iter().flat_map(|input| index.funded_by(input.previous_output));
-        let mut channels = named.filter_map(|id| params(index.get(id)?)).peekable();
+        let mut channels = named.filter_map(|id| params(index.get(id)?));
         // A peer can name any output as its funding, so only a close that we have signed counts.
-        if channels.peek().is_some() {
-            let script = inputs[0].witness.last().filter(|_| inputs.len() == 1);
-            return channels.any(|params| script == Some(funding_script(params).as_bytes()));
+        let script = inputs[0].witness.last().filter(|_| inputs.len() == 1);
+        if channels.any(|params| script == Some(funding_script(params).as_bytes())) {
+            return true;
         }
         let shows_fee_key = |input: &TxIn| {
             let key = input.witness.nth(1).filter(|_| input.witness.len() == 2);
@@ -145,6 +146,6 @@ impl Engine {
         let scripts = [&self.sweep_script, &self.fee_script];
         let pays_only_us = transaction.output.iter().all(|output| scripts.contains(&&output.script_pubkey));
         let is_sweep = pays_only_us || inputs.iter().any(|input| is_by_revocation(&input.witness));
-        watched == inputs.len() && is_sweep || !self.wallet.is_ready() && inputs.iter().any(shows_fee_key)
+        of_closes == inputs.len() && is_sweep || !self.wallet.is_ready() && inputs.iter().any(shows_fee_key)
     }
 }

@@ -90,9 +90,7 @@ fn penalties_on_outputs_that_are_named_as_fundings_do_not_pass_for_the_market() 
     world.wait(3_000);
     world.mine(1);
     let rate = world.status(0).feerate_sat_vb;
-    open_bug::expect_failure("false-fundings-disown-penalties", || {
-        assert!((10..15).contains(&rate), "{rate}")
-    });
+    assert!((10..15).contains(&rate), "{rate}");
 }
 
 /// An HTLC's script takes the path of its timeout for any item that is no preimage and not the revocation key.
@@ -114,7 +112,7 @@ fn bulky_claims_that_look_like_penalties_hide_no_rise_from_a_penalty() {
         }
         world.mine(1);
     }
-    open_bug::expect_failure("fake-revocation-passes-for-ours", || assert!(world.is_punished(&cheat)));
+    assert!(world.is_punished(&cheat));
 }
 
 /// The peer names coins of its own as fundings. It spends them with padded witnesses, and pays us only dust.
