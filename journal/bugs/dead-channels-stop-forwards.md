@@ -1,6 +1,6 @@
 # The HTLCs of closed channels that were never funded count against the fee wallet for good, and can stop all forwards
 
-- State: open
+- State: fixed
 - Harm: stops
 - Found by: an independent tester of the fixes for forwards
 - Test: `closed_channels_that_were_never_funded_stop_no_forward` in `crates/claims/tests/chain/forwards.rs`
@@ -9,4 +9,4 @@
 
 **Cause.** A frozen channel counts until its commitment confirms, which an unfunded one never does.
 
-**Tried.** Leaving out a frozen channel that lacks its funding output came too late for an independent test. A larger wallet lets forwards go on.
+**Fix.** A frozen channel counts only while it has its funding output (`claims/src/resolver/forecast.rs`).

@@ -72,9 +72,14 @@ impl Engine {
         let (rate, mut ids) = (market.planning_rate(), ids.into_iter());
         let (prices, began) = (Prices::at(rate), *walk.began.get_or_insert(self.now));
         for id in ids.by_ref().take(CHANNELS_PER_STEP) {
+            let is_unfunded = self.lacks_funding_output(id);
             let Some((record, known)) = self.channels.index.exposure(id) else { continue };
             if let Some(case) = self.channels.cases.get(&id) {
                 walk.exposure.liability.add(Liability::of_case(record, case, self.tracker.height(), &prices));
+                continue;
+            }
+            // Its commitment may never confirm, so nothing would end its cost.
+            if is_unfunded && record.frozen().is_some() {
                 continue;
             }
             // Most channels are as they were, and reading a record takes several cache misses.

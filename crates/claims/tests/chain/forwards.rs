@@ -488,7 +488,7 @@ fn closed_channels_that_were_never_funded_stop_no_forward() {
     world.wait(3000);
     world.receive(incoming, 0..1);
     let cause = world.ask(0..1);
-    open_bug::expect_failure("dead-channels-stop-forwards", || assert_eq!(cause, None));
+    assert_eq!(cause, None);
 }
 
 #[test]
