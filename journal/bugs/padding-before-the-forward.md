@@ -1,6 +1,6 @@
 # Small HTLCs that we have forwarded onto a channel in a calm can price out a larger forward that then comes in on it
 
-- State: open
+- State: fixed
 - Harm: money
 - Found by: an independent tester of the fixes for forwards
 - Test: `a_forward_is_declined_if_what_we_offered_on_its_channel_prices_it_out_in_a_spike` in `crates/claims/tests/chain/forwards.rs`
@@ -9,4 +9,6 @@
 
 **Cause.** An [onward commitment](own-forwards-pad-commitment.md) is judged at 50 sat/vB or more, but an incoming one only at the going rate.
 
-**Tried.** Judging an incoming commitment with more than 50 small HTLCs in the same way came too late for an independent test.
+**Fix.** An incoming commitment with more than 50 small HTLCs is judged in the same way (`quorum/src/writer/forwards/padding.rs`).
+
+**Cost.** Such a forward is no longer admitted once fees fall.

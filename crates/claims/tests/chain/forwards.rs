@@ -253,7 +253,7 @@ fn a_forward_is_declined_if_smaller_htlcs_price_its_commitment_out() {
     world.set_fees(20, 1);
     world.mine(1);
     world.wait(2000);
-    assert_eq!(forward(&mut world, 0, 1_000_000), None);
+    assert_eq!(forward(&mut world, 0, 1_000_000), Some(Undefended::IncomingPadded), "fees may rise again");
 }
 
 #[test]
@@ -505,9 +505,7 @@ fn a_forward_is_declined_if_what_we_offered_on_its_channel_prices_it_out_in_a_sp
         (commitment.to_holder_sat, commitment.htlcs) = (10_000, htlcs.as_slice().into());
     });
     let cause = cause(world.run(Operation::MayForward(vec![world.htlc(Offered, 0, 500_000, 20)])));
-    open_bug::expect_failure("padding-before-the-forward", || {
-        assert_eq!(cause, Some(Undefended::IncomingPadded))
-    });
+    assert_eq!(cause, Some(Undefended::IncomingPadded));
 }
 
 #[test]

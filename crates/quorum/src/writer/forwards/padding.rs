@@ -58,6 +58,9 @@ fn cost_for(forward_sat: u64, ours: &Commitment, cover: &Cover) -> Option<u64> {
     if padding <= HARMLESS {
         return Some(0);
     }
+    if is_priced_out_in_a_spike(forward_sat, ours, cover) {
+        return None;
+    }
     let padding_sat = padding as u64 * cover.output_sat_in_a_spike();
     is_affordable(forward_sat, padding, ours, cover)
         .then_some(padding_sat.saturating_sub(prepaid_sat(padding, ours)))
@@ -66,18 +69,34 @@ fn cost_for(forward_sat: u64, ours: &Commitment, cover: &Cover) -> Option<u64> {
 /// Whether these forwards would leave an HTLC of the `onward` commitment too little to confirm it in a spike.
 /// The node's `max_accepted_htlcs` does not bound what it offers, and a payer can hold those for days.
 pub(super) fn prices_out(forwards: &[Htlc], onward: &Commitment, cover: &Cover) -> bool {
-    let cover = cover.in_a_spike();
-    let own_output_sat = later_fees_sat(&cover) + Cover::with_margin(cover.output_sat);
-    let (small, large): (Vec<u64>, Vec<u64>) =
-        onward.htlcs.iter().map(Htlc::amount_sat).partition(|sat| *sat < own_output_sat);
-    let pads = |sat: u64, other_sat: u64| sat < own_output_sat.min(other_sat / 2);
-    let is_priced_out = |large_sat: u64| {
-        let padding = small.iter().filter(|sat| pads(**sat, large_sat)).count();
-        padding > UNAVOIDABLE
-            && !is_affordable(large_sat, padding, onward, &cover)
-            && forwards.iter().map(Htlc::amount_sat).any(|sat| sat == large_sat || pads(sat, large_sat))
-    };
-    large.into_iter().any(is_priced_out)
+    let spike = cover.in_a_spike();
+    let amounts = onward.htlcs.iter().map(Htlc::amount_sat);
+    let small = amounts.clone().filter(|sat| !pays_for_its_output(*sat, &spike)).count();
+    small > UNAVOIDABLE
+        && amounts.into_iter().any(|other_sat| {
+            is_priced_out_in_a_spike(other_sat, onward, cover)
+                && forwards
+                    .iter()
+                    .map(Htlc::amount_sat)
+                    .any(|sat| sat == other_sat || pads(sat, other_sat, &spike))
+        })
+}
+
+fn is_priced_out_in_a_spike(htlc_sat: u64, commitment: &Commitment, cover: &Cover) -> bool {
+    let spike = cover.in_a_spike();
+    if commitment.htlcs.len() <= UNAVOIDABLE || !pays_for_its_output(htlc_sat, &spike) {
+        return false;
+    }
+    let padding = commitment.htlcs.iter().filter(|htlc| pads(htlc.amount_sat(), htlc_sat, &spike)).count();
+    padding > UNAVOIDABLE && !is_affordable(htlc_sat, padding, commitment, &spike)
+}
+
+fn pads(sat: u64, other_sat: u64, cover: &Cover) -> bool {
+    sat < other_sat / 2 && !pays_for_its_output(sat, cover)
+}
+
+fn pays_for_its_output(sat: u64, cover: &Cover) -> bool {
+    sat >= later_fees_sat(cover) + Cover::with_margin(cover.output_sat)
 }
 
 fn is_affordable(htlc_sat: u64, padding: usize, commitment: &Commitment, cover: &Cover) -> bool {
