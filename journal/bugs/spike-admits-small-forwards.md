@@ -1,6 +1,6 @@
 # Forwards that are not worth their claim in a fee spike are admitted without limit, and can outgrow the fee wallet when fees fall
 
-- State: open
+- State: fixed
 - Harm: money
 - Found by: an independent tester of the fixes for forwards
 - Test: `forwards_in_a_spike_are_made_only_as_far_as_the_wallet_can_claim_them_after_it` in `crates/claims/tests/chain/forwards.rs`
@@ -9,4 +9,6 @@
 
 **Cause.** An HTLC that is worth less than its claim at the going rate counts for nothing.
 
-**Tried.** [Small HTLCs](small-forwards-escape-spike-floor.md) now count at the highest rate at which they are worth claiming, but only above the going rate. Doing the same below it came too late for an independent test.
+**Fix.** It too counts at the highest rate at which it is worth claiming (`claims/src/resolver/cover.rs`, `quorum/src/outlook.rs`).
+
+**Cost.** In a spike, the wallet must hold about twice the amount of each such forward.

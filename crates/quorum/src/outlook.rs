@@ -59,7 +59,7 @@ pub struct Cover {
     pub output_sat: u64,
     /// Claiming it.
     pub claim_sat: u64,
-    /// A smaller HTLC is not worth claiming, and costs the wallet nothing.
+    /// A smaller HTLC is not worth claiming until fees fall.
     pub least_htlc_sat: u64,
     /// The need counts every update that the replica held this long ago.
     pub age_ms: u64,
@@ -82,7 +82,7 @@ impl Cover {
     /// A small one costs most at the highest rate at which it is still worth claiming.
     pub fn cost_of_forwards(&self, amounts_sat: impl Iterator<Item = u64>) -> u64 {
         let (mut closes_sat, mut htlcs_sat) = (0, 0);
-        for sat in amounts_sat.filter(|sat| *sat >= self.least_htlc_sat) {
+        for sat in amounts_sat {
             let output_sat = sat.saturating_mul(self.output_sat).checked_div(self.least_htlc_sat);
             let prices =
                 self.if_outputs_cost(output_sat.unwrap_or(u64::MAX).min(self.output_sat_in_a_spike()));

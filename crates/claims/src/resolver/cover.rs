@@ -89,10 +89,9 @@ impl Prices {
 impl Liability {
     /// Of a channel whose funding is unspent. Once it is frozen, the plan counts its close at the going rate.
     pub fn of(record: &Channel, late: &[Htlc], prices: &Prices) -> Self {
-        let mut whole = Self::up_to(&prices.in_a_spike(), record, late, prices);
+        let mut whole = Self::up_to(&prices.in_a_spike(), record, late);
         if record.frozen().is_some() {
-            whole.cost_sat =
-                whole.cost_sat.saturating_sub(Self::up_to(prices, record, late, prices).cost_sat);
+            whole.cost_sat = whole.cost_sat.saturating_sub(Self::up_to(prices, record, late).cost_sat);
         }
         whole
     }
@@ -108,13 +107,14 @@ impl Liability {
             let fate = case.fates.get(&OutPoint::new(case.spend.txid, output.vout));
             let is_offered = htlc.direction == Direction::Offered;
             let is_ours = is_offered || known.contains(&htlc.payment_hash);
-            if !is_ours || matches!(fate, Some(Fate::Spent(_))) || !prices.is_worth_claiming(sat) {
+            if !is_ours || matches!(fate, Some(Fate::Spent(_))) {
                 continue;
             }
             sum.offered += u64::from(is_offered);
             // On their commitment an HTLC pays for its own claim.
             if matches!(closure.kind, Kind::Holder(_)) {
-                let planned_sat = if is_offered && height < htlc.cltv_expiry { 0 } else { prices.claim_sat };
+                let is_planned = prices.is_worth_claiming(sat) && !(is_offered && height < htlc.cltv_expiry);
+                let planned_sat = if is_planned { prices.claim_sat } else { 0 };
                 sum.cost_sat += spike.while_worth_claiming(sat).claim_sat.saturating_sub(planned_sat);
             }
         }
@@ -122,11 +122,11 @@ impl Liability {
     }
 
     /// The dearest of its commitments. We may have signed an HTLC that ours does not have yet.
-    fn up_to(spike: &Prices, record: &Channel, late: &[Htlc], prices: &Prices) -> Self {
+    fn up_to(spike: &Prices, record: &Channel, late: &[Htlc]) -> Self {
         let known: FxHashSet<_> = record.preimages().map(|preimage| preimage.hash()).collect();
         let of_commitment = |commitment: &Commitment| {
             let (mut offered, mut claims_sat, mut ours_sat, mut upstream_sat) = (0, 0, None, None);
-            for htlc in commitment.htlcs.iter().filter(|htlc| prices.is_worth_claiming(htlc.amount_sat())) {
+            for htlc in commitment.htlcs.iter() {
                 let (sat, is_offered) = (htlc.amount_sat(), htlc.direction == Direction::Offered);
                 if is_offered || (known.contains(&htlc.payment_hash) && !late.contains(htlc)) {
                     let Prices { claim_sat, output_sat, .. } = spike.while_worth_claiming(sat);

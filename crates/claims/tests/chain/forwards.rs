@@ -518,5 +518,5 @@ fn forwards_in_a_spike_are_made_only_as_far_as_the_wallet_can_claim_them_after_i
     world.receive(incoming, 0..200);
     // At 50 sat/vB their claims take 2,000,000 sat.
     let cause = world.offer(onward, 0..200);
-    open_bug::expect_failure("spike-admits-small-forwards", || assert!(is_short(cause)));
+    assert!(is_short(cause));
 }
