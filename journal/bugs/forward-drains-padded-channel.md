@@ -1,6 +1,6 @@
 # A forward can take the balance that pays for a commitment full of our small forwards, and a larger HTLC on it is then lost
 
-- State: open
+- State: fixed
 - Harm: money
 - Found by: an independent tester of the fixes for forwards
 - Test: `a_forward_is_declined_if_it_takes_the_balance_that_pays_for_our_padding` in `crates/claims/tests/chain/forwards.rs`
@@ -9,4 +9,6 @@
 
 **Cause.** [The check of the onward commitment](own-forwards-pad-commitment.md) declines only a forward that is the HTLC at stake, or pads it.
 
-**Tried.** Nothing yet. Declining every forward onto a commitment in which an HTLC is priced out should mend it.
+**Fix.** Every forward onto a commitment in which an HTLC is priced out is declined (`quorum/src/writer/forwards/padding.rs`).
+
+**Cost.** Such a channel takes no forward until some of its HTLCs resolve.

@@ -357,9 +357,7 @@ fn a_forward_is_declined_if_it_takes_the_balance_that_pays_for_our_padding() {
     world.carry(other, &[world.htlc(Received, 1, balance_sat - 10_000, 100)]).unwrap();
     htlcs.push(world.htlc(Offered, 1, balance_sat - 10_000, 60));
     let cause = cause(world.carry(padded, &htlcs));
-    open_bug::expect_failure("forward-drains-padded-channel", || {
-        assert_eq!(cause, Some(Undefended::OnwardPadded))
-    });
+    assert_eq!(cause, Some(Undefended::OnwardPadded));
 }
 
 #[test]

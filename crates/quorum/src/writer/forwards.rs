@@ -92,7 +92,7 @@ impl Forwards {
         let Some(padding_sat) = self.padding.cost_sat(htlcs, &cover) else {
             return Verdict::Refused(Undefended::IncomingPadded);
         };
-        if onward.is_some_and(|onward| padding::prices_out(htlcs, onward, &cover)) {
+        if onward.is_some_and(|onward| padding::prices_out(onward, &cover)) {
             return Verdict::Refused(Undefended::OnwardPadded);
         }
         let booked_sat = cover.cost_of_forwards(htlcs.iter().map(Htlc::amount_sat)) + padding_sat;

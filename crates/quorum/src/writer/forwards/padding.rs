@@ -66,20 +66,13 @@ fn cost_for(forward_sat: u64, ours: &Commitment, cover: &Cover) -> Option<u64> {
         .then_some(padding_sat.saturating_sub(prepaid_sat(padding, ours)))
 }
 
-/// Whether these forwards would leave an HTLC of the `onward` commitment too little to confirm it in a spike.
+/// Whether an HTLC of the `onward` commitment has too little to confirm it in a spike.
 /// The node's `max_accepted_htlcs` does not bound what it offers, and a payer can hold those for days.
-pub(super) fn prices_out(forwards: &[Htlc], onward: &Commitment, cover: &Cover) -> bool {
+pub(super) fn prices_out(onward: &Commitment, cover: &Cover) -> bool {
     let spike = cover.in_a_spike();
     let amounts = onward.htlcs.iter().map(Htlc::amount_sat);
     let small = amounts.clone().filter(|sat| !pays_for_its_output(*sat, &spike)).count();
-    small > UNAVOIDABLE
-        && amounts.into_iter().any(|other_sat| {
-            is_priced_out_in_a_spike(other_sat, onward, cover)
-                && forwards
-                    .iter()
-                    .map(Htlc::amount_sat)
-                    .any(|sat| sat == other_sat || pads(sat, other_sat, &spike))
-        })
+    small > UNAVOIDABLE && amounts.into_iter().any(|sat| is_priced_out_in_a_spike(sat, onward, cover))
 }
 
 fn is_priced_out_in_a_spike(htlc_sat: u64, commitment: &Commitment, cover: &Cover) -> bool {
