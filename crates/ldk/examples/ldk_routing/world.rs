@@ -10,7 +10,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use bitcoin::{OutPoint, Transaction, hashes::Hash};
 use lab::Cluster;
 use lightning::{
-    events::Event,
+    events::{ClosureReason, Event},
     ln::{channel_state::ChannelDetails, types::ChannelId},
     sign::{KeysManager, SpendableOutputDescriptor},
     types::payment::PaymentHash,
@@ -47,6 +47,8 @@ pub struct Books {
     pub false_funding: Option<lightning::chain::transaction::OutPoint>,
     /// While false, a channel that closes is a miss.
     pub expects_closes: bool,
+    /// Why B has closed a channel for a message of its peer's.
+    pub objections_of_b: HashMap<ChannelId, String>,
     pub takes_zero_conf: bool,
     /// What LDK has called spendable for B, with each channel.
     pub outputs_of_b: Vec<(ChannelId, SpendableOutputDescriptor)>,
@@ -355,6 +357,11 @@ fn react(node: &Node<impl Signing>, event: Event, books: &mut Books, cluster: &C
         Event::PaymentFailed { payment_hash, .. } => books.failed.extend(payment_hash),
         Event::ChannelClosed { reason, .. } if !books.expects_closes => {
             bail!("{name} lost a channel: {reason}")
+        }
+        Event::ChannelClosed { channel_id, reason: ClosureReason::ProcessingError { err }, .. }
+            if name == 'B' =>
+        {
+            books.objections_of_b.insert(channel_id, err);
         }
         // A guarded node ignores this and `BumpTransaction`: the cluster sweeps, and pays the fees.
         Event::SpendableOutputs { outputs, channel_id } if name == 'B' => {

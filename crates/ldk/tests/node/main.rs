@@ -3,6 +3,7 @@
 
 mod cooperation;
 mod declines;
+mod kept_proofs;
 mod limits;
 mod moves;
 mod openings;
@@ -93,6 +94,11 @@ fn main() -> Result<()> {
     let cores = thread::available_parallelism().map_or(1, NonZero::get);
     arguments.test_threads.get_or_insert(cores.div_ceil(CORES_FOR_EACH));
     let trials = trials![
+        kept_proofs::an_adopted_channels_proof_outlives_the_node_that_saw_it,
+        kept_proofs::a_proof_for_a_channel_that_ldk_has_closed_stops_the_node,
+        kept_proofs::a_recovery_doubts_the_payments_of_a_loss_that_was_proven_before,
+        kept_proofs::a_recovery_doubts_a_payment_over_an_adopted_channel,
+        restores::a_node_that_has_read_a_backup_closes_nothing_on_the_newer_stores,
         cooperation::a_standby_sends_the_last_secret_of_a_frozen_channel,
         cooperation::a_standby_knows_of_the_shutdown_of_a_frozen_channel,
         cooperation::a_payment_on_a_channel_whose_shutdown_is_forgotten_closes_it,

@@ -33,7 +33,7 @@ fn back_up(cluster: &Arc<Cluster>, store: Store) -> Result<(Guarded, Path)> {
     Ok((world, path))
 }
 
-fn restore(world: &mut Guarded) -> Result<()> {
+pub fn restore(world: &mut Guarded) -> Result<()> {
     world.books.expects_closes = true;
     world.on(0..5, |replica| Op::PowerOff { replica })?;
     world.on(0..5, |replica| Op::Restore { replica })?;
@@ -139,12 +139,16 @@ pub fn a_node_that_starts_on_backups_writes_nothing_before_the_proof(cluster: &A
     Ok(())
 }
 
+fn store_of_b(world: &Guarded) -> Result<quorumwatch_ldk::ClusterStore> {
+    world.b().store.clone().context("B has its own store")
+}
+
 /// The loss is proven before the standby starts, and no peer greets that.
-pub fn a_node_that_has_read_a_backup_stops_when_the_newer_stores_return(
+fn start_before_the_return(
     cluster: &Arc<Cluster>,
-) -> Result<()> {
+    meanwhile: impl FnOnce(&Guarded, &Path) -> Result<()>,
+) -> Result<(Guarded, Path)> {
     let (mut world, path) = back_up(cluster, Store::Cluster)?;
-    let store_of_b = |world: &Guarded| world.b().store.clone().context("B has its own store");
     pay_c(&mut world, &path)?;
     store_of_b(&world)?.write("app", "", "invoice", vec![1])?;
     world.crash_b();
@@ -156,6 +160,7 @@ pub fn a_node_that_has_read_a_backup_stops_when_the_newer_stores_return(
     world.b.as_mut().context("B is off")?.connect(&mut world.c)?;
     await_proof(&mut world, &path)?;
     world.replace_b()?;
+    meanwhile(&world, &path)?;
 
     for replica in 0..5 {
         let [data, newer] = folders(replica);
@@ -165,6 +170,30 @@ pub fn a_node_that_has_read_a_backup_stops_when_the_newer_stores_return(
         cluster.apply(&Op::Start { replica })?;
         world.run_until("the replicas to be ready", |world| lab::is_ready(world.cluster.observer()))?;
     }
+    Ok((world, path))
+}
+
+/// As LDK does at its start, for an HTLC that is overdue in the backup.
+pub fn a_node_that_has_read_a_backup_closes_nothing_on_the_newer_stores(
+    cluster: &Arc<Cluster>,
+) -> Result<()> {
+    let (mut world, path) =
+        start_before_the_return(cluster, |world, path| closes::force_close(world.b(), &path.bc))?;
+    world.run_until("B to stop", |world| {
+        world.b().notices.iter().any(|notice| matches!(notice, Notice::Behind { .. }))
+    })?;
+    world.run_for(Duration::from_secs(2))?;
+    let is_closing = world.record(&path.bc)?.is_closing();
+    open_bug::expect_race("ldk-backup-closes-after-return", || {
+        assert!(!is_closing, "B has closed a healthy channel")
+    });
+    Ok(())
+}
+
+pub fn a_node_that_has_read_a_backup_stops_when_the_newer_stores_return(
+    cluster: &Arc<Cluster>,
+) -> Result<()> {
+    let (mut world, path) = start_before_the_return(cluster, |_, _| Ok(()))?;
     let mut write =
         lightning::util::persist::KVStore::write(&store_of_b(&world)?, "app", "", "later", vec![2]);
     world.run_until("B to stop", |world| {
@@ -214,7 +243,7 @@ pub fn a_start_that_does_not_meet_a_prune_is_not_behind(cluster: &Arc<Cluster>) 
 }
 
 /// B is off.
-fn lose_a_payment_of_an_adopted_channel(cluster: &Arc<Cluster>) -> Result<(Guarded, Path)> {
+pub fn lose_a_payment_of_an_adopted_channel(cluster: &Arc<Cluster>) -> Result<(Guarded, Path)> {
     let mut stock = scene::start::<KeysManager>(cluster, Store::Own)?;
     let adopted = stock.open_path()?;
     let mut world = stock.move_in()?;
@@ -239,10 +268,8 @@ pub fn a_proof_counts_for_an_adopted_channel_that_ldk_has_closed(cluster: &Arc<C
     Ok(())
 }
 
-/// B's backup is as old as the cluster's, so only C can tell that its payment was settled since.
-pub fn a_recovery_doubts_the_payments_of_a_channel_whose_peer_proves_the_loss(
-    cluster: &Arc<Cluster>,
-) -> Result<()> {
+/// B's backup is as old as the cluster's, so only C can tell that its payment was settled since. B is off.
+pub fn lose_an_own_payment(cluster: &Arc<Cluster>) -> Result<(Guarded, Path, Image)> {
     let mut world: Guarded = scene::start(cluster, Store::Own)?;
     let path = world.open_path()?;
     let payment = world.pay_from_b(&path.bc, 5_000)?;
@@ -254,6 +281,13 @@ pub fn a_recovery_doubts_the_payments_of_a_channel_whose_peer_proves_the_loss(
     world.run_until("the settlement", |world| world.has_ended(&payment) && !world.has_htlcs(path.bc.id))?;
     world.crash_b();
     restore(&mut world)?;
+    Ok((world, path, backup))
+}
+
+pub fn a_recovery_doubts_the_payments_of_a_channel_whose_peer_proves_the_loss(
+    cluster: &Arc<Cluster>,
+) -> Result<()> {
+    let (mut world, path, backup) = lose_an_own_payment(cluster)?;
     world.recover_b(backup)?;
     let (greeting, b) = (by_hand::rehearse(&world.c, world.b())?, world.b());
     // A peer that is hung up on greets again.
@@ -291,7 +325,7 @@ pub fn an_adopted_channel_waits_for_its_peers_proof(cluster: &Arc<Cluster>) -> R
     Ok(())
 }
 
-fn accept_loss(world: &mut Guarded) -> Result<()> {
+pub fn accept_loss(world: &mut Guarded) -> Result<()> {
     world.run_until("the loss to be accepted", |world| {
         let operator = world.cluster.observer();
         let accept = |replica| {

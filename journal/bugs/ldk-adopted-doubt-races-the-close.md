@@ -1,0 +1,12 @@
+# In a recovery, a paid payment over an adopted channel can be failed with no doubt
+
+- State: open
+- Harm: wrong answer
+- Found by: an independent tester of the fixes
+- Test: `a_recovery_doubts_a_payment_over_an_adopted_channel` in `crates/ldk/tests/node/kept_proofs.rs`
+
+**How it showed.** On one core, the node's loop ran between the peer's proof and the close in LDK. The node later gave `PaymentFailed` for 2,000,000 sat that were paid. No release had this.
+
+**Cause.** A payment that waits on an open adopted channel is not in doubt, and the guard lists the doubts only once.
+
+**Tried.** A channel that has been given up can count as closed.

@@ -1,0 +1,12 @@
+# An LDK node that has read a backup can close a healthy channel as the newer stores return
+
+- State: open
+- Harm: stops
+- Found by: an independent tester of the fixes
+- Test: `a_node_that_has_read_a_backup_closes_nothing_on_the_newer_stores` in `crates/ldk/tests/node/restores.rs`
+
+**How it showed.** In about half of the runs. LDK had ordered a close for an HTLC that was overdue in the backup, and the order landed before the node was told `Behind`.
+
+**Cause.** A force close is tried again while the cluster is behind, and races [the check of the store](ldk-start-while-behind.md).
+
+**Tried.** A force close can wait for that check.

@@ -1,0 +1,12 @@
+# A peer's proof for a guarded channel that LDK has closed does not stop the node, which then fails a paid payment
+
+- State: open
+- Harm: wrong answer
+- Found by: an independent tester of the fixes
+- Test: `a_proof_for_a_channel_that_ldk_has_closed_stops_the_node` in `crates/ldk/tests/node/kept_proofs.rs`
+
+**How it showed.** On restored stores LDK closed the channel, and the node restarted before the peer greeted it. It was never told `Behind`, and gave `PaymentFailed` for 2,000,000 sat that were paid.
+
+**Cause.** The handler shows such a proof to the cluster, and acts on it only in a recovery.
+
+**Tried.** The handler can stop the node, as it does for an open channel.

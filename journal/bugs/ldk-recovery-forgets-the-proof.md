@@ -1,0 +1,12 @@
+# An LDK recovery that starts after the peer's proof refunds a forward that can be claimed, and doubts no payment
+
+- State: open
+- Harm: money
+- Found by: an independent tester of the fixes
+- Test: `a_recovery_doubts_the_payments_of_a_loss_that_was_proven_before` in `crates/ldk/tests/node/kept_proofs.rs`
+
+**How it showed.** The node stopped for the proof, the operator accepted the loss, and the peer closed. The recovered node refunded 2,000,000 sat, which the next peer then claimed.
+
+**Cause.** [The fix for a recovery](ldk-recover-on-restored-cluster.md) acts only on a greeting, and a peer that has closed sends none.
+
+**Tried.** A recovery can give up each channel whose record is proven to be outdated, unless the node is newer.
