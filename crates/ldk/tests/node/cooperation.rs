@@ -108,7 +108,12 @@ pub fn a_close_that_waits_for_the_chain_holds_up_no_other_channel(cluster: &Arc<
     let (closing, other) = (world.open_path()?.bc, world.open_path()?.bc);
     world.books.expects_closes = true;
     world.on(0..5, |replica| Op::ChainOff { replica })?;
-    world.run_until("the cluster to be blind", |world| world.has_alarm("forwards are declined"))?;
+    // The alarm may be an earlier one, and a replica that still saw the chain would sign the close.
+    world.run_until("the cluster to be blind", |world| {
+        let status = |replica| world.cluster.observer().status_of(replica).wait();
+        world.has_alarm("forwards are declined")
+            && (0..5).all(|replica| status(replica).is_ok_and(|status| !status.chain.reachable))
+    })?;
     world.c.manager.close_channel(&closing.id, &world.b().id()).map_err(refused)?;
     world.run_until("B to hang up", |world| !world.c.is_connected())?;
 
