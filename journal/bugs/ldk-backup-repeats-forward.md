@@ -9,6 +9,6 @@
 
 **Cause.** For a pruned channel the guard forbade only [refunds](ldk-backup-mid-forward-refunds-paid.md).
 
-**Fix.** A start that finds such a channel also signs no new HTLC with the hash of an incoming one whose preimage the cluster holds.
+**Fix.** A start that finds such a channel also signs no new HTLC with the hash of an incoming one whose preimage the cluster holds. News of the prune lifted that, so the test failed now and then. It no longer does: `a_prune_lets_no_paid_forward_be_sent_again` in `crates/ldk/src/contested.rs`.
 
 **Cost.** A node with its own store that was off during a prune, and starts with such an HTLC, closes any channel over which it forwards that hash until its next start.

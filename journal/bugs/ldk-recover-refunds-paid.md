@@ -11,4 +11,4 @@
 
 **Fix.** The guard also contests every incoming HTLC whose preimage the cluster holds at the start. It keeps those preimages in the record of the channel that it gave up, and keeps that record past the prune until the HTLCs have gone. A refund closes the incoming channel, and the cluster claims there.
 
-**Cost.** Until then, a second payment with such a hash closes the channel on which LDK fails it back or, until the prune, forwards it.
+**Cost.** Until then, a second payment with such a hash closes the channel on which LDK fails it back or forwards it.

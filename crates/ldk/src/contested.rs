@@ -72,7 +72,8 @@ impl Contested {
 
     /// An incoming HTLC can outlast the channel that paid for it. Returns whether the channel is contested.
     pub fn pruned(&mut self, id: ChannelId) -> bool {
-        self.by_channel.get_mut(&id).map(|payments| payments.handled.clear()).is_some()
+        let is_paid = |hash: &PaymentHash| self.paid.iter().any(|preimage| preimage.hash() == *hash);
+        self.by_channel.get_mut(&id).map(|payments| payments.handled.retain(is_paid)).is_some()
     }
 
     /// [`objection`](Self::objection), for a channel that signs at once unless there is one.
@@ -130,5 +131,19 @@ mod tests {
         assert!(objects(&[], &[sent(1)], &[]));
         assert!(objects(&[], &[sent(2)], &[]));
         assert!(!objects(&[sent(2)], &[sent(2)], &[]));
+    }
+
+    #[test]
+    fn a_prune_lets_no_paid_forward_be_sent_again() {
+        let (id, [paid, other]) = (ChannelId(1), [1, 2].map(|n| htlc(Direction::Offered, n)));
+        let mut contested = Contested { paid: vec![Preimage([1; 32])], ..Contested::default() };
+        contested.forbid_refunds_and_repeats(
+            id,
+            HashSet::new(),
+            [paid.payment_hash, other.payment_hash].into(),
+        );
+        assert!(contested.pruned(id));
+        assert!(contested.objection(&[], &[paid], &[]).is_some());
+        assert!(contested.objection(&[], &[other], &[]).is_none());
     }
 }
