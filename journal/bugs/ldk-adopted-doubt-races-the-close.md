@@ -1,6 +1,6 @@
 # In a recovery, a paid payment over an adopted channel can be failed with no doubt
 
-- State: open
+- State: fixed
 - Harm: wrong answer
 - Found by: an independent tester of the fixes
 - Test: `a_recovery_doubts_a_payment_over_an_adopted_channel` in `crates/ldk/tests/node/kept_proofs.rs`
@@ -9,4 +9,4 @@
 
 **Cause.** A payment that waits on an open adopted channel is not in doubt, and the guard lists the doubts only once.
 
-**Tried.** A channel that has been given up can count as closed.
+**Fix.** A channel of either kind counts as closed from when it is given up. A loss that is proven while the doubts are being listed gets a list of its own.

@@ -52,6 +52,8 @@ pub(crate) struct Adopted {
     ids: HashMap<LdkChannelId, [u8; 32]>,
     /// The name of each one's monitor, by the id of its keys.
     monitors: HashMap<[u8; 32], String>,
+    /// The ids of the keys of those on which LDK may have lost state, though it may still have them open.
+    doubted: HashSet<[u8; 32]>,
 }
 
 impl Adopted {
@@ -62,6 +64,10 @@ impl Adopted {
 
     pub fn contains(&self, id: LdkChannelId) -> bool {
         self.ids.contains_key(&id)
+    }
+
+    pub fn is_current(&self, id: LdkChannelId) -> bool {
+        self.ids.get(&id).is_some_and(|keys_id| !self.doubted.contains(keys_id))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -140,10 +146,11 @@ impl Adoption {
             desk.stop_as_behind(channel);
             return false;
         }
-        if let Some(key) = self.keys_of(channel).map(|keys_id| keys_id.to_lower_hex_string())
-            && self.lost.lock().insert(key.clone())
+        if let Some(keys_id) = self.keys_of(channel)
+            && self.lost.lock().insert(keys_id.to_lower_hex_string())
         {
-            self.store.append(LOST_NAMESPACE, &key, Vec::new());
+            self.store.append(LOST_NAMESPACE, &keys_id.to_lower_hex_string(), Vec::new());
+            desk.adopted.lock().doubted.insert(keys_id);
             desk.doubt_payments(std::iter::empty());
             desk.news.tell(Notice::Refused { channel, cause: LOST.to_owned() });
         }

@@ -59,7 +59,8 @@ impl Desk {
 
     /// Any unfinished payment may have gone over the lost channel since, unless it is still waiting on another.
     pub fn list_doubts(&self, manager: &impl AChannelManager) {
-        if !self.doubts.lock().is_unlisted {
+        // Taken first, so that a loss which is proven meanwhile gets a list of its own.
+        if !std::mem::take(&mut self.doubts.lock().is_unlisted) {
             return;
         }
         let manager = manager.get_cm();
@@ -86,13 +87,17 @@ impl Desk {
             let text = format!("payment {id} may have been paid since the node's backup: ask its payee");
             self.news.tell(Notice::Alarm { text });
         }
-        self.doubts.lock().is_unlisted = false;
-        self.store.remove(NAMESPACE, UNLISTED);
+        let doubts = self.doubts.lock();
+        if !doubts.is_unlisted {
+            self.store.remove(NAMESPACE, UNLISTED);
+        }
     }
 
     fn is_current_on(&self, channel: &ChannelDetails) -> bool {
         let guarded = convert::name_of(channel).and_then(|(_, script)| self.funded_by(&script.to_p2wsh()));
-        guarded.is_some_and(|guarded| guarded.ledger.lock().stage <= Stage::Cooperating)
-            || self.adopted.lock().contains(channel.channel_id)
+        guarded.is_some_and(|guarded| {
+            let ledger = guarded.ledger.lock();
+            ledger.stage <= Stage::Cooperating && !ledger.outbox.is_given_up
+        }) || self.adopted.lock().is_current(channel.channel_id)
     }
 }

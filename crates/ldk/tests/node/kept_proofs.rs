@@ -93,7 +93,7 @@ pub fn a_recovery_doubts_a_payment_over_an_adopted_channel(cluster: &Arc<Cluster
     notices.extend(b.signing.process(&*b.manager));
     ensure!(b.channel(adopted.id).is_err(), "B has kept the channel");
     let is_doubted = notices.iter().any(|notice| notice.to_string().contains("may have been paid"));
-    open_bug::expect_race("ldk-adopted-doubt-races-the-close", || assert!(is_doubted, "B has no doubt"));
+    ensure!(is_doubted, "B has no doubt");
     Ok(())
 }
 
