@@ -11,4 +11,4 @@
 
 **Fix.** An adopted commitment is not signed during the wait, nor in the first minute of a recovery. Replicas that hold only values now wait too. The handler checks an adopted channel's greeting with the node's own keys. A proof gives `Behind`, and in a recovery a note in the store that the commitment is never to be signed.
 
-**Cost.** Such a close can come a minute and a half later. A node that stops for `Behind` writes no note, so that the newer stores can return, and its next start depends on the peer's proof again.
+**Cost.** Such a close can come a minute and a half later. The proof was [not kept](ldk-adopted-proof-is-not-kept.md) at first.

@@ -1,6 +1,6 @@
 # An LDK node that stopped for an adopted channel's proof forgets it, and its recovery can publish the revoked commitment
 
-- State: open
+- State: fixed
 - Harm: revoked state
 - Found by: an independent tester of the fixes
 - Test: `an_adopted_channels_proof_outlives_the_node_that_saw_it` in `crates/ldk/tests/node/kept_proofs.rs`
@@ -9,4 +9,8 @@
 
 **Cause.** A node that stops writes nothing, [so that the newer stores can return](ldk-start-on-backups-outranks-newer-store.md). The replicas have no key of an adopted channel, so they cannot check or keep its proof.
 
-**Tried.** By reading only. A note in the store's log would outrank the newer stores. One beside the log needs a value whose id neither history uses, and a new format. A recovery could also refuse every adopted commitment until its peer has greeted, which strands the funds of a peer that is gone.
+**Fix.** The number of the revoked commitment is saved before the node is told `Behind`, in the cluster's last value, which the log never uses. It outranks nothing, and is true of the newer stores too. Every start reads it, and a recovery doubts the channel's payments.
+
+**Cost.** The greeting waits up to 2 s. An older release does not start on a store that has a proof.
+
+**Left.** Replicas that are behind for a guarded channel, or away, take no value. The node then raises an `Alarm`, and if it exits before the save, its next start still depends on the peer. No test has that case.

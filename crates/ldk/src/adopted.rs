@@ -119,8 +119,18 @@ impl Adoption {
             store.desk.news.close_quietly(name);
         }
         let lost = store.desk.store.read_all(LOST_NAMESPACE, |key, _| Ok(key.to_owned()));
-        let lost = Mutex::new(lost.map_err(StartError::Store)?.into_iter().collect());
-        Ok(Arc::new(Self { provider, store, closing: Mutex::new(closing), lost, numbers: Mutex::default() }))
+        let lost: HashSet<_> = lost.map_err(StartError::Store)?.into_iter().collect();
+        let mut numbers = HashMap::new();
+        for (keys_id, revoked) in store.commits.proofs.all() {
+            numbers.insert(keys_id, Numbers { asked: None, revoked: Some(revoked) });
+            // The peer may have closed since, and then LDK never asks for a signature.
+            if store.desk.if_behind == IfBehind::Recover && !lost.contains(&keys_id.to_lower_hex_string()) {
+                store.desk.adopted.lock().doubted.insert(keys_id);
+                store.desk.doubt_payments(std::iter::empty());
+            }
+        }
+        let (closing, lost, numbers) = (Mutex::new(closing), Mutex::new(lost), Mutex::new(numbers));
+        Ok(Arc::new(Self { provider, store, closing, lost, numbers }))
     }
 
     /// Whether that is the channel's secret for our commitment `number`, and LDK has not revoked that. `next` is the
@@ -143,6 +153,9 @@ impl Adoption {
     pub fn give_up(&self, channel: LdkChannelId) -> bool {
         let desk = &self.store.desk;
         if desk.if_behind == IfBehind::Stop && !self.is_given_up(channel) {
+            desk.stop_signing();
+            // The node may exit as soon as it is told.
+            self.keep_proof(channel);
             desk.stop_as_behind(channel);
             return false;
         }
@@ -153,8 +166,25 @@ impl Adoption {
             desk.adopted.lock().doubted.insert(keys_id);
             desk.doubt_payments(std::iter::empty());
             desk.news.tell(Notice::Refused { channel, cause: LOST.to_owned() });
+            self.keep_proof(channel);
         }
         true
+    }
+
+    /// A peer that has closed, or stays away, shows it to no later start.
+    fn keep_proof(&self, channel: LdkChannelId) {
+        let Some(keys_id) = self.keys_of(channel) else { return };
+        let Some(revoked) = self.numbers.lock().get(&keys_id).and_then(|numbers| numbers.revoked) else {
+            return;
+        };
+        let desk = &self.store.desk;
+        if let Err(cause) = self.store.commits.proofs.keep(&desk.cluster, keys_id, revoked) {
+            let text = format!(
+                "the proof that our commitment of channel {channel} is revoked is not saved yet ({cause}): start \
+                 the node again only once its peer can greet it, or the peer's close has confirmed"
+            );
+            desk.news.tell(Notice::Alarm { text });
+        }
     }
 
     fn is_given_up(&self, id: LdkChannelId) -> bool {

@@ -162,9 +162,13 @@ impl Desk {
     }
 
     pub fn stop_as_behind(&self, channel: LdkChannelId) {
+        self.stop_signing();
+        self.news.tell(Notice::Behind { channel });
+    }
+
+    pub fn stop_signing(&self) {
         self.may_sign.send_replace(false);
         self.commits.iter().for_each(|commits| commits.appender.gate.never_release());
-        self.news.tell(Notice::Behind { channel });
     }
 
     /// In the background. Even one that the node has released itself may be news to the cluster.

@@ -35,6 +35,7 @@ use super::{
     keys,
     log::{Change, Key},
     monitors::Prepared,
+    proofs::Proofs,
     repeated_claims::{Fields, RepeatedClaims},
 };
 use crate::{TIMINGS, convert::LdkChannelId, desk::Desk};
@@ -63,6 +64,7 @@ pub(crate) struct Staged {
 
 pub(crate) struct Commits {
     pub appender: Arc<Appender>,
+    pub proofs: Proofs,
     pub staged: Mutex<Staged>,
     pub completions: Completions,
     pub caches: Arc<Caches>,
@@ -76,12 +78,13 @@ pub(crate) struct Commits {
 }
 
 impl Commits {
-    pub fn new(appender: Arc<Appender>) -> Self {
+    pub fn new(appender: Arc<Appender>, proofs: Proofs) -> Self {
         let manager = Mutex::new(Chunked::of(appender.log().get(&keys::manager()).unwrap_or_default()));
         let has_run = AtomicBool::new(appender.log().get(keys::HAS_RUN).is_some());
         let (staged, completions, caches, repeated_claims, encoding, is_in_flight) = Default::default();
         Self {
             appender,
+            proofs,
             staged,
             completions,
             caches,

@@ -14,6 +14,7 @@ mod moving;
 mod old_store;
 mod origin;
 mod pages;
+mod proofs;
 mod reading;
 mod repeated_claims;
 mod room;
@@ -35,6 +36,7 @@ pub use self::monitors::MonitorPersister;
 use self::{
     appender::Appender,
     log::{Change, Log},
+    proofs::Proofs,
 };
 pub(crate) use self::{appender::Ticket, commits::Commits, moving::Move};
 use crate::{StartError, cluster::Cluster, desk::Desk, news::News};
@@ -218,10 +220,11 @@ impl KVStoreSync for Staging {
 
 /// Reads the whole store. It may be written for as long as the cluster's runtime lasts.
 pub(crate) fn load(cluster: &Cluster, news: &Arc<News>) -> Result<Arc<Commits>, StartError> {
-    let (majority, found) = cluster.block_on(async |cluster| {
+    let (majority, mut found) = cluster.block_on(async |cluster| {
         let majority = cluster.insist(|_| cluster.statuses()).await?;
         Ok((majority, cluster.insist(client::Writer::read_values).await?))
     })?;
+    let proofs = Proofs::take_from(&mut found.values).map_err(StartError::Store)?;
     let log = Log::load(found.values, found.epoch).map_err(StartError::Store)?;
-    Ok(Arc::new(Commits::new(Appender::start(cluster.clone(), news.clone(), log, &majority))))
+    Ok(Arc::new(Commits::new(Appender::start(cluster.clone(), news.clone(), log, &majority), proofs)))
 }

@@ -7,7 +7,10 @@ use std::collections::HashSet;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::pages::{Blob, Found, Kind, Name, Page};
+use super::{
+    pages::{Blob, Found, Kind, Name, Page},
+    proofs,
+};
 use crate::runs::Standing;
 
 pub(crate) struct Origin {
@@ -44,7 +47,8 @@ impl Origin {
     }
 
     /// Whether the cluster's values hold a later history than the one that was read.
-    pub fn is_outdated_by(&self, values: Vec<Page>) -> bool {
+    pub fn is_outdated_by(&self, mut values: Vec<Page>) -> bool {
+        values.retain(|(id, _)| *id != proofs::ID);
         let Ok(mut found) = Found::sort(values) else { return true };
         let names: Vec<_> = found.entries().take_while(|name| Some(*name) > self.read).collect();
         let later: Vec<_> = names.into_iter().flat_map(|name| found.take(name)).collect();

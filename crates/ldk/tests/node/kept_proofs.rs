@@ -116,8 +116,6 @@ pub fn an_adopted_channels_proof_outlives_the_node_that_saw_it(cluster: &Arc<Clu
             || !world.b().send()?.is_empty();
         thread::sleep(Duration::from_millis(100));
     }
-    open_bug::expect_failure("ldk-adopted-proof-is-not-kept", || {
-        assert!(!has_signed, "B has signed a revoked commitment")
-    });
+    ensure!(!has_signed, "B has signed a revoked commitment");
     Ok(())
 }

@@ -310,7 +310,9 @@ pub fn an_adopted_channel_waits_for_its_peers_proof(cluster: &Arc<Cluster>) -> R
     let behind = Notice::Behind { channel: adopted.ab.id };
     world.run_until("the proof", |world| world.b().notices.contains(&behind))?;
     world.crash_b();
-    ensure!(scene::read_values(cluster)?.1 == before, "B has written on top of the backup");
+    let mut after = scene::read_values(cluster)?.1;
+    ensure!(after.remove(&client::ValueId(client::MAX_VALUES - 1)).is_some(), "B has not kept the proof");
+    ensure!(after == before, "B has written on top of the backup");
 
     world.start_b(Image::new())?;
     closes::force_close(world.b(), &adopted.ab)?;
