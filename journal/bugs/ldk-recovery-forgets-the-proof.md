@@ -1,6 +1,6 @@
 # An LDK recovery that starts after the peer's proof refunds a forward that can be claimed, and doubts no payment
 
-- State: open
+- State: fixed
 - Harm: money
 - Found by: an independent tester of the fixes
 - Test: `a_recovery_doubts_the_payments_of_a_loss_that_was_proven_before` in `crates/ldk/tests/node/kept_proofs.rs`
@@ -9,4 +9,6 @@
 
 **Cause.** [The fix for a recovery](ldk-recover-on-restored-cluster.md) acts only on a greeting, and a peer that has closed sends none.
 
-**Tried.** A recovery can give up each channel whose record is proven to be outdated, unless the node is newer.
+**Fix.** At its start a recovery gives up each channel for which the cluster has a proof that the node's commitment is revoked.
+
+**Left.** A start that is no recovery still needs the peer's greeting. It must run on such a cluster, so that the other peers can show their proofs.

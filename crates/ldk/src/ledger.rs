@@ -74,6 +74,8 @@ pub(crate) struct Ledger {
     /// What the cluster held at the start, unless the store is known to be current.
     pub found: Option<Arc<ChannelState>>,
     pub age: Age,
+    /// At the start the cluster had a proof that its commitment and the node's are both revoked.
+    pub is_proven_lost: bool,
     pub points: Points,
     pub withholds_next_point: bool,
     pub outbox: Outbox,

@@ -50,6 +50,14 @@ impl Desk {
                 ledger.outbox.write(&self.store, channel.id);
             }
         }
+        // A peer that has closed since its proof never shows it again.
+        for (channel, _) in self.all().into_iter().filter(|_| self.if_behind == IfBehind::Recover) {
+            let ledger = channel.ledger.lock();
+            if ledger.is_proven_lost && !ledger.outbox.is_given_up {
+                drop(ledger);
+                self.give_up_to_peer(&channel);
+            }
+        }
         for key in mem::take(&mut *self.lost_openings.lock()) {
             let names = open.keys().filter(|(_, script)| memmem::find(script.as_bytes(), &key.0).is_some());
             // A peer that names this key as its own loses only its own channel.

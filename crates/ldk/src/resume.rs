@@ -126,6 +126,8 @@ pub(crate) fn resume(desk: &Arc<Desk>, is_current: bool) -> Result<(), StartErro
         }
         desk.earned.lock().insert(id, state.live_htlcs().copied(), &earned);
         ledger.past_htlcs = record.past_htlcs;
+        ledger.is_proven_lost =
+            record.is_outdated() && ledger.outbox.holder_number() < Some(record.proven.revoked_count);
         ledger.is_closable = state.holder.is_some();
         ledger.params = Some(state.params.clone());
         desk.note_funding(id, &state.params);

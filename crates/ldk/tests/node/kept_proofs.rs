@@ -58,7 +58,7 @@ pub fn a_recovery_doubts_the_payments_of_a_loss_that_was_proven_before(cluster: 
     world.recover_b(backup)?;
     world.turn()?;
     let is_doubted = world.has_alarm("may have been paid");
-    open_bug::expect_failure("ldk-recovery-forgets-the-proof", || assert!(is_doubted, "B has no doubt"));
+    ensure!(is_doubted, "B has no doubt");
     Ok(())
 }
 
