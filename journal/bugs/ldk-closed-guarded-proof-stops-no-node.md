@@ -1,6 +1,6 @@
 # A peer's proof for a guarded channel that LDK has closed does not stop the node, which then fails a paid payment
 
-- State: open
+- State: fixed
 - Harm: wrong answer
 - Found by: an independent tester of the fixes
 - Test: `a_proof_for_a_channel_that_ldk_has_closed_stops_the_node` in `crates/ldk/tests/node/kept_proofs.rs`
@@ -9,4 +9,4 @@
 
 **Cause.** The handler shows such a proof to the cluster, and acts on it only in a recovery.
 
-**Tried.** The handler can stop the node, as it does for an open channel.
+**Fix.** The handler stops the node, as it does for an open channel, unless a recovery has given the channel up.

@@ -167,6 +167,10 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
                     self.desk.give_up_to_peer(channel);
                     true
                 }
+                Some(Ok(Verdict::Behind)) if !channel.ledger.lock().outbox.is_given_up => {
+                    self.desk.stop_as_behind(greeting.channel_id);
+                    false
+                }
                 verdict => !verdict.is_some_and(|verdict| verdict.is_err_and(|error| error.is_transient())),
             });
         };

@@ -45,7 +45,7 @@ pub fn a_proof_for_a_channel_that_ldk_has_closed_stops_the_node(cluster: &Arc<Cl
     world.replace_b()?;
     let notices = greet_until(&world, &world.c, || world.record(&path.bc).is_ok_and(|it| it.is_outdated()))?;
     let has_stopped = notices.contains(&Notice::Behind { channel: path.bc.id });
-    open_bug::expect_failure("ldk-closed-guarded-proof-stops-no-node", || assert!(has_stopped, "B goes on"));
+    ensure!(has_stopped, "B goes on");
     Ok(())
 }
 
