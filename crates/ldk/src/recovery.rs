@@ -66,7 +66,7 @@ impl Desk {
         let adopted = open.values().filter(|ldk| self.adopted.lock().contains(ldk.channel_id));
         let adopted = adopted.map(|ldk| (ldk.channel_id, behind::refundable(ldk))).collect();
         self.contested.lock().adopted = adopted;
-        self.may_sign.send_replace(may_sign);
+        self.may_sign.send_modify(|may| *may = may_sign && !self.has_stopped());
     }
 
     /// In a recovery, for a channel whose peer has proved the loss. The cluster may know no more of it than the node.

@@ -10,7 +10,10 @@
 use std::{
     collections::HashSet,
     mem,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     time::{Duration, Instant},
 };
 
@@ -46,6 +49,8 @@ pub(crate) struct Restores {
     standing: watch::Sender<Standing>,
     /// The channels whose peers have yet to show a secret, once LDK has listed them.
     ungreeted: watch::Sender<Option<HashSet<LdkChannelId>>>,
+    /// A kept proof can stop the node while LDK is being read, before it could first sign.
+    has_stopped: AtomicBool,
     turns: Semaphore,
     started: Instant,
 }
@@ -56,6 +61,7 @@ impl Default for Restores {
             awaits_proof: watch::Sender::new(true),
             standing: watch::Sender::new(Standing::Unproven),
             ungreeted: watch::Sender::default(),
+            has_stopped: AtomicBool::new(false),
             started: Instant::now(),
             turns: Semaphore::new(PROOFS_AT_ONCE),
         }
@@ -166,7 +172,12 @@ impl Desk {
         self.news.tell(Notice::Behind { channel });
     }
 
+    pub fn has_stopped(&self) -> bool {
+        self.restores.has_stopped.load(Ordering::SeqCst)
+    }
+
     pub fn stop_signing(&self) {
+        self.restores.has_stopped.store(true, Ordering::SeqCst);
         self.may_sign.send_replace(false);
         self.commits.iter().for_each(|commits| commits.appender.gate.never_release());
     }
