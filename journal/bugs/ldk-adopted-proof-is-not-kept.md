@@ -13,4 +13,4 @@
 
 **Cost.** The greeting waits up to 2 s. An older release does not start on a store that has a proof.
 
-**Left.** Replicas that are behind for a guarded channel, or away, take no value. The node then raises an `Alarm`, and if it exits before the save, its next start still depends on the peer. No test has that case.
+**Left.** The replicas may be [unable to save it](ldk-adopted-proof-meets-no-majority.md).

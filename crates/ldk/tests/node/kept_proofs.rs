@@ -16,6 +16,7 @@ use crate::{
     by_hand, closes,
     disk::Image,
     node::Node,
+    payments::Path,
     restores,
     scene::{self, Guarded},
     signing::Store,
@@ -105,6 +106,30 @@ pub fn an_adopted_channels_proof_outlives_the_node_that_saw_it(cluster: &Arc<Clu
     let behind = Notice::Behind { channel: adopted.ab.id };
     world.run_until("the proof", |world| world.b().notices.contains(&behind))?;
     world.crash_b();
+    ensure!(!recovery_signs(&mut world, &adopted)?, "B has signed a revoked commitment");
+    Ok(())
+}
+
+pub fn an_adopted_channels_proof_outlives_an_outage(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, adopted) = restores::lose_a_payment_of_an_adopted_channel(cluster)?;
+    world.start_b(Image::new())?;
+    let (greeting, b) = (by_hand::rehearse(&world.a, world.b())?, world.b());
+    by_hand::greet(b, &world.a)?;
+    world.begin_outage()?;
+    b.handler.handle_channel_reestablish(world.a.id(), &greeting);
+    let notices = b.signing.process(&*b.manager);
+    ensure!(notices.contains(&Notice::Behind { channel: adopted.ab.id }), "B was told only {notices:?}");
+    ensure!(notices.iter().any(|notice| notice.to_string().contains("not saved yet")), "B has no alarm");
+    world.crash_b();
+    world.end_outage()?;
+    let has_signed = recovery_signs(&mut world, &adopted)?;
+    open_bug::expect_failure("ldk-adopted-proof-meets-no-majority", || {
+        assert!(!has_signed, "B has signed a revoked commitment")
+    });
+    Ok(())
+}
+
+fn recovery_signs(world: &mut Guarded, adopted: &Path) -> Result<bool> {
     world.b_identity.store = Store::ClusterBackup;
     world.start_b(Image::new())?;
     closes::force_close(world.b(), &adopted.ab)?;
@@ -116,6 +141,5 @@ pub fn an_adopted_channels_proof_outlives_the_node_that_saw_it(cluster: &Arc<Clu
             || !world.b().send()?.is_empty();
         thread::sleep(Duration::from_millis(100));
     }
-    ensure!(!has_signed, "B has signed a revoked commitment");
-    Ok(())
+    Ok(has_signed)
 }

@@ -95,6 +95,7 @@ fn main() -> Result<()> {
     arguments.test_threads.get_or_insert(cores.div_ceil(CORES_FOR_EACH));
     let trials = trials![
         kept_proofs::an_adopted_channels_proof_outlives_the_node_that_saw_it,
+        kept_proofs::an_adopted_channels_proof_outlives_an_outage,
         kept_proofs::a_proof_for_a_channel_that_ldk_has_closed_stops_the_node,
         kept_proofs::a_recovery_doubts_the_payments_of_a_loss_that_was_proven_before,
         kept_proofs::a_recovery_doubts_a_payment_over_an_adopted_channel,
