@@ -23,6 +23,19 @@ use crate::tracker::identify::{Kind, Role};
 /// A replica drops a report that is a few seconds old.
 const REPORT_EVERY: Duration = Duration::from_millis(500);
 
+/// An HTLC that nothing can resolve counts for this long after its expiry, by when its payer has had its refund.
+const BLOCKS_TO_LAPSE: u32 = 144;
+
+fn has_lapsed(expiry: u32, height: u32) -> bool {
+    height.saturating_sub(expiry) > BLOCKS_TO_LAPSE
+}
+
+pub(crate) fn offers_a_live_htlc(record: &Channel, height: u32) -> bool {
+    let commitments = record.states().flat_map(|state| record.unrevoked_commitments(state));
+    let mut htlcs = commitments.flat_map(|commitment| commitment.htlcs.iter());
+    htlcs.any(|htlc| htlc.direction == Direction::Offered && !has_lapsed(htlc.cltv_expiry, height))
+}
+
 /// What defending HTLCs costs at one fee rate.
 #[derive(Clone, Copy)]
 pub(crate) struct Prices {
@@ -107,7 +120,8 @@ impl Liability {
             let fate = case.fates.get(&OutPoint::new(case.spend.txid, output.vout));
             let is_offered = htlc.direction == Direction::Offered;
             let is_ours = is_offered || known.contains(&htlc.payment_hash);
-            if !is_ours || matches!(fate, Some(Fate::Spent(_))) {
+            let is_given_up = !prices.is_worth_claiming(sat) && has_lapsed(htlc.cltv_expiry, height);
+            if !is_ours || is_given_up || matches!(fate, Some(Fate::Spent(_))) {
                 continue;
             }
             sum.offered += u64::from(is_offered);

@@ -8,7 +8,7 @@ use quorum::Time;
 
 use crate::engine::Engine;
 use crate::resolver::budget::{Stake, second_stage_cost};
-use crate::resolver::cover::{CoverReport, Liability, Prices};
+use crate::resolver::cover::{CoverReport, Liability, Prices, offers_a_live_htlc};
 use crate::resolver::market::{Market, fee_at};
 use crate::resolver::reserve::{CHILD_WEIGHT, Reserve};
 use crate::resolver::rush::{Crowd, Rush};
@@ -79,7 +79,8 @@ impl Engine {
                 continue;
             }
             // Its commitment may never confirm, so nothing would end its cost.
-            if is_unfunded && record.frozen().is_some() {
+            if is_unfunded && record.frozen().is_some() && !offers_a_live_htlc(record, self.tracker.height())
+            {
                 continue;
             }
             // Most channels are as they were, and reading a record takes several cache misses.

@@ -176,3 +176,28 @@ fn restarts_with_slow_scans_raise_no_fee() {
     });
     assert_eq!(fees[1], fees[0]);
 }
+
+#[test]
+fn a_cheaters_bulky_commitments_hide_no_rise_from_a_penalty() {
+    let mut world = world_of(stale_estimates());
+    let expiry = world.height() + 500;
+    let htlcs = Vec::from_iter((1..484).map(|n| htlc(Received, n, 1_000, expiry)));
+    let bulk = Vec::from_iter((0..3 * 26).map(|_| {
+        let id = world.open();
+        let commitment = world.update_with(id, 0, 0, |commitment| {
+            holding(0, &htlcs)(commitment);
+            commitment.to_counterparty_sat -= 250_000;
+            commitment.fee_sat += 250_000;
+        });
+        (id, commitment)
+    }));
+    let cheat = cheat_with(&mut world, &[9_000_000]);
+    world.mine(1);
+    world.set_fees(10, 1);
+    for commitments in bulk.chunks(26) {
+        commitments.iter().for_each(|(id, commitment)| drop(world.publish_edited(*id, commitment)));
+        world.mine(1);
+    }
+    assert!(bulk.iter().all(|(id, _)| world.is_closed(*id)));
+    open_bug::expect_failure("peers-commitments-hide-a-rise", || assert!(world.is_punished(&cheat)));
+}

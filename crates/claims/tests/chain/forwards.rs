@@ -518,3 +518,50 @@ fn forwards_in_a_spike_are_made_only_as_far_as_the_wallet_can_claim_them_after_i
     let cause = world.offer(onward, 0..200);
     assert!(is_short(cause));
 }
+
+#[test]
+fn a_closed_channel_counts_while_its_funding_can_still_bring_live_htlcs() {
+    let mut world = World::with_small_wallet();
+    world.set_fees(2, 1);
+    world.mine(4);
+    let (incoming, id) = (world.open(), ChannelId(2));
+    let late = world.open_unfunded(Peer::new(id.0, id, world.signer().basepoints(id), false));
+    assert_eq!(world.offer(late, 100..200), None);
+    world.close(&[late], 6);
+    world.mine(8);
+    world.wait(3000);
+    world.receive(incoming, 0..1);
+    assert!(is_short(world.ask(0..1)));
+}
+
+#[test]
+fn htlcs_that_expired_long_ago_and_are_too_small_to_claim_stop_no_forward() {
+    let mut world = World::with_small_wallet();
+    let (incoming, closed) = (world.open(), world.open());
+    let small = Vec::from_iter((100..400).map(|payment| world.htlc(Offered, payment, 5_000, 30)));
+    world.carry(closed, &small).unwrap();
+    world.close(&[closed], 6);
+    world.mine(8);
+    assert!(world.is_closed(closed));
+    world.leap(300);
+    world.wait(3000);
+    world.receive(incoming, 0..1);
+    assert_eq!(world.ask(0..1), None);
+}
+
+#[test]
+fn a_peers_own_htlcs_stop_no_forward_onto_its_channel() {
+    let mut world = World::new();
+    world.set_fees(2, 1);
+    world.mine(4);
+    let (incoming, onward) = (world.open(), world.open());
+    let balance_sat = world.carry(onward, &[]).unwrap().to_holder_sat;
+    let small = (2..60).map(|payment| world.htlc(Received, payment, 354, 500));
+    let htlcs = Vec::from_iter(small.chain([world.htlc(Received, 1, 25_000, 500)]));
+    world.carry(onward, &htlcs).unwrap();
+    // It is far more than the commitment can cost.
+    let sat = balance_sat - 10_000;
+    world.carry(incoming, &[world.htlc(Received, 0, sat, 100)]).unwrap();
+    let cause = cause(world.carry(onward, &[htlcs, vec![world.htlc(Offered, 0, sat, 60)]].concat()));
+    open_bug::expect_failure("peers-own-htlc-stops-forwards", || assert_eq!(cause, None));
+}
