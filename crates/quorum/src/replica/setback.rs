@@ -225,7 +225,8 @@ pub(super) fn hear_page(core: &mut Core, peer: u8, page: &Page) {
 fn is_disputed(core: &mut Core, peer: u8, theirs: Setback, is_peer_doubted: bool) -> bool {
     let Some(mine) = core.image.meta.setback.filter(|_| !core.trusted.anything()) else { return false };
     let is_mine_in_doubt = mine.is_open_below(theirs);
-    if !is_mine_in_doubt && !(is_peer_doubted && theirs.is_open_below(mine)) {
+    let is_theirs_in_doubt = is_peer_doubted && theirs.is_open_below(mine);
+    if !is_mine_in_doubt && !is_theirs_in_doubt {
         return false;
     }
     core.suspicions.dissenters.insert(peer);
