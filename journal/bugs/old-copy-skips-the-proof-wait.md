@@ -9,4 +9,4 @@
 
 **Cause.** A store that starts with an open setback ends the wait, since the setback holds all closes anyway. It did so even when its peers had shown that setback to be over.
 
-**Fix.** Only a setback that is still open ends the wait.
+**Fix.** Only a setback that is still open ends the wait. Another tester found the same mistake where a proof raises an alarm and opens no setback, which `a_proof_that_opens_no_setback_does_not_end_it` shows.

@@ -1,12 +1,12 @@
-# For a while before any release, three stores that returned together dropped their stand-ins' last update without `replace`
+# Three stores that returned together in a blackout could drop their stand-ins' last update without `replace`
 
 - State: fixed
 - Harm: revoked state
-- Found by: an independent tester of the fixes
+- Found by: independent testers of the fixes
 - Test: `three_stores_that_return_together_from_a_second_setback_wait_for_the_operator` in `crates/quorum/tests/protocol/setbacks.rs`
 
-**How it showed.** In a second setback, three stand-ins had saved an update alone. The operator swapped all three at once, the cluster served without that update, and a close published the revoked commitment.
+**How it showed.** Three stand-ins had saved an update alone, and the operator swapped all three at once. In 2 of 10 runs the cluster served without that update, and a close published the revoked commitment. [A fix for old copies](old-store-reopens-setback-in-blackout.md), since undone, made that certain in a second setback.
 
-**Cause.** [A fix for old copies](old-store-reopens-setback-in-blackout.md) let a store that had seen a setback end pass for whole on a doubted peer's word.
+**Cause.** A store marks itself as lost when it hears of the setback. The other two could finish their comparison with pages from before that.
 
-**Fix.** That is undone. Where the two stand-ins that are left look like old copies, they count as lost, so the operator is asked either way.
+**Fix.** During a setback, a doubted store whose page does not know of it counts as lost until its next page.

@@ -146,11 +146,6 @@ impl Setback {
         self.recovered.len() < MAJORITY && self.accepted_under.is_none()
     }
 
-    /// Whether it is open, and `other` is a later one that has ended.
-    pub(crate) fn is_open_below(self, other: Self) -> bool {
-        self.is_open() && !other.is_open() && self.name() != other.name() && self.number < other.number
-    }
-
     /// Whether a proof that comes under this vector is of the same loss. A further one needs three stores to change.
     /// Otherwise each peer that reconnects late could stop all closes again.
     pub(crate) fn explains(&self, vector: &Vector) -> bool {

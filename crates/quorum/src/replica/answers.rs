@@ -66,7 +66,7 @@ impl Replica {
             _ if self.mender.awaits(id) => self.mender.hear(core, peer, id, answer),
             Answer::Page(page) => {
                 self.merge_rejoined(&page.rejoined);
-                setback::hear_page(&mut self.core, peer, &page);
+                setback::hear_page(&mut self.core, &page);
                 let sweeps = (&mut self.exclusion, &mut self.recovery);
                 if let Some(merge) = open_page(&mut self.rejoin, sweeps, |merge| merge.awaits_page(id)) {
                     merge.listed(&self.core, peer, vector, page);

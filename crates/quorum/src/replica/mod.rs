@@ -396,7 +396,9 @@ impl Replica {
                     let view = ended.result.as_ref().ok().map(|agreed| &agreed.view);
                     if let Some(alarm) = setback::looked(core, ended.id, view) {
                         self.events.push(alarm);
-                        self.proof_wait.end_here(core);
+                        if setback::is_open(core) {
+                            self.proof_wait.end_here(core);
+                        }
                     }
                 }
                 Purpose::Freeze => self.freezer.advance(core, &mut self.rounds, ended),

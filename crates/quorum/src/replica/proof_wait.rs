@@ -70,7 +70,7 @@ impl ProofWait {
     pub fn hear_peer(&mut self, core: &mut Core, peer: u8, left: Duration, is_empty: bool) {
         self.left = self.left.map(|mine| mine.min(left));
         self.waiting_peers.insert(peer);
-        if let Some(peers) = self.empty_peers.as_mut().filter(|_| is_empty) {
+        if let Some(peers) = self.empty_peers.as_mut().filter(|_| is_empty && peer != core.index) {
             peers.insert(peer);
         }
         if left.is_zero() {

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     Action, Answer, Change, Channel, Epoch, Event, MAJORITY, Meta, Notice, Page, Proof, Proven, RecordId,
-    Refusal, ReplicaSet, Request, Scope, Setback, Time, Verdict, job::ReplyTo, proof::MAX_PROOFS,
+    Refusal, Request, Scope, Setback, Time, Verdict, job::ReplyTo, proof::MAX_PROOFS,
 };
 
 /// Past this a proof is not kept, and its sender asks again.
@@ -36,8 +36,6 @@ pub(super) struct Suspicions {
     exact_writer: Option<Epoch>,
     /// What trusted peers have told of setbacks since this replica was last doubted.
     vouched: Option<Setback>,
-    /// The peers that have since disputed this store's setback.
-    dissenters: ReplicaSet,
 }
 
 struct Suspicion {
@@ -81,13 +79,6 @@ pub(super) fn has_returned(core: &Core, replica: u8) -> bool {
 pub(super) fn is_unaware(core: &Core, page: &Page) -> bool {
     let theirs = page.setback.as_ref().map(|setback| setback.name());
     page.doubted && core.image.meta.setback.is_some_and(|mine| Some(mine.name()) != theirs)
-}
-
-pub(super) fn is_from_an_ended_one(core: &Core, page: &Page) -> bool {
-    page.setback
-        .as_deref()
-        .zip(core.image.meta.setback)
-        .is_some_and(|(theirs, mine)| theirs.is_open_below(mine))
 }
 
 /// Whether a proof that is not settled yet speaks against freezing the channel at this state.
@@ -210,35 +201,12 @@ pub(super) fn begin_again(core: &mut Core, setback: Setback) {
 }
 
 /// A doubted store may be an old copy from a setback that has ended, so it has no say with a trusted replica.
-pub(super) fn hear_page(core: &mut Core, peer: u8, page: &Page) {
+pub(super) fn hear_page(core: &mut Core, page: &Page) {
     match page.setback.as_deref() {
-        Some(&theirs) if is_disputed(core, peer, theirs, page.doubted) => {}
         Some(&theirs) if !page.doubted => merge_vouched(core, theirs),
         Some(&theirs) if !core.trusted.anything() || is_open(core) => merge(core, theirs),
         _ => {}
     }
-}
-
-/// An open setback below one that has ended is an old copy's, or that of a stand-in for stores that had seen more.
-/// A doubted replica goes by what three peers say. Either way some store then counts as lost, so with no trusted
-/// majority the operator is asked.
-fn is_disputed(core: &mut Core, peer: u8, theirs: Setback, is_peer_doubted: bool) -> bool {
-    let Some(mine) = core.image.meta.setback.filter(|_| !core.trusted.anything()) else { return false };
-    let is_mine_in_doubt = mine.is_open_below(theirs);
-    let is_theirs_in_doubt = is_peer_doubted && theirs.is_open_below(mine);
-    if !is_mine_in_doubt && !is_theirs_in_doubt {
-        return false;
-    }
-    core.suspicions.dissenters.insert(peer);
-    if core.suspicions.dissenters.len() < MAJORITY {
-        return true;
-    }
-    core.suspicions.dissenters = ReplicaSet::default();
-    if is_mine_in_doubt {
-        core.commit(Change::Meta(Meta { blank: true, ..core.image.meta }));
-        give_up(core, mine, Some(theirs));
-    }
-    false
 }
 
 fn merge_vouched(core: &mut Core, theirs: Setback) {
@@ -248,22 +216,18 @@ fn merge_vouched(core: &mut Core, theirs: Setback) {
 }
 
 pub(super) fn forget_vouched(core: &mut Core) {
-    (core.suspicions.vouched, core.suspicions.dissenters) = Default::default();
+    core.suspicions.vouched = None;
 }
 
 /// For a replica that is about to be trusted on the word of three trusted peers. If they know of no open setback, its
-/// own came from an old store.
+/// own came from an old store. The proof is weighed again all the same, in case they had only not heard of it.
 pub(super) fn drop_unless_vouched(core: &mut Core) {
     let vouched = core.suspicions.vouched;
     let Some(own) = core.image.meta.setback.filter(Setback::is_open) else { return };
-    if !vouched.is_some_and(|theirs| theirs.is_open()) {
-        give_up(core, own, vouched);
+    if vouched.is_some_and(|theirs| theirs.is_open()) {
+        return;
     }
-}
-
-/// Its proof is weighed again all the same, in case the others had only not heard of it.
-fn give_up(core: &mut Core, own: Setback, theirs: Option<Setback>) {
-    core.commit(Change::Meta(Meta { setback: theirs, ..core.image.meta }));
+    core.commit(Change::Meta(Meta { setback: vouched, ..core.image.meta }));
     tell_watcher(core);
     if !has_accepted_a_loss(core) {
         core.suspicions.raise(own.channel, own.proven, true, core.now);
@@ -318,9 +282,7 @@ fn write_off_accepted_loss(core: &mut Core) {
 
 /// A peer repeats an open setback with every ping, until somebody tells it how that has ended.
 pub(super) fn hear(core: &mut Core, peer: u8, theirs: Setback) {
-    if !is_disputed(core, peer, theirs, false) {
-        merge_vouched(core, theirs);
-    }
+    merge_vouched(core, theirs);
     if let Some(mine) = to_tell(core).filter(|mine| *mine != theirs) {
         core.ask_after_flush(peer, 0, Request::Setback(Box::new(mine)));
     }

@@ -60,11 +60,11 @@ fn it_lasts_for_a_minute_in_which_a_majority_serves_whatever_restarts_meanwhile(
 
 #[test]
 fn a_replica_that_missed_every_channel_does_not_take_the_cluster_for_empty() {
-    for has_channel in [false, true] {
+    for (has_channel, away) in [(false, 4..5), (true, 4..5), (true, 3..5)] {
         let mut bench = Bench::empty();
         bench.bootstrap();
         bench.new_writer();
-        bench.kill(4);
+        away.for_each(|index| bench.kill(index));
         if has_channel {
             bench.open(A);
         }
@@ -102,4 +102,17 @@ fn only_a_proof_of_a_loss_ends_it_early() {
     assert_eq!(check(&mut bench, writer, A, lost), Verdict::Behind);
     bench.wait(100);
     assert!(waiting(&bench).is_empty());
+}
+
+#[test]
+fn a_proof_that_opens_no_setback_does_not_end_it() {
+    let Loss { mut bench, writer, secrets, .. } = loss();
+    check(&mut bench, writer, A, secrets[0]);
+    accept_loss(&mut bench);
+    replicas().for_each(|index| bench.kill(index));
+    replicas().for_each(|index| bench.start(index, Condition::Witnessed));
+    assert_eq!(check(&mut bench, writer, B, secrets[1]), Verdict::Behind);
+    bench.wait(1000);
+    assert!(behind(&bench).is_empty());
+    assert_eq!(waiting(&bench).len(), 5);
 }

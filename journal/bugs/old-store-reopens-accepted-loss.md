@@ -1,0 +1,12 @@
+# One old store from a loss that was accepted stops a sound cluster as BEHIND, if a later setback has ended since
+
+- State: open
+- Harm: stops
+- Found by: an independent tester of the fixes
+- Test: `nor_does_one_from_an_accepted_loss_once_a_later_setback_has_ended` in `crates/quorum/tests/protocol/setbacks.rs`
+
+**How it showed.** A loss was accepted, and a later setback ended with its stores back. One replica then started on a copy from the first. The four others saved no update until another `accept-loss`.
+
+**Cause.** The copy weighs its proof again unless the last setback was accepted. The channel is still below that proof, so a setback begins.
+
+**Tried.** Nothing yet. A proof that the majority's record already keeps could begin none, but restored stores keep such a proof too if only the record was copied to them.
