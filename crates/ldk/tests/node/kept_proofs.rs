@@ -24,7 +24,11 @@ use crate::{
 };
 
 /// A peer that is hung up on greets again. Returns what B is told.
-fn greet_until(world: &Guarded, peer: &Node<KeysManager>, is_done: impl Fn() -> bool) -> Result<Vec<Notice>> {
+pub fn greet_until(
+    world: &Guarded,
+    peer: &Node<KeysManager>,
+    is_done: impl Fn() -> bool,
+) -> Result<Vec<Notice>> {
     let (greeting, b, started) = (by_hand::rehearse(peer, world.b())?, world.b(), Instant::now());
     loop {
         b.handler.handle_channel_reestablish(peer.id(), &greeting);
@@ -129,7 +133,7 @@ pub fn an_adopted_channels_proof_outlives_an_outage(cluster: &Arc<Cluster>) -> R
     Ok(())
 }
 
-fn recovery_signs(world: &mut Guarded, adopted: &Path) -> Result<bool> {
+pub fn recovery_signs(world: &mut Guarded, adopted: &Path) -> Result<bool> {
     world.b_identity.store = Store::ClusterBackup;
     world.start_b(Image::new())?;
     closes::force_close(world.b(), &adopted.ab)?;

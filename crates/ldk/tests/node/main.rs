@@ -9,6 +9,7 @@ mod moves;
 mod openings;
 mod preimages;
 mod proofs;
+mod recoveries;
 mod refunds;
 mod repeats;
 mod restores;
@@ -94,6 +95,11 @@ fn main() -> Result<()> {
     let cores = thread::available_parallelism().map_or(1, NonZero::get);
     arguments.test_threads.get_or_insert(cores.div_ceil(CORES_FOR_EACH));
     let trials = trials![
+        recoveries::one_kept_proof_holds_back_every_adopted_commitment,
+        recoveries::a_restart_refunds_nothing_if_the_nodes_backup_was_the_newer,
+        recoveries::nothing_is_refunded_that_an_adopted_channel_was_forwarding,
+        recoveries::a_plain_start_loses_no_doubt_of_a_kept_proof,
+        recoveries::a_plain_start_goes_on_after_an_adopted_channel_is_given_up,
         kept_proofs::an_adopted_channels_proof_outlives_the_node_that_saw_it,
         kept_proofs::an_adopted_channels_proof_outlives_an_outage,
         kept_proofs::a_proof_for_a_channel_that_ldk_has_closed_stops_the_node,

@@ -17,7 +17,7 @@ use crate::{
 
 const SAT: u64 = 1_000_000;
 /// LDK gives a payment up once the commitment without it is six blocks deep.
-const BURIED_BLOCKS: u32 = 12;
+pub const BURIED_BLOCKS: u32 = 12;
 
 /// B takes in what C has to say while only replicas 0 and 1 hear it. A standby starts among the other three, and an
 /// operator closes C's channel with those two taking part.
@@ -68,7 +68,7 @@ fn expect_no_refund(world: &mut Guarded, ab: &Hop, payment: &Payment) -> Result<
     Ok(())
 }
 
-fn settle_with_a(world: &mut Guarded, ab: &Hop, payment: &Payment) -> Result<()> {
+pub fn settle_with_a(world: &mut Guarded, ab: &Hop, payment: &Payment) -> Result<()> {
     world.connect_a()?;
     world.run_until("B to settle with A", |world| {
         world.b().manager.process_pending_htlc_forwards();

@@ -1,0 +1,211 @@
+//! The starts that follow a peer's proof on a restored cluster.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use lab::Cluster;
+use lightning::{
+    events::{Event, bump_transaction::BumpTransactionEvent},
+    sign::KeysManager,
+};
+use quorumwatch_ldk::Notice;
+use trace::Op;
+
+use crate::{
+    by_hand, chain, closes,
+    disk::Image,
+    kept_proofs,
+    payments::{self, Hop, Path, Payment},
+    refunds, restores,
+    scene::{self, Guarded},
+    signing::Store,
+    world::CHANNEL_SAT,
+};
+
+const SAT: u64 = 1_000_000;
+
+fn adopt(cluster: &Arc<Cluster>) -> Result<(Guarded, Path)> {
+    let mut stock = scene::start::<KeysManager>(cluster, Store::Own)?;
+    let adopted = stock.open_path()?;
+    Ok((stock.move_in()?, adopted))
+}
+
+fn back_up(world: &mut Guarded) -> Result<()> {
+    world.save_b()?;
+    world.on(0..5, |replica| Op::Snapshot { replica })
+}
+
+fn pay_c(world: &mut Guarded, bc: &Hop) -> Result<()> {
+    let payment = world.pay_from_b(bc, 5_000)?;
+    world.run_until("B's payment", |world| world.has_ended(&payment))?;
+    world.save_b()
+}
+
+/// It expires late enough to outlast C's channel.
+fn hold_a_forward(world: &mut Guarded, path: &Path) -> Result<Payment> {
+    let hops = [(world.b().id(), &path.ab, 1_000), (world.c.id(), &path.bc, SAT * 1000)];
+    let payment = payments::send_expiring(&world.a, &hops, &world.c, SAT, 500)?;
+    closes::hold(world, &payment)?;
+    Ok(payment)
+}
+
+fn start_on_backups(world: &mut Guarded, store: Store) -> Result<()> {
+    world.b_identity.store = store;
+    world.start_b(Image::new())
+}
+
+fn hear_the_proof_of_c(world: &mut Guarded) -> Result<()> {
+    let (greeting, b) = (by_hand::rehearse(&world.c, world.b())?, world.b());
+    by_hand::greet(b, &world.c)?;
+    b.handler.handle_channel_reestablish(world.c.id(), &greeting);
+    b.handler.peer_disconnected(world.c.id());
+    world.turn()
+}
+
+fn is_behind(world: &Guarded) -> bool {
+    world.b().notices.iter().any(|notice| matches!(notice, Notice::Behind { .. }))
+}
+
+fn bury_the_close_of_c(world: &mut Guarded, bc: &Hop) -> Result<()> {
+    closes::force_close(&world.c, bc)?;
+    let commitment = world.c.handle()?.into_iter().find_map(|event| match event {
+        Event::BumpTransaction(BumpTransactionEvent::ChannelClose { commitment_tx, .. }) => {
+            Some(commitment_tx)
+        }
+        _ => None,
+    });
+    chain::broadcast(world.cluster.chain(), &commitment.context("C has not closed")?)?;
+    world.mine(refunds::BURIED_BLOCKS)?;
+    ensure!(world.is_spent(bc)?, "C's close is not mined");
+    Ok(())
+}
+
+/// B stops at A's proof, so it never hears C's.
+pub fn one_kept_proof_holds_back_every_adopted_commitment(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, adopted) = adopt(cluster)?;
+    back_up(&mut world)?;
+    let payment = payments::send_to_b(&world, &adopted.ab, 5_000)?;
+    world.run_until("A's payment", |world| world.has_ended(&payment) && !world.has_htlcs(adopted.ab.id))?;
+    pay_c(&mut world, &adopted.bc)?;
+    world.crash_b();
+    restores::restore(&mut world)?;
+    world.start_b(Image::new())?;
+    world.connect_a()?;
+    world.run_until("the proof", is_behind)?;
+    world.crash_b();
+    // `recovery_signs` closes the first hop.
+    let has_signed = kept_proofs::recovery_signs(&mut world, &Path { ab: adopted.bc, bc: adopted.ab })?;
+    open_bug::expect_failure("ldk-second-adopted-proof-is-lost", || {
+        assert!(!has_signed, "B has signed a revoked commitment")
+    });
+    Ok(())
+}
+
+pub fn a_restart_refunds_nothing_if_the_nodes_backup_was_the_newer(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Own)?;
+    let path = world.open_path()?;
+    let payment = hold_a_forward(&mut world, &path)?;
+    back_up(&mut world)?;
+    pay_c(&mut world, &path.bc)?;
+    let backup = world.b().disk.image();
+    pay_c(&mut world, &path.bc)?;
+    world.crash_b();
+    restores::restore(&mut world)?;
+    world.recover_b(backup)?;
+    kept_proofs::greet_until(&world, &world.c, || world.b().channel(path.bc.id).is_err())?;
+    world.run_until("the proof", |world| world.record(&path.bc).is_ok_and(|it| it.is_outdated()))?;
+    restores::accept_loss(&mut world)?;
+    bury_the_close_of_c(&mut world, &path.bc)?;
+    world.save_b()?;
+    world.replace_b()?;
+    refunds::settle_with_a(&mut world, &path.ab, &payment)?;
+    let is_refunded = world.books.failed.contains(&payment.hash);
+    open_bug::expect_failure("ldk-recovery-refunds-after-restart", || {
+        assert!(!is_refunded, "B has refunded A for a payment that C can claim")
+    });
+    Ok(())
+}
+
+pub fn nothing_is_refunded_that_an_adopted_channel_was_forwarding(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, adopted) = adopt(cluster)?;
+    world.a.manager.create_channel(world.b().id(), CHANNEL_SAT, 0, 0, None, None).map_err(scene::refused)?;
+    closes::mine_until(&mut world, "the channel", |world| {
+        Ok(world.a.manager.list_usable_channels().len() == 2
+            && world.b().manager.list_usable_channels().len() == 3)
+    })?;
+    let guarded = world.a.manager.list_channels().into_iter().find(|it| it.channel_id != adopted.ab.id);
+    let path = Path { ab: Hop::of(&guarded.context("A has no new channel")?)?, bc: adopted.bc };
+    let payment = hold_a_forward(&mut world, &path)?;
+    back_up(&mut world)?;
+    pay_c(&mut world, &path.bc)?;
+    world.crash_b();
+    restores::restore(&mut world)?;
+    start_on_backups(&mut world, Store::ClusterBackup)?;
+    hear_the_proof_of_c(&mut world)?;
+    ensure!(world.b().channel(path.bc.id).is_err(), "B has kept the channel");
+    world.connect_a()?;
+    bury_the_close_of_c(&mut world, &path.bc)?;
+    world.save_b()?;
+    world.crash_b();
+    start_on_backups(&mut world, Store::Cluster)?;
+    refunds::settle_with_a(&mut world, &path.ab, &payment)?;
+    let is_refunded = world.books.failed.contains(&payment.hash);
+    open_bug::expect_failure("ldk-recovery-refunds-adopted-forward", || {
+        assert!(!is_refunded, "B has refunded A for a payment that C can claim")
+    });
+    Ok(())
+}
+
+pub fn a_plain_start_loses_no_doubt_of_a_kept_proof(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, adopted) = adopt(cluster)?;
+    let payment = world.pay_from_b(&adopted.bc, SAT)?;
+    closes::hold(&mut world, &payment)?;
+    back_up(&mut world)?;
+    world.c.claim(payment.preimage);
+    world
+        .run_until("the settlement", |world| world.has_ended(&payment) && !world.has_htlcs(adopted.bc.id))?;
+    world.crash_b();
+    restores::restore(&mut world)?;
+    world.start_b(Image::new())?;
+    hear_the_proof_of_c(&mut world)?;
+    world.run_until("the proof", is_behind)?;
+    world.crash_b();
+    bury_the_close_of_c(&mut world, &adopted.bc)?;
+    if world.try_start_b(Image::new())? {
+        world.connect_a()?;
+        world.run_for(Duration::from_secs(1))?;
+        world.save_b()?;
+        world.crash_b();
+    }
+    start_on_backups(&mut world, Store::ClusterBackup)?;
+    world.connect_a()?;
+    world.run_until("LDK to give the payment up, or a doubt", |world| {
+        world.books.failed.contains(&payment.hash) || world.has_alarm("may have been paid")
+    })?;
+    let has_failed = world.books.failed.contains(&payment.hash);
+    open_bug::expect_failure("ldk-plain-start-ignores-kept-proof", || {
+        assert!(!has_failed, "the payment is said to have failed, and C was paid")
+    });
+    Ok(())
+}
+
+pub fn a_plain_start_goes_on_after_an_adopted_channel_is_given_up(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, adopted) = adopt(cluster)?;
+    back_up(&mut world)?;
+    pay_c(&mut world, &adopted.bc)?;
+    world.crash_b();
+    restores::restore(&mut world)?;
+    start_on_backups(&mut world, Store::ClusterBackup)?;
+    hear_the_proof_of_c(&mut world)?;
+    ensure!(world.b().channel(adopted.bc.id).is_err(), "B has kept the channel");
+    world.connect_a()?;
+    world.save_b()?;
+    ensure!(!is_behind(&world), "the recovery has stopped");
+    world.crash_b();
+    world.b_identity.store = Store::Cluster;
+    let has_stopped = !world.try_start_b(Image::new())?;
+    open_bug::expect_failure("ldk-recovered-node-cannot-start", || {
+        assert!(!has_stopped, "B has stopped for a channel that it had given up")
+    });
+    Ok(())
+}

@@ -1,0 +1,12 @@
+# If an LDK node's backup is newer than the replicas', the first restart after `recover` can refund a forward that the next peer then claims
+
+- State: open
+- Harm: money
+- Found by: an independent tester of the fixes
+- Test: `a_restart_refunds_nothing_if_the_nodes_backup_was_the_newer` in `crates/ldk/tests/node/recoveries.rs`
+
+**How it showed.** A node with its own store and the replicas were restored from backups of different ages, both with a pending forward. The node recovered, the next peer proved the loss and closed, and the operator gave `accept-loss`. After a restart with `connect` the node refunded 2,000,000 sat, which that peer then claimed, in 2 runs of 2.
+
+**Cause.** `give_up_to_peer` forbids refunds only in memory. Later starts rebuild that in `is_behind_on`, which needs `ledger.found`, and `resume` does not set it for a channel that `look_up` has refused.
+
+**Tried.** No fix has been tried. The likely one: every start forbids the refunds of a channel that is given up, with the hashes of `outbox.holder` as well as those that the cluster has.
