@@ -9,4 +9,4 @@
 
 **Cause.** A frozen channel counts until its commitment confirms, which an unfunded one never does.
 
-**Fix.** A frozen channel counts only while it has its funding output, or [an offered HTLC that is live](late-fundings-outgrow-wallet.md) (`claims/src/resolver/forecast.rs`).
+**Fix.** A frozen channel counts only while it has its funding output, or [an HTLC that is live](late-fundings-outgrow-wallet.md) (`claims/src/resolver/forecast.rs`).

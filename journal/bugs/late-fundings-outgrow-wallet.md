@@ -9,6 +9,6 @@
 
 **Cause.** [The fix for channels that are never funded](dead-channels-stop-forwards.md) left a closed one out at once.
 
-**Fix.** It counts until its last offered HTLC is 144 blocks past its expiry.
+**Fix.** It counts until its last offered HTLC is 144 blocks past its expiry. [Received ones](late-fundings-of-paid-htlcs.md) were still left out.
 
 **Cost.** A peer whose zero-conf channels the node accepts can hold that much of the wallet until then, as it can with any forward.

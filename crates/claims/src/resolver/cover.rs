@@ -18,6 +18,7 @@ use crate::resolver::case::{Case, Fate};
 use crate::resolver::market::fee_at;
 use crate::resolver::reserve::close_cost;
 use crate::resolver::wallet::worth;
+use crate::tracker::deadlines::ABANDONED;
 use crate::tracker::identify::{Kind, Role};
 
 /// A replica drops a report that is a few seconds old.
@@ -30,10 +31,14 @@ fn has_lapsed(expiry: u32, height: u32) -> bool {
     height.saturating_sub(expiry) > BLOCKS_TO_LAPSE
 }
 
-pub(crate) fn offers_a_live_htlc(record: &Channel, height: u32) -> bool {
+/// Of a closed channel. The peer chooses when its HTLCs expire, but nodes forward none that lasts over two weeks.
+fn has_a_live_htlc(record: &Channel, height: u32) -> bool {
+    let latest = record.seal.as_ref().map_or(u32::MAX, |seal| seal.intent.height().saturating_add(ABANDONED));
     let commitments = record.states().flat_map(|state| record.unrevoked_commitments(state));
-    let mut htlcs = commitments.flat_map(|commitment| commitment.htlcs.iter());
-    htlcs.any(|htlc| htlc.direction == Direction::Offered && !has_lapsed(htlc.cltv_expiry, height))
+    commitments.flat_map(|commitment| commitment.htlcs.iter()).any(|htlc| match htlc.direction {
+        Direction::Offered => !has_lapsed(htlc.cltv_expiry, height),
+        Direction::Received => !has_lapsed(htlc.cltv_expiry.min(latest), height),
+    })
 }
 
 /// What defending HTLCs costs at one fee rate.
@@ -107,6 +112,14 @@ impl Liability {
             whole.cost_sat = whole.cost_sat.saturating_sub(Self::up_to(prices, record, late).cost_sat);
         }
         whole
+    }
+
+    /// Of a frozen channel that lacks its funding. The plan counts none of it, and no block may ever end it.
+    pub fn of_unfunded(record: &Channel, late: &[Htlc], height: u32, prices: &Prices) -> Self {
+        if !has_a_live_htlc(record, height) {
+            return Self::default();
+        }
+        Self::up_to(&prices.in_a_spike(), record, late)
     }
 
     /// Of a close that has confirmed. The plan counts an HTLC only once it can be claimed, and at the going rate.

@@ -8,7 +8,7 @@ use quorum::Time;
 
 use crate::engine::Engine;
 use crate::resolver::budget::{Stake, second_stage_cost};
-use crate::resolver::cover::{CoverReport, Liability, Prices, offers_a_live_htlc};
+use crate::resolver::cover::{CoverReport, Liability, Prices};
 use crate::resolver::market::{Market, fee_at};
 use crate::resolver::reserve::{CHILD_WEIGHT, Reserve};
 use crate::resolver::rush::{Crowd, Rush};
@@ -78,9 +78,9 @@ impl Engine {
                 walk.exposure.liability.add(Liability::of_case(record, case, self.tracker.height(), &prices));
                 continue;
             }
-            // Its commitment may never confirm, so nothing would end its cost.
-            if is_unfunded && record.frozen().is_some() && !offers_a_live_htlc(record, self.tracker.height())
-            {
+            if is_unfunded && record.frozen().is_some() {
+                let (late, height) = (self.tracker.late_htlcs(id), self.tracker.height());
+                walk.exposure.liability.add(Liability::of_unfunded(record, late, height, &prices));
                 continue;
             }
             // Most channels are as they were, and reading a record takes several cache misses.

@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use bitcoind::Unfit;
 use channel::Direction::{Offered, Received};
-use channel::{ChannelId, Commitment, Htlc, Undefended};
+use channel::{ChannelId, Commitment, Direction, Htlc, Undefended};
 use counterparty::Peer;
 use quorum::{Condition, Error, Operation, Refusal, replicas};
 use quorumwatch_claims::Reserve;
@@ -519,19 +519,52 @@ fn forwards_in_a_spike_are_made_only_as_far_as_the_wallet_can_claim_them_after_i
     assert!(is_short(cause));
 }
 
-#[test]
-fn a_closed_channel_counts_while_its_funding_can_still_bring_live_htlcs() {
+/// A channel that has no funding is closed with 200 HTLCs. We hold the preimages of received ones.
+fn closed_unfunded(sat_vb: u32, direction: Direction, blocks: u32) -> (World, ChannelId) {
     let mut world = World::with_small_wallet();
-    world.set_fees(2, 1);
+    world.set_fees(sat_vb, 1);
     world.mine(4);
     let (incoming, id) = (world.open(), ChannelId(2));
     let late = world.open_unfunded(Peer::new(id.0, id, world.signer().basepoints(id), false));
-    assert_eq!(world.offer(late, 100..200), None);
+    let htlcs = Vec::from_iter((100..300).map(|payment| world.htlc(direction, payment, SAT / 2, blocks)));
+    world.carry(late, &htlcs).unwrap();
+    if direction == Received {
+        world.save_preimages(late, 100..300);
+    }
     world.close(&[late], 6);
     world.mine(8);
+    (world, incoming)
+}
+
+fn next_forward(world: &mut World, incoming: ChannelId) -> Option<Undefended> {
     world.wait(3000);
     world.receive(incoming, 0..1);
-    assert!(is_short(world.ask(0..1)));
+    world.ask(0..1)
+}
+
+#[test]
+fn a_closed_channel_counts_while_its_funding_can_still_bring_live_htlcs() {
+    let (mut world, incoming) = closed_unfunded(2, Offered, 30);
+    assert!(is_short(next_forward(&mut world, incoming)));
+}
+
+#[test]
+fn a_closed_channel_without_its_funding_counts_the_htlcs_that_we_have_paid_onward() {
+    let (mut world, incoming) = closed_unfunded(2, Received, 40);
+    assert!(is_short(next_forward(&mut world, incoming)));
+}
+
+#[test]
+fn a_closed_channel_without_its_funding_counts_in_a_spike_too() {
+    let (mut world, incoming) = closed_unfunded(50, Offered, 30);
+    assert!(is_short(next_forward(&mut world, incoming)));
+}
+
+#[test]
+fn a_peers_far_expiries_on_a_channel_without_its_funding_stop_no_forward_for_good() {
+    let (mut world, incoming) = closed_unfunded(2, Received, 1_000_000);
+    world.leap(2_200);
+    assert_eq!(next_forward(&mut world, incoming), None);
 }
 
 #[test]
