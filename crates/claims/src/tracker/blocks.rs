@@ -6,6 +6,7 @@ use bitcoin::hashes::Hash;
 use bitcoin::{Block, OutPoint, ScriptBuf, Transaction, TxIn, WPubkeyHash, Weight};
 use bitcoind::{Error, Tip};
 use channel::tx::funding_script;
+use rustc_hash::FxHashSet;
 
 use crate::broadcaster::survey::is_by_revocation;
 use crate::engine::Engine;
@@ -16,6 +17,8 @@ use crate::tracker::follow::{Spend, Step};
 use crate::tracker::index::params;
 
 const FULL_OF_OURS: Weight = Weight::from_wu(Weight::MAX_BLOCK.to_wu() / 2);
+/// Two balances, two anchors and ten HTLCs. With more, a few channels let a peer fill blocks at a rate of its choice.
+const PLAIN_CLOSE_OUTPUTS: usize = 14;
 
 impl Engine {
     pub(super) fn follow(&mut self) {
@@ -90,7 +93,17 @@ impl Engine {
 
     /// Returns for each transaction whether it is ours.
     fn connect(&mut self, height: u32, block: &Block) -> Vec<bool> {
-        block.txdata.iter().map(|transaction| self.confirm(height, transaction)).collect()
+        let mut ours: Vec<_> = block.txdata.iter().map(|one| self.confirm(height, one)).collect();
+        // A bulky close is ours only if we paid for it. That takes a coin, which a scan may have yet to show.
+        let own = block.txdata.iter().zip(&ours).filter(|(_, is_ours)| **is_ours);
+        let parents: FxHashSet<_> =
+            own.flat_map(|(one, _)| &one.input).map(|input| input.previous_output.txid).collect();
+        for (one, is_ours) in block.txdata.iter().zip(&mut ours) {
+            if one.output.len() > PLAIN_CLOSE_OUTPUTS && self.wallet.is_ready() && self.is_close(one) {
+                *is_ours = parents.contains(&one.compute_txid());
+            }
+        }
+        ours
     }
 
     fn confirm(&mut self, height: u32, transaction: &Transaction) -> bool {
@@ -129,16 +142,19 @@ impl Engine {
         is_ours
     }
 
+    /// A peer can name any output as its funding, so only a close that we have signed counts.
+    fn is_close(&self, transaction: &Transaction) -> bool {
+        let ([input], index) = (&transaction.input[..], &self.channels.index) else { return false };
+        let mut channels = index.funded_by(input.previous_output).filter_map(|id| params(index.get(id)?));
+        channels.any(|params| input.witness.last() == Some(funding_script(params).as_bytes()))
+    }
+
     /// For one with so many inputs that are outputs of closes. The peer can spend those too, in a transaction of any size.
     fn is_our_spend(&self, transaction: &Transaction, of_closes: usize) -> bool {
-        let (inputs, index) = (&transaction.input, &self.channels.index);
-        let named = inputs.iter().flat_map(|input| index.funded_by(input.previous_output));
-        let mut channels = named.filter_map(|id| params(index.get(id)?));
-        // A peer can name any output as its funding, so only a close that we have signed counts.
-        let script = inputs[0].witness.last().filter(|_| inputs.len() == 1);
-        if channels.any(|params| script == Some(funding_script(params).as_bytes())) {
+        if self.is_close(transaction) {
             return true;
         }
+        let inputs = &transaction.input;
         let shows_fee_key = |input: &TxIn| {
             let key = input.witness.nth(1).filter(|_| input.witness.len() == 2);
             key.is_some_and(|key| ScriptBuf::new_p2wpkh(&WPubkeyHash::hash(key)) == self.fee_script)

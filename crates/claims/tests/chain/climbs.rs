@@ -1,8 +1,8 @@
 //! Which blocks count as having passed a claim over.
 
 use bitcoin::{Amount, OutPoint, TxOut, Witness};
-use channel::ChannelId;
 use channel::Direction::{Offered, Received};
+use channel::{ChannelId, Side, commitment_weight};
 use counterparty::Peer;
 use quorum::{Condition, replicas};
 use simchain::{NodeSettings, Place};
@@ -177,27 +177,77 @@ fn restarts_with_slow_scans_raise_no_fee() {
     assert_eq!(fees[1], fees[0]);
 }
 
-#[test]
-fn a_cheaters_bulky_commitments_hide_no_rise_from_a_penalty() {
+/// Fees rise to this rate after a cheat. Over half of each of three blocks is commitments that the peer has paid for.
+fn is_punished_behind_commitments(side: Side, htlcs: usize, sat_vb: u32) -> bool {
     let mut world = world_of(stale_estimates());
     let expiry = world.height() + 500;
-    let htlcs = Vec::from_iter((1..484).map(|n| htlc(Received, n, 1_000, expiry)));
-    let bulk = Vec::from_iter((0..3 * 26).map(|_| {
+    let htlcs = Vec::from_iter((1..=htlcs).map(|n| htlc(Received, n, 1_000, expiry)));
+    let vsize = commitment_weight(htlcs.len()).to_vbytes_ceil();
+    let (per_block, fee_sat) = ((540_000 / vsize) as usize, vsize * u64::from(sat_vb + 2));
+    let bulk = Vec::from_iter((0..3 * per_block).map(|_| {
         let id = world.open();
         let commitment = world.update_with(id, 0, 0, |commitment| {
             holding(0, &htlcs)(commitment);
-            commitment.to_counterparty_sat -= 250_000;
-            commitment.fee_sat += 250_000;
+            commitment.to_counterparty_sat -= fee_sat;
+            commitment.fee_sat += fee_sat;
         });
         (id, commitment)
     }));
     let cheat = cheat_with(&mut world, &[9_000_000]);
     world.mine(1);
-    world.set_fees(10, 1);
-    for commitments in bulk.chunks(26) {
-        commitments.iter().for_each(|(id, commitment)| drop(world.publish_edited(*id, commitment)));
+    world.set_fees(sat_vb, 1);
+    for commitments in bulk.chunks(per_block) {
+        match side {
+            Side::Holder => world.close(&Vec::from_iter(commitments.iter().map(|(id, _)| *id)), 144),
+            Side::Counterparty => {
+                commitments.iter().for_each(|(id, commitment)| drop(world.publish_edited(*id, commitment)));
+            }
+        }
+        world.wait(3_000);
         world.mine(1);
     }
     assert!(bulk.iter().all(|(id, _)| world.is_closed(*id)));
-    open_bug::expect_failure("peers-commitments-hide-a-rise", || assert!(world.is_punished(&cheat)));
+    world.is_punished(&cheat)
+}
+
+#[test]
+fn a_cheaters_bulky_commitments_hide_no_rise_from_a_penalty() {
+    assert!(is_punished_behind_commitments(Side::Counterparty, 483, 40));
+}
+
+/// An error from the peer is enough to have a node close.
+#[test]
+fn our_commitments_that_a_cheater_has_filled_and_paid_for_hide_no_rise_from_a_penalty() {
+    assert!(is_punished_behind_commitments(Side::Holder, 483, 40));
+}
+
+#[test]
+fn a_mass_of_small_commitments_hides_no_rise_from_a_penalty() {
+    let is_punished = is_punished_behind_commitments(Side::Counterparty, 10, 10);
+    open_bug::expect_failure("mass-of-closes-hides-a-rise", || assert!(is_punished));
+}
+
+/// A start takes such blocks for ours, since it has yet to learn what their transactions spend.
+#[test]
+fn bulk_that_pays_us_dust_before_a_restart_makes_no_penalty_late() {
+    let mut world = world_of(stale_estimates());
+    let pad = |world: &mut World| {
+        let bulk = Vec::from_iter((0..6).map(|_| {
+            let mut spend = rival::claim(world, &[], 4_500_000, 1);
+            let script_pubkey = world.signer().sweep_script().into();
+            spend.output.push(TxOut { value: Amount::from_sat(330), script_pubkey });
+            let script = spend.input[0].witness.last().unwrap().to_vec();
+            spend.input[0].witness = Witness::from_slice(&[vec![0; 380_000], script]);
+            spend
+        }));
+        world.give_to_miner(bulk);
+        world.mine(1);
+    };
+    world.set_fees(40, 1);
+    (0..2).for_each(|_| pad(&mut world));
+    let cheat = cheat_with(&mut world, &[9_000_000]);
+    pad(&mut world);
+    world.restart_all();
+    (0..3).for_each(|_| pad(&mut world));
+    assert!(world.is_punished(&cheat));
 }
