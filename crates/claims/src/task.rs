@@ -90,10 +90,11 @@ impl Task {
             Work::Follow(_)
             | Work::ReadCloses { .. }
             | Work::ReadPastRates(_)
+            | Work::ScanWallet { .. }
             | Work::Check { .. }
             | Work::Probe(_)
             | Work::ReadSpenders(_) => true,
-            Work::ReadFees(_) | Work::ScanWallet { .. } | Work::CheckCoins(_) | Work::FindLeaving(_) => false,
+            Work::ReadFees(_) | Work::CheckCoins(_) | Work::FindLeaving(_) => false,
             Work::LookUp { batch, .. } => batch.lane != Lane::Routine,
             Work::Identify(priority, _) | Work::Survey(priority, _) | Work::Send(priority, _) => {
                 *priority != Priority::Routine

@@ -141,7 +141,8 @@ impl Planner<'_> {
                     Some(_) => entry.ran_short.is_some(),
                     None => true,
                 };
-                if is_short && !competes && self.wallet.is_ready() && !entry.is_provisional {
+                let is_told = !entry.is_provisional && !entry.is_negligible();
+                if is_short && !competes && self.wallet.is_ready() && is_told {
                     // A quarter more allows for splitting a top-up, and for premiums that rise meanwhile.
                     let needed = (fee + claim.stake.later_cost(going_rate)) * 5 / 4;
                     Tally::add(&mut plan.short_of_coins, needed, deadline);
@@ -164,7 +165,9 @@ impl Planner<'_> {
                     Some((false, deadline)) if deadline <= pressing_until => Priority::Pressing,
                     Some(_) => Priority::Routine,
                 };
-                due.push(((urgency, can_wait), (priority, entry.claim.key)));
+                // In their last block all replicas are due for every claim. Each begins with its own, or all would do the same.
+                let is_anothers = entry.is_deputy && !entry.claim.is_penalty;
+                due.push(((urgency, can_wait, is_anothers), (priority, entry.claim.key)));
             }
         }
         // Signing thousands of claims takes seconds. Among equals, those that the next block would not take go first.

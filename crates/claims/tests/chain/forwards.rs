@@ -583,6 +583,23 @@ fn htlcs_that_expired_long_ago_and_are_too_small_to_claim_stop_no_forward() {
 }
 
 #[test]
+fn htlcs_that_are_too_small_to_claim_call_for_no_fee_coins() {
+    let mut world = World::with_wallet(&[Reserve::COIN_SAT; 4]);
+    world.set_fees(5, 1);
+    let closed = world.open_many(2);
+    for &id in &closed {
+        let small = Vec::from_iter((100..500).map(|payment| world.htlc(Offered, payment, 900, 30)));
+        world.carry(id, &small).unwrap();
+    }
+    world.close(&closed, 6);
+    world.mine(8);
+    world.leap(300);
+    world.wait(20_000);
+    assert!(closed.iter().all(|id| world.is_closed(*id)));
+    assert_eq!(world.status(0).alarms, [""; 0]);
+}
+
+#[test]
 fn a_peers_own_htlcs_stop_no_forward_onto_its_channel() {
     let mut world = World::new();
     world.set_fees(2, 1);

@@ -169,6 +169,37 @@ fn a_close_near_its_deadline_does_not_give_way_to_updates() {
 }
 
 #[test]
+fn a_close_near_its_deadline_waits_for_no_scan_that_gives_way_to_updates() {
+    let mut world = World::new();
+    let ids = world.open_many(5);
+    world.set_fees(50, 1);
+    world.mine(1);
+    starve_routine_tasks(&mut world);
+    world.restart_all();
+    world.wait(3000);
+    world.close(&ids, 2);
+    world.wait(3000);
+    world.mine(2);
+    assert!(ids.iter().all(|id| world.is_closed(*id)));
+}
+
+#[test]
+fn slow_replicas_share_a_backlog_of_late_closes() {
+    let mut world = World::with_wallet(&[Reserve::COIN_SAT; 2100]);
+    let ids = world.open_many(2000);
+    world.set_fees(50, 1);
+    world.mine(1);
+    world.machines.iter_mut().for_each(|machine| machine.broadcast_time = Duration::from_millis(2000));
+    world.close(&ids, 1);
+    for _ in 0..6 {
+        world.mine(1);
+        world.wait(1000);
+    }
+    let closed = ids.iter().filter(|id| world.is_closed(**id)).count();
+    assert!(closed == ids.len(), "{closed} closed, {} sent", world.sent.len());
+}
+
+#[test]
 fn a_penalty_waits_for_no_look_at_the_cheaters_channel() {
     let mut world = World::new();
     let ids = [(); 3].map(|()| revoked(&mut world, 2));
