@@ -13,4 +13,4 @@
 
 **Cost.** The greeting waits up to 2 s. An older release does not start on a store that has a proof.
 
-**Left.** The replicas may be [unable to save it](ldk-adopted-proof-meets-no-majority.md).
+The replicas may also be [unable to save it](ldk-adopted-proof-meets-no-majority.md).

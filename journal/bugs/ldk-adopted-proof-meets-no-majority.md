@@ -1,6 +1,6 @@
 # An adopted channel's proof is lost if the replicas cannot save it before the LDK node stops, and a later start can publish the revoked commitment
 
-- State: open
+- State: fixed
 - Harm: revoked state
 - Found by: the developer of [the fix that keeps the proof](ldk-adopted-proof-is-not-kept.md)
 - Test: `an_adopted_channels_proof_outlives_an_outage` in `crates/ldk/tests/node/kept_proofs.rs`
@@ -9,4 +9,6 @@
 
 **Cause.** The proof is kept only in the cluster, and the node waits 2 s for that. By reading, replicas that are behind for a guarded channel refuse it too.
 
-**Tried.** By reading only. The node could hold `Behind` back until the save, which a kill still defeats. Or an adopted commitment could wait for its peer's greeting after any restore, which strands the funds of a peer that is gone.
+**Fix.** A recovery [puts every adopted channel in doubt](ldk-second-adopted-proof-is-lost.md), so it needs no kept proof. For a plain start, the node stops signing at once but is told `Behind` only when the proof is saved, or when the replicas are behind and so hold another (`a_node_is_told_to_stop_only_once_the_proof_is_saved`).
+
+**Left.** A node that is killed before the save, and then started plainly against its `Alarm`, is like one that was never greeted. Only holding every adopted close after every blackout would cover that, and it would lose the HTLCs of any peer that is away.

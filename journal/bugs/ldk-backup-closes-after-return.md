@@ -1,6 +1,6 @@
 # An LDK node that has read a backup can close a healthy channel as the newer stores return
 
-- State: open
+- State: fixed
 - Harm: stops
 - Found by: an independent tester of the fixes
 - Test: `a_node_that_has_read_a_backup_closes_nothing_on_the_newer_stores` in `crates/ldk/tests/node/restores.rs`
@@ -9,4 +9,6 @@
 
 **Cause.** A force close is tried again while the cluster is behind, and races [the check of the store](ldk-start-while-behind.md).
 
-**Tried.** A force close can wait for that check.
+**Fix.** A force close waits for that check, and never goes out if the check fails.
+
+**Cost.** A close that LDK orders at its start can come half a second later.

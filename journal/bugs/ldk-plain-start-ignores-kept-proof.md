@@ -1,6 +1,6 @@
 # A plain start of an LDK node can run on despite an adopted channel's kept proof, and a paid payment is then reported as failed
 
-- State: open
+- State: fixed
 - Harm: wrong answer
 - Found by: an independent tester of the fixes
 - Test: `a_plain_start_loses_no_doubt_of_a_kept_proof` in `crates/ldk/tests/node/recoveries.rs`
@@ -9,4 +9,4 @@
 
 **Cause.** A plain start only loads the kept proof, and LDK asks for no signature once the close is mined. LDK then drops the payment as the manager is next read, before `list_doubts`. The doubts of an adopted channel have no hashes, so they rest on that list alone.
 
-**Tried.** No fix has been tried. The likely one: a plain start that reads a kept proof stops as `Behind`, unless a recovery has given that channel up.
+**Fix.** A plain start stops as `Behind` for a kept proof that no recovery has acted on. The proof may have been copied to the newer stores, so the start compares it with the store's commitment, whose number it gets by making a copy of the monitor ask for a signature (`a_kept_proof_does_not_stop_a_node_on_the_newer_stores`). The doubts of an adopted channel now have its hashes.

@@ -11,4 +11,4 @@
 
 **Fix.** At its start a recovery gives up each channel for which the cluster has a proof that the node's commitment is revoked.
 
-**Left.** A start that is no recovery still needs the peer's greeting. It must run on such a cluster, so that the other peers can show their proofs.
+A plain start [did not](ldk-plain-start-ignores-guarded-proof.md).

@@ -1,6 +1,6 @@
 # An LDK node that recovers on a restored cluster can refund a forward that the peer of a lost adopted channel then claims
 
-- State: open
+- State: fixed
 - Harm: money
 - Found by: an independent tester of the fixes
 - Test: `nothing_is_refunded_that_an_adopted_channel_was_forwarding` in `crates/ldk/tests/node/recoveries.rs`
@@ -9,4 +9,6 @@
 
 **Cause.** `Adoption::give_up` doubts the payments of the node itself, but calls no `forbid_refunds`.
 
-**Tried.** No fix has been tried. The likely one: forbid refunds for the hashes in `pending_outbound_htlcs` as the channel is given up, and save them for later starts.
+**Fix.** An adopted channel has the same [record of the loss](ldk-second-adopted-proof-is-lost.md) as a guarded one, with the hashes that its monitor and the manager were offering at the start.
+
+**Left.** Neither LDK nor the cluster reads a preimage from a commitment that it does not know. The incoming HTLC is kept until it expires, and the operator has to fetch the preimage.

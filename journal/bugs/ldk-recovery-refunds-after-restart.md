@@ -1,6 +1,6 @@
 # If an LDK node's backup is newer than the replicas', the first restart after `recover` can refund a forward that the next peer then claims
 
-- State: open
+- State: fixed
 - Harm: money
 - Found by: an independent tester of the fixes
 - Test: `a_restart_refunds_nothing_if_the_nodes_backup_was_the_newer` in `crates/ldk/tests/node/recoveries.rs`
@@ -9,4 +9,4 @@
 
 **Cause.** `give_up_to_peer` forbids refunds only in memory. Later starts rebuild that in `is_behind_on`, which needs `ledger.found`, and `resume` does not set it for a channel that `look_up` has refused.
 
-**Tried.** No fix has been tried. The likely one: every start forbids the refunds of a channel that is given up, with the hashes of `outbox.holder` as well as those that the cluster has.
+**Fix.** The hashes are in the channel's [record of the loss](ldk-second-adopted-proof-is-lost.md), taken from the node's own commitment and LDK's HTLCs as well as the cluster's. Every start forbids their refunds, and forgets those that are no longer incoming.

@@ -1,6 +1,6 @@
 # On a restored cluster an LDK node keeps only the first proof that an adopted channel is lost, and its recovery can publish another adopted channel's revoked commitment
 
-- State: open
+- State: fixed
 - Harm: revoked state
 - Found by: an independent tester of the fixes
 - Test: `one_kept_proof_holds_back_every_adopted_commitment` in `crates/ldk/tests/node/recoveries.rs`
@@ -9,4 +9,6 @@
 
 **Cause.** The node [keeps one proof](ldk-adopted-proof-is-not-kept.md) and stops before the next is saved. That proof shows the whole store to be old, yet a recovery signs any other adopted commitment after its minute.
 
-**Tried.** No fix has been tried. The likely one: once any proof is kept, an adopted commitment waits for the greeting of its own peer, or for the operator.
+**Fix.** "Given up", "doubted" and "refund forbidden" were worked out in several places, for guarded and adopted channels and for first and later starts. Now each channel has one record in the node's store (`losses.rs`), which every start reads alike. Any proof puts all the other channels in doubt, and any recovery the adopted ones. An adopted commitment in doubt is not signed until its own peer has greeted the node at that commitment. Payments and forwards of a guarded channel whose peer closes without a greeting are covered too.
+
+**Cost.** After a recovery, an adopted channel whose peer is gone stays open, and its HTLCs unclaimed, until the operator calls `Guard::vouch_for`. Payments under way on a sound channel are named in an `Alarm` and not retried. If one of its forwards fails on chain before its peer has greeted, the incoming channel closes.

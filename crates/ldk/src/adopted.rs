@@ -28,16 +28,16 @@ use parking_lot::Mutex;
 
 use crate::{
     ClusterStore, Notice, StartError,
+    adopted_proofs::Numbers,
     convert::{self, LdkChannelId},
-    recovery::{IfBehind, LOST},
+    losses::KeysId,
+    recovery::IfBehind,
     signer::{self, ClusterSigner},
     store::Ticket,
 };
 
 /// The adopted channels whose commitment has been signed, by the ids of their keys.
 const CLOSING_NAMESPACE: &str = "quorumwatch_closing";
-/// The same for those whose peer has proved that the commitment is revoked.
-const LOST_NAMESPACE: &str = "quorumwatch_lost";
 /// After this LDK gets no signature for now. It asks again at each block, and twice a minute.
 const CLOSING_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -49,25 +49,31 @@ pub type EarlierSigner = Arc<dyn SignerProvider<EcdsaSigner = InMemorySigner> + 
 #[derive(Default)]
 pub(crate) struct Adopted {
     /// With the id of each one's keys.
-    ids: HashMap<LdkChannelId, [u8; 32]>,
-    /// The name of each one's monitor, by the id of its keys.
-    monitors: HashMap<[u8; 32], String>,
-    /// The ids of the keys of those on which LDK may have lost state, though it may still have them open.
-    doubted: HashSet<[u8; 32]>,
+    ids: HashMap<LdkChannelId, KeysId>,
+    /// The name of each one's monitor, and its peer.
+    monitors: HashMap<KeysId, (String, PublicKey)>,
 }
 
 impl Adopted {
-    pub fn insert(&mut self, id: LdkChannelId, keys_id: [u8; 32], monitor: String) {
+    pub fn insert(&mut self, id: LdkChannelId, keys_id: KeysId, monitor: String, peer: PublicKey) {
         self.ids.insert(id, keys_id);
-        self.monitors.insert(keys_id, monitor);
+        self.monitors.insert(keys_id, (monitor, peer));
     }
 
     pub fn contains(&self, id: LdkChannelId) -> bool {
         self.ids.contains_key(&id)
     }
 
-    pub fn is_current(&self, id: LdkChannelId) -> bool {
-        self.ids.get(&id).is_some_and(|keys_id| !self.doubted.contains(keys_id))
+    pub fn keys_of(&self, id: LdkChannelId) -> Option<KeysId> {
+        self.ids.get(&id).copied()
+    }
+
+    pub fn is_with(&self, keys_id: KeysId, peer: PublicKey) -> bool {
+        self.monitors.get(&keys_id).is_some_and(|(_, with)| *with == peer)
+    }
+
+    pub fn all(&self) -> Vec<(LdkChannelId, KeysId)> {
+        self.ids.iter().map(|(id, keys_id)| (*id, *keys_id)).collect()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -83,28 +89,13 @@ struct Note {
     ticket: Ticket,
 }
 
-/// LDK tells a closed channel's commitment number only by asking for its signature, before or after the peer's greeting.
-#[derive(Default)]
-struct Numbers {
-    /// Of the commitment that LDK wants signed.
-    asked: Option<u64>,
-    /// Of the newest secret of ours that the peer has shown.
-    revoked: Option<u64>,
-}
-
-impl Numbers {
-    fn prove_loss(&self) -> bool {
-        self.asked.is_some() && self.asked <= self.revoked
-    }
-}
-
 pub(crate) struct Adoption {
     pub provider: EarlierSigner,
-    store: ClusterStore,
+    pub store: ClusterStore,
     closing: Mutex<HashMap<String, Note>>,
-    lost: Mutex<HashSet<String>>,
-    /// By the id of each channel's keys.
-    numbers: Mutex<HashMap<[u8; 32], Numbers>>,
+    pub numbers: Mutex<HashMap<KeysId, Numbers>>,
+    /// Those of which the node has been told that their close waits for the peer.
+    withheld: Mutex<HashSet<KeysId>>,
 }
 
 impl Adoption {
@@ -118,88 +109,10 @@ impl Adoption {
             closing.insert(key, Note::default());
             store.desk.news.close_quietly(name);
         }
-        let lost = store.desk.store.read_all(LOST_NAMESPACE, |key, _| Ok(key.to_owned()));
-        let lost: HashSet<_> = lost.map_err(StartError::Store)?.into_iter().collect();
-        let mut numbers = HashMap::new();
-        for (keys_id, revoked) in store.commits.proofs.all() {
-            numbers.insert(keys_id, Numbers { asked: None, revoked: Some(revoked) });
-            // The peer may have closed since, and then LDK never asks for a signature.
-            if store.desk.if_behind == IfBehind::Recover && !lost.contains(&keys_id.to_lower_hex_string()) {
-                store.desk.adopted.lock().doubted.insert(keys_id);
-                store.desk.doubt_payments(std::iter::empty());
-            }
-        }
-        let (closing, lost, numbers) = (Mutex::new(closing), Mutex::new(lost), Mutex::new(numbers));
-        Ok(Arc::new(Self { provider, store, closing, lost, numbers }))
-    }
-
-    /// Whether that is the channel's secret for our commitment `number`, and LDK has not revoked that. `next` is the
-    /// number that LDK expects, if it has the channel open.
-    pub fn is_proof(&self, id: LdkChannelId, number: u64, secret: [u8; 32], next: Option<u64>) -> bool {
-        let Some(keys_id) = self.keys_of(id).filter(|_| number == convert::number(!number)) else {
-            return false;
-        };
-        let signer = self.provider.derive_channel_signer(keys_id);
-        if signer.release_commitment_secret(convert::number(number)) != Ok(secret) {
-            return false;
-        }
-        let mut all = self.numbers.lock();
-        let numbers = all.entry(keys_id).or_default();
-        numbers.revoked = numbers.revoked.max(Some(number));
-        numbers.prove_loss() || next.is_some_and(|next| number + 1 >= next)
-    }
-
-    /// No node signs that channel's commitment again. Returns whether this one may go on with the others.
-    pub fn give_up(&self, channel: LdkChannelId) -> bool {
-        let desk = &self.store.desk;
-        if desk.if_behind == IfBehind::Stop && !self.is_given_up(channel) {
-            desk.stop_signing();
-            // The node may exit as soon as it is told.
-            self.keep_proof(channel);
-            desk.stop_as_behind(channel);
-            return false;
-        }
-        if let Some(keys_id) = self.keys_of(channel)
-            && self.lost.lock().insert(keys_id.to_lower_hex_string())
-        {
-            self.store.append(LOST_NAMESPACE, &keys_id.to_lower_hex_string(), Vec::new());
-            desk.adopted.lock().doubted.insert(keys_id);
-            desk.doubt_payments(std::iter::empty());
-            desk.news.tell(Notice::Refused { channel, cause: LOST.to_owned() });
-            self.keep_proof(channel);
-        }
-        true
-    }
-
-    /// A peer that has closed, or stays away, shows it to no later start.
-    fn keep_proof(&self, channel: LdkChannelId) {
-        let Some(keys_id) = self.keys_of(channel) else { return };
-        let Some(revoked) = self.numbers.lock().get(&keys_id).and_then(|numbers| numbers.revoked) else {
-            return;
-        };
-        let desk = &self.store.desk;
-        if let Err(cause) = self.store.commits.proofs.keep(&desk.cluster, keys_id, revoked) {
-            let text = format!(
-                "the proof that our commitment of channel {channel} is revoked is not saved yet ({cause}): start \
-                 the node again only once its peer can greet it, or the peer's close has confirmed"
-            );
-            desk.news.tell(Notice::Alarm { text });
-        }
-    }
-
-    fn is_given_up(&self, id: LdkChannelId) -> bool {
-        self.keys_of(id).is_some_and(|keys_id| self.lost.lock().contains(&keys_id.to_lower_hex_string()))
-    }
-
-    fn is_revoked(&self, keys_id: [u8; 32], tx: &HolderCommitmentTransaction) -> bool {
-        let mut all = self.numbers.lock();
-        let numbers = all.entry(keys_id).or_default();
-        numbers.asked = Some(convert::number(tx.commitment_number()));
-        numbers.prove_loss()
-    }
-
-    fn keys_of(&self, id: LdkChannelId) -> Option<[u8; 32]> {
-        self.store.desk.adopted.lock().ids.get(&id).copied()
+        let kept = store.commits.proofs.all().into_iter();
+        let numbers = kept.map(|(keys_id, revoked)| (keys_id, Numbers::of_kept_proof(revoked))).collect();
+        let (closing, numbers) = (Mutex::new(closing), Mutex::new(numbers));
+        Ok(Arc::new(Self { provider, store, closing, numbers, withheld: Mutex::default() }))
     }
 
     /// Closes the channel if that commitment of theirs would refund or repeat a payment over a guarded channel.
@@ -210,7 +123,8 @@ impl Adoption {
         collected: &[PaymentPreimage],
     ) -> Result<(), ()> {
         let desk = &self.store.desk;
-        if desk.contested.lock().is_empty() {
+        // A recovery can meet a proof at any time, and must then know the last commitment.
+        if desk.if_behind == IfBehind::Stop && desk.contested.lock().is_empty() {
             return Ok(());
         }
         let name = convert::ldk_name(&convert::params(params).ok_or(())?);
@@ -234,14 +148,20 @@ impl Adoption {
         tx: &HolderCommitmentTransaction,
     ) -> Option<()> {
         let (key, name) = (keys_id.to_lower_hex_string(), convert::ldk_name(&convert::params(params)?));
-        if self.is_revoked(keys_id, tx) {
-            self.give_up(name.0);
+        let (desk, is_revoked) =
+            (&self.store.desk, self.is_revoked(keys_id, convert::number(tx.commitment_number())));
+        // LDK also asks while it is being read. The first `process` acts on what is known by then.
+        if !*desk.may_sign.borrow() {
             return None;
         }
-        if self.store.desk.awaits_proof() || self.lost.lock().contains(&key) {
+        if is_revoked {
+            self.give_up(name.0, keys_id);
             return None;
         }
-        let monitor = self.store.desk.adopted.lock().monitors.get(&keys_id).cloned();
+        if desk.awaits_proof() || self.is_withheld(name.0, keys_id) {
+            return None;
+        }
+        let monitor = desk.adopted.lock().monitors.get(&keys_id).map(|(name, _)| name.clone());
         let monitor =
             monitor.or_else(|| Some(MonitorName::V1Channel(params.funding_outpoint?).to_string()))?;
         let (commitment, mut patience) = (Some(tx.counterparty_sig), Duration::ZERO);
@@ -257,7 +177,19 @@ impl Adoption {
         }
         let ticket = closing[&key].ticket;
         drop(closing);
-        (*self.store.desk.may_sign.borrow() && self.store.is_saved_within(ticket, patience)).then_some(())
+        self.store.is_saved_within(ticket, patience).then_some(())
+    }
+
+    fn is_withheld(&self, channel: LdkChannelId, keys_id: KeysId) -> bool {
+        let losses = self.store.desk.losses.lock();
+        if losses.contains(keys_id) && !losses.is_proven(keys_id) && self.withheld.lock().insert(keys_id) {
+            let text = format!(
+                "channel {channel} is not closed, because the node's store was a backup and its commitment may be \
+                 revoked: have its peer connect, or force-close"
+            );
+            self.store.desk.news.tell(Notice::Alarm { text });
+        }
+        losses.contains(keys_id)
     }
 }
 

@@ -11,6 +11,8 @@ pub(crate) struct Contested {
     by_channel: HashMap<ChannelId, Payments>,
     /// What the cluster held at the start for incoming HTLCs. Nothing says which channel paid for each.
     pub paid: Vec<Preimage>,
+    /// Of the incoming HTLCs that are claimable on a channel with a [loss](crate::losses).
+    pub lost: HashSet<PaymentHash>,
     /// The HTLCs of the last commitment that each adopted channel has signed, while anything is contested.
     pub adopted: HashMap<LdkChannelId, Vec<Htlc>>,
 }
@@ -63,7 +65,7 @@ impl Contested {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.by_channel.is_empty()
+        self.by_channel.is_empty() && self.lost.is_empty()
     }
 
     pub fn remove(&mut self, id: ChannelId) {
@@ -93,21 +95,21 @@ impl Contested {
     /// Why the commitment with the HTLCs `next` must not follow the one with `signed`. `preimages` are of those that
     /// it collects.
     pub fn objection(&self, signed: &[Htlc], next: &[Htlc], preimages: &[Preimage]) -> Option<&'static str> {
-        self.by_channel.values().find_map(|Payments { claimable, handled }| {
-            let is_refunded = |htlc: &Htlc| {
-                claimable.contains(&htlc.payment_hash) && is_refunded(htlc, signed, next, preimages)
-            };
-            let is_sent_again = |htlc: &Htlc| {
-                htlc.direction == Direction::Offered
-                    && handled.contains(&htlc.payment_hash)
-                    && count(next, htlc) > count(signed, htlc)
-            };
-            if signed.iter().any(is_refunded) {
-                return Some("the node would refund a payment that the next peer has got or can still claim");
-            }
-            let cause = "the node would forward a payment that it may have forwarded or refunded before";
-            next.iter().any(is_sent_again).then_some(cause)
-        })
+        let all = || self.by_channel.values();
+        let is_claimable = |hash| self.lost.contains(&hash) || all().any(|it| it.claimable.contains(&hash));
+        if signed
+            .iter()
+            .any(|htlc| is_claimable(htlc.payment_hash) && is_refunded(htlc, signed, next, preimages))
+        {
+            return Some("the node would refund a payment that the next peer has got or can still claim");
+        }
+        let is_sent_again = |htlc: &Htlc| {
+            htlc.direction == Direction::Offered
+                && all().any(|it| it.handled.contains(&htlc.payment_hash))
+                && count(next, htlc) > count(signed, htlc)
+        };
+        let cause = "the node would forward a payment that it may have forwarded or refunded before";
+        next.iter().any(is_sent_again).then_some(cause)
     }
 }
 

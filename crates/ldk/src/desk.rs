@@ -36,6 +36,7 @@ use crate::{
     inbound::Inbound,
     ledger::{Ledger, Stage},
     limits::Limiting,
+    losses::Losses,
     news::News,
     node_store::Store,
     outbox::Outbox,
@@ -65,6 +66,7 @@ pub(crate) struct Desk {
     pub contested: Mutex<Contested>,
     pub earned: Mutex<Earned>,
     pub doubts: Mutex<Doubts>,
+    pub losses: Mutex<Losses>,
     pub adopted: Mutex<Adopted>,
     pub connections: Connections,
     /// A peer has connected through the guard's channel handler.
@@ -143,6 +145,7 @@ impl Desk {
             contested,
             earned: Mutex::default(),
             doubts: Mutex::default(),
+            losses: Mutex::default(),
             adopted,
             connections,
             has_handler: AtomicBool::new(false),

@@ -6,13 +6,13 @@
 use std::collections::HashSet;
 
 use bitcoin::hex::{DisplayHex, FromHex};
-use channel::{Direction, Htlc};
+use channel::{Direction, Htlc, PaymentHash};
 use lightning::ln::{
     channel_state::ChannelDetails,
     channelmanager::{AChannelManager, RecentPaymentDetails},
 };
 
-use crate::{Notice, convert, desk::Desk, ledger::Stage, node_store::Store};
+use crate::{Notice, contested, convert, desk::Desk, ledger::Stage, node_store::Store};
 
 /// Its keys are the ids and the hashes of those payments.
 const NAMESPACE: &str = "quorumwatch_doubts";
@@ -48,10 +48,12 @@ impl Doubts {
 impl Desk {
     /// The node may have lost state of a channel, which is known to have had these HTLCs.
     pub fn doubt_payments<'a>(&self, htlcs: impl Iterator<Item = &'a Htlc>) {
+        self.doubt_hashes(contested::hashes(htlcs, Direction::Offered));
+    }
+
+    pub fn doubt_hashes(&self, offered: impl IntoIterator<Item = PaymentHash>) {
         let mut doubts = self.doubts.lock();
-        for htlc in htlcs.filter(|htlc| htlc.direction == Direction::Offered) {
-            doubts.insert(&self.store, htlc.payment_hash.0);
-        }
+        offered.into_iter().for_each(|hash| doubts.insert(&self.store, hash.0));
         if !std::mem::replace(&mut doubts.is_unlisted, true) {
             self.store.write(NAMESPACE, UNLISTED, Vec::new());
         }
@@ -95,9 +97,10 @@ impl Desk {
 
     fn is_current_on(&self, channel: &ChannelDetails) -> bool {
         let guarded = convert::name_of(channel).and_then(|(_, script)| self.funded_by(&script.to_p2wsh()));
-        guarded.is_some_and(|guarded| {
+        let has_ended = guarded.is_some_and(|guarded| {
             let ledger = guarded.ledger.lock();
-            ledger.stage <= Stage::Cooperating && !ledger.outbox.is_given_up
-        }) || self.adopted.lock().is_current(channel.channel_id)
+            ledger.stage > Stage::Cooperating || ledger.outbox.is_given_up
+        });
+        !has_ended && self.keys_of(channel).is_some_and(|keys_id| !self.losses.lock().contains(keys_id))
     }
 }

@@ -178,6 +178,10 @@ impl Guard {
         })
     }
 
+    pub(crate) fn adoption(&self) -> Option<&Adoption> {
+        self.adoption.as_deref()
+    }
+
     /// For the node's `PeerManager`.
     pub fn peer_gate(&self) -> PeerGate {
         PeerGate(self.desk.clone())
@@ -207,7 +211,7 @@ impl Guard {
         }
         self.compared.call_once(|| {
             let channels = cm.list_channels();
-            self.desk.compare_with(&channels);
+            self.desk.compare_with(&channels, self.adoption());
             *self.desk.directory.lock() = Directory::of(&channels);
             // No peer has connected, so no secret or signature is owed, but an opening may lack a point.
             cm.signer_unblocked(None);
@@ -295,6 +299,14 @@ impl Guard {
         self.desk.adopted.lock().contains(channel)
     }
 
+    /// The operator's word that an adopted channel has not moved since the backup, for a peer that will never connect
+    /// again. Its commitment is then signed, unless it is proven to be revoked. **If it is revoked, the peer can take
+    /// every coin.**
+    pub fn vouch_for(&self, channel: LdkChannelId) {
+        let keys_id = self.desk.adopted.lock().keys_of(channel);
+        keys_id.into_iter().for_each(|keys_id| self.desk.vouch_for(keys_id));
+    }
+
     /// Whether that output of an adopted channel is the node's to sweep. One with no upfront shutdown script closes
     /// cooperatively to the cluster's sweep address. LDK reports that too, and its sweeper would then sweep nothing.
     pub fn is_nodes_to_sweep(&self, output: &SpendableOutputDescriptor) -> bool {
@@ -338,6 +350,7 @@ impl SignerProvider for Guard {
         GuardedSigner(match (convert::channel_of(&keys_id), &self.adoption) {
             (Some(id), _) => Keeper::Cluster(ClusterSigner::new(self.desk.lease(id))),
             (None, Some(adoption)) => {
+                self.desk.losses.lock().note_offers(keys_id, []);
                 Keeper::Node(Arc::new(adoption.provider.derive_channel_signer(keys_id)), adoption.clone())
             }
             (None, None) => {

@@ -1,16 +1,17 @@
 //! What LDK has asked of one channel, and what the cluster has answered. It does no I/O.
 
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
 use channel::{
     Basepoints, ChannelParams, ChannelState, Closing, CommitmentSignatures, CounterpartyCommitment,
-    HolderCommitment, Revocation, Secret, Signature, Step,
+    Direction, HolderCommitment, PaymentHash, Revocation, Secret, Signature, Step,
 };
 use client::Saved;
 
 use crate::{
     behind::Age,
     connections::Moment,
+    contested,
     convert::{self, LdkName},
     durability::{Call, Durability},
     keys::Points,
@@ -76,6 +77,8 @@ pub(crate) struct Ledger {
     pub age: Age,
     /// At the start the cluster had a proof that its commitment and the node's are both revoked.
     pub is_proven_lost: bool,
+    /// At the start the cluster was proven to have lost updates, so it could not vouch for the node.
+    pub is_cluster_behind: bool,
     pub points: Points,
     pub withholds_next_point: bool,
     pub outbox: Outbox,
@@ -113,6 +116,13 @@ impl Ledger {
     pub fn newest_holder(&self) -> Option<&Arc<HolderCommitment>> {
         let saved = self.found.as_ref().and_then(|state| state.holder.as_ref());
         saved.filter(|saved| !self.outbox.covers_holder(saved)).or(self.outbox.holder.as_ref())
+    }
+
+    /// The hashes that we offer in the newest commitment of either side.
+    pub fn offered(&self) -> HashSet<PaymentHash> {
+        let ours = self.outbox.holder.iter().flat_map(|ours| ours.commitment.htlcs.iter());
+        let theirs = self.signed.iter().flat_map(|theirs| theirs.commitment.htlcs.iter());
+        contested::hashes(ours.chain(theirs), Direction::Offered)
     }
 
     /// Those of ours that would best prove the cluster to be behind.

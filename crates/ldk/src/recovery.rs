@@ -2,14 +2,15 @@
 
 use std::{collections::HashMap, mem};
 
-use channel::{Direction, Htlc};
+use channel::Htlc;
 use lightning::ln::channel_state::ChannelDetails;
 use memchr::memmem;
 
 use crate::{
     Notice,
+    adopted::Adoption,
     behind::{self, Age},
-    contested, convert,
+    convert,
     desk::{Desk, Guarded},
     ledger::Stage,
     outbox::Asked,
@@ -26,8 +27,10 @@ pub(crate) enum IfBehind {
 impl Desk {
     /// Compares the channels that LDK has open with what the cluster held at the start, and lets the signers go
     /// ahead if nothing speaks against it.
-    pub fn compare_with(&self, open: &[ChannelDetails]) {
+    pub fn compare_with(&self, open: &[ChannelDetails], adoption: Option<&Adoption>) {
         self.expect_greetings(open);
+        self.resume_losses(open);
+        adoption.iter().for_each(|adoption| adoption.resume(open));
         let open: HashMap<_, _> = open.iter().filter_map(|ldk| Some((convert::name_of(ldk)?, ldk))).collect();
         let mut may_sign = true;
         for (channel, is_loaded) in self.all() {
@@ -50,14 +53,7 @@ impl Desk {
                 ledger.outbox.write(&self.store, channel.id);
             }
         }
-        // A peer that has closed since its proof never shows it again.
-        for (channel, _) in self.all().into_iter().filter(|_| self.if_behind == IfBehind::Recover) {
-            let ledger = channel.ledger.lock();
-            if ledger.is_proven_lost && !ledger.outbox.is_given_up {
-                drop(ledger);
-                self.give_up_to_peer(&channel);
-            }
-        }
+        self.act_on_kept_proofs();
         for key in mem::take(&mut *self.lost_openings.lock()) {
             let names = open.keys().filter(|(_, script)| memmem::find(script.as_bytes(), &key.0).is_some());
             // A peer that names this key as its own loses only its own channel.
@@ -69,14 +65,29 @@ impl Desk {
         self.may_sign.send_modify(|may| *may = may_sign && !self.has_stopped());
     }
 
-    /// In a recovery, for a channel whose peer has proved the loss. The cluster may know no more of it than the node.
+    /// A peer that has closed since its proof never shows it again. A plain start runs on, so that the others can.
+    fn act_on_kept_proofs(&self) {
+        let is_recovery = self.if_behind == IfBehind::Recover;
+        if is_recovery {
+            self.doubt_adopted_channels();
+        }
+        for (channel, _) in self.all() {
+            let ledger = channel.ledger.lock();
+            let (is_proven_lost, is_cluster_behind) = (ledger.is_proven_lost, ledger.is_cluster_behind);
+            drop(ledger);
+            if is_recovery && is_cluster_behind {
+                self.give_up_to_peer(&channel);
+            } else if is_proven_lost {
+                self.record_loss(convert::keys_id(channel.id));
+            }
+        }
+    }
+
+    /// In a recovery, for a channel of which the cluster may know no more than the node.
     pub fn give_up_to_peer(&self, channel: &Guarded) {
+        self.record_loss(convert::keys_id(channel.id));
         let mut ledger = channel.ledger.lock();
         if !mem::replace(&mut ledger.outbox.is_given_up, true) {
-            let ours = ledger.outbox.holder.iter().flat_map(|ours| ours.commitment.htlcs.iter());
-            let htlcs = ours.chain(ledger.signed.iter().flat_map(|theirs| theirs.commitment.htlcs.iter()));
-            self.doubt_payments(htlcs.clone());
-            self.contested.lock().forbid_refunds(channel.id, contested::hashes(htlcs, Direction::Offered));
             ledger.outbox.write(&self.store, channel.id);
         }
         drop(ledger);

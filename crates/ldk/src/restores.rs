@@ -95,14 +95,25 @@ impl Desk {
     pub fn awaits_proof(&self) -> bool {
         let is_recovering =
             self.if_behind == IfBehind::Recover && self.restores.started.elapsed() < RECOVERY_WAIT;
-        let is_in_doubt = self.commits.iter().any(|commits| !commits.appender.origin.is_confirmed());
-        is_recovering || is_in_doubt || *self.restores.awaits_proof.borrow()
+        is_recovering || self.is_store_in_doubt() || *self.restores.awaits_proof.borrow()
+    }
+
+    fn is_store_in_doubt(&self) -> bool {
+        self.commits.iter().any(|commits| !commits.appender.origin.is_confirmed())
+    }
+
+    pub async fn until_cluster_is_behind(&self) {
+        drop(self.restores.standing.subscribe().wait_for(|standing| *standing == Standing::Behind).await);
     }
 
     /// A store of the node's own vouches for the cluster's commitment, unless it has a later one.
     pub async fn await_proof_before_closing(&self, channel: &Guarded) {
         if self.commits.is_some() || channel.ledger.lock().holder_is_ahead() {
             drop(self.restores.awaits_proof.subscribe().wait_for(|awaits| !awaits).await);
+        }
+        // The order may come of a backup, and would land on the newer stores as they return.
+        while self.is_store_in_doubt() {
+            tokio::time::sleep(ASK_EVERY).await;
         }
     }
 

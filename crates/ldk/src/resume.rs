@@ -20,6 +20,7 @@ use crate::{
     dust::Dust,
     earned, keys,
     ledger::{Ledger, Stage},
+    losses::Losses,
     outbox::{Asked, Outbox},
     recovery::IfBehind,
 };
@@ -61,6 +62,7 @@ pub(crate) fn resume(desk: &Arc<Desk>, is_current: bool) -> Result<(), StartErro
     let outboxes = Outbox::read_all(&desk.store).map_err(StartError::Store)?;
     let claimed = claimed::read_all(&desk.store).map_err(StartError::Store)?;
     *desk.doubts.lock() = Doubts::read(&desk.store).map_err(StartError::Store)?;
+    *desk.losses.lock() = Losses::read(&desk.store).map_err(StartError::Store)?;
     desk.limiting.state.lock().dust = Dust::read(&desk.store).map_err(StartError::Store)?;
     let store = desk.store.clone();
     let found: Vec<_> = desk.cluster.block_on(async move |cluster| {
@@ -128,6 +130,7 @@ pub(crate) fn resume(desk: &Arc<Desk>, is_current: bool) -> Result<(), StartErro
         ledger.past_htlcs = record.past_htlcs;
         ledger.is_proven_lost =
             record.is_outdated() && ledger.outbox.holder_number() < Some(record.proven.revoked_count);
+        ledger.is_cluster_behind = record.is_outdated() || ledger.stage == Stage::Refused;
         ledger.is_closable = state.holder.is_some();
         ledger.params = Some(state.params.clone());
         desk.note_funding(id, &state.params);

@@ -30,8 +30,9 @@ use parking_lot::{Mutex, RwLock};
 use self::closes::HeldBack;
 use crate::{
     adopted::Adoption,
-    convert::LdkChannelId,
+    convert::{self, LdkChannelId},
     desk::{Desk, Guarded},
+    losses::is_in_step,
     recovery::{IfBehind, LOST},
 };
 
@@ -48,7 +49,7 @@ pub struct ChannelHandler<M> {
     manager: M,
     desk: Arc<Desk>,
     adoption: Option<Arc<Adoption>>,
-    /// The number of the next commitment of each adopted channel, as LDK has greeted the peer with it.
+    /// The number of our commitment on each adopted channel that LDK has greeted the peer on, until it resumes.
     adopted_numbers: Mutex<HashMap<(PublicKey, LdkChannelId), u64>>,
     closes: Mutex<HeldBack>,
     /// Shared by the calls that let a channel sign again, and exclusive for a fulfil. A peer can repeat one at any time.
@@ -84,10 +85,10 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
         for message in &messages {
             if let MessageSendEvent::SendChannelReestablish { node_id, msg } = message
                 && self.desk.adopted.lock().contains(msg.channel_id)
+                // LDK answers with a zero for a channel that it has closed.
+                && let Some(ours) = msg.next_local_commitment_number.checked_sub(1)
             {
-                self.adopted_numbers
-                    .lock()
-                    .insert((*node_id, msg.channel_id), msg.next_local_commitment_number);
+                self.adopted_numbers.lock().insert((*node_id, msg.channel_id), ours);
             }
         }
         messages
@@ -131,17 +132,17 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
         peer: PublicKey,
         greeting: &msgs::ChannelReestablish,
     ) -> bool {
-        let (id, revoked) = (greeting.channel_id, greeting.next_remote_commitment_number);
-        if !self.desk.adopted.lock().contains(id) {
-            return false;
-        }
+        let id = greeting.channel_id;
         let _exclusive = self.holding_cells.write();
         if !self.adopted_numbers.lock().contains_key(&(peer, id)) {
             self.early.lock().messages.extend(self.take_messages());
         }
-        // Any greeting uses the number up, since the channel can move on from then.
-        let next = self.adopted_numbers.lock().remove(&(peer, id));
-        revoked > 0 && adoption.is_proof(id, revoked - 1, greeting.your_last_per_commitment_secret, next)
+        let ours = self.adopted_numbers.lock().get(&(peer, id)).copied();
+        // The channel can move on from then. After any other greeting LDK would still weigh the next one.
+        if ours.is_some_and(|ours| is_in_step(greeting.next_remote_commitment_number, ours)) {
+            self.adopted_numbers.lock().remove(&(peer, id));
+        }
+        adoption.hear(peer, greeting, ours)
     }
 
     /// LDK then sends the peer an error, on which that closes from its side. It fails if LDK has closed already.
@@ -150,10 +151,11 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
     }
 
     fn admits(&self, peer: PublicKey, greeting: &msgs::ChannelReestablish) -> bool {
-        if let Some(adoption) =
-            self.adoption.as_ref().filter(|it| self.proves_adopted_lost(it, peer, greeting))
+        let adopted = self.desk.adopted.lock().keys_of(greeting.channel_id);
+        if let Some((adoption, keys_id)) = self.adoption.as_ref().zip(adopted)
+            && self.proves_adopted_lost(adoption, peer, greeting)
         {
-            let goes_on = adoption.give_up(greeting.channel_id);
+            let goes_on = adoption.give_up(greeting.channel_id, keys_id);
             if goes_on {
                 self.leave_to_peer(peer, greeting.channel_id);
             }
@@ -174,7 +176,15 @@ impl<M: Deref<Target: AChannelManager>> ChannelHandler<M> {
                 verdict => !verdict.is_some_and(|verdict| verdict.is_err_and(|error| error.is_transient())),
             });
         };
-        let Some(verdict) = self.show_proof(&channel, greeting) else { return true };
+        let Some(verdict) = self.show_proof(&channel, greeting) else {
+            let ours = channel.ledger.lock().outbox.holder_number();
+            if greeting.next_local_commitment_number > 0
+                && ours.is_some_and(|ours| is_in_step(greeting.next_remote_commitment_number, ours))
+            {
+                self.desk.vouch_for(convert::keys_id(channel.id));
+            }
+            return true;
+        };
         match verdict {
             Ok(Verdict::NotOurs) => return true,
             Ok(_) if self.desk.if_behind == IfBehind::Recover => {

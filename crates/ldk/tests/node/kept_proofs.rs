@@ -122,21 +122,64 @@ pub fn an_adopted_channels_proof_outlives_an_outage(cluster: &Arc<Cluster>) -> R
     world.begin_outage()?;
     b.handler.handle_channel_reestablish(world.a.id(), &greeting);
     let notices = b.signing.process(&*b.manager);
-    ensure!(notices.contains(&Notice::Behind { channel: adopted.ab.id }), "B was told only {notices:?}");
     ensure!(notices.iter().any(|notice| notice.to_string().contains("not saved yet")), "B has no alarm");
     world.crash_b();
     world.end_outage()?;
     let has_signed = recovery_signs(&mut world, &adopted)?;
-    open_bug::expect_failure("ldk-adopted-proof-meets-no-majority", || {
-        assert!(!has_signed, "B has signed a revoked commitment")
-    });
+    ensure!(!has_signed, "B has signed a revoked commitment");
+    Ok(())
+}
+
+/// A node exits when it is told, and its supervisor may start it again as usual.
+pub fn a_node_is_told_to_stop_only_once_the_proof_is_saved(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, adopted) = restores::lose_a_payment_of_an_adopted_channel(cluster)?;
+    world.start_b(Image::new())?;
+    let (greeting, b) = (by_hand::rehearse(&world.a, world.b())?, world.b());
+    by_hand::greet(b, &world.a)?;
+    world.begin_outage()?;
+    b.handler.handle_channel_reestablish(world.a.id(), &greeting);
+    let behind = Notice::Behind { channel: adopted.ab.id };
+    let is_told = b.signing.process(&*b.manager).contains(&behind);
+    world.end_outage()?;
+    ensure!(!is_told, "B would exit with the only copy of the proof");
+    world.run_until("B to stop", |world| world.b().notices.contains(&behind))?;
+    world.crash_b();
+    ensure!(!world.try_start_b(Image::new())?, "B runs on a store that is proven to be old");
+    Ok(())
+}
+
+/// Both come in one read, before B can hang up.
+pub fn a_proof_that_comes_twice_does_not_reach_ldk(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, adopted) = restores::lose_a_payment_of_an_adopted_channel(cluster)?;
+    world.start_b(Image::new())?;
+    let (greeting, b) = (by_hand::rehearse(&world.a, world.b())?, world.b());
+    by_hand::greet(b, &world.a)?;
+    (0..2).for_each(|_| b.handler.handle_channel_reestablish(world.a.id(), &greeting));
+    world.run_until("B to stop", |world| {
+        world.b().notices.contains(&Notice::Behind { channel: adopted.ab.id })
+    })
+}
+
+pub fn a_plain_start_doubts_the_payments_of_a_loss_that_was_proven_before(
+    cluster: &Arc<Cluster>,
+) -> Result<()> {
+    let (mut world, path, backup) = restores::lose_an_own_payment(cluster)?;
+    world.start_b(backup.clone())?;
+    greet_until(&world, &world.c, || world.record(&path.bc).is_ok_and(|it| it.is_outdated()))?;
+    world.crash_b();
+    restores::accept_loss(&mut world)?;
+    world.start_b(backup)?;
+    world.turn()?;
+    ensure!(world.has_alarm("may have been paid"), "B has no doubt");
     Ok(())
 }
 
 pub fn recovery_signs(world: &mut Guarded, adopted: &Path) -> Result<bool> {
     world.b_identity.store = Store::ClusterBackup;
     world.start_b(Image::new())?;
-    closes::force_close(world.b(), &adopted.ab)?;
+    if world.b().channel(adopted.ab.id).is_ok() {
+        closes::force_close(world.b(), &adopted.ab)?;
+    }
     let (started, mut has_signed) = (Instant::now(), false);
     while !has_signed && started.elapsed() < PATIENCE {
         world.b().monitors.rebroadcast_pending_claims();

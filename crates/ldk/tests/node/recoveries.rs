@@ -1,6 +1,11 @@
 //! The starts that follow a peer's proof on a restored cluster.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    fs,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, ensure};
 use lab::Cluster;
@@ -10,6 +15,7 @@ use lightning::{
 };
 use quorumwatch_ldk::Notice;
 use trace::Op;
+use wire::Member;
 
 use crate::{
     by_hand, chain, closes,
@@ -19,7 +25,7 @@ use crate::{
     refunds, restores,
     scene::{self, Guarded},
     signing::Store,
-    world::CHANNEL_SAT,
+    world::{CHANNEL_SAT, PATIENCE},
 };
 
 const SAT: u64 = 1_000_000;
@@ -95,9 +101,7 @@ pub fn one_kept_proof_holds_back_every_adopted_commitment(cluster: &Arc<Cluster>
     world.crash_b();
     // `recovery_signs` closes the first hop.
     let has_signed = kept_proofs::recovery_signs(&mut world, &Path { ab: adopted.bc, bc: adopted.ab })?;
-    open_bug::expect_failure("ldk-second-adopted-proof-is-lost", || {
-        assert!(!has_signed, "B has signed a revoked commitment")
-    });
+    ensure!(!has_signed, "B has signed a revoked commitment");
     Ok(())
 }
 
@@ -120,9 +124,7 @@ pub fn a_restart_refunds_nothing_if_the_nodes_backup_was_the_newer(cluster: &Arc
     world.replace_b()?;
     refunds::settle_with_a(&mut world, &path.ab, &payment)?;
     let is_refunded = world.books.failed.contains(&payment.hash);
-    open_bug::expect_failure("ldk-recovery-refunds-after-restart", || {
-        assert!(!is_refunded, "B has refunded A for a payment that C can claim")
-    });
+    ensure!(!is_refunded, "B has refunded A for a payment that C can claim");
     Ok(())
 }
 
@@ -150,9 +152,7 @@ pub fn nothing_is_refunded_that_an_adopted_channel_was_forwarding(cluster: &Arc<
     start_on_backups(&mut world, Store::Cluster)?;
     refunds::settle_with_a(&mut world, &path.ab, &payment)?;
     let is_refunded = world.books.failed.contains(&payment.hash);
-    open_bug::expect_failure("ldk-recovery-refunds-adopted-forward", || {
-        assert!(!is_refunded, "B has refunded A for a payment that C can claim")
-    });
+    ensure!(!is_refunded, "B has refunded A for a payment that C can claim");
     Ok(())
 }
 
@@ -183,9 +183,7 @@ pub fn a_plain_start_loses_no_doubt_of_a_kept_proof(cluster: &Arc<Cluster>) -> R
         world.books.failed.contains(&payment.hash) || world.has_alarm("may have been paid")
     })?;
     let has_failed = world.books.failed.contains(&payment.hash);
-    open_bug::expect_failure("ldk-plain-start-ignores-kept-proof", || {
-        assert!(!has_failed, "the payment is said to have failed, and C was paid")
-    });
+    ensure!(!has_failed, "the payment is said to have failed, and C was paid");
     Ok(())
 }
 
@@ -204,8 +202,123 @@ pub fn a_plain_start_goes_on_after_an_adopted_channel_is_given_up(cluster: &Arc<
     world.crash_b();
     world.b_identity.store = Store::Cluster;
     let has_stopped = !world.try_start_b(Image::new())?;
-    open_bug::expect_failure("ldk-recovered-node-cannot-start", || {
-        assert!(!has_stopped, "B has stopped for a channel that it had given up")
-    });
+    ensure!(!has_stopped, "B has stopped for a channel that it had given up");
+    Ok(())
+}
+
+/// B is off, and the cluster has C's proof that their adopted channel is lost.
+fn stop_at_the_proof_of_c(world: &mut Guarded) -> Result<()> {
+    restores::restore(world)?;
+    world.start_b(Image::new())?;
+    hear_the_proof_of_c(world)?;
+    world.run_until("the proof", is_behind)?;
+    world.crash_b();
+    Ok(())
+}
+
+/// Neither peer greets it. B ends up after a plain start, with both channels closed in LDK.
+fn recover_alone(cluster: &Arc<Cluster>, is_vouched_for_by_a: bool) -> Result<(Guarded, Path)> {
+    let (mut world, adopted) = adopt(cluster)?;
+    back_up(&mut world)?;
+    pay_c(&mut world, &adopted.bc)?;
+    world.crash_b();
+    stop_at_the_proof_of_c(&mut world)?;
+    start_on_backups(&mut world, Store::ClusterBackup)?;
+    ensure!(world.b().channel(adopted.bc.id).is_err(), "the recovery has kept the channel that is lost");
+    if is_vouched_for_by_a {
+        world.connect_a()?;
+        world.run_until("A to reconnect", |world| !world.b().manager.list_usable_channels().is_empty())?;
+    }
+    world.save_b()?;
+    world.crash_b();
+    start_on_backups(&mut world, Store::Cluster)?;
+    closes::force_close(world.b(), &adopted.ab)?;
+    Ok((world, adopted))
+}
+
+fn await_the_close_of(world: &mut Guarded, hop: &Hop) -> Result<()> {
+    let (started, mut is_signed) = (Instant::now(), false);
+    while !is_signed {
+        ensure!(started.elapsed() < PATIENCE, "B does not close the channel");
+        world.b().monitors.rebroadcast_pending_claims();
+        for event in world.b.as_mut().context("B is off")?.handle()? {
+            if let Event::BumpTransaction(BumpTransactionEvent::ChannelClose { channel_id, .. }) = event {
+                ensure!(channel_id == hop.id, "B has signed a revoked commitment");
+                is_signed = true;
+            }
+        }
+        world.b().send()?;
+        thread::sleep(Duration::from_millis(100));
+    }
+    ensure!(!is_behind(world), "B has stopped for a channel that it had given up");
+    Ok(())
+}
+
+pub fn an_adopted_channel_closes_once_its_peer_has_vouched(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, adopted) = recover_alone(cluster, true)?;
+    await_the_close_of(&mut world, &adopted.ab)
+}
+
+pub fn an_adopted_channel_in_doubt_waits_across_restarts_for_the_operator(
+    cluster: &Arc<Cluster>,
+) -> Result<()> {
+    let (mut world, adopted) = recover_alone(cluster, false)?;
+    world.run_until("the close to be withheld", |world| {
+        world.b().monitors.rebroadcast_pending_claims();
+        thread::sleep(Duration::from_millis(100));
+        world.has_alarm("is not closed")
+    })?;
+    [adopted.ab, adopted.bc].iter().for_each(|hop| world.b().signing.vouch_for(hop.id));
+    await_the_close_of(&mut world, &adopted.ab)
+}
+
+/// The replicas copy the proof to the newer stores as those return. Here it is put there.
+pub fn a_kept_proof_does_not_stop_a_node_on_the_newer_stores(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, adopted) = adopt(cluster)?;
+    back_up(&mut world)?;
+    pay_c(&mut world, &adopted.bc)?;
+    world.crash_b();
+    let folders = |replica| ["data", "newer"].map(|name| cluster.bundle(Member::Replica(replica)).join(name));
+    world.on(0..5, |replica| Op::PowerOff { replica })?;
+    (0..5).map(folders).try_for_each(|[data, newer]| fs::rename(data, newer))?;
+    stop_at_the_proof_of_c(&mut world)?;
+    let id = client::ValueId(client::MAX_VALUES - 1);
+    let proof = scene::read_values(cluster)?.1.remove(&id).context("B has not kept the proof")?;
+    world.on(0..5, |replica| Op::PowerOff { replica })?;
+    for [data, newer] in (0..5).map(folders) {
+        fs::remove_dir_all(&data)?;
+        fs::rename(newer, data)?;
+    }
+    world.on(0..5, |replica| Op::Start { replica })?;
+    scene::read_values(cluster)?.0.put_value(id, proof).wait()?;
+    world.restart_b(Image::new())?;
+    pay_c(&mut world, &adopted.bc)?;
+    ensure!(!is_behind(&world) && world.b().channel(adopted.bc.id).is_ok(), "B has lost a sound channel");
+    Ok(())
+}
+
+/// B stops at A's proof, and C closes without showing its own.
+pub fn a_recovery_doubts_the_payments_of_a_channel_whose_peer_shows_nothing(
+    cluster: &Arc<Cluster>,
+) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let path = world.open_path()?;
+    let payment = world.pay_from_b(&path.bc, SAT)?;
+    closes::hold(&mut world, &payment)?;
+    back_up(&mut world)?;
+    world.c.claim(payment.preimage);
+    let other = payments::send_to_b(&world, &path.ab, 5_000)?;
+    world.run_until("both payments", |world| {
+        world.has_ended(&payment) && world.has_ended(&other) && !world.has_htlcs(path.ab.id)
+    })?;
+    world.crash_b();
+    restores::restore(&mut world)?;
+    world.start_b(Image::new())?;
+    kept_proofs::greet_until(&world, &world.a, || world.record(&path.ab).is_ok_and(|it| it.is_outdated()))?;
+    world.crash_b();
+    restores::accept_loss(&mut world)?;
+    start_on_backups(&mut world, Store::ClusterBackup)?;
+    world.turn()?;
+    ensure!(world.has_alarm("may have been paid"), "B has no doubt");
     Ok(())
 }

@@ -184,9 +184,7 @@ pub fn a_node_that_has_read_a_backup_closes_nothing_on_the_newer_stores(
     })?;
     world.run_for(Duration::from_secs(2))?;
     let is_closing = world.record(&path.bc)?.is_closing();
-    open_bug::expect_race("ldk-backup-closes-after-return", || {
-        assert!(!is_closing, "B has closed a healthy channel")
-    });
+    ensure!(!is_closing, "B has closed a healthy channel");
     Ok(())
 }
 
@@ -314,8 +312,10 @@ pub fn an_adopted_channel_waits_for_its_peers_proof(cluster: &Arc<Cluster>) -> R
     ensure!(after.remove(&client::ValueId(client::MAX_VALUES - 1)).is_some(), "B has not kept the proof");
     ensure!(after == before, "B has written on top of the backup");
 
+    ensure!(!world.try_start_b(Image::new())?, "B runs on a store that is proven to be old");
+    world.b_identity.store = Store::ClusterBackup;
     world.start_b(Image::new())?;
-    closes::force_close(world.b(), &adopted.ab)?;
+    ensure!(world.b().channel(adopted.ab.id).is_err(), "B has kept the channel");
     let started = Instant::now();
     while started.elapsed() < Duration::from_secs(8) {
         world.b().monitors.rebroadcast_pending_claims();
