@@ -119,7 +119,8 @@ impl Desk {
             open.iter().filter_map(|ldk| Some((self.keys_of(ldk)?, offers(ldk)))).collect();
         for (channel, _) in self.all() {
             let ledger = channel.ledger.lock();
-            let hashes = ledger.params.is_some().then(|| ledger.offered().into_iter().collect());
+            let hashes = (ledger.params.is_some() || ledger.is_cluster_behind)
+                .then(|| ledger.offered().into_iter().collect());
             offered.extend(hashes.map(|hashes| (convert::keys_id(channel.id), hashes)));
         }
         let incoming = open.iter().flat_map(|ldk| &ldk.pending_inbound_htlcs);

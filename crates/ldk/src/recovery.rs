@@ -14,6 +14,7 @@ use crate::{
     desk::{Desk, Guarded},
     ledger::Stage,
     outbox::Asked,
+    runs::Standing,
 };
 
 pub(crate) const LOST: &str = "the peer has proved that the node has lost state";
@@ -68,7 +69,9 @@ impl Desk {
     /// A peer that has closed since its proof never shows it again. A plain start runs on, so that the others can.
     fn act_on_kept_proofs(&self) {
         let is_recovery = self.if_behind == IfBehind::Recover;
-        if is_recovery {
+        // The proof may be of a channel that the backup lacks.
+        let is_backup = self.commits.iter().any(|it| it.appender.origin.worst_standing() == Standing::Behind);
+        if is_recovery || is_backup {
             self.doubt_adopted_channels();
         }
         for (channel, _) in self.all() {

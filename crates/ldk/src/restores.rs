@@ -19,7 +19,7 @@ use std::{
 
 use bitcoin::secp256k1::PublicKey;
 use channel::{ChannelId, Revocation};
-use client::{Error, Refusal, Writer};
+use client::{Error, Invalid, Refusal, Writer};
 use futures_util::{StreamExt, stream};
 use lightning::ln::channel_state::ChannelDetails;
 use tokio::sync::{Semaphore, watch};
@@ -222,14 +222,16 @@ impl Desk {
     {
         const BEHIND: Error = Error::Refused(Refusal::ClusterBehind);
         loop {
+            let before = *self.restores.standing.borrow();
             match self.cluster.insist_but_for(|error| *error == BEHIND, &request).await {
-                Err(BEHIND) if !self.is_lost(id).await? => {}
+                Err(BEHIND) if !self.is_lost(id, before).await? => {}
                 outcome => return outcome,
             }
         }
     }
 
-    async fn is_lost(&self, id: ChannelId) -> Result<bool, Error> {
+    /// `before` is from before the refusal.
+    async fn is_lost(&self, id: ChannelId, before: Standing) -> Result<bool, Error> {
         let mut standing = self.restores.standing.subscribe();
         // The first answer may be to a question from before the refusal.
         for _ in 0..2 {
@@ -241,8 +243,11 @@ impl Desk {
         if *standing.borrow() == Standing::Behind {
             return Ok(false);
         }
-        let record = self.cluster.insist(|writer| writer.read(id)).await;
-        Ok(record.is_ok_and(|record| record.is_outdated()))
+        Ok(match self.cluster.insist(|writer| writer.read(id)).await {
+            // It was opened since the backup, unless it is an opening that has only waited for the operator.
+            Err(Error::Refused(Refusal::Invalid(Invalid::UnknownChannel))) => before != Standing::Behind,
+            record => record.is_ok_and(|record| record.is_outdated()),
+        })
     }
 }
 

@@ -91,13 +91,23 @@ pub(crate) fn resume(desk: &Arc<Desk>, is_current: bool) -> Result<(), StartErro
             // Unless it is buried, the node crashed while accepting it, and the peer never got our signature.
             if !record.pruned {
                 // The cluster's own store cannot be another cluster's.
-                if ledger.outbox.holder_number() > Some(0) && !is_current {
+                let is_lost = ledger.stage == Stage::Refused;
+                if ledger.outbox.holder_number() > Some(0) && !is_current && !is_lost {
                     return Err(StartError::UnknownChannel(id));
                 }
                 let keys = desk
                     .cluster
                     .block_on(async move |cluster| cluster.insist(|writer| writer.keys(id)).await)?;
                 desk.lost_openings.lock().push(keys.basepoints.funding);
+                if is_lost {
+                    let text = format!(
+                        "channel {id} is newer than the cluster's stores, so only its peer can close it, and nothing \
+                         sweeps that close unless the newer stores return"
+                    );
+                    desk.news.tell(Notice::Alarm { text });
+                    ledgers.push((id, Ledger { is_cluster_behind: true, ..ledger }));
+                    continue;
+                }
             }
             // A tombstone cannot show that the node is behind, so the channel may have paid for any that it offered.
             let htlcs = ledger.outbox.holder.iter().flat_map(|ours| ours.commitment.htlcs.iter());
@@ -215,7 +225,7 @@ async fn look_up(cluster: &Cluster, id: ChannelId, outbox: Outbox) -> Result<(Ar
     };
     let newest = record.newest().and_then(|state| state.holder_number());
     if let Some(released) =
-        outbox.released.filter(|released| newest.is_some_and(|newest| newest <= released.number))
+        outbox.released.filter(|released| !record.pruned && newest <= Some(released.number))
         && cluster.insist(|writer| writer.check_secret(id, released)).await? == Verdict::Behind
     {
         // The cluster keeps the proof, and from then on publishes no commitment.

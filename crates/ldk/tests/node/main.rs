@@ -159,6 +159,8 @@ fn main() -> Result<()> {
         restores::a_proof_counts_for_an_adopted_channel_that_ldk_has_closed,
         restores::a_recovery_doubts_the_payments_of_a_channel_whose_peer_proves_the_loss,
         restores::a_lost_channel_holds_up_no_other,
+        restores::a_channel_that_the_backups_lack_holds_up_no_other,
+        restores::a_lost_channel_that_the_backups_lack_is_listed,
         openings::a_crash_while_the_first_record_is_written_leaves_a_node_that_starts,
         store::blocks_during_an_outage_do_not_fill_the_store,
         store::writes_that_wait_count_as_much_as_saved_ones,

@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use bitcoin::Transaction;
 use lab::Cluster;
 use lightning::{
     events::{Event, bump_transaction::BumpTransactionEvent},
@@ -72,14 +73,18 @@ fn is_behind(world: &Guarded) -> bool {
     world.b().notices.iter().any(|notice| matches!(notice, Notice::Behind { .. }))
 }
 
-fn bury_the_close_of_c(world: &mut Guarded, bc: &Hop) -> Result<()> {
-    closes::force_close(&world.c, bc)?;
-    let commitment = world.c.handle()?.into_iter().find_map(|event| match event {
+fn commitment_of(event: Event) -> Option<Transaction> {
+    match event {
         Event::BumpTransaction(BumpTransactionEvent::ChannelClose { commitment_tx, .. }) => {
             Some(commitment_tx)
         }
         _ => None,
-    });
+    }
+}
+
+fn bury_the_close_of_c(world: &mut Guarded, bc: &Hop) -> Result<()> {
+    closes::force_close(&world.c, bc)?;
+    let commitment = world.c.handle()?.into_iter().find_map(commitment_of);
     chain::broadcast(world.cluster.chain(), &commitment.context("C has not closed")?)?;
     world.mine(refunds::BURIED_BLOCKS)?;
     ensure!(world.is_spent(bc)?, "C's close is not mined");
@@ -153,7 +158,8 @@ pub fn nothing_is_refunded_that_an_adopted_channel_was_forwarding(cluster: &Arc<
     refunds::settle_with_a(&mut world, &path.ab, &payment)?;
     let is_refunded = world.books.failed.contains(&payment.hash);
     ensure!(!is_refunded, "B has refunded A for a payment that C can claim");
-    Ok(())
+    world.b().signing.save_preimage(payment.preimage);
+    closes::mine_until(&mut world, "A to pay", |world| Ok(world.books.sent.contains(&payment.hash)))
 }
 
 pub fn a_plain_start_loses_no_doubt_of_a_kept_proof(cluster: &Arc<Cluster>) -> Result<()> {
@@ -241,13 +247,11 @@ fn await_the_close_of(world: &mut Guarded, hop: &Hop) -> Result<()> {
     while !is_signed {
         ensure!(started.elapsed() < PATIENCE, "B does not close the channel");
         world.b().monitors.rebroadcast_pending_claims();
-        for event in world.b.as_mut().context("B is off")?.handle()? {
-            if let Event::BumpTransaction(BumpTransactionEvent::ChannelClose { channel_id, .. }) = event {
-                ensure!(channel_id == hop.id, "B has signed a revoked commitment");
-                is_signed = true;
-            }
+        let events = world.b.as_mut().context("B is off")?.handle()?;
+        for tx in events.into_iter().filter_map(commitment_of).chain(world.b().send()?) {
+            ensure!(tx.input[0].previous_output == hop.funding, "B has signed a revoked commitment");
+            is_signed = true;
         }
-        world.b().send()?;
         thread::sleep(Duration::from_millis(100));
     }
     ensure!(!is_behind(world), "B has stopped for a channel that it had given up");

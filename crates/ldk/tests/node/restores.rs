@@ -219,6 +219,41 @@ pub fn a_lost_channel_holds_up_no_other(cluster: &Arc<Cluster>) -> Result<()> {
     world.run_until("A's payment", |world| world.books.sent.contains(&payment.hash))
 }
 
+/// B's own store is current. The loss of the new channels is accepted, and only A's older one is left.
+fn lose_new_channels(cluster: &Arc<Cluster>) -> Result<(Guarded, Path, client::ChannelId)> {
+    let (mut world, old) = back_up(cluster, Store::Own)?;
+    let new = world.open_path()?;
+    (0..2).try_for_each(|_| pay_c(&mut world, &new))?;
+    let id = world.cluster_id(&new.bc)?;
+    let image = world.crash_b();
+    restore(&mut world)?;
+    world.start_b(image)?;
+    ensure!(world.has_alarm(&format!("channel {id} is newer")), "B was told only {:?}", world.b().notices);
+    accept_loss(&mut world)?;
+    Ok((world, old, id))
+}
+
+pub fn a_channel_that_the_backups_lack_holds_up_no_other(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, old, _) = lose_new_channels(cluster)?;
+    world.connect_a()?;
+    world.run_until("A to reconnect", |world| world.a.channel(old.ab.id).is_ok_and(|it| it.is_usable))?;
+    let payment = payments::send_to_b(&world, &old.ab, 5_000)?;
+    world.run_until("A's payment", |world| {
+        // In a plain turn B takes no payment while C is away.
+        world.b().manager.process_pending_htlc_forwards();
+        world.books.sent.contains(&payment.hash)
+    })
+}
+
+pub fn a_lost_channel_that_the_backups_lack_is_listed(cluster: &Arc<Cluster>) -> Result<()> {
+    let (_world, _, id) = lose_new_channels(cluster)?;
+    let listed = pollster::block_on(cluster.observer().list_all())?;
+    open_bug::expect_failure("ldk-lost-new-channel-is-in-no-list", || {
+        assert!(listed.iter().any(|channel| channel.id == id), "the cluster does not list the lost channel")
+    });
+    Ok(())
+}
+
 /// One replica's word tells the node of a prune. Here the others are put back to before they had it.
 pub fn a_start_that_does_not_meet_a_prune_is_not_behind(cluster: &Arc<Cluster>) -> Result<()> {
     let mut world: Guarded = scene::start(cluster, Store::Own)?;
