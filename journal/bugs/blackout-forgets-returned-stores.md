@@ -9,4 +9,4 @@
 
 **Cause.** After a blackout the stores may be backups from a setback that has ended since, so the count starts again. A store counts only as it returns, which it cannot do twice.
 
-**Tried.** Keeping the count would let two such backups and one current store end the setback, and those meet no earlier majority. A store that returns could tell the two cases apart, by whether it knows the setback as ended. But the count would then have to say who came before the blackout, which changes the disk and wire formats.
+**Tried.** Keeping the count would let two such backups and one current store end the setback, and those meet no earlier majority. A store that returns could tell the two cases apart, by whether it knows the setback as ended. But the count would then have to say who came before the blackout, and a replica of 0.3.0 would pass it on without that.

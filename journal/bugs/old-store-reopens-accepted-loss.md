@@ -1,6 +1,6 @@
-# One old store from a loss that was accepted stops a sound cluster as BEHIND, if a later setback has ended since
+# One old store from a loss that was accepted stopped a sound cluster as BEHIND, if a later setback had ended since
 
-- State: open
+- State: fixed
 - Harm: stops
 - Found by: an independent tester of the fixes
 - Test: `nor_does_one_from_an_accepted_loss_once_a_later_setback_has_ended` in `crates/quorum/tests/protocol/setbacks.rs`
@@ -9,4 +9,4 @@
 
 **Cause.** The copy weighs its proof again unless the last setback was accepted. The channel is still below that proof, so a setback begins.
 
-**Tried.** Nothing yet. A proof that the majority's record already keeps could begin none, but restored stores keep such a proof too if only the record was copied to them.
+**Fix.** The later setback [remembers the earlier one](old-store-reopens-setback-in-blackout.md), so the copy learns that its own has ended.

@@ -1,12 +1,12 @@
-# A reboot while the newer stores are being put back can make the cluster forget those that have returned
+# A reboot while the newer stores were being put back could make the cluster forget those that had returned
 
-- State: open
+- State: fixed
 - Harm: stops
 - Found by: the simulator, in one of 200,000 restores
-- Test: `a_reboot_during_the_way_back_forgets_no_store_that_has_returned` in `testing/sim/tests/open_bugs.rs`
+- Test: `a_reboot_during_the_way_back_forgets_no_store_that_has_returned` in `testing/sim/tests/seeds.rs`
 
 **How it showed.** In seed 460197456 a replica rebooted after the first newer store was back. As the second came back, it began the setback again, with no store counted. Four newer stores were then back, and the cluster was still behind with two counted.
 
-**Cause.** A store that cannot prove itself may be a backup from an earlier setback. So `ProofWait::end_here` begins an inherited setback again if the wait ends with no word from a peer. Here it ended within 42 ms of the start, on a lossy network and beside a forked channel, though peers had stayed up. What ended it was not traced.
+**Cause.** A store that cannot prove itself may be a backup from an earlier setback. So `ProofWait::end_here` begins an inherited setback again if the wait ends with no word from a peer. Here a proof ended it within 42 ms of the start, while a lossy network had kept back the pongs of the peers that had stayed up.
 
-**Tried.** Nothing yet. The replica could hold the new beginning back until its peers have answered its pings. A mistake there lets one setback's ending pass for another's, which can publish a revoked commitment, so it needs the model of restores first.
+**Fix.** A proof no longer ends the wait of a replica whose setback came with its store. Only the pongs can tell a blackout from one reboot.

@@ -7,7 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use channel::fixed_encoding;
 
 use crate::{
-    Birth, Channel, Choice, Epoch, Intent, Meta, Proven, ReplicaSet, Seal, Stamp, Tail, Value, Vector,
+    Birth, Channel, Choice, Epoch, Forerunners, Intent, Meta, Proven, ReplicaSet, Seal, Setback, Stamp, Tail,
+    Value, Vector,
 };
 
 fixed_encoding!(Tail { update, state, stamp, checked });
@@ -21,14 +22,34 @@ fixed_encoding!(Value { id, stamp, bytes });
 const META_VERSION_2: u8 = 2;
 /// Adds the origin and the setback.
 const META_VERSION_3: u8 = 3;
+/// Adds the setback's forerunners. Only a setback that has any takes it.
+const META_VERSION_4: u8 = 4;
 
 impl BorshSerialize for Meta {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self { vector, promised, announced, trusted, blank, birth, rejoined, excluded, origin, setback } =
             self;
         (vector, promised, announced, trusted).serialize(writer)?;
-        (META_VERSION_3, blank, birth, rejoined, excluded, origin, setback).serialize(writer)
+        let forerunners = setback.map(|one| one.forerunners).filter(|all| *all != Forerunners::default());
+        let version = if forerunners.is_some() { META_VERSION_4 } else { META_VERSION_3 };
+        (version, blank, birth, rejoined, excluded, origin, setback.map(first_fields)).serialize(writer)?;
+        forerunners.iter().try_for_each(|all| all.serialize(writer))
     }
+}
+
+fn first_fields(setback: Setback) -> impl BorshSerialize {
+    let Setback { number, channel, proven, returned, recovered, accepted_under, forerunners: _ } = setback;
+    (number, channel, proven, returned, recovered, accepted_under)
+}
+
+fn read_setback(reader: &mut impl io::Read, version: u8) -> io::Result<Option<Setback>> {
+    let Some(first_fields) = Option::deserialize_reader(reader)? else { return Ok(None) };
+    let (number, channel, proven, returned, recovered, accepted_under) = first_fields;
+    let forerunners = match version {
+        META_VERSION_4 => Forerunners::deserialize_reader(reader)?,
+        _ => Forerunners::default(),
+    };
+    Ok(Some(Setback { number, channel, proven, returned, recovered, accepted_under, forerunners }))
 }
 
 impl BorshDeserialize for Meta {
@@ -41,13 +62,15 @@ impl BorshDeserialize for Meta {
                 let birth = (vector != Vector::default()).then_some(Birth::FIRST_RELEASE);
                 (blank == 1, birth, Vector::default(), ReplicaSet::default())
             }
-            META_VERSION_2 | META_VERSION_3 => BorshDeserialize::deserialize_reader(reader)?,
+            META_VERSION_2..=META_VERSION_4 => BorshDeserialize::deserialize_reader(reader)?,
             version => {
                 return Err(io::Error::other(format!("unknown version {version} of a replica's own record")));
             }
         };
         let (origin, setback) = match version {
-            META_VERSION_3 => BorshDeserialize::deserialize_reader(reader)?,
+            META_VERSION_3 | META_VERSION_4 => {
+                (BorshDeserialize::deserialize_reader(reader)?, read_setback(reader, version)?)
+            }
             _ => Default::default(),
         };
         Ok(Self { vector, promised, announced, trusted, blank, birth, rejoined, excluded, origin, setback })
@@ -101,5 +124,30 @@ impl BorshDeserialize for Channel {
         };
         let veto = if version == CHANNEL_VERSION_4 { Option::deserialize_reader(reader)? } else { None };
         Ok(Self { id, saved, tail, veto, facts, seal, pruned, past_htlcs, proven })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use channel::ChannelId;
+
+    use super::*;
+
+    #[test]
+    fn a_setback_keeps_its_forerunners_on_disk_and_release_0_3_0_has_none() {
+        let after = |last| Setback::after(last, &0_u8, ChannelId(7), Proven::default());
+        let (first, second) = (after(None), after(Some(after(None))));
+        assert_eq!(Vec::from_iter(second.forerunners.numbers()), [first.number]);
+        for setback in [first, second] {
+            let followed = (Meta { setback: Some(setback), ..Meta::default() }, 9_u8);
+            assert_eq!(
+                borsh::from_slice::<(Meta, u8)>(&borsh::to_vec(&followed).unwrap()).unwrap(),
+                followed
+            );
+        }
+        let old = borsh::to_vec(&first_fields(second)).unwrap();
+        assert!(borsh::to_vec(&second).unwrap().starts_with(&old));
+        let read = borsh::from_slice::<Setback>(&old).unwrap();
+        assert_eq!(read, Setback { forerunners: Forerunners::default(), ..second });
     }
 }

@@ -555,6 +555,9 @@ pub struct Page {
     pub is_replaced: bool,
     #[borsh(deserialize_with = "extensible::trailing")]
     pub setback: Option<Box<Setback>>,
+    /// The sender's store has returned in place of a stand-in, even if the setback no longer counts it.
+    #[borsh(deserialize_with = "extensible::trailing")]
+    pub is_returning: bool,
 }
 
 impl Message {

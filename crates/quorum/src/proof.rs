@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{ChannelId, ChannelState, Digest, Revocation, Update};
 use signer::{Receipt, Signer};
 
-use crate::{Channel, Lives, MAJORITY, ReplicaSet, Vector};
+use crate::{Channel, Forerunners, Lives, MAJORITY, ReplicaSet, Vector, extensible};
 
 /// Checking this many secrets keeps the replica's thread for about 150 µs.
 pub(crate) const MAX_PROOFS: usize = 32;
@@ -60,6 +60,9 @@ pub struct Setback {
     pub recovered: ReplicaSet,
     /// The replicas' lives when the operator accepted the loss.
     pub accepted_under: Option<Lives>,
+    /// Release 0.3.0 sends none, so a setback must come after all else that it puts in a message.
+    #[borsh(deserialize_with = "extensible::trailing")]
+    pub forerunners: Forerunners,
 }
 
 impl Proof {
@@ -112,11 +115,14 @@ impl Channel {
         self.proven.saved_count == Proven::FORKED.saved_count
     }
 
+    /// Whether it has forked, or its loss was accepted before a later setback.
+    pub(crate) fn is_past_mending(&self) -> bool {
+        self.proven.saved_count >= Proven::WRITTEN_OFF.saved_count
+    }
+
     /// Whether a store that is newer than any so far could still bring the proven state.
     pub(crate) fn awaits_newer_store(&self) -> bool {
-        self.is_outdated()
-            && self.frozen().is_none()
-            && self.proven.saved_count < Proven::WRITTEN_OFF.saved_count
+        self.is_outdated() && self.frozen().is_none() && !self.is_past_mending()
     }
 }
 
@@ -129,8 +135,24 @@ impl Setback {
         proven: Proven,
     ) -> Self {
         let Digest([a, b, c, ..]) = Digest::of(&(occasion, last.map(|last| last.number)));
-        let (number, (returned, recovered)) = (u32::from_le_bytes([a, b, c, 0]), Default::default());
-        Self { number, channel, proven, returned, recovered, accepted_under: None }.ranked_above(last)
+        let number = u32::from_le_bytes([a, b, c, 0]);
+        let (returned, recovered, accepted_under, forerunners) = Default::default();
+        let new = Self { number, channel, proven, returned, recovered, accepted_under, forerunners };
+        last.into_iter().fold(new.ranked_above(last), Self::in_place_of)
+    }
+
+    fn in_place_of(self, other: Self) -> Self {
+        let numbers = self.forerunners.numbers().chain(other.forerunners.numbers()).chain([other.number]);
+        // Release 0.3.0 counts its setbacks, so theirs have no rank and recur in every history.
+        let is_another_name = |number: &u32| number >> NAME_BITS > 0 && name_in(*number) != self.name();
+        Self { forerunners: numbers.filter(is_another_name).collect(), ..self }
+    }
+
+    /// Whether this one has ended, and with it `other`, which is open under an earlier name.
+    pub(crate) fn has_outlived(&self, other: &Self) -> bool {
+        !self.is_open()
+            && other.is_open()
+            && self.forerunners.numbers().any(|one| name_in(one) == other.name())
     }
 
     fn ranked_above(self, other: Option<Self>) -> Self {
@@ -139,7 +161,7 @@ impl Setback {
     }
 
     pub(crate) fn name(&self) -> u32 {
-        self.number & ((1 << NAME_BITS) - 1)
+        name_in(self.number)
     }
 
     pub fn is_open(&self) -> bool {
@@ -159,19 +181,26 @@ impl Setback {
         let rank = |one: &Self| (one.number, one.channel, one.proven.saved_count, one.proven.revoked_count);
         let (lower, higher) = if rank(&other) > rank(&self) { (self, other) } else { (other, self) };
         if self.name() != other.name() {
-            return match (lower.is_open(), higher.is_open()) {
+            let winner = match (lower.is_open(), higher.is_open()) {
+                _ if higher.has_outlived(&lower) => higher,
+                _ if lower.has_outlived(&higher) => lower,
                 (true, false) => lower.ranked_above(Some(higher)),
                 (true, true) if !higher.returned.is_empty() => {
                     Self::after(Some(higher), &lower.number, lower.channel, lower.proven)
                 }
                 _ => higher,
             };
+            return winner.in_place_of(self).in_place_of(other);
         }
         Self {
             returned: self.returned.iter().chain(other.returned.iter()).collect(),
             recovered: self.recovered.iter().chain(other.recovered.iter()).collect(),
             accepted_under: self.accepted_under.max(other.accepted_under),
-            ..higher
+            ..higher.in_place_of(lower)
         }
     }
+}
+
+fn name_in(number: u32) -> u32 {
+    number & ((1 << NAME_BITS) - 1)
 }

@@ -51,6 +51,8 @@ pub(super) struct Core {
     pub reads_no_marks: ReplicaSet,
     /// The operator's word for a lost store. It is not stored, so no copy of the disk can bring it back.
     pub is_replaced: bool,
+    /// Under an earlier name of the setback, and during this rejoin.
+    pub was_counted_as_returned: bool,
     /// What this replica's rejoin waits for, if that is more than answers.
     pub lack: Option<Lack>,
     pub suspicions: Suspicions,
@@ -103,6 +105,7 @@ impl Core {
             full_replicas: ReplicaSet::default(),
             unheard_by: Default::default(),
             is_replaced: false,
+            was_counted_as_returned: false,
             lack: None,
             suspicions: Suspicions::default(),
             changes: ChangeLog::default(),

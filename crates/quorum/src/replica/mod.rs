@@ -396,9 +396,7 @@ impl Replica {
                     let view = ended.result.as_ref().ok().map(|agreed| &agreed.view);
                     if let Some(alarm) = setback::looked(core, ended.id, view) {
                         self.events.push(alarm);
-                        if setback::is_open(core) {
-                            self.proof_wait.end_here(core);
-                        }
+                        self.proof_wait.hear_proof(core);
                     }
                 }
                 Purpose::Freeze => self.freezer.advance(core, &mut self.rounds, ended),

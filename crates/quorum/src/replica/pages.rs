@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use super::{core::Core, source};
+use super::{core::Core, setback, source};
 use crate::{Answer, Meta, Page, RecordId, RecordSummary, Scope, job::ReplyTo};
 
 /// A rejoin's page. Each one waits for a flush and its turn behind the updates, so with shorter pages a returning
@@ -107,5 +107,6 @@ fn heading(core: &Core) -> Page {
         rejoined: Box::new(rejoined),
         is_replaced: core.is_replaced,
         setback: setback.map(Box::new),
+        is_returning: setback::is_returning(core),
     }
 }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use super::{core::Core, setback};
-use crate::{Action, MAJORITY, Notice, ReplicaSet, Time};
+use crate::{Action, MAJORITY, Notice, ReplicaSet, Setback, Time};
 
 /// Time for a node to connect, and for its peers to. A block takes ten times as long.
 pub const PROOF_WAIT: Duration = Duration::from_secs(60);
@@ -78,11 +78,21 @@ impl ProofWait {
         }
     }
 
-    /// With no word from a peer, as when a loss is proven.
-    pub fn end_here(&mut self, core: &mut Core) {
+    /// A setback that came with the store waits for the peers' pongs, which tell a blackout from one reboot.
+    pub fn hear_proof(&mut self, core: &mut Core) {
+        if setback::is_open(core) && self.inherited_setback(core).is_none() {
+            self.end(core);
+        }
+    }
+
+    fn inherited_setback(&self, core: &Core) -> Option<Setback> {
+        core.image.meta.setback.filter(|setback| Some(setback.name()) == self.inherited)
+    }
+
+    /// With no word from a peer.
+    fn end_here(&mut self, core: &mut Core) {
         // The stores may be backups from a setback that has ended since, and that ending must not pass for this one's.
-        let inherited = core.image.meta.setback.filter(|setback| Some(setback.name()) == self.inherited);
-        inherited.into_iter().for_each(|setback| setback::begin_again(core, setback));
+        self.inherited_setback(core).into_iter().for_each(|setback| setback::begin_again(core, setback));
         self.end(core);
     }
 

@@ -75,10 +75,22 @@ pub(super) fn has_returned(core: &Core, replica: u8) -> bool {
     core.image.meta.setback.is_some_and(|setback| setback.is_open() && setback.returned.contains(replica))
 }
 
+/// A new name starts the count again. A store that is still copying has returned all the same, or it could never finish.
+pub(super) fn is_returning(core: &Core) -> bool {
+    has_returned(core, core.index) || (core.was_counted_as_returned && is_open(core))
+}
+
 /// Whether the page is from a store that has yet to hear of the last setback, and so may be back from a lost history.
 pub(super) fn is_unaware(core: &Core, page: &Page) -> bool {
     let theirs = page.setback.as_ref().map(|setback| setback.name());
     page.doubted && core.image.meta.setback.is_some_and(|mine| Some(mine.name()) != theirs)
+}
+
+/// A store calls itself lost only once it has heard of the last setback. Until then its page may be from one that is
+/// back in place of a stand-in, or from a copy that was made during an earlier setback.
+pub(super) fn has_yet_to_own_up(core: &Core, page: &Page) -> bool {
+    let both = core.image.meta.setback.zip(page.setback.as_deref());
+    is_unaware(core, page) && (is_open(core) || both.is_some_and(|(mine, theirs)| mine.has_outlived(theirs)))
 }
 
 /// Whether a proof that is not settled yet speaks against freezing the channel at this state.
@@ -239,12 +251,13 @@ fn merge(core: &mut Core, theirs: Setback) {
     let known = core.image.meta.setback;
     let mut merged = known.map_or(theirs, |mine| mine.merged(theirs));
     let is_news = !is_open(core) && known.is_none_or(|mine| mine.name() != merged.name());
+    let is_old_copy = known.is_some_and(|mine| theirs.has_outlived(&mine));
     // A store that has only just started has copied nothing yet, so it brought what it holds with it.
-    if is_news && core.started_whole && !core.trusted.anything() {
+    if (is_news || is_old_copy) && core.started_whole && !core.trusted.anything() {
         let has_returned = merged.is_open() && is_from_before(core, merged);
         // The node that runs now has taken over from those that this store knew, whatever their epochs. And a store
         // that returns lacks what its stand-in saved, whichever of the two has counted more incarnations.
-        let blank = core.image.meta.blank || has_returned;
+        let blank = core.image.meta.blank || has_returned || is_old_copy;
         core.commit(Change::Meta(Meta { announced: Epoch::default(), blank, ..core.image.meta }));
         if has_returned {
             merged.returned.insert(core.index);
@@ -266,7 +279,7 @@ fn has_accepted_a_loss(core: &Core) -> bool {
 /// The proof may also be of an earlier loss, which the backups know nothing of, and which this store has got over.
 fn is_from_before(core: &Core, Setback { channel, proven, .. }: Setback) -> bool {
     let record = core.record(channel);
-    let is_settled = has_accepted_a_loss(core) || record.is_forked();
+    let is_settled = has_accepted_a_loss(core) || record.is_past_mending();
     holds(&record, proven) || (is_settled && record.proven.merged(proven) == record.proven)
 }
 
@@ -311,6 +324,7 @@ pub(super) fn accept(core: &mut Core, number: u32) {
 fn keep(core: &mut Core, setback: Setback) {
     if core.image.meta.setback != Some(setback) {
         let was_open = is_open(core);
+        core.was_counted_as_returned = is_returning(core) && !core.trusted.everything();
         let is_news = core.image.meta.setback.is_none_or(|known| known.name() != setback.name());
         // Once three stores have returned, the cluster holds all that a fourth can bring.
         if is_news && setback.recovered.len() < MAJORITY {

@@ -236,9 +236,76 @@ fn nor_does_one_change_the_other_four_after_a_blackout() {
     let sound = bench.disks.clone();
     blackout_with_one_old_store(&mut bench, &during);
     let kept = |disk: &Disk| (disk.image.meta.blank, disk.image.meta.setback, disk.image.meta.announced);
-    open_bug::expect_failure("old-store-reopens-setback-in-blackout", || {
-        (0..4).for_each(|index| assert_eq!(kept(&bench.disks[index]), kept(&sound[index])))
-    });
+    (0..4).for_each(|index| assert_eq!(kept(&bench.disks[index]), kept(&sound[index])));
+}
+
+#[test]
+fn such_a_copy_counts_as_lost_and_the_cluster_goes_on_once_it_is_replaced() {
+    for is_accepted in [false, true] {
+        let (mut bench, writer, during) = after_a_setback(true, is_accepted);
+        blackout_with_one_old_store(&mut bench, &during);
+        let waiting: Vec<_> =
+            replicas().filter(|index| bench.status(*index).recovery.awaits_replace).collect();
+        assert_eq!(waiting, [4]);
+        bench.replace(4);
+        bench.wait_until(|bench| bench.trusted().len() == 5);
+        bench.wait(1000);
+        assert!(behind(&bench).is_empty());
+        assert!(bench.close(writer, B).is_ok());
+    }
+}
+
+#[test]
+fn nor_does_a_copy_from_a_history_that_an_accepted_loss_has_given_up() {
+    let backups = Bench::new().disks;
+    let (mut bench, writer, during) = after_a_setback(false, false);
+    lose_since(&mut bench, writer, &backups);
+    accept_loss(&mut bench);
+    bench.wait(500);
+    blackout_with_one_old_store(&mut bench, &during);
+    bench.replace(4);
+    bench.wait(2000);
+    open_bug::expect_failure("unheard-of-setback-reopens", || assert!(behind(&bench).is_empty()));
+}
+
+#[test]
+fn three_such_copies_are_not_made_good_by_the_two_stores_that_know_the_end() {
+    for is_accepted in [false, true] {
+        let (mut bench, _, during) = after_a_setback(true, is_accepted);
+        replicas().for_each(|index| bench.kill(index));
+        (0..3).for_each(|index| bench.restore(index, during[usize::from(index)].clone()));
+        (3..5).for_each(|index| bench.start(index, Condition::Unproven));
+        bench.wait(2000);
+        replicas().for_each(|index| bench.replace(index));
+        bench.wait(2000);
+        assert!(bench.trusted().is_empty());
+    }
+}
+
+#[test]
+fn stores_that_return_in_a_blackout_rejoin_though_one_replica_is_far_ahead_of_the_rest() {
+    for returning in 1..=3 {
+        let Loss { mut bench, writer, newest, secrets } = loss();
+        check(&mut bench, writer, A, secrets[0]);
+        bench.wait(500);
+        replicas().for_each(|index| bench.kill(index));
+        // Only replica 4 gets the others' pages at first. They hear of the setback from its own.
+        bench.pass_only(|from, to, message| {
+            let is_page = is_request(message, |request| matches!(request, Request::Page { .. }));
+            !is_page || from == Address::Replica(4) || to == Address::Replica(4)
+        });
+        (0..returning).for_each(|index| bench.restore(index, newest[usize::from(index)].clone()));
+        (returning..5).for_each(|index| bench.start(index, Condition::Unproven));
+        bench.wait(2000);
+        if returning == 3 {
+            (0..3).for_each(|index| bench.replace(index));
+        }
+        bench.wait(2000);
+        assert_eq!(bench.trusted(), [4]);
+        bench.heal();
+        bench.wait(3000);
+        assert_eq!(bench.trusted().len(), 5, "with {returning} back");
+    }
 }
 
 #[test]
@@ -262,7 +329,7 @@ fn nor_does_one_from_an_accepted_loss_once_a_later_setback_has_ended() {
     assert!(behind(&bench).is_empty());
     bring_back(&mut bench, &during, [4]);
     bench.wait(1000);
-    open_bug::expect_failure("old-store-reopens-accepted-loss", || assert!(behind(&bench).is_empty()));
+    assert!(behind(&bench).is_empty());
 }
 
 #[test]

@@ -5,6 +5,7 @@
 //! node was given: its secrets, and the closes that the cluster agreed to.
 
 mod cluster;
+mod copies;
 mod histories;
 mod node;
 
@@ -41,6 +42,8 @@ pub struct Restores {
     has_accepted_a_loss: bool,
     /// As of the first loss. The same updates, made again on the same backups, do not bring such a channel back.
     written_off: Vec<ChannelId>,
+    /// From the first setback. `None` if this seed makes none.
+    copies: Option<Stores>,
 }
 
 type Stores = Vec<(u8, Snapshot)>;
@@ -49,7 +52,17 @@ impl Restores {
     pub fn new(seed: u64, record: Rc<Record>) -> Self {
         let cluster = Cluster::new(Dice::new(seed), record.clone());
         let (books, asked, has_accepted_a_loss, written_off) = Default::default();
-        Self { record, cluster, signer: new_signer(0), books, asked, has_accepted_a_loss, written_off }
+        let copies = copies::are_made_by(seed).then(Stores::new);
+        Self {
+            record,
+            cluster,
+            signer: new_signer(0),
+            books,
+            asked,
+            has_accepted_a_loss,
+            written_off,
+            copies,
+        }
     }
 
     pub fn run(&mut self) {
@@ -60,18 +73,27 @@ impl Restores {
         let backups = self.back_up(restored);
         let is_accepted = self.lose_and_recover(&backups);
         // The same backups again, which know nothing of the first loss.
+        let mut is_history_given_up = false;
         if restored.len() == 5 && self.dice().percent(25) {
             self.record
                 .path(true, if is_accepted { "a loss after an accepted one" } else { "a second loss" });
-            self.written_off =
-                self.books.iter().map(|book| book.id).filter(|id| self.is_written_off(*id)).collect();
-            self.renew_prover();
-            // If that loss is accepted and its stores turn up after all, their epochs may fence the node.
-            if self.lose_and_recover(&backups) {
-                self.restart_node();
-            }
+            is_history_given_up = self.lose_again(&backups);
         }
+        self.start_on_copies(is_history_given_up);
         self.close_all();
+    }
+
+    /// Returns whether the loss was accepted.
+    fn lose_again(&mut self, backups: &Stores) -> bool {
+        self.written_off =
+            self.books.iter().map(|book| book.id).filter(|id| self.is_written_off(*id)).collect();
+        self.renew_prover();
+        // If that loss is accepted and its stores turn up after all, their epochs may fence the node.
+        let is_accepted = self.lose_and_recover(backups);
+        if is_accepted {
+            self.restart_node();
+        }
+        is_accepted
     }
 
     fn dice(&mut self) -> &mut Dice {
@@ -130,6 +152,7 @@ impl Restores {
         self.go_on_unaware();
         self.prove(PROVER);
         self.try_updates_while_behind();
+        self.copy_while_behind();
         let is_accepted = self.dice().percent(25);
         if is_accepted {
             self.accept_loss();
