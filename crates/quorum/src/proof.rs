@@ -150,9 +150,11 @@ impl Setback {
 
     /// Whether this one has ended, and with it `other`, which is open under an earlier name.
     pub(crate) fn has_outlived(&self, other: &Self) -> bool {
-        !self.is_open()
-            && other.is_open()
-            && self.forerunners.numbers().any(|one| name_in(one) == other.name())
+        !self.is_open() && other.is_open() && self.comes_after(other)
+    }
+
+    fn comes_after(&self, other: &Self) -> bool {
+        self.forerunners.numbers().any(|one| name_in(one) == other.name())
     }
 
     fn ranked_above(self, other: Option<Self>) -> Self {
@@ -185,7 +187,7 @@ impl Setback {
                 _ if higher.has_outlived(&lower) => higher,
                 _ if lower.has_outlived(&higher) => lower,
                 (true, false) => lower.ranked_above(Some(higher)),
-                (true, true) if !higher.returned.is_empty() => {
+                (true, true) if !higher.returned.is_empty() && !higher.comes_after(&lower) => {
                     Self::after(Some(higher), &lower.number, lower.channel, lower.proven)
                 }
                 _ => higher,

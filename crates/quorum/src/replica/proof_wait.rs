@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use super::{core::Core, setback};
-use crate::{Action, MAJORITY, Notice, ReplicaSet, Setback, Time};
+use crate::{Action, MAJORITY, Notice, ReplicaSet, Time};
 
 /// Time for a node to connect, and for its peers to. A block takes ten times as long.
 pub const PROOF_WAIT: Duration = Duration::from_secs(60);
@@ -17,8 +17,8 @@ const LONGEST_TICK: Duration = Duration::from_secs(1);
 pub(super) struct ProofWait {
     left: Option<Duration>,
     ticked: Time,
-    /// The name of the setback that was open in a store which could not prove itself.
-    inherited: Option<u32>,
+    /// A setback was open in a store which could not prove itself.
+    has_inherited: bool,
     waiting_peers: ReplicaSet,
     /// `None` if this store has to copy from its peers before it is trusted, and so misses no channel.
     empty_peers: Option<ReplicaSet>,
@@ -31,11 +31,10 @@ pub(super) fn is_empty(core: &Core) -> bool {
 
 impl ProofWait {
     pub fn new(core: &Core, is_witnessed: bool) -> Self {
-        let open = core.image.meta.setback.filter(|setback| setback.is_open() && !is_witnessed);
         Self {
             left: Some(PROOF_WAIT),
             ticked: core.now,
-            inherited: open.map(|setback| setback.name()),
+            has_inherited: setback::is_open(core) && !is_witnessed,
             waiting_peers: ReplicaSet::default(),
             empty_peers: is_witnessed.then(ReplicaSet::default),
         }
@@ -56,7 +55,7 @@ impl ProofWait {
     pub fn end_if_due(&mut self, core: &mut Core) {
         let Some(left) = self.left.filter(|_| core.trusted.every_channel()) else { return };
         // One that has turned out to be over proves nothing of these stores.
-        let is_proven = self.inherited.is_some()
+        let is_proven = self.has_inherited
             && setback::is_open(core)
             && core.peers().all(|peer| self.waiting_peers.contains(peer));
         // A new cluster has nothing to close from old data. One store may only have been away for all of it.
@@ -80,24 +79,23 @@ impl ProofWait {
 
     /// A setback that came with the store waits for the peers' pongs, which tell a blackout from one reboot.
     pub fn hear_proof(&mut self, core: &mut Core) {
-        if setback::is_open(core) && self.inherited_setback(core).is_none() {
+        if setback::is_open(core) && !self.has_inherited {
             self.end(core);
         }
-    }
-
-    fn inherited_setback(&self, core: &Core) -> Option<Setback> {
-        core.image.meta.setback.filter(|setback| Some(setback.name()) == self.inherited)
     }
 
     /// With no word from a peer.
     fn end_here(&mut self, core: &mut Core) {
         // The stores may be backups from a setback that has ended since, and that ending must not pass for this one's.
-        self.inherited_setback(core).into_iter().for_each(|setback| setback::begin_again(core, setback));
+        // Whatever its name is by now, since that may have come from another such backup.
+        if self.has_inherited {
+            setback::begin_again(core);
+        }
         self.end(core);
     }
 
     fn end(&mut self, core: &mut Core) {
-        self.inherited = None;
+        self.has_inherited = false;
         if self.left.take().is_some() {
             core.effects.now.push(Action::Notify(Notice::ProofWaitOver));
         }

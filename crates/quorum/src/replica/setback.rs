@@ -206,8 +206,8 @@ fn begin(core: &mut Core, id: ChannelId, proven: Proven) {
 }
 
 /// Puts a setback that is open under a new name, with no store counted as returned.
-pub(super) fn begin_again(core: &mut Core, setback: Setback) {
-    if setback.is_open() {
+pub(super) fn begin_again(core: &mut Core) {
+    if let Some(setback) = core.image.meta.setback.filter(Setback::is_open) {
         begin(core, setback.channel, setback.proven);
     }
 }

@@ -268,6 +268,47 @@ fn nor_does_a_copy_from_a_history_that_an_accepted_loss_has_given_up() {
     open_bug::expect_failure("unheard-of-setback-reopens", || assert!(behind(&bench).is_empty()));
 }
 
+/// A recovered cluster, with its stores from before a blackout in the setback, and from after some had returned.
+fn after_a_setback_with_two_names(returned: u8) -> (Bench, usize, [[Disk; 5]; 2]) {
+    let Loss { mut bench, writer, newest, secrets } = loss();
+    check(&mut bench, writer, A, secrets[0]);
+    bench.wait(500);
+    let earlier = bench.disks.clone();
+    roll_back(&mut bench, &earlier);
+    bench.wait(500);
+    bring_back(&mut bench, &newest, 0..returned);
+    let later = bench.disks.clone();
+    bring_back(&mut bench, &newest, returned..5);
+    (bench, writer, [earlier, later])
+}
+
+#[test]
+fn two_copies_that_hear_each_other_first_stop_no_cluster() {
+    let (mut bench, _, [earlier, later]) = after_a_setback_with_two_names(1);
+    replicas().for_each(|index| bench.kill(index));
+    bench.restore(3, later[3].clone());
+    bench.restore(4, earlier[4].clone());
+    bench.wait(1000);
+    (0..3).for_each(|index| bench.start(index, Condition::Unproven));
+    bench.wait(2000);
+    (3..5).for_each(|index| bench.replace(index));
+    bench.wait(2000);
+    assert_eq!((bench.trusted().len(), behind(&bench).len()), (5, 0));
+}
+
+#[test]
+fn copies_from_two_moments_of_a_setback_are_not_let_off_by_its_ending() {
+    for (returned, with_later) in (0..3).flat_map(|returned| replicas().map(move |index| (returned, index))) {
+        let (mut bench, _, [mut copies, later]) = after_a_setback_with_two_names(returned);
+        let newest = bench.disks.clone();
+        copies[usize::from(with_later)] = later[usize::from(with_later)].clone();
+        bench.silence_writers();
+        roll_back(&mut bench, &copies);
+        bench.wait(500);
+        assert_it_takes_three_stores(&mut bench, &newest);
+    }
+}
+
 #[test]
 fn three_such_copies_are_not_made_good_by_the_two_stores_that_know_the_end() {
     for is_accepted in [false, true] {

@@ -1,0 +1,12 @@
+# Copies from two moments of one setback let a single newer store end it
+
+- State: fixed
+- Harm: revoked state
+- Found by: a developer, by reading
+- Test: `copies_from_two_moments_of_a_setback_are_not_let_off_by_its_ending` in `crates/quorum/tests/protocol/setbacks.rs`
+
+**How it showed.** Only in a test. All five were restored to copies that were made during a setback, one of them after a blackout had renamed it. One current store then ended the setback, though it need not hold every saved update.
+
+**Cause.** A replica renamed the setback only if it still had the name that its own store came with. Four took the fifth's name, kept it, and told the fifth that the wait was over.
+
+**Fix.** A replica whose store came with an open setback renames whichever one is open. Two such copies also no longer make up a third name when they meet, which [no sound store would remember](old-store-reopens-setback-in-blackout.md).
