@@ -58,6 +58,12 @@ fn longest_gap(network: Network) -> u64 {
 }
 
 impl Client {
+    /// The height of the best header, whose block the node may still lack.
+    pub async fn header_height(&self) -> Result<u32, Error> {
+        let Progress { headers, .. } = self.rpc().call("getblockchaininfo", json!([])).await?;
+        Ok(headers)
+    }
+
     /// Fails with [`Error::Unfit`], or with the error of a call that look-ups need.
     pub async fn check_fitness(&self, unix_time: Duration) -> Result<(), Error> {
         let Release { version } = self.rpc().call("getnetworkinfo", json!([])).await?;

@@ -11,6 +11,8 @@ use bitcoind::{
 /// A Bitcoin node with an index of spent outputs. Calls may block. Answers keep the order of the questions.
 pub trait Node {
     fn tip(&self) -> Result<Tip, Error>;
+    /// The height of its best header, which is above the tip while it catches up.
+    fn header_height(&self) -> Result<u32, Error>;
     /// Fails if the node is too old, stuck or behind, or cannot look up spent outputs.
     fn check_fitness(&self) -> Result<(), Error>;
     /// `None` for an output that a block has spent, or that is in no block.

@@ -59,6 +59,10 @@ impl Node for SimulatedNode<'_> {
         self.with(|chain| chain.tip())
     }
 
+    fn header_height(&self) -> Result<u32, Error> {
+        Ok(self.tip()?.height)
+    }
+
     fn check_fitness(&self) -> Result<(), Error> {
         self.with(|_| ())
     }

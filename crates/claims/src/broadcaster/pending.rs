@@ -232,6 +232,12 @@ impl Entry {
         self.coins.is_empty() && self.bid.is_some_and(|bid| self.fee_from_coins(bid).is_some())
     }
 
+    /// A commitment that is out alone because the coins are with more urgent claims. It has yet to make its bid.
+    pub fn awaits_its_coin(&self) -> bool {
+        let has_none = !self.funded || self.trouble == Some(Trouble::NoCoins);
+        self.claim.is_commitment() && self.paid == Some(Amount::ZERO) && has_none && self.lacks_coins()
+    }
+
     pub fn set_funded(&mut self, funded: bool) {
         if funded && !self.funded && !self.progress.is_rejected() {
             self.progress.wake();

@@ -17,7 +17,7 @@ use crate::resolver::budget::{WHOLE, second_stage_cost};
 use crate::resolver::case::{Case, Fate};
 use crate::resolver::market::fee_at;
 use crate::resolver::reserve::close_cost;
-use crate::resolver::wallet::worth;
+use crate::resolver::wallet::{backing, worth};
 use crate::tracker::deadlines::ABANDONED;
 use crate::tracker::identify::{Kind, Role};
 
@@ -216,7 +216,7 @@ impl Engine {
         let cover = measure.map(|(liability, prices, began)| {
             let Prices { rate, close_sat, output_sat, claim_sat } = prices;
             Cover {
-                held_sat: self.wallet.staying().map(|coin| worth(coin.value, rate).to_sat()).sum(),
+                held_sat: self.wallet.staying().map(|coin| worth(backing(coin.value), rate).to_sat()).sum(),
                 needed_sat: self.attempts.plan().cost.to_sat() + liability.total_sat(),
                 close_sat,
                 output_sat,

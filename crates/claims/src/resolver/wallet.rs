@@ -28,6 +28,11 @@ pub(crate) fn worth(value: Amount, rate: FeeRate) -> Amount {
     value.checked_sub(fee_at(rate, FeeCoin::INPUT_WEIGHT)).unwrap_or(Amount::ZERO)
 }
 
+/// What a coin counts for towards forwards. One that is never split pays for only one transaction a block.
+pub(crate) fn backing(value: Amount) -> Amount {
+    if value < SPLITTABLE { value.min(Amount::from_sat(Reserve::COIN_SAT)) } else { value }
+}
+
 #[derive(Clone, Copy)]
 struct Coin {
     value: Amount,

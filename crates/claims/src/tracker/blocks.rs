@@ -87,7 +87,10 @@ impl Engine {
         self.tracker.agreement.add_block(step.tip);
         self.wallet.forget_buried(step.tip.height);
         self.wallet.take_matured(step.tip.height).into_iter().for_each(|coin| self.tracker.ask(coin, None));
-        self.block_passed(had_room);
+        // Blocks that a node catches up on were mined before any bid since the last one. Only a new header is news.
+        let ahead = Some(step.header_height).filter(|height| *height > step.tip.height);
+        let was_ahead = std::mem::replace(&mut self.tracker.follower.header_ahead, ahead);
+        self.block_passed(had_room, was_ahead == Some(step.header_height));
         self.review_incomplete_cases();
     }
 

@@ -43,6 +43,8 @@ pub(crate) struct Step {
     /// The blocks after the fork, in order.
     pub blocks: Vec<Arc<Block>>,
     pub tip: Tip,
+    /// Of the node's best header. It is asked only with a new tip.
+    pub header_height: u32,
     /// Absent while the node has more blocks.
     pub market: Option<Market>,
     /// What the new tip paid, if it was read and the node says. An unread one may be full of our own bids.
@@ -88,11 +90,23 @@ pub(crate) fn step(node: &dyn Node, ask: Ask) -> Result<Step, Error> {
     // Bids do without these, so a node that refuses the calls is still followed.
     let newest = blocks.last().filter(|_| tip == best);
     let paid = newest.and_then(|block| Some(Paid::new(block, node.block_rates(tip.hash).ok()?)));
+    let asked = (from != Some(tip)).then(|| node.header_height().ok());
+    let header_height = asked.flatten().unwrap_or(best.height);
     let known = ask.market.filter(|_| from == Some(best)).map(|market| (market, None));
     let (market, market_failure) =
         (tip == best).then(|| known.unwrap_or_else(|| Market::read_what_there_is(node))).unzip();
     let (fork_height, market_failure) = (fork.map(|fork| fork.height), market_failure.flatten());
-    Ok(Step { fork_height, has_skipped, blocks, tip, market, paid, block_failure, market_failure })
+    Ok(Step {
+        fork_height,
+        has_skipped,
+        blocks,
+        tip,
+        header_height,
+        market,
+        paid,
+        block_failure,
+        market_failure,
+    })
 }
 
 fn last_shared_block(node: &dyn Node, from: Tip) -> Result<Option<Tip>, Error> {

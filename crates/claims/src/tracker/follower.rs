@@ -46,6 +46,8 @@ enum Poll {
 pub(super) struct Follower {
     /// The last block read.
     pub tip: Option<Tip>,
+    /// The node's best header when that block was read, if it was further on.
+    pub header_ahead: Option<u32>,
     /// Counts reorgs and skips. An answer to a question from before one is void.
     pub era: u64,
     pub contact: Contact,
@@ -74,6 +76,7 @@ impl Default for Follower {
         let poll = Poll::Due;
         Self {
             tip,
+            header_ahead: None,
             era,
             contact,
             delay,

@@ -4,10 +4,11 @@ use bitcoin::{Amount, OutPoint, TxOut, Witness};
 use channel::Direction::{Offered, Received};
 use channel::{ChannelId, Side, commitment_weight};
 use counterparty::Peer;
-use quorum::{Condition, replicas};
+use quorum::{Condition, Fact, replicas};
+use quorumwatch_claims::Reserve;
 use simchain::{NodeSettings, Place};
 
-use crate::budgets::{holding, htlc};
+use crate::budgets::{holding, htlc, preimage};
 use crate::cheats::cheat_with;
 use crate::mempool::{Close, alike, closed, is_taken};
 use crate::rates::{stale_estimates, world_of};
@@ -175,6 +176,51 @@ fn restarts_with_slow_scans_raise_no_fee() {
         world.fees_and_anchors().0
     });
     assert_eq!(fees[1], fees[0]);
+}
+
+#[test]
+fn old_blocks_that_nodes_catch_up_on_raise_no_fee() {
+    let mut world = rival::world();
+    world.set_fees(10, 1);
+    let closed = closed(&mut world, Close::Theirs, Offered, &[5_000_000]);
+    world.leap(closed.expiry - 1 - world.height());
+    let outage = Vec::from_iter((0..18).map(|_| {
+        world.chain.mine();
+        world.chain.clone()
+    }));
+    let header_height = world.height();
+    for chain in outage {
+        for node in world.machines.iter_mut().map(|machine| &mut machine.node) {
+            (node.own_chain, node.header_height) = (Some(chain.clone()), header_height);
+        }
+        world.wait(1_000);
+    }
+    let node = world.machines[0].node.own_chain.as_ref().unwrap();
+    let claim = node.mempool_spender(closed.targets[0].outpoint).unwrap();
+    let fee = node.mempool_entry(claim).unwrap().fees.base.to_sat();
+    assert!(fee < 4_000, "{fee}");
+}
+
+#[test]
+fn closes_that_wait_for_a_fee_coin_do_not_climb() {
+    let mut world = World::with_wallet(&[Reserve::COIN_SAT; 4]);
+    world.set_fees(10, 1);
+    let (ids, expiry) = (world.open_many(28), world.height() + 25);
+    for (n, id) in ids.iter().enumerate() {
+        world.update_with(*id, 0, 0, holding(0, &[htlc(Received, n, 1_000_000, expiry)]));
+        world.save_facts(*id, vec![Fact::Preimage(preimage(n))]);
+    }
+    while world.height() < expiry {
+        world.wait(2_000);
+        world.mine(1);
+    }
+    let is_claimed = |id: &&ChannelId| {
+        let Some(close) = world.chain.spender(world.funding(**id)) else { return false };
+        let vout = close.transaction.output.iter().position(|output| output.value.to_sat() == 1_000_000);
+        is_taken(&world, OutPoint::new(close.transaction.compute_txid(), vout.unwrap() as u32))
+    };
+    assert_eq!(ids.iter().filter(is_claimed).count(), ids.len());
+    assert!(world.fees_and_anchors().0 < 400_000, "{:?}", world.fees_and_anchors());
 }
 
 /// Fees rise to this rate after a cheat. Over half of each of three blocks is commitments that the peer has paid for.

@@ -615,3 +615,20 @@ fn a_peers_own_htlcs_stop_no_forward_onto_its_channel() {
     let cause = cause(world.carry(onward, &[htlcs, vec![world.htlc(Offered, 0, sat, 60)]].concat()));
     open_bug::expect_failure("peers-own-htlc-stops-forwards", || assert_eq!(cause, None));
 }
+
+/// A coin pays for one transaction in each of an HTLC's 18 blocks, and a forward takes two.
+#[test]
+fn a_coin_that_is_too_small_to_split_backs_no_more_forwards_than_it_has_blocks_for() {
+    let mut world = World::with_wallet(&[720_000]);
+    world.set_fees(10, 1);
+    world.mine(4);
+    let onward = world.open();
+    let is_made = |payment: &u32| {
+        let incoming = world.open();
+        world.receive(incoming, *payment..payment + 1);
+        world.wait(1000);
+        world.offer(onward, 0..payment + 1).is_none()
+    };
+    let made = (0..20).take_while(is_made).count();
+    assert!((3..=8).contains(&made), "{made}");
+}

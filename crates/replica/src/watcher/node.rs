@@ -84,6 +84,10 @@ impl Node for RpcNode {
         Ok(tip)
     }
 
+    fn header_height(&self) -> Result<u32, Error> {
+        self.wait(self.needed.header_height())
+    }
+
     fn check_fitness(&self) -> Result<(), Error> {
         self.wait(self.needed.check_fitness(UNIX_EPOCH.elapsed().unwrap_or_default()))
     }

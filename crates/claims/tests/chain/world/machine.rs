@@ -125,6 +125,7 @@ impl Machine {
             scans_time_out: self.node.scans_time_out,
             look_up_error: self.look_up_error,
             unfit: self.node.unfit.clone(),
+            header_height: self.node.header_height,
             largest_look_up: self.node.largest_look_up,
             has_empty_index: self.node.has_empty_index,
             stale_entry: self.node.stale_entry,
