@@ -20,7 +20,7 @@ use crate::priority::Priority;
 use crate::resolver::bids::{Bidder, bids};
 use crate::resolver::claim::Key;
 use crate::resolver::market::{Market, fee_at};
-use crate::resolver::wallet::{Wallet, worth};
+use crate::resolver::wallet::{ONE_MORE_COIN, Wallet, worth};
 use crate::tracker::deadlines::PROMPT;
 
 /// Less than this of our claims overflows no mempool.
@@ -145,7 +145,8 @@ impl Planner<'_> {
                 if is_short && !competes && self.wallet.is_ready() && is_told {
                     // A quarter more allows for splitting a top-up, and for premiums that rise meanwhile.
                     let needed = (fee + claim.stake.later_cost(going_rate)) * 5 / 4;
-                    Tally::add(&mut plan.short_of_coins, needed, deadline);
+                    // A claim takes a whole coin for a block, however small its fee.
+                    Tally::add(&mut plan.short_of_coins, needed.max(ONE_MORE_COIN), deadline);
                 }
                 if let Some(coin) = entry.coins.first().filter(|_| payer.is_none()) {
                     let is_ours = spenders.user_of(coin.outpoint) == Some(self.peers.me);

@@ -20,6 +20,8 @@ pub(crate) const MIN_COIN: Amount = Amount::from_sat(1_000);
 const MAX_PIECES: u64 = 2_000;
 /// A split may spend a tenth of what it splits off on its fee.
 const SPLIT_BUDGET_PER_PIECE: u64 = Reserve::COIN_SAT / 10;
+/// What a split takes for each piece.
+pub(crate) const ONE_MORE_COIN: Amount = Amount::from_sat(Reserve::COIN_SAT + SPLIT_BUDGET_PER_PIECE);
 /// Enough for two coins and their share of the fee.
 const SPLITTABLE: Amount = Amount::from_sat(3 * Reserve::COIN_SAT);
 
@@ -267,8 +269,7 @@ impl Wallet {
             wanted.checked_sub((held / Reserve::COIN_SAT) as usize).filter(|missing| *missing > 0)?;
         let largest = self.staying().max().filter(|coin| coin.value >= SPLITTABLE && self.is_ready())?;
         // The change is a coin too, and pays the fee.
-        let affordable =
-            (largest.value.to_sat() - Reserve::COIN_SAT) / (Reserve::COIN_SAT + SPLIT_BUDGET_PER_PIECE);
+        let affordable = (largest.value.to_sat() - Reserve::COIN_SAT) / ONE_MORE_COIN.to_sat();
         let pieces = affordable.min(MAX_PIECES).min(missing.next_power_of_two() as u64);
         self.splitting = Some(largest.outpoint);
         let budget = Amount::from_sat(pieces * SPLIT_BUDGET_PER_PIECE);

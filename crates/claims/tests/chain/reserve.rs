@@ -128,6 +128,26 @@ fn a_flood_that_the_wallet_cannot_pay_for_is_announced_before_any_claim() {
     assert_eq!(unclaimed(&world, &ids), 0);
 }
 
+#[test]
+fn the_sum_that_the_alarm_names_makes_enough_coins_for_many_small_closes() {
+    let mut world = World::with_wallet(&[]);
+    world.set_fees(10, 5);
+    let (ids, expiry) = (world.open_many(20), world.height() + 19);
+    for (n, id) in ids.iter().enumerate() {
+        world.update_with(*id, 0, 0, holding(0, &[htlc(Received, n, 1_000_000, expiry)]));
+        world.save_facts(*id, vec![Fact::Preimage(preimage(n))]);
+    }
+    world.wait(11_000);
+    world.mine(2);
+    world.wait(3_000);
+    let alarms = world.status(0).alarms.concat();
+    let (sat, _) = alarms.split_once("they need ").unwrap().1.split_once(' ').unwrap();
+    world.top_up(sat.parse().unwrap());
+    world.mine(expiry - world.height());
+    assert!(ids.iter().all(|id| world.is_closed(*id)));
+    assert_eq!(unclaimed(&world, &ids), 0);
+}
+
 /// Each channel takes a fifth of what we count on in a block, and three blocks fit in the usual lead of 18.
 #[test]
 fn a_flood_too_large_for_the_usual_lead_goes_on_chain_early() {
