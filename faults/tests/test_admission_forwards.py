@@ -19,7 +19,8 @@ def test_a_forward_from_a_padded_commitment_is_refused_or_defended(cluster: Clus
     incoming, htlc = Channel(cluster, to_us=10_000), Htlc(IN, 1_000_000, 245)
     incoming.update(10_000, [htlc, *(Htlc(IN, 354, 600) for _ in range(480))])
     cluster.mine(pause=3)
-    if pay_onward(Channel(cluster), [htlc]):
+    if cause := pay_onward(Channel(cluster), [htlc]):
+        require(cause == "CAUSE_FORWARD_INCOMING_PADDED", f"the forward is refused as {cause}")
         plain = Htlc(IN, htlc.sat, htlc.expiry)
         Channel(cluster).update(4_000_000, [plain])
         require(not pay_onward(Channel(cluster), [plain]), "a forward from a plain channel is refused too")
@@ -57,30 +58,40 @@ def test_coins_that_are_being_withdrawn_back_no_forward(cleanup: ExitStack) -> N
     require(2 <= made <= 4, f"the forwards of {made} of 6 channels were admitted")
 
 
-def lost_in_a_rise(cleanup: ExitStack, coins: int, rate: int) -> int | None:
-    """How many of 483 forwards that were made in a calm are unclaimed at this rate. `None` if they are declined."""
+def lost_in_a_rise(cleanup: ExitStack, coins: int, rate: int) -> tuple[int, int]:
+    """How many of 483 forwards are made in a calm, and how many of those are unclaimed at this rate."""
     cluster = Cluster(cleanup, coins=[250_000] * coins)
     onward, incoming = channels(cluster, 2, 100_000_000)
     cluster.mine()
-    if not forward_all([incoming], onward):
-        return None
+    expiry = cluster.chain.height + 21
+    made: list[Htlc] = []
+    while len(made) < 483:
+        more = [Htlc(IN, 100_000, expiry) for _ in range(21)]
+        incoming.update(4_000_000, made + more)
+        if cause := pay_onward(onward, more, delta=5):
+            assert cause == "CAUSE_FORWARD_FEE_WALLET", cause
+            incoming.update(4_000_000, made)
+            break
+        incoming.save_preimages(*more)
+        onward.update(4_000_000)
+        made += more
     cluster.chain.ask(rate)
-    ours = incoming.ours[-1]
-    expiry = max(htlc.expiry for htlc in ours.htlcs)
     while cluster.chain.height < expiry:
         cluster.mine(pause=1.5)
-    return sum(not cluster.is_ours(ours.outpoint(htlc)) for htlc in ours.htlcs)
+    return len(made), sum(not cluster.is_ours(incoming.ours[-1].outpoint(htlc)) for htlc in made)
 
 
 def test_forwards_of_a_calm_are_declined_or_claimed_in_an_ordinary_spike(cleanup: ExitStack) -> None:
-    lost = lost_in_a_rise(cleanup, 8, 50)
+    made, lost = lost_in_a_rise(cleanup, 8, 50)
+    # The manual asks about 22,000 sat of the wallet for each.
+    require(made >= 84, f"a wallet of 2,000,000 sat admitted only {made} forwards")
     require(not lost, f"{lost} HTLCs that are worth ten times their fee are unclaimed at their expiry")
 
 
 @open_bug("fees-outgrow-wallet")
 def test_forwards_are_claimed_when_fees_outgrow_the_wallet(cleanup: ExitStack) -> None:
-    lost = lost_in_a_rise(cleanup, 48, 150)
-    assert lost is not None
+    made, lost = lost_in_a_rise(cleanup, 48, 150)
+    assert made == 483
     require(not lost, f"{lost} HTLCs that are worth three times their fee are unclaimed at their expiry")
 
 
