@@ -57,6 +57,8 @@ impl Command {
                 let status = replica.status(now);
                 let is_blank = matches!(status.trust, Trust::Doubted { blank: true, .. });
                 beat.able &= 1 + status.live_peers.len() >= MAJORITY && !is_blank && !status.disk.is_hung;
+                // A full disk misses updates, and then their channels' closes, so it must hold no coins back.
+                beat.has_wallet &= !status.disk.is_full;
                 beat.chain.is_trusted = status.trust == Trust::Trusted;
                 beat.encode().for_each(|bytes| tell_peers(replica, now, &bytes));
             }

@@ -141,12 +141,16 @@ impl Engine {
     /// `had_room` is false if the new blocks were full of our own claims, which a higher bid cannot mend.
     pub(crate) fn block_passed(&mut self, had_room: bool, is_old: bool) {
         let height = self.tracker.height();
-        let tells_no_rate = self.gauge.last_block().is_none();
+        let asked = self.gauge.last_block();
+        let (tells_no_rate, may_raise) =
+            (asked.is_none(), self.peers.has_heard_a_majority_for(Duration::ZERO, self.now));
         for entry in self.pending.entries.values_mut() {
             // A blind climb takes all of a penalty's blocks, also one that a rival kept it out of.
             let is_miss = entry.was_offered() || tells_no_rate && entry.claim.is_penalty && entry.was_blocked;
+            // Without a majority, a claim that has fallen below the blocks' rate cannot follow it.
+            let is_untried = entry.awaits_its_coin() || !may_raise && entry.pays_no_more_than(asked);
             if had_room {
-                entry.missed += u32::from(is_miss && !is_old && !entry.awaits_its_coin());
+                entry.missed += u32::from(is_miss && !is_old && !is_untried);
             } else if !entry.may_be_pinned() {
                 entry.missed = 0;
             }

@@ -197,6 +197,10 @@ impl Entry {
         Some((self.paid? + self.claim.parent.fee) / self.claim.weight_with(coins))
     }
 
+    pub fn pays_no_more_than(&self, asked: Option<FeeRate>) -> bool {
+        self.rate_paid().is_some_and(|rate| Some(rate) <= asked)
+    }
+
     /// The peer may be holding it up to take its outputs, since the last block left it out although it paid enough.
     pub fn may_be_pinned(&self) -> bool {
         self.paid_enough && !self.claim.is_penalty && !self.claim.stake.contested.is_empty()

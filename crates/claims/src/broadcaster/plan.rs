@@ -110,8 +110,13 @@ impl Planner<'_> {
         let is_unscanned = !self.wallet.is_ready() && shares.worth() == Amount::ZERO;
         self.set_bids(&mut ranked, if is_unscanned { 1000 } else { headroom(shares.worth(), cost, doubled) });
         plan.crowd_rate = crowd_rate(&ranked);
-        // What cannot reach the going rate gets only the coins that are left.
-        ranked.sort_by_key(|entry| entry.bid.is_some_and(|bid| bid.is_priced_out));
+        // What cannot reach the going rate gets only the coins that are left. Before it comes a close that is late
+        // already and has no HTLC to lose, or its deadline would keep it ahead of all that have.
+        ranked.sort_by_key(|entry| {
+            let is_idle = entry.claim.is_commitment() && entry.claim.stake.contested.is_empty();
+            let is_late = entry.deadline(self.height) <= self.height;
+            (entry.bid.is_some_and(|bid| bid.is_priced_out), is_idle && is_late)
+        });
 
         // Each replica takes back its own share first, or they would all reach for the same coins.
         let mut yielding = [Vec::new(), Vec::new()];

@@ -202,6 +202,27 @@ fn old_blocks_that_nodes_catch_up_on_raise_no_fee() {
 }
 
 #[test]
+fn dearer_blocks_that_pass_without_a_majority_are_no_pin() {
+    let mut world = rival::world();
+    world.set_fees(10, 1);
+    let closed = closed(&mut world, Close::Theirs, Offered, &[5_000_000]);
+    world.leap(closed.expiry - world.height());
+    world.wait(2_000);
+    (2..5).for_each(|replica| world.kill(replica));
+    world.wait(5_000);
+    world.set_fees(20, 1);
+    world.mine(17);
+    (2..5).for_each(|replica| world.start(replica, Condition::Witnessed));
+    world.wait(15_000);
+    let node = world.chain.node(0);
+    let claim = node.mempool_spender(closed.targets[0].outpoint).unwrap();
+    let fee = node.mempool_entry(claim).unwrap().fees.base.to_sat();
+    assert!(fee < 10_000, "{fee}");
+    world.mine(1);
+    assert!(is_taken(&world, closed.targets[0].outpoint));
+}
+
+#[test]
 fn closes_that_wait_for_a_fee_coin_do_not_climb() {
     let mut world = World::with_wallet(&[Reserve::COIN_SAT; 4]);
     world.set_fees(10, 1);

@@ -4,7 +4,7 @@ use bitcoin::{Amount, FeeRate, OutPoint, Transaction, TxIn, TxOut, Txid};
 use bitcoin::{absolute::LockTime, hashes::Hash, transaction::Version};
 use channel::ChannelId;
 use channel::Direction::Received;
-use quorum::Fact;
+use quorum::{DiskStatus, Fact};
 use quorumwatch_claims::{Reserve, Withdrawal, closes_payable_by};
 use simchain::Chain;
 
@@ -134,7 +134,7 @@ fn the_sum_that_the_alarm_names_makes_enough_coins_for_many_small_closes() {
     world.set_fees(10, 5);
     let (ids, expiry) = (world.open_many(20), world.height() + 19);
     for (n, id) in ids.iter().enumerate() {
-        world.update_with(*id, 0, 0, holding(0, &[htlc(Received, n, 1_000_000, expiry)]));
+        world.update_with(*id, 0, 0, holding(0, &[htlc(Received, n, 100_000, expiry)]));
         world.save_facts(*id, vec![Fact::Preimage(preimage(n))]);
     }
     world.wait(11_000);
@@ -146,6 +146,38 @@ fn the_sum_that_the_alarm_names_makes_enough_coins_for_many_small_closes() {
     world.mine(expiry - world.height());
     assert!(ids.iter().all(|id| world.is_closed(*id)));
     assert_eq!(unclaimed(&world, &ids), 0);
+}
+
+#[test]
+fn late_closes_without_htlcs_leave_an_htlc_its_coin() {
+    let mut world = World::with_wallet(&[Reserve::COIN_SAT; 2]);
+    world.set_fees(10, 5);
+    let (idle, id, expiry) = (world.open_many(50), world.open(), world.height() + 20);
+    world.update_with(id, 0, 0, holding(0, &[htlc(Received, 0, 100_000, expiry)]));
+    world.save_facts(id, vec![Fact::Preimage(preimage(0))]);
+    world.wait(11_000);
+    world.close(&idle, 6);
+    while world.height() < expiry {
+        world.wait(2_000);
+        world.mine(1);
+    }
+    assert_eq!(unclaimed(&world, &[id]), 0);
+}
+
+#[test]
+fn replicas_with_full_disks_keep_no_fee_coins() {
+    let mut world = World::with_wallet(&[Reserve::COIN_SAT; 20]);
+    world.set_fees(10, 5);
+    let ids = world.open_many(20);
+    for replica in 3..5 {
+        let full = DiskStatus { is_full: true, ..DiskStatus::default() };
+        world.machine(replica).running.as_mut().unwrap().0.set_disk(full, &Default::default());
+    }
+    ids.iter().for_each(|id| world.update(*id, 0, 0));
+    world.close(&ids, 6);
+    world.wait(15_000);
+    world.mine(1);
+    assert_eq!(ids.iter().filter(|id| world.is_closed(**id)).count(), ids.len());
 }
 
 /// Each channel takes a fifth of what we count on in a block, and three blocks fit in the usual lead of 18.
