@@ -283,6 +283,20 @@ tests:
       - {expr: *disks, eval_time: 120h, exp_samples: []}
       - {expr: *disks, eval_time: 140h, exp_samples: [*filling]}
 
+  - name: damage that each of two starts finds, over a day apart, is a ticket for a day after the second
+    interval: 1h
+    input_series:
+      - {series: 'quorumwatch_store_damage_found{instance="r1"}', values: 1x60}
+      - {series: 'quorumwatch_store_scrubs{instance="r1"}', values: 0+20x29 0+20x30}
+      - {series: 'quorumwatch_store_damage_found{instance="r2"}', values: 0x60}
+      - {series: 'quorumwatch_store_scrubs{instance="r2"}', values: 0+20x29 0+20x30}
+    promql_expr_test:
+      - expr: &damaged 'count by (instance) (ALERTS{alertname="QuorumwatchStoreDamaged", alertstate="firing"})'
+        eval_time: 32h
+        exp_samples: [{labels: '{instance="r1"}', value: 1}]
+      - {expr: *damaged, eval_time: 28h, exp_samples: []}
+      - {expr: *damaged, eval_time: 56h, exp_samples: []}
+
   - name: a trusted replica whose disk is damaged, hung or full is not counted
     interval: 1m
     input_series:

@@ -146,7 +146,10 @@ groups:
           action: Make room or enlarge the disks. Delete nothing in the store but its damaged-* folders.
 
       - alert: QuorumwatchStoreDamaged
-        expr: quorumwatch_store_damaged == 1 or increase(quorumwatch_store_damage_found[1d]) > 0
+        # Both counts begin at each start, so damage that two starts find shows no increase.
+        expr: >
+          quorumwatch_store_damaged == 1 or increase(quorumwatch_store_damage_found[1d]) > 0
+          or (quorumwatch_store_damage_found > 0 and resets(quorumwatch_store_scrubs[1d]) > 0)
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has found damage in its store."
