@@ -122,6 +122,20 @@ fn a_stretch_that_is_whole_nowhere_is_put_together_from_all_five() {
 }
 
 #[test]
+fn no_channel_is_condemned_while_each_of_its_rows_is_left_on_four() {
+    let mut bench = with_history();
+    let whole = bench.disks[0].history.clone();
+    for (index, seq) in (0..5).zip(1..) {
+        lose_rows(&mut bench, index, seq..seq + 1);
+        // A bad block spans whole channels, though it held only one checkpoint's rows of each.
+        doubt_rows(&mut bench, index, 0..30);
+    }
+    mend_for(&mut bench, 5);
+    assert!(bench.disks.iter().all(|disk| disk.history == whole));
+    open_bug::expect_failure("five-gaps-condemn-whole-history", || assert_eq!(alarmed(&bench), [0; 0]));
+}
+
+#[test]
 fn peers_that_cannot_read_just_now_close_no_gap_and_raise_no_alarm() {
     for failing in 1..=4 {
         let mut bench = with_history();

@@ -155,6 +155,12 @@ impl LsmTable {
         *found += u64::from(flaws.insert(flaw));
     }
 
+    /// For a table that takes the place of one with no manifest. Its salvage takes up the [unread] files.
+    pub fn record_lost_files(&self) -> Result<()> {
+        create_whole(&self.path.join(LOST_FILES), |_| Ok(()))?;
+        self.note_lost_files()
+    }
+
     fn note_lost_files(&self) -> Result<()> {
         if self.path.join(LOST_FILES).try_exists().reading(&self.path)? {
             self.note(Flaw::LostFiles);

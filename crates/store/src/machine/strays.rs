@@ -19,7 +19,7 @@ const HIDDEN: &str = "._quorumwatch-hid-";
 const MOST_UNLISTED_FILES: u64 = 1 << 16;
 
 /// The number that `name` is, if it is written as the store writes it.
-fn number(name: &[u8]) -> Option<u64> {
+pub(super) fn number(name: &[u8]) -> Option<u64> {
     str::from_utf8(name).ok()?.parse().ok().filter(|number: &u64| number.to_string().as_bytes() == name)
 }
 

@@ -1,11 +1,13 @@
-//! Sorted files of the history that have left their table with blocks that could not be read.
+//! Sorted files of the history that have left their table with blocks that could not be read, or with its
+//! manifest.
 //!
 //! The error may pass, and no other replica may have those rows. So such a file keeps a name here, by its checksum.
 
 use std::{
-    fs,
+    fs::{self, DirEntry},
     io::ErrorKind,
     ops::Range,
+    os::unix::fs::DirEntryExt,
     path::{Path, PathBuf},
 };
 
@@ -15,7 +17,7 @@ use super::{
     create_folder,
     reading::{BLOCK, Reading, Source},
     root::Root,
-    sync_folder,
+    strays, sync_folder,
 };
 use crate::{
     Result,
@@ -23,7 +25,7 @@ use crate::{
     medium::{Part, Patience, Unread},
 };
 
-const FOLDER: &str = "history/unread";
+pub(super) const FOLDER: &str = "history/unread";
 
 pub(super) fn name(checksum: u128) -> PathBuf {
     Path::new(FOLDER).join(format!("{checksum:032x}"))
@@ -43,6 +45,24 @@ pub(super) fn keep(root: &Root, file: &Path, checksum: u128) -> Result<()> {
     sync_folder(&folder.join(".."))
 }
 
+/// For the files of a table whose manifest is lost, and their checksums with it. An inode names each as well.
+pub(super) fn keep_all(root: &Root, files: &Path) -> Result<()> {
+    for entry in entries(files)? {
+        let is_sorted_file = strays::number(entry.file_name().as_encoded_bytes()).is_some();
+        if is_sorted_file && entry.file_type().reading(&entry.path())?.is_file() {
+            keep(root, &entry.path(), entry.ino().into())?;
+        }
+    }
+    Ok(())
+}
+
+fn entries(folder: &Path) -> Result<Vec<DirEntry>> {
+    match fs::read_dir(folder) {
+        Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        listing => listing.and_then(Iterator::collect).reading(folder),
+    }
+}
+
 pub(super) fn forget(root: &Root, checksum: u128) -> Result<()> {
     let path = root.pinned(name(checksum));
     unless(&[ErrorKind::NotFound], fs::remove_file(&path)).doing("remove", &path)
@@ -50,14 +70,9 @@ pub(super) fn forget(root: &Root, checksum: u128) -> Result<()> {
 
 /// Every file that is kept, with nothing known of its blocks.
 pub(super) fn all(root: &Root) -> Result<Vec<Unread>> {
-    let folder = root.pinned(FOLDER);
-    let listing = match fs::read_dir(&folder) {
-        Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
-        listing => listing.reading(&folder)?,
-    };
     let mut found = Vec::new();
-    for entry in listing {
-        let path = entry.reading(&folder)?.path();
+    for entry in entries(&root.pinned(FOLDER))? {
+        let path = entry.path();
         let checksum = path.file_name().and_then(|name| u128::from_str_radix(name.to_str()?, 16).ok());
         let own = checksum.filter(|checksum| path.ends_with(name(*checksum)));
         found.extend(own.map(|checksum| Unread { part: Part::File { checksum }, failed: Vec::new() }));

@@ -248,7 +248,7 @@ fn a_young_table_that_is_set_aside_takes_no_archived_row_with_it() {
     aged.grow(&mut store, 6);
     drop(store);
     fs::remove_file(aged.path("history/current")).unwrap();
-    assert!((1..400).contains(&aged.recover(aged.reopen())));
+    assert_eq!(aged.recover(aged.reopen()), 0);
 }
 
 #[test]

@@ -229,6 +229,25 @@ fn a_wrong_byte_in_a_table_s_manifest_is_damage() {
     }
 }
 
+/// Every other replica may have lost its manifest too.
+#[test]
+fn a_history_that_loses_its_manifest_keeps_its_rows_without_the_folder_that_is_set_aside() {
+    let (folders, store, mut model) = Folders::filled(40);
+    drop(store);
+    let data = &folders.config.data;
+    fs::write(data.join("history/current"), b"wrong").unwrap();
+    drop(open(&folders.config).unwrap());
+    fs::remove_dir_all(data.join("damaged-1")).unwrap();
+
+    let mut store = open(&folders.config).unwrap().store;
+    store.upkeep().run(Chore::Salvage).unwrap();
+    assert_eq!(store.upkeep().status().0.damaged, ["history"], "nothing shows that no file is missing");
+    assert_eq!(mend(&mut store, &model), 0);
+    work(&mut store, &mut model, 20);
+    model.assert_history(&store.history());
+    assert_eq!(files_in(&data.join("history/unread")), [""; 0].map(PathBuf::from));
+}
+
 #[test]
 fn refuses_a_folder_in_use() {
     let (folders, _store, _) = Folders::filled(1);

@@ -95,12 +95,14 @@ impl HistoryTable {
             Err(Error::Damaged(what)) => {
                 tracing::error!("the history cannot be opened: {what}");
                 let (aside, young) = (set_aside()?, open_young()?);
-                for sound in [archive::FOLDER, earlier::FOLDER].map(Path::new) {
+                for sound in [archive::FOLDER, earlier::FOLDER, unread::FOLDER].map(Path::new) {
                     if earlier::exists(&aside.join(sound))? {
                         fs::rename(aside.join(sound), root.pinned(sound))
                             .doing("keep", &aside.join(sound))?;
                     }
                 }
+                unread::keep_all(root, &aside.join(YOUNG).join("tables"))?;
+                young.record_lost_files()?;
                 young
             }
             opened => opened?,
