@@ -208,6 +208,25 @@ fn an_htlc_never_costs_more_to_get_back_than_it_is_worth() {
 }
 
 #[test]
+fn a_small_htlc_keeps_no_channel_closing_at_the_lowest_rate() {
+    let mut world = World::new();
+    world.set_fees(1, 1);
+    let (sizes, expiry) = (Vec::from_iter((360..520).step_by(8)), world.height() + 3);
+    let ids = world.open_many(sizes.len());
+    for (&id, &sat) in ids.iter().zip(&sizes) {
+        world.update_with(id, 0, 0, holding(4_000_000, &[htlc(Offered, 0, sat, expiry)]));
+    }
+    for _ in 0..3 {
+        world.mine(14);
+        world.leap(300);
+    }
+    world.mine(3);
+    assert!(ids.iter().all(|id| world.is_closed(*id)));
+    let pruned = world.full_status(0).pruned;
+    open_bug::expect_failure("small-htlc-keeps-channel-closing", || assert_eq!(pruned, ids.len() as u64));
+}
+
+#[test]
 fn a_small_claim_that_waits_for_lower_fees_raises_no_alarm_and_locks_no_wallet() {
     let mut world = World::new();
     world.set_fees(30, 1);
