@@ -9,4 +9,4 @@
 
 **Cause.** A fall of our rate is not credited, since received dust that is settled looks the same. New outputs are priced by our part of the fee, so at the old rate.
 
-**Tried.** Undoing that fix lets a peer put our money in a fee without bound, which is worse than a close. Only a step that declares its fee rate could tell the two cases apart.
+**Tried.** Undoing that fix lets a peer put our money in a fee without bound, which is worse than a close. Only a step that declares its fee rate could tell the two cases apart: an output at the new rate moves the fee and both balances just as one at the old rate does, beside dust that is settled.

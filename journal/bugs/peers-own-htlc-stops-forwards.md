@@ -9,4 +9,4 @@
 
 **Cause.** [A forward is declined](forward-drains-padded-channel.md) if any HTLC of the onward commitment could not pay for it alone. The writer does not know which received HTLCs were paid onward, and leaves the other large ones out of the budget.
 
-**Tried.** Nothing yet. The rule stays, since the bug that it mends loses money. The other HTLCs would add to the budget only if they fall due no later, so a sum needs their expiries too.
+**Tried.** Nothing yet. The rule stays, since the bug that it mends loses money. The other HTLCs would add to the budget only if they fall due no later, so a sum needs their expiries too. Nor may the forward count, since it can be settled at once and leave the other HTLC priced out.

@@ -449,6 +449,21 @@ fn what_outputs_may_have_cost_a_funder_does_not_add_up() {
 }
 
 #[test]
+fn what_outputs_may_have_cost_a_funder_does_not_add_up_over_new_writers() {
+    let mut bench = bench();
+    let ours = Change { ours_sat: 150_000, ..NONE };
+    let idle = Change { theirs_sat: 120_000, ..ours };
+    let busy = Change { ours_sat: 165_300, htlc_sat: 1_000, ..idle };
+    assert!(bench.takes_apart(A, ours, ours) && bench.takes_apart(A, idle, idle));
+    let is_saved = (0..30).all(|_| {
+        let is_saved = bench.takes_apart(A, busy, busy);
+        bench.restart_everything();
+        is_saved && bench.takes_apart(A, idle, idle)
+    });
+    open_bug::expect_failure("new-writer-forgets-presumed-cost", || assert!(is_saved));
+}
+
+#[test]
 fn a_payers_dust_that_comes_beside_a_failed_htlc_is_not_the_funders() {
     for is_in_both in [false, true] {
         let mut bench = bench();
