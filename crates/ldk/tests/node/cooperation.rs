@@ -119,7 +119,8 @@ pub fn a_close_that_waits_for_the_chain_holds_up_no_other_channel(cluster: &Arc<
 
     for _ in 0..3 {
         world.keep_c_connected_until("the other channel", |world| {
-            [world.b().channel(other.id), world.c.channel(other.id)].iter().flatten().all(|end| end.is_usable)
+            let ends = [world.b().channel(other.id), world.c.channel(other.id)];
+            ends.iter().all(|end| end.as_ref().is_ok_and(|end| end.is_usable))
         })?;
         let payment = world.pay_from_b(&other, 5_000)?;
         world.run_until("a payment", |world| {
@@ -131,6 +132,8 @@ pub fn a_close_that_waits_for_the_chain_holds_up_no_other_channel(cluster: &Arc<
         world.c.manager.timer_tick_occurred();
         world.run_for(Duration::from_millis(200))?;
     }
+    let is_waiting = world.b().channel(closing.id).is_ok() && world.c.channel(closing.id).is_ok();
+    ensure!(is_waiting, "the close did not wait for the chain");
     world.on(0..5, |replica| Op::ChainOn { replica })?;
     world.keep_c_connected_until("the close", |world| world.c.channel(closing.id).is_err())?;
     expect_cooperative(&mut world, &closing)
