@@ -96,6 +96,8 @@ pub(crate) struct Adoption {
     pub numbers: Mutex<HashMap<KeysId, Numbers>>,
     /// Those of which the node has been told that their close waits for the peer.
     withheld: Mutex<HashSet<KeysId>>,
+    /// Those that LDK wants to close cooperatively, and whether the store has their shutdown.
+    shutdowns: Mutex<HashMap<KeysId, bool>>,
 }
 
 impl Adoption {
@@ -112,7 +114,14 @@ impl Adoption {
         let kept = store.commits.proofs.all().into_iter();
         let numbers = kept.map(|(keys_id, revoked)| (keys_id, Numbers::of_kept_proof(revoked))).collect();
         let (closing, numbers) = (Mutex::new(closing), Mutex::new(numbers));
-        Ok(Arc::new(Self { provider, store, closing, numbers, withheld: Mutex::default() }))
+        Ok(Arc::new(Self {
+            provider,
+            store,
+            closing,
+            numbers,
+            withheld: Mutex::default(),
+            shutdowns: Mutex::default(),
+        }))
     }
 
     /// Closes the channel if that commitment of theirs would refund or repeat a payment over a guarded channel.
@@ -178,6 +187,24 @@ impl Adoption {
         let ticket = closing[&key].ticket;
         drop(closing);
         self.store.is_saved_within(ticket, patience).then_some(())
+    }
+
+    /// A close pays out the balances as this node has them. Once a majority has the manager with the shutdown, this node
+    /// was the writer until then, and no later one takes a payment on the channel.
+    fn clear_to_cooperate(self: &Arc<Self>, keys_id: KeysId, params: &Params) -> Option<()> {
+        let (desk, name) = (&self.store.desk, convert::ldk_name(&convert::params(params)?));
+        if let Some(is_saved) = self.shutdowns.lock().get(&keys_id) {
+            return is_saved.then_some(());
+        }
+        self.shutdowns.lock().insert(keys_id, false);
+        let (adoption, saved) = (self.clone(), self.store.commits.save_next());
+        desk.cluster.runtime.spawn(async move {
+            if saved.await.is_ok() {
+                adoption.shutdowns.lock().insert(keys_id, true);
+                adoption.store.desk.news.answered(name);
+            }
+        });
+        None
     }
 
     fn is_withheld(&self, channel: LdkChannelId, keys_id: KeysId) -> bool {
@@ -286,8 +313,22 @@ impl EcdsaChannelSigner for GuardedSigner {
         }
     }
 
+    fn sign_closing_transaction(
+        &self,
+        params: &Params,
+        tx: &ClosingTransaction,
+        secp: &Secp,
+    ) -> Result<Signature, ()> {
+        match &self.0 {
+            Keeper::Cluster(signer) => signer.sign_closing_transaction(params, tx, secp),
+            Keeper::Node(signer, adoption) => {
+                adoption.clear_to_cooperate(signer.channel_keys_id(), params).ok_or(())?;
+                signer.sign_closing_transaction(params, tx, secp)
+            }
+        }
+    }
+
     delegate! {
-        fn sign_closing_transaction(params: &Params, tx: &ClosingTransaction, secp: &Secp) -> Result<Signature, ()>;
         fn sign_channel_announcement_with_funding_key(
             params: &Params, announcement: &UnsignedChannelAnnouncement, secp: &Secp
         ) -> Result<Signature, ()>;

@@ -286,16 +286,26 @@ impl Desk {
         }
     }
 
-    fn hear(&self, event: Event) {
+    /// The event does not say what the freeze is for. It may be a cooperative close that the last node began.
+    async fn follow_freeze(self: Arc<Self>, id: ChannelId) {
+        let record = self.cluster.insist(|writer| writer.read(id)).await;
+        let is_cooperative =
+            record.is_ok_and(|it| it.seal.as_ref().is_some_and(|seal| seal.intent.cooperative));
+        let ended = self.with_ledger(id, |ledger| {
+            let name = ledger.ldk_name().filter(|_| ledger.stage == Stage::Open)?;
+            ledger.reach(if is_cooperative { Stage::Cooperating } else { Stage::Frozen });
+            (!is_cooperative).then_some(name)
+        });
+        if let Some(name) = ended {
+            self.news.tell_ended(name, |channel| Notice::Frozen { channel });
+        }
+    }
+
+    fn hear(self: &Arc<Self>, event: Event) {
         match event {
             Event::Frozen { channel, .. } => {
-                let ended = self.with_ledger(channel, |ledger| {
-                    let name = ledger.ldk_name().filter(|_| ledger.stage == Stage::Open)?;
-                    ledger.reach(Stage::Frozen);
-                    Some(name)
-                });
-                if let Some(name) = ended {
-                    self.news.tell_ended(name, |channel| Notice::Frozen { channel });
+                if self.with_ledger(channel, |ledger| Some(ledger.stage)) == Some(Stage::Open) {
+                    self.cluster.runtime.spawn(self.clone().follow_freeze(channel));
                 }
             }
             Event::Preimage { channel, preimage } => {

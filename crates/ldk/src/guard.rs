@@ -46,6 +46,8 @@ use crate::{
 
 /// `process` has to notice new blocks, of which LDK does not tell the guard.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// The node's other events wait meanwhile.
+const FAILURE_PATIENCE: Duration = Duration::from_secs(5);
 
 type OwnStore = Arc<dyn KVStoreSync + Send + Sync>;
 
@@ -223,6 +225,7 @@ impl Guard {
             }
         });
         self.desk.list_doubts(manager);
+        self.desk.report_closes_without_store(manager);
         let notices = self.pass_on(self.desk.news.take(), manager);
         self.desk.follow_forwarding(manager);
         self.desk.keep_within_limits(manager);
@@ -288,9 +291,14 @@ impl Guard {
 
     /// Whether a payment for which LDK gives `PaymentFailed` may have been paid all the same, because the node has
     /// lost state since it began. Only its payee can tell. Ask before you report the failure, or pay again.
+    ///
+    /// With the cluster's store it blocks until the failure is saved, for at most 5 s. It is true for as long as that
+    /// fails, because a standby may still send the payment.
     pub fn may_have_been_paid(&self, id: PaymentId, hash: Option<PaymentHash>) -> bool {
         let doubts = self.desk.doubts.lock();
-        doubts.contains(&id.0) || hash.is_some_and(|hash| doubts.contains(&hash.0))
+        let is_doubted = doubts.contains(&id.0) || hash.is_some_and(|hash| doubts.contains(&hash.0));
+        drop(doubts);
+        is_doubted || self.desk.commits.iter().any(|commits| !commits.is_current_within(FAILURE_PATIENCE))
     }
 
     /// Whether the channel's keys are in the node, which must then handle its `BumpTransaction` and

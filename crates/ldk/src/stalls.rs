@@ -3,13 +3,21 @@
 //! LDK force-closes a channel whose closing fee is not agreed in two ticks of its timer, and so may the peer. Neither
 //! counts the ticks while the channel is disconnected, so the node hangs up on a close that has to wait.
 
-use std::{collections::HashSet, convert::Infallible, time::Duration};
+use std::{
+    collections::HashSet,
+    convert::Infallible,
+    time::{Duration, Instant},
+};
 
 use channel::ChannelId;
+use lightning::ln::{channel_state::ChannelShutdownState::NotShuttingDown, channelmanager::AChannelManager};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::desk::{Desk, Guarded};
+use crate::{
+    convert,
+    desk::{Desk, Guarded},
+};
 
 /// Past this a close counts as stalled, whatever the cause. LDK's ticks are a minute apart.
 const CLOSING_PATIENCE: Duration = Duration::from_secs(10);
@@ -19,6 +27,8 @@ pub(crate) struct Stalls {
     channels: Mutex<HashSet<ChannelId>>,
     /// One task asks for all. A thousand closes that each asked would keep the cluster from signing any.
     pub no_majority: Notify,
+    /// When the closes that wait for the store were last hung up on.
+    looked_at: Mutex<Option<Instant>>,
 }
 
 impl Stalls {
@@ -43,6 +53,20 @@ impl Stalls {
 }
 
 impl Desk {
+    /// LDK asks for no signature while a monitor update or our shutdown is unsaved, and the timers run all the same.
+    pub fn report_closes_without_store(&self, manager: &impl AChannelManager) {
+        let is_stuck = self.commits.as_ref().is_some_and(|commits| commits.unsaved_for() > CLOSING_PATIENCE);
+        let mut looked_at = self.stalls.looked_at.lock();
+        if !is_stuck || looked_at.is_some_and(|then| then.elapsed() < CLOSING_PATIENCE) {
+            return;
+        }
+        *looked_at = Some(Instant::now());
+        drop(looked_at);
+        let closing = manager.get_cm().list_channels().into_iter();
+        let closing = closing.filter(|it| it.channel_shutdown_state.is_some_and(|it| it != NotShuttingDown));
+        closing.filter_map(|it| convert::name_of(&it)).for_each(|name| self.news.stalled(name));
+    }
+
     /// Runs beside the request for a close's signature.
     pub async fn report_stall(&self, channel: &Guarded) -> Infallible {
         self.stalls.await_stall(channel.id).await;

@@ -8,15 +8,33 @@ use lightning::ln::{
     msgs::{ChannelReestablish, MessageSendEvent, Shutdown},
 };
 
-use crate::convert::LdkChannelId;
+use crate::{convert::LdkChannelId, store::Saving};
 
 #[derive(Default)]
 pub(super) struct HeldBack {
     /// The greetings, ours and theirs, of channels whose close is stalled. Until those are exchanged both ends take
     /// the channel for disconnected and run no timer on it, while the peer's other channels go on.
     parked: HashMap<(PublicKey, LdkChannelId), (Option<MessageSendEvent>, Option<ChannelReestablish>)>,
-    /// LDK answers `shutdown` at once, also ahead of an HTLC that is waiting for its signature. BOLT 2 forbids that.
-    shutdowns: Vec<(PublicKey, Shutdown)>,
+    shutdowns: Vec<HeldShutdown>,
+}
+
+/// LDK answers `shutdown` at once, also ahead of an HTLC that is waiting for its signature, which BOLT 2 forbids. And
+/// a standby that lacks the shutdown would add an HTLC after it.
+struct HeldShutdown {
+    peer: PublicKey,
+    shutdown: Shutdown,
+    /// Until the cluster's store has it.
+    saving: Option<Saving>,
+    /// A `closing_signed` must not overtake it.
+    behind: Vec<MessageSendEvent>,
+}
+
+impl HeldShutdown {
+    fn release(self) -> impl Iterator<Item = MessageSendEvent> {
+        [MessageSendEvent::SendShutdown { node_id: self.peer, msg: self.shutdown }]
+            .into_iter()
+            .chain(self.behind)
+    }
 }
 
 impl HeldBack {
@@ -43,6 +61,7 @@ impl HeldBack {
         &mut self,
         messages: &mut Vec<MessageSendEvent>,
         channels_with: impl Fn(&PublicKey) -> Vec<ChannelDetails>,
+        save: impl Fn() -> Option<Saving>,
     ) {
         let mut channels = HashMap::new();
         let mut is_adding = |peer: &PublicKey, shutdown: &Shutdown| {
@@ -52,13 +71,22 @@ impl HeldBack {
                 .flat_map(|it| &it.pending_outbound_htlcs);
             htlcs.any(|htlc| htlc.state == Some(OutboundHTLCStateDetails::AwaitingRemoteRevokeToAdd))
         };
-        let due = self.shutdowns.extract_if(.., |(peer, shutdown)| !is_adding(peer, shutdown));
+        let mut is_due = |held: &mut HeldShutdown| {
+            held.saving.take_if(|saving| saving.try_recv().is_ok());
+            held.saving.is_none() && !is_adding(&held.peer, &held.shutdown)
+        };
         let mut sifted: Vec<_> =
-            due.map(|(node_id, msg)| MessageSendEvent::SendShutdown { node_id, msg }).collect();
+            self.shutdowns.extract_if(.., &mut is_due).flat_map(HeldShutdown::release).collect();
         for message in messages.drain(..) {
             match message {
-                MessageSendEvent::SendShutdown { node_id, msg } if is_adding(&node_id, &msg) => {
-                    self.shutdowns.push((node_id, msg));
+                MessageSendEvent::SendShutdown { node_id: peer, msg: shutdown } => {
+                    let mut held = HeldShutdown { peer, shutdown, saving: save(), behind: Vec::new() };
+                    if is_due(&mut held) { sifted.extend(held.release()) } else { self.shutdowns.push(held) }
+                }
+                MessageSendEvent::SendClosingSigned { node_id, ref msg } => {
+                    let link = (node_id, msg.channel_id);
+                    let held = self.shutdowns.iter_mut().find(|it| (it.peer, it.shutdown.channel_id) == link);
+                    held.map_or(&mut sifted, |held| &mut held.behind).push(message);
                 }
                 MessageSendEvent::SendChannelReestablish { node_id, ref msg } => {
                     match self.parked.get_mut(&(node_id, msg.channel_id)) {
@@ -75,6 +103,6 @@ impl HeldBack {
     /// LDK sends it all again on the next connection.
     pub fn forget(&mut self, peer: PublicKey) {
         self.parked.retain(|(other, _), _| *other != peer);
-        self.shutdowns.retain(|(other, _)| *other != peer);
+        self.shutdowns.retain(|held| held.peer != peer);
     }
 }

@@ -278,7 +278,8 @@ impl<M: Deref<Target: AChannelManager>> BaseMessageHandler for ChannelHandler<M>
             theirs.iter().for_each(|greeting| self.take_greeting(peer, greeting));
         }
         messages.extend(self.take_messages());
-        closes.sift(&mut messages, |peer| self.manager.get_cm().list_channels_with_counterparty(peer));
+        let channels_with = |peer: &_| self.manager.get_cm().list_channels_with_counterparty(peer);
+        closes.sift(&mut messages, channels_with, || self.desk.commits.as_ref().map(|it| it.save_next()));
         messages
     }
 

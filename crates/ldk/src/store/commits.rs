@@ -10,6 +10,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
+    thread::{self, ThreadId},
     time::{Duration, Instant},
 };
 
@@ -25,7 +26,7 @@ use lightning::{
     },
 };
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::{sync::oneshot, time::timeout};
 
 use super::{
     appender::Appender,
@@ -43,8 +44,13 @@ use crate::{TIMINGS, convert::LdkChannelId, desk::Desk};
 /// How long a change of the manager alone waits for a monitor's, which would otherwise have to wait for it.
 const MANAGER_ALONE_AFTER: Duration = Duration::from_millis(100);
 
+/// A loop that has begun no commit by then may be waiting for the caller's thread.
+const TIME_TO_COMMIT: Duration = Duration::from_millis(100);
+
 /// The timer would add too much to a shorter one.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(3);
+
+pub(crate) type Saving = oneshot::Receiver<()>;
 
 /// What goes into the next commit.
 #[derive(Default)]
@@ -73,6 +79,9 @@ pub(crate) struct Commits {
     /// How long LDK took to encode it.
     encoding: Mutex<Duration>,
     is_in_flight: AtomicBool,
+    unsaved_since: Mutex<Option<Instant>>,
+    /// The thread that last came to make a commit.
+    committer: Mutex<Option<ThreadId>>,
     /// The store says that the node has run on it.
     has_run: AtomicBool,
 }
@@ -92,6 +101,8 @@ impl Commits {
             manager,
             encoding,
             is_in_flight,
+            unsaved_since: Mutex::default(),
+            committer: Mutex::default(),
             has_run,
         }
     }
@@ -127,6 +138,11 @@ impl Commits {
 
     /// Ends once the store has the manager as it is now, or a later one.
     pub async fn next_is_saved(&self) -> Result<(), client::Error> {
+        self.save_next().await.map_err(|_| client::Error::Stopped)
+    }
+
+    /// The same for a caller that cannot wait. The node's loop is woken once it has the answer.
+    pub fn save_next(&self) -> Saving {
         self.appender.gate.need();
         let (waiting, saved) = oneshot::channel();
         {
@@ -135,7 +151,33 @@ impl Commits {
             staged.is_urgent = true;
         }
         self.appender.news.notifier.notify();
-        saved.await.map_err(|_| client::Error::Stopped)
+        saved
+    }
+
+    /// Whether the store gets the manager as it is now within `patience`. Only `process` makes a commit. If the caller
+    /// holds that up, it can learn no more than that a majority is there to take this node's next.
+    pub fn is_current_within(self: &Arc<Self>, patience: Duration) -> bool {
+        let is_committer = *self.committer.lock() == Some(thread::current().id());
+        let commits = self.clone();
+        let outcome = async move {
+            let mut saved = commits.save_next();
+            let mut pause = if is_committer { Duration::ZERO } else { TIME_TO_COMMIT };
+            loop {
+                if let Ok(saved) = timeout(pause, &mut saved).await {
+                    return saved.map_err(|_| client::Error::Stopped);
+                }
+                if commits.unsaved_since.lock().is_none() {
+                    return commits.appender.cluster.insist(client::Writer::confirm).await;
+                }
+                pause = pause.max(SHORTEST_PAUSE);
+            }
+        };
+        self.unsaved_for() < patience && self.appender.cluster.block_on_within(patience, outcome).is_ok()
+    }
+
+    /// How long the commit in flight has waited for the cluster.
+    pub fn unsaved_for(&self) -> Duration {
+        self.unsaved_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     /// LDK's background processor encodes the manager again as soon as its last write has returned, which stops every
@@ -163,6 +205,7 @@ impl Commits {
 
     /// One is in flight at a time, so a busy node's commits grow and do not multiply.
     pub fn commit_if_due(self: &Arc<Self>, desk: &Arc<Desk>, manager: &impl Writeable) {
+        *self.committer.lock() = Some(thread::current().id());
         if !self.staged.lock().is_urgent || self.is_in_flight.swap(true, Ordering::Acquire) {
             return;
         }
@@ -189,6 +232,7 @@ impl Commits {
             changes.push(Change::Put(keys::HAS_RUN.into(), Bytes::default()));
         }
         let (ticket, began) = (self.appender.append(changes), Instant::now());
+        *self.unsaved_since.lock() = Some(began);
         for (key, (monitor, updates)) in staged.large {
             self.appender.append_monitor(key, monitor, updates.into_iter().map(Change::Remove).collect());
         }
@@ -200,6 +244,7 @@ impl Commits {
             let appender = &commits.appender;
             // A step that outlived its commit could close the channel at a commitment that the store lacks.
             appender.saved(ticket).await?;
+            *commits.unsaved_since.lock() = None;
             tracing::trace!(target: TIMINGS, commit_us = began.elapsed().as_micros());
             staged.steps.iter().for_each(Prepared::send);
             staged.waiting.into_iter().for_each(|waiting| waiting.send(()).unwrap_or_default());

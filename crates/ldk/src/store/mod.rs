@@ -38,7 +38,11 @@ use self::{
     log::{Change, Log},
     proofs::Proofs,
 };
-pub(crate) use self::{appender::Ticket, commits::Commits, moving::Move};
+pub(crate) use self::{
+    appender::Ticket,
+    commits::{Commits, Saving},
+    moving::Move,
+};
 use crate::{StartError, cluster::Cluster, desk::Desk, news::News};
 
 type Eventually<T> = Pin<Box<dyn Future<Output = io::Result<T>> + Send>>;

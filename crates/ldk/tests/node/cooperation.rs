@@ -2,11 +2,14 @@
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use lab::Cluster;
-use lightning::ln::{
-    channel_state::ChannelShutdownState::{NotShuttingDown, ResolvingHTLCs},
-    msgs::ChannelMessageHandler,
+use lightning::{
+    ln::{
+        channel_state::ChannelShutdownState::{NotShuttingDown, ResolvingHTLCs, ShutdownInitiated},
+        msgs::{BaseMessageHandler, ChannelMessageHandler},
+    },
+    sign::KeysManager,
 };
 use trace::{Op, Party};
 
@@ -14,6 +17,7 @@ use crate::{
     by_hand, closes, faults,
     payments::Hop,
     scene::{self, Guarded, refused},
+    services,
     signing::Store,
 };
 
@@ -137,4 +141,57 @@ pub fn a_close_that_waits_for_the_chain_holds_up_no_other_channel(cluster: &Arc<
     world.on(0..5, |replica| Op::ChainOn { replica })?;
     world.keep_c_connected_until("the close", |world| world.c.channel(closing.id).is_err())?;
     expect_cooperative(&mut world, &closing)
+}
+
+/// A standby may be using the channel by then. The peer could send its part without waiting for B's.
+pub fn an_adopted_channels_close_is_signed_only_once_its_shutdown_is_saved(
+    cluster: &Arc<Cluster>,
+) -> Result<()> {
+    let mut stock = scene::start::<KeysManager>(cluster, Store::Own)?;
+    let bc = stock.open_path()?.bc;
+    let mut world = stock.move_in()?;
+    close_in_an_outage(&mut world, &bc)?;
+    world.turn_of_a_and_c()?;
+    world.b.as_mut().context("B is off")?.read_mail()?;
+    let sent = format!("{:?}", world.b().manager.get_and_clear_pending_msg_events());
+    ensure!(sent.contains("SendShutdown"), "B has not answered");
+    ensure!(!sent.contains("SendClosingSigned"), "B has signed a close that no standby would know of");
+    world.run_until("B to hang up", |world| !world.c.is_connected())?;
+    finish_after_the_outage(&mut world, &bc)
+}
+
+fn close_in_an_outage(world: &mut Guarded, bc: &Hop) -> Result<()> {
+    world.save_b()?;
+    world.books.expects_closes = true;
+    world.cluster.apply(&faults::partition(&[Party::Client]))?;
+    world.c.manager.close_channel(&bc.id, &world.b().id()).map_err(refused)
+}
+
+fn finish_after_the_outage(world: &mut Guarded, bc: &Hop) -> Result<()> {
+    world.cluster.apply(&Op::Heal)?;
+    world.keep_c_connected_until("the close", |world| world.c.channel(bc.id).is_err())?;
+    expect_cooperative(world, bc)
+}
+
+/// With no upfront script, LDK asks for no signature until the monitor has the one in its `shutdown`.
+pub fn a_close_that_waits_for_a_monitor_is_hung_up_on(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let mut config = services::config();
+    config.channel_handshake_config.commit_upfront_shutdown_pubkey = false;
+    world.b().manager.set_current_config(config);
+    let bc = world.open_path()?.bc;
+    close_in_an_outage(&mut world, &bc)?;
+    world.run_until("B to hang up", |world| !world.c.is_connected())?;
+    finish_after_the_outage(&mut world, &bc)
+}
+
+/// A standby that lacks it would add an HTLC, on which a peer that has it closes by force.
+pub fn a_shutdown_goes_out_only_once_it_is_saved(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let bc = world.open_path()?.bc;
+    close_in_an_outage(&mut world, &bc)?;
+    world.run_until("B to hang up", |world| !world.c.is_connected())?;
+    let state = world.c.channel(bc.id)?.channel_shutdown_state;
+    ensure!(state == Some(ShutdownInitiated), "C has B's shutdown, and is at {state:?}");
+    finish_after_the_outage(&mut world, &bc)
 }

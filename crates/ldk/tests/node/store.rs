@@ -9,7 +9,7 @@ use lightning::util::{persist::KVStore, ser::Writeable};
 use trace::{Op, Party};
 
 use crate::{
-    faults,
+    closes, faults,
     payments::{self, Path},
     scene::{self, Guarded},
     signing::Store,
@@ -91,4 +91,25 @@ pub fn no_step_sets_out_before_its_commit_is_saved(cluster: &Arc<Cluster>) -> Re
     world.run_until("the step", |world| number(world) > Some(before))?;
     ensure!(last.now_or_never().is_some(), "the cluster has a step that B's store lacks");
     Ok(())
+}
+
+/// LDK fails a payment that is waiting for its turn as soon as the channel closes. A standby would still send it.
+pub fn a_failure_that_is_not_saved_is_in_doubt(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster, Store::Cluster)?;
+    let bc = world.open_path()?.bc;
+    world.pay_from_b(&bc, 5_000)?;
+    let waiting = world.pay_from_b(&bc, 6_000)?;
+    world.run_b_until("the first payment to set out", |world| world.c.has_mail())?;
+    world.books.expects_closes = true;
+    world.begin_outage()?;
+    closes::force_close(world.b(), &bc)?;
+    world.run_b_until("the failure", |world| {
+        world.has_ended(&waiting) || world.books.in_doubt.contains(&waiting.hash)
+    })?;
+    world.end_outage()?;
+    ensure!(!world.has_ended(&waiting), "the payment is said to have failed, and a standby would send it");
+    let id = lightning::ln::channelmanager::PaymentId(waiting.hash.0);
+    world.run_b_until("the doubt to end", |world| {
+        !world.b().signing.may_have_been_paid(id, Some(waiting.hash))
+    })
 }
